@@ -1,0 +1,16 @@
+MODULE := example.com/kestrel
+PROTOS := $(shell find proto -name '*.proto' | sort)
+
+.PHONY: build generate
+
+build:
+	CGO_ENABLED=0 go build -o bin/kestrel ./cmd/kestrel
+
+# Needs protoc; the plugins are tools of the Go module.
+generate:
+	protoc -I proto \
+		--plugin=protoc-gen-go=$$(go tool -n protoc-gen-go) \
+		--plugin=protoc-gen-go-grpc=$$(go tool -n protoc-gen-go-grpc) \
+		--plugin=protoc-gen-go-vtproto=$$(go tool -n protoc-gen-go-vtproto) \
+		--go_out=module=$(MODULE):. --go-grpc_out=module=$(MODULE):. \
+		--go-vtproto_out=module=$(MODULE),features=marshal+unmarshal+size:. $(PROTOS)

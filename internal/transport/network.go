@@ -1,0 +1,61 @@
+// Package transport carries authenticated messages between nodes: framed messages over mutual
+// TLS, and small datagrams that never queue behind them.
+package transport
+
+// Kind names the part of the receiving node that a message is for. The numbers are on the wire.
+type Kind uint8
+
+// The kinds of message.
+const (
+	KindGroup     Kind = 1 // For one replica on the node.
+	KindReply     Kind = 2 // A replica's answer to a request.
+	KindForward   Kind = 3 // A request or answer that goes round a broken link.
+	KindRenewal   Kind = 4 // For the node's renewer or relay.
+	KindDirectory Kind = 5
+	KindSearch    Kind = 6
+	KindStandby   Kind = 7
+)
+
+// Lane chooses how a message travels. Each stream lane has its own connection and queue, so a
+// full lane never delays another.
+type Lane uint8
+
+// The lanes.
+const (
+	// LaneDatagram is UDP: at most MaxDatagram bytes, and it may lose or reorder.
+	LaneDatagram Lane = iota
+	// LaneLog carries replication between the replicas of a group.
+	LaneLog
+	// LaneRequest carries requests to replicas and their answers.
+	LaneRequest
+	// LaneBulk carries snapshots, exports and maps.
+	LaneBulk
+	// LaneSearch carries search batches, queries and answers.
+	LaneSearch
+)
+
+// The largest payloads.
+const (
+	MaxDatagram = 1280
+	MaxMessage  = 16 << 20
+)
+
+// Handler receives one message from the named, authenticated site and owns the payload. Messages
+// of one connection arrive in order on one goroutine, so a handler must not block.
+type Handler func(from string, payload []byte)
+
+// Network is what the rest of a node knows of the transport. It is safe for concurrent use.
+type Network interface {
+	// Handle sets the receiver of a kind. Messages of a kind without one are dropped.
+	Handle(kind Kind, handler Handler)
+	// Send queues a payload, which the caller must not change afterwards, and never blocks.
+	// A message is delivered at most once. False means that it was dropped here and will
+	// certainly not arrive: the queue is full or the site is unknown. A site may send to itself.
+	Send(to string, lane Lane, kind Kind, payload []byte) bool
+	// Keep holds a lane to each of the sites open, redialling as needed, until the next call
+	// with the same owner and lane replaces the list. Other connections close when idle.
+	Keep(owner string, lane Lane, sites []string)
+	// Warm sends about so many bytes of padding, behind any real traffic, so that the
+	// connection's congestion window is open before a burst.
+	Warm(to string, lane Lane, bytes int)
+}
