@@ -1,0 +1,75 @@
+// Package limits states the bounds on what controllers send, for the client and the server alike.
+package limits
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+)
+
+// Input past one of these limits is refused and changes nothing.
+const (
+	KeyBytes       = 512
+	ValueBytes     = 1 << 20
+	NameBytes      = 128 // Of a controller, pool, bundle or home.
+	BatchRecords   = 256
+	BatchBytes     = 4 << 20
+	QueueLength    = 256  // Controllers waiting for one record.
+	BundleRecords  = 1024 // Records of one home with the same bundle label.
+	CellSessions   = 8192 // Sessions attached to one cell.
+	ListRecords    = 1000 // Records in one page of a list.
+	MinimumTTL     = 500 * time.Millisecond
+	DefaultTTL     = 1700 * time.Millisecond
+	MaximumTTL     = 10 * time.Second
+	RenewalPeriod  = 200 * time.Millisecond
+	RequestTimeout = 14 * time.Second
+)
+
+// Home checks a key of the form home/name and returns its home.
+func Home(key string) (string, error) {
+	if len(key) > KeyBytes {
+		return "", fmt.Errorf("key is %d bytes; the limit is %d", len(key), KeyBytes)
+	}
+	home, name, _ := strings.Cut(key, "/")
+	if home == "" || name == "" {
+		return "", fmt.Errorf("key %q is not of the form home/name", key)
+	}
+	if !printable(key) {
+		return "", fmt.Errorf("key %q is not UTF-8 text without control characters", key)
+	}
+	return home, nil
+}
+
+// Name checks the name of a controller, pool, bundle or home, which may be empty.
+func Name(what, name string) error {
+	if len(name) > NameBytes {
+		return fmt.Errorf("%s is %d bytes; the limit is %d", what, len(name), NameBytes)
+	}
+	if !printable(name) {
+		return errors.New(what + " is not UTF-8 text without control characters")
+	}
+	return nil
+}
+
+// Value checks the size of a value.
+func Value(value []byte) error {
+	if len(value) > ValueBytes {
+		return fmt.Errorf("value is %d bytes; the limit is %d", len(value), ValueBytes)
+	}
+	return nil
+}
+
+// TTL checks the time that a session may stay silent.
+func TTL(ttl time.Duration) error {
+	if ttl < MinimumTTL || ttl > MaximumTTL {
+		return fmt.Errorf("TTL %v is not between %v and %v", ttl, MinimumTTL, MaximumTTL)
+	}
+	return nil
+}
+
+func printable(text string) bool {
+	return utf8.ValidString(text) && !strings.ContainsFunc(text, unicode.IsControl)
+}

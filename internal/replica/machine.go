@@ -1,0 +1,26 @@
+package replica
+
+// Table is the saved state of a state machine. Changes are visible at once and reach the disk
+// with the next checkpoint; until then the log stands in for them. Values are never modified
+// after they are passed in or handed out.
+type Table interface {
+	Get(key string) (value []byte, found bool)
+	Set(key string, value []byte)
+	Delete(key string)
+}
+
+// Scanner calls visit, in key order, for each saved key with the prefix. The value is valid
+// only during the call.
+type Scanner func(prefix string, visit func(key string, value []byte) error) error
+
+// Machine is a deterministic state machine that a group replicates.
+type Machine interface {
+	// Load replaces all state with what is saved. It runs first, and again after a snapshot.
+	Load(table Table, scan Scanner) error
+	// Apply executes a committed command. Only the replica that proposed it wants the answer.
+	Apply(index uint64, command []byte, wantAnswer bool) []byte
+	// Query reads. Without news, a stale query that may wait is asked again after later commands.
+	Query(query []byte) (answer []byte, news bool)
+	// Save writes to the table whatever Apply has put off. It runs before each checkpoint.
+	Save()
+}
