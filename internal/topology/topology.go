@@ -1,7 +1,10 @@
 // Package topology describes a fleet: its regions, their sites and the round trips between them.
 package topology
 
-import "time"
+import (
+	"iter"
+	"time"
+)
 
 // Site is an edge location and the addresses of its node.
 type Site struct {
@@ -21,19 +24,29 @@ type Region struct {
 
 // Topology is an immutable description of a fleet.
 type Topology struct {
-	Regions []Region
+	// Cluster is the fleet's name, for people to read.
+	Cluster  string
+	Settings Settings
+	Search   Search
+	Regions  []Region
 
-	sites   map[string]Site
+	sites   map[string]*Site
 	regions map[string]Region
 }
 
-// New indexes regions, which the caller must not change afterwards.
+// New indexes regions, which the caller must not change afterwards, under the default settings.
 func New(regions []Region) *Topology {
-	t := &Topology{Regions: regions, sites: map[string]Site{}, regions: map[string]Region{}}
+	t := &Topology{
+		Cluster:  defaultCluster,
+		Settings: Settings{}.WithDefaults(),
+		Regions:  regions,
+		sites:    map[string]*Site{},
+		regions:  map[string]Region{},
+	}
 	for _, region := range regions {
 		t.regions[region.Name] = region
-		for _, site := range region.Sites {
-			t.sites[site.Name] = site
+		for i := range region.Sites {
+			t.sites[region.Sites[i].Name] = &region.Sites[i]
 		}
 	}
 	return t
@@ -42,8 +55,27 @@ func New(regions []Region) *Topology {
 // Site finds a site by name.
 func (t *Topology) Site(name string) (Site, bool) {
 	site, ok := t.sites[name]
-	return site, ok
+	if !ok {
+		return Site{}, false
+	}
+	return *site, true
 }
+
+// Sites yields every site, region by region.
+func (t *Topology) Sites() iter.Seq[Site] {
+	return func(yield func(Site) bool) {
+		for _, region := range t.Regions {
+			for _, site := range region.Sites {
+				if !yield(site) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// SiteCount is the number of sites in the fleet.
+func (t *Topology) SiteCount() int { return len(t.sites) }
 
 // Region finds a region by name.
 func (t *Topology) Region(name string) (Region, bool) {
@@ -52,7 +84,10 @@ func (t *Topology) Region(name string) (Region, bool) {
 }
 
 // RegionOf names the region of a site, or is empty for an unknown site.
-func (t *Topology) RegionOf(site string) string { return t.sites[site].Region }
+func (t *Topology) RegionOf(site string) string {
+	found, _ := t.Site(site)
+	return found.Region
+}
 
 // RoundTrip is the round trip between two regions, and zero inside one.
 func (t *Topology) RoundTrip(from, to string) time.Duration { return t.regions[from].RoundTrips[to] }

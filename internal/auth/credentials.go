@@ -1,0 +1,41 @@
+package auth
+
+import (
+	"net"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+)
+
+// callerInfo attaches an identity to a gRPC connection, so that no call pays for finding it.
+type callerInfo struct {
+	credentials.AuthInfo
+	identity Identity
+}
+
+type identifying struct {
+	credentials.TransportCredentials
+	identify func(credentials.AuthInfo) (Identity, error)
+}
+
+func (c identifying) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	conn, info, err := c.TransportCredentials.ServerHandshake(raw)
+	if err != nil {
+		return nil, nil, err
+	}
+	identity, err := c.identify(info)
+	if err != nil {
+		conn.Close()
+		return nil, nil, err
+	}
+	return conn, callerInfo{info, identity}, nil
+}
+
+func (c identifying) Clone() credentials.TransportCredentials {
+	return identifying{c.TransportCredentials.Clone(), c.identify}
+}
+
+// Plain is server credentials without TLS, under which every caller is id.
+func Plain(id Identity) credentials.TransportCredentials {
+	return identifying{insecure.NewCredentials(), func(credentials.AuthInfo) (Identity, error) { return id, nil }}
+}

@@ -1,0 +1,105 @@
+// Package auth says who is calling a node and what that caller may do. A check returns nil, or a
+// gRPC PermissionDenied status that a handler can return as it is.
+package auth
+
+import (
+	"context"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+)
+
+// Role is the kind of party that a certificate names.
+type Role string
+
+// The roles.
+const (
+	// RoleNode talks to other nodes as one site, and has no rights in the client API.
+	RoleNode Role = "node"
+	// RoleController uses the records under its prefixes, and searches.
+	RoleController Role = "controller"
+	// RoleAgent reports the one host that it is named after.
+	RoleAgent Role = "agent"
+	// RoleOperator may do everything in the client API.
+	RoleOperator Role = "operator"
+)
+
+// Identity is an authenticated caller. The zero Identity may do nothing.
+type Identity struct {
+	Role Role
+	Name string
+	// Prefixes are the beginnings of the keys that a controller may use.
+	Prefixes []string
+}
+
+// Anyone is every caller of a development cluster.
+var Anyone = Identity{Role: RoleOperator, Name: "anyone"}
+
+type contextKey struct{}
+
+// With returns a context whose caller is id.
+func With(ctx context.Context, id Identity) context.Context {
+	return context.WithValue(ctx, contextKey{}, id)
+}
+
+// From finds the caller in the context of a gRPC call or an HTTP request.
+func From(ctx context.Context) Identity {
+	if id, ok := ctx.Value(contextKey{}).(Identity); ok {
+		return id
+	}
+	if caller, ok := peer.FromContext(ctx); ok {
+		if info, ok := caller.AuthInfo.(callerInfo); ok {
+			return info.identity
+		}
+	}
+	return Identity{}
+}
+
+// String is role/name. It outlasts a rotation of the certificate, so it is what a session belongs to.
+func (id Identity) String() string { return string(id.Role) + "/" + id.Name }
+
+// IsOperator reports whether the caller may do everything.
+func (id Identity) IsOperator() bool { return id.Role == RoleOperator }
+
+// MayUseKey checks reading, holding or writing a key. Given a prefix, it checks every key under it.
+func (id Identity) MayUseKey(key string) error {
+	if id.IsOperator() {
+		return nil
+	}
+	if id.Role == RoleController {
+		for _, prefix := range id.Prefixes {
+			if strings.HasPrefix(key, prefix) {
+				return nil
+			}
+		}
+	}
+	return status.Errorf(codes.PermissionDenied, "%s may not use %q", id, key)
+}
+
+// MayControl checks opening a session, and other calls of controllers that name no key.
+func (id Identity) MayControl() error {
+	return id.allowIf(id.Role == RoleController, "act as a controller")
+}
+
+// MaySearch checks searching for hosts.
+func (id Identity) MaySearch() error { return id.allowIf(id.Role == RoleController, "search") }
+
+// MayAdminister checks seeing or changing the cluster as a whole.
+func (id Identity) MayAdminister() error { return id.allowIf(false, "administer the cluster") }
+
+// MayReport checks reporting a host's attributes.
+func (id Identity) MayReport(host string) error {
+	if id.IsOperator() || id.Role == RoleAgent && id.Name == host {
+		return nil
+	}
+	return status.Errorf(codes.PermissionDenied, "%s may not report host %q", id, host)
+}
+
+func (id Identity) allowIf(allowed bool, action string) error {
+	if allowed || id.IsOperator() {
+		return nil
+	}
+	return status.Errorf(codes.PermissionDenied, "%s may not %s", id, action)
+}

@@ -1,0 +1,140 @@
+// Package config reads a node's configuration file: which site it serves and where its files are.
+// What all nodes must agree on is in the topology instead.
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"example.com/kestrel/internal/topology"
+	"example.com/kestrel/internal/yamlfile"
+)
+
+// Version is the format of the file.
+const Version = 1
+
+// Config is one node's configuration. After Load, its paths are absolute.
+type Config struct {
+	Version int `yaml:"version"`
+	// ClusterID is drawn at random for each new cluster.
+	ClusterID string `yaml:"cluster_id"`
+	Site      string `yaml:"site"`
+	// Topology is the path of the topology file that the node starts from.
+	Topology string `yaml:"topology"`
+	DataDir  string `yaml:"data_dir"`
+	// MarkDir must outlive the process but not the machine's boot: replicas keep there the marks
+	// that prove their disk current.
+	MarkDir  string     `yaml:"mark_dir,omitempty"`
+	TLS      TLS        `yaml:"tls"`
+	Listen   Listen     `yaml:"listen,omitempty"`
+	LogLevel slog.Level `yaml:"log_level,omitempty"`
+	Lab      Lab        `yaml:"lab,omitempty"`
+}
+
+// TLS holds the paths of the node's identity. The node reads them again when they change.
+type TLS struct {
+	CA      string `yaml:"ca"`
+	Cert    string `yaml:"cert"`
+	Key     string `yaml:"key"`
+	Revoked string `yaml:"revoked"`
+}
+
+// Listen holds the addresses to bind where they differ from the topology's, as behind NAT.
+type Listen struct {
+	Addr     string `yaml:"addr,omitempty"`
+	PeerAddr string `yaml:"peer_addr,omitempty"`
+	HTTPAddr string `yaml:"http_addr,omitempty"`
+}
+
+// Lab holds what only development clusters and drills turn on.
+type Lab struct {
+	// PlainClients serves the client and HTTP ports without TLS, and lets every caller do anything.
+	PlainClients bool `yaml:"plain_clients,omitempty"`
+	// Profiling serves /debug/pprof/.
+	Profiling bool `yaml:"profiling,omitempty"`
+}
+
+// Load reads and validates a configuration file. Relative paths in it start at its directory.
+func Load(path string) (*Config, error) {
+	data, err := yamlfile.Read(path)
+	if err != nil {
+		return nil, fmt.Errorf("config: %w", err)
+	}
+	base, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	c := &Config{Version: Version}
+	if err = yamlfile.Decode(data, c); err == nil {
+		err = c.complete(base)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("config %s: %w", path, err)
+	}
+	return c, nil
+}
+
+func (c *Config) complete(base string) error {
+	if c.Version != Version {
+		return fmt.Errorf("version is %d: this release reads version %d", c.Version, Version)
+	}
+	if err := topology.CheckName(c.ClusterID); err != nil {
+		return fmt.Errorf("cluster_id: %w", err)
+	}
+	if err := topology.CheckName(c.Site); err != nil {
+		return fmt.Errorf("site: %w", err)
+	}
+	c.MarkDir = cmp.Or(c.MarkDir, filepath.Join(MarkRoot(c.ClusterID), c.Site))
+	for _, field := range []struct {
+		setting string
+		path    *string
+	}{
+		{"topology", &c.Topology}, {"data_dir", &c.DataDir}, {"mark_dir", &c.MarkDir},
+		{"tls.ca", &c.TLS.CA}, {"tls.cert", &c.TLS.Cert}, {"tls.key", &c.TLS.Key}, {"tls.revoked", &c.TLS.Revoked},
+	} {
+		if *field.path == "" {
+			return fmt.Errorf("%s is missing", field.setting)
+		}
+		if !filepath.IsAbs(*field.path) {
+			*field.path = filepath.Join(base, *field.path)
+		}
+	}
+	if within, err := filepath.Rel(c.DataDir, c.MarkDir); err == nil && filepath.IsLocal(within) {
+		return errors.New("mark_dir is inside data_dir: a restored disk would bring its old marks along and pass for current")
+	}
+	for _, addr := range []string{c.Listen.Addr, c.Listen.PeerAddr, c.Listen.HTTPAddr} {
+		if _, _, err := net.SplitHostPort(addr); addr != "" && err != nil {
+			return fmt.Errorf("listen: %w", err)
+		}
+	}
+	return nil
+}
+
+// MarkRoot holds the default mark directories of all of a cluster's nodes on this machine.
+func MarkRoot(clusterID string) string {
+	memory := "/dev/shm"
+	if runtime.GOOS != "linux" {
+		memory = os.TempDir()
+	}
+	// No parent is shared between clusters, which may belong to different users.
+	return filepath.Join(memory, "kestrel-"+clusterID)
+}
+
+// LoadTopology reads the topology file and finds the node's own site in it.
+func (c *Config) LoadTopology() (*topology.Topology, topology.Site, error) {
+	fleet, err := topology.Load(c.Topology)
+	if err != nil {
+		return nil, topology.Site{}, err
+	}
+	site, ok := fleet.Site(c.Site)
+	if !ok {
+		return nil, site, fmt.Errorf("site %s is not in the topology %s", c.Site, c.Topology)
+	}
+	return fleet, site, nil
+}

@@ -1,0 +1,61 @@
+// Package datadir guards a node's data directory: one process at a time, and a group is founded
+// only in a directory that an operator formatted.
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// Genesis names the empty file that allows a node to found its first groups. The node removes it
+// once they are on disk, so a directory that was merely emptied founds nothing.
+const Genesis = "genesis"
+
+// Lock creates the directory if need be and excludes other processes until the result is closed.
+func Lock(dir string) (io.Closer, error) { return lock(dir) }
+
+// lock locks the directory itself, so that an empty one stays empty.
+func lock(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	handle, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(handle.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		handle.Close()
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, fmt.Errorf("%s is in use by another process", dir)
+		}
+		return nil, fmt.Errorf("lock %s: %w", dir, err)
+	}
+	return handle, nil
+}
+
+// Format puts the Genesis file in an empty directory, and changes nothing in any other.
+func Format(dir string) error {
+	handle, err := lock(dir)
+	if err != nil {
+		return err
+	}
+	defer handle.Close()
+	names, err := handle.Readdirnames(0)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		// The root of a fresh file system has lost+found.
+		if name != "lost+found" {
+			return fmt.Errorf("%s is not empty (it holds %q): only a new site is formatted, and only once", dir, name)
+		}
+	}
+	if err := os.WriteFile(filepath.Join(dir, Genesis), nil, 0o600); err != nil {
+		return err
+	}
+	return handle.Sync()
+}

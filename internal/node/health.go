@@ -1,0 +1,73 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/grpc/health"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/reflection"
+)
+
+type readinessCheck struct {
+	name  string
+	check func() error
+}
+
+// Ready adds a condition of /readyz and of the gRPC health check. It must answer quickly, from any
+// goroutine. Parts call Ready only while they start.
+func (n *Node) Ready(name string, check func() error) {
+	n.checks = append(n.checks, readinessCheck{name, check})
+}
+
+func (n *Node) readiness() error {
+	var problems []error
+	for _, c := range n.checks {
+		if err := c.check(); err != nil {
+			problems = append(problems, fmt.Errorf("%s: %w", c.name, err))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+func (n *Node) startHealth() error {
+	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	// A compressor's tables would take a small node more memory than its metrics do.
+	n.HTTP.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{DisableCompression: true}))
+	n.HTTP.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	n.HTTP.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := n.readiness(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	})
+	if n.Config.Lab.Profiling {
+		n.HTTP.HandleFunc("GET /debug/pprof/", pprof.Index)
+		n.HTTP.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+		n.HTTP.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	}
+	healthpb.RegisterHealthServer(n.GRPC, healthServer{health.NewServer(), n})
+	reflection.Register(n.GRPC)
+	return nil
+}
+
+// healthServer evaluates readiness when asked, so that an idle node needs no timer for it.
+type healthServer struct {
+	*health.Server
+	node *Node
+}
+
+func (s healthServer) Check(ctx context.Context, request *healthpb.HealthCheckRequest) (*healthpb.HealthCheckResponse, error) {
+	state := healthpb.HealthCheckResponse_SERVING
+	if s.node.readiness() != nil {
+		state = healthpb.HealthCheckResponse_NOT_SERVING
+	}
+	s.SetServingStatus("", state)
+	return s.Server.Check(ctx, request)
+}

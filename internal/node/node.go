@@ -1,0 +1,103 @@
+// Package node wires one site's process together: its files, its sockets and the parts that serve
+// on them. Each part has a file of its own and a line in parts.
+package node
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"runtime/debug"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+
+	"example.com/kestrel/internal/config"
+	"example.com/kestrel/internal/datadir"
+	"example.com/kestrel/internal/topology"
+	"example.com/kestrel/internal/transport"
+)
+
+// parts start in this order and stop in the opposite one. A part registers its services, handlers
+// and checks, and must not wait for other nodes. No port accepts until all have started.
+var parts = []func(*Node) error{
+	(*Node).startHealth,
+
+	// Replicas.
+
+	// Directory.
+
+	// Ownership API.
+
+	// Search.
+
+	// HTTP/JSON and pages.
+}
+
+// Node is one site's process.
+type Node struct {
+	Config  *config.Config
+	Site    topology.Site
+	Log     *slog.Logger
+	Metrics *prometheus.Registry
+	Network transport.Network
+	GRPC    *grpc.Server
+	HTTP    *http.ServeMux
+
+	// What a part offers to the parts after it.
+
+	lifecycle
+	ports    ports
+	checks   []readinessCheck
+	topology atomic.Pointer[topology.Topology]
+}
+
+// Run serves a site until ctx ends or a part fails.
+func Run(ctx context.Context, cfg *config.Config, log *slog.Logger) error {
+	fleet, site, err := cfg.LoadTopology()
+	if err != nil {
+		return err
+	}
+	lock, err := datadir.Lock(cfg.DataDir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+
+	n := &Node{
+		Config:    cfg,
+		Site:      site,
+		Log:       log.With("site", site.Name),
+		Metrics:   prometheus.NewRegistry(),
+		HTTP:      http.NewServeMux(),
+		lifecycle: lifecycle{failed: make(chan error, 1)},
+	}
+	n.SetTopology(fleet)
+	defer n.stop()
+	if err := n.openPorts(); err != nil {
+		return err
+	}
+	for _, start := range parts {
+		if err := start(n); err != nil {
+			return err
+		}
+	}
+	n.serve()
+	// Parsing a large topology leaves more garbage than a node without replicas will ever use.
+	debug.FreeOSMemory()
+	n.Log.Info("node started", "region", site.Region, "addr", site.Addr, "http", site.HTTPAddr)
+
+	select {
+	case <-ctx.Done():
+		n.Log.Info("node stopping")
+		return nil
+	case err := <-n.failed:
+		return err
+	}
+}
+
+// Topology is the fleet as the node knows it now. Callers ask again rather than keep it.
+func (n *Node) Topology() *topology.Topology { return n.topology.Load() }
+
+// SetTopology replaces the topology for every part, the transport included.
+func (n *Node) SetTopology(fleet *topology.Topology) { n.topology.Store(fleet) }

@@ -1,0 +1,61 @@
+package topology
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+const (
+	defaultCluster      = "kestrel"
+	defaultSitesPerCell = 10
+	defaultVoterSpread  = "2-2-1"
+
+	voters          = 5
+	votersPerRegion = 2
+)
+
+// Settings are the fleet-wide choices about placement.
+type Settings struct {
+	// SitesPerCell is how many sites' homes one cell stores.
+	SitesPerCell int `yaml:"sites_per_cell,omitempty"`
+	// VoterSpread counts a quorum's voters in its own region and then in each backup region.
+	VoterSpread string `yaml:"voter_spread,omitempty"`
+}
+
+// WithDefaults fills in the settings that are unset.
+func (s Settings) WithDefaults() Settings {
+	s.SitesPerCell = cmp.Or(s.SitesPerCell, defaultSitesPerCell)
+	s.VoterSpread = cmp.Or(s.VoterSpread, defaultVoterSpread)
+	return s
+}
+
+// Spread is VoterSpread as numbers, or nil if it is not five voters with at most two in a region.
+func (s Settings) Spread() []int {
+	var spread []int
+	total := 0
+	for part := range strings.SplitSeq(s.VoterSpread, "-") {
+		count, err := strconv.Atoi(part)
+		if err != nil || count < 1 || count > votersPerRegion {
+			return nil
+		}
+		spread = append(spread, count)
+		total += count
+	}
+	if total != voters {
+		return nil
+	}
+	return spread
+}
+
+func (s Settings) validate() error {
+	if s.SitesPerCell < 1 {
+		return fmt.Errorf("sites_per_cell is %d: it must be at least 1", s.SitesPerCell)
+	}
+	if s.Spread() == nil {
+		return fmt.Errorf("voter_spread is %q: it must add up to %d voters with at most %d in a region, such as %s",
+			s.VoterSpread, voters, votersPerRegion, defaultVoterSpread)
+	}
+	return nil
+}
