@@ -1,0 +1,167 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	// redialPause is short, so that a session outlives a restart of its node.
+	redialPause = 50 * time.Millisecond
+	// connectPatience is how long a node may take to accept before the next one is tried.
+	connectPatience = 1500 * time.Millisecond
+	// firstContact is how long a client that has never reached a node keeps trying. By then the
+	// address or the certificate is more likely wrong than the node slow.
+	firstContact = 4 * time.Second
+
+	maxMessageBytes = 32 << 20
+	// windowBytes is fixed because gRPC's own estimate costs a ping for each burst of data.
+	windowBytes = 8 << 20
+)
+
+// node holds the connections to one address. Renewals have their own, so that they never wait
+// behind data. Neither opens a socket before its first use.
+type node struct {
+	addr          string
+	data, control *grpc.ClientConn
+}
+
+func (n *node) close() {
+	n.data.Close()
+	n.control.Close()
+}
+
+func (c *Client) node(addr string) (*node, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.life.Err() != nil {
+		return nil, errClientClosed
+	}
+	if n := c.nodes[addr]; n != nil {
+		return n, nil
+	}
+	if _, _, err := net.SplitHostPort(addr); err != nil {
+		return nil, failf(ErrInvalid, "node address %q is not host:port", addr)
+	}
+	data, dataErr := c.dial(addr)
+	control, controlErr := c.dial(addr)
+	if err := errors.Join(dataErr, controlErr); err != nil {
+		return nil, failf(ErrInvalid, "node address %q: %v", addr, err)
+	}
+	c.nodes[addr] = &node{addr, data, control}
+	return c.nodes[addr], nil
+}
+
+func (c *Client) dial(addr string) (*grpc.ClientConn, error) {
+	security := insecure.NewCredentials()
+	if c.tls != nil {
+		security = credentials.NewTLS(c.tls)
+	}
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(security),
+		grpc.WithNoProxy(),
+		grpc.WithSharedWriteBuffer(true),
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(windowBytes),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: redialPause, Multiplier: 1.2, Jitter: 0.2, MaxDelay: 3 * redialPause},
+			MinConnectTimeout: 5 * time.Second,
+		}),
+	}
+	if c.dialer != nil {
+		options = append(options, grpc.WithContextDialer(c.dialer))
+	}
+	return grpc.NewClient("passthrough:///"+addr, options...)
+}
+
+// reach waits until the client is connected to a node. Nothing has been sent when it fails.
+func (c *Client) reach(ctx context.Context) (*node, error) {
+	started := time.Now()
+	for tried := 1; ; tried++ {
+		c.mu.Lock()
+		n, reached := c.current, c.reached
+		c.mu.Unlock()
+		if ready(ctx, n.data) {
+			if !reached {
+				c.mu.Lock()
+				c.reached = true
+				c.mu.Unlock()
+			}
+			return n, nil
+		}
+		if c.life.Err() != nil {
+			return nil, errClientClosed
+		}
+		if ctx.Err() != nil || !reached && tried >= len(c.listed) && time.Since(started) > firstContact {
+			return nil, failf(ErrRefused, "cannot reach the node at %s: %s", n.addr, connectionError(n.data))
+		}
+		c.leave(n)
+		if tried%len(c.listed) == 0 {
+			pause(ctx, redialPause)
+		}
+	}
+}
+
+// leave makes the listed node after n the current one, unless another call has moved on already.
+func (c *Client) leave(n *node) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.current == n {
+		c.current = c.nodes[c.listed[(slices.Index(c.listed, n.addr)+1)%len(c.listed)]]
+	}
+}
+
+func ready(ctx context.Context, conn *grpc.ClientConn) bool {
+	if conn.GetState() == connectivity.Ready {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectPatience)
+	defer cancel()
+	for {
+		conn.Connect()
+		switch state := conn.GetState(); state {
+		case connectivity.Ready:
+			return true
+		case connectivity.TransientFailure, connectivity.Shutdown:
+			return false
+		default:
+			if !conn.WaitForStateChange(ctx, state) {
+				return false
+			}
+		}
+	}
+}
+
+// connectionError says why a connection is down, which gRPC reveals only by failing a call.
+func connectionError(conn *grpc.ClientConn) string {
+	if conn.GetState() == connectivity.TransientFailure {
+		ctx, cancel := context.WithTimeout(context.Background(), redialPause)
+		defer cancel()
+		if _, err := healthpb.NewHealthClient(conn).Check(ctx, &healthpb.HealthCheckRequest{}); err != nil {
+			return status.Convert(err).Message()
+		}
+	}
+	return "no answer"
+}
+
+// pause waits for the duration, and reports whether ctx outlasted it.
+func pause(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

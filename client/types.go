@@ -1,0 +1,125 @@
+package client
+
+import (
+	"context"
+	"time"
+)
+
+// Fence is the number of one grant. It is higher than that of every earlier grant of the record.
+type Fence uint64
+
+// Record is a key's state in its cell.
+type Record struct {
+	Key     string
+	Value   []byte
+	Version uint64
+	// Owner is name@site, or empty if nobody holds the record.
+	Owner string
+	// Fence is the last one granted.
+	Fence  Fence
+	Bundle string
+	Pool   string
+	// Queue names the waiting controllers, the next owner first.
+	Queue []string
+}
+
+// Location says where a key's home is stored.
+type Location struct {
+	Cell   string
+	Leader string
+	Voters []string
+}
+
+// Controller describes a session.
+type Controller struct {
+	// Name is what others see as the owner, and what a handoff names.
+	Name string
+	// TTL is how long the session may be silent before it loses its leases. Zero means 1.7 s.
+	TTL time.Duration
+	// Pool names the controllers that inherit this session's records when it dies or closes.
+	Pool string
+	// Capacity is how many of the pool's records this session may inherit.
+	Capacity int
+	// Failback asks for the records that an earlier session of this name and site lost.
+	Failback bool
+
+	// Work, if set, runs in a goroutine of its own for each lease, with the lease's context. It
+	// must return when that ends, and runs again if the lease resumes. A recalled lease is released
+	// once Work has returned; otherwise returning keeps the lease.
+	Work func(context.Context, *Lease)
+	// Notify, if set, is called with each event in order, from one goroutine. A slow call delays
+	// later events and nothing else. A recalled lease is released once its event has been handled.
+	Notify func(Event)
+}
+
+// Event is a change to one lease.
+type Event struct {
+	Kind  EventKind
+	Lease *Lease
+	// At is when the library noticed the change.
+	At time.Time
+}
+
+// EventKind says what happened to a lease.
+type EventKind string
+
+// A lease's first event is Granted, and its last is Lost or Released.
+const (
+	Granted  EventKind = "granted"
+	Doubt    EventKind = "doubt"
+	Resumed  EventKind = "resumed"
+	Recalled EventKind = "recalled"
+	Lost     EventKind = "lost"
+	Released EventKind = "released"
+)
+
+// Mutation is one record's part of a batch.
+type Mutation struct {
+	Lease *Lease
+	Value []byte
+	// Delete removes the record and ends the lease.
+	Delete bool
+	// IfVersion, if set, refuses the whole batch unless the record is at this version.
+	IfVersion *uint64
+}
+
+// A WriteOption sets a condition on a put or delete.
+type WriteOption func(*Mutation)
+
+// IfVersion refuses the write with [ErrVersionMismatch] unless the record is at this version.
+func IfVersion(version uint64) WriteOption { return func(m *Mutation) { m.IfVersion = &version } }
+
+// An AcquireOption changes how a record is acquired.
+type AcquireOption func(*acquireSettings)
+
+type acquireSettings struct{ bundle string }
+
+// InBundle labels the record. Records of one home with the same label pass to the same heir.
+func InBundle(label string) AcquireOption { return func(a *acquireSettings) { a.bundle = label } }
+
+// Filter selects the records of a list.
+type Filter struct {
+	Prefix string
+	// Owner is "name" or "name@site".
+	Owner string
+	// Values asks for the records' values too.
+	Values bool
+}
+
+// Change is one step in the history of a home.
+type Change struct {
+	Kind ChangeKind
+	// Revision is where a later watch resumes.
+	Revision uint64
+	Record   Record
+}
+
+// ChangeKind says what happened to a record.
+type ChangeKind string
+
+// The kinds of change. OwnerChanged carries no value.
+const (
+	Written      ChangeKind = "put"
+	Deleted      ChangeKind = "delete"
+	OwnerChanged ChangeKind = "owner"
+)
