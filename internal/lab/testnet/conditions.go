@@ -1,0 +1,42 @@
+package testnet
+
+import (
+	"net/netip"
+	"time"
+)
+
+// conditions is all that the router is told. It gets the whole of it after every change.
+type conditions struct {
+	RoundTrips Matrix
+	Loss       float64
+	Jitter     time.Duration
+	faults
+}
+
+type faults struct {
+	Dark       [MaxRegions]bool
+	RegionCuts [MaxRegions]uint64 // Bit "to" of element "from".
+	Isolated   map[netip.Addr]bool
+	SiteCuts   map[netip.Addr]map[netip.Addr]bool // By source, then destination.
+}
+
+func noFaults() faults {
+	return faults{Isolated: map[netip.Addr]bool{}, SiteCuts: map[netip.Addr]map[netip.Addr]bool{}}
+}
+
+// endpoint is one end of a packet's path.
+type endpoint struct {
+	region int
+	addr   netip.Addr
+}
+
+// down says whether an endpoint is off the network. Packets on their way to it are lost too,
+// whereas those that it had already sent arrive.
+func (f *faults) down(e endpoint) bool { return f.Dark[e.region] || f.Isolated[e.addr] }
+
+// blocks says whether a packet is dropped as it sets out. Traffic inside a region reaches the
+// router only when a routing rule sent it there to be dropped.
+func (f *faults) blocks(from, to endpoint) bool {
+	return from.region == to.region || f.down(from) || f.down(to) ||
+		f.RegionCuts[from.region]&(1<<to.region) != 0 || f.SiteCuts[from.addr][to.addr]
+}

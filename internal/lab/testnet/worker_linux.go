@@ -1,0 +1,179 @@
+package testnet
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxReads bounds one round of reading, so that a flood cannot hold up packets that are due.
+	maxReads = 256
+	// flowSlots is the size of the table that keeps TCP in order under jitter. Connections that
+	// share a slot are kept in order together, which does no harm.
+	flowSlots = 4096
+)
+
+// worker carries all that one queue of one region sends.
+type worker struct {
+	region     int
+	devices    []int // This worker's queue in each region.
+	conditions *atomic.Pointer[conditions]
+
+	start          time.Time
+	flight         flight
+	lastDue        [][flowSlots]int64 // By destination region.
+	input, scratch [maxFrame]byte
+	stats          Stats
+
+	mu        sync.Mutex
+	published Stats
+}
+
+func newWorker(region int, devices []int, c *atomic.Pointer[conditions]) *worker {
+	return &worker{
+		region:     region,
+		devices:    devices,
+		conditions: c,
+		start:      time.Now(),
+		flight:     flight{due: map[int64][]parcel{}},
+		lastDue:    make([][flowSlots]int64, len(devices)),
+	}
+}
+
+func (w *worker) snapshot() Stats {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.published
+}
+
+func (w *worker) now() time.Duration { return time.Since(w.start) }
+
+func (w *worker) run() {
+	for {
+		reads := w.receive()
+		w.deliverDue()
+		w.mu.Lock()
+		w.published = w.stats
+		w.mu.Unlock()
+		if reads < maxReads {
+			w.wait(reads > 0)
+		}
+	}
+}
+
+// wait sleeps to the next tick while traffic flows, and otherwise until a packet comes or is due.
+// An interrupted sleep only starts the next round early.
+func (w *worker) wait(busy bool) {
+	if busy {
+		rest := unix.NsecToTimespec(int64(tick - w.now()%tick))
+		_ = unix.Nanosleep(&rest, nil)
+		return
+	}
+	var timeout *unix.Timespec
+	if due, ok := w.flight.earliest(); ok {
+		timeout = new(unix.NsecToTimespec(int64(max(time.Duration(due)*tick-w.now(), 0))))
+	}
+	_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(w.devices[w.region]), Events: unix.POLLIN}}, timeout, nil)
+}
+
+func (w *worker) receive() (reads int) {
+	for ; reads < maxReads; reads++ {
+		size, err := unix.Read(w.devices[w.region], w.input[:])
+		if errors.Is(err, unix.EAGAIN) {
+			break
+		}
+		if err != nil {
+			panic(fmt.Sprintf("testnet: read from region %d: %v", w.region, err))
+		}
+		if packet := frame(w.input[:size]); packet.isIPv4() {
+			w.route(packet)
+		}
+	}
+	return reads
+}
+
+func (w *worker) route(packet frame) {
+	c := w.conditions.Load()
+	to := endpoint{addr: packet.destination()}
+	var known bool
+	if to.region, known = regionOf(to.addr, len(w.devices)); !known {
+		return
+	}
+	packets := int(packet.onWire().Packets)
+	if c.blocks(endpoint{w.region, packet.source()}, to) {
+		w.stats.Cut += uint64(packets)
+		return
+	}
+	due := w.dueTick(c, packet, to.region)
+
+	// Each segment of a run takes its own chance of loss. Those between two losses go on together.
+	first := 0
+	for segment := 0; c.Loss > 0 && segment < packets; segment++ {
+		if rand.Float64() >= c.Loss {
+			continue
+		}
+		w.stats.Lost++
+		if first < segment {
+			w.launch(packet.copySegments(w.scratch[:], first, segment), to, due)
+		}
+		first = segment + 1
+	}
+	if first == 0 {
+		w.launch(packet, to, due)
+	} else if first < packets {
+		w.launch(packet.copySegments(w.scratch[:], first, packets), to, due)
+	}
+}
+
+func (w *worker) dueTick(c *conditions, packet frame, region int) int64 {
+	roundTrip := c.RoundTrips[w.region][region] + rand.N(c.Jitter+1)
+	// Rounding down makes up for the time that the packet waited to be read.
+	due := int64((w.now() + roundTrip/2) / tick)
+	if packet.isTCP() {
+		last := &w.lastDue[region][packet.flow()%flowSlots]
+		due = max(due, *last)
+		*last = due
+	}
+	return due
+}
+
+func (w *worker) launch(packet frame, to endpoint, due int64) {
+	if !w.flight.add(packet, to, due) {
+		w.stats.Overflow += packet.onWire().Packets
+	}
+}
+
+func (w *worker) deliverDue() {
+	now := int64(w.now() / tick)
+	for due, ok := w.flight.earliest(); ok && due <= now; due, ok = w.flight.earliest() {
+		w.flight.land(due, func(packet frame, to endpoint) { w.deliver(packet, to, due) })
+	}
+}
+
+func (w *worker) deliver(packet frame, to endpoint, due int64) {
+	size := packet.onWire()
+	if w.conditions.Load().down(to) {
+		w.stats.Cut += size.Packets
+		return
+	}
+	if _, err := unix.Write(w.devices[to.region], packet); err != nil {
+		w.stats.Overflow += size.Packets
+		return
+	}
+	if packet.isTCP() {
+		w.stats.TCP.add(size)
+	} else if packet.isUDP() {
+		w.stats.UDP.add(size)
+	}
+	late := w.now() - time.Duration(due)*tick
+	w.stats.MaxLate = max(w.stats.MaxLate, late)
+	if late > LateThreshold {
+		w.stats.Late += size.Packets
+	}
+}
