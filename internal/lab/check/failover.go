@@ -1,0 +1,173 @@
+package check
+
+import (
+	"time"
+
+	"example.com/kestrel/internal/lab/history"
+	"example.com/kestrel/internal/lab/tally"
+)
+
+// findFalseFailovers counts leases that ended although their owner neither gave them up nor was
+// touched by a fault.
+func (r *record) findFalseFailovers() {
+	for i, held := range r.leases {
+		end := held.loss
+		if i+1 < len(r.leases) {
+			end = firstEnded(end, r.leases[i+1].grant)
+		}
+		if end == nil || held.yield != nil && !r.before(end.End, held.yield.Start) || r.excused(held.grant, end) {
+			continue
+		}
+		r.summary.FalseFailovers++
+		r.summary.note(falseFailover, end.Record, held.grant, end)
+	}
+}
+
+// excuseAfterHealing lets an expiry that a fault caused reach its last records, and a controller
+// that returns learn of grants made to it while it was away.
+const excuseAfterHealing = 5 * time.Second
+
+func (r *record) excused(grant, end *history.Op) bool {
+	for _, fault := range r.faults {
+		named := fault.silenced[grant.Controller] || fault.excused[grant.Controller]
+		if named && !r.before(end.End, fault.At) && grant.End < fault.Healed.Add(excuseAfterHealing) {
+			return true
+		}
+	}
+	return false
+}
+
+// measureFailovers checks the first half of promise 3, and measures the gaps.
+func (r *record) measureFailovers() {
+	for _, fault := range r.faults {
+		owner := r.ownerAt(fault.At)
+		if owner < 0 || !fault.silenced[r.leases[owner].grant.Controller] {
+			continue
+		}
+		var grant, write *history.Op
+		for _, later := range r.leases[owner+1:] {
+			if !fault.silenced[later.grant.Controller] {
+				grant, write = firstEnded(grant, later.grant), firstEnded(write, later.firstWrite)
+			}
+		}
+		// A handoff or delete in flight may have ended the lease before the fault could.
+		if yield := r.leases[owner].yield; yield != nil && (yield.Start < fault.At || yield.Outcome == history.OK) {
+			continue
+		}
+		r.summary.RecordsAffected++
+		r.summary.GrantGap.Add(since(fault.At, grant))
+		r.summary.WriteGap.Add(since(fault.At, write))
+		if grant != nil {
+			r.summary.RecordsMoved++
+			r.summary.slice(grant.End).Granted++
+		}
+		if write != nil {
+			r.summary.FirstWrite.Add(write.End.Sub(write.Start))
+			r.summary.slice(write.End).Recovered++
+		}
+		if min(since(fault.At, grant), fault.Healed.Sub(fault.At)) > Deadline+r.run.ClockError {
+			r.violate(SlowFailover, r.leases[owner].grant, grant)
+		}
+	}
+}
+
+// ownerAt is the index of the newest lease that had been delivered by then, or -1.
+func (r *record) ownerAt(t history.Time) int {
+	owner := len(r.leases) - 1
+	for owner >= 0 && r.leases[owner].grant.End > t {
+		owner--
+	}
+	return owner
+}
+
+func since(t history.Time, op *history.Op) time.Duration {
+	if op == nil {
+		return tally.Never
+	}
+	return op.End.Sub(t)
+}
+
+// measureHandoffs measures planned moves, from the release to the next owner's first write.
+func (r *record) measureHandoffs() {
+	for i, held := range r.leases {
+		if held.yield == nil || held.yield.Kind != history.Release || held.yield.Outcome != history.OK {
+			continue
+		}
+		var write *history.Op
+		for _, later := range r.leases[i+1:] {
+			write = firstEnded(write, later.firstWrite)
+		}
+		r.summary.HandoffGap.Add(since(held.yield.Start, write))
+	}
+}
+
+// measureTraffic measures the steady traffic of controllers that no fault silenced.
+func (r *record) measureTraffic() {
+	var (
+		stall    time.Duration
+		waiting  history.Time // When the oldest write that has failed since the last success was due.
+		calmEnds = r.run.calmUntil()
+	)
+	for _, op := range r.ops {
+		if op.Is(history.Probe) {
+			r.summary.Probes[op.Outcome.String()]++
+		}
+		if op.Kind == history.Doubt && !r.silenced(op) {
+			r.summary.Doubts++
+		}
+		if !op.Is(history.Steady) {
+			continue
+		}
+		latency := op.End.Sub(op.Due)
+		if op.Kind != history.Write {
+			r.summary.other(op, latency)
+			continue
+		}
+		if op.Outcome == history.OK && op.Due >= r.run.Start && op.Due < calmEnds {
+			r.summary.CalmWrites.Add(latency)
+		}
+		if r.silenced(op) {
+			continue
+		}
+		if waiting == 0 {
+			waiting = op.Due
+		}
+		if op.End >= calmEnds && op.Fence == r.fenceAt(calmEnds) {
+			stall = max(stall, op.End.Sub(waiting))
+		}
+		if op.Outcome == history.OK {
+			waiting = 0
+			r.summary.slice(op.Due).Writes.Add(latency.Round(time.Millisecond))
+		} else {
+			r.summary.WritesFailed++
+		}
+	}
+	if stall > 0 && len(r.faults) > 0 {
+		r.summary.Stall.Add(stall)
+	}
+}
+
+// fenceAt is the fence of the lease at t, or zero if there was none or a fault silences its owner.
+func (r *record) fenceAt(t history.Time) uint64 {
+	owner := r.ownerAt(t)
+	if owner < 0 {
+		return 0
+	}
+	grant := r.leases[owner].grant
+	for _, fault := range r.faults {
+		if fault.silenced[grant.Controller] {
+			return 0
+		}
+	}
+	return grant.Fence
+}
+
+// silenced reports whether a fault silenced the operation's controller before the operation ended.
+func (r *record) silenced(op *history.Op) bool {
+	for _, fault := range r.faults {
+		if fault.silenced[op.Controller] && !r.before(op.End, fault.At) {
+			return true
+		}
+	}
+	return false
+}
