@@ -27,6 +27,8 @@ type Config struct {
 	Site      string `yaml:"site"`
 	// Topology is the path of the topology file that the node starts from.
 	Topology string `yaml:"topology"`
+	// Founding is the path of the maps that the cluster was founded with. A site that joins later has none.
+	Founding string `yaml:"founding,omitempty"`
 	DataDir  string `yaml:"data_dir"`
 	// MarkDir must outlive the process but not the machine's boot: replicas keep there the marks
 	// that prove their disk current.
@@ -104,6 +106,9 @@ func (c *Config) complete(base string) error {
 		if !filepath.IsAbs(*field.path) {
 			*field.path = filepath.Join(base, *field.path)
 		}
+	}
+	if c.Founding != "" && !filepath.IsAbs(c.Founding) {
+		c.Founding = filepath.Join(base, c.Founding)
 	}
 	if within, err := filepath.Rel(c.DataDir, c.MarkDir); err == nil && filepath.IsLocal(within) {
 		return errors.New("mark_dir is inside data_dir: a restored disk would bring its old marks along and pass for current")

@@ -39,6 +39,7 @@ type fileSite struct {
 	Addr     string `yaml:"addr"`
 	PeerAddr string `yaml:"peer_addr"`
 	HTTPAddr string `yaml:"http_addr"`
+	Weight   uint32 `yaml:"weight,omitempty"`
 }
 
 // Load reads and validates a topology file.
@@ -87,6 +88,7 @@ func (r fileRegion) expand() Region {
 		}
 		region.Sites[i] = Site{
 			Name: site.Name, Region: r.Name, Addr: site.Addr, PeerAddr: site.PeerAddr, HTTPAddr: site.HTTPAddr,
+			Weight: site.Weight,
 		}
 	}
 	return region
@@ -113,6 +115,7 @@ func (t *Topology) Marshal() ([]byte, error) {
 		for _, site := range region.Sites {
 			out.Sites = append(out.Sites, fileSite{
 				Name: site.Name, Addr: site.Addr, PeerAddr: site.PeerAddr, HTTPAddr: site.HTTPAddr,
+				Weight: site.Weight,
 			})
 		}
 		f.Regions = append(f.Regions, out)

@@ -12,6 +12,8 @@ type Site struct {
 	Region string
 	// Addr serves the client API, PeerAddr other nodes (TCP and UDP), HTTPAddr metrics and JSON.
 	Addr, PeerAddr, HTTPAddr string
+	// Weight is the expected load of the site's home, relative to other sites. Zero counts as one.
+	Weight uint32
 }
 
 // Region is a set of sites that can fail together.
