@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// tick is the router's resolution. A busy worker wakes once a tick, not once a packet.
-	tick = 250 * time.Microsecond
+	tick = time.Millisecond
 
 	blockBytes = 1 << 20
 	// maxBlocks bounds what one worker holds in flight. Beyond it packets count as Overflow.

@@ -133,9 +133,9 @@ func (w *worker) route(packet frame) {
 
 func (w *worker) dueTick(c *conditions, packet frame, region int) int64 {
 	roundTrip := c.RoundTrips[w.region][region] + rand.N(c.Jitter+1)
-	// Rounding down makes up for the time that the packet waited to be read.
+	// The packet waited up to a tick to be read, and rounding down takes up to a tick off.
 	due := int64((w.now() + roundTrip/2) / tick)
-	if packet.isTCP() {
+	if c.Jitter > 0 && packet.isTCP() {
 		last := &w.lastDue[region][packet.flow()%flowSlots]
 		due = max(due, *last)
 		*last = due
