@@ -14,6 +14,7 @@ import (
 
 	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/datadir"
+	"example.com/kestrel/internal/route"
 	"example.com/kestrel/internal/topology"
 	"example.com/kestrel/internal/transport"
 )
@@ -22,6 +23,7 @@ import (
 // and checks, and must not wait for other nodes. No port accepts until all have started.
 var parts = []func(*Node) error{
 	(*Node).startHealth,
+	(*Node).startRoutes,
 
 	// Replicas.
 
@@ -45,6 +47,8 @@ type Node struct {
 	HTTP    *http.ServeMux
 
 	// What a part offers to the parts after it.
+	Routes *route.Table
+	Caller *route.Caller
 
 	lifecycle
 	ports    ports

@@ -1,0 +1,221 @@
+package route
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/transport"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// lateAfter, on top of the round trip to the replica, is when an answer is late enough to ask
+	// who is alive. It covers a quorum's round trip.
+	lateAfter = 300 * time.Millisecond
+	// resendAfter is when a request is taken for lost though its replica answers pings, as happens
+	// when a connection breaks. It doubles with each attempt that is still open.
+	resendAfter     = 1500 * time.Millisecond
+	resendBulkAfter = 10 * time.Second
+	// nudgeAfter is how long a live replica may take over news that is known to exist.
+	nudgeAfter = 300 * time.Millisecond
+	// busyFor is how long an overloaded group is tried before the request is refused.
+	busyFor = time.Second
+)
+
+// attempt is one copy of a request on its way to one replica.
+type attempt struct {
+	id    uint64
+	call  *call
+	voter *voter
+	// term is the group's as known when the attempt left, or zero if it was not known.
+	term             uint64
+	lateAt, resendAt time.Time
+}
+
+// call is a request that is repeated until one of its attempts is answered.
+type call struct {
+	group    *groupState
+	request  *wire.Request
+	lane     transport.Lane
+	deadline time.Time
+	// only, if set, is the one site that may answer.
+	only string
+	// finish runs once, under the caller's lock.
+	finish func(k *call, site string, reply *wire.Reply, err error)
+
+	// open holds the unanswered attempts. The newest is current unless a later one was turned down.
+	open    []*attempt
+	current *attempt
+	// undecided says that a replica answered UNKNOWN.
+	undecided            bool
+	busySince, notBefore time.Time
+	finished             bool
+}
+
+// ambiguous reports whether an attempt other than those answered OK may take effect.
+func (k *call) ambiguous() bool {
+	return (len(k.request.Command) > 0 || k.request.Wish != nil) && (k.undecided || len(k.open) > 0)
+}
+
+// penalty ranks voters for the next attempt: untried ones first, and direct ones before detours.
+func (k *call) penalty(v *voter) int {
+	penalty := 0
+	if v.via != "" {
+		penalty++
+	}
+	for _, a := range k.open {
+		if a.voter == v {
+			penalty += 2
+		}
+	}
+	return penalty
+}
+
+func (c *Caller) start(k *call, now time.Time) {
+	k.group.calls = append(k.group.calls, k)
+	c.advance(k, now)
+}
+
+func (c *Caller) end(k *call, site string, reply *wire.Reply, err error) {
+	if k.finished {
+		return
+	}
+	k.finished = true
+	for _, a := range k.open {
+		delete(c.attempts, a.id)
+	}
+	if i := slices.Index(k.group.calls, k); i >= 0 {
+		k.group.calls = slices.Delete(k.group.calls, i, i+1)
+	}
+	k.finish(k, site, reply, err)
+}
+
+func (c *Caller) giveUp(k *call, reason string) {
+	c.end(k, "", nil, failure(k.ambiguous(), "%s %s", k.group.id, reason))
+}
+
+// review looks again at every call to a group.
+func (c *Caller) review(g *groupState, now time.Time) {
+	for _, k := range slices.Clone(g.calls) {
+		c.advance(k, now)
+	}
+}
+
+// advance does what is due for a call, and sets the timer for what comes next.
+func (c *Caller) advance(k *call, now time.Time) {
+	switch {
+	case k.finished:
+		return
+	case c.closed:
+		c.giveUp(k, "had not answered when the node stopped")
+		return
+	case !now.Before(k.deadline):
+		c.giveUp(k, "has no reachable majority, or did not answer in time")
+		return
+	case now.Before(k.notBefore):
+		c.wake(k.notBefore, now)
+		return
+	}
+	g, stuck := k.group, false
+	if k.current == nil || c.hopeless(k.current, now) {
+		stuck = !c.dispatch(k, now)
+	}
+	if stuck || !now.Before(k.current.lateAt) {
+		c.probe(g, stuck, now)
+	} else {
+		c.wake(k.current.lateAt, now)
+	}
+	c.wake(k.deadline, now)
+}
+
+// hopeless reports whether an attempt is no longer worth waiting for.
+func (c *Caller) hopeless(a *attempt, now time.Time) bool {
+	g := a.call.group
+	if !now.Before(a.resendAt) {
+		return true
+	}
+	if a.call.only != "" {
+		return false
+	}
+	deposed := a.term != 0 && a.term != g.term && a.voter.site != g.leader && !a.call.request.Stale
+	return deposed || a.voter.silent(now)
+}
+
+// dispatch makes a new attempt if some replica is of use.
+func (c *Caller) dispatch(k *call, now time.Time) bool {
+	g := k.group
+	v := c.pick(k, now)
+	if k.only != "" {
+		v = g.voter(k.only)
+	}
+	if v == nil {
+		return false
+	}
+	c.recheck(g, now)
+	a := &attempt{id: c.newID(), call: k, voter: v}
+	k.request.Id = a.id
+	if !c.send(g, v.site, v.via, k.lane, k.request) {
+		v.restUntil = now.Add(restTime)
+		return false
+	}
+	if g.fresh(now) {
+		a.term = g.term
+	}
+	patience := resendAfter
+	if k.lane == transport.LaneBulk {
+		patience = resendBulkAfter
+	}
+	due := now.Add(v.roundTrip + time.Duration(k.request.WaitMs)*time.Millisecond)
+	a.lateAt, a.resendAt = due.Add(lateAfter), due.Add(patience<<min(len(k.open), 2))
+	c.attempts[a.id] = a
+	k.open, k.current = append(k.open, a), a
+	return true
+}
+
+func (c *Caller) answered(a *attempt, reply *wire.Reply, now time.Time) {
+	k := a.call
+	k.open = slices.DeleteFunc(k.open, func(other *attempt) bool { return other == a })
+	switch reply.Outcome {
+	case wire.Reply_OK:
+		c.end(k, a.voter.site, reply, nil)
+		return
+	case wire.Reply_INVALID:
+		// Every attempt holds the same request, so none of them applies.
+		c.end(k, "", nil, fmt.Errorf("%w: %s", ErrInvalid, reply.Body))
+		return
+	case wire.Reply_UNAVAILABLE, wire.Reply_NO_REPLICA:
+		if k.only != "" {
+			c.giveUp(k, "is no longer served by "+k.only)
+			return
+		}
+	case wire.Reply_BUSY:
+		if k.busySince.IsZero() {
+			k.busySince = now
+		}
+		if now.Sub(k.busySince) >= busyFor && !k.ambiguous() {
+			c.giveUp(k, "is overloaded")
+			return
+		}
+		k.notBefore = now.Add(restTime + now.Sub(k.busySince)/2)
+	default:
+		k.undecided = true
+		a.voter.restUntil = now.Add(sweepGrain)
+	}
+	if k.current == a {
+		k.current = nil
+	}
+	c.advance(k, now)
+}
+
+// nudge stops a parked query from waiting out its time at a replica that lags or is dead.
+func (c *Caller) nudge(k *call, now time.Time) {
+	a := k.current
+	if k.finished || a == nil {
+		return
+	}
+	if late := now.Add(a.voter.roundTrip + restTime); late.Before(a.lateAt) {
+		a.lateAt, a.resendAt = late, late.Add(nudgeAfter<<min(len(k.open)-1, 4))
+		c.wake(late, now)
+	}
+}

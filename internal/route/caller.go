@@ -1,0 +1,174 @@
+package route
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"example.com/kestrel/internal/group"
+	"example.com/kestrel/internal/topology"
+	"example.com/kestrel/internal/transport"
+	"example.com/kestrel/internal/wire"
+)
+
+// sweepGrain is the least time between two looks at everything that waits.
+const sweepGrain = 20 * time.Millisecond
+
+// Config is what a Caller needs from its node.
+type Config struct {
+	Site     string
+	Network  transport.Network
+	Topology func() *topology.Topology
+	Table    *Table
+}
+
+// Caller sends requests to groups. It has one timer, and no goroutine while its table suffices.
+// It is safe for concurrent use. Callbacks run on the transport's goroutines and must not block.
+type Caller struct {
+	config  Config
+	ctx     context.Context
+	stop    context.CancelFunc
+	lookups sync.WaitGroup
+
+	mu       sync.Mutex
+	closed   bool
+	nextID   uint64
+	groups   map[group.ID]*groupState
+	attempts map[uint64]*attempt
+	relayed  map[uint64]relayed
+	backlog
+	timer  *time.Timer
+	wakeAt time.Time
+	// after holds the callbacks to run once the lock is released.
+	after []func()
+}
+
+// NewCaller starts to handle the node's KindReply and KindForward messages.
+func NewCaller(config Config) *Caller {
+	c := &Caller{
+		config: config,
+		// A reply to the node's previous run must match no request of this one.
+		nextID:   rand.Uint64()>>1 + probeID,
+		groups:   map[group.ID]*groupState{},
+		attempts: map[uint64]*attempt{},
+		relayed:  map[uint64]relayed{},
+		backlog:  backlog{behind: map[string]int{}, resolving: map[string][]*Operation{}},
+	}
+	c.ctx, c.stop = context.WithCancel(context.Background())
+	config.Network.Handle(transport.KindReply, c.handleReply)
+	config.Network.Handle(transport.KindForward, c.handleForward)
+	return c
+}
+
+// Table is the table that the caller routes by.
+func (c *Caller) Table() *Table { return c.config.Table }
+
+// Close fails everything that waits.
+func (c *Caller) Close() {
+	c.stop()
+	c.mu.Lock()
+	c.closed = true
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	c.sweepLocked(time.Now())
+	c.unlock()
+	c.lookups.Wait()
+}
+
+// Leader is the site that last was said to lead a group, or empty.
+func (c *Caller) Leader(id group.ID) string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if g := c.groups[id]; g != nil {
+		return g.leader
+	}
+	return ""
+}
+
+func (c *Caller) unlock() {
+	callbacks := c.after
+	c.after = nil
+	c.mu.Unlock()
+	for _, callback := range callbacks {
+		callback()
+	}
+}
+
+func (c *Caller) newID() uint64 {
+	c.nextID++
+	return c.nextID
+}
+
+// wake makes sure of a sweep no later than about the given time.
+func (c *Caller) wake(at, now time.Time) {
+	if soonest := now.Add(sweepGrain); at.Before(soonest) {
+		at = soonest
+	}
+	if c.closed || !c.wakeAt.IsZero() && !at.Before(c.wakeAt) {
+		return
+	}
+	c.wakeAt = at
+	if c.timer == nil {
+		c.timer = time.AfterFunc(at.Sub(now), c.sweep)
+	} else {
+		c.timer.Reset(at.Sub(now))
+	}
+}
+
+func (c *Caller) sweep() {
+	c.mu.Lock()
+	defer c.unlock()
+	c.wakeAt = time.Time{}
+	c.sweepLocked(time.Now())
+}
+
+func (c *Caller) sweepLocked(now time.Time) {
+	for _, g := range c.groups {
+		c.review(g, now)
+	}
+	c.sweepOperations(now)
+}
+
+func (c *Caller) handleReply(from string, payload []byte) {
+	reply := &wire.Reply{}
+	if reply.UnmarshalVT(payload) != nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.unlock()
+	if !c.relayReply(from, reply) {
+		c.receive(from, "", reply, time.Now())
+	}
+}
+
+// receive takes a reply from a site, which came through a neighbour if via is set.
+func (c *Caller) receive(site, via string, reply *wire.Reply, now time.Time) {
+	g := c.groups[group.ID(reply.Group)]
+	if g == nil {
+		return
+	}
+	c.config.Table.Learn(g.id, reply.Voters, reply.MembersIndex)
+	news := c.observe(g, site, via, reply, now)
+	if a := c.attempts[reply.Id]; a != nil && a.voter.site == site && a.call.group == g {
+		delete(c.attempts, reply.Id)
+		c.answered(a, reply, now)
+	}
+	if news {
+		c.review(g, now)
+	}
+	c.flush(g, now)
+}
+
+// lookUp runs a resolver's call apart from the lock.
+func (c *Caller) lookUp(resolve func(context.Context, Resolver)) {
+	if c.closed {
+		return
+	}
+	c.lookups.Go(func() {
+		ctx, cancel := context.WithTimeout(c.ctx, resolveTimeout)
+		defer cancel()
+		resolve(ctx, c.config.Table.currentResolver())
+	})
+}

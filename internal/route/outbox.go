@@ -1,0 +1,161 @@
+package route
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/transport"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// An operation is sent at once unless this much is in flight to its cell. Otherwise it shares
+	// the next command with whatever else has come by then.
+	windowCommands = 64
+	windowBytes    = 8 << 20
+	// A command holds no more than this, unless it is a single operation.
+	commandBytes      = 512 << 10
+	commandOperations = 1024
+	commandAcquires   = 12
+	// earlyFor is how long a write waits for an earlier one that has not reached the cell.
+	earlyFor = 3 * time.Second
+)
+
+// outbox is the operations that are queued for one cell, and the size of those in flight to it.
+type outbox struct {
+	queue           []*Operation // In order of submission.
+	commands, bytes int
+}
+
+func (o *outbox) enqueue(op *Operation) {
+	at, _ := slices.BinarySearchFunc(o.queue, op, bySubmission)
+	o.queue = slices.Insert(o.queue, at, op)
+}
+
+// take removes the next command's worth of operations.
+func (o *outbox) take() (batch []*Operation, size int) {
+	count, acquires := 0, 0
+	for _, op := range o.queue {
+		if op.Body.GetAcquire() != nil {
+			acquires++
+		}
+		if count == commandOperations || acquires > commandAcquires || count > 0 && size+op.size > commandBytes {
+			break
+		}
+		count++
+		size += op.size
+	}
+	batch = slices.Clone(o.queue[:count])
+	clear(o.queue[:count])
+	o.queue = o.queue[count:]
+	return batch, size
+}
+
+// flush sends as much of a cell's queue as the window allows.
+func (c *Caller) flush(g *groupState, now time.Time) {
+	for len(g.queue) > 0 && !c.closed {
+		if !g.fresh(now) {
+			// Operations need a recent log index. The ping that brings one also finds the leader,
+			// so that nothing ambiguous is sent to a cell that has none.
+			c.refreshVoters(g)
+			c.probe(g, !slices.ContainsFunc(g.voters, func(v *voter) bool { return v.usable(now) }), now)
+			return
+		}
+		if g.commands >= windowCommands || g.bytes >= windowBytes {
+			c.wake(now.Add(lateAfter), now)
+			return
+		}
+		c.sendCommand(g, now)
+	}
+}
+
+func (c *Caller) sendCommand(g *groupState, now time.Time) {
+	batch, size := g.take()
+	command := &wire.Command{Operations: make([]*wire.Operation, len(batch))}
+	deadline := batch[0].Deadline
+	for i, op := range batch {
+		if !op.ambiguous {
+			op.Body.Since = g.applied
+		}
+		command.Operations[i] = op.Body
+		if op.Deadline.Before(deadline) {
+			deadline = op.Deadline
+		}
+	}
+	g.commands++
+	g.bytes += size
+	k := &call{group: g, request: &wire.Request{Command: marshal(command)}, lane: transport.LaneRequest, deadline: deadline}
+	k.finish = func(k *call, _ string, reply *wire.Reply, err error) {
+		g.commands--
+		g.bytes -= size
+		c.settle(k, batch, reply, err)
+	}
+	c.start(k, now)
+}
+
+// settle ends each operation of a command, or arranges its next attempt.
+func (c *Caller) settle(k *call, batch []*Operation, reply *wire.Reply, err error) {
+	now := time.Now()
+	results, ambiguous := &wire.Results{}, k.ambiguous()
+	if err == nil && (results.UnmarshalVT(reply.Body) != nil || len(results.Results) != len(batch)) {
+		ambiguous, err = true, failure(true, "%s sent malformed results", k.group.id)
+	}
+	var again []*Operation
+	for i, op := range batch {
+		op.ambiguous = op.ambiguous || ambiguous
+		switch {
+		case err == nil:
+			if !c.conclude(op, results.Results[i], now) {
+				again = append(again, op)
+			}
+		case !now.Before(k.deadline):
+			// The command ended at the earliest deadline of its operations.
+			again = append(again, op)
+		case op.uncertain() && !errors.Is(err, ErrUnknown):
+			c.fail(op, "an earlier attempt was not answered, and the last was "+err.Error())
+		default:
+			c.complete(op, nil, err)
+		}
+	}
+	c.route(again, now)
+}
+
+// conclude acts on a cell's result, and reports whether the operation has ended.
+func (c *Caller) conclude(op *Operation, result *wire.Result, now time.Time) bool {
+	switch {
+	case result.Code == wire.Code_TOO_OLD:
+		if op.ambiguous && !op.abandonAttempts() {
+			c.fail(op, "the cell no longer remembers whether an earlier attempt applied")
+			return true
+		}
+	case result.Code == wire.Code_EARLY:
+		if op.earlySince.IsZero() {
+			op.earlySince = now
+		}
+		if now.Sub(op.earlySince) > earlyFor {
+			c.fail(op, "the write that must come first has not applied")
+			return true
+		}
+		op.notBefore = now.Add(sweepGrain + now.Sub(op.earlySince)/8)
+	case result.Code == wire.Code_WRONG_CELL && op.Home != "":
+		if phase := result.Home.GetPhase(); phase == wire.HomeState_MOVED || phase == wire.HomeState_REFUSED {
+			// The cell had no receipt, and will turn away any attempt that is still on its way.
+			op.ambiguous = false
+		}
+		op.notBefore = now.Add(op.search.miss(c.config.Table, result.Home))
+	default:
+		if lead := op.search.lead; lead != nil && lead.Target == uint64(op.cell) {
+			op.search.found(c.config.Table)
+		}
+		c.complete(op, result, nil)
+		return true
+	}
+	if !op.lagging {
+		op.lagging = true
+		for _, m := range op.Body.GetWrite().GetMutations() {
+			c.behind[m.Key]++
+		}
+	}
+	return false
+}
