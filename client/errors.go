@@ -6,6 +6,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"example.com/kestrel/api/kestrelv1"
 )
 
 // Every error of a call matches exactly one of these under [errors.Is]. All but ErrUnknown say that
@@ -49,19 +51,58 @@ var (
 	ErrReleased = errors.New("the lease is released")
 )
 
-var errClientClosed = failf(ErrClosed, "the client is closed")
+var (
+	errClientClosed = failf(ErrClosed, "the client is closed")
+	// errNowFenced is an unknown outcome under a fence that has since been replaced.
+	errNowFenced = fmt.Errorf("%w, and the lease is over", ErrUnknown)
+	// errNoSession is a node's refusal to serve a session until it is opened there again.
+	errNoSession = fmt.Errorf("%w: no session", ErrRefused)
+)
 
 func failf(kind error, format string, args ...any) error {
 	return fmt.Errorf("%w: %s", kind, fmt.Sprintf(format, args...))
 }
 
-// ReadError turns the error of a gRPC call that changes nothing into one of this package's.
-func ReadError(err error) error {
+var failureKinds = map[kestrelv1.Failure_Reason]error{
+	kestrelv1.Failure_FENCED:           ErrFenced,
+	kestrelv1.Failure_HELD:             ErrHeld,
+	kestrelv1.Failure_REFUSED:          ErrRefused,
+	kestrelv1.Failure_NOT_FOUND:        ErrNotFound,
+	kestrelv1.Failure_INVALID:          ErrInvalid,
+	kestrelv1.Failure_VERSION_MISMATCH: ErrVersionMismatch,
+	kestrelv1.Failure_DENIED:           ErrDenied,
+	kestrelv1.Failure_NO_SESSION:       errNoSession,
+	kestrelv1.Failure_COMPACTED:        ErrCompacted,
+}
+
+func failureError(failure *kestrelv1.Failure) error {
+	kind := failureKinds[failure.Reason]
+	switch {
+	case kind != nil:
+	case failure.Fenced:
+		kind = errNowFenced
+	default:
+		kind = ErrUnknown
+	}
+	return failf(kind, "%s", failure.Message)
+}
+
+// callError turns the error of a gRPC call into one of this package's. It is of the fallback kind
+// unless it shows that the node turned the call down.
+func callError(err, fallback error) error {
 	s, ok := status.FromError(err)
 	if err == nil || !ok {
 		return err
 	}
-	kind := ErrRefused
+	for _, detail := range s.Details() {
+		if failure, ok := detail.(*kestrelv1.Failure); ok {
+			if failure.Reason == kestrelv1.Failure_UNKNOWN && !errors.Is(fallback, ErrUnknown) {
+				return failf(fallback, "%s", failure.Message)
+			}
+			return failureError(failure)
+		}
+	}
+	kind := fallback
 	switch s.Code() {
 	case codes.InvalidArgument:
 		kind = ErrInvalid
@@ -69,8 +110,15 @@ func ReadError(err error) error {
 		kind = ErrNotFound
 	case codes.PermissionDenied, codes.Unauthenticated:
 		kind = ErrDenied
-	case codes.OutOfRange:
-		kind = ErrCompacted
 	}
 	return failf(kind, "%s", s.Message())
+}
+
+// ReadError turns the error of a call on [Client.Conn] that changes nothing into one of this package's.
+func ReadError(err error) error { return callError(err, ErrRefused) }
+
+// transient reports whether a gRPC call failed because of its node, so that another try may work.
+func transient(err error) bool {
+	code := status.Code(err)
+	return code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled || errors.Is(ReadError(err), errNoSession)
 }

@@ -63,7 +63,8 @@ type Event struct {
 // EventKind says what happened to a lease.
 type EventKind string
 
-// A lease's first event is Granted, and its last is Lost or Released.
+// A lease's first event is Granted, and its last is Lost or Released. Only if the cell refuses a
+// handoff or a delete does the lease come back after Released, with Resumed.
 const (
 	Granted  EventKind = "granted"
 	Doubt    EventKind = "doubt"
@@ -117,8 +118,9 @@ type Change struct {
 // ChangeKind says what happened to a record.
 type ChangeKind string
 
-// The kinds of change. OwnerChanged carries no value.
+// The kinds of change. Started carries no record, and OwnerChanged no value.
 const (
+	Started      ChangeKind = "started"
 	Written      ChangeKind = "put"
 	Deleted      ChangeKind = "delete"
 	OwnerChanged ChangeKind = "owner"

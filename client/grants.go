@@ -1,0 +1,131 @@
+package client
+
+import (
+	"strings"
+
+	"example.com/kestrel/api/kestrelv1"
+)
+
+// applyEvents applies the next part of one cell's stream.
+func (s *Session) applyEvents(response *kestrelv1.EventsResponse) {
+	a := s.attachment(response.Cursor.GetCell(), response.Cursor.GetAttachment())
+	if a == nil {
+		return
+	}
+	for _, event := range response.Events {
+		switch event.Kind {
+		case kestrelv1.SessionEvent_GRANTED:
+			s.granted(a, event.Grant)
+		case kestrelv1.SessionEvent_REVOKED:
+			s.revoked(event.Grant.GetKey(), Fence(event.Grant.GetFence()))
+		case kestrelv1.SessionEvent_MOVING:
+			s.homeMoving(a, event.Home)
+		case kestrelv1.SessionEvent_MOVED:
+			s.homeMoved(a, event.Home, event.Requeue)
+		}
+	}
+	a.advance(response.Cursor.Position)
+}
+
+// granted takes a grant from the stream or from the answer to an acquire.
+func (s *Session) granted(a *attachment, grant *kestrelv1.Grant) {
+	fence := Fence(grant.GetFence())
+	if l := s.leases[grant.GetKey()]; l != nil && l.fence >= fence {
+		if l.fence == fence {
+			l.join(a.lifeline)
+			if grant.Recalled {
+				l.recall()
+			}
+		}
+		return
+	} else if l != nil {
+		l.drop()
+	}
+
+	c := s.claims[grant.GetKey()]
+	asked := c != nil && c.awaits(grant.GetRequestId())
+	// An unknown lease that comes as recalled or repeated may be one that was just released or lost,
+	// so it must never be believed.
+	pushed := grant.GetRequestId() == 0 && !grant.GetRecalled() && !grant.GetRepeated()
+	if s.closing || !asked && !pushed {
+		s.discard(grant.GetKey(), fence)
+		return
+	}
+	l := &Lease{session: s, key: grant.Key, bundle: grant.Bundle, fence: fence, pushed: pushed, value: grant.Value, version: grant.Version}
+	s.leases[l.key] = l
+	if asked {
+		c.leaveQueue()
+		c.lease, l.claim = l, c
+	} else {
+		s.emit(Granted, l)
+		if c != nil && c.line != nil {
+			c.restart()
+		}
+	}
+	l.join(a.lifeline)
+	if grant.Recalled {
+		l.recall()
+	}
+}
+
+func (s *Session) revoked(key string, fence Fence) {
+	if l := s.leases[key]; l != nil && l.fence == fence {
+		l.drop()
+	} else if c := s.claims[key]; c != nil && c.unanswered() {
+		c.revoked = max(c.revoked, fence)
+	}
+}
+
+// homeMoving takes a home's leases off a cell's lifeline, whose confirmations no longer cover them.
+func (s *Session) homeMoving(a *attachment, home string) {
+	line := s.moving[home]
+	if line == nil {
+		line = newLifeline(s)
+		s.moving[home] = line
+	}
+	if len(line.leases) == 0 {
+		line.deadline = a.deadline
+	}
+	line.shorten(a.deadline)
+	prefix := home + "/"
+	for l := range a.leases {
+		if strings.HasPrefix(l.key, prefix) {
+			l.join(line)
+		}
+	}
+	for key, c := range s.claims {
+		switch {
+		case !strings.HasPrefix(key, prefix):
+		case c.line == a.lifeline:
+			c.queueOn(line)
+		case c.unanswered():
+			// Its answer may come from before the freeze, and would then join the wrong lifeline.
+			c.overtaken = true
+		}
+	}
+}
+
+// homeMoved settles what did not come along to the cell that now serves a home.
+func (s *Session) homeMoved(a *attachment, home string, requeue bool) {
+	line := s.moving[home]
+	if line == nil {
+		return
+	}
+	delete(s.moving, home)
+	for l := range line.leases {
+		s.discard(l.key, l.fence)
+	}
+	if !requeue {
+		for c := range line.queued {
+			c.queueOn(a.lifeline)
+		}
+	}
+	line.cut()
+}
+
+// discard releases a grant that the controller does not hold, in case the cell thinks that it does.
+func (s *Session) discard(key string, fence Fence) {
+	if !s.closing {
+		go s.insist(releaseOperation(&kestrelv1.ReleaseRequest{Key: key, Fence: uint64(fence), ToPool: true}))
+	}
+}

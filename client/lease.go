@@ -1,0 +1,254 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// Lease is a session's ownership of one record under one fence.
+type Lease struct {
+	session     *Session
+	key, bundle string
+	fence       Fence
+	pushed      bool
+
+	// The rest is guarded by the session's lock.
+
+	// line is nil once the cell is known to have ended the lease.
+	line *lifeline
+	// claim is the acquire that waits for the lease, which until then is hidden from the controller.
+	claim *claim
+	// ended is ErrLost or ErrReleased once the controller may no longer write.
+	ended error
+	// doubted is whether the controller was last told of doubt.
+	doubted                bool
+	recalled, recallUnseen bool
+	// working is whether Work runs, and worked whether it has started since the last interruption.
+	working, worked bool
+	ctx             *leaseContext
+
+	value    []byte
+	version  uint64
+	sequence uint64
+	// writes holds the unfinished writes in order.
+	writes []*write
+	// whenIdle runs once there are no unfinished writes.
+	whenIdle func()
+	// dropped, if anyone waits for it, is closed when the session forgets the lease.
+	dropped chan struct{}
+}
+
+// Key names the record.
+func (l *Lease) Key() string { return l.key }
+
+// Fence is the grant's number. Give it to whatever the controller commands outside Kestrel.
+func (l *Lease) Fence() Fence { return l.fence }
+
+// Bundle is the record's label, or empty.
+func (l *Lease) Bundle() string { return l.bundle }
+
+// Pushed reports whether the record was inherited or handed over, rather than acquired.
+func (l *Lease) Pushed() bool { return l.pushed }
+
+// Value returns the record as it was granted, or as the lease's last acknowledged write left it.
+// The caller must not change the bytes.
+func (l *Lease) Value() (value []byte, version uint64) {
+	l.session.mu.Lock()
+	defer l.session.unlock()
+	return l.value, l.version
+}
+
+// Err is nil if the controller may act as the owner now, and otherwise [ErrDoubt], [ErrRecalled],
+// [ErrLost] or [ErrReleased]. It reads the clock, so it is right even just after a pause.
+func (l *Lease) Err() error {
+	l.session.mu.Lock()
+	defer l.session.unlock()
+	return l.check()
+}
+
+// Deadline is when the lease falls into doubt unless another renewal is confirmed. It is the zero
+// time once the lease has ended.
+func (l *Lease) Deadline() time.Time {
+	l.session.mu.Lock()
+	defer l.session.unlock()
+	if l.ended != nil {
+		return time.Time{}
+	}
+	return l.line.deadline
+}
+
+// Context ends when the controller must stop acting as the owner, with [Lease.Err] as its cause.
+// A lease that resumes has a new context.
+func (l *Lease) Context() context.Context {
+	l.session.mu.Lock()
+	defer l.session.unlock()
+	return l.context(l.check())
+}
+
+// leaseContext makes Err read the clock, since timers are late in a process that has been paused.
+type leaseContext struct {
+	context.Context
+	cancel context.CancelCauseFunc
+	lease  *Lease
+}
+
+func (c *leaseContext) Err() error {
+	if c.Context.Err() == nil {
+		_ = c.lease.Err()
+	}
+	return c.Context.Err()
+}
+
+func (l *Lease) context(state error) context.Context {
+	if l.ctx != nil {
+		return l.ctx
+	}
+	ctx, cancel := context.WithCancelCause(context.Background())
+	if state != nil {
+		cancel(state)
+		return ctx
+	}
+	l.ctx = &leaseContext{ctx, cancel, l}
+	return l.ctx
+}
+
+func (l *Lease) check() error {
+	if l.line != nil {
+		l.line.check()
+	}
+	switch {
+	case l.ended != nil:
+		return l.ended
+	case l.doubted:
+		return ErrDoubt
+	case l.recalled:
+		return ErrRecalled
+	}
+	return nil
+}
+
+// interrupt ends the lease's context.
+func (l *Lease) interrupt(cause error) {
+	if l.ctx != nil {
+		l.ctx.cancel(cause)
+	}
+	l.ctx, l.worked = nil, false
+}
+
+// join puts the lease on the lifeline that decides its deadline from now on.
+func (l *Lease) join(line *lifeline) {
+	if l.line != nil {
+		delete(l.line.leases, l)
+	}
+	l.line = line
+	line.leases[l] = struct{}{}
+	line.check()
+	l.review()
+}
+
+// review takes whatever step the lease's state calls for. It may be called at any time.
+func (l *Lease) review() {
+	s := l.session
+	if l.whenIdle != nil && len(l.writes) == 0 {
+		go l.whenIdle()
+		l.whenIdle = nil
+	}
+	if l.ended != nil {
+		return
+	}
+	if l.claim != nil {
+		if !l.line.alive {
+			return
+		}
+		s.emit(Granted, l)
+		l.claim.conclude(nil)
+		l.claim = nil
+	}
+	if l.doubted == l.line.alive {
+		if l.doubted = !l.line.alive; l.doubted {
+			l.interrupt(ErrDoubt)
+			s.emit(Doubt, l)
+		} else {
+			s.emit(Resumed, l)
+		}
+	}
+	switch {
+	case l.working:
+	case l.recalled && !l.recallUnseen:
+		l.leaveToPool()
+	case !l.recalled && !l.doubted && !l.worked && len(l.writes) == 0 && s.controller.Work != nil:
+		// Work waits for earlier writes, so that it starts from their value.
+		l.working, l.worked = true, true
+		go l.work(l.context(nil))
+	}
+}
+
+func (l *Lease) work(ctx context.Context) {
+	defer func() {
+		l.session.mu.Lock()
+		defer l.session.unlock()
+		l.working = false
+		l.review()
+	}()
+	l.session.controller.Work(ctx, l)
+}
+
+// recall asks the controller to finish with the lease.
+func (l *Lease) recall() {
+	if l.claim != nil {
+		l.drop()
+		return
+	}
+	if l.recalled {
+		return
+	}
+	l.recalled = true
+	if l.ended == nil {
+		l.interrupt(ErrRecalled)
+		l.recallUnseen = l.session.controller.Notify != nil
+		l.session.emit(Recalled, l)
+		l.review()
+	}
+}
+
+// end stops the controller's belief in the lease. The cell may still hold it.
+func (l *Lease) end(cause error) {
+	if l.ended != nil {
+		return
+	}
+	l.ended = cause
+	l.interrupt(cause)
+	switch {
+	case l.claim != nil:
+		l.claim.restart()
+	case errors.Is(cause, ErrLost):
+		l.session.emit(Lost, l)
+	default:
+		l.session.emit(Released, l)
+	}
+}
+
+// restore takes the lease up again after the cell has refused to end it.
+func (l *Lease) restore() {
+	if l.line == nil || l.session.closing {
+		return
+	}
+	l.ended, l.doubted = nil, true
+	l.line.check()
+	l.review()
+}
+
+// drop forgets the lease. Unless the controller has let go already, it is lost.
+func (l *Lease) drop() {
+	if l.line == nil {
+		return
+	}
+	l.end(ErrLost)
+	delete(l.line.leases, l)
+	delete(l.session.leases, l.key)
+	l.line = nil
+	if l.dropped != nil {
+		close(l.dropped)
+	}
+}

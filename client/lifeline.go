@@ -1,0 +1,165 @@
+package client
+
+import (
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/limits"
+)
+
+const (
+	// driftShare takes this share of the TTL off every deadline. It allows for clocks whose rates
+	// differ by 1%, and leaves twice as much for the controller to stop.
+	driftShare = 32
+	// rememberedRenewals covers the longest TTL; an older confirmation could extend nothing.
+	rememberedRenewals = 2 * uint64(limits.MaximumTTL/limits.RenewalPeriod)
+)
+
+// renewals remembers when the recent renewals were sent.
+type renewals struct {
+	last uint64
+	sent [rememberedRenewals]time.Time
+}
+
+func (r *renewals) next(now time.Time) uint64 {
+	r.last++
+	r.sent[r.last%rememberedRenewals] = now
+	return r.last
+}
+
+func (r *renewals) sentAt(sequence uint64) (time.Time, bool) {
+	known := sequence > 0 && sequence <= r.last && r.last-sequence < rememberedRenewals
+	return r.sent[sequence%rememberedRenewals], known
+}
+
+// lifeline is the deadline that some leases share, so that a confirmation costs the same however
+// many they are. They are visited only when they fall into doubt or come out of it.
+type lifeline struct {
+	session  *Session
+	deadline time.Time
+	// alive is whether the deadline was ahead when it was last checked.
+	alive  bool
+	timer  *time.Timer
+	leases map[*Lease]struct{}
+	// queued holds the claims whose places in a queue last as long as the leases do.
+	queued map[*claim]struct{}
+}
+
+func newLifeline(s *Session) *lifeline {
+	return &lifeline{session: s, leases: map[*Lease]struct{}{}, queued: map[*claim]struct{}{}}
+}
+
+// check brings the leases in line with the clock.
+func (line *lifeline) check() {
+	left := time.Until(line.deadline)
+	if alive := left > 0; alive != line.alive {
+		line.alive = alive
+		for l := range line.leases {
+			l.review()
+		}
+	}
+	if line.alive && line.timer == nil && len(line.leases) > 0 {
+		line.timer = time.AfterFunc(left, func() {
+			line.session.mu.Lock()
+			defer line.session.unlock()
+			line.timer = nil
+			line.check()
+		})
+	}
+}
+
+// shorten lowers the deadline.
+func (line *lifeline) shorten(deadline time.Time) {
+	if deadline.Before(line.deadline) {
+		line.deadline = deadline
+		if line.timer != nil && line.timer.Stop() {
+			line.timer = nil
+		}
+		line.check()
+	}
+}
+
+// extend counts a sign of life that was sent at the given time and reached a majority.
+func (line *lifeline) extend(sent time.Time) {
+	ttl := line.session.controller.TTL
+	if deadline := sent.Add(ttl - ttl/driftShare); deadline.After(line.deadline) {
+		line.deadline = deadline
+		line.check()
+	}
+}
+
+// cut ends the leases, and makes the waiting claims start again.
+func (line *lifeline) cut() {
+	for l := range line.leases {
+		l.drop()
+	}
+	for c := range line.queued {
+		c.restart()
+	}
+}
+
+// attachment is one span of time for which a cell has timed the session.
+type attachment struct {
+	*lifeline
+	id    uint64
+	ended bool
+	// position is how far the cell's events have been applied.
+	position uint64
+	// confirmed is the newest renewal that the cell has acknowledged.
+	confirmed uint64
+	// held holds the confirmations that wait for events, oldest first.
+	held []*kestrelv1.Confirmation
+}
+
+// attachment returns the attachment that a message names, or nil if it has ended.
+func (s *Session) attachment(cell, id uint64) *attachment {
+	a := s.attachments[cell]
+	if id > 0 && (a == nil || a.id < id) {
+		if a != nil {
+			a.cut()
+		}
+		a = &attachment{lifeline: newLifeline(s), id: id}
+		s.attachments[cell] = a
+	}
+	if a == nil || a.id != id || a.ended {
+		return nil
+	}
+	return a
+}
+
+// confirm applies a cell's word, and reports whether it acknowledges a newer renewal.
+func (s *Session) confirm(c *kestrelv1.Confirmation) bool {
+	a := s.attachment(c.Cell, c.Attachment)
+	if a == nil {
+		return false
+	}
+	if c.Ended {
+		a.ended = true
+		a.cut()
+		return false
+	}
+	if c.Sequence <= a.confirmed {
+		return false
+	}
+	a.confirmed = c.Sequence
+	if uint64(len(a.held)) == rememberedRenewals {
+		a.held = a.held[1:]
+	}
+	a.held = append(a.held, c)
+	a.advance(a.position)
+	return true
+}
+
+// advance moves the position, and counts the confirmations that waited for it.
+func (a *attachment) advance(position uint64) {
+	a.position = max(a.position, position)
+	waiting := a.held[:0]
+	for _, c := range a.held {
+		if c.Barrier > a.position {
+			waiting = append(waiting, c)
+		} else if sent, known := a.session.renewals.sentAt(c.Sequence); known {
+			a.extend(sent)
+		}
+	}
+	a.held = waiting
+}

@@ -1,0 +1,245 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/limits"
+)
+
+// lingerTime is how long operations may take to finish on a node that the session has left.
+const lingerTime = 3 * time.Second
+
+// link is a session's streams to one node. If any of them fails, the session starts a new link.
+type link struct {
+	node      *node
+	life      context.Context
+	stop      context.CancelFunc
+	keepAlive grpc.BidiStreamingClient[kestrelv1.RenewRequest, kestrelv1.RenewResponse]
+	events    grpc.ServerStreamingClient[kestrelv1.EventsResponse]
+	operate   grpc.BidiStreamingClient[kestrelv1.OperateRequest, kestrelv1.OperateResponse]
+	// wake tells the sender that there are operations, or that the link is no longer current.
+	wake chan struct{}
+	// moveTo carries the addresses that a stopping node names.
+	moveTo chan []string
+
+	// The renewals sent since the node last said anything, and since it last confirmed one. They
+	// are guarded by the session's lock.
+	unanswered, unconfirmed int
+}
+
+// connect opens the session on a node, with all that it knows of its cells. The context bounds only
+// this call.
+func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
+	l := &link{node: n, wake: make(chan struct{}, 1), moveTo: make(chan []string, 1)}
+	l.life, l.stop = context.WithCancel(s.life)
+	ctx, cancel := context.WithTimeout(ctx, 2*connectPatience)
+	defer cancel()
+	disarm := context.AfterFunc(ctx, l.stop)
+	defer func() {
+		if !disarm() || err != nil {
+			l.stop()
+		}
+	}()
+
+	n.control.Connect()
+	data := kestrelv1.NewOwnershipClient(n.data)
+	opened, err := data.OpenSession(ctx, s.openRequest())
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	s.site = opened.Site
+	s.unlock()
+	if l.keepAlive, err = kestrelv1.NewOwnershipClient(n.control).KeepAlive(l.life, grpc.WaitForReady(true)); err != nil {
+		return nil, err
+	}
+	if l.events, err = data.Events(l.life, &kestrelv1.EventsRequest{Session: s.token}); err != nil {
+		return nil, err
+	}
+	if l.operate, err = data.Operate(l.life); err != nil {
+		return nil, err
+	}
+	return l, nil
+}
+
+func (s *Session) openRequest() *kestrelv1.OpenSessionRequest {
+	s.mu.Lock()
+	defer s.unlock()
+	request := &kestrelv1.OpenSessionRequest{
+		Session:  s.token,
+		Name:     s.controller.Name,
+		Site:     s.site,
+		TtlMs:    uint32(s.controller.TTL.Milliseconds()),
+		Pool:     s.controller.Pool,
+		Capacity: uint32(s.controller.Capacity),
+		Failback: s.controller.Failback,
+		Draining: s.draining,
+	}
+	for cell, a := range s.attachments {
+		if !a.ended {
+			request.Cursors = append(request.Cursors, &kestrelv1.Cursor{Cell: cell, Attachment: a.id, Position: a.position})
+		}
+	}
+	for home := range s.moving {
+		request.MovingHomes = append(request.MovingHomes, home)
+	}
+	return request
+}
+
+// run keeps the session linked to a node for as long as it lives.
+func (s *Session) run(l *link) {
+	defer s.shutDown()
+	go s.expireOperations()
+	for l != nil {
+		l = s.reconnect(s.serve(l))
+	}
+}
+
+// serve renews over a link until it fails, and returns the addresses that its node recommends.
+func (s *Session) serve(l *link) (moveTo []string) {
+	s.mu.Lock()
+	s.pipeline.link = l
+	s.unlock()
+	for _, stream := range []func(*link){s.readConfirmations, s.readEvents, s.readResults} {
+		go stream(l)
+	}
+	go s.sendOperations(l)
+	defer func() {
+		s.mu.Lock()
+		s.pipeline.link = nil
+		s.unlock()
+		l.signal()
+		if moveTo == nil {
+			l.stop()
+		} else {
+			time.AfterFunc(lingerTime, l.stop)
+		}
+	}()
+
+	ticker := time.NewTicker(limits.RenewalPeriod)
+	defer ticker.Stop()
+	for first := true; ; first = false {
+		sequence, failing := s.nextRenewal(l)
+		if failing && (len(s.client.listed) > 1 || l.node.addr != s.client.listed[0]) {
+			s.client.leave(l.node)
+			return nil
+		}
+		request := &kestrelv1.RenewRequest{Sequence: sequence}
+		if first {
+			request.Session = s.token
+		}
+		if l.keepAlive.Send(request) != nil {
+			return nil
+		}
+		select {
+		case <-ticker.C:
+		case addrs := <-l.moveTo:
+			s.client.leave(l.node)
+			return addrs
+		case <-l.life.Done():
+			// A node that fails every link at once must not make the session spin.
+			if first {
+				pause(s.life, redialPause)
+			}
+			return nil
+		}
+	}
+}
+
+// reconnect returns a new link, or nil once the session is over.
+func (s *Session) reconnect(moveTo []string) *link {
+	// The user's own list comes before a node's advice, and is all that is left if that fails.
+	if len(s.client.listed) > 1 {
+		moveTo = nil
+	}
+	for _, addr := range moveTo {
+		if n, err := s.client.node(addr); err == nil && ready(s.life, n.data) {
+			if l, err := s.connect(s.life, n); err == nil {
+				s.client.mu.Lock()
+				s.client.current = n
+				s.client.mu.Unlock()
+				return l
+			}
+		}
+	}
+	for {
+		if n, err := s.client.reach(s.life); err == nil {
+			if l, err := s.connect(s.life, n); err == nil {
+				return l
+			}
+			s.client.leave(n)
+		}
+		if !pause(s.life, redialPause) {
+			return nil
+		}
+	}
+}
+
+func (l *link) signal() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// follow applies the messages of one of a link's streams under the session's lock. It stops when
+// the link is replaced, because the next one continues from the cursors as they were then.
+func follow[Message any](s *Session, l *link, receive func() (*Message, error), apply func(*Message)) {
+	for {
+		message, err := receive()
+		s.mu.Lock()
+		current := s.pipeline.link == l
+		if current && err == nil {
+			apply(message)
+		}
+		s.unlock()
+		if !current {
+			return
+		}
+		if err != nil {
+			l.stop()
+			return
+		}
+	}
+}
+
+func (s *Session) readEvents(l *link) { follow(s, l, l.events.Recv, s.applyEvents) }
+
+func (s *Session) readConfirmations(l *link) {
+	follow(s, l, l.keepAlive.Recv, func(response *kestrelv1.RenewResponse) {
+		l.unanswered = 0
+		for _, confirmation := range response.Confirmations {
+			if s.confirm(confirmation) {
+				l.unconfirmed = 0
+			}
+		}
+		select {
+		case <-s.standingBy:
+		default:
+			if response.StandingBy {
+				close(s.standingBy)
+			}
+		}
+		if len(response.MoveTo) > 0 && len(l.moveTo) == 0 {
+			l.moveTo <- response.MoveTo
+		}
+	})
+}
+
+// nextRenewal numbers a renewal that is about to be sent, and says whether the node has been of no
+// use for so long that another should get its chance before the TTL runs out.
+func (s *Session) nextRenewal(l *link) (sequence uint64, failing bool) {
+	s.mu.Lock()
+	defer s.unlock()
+	l.unanswered++
+	l.unconfirmed++
+	if len(s.leases)+len(s.claims) == 0 {
+		l.unconfirmed = 0
+	}
+	patience := max(3, int(s.controller.TTL/2/limits.RenewalPeriod))
+	return s.renewals.next(time.Now()), max(l.unanswered, l.unconfirmed) > patience
+}

@@ -1,0 +1,200 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"math"
+	"time"
+	"unicode/utf8"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/limits"
+)
+
+// repeat makes a call that is safe to repeat, on one node after another, until one answers. An
+// error that leaves the outcome open is of the fallback kind.
+func (c *Client) repeat(ctx context.Context, fallback error, call func(context.Context, kestrelv1.OwnershipClient) error) error {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	var last error
+	for {
+		n, err := c.reach(ctx)
+		if err != nil {
+			return cmp.Or(last, err)
+		}
+		err = call(ctx, kestrelv1.NewOwnershipClient(n.data))
+		last = callError(err, fallback)
+		if !transient(err) || !pause(ctx, retryPause) {
+			return last
+		}
+	}
+}
+
+// once makes a call that changes something and must not be repeated.
+func (c *Client) once(ctx context.Context, call func(context.Context, kestrelv1.OwnershipClient) error) error {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	return callError(call(ctx, kestrelv1.NewOwnershipClient(c.Conn())), ErrUnknown)
+}
+
+func checkKey(key string) error {
+	if _, err := limits.Home(key); err != nil {
+		return failf(ErrInvalid, "%v", err)
+	}
+	return nil
+}
+
+func recordOf(r *kestrelv1.Record) Record {
+	return Record{
+		Key: r.GetKey(), Value: r.GetValue(), Version: r.GetVersion(), Owner: r.GetOwner(),
+		Fence: Fence(r.GetFence()), Bundle: r.GetBundle(), Pool: r.GetPool(), Queue: r.GetQueue(),
+	}
+}
+
+// Get reads a record linearizably, with its owner and queue.
+func (c *Client) Get(ctx context.Context, key string) (record Record, err error) {
+	if err := checkKey(key); err != nil {
+		return Record{}, err
+	}
+	err = c.repeat(ctx, ErrRefused, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
+		response, err := api.Get(ctx, &kestrelv1.GetRequest{Key: key})
+		record = recordOf(response.GetRecord())
+		return err
+	})
+	return record, err
+}
+
+// Locate names the cell that stores a key, whether or not the record exists.
+func (c *Client) Locate(ctx context.Context, key string) (location Location, err error) {
+	if err := checkKey(key); err != nil {
+		return Location{}, err
+	}
+	err = c.repeat(ctx, ErrRefused, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
+		response, err := api.Locate(ctx, &kestrelv1.LocateRequest{Key: key})
+		location = Location{response.GetCell(), response.GetLeader(), response.GetVoters()}
+		return err
+	})
+	return location, err
+}
+
+// List yields records in key order, and ends after an error. It reads them in pages, each with its
+// own timeout, so it is no snapshot: each record is as it was at some moment of the call.
+func (c *Client) List(ctx context.Context, filter Filter) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		if err := checkText(filter.Prefix, filter.Owner); err != nil {
+			yield(Record{}, err)
+			return
+		}
+		for after := ""; ; {
+			var page *kestrelv1.ListResponse
+			err := c.repeat(ctx, ErrRefused, func(ctx context.Context, api kestrelv1.OwnershipClient) (err error) {
+				page, err = api.List(ctx, &kestrelv1.ListRequest{Prefix: filter.Prefix, Owner: filter.Owner, Values: filter.Values, After: after})
+				return err
+			})
+			if err != nil {
+				yield(Record{}, err)
+				return
+			}
+			for _, record := range page.Records {
+				if !yield(recordOf(record), nil) {
+					return
+				}
+			}
+			if after = page.Next; after == "" {
+				return
+			}
+		}
+	}
+}
+
+// checkText turns away what the protocol cannot carry. The node checks the rest.
+func checkText(texts ...string) error {
+	for _, text := range texts {
+		if !utf8.ValidString(text) {
+			return failf(ErrInvalid, "%q is not UTF-8 text", text)
+		}
+	}
+	return nil
+}
+
+// Put saves a value for a caller who knows the record's fence but has no [Lease], and returns the
+// new version. The caller must have the owner's identity. Unlike a lease's writes it is sent once.
+func (c *Client) Put(ctx context.Context, key string, value []byte, fence Fence, options ...WriteOption) (version uint64, err error) {
+	if err := checkKey(key); err != nil {
+		return 0, err
+	}
+	if err := limits.Value(value); err != nil {
+		return 0, failf(ErrInvalid, "%v", err)
+	}
+	request := &kestrelv1.PutRequest{Key: key, Fence: uint64(fence), Value: value, ExpectedVersion: mutation(Mutation{}, options).IfVersion}
+	err = c.once(ctx, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
+		response, err := api.Put(ctx, request)
+		version = response.GetVersion()
+		return err
+	})
+	return version, err
+}
+
+// Delete removes a record and ends its lease, on the same terms as [Client.Put].
+func (c *Client) Delete(ctx context.Context, key string, fence Fence, options ...WriteOption) error {
+	if err := checkKey(key); err != nil {
+		return err
+	}
+	request := &kestrelv1.DeleteRequest{Key: key, Fence: uint64(fence), ExpectedVersion: mutation(Mutation{}, options).IfVersion}
+	return c.once(ctx, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
+		_, err := api.Delete(ctx, request)
+		return err
+	})
+}
+
+// Revoke asks a record's owner to finish its writes and release it. With force the lease ends at
+// once, although its owner may learn so only later. It needs an operator's certificate.
+func (c *Client) Revoke(ctx context.Context, key string, force bool) error {
+	if err := checkKey(key); err != nil {
+		return err
+	}
+	return c.once(ctx, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
+		_, err := api.Revoke(ctx, &kestrelv1.RevokeRequest{Key: key, Force: force})
+		return err
+	})
+}
+
+// Controllers selects either one controller, as "name" or "name@site", or all those of a site.
+type Controllers struct{ Name, Site string }
+
+// Drain is [Session.Drain] for an operator.
+func (c *Client) Drain(ctx context.Context, which Controllers) error {
+	return c.drain(ctx, &kestrelv1.DrainRequest{Controller: which.Name, Site: which.Site})
+}
+
+// Undrain stops a drain, and lets the controllers inherit records again.
+func (c *Client) Undrain(ctx context.Context, which Controllers) error {
+	return c.drain(ctx, &kestrelv1.DrainRequest{Controller: which.Name, Site: which.Site, Undo: true})
+}
+
+// drain repeats the request until no records remain. It gives up when the timeout passes without
+// progress, because a large drain is slow on purpose.
+func (c *Client) drain(ctx context.Context, request *kestrelv1.DrainRequest) error {
+	if err := checkText(request.Controller, request.Site); err != nil {
+		return err
+	}
+	fewest, progressed := uint64(math.MaxUint64), time.Now()
+	for {
+		var remaining uint64
+		err := c.repeat(ctx, ErrUnknown, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
+			response, err := api.Drain(ctx, request)
+			remaining = response.GetRemaining()
+			return err
+		})
+		if err != nil || remaining == 0 || request.Undo {
+			return err
+		}
+		if remaining < fewest {
+			fewest, progressed = remaining, time.Now()
+		}
+		if time.Since(progressed) > c.timeout || !pause(ctx, limits.RenewalPeriod) {
+			return failf(ErrUnknown, "the drain goes on: %d records remain, perhaps because nobody has room for them", remaining)
+		}
+	}
+}

@@ -1,0 +1,247 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"math"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/limits"
+)
+
+// closeGrace is how long Close waits for the controller's work and writes.
+const closeGrace = 5 * time.Second
+
+// Session is a running controller's claim to be alive. It renews itself, and with that all its
+// leases, until it is closed. It outlives a failure of its node and the loss of any lease.
+type Session struct {
+	client     *Client
+	controller Controller
+	token      string
+	// life ends when the session or its client is closed.
+	life context.Context
+	stop context.CancelFunc
+	// standingBy is closed once the session is an heir in every cell where it should be.
+	standingBy chan struct{}
+
+	// mu guards the rest, and the state of the session's leases, claims and operations.
+	mu sync.Mutex
+	// callbacks holds the user's functions that must run once mu is free.
+	callbacks   []func()
+	site        string
+	leases      map[string]*Lease
+	claims      map[string]*claim
+	attachments map[uint64]*attachment
+	// moving holds what the session has in each home that is between cells.
+	moving            map[string]*lifeline
+	renewals          renewals
+	pipeline          pipeline
+	events            []Event
+	notifying         bool
+	draining, closing bool
+}
+
+var errSessionClosed = failf(ErrClosed, "the session is closed")
+
+// Open starts a session. The context bounds only this call.
+func (c *Client) Open(ctx context.Context, controller Controller) (*Session, error) {
+	controller.TTL = cmp.Or(controller.TTL, limits.DefaultTTL).Truncate(time.Millisecond)
+	if err := controller.validate(); err != nil {
+		return nil, failf(ErrInvalid, "%v", err)
+	}
+	s := &Session{
+		client:      c,
+		controller:  controller,
+		token:       rand.Text(),
+		standingBy:  make(chan struct{}),
+		leases:      map[string]*Lease{},
+		claims:      map[string]*claim{},
+		attachments: map[uint64]*attachment{},
+		moving:      map[string]*lifeline{},
+		pipeline:    pipeline{sent: map[uint64]*operation{}},
+	}
+	s.life, s.stop = context.WithCancel(c.life)
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	for {
+		var first *link
+		n, err := c.reach(ctx)
+		if err == nil {
+			if first, err = s.connect(ctx, n); err == nil {
+				go s.run(first)
+				return s, nil
+			}
+			c.leave(n)
+		}
+		if n == nil || !transient(err) || !pause(ctx, redialPause) {
+			s.stop()
+			return nil, ReadError(err)
+		}
+	}
+}
+
+func (c Controller) validate() error {
+	switch {
+	case c.Name == "" || strings.Contains(c.Name, "@"):
+		return errors.New(`a controller needs a name without "@"`)
+	case c.Capacity < 0 || int64(c.Capacity) > math.MaxUint32:
+		return errors.New("a capacity is between 0 and 4,294,967,295")
+	case c.Capacity > 0 && c.Pool == "":
+		return errors.New("a capacity needs a pool")
+	}
+	return errors.Join(limits.Name("controller name", c.Name), limits.Name("pool name", c.Pool), limits.TTL(c.TTL))
+}
+
+// unlock frees the session, and then runs what must not run under its lock.
+func (s *Session) unlock() {
+	callbacks := s.callbacks
+	s.callbacks = nil
+	s.mu.Unlock()
+	for _, callback := range callbacks {
+		callback()
+	}
+}
+
+// Site is where the session was opened. Others know the controller as name@site.
+func (s *Session) Site() string {
+	s.mu.Lock()
+	defer s.unlock()
+	return s.site
+}
+
+// Leases returns the leases that have not ended, those in doubt too, in no order.
+func (s *Session) Leases() []*Lease {
+	s.mu.Lock()
+	defer s.unlock()
+	leases := make([]*Lease, 0, len(s.leases))
+	for _, l := range s.leases {
+		if l.claim == nil && l.ended == nil {
+			leases = append(leases, l)
+		}
+	}
+	return leases
+}
+
+// WaitStandby waits until a session with a capacity can inherit in all the cells that it should.
+func (s *Session) WaitStandby(ctx context.Context) error {
+	if s.controller.Capacity == 0 {
+		return nil
+	}
+	ctx, cancel := s.client.bound(ctx)
+	defer cancel()
+	select {
+	case <-s.standingBy:
+		return nil
+	case <-s.life.Done():
+		return errSessionClosed
+	case <-ctx.Done():
+		return failf(ErrRefused, "the session does not yet stand by with every cell")
+	}
+}
+
+// Drain makes the session inherit no more and give up its records gradually, as far as others can
+// take them. It returns when none remain. If it gives up first, the drain goes on.
+func (s *Session) Drain(ctx context.Context) error {
+	s.mu.Lock()
+	s.draining = true
+	s.unlock()
+	return s.client.drain(ctx, &kestrelv1.DrainRequest{Session: s.token})
+}
+
+// Close ends the context of every lease, waits up to 5 s for Work and for writes in flight, and
+// then passes each record to its queue or pool. After an error that happens when the TTL runs out.
+func (s *Session) Close(ctx context.Context) error {
+	s.mu.Lock()
+	if s.closing || s.life.Err() != nil {
+		s.unlock()
+		return nil
+	}
+	s.closing = true
+	for _, l := range s.leases {
+		l.recall()
+	}
+	s.unlock()
+	defer s.stop()
+
+	ctx, cancel := s.client.bound(ctx)
+	defer cancel()
+	deadline, _ := ctx.Deadline()
+	graceEnds := time.Now().Add(min(closeGrace, time.Until(deadline)/2))
+	for !s.quiet() && time.Now().Before(graceEnds) && pause(ctx, 5*time.Millisecond) {
+		continue
+	}
+	s.mu.Lock()
+	for _, l := range s.leases {
+		l.end(ErrReleased)
+	}
+	s.unlock()
+
+	return s.client.repeat(ctx, ErrUnknown, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
+		_, err := api.CloseSession(ctx, &kestrelv1.CloseSessionRequest{Session: s.token})
+		return err
+	})
+}
+
+// quiet reports whether the controller has finished with every lease.
+func (s *Session) quiet() bool {
+	s.mu.Lock()
+	defer s.unlock()
+	for _, l := range s.leases {
+		if l.ended == nil || len(l.writes) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// shutDown ends everything that is left when the session's life is over.
+func (s *Session) shutDown() {
+	s.mu.Lock()
+	defer s.unlock()
+	s.closing = true
+	for _, l := range s.leases {
+		l.drop()
+	}
+	for _, o := range s.pipeline.all() {
+		s.giveUp(o, errSessionClosed)
+	}
+}
+
+// emit queues an event for the controller.
+func (s *Session) emit(kind EventKind, l *Lease) {
+	if s.controller.Notify == nil {
+		return
+	}
+	s.events = append(s.events, Event{kind, l, time.Now()})
+	if !s.notifying {
+		s.notifying = true
+		go s.notify()
+	}
+}
+
+func (s *Session) notify() {
+	for {
+		s.mu.Lock()
+		events := s.events
+		s.events = nil
+		s.notifying = len(events) > 0
+		s.unlock()
+		if len(events) == 0 {
+			return
+		}
+		for _, event := range events {
+			s.controller.Notify(event)
+			if event.Kind == Recalled {
+				s.mu.Lock()
+				event.Lease.recallUnseen = false
+				event.Lease.review()
+				s.unlock()
+			}
+		}
+	}
+}
