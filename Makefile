@@ -13,4 +13,4 @@ generate:
 		--plugin=protoc-gen-go-grpc=$$(go tool -n protoc-gen-go-grpc) \
 		--plugin=protoc-gen-go-vtproto=$$(go tool -n protoc-gen-go-vtproto) \
 		--go_out=module=$(MODULE):. --go-grpc_out=module=$(MODULE):. \
-		--go-vtproto_out=module=$(MODULE),features=marshal+unmarshal+size:. $(PROTOS)
+		--go-vtproto_out=module=$(MODULE),features=marshal+unmarshal+unmarshal_unsafe+size:. $(PROTOS)

@@ -846,7 +846,9 @@ type Controller struct {
 	// Records that the session acquires pass to this pool when it dies.
 	Pool string `protobuf:"bytes,4,opt,name=pool,proto3" json:"pool,omitempty"`
 	// Whether records that this name@site lost should gradually return to it.
-	Failback      bool `protobuf:"varint,5,opt,name=failback,proto3" json:"failback,omitempty"`
+	Failback bool `protobuf:"varint,5,opt,name=failback,proto3" json:"failback,omitempty"`
+	// The session inherits, and is handed, only keys with one of these prefixes. Empty means any key.
+	Prefixes      []string `protobuf:"bytes,6,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -914,6 +916,13 @@ func (x *Controller) GetFailback() bool {
 		return x.Failback
 	}
 	return false
+}
+
+func (x *Controller) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
 }
 
 // Acquire creates the record and attaches the session if need be. A direct grant comes only in
@@ -2635,7 +2644,9 @@ type HomeState struct {
 	Revision uint64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	Records  uint64 `protobuf:"varint,7,opt,name=records,proto3" json:"records,omitempty"`
 	// The last key installed.
-	Installed     string `protobuf:"bytes,8,opt,name=installed,proto3" json:"installed,omitempty"`
+	Installed string `protobuf:"bytes,8,opt,name=installed,proto3" json:"installed,omitempty"`
+	// The log index at which the cell last began to serve the home. An earlier `since` is too old.
+	Horizon       uint64 `protobuf:"varint,9,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2724,6 +2735,13 @@ func (x *HomeState) GetInstalled() string {
 		return x.Installed
 	}
 	return ""
+}
+
+func (x *HomeState) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
 }
 
 // ExportPage is part of a home. The pages are consistent with each other if the home is frozen.
@@ -2970,6 +2988,7 @@ type Claim struct {
 	// Set while the home is not served, when the session itself may be unknown to the cell.
 	Controller    *Controller `protobuf:"bytes,3,opt,name=controller,proto3" json:"controller,omitempty"`
 	Identity      string      `protobuf:"bytes,4,opt,name=identity,proto3" json:"identity,omitempty"`
+	Attachment    uint64      `protobuf:"varint,5,opt,name=attachment,proto3" json:"attachment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3030,6 +3049,13 @@ func (x *Claim) GetIdentity() string {
 		return x.Identity
 	}
 	return ""
+}
+
+func (x *Claim) GetAttachment() uint64 {
+	if x != nil {
+		return x.Attachment
+	}
+	return 0
 }
 
 type SavedRecord struct {
@@ -3756,14 +3782,15 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x10expected_version\x18\x05 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05after\x18\a \x01(\x04R\x05afterB\x13\n" +
-	"\x11_expected_version\"{\n" +
+	"\x11_expected_version\"\x97\x01\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x15\n" +
 	"\x06ttl_ms\x18\x03 \x01(\rR\x05ttlMs\x12\x12\n" +
 	"\x04pool\x18\x04 \x01(\tR\x04pool\x12\x1a\n" +
-	"\bfailback\x18\x05 \x01(\bR\bfailback\"\x83\x01\n" +
+	"\bfailback\x18\x05 \x01(\bR\bfailback\x12\x1a\n" +
+	"\bprefixes\x18\x06 \x03(\tR\bprefixes\"\x83\x01\n" +
 	"\aAcquire\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\bR\x05queue\x12\x16\n" +
@@ -3930,7 +3957,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\rR\bcapacity\x12\x1c\n" +
 	"\tinherited\x18\x03 \x01(\rR\tinherited\x12\x12\n" +
-	"\x04held\x18\x04 \x01(\rR\x04held\"\xc5\x02\n" +
+	"\x04held\x18\x04 \x01(\rR\x04held\"\xdf\x02\n" +
 	"\tHomeState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.kestrel.wire.HomeState.PhaseR\x05phase\x12\x14\n" +
@@ -3939,7 +3966,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\rtarget_voters\x18\x05 \x03(\tR\ftargetVoters\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x12\x18\n" +
 	"\arecords\x18\a \x01(\x04R\arecords\x12\x1c\n" +
-	"\tinstalled\x18\b \x01(\tR\tinstalled\"H\n" +
+	"\tinstalled\x18\b \x01(\tR\tinstalled\x12\x18\n" +
+	"\ahorizon\x18\t \x01(\x04R\ahorizon\"H\n" +
 	"\x05Phase\x12\v\n" +
 	"\aSERVING\x10\x00\x12\n" +
 	"\n" +
@@ -3966,14 +3994,17 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06Recall\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x1c\n" +
-	"\tsuccessor\x18\x03 \x01(\x06R\tsuccessor\"\x91\x01\n" +
+	"\tsuccessor\x18\x03 \x01(\x06R\tsuccessor\"\xb1\x01\n" +
 	"\x05Claim\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
 	"\aacquire\x18\x02 \x01(\x06R\aacquire\x128\n" +
 	"\n" +
 	"controller\x18\x03 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
 	"controller\x12\x1a\n" +
-	"\bidentity\x18\x04 \x01(\tR\bidentity\"\xd9\x03\n" +
+	"\bidentity\x18\x04 \x01(\tR\bidentity\x12\x1e\n" +
+	"\n" +
+	"attachment\x18\x05 \x01(\x04R\n" +
+	"attachment\"\xd9\x03\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
