@@ -79,6 +79,9 @@ func (s *Session) openRequest() *kestrelv1.OpenSessionRequest {
 		Failback: s.controller.Failback,
 		Draining: s.draining,
 	}
+	if s.closing {
+		request.Capacity = 0
+	}
 	for cell, a := range s.attachments {
 		if !a.ended {
 			request.Cursors = append(request.Cursors, &kestrelv1.Cursor{Cell: cell, Attachment: a.id, Position: a.position})

@@ -148,6 +148,18 @@ func (c *Client) Delete(ctx context.Context, key string, fence Fence, options ..
 	})
 }
 
+// Handoff ends a lease and grants the record to a running controller, on the same terms as
+// [Client.Put]. The owner learns of it only afterwards, so prefer [Lease.Handoff].
+func (c *Client) Handoff(ctx context.Context, key string, fence Fence, to string) error {
+	if err := cmp.Or(checkKey(key), checkSuccessor(to)); err != nil {
+		return err
+	}
+	return c.once(ctx, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
+		_, err := api.Release(ctx, &kestrelv1.ReleaseRequest{Key: key, Fence: uint64(fence), To: to})
+		return err
+	})
+}
+
 // Revoke asks a record's owner to finish its writes and release it. With force the lease ends at
 // once, although its owner may learn so only later. It needs an operator's certificate.
 func (c *Client) Revoke(ctx context.Context, key string, force bool) error {

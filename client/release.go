@@ -20,6 +20,13 @@ func (l *Lease) Release(ctx context.Context) error {
 // "name" if it is at this site or the record's. If the cell refuses, the lease resumes. If the
 // outcome is unknown, the record goes to that controller or else to its pool.
 func (l *Lease) Handoff(ctx context.Context, to string) error {
+	if err := checkSuccessor(to); err != nil {
+		return err
+	}
+	return l.leaveAndWait(ctx, &kestrelv1.ReleaseRequest{To: to})
+}
+
+func checkSuccessor(to string) error {
 	name, site, _ := strings.Cut(to, "@")
 	if name == "" {
 		return failf(ErrInvalid, "a handoff needs a controller's name")
@@ -27,7 +34,7 @@ func (l *Lease) Handoff(ctx context.Context, to string) error {
 	if err := errors.Join(limits.Name("controller name", name), limits.Name("site name", site)); err != nil {
 		return failf(ErrInvalid, "%v", err)
 	}
-	return l.leaveAndWait(ctx, &kestrelv1.ReleaseRequest{To: to})
+	return nil
 }
 
 func (l *Lease) leaveAndWait(ctx context.Context, request *kestrelv1.ReleaseRequest) error {

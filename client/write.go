@@ -42,7 +42,7 @@ func (l *Lease) Delete(ctx context.Context, options ...WriteOption) error {
 // Write changes records of one home, all or none, and returns their new versions. Otherwise it is
 // like [Lease.Put].
 func (s *Session) Write(ctx context.Context, batch ...Mutation) (versions []uint64, err error) {
-	if ctx.Err() != nil && !errors.Is(context.Cause(ctx), ErrRecalled) {
+	if ctx.Err() != nil && (!endedByLease(ctx) || errors.Is(context.Cause(ctx), ErrDoubt)) {
 		return nil, failf(ErrRefused, "the write was not sent: %v", context.Cause(ctx))
 	}
 	type result struct {

@@ -1,0 +1,214 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/leased"
+	"example.com/kestrel/internal/limits"
+)
+
+func init() { commands = append(commands, holdCommand) }
+
+const (
+	// eventBuffer keeps a blocked output from delaying the signals to a program.
+	eventBuffer = 4096
+	// farewellTime bounds closing a session that holds nothing.
+	farewellTime = 400 * time.Millisecond
+)
+
+// controllerFlags adds the flags that describe a session.
+func controllerFlags(command *cobra.Command) *client.Controller {
+	controller := &client.Controller{}
+	host, _ := os.Hostname()
+	flags := command.Flags()
+	flags.StringVar(&controller.Name, "name", fmt.Sprintf("%s-%d", host, os.Getpid()), "the controller's name, which others see as the owner")
+	flags.Lookup("name").DefValue = "HOST-PID"
+	flags.DurationVar(&controller.TTL, "ttl", limits.DefaultTTL, "how long this process may be silent before it loses its leases")
+	flags.StringVar(&controller.Pool, "pool", "", "the pool that inherits the records when this process dies or stops")
+	return controller
+}
+
+// printEvent prints a change to a lease. Only a grant shows the value.
+func (c *connection) printEvent(kind client.EventKind, lease *client.Lease) error {
+	object := struct {
+		Event client.EventKind `json:"event"`
+		Key   string           `json:"key"`
+		Fence client.Fence     `json:"fence"`
+		jsonValue
+		Version *uint64 `json:"version,omitempty"`
+	}{Event: kind, Key: lease.Key(), Fence: lease.Fence()}
+	line := fmt.Sprintf("%s %s fence=%d", kind, lease.Key(), lease.Fence())
+	if kind == client.Granted {
+		value, version := lease.Value()
+		object.jsonValue, object.Version = valueJSON(value), &version
+		line += fmt.Sprintf(" version=%d value=%q", version, value)
+	}
+	return c.print(object, "%s", line)
+}
+
+func holdCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "hold KEY [-- COMMAND...]",
+		Short: "Hold a record's lease until stopped, or while a command runs",
+		Long: "Creates the record if need be and holds its lease. SIGINT or SIGTERM releases it; if it is lost,\n" +
+			"the exit code is 3.\n\n" +
+			"A COMMAND runs only while the lease is held, with KESTREL_RECORD, KESTREL_FENCE and KESTREL_ADDR in\n" +
+			"its environment. It is paused while the lease is in doubt, and killed if the lease is lost.",
+		Args: func(command *cobra.Command, args []string) error {
+			if dash := command.ArgsLenAtDash(); dash == 1 && len(args) > 1 || dash < 1 && len(args) == 1 {
+				return nil
+			}
+			return errors.New("hold takes one KEY, and optionally -- and a command")
+		},
+	}
+	controller := controllerFlags(command)
+	wait := command.Flags().Bool("wait", false, "if the record is held, queue for it without a time limit")
+	bundle := command.Flags().String("bundle", "", "a label; records of a home that share it pass to the same heir")
+	return clientCommand(command, func(ctx context.Context, c *connection, args []string) (err error) {
+		h := &holder{connection: c, record: args[0], events: make(chan client.Event, eventBuffer), closeTime: controller.TTL}
+		controller.Notify = h.notify
+		if len(args) > 1 {
+			if h.program, err = leased.New(args[1:], "KESTREL_ADDR="+c.addrs); err != nil {
+				return usagef("%w", err)
+			}
+			controller.Work = h.work
+			h.closeTime += 2 * leased.StopTime
+			if !c.json {
+				command.SetOut(command.ErrOrStderr())
+			}
+		}
+		return h.run(ctx, *controller, *wait, *bundle)
+	})
+}
+
+// holder is one run of the hold command.
+type holder struct {
+	*connection
+	record  string
+	program *leased.Program
+	events  chan client.Event
+	// closeTime bounds the release; after a TTL the lease is gone anyway.
+	closeTime time.Duration
+}
+
+func (h *holder) notify(event client.Event) {
+	switch {
+	case event.Lease.Key() == h.record:
+		if h.program != nil {
+			h.program.Follow(event.Lease)
+		}
+		h.events <- event
+	case event.Kind == client.Granted:
+		// Someone has handed this process another record, which it has no use for.
+		go func() { _ = event.Lease.Release(context.Background()) }()
+	}
+}
+
+func (h *holder) work(_ context.Context, lease *client.Lease) {
+	if lease.Key() == h.record {
+		h.program.Run(lease)
+	}
+}
+
+func (h *holder) run(ctx context.Context, controller client.Controller, wait bool, bundle string) error {
+	bounded, cancel := context.WithTimeout(ctx, h.timeout)
+	defer cancel()
+	session, err := h.Open(bounded, controller)
+	if err != nil {
+		return err
+	}
+	var lease *client.Lease
+	if wait {
+		lease, err = session.Acquire(ctx, h.record, client.InBundle(bundle))
+	} else {
+		lease, err = session.TryAcquire(bounded, h.record, client.InBundle(bundle))
+	}
+	if err != nil {
+		_ = closeSession(session, farewellTime)
+		if ctx.Err() != nil && h.program == nil {
+			return nil
+		}
+		return err
+	}
+
+	var exited <-chan error
+	if h.program != nil {
+		exited = h.program.Exited()
+	}
+	if err := h.printEvent(client.Granted, lease); err != nil {
+		return errors.Join(err, closeSession(session, h.closeTime))
+	}
+	for {
+		select {
+		case event := <-h.events:
+			switch event.Kind {
+			case client.Granted:
+			case client.Lost, client.Released:
+				return h.lost(session, lease)
+			default:
+				// A full disk or a closed pipe is no reason to give up the record.
+				_ = h.printEvent(event.Kind, lease)
+			}
+		case err := <-exited:
+			if state := lease.Err(); state != nil && !errors.Is(state, client.ErrDoubt) {
+				exited = nil
+				continue
+			}
+			h.release(session, lease)
+			return programError(err)
+		case <-ctx.Done():
+			h.release(session, lease)
+			return nil
+		}
+	}
+}
+
+func (h *holder) lost(session *client.Session, lease *client.Lease) error {
+	_ = h.printEvent(client.Lost, lease)
+	if errors.Is(lease.Err(), client.ErrLost) {
+		_ = closeSession(session, farewellTime)
+		return codedError{exitFenced, fmt.Errorf("the lease of %q is lost", h.record)}
+	}
+	_ = closeSession(session, h.closeTime)
+	return codedError{exitFenced, fmt.Errorf("the lease of %q was recalled", h.record)}
+}
+
+func (h *holder) release(session *client.Session, lease *client.Lease) {
+	err := closeSession(session, h.closeTime)
+	if h.program != nil {
+		h.program.Follow(lease)
+	}
+	if err != nil {
+		h.command.PrintErrln("kestrel: the lease ends when its TTL runs out, because the release failed:", err)
+		return
+	}
+	_ = h.printEvent(client.Released, lease)
+}
+
+func closeSession(session *client.Session, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	return session.Close(ctx)
+}
+
+// programError passes on a program's exit code, or like a shell 128 plus the signal that ended it.
+func programError(err error) error {
+	var exit *exec.ExitError
+	if !errors.As(err, &exit) {
+		return err
+	}
+	code := exit.ExitCode()
+	if status, ok := exit.Sys().(syscall.WaitStatus); ok && status.Signaled() {
+		code = 128 + int(status.Signal())
+	}
+	return codedError{code, fmt.Errorf("the command ended: %w", err)}
+}
