@@ -90,6 +90,16 @@ type Placed struct {
 	Region string
 }
 
+// Names reports whether the site votes in the group or is wished to.
+func (p Placed) Names(site string) bool {
+	return slices.Contains(p.Voters, site) || slices.Contains(p.Wish, site)
+}
+
+// GroupsAt lists the groups that name a site.
+func (a Atlas) GroupsAt(site string) []Placed {
+	return slices.DeleteFunc(a.Groups(), func(p Placed) bool { return !p.Names(site) })
+}
+
 // Groups lists every group, ordered by ID.
 func (a Atlas) Groups() []Placed {
 	var groups []Placed

@@ -28,14 +28,15 @@ func Changed(old *wire.Map, change *wire.Change) (*wire.Map, error) {
 		return nil, errors.New("the region is being retired")
 	}
 	next := &wire.Map{
-		Group:    old.Group,
-		Version:  old.Version + 1,
-		Quorums:  upsert(old.Quorums, change.Quorums, (*wire.Quorum).GetGroup),
-		Homes:    upsert(old.Homes, change.Homes, (*wire.HomeEntry).GetName),
-		Sites:    upsert(old.Sites, change.Sites, (*wire.SiteEntry).GetName),
-		Regions:  upsert(old.Regions, change.Regions, (*wire.RegionEntry).GetGroup),
-		Settings: old.Settings,
-		Sealed:   change.Seal,
+		Group:      old.Group,
+		Version:    old.Version + 1,
+		Quorums:    upsert(old.Quorums, change.Quorums, (*wire.Quorum).GetGroup),
+		Homes:      upsert(old.Homes, change.Homes, (*wire.HomeEntry).GetName),
+		Sites:      upsert(old.Sites, change.Sites, (*wire.SiteEntry).GetName),
+		Regions:    upsert(old.Regions, change.Regions, (*wire.RegionEntry).GetGroup),
+		Settings:   old.Settings,
+		Sealed:     change.Seal,
+		LeastCells: max(old.LeastCells, change.LeastCells),
 	}
 	if change.Settings != nil {
 		next.Settings = change.Settings

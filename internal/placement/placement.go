@@ -101,10 +101,7 @@ func (p *Planner) Candidates(id group.ID, region string) []string {
 	found, _ := p.fleet.Region(region)
 	all := make([]candidate, len(found.Sites))
 	for i, site := range found.Sites {
-		all[i] = candidate{site.Name, p.replicas[site.Name], tieBreak(id, site.Name)}
-		if p.relay[site.Name] {
-			all[i].load += math.MaxInt32 / 2
-		}
+		all[i] = candidate{site.Name, p.load(site.Name), tieBreak(id, site.Name)}
 	}
 	slices.SortFunc(all, func(a, b candidate) int {
 		return cmp.Or(cmp.Compare(a.load, b.load), cmp.Compare(a.tie, b.tie))
@@ -114,6 +111,30 @@ func (p *Planner) Candidates(id group.ID, region string) []string {
 		names[i] = c.name
 	}
 	return names
+}
+
+func (p *Planner) load(site string) int {
+	if p.relay[site] {
+		return p.replicas[site] + math.MaxInt32/2
+	}
+	return p.replicas[site]
+}
+
+// Evened returns the voters of a counted group with at most one of them swapped for a usable site
+// of the same region, if that makes the load more even.
+func (p *Planner) Evened(id group.ID, voters []string, usable func(site string) bool) []string {
+	for i, voter := range slices.Backward(voters) {
+		// A site with one replica that relays nothing is as light as a voter can be.
+		if p.load(voter) < 2 {
+			continue
+		}
+		for _, site := range p.Candidates(id, p.fleet.RegionOf(voter)) {
+			if p.load(site)+2 <= p.load(voter) && !slices.Contains(voters, site) && usable(site) {
+				return slices.Replace(slices.Clone(voters), i, i+1, site)
+			}
+		}
+	}
+	return voters
 }
 
 func tieBreak(id group.ID, site string) uint64 {

@@ -50,8 +50,15 @@ func TestGenesisSurvivesAnyRegion(t *testing.T) {
 		fleet := drawFleet(t)
 		homes := map[string]int{}
 		planner := placement.NewPlanner(fleet)
-		for _, g := range placement.Genesis(fleet) {
+		groups := placement.Genesis(fleet)
+		for _, g := range groups {
+			planner.Add(g.Voters)
+		}
+		for _, g := range groups {
 			checkRules(t, fleet, g.Voters)
+			if evened := planner.Evened(g.ID, g.Voters, func(string) bool { return true }); !slices.Equal(evened, g.Voters) {
+				t.Fatalf("%v would be evened from %v to %v", g.ID, g.Voters, evened)
+			}
 			if fleet.RegionOf(g.Voters[0]) != g.Region {
 				t.Fatalf("%v of %s is led by %s", g.ID, g.Region, g.Voters[0])
 			}

@@ -189,7 +189,9 @@ type Map struct {
 	Regions  []*RegionEntry     `protobuf:"bytes,6,rep,name=regions,proto3" json:"regions,omitempty"`
 	Settings *PlacementSettings `protobuf:"bytes,7,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The region is handing its cells to another, and this map will not change again.
-	Sealed        bool `protobuf:"varint,8,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Sealed bool `protobuf:"varint,8,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// The region has at least so many cells, however few sites it has.
+	LeastCells    uint32 `protobuf:"varint,9,opt,name=least_cells,json=leastCells,proto3" json:"least_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +280,13 @@ func (x *Map) GetSealed() bool {
 		return x.Sealed
 	}
 	return false
+}
+
+func (x *Map) GetLeastCells() uint32 {
+	if x != nil {
+		return x.LeastCells
+	}
+	return 0
 }
 
 type Quorum struct {
@@ -660,7 +669,9 @@ type Change struct {
 	RemoveQuorums []uint64 `protobuf:"varint,8,rep,packed,name=remove_quorums,json=removeQuorums,proto3" json:"remove_quorums,omitempty"`
 	Seal          bool     `protobuf:"varint,9,opt,name=seal,proto3" json:"seal,omitempty"`
 	// The first state of an empty directory.
-	Found         *Map `protobuf:"bytes,10,opt,name=found,proto3" json:"found,omitempty"`
+	Found *Map `protobuf:"bytes,10,opt,name=found,proto3" json:"found,omitempty"`
+	// Never lowers the map's.
+	LeastCells    uint32 `protobuf:"varint,11,opt,name=least_cells,json=leastCells,proto3" json:"least_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +774,13 @@ func (x *Change) GetFound() *Map {
 		return x.Found
 	}
 	return nil
+}
+
+func (x *Change) GetLeastCells() uint32 {
+	if x != nil {
+		return x.LeastCells
+	}
+	return 0
 }
 
 type ChangeResult struct {
@@ -887,11 +905,10 @@ type DirectoryMessage struct {
 	// Whether the versions answer the receiver's, and so get no answer.
 	Answer bool `protobuf:"varint,2,opt,name=answer,proto3" json:"answer,omitempty"`
 	// The groups whose maps the sender wants.
-	Want []uint64 `protobuf:"varint,3,rep,packed,name=want,proto3" json:"want,omitempty"`
-	Maps []*Map   `protobuf:"bytes,4,rep,name=maps,proto3" json:"maps,omitempty"`
-	// A non-zero probe is sent back as an echo.
-	Probe uint64 `protobuf:"fixed64,5,opt,name=probe,proto3" json:"probe,omitempty"`
-	Echo  uint64 `protobuf:"fixed64,6,opt,name=echo,proto3" json:"echo,omitempty"`
+	Want  []uint64 `protobuf:"varint,3,rep,packed,name=want,proto3" json:"want,omitempty"`
+	Maps  []*Map   `protobuf:"bytes,4,rep,name=maps,proto3" json:"maps,omitempty"`
+	Probe *Probe   `protobuf:"bytes,5,opt,name=probe,proto3" json:"probe,omitempty"`
+	Echo  *Echo    `protobuf:"bytes,6,opt,name=echo,proto3" json:"echo,omitempty"`
 	// A home of this cell is about to be frozen.
 	Moving        uint64 `protobuf:"varint,7,opt,name=moving,proto3" json:"moving,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -956,18 +973,18 @@ func (x *DirectoryMessage) GetMaps() []*Map {
 	return nil
 }
 
-func (x *DirectoryMessage) GetProbe() uint64 {
+func (x *DirectoryMessage) GetProbe() *Probe {
 	if x != nil {
 		return x.Probe
 	}
-	return 0
+	return nil
 }
 
-func (x *DirectoryMessage) GetEcho() uint64 {
+func (x *DirectoryMessage) GetEcho() *Echo {
 	if x != nil {
 		return x.Echo
 	}
-	return 0
+	return nil
 }
 
 func (x *DirectoryMessage) GetMoving() uint64 {
@@ -975,6 +992,120 @@ func (x *DirectoryMessage) GetMoving() uint64 {
 		return x.Moving
 	}
 	return 0
+}
+
+// Probe asks whether a site is up, and for the status of its replica of a group if one is named.
+type Probe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Group         uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probe) Reset() {
+	*x = Probe{}
+	mi := &file_wire_directory_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probe) ProtoMessage() {}
+
+func (x *Probe) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
+func (*Probe) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Probe) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Probe) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+type Echo struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Status *ReplicaStatus         `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	// Whether the site's kernel lets it use BBR.
+	Bbr           bool `protobuf:"varint,3,opt,name=bbr,proto3" json:"bbr,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Echo) Reset() {
+	*x = Echo{}
+	mi := &file_wire_directory_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Echo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Echo) ProtoMessage() {}
+
+func (x *Echo) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Echo.ProtoReflect.Descriptor instead.
+func (*Echo) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Echo) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Echo) GetStatus() *ReplicaStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *Echo) GetBbr() bool {
+	if x != nil {
+		return x.Bbr
+	}
+	return false
 }
 
 type RegionEntry_RoundTrip struct {
@@ -987,7 +1118,7 @@ type RegionEntry_RoundTrip struct {
 
 func (x *RegionEntry_RoundTrip) Reset() {
 	*x = RegionEntry_RoundTrip{}
-	mi := &file_wire_directory_proto_msgTypes[10]
+	mi := &file_wire_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1130,7 @@ func (x *RegionEntry_RoundTrip) String() string {
 func (*RegionEntry_RoundTrip) ProtoMessage() {}
 
 func (x *RegionEntry_RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[10]
+	mi := &file_wire_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1164,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\fkestrel.wire\"\xcd\x02\n" +
+	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\"\xee\x02\n" +
 	"\x03Map\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
@@ -1042,7 +1173,9 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05sites\x18\x05 \x03(\v2\x17.kestrel.wire.SiteEntryR\x05sites\x123\n" +
 	"\aregions\x18\x06 \x03(\v2\x19.kestrel.wire.RegionEntryR\aregions\x12;\n" +
 	"\bsettings\x18\a \x01(\v2\x1f.kestrel.wire.PlacementSettingsR\bsettings\x12\x16\n" +
-	"\x06sealed\x18\b \x01(\bR\x06sealed\"\xba\x01\n" +
+	"\x06sealed\x18\b \x01(\bR\x06sealed\x12\x1f\n" +
+	"\vleast_cells\x18\t \x01(\rR\n" +
+	"leastCells\"\xba\x01\n" +
 	"\x06Quorum\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12#\n" +
@@ -1083,7 +1216,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\aRETIRED\x10\x02\"\\\n" +
 	"\x11PlacementSettings\x12$\n" +
 	"\x0esites_per_cell\x18\x01 \x01(\rR\fsitesPerCell\x12!\n" +
-	"\fvoter_spread\x18\x02 \x01(\tR\vvoterSpread\"\xa9\x03\n" +
+	"\fvoter_spread\x18\x02 \x01(\tR\vvoterSpread\"\xca\x03\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\aquorums\x18\x02 \x03(\v2\x14.kestrel.wire.QuorumR\aquorums\x12-\n" +
@@ -1095,7 +1228,9 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x0eremove_quorums\x18\b \x03(\x04R\rremoveQuorums\x12\x12\n" +
 	"\x04seal\x18\t \x01(\bR\x04seal\x12'\n" +
 	"\x05found\x18\n" +
-	" \x01(\v2\x11.kestrel.wire.MapR\x05found\"\x88\x01\n" +
+	" \x01(\v2\x11.kestrel.wire.MapR\x05found\x12\x1f\n" +
+	"\vleast_cells\x18\v \x01(\rR\n" +
+	"leastCells\"\x88\x01\n" +
 	"\fChangeResult\x123\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1f.kestrel.wire.ChangeResult.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\"+\n" +
@@ -1106,18 +1241,25 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\tSavedMaps\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04maps\x18\x02 \x03(\fR\x04maps\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xae\x02\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xd7\x02\n" +
 	"\x10DirectoryMessage\x12H\n" +
 	"\bversions\x18\x01 \x03(\v2,.kestrel.wire.DirectoryMessage.VersionsEntryR\bversions\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\x12\x12\n" +
 	"\x04want\x18\x03 \x03(\x04R\x04want\x12%\n" +
-	"\x04maps\x18\x04 \x03(\v2\x11.kestrel.wire.MapR\x04maps\x12\x14\n" +
-	"\x05probe\x18\x05 \x01(\x06R\x05probe\x12\x12\n" +
-	"\x04echo\x18\x06 \x01(\x06R\x04echo\x12\x16\n" +
+	"\x04maps\x18\x04 \x03(\v2\x11.kestrel.wire.MapR\x04maps\x12)\n" +
+	"\x05probe\x18\x05 \x01(\v2\x13.kestrel.wire.ProbeR\x05probe\x12&\n" +
+	"\x04echo\x18\x06 \x01(\v2\x12.kestrel.wire.EchoR\x04echo\x12\x16\n" +
 	"\x06moving\x18\a \x01(\x04R\x06moving\x1a;\n" +
 	"\rVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B#Z!example.com/kestrel/internal/wireb\x06proto3"
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"-\n" +
+	"\x05Probe\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\x04R\x05group\"]\n" +
+	"\x04Echo\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
+	"\x06status\x18\x02 \x01(\v2\x1b.kestrel.wire.ReplicaStatusR\x06status\x12\x10\n" +
+	"\x03bbr\x18\x03 \x01(\bR\x03bbrB#Z!example.com/kestrel/internal/wireb\x06proto3"
 
 var (
 	file_wire_directory_proto_rawDescOnce sync.Once
@@ -1132,7 +1274,7 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_wire_directory_proto_goTypes = []any{
 	(SiteEntry_State)(0),          // 0: kestrel.wire.SiteEntry.State
 	(RegionEntry_State)(0),        // 1: kestrel.wire.RegionEntry.State
@@ -1147,8 +1289,11 @@ var file_wire_directory_proto_goTypes = []any{
 	(*ChangeResult)(nil),          // 10: kestrel.wire.ChangeResult
 	(*SavedMaps)(nil),             // 11: kestrel.wire.SavedMaps
 	(*DirectoryMessage)(nil),      // 12: kestrel.wire.DirectoryMessage
-	(*RegionEntry_RoundTrip)(nil), // 13: kestrel.wire.RegionEntry.RoundTrip
-	nil,                           // 14: kestrel.wire.DirectoryMessage.VersionsEntry
+	(*Probe)(nil),                 // 13: kestrel.wire.Probe
+	(*Echo)(nil),                  // 14: kestrel.wire.Echo
+	(*RegionEntry_RoundTrip)(nil), // 15: kestrel.wire.RegionEntry.RoundTrip
+	nil,                           // 16: kestrel.wire.DirectoryMessage.VersionsEntry
+	(*ReplicaStatus)(nil),         // 17: kestrel.wire.ReplicaStatus
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	4,  // 0: kestrel.wire.Map.quorums:type_name -> kestrel.wire.Quorum
@@ -1158,7 +1303,7 @@ var file_wire_directory_proto_depIdxs = []int32{
 	8,  // 4: kestrel.wire.Map.settings:type_name -> kestrel.wire.PlacementSettings
 	3,  // 5: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
 	0,  // 6: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
-	13, // 7: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
+	15, // 7: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
 	1,  // 8: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
 	4,  // 9: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
 	5,  // 10: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
@@ -1167,13 +1312,16 @@ var file_wire_directory_proto_depIdxs = []int32{
 	8,  // 13: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
 	3,  // 14: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
 	2,  // 15: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
-	14, // 16: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
+	16, // 16: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
 	3,  // 17: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	13, // 18: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
+	14, // 19: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
+	17, // 20: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -1181,13 +1329,14 @@ func file_wire_directory_proto_init() {
 	if File_wire_directory_proto != nil {
 		return
 	}
+	file_wire_group_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,184 @@
+package directory
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/kestrel/internal/group"
+	"example.com/kestrel/internal/transport"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// probeTimeout leaves time for a TLS handshake with the far side of the world.
+	probeTimeout = 2 * time.Second
+	// leaderPatience is how long a group's last leader has to answer before its other sites are asked.
+	leaderPatience = 400 * time.Millisecond
+)
+
+// Prober asks sites directly how they and their replicas are, and answers such questions. It
+// needs no group to have a majority. It is safe for concurrent use.
+type Prober struct {
+	network  transport.Network
+	roster   group.Roster
+	replicas func() []*wire.ReplicaStatus
+	bbr      bool
+
+	mu      sync.Mutex
+	waiting map[uint64]chan *wire.Echo
+	leaders map[group.ID]string
+}
+
+// NewProber returns a prober that is fed by Receive, and tells others of these local replicas.
+func NewProber(network transport.Network, roster group.Roster, replicas func() []*wire.ReplicaStatus, bbr bool) *Prober {
+	return &Prober{
+		network: network, roster: roster, replicas: replicas, bbr: bbr,
+		waiting: map[uint64]chan *wire.Echo{}, leaders: map[group.ID]string{},
+	}
+}
+
+// Receive handles the probe or echo in a message.
+func (p *Prober) Receive(from string, message *wire.DirectoryMessage) {
+	if probe := message.Probe; probe != nil {
+		status := first(p.replicas(), func(s *wire.ReplicaStatus) bool { return s.Group == probe.Group })
+		echo := &wire.Echo{Id: probe.Id, Status: status, Bbr: p.bbr}
+		p.network.Send(from, transport.LaneRequest, transport.KindDirectory, Encode(&wire.DirectoryMessage{Echo: echo}))
+	}
+	if echo := message.Echo; echo != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if answer := p.waiting[echo.Id]; answer != nil {
+			answer <- echo
+			delete(p.waiting, echo.Id)
+		}
+	}
+}
+
+// Probe returns a site's echo, or nil if it does not answer in time.
+func (p *Prober) Probe(ctx context.Context, site string, id group.ID) *wire.Echo {
+	probe, answer := &wire.Probe{Id: rand.Uint64(), Group: uint64(id)}, make(chan *wire.Echo, 1)
+	p.mu.Lock()
+	p.waiting[probe.Id] = answer
+	p.mu.Unlock()
+	defer func() {
+		p.mu.Lock()
+		delete(p.waiting, probe.Id)
+		p.mu.Unlock()
+	}()
+	if !p.network.Send(site, transport.LaneRequest, transport.KindDirectory, Encode(&wire.DirectoryMessage{Probe: probe})) {
+		return nil
+	}
+	select {
+	case echo := <-answer:
+		return echo
+	case <-ctx.Done():
+	case <-time.After(probeTimeout):
+	}
+	return nil
+}
+
+// Sighting is what a group's sites said about it.
+type Sighting struct {
+	// Status is the leader's, or else that of the replica with the latest membership. It is nil
+	// if no replica answered.
+	Status *wire.ReplicaStatus
+	// Echoes holds the answers by site. If there is a leader, other sites may not have been asked.
+	Echoes map[string]*wire.Echo
+}
+
+// Inspect looks for a group's leader among the sites that the directory and the roster name.
+func (p *Prober) Inspect(ctx context.Context, quorum *wire.Quorum) Sighting {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		site string
+		echo *wire.Echo
+	}
+	id, answers, asked := group.ID(quorum.Group), make(chan answer), map[string]bool{"": true}
+	pending := 0
+	ask := func(sites ...string) {
+		for _, site := range sites {
+			if !asked[site] {
+				asked[site] = true
+				pending++
+				go func() {
+					select {
+					case answers <- answer{site, p.Probe(ctx, site, id)}:
+					case <-ctx.Done():
+					}
+				}()
+			}
+		}
+	}
+	known, _ := p.roster.Voters(id)
+	sites := slices.Concat(quorum.Wish, quorum.Voters, known)
+	p.mu.Lock()
+	leader, seen := p.leaders[id]
+	p.mu.Unlock()
+	if !seen {
+		leader = sites[0]
+	}
+	ask(leader)
+
+	sighting := Sighting{Echoes: map[string]*wire.Echo{}}
+	for patience := time.After(leaderPatience); pending > 0; {
+		select {
+		case <-ctx.Done():
+			return sighting
+		case <-patience:
+		case got := <-answers:
+			pending--
+			status := got.echo.GetStatus()
+			if got.echo != nil {
+				sighting.Echoes[got.site] = got.echo
+			}
+			if status.GetLeading() {
+				p.mu.Lock()
+				p.leaders[id] = got.site
+				p.mu.Unlock()
+				sighting.Status = status
+				return sighting
+			}
+			if status != nil && status.MembersIndex >= sighting.Status.GetMembersIndex() {
+				sighting.Status = status
+			}
+			ask(status.GetLeader())
+		}
+		ask(sites...)
+	}
+	return sighting
+}
+
+// Voters lists the sites that vote by a replica's account, in the order of its wish.
+func Voters(status *wire.ReplicaStatus) []string {
+	var wished, others []string
+	for _, site := range status.GetWish().GetSites() {
+		if slices.ContainsFunc(status.Peers, func(p *wire.ReplicaStatus_Peer) bool { return p.Site == site && p.Voter }) {
+			wished = append(wished, site)
+		}
+	}
+	for _, peer := range status.GetPeers() {
+		if peer.Voter && !slices.Contains(wished, peer.Site) && !slices.Contains(others, peer.Site) {
+			others = append(others, peer.Site)
+		}
+	}
+	return append(wished, others...)
+}
+
+// inTouchMs is the longest silence of a voter that still counts towards a majority.
+const inTouchMs = 1500
+
+// Able lists the voters that a replica hears and that can vote.
+func Able(status *wire.ReplicaStatus) []string {
+	return slices.DeleteFunc(Voters(status), func(site string) bool {
+		return !slices.ContainsFunc(status.Peers, func(p *wire.ReplicaStatus_Peer) bool {
+			return p.Site == site && p.Voter && p.Standing && p.SilentMs <= inTouchMs
+		})
+	})
+}
+
+// Slack is how many more voters a group can lose by a replica's account. It is negative without a majority.
+func Slack(status *wire.ReplicaStatus) int { return len(Able(status)) - (len(Voters(status))/2 + 1) }
