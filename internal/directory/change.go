@@ -143,3 +143,8 @@ func first[T any](entries []*T, match func(*T) bool) *T {
 	}
 	return nil
 }
+
+// Empty reports whether a change would do nothing but raise the version.
+func Empty(change *wire.Change) bool {
+	return change.SizeVT() <= (&wire.Change{Version: change.GetVersion()}).SizeVT()
+}

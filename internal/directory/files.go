@@ -13,9 +13,11 @@ import (
 
 const fileFormat = 1
 
-var errDamaged = errors.New("the file is damaged")
+// ErrDamaged says that a file of maps fails its checksum.
+var ErrDamaged = errors.New("the file is damaged")
 
-func writeMaps(path string, maps ...*wire.Map) error {
+// WriteMaps replaces a file of maps atomically.
+func WriteMaps(path string, maps ...*wire.Map) error {
 	saved := &wire.SavedMaps{Format: fileFormat}
 	for _, m := range maps {
 		saved.Maps = append(saved.Maps, Encode(m))
@@ -44,13 +46,13 @@ func decodeMaps(data []byte) ([]*wire.Map, error) {
 	case err == nil && saved.Format > fileFormat:
 		return nil, fmt.Errorf("the format is %d: this release reads format %d", saved.Format, fileFormat)
 	case err != nil || len(saved.Maps) == 0 || saved.Checksum != checksum(saved):
-		return nil, errDamaged
+		return nil, ErrDamaged
 	}
 	maps := make([]*wire.Map, len(saved.Maps))
 	for i, encoded := range saved.Maps {
 		maps[i] = &wire.Map{}
 		if maps[i].UnmarshalVT(encoded) != nil {
-			return nil, errDamaged
+			return nil, ErrDamaged
 		}
 	}
 	return maps, nil

@@ -42,7 +42,7 @@ func Founding(fleet *topology.Topology) []*wire.Map {
 // WriteFounding saves a new cluster's first maps. Founders read their groups from this file, so they
 // agree although the topology file or the placement rules change later.
 func WriteFounding(path string, fleet *topology.Topology) error {
-	return writeMaps(path, Founding(fleet)...)
+	return WriteMaps(path, Founding(fleet)...)
 }
 
 // FirstMap is the map of a region that has no cells yet.

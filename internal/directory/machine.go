@@ -62,8 +62,15 @@ func (m *Machine) Apply(_ uint64, command []byte, _ bool) []byte {
 	return Encode(&wire.ChangeResult{})
 }
 
-// Query answers every query with the whole wire.Map.
-func (m *Machine) Query([]byte) ([]byte, bool) { return m.encoded, true }
+// Query takes a wire.Map that holds only the version that the caller has, and answers with the
+// whole map, or with nothing if that is no newer.
+func (m *Machine) Query(query []byte) ([]byte, bool) {
+	known := &wire.Map{}
+	if known.UnmarshalVT(query) == nil && known.Version >= m.current.Version {
+		return nil, false
+	}
+	return m.encoded, true
+}
 
 // Save implements replica.Machine.
 func (m *Machine) Save() {

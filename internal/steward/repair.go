@@ -8,6 +8,7 @@ import (
 	"example.com/kestrel/internal/directory"
 	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/placement"
+	"example.com/kestrel/internal/probe"
 	"example.com/kestrel/internal/topology"
 	"example.com/kestrel/internal/wire"
 )
@@ -92,7 +93,7 @@ func (v *view) home(id group.ID) string {
 func (r *repairer) plan(v *view) []*wire.Quorum {
 	led := slices.DeleteFunc(slices.Clone(v.own.Quorums), func(q *wire.Quorum) bool { return v.leaders[group.ID(q.Group)] == nil })
 	slices.SortStableFunc(led, func(a, b *wire.Quorum) int {
-		return cmp.Compare(directory.Slack(v.leaders[group.ID(a.Group)]), directory.Slack(v.leaders[group.ID(b.Group)]))
+		return cmp.Compare(probe.Slack(v.leaders[group.ID(a.Group)]), probe.Slack(v.leaders[group.ID(b.Group)]))
 	})
 	r.updateTimers(v, led)
 	changing := 0
@@ -114,7 +115,7 @@ func (r *repairer) plan(v *view) []*wire.Quorum {
 		default:
 			wish = quorum.Wish
 		}
-		voters := directory.Voters(status)
+		voters := probe.Voters(status)
 		// Voters are recorded only when a change ends or begins, because every node fetches each new map.
 		newVoters := wasSettled && !sameSites(voters, quorum.Voters)
 		if status.MembersIndex >= quorum.MembersIndex && (quorum.Creating || newVoters || !slices.Equal(wish, quorum.Wish)) {
@@ -131,7 +132,7 @@ func (r *repairer) wish(v *view, quorum *wire.Quorum) (sites []string, urgent bo
 	id, current := group.ID(quorum.Group), quorum.Wish
 	keep := func(site string) bool { return v.open[site] && !r.away(v.now, seat{id, site}) }
 	urgent = slices.ContainsFunc(current, func(site string) bool { return !keep(site) })
-	if !urgent && (!settled(v, quorum) || len(directory.Able(v.leaders[id])) < len(current)) {
+	if !urgent && (!settled(v, quorum) || len(probe.Able(v.leaders[id])) < len(current)) {
 		return current, false
 	}
 	choose := func(candidate func(site string) bool) []string {
@@ -168,7 +169,7 @@ func (r *repairer) updateTimers(v *view, led []*wire.Quorum) {
 	silent, lagging := map[seat]time.Time{}, map[seat]time.Time{}
 	for _, quorum := range led {
 		status := v.leaders[group.ID(quorum.Group)]
-		able := directory.Able(status)
+		able := probe.Able(status)
 		for _, site := range quorum.Wish {
 			s := seat{group.ID(quorum.Group), site}
 			if slices.Contains(able, site) {
@@ -196,7 +197,7 @@ func (r *repairer) updateTimers(v *view, led []*wire.Quorum) {
 
 // settled reports whether a group that has a leader has the voters that its parent wishes.
 func settled(v *view, quorum *wire.Quorum) bool {
-	return sameSites(directory.Voters(v.leaders[group.ID(quorum.Group)]), quorum.Wish)
+	return sameSites(probe.Voters(v.leaders[group.ID(quorum.Group)]), quorum.Wish)
 }
 
 func sameSites(a, b []string) bool {

@@ -173,7 +173,7 @@ func (ChangeResult_Code) EnumDescriptor() ([]byte, []int) {
 	return file_wire_directory_proto_rawDescGZIP(), []int{7, 0}
 }
 
-// Map is the whole state of the root quorum or of a region quorum, and the answer to any query.
+// Map is the whole state of the root quorum or of a region quorum.
 type Map struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`

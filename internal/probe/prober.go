@@ -1,4 +1,6 @@
-package directory
+// Package probe asks sites directly how they and their replicas are. It needs no group to have a
+// majority, so it works when it is needed most.
+package probe
 
 import (
 	"context"
@@ -7,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/kestrel/internal/directory"
 	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/transport"
 	"example.com/kestrel/internal/wire"
@@ -19,8 +22,7 @@ const (
 	leaderPatience = 400 * time.Millisecond
 )
 
-// Prober asks sites directly how they and their replicas are, and answers such questions. It
-// needs no group to have a majority. It is safe for concurrent use.
+// Prober sends probes and answers them. It is safe for concurrent use.
 type Prober struct {
 	network  transport.Network
 	roster   group.Roster
@@ -32,8 +34,8 @@ type Prober struct {
 	leaders map[group.ID]string
 }
 
-// NewProber returns a prober that is fed by Receive, and tells others of these local replicas.
-func NewProber(network transport.Network, roster group.Roster, replicas func() []*wire.ReplicaStatus, bbr bool) *Prober {
+// New returns a prober that is fed by Receive, and tells others of these local replicas.
+func New(network transport.Network, roster group.Roster, replicas func() []*wire.ReplicaStatus, bbr bool) *Prober {
 	return &Prober{
 		network: network, roster: roster, replicas: replicas, bbr: bbr,
 		waiting: map[uint64]chan *wire.Echo{}, leaders: map[group.ID]string{},
@@ -43,9 +45,13 @@ func NewProber(network transport.Network, roster group.Roster, replicas func() [
 // Receive handles the probe or echo in a message.
 func (p *Prober) Receive(from string, message *wire.DirectoryMessage) {
 	if probe := message.Probe; probe != nil {
-		status := first(p.replicas(), func(s *wire.ReplicaStatus) bool { return s.Group == probe.Group })
-		echo := &wire.Echo{Id: probe.Id, Status: status, Bbr: p.bbr}
-		p.network.Send(from, transport.LaneRequest, transport.KindDirectory, Encode(&wire.DirectoryMessage{Echo: echo}))
+		echo := &wire.Echo{Id: probe.Id, Bbr: p.bbr}
+		for _, status := range p.replicas() {
+			if status.Group == probe.Group {
+				echo.Status = status
+			}
+		}
+		p.network.Send(from, transport.LaneRequest, transport.KindDirectory, directory.Encode(&wire.DirectoryMessage{Echo: echo}))
 	}
 	if echo := message.Echo; echo != nil {
 		p.mu.Lock()
@@ -68,7 +74,7 @@ func (p *Prober) Probe(ctx context.Context, site string, id group.ID) *wire.Echo
 		delete(p.waiting, probe.Id)
 		p.mu.Unlock()
 	}()
-	if !p.network.Send(site, transport.LaneRequest, transport.KindDirectory, Encode(&wire.DirectoryMessage{Probe: probe})) {
+	if !p.network.Send(site, transport.LaneRequest, transport.KindDirectory, directory.Encode(&wire.DirectoryMessage{Probe: probe})) {
 		return nil
 	}
 	select {
@@ -152,33 +158,24 @@ func (p *Prober) Inspect(ctx context.Context, quorum *wire.Quorum) Sighting {
 	return sighting
 }
 
-// Voters lists the sites that vote by a replica's account, in the order of its wish.
-func Voters(status *wire.ReplicaStatus) []string {
-	var wished, others []string
-	for _, site := range status.GetWish().GetSites() {
-		if slices.ContainsFunc(status.Peers, func(p *wire.ReplicaStatus_Peer) bool { return p.Site == site && p.Voter }) {
-			wished = append(wished, site)
-		}
+// InspectAll inspects groups at the same time, and returns their sightings in order.
+func (p *Prober) InspectAll(ctx context.Context, quorums []*wire.Quorum) []Sighting {
+	sightings := make([]Sighting, len(quorums))
+	var all sync.WaitGroup
+	for i, quorum := range quorums {
+		all.Go(func() { sightings[i] = p.Inspect(ctx, quorum) })
 	}
-	for _, peer := range status.GetPeers() {
-		if peer.Voter && !slices.Contains(wished, peer.Site) && !slices.Contains(others, peer.Site) {
-			others = append(others, peer.Site)
-		}
-	}
-	return append(wished, others...)
+	all.Wait()
+	return sightings
 }
 
-// inTouchMs is the longest silence of a voter that still counts towards a majority.
-const inTouchMs = 1500
-
-// Able lists the voters that a replica hears and that can vote.
-func Able(status *wire.ReplicaStatus) []string {
-	return slices.DeleteFunc(Voters(status), func(site string) bool {
-		return !slices.ContainsFunc(status.Peers, func(p *wire.ReplicaStatus_Peer) bool {
-			return p.Site == site && p.Voter && p.Standing && p.SilentMs <= inTouchMs
-		})
-	})
+// ProbeAll probes sites at the same time, and returns their echoes in order.
+func (p *Prober) ProbeAll(ctx context.Context, sites []string) []*wire.Echo {
+	echoes := make([]*wire.Echo, len(sites))
+	var all sync.WaitGroup
+	for i, site := range sites {
+		all.Go(func() { echoes[i] = p.Probe(ctx, site, 0) })
+	}
+	all.Wait()
+	return echoes
 }
-
-// Slack is how many more voters a group can lose by a replica's account. It is negative without a majority.
-func Slack(status *wire.ReplicaStatus) int { return len(Able(status)) - (len(Voters(status))/2 + 1) }

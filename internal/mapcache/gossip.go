@@ -1,4 +1,4 @@
-package directory
+package mapcache
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/kestrel/internal/directory"
 	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/topology"
 	"example.com/kestrel/internal/transport"
@@ -91,7 +92,7 @@ func (g *Gossip) sendVersions(to string, answer bool) {
 	}
 	// Naming the root makes the message count as versions even if the atlas is empty.
 	message.Versions[uint64(group.Root)] += 0
-	g.network.Send(to, transport.LaneDatagram, transport.KindDirectory, Encode(message))
+	g.network.Send(to, transport.LaneDatagram, transport.KindDirectory, directory.Encode(message))
 }
 
 // Receive handles the versions, wants and maps in a message.
@@ -112,13 +113,13 @@ func (g *Gossip) Receive(from string, message *wire.DirectoryMessage) {
 				answer.Maps = append(answer.Maps, m)
 			}
 		}
-		g.network.Send(from, transport.LaneBulk, transport.KindDirectory, Encode(answer))
+		g.network.Send(from, transport.LaneBulk, transport.KindDirectory, directory.Encode(answer))
 	}
 	if len(message.Versions) == 0 {
 		return
 	}
 	if want := g.missing(atlas, message.Versions); len(want) > 0 {
-		g.network.Send(from, transport.LaneDatagram, transport.KindDirectory, Encode(&wire.DirectoryMessage{Want: want}))
+		g.network.Send(from, transport.LaneDatagram, transport.KindDirectory, directory.Encode(&wire.DirectoryMessage{Want: want}))
 	}
 	for _, m := range atlas {
 		if m.Version > message.Versions[m.Group] && !message.Answer {
@@ -129,7 +130,7 @@ func (g *Gossip) Receive(from string, message *wire.DirectoryMessage) {
 }
 
 // missing lists the newer maps that have not just been asked of another site.
-func (g *Gossip) missing(atlas Atlas, versions map[uint64]uint64) (want []uint64) {
+func (g *Gossip) missing(atlas directory.Atlas, versions map[uint64]uint64) (want []uint64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for id, version := range versions {

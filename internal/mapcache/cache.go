@@ -1,4 +1,6 @@
-package directory
+// Package mapcache keeps a node's copy of the directory's maps: on disk, current by gossip with a
+// few neighbours, and fed into the node's route table.
+package mapcache
 
 import (
 	"errors"
@@ -8,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"example.com/kestrel/internal/directory"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -16,29 +19,29 @@ const cacheFile = "maps"
 // Cache is a node's newest Atlas. It is safe for concurrent use.
 type Cache struct {
 	path     string
-	atlas    atomic.Pointer[Atlas]
+	atlas    atomic.Pointer[directory.Atlas]
 	unsaved  atomic.Bool
 	mu       sync.Mutex
 	watchers []chan struct{}
 }
 
-// OpenCache starts from the maps saved in a data directory and the founding maps, if any. A
+// Open starts from the maps saved in a data directory and the founding maps, if any. A
 // damaged file is ignored, since other nodes have the same maps.
-func OpenCache(dataDir string, founding []*wire.Map, log *slog.Logger) (*Cache, error) {
+func Open(dataDir string, founding []*wire.Map, log *slog.Logger) (*Cache, error) {
 	c := &Cache{path: filepath.Join(dataDir, cacheFile)}
-	saved, err := ReadMaps(c.path)
-	if errors.Is(err, errDamaged) {
+	saved, err := directory.ReadMaps(c.path)
+	if errors.Is(err, directory.ErrDamaged) {
 		log.Warn("ignoring the cached maps", "error", err)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	atlas, _ := Atlas{}.With(append(saved, founding...)...)
+	atlas, _ := directory.Atlas{}.With(append(saved, founding...)...)
 	c.atlas.Store(&atlas)
 	return c, nil
 }
 
 // Atlas is the newest version of each map.
-func (c *Cache) Atlas() Atlas { return *c.atlas.Load() }
+func (c *Cache) Atlas() directory.Atlas { return *c.atlas.Load() }
 
 // Learn takes those of the maps that are newer than the cached ones.
 func (c *Cache) Learn(maps ...*wire.Map) {
@@ -72,7 +75,7 @@ func (c *Cache) Save() error {
 	if !c.unsaved.Swap(false) {
 		return nil
 	}
-	err := writeMaps(c.path, c.Atlas()...)
+	err := directory.WriteMaps(c.path, c.Atlas()...)
 	if err != nil {
 		c.unsaved.Store(true)
 	}

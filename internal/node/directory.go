@@ -1,0 +1,117 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/directory"
+	"example.com/kestrel/internal/group"
+	"example.com/kestrel/internal/mapcache"
+	"example.com/kestrel/internal/probe"
+	"example.com/kestrel/internal/steward"
+	"example.com/kestrel/internal/transport"
+	"example.com/kestrel/internal/wire"
+)
+
+// readyTimeout is how long a readiness check waits for the cell of the site's home.
+const readyTimeout = 900 * time.Millisecond
+
+// startMaps fills the route table and the topology from disk. It needs no other node.
+func (n *Node) startMaps() (err error) {
+	if n.Config.Founding != "" {
+		if n.founding, err = directory.ReadMaps(n.Config.Founding); err != nil {
+			return fmt.Errorf("founding: %w", err)
+		}
+	}
+	cache, err := mapcache.Open(n.Config.DataDir, n.founding, n.Log)
+	if err != nil {
+		return err
+	}
+	news := cache.Watch()
+	n.Maps = mapcache.NewClient(cache, n.Caller)
+	n.followMaps()
+	n.Go("maps", func(ctx context.Context) error {
+		for {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-news:
+				n.followMaps()
+			}
+		}
+	})
+	return nil
+}
+
+// followMaps lets the maps overrule the topology file, unless they are from before the site was added.
+func (n *Node) followMaps() {
+	atlas, old := n.Maps.Atlas(), n.Topology()
+	if site, _ := atlas.Site(n.Site.Name); site != nil && atlas.Complete() {
+		if fleet := atlas.Topology(old); fleet.Settings != old.Settings || !reflect.DeepEqual(fleet.Regions, old.Regions) {
+			n.SetTopology(fleet)
+			n.Log.Info("topology taken from the directory", "regions", len(fleet.Regions), "sites", fleet.SiteCount())
+		}
+	}
+	n.Maps.Route()
+}
+
+// startDirectory founds a new cluster's replicas, and starts the gossip of maps and the steward.
+func (n *Node) startDirectory() error {
+	if err := steward.Genesis(n.Host, n.Site.Name, n.Config.DataDir, n.founding); err != nil {
+		return err
+	}
+	n.founding = nil
+	gossip := mapcache.NewGossip(n.Site.Name, n.Network, n.Maps.Cache, n.Topology)
+	n.Steward = steward.New(steward.Config{
+		Site: n.Site.Name, Topology: n.Topology, Network: n.Network, Host: n.Host, Maps: n.Maps, Caller: n.Caller,
+		Prober: probe.New(n.Network, n.Routes, n.Host.Replicas, transport.HasBBR()), Log: n.Log,
+	})
+	n.Network.Handle(transport.KindDirectory, func(from string, payload []byte) {
+		if message := (&wire.DirectoryMessage{}); message.UnmarshalVT(payload) == nil {
+			gossip.Receive(from, message)
+			n.Steward.Prober.Receive(from, message)
+			n.Steward.Receive(from, message)
+		}
+	})
+	n.Go("map gossip", func(ctx context.Context) error { gossip.Run(ctx, n.Log); return nil })
+	n.Go("steward", func(ctx context.Context) error { n.Steward.Run(ctx); return nil })
+	n.Ready("replicas", n.replicasReady)
+	n.Ready("home", n.homeReady)
+	return nil
+}
+
+// replicasReady does not wait for a parent that has no leader, because a restart must need none.
+func (n *Node) replicasReady() error {
+	replicas := n.Host.Replicas()
+	for _, status := range replicas {
+		if id := group.ID(status.Group); !status.Standing && (id.IsCell() || status.Leader != "") {
+			return fmt.Errorf("the replica of %v is catching up", id)
+		}
+	}
+	for _, placed := range n.Maps.Atlas().GroupsAt(n.Site.Name) {
+		voters, _ := n.Routes.Voters(placed.ID)
+		if slices.Contains(voters, n.Site.Name) && slices.Contains(placed.Wish, n.Site.Name) && placed.ID.IsCell() &&
+			!slices.ContainsFunc(replicas, func(s *wire.ReplicaStatus) bool { return s.Group == placed.Group }) {
+			return fmt.Errorf("there is no replica of %v yet", placed.ID)
+		}
+	}
+	return nil
+}
+
+func (n *Node) homeReady() error {
+	cell, known := n.Routes.Home(n.Site.Name)
+	if !known {
+		return errors.New("no map lists this site's home yet")
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), readyTimeout)
+	defer cancel()
+	response, err := n.Caller.Ping(ctx, cell)
+	if err == nil && response.Leader == "" {
+		return fmt.Errorf("%v has no leader", cell)
+	}
+	return err
+}

@@ -1,0 +1,153 @@
+package steward
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"example.com/kestrel/internal/directory"
+	"example.com/kestrel/internal/group"
+	"example.com/kestrel/internal/route"
+	"example.com/kestrel/internal/transport"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// After notice of a move, a cell's leader looks for the frozen home this often and this long.
+	alertPeriod = 20 * time.Millisecond
+	alertFor    = 3 * time.Second
+	// pageTimeout is how long one page may take to copy before the move is called off.
+	pageTimeout = 10 * time.Second
+)
+
+// tendCell drives every frozen home of a cell that the node leads, whoever froze it.
+func (s *Steward) tendCell(ctx context.Context, cell group.ID, wake <-chan struct{}) {
+	var moves sync.WaitGroup
+	defer moves.Wait()
+	var driving sync.Map
+	query := route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{}}}, Stale: true}
+	var alertUntil time.Time
+	for {
+		request := query.Request(cell)
+		request.Site = s.Site
+		if response, err := s.Caller.Call(ctx, request); err == nil {
+			answer, _ := response.Answer()
+			for _, home := range answer.GetStats().GetHomes() {
+				if home.Phase != wire.HomeState_FROZEN {
+					continue
+				}
+				if _, busy := driving.LoadOrStore(home.Name, true); !busy {
+					moves.Go(func() {
+						defer driving.Delete(home.Name)
+						if err := s.drive(ctx, cell, home); err != nil && ctx.Err() == nil {
+							s.Log.Warn("a home stays frozen until its move ends", "home", home.Name, "to", group.ID(home.Target), "error", err)
+							pause(ctx, time.Second, nil)
+						}
+					})
+				}
+			}
+		}
+		period := roundPeriod
+		if time.Now().Before(alertUntil) {
+			period = alertPeriod
+		}
+		woken, live := pause(ctx, period, wake)
+		if !live {
+			return
+		}
+		if woken {
+			alertUntil = time.Now().Add(alertFor)
+		}
+	}
+}
+
+// drive ends one move. Only the target's log says whether it happened: the old cell drops the home
+// once the target has served it, and thaws only once the target has committed never to.
+func (s *Steward) drive(ctx context.Context, cell group.ID, home *wire.HomeState) error {
+	target := group.ID(home.Target)
+	if voters, _ := s.Caller.Table().Voters(target); len(voters) == 0 {
+		s.Caller.Table().Suggest(target, home.TargetVoters)
+	}
+	step := func(id group.ID, step wire.MoveStep_Step) (*wire.Result, error) {
+		return s.moveStep(ctx, id, &wire.MoveStep{Step: step, Home: home.Name, Epoch: home.Epoch})
+	}
+	last := wire.MoveStep_FINISH
+	failure := s.copyHome(ctx, cell, home)
+	if failure != nil {
+		refusal, err := step(target, wire.MoveStep_REFUSE)
+		switch {
+		case err != nil:
+			return err
+		case refusal.Code == wire.Code_OK:
+			last = wire.MoveStep_THAW
+		case refusal.Code != wire.Code_HELD:
+			return resultError(refusal)
+		}
+	}
+	result, err := step(cell, last)
+	switch {
+	case err != nil:
+		return err
+	case result.Code != wire.Code_OK:
+		return resultError(result)
+	case last == wire.MoveStep_THAW:
+		s.Log.Warn("called off the move of a home", "home", home.Name, "to", target, "error", failure)
+	default:
+		s.Log.Info("home moved", "home", home.Name, "from", cell, "to", target, "epoch", home.Epoch)
+	}
+	return nil
+}
+
+// copyHome returns nil once the target serves the home under the move's epoch.
+func (s *Steward) copyHome(ctx context.Context, cell group.ID, home *wire.HomeState) error {
+	for after := ""; ; {
+		state, err := s.copyPage(ctx, cell, home, after)
+		switch {
+		case err != nil:
+			return err
+		case state.GetEpoch() == home.Epoch && state.Phase == wire.HomeState_SERVING:
+			return nil
+		case state.GetEpoch() != home.Epoch || state.Phase != wire.HomeState_INSTALLING || state.Installed == after:
+			return fmt.Errorf("the target has the home as %v under epoch %d", state.GetPhase(), state.GetEpoch())
+		}
+		// The target says where it is, so a move that an earlier leader began goes on from there.
+		after = state.Installed
+	}
+}
+
+func (s *Steward) copyPage(ctx context.Context, cell group.ID, home *wire.HomeState, after string) (*wire.HomeState, error) {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	export := &wire.Query{Kind: &wire.Query_Export{Export: &wire.ExportQuery{Home: home.Name, After: after}}}
+	answer, err := s.Caller.QueryCell(ctx, cell, route.CellQuery{Query: export})
+	if err != nil {
+		return nil, err
+	}
+	if answer.Page == nil || answer.Home.GetPhase() != wire.HomeState_FROZEN || answer.Home.Epoch != home.Epoch {
+		return nil, fmt.Errorf("the home is no longer frozen under epoch %d", home.Epoch)
+	}
+	result, err := s.moveStep(ctx, group.ID(home.Target), &wire.MoveStep{
+		Step: wire.MoveStep_INSTALL, Home: home.Name, Epoch: home.Epoch, Page: answer.Page,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if result.Home == nil {
+		return nil, resultError(result)
+	}
+	return result.Home, nil
+}
+
+func (s *Steward) moveStep(ctx context.Context, cell group.ID, step *wire.MoveStep) (*wire.Result, error) {
+	return s.Caller.Do(ctx, cell, &wire.Operation{Kind: &wire.Operation_Move{Move: step}})
+}
+
+func resultError(result *wire.Result) error {
+	return fmt.Errorf("%w: the cell answered %v %s", route.ErrRefused, result.Code, result.Detail)
+}
+
+// notifyMove has a cell's leader look out for a frozen home, which otherwise waits for its next round.
+func (s *Steward) notifyMove(leader string, cell group.ID) {
+	s.Network.Send(leader, transport.LaneRequest, transport.KindDirectory, directory.Encode(&wire.DirectoryMessage{Moving: uint64(cell)}))
+}

@@ -1,0 +1,98 @@
+package steward
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/directory"
+	"example.com/kestrel/internal/group"
+	"example.com/kestrel/internal/probe"
+	"example.com/kestrel/internal/route"
+	"example.com/kestrel/internal/wire"
+)
+
+// outcomePeriod is how often whoever started a move asks how it went.
+const outcomePeriod = 100 * time.Millisecond
+
+// Move moves a home to a cell, and returns the cell that had it. It only starts the move and
+// watches: if ctx ends first the error wraps route.ErrUnknown, and the old cell carries on.
+func (s *Steward) Move(ctx context.Context, home string, to group.ID) (from group.ID, err error) {
+	groups := s.Maps.Atlas().Groups()
+	at := slices.IndexFunc(groups, func(p directory.Placed) bool { return p.ID == to && to.IsCell() && !p.Creating })
+	if at < 0 {
+		return 0, fmt.Errorf("%w: there is no cell %v", route.ErrInvalid, to)
+	}
+	// Any read finds the cell that serves the home.
+	_, from, err = s.Caller.QueryHome(ctx, home, route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Get{Get: home + "/-"}}})
+	if err != nil || from == to {
+		return from, err
+	}
+	state, err := s.homeState(ctx, from, home)
+	if err != nil {
+		return from, err
+	}
+	if state.Phase != wire.HomeState_SERVING {
+		return from, fmt.Errorf("%w: home %s is already moving", route.ErrRefused, home)
+	}
+	// A home stays frozen for as long as its target has no majority, so the target must have slack.
+	target := s.Prober.Inspect(ctx, groups[at].Quorum).Status
+	if voters := probe.Voters(target); !target.GetLeading() || probe.Slack(target) < min(1, len(voters)/2) {
+		return from, fmt.Errorf("%w: %v has no voter to spare", route.ErrRefused, to)
+	}
+
+	epoch := state.Epoch + 1
+	s.notifyMove(s.Caller.Leader(from), from)
+	result, err := s.moveStep(ctx, from, &wire.MoveStep{
+		Step: wire.MoveStep_FREEZE, Home: home, Epoch: epoch, Target: uint64(to), TargetVoters: probe.Voters(target),
+	})
+	if err != nil {
+		return from, err
+	}
+	if result.Code != wire.Code_OK || result.Home.GetPhase() == wire.HomeState_FROZEN && result.Home.Target != uint64(to) {
+		return from, fmt.Errorf("%w: another move of home %s got in first", route.ErrRefused, home)
+	}
+	if err := s.awaitMove(ctx, from, home, epoch); err != nil {
+		return from, err
+	}
+
+	// The target's region finds the home by itself in a while, so a failure here loses nothing.
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	s.Caller.Table().SetHome(home, to, epoch)
+	_ = s.Maps.Update(ctx, groups[at].Parent, func(m *wire.Map) (*wire.Change, error) {
+		if !newer(epoch, directory.Home(m, home)) {
+			return nil, nil
+		}
+		return &wire.Change{Homes: []*wire.HomeEntry{{Name: home, Group: uint64(to), Epoch: epoch}}}, nil
+	})
+	return from, nil
+}
+
+func (s *Steward) awaitMove(ctx context.Context, from group.ID, home string, epoch uint64) error {
+	for live := true; live; _, live = pause(ctx, outcomePeriod, nil) {
+		switch state, err := s.homeState(ctx, from, home); {
+		case err != nil || state.Phase == wire.HomeState_FROZEN && state.Epoch == epoch:
+		case state.Epoch != epoch:
+			return fmt.Errorf("%w: home %s has been moved again meanwhile", route.ErrUnknown, home)
+		case state.Phase == wire.HomeState_MOVED:
+			return nil
+		default:
+			return fmt.Errorf("%w: the move was called off, and %v serves home %s again", route.ErrRefused, from, home)
+		}
+	}
+	return fmt.Errorf("%w: home %s is still moving, and %v will finish or undo the move by itself", route.ErrUnknown, home, from)
+}
+
+func (s *Steward) homeState(ctx context.Context, cell group.ID, home string) (*wire.HomeState, error) {
+	stats, err := ReadStats(ctx, s.Caller, cell, false)
+	if err != nil {
+		return nil, err
+	}
+	at := slices.IndexFunc(stats.GetHomes(), func(h *wire.HomeState) bool { return h.Name == home })
+	if at < 0 {
+		return nil, fmt.Errorf("%w: %v does not know home %s", route.ErrRefused, cell, home)
+	}
+	return stats.Homes[at], nil
+}

@@ -1,0 +1,195 @@
+package steward
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/kestrel/internal/directory"
+	"example.com/kestrel/internal/group"
+	"example.com/kestrel/internal/probe"
+	"example.com/kestrel/internal/route"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// roundGap is the least pause between two rounds, however fast maps change.
+	roundGap = 250 * time.Millisecond
+	// statsPeriod is how often a region reads its cells' statistics when it has no home to create.
+	statsPeriod = 10 * time.Second
+	// stepTimeout bounds each call of a round, so that one sick group delays the others little.
+	stepTimeout = 3 * time.Second
+	// homesPerCommand bounds how many homes one command creates.
+	homesPerCommand = 100
+)
+
+// parent is the work of the leader of the root or of a region quorum.
+type parent struct {
+	*Steward
+	id       group.ID
+	repairer *repairer
+	balancer balancer
+	stats    map[group.ID]*wire.Stats
+	statsAt  time.Time
+	// background holds probes and moves, which outlast a round.
+	background sync.WaitGroup
+	probed     chan probeOutcome
+}
+
+type probeOutcome struct {
+	sites  []string
+	echoes []*wire.Echo
+}
+
+func (s *Steward) tendParent(ctx context.Context, id group.ID, wake <-chan struct{}) {
+	p := &parent{Steward: s, id: id, repairer: newRepairer(), stats: map[group.ID]*wire.Stats{}, probed: make(chan probeOutcome, 16)}
+	defer p.background.Wait()
+	for live := true; live; _, live = pause(ctx, roundPeriod-roundGap, wake) {
+		if err := p.round(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, directory.ErrStale) {
+			s.Log.Warn("the steward's round failed", "group", id, "error", err)
+		}
+		pause(ctx, roundGap, nil)
+	}
+}
+
+func (p *parent) round(ctx context.Context) error {
+	own, err := p.Maps.Read(ctx, p.id)
+	if err != nil || own.Sealed || !p.Maps.Atlas().Complete() {
+		return err
+	}
+	leaders := map[group.ID]*wire.ReplicaStatus{}
+	for _, sighting := range p.Prober.InspectAll(ctx, own.Quorums) {
+		if status := sighting.Status; status.GetLeading() {
+			leaders[group.ID(status.Group)] = status
+		}
+	}
+	for len(p.probed) > 0 {
+		outcome := <-p.probed
+		for i, site := range outcome.sites {
+			p.repairer.scout.record(time.Now(), site, outcome.echoes[i] != nil)
+		}
+	}
+
+	v := newView(time.Now(), p.Maps.Atlas(), own, p.Topology(), leaders)
+	var change *wire.Change
+	if v.isRoot() {
+		change = p.repairer.planRoot(v)
+	} else {
+		p.readStats(ctx, v)
+		change = p.repairer.planRegion(v, p.stats)
+	}
+	if sites := p.repairer.scout.due(); len(sites) > 0 {
+		p.background.Go(func() {
+			select {
+			case p.probed <- probeOutcome{sites, p.Prober.ProbeAll(ctx, sites)}:
+			default:
+			}
+		})
+	}
+	if !directory.Empty(change) {
+		if err := p.Maps.Commit(ctx, own, change); err != nil {
+			return err
+		}
+		p.logChange(own, change)
+		own = p.Maps.Atlas().Map(p.id)
+	}
+	if !own.Sealed {
+		p.instruct(ctx, own, leaders)
+	}
+	return nil
+}
+
+// readStats refreshes the cells' statistics when they are due, and lets the balancer see them.
+func (p *parent) readStats(ctx context.Context, v *view) {
+	due := v.now.Sub(p.statsAt) >= statsPeriod
+	fresh := make([]*wire.Stats, len(v.own.Quorums))
+	var reads sync.WaitGroup
+	for i, quorum := range v.own.Quorums {
+		if id := group.ID(quorum.Group); v.leaders[id] != nil && (due || len(uncreated(v.own, id, p.stats[id])) > 0) {
+			reads.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+				defer cancel()
+				fresh[i], _ = ReadStats(ctx, p.Caller, id, false)
+			})
+		}
+	}
+	reads.Wait()
+	healthy := true
+	for i, quorum := range v.own.Quorums {
+		id := group.ID(quorum.Group)
+		if fresh[i] != nil {
+			p.stats[id] = fresh[i]
+		}
+		healthy = healthy && fresh[i] != nil && fresh[i].Orphans == 0 && sameSites(probe.Able(v.leaders[id]), quorum.Wish)
+	}
+	if !due {
+		return
+	}
+	p.statsAt = v.now
+	if !healthy {
+		p.balancer.plan(v.now, nil)
+	} else if home, to := p.balancer.plan(v.now, p.stats); home != "" {
+		p.background.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, balanceWindow/2)
+			defer cancel()
+			_, err := p.Move(ctx, home, to)
+			p.Log.Info("moved a home to even the load", "home", home, "to", to, "error", err)
+		})
+	}
+}
+
+// instruct sends each group what its parent's map asks of it and it does not have yet.
+func (p *parent) instruct(ctx context.Context, own *wire.Map, leaders map[group.ID]*wire.ReplicaStatus) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, quorum := range own.Quorums {
+		id := group.ID(quorum.Group)
+		status := leaders[id]
+		if status == nil {
+			continue
+		}
+		calls.Go(func() {
+			var err error
+			if !slices.Equal(status.Wish.GetSites(), quorum.Wish) {
+				err = p.Caller.Wish(ctx, id, &wire.Wish{Epoch: status.Wish.GetEpoch() + 1, Sites: quorum.Wish})
+			}
+			if homes := uncreated(own, id, p.stats[id]); err == nil && id.IsCell() && p.stats[id] != nil && len(homes) > 0 {
+				_, err = p.Caller.Command(ctx, id, directory.AddHomes(homes[:min(len(homes), homesPerCommand)], status.Applied))
+			}
+			if err != nil {
+				p.Log.Debug("a group will be instructed again", "group", id, "error", err)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func (p *parent) logChange(before *wire.Map, change *wire.Change) {
+	for _, quorum := range change.Quorums {
+		id := group.ID(quorum.Group)
+		if old := directory.Quorum(before, id); !slices.Equal(old.GetWish(), quorum.Wish) {
+			p.Log.Info("asking for voters", "group", id, "were", old.GetWish(), "voters", quorum.Wish)
+		} else {
+			p.Log.Info("group has its voters", "group", id, "voters", quorum.Voters)
+		}
+	}
+	if len(change.Homes) > 0 {
+		p.Log.Info("recorded the places of homes", "group", p.id, "homes", len(change.Homes))
+	}
+	for _, site := range change.RemoveSites {
+		p.Log.Info("site retired", "retired", site)
+	}
+	for _, region := range change.Regions {
+		p.Log.Info("region retired", "retired", region.Name)
+	}
+}
+
+// ReadStats reads a cell's statistics: linearizably, or if stale from the nearest replica.
+func ReadStats(ctx context.Context, caller *route.Caller, cell group.ID, stale bool) (*wire.Stats, error) {
+	query := &wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{}}}
+	answer, err := caller.QueryCell(ctx, cell, route.CellQuery{Query: query, Stale: stale})
+	return answer.GetStats(), err
+}
