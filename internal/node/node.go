@@ -14,9 +14,12 @@ import (
 
 	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/datadir"
+	"example.com/kestrel/internal/mapcache"
 	"example.com/kestrel/internal/route"
+	"example.com/kestrel/internal/steward"
 	"example.com/kestrel/internal/topology"
 	"example.com/kestrel/internal/transport"
+	"example.com/kestrel/internal/wire"
 )
 
 // parts start in this order and stop in the opposite one. A part registers its services, handlers
@@ -24,10 +27,12 @@ import (
 var parts = []func(*Node) error{
 	(*Node).startHealth,
 	(*Node).startRoutes,
+	(*Node).startMaps,
 
 	// Replicas.
 
 	// Directory.
+	(*Node).startDirectory,
 
 	// Ownership API.
 
@@ -47,12 +52,16 @@ type Node struct {
 	HTTP    *http.ServeMux
 
 	// What a part offers to the parts after it.
-	Routes *route.Table
-	Caller *route.Caller
+	Routes  *route.Table
+	Caller  *route.Caller
+	Maps    *mapcache.Client
+	Host    steward.Host
+	Steward *steward.Steward
 
 	lifecycle
 	ports    ports
 	checks   []readinessCheck
+	founding []*wire.Map
 	topology atomic.Pointer[topology.Topology]
 }
 
