@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"crypto/tls"
 	"net"
 
 	"google.golang.org/grpc/credentials"
@@ -38,4 +39,11 @@ func (c identifying) Clone() credentials.TransportCredentials {
 // Plain is server credentials without TLS, under which every caller is id.
 func Plain(id Identity) credentials.TransportCredentials {
 	return identifying{insecure.NewCredentials(), func(credentials.AuthInfo) (Identity, error) { return id, nil }}
+}
+
+// TLS is server credentials under which identify names each connection's caller.
+func TLS(config *tls.Config, identify func(tls.ConnectionState) (Identity, error)) credentials.TransportCredentials {
+	return identifying{credentials.NewTLS(config), func(info credentials.AuthInfo) (Identity, error) {
+		return identify(info.(credentials.TLSInfo).State)
+	}}
 }

@@ -4,7 +4,12 @@ package auth
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
@@ -24,6 +29,12 @@ const (
 	RoleAgent Role = "agent"
 	// RoleOperator may do everything in the client API.
 	RoleOperator Role = "operator"
+)
+
+// These keep a certificate within what a TLS handshake accepts.
+const (
+	maxNameLength  = 253
+	maxPrefixBytes = 8 << 10
 )
 
 // Identity is an authenticated caller. The zero Identity may do nothing.
@@ -59,6 +70,25 @@ func From(ctx context.Context) Identity {
 
 // String is role/name. It outlasts a rotation of the certificate, so it is what a session belongs to.
 func (id Identity) String() string { return string(id.Role) + "/" + id.Name }
+
+// Validate says why a certificate cannot name this identity.
+func (id Identity) Validate() error {
+	switch {
+	case !slices.Contains([]Role{RoleNode, RoleController, RoleAgent, RoleOperator}, id.Role):
+		return fmt.Errorf("role %q is not node, controller, agent or operator", id.Role)
+	case id.Name == "" || len(id.Name) > maxNameLength:
+		return fmt.Errorf("a name must have 1 to %d bytes", maxNameLength)
+	case !utf8.ValidString(id.Name) || strings.ContainsFunc(id.Name, unicode.IsControl):
+		return fmt.Errorf("name %q is not printable text", id.Name)
+	case id.Role == RoleController && len(id.Prefixes) == 0:
+		return errors.New("a controller needs at least one key prefix; the empty prefix allows every key")
+	case id.Role != RoleController && len(id.Prefixes) > 0:
+		return errors.New("only a controller has key prefixes")
+	case len(strings.Join(id.Prefixes, "/")) > maxPrefixBytes:
+		return fmt.Errorf("the prefixes take more than %d bytes", maxPrefixBytes)
+	}
+	return nil
+}
 
 // IsOperator reports whether the caller may do everything.
 func (id Identity) IsOperator() bool { return id.Role == RoleOperator }

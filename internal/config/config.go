@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 
+	"example.com/kestrel/internal/pki"
 	"example.com/kestrel/internal/topology"
 	"example.com/kestrel/internal/yamlfile"
 )
@@ -33,18 +34,10 @@ type Config struct {
 	// MarkDir must outlive the process but not the machine's boot: replicas keep there the marks
 	// that prove their disk current.
 	MarkDir  string     `yaml:"mark_dir,omitempty"`
-	TLS      TLS        `yaml:"tls"`
+	TLS      pki.Files  `yaml:"tls"`
 	Listen   Listen     `yaml:"listen,omitempty"`
 	LogLevel slog.Level `yaml:"log_level,omitempty"`
 	Lab      Lab        `yaml:"lab,omitempty"`
-}
-
-// TLS holds the paths of the node's identity. The node reads them again when they change.
-type TLS struct {
-	CA      string `yaml:"ca"`
-	Cert    string `yaml:"cert"`
-	Key     string `yaml:"key"`
-	Revoked string `yaml:"revoked"`
 }
 
 // Listen holds the addresses to bind where they differ from the topology's, as behind NAT.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"os"
 	"runtime/debug"
 	"sync/atomic"
 
@@ -15,6 +16,7 @@ import (
 	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/datadir"
 	"example.com/kestrel/internal/mapcache"
+	"example.com/kestrel/internal/pki"
 	"example.com/kestrel/internal/route"
 	"example.com/kestrel/internal/steward"
 	"example.com/kestrel/internal/topology"
@@ -59,10 +61,12 @@ type Node struct {
 	Steward *steward.Steward
 
 	lifecycle
-	ports    ports
-	checks   []readinessCheck
-	founding []*wire.Map
-	topology atomic.Pointer[topology.Topology]
+	transport *transport.Transport
+	gate      *pki.Gate
+	ports     ports
+	checks    []readinessCheck
+	founding  []*wire.Map
+	topology  atomic.Pointer[topology.Topology]
 }
 
 // Run serves a site until ctx ends or a part fails.
@@ -76,6 +80,9 @@ func Run(ctx context.Context, cfg *config.Config, log *slog.Logger) error {
 		return err
 	}
 	defer lock.Close()
+	if err := os.MkdirAll(cfg.MarkDir, 0o700); err != nil {
+		return err
+	}
 
 	n := &Node{
 		Config:    cfg,
@@ -87,6 +94,9 @@ func Run(ctx context.Context, cfg *config.Config, log *slog.Logger) error {
 	}
 	n.SetTopology(fleet)
 	defer n.stop()
+	if err := n.openPeers(); err != nil {
+		return err
+	}
 	if err := n.openPorts(); err != nil {
 		return err
 	}

@@ -1,17 +1,136 @@
 package node
 
 import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"time"
+
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
 
 	"example.com/kestrel/internal/auth"
 )
 
-type ports struct{}
+const (
+	// maxRequestBytes bounds one message of the client API.
+	maxRequestBytes = 16 << 20
+	// maxStreams bounds the calls in progress on one client connection; more wait in the client.
+	maxStreams = 4096
+	// Fixed windows spare gRPC the ping with which it would measure the link after every burst.
+	streamWindowBytes     = 4 << 20
+	connectionWindowBytes = 16 << 20
 
-func (n *Node) openPorts() error {
-	n.GRPC = grpc.NewServer(grpc.Creds(auth.Plain(auth.Anyone)))
-	_ = n.ports
+	handshakeTimeout = 10 * time.Second
+	httpIdleTimeout  = 2 * time.Minute
+	// drainTimeout is how long calls may finish at shutdown. Streams never do.
+	drainTimeout = 250 * time.Millisecond
+)
+
+// ports are the two listeners for clients.
+type ports struct{ grpc, http net.Listener }
+
+// openPorts binds the client ports, so that a taken one stops the node before it touches its data.
+func (n *Node) openPorts() (err error) {
+	if n.ports.grpc, err = n.listen(bindAddr(n.Config.Listen.Addr, n.Site.Addr)); err != nil {
+		return err
+	}
+	if n.ports.http, err = n.listen(bindAddr(n.Config.Listen.HTTPAddr, n.Site.HTTPAddr)); err != nil {
+		return err
+	}
+	credentials := auth.Plain(auth.Anyone)
+	if n.Config.Lab.PlainClients {
+		n.Log.Warn("clients need no identity: lab.plain_clients is set")
+	} else {
+		credentials = auth.TLS(n.gate.Config("h2"), n.gate.Identify)
+		n.ports.grpc = n.gate.Listener(n.ports.grpc)
+		n.ports.http = tls.NewListener(n.gate.Listener(n.ports.http), n.gate.Config("h2", "http/1.1"))
+	}
+	n.GRPC = grpc.NewServer(
+		grpc.Creds(credentials),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.MaxRecvMsgSize(maxRequestBytes),
+		grpc.MaxConcurrentStreams(maxStreams),
+		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 30 * time.Second}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+	)
 	return nil
 }
 
-func (n *Node) serve() {}
+func (n *Node) listen(addr string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, bindError(err)
+	}
+	n.OnStop(func() { listener.Close() })
+	return listener, nil
+}
+
+func bindError(err error) error {
+	return fmt.Errorf("%w (the config's listen section sets the addresses to bind)", err)
+}
+
+// bindAddr chooses what to bind for an advertised address. A host name stands for every interface,
+// because a machine often resolves its own name to loopback.
+func bindAddr(configured, advertised string) string {
+	if configured != "" {
+		return configured
+	}
+	host, port, _ := net.SplitHostPort(advertised)
+	if _, err := netip.ParseAddr(host); err == nil || host == "localhost" {
+		return advertised
+	}
+	return ":" + port
+}
+
+// serve starts accepting. It comes last, so that shutdown turns clients away first.
+func (n *Node) serve() {
+	n.transport.Start()
+	web := &http.Server{
+		Handler:           n.authenticated(http.NewCrossOriginProtection().Handler(n.HTTP)),
+		ReadHeaderTimeout: handshakeTimeout,
+		IdleTimeout:       httpIdleTimeout,
+		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
+	}
+	go func() {
+		if err := web.Serve(n.ports.http); !errors.Is(err, http.ErrServerClosed) {
+			n.Fail(err)
+		}
+	}()
+	go func() {
+		if err := n.GRPC.Serve(n.ports.grpc); err != nil {
+			n.Fail(err)
+		}
+	}()
+	n.OnStop(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+		defer cancel()
+		if web.Shutdown(ctx) != nil {
+			web.Close()
+		}
+		context.AfterFunc(ctx, n.GRPC.Stop)
+		n.GRPC.GracefulStop()
+	})
+}
+
+// authenticated puts the caller's identity into each request's context.
+func (n *Node) authenticated(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		caller := auth.Anyone
+		if !n.Config.Lab.PlainClients {
+			var err error
+			if caller, err = n.gate.Identify(*r.TLS); err != nil {
+				http.Error(w, err.Error(), http.StatusUnauthorized)
+				return
+			}
+		}
+		next.ServeHTTP(w, r.WithContext(auth.With(r.Context(), caller)))
+	})
+}

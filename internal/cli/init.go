@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/internal/provision"
+	"example.com/kestrel/internal/topology"
+)
+
+func init() { commands = append(commands, initCommand) }
+
+func fleetDirFlag(command *cobra.Command, dir *provision.Dir) {
+	command.Flags().StringVar((*string)(dir), "dir", "fleet", "the `directory` that holds the fleet's authority and sites")
+}
+
+func initCommand() *cobra.Command {
+	var (
+		dir     provision.Dir
+		options provision.Options
+		update  bool
+	)
+	command := &cobra.Command{
+		Use:   "init TOPOLOGY",
+		Short: "Turn a topology file into certificates and node configurations",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			fleet, err := topology.Load(args[0])
+			if err != nil {
+				return codedError{exitUsage, err}
+			}
+			if options.DataRoot, err = filepath.Abs(options.DataRoot); err != nil {
+				return err
+			}
+			out := command.OutOrStdout()
+			if update {
+				added, err := dir.Update(fleet, options)
+				if err == nil {
+					fmt.Fprintf(out, "Updated the topology of %d sites. New sites: [%s]\n", fleet.SiteCount(), strings.Join(added, " "))
+				}
+				return err
+			}
+			if err := dir.Init(fleet, options); errors.Is(err, fs.ErrExist) {
+				return codedError{exitUsage, fmt.Errorf("%s already holds a cluster: --update adds sites to it", dir)}
+			} else if err != nil {
+				return err
+			}
+			fmt.Fprintf(out, `Created cluster %s with %d sites in %d regions.
+  %s: copy each to its site, then run 'kestrel format' once and 'kestrel node'
+  %s: an operator's identity, for --identity
+  %s: the certificate authority; keep it secret, and back it up
+`, fleet.Cluster, fleet.SiteCount(), len(fleet.Regions), dir.Site("NAME"), dir.Operator(), dir.Authority())
+			return nil
+		},
+	}
+	fleetDirFlag(command, &dir)
+	command.Flags().StringVar(&options.DataRoot, "data-root", "/var/lib/kestrel", "the `directory` on each site under which its node keeps data")
+	command.Flags().BoolVar(&update, "update", false, "keep the existing cluster, and provision the topology's new sites")
+	return command
+}

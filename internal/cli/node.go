@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/internal/config"
+	"example.com/kestrel/internal/datadir"
+	"example.com/kestrel/internal/lifeline"
+	"example.com/kestrel/internal/node"
+	"example.com/kestrel/internal/pki"
+)
+
+func init() { commands = append(commands, nodeCommand, formatCommand, configCommand) }
+
+const defaultConfigFile = "/etc/kestrel/node.yaml"
+
+// withNodeConfig makes a command run with the configuration that its --config flag names.
+func withNodeConfig(command *cobra.Command, run func(*cobra.Command, *config.Config) error) *cobra.Command {
+	path := command.Flags().String("config", defaultConfigFile, "the node's configuration `file`")
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		cfg, err := config.Load(*path)
+		if err != nil {
+			return codedError{exitUsage, err}
+		}
+		return run(command, cfg)
+	}
+	return command
+}
+
+func nodeCommand() *cobra.Command {
+	return withNodeConfig(&cobra.Command{
+		Use:   "node",
+		Short: "Run one site's node",
+	}, func(command *cobra.Command, cfg *config.Config) error {
+		log := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: cfg.LogLevel}))
+		slog.SetDefault(log)
+		ctx, cancel := lifeline.Follow(command.Context())
+		defer cancel()
+		return node.Run(ctx, cfg, log)
+	})
+}
+
+func formatCommand() *cobra.Command {
+	return withNodeConfig(&cobra.Command{
+		Use:   "format",
+		Short: "Prepare the data directory of a site in a new cluster",
+		Long: `Prepare the data directory of a site in a new cluster, so that its node founds the
+cluster's first groups. Do this once, before the node first runs.
+
+Never format a site whose disk was lost or replaced. Start its node on the empty
+directory, and it catches up from the others.`,
+	}, func(command *cobra.Command, cfg *config.Config) error {
+		if err := datadir.Format(cfg.DataDir); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Formatted %s for site %s.\n", cfg.DataDir, cfg.Site)
+		return nil
+	})
+}
+
+func configCommand() *cobra.Command {
+	command := &cobra.Command{Use: "config", Short: "Work with a node's configuration"}
+	command.AddCommand(withNodeConfig(&cobra.Command{
+		Use:   "check",
+		Short: "Check a node's configuration, topology and certificates without starting it",
+	}, func(command *cobra.Command, cfg *config.Config) error {
+		fleet, site, topologyErr := cfg.LoadTopology()
+		keyring, keyringErr := pki.OpenKeyring(cfg.TLS, cfg.Site)
+		if err := errors.Join(topologyErr, keyringErr); err != nil {
+			return codedError{exitUsage, err}
+		}
+		fmt.Fprintf(command.OutOrStdout(), "OK: site %s in region %s of cluster %s (%d regions, %d sites). Its certificate expires on %s.\n",
+			site.Name, site.Region, fleet.Cluster, len(fleet.Regions), fleet.SiteCount(), keyring.Expires().Format("2006-01-02"))
+		return nil
+	}))
+	return command
+}

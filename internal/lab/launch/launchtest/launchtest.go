@@ -1,0 +1,89 @@
+// Package launchtest gives tests the kestrel command and real clusters of it.
+package launchtest
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/kestrel/internal/lab/launch"
+)
+
+// readyTimeout is generous, since other packages' tests share the machine.
+const readyTimeout = 90 * time.Second
+
+// The command is a tool of the module, so Go links it once and keeps it in its build cache.
+var build = sync.OnceValues(func() (string, error) {
+	root, err := goCommand("list", "-m", "-f", "{{.Dir}}")
+	if err != nil {
+		return "", err
+	}
+	// Go keeps a test's result until a file that the test looked at changes.
+	if err := filepath.WalkDir(filepath.Join(root, "internal"), func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
+		return "", err
+	}
+	return goCommand("tool", "-n", "kestrel")
+})
+
+func goCommand(args ...string) (string, error) {
+	var complaint strings.Builder
+	cmd := exec.Command("go", args...)
+	cmd.Stderr = &complaint
+	out, err := cmd.Output()
+	if err != nil {
+		return "", fmt.Errorf("%s: %w\n%s", cmd, err, &complaint)
+	}
+	return strings.TrimSpace(string(out)), nil
+}
+
+// Binary is the path of the kestrel command, built from this checkout.
+func Binary(t testing.TB) string {
+	t.Helper()
+	path, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// Start returns a cluster that is ready, and stops it when the test ends. It fills in the spec's
+// Dir and Binary. If the test fails, it prints the end of each node's log.
+func Start(t testing.TB, spec launch.Spec) *launch.Cluster {
+	t.Helper()
+	spec.Dir, spec.Binary = t.TempDir(), Binary(t)
+	cluster, err := launch.Create(spec)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			for _, site := range cluster.Sites {
+				t.Logf("%s:\n%s", site.Name, site.LogTail())
+			}
+		}
+		if err := cluster.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	if err := cluster.Start(); err != nil {
+		t.Fatal(err)
+	}
+	WaitReady(t, cluster)
+	return cluster
+}
+
+// WaitReady fails the test unless the sites, or all if none is given, become ready.
+func WaitReady(t testing.TB, cluster *launch.Cluster, sites ...*launch.Site) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), readyTimeout)
+	defer cancel()
+	if err := cluster.WaitReady(ctx, sites...); err != nil {
+		t.Fatal(err)
+	}
+}

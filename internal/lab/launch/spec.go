@@ -1,0 +1,105 @@
+// Package launch runs a whole cluster on one machine, one process for each site. It serves
+// development clusters, drills and tests, which can kill, pause and restart single nodes.
+package launch
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"runtime"
+	"strconv"
+	"time"
+
+	"example.com/kestrel/internal/topology"
+)
+
+const loopback = "127.0.0.1"
+
+// Spec describes a cluster. Only Dir and Sites are required.
+type Spec struct {
+	// Dir holds the cluster's configuration, data and logs.
+	Dir string
+	// Binary is the kestrel command; by default, the running program.
+	Binary string
+	// Sites counts the sites of each region. Regions are named r0, r1, ... and sites r0-s0, r0-s1, ...
+	Sites []int
+	// RoundTrips is what the topology says of each pair of regions; by default, one millisecond.
+	RoundTrips [][]time.Duration
+	// Customize changes the settings of the generated topology.
+	Customize func(*topology.Topology)
+	// ClientTLS makes clients present certificates, as in production.
+	ClientTLS bool
+	// Env is added to every node's environment.
+	Env []string
+
+	// Host gives a site's IP address; by default, loopback.
+	Host func(region, site int) string
+	// Start starts a site's process, for example inside a network namespace.
+	Start func(*Site, *exec.Cmd) error
+	// Dial reaches the nodes' HTTP ports.
+	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
+}
+
+// RegionName names a region of a generated topology.
+func RegionName(region int) string { return "r" + strconv.Itoa(region) }
+
+// SiteName names a site of a generated topology.
+func SiteName(region, site int) string { return fmt.Sprintf("r%d-s%d", region, site) }
+
+func (s Spec) topology(ports *portRange) (*topology.Topology, error) {
+	regions := make([]topology.Region, len(s.Sites))
+	for r, count := range s.Sites {
+		regions[r] = topology.Region{Name: RegionName(r), RoundTrips: map[string]time.Duration{}}
+		for other := range s.Sites {
+			if other != r {
+				regions[r].RoundTrips[RegionName(other)] = s.roundTrip(r, other)
+			}
+		}
+		for i := range count {
+			site, err := s.site(r, i, ports)
+			if err != nil {
+				return nil, err
+			}
+			regions[r].Sites = append(regions[r].Sites, site)
+		}
+	}
+	fleet := topology.New(regions)
+	if s.Customize != nil {
+		s.Customize(fleet)
+	}
+	return fleet, fleet.Validate()
+}
+
+func (s Spec) roundTrip(from, to int) time.Duration {
+	if s.RoundTrips == nil {
+		return time.Millisecond
+	}
+	return s.RoundTrips[from][to]
+}
+
+func (s Spec) site(region, index int, ports *portRange) (topology.Site, error) {
+	host := loopback
+	if s.Host != nil {
+		host = s.Host(region, index)
+	}
+	site := topology.Site{Name: SiteName(region, index), Region: RegionName(region)}
+	for _, addr := range []*string{&site.Addr, &site.PeerAddr, &site.HTTPAddr} {
+		port, err := ports.next()
+		if err != nil {
+			return site, err
+		}
+		*addr = net.JoinHostPort(host, strconv.Itoa(port))
+	}
+	return site, nil
+}
+
+// environment shares the machine among the nodes. Left alone, each would run a scheduler thread
+// and a collector worker for every core. The caller's own settings come later, and so win.
+func (s Spec) environment(nodes int) []string {
+	const oversubscription, fewest, most = 4, 2, 8
+	threads := min(max(oversubscription*runtime.GOMAXPROCS(0)/nodes, fewest), most)
+	env := []string{"GOMAXPROCS=" + strconv.Itoa(threads), "GOGC=200"}
+	return append(append(env, os.Environ()...), s.Env...)
+}

@@ -1,0 +1,54 @@
+// Package lifeline ends child processes when their parent dies, however it dies. The children
+// inherit one end of a pipe and the parent alone holds the other.
+package lifeline
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"strconv"
+	"syscall"
+)
+
+const variable = "KESTREL_LIFELINE_FD"
+
+// firstExtraFile is the descriptor that a child's first extra file gets.
+const firstExtraFile = 3
+
+// Line is the parent's side.
+type Line struct{ child, parent *os.File }
+
+// New returns a line with no children.
+func New() (*Line, error) {
+	child, parent, err := os.Pipe()
+	return &Line{child, parent}, err
+}
+
+// Attach ties a command, whose Env is already set, to the line.
+func (l *Line) Attach(cmd *exec.Cmd) {
+	cmd.Env = append(cmd.Env, variable+"="+strconv.Itoa(firstExtraFile+len(cmd.ExtraFiles)))
+	cmd.ExtraFiles = append(cmd.ExtraFiles, l.child)
+}
+
+// Close tells the children to end.
+func (l *Line) Close() {
+	l.parent.Close()
+	l.child.Close()
+}
+
+// Follow returns a context that also ends when the line to this process's parent does, if it has one.
+func Follow(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	fd, err := strconv.Atoi(os.Getenv(variable))
+	var stat syscall.Stat_t
+	if err != nil || syscall.Fstat(fd, &stat) != nil || stat.Mode&syscall.S_IFMT != syscall.S_IFIFO {
+		return ctx, cancel
+	}
+	// A read that does not block needs no thread of its own.
+	_ = syscall.SetNonblock(fd, true)
+	go func() {
+		defer cancel()
+		_, _ = os.NewFile(uintptr(fd), "lifeline").Read(make([]byte, 1))
+	}()
+	return ctx, cancel
+}
