@@ -1,0 +1,92 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+// maxHeldDatagrams is how many datagrams wait for a key. A newer one pushes out the oldest.
+const maxHeldDatagrams = 16
+
+var packetPool = sync.Pool{New: func() any { return new([maxPacket]byte) }}
+
+func (t *Transport) sendDatagram(p *peer, m message) bool {
+	advertised := t.address(p.name)
+	if advertised == "" {
+		return false
+	}
+	l := &p.links[LaneDatagram]
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if k := p.keys.sending; k != nil {
+		if k.sent >= rekeyAfter || advertised != p.keys.advertised {
+			p.keys.stale = true
+			l.advance()
+		}
+		return l.emit(m)
+	}
+	if len(l.waiting) == maxHeldDatagrams {
+		l.release(l.waiting[:1])
+		l.waiting = slices.Delete(l.waiting, 0, 1)
+	}
+	held := l.push(m)
+	l.advance()
+	return held
+}
+
+// emit seals and sends one datagram. The caller holds the lock, and there is a sending key.
+func (l *link) emit(m message) bool {
+	buffer := packetPool.Get().(*[maxPacket]byte)
+	defer packetPool.Put(buffer)
+	ks := &l.peer.keys
+	return l.transport.socket.send(ks.sending.seal(buffer, l.transport.options.Site, m), ks.target)
+}
+
+func (t *Transport) datagramLoop() {
+	// One byte more shows a packet that is too long.
+	buffer := make([]byte, maxPacket+1)
+	for {
+		n, err := t.socket.Read(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err == nil {
+			t.verdicts[t.receiveDatagram(buffer[:n])].Add(1)
+		}
+	}
+}
+
+func (t *Transport) receiveDatagram(data []byte) verdict {
+	packet, ok := parsePacket(data)
+	if !ok {
+		return malformed
+	}
+	p := t.findPeer(string(packet.sender))
+	if p == nil {
+		return unknownKey
+	}
+	payload, verdict := p.links[LaneDatagram].open(packet)
+	if verdict == accepted {
+		t.deliver(p.name, LaneDatagram, message{packet.kind, payload})
+	}
+	return verdict
+}
+
+func (l *link) open(packet packet) ([]byte, verdict) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	ks := &l.peer.keys
+	if k := ks.find(packet.keyID); k != nil {
+		return k.open(packet)
+	}
+	// This node has probably restarted, and the sender cannot know. Anyone could have sent the
+	// packet, so it earns only a handshake with the real site, and rarely if there are keys already.
+	if !l.busy && (len(ks.known) == 0 || time.Since(ks.installed) > settleTime && l.transport.rekeys.Allow()) {
+		ks.stale = true
+		l.advance()
+	}
+	return nil, unknownKey
+}

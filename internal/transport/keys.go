@@ -1,0 +1,177 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+)
+
+const (
+	keyLabel = "EXPORTER-kestrel-datagram-1"
+	// maxKeys is enough for the key in use and those of two handshakes that crossed.
+	maxKeys = 3
+	// rekeyAfter is how many packets a key seals before it is replaced, far below AES-GCM's limit.
+	rekeyAfter = 1 << 28
+	// Packets under a peer's previous key may arrive for settleTime after a new one.
+	settleTime      = time.Second
+	rekeysPerSecond = 20
+	resolveTimeout  = 2 * time.Second
+)
+
+// keys are what one peer's datagrams are sealed and opened with. They never time out, so datagrams
+// flow the instant that a partition heals. The lock of the peer's datagram link guards them.
+type keys struct {
+	// known lists the keys that packets may arrive under, oldest first.
+	known     []*key
+	installed time.Time
+	// sending is the newest key that the peer is known to have.
+	sending *key
+	// target is where packets go, and advertised the topology's address that it stands for.
+	target     syscall.Sockaddr
+	advertised string
+	// stale asks for a handshake. The present keys serve until it succeeds.
+	stale bool
+}
+
+func (ks *keys) find(id uint64) *key {
+	for _, k := range ks.known {
+		if k.id == id {
+			return k
+		}
+	}
+	return nil
+}
+
+func (ks *keys) dropIf(doomed func(*key) bool) {
+	if ks.sending != nil && doomed(ks.sending) {
+		ks.sending = nil
+	}
+	ks.known = slices.DeleteFunc(ks.known, doomed)
+}
+
+// installKey derives a key from a handshake and starts to accept packets under it.
+func (l *link) installKey(s *stream) (*key, error) {
+	state := s.conn.ConnectionState()
+	material, err := state.ExportKeyingMaterial(keyLabel, nil, materialLen)
+	if err != nil {
+		return nil, err
+	}
+	k, err := newKey(material, s.dialled)
+	if err != nil {
+		return nil, err
+	}
+	k.proof = s.proof
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.transport.options.Keyring.Trusts(k.proof) {
+		return nil, errRefused
+	}
+	ks := &l.peer.keys
+	if len(ks.known) == maxKeys {
+		// Handshakes that were never confirmed must not push out the key that works.
+		oldest := ks.known[slices.IndexFunc(ks.known, func(old *key) bool { return old != ks.sending })]
+		ks.dropIf(func(old *key) bool { return old == oldest })
+	}
+	ks.known, ks.installed = append(ks.known, k), time.Now()
+	return k, nil
+}
+
+// useKey starts to send under a key that the peer has.
+func (l *link) useKey(k *key, advertised string, target netip.AddrPort) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	ks := &l.peer.keys
+	if ks.find(k.id) == nil {
+		return
+	}
+	ks.sending, ks.stale, l.pause = k, false, 0
+	ks.advertised, ks.target = advertised, l.transport.socket.sockaddr(target)
+	held := l.take(nil)
+	for _, m := range held {
+		l.emit(m)
+	}
+	l.release(held)
+}
+
+// offerKey is the dialler's side of a handshake on the datagram lane. The datagrams that wait
+// ride the connection, a round trip before the key is known to have arrived.
+func (l *link) offerKey(s *stream, advertised string) error {
+	k, err := l.installKey(s)
+	if err != nil {
+		return err
+	}
+	l.mu.Lock()
+	taken := l.take(nil)
+	held := slices.Clone(taken)
+	l.release(taken)
+	l.mu.Unlock()
+	if err := writeGreeting(s.conn, LaneDatagram, 0); err != nil {
+		return err
+	}
+	if err := writeFrames(s.conn, s.socket, held); err != nil {
+		return err
+	}
+	if _, _, err := readGreeting(s.conn); err != nil {
+		return err
+	}
+	l.useKey(k, advertised, s.socket.RemoteAddr().(*net.TCPAddr).AddrPort())
+	return nil
+}
+
+// acceptKey is the other side of offerKey.
+func (l *link) acceptKey(s *stream) error {
+	t := l.transport
+	k, err := l.installKey(s)
+	if err != nil {
+		return err
+	}
+	if err := writeGreeting(s.conn, LaneDatagram, 0); err != nil {
+		return err
+	}
+	advertised := t.address(l.peer.name)
+	if target, err := resolve(t.ctx, advertised, s.socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()); err == nil {
+		l.useKey(k, advertised, target)
+	}
+	frames := frameReader{in: s.conn, limit: MaxDatagram}
+	for range maxHeldDatagrams {
+		m, err := frames.next()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return err
+		}
+		t.deliver(l.peer.name, LaneDatagram, m)
+	}
+	return nil
+}
+
+// resolve chooses among a host's addresses the one that it connected from, or one of that family.
+func resolve(ctx context.Context, advertised string, seen netip.Addr) (netip.AddrPort, error) {
+	host, service, err := net.SplitHostPort(advertised)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	port, err := strconv.ParseUint(service, 10, 16)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
+	addrs, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	best, seen := addrs[0].Unmap(), seen.Unmap()
+	for _, addr := range addrs {
+		if addr = addr.Unmap(); addr == seen || addr.Is4() == seen.Is4() && best.Is4() != seen.Is4() {
+			best = addr
+		}
+	}
+	return netip.AddrPortFrom(best, uint16(port)), nil
+}

@@ -1,0 +1,103 @@
+package transport
+
+import (
+	"bytes"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// maxQueueBytes bounds what waits for one lane of one site. Past it, Send refuses.
+	maxQueueBytes = 64 << 20
+	// maxLaneBytes bounds one lane over all sites, but never refuses a queue below smallQueueBytes:
+	// dead peers cannot crowd out a live one.
+	maxLaneBytes    = 512 << 20
+	smallQueueBytes = 64 << 10
+	// messageOverhead is about what a queued message takes besides its payload.
+	messageOverhead = 32
+	// maxSpareMessages bounds the array that a queue reuses, so that a burst's is freed.
+	maxSpareMessages = 256
+)
+
+type message struct {
+	kind    Kind
+	payload []byte
+}
+
+func (m message) cost() int { return len(m.payload) + messageOverhead }
+
+// queue holds the messages that wait for one lane of one site. Its methods need mu held.
+type queue struct {
+	mu      sync.Mutex
+	waiting []message
+	// bytes counts the waiting messages, and those taken but not yet released.
+	bytes int
+	total *atomic.Int64
+	// busy is set while a goroutine is at work to empty the queue: delivering it, or dialling for it.
+	busy bool
+}
+
+func (q *queue) push(m message) bool {
+	if q.bytes+m.cost() > maxQueueBytes || q.bytes > smallQueueBytes && q.total.Load() > maxLaneBytes {
+		return false
+	}
+	q.waiting = append(q.waiting, m)
+	q.bytes += m.cost()
+	q.total.Add(int64(m.cost()))
+	return true
+}
+
+// take returns all that waits, in exchange for an empty batch from release.
+func (q *queue) take(spare []message) []message {
+	batch := q.waiting
+	q.waiting = spare
+	return batch
+}
+
+// release ends the count of a batch, and returns it empty for reuse.
+func (q *queue) release(batch []message) []message {
+	cost := 0
+	for _, m := range batch {
+		cost += m.cost()
+	}
+	q.bytes -= cost
+	q.total.Add(int64(-cost))
+	if cap(batch) > maxSpareMessages {
+		return nil
+	}
+	clear(batch)
+	return batch[:0]
+}
+
+// sendLocal delivers to this site, in order and never on the sender's goroutine.
+func (t *Transport) sendLocal(lane Lane, m message) bool {
+	// The handler owns its payload, and the sender may have given the same one to other sites.
+	m.payload = bytes.Clone(m.payload)
+	q := &t.local[lane]
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !q.push(m) {
+		return false
+	}
+	if !q.busy {
+		q.busy = t.spawn(func() { t.deliverLocal(lane) })
+	}
+	return true
+}
+
+func (t *Transport) deliverLocal(lane Lane) {
+	q := &t.local[lane]
+	var batch []message
+	for {
+		q.mu.Lock()
+		batch = q.take(q.release(batch))
+		q.busy = len(batch) > 0
+		q.mu.Unlock()
+		if len(batch) == 0 {
+			return
+		}
+		for _, m := range batch {
+			t.deliver(t.options.Site, lane, m)
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"syscall"
+)
+
+// datagramBufferBytes holds a burst while the process waits for a core. The kernel may grant less.
+const datagramBufferBytes = 4 << 20
+
+// bind opens the peer port's two sockets, and prepares the dialler to leave from the same address.
+func (t *Transport) bind() (err error) {
+	// Accepted connections inherit the listener's options. Kernel keep-alives are off because,
+	// under a short user timeout, one lost probe would end a connection.
+	listen := net.ListenConfig{KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) { t.bbr = tuneStream(int(fd)) })
+	}}
+	listen.SetMultipathTCP(false)
+	if t.listener, err = listen.Listen(context.Background(), "tcp", t.options.Addr); err != nil {
+		return err
+	}
+	local := t.listener.Addr().(*net.TCPAddr)
+	if t.socket, err = listenDatagrams(local.AddrPort()); err != nil {
+		t.listener.Close()
+		return err
+	}
+	t.dialer = net.Dialer{KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) { tuneStream(int(fd)) })
+	}}
+	if !local.IP.IsUnspecified() {
+		t.dialer.LocalAddr = &net.TCPAddr{IP: local.IP, Zone: local.Zone}
+	}
+	return nil
+}
+
+type datagramSocket struct {
+	*net.UDPConn
+	raw  syscall.RawConn
+	ipv4 bool
+}
+
+func listenDatagrams(addr netip.AddrPort) (*datagramSocket, error) {
+	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(addr))
+	if err != nil {
+		return nil, err
+	}
+	_, _ = conn.SetReadBuffer(datagramBufferBytes), conn.SetWriteBuffer(datagramBufferBytes)
+	raw, err := conn.SyscallConn()
+	return &datagramSocket{conn, raw, conn.LocalAddr().(*net.UDPAddr).IP.To4() != nil}, err
+}
+
+func (s *datagramSocket) sockaddr(target netip.AddrPort) syscall.Sockaddr {
+	if addr := target.Addr().Unmap(); s.ipv4 && addr.Is4() {
+		return &syscall.SockaddrInet4{Port: int(target.Port()), Addr: addr.As4()}
+	}
+	return &syscall.SockaddrInet6{Port: int(target.Port()), Addr: target.Addr().As16()}
+}
+
+// send drops a packet for which the kernel has no room, where UDPConn would wait.
+func (s *datagramSocket) send(packet []byte, target syscall.Sockaddr) bool {
+	sent := false
+	_ = s.raw.Control(func(fd uintptr) { sent = syscall.Sendto(int(fd), packet, 0, target) == nil })
+	return sent
+}
