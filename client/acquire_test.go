@@ -1,0 +1,128 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/client"
+)
+
+func (s *scene) tryAcquire() <-chan error {
+	return start(func() error { _, err := s.session.TryAcquire(s.Context(), key); return err })
+}
+
+func (r request) grant(fence uint64, cursor *kestrelv1.Cursor) {
+	r.answer(&kestrelv1.OperationResult{Acquire: &kestrelv1.AcquireResponse{Grant: &kestrelv1.Grant{Key: key, Fence: fence}, Cursor: cursor}})
+}
+
+func (r request) queue(cursor *kestrelv1.Cursor) {
+	r.answer(&kestrelv1.OperationResult{Acquire: &kestrelv1.AcquireResponse{Cursor: cursor}})
+}
+
+func (r request) grantEvent(fence uint64) *kestrelv1.SessionEvent {
+	return &kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: key, Fence: fence, RequestId: r.GetAcquire().GetRequestId()}}
+}
+
+// cancelOf returns the next operation, which must cancel the acquire.
+func (s *scene) cancelOf(acquire request) request {
+	s.Helper()
+	cancel := s.a.next()
+	s.holds(cancel.GetCancel().GetRequestId() == acquire.GetAcquire().GetRequestId(), "got %v", cancel.Operation)
+	return cancel
+}
+
+func TestAnUnknownAcquireIsCancelledBeforeTheNextTry(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		outcome := s.tryAcquire()
+		first := s.a.next()
+		first.fail(kestrelv1.Failure_UNKNOWN)
+		s.cancelOf(first).fail(kestrelv1.Failure_REFUSED)
+		cancel := s.cancelOf(first)
+		s.a.expectNothing()
+		cancel.succeed()
+		second := s.a.next()
+		s.holds(second.GetAcquire().GetRequestId() != first.GetAcquire().GetRequestId(), "an acquire was sent twice")
+		second.grant(8, at(1, 10, 1))
+		s.is(<-outcome, nil)
+		s.told(client.Granted)
+	})
+}
+
+func TestAnAcquireGivesUpAndALateGrantGoesBack(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		began := time.Now()
+		outcome := s.tryAcquire()
+		acquire := s.a.next()
+		s.is(<-outcome, client.ErrUnknown)
+		s.holds(time.Since(began) < 15*time.Second, "it took %v", time.Since(began))
+		s.cancelOf(acquire)
+		acquire.grant(7, at(1, 10, 1))
+		s.a.push(at(1, 10, 1), acquire.grantEvent(7))
+		s.holds(s.a.next().GetRelease().GetFence() == 7, "the grant was kept")
+		s.told()
+	})
+}
+
+func TestAGrantThatNoRenewalConfirmsIsNeverShown(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		outcome := s.tryAcquire()
+		acquire := s.a.next()
+		acquire.grant(7, at(2, 20, 1))
+		s.is(<-outcome, context.DeadlineExceeded)
+		s.cancelOf(acquire)
+		s.told()
+	})
+}
+
+func TestEventsThatOvertakeTheAnswerVoidIt(t *testing.T) {
+	for _, event := range []*kestrelv1.SessionEvent{
+		{Kind: kestrelv1.SessionEvent_REVOKED, Grant: &kestrelv1.Grant{Key: key, Fence: 7}},
+		{Kind: kestrelv1.SessionEvent_MOVING, Home: "home"},
+	} {
+		playAlone(t, func(s *scene) {
+			outcome := s.tryAcquire()
+			acquire := s.a.next()
+			s.a.push(at(1, 10, 2), event)
+			acquire.grant(7, at(1, 10, 1))
+			s.cancelOf(acquire).succeed()
+			s.a.next().fail(kestrelv1.Failure_HELD)
+			s.is(<-outcome, client.ErrHeld)
+			s.told()
+		})
+	}
+}
+
+func TestAQueuedAcquireOutlastsTheTimeoutAndItsAttachment(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		outcome := start(func() error { _, err := s.session.Acquire(s.Context(), key); return err })
+		first := s.a.next()
+		first.queue(at(1, 10, 0))
+		time.Sleep(time.Minute)
+		s.a.expectNothing()
+		s.is(<-s.tryAcquire(), client.ErrHeld)
+
+		s.a.confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 11})
+		s.cancelOf(first).succeed()
+		s.a.next().fail(kestrelv1.Failure_REFUSED)
+		last := s.a.next()
+		s.a.push(at(1, 11, 1), last.grantEvent(9))
+		last.queue(at(1, 11, 0))
+		s.is(<-outcome, nil)
+		s.told(client.Granted)
+		s.a.expectNothing()
+	})
+}
+
+func TestACallerWhoStopsWaitingLeavesTheQueue(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		ctx, cancel := context.WithCancel(s.Context())
+		outcome := start(func() error { _, err := s.session.Acquire(ctx, key); return err })
+		acquire := s.a.next()
+		acquire.queue(at(1, 10, 0))
+		cancel()
+		s.is(<-outcome, context.Canceled)
+		s.cancelOf(acquire)
+	})
+}

@@ -1,0 +1,211 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/limits"
+)
+
+func TestTheDeadlineRunsFromWhenTheRenewalWasSent(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		lease := s.inherit()
+		first := lease.Context()
+		s.a.confirm()
+		time.Sleep(limits.RenewalPeriod)
+		sent := time.Now()
+		time.Sleep(time.Second)
+		s.a.say(&kestrelv1.RenewResponse{Confirmations: []*kestrelv1.Confirmation{{Cell: 1, Attachment: 10, Sequence: 2}}})
+		lasts := lease.Deadline().Sub(sent)
+		s.holds(lasts > limits.DefaultTTL*9/10 && lasts < limits.DefaultTTL*99/100, "the lease lasts %v from the renewal", lasts)
+
+		time.Sleep(time.Until(lease.Deadline()) - 1)
+		s.is(lease.Err(), nil)
+		time.Sleep(1)
+		<-first.Done()
+		s.is(context.Cause(first), client.ErrDoubt)
+		s.told(client.Doubt)
+
+		s.a.confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 10})
+		time.Sleep(limits.RenewalPeriod)
+		s.told(client.Resumed)
+		second := lease.Context()
+		s.is(second.Err(), nil)
+
+		s.a.say(&kestrelv1.RenewResponse{Confirmations: []*kestrelv1.Confirmation{{Cell: 1, Attachment: 10, Ended: true}}})
+		s.is(context.Cause(second), client.ErrLost)
+		time.Sleep(time.Second)
+		s.told(client.Lost)
+		s.is(<-putAsync(lease, "late"), client.ErrFenced)
+	})
+}
+
+func TestOnlyItsOwnAttachmentKeepsALease(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		s.inherit()
+		s.a.confirm(&kestrelv1.Confirmation{Cell: 2, Attachment: 10}, &kestrelv1.Confirmation{Cell: 1, Attachment: 9})
+		time.Sleep(limits.DefaultTTL)
+		s.told(client.Doubt)
+		s.a.confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 11})
+		time.Sleep(limits.RenewalPeriod)
+		s.told(client.Lost)
+		s.a.push(at(1, 10, 2), &kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: key, Fence: 8}})
+		s.told()
+	})
+}
+
+func TestAConfirmationWaitsForItsBarrier(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		s.inherit()
+		s.a.confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 10, Barrier: 5})
+		time.Sleep(2 * limits.DefaultTTL)
+		s.a.push(at(1, 10, 4))
+		s.told(client.Doubt)
+		s.a.push(at(1, 10, 5))
+		s.told(client.Resumed)
+	})
+}
+
+func TestAGrantInDoubtCanBeWrittenAtOnce(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		s.a.push(at(2, 20, 1), &kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: key, Fence: 7}})
+		s.told(client.Granted, client.Doubt)
+		written := putAsync(s.session.Leases()[0], "first")
+		s.a.next().succeed(1)
+		s.is(<-written, nil)
+	})
+}
+
+func TestWorkStartsAgainFromTheSettledValue(t *testing.T) {
+	started := make(chan string, 2)
+	work := func(ctx context.Context, lease *client.Lease) {
+		value, _ := lease.Value()
+		started <- string(value)
+		_, _ = lease.Put(ctx, []byte("slow"))
+	}
+	play(t, client.Controller{Work: work}, []string{"a:1"}, func(s *scene) {
+		s.inherit()
+		slow := s.a.next()
+		s.a.confirm()
+		time.Sleep(limits.DefaultTTL)
+		s.a.confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 10})
+		time.Sleep(limits.RenewalPeriod)
+		s.told(client.Doubt, client.Resumed)
+		s.holds(len(started) == 1, "work ran %d times with a write unfinished", len(started))
+		slow.succeed(4)
+		s.holds(len(started) == 2 && <-started == "last" && <-started == "slow", "work did not start from each value")
+	})
+}
+
+func TestARecallFailsNoWrite(t *testing.T) {
+	failures := make(chan error, 2)
+	work := func(ctx context.Context, lease *client.Lease) {
+		for _, value := range []string{"in flight", "last words"} {
+			_, err := lease.Put(ctx, []byte(value))
+			failures <- err
+		}
+	}
+	play(t, client.Controller{Work: work}, []string{"a:1"}, func(s *scene) {
+		lease := s.inherit()
+		recall := &kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: key, Fence: 7, Recalled: true}}
+		s.a.push(at(1, 10, 2), recall)
+		s.told(client.Recalled)
+		s.a.next().succeed(4)
+		s.a.next().succeed(5)
+		s.is(<-failures, nil)
+		s.is(<-failures, nil)
+
+		release := s.a.next()
+		s.holds(release.GetRelease().GetToPool() && release.GetRelease().GetFence() == 7, "got %v", release.Operation)
+		s.is(lease.Err(), client.ErrReleased)
+		release.succeed()
+		s.told(client.Released)
+
+		// A repeat of the recall that crosses the release must not look like a new grant.
+		s.a.push(at(1, 10, 3), recall)
+		s.told()
+	})
+}
+
+func TestBeliefEndsBeforeAHandoffAndResumesIfItIsRefused(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		lease := s.inherit()
+		written := putAsync(lease, "last")
+		outcome := start(func() error { return lease.Handoff(lease.Context(), "nobody") })
+		s.told(client.Released)
+		write := s.a.next()
+		s.a.expectNothing()
+		write.succeed(4)
+		s.is(<-written, nil)
+		s.a.next().fail(kestrelv1.Failure_REFUSED)
+		s.is(<-outcome, client.ErrRefused)
+		s.told(client.Resumed)
+		s.is(lease.Err(), nil)
+	})
+}
+
+func TestAReleaseIsRepeatedUntilTheCellTakesIt(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		lease := s.inherit()
+		outcome := start(func() error { return lease.Release(s.Context()) })
+		s.a.next().fail(kestrelv1.Failure_REFUSED)
+		s.is(<-outcome, client.ErrRefused)
+		again := s.a.next()
+		s.holds(again.GetRelease().GetFence() == 7, "got %v", again.Operation)
+		again.succeed()
+		time.Sleep(time.Minute)
+		s.a.expectNothing()
+		s.told(client.Released)
+	})
+}
+
+func TestALeaseFollowsItsHome(t *testing.T) {
+	moving := &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_MOVING, Home: "home"}
+	moved := &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_MOVED, Home: "home"}
+	repeated := &kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: key, Fence: 7, Repeated: true}}
+	freeze := func(s *scene) {
+		s.inherit()
+		s.a.push(at(1, 10, 2), moving)
+		s.a.confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 10}, &kestrelv1.Confirmation{Cell: 2, Attachment: 20})
+		time.Sleep(limits.DefaultTTL)
+		s.told(client.Doubt)
+	}
+	playAlone(t, func(s *scene) {
+		freeze(s)
+		s.a.say(&kestrelv1.RenewResponse{Confirmations: []*kestrelv1.Confirmation{{Cell: 1, Attachment: 10, Ended: true}}})
+		s.a.push(at(2, 20, 1), repeated, moved)
+		s.told(client.Resumed)
+	})
+	playAlone(t, func(s *scene) {
+		freeze(s)
+		s.a.push(at(2, 20, 1), moved)
+		s.told(client.Lost)
+	})
+	playAlone(t, func(s *scene) {
+		s.a.push(at(1, 10, 1), repeated)
+		s.told()
+		s.holds(s.a.next().GetRelease().GetToPool(), "an unknown lease was not given back")
+	})
+}
+
+func TestCloseWaitsForWritesAndThenEndsBelief(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		lease := s.inherit()
+		written := putAsync(lease, "last")
+		outcome := start(func() error { return s.session.Close(s.Context()) })
+		time.Sleep(time.Second)
+		synctest.Wait()
+		s.a.locked(func() { s.holds(!s.a.closed, "the session closed with a write in flight") })
+		s.a.next().succeed(4)
+		s.is(<-written, nil)
+		s.is(<-outcome, nil)
+		s.told(client.Recalled, client.Released)
+		s.a.locked(func() { s.holds(s.a.closed, "the node was not told") })
+		_, err := s.session.TryAcquire(s.Context(), key)
+		s.is(err, client.ErrClosed)
+	})
+}

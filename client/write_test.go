@@ -1,0 +1,132 @@
+package client_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/limits"
+)
+
+func (s *scene) isRetryOf(again, first request) {
+	s.Helper()
+	same := again.GetBatch().GetRequestId() == first.GetBatch().GetRequestId() && again.mutation().Sequence == first.mutation().Sequence
+	s.holds(same && again.GetBatch().GetRetry() && !first.GetBatch().GetRetry(), "%v does not repeat %v", again.Operation, first.Operation)
+}
+
+func TestPipelinedWritesSurviveARestartOfTheNode(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		lease := s.inherit()
+		one, two := putAsync(lease, "one"), putAsync(lease, "two")
+		first, second := s.a.next(), s.a.next()
+		s.holds(first.mutation().After == 0 && second.mutation().After == first.mutation().Sequence, "got %v", second.Operation)
+
+		s.a.restart()
+		firstAgain, secondAgain := s.a.next(), s.a.next()
+		s.isRetryOf(firstAgain, first)
+		s.isRetryOf(secondAgain, second)
+		s.a.locked(func() {
+			s.holds(s.a.opened.Cursors[0].Position == 1 && s.a.opened.Site == "site", "got %v", s.a.opened)
+		})
+		secondAgain.succeed(5)
+		firstAgain.succeed(4)
+		s.is(<-one, nil)
+		s.is(<-two, nil)
+		value, version := lease.Value()
+		s.holds(string(value) == "two" && version == 5, "got %q at %d", value, version)
+		time.Sleep(time.Minute)
+		s.told()
+	})
+}
+
+func TestARefusalAfterAnUnknownAttemptIsStillUnknown(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		began := time.Now()
+		outcome := putAsync(s.inherit(), "value")
+		s.a.next().fail(kestrelv1.Failure_UNKNOWN)
+		for len(outcome) == 0 {
+			s.a.next().fail(kestrelv1.Failure_REFUSED)
+		}
+		s.is(<-outcome, client.ErrUnknown)
+		s.holds(time.Since(began) < 15*time.Second, "it took %v", time.Since(began))
+	})
+}
+
+func TestAWriteThatIsGivenUpBlocksNoLaterOne(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		lease := s.inherit()
+		ctx, cancel := context.WithCancel(s.Context())
+		one := start(func() error { _, err := lease.Put(ctx, []byte("one")); return err })
+		two := putAsync(lease, "two")
+		_, second := s.a.next(), s.a.next()
+		cancel()
+		s.is(<-one, client.ErrUnknown)
+		again := s.a.next()
+		s.isRetryOf(again, second)
+		s.holds(again.mutation().After == 0, "got %v", again.Operation)
+		second.fail(kestrelv1.Failure_REFUSED)
+		again.succeed(4)
+		s.is(<-two, nil)
+	})
+}
+
+func TestAFencedWriteEndsTheLease(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		outcome := putAsync(s.inherit(), "value")
+		s.a.next().fail(kestrelv1.Failure_FENCED)
+		s.is(<-outcome, client.ErrFenced)
+		s.told(client.Lost)
+	})
+}
+
+func TestBadWritesAreNeverSent(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		lease := s.inherit()
+		s.is(<-putAsync(lease, strings.Repeat("x", limits.ValueBytes+1)), client.ErrInvalid)
+		for _, batch := range [][]client.Mutation{nil, {{}}, {{Lease: lease}, {Lease: lease}}} {
+			_, err := s.session.Write(s.Context(), batch...)
+			s.is(err, client.ErrInvalid)
+		}
+		s.a.expectNothing()
+	})
+}
+
+func TestASessionLeavesAHungNodeOnlyForAListedOne(t *testing.T) {
+	hang := func(s *scene) {
+		s.inherit()
+		s.a.locked(func() { s.a.hung = true })
+		time.Sleep(10 * time.Second)
+		synctest.Wait()
+	}
+	play(t, client.Controller{}, []string{"a:1", "b:1"}, func(s *scene) {
+		hang(s)
+		s.told()
+		s.b.locked(func() { s.holds(s.b.renewed > 10, "the other node got renewal %d", s.b.renewed) })
+	})
+	playAlone(t, func(s *scene) {
+		hang(s)
+		s.told(client.Doubt)
+	})
+}
+
+func TestASessionFollowsAStoppingNodesAdvice(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		lease := s.inherit()
+		before := putAsync(lease, "before")
+		inFlight := s.a.next()
+		s.a.say(&kestrelv1.RenewResponse{MoveTo: []string{"b:1"}})
+		after := putAsync(lease, "after")
+		inFlight.succeed(4)
+		s.b.next().succeed(5)
+		s.is(<-before, nil)
+		s.is(<-after, nil)
+		s.a.server.Stop()
+		time.Sleep(time.Minute)
+		s.b.expectNothing()
+		s.told()
+	})
+}

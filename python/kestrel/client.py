@@ -1,0 +1,137 @@
+"""Reads, writes under a fence, and host search."""
+
+import ssl
+import time
+from base64 import b64decode, b64encode
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+
+from .errors import Refused
+from .transport import Message, Transport
+
+_FRESH_MS = 5000
+_COVERED_MS = 3000
+
+
+@dataclass(frozen=True)
+class Record:
+    key: str
+    value: bytes
+    version: int
+    owner: str
+    fence: int
+    queue: list[str]
+
+
+@dataclass(frozen=True)
+class Change:
+    """A step in a home's history: "PUT", "DELETE" or "OWNER". A watch resumes after its revision."""
+
+    kind: str
+    revision: int
+    record: Record
+
+
+@dataclass(frozen=True)
+class Host:
+    id: str
+    site: str
+    age_ms: float
+    attrs: dict[str, float]
+    labels: dict[str, str]
+
+
+@dataclass(frozen=True)
+class Answer:
+    """The hosts of a search. If it is incomplete, missing names the sites or regions at fault."""
+
+    hosts: list[Host]
+    incomplete: bool
+    missing: list[str]
+    limit_reached: bool
+
+
+def _record(fields: Message) -> Record:
+    return Record(
+        fields["key"],
+        b64decode(fields["value"]),
+        int(fields["version"]),
+        fields["owner"],
+        int(fields["fence"]),
+        fields["queue"],
+    )
+
+
+class Client:
+    """A client of one node's HTTP port. It is safe to use from several threads."""
+
+    def __init__(self, url: str, tls: ssl.SSLContext | None = None, timeout: float = 14.5) -> None:
+        self.transport = Transport(url, tls, timeout)
+
+    def get(self, key: str) -> Record:
+        """Read a record linearizably."""
+        return _record(self.transport.call("Ownership/Get", {"key": key})["record"])
+
+    def records(self, prefix: str = "", *, owner: str = "", values: bool = False) -> Iterator[Record]:
+        """List records in key order."""
+        request: Message = {"prefix": prefix, "owner": owner, "values": values}
+        while True:
+            page = self.transport.call("Ownership/List", request)
+            yield from map(_record, page["records"])
+            if not page["next"]:
+                return
+            request["after"] = page["next"]
+
+    def watch(self, prefix: str, after: int | None = None) -> Iterator[Change]:
+        """Yield the changes under a prefix of one home, after a revision or from now."""
+        for page in self.transport.stream(
+            "Ownership/Watch", {"prefix": prefix, "after": after}, endless=True
+        ):
+            for change in page["changes"]:
+                yield Change(change["kind"], int(change["revision"]), _record(change["record"]))
+        raise Refused("the node ended the watch")
+
+    def put(self, key: str, value: bytes, fence: int, *, if_version: int | None = None) -> int:
+        """Save a value under a fence, and return the record's new version."""
+        request = {
+            "key": key,
+            "fence": fence,
+            "value": b64encode(value).decode(),
+            "expected_version": if_version,
+        }
+        return int(self.transport.call("Ownership/Put", request)["version"])
+
+    def delete(self, key: str, fence: int, *, if_version: int | None = None) -> None:
+        """Remove a record under a fence, and end its lease."""
+        self.transport.call("Ownership/Delete", {"key": key, "fence": fence, "expected_version": if_version})
+
+    def report(self, host: str, attrs: Mapping[str, float], labels: Mapping[str, str] | None = None) -> None:
+        """Report what has just been measured of one host of this node's site."""
+        clock = self.transport.call("HostSearch/Report", {})["clock"]
+        hosts = [{"id": host, "attrs": dict(attrs), "labels": dict(labels or {})}]
+        if not self.transport.call("HostSearch/Report", {"clock": clock, "hosts": hosts})["accepted"]:
+            raise Refused("the report took too long to arrive: measure again")
+
+    def search(self, query: str, limit: int = 0) -> Answer:
+        """Find hosts whose reports match and are at most 5 s old when this returns."""
+        sent = time.monotonic()
+        pages = list(self.transport.stream("HostSearch/Search", {"query": query, "limit": limit}))
+        if not pages or "summary" not in pages[-1]:
+            raise Refused("the answer was cut short")
+        elapsed_ms = (time.monotonic() - sent) * 1000
+
+        def age_ms(page: Message, item: Message) -> float:
+            return float(item["age_ms"] + elapsed_ms - int(page["waited_us"]) / 1000)
+
+        found = [
+            Host(host["id"], host["site"], age_ms(page, host), host["attrs"], host["labels"])
+            for page in pages
+            for host in page["hosts"]
+        ]
+        hosts = [host for host in found if host.age_ms <= _FRESH_MS]
+        summary = pages[-1]["summary"]
+        stale = [place for place in summary["coverage"] if age_ms(pages[-1], place) > _COVERED_MS]
+        missing = {place["site"] or place["region"] for place in summary["missing"] + stale}
+        missing |= {host.site for host in found if host.age_ms > _FRESH_MS}
+        limit_reached = summary["limit_reached"] and len(hosts) == len(found)
+        return Answer(hosts, summary["incomplete"] or bool(missing), sorted(missing), limit_reached)

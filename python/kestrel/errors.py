@@ -1,0 +1,58 @@
+"""What a call can fail with. Every error but Unknown says that it did not and will not take effect."""
+
+from typing import Any
+
+
+class Error(Exception):
+    """The base of this package's errors."""
+
+
+class Unknown(Error):
+    """The request may or may not have taken effect."""
+
+
+class Fenced(Error):
+    """The fence is not the record's current one."""
+
+
+class Held(Error):
+    """Another session owns the record."""
+
+
+class NotFound(Error):
+    """The record does not exist."""
+
+
+class Invalid(Error):
+    """The request is malformed, past a limit, or names an unknown home."""
+
+
+class Refused(Error):
+    """Any other refusal, such as overload or a cell without a majority."""
+
+
+class VersionMismatch(Refused):
+    """The record is not at the expected version."""
+
+
+class Denied(Refused):
+    """The certificate does not allow the request."""
+
+
+# Each of the API's failure reasons has a gRPC status code of its own.
+_BY_CODE: dict[int, type[Error]] = {
+    3: Invalid,
+    5: NotFound,
+    6: Held,
+    7: Denied,
+    8: Refused,
+    9: Fenced,
+    10: VersionMismatch,
+    11: Refused,
+    16: Refused,
+}
+
+
+def from_status(status: dict[str, Any]) -> Error:
+    """Return the error for a google.rpc.Status."""
+    return _BY_CODE.get(status.get("code", 2), Unknown)(status.get("message", ""))

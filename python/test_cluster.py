@@ -1,0 +1,81 @@
+"""Tests against a running cluster: KESTREL_HTTP is a node's HTTP address and KESTREL_HOME a home."""
+
+import os
+import time
+import unittest
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+import kestrel
+
+
+class ClusterTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.client = kestrel.Client(os.environ["KESTREL_HTTP"])
+        self.key = f"{os.environ['KESTREL_HOME']}/{self.id()}"
+
+    def session(self, name: str) -> kestrel.Session:
+        session = kestrel.Session(self.client, name, ttl=5)
+        self.addCleanup(session.close)
+        return session
+
+    def eventually(self, condition: Callable[[], object]) -> None:
+        deadline = time.monotonic() + 30
+        while not condition():
+            self.assertLess(time.monotonic(), deadline, "the condition never held")
+            time.sleep(0.02)
+
+    def test_a_lease_fences_writes(self) -> None:
+        with self.session("first").acquire(self.key) as lease:
+            self.assertTrue(lease.held)
+            version = lease.put(b"\xff\x00")
+            self.assertRaises(kestrel.VersionMismatch, lease.put, b"no", if_version=version + 1)
+            self.assertRaises(kestrel.Held, self.session("second").acquire, self.key)
+            record = self.client.get(self.key)
+            self.assertEqual(
+                (record.value, record.version, record.fence), (b"\xff\x00", version, lease.fence)
+            )
+            self.assertEqual([r.key for r in self.client.records(self.key, owner="first")], [self.key])
+        self.assertFalse(lease.held)
+        self.assertRaises(kestrel.Fenced, self.client.put, self.key, b"late", lease.fence)
+        changes = self.client.watch(self.key, after=0)
+        self.assertEqual(next(c for c in changes if c.kind == "PUT").record.value, b"\xff\x00")
+
+    def test_the_queue_gets_the_last_value(self) -> None:
+        first = self.session("first").acquire(self.key)
+        first.put(b"handed on")
+        with ThreadPoolExecutor() as threads:
+            waiting = threads.submit(self.session("second").acquire, self.key, wait=True)
+            self.eventually(lambda: self.client.get(self.key).queue)
+            first.release()
+            second = waiting.result()
+        self.assertEqual(second.value, b"handed on")
+        self.assertGreater(second.fence, first.fence)
+
+    def test_a_lease_is_renewed_until_it_is_revoked(self) -> None:
+        lease = self.session("first").acquire(self.key)
+        deadline = lease._attachment.deadline
+        self.eventually(lambda: lease._attachment.deadline > deadline + 0.3)
+        self.client.transport.call("Ownership/Revoke", {"key": self.key})
+        self.eventually(lambda: lease.recalled)
+        self.assertEqual((lease.held, lease.lost), (False, False))
+        self.client.transport.call("Ownership/Revoke", {"key": self.key, "force": True})
+        self.eventually(lambda: lease.lost)
+
+    def test_bad_input(self) -> None:
+        self.assertRaises(kestrel.NotFound, self.client.get, self.key)
+        self.assertRaises(kestrel.Invalid, self.client.get, "no-such-home/key")
+        self.assertRaises(kestrel.Invalid, self.client.put, self.key, bytes((1 << 20) + 1), 1)
+        self.assertRaises(kestrel.Invalid, self.client.search, "cpu <")
+
+    def test_search(self) -> None:
+        def found() -> list[kestrel.Host]:
+            self.client.report("python-host", {"cpu": 12})
+            return [host for host in self.client.search("cpu < 50").hosts if host.id == "python-host"]
+
+        self.eventually(found)
+        self.assertNotIn("python-host", [host.id for host in self.client.search("cpu > 50").hosts])
+
+
+if __name__ == "__main__":
+    unittest.main()
