@@ -1,0 +1,10 @@
+//go:build !linux
+
+package clock
+
+import "time"
+
+var start = time.Now()
+
+// Now reads Go's monotonic clock. On some systems it stops while the machine sleeps.
+func Now() Time { return Time(time.Since(start)) }

@@ -1,0 +1,287 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/search/clock"
+	"example.com/kestrel/internal/search/handover"
+	"example.com/kestrel/internal/search/query"
+	"example.com/kestrel/internal/search/searchwire"
+	"example.com/kestrel/internal/search/table"
+)
+
+const (
+	// Deadline is how long a query waits for the places that have not answered.
+	Deadline = time.Second
+	// LongDeadline takes its place once a long answer is on its way.
+	LongDeadline = 2500 * time.Millisecond
+	// MaxJobs bounds the queries that a node works on, its own and relayed. It refuses more.
+	MaxJobs = 1024
+
+	// hopMargin is the part of a budget that is kept for passing the answer back.
+	hopMargin = 40 * time.Millisecond
+	// minBudget lets a region answer even if the topology overstates its distance.
+	minBudget = 300 * time.Millisecond
+	// headStart is how long the asker's own region has to meet the limit before others are asked.
+	headStart = patience + 50*time.Millisecond
+	// freshMargin is the life that a row must have left to count towards a limit.
+	freshMargin = 100 * time.Millisecond
+	// maxHeldRows bounds the rows of all jobs together. A job that would pass it is truncated.
+	maxHeldRows = 2 * query.MaxLimit
+)
+
+// Result is an answer before its last cut.
+type Result struct {
+	// Rows are distinct and in their final order. Spare ones follow the limit.
+	Rows   []table.Row
+	Covers []handover.Cover
+	// Truncated says that some matches were left out.
+	Truncated bool
+	// Unknown has the terms whose names no site has vouched for.
+	Unknown query.NameSet
+	Pulls   []*kestrelv1.GroupPull
+}
+
+type asker struct {
+	jobs     []*job
+	calls    map[uint64]*call
+	lastID   uint64
+	heldRows int
+	// sizes and widths are what members last said of each group.
+	sizes  []int
+	widths []width
+}
+
+// job is one query at one node.
+type job struct {
+	Result
+	query *query.Query
+	// positions finds a host in Rows.
+	positions map[string]int
+
+	started, deadline clock.Time
+	// local is the search of the node's own region until it ends.
+	local *regional
+	// unasked are the other regions that the job has yet to ask.
+	unasked []string
+	calls   []*call
+
+	// A job answers either the node's own caller or another node.
+	done     func(Result)
+	parent   string
+	parentID uint64
+}
+
+// Search starts a query, and reports false if the node has too many. The node calls done once,
+// from this or a later method, within [LongDeadline] of running time. done must not call the node.
+func (n *Node) Search(q *query.Query, now clock.Time, done func(Result)) bool {
+	n.begin(now)
+	defer n.end()
+	return n.start(&job{query: q, done: done}, n.layout.Scope(q), Deadline)
+}
+
+// serveRegions takes a query as a relay, from the node's own region, or as a relay's counterpart.
+func (n *Node) serveRegions(from string, request *searchwire.Request, q *query.Query, inRegion bool) {
+	misplaced := slices.ContainsFunc(request.Regions, func(region string) bool {
+		return (region == n.layout.Region) == inRegion
+	})
+	budget := min(time.Duration(request.BudgetMs)*time.Millisecond, Deadline)
+	if misplaced || !n.start(&job{query: q, parent: from, parentID: request.Id}, request.Regions, budget) {
+		n.refuse(from, request.Id)
+	} else if inRegion {
+		n.signal(from, request.Id, searchwire.Answer_WORKING)
+	}
+}
+
+func (n *Node) start(j *job, regions []string, budget time.Duration) bool {
+	if len(n.asker.jobs) == MaxJobs {
+		return false
+	}
+	n.asker.jobs = append(n.asker.jobs, j)
+	j.started, j.deadline = n.now, n.now.Add(budget)
+	if j.Unknown = j.query.Custom(n.layout); j.Unknown != 0 {
+		j.Unknown &^= knownIn(j.query, j.Unknown, n.vocabulary())
+	}
+	if len(regions) == 0 {
+		j.Unknown = 0
+	}
+	for _, region := range regions {
+		if region == n.layout.Region {
+			j.local = n.newRegional(j)
+		} else {
+			j.unasked = append(j.unasked, region)
+		}
+	}
+	n.advance(j)
+	return true
+}
+
+// stopsAtLimit reports whether any matches will do, so that the search can end before all answer.
+func (j *job) stopsAtLimit() bool { return j.query.Request.Limit > 0 && j.query.Order() == "" }
+
+// meetsLimit reports whether enough rows pass a test and will outlive the way to the client.
+func (j *job) meetsLimit(now clock.Time, test func(*table.Row) bool) bool {
+	if len(j.Rows) < j.query.Limit {
+		return false
+	}
+	count, maxAge := 0, min(j.query.MaxAge, handover.Oldest)-freshMargin
+	for i := range j.Rows {
+		if now.TrueAge(j.Rows[i].Born) <= maxAge && (test == nil || test(&j.Rows[i])) {
+			count++
+		}
+	}
+	return count >= j.query.Limit
+}
+
+// advance does whatever a job can do now.
+func (n *Node) advance(j *job) {
+	if j.local != nil && n.advanceRegional(j) {
+		n.closeRegional(j)
+	}
+	if j.local == nil && j.stopsAtLimit() && j.meetsLimit(n.now, nil) {
+		j.Truncated = j.Truncated || len(j.unasked) > 0 || slices.ContainsFunc(j.calls, (*call).waiting)
+		n.finish(j)
+		return
+	}
+	if len(j.unasked) > 0 && (j.local == nil || !j.stopsAtLimit() || n.now.Sub(j.started) >= headStart) {
+		n.askRegions(j)
+	}
+	if j.local == nil && !slices.ContainsFunc(j.calls, (*call).waiting) {
+		n.finish(j)
+	}
+}
+
+func (n *Node) askRegions(j *job) {
+	if j.done != nil {
+		n.open(&call{job: j, regions: j.unasked})
+	} else {
+		for _, region := range j.unasked {
+			n.open(&call{job: j, regions: []string{region}})
+		}
+	}
+	j.unasked = nil
+}
+
+// merge adds rows to a job. Of two reports of a host it keeps the younger.
+func (n *Node) merge(j *job, rows []table.Row) {
+	if room := maxHeldRows - n.asker.heldRows; len(rows) > room {
+		rows, j.Truncated = rows[:room], true
+	}
+	if j.positions == nil {
+		j.positions = make(map[string]int, len(rows))
+	}
+	j.Rows = slices.Grow(j.Rows, len(rows))
+	for _, row := range rows {
+		if position, held := j.positions[row.ID]; !held {
+			j.positions[row.ID] = len(j.Rows)
+			j.Rows = append(j.Rows, row)
+			n.asker.heldRows++
+		} else if row.Born > j.Rows[position].Born {
+			j.Rows[position] = row
+		}
+	}
+}
+
+// expire ends a job with what it has, and names the rest as missing.
+func (n *Node) expire(j *job) {
+	if j.local != nil {
+		n.closeRegional(j)
+	}
+	j.miss(j.unasked)
+	for _, c := range j.calls {
+		if c.waiting() {
+			j.miss(c.regions)
+		}
+	}
+	n.finish(j)
+}
+
+func (j *job) miss(regions []string) {
+	for _, region := range regions {
+		j.Covers = append(j.Covers, handover.Cover{Region: region, Gap: kestrelv1.Coverage_UNREACHABLE})
+	}
+}
+
+func (n *Node) finish(j *job) {
+	n.asker.jobs = slices.DeleteFunc(n.asker.jobs, func(other *job) bool { return other == j })
+	n.asker.heldRows -= len(j.Rows)
+	for _, c := range j.calls {
+		delete(n.asker.calls, c.id)
+	}
+	n.arrange(j)
+	if j.done != nil {
+		j.done(j.Result)
+		return
+	}
+	n.answer(j.parent, &searchwire.Answer{
+		Id: j.parentID, Truncated: j.Truncated, Known: uint64(j.query.Custom(n.layout) &^ j.Unknown),
+		Coverage: handover.EncodeCovers(j.Covers, n.now), Pulls: j.Pulls,
+	}, j.Rows)
+}
+
+// arrange puts a job's rows in their final order and drops those past the spares.
+func (n *Node) arrange(j *job) {
+	j.Rows = slices.DeleteFunc(j.Rows, func(row table.Row) bool { return n.now.TrueAge(row.Born) > handover.Oldest })
+	if j.query.Order() != "" {
+		best := shortlist{query: j.query}
+		for i := range j.Rows {
+			best.add(&j.Rows[i])
+		}
+		j.Rows = best.rows()
+		j.Truncated = j.Truncated || best.truncated
+		return
+	}
+	// Rows are in order of arrival, so the nearest regions' are kept. Each member has drawn its own
+	// at random.
+	if wanted := j.query.Wanted(); len(j.Rows) > wanted {
+		j.Rows, j.Truncated = j.Rows[:wanted], true
+	}
+	if j.done != nil {
+		n.random.Shuffle(min(len(j.Rows), j.query.Limit), func(a, b int) { j.Rows[a], j.Rows[b] = j.Rows[b], j.Rows[a] })
+	}
+}
+
+// abandonJobs ends every job, because its calls belong to a layout that is about to change.
+func (n *Node) abandonJobs() {
+	for len(n.asker.jobs) > 0 {
+		n.expire(n.asker.jobs[0])
+	}
+}
+
+func (j *job) due() clock.Time {
+	due := j.deadline
+	if len(j.unasked) > 0 {
+		due = min(due, j.started.Add(headStart))
+	}
+	for _, c := range j.calls {
+		due = min(due, c.hedgeAt)
+	}
+	return due
+}
+
+func (n *Node) jobsDue() clock.Time {
+	due := clock.Forever
+	for _, j := range n.asker.jobs {
+		due = min(due, j.due())
+	}
+	return due
+}
+
+func (n *Node) tickJobs() {
+	for _, j := range slices.Clone(n.asker.jobs) {
+		switch {
+		case n.now >= j.deadline:
+			n.expire(j)
+		case n.now >= j.due():
+			for _, c := range j.calls {
+				if n.now >= c.hedgeAt {
+					n.Counters.Hedges++
+					n.attempt(c)
+				}
+			}
+			n.advance(j)
+		}
+	}
+}

@@ -1,0 +1,224 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/search/clock"
+	"example.com/kestrel/internal/search/groups"
+	"example.com/kestrel/internal/search/handover"
+	"example.com/kestrel/internal/search/searchwire"
+)
+
+const (
+	// gossipInterval is the time between the exchanges that one member opens.
+	gossipInterval = 200 * time.Millisecond
+	// tenure is how long a node serves a group after it was last needed.
+	tenure = 15 * time.Second
+	// settleTime is how long a new member takes to learn what the others know.
+	settleTime = Interval + 2*gossipInterval
+	// maxGossipBytes bounds the batches of one message. The rest wait for the next exchange.
+	maxGossipBytes = 4 << 20
+)
+
+// member is a node's copy of one group.
+type member struct {
+	group *groups.Group
+	// batches has the youngest batch of each site of the roster, or nil.
+	batches []*batch
+	size    int
+
+	joined, lastExchange clock.Time
+	// A member opens exchanges only while sites or askers use it, and keeps its batches while
+	// anyone does. Otherwise members would keep each other in the group for ever.
+	activeUntil, keepUntil clock.Time
+	nextRound              clock.Time
+	round                  int
+	load                   load
+}
+
+func (n *Node) group(id uint32) *groups.Group { return n.layout.Group(groups.ID(id)) }
+
+// join returns the node's copy of a group, which starts empty.
+func (n *Node) join(group *groups.Group, active bool) *member {
+	m := n.members[group.Index]
+	if m == nil {
+		m = &member{
+			group: group, batches: make([]*batch, len(n.layout.Roster)),
+			joined: n.now, lastExchange: clock.Never, activeUntil: clock.Never, nextRound: n.now,
+		}
+		n.members[group.Index] = m
+	}
+	m.keepUntil = n.now.Add(tenure)
+	if active {
+		m.activeUntil = m.keepUntil
+	}
+	return m
+}
+
+// Memberships is the number of groups that the node holds.
+func (n *Node) Memberships() int {
+	count := 0
+	for _, m := range n.members {
+		if m != nil {
+			count++
+		}
+	}
+	return count
+}
+
+func (m *member) relayout(layout *groups.Layout) {
+	held := m.batches
+	m.group, m.batches, m.size = layout.Groups[m.group.Index], make([]*batch, len(layout.Roster)), 0
+	for _, b := range held {
+		if b != nil {
+			m.adopt(layout, b)
+		}
+	}
+}
+
+// adopt keeps a batch if it is younger than the one held. Counters would not do: a site's starts
+// again when its node does.
+func (m *member) adopt(layout *groups.Layout, b *batch) bool {
+	position, ok := layout.Position(b.site)
+	if !ok || m.batches[position] != nil && b.made <= m.batches[position].made {
+		return false
+	}
+	m.put(position, b)
+	return true
+}
+
+func (m *member) put(position int, b *batch) {
+	if old := m.batches[position]; old != nil {
+		m.size -= old.count
+	}
+	if m.batches[position] = b; b != nil {
+		m.size += b.count
+	}
+}
+
+func (m *member) settled(now clock.Time) bool {
+	return now.Sub(m.joined) > settleTime && now.Sub(m.lastExchange) < 3*gossipInterval
+}
+
+func (n *Node) onOffer(at arrival, offer *searchwire.Offer) {
+	group := n.group(offer.Group)
+	if group == nil || offer.Batch.GetSite() != at.from {
+		return
+	}
+	m := n.join(group, true)
+	receipt := &searchwire.Receipt{Group: offer.Group, Tag: offer.Batch.Tag, Accepted: at.base != clock.Never}
+	n.adoptAll(m, at, offer.Batch)
+	receipt.Size = uint32(m.size)
+	n.reply(at.from, &searchwire.Message{Receipt: receipt})
+}
+
+func (n *Node) adoptAll(m *member, at arrival, batches ...*searchwire.Batch) {
+	for _, coded := range batches {
+		if b := decodeBatch(coded, at.base); n.now.Sub(b.made) < handover.Window && m.adopt(n.layout, b) {
+			n.Counters.BatchesAdopted++
+		}
+	}
+}
+
+func (n *Node) membersDue() clock.Time {
+	due := clock.Forever
+	for _, m := range n.members {
+		if m != nil && m.activeUntil > n.now {
+			due = min(due, m.nextRound)
+		}
+	}
+	return due
+}
+
+func (n *Node) tickMembers() {
+	for index, m := range n.members {
+		if m == nil || n.now < m.nextRound {
+			continue
+		}
+		if n.now >= m.keepUntil {
+			n.members[index] = nil
+			continue
+		}
+		m.nextRound = n.now.Add(gossipInterval)
+		for position, b := range m.batches {
+			if b != nil && n.now.Sub(b.made) > handover.Window {
+				m.put(position, nil)
+			}
+		}
+		if m.activeUntil > n.now {
+			n.openExchange(m)
+		}
+	}
+}
+
+// openExchange gossips with the group's first responsive candidates in turn. Members beyond them,
+// which load or suspicion has drawn in, so stay one exchange behind however many they are.
+func (n *Node) openExchange(m *member) {
+	others := slices.DeleteFunc(n.responsive(m.group.Candidates, n.layout.Members), func(name string) bool {
+		return name == n.layout.Self
+	})
+	if len(others) == 0 {
+		m.lastExchange = n.now
+		return
+	}
+	m.round++
+	n.ask(others[m.round%len(others)], &searchwire.Message{Gossip: n.digest(m)})
+}
+
+func (n *Node) digest(m *member) *searchwire.Gossip {
+	digest := make([]byte, 0, 2*len(m.batches))
+	for _, b := range m.batches {
+		if b == nil {
+			digest = append(digest, 0, ageNoneHeld)
+		} else {
+			digest = append(digest, b.tag, encodeCut(b.made, n.now))
+		}
+	}
+	return &searchwire.Gossip{Group: uint32(m.group.ID), Roster: n.layout.RosterHash, Digest: digest}
+}
+
+func (n *Node) onGossip(at arrival, gossip *searchwire.Gossip, isReply bool) {
+	group := n.group(gossip.Group)
+	if group == nil {
+		return
+	}
+	m := n.join(group, false)
+	n.adoptAll(m, at, gossip.Batches...)
+	if len(gossip.Digest) == 0 {
+		return
+	}
+	next := &searchwire.Gossip{Group: gossip.Group}
+	if isReply {
+		m.lastExchange = n.now
+	} else {
+		next = n.digest(m)
+	}
+	if next.Batches = n.lacking(m, gossip); !isReply || len(next.Batches) > 0 {
+		n.reply(at.from, &searchwire.Message{Gossip: next})
+	}
+}
+
+// lacking returns the batches that are younger than those in a digest. A digest of another roster
+// says nothing, so its sender is given them all.
+func (n *Node) lacking(m *member, gossip *searchwire.Gossip) []*searchwire.Batch {
+	sameRoster := gossip.Roster == n.layout.RosterHash && len(gossip.Digest) == 2*len(m.batches)
+	var batches []*searchwire.Batch
+	start, bytes := n.random.IntN(len(m.batches)), 0
+	for i := 0; i < len(m.batches) && bytes < maxGossipBytes; i++ {
+		position := (start + i) % len(m.batches)
+		b := m.batches[position]
+		if b == nil {
+			continue
+		}
+		if sameRoster {
+			tag, age := gossip.Digest[2*position], gossip.Digest[2*position+1]
+			if age != ageNoneHeld && (tag == b.tag || age <= encodeCut(b.made, n.now)) {
+				continue
+			}
+		}
+		batches = append(batches, b.encode(n.now))
+		bytes += len(b.encoded)
+	}
+	return batches
+}

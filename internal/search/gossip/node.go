@@ -1,0 +1,226 @@
+// Package gossip is one node's part in search, as a state machine without goroutines, clocks or I/O.
+//
+// A node plays up to four roles. As a site it takes its hosts' reports and hands one member of each
+// group a batch every interval. As a member it spreads a group's batches by push-pull gossip and
+// answers pulls. As an asker it plans a query and pulls the groups. As a relay it carries queries to
+// other regions.
+//
+// Guarantees: every time that the package returns is a lower bound, so no report looks younger than
+// it is; and a result's covers name every site for which some needed batch is missing. Both hold
+// under any loss, delay, duplication, pause, restart or split, because neither depends on who is a
+// member. Membership is only a preference: any node that is offered a batch or pulled serves the
+// group, starting with no coverage. Nothing is saved to disk.
+package gossip
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"example.com/kestrel/internal/search/clock"
+	"example.com/kestrel/internal/search/groups"
+	"example.com/kestrel/internal/search/handover"
+	"example.com/kestrel/internal/search/searchwire"
+	"example.com/kestrel/internal/topology"
+)
+
+const wireVersion = 1
+
+// pauseThreshold is how overdue a timer must be for the node to conclude that it was paused.
+const pauseThreshold = 500 * time.Millisecond
+
+// Output receives what a node does. It must not call the node.
+type Output interface {
+	// Send may lose the message, which the node does not change afterwards.
+	Send(to string, message *searchwire.Message)
+}
+
+// Node is the state machine. Each method takes a clock reading made after its input arrived.
+type Node struct {
+	// Counters only grow.
+	Counters Counters
+
+	layout *groups.Layout
+	output Output
+	random *rand.Rand
+	epoch  clock.Epoch
+	now    clock.Time
+	// due is the earliest timer as of the last step.
+	due      clock.Time
+	loopback []*searchwire.Message
+
+	peers map[string]*peer
+	site  site
+	// members has an entry for each group, nil unless the node serves it.
+	members []*member
+	asker   asker
+}
+
+// Counters count what a node has done.
+type Counters struct {
+	Reports, BatchesOffered, BatchesAdopted uint64
+	// ForeignBatches came from another region, which must never happen.
+	ForeignBatches uint64
+	// PullsServed is by group name.
+	PullsServed                 map[string]uint64
+	RowsScanned, Hedges, Pauses uint64
+}
+
+// NewNode starts the node of a site of the fleet. random must differ between runs.
+func NewNode(fleet *topology.Topology, self string, random *rand.Rand, output Output, now clock.Time) *Node {
+	n := &Node{
+		output: output, random: random, epoch: clock.Epoch(random.Uint32() | 1), now: now, due: now,
+		peers: map[string]*peer{}, Counters: Counters{PullsServed: map[string]uint64{}},
+	}
+	n.asker = asker{calls: map[uint64]*call{}, lastID: uint64(random.Uint32())}
+	n.reset(groups.NewLayout(fleet, self))
+	n.end()
+	return n
+}
+
+// Layout is the node's current view of the fleet.
+func (n *Node) Layout() *groups.Layout { return n.layout }
+
+// Epoch names the clock whose readings the node is given.
+func (n *Node) Epoch() clock.Epoch { return n.epoch }
+
+// Due is when to call [Node.Tick].
+func (n *Node) Due() clock.Time { return n.due }
+
+// SetTopology adopts a new roster or new groups. The fleet must hold the node's site.
+func (n *Node) SetTopology(fleet *topology.Topology, now clock.Time) {
+	n.begin(now)
+	defer n.end()
+	old, layout := n.layout, groups.NewLayout(fleet, n.layout.Self)
+	sameGroups := layout.SameGroups(old) && layout.Region == old.Region
+	if !sameGroups || layout.RosterHash != old.RosterHash {
+		n.abandonJobs()
+	}
+	for name := range n.peers {
+		if !layout.HasSite(name) {
+			delete(n.peers, name)
+		}
+	}
+	if !sameGroups {
+		n.reset(layout)
+		return
+	}
+	n.layout = layout
+	for _, m := range n.members {
+		if m != nil {
+			m.relayout(layout)
+		}
+	}
+}
+
+func (n *Node) reset(layout *groups.Layout) {
+	n.layout = layout
+	n.members = make([]*member, len(layout.Groups))
+	n.asker.sizes = make([]int, len(layout.Groups))
+	n.asker.widths = make([]width, len(layout.Groups))
+	n.site = newSite(len(layout.Groups), n.now, n.random)
+}
+
+// Tick runs the timers that are due.
+func (n *Node) Tick(now clock.Time) {
+	n.begin(now)
+	defer n.end()
+	n.tickSite()
+	n.tickMembers()
+	n.tickJobs()
+}
+
+// Receive takes a message from another node.
+func (n *Node) Receive(from string, message *searchwire.Message, now clock.Time) {
+	n.begin(now)
+	defer n.end()
+	n.receive(from, message, false)
+}
+
+// Shed is Receive for a node that is overloaded: it refuses a request instead of serving it.
+func (n *Node) Shed(from string, message *searchwire.Message, now clock.Time) {
+	n.begin(now)
+	defer n.end()
+	n.receive(from, message, true)
+}
+
+func (n *Node) begin(now clock.Time) {
+	n.now = now
+	if now.Sub(n.due) < pauseThreshold {
+		return
+	}
+	// The hosts' reports and the peers' replies may still be in the socket buffers.
+	n.Counters.Pauses++
+	n.site.partialUntil = now.Add(handover.Covered)
+	for _, p := range n.peers {
+		p.overdue = clock.Forever
+	}
+}
+
+func (n *Node) end() {
+	for i := 0; i < len(n.loopback); i++ {
+		n.receive(n.layout.Self, n.loopback[i], false)
+	}
+	clear(n.loopback)
+	n.loopback = n.loopback[:0]
+	n.due = max(n.now, min(n.site.due(), n.membersDue(), n.jobsDue()))
+}
+
+// arrival is a message's sender and the time that its ages count back from.
+type arrival struct {
+	from string
+	// base is Never if the sender had no reading of this node's clock.
+	base clock.Time
+}
+
+func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
+	if message.Version != wireVersion || !n.layout.HasSite(from) {
+		return
+	}
+	p := n.peer(from)
+	p.clock.Observe(clock.Epoch(message.Epoch), clock.FromMicroseconds(message.Reading), n.now)
+	if message.Reply {
+		p.overdue = clock.Forever
+	}
+	at := arrival{from, clock.FromMicroseconds(message.YourReading)}
+	if clock.Epoch(message.YourEpoch) != n.epoch || at.base > n.now {
+		at.base = clock.Never
+	}
+	_, inRegion := n.layout.Position(from)
+	switch {
+	case (message.Offer != nil || message.Gossip != nil) && !inRegion:
+		n.Counters.ForeignBatches++
+	case message.Offer != nil:
+		n.onOffer(at, message.Offer)
+	case message.Gossip != nil:
+		n.onGossip(at, message.Gossip, message.Reply)
+	case message.Receipt != nil:
+		n.onReceipt(from, message.Receipt)
+	case message.Request != nil && shed:
+		n.refuse(from, message.Request.Id)
+	case message.Request != nil:
+		n.onRequest(from, message.Request, inRegion)
+	case message.Answer != nil:
+		n.onAnswer(at, message.Answer)
+	case !message.Reply:
+		n.reply(from, &searchwire.Message{})
+	}
+}
+
+// send stamps a message with both clocks. The ages in it must be as of n.now.
+func (n *Node) send(to string, message *searchwire.Message) {
+	message.Version, message.Epoch, message.Reading = wireVersion, uint32(n.epoch), n.now.Microseconds()
+	if to == n.layout.Self {
+		message.YourEpoch, message.YourReading = message.Epoch, message.Reading
+		n.loopback = append(n.loopback, message)
+		return
+	}
+	if known := &n.peer(to).clock; known.Epoch != 0 {
+		message.YourEpoch, message.YourReading = uint32(known.Epoch), known.At(n.now).Microseconds()
+	}
+	n.output.Send(to, message)
+}
+
+func (n *Node) reply(to string, message *searchwire.Message) {
+	message.Reply = true
+	n.send(to, message)
+}

@@ -1,0 +1,62 @@
+// Package quantity reads numbers with units, such as 50%, 4GB and 4 gib.
+package quantity
+
+import (
+	"math/big"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// Unit is what a number measures.
+type Unit string
+
+// The units. A plain number fits any attribute.
+const (
+	Plain   Unit = ""
+	Percent Unit = "a percentage"
+	Bytes   Unit = "a size in bytes"
+)
+
+// Quantity is a number of bytes, of percentage points or of nothing in particular.
+type Quantity struct {
+	Value float64
+	Unit  Unit
+}
+
+var suffixes = map[string]Quantity{
+	"": {1, Plain}, "%": {1, Percent}, "b": {1, Bytes},
+	"kb": {1e3, Bytes}, "mb": {1e6, Bytes}, "gb": {1e9, Bytes}, "tb": {1e12, Bytes}, "pb": {1e15, Bytes},
+	"kib": {1 << 10, Bytes}, "mib": {1 << 20, Bytes}, "gib": {1 << 30, Bytes},
+	"tib": {1 << 40, Bytes}, "pib": {1 << 50, Bytes},
+}
+
+var number = regexp.MustCompile(`^[+-]?(?:\d+\.?\d*|\.\d+)(?:[eE][+-]?\d{1,2})?`)
+
+const maxLength = 64
+
+// Parse reads a decimal number and an optional unit in any case.
+func Parse(text string) (Quantity, bool) {
+	if len(text) > maxLength {
+		return Quantity{}, false
+	}
+	digits := number.FindString(text)
+	scale, known := suffixes[strings.ToLower(strings.TrimSpace(text[len(digits):]))]
+	value, err := strconv.ParseFloat(digits, 64)
+	if !known || err != nil {
+		return Quantity{}, false
+	}
+	if scale.Value != 1 && strings.ContainsAny(digits, ".eE") {
+		// Rounding once keeps 4.1GB equal to 4100MB.
+		exact, _ := new(big.Rat).SetString(digits)
+		value, _ = exact.Mul(exact, new(big.Rat).SetFloat64(scale.Value)).Float64()
+		return Quantity{value, scale.Unit}, true
+	}
+	return Quantity{value * scale.Value, scale.Unit}, true
+}
+
+// IsUnit reports whether a word is a unit.
+func IsUnit(word string) bool {
+	_, known := suffixes[strings.ToLower(word)]
+	return known && word != ""
+}
