@@ -42,6 +42,8 @@ type Result struct {
 	// Unknown has the terms whose names no site has vouched for.
 	Unknown query.NameSet
 	Pulls   []*kestrelv1.GroupPull
+	// Misspelling is set if the result is empty, complete, and has unknown names.
+	Misspelling error
 }
 
 type asker struct {
@@ -212,6 +214,7 @@ func (n *Node) finish(j *job) {
 	}
 	n.arrange(j)
 	if j.done != nil {
+		j.Misspelling = n.misspelling(j.query, &j.Result)
 		j.done(j.Result)
 		return
 	}

@@ -8,9 +8,9 @@ import (
 	"example.com/kestrel/internal/search/query"
 )
 
-// Misspelling returns an error if a result is empty only because a name in the query is one that no
+// misspelling returns an error if a result is empty only because a name in the query is one that no
 // host reports. If some place did not answer the name may be known there, and the result stands.
-func (n *Node) Misspelling(q *query.Query, result *Result) error {
+func (n *Node) misspelling(q *query.Query, result *Result) error {
 	if result.Unknown == 0 || len(result.Rows) > 0 || slices.ContainsFunc(result.Covers, func(cover handover.Cover) bool {
 		return cover.Gap != kestrelv1.Coverage_NONE
 	}) {

@@ -2,6 +2,7 @@
 package quantity
 
 import (
+	"math"
 	"math/big"
 	"regexp"
 	"strconv"
@@ -59,4 +60,14 @@ func Parse(text string) (Quantity, bool) {
 func IsUnit(word string) bool {
 	_, known := suffixes[strings.ToLower(word)]
 	return known && word != ""
+}
+
+// FormatBytes writes a size for people, to two decimal places of its largest unit.
+func FormatBytes(bytes float64) string {
+	for _, unit := range []string{"PiB", "TiB", "GiB", "MiB", "KiB"} {
+		if scale := suffixes[strings.ToLower(unit)].Value; bytes >= scale {
+			return strconv.FormatFloat(math.Round(bytes/scale*100)/100, 'f', -1, 64) + unit
+		}
+	}
+	return strconv.FormatFloat(bytes, 'f', -1, 64)
 }

@@ -23,6 +23,9 @@ const (
 	MaxReportBytes = 1024
 )
 
+// MaxReportsPerCall bounds the hosts of one request.
+const MaxReportsPerCall = 1000
+
 // Entry is the name of an attribute, or a label with its text.
 type Entry struct {
 	Name, Text string

@@ -1,0 +1,241 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/search/clock"
+	"example.com/kestrel/internal/search/handover"
+	"example.com/kestrel/internal/search/table"
+)
+
+// Query selects hosts.
+type Query struct {
+	// Where is a condition such as "cpu < 50% and ram_free > 4GiB". Empty matches every host.
+	Where string
+	// Limit is the most hosts to return. Zero returns all. With a limit and no order, the search
+	// leaves the node's region only if that has too few.
+	Limit int
+	// OrderBy sorts by an attribute; hosts without it come last. Unsorted answers are shuffled.
+	OrderBy    string
+	Descending bool
+	// MaxAge is the oldest report to accept: at most, and by default, five seconds.
+	MaxAge time.Duration
+	// Sites and Regions, unless empty, narrow the search to those named.
+	Sites, Regions []string
+	// Count returns the number of hosts in place of the hosts.
+	Count bool
+	// Explain fills in [Answer.Pulls].
+	Explain bool
+}
+
+// Host is one report that satisfies the whole query.
+type Host struct {
+	ID, Site string
+	// Age is an upper bound on the report's age when it was handed over.
+	Age time.Duration
+
+	row *table.Row
+}
+
+// Attr returns the exact value of an attribute.
+func (h Host) Attr(name string) (value float64, ok bool) {
+	field, ok := h.row.Find(name)
+	return field.Value, ok && !field.Word.Value().IsLabel
+}
+
+// Label returns the text of a label.
+func (h Host) Label(name string) (text string, ok bool) {
+	if field, ok := h.row.Find(name); ok {
+		return field.Word.Value().Text, field.Word.Value().IsLabel
+	}
+	return "", false
+}
+
+// Attrs returns all the host's attributes in a new map.
+func (h Host) Attrs() map[string]float64 { return h.row.Attrs() }
+
+// Labels returns all the host's labels in a new map.
+func (h Host) Labels() map[string]string { return h.row.Labels() }
+
+// Gap is a part of the fleet whose matches may be missing from an answer.
+type Gap struct {
+	// Site is empty for a whole region, and both are for an answer that was cut short.
+	Region, Site string
+	Reason       string
+}
+
+// Name is the gap's site, or else its region, or else "*".
+func (g Gap) Name() string { return cmp.Or(g.Site, g.Region, "*") }
+
+var gapReasons = map[kestrelv1.Coverage_Gap]string{
+	kestrelv1.Coverage_SILENT:      "not heard from in the last 3 s",
+	kestrelv1.Coverage_PARTIAL:     "may not have heard all its hosts yet",
+	kestrelv1.Coverage_UNREACHABLE: "did not answer in time",
+	kestrelv1.Coverage_TOO_OLD:     "has matches older than the maximum age",
+	kestrelv1.Coverage_CUT_SHORT:   "the search stopped before it had seen every match",
+}
+
+// Pull is one member's answer for one gossip group.
+type Pull struct {
+	Region, Group, Member string
+	Scanned, Returned     int
+}
+
+// Answer is the result of a search. One that is neither Incomplete nor LimitReached holds every
+// host that has kept reporting, and matching, for the last five seconds.
+type Answer struct {
+	Hosts []Host
+	// Count is the number of hosts returned or counted.
+	Count      int
+	Incomplete bool
+	Missing    []Gap
+	// LimitReached says that more hosts may match.
+	LimitReached bool
+	// UnknownNames are names in the query that no host searched has reported. If that is why an
+	// otherwise complete answer is empty, the search fails with [ErrInvalid] instead.
+	UnknownNames []string
+	Pulls        []Pull
+	// At is the moment as of which the ages and the flags hold.
+	At time.Time
+}
+
+// Search returns the hosts that match a query. Their reports are at most five seconds old when it
+// returns. A bad query fails with [ErrInvalid], and one past a rate limit with [ErrRefused].
+func (c *Client) Search(ctx context.Context, q Query) (*Answer, error) {
+	var pages [][]table.Row
+	total := 0
+	end, err := c.search(ctx, q, func(rows []table.Row) error {
+		pages, total = append(pages, rows), total+len(rows)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	var hosts []Host
+	if !q.Count {
+		hosts = make([]Host, 0, total)
+	}
+	// Read in this order, a pause between the two only makes the cut stricter.
+	at, now := time.Now(), clock.Now()
+	cut := handover.NewCut(end.request)
+	for _, rows := range pages {
+		for i := range rows {
+			if host, keep := keepHost(cut, &rows[i], now); keep && !q.Count {
+				hosts = append(hosts, host)
+			}
+		}
+	}
+	answer := end.answer(cut, at, now)
+	answer.Hosts = hosts
+	return answer, nil
+}
+
+// Scan is [Client.Search] for long answers: it calls visit with each host as it arrives, stops at
+// visit's first error, and returns an answer without hosts. Each report is at most five seconds old
+// when it is visited, so a slow visit makes the answer incomplete.
+func (c *Client) Scan(ctx context.Context, q Query, visit func(Host) error) (*Answer, error) {
+	request, err := q.request()
+	if err != nil {
+		return nil, err
+	}
+	cut := handover.NewCut(request)
+	end, err := c.search(ctx, q, func(rows []table.Row) error {
+		for i := range rows {
+			if host, keep := keepHost(cut, &rows[i], clock.Now()); keep && !q.Count {
+				if err := visit(host); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return end.answer(cut, time.Now(), clock.Now()), nil
+}
+
+func keepHost(cut *handover.Cut, row *table.Row, now clock.Time) (Host, bool) {
+	age, keep := cut.Keep(row, now)
+	return Host{ID: row.ID, Site: row.Site, Age: age, row: row}, keep
+}
+
+func (q Query) request() (*kestrelv1.SearchRequest, error) {
+	if q.Limit < 0 || int64(q.Limit) > math.MaxUint32 {
+		return nil, failf(ErrInvalid, "the limit %d is out of range", q.Limit)
+	}
+	if q.MaxAge != 0 && (q.MaxAge < time.Millisecond || q.MaxAge > handover.Window) {
+		return nil, failf(ErrInvalid, "the maximum age is %v: it must be from 1ms to %v", q.MaxAge, handover.Window)
+	}
+	return &kestrelv1.SearchRequest{
+		Query: q.Where, Limit: uint32(q.Limit), OrderBy: q.OrderBy, Descending: q.Descending,
+		MaxAgeMs: uint32(q.MaxAge.Milliseconds()), Sites: q.Sites, Regions: q.Regions,
+		Count: q.Count, Explain: q.Explain, Compact: true,
+	}, nil
+}
+
+// searchEnd is the last page of an answer.
+type searchEnd struct {
+	request *kestrelv1.SearchRequest
+	summary *kestrelv1.SearchSummary
+	// written is a lower bound on when the node wrote the page.
+	written clock.Time
+}
+
+func (c *Client) search(ctx context.Context, q Query, take func([]table.Row) error) (end searchEnd, err error) {
+	if end.request, err = q.request(); err != nil {
+		return end, err
+	}
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	// Connecting first keeps the wait for a node out of the ages.
+	node, err := c.reach(ctx)
+	if err != nil {
+		return end, err
+	}
+	sent := clock.Now()
+	stream, err := kestrelv1.NewHostSearchClient(node.data).Search(ctx, end.request)
+	if err != nil {
+		return end, ReadError(err)
+	}
+	for {
+		page, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			if end.summary == nil {
+				return end, failf(ErrRefused, "the node's answer has no summary")
+			}
+			return end, nil
+		} else if err != nil {
+			return end, ReadError(err)
+		}
+		end.summary, end.written = page.Summary, sent.Shift(time.Duration(page.WaitedUs)*time.Microsecond)
+		rows, err := table.Decode(page.Compact, end.written)
+		if err != nil {
+			return end, failf(ErrRefused, "the node's answer: %v", err)
+		}
+		if err := take(rows); err != nil {
+			return end, err
+		}
+	}
+}
+
+func (e searchEnd) answer(cut *handover.Cut, at time.Time, now clock.Time) *Answer {
+	verdict := cut.Judge(handover.DecodeCovers(e.summary.Coverage, e.written), e.summary.Truncated, now)
+	answer := &Answer{
+		Count: verdict.Count, Incomplete: len(verdict.Missing) > 0, LimitReached: verdict.LimitReached,
+		UnknownNames: e.summary.UnknownNames, At: at,
+	}
+	for _, cover := range verdict.Missing {
+		answer.Missing = append(answer.Missing, Gap{cover.Region, cover.Site, cmp.Or(gapReasons[cover.Gap], cover.Gap.String())})
+	}
+	for _, pull := range e.summary.Pulls {
+		answer.Pulls = append(answer.Pulls, Pull{pull.Region, pull.Group, pull.Member, int(pull.Scanned), int(pull.Returned)})
+	}
+	return answer
+}

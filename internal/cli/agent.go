@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"context"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/search/agent"
+	"example.com/kestrel/internal/yamlfile"
+)
+
+func init() { commands = append(commands, agentCommand) }
+
+func agentCommand() *cobra.Command {
+	var (
+		id, disk, file string
+		labels         []string
+	)
+	command := clientCommand(&cobra.Command{
+		Use:   "agent [NAME=VALUE...]",
+		Short: "Report this machine to a site every second",
+		Long: "Report this machine to the site of --addr every second, until stopped: cpu (per cent busy), cores,\n" +
+			"ram_free, ram_total, disk_free, disk_total, and the labels os and arch. Arguments add attributes\n" +
+			"and labels as in kestrel report. So does --values, a YAML mapping that is read for every report.",
+		Example: "  kestrel agent --addr edge-12:7400 gpus=2 rack=b4 --values /run/kestrel/values.yaml",
+	}, func(ctx context.Context, c *connection, args []string) error {
+		fixed, err := parseReport(id, args, labels)
+		if err != nil {
+			return err
+		}
+		host := agent.Agent{Fixed: fixed, Disk: disk, Log: slog.New(slog.NewTextHandler(c.command.ErrOrStderr(), nil))}
+		if file != "" {
+			host.Custom = func() (client.HostReport, error) { return readValues(id, file) }
+		}
+		if _, err := host.Measure(ctx); err != nil {
+			return usagef("%w", err)
+		}
+		return host.Run(ctx, c.Client, func() error {
+			return c.print(map[string]string{"event": "reporting", "id": id}, "reporting as %s", id)
+		})
+	})
+	hostname, _ := os.Hostname()
+	command.Flags().StringVar(&id, "id", hostname, "the host's name, unique in the fleet")
+	command.Flags().StringVar(&disk, "disk", "/", "a `path` on the file system to measure")
+	command.Flags().StringVar(&file, "values", "", "a YAML `file` of NAME: VALUE pairs that change; replace it by renaming")
+	labelFlag(command, &labels)
+	return command
+}
+
+func readValues(id, path string) (client.HostReport, error) {
+	data, err := yamlfile.Read(path)
+	if err != nil {
+		return client.HostReport{}, err
+	}
+	var values map[string]string
+	if err := yamlfile.Decode(data, &values); err != nil {
+		return client.HostReport{}, usagef("%s: %w", path, err)
+	}
+	var pairs []string
+	for name, text := range values {
+		pairs = append(pairs, name+"="+text)
+	}
+	return parseReport(id, pairs, nil)
+}

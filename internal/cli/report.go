@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"context"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/search/quantity"
+	"example.com/kestrel/internal/search/table"
+)
+
+func init() { commands = append(commands, reportCommand) }
+
+func reportCommand() *cobra.Command {
+	var labels []string
+	command := clientCommand(&cobra.Command{
+		Use:   "report HOST [NAME=VALUE...]",
+		Short: "Send one report of a host to a site",
+		Long: "Send one report of a host to the site of --addr. A value that reads as a number, with or without\n" +
+			"a unit, is an attribute; any other is a label. The report is gone after five seconds: to keep a\n" +
+			"host searchable, run kestrel agent on it.",
+		Example: "  kestrel report web-7 cpu=12 ram_free=8GiB arch=arm64 --label version=1.10",
+		Args:    cobra.MinimumNArgs(1),
+	}, func(ctx context.Context, c *connection, args []string) error {
+		report, err := parseReport(args[0], args[1:], labels)
+		if err != nil {
+			return err
+		}
+		if err := c.Report(ctx, report); err != nil {
+			return err
+		}
+		return c.print(map[string]string{"reported": report.ID}, "reported %s", report.ID)
+	})
+	labelFlag(command, &labels)
+	return command
+}
+
+func labelFlag(command *cobra.Command, labels *[]string) {
+	command.Flags().StringArrayVar(labels, "label", nil, "`NAME=TEXT`, a label even if the text reads as a number; may be repeated")
+}
+
+// parseReport reads NAME=VALUE pairs. Those in labels are labels whatever their values.
+func parseReport(id string, pairs, labels []string) (client.HostReport, error) {
+	report := client.HostReport{ID: id, Attrs: map[string]float64{}, Labels: map[string]string{}}
+	given := map[string]bool{}
+	for i, pair := range append(pairs[:len(pairs):len(pairs)], labels...) {
+		name, text, ok := strings.Cut(pair, "=")
+		if !ok {
+			return report, usagef("%q is not NAME=VALUE", pair)
+		}
+		if given[name] {
+			return report, usagef("%q is given twice", name)
+		}
+		given[name] = true
+		if number, isNumber := quantity.Parse(text); isNumber && i < len(pairs) {
+			report.Attrs[name] = number.Value
+		} else {
+			report.Labels[name] = text
+		}
+	}
+	if _, err := table.NewRow(id, report.Attrs, report.Labels); err != nil {
+		return report, usagef("%w", err)
+	}
+	return report, nil
+}

@@ -1,0 +1,182 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/search/quantity"
+)
+
+func init() { commands = append(commands, searchCommand) }
+
+func searchCommand() *cobra.Command {
+	var q client.Query
+	command := clientCommand(&cobra.Command{
+		Use:   "search [QUERY]",
+		Short: "Find hosts by their current attributes and labels",
+		Long: "Find the hosts whose reports of the last five seconds match a query. An answer that may lack\n" +
+			"some says so, and names the sites or regions; the command still exits 0.",
+		Example: "  kestrel search 'cpu < 50% and ram_free > 4GiB' --limit 10\n" +
+			"  kestrel search 'arch in (arm64, riscv64) and not exists draining' --order-by ram_free --descending\n" +
+			"  kestrel search '10 <= cpu < 30' --region r1 --count --explain",
+		Args: cobra.MaximumNArgs(1),
+	}, func(ctx context.Context, c *connection, args []string) error {
+		q.Where = strings.Join(args, "")
+		answer, err := c.Search(ctx, q)
+		if err != nil {
+			return err
+		}
+		warnings := c.command.ErrOrStderr()
+		for _, name := range answer.UnknownNames {
+			fmt.Fprintf(warnings, "kestrel: no host searched has reported %s: is it misspelt?\n", name)
+		}
+		if c.json {
+			return c.print(searchObject(answer), "")
+		}
+		return printAnswer(c.command.OutOrStdout(), warnings, q, answer)
+	})
+	flags := command.Flags()
+	flags.IntVar(&q.Limit, "limit", 0, "return at most so many hosts, from the node's own region if it has enough")
+	flags.StringVar(&q.OrderBy, "order-by", "", "sort by this `attribute` instead of shuffling")
+	flags.BoolVar(&q.Descending, "descending", false, "put the largest values first")
+	flags.DurationVar(&q.MaxAge, "max-age", 5*time.Second, "the oldest report to accept")
+	flags.StringSliceVar(&q.Sites, "site", nil, "search only these sites")
+	flags.StringSliceVar(&q.Regions, "region", nil, "search only these regions")
+	flags.BoolVar(&q.Count, "count", false, "print the number of hosts instead of the hosts")
+	flags.BoolVar(&q.Explain, "explain", false, "also list the gossip groups that were pulled")
+	return command
+}
+
+type hostObject struct {
+	ID     string             `json:"id"`
+	Site   string             `json:"site"`
+	AgeMs  int64              `json:"age_ms"`
+	Attrs  map[string]float64 `json:"attrs"`
+	Labels map[string]string  `json:"labels"`
+}
+
+type gapObject struct {
+	Region string `json:"region,omitempty"`
+	Site   string `json:"site,omitempty"`
+	Reason string `json:"reason"`
+}
+
+type pullObject struct {
+	Region   string `json:"region"`
+	Group    string `json:"group"`
+	Member   string `json:"member"`
+	Scanned  int    `json:"scanned"`
+	Returned int    `json:"returned"`
+}
+
+type answerObject struct {
+	Hosts        []hostObject `json:"hosts"`
+	Count        int          `json:"count"`
+	Incomplete   bool         `json:"incomplete"`
+	Missing      []string     `json:"missing"`
+	LimitReached bool         `json:"limit_reached"`
+	Gaps         []gapObject  `json:"gaps,omitempty"`
+	UnknownNames []string     `json:"unknown_names,omitempty"`
+	Pulls        []pullObject `json:"pulls,omitempty"`
+}
+
+func searchObject(answer *client.Answer) answerObject {
+	object := answerObject{
+		Hosts: []hostObject{}, Count: answer.Count, Incomplete: answer.Incomplete, Missing: []string{},
+		LimitReached: answer.LimitReached, UnknownNames: answer.UnknownNames,
+	}
+	for _, host := range answer.Hosts {
+		object.Hosts = append(object.Hosts, hostObject{host.ID, host.Site, ageMs(host), host.Attrs(), host.Labels()})
+	}
+	for _, gap := range answer.Missing {
+		object.Missing = append(object.Missing, gap.Name())
+		object.Gaps = append(object.Gaps, gapObject(gap))
+	}
+	object.Missing = slices.Compact(object.Missing)
+	for _, pull := range answer.Pulls {
+		object.Pulls = append(object.Pulls, pullObject(pull))
+	}
+	return object
+}
+
+func ageMs(host client.Host) int64 { return (host.Age + time.Millisecond - 1).Milliseconds() }
+
+func printAnswer(out, warnings io.Writer, q client.Query, answer *client.Answer) error {
+	buffered := bufio.NewWriter(out)
+	columns := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
+	switch {
+	case q.Count:
+		fmt.Fprintln(columns, answer.Count)
+	case len(answer.Hosts) == 0:
+		fmt.Fprintln(columns, "no hosts")
+	default:
+		fmt.Fprintln(columns, "HOST\tSITE\tAGE\tREPORT")
+	}
+	for _, host := range answer.Hosts {
+		fmt.Fprintf(columns, "%s\t%s\t%dms\t%s\n", host.ID, host.Site, ageMs(host), describeHost(host))
+	}
+	if q.Explain {
+		fmt.Fprintln(columns, "\nREGION\tGROUP\tMEMBER\tSCANNED\tRETURNED")
+	}
+	for _, pull := range answer.Pulls {
+		fmt.Fprintf(columns, "%s\t%s\t%s\t%d\t%d\n", pull.Region, pull.Group, pull.Member, pull.Scanned, pull.Returned)
+	}
+	if err := columns.Flush(); err != nil {
+		return err
+	}
+	if err := buffered.Flush(); err != nil {
+		return err
+	}
+	printGaps(warnings, answer.Missing)
+	if answer.LimitReached {
+		fmt.Fprintln(warnings, "limit reached: more hosts may match")
+	}
+	return nil
+}
+
+func describeHost(host client.Host) string {
+	values := host.Labels()
+	for name, text := range values {
+		if text == "" || strings.ContainsAny(text, ` "`) {
+			values[name] = strconv.Quote(text)
+		}
+	}
+	for name, value := range host.Attrs() {
+		values[name] = strconv.FormatFloat(value, 'f', -1, 64)
+		if strings.HasPrefix(name, "ram_") || strings.HasPrefix(name, "disk_") {
+			values[name] = quantity.FormatBytes(value)
+		}
+	}
+	var pairs []string
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		pairs = append(pairs, name+"="+values[name])
+	}
+	return strings.Join(pairs, " ")
+}
+
+// printGaps gives each reason one line, with the first few of its places.
+func printGaps(out io.Writer, gaps []client.Gap) {
+	const shown = 8
+	places := map[string][]string{}
+	for _, gap := range gaps {
+		places[gap.Reason] = append(places[gap.Reason], gap.Name())
+	}
+	for _, reason := range slices.Sorted(maps.Keys(places)) {
+		names := places[reason]
+		if len(names) > shown {
+			names = append(names[:shown], fmt.Sprintf("%d more", len(names)-shown))
+		}
+		fmt.Fprintf(out, "incomplete: %s: %s\n", strings.Join(names, ", "), reason)
+	}
+}

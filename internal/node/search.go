@@ -1,0 +1,13 @@
+package node
+
+import (
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/search"
+)
+
+func (n *Node) startSearch() error {
+	service := search.New(n.Site.Name, n.Topology, n.Network, n.Metrics)
+	kestrelv1.RegisterHostSearchServer(n.GRPC, service)
+	n.Go("search", service.Run)
+	return nil
+}

@@ -1,0 +1,117 @@
+// Package agent measures the machine that it runs on and keeps reporting it.
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"runtime"
+	"time"
+
+	"github.com/shirou/gopsutil/v4/cpu"
+	"github.com/shirou/gopsutil/v4/disk"
+	"github.com/shirou/gopsutil/v4/mem"
+
+	"example.com/kestrel/client"
+)
+
+// firstSample is how long the first measurement of the CPU lasts.
+const firstSample = 250 * time.Millisecond
+
+// Agent describes what to report.
+type Agent struct {
+	// Fixed has the host's ID, and values that replace measured ones of the same name.
+	Fixed client.HostReport
+	// Custom, unless nil, gives further values for each report.
+	Custom func() (client.HostReport, error)
+	// Disk is a path on the file system to measure.
+	Disk string
+	Log  *slog.Logger
+}
+
+// Measure makes one report. Its CPU figure covers the time since the last.
+func (a *Agent) Measure(ctx context.Context) (client.HostReport, error) {
+	report := client.HostReport{ID: a.Fixed.ID, Measured: time.Now()}
+	busy, err := cpu.PercentWithContext(ctx, 0, false)
+	if err != nil || len(busy) == 0 {
+		return report, errors.Join(errors.New("cannot measure the CPU"), err)
+	}
+	memory, err := mem.VirtualMemoryWithContext(ctx)
+	if err != nil {
+		return report, fmt.Errorf("measure memory: %w", err)
+	}
+	space, err := disk.UsageWithContext(ctx, a.Disk)
+	if err != nil {
+		return report, fmt.Errorf("measure the disk at %s: %w", a.Disk, err)
+	}
+	report.Attrs = map[string]float64{
+		"cpu": math.Round(busy[0]*100) / 100, "cores": float64(runtime.NumCPU()),
+		"ram_free": float64(memory.Available), "ram_total": float64(memory.Total),
+		"disk_free": float64(space.Free), "disk_total": float64(space.Total),
+	}
+	report.Labels = map[string]string{"os": runtime.GOOS, "arch": runtime.GOARCH}
+	overlay(report, a.Fixed)
+	if a.Custom != nil {
+		custom, err := a.Custom()
+		if err != nil {
+			return report, err
+		}
+		overlay(report, custom)
+	}
+	return report, nil
+}
+
+func overlay(report, values client.HostReport) {
+	maps.DeleteFunc(report.Labels, func(name string, _ string) bool { _, ok := values.Attrs[name]; return ok })
+	maps.DeleteFunc(report.Attrs, func(name string, _ float64) bool { _, ok := values.Labels[name]; return ok })
+	maps.Copy(report.Attrs, values.Attrs)
+	maps.Copy(report.Labels, values.Labels)
+}
+
+// Run reports until ctx ends, and calls started after the first success. A report that the node
+// finds invalid or forbidden before then is an error. Other failures are logged and outlasted: the
+// host then drops out of search rather than show old values.
+func (a *Agent) Run(ctx context.Context, node *client.Client, started func() error) error {
+	timer := time.NewTimer(firstSample)
+	defer timer.Stop()
+	var failure error
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-timer.C:
+			timer.Reset(client.ReportInterval)
+		}
+		err := a.report(ctx, node)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case started != nil && (errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrDenied)):
+			return err
+		case err != nil && failure == nil:
+			a.Log.Warn("reports are failing", "error", err)
+		case err == nil && failure != nil:
+			a.Log.Info("reports are arriving")
+		}
+		if failure = err; err == nil && started != nil {
+			if err := started(); err != nil {
+				return err
+			}
+			started = nil
+		}
+	}
+}
+
+func (a *Agent) report(ctx context.Context, node *client.Client) error {
+	report, err := a.Measure(ctx)
+	if err != nil {
+		return err
+	}
+	// A report that waits longer for its node is better measured again.
+	ctx, cancel := context.WithTimeout(ctx, client.ReportInterval+client.ReportInterval/2)
+	defer cancel()
+	return node.Report(ctx, report)
+}
