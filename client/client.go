@@ -34,6 +34,8 @@ type Client struct {
 	current *node
 	// reached is whether any node has ever accepted a connection.
 	reached bool
+
+	nodeClock nodeClock
 }
 
 type settings struct {

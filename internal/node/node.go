@@ -39,6 +39,7 @@ var parts = []func(*Node) error{
 	// Ownership API.
 
 	// Search.
+	(*Node).startSearch,
 
 	// HTTP/JSON and pages.
 }
