@@ -29,6 +29,8 @@ type Run struct {
 	Faults []Fault      `json:"faults"`
 	// ClockError bounds the difference between the clocks of any two recording machines.
 	ClockError time.Duration `json:"clock_error"`
+	// QuorumRoundTrips holds, for each controller, the least that a write in its home can take.
+	QuorumRoundTrips []time.Duration `json:"-"`
 }
 
 // Fault is one disturbance and what it allows and demands. Controllers that no fault names must
@@ -45,8 +47,8 @@ type Fault struct {
 	NoMajority bool `json:"no_majority,omitempty"`
 }
 
-// calmUntil is when the first fault began.
-func (r *Run) calmUntil() history.Time {
+// CalmUntil is when the first fault began.
+func (r *Run) CalmUntil() history.Time {
 	if len(r.Faults) == 0 {
 		return r.Stop
 	}

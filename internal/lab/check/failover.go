@@ -19,7 +19,7 @@ func (r *record) findFalseFailovers() {
 			continue
 		}
 		r.summary.FalseFailovers++
-		r.summary.note(falseFailover, end.Record, held.grant, end)
+		r.summary.note(FalseFailover, end.Record, held.grant, end)
 	}
 }
 
@@ -106,7 +106,7 @@ func (r *record) measureTraffic() {
 	var (
 		stall    time.Duration
 		waiting  history.Time // When the oldest write that has failed since the last success was due.
-		calmEnds = r.run.calmUntil()
+		calmEnds = r.run.CalmUntil()
 	)
 	for _, op := range r.ops {
 		if op.Is(history.Probe) {
@@ -125,6 +125,9 @@ func (r *record) measureTraffic() {
 		}
 		if op.Outcome == history.OK && op.Due >= r.run.Start && op.Due < calmEnds {
 			r.summary.CalmWrites.Add(latency)
+			if int(op.Controller) < len(r.run.QuorumRoundTrips) {
+				r.summary.OverQuorum.Add(latency - r.run.QuorumRoundTrips[op.Controller])
+			}
 		}
 		if r.silenced(op) {
 			continue

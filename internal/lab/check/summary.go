@@ -30,7 +30,8 @@ const (
 	Orphaned       Rule = "promise 3: a record is left without an owner"
 	TwoOwners      Rule = "two controllers both believed that they held a record"
 
-	falseFailover Rule = "false failover"
+	// FalseFailover is counted apart from the violations.
+	FalseFailover Rule = "false failover"
 )
 
 const (
@@ -60,6 +61,8 @@ type Summary struct {
 	HandoffGap tally.Durations `json:"handoff_gap"`
 	// CalmWrites are the acknowledged writes that were due before the first fault.
 	CalmWrites tally.Durations `json:"calm_writes"`
+	// OverQuorum is by how much each of them exceeded its quorum's round trip.
+	OverQuorum tally.Durations `json:"over_quorum"`
 	// Stall is, for each record of a controller that was never silenced, its longest wait for a
 	// write from the first fault on.
 	Stall tally.Durations `json:"stall"`
@@ -123,6 +126,7 @@ func (s *Summary) Merge(other *Summary) {
 	s.FirstWrite.Merge(other.FirstWrite)
 	s.HandoffGap.Merge(other.HandoffGap)
 	s.CalmWrites.Merge(other.CalmWrites)
+	s.OverQuorum.Merge(other.OverQuorum)
 	s.Stall.Merge(other.Stall)
 	s.AcquiresRefused.Merge(other.AcquiresRefused)
 	for rule, count := range other.Violations {
@@ -159,7 +163,7 @@ func (s *Summary) sliceAt(index int) *Slice {
 }
 
 func (s *Summary) other(op *history.Op, latency time.Duration) {
-	if op.Outcome == history.OK && op.Due >= s.Run.Start && op.Due < s.Run.calmUntil() {
+	if op.Outcome == history.OK && op.Due >= s.Run.Start && op.Due < s.Run.CalmUntil() {
 		latencies := s.Others[op.Kind.String()]
 		latencies.Add(latency)
 		s.Others[op.Kind.String()] = latencies

@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"example.com/kestrel/internal/lab/drill"
+	"example.com/kestrel/internal/lab/load"
+)
+
+func init() { commands = append(commands, drillCommand) }
+
+const scenarioGroup, partGroup = "scenarios", "parts"
+
+func drillCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "drill",
+		Short: "Break a cluster under load, and check that it kept its promises",
+		Long: `Start a cluster, load it through the client library, inject a fault, and check the
+recorded history against the promises. The exit code is 0 only if they held.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddGroup(&cobra.Group{ID: scenarioGroup, Title: "Drills:"}, &cobra.Group{ID: partGroup, Title: "Parts of a drill that spans machines:"})
+	for _, scenario := range drill.Scenarios() {
+		command.AddCommand(scenarioCommand(scenario))
+	}
+	command.AddCommand(&cobra.Command{
+		Use: "worker", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return drill.Work(command.Context(), command.InOrStdin(), command.OutOrStdout())
+		},
+	})
+	return command
+}
+
+func scenarioCommand(scenario drill.Scenario) *cobra.Command {
+	o := scenario.Defaults()
+	var output drillOutput
+	command := &cobra.Command{
+		Use: scenario.Name, Short: scenario.Summary, GroupID: scenarioGroup, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := o.Validate(); err != nil {
+				return codedError{exitUsage, err}
+			}
+			o.Progress = progressTo(command)
+			result, err := drill.Run(command.Context(), scenario, o)
+			if err != nil {
+				return err
+			}
+			return output.write(command, result)
+		},
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	shapeFlags(flags, &o.Shape)
+	workloadFlags(flags, &o.Workload)
+	flags.Float64Var(&o.Loss, "loss", o.Loss, "the `fraction` of packets lost between regions, such as 0.01")
+	flags.DurationVar(&o.Jitter, "jitter", o.Jitter, "the most that is added at random to a round trip")
+	flags.BoolVar(&o.Loopback, "loopback", false, "do without the test network, and so without delay")
+	flags.BoolVar(&o.ClientTLS, "client-tls", false, "make controllers use TLS, as nodes always do")
+	flags.DurationVar(&o.Warmup, "warmup", o.Warmup, "how long traffic runs before it is measured")
+	flags.DurationVar(&o.Calm, "calm", o.Calm, "how long traffic is measured before the fault")
+	flags.DurationVar(&o.FaultFor, "fault-for", 0, "the least that a fault lasts (default: the drill's own time)")
+	if scenario.Name == "region-dark" {
+		flags.BoolVar(&o.Repair, "repair", false, "stay dark until every cell has five voters again, and time that")
+	}
+	flags.Uint64Var(&o.Seed, "seed", o.Seed, "draws the faults that are random")
+	flags.StringVar(&o.Dir, "dir", "", "a new `directory` for data, logs and histories, which is kept (default: a temporary one)")
+	flags.StringSliceVar(&o.Profile, "profile", nil, "`sites` whose nodes' CPU profiles are written to --dir")
+	output.flags(flags)
+	return command
+}
+
+func shapeFlags(flags *pflag.FlagSet, s *drill.Shape) {
+	flags.IntVar(&s.Regions, "regions", s.Regions, "the number of regions")
+	flags.IntSliceVar(&s.Sites, "sites", s.Sites, "the sites in each region: one `count`, or a list such as 200,50,120")
+	flags.BoolVar(&s.Uneven, "uneven", false, "give sites from one to eight shares of the records")
+	flags.DurationVar(&s.RoundTrip, "round-trip", 0, "the round trip between all regions (default: 80 to 250 ms)")
+	flags.IntVar(&s.Settings.SitesPerCell, "sites-per-cell", s.Settings.SitesPerCell, "how many sites' homes one cell stores")
+	flags.StringVar(&s.Settings.VoterSpread, "voter-spread", s.Settings.VoterSpread, "a quorum's voters in its own region and in each backup")
+}
+
+func workloadFlags(flags *pflag.FlagSet, w *load.Workload) {
+	flags.IntVar(&w.Records, "records", w.Records, "records in the fleet")
+	flags.Float64Var(&w.Writes, "writes", w.Writes, "writes a second in the fleet")
+	flags.Float64Var(&w.Reads, "reads", w.Reads, "reads a second")
+	flags.Float64Var(&w.Creates, "creates", w.Creates, "new records a second")
+	flags.Float64Var(&w.Deletes, "deletes", w.Deletes, "records deleted and created again a second")
+	flags.Float64Var(&w.Handoffs, "handoffs", w.Handoffs, "handoffs a second")
+	flags.IntVar(&w.Hosts, "hosts", w.Hosts, "hosts in the fleet, each reporting every second")
+	flags.Float64Var(&w.Queries, "queries", w.Queries, "searches a second")
+	flags.IntVar(&w.ValueBytes, "value-bytes", w.ValueBytes, "the size of a value")
+	flags.IntVar(&w.MaxValueBytes, "max-value-bytes", 0, "vary values from --value-bytes up to this size")
+	flags.DurationVar(&w.TTL, "ttl", 0, "the sessions' TTL (default: the library's)")
+	flags.IntVar(&w.Capacity, "capacity", 0, "records that each controller may inherit (default: ten sites' worth)")
+}
+
+func progressTo(command *cobra.Command) func(string, ...any) {
+	began := time.Now()
+	return func(format string, args ...any) {
+		fmt.Fprintf(command.ErrOrStderr(), "%6.1fs  %s\n", time.Since(began).Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// drillOutput is where a verdict goes.
+type drillOutput struct {
+	json   bool
+	report string
+}
+
+func (o *drillOutput) flags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.report, "report", "", "write an HTML report with plots to this `file`")
+	flags.BoolVar(&o.json, "json", false, "print the result as one line of JSON")
+}
+
+func (o *drillOutput) write(command *cobra.Command, result *drill.Result) (err error) {
+	if o.json {
+		err = errors.Join(result.Print(command.ErrOrStderr()), json.NewEncoder(command.OutOrStdout()).Encode(result))
+	} else {
+		err = result.Print(command.OutOrStdout())
+	}
+	if o.report != "" {
+		var page bytes.Buffer
+		err = errors.Join(err, result.WriteReport(&page), os.WriteFile(o.report, page.Bytes(), 0o644))
+	}
+	if err == nil && !result.Passed {
+		return errors.New("the drill failed")
+	}
+	return err
+}

@@ -1,0 +1,282 @@
+// Package drill starts a cluster of real processes, loads it through the client library, injects
+// faults, and has the recorded history checked against the promises.
+//
+// A Scenario is a short script of faults. Everything round it is the same for all: set-up, calm
+// traffic, recovery, old fences, reading back, the check and the measurements.
+package drill
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+	"time"
+
+	"example.com/kestrel/internal/lab/check"
+	"example.com/kestrel/internal/lab/history"
+	"example.com/kestrel/internal/lab/launch"
+	"example.com/kestrel/internal/lab/load"
+	"example.com/kestrel/internal/lab/testnet"
+)
+
+const (
+	readyTimeout   = 3 * time.Minute
+	settleTimeout  = 30 * time.Second
+	pollPeriod     = 10 * time.Millisecond
+	progressPeriod = 5 * time.Second
+)
+
+// ErrNeedsNetwork says that a scenario's faults cannot be made on loopback.
+var ErrNeedsNetwork = errors.New("this drill cuts links or drops packets, so it needs the test network (Linux, as root)")
+
+// Drill is one run of a scenario. Once it is aborted its waits return at once, so scenarios need
+// not handle errors.
+type Drill struct {
+	Options
+	*layout
+	ctx   context.Context
+	abort context.CancelCauseFunc
+
+	// network is nil on loopback.
+	network *testnet.Network
+	cluster *launch.Cluster
+	workers []*worker
+	helpers sync.WaitGroup
+
+	run    check.Run
+	result Result
+}
+
+// Run plays a scenario. An error means that there is no verdict. Whatever happens, no process is
+// left running.
+func Run(ctx context.Context, scenario Scenario, options Options) (result *Result, err error) {
+	d := &Drill{Options: options, result: Result{Drill: scenario.Name}}
+	d.ctx, d.abort = context.WithCancelCause(ctx)
+	defer d.abort(nil)
+	d.Loopback = d.Loopback || !testnet.Available()
+	if d.Loopback && (scenario.NeedsNetwork || d.Loss > 0 || d.Jitter > 0) {
+		return nil, ErrNeedsNetwork
+	}
+	if d.Dir == "" {
+		if d.Dir, err = os.MkdirTemp("", "kestrel-drill-"); err != nil {
+			return nil, err
+		}
+		defer func() {
+			if ctx.Err() != nil || err == nil && result.Passed {
+				err = errors.Join(err, os.RemoveAll(d.Dir))
+			} else {
+				d.Progress("the logs and histories are kept in %s", d.Dir)
+			}
+		}()
+	}
+	if err := errors.Join(d.perform(scenario), d.tearDown()); err != nil {
+		return nil, err
+	}
+	return d.judge(scenario)
+}
+
+func (d *Drill) perform(scenario Scenario) error {
+	if err := d.setUp(scenario); err != nil {
+		return err
+	}
+	d.Progress("traffic: %v writes a second", d.Workload.Writes)
+	d.must(d.step(load.StartTraffic, d.workers))
+	d.sleep(d.Warmup)
+	d.run.Start = history.Now()
+	d.startProfiles()
+	d.measureUsage(func() { d.sleep(d.Calm) })
+
+	scenario.Play(d)
+
+	d.settle()
+	d.Progress("deposed owners try their old fences")
+	d.expect(d.step(load.TryOldFences, d.workers))
+	d.run.Stop = history.Now()
+	d.expect(d.step(load.StopTraffic, d.workers))
+	d.expect(d.step(load.Settle, d.workers))
+	d.Progress("reading everything back")
+	d.expect(d.step(load.ReadBack, d.workers))
+	d.expect(d.step(load.Finish, d.workers))
+	d.helpers.Wait()
+	d.noteNetwork()
+	return context.Cause(d.ctx)
+}
+
+func (d *Drill) setUp(scenario Scenario) error {
+	began := time.Now()
+	if err := d.createCluster(); err != nil {
+		return err
+	}
+	for _, name := range d.Profile {
+		if d.cluster.Site(name) == nil {
+			return fmt.Errorf("there is no site %q to profile", name)
+		}
+	}
+	d.Progress("starting %d nodes in %d regions, with %d cells", len(d.fleet), d.Regions, len(d.cells))
+	if err := d.cluster.Start(); err != nil {
+		return err
+	}
+	if err := d.awaitReady(d.all()); err != nil {
+		return err
+	}
+	d.Progress("acquiring and writing %d records", d.Workload.Records)
+	var victims sites
+	if scenario.Victims != nil {
+		victims = scenario.Victims(d.layout)
+	}
+	if err := d.startWorkers(victims); err != nil {
+		return err
+	}
+	go d.showProgress()
+	if err := d.step(load.SetUp, d.workers); err != nil {
+		return err
+	}
+	d.result.SetUpSeconds = time.Since(began).Round(100 * time.Millisecond).Seconds()
+	return nil
+}
+
+func (d *Drill) createCluster() (err error) {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	d.Binary = cmp.Or(d.Binary, self)
+	spec := launch.Spec{
+		Dir: d.Dir, Binary: d.Binary, Sites: d.siteCounts(), Customize: d.customize, ClientTLS: d.ClientTLS,
+		RoundTrips: d.roundTrips(),
+		Start:      func(site *launch.Site, cmd *exec.Cmd) error { return d.startIn(site.RegionIndex, cmd) },
+	}
+	if d.Loopback {
+		d.Progress("running on loopback: there is no delay between regions, so the times below flatter")
+	} else {
+		if d.network, err = testnet.New(d.roundTrips()); err != nil {
+			return err
+		}
+		if err := errors.Join(d.network.SetLoss(d.Loss), d.network.SetJitter(d.Jitter)); err != nil {
+			return err
+		}
+		spec.Dial = d.network.DialContext
+		spec.Host = func(region, site int) string { return testnet.SiteAddr(region, site).String() }
+	}
+	if d.cluster, err = launch.Create(spec); err != nil {
+		return err
+	}
+	d.layout = newLayout(d.cluster.Topology)
+	if !d.Loopback {
+		d.run.QuorumRoundTrips = d.quorumRoundTrips()
+	}
+	return nil
+}
+
+func (d *Drill) startIn(region int, cmd *exec.Cmd) error {
+	if d.Loopback {
+		return cmd.Start()
+	}
+	return d.network.Start(region, cmd)
+}
+
+func (d *Drill) tearDown() (err error) {
+	d.abort(nil)
+	for _, w := range d.workers {
+		w.signal(syscall.SIGKILL)
+		<-w.exited
+	}
+	if d.cluster != nil {
+		d.eachNode(d.all(), func(site *launch.Site) error { site.Kill(); return nil })
+		err = d.cluster.Close()
+	}
+	d.helpers.Wait()
+	if d.network != nil {
+		d.network.Close()
+	}
+	return err
+}
+
+func (d *Drill) showProgress() {
+	for before := int64(0); d.sleep(progressPeriod); {
+		s := status(d.workers)
+		d.Progress("  %d leases written, %d in doubt, %d inherited; %d writes a second",
+			s.Written, s.Doubted, s.Inherited, (s.Writes-before)/int64(progressPeriod.Seconds()))
+		before = s.Writes
+	}
+}
+
+// settle waits until the cluster is whole again.
+func (d *Drill) settle() {
+	d.expect(d.awaitReady(d.all()))
+	d.expect(d.step(load.Settle, d.workers))
+	// The check reports a record that stays without an owner.
+	d.await(settleTimeout, func() bool { return status(d.workers).Written >= int64(d.Workload.Records) })
+}
+
+func (d *Drill) awaitReady(set sites) error {
+	ctx, cancel := context.WithTimeout(d.ctx, readyTimeout)
+	defer cancel()
+	return d.cluster.WaitReady(ctx, d.nodes(set)...)
+}
+
+// must aborts the drill if the drill itself cannot go on.
+func (d *Drill) must(err error) {
+	if err != nil {
+		d.abort(err)
+	}
+}
+
+// expect fails the drill if the cluster misbehaved, and goes on so that the history is checked.
+func (d *Drill) expect(err error) {
+	if err != nil && d.ctx.Err() == nil {
+		d.Progress("problem: %v", err)
+		d.result.Problems = append(d.result.Problems, err.Error())
+	}
+}
+
+// sleep reports whether the drill goes on.
+func (d *Drill) sleep(duration time.Duration) bool {
+	select {
+	case <-d.ctx.Done():
+		return false
+	case <-time.After(duration):
+		return d.ctx.Err() == nil
+	}
+}
+
+// await reports whether done came true in time.
+func (d *Drill) await(limit time.Duration, done func() bool) bool {
+	for deadline := time.Now().Add(limit); !done(); {
+		if time.Now().After(deadline) || !d.sleep(pollPeriod) {
+			return false
+		}
+	}
+	return true
+}
+
+func (d *Drill) judge(scenario Scenario) (*Result, error) {
+	d.Progress("checking the history")
+	var (
+		paths []string
+		ops   []history.Op
+	)
+	for _, w := range d.workers {
+		paths = append(paths, w.History)
+	}
+	if err := history.ScanFiles(paths, func(op history.Op) { ops = append(ops, op) }); err != nil {
+		return nil, err
+	}
+	summary := check.Check(d.run, ops)
+	if scenario.Demand != nil {
+		if err := scenario.Demand(summary); err != nil {
+			d.result.Problems = append(d.result.Problems, err.Error())
+		}
+	}
+	d.result.WAN = wanEmulated
+	if d.Loopback {
+		d.result.WAN = wanNone
+	}
+	d.result.fill(summary, d.layout, d.Workload)
+	d.result.Breakdown = d.breakDown(summary)
+	return &d.result, nil
+}

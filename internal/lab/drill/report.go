@@ -1,0 +1,121 @@
+package drill
+
+import (
+	_ "embed"
+	"fmt"
+	"html/template"
+	"io"
+	"math"
+	"strings"
+
+	"example.com/kestrel/internal/lab/check"
+	"example.com/kestrel/internal/lab/history"
+)
+
+//go:embed report.html
+var reportTemplate string
+
+// The plotting area of a chart, in the units of report.html.
+const plotWidth, plotHeight = 800, 220
+
+type chart struct {
+	Title          string
+	Lines          []line
+	Faults         []band
+	XTicks, YTicks []tick
+}
+
+type line struct{ Name, Points string }
+
+type band struct {
+	Name     string
+	X, Width float64
+}
+
+type tick struct {
+	At    float64
+	Label string
+}
+
+type point struct{ seconds, value float64 }
+
+type series struct {
+	name   string
+	points []point
+}
+
+// WriteReport writes the result as one HTML page with no outside parts.
+func (r *Result) WriteReport(out io.Writer) error {
+	page, err := template.New("report").Parse(reportTemplate)
+	if err != nil {
+		return err
+	}
+	granted, recovered := series{name: "granted"}, series{name: "written by the heir"}
+	median, tail := series{name: "p50"}, series{name: "p99"}
+	var grants, writes float64
+	run := r.summary.Run
+	for index := range int(run.Stop.Sub(run.Start) / run.SliceLength()) {
+		seconds := float64(index+1) * run.SliceLength().Seconds()
+		if slice := r.summary.Timeline[index]; slice != nil {
+			grants, writes = grants+float64(slice.Granted), writes+float64(slice.Recovered)
+			if slice.Writes.Count() > 0 {
+				median.points = append(median.points, point{seconds, float64(slice.Writes.Quantile(0.5))})
+				tail.points = append(tail.points, point{seconds, float64(slice.Writes.Quantile(0.99))})
+			}
+		}
+		granted.points, recovered.points = append(granted.points, point{seconds, grants}), append(recovered.points, point{seconds, writes})
+	}
+	var charts []chart
+	if r.RecordsAffected > 0 {
+		charts = append(charts, newChart("Records recovered", run, granted, recovered))
+	}
+	charts = append(charts, newChart("Write latency of healthy controllers, ms", run, median, tail))
+	return page.Execute(out, struct {
+		*Result
+		Charts []chart
+	}{r, charts})
+}
+
+// newChart plots series against the seconds from the end of the calm.
+func newChart(title string, run check.Run, all ...series) chart {
+	c := chart{Title: title}
+	seconds := func(t history.Time) float64 { return t.Sub(run.Start).Seconds() }
+	length, origin, top := seconds(run.Stop), seconds(run.CalmUntil()), 1.0
+	for _, s := range all {
+		for _, p := range s.points {
+			top = max(top, p.value)
+		}
+	}
+	yStep, xStep := roundStep(top/5), roundStep(length/12)
+	top = math.Ceil(top/yStep) * yStep
+	x := func(seconds float64) float64 { return math.Round(seconds/length*plotWidth*10) / 10 }
+	y := func(value float64) float64 { return math.Round((1-value/top)*plotHeight*10) / 10 }
+	for step := 0.0; step*yStep <= top; step++ {
+		c.YTicks = append(c.YTicks, tick{y(step * yStep), fmt.Sprintf("%.7g", step*yStep)})
+	}
+	for step := -math.Floor(origin / xStep); origin+step*xStep <= length; step++ {
+		c.XTicks = append(c.XTicks, tick{x(origin + step*xStep), fmt.Sprintf("%.6g s", step*xStep+0)})
+	}
+	for _, fault := range run.Faults {
+		c.Faults = append(c.Faults, band{fault.Name, x(seconds(fault.At)), x(fault.Healed.Sub(fault.At).Seconds())})
+	}
+	for _, s := range all {
+		var points strings.Builder
+		for _, p := range s.points {
+			fmt.Fprintf(&points, "%v,%v ", x(p.seconds), y(p.value))
+		}
+		c.Lines = append(c.Lines, line{s.name, points.String()})
+	}
+	return c
+}
+
+// roundStep rounds up to 1, 2 or 5 times a power of ten.
+func roundStep(least float64) float64 {
+	unit := math.Pow(10, math.Floor(math.Log10(least)))
+	for _, factor := range []float64{1, 2, 5} {
+		if factor*unit >= least {
+			return factor * unit
+		}
+	}
+	return 10 * unit
+}

@@ -1,0 +1,177 @@
+package drill
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"text/tabwriter"
+
+	"example.com/kestrel/internal/lab/check"
+	"example.com/kestrel/internal/lab/load"
+	"example.com/kestrel/internal/lab/tally"
+	"example.com/kestrel/internal/lab/testnet"
+)
+
+const (
+	wanEmulated = "emulated"
+	wanNone     = "none"
+)
+
+// Result is a drill's verdict and figures.
+type Result struct {
+	Drill  string `json:"drill"`
+	Passed bool   `json:"passed"`
+	WAN    string `json:"wan"`
+
+	Sites      int   `json:"sites"`
+	Cells      int   `json:"cells"`
+	Records    int64 `json:"records"`
+	Operations int64 `json:"operations"`
+
+	RecordsAffected int64 `json:"records_affected"`
+	RecordsMoved    int64 `json:"records_moved"`
+	Violations      int64 `json:"violations"`
+	FalseFailovers  int64 `json:"false_failovers"`
+	// Problems are failures other than those of the history's check.
+	Problems []string                       `json:"problems,omitempty"`
+	Broken   map[check.Rule]int64           `json:"broken,omitempty"`
+	Evidence map[check.Rule][]check.Example `json:"evidence,omitempty"`
+
+	GrantGap        tally.Spread            `json:"grant_gap_ms"`
+	WriteGap        tally.Spread            `json:"write_gap_ms"`
+	FirstWrite      tally.Spread            `json:"first_write_ms"`
+	Breakdown       []Stage                 `json:"breakdown,omitempty"`
+	Stall           tally.Spread            `json:"stall_ms"`
+	HandoffGap      tally.Spread            `json:"handoff_gap_ms"`
+	AcquiresRefused tally.Spread            `json:"acquire_refusal_ms"`
+	Write           tally.Spread            `json:"write_ms"`
+	OverQuorum      tally.Spread            `json:"write_over_quorum_ms"`
+	Others          map[string]tally.Spread `json:"other_ms,omitempty"`
+	WritesPerSecond float64                 `json:"writes_per_s"`
+	WritesFailed    int64                   `json:"writes_failed"`
+	Doubts          int64                   `json:"doubts"`
+	OldFences       map[string]int64        `json:"old_fences"`
+
+	Search           tally.Spread `json:"search_ms"`
+	QueriesPerSecond float64      `json:"queries_per_s"`
+
+	SetUpSeconds      float64        `json:"set_up_s,omitempty"`
+	FiveVotersSeconds float64        `json:"five_voters_s,omitempty"`
+	Usage             *Usage         `json:"usage,omitempty"`
+	Network           *testnet.Stats `json:"network,omitempty"`
+
+	summary *check.Summary
+}
+
+// fill adds the checker's findings and gives the verdict.
+func (r *Result) fill(s *check.Summary, fleet *layout, workload load.Workload) {
+	r.summary = s
+	r.Sites, r.Cells, r.Records, r.Operations = len(fleet.fleet), len(fleet.cells), s.Records, s.Operations
+	r.RecordsAffected, r.RecordsMoved = s.RecordsAffected, s.RecordsMoved
+	r.Violations, r.FalseFailovers, r.Broken, r.Evidence = s.ViolationCount(), s.FalseFailovers, s.Violations, s.Examples
+	r.GrantGap, r.WriteGap, r.FirstWrite = s.GrantGap.Spread(), s.WriteGap.Spread(), s.FirstWrite.Spread()
+	r.Stall, r.HandoffGap, r.AcquiresRefused = s.Stall.Spread(), s.HandoffGap.Spread(), s.AcquiresRefused.Spread()
+	r.Write, r.OverQuorum = s.CalmWrites.Spread(), s.OverQuorum.Spread()
+	r.WritesFailed, r.Doubts, r.OldFences = s.WritesFailed, s.Doubts, s.Probes
+	r.Others = map[string]tally.Spread{}
+	for kind, latencies := range s.Others {
+		r.Others[kind] = latencies.Spread()
+	}
+	if calm := s.Run.CalmUntil().Sub(s.Run.Start); calm > 0 {
+		r.WritesPerSecond = math.Round(float64(r.Write.Count) / calm.Seconds())
+	}
+	if u := r.Usage; u != nil && u.NodeCPUSeconds > 0 {
+		u.WritesPerCoreSecond = math.Round(r.WritesPerSecond * u.Seconds / u.NodeCPUSeconds)
+	}
+	if r.Records < int64(workload.Records) {
+		r.Problems = append(r.Problems, fmt.Sprintf("the history has only %d of the %d records", r.Records, workload.Records))
+	}
+	if unwritten := s.WriteGap.Count() - s.FirstWrite.Count(); unwritten > 0 {
+		r.Problems = append(r.Problems, fmt.Sprintf("%d affected records were never written by an heir", unwritten))
+	}
+	r.Passed = r.Violations == 0 && r.FalseFailovers == 0 && len(r.Problems) == 0
+}
+
+// Row is one line of a result for people to read.
+type Row struct{ Label, Text string }
+
+// Rows puts the figures that the drill has into words.
+func (r *Result) Rows() (rows []Row) {
+	add := func(wanted bool, label, format string, args ...any) {
+		if wanted {
+			rows = append(rows, Row{label, fmt.Sprintf(format, args...)})
+		}
+	}
+	spread := func(label string, s tally.Spread) { add(s.Count > 0, label, "%v", s) }
+	add(true, "History", "%d operations on %d records; %d sites, %d cells", r.Operations, r.Records, r.Sites, r.Cells)
+	add(r.WAN == wanNone, "Network", "no delay between regions")
+	add(r.RecordsAffected > 0, "Records moved", "%d of %d", r.RecordsMoved, r.RecordsAffected)
+	spread("Grant gap", r.GrantGap)
+	spread("Write gap", r.WriteGap)
+	for _, stage := range r.Breakdown {
+		add(stage.At.Count > 0 && stage.Floor == 0, "  "+stage.Name, "%v", stage.At)
+		add(stage.At.Count > 0 && stage.Floor > 0, "  "+stage.Name, "%v (floor %v)", stage.At, stage.Floor)
+	}
+	spread("Stall of other records", r.Stall)
+	spread("Handoff gap", r.HandoffGap)
+	spread("Acquires refused after", r.AcquiresRefused)
+	add(r.FiveVotersSeconds > 0, "Five voters again", "%v s", r.FiveVotersSeconds)
+	add(true, "Writes", "%.0f a second; %v", r.WritesPerSecond, r.Write)
+	spread("  beyond the quorum's round trip", r.OverQuorum)
+	for _, kind := range slices.Sorted(maps.Keys(r.Others)) {
+		spread("Latency of a "+kind, r.Others[kind])
+	}
+	add(r.Search.Count > 0, "Searches", "%.0f a second; %v", r.QueriesPerSecond, r.Search)
+	add(true, "Healthy controllers", "%d failed writes, %d doubts", r.WritesFailed, r.Doubts)
+	add(len(r.OldFences) > 0, "Old and made-up fences", "%d fenced, %d accepted", r.OldFences["fenced"], r.OldFences["ok"])
+	if u := r.Usage; u != nil {
+		add(true, "Nodes", "%.2f cores, %.0f writes per core-second, %.0f MB; the load used %.2f cores",
+			u.NodeCPUSeconds/u.Seconds, u.WritesPerCoreSecond, u.NodesResidentMB, u.LoadCPUSeconds/u.Seconds)
+		add(u.IdleNodes > 0, "A node with no replica", "%.0f MB at most, %.1f%% of a core", u.IdleResidentMB, u.IdleCPUPercent)
+		add(u.DatagramsPerSecond > 0, "Datagrams between regions", "%.0f a second, %.0f kB/s", u.DatagramsPerSecond, u.DatagramBytesPerSecond/1000)
+	}
+	if n := r.Network; n != nil {
+		add(n.Overflow+n.Late > 0, "Test network", "%d of %d packets late, by up to %v; %d overflowed",
+			n.Late, n.TCP.Packets+n.UDP.Packets, tally.ToMillis(n.MaxLate.Microseconds()), n.Overflow)
+	}
+	for _, problem := range r.Problems {
+		add(true, "Problem", "%s", problem)
+	}
+	for _, rule := range slices.Sorted(maps.Keys(r.Evidence)) {
+		add(true, "Found", "%s (%d times)", rule, r.count(rule))
+		for _, example := range r.Evidence[rule] {
+			for _, operation := range example.Operations {
+				add(true, fmt.Sprintf("  record %d", example.Record), "%s", operation)
+			}
+		}
+	}
+	return rows
+}
+
+func (r *Result) count(rule check.Rule) int64 {
+	if rule == check.FalseFailover {
+		return r.FalseFailovers
+	}
+	return r.Broken[rule]
+}
+
+// Verdict is the result in one line.
+func (r *Result) Verdict() string {
+	word := "FAILED"
+	if r.Passed {
+		word = "PASSED"
+	}
+	return fmt.Sprintf("%s %s: %d violations, %d false failovers", r.Drill, word, r.Violations, r.FalseFailovers)
+}
+
+// Print writes the result as text.
+func (r *Result) Print(out io.Writer) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	for _, row := range r.Rows() {
+		fmt.Fprintf(table, "%s\t%s\n", row.Label, row.Text)
+	}
+	fmt.Fprintln(table, r.Verdict())
+	return table.Flush()
+}

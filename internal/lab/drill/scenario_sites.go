@@ -1,0 +1,112 @@
+package drill
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/lab/check"
+	"example.com/kestrel/internal/placement"
+)
+
+const longPause = 10 * time.Second
+
+var siteScenarios = []Scenario{
+	{
+		Name:    "site-dies",
+		Summary: "A site that leads a cell dies with its controller",
+		Victims: (*layout).firstLeader,
+		Demand:  someFailover,
+		Play: func(d *Drill) {
+			victim := d.firstLeader()
+			fault := d.begin(check.Fault{Name: "site " + d.siteName(victim) + " dies", Silenced: victim})
+			d.pauseControllers(victim)
+			d.killNodes(victim)
+			fault.awaitFailover()
+			d.startNodes(victim)
+			d.resumeControllers(victim)
+			fault.end()
+		},
+	},
+	{
+		Name:    "node-dies",
+		Summary: "A node crashes, and its controller carries its session to a neighbour: nothing may move",
+		Tune:    func(o *Options) { o.Workload.SpareNode = true },
+		Demand:  noWriteFails,
+		Play: func(d *Drill) {
+			victim := d.firstLeader()
+			fault := d.begin(check.Fault{Name: "node " + d.siteName(victim) + " crashes"})
+			d.killNodes(victim)
+			fault.last(shortFault)
+			d.startNodes(victim)
+			fault.end()
+		},
+	},
+	pause("pause-owner", "A controller freezes for 10 s, and is fenced when it wakes", false, true),
+	pause("pause-leader", "A node that leads a cell freezes for 10 s under its running controller", true, false),
+	pause("pause-site", "A leader's node and its controller freeze for 10 s", true, true),
+	{
+		Name:    "parents-stopped",
+		Summary: "The root and the region quorum lose their majorities as sites die: failover still works",
+		Tune:    func(o *Options) { o.Sites = []int{8} },
+		Victims: parentMajorities,
+		Demand:  someFailover,
+		Play: func(d *Drill) {
+			victims := parentMajorities(d.layout)
+			if len(d.outvoted(d.all(), without(d.all(), victims))) < len(d.fleet) {
+				d.abort(errors.New("the parents cannot be stopped without a cell: use more sites"))
+				return
+			}
+			fault := d.begin(check.Fault{Name: "the root and the quorum of r0 stop", Silenced: victims})
+			d.pauseControllers(victims)
+			d.killNodes(victims)
+			fault.awaitFailover()
+			d.startNodes(victims)
+			d.resumeControllers(victims)
+			fault.end()
+		},
+	},
+}
+
+func pause(name, summary string, node, controller bool) Scenario {
+	return Scenario{
+		Name: name, Summary: summary, Victims: (*layout).firstLeader, Demand: someFailover,
+		Play: func(d *Drill) {
+			victim := d.firstLeader()
+			fault := d.begin(check.Fault{Name: "a pause at " + d.siteName(victim), Silenced: victim})
+			if node {
+				d.pauseNodes(victim)
+			}
+			if controller {
+				d.pauseControllers(victim)
+			}
+			fault.last(longPause)
+			d.resumeNodes(victim)
+			d.resumeControllers(victim)
+			fault.end()
+		},
+	}
+}
+
+// parentMajorities picks the first cell's leader, and a majority of the root and of the first
+// region's quorum from the voters that cells need least.
+func parentMajorities(l *layout) sites {
+	victims := l.firstLeader()
+	harm := func(site int32) (worst int) {
+		for _, cell := range l.cells {
+			if slices.Contains(l.voters(cell), site) {
+				worst = max(worst, 1+l.votersAmong(cell, victims))
+			}
+		}
+		return worst
+	}
+	for _, parent := range []placement.Group{l.parents[0], l.parents[1]} {
+		for l.votersAmong(parent, victims) < majority {
+			victims = append(victims, slices.MinFunc(without(l.voters(parent), victims), func(a, b int32) int {
+				return cmp.Compare(harm(a), harm(b))
+			}))
+		}
+	}
+	return victims
+}

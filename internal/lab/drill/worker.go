@@ -1,0 +1,186 @@
+package drill
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/load"
+	"example.com/kestrel/internal/pki"
+)
+
+// sitesPerWorker keeps each load process's pauses and queues short.
+const sitesPerWorker = 100
+
+// Assignment is the part of the load that one process runs.
+type Assignment struct {
+	load.Config
+	History string `json:"history"`
+	// Identity is the directory of the clients' certificate, if they need one.
+	Identity string `json:"identity,omitempty"`
+}
+
+// run calls drive with the assigned load.
+func (a Assignment) run(drive func(*load.Load) error) error {
+	var options []client.Option
+	if a.Identity != "" {
+		config, err := pki.ClientConfig(a.Identity)
+		if err != nil {
+			return err
+		}
+		options = append(options, client.WithTLS(config))
+	}
+	file, err := os.Create(a.History)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	controllers, err := load.New(a.Config, file, options...)
+	if err != nil {
+		return err
+	}
+	defer controllers.Close()
+	return drive(controllers)
+}
+
+// Work is the body of a drill's load process: it reads its assignment and then steps.
+func Work(ctx context.Context, in io.Reader, out io.Writer) error {
+	steps := json.NewDecoder(in)
+	var assignment Assignment
+	if err := steps.Decode(&assignment); err != nil {
+		return fmt.Errorf("read the assignment: %w", err)
+	}
+	return assignment.run(func(l *load.Load) error { return l.Follow(ctx, steps, json.NewEncoder(out)) })
+}
+
+// worker is the drill's side of a load process. Faults freeze it and never kill it: to the cluster
+// that is the same, but the history stays whole, and the controllers come back to try their fences.
+type worker struct {
+	Assignment
+	cmd     *exec.Cmd
+	steps   *json.Encoder
+	results chan error
+	latest  atomic.Pointer[load.Status]
+	exited  chan struct{}
+}
+
+// startWorkers starts at least two load processes in each region, and keeps the victims apart.
+func (d *Drill) startWorkers(victims sites) error {
+	for region := range d.Regions {
+		local := d.region(region)
+		others := without(local, victims)
+		groups := slices.Collect(slices.Chunk(others, max(1, min(sitesPerWorker, (len(others)+1)/2))))
+		if apart := without(local, others); len(apart) > 0 {
+			groups = append(groups, apart)
+		}
+		for _, group := range groups {
+			if err := d.startWorker(region, group); err != nil {
+				return fmt.Errorf("start a load process: %w", err)
+			}
+		}
+	}
+	return nil
+}
+
+func (d *Drill) startWorker(region int, controllers sites) error {
+	path := filepath.Join(d.Dir, "load-"+d.fleet[controllers[0]].Name)
+	w := &worker{
+		Assignment: Assignment{Config: load.Config{Workload: d.Workload, Fleet: d.fleet, Controllers: controllers}, History: path + ".history"},
+		cmd:        exec.Command(d.Binary, "drill", "worker"),
+		results:    make(chan error, 1), exited: make(chan struct{}),
+	}
+	if d.ClientTLS {
+		w.Identity = d.cluster.Files.Operator()
+	}
+	w.latest.Store(&load.Status{})
+	log, err := os.Create(path + ".log")
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	w.cmd.Stderr = log
+	w.cmd.Env = append([]string{"GOMAXPROCS=4", "GOGC=300"}, os.Environ()...)
+	w.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	in, inErr := w.cmd.StdinPipe()
+	out, outErr := w.cmd.StdoutPipe()
+	if err := errors.Join(inErr, outErr); err != nil {
+		return err
+	}
+	if err := d.startIn(region, w.cmd); err != nil {
+		return err
+	}
+	d.workers, w.steps = append(d.workers, w), json.NewEncoder(in)
+	go func() {
+		w.listen(json.NewDecoder(out))
+		d.abort(errors.Join(fmt.Errorf("a load process ended; see %s", log.Name()), w.cmd.Wait()))
+		close(w.exited)
+	}()
+	return w.steps.Encode(w.Assignment)
+}
+
+func (w *worker) listen(updates *json.Decoder) {
+	for {
+		var update load.Update
+		if updates.Decode(&update) != nil {
+			return
+		}
+		w.latest.Store(&update.Status)
+		switch {
+		case update.Error != "":
+			w.results <- errors.New(update.Error)
+		case update.Done:
+			w.results <- nil
+		}
+	}
+}
+
+func (w *worker) signal(signal syscall.Signal) { _ = w.cmd.Process.Signal(signal) }
+
+// workersOf finds the load processes that run any of the controllers.
+func (d *Drill) workersOf(controllers sites) []*worker {
+	return slices.DeleteFunc(slices.Clone(d.workers), func(w *worker) bool {
+		return !slices.ContainsFunc(w.Controllers, func(site int32) bool { return slices.Contains(controllers, site) })
+	})
+}
+
+// step takes the load processes through one step together.
+func (d *Drill) step(step load.Step, workers []*worker) (err error) {
+	for _, w := range workers {
+		if err := w.steps.Encode(step); err != nil {
+			return err
+		}
+	}
+	for _, w := range workers {
+		select {
+		case failure := <-w.results:
+			if err == nil {
+				err = failure
+			}
+		case <-d.ctx.Done():
+			return context.Cause(d.ctx)
+		}
+	}
+	return err
+}
+
+// status adds up the latest word from some load processes.
+func status(workers []*worker) (total load.Status) {
+	for _, w := range workers {
+		s := w.latest.Load()
+		total.Written += s.Written
+		total.Doubted += s.Doubted
+		total.Inherited += s.Inherited
+		total.Writes += s.Writes
+		total.WritesFailed += s.WritesFailed
+	}
+	return total
+}

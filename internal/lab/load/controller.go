@@ -1,0 +1,148 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/history"
+)
+
+// name is that of every controller, and of their pool.
+const name = "drill"
+
+func ownerName(site Site) string { return name + "@" + site.Name }
+
+// controller is one site's session.
+type controller struct {
+	load    *Load
+	id      int32
+	client  *client.Client
+	session *client.Session
+	creates atomic.Int64
+
+	mutex sync.Mutex
+	// leases keeps those that have ended too, so that their fences can be tried.
+	leases map[*client.Lease]*lease
+}
+
+func (c *controller) open(ctx context.Context) (err error) {
+	w := c.load.Workload
+	c.session, err = c.client.Open(ctx, client.Controller{
+		Name: name, Pool: name, TTL: w.TTL, Notify: c.notice,
+		Capacity: cmp.Or(w.Capacity, defaultRoom*(w.Records/len(c.load.Fleet)+1)),
+	})
+	return err
+}
+
+// parallel calls do for each number below count, within the controller's share of inFlight.
+func (c *controller) parallel(ctx context.Context, count int, do func(int) error) error {
+	const most = 256
+	var next atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	for range min(count, most, inFlight/len(c.load.controllers)+1) {
+		group.Go(func() error {
+			for i := int(next.Add(1)) - 1; i < count; i = int(next.Add(1)) - 1 {
+				if err := cmp.Or(context.Cause(ctx), do(i)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// acquire tries once. An operation with a due time belongs to the steady traffic.
+func (c *controller) acquire(ctx context.Context, record uint32, due history.Time) (*lease, error) {
+	op := c.load.begin(history.Op{Kind: history.Grant, Record: record, Controller: c.id, Due: due, Flags: steadyIf(due)})
+	granted, err := c.session.TryAcquire(ctx, c.load.keys.key(record))
+	if err != nil {
+		c.load.end(op, err)
+		return nil, err
+	}
+	held := c.track(granted, record)
+	held.begin(op)
+	return held, nil
+}
+
+func steadyIf(due history.Time) history.Flags {
+	if due == 0 {
+		return 0
+	}
+	return history.Steady
+}
+
+// track finds or adds a lease, whose first event may come before or after its acquire returns.
+func (c *controller) track(granted *client.Lease, record uint32) *lease {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	held := c.leases[granted]
+	if held == nil {
+		held = &lease{Lease: granted, controller: c, record: record}
+		c.leases[granted] = held
+	}
+	return held
+}
+
+func (c *controller) notice(event client.Event) {
+	record, err := recordOf(event.Lease.Key())
+	if err != nil {
+		c.load.trouble.CompareAndSwap(nil, &err)
+		return
+	}
+	held := c.track(event.Lease, record)
+	switch event.Kind {
+	case client.Granted:
+		if held.Pushed() {
+			c.inherit(held)
+		}
+	case client.Doubt:
+		held.setDoubt(true)
+		held.recordNews(history.Doubt, event.At)
+	case client.Resumed:
+		held.setDoubt(false)
+	case client.Recalled:
+		held.recall()
+	case client.Lost:
+		held.setDoubt(false)
+		held.recordNews(history.Loss, event.At)
+		held.finish()
+		held.endRecall(client.ErrUnknown)
+	case client.Released:
+		held.setDoubt(false)
+		held.endRecall(nil)
+	}
+}
+
+func (c *controller) inherit(held *lease) {
+	held.begin(c.load.begin(history.Op{Kind: history.Grant, Record: held.record, Controller: c.id, Flags: history.Pushed}))
+	if c.load.inherited.Add(1) == 1 {
+		c.load.news <- struct{}{}
+	}
+}
+
+// read records one linearizable read.
+func (c *controller) read(ctx context.Context, record uint32, due history.Time) {
+	op := c.load.begin(history.Op{Kind: history.Read, Record: record, Due: due, Flags: history.Steady})
+	found, err := c.client.Get(ctx, c.load.keys.key(record))
+	if errors.Is(err, client.ErrNotFound) {
+		found, err = client.Record{}, nil
+	}
+	c.load.end(c.load.sighting(op, found), err)
+}
+
+// sighting adds what a read found to its operation.
+func (l *Load) sighting(op history.Op, found client.Record) history.Op {
+	owner, known := l.owners[found.Owner]
+	if !known {
+		owner = int32(len(l.Fleet))
+	}
+	op.Controller, op.Fence, op.Version, op.Value = owner, uint64(found.Fence), found.Version, hash(found.Value)
+	return op
+}

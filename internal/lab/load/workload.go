@@ -1,0 +1,199 @@
+package load
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sort"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"example.com/kestrel/internal/lab/history"
+	"example.com/kestrel/internal/limits"
+)
+
+const (
+	// hottestKey is the most writes a second that one record gets.
+	hottestKey   = 100
+	zipfExponent = 0.99
+	// smallestValue has room for enough random bits that no two writes store the same.
+	smallestValue = 8
+	mostRecords   = 1 << 30
+	// defaultRoom is a controller's capacity as a multiple of the average site's records.
+	defaultRoom = 10
+)
+
+// Workload describes the load of a whole fleet. Rates are per second.
+type Workload struct {
+	Records  int     `json:"records"`
+	Writes   float64 `json:"writes"`
+	Reads    float64 `json:"reads"`
+	Creates  float64 `json:"creates"`
+	Deletes  float64 `json:"deletes"`
+	Handoffs float64 `json:"handoffs"`
+	Hosts    int     `json:"hosts"`
+	Queries  float64 `json:"queries"`
+	// Value sizes are drawn evenly on a logarithmic scale between these.
+	ValueBytes    int `json:"value_bytes"`
+	MaxValueBytes int `json:"max_value_bytes"`
+	// TTL and Capacity are those of each controller, or zero for the defaults.
+	TTL      time.Duration `json:"ttl"`
+	Capacity int           `json:"capacity"`
+	// SpareNode lets a controller carry its session to a neighbour when its own node dies.
+	SpareNode bool `json:"spare_node"`
+}
+
+// Validate says what is wrong with the workload, if anything.
+func (w Workload) Validate() error {
+	for _, rate := range []float64{w.Writes, w.Reads, w.Creates, w.Deletes, w.Handoffs, w.Queries, float64(w.Hosts), float64(w.Capacity)} {
+		if !(rate >= 0) || math.IsInf(rate, 0) {
+			return fmt.Errorf("%v is not a rate or count", rate)
+		}
+	}
+	switch {
+	case w.Records < 1 || w.Records > mostRecords:
+		return fmt.Errorf("there must be 1 to %d records", mostRecords)
+	case w.Writes > hottestKey*float64(w.Records):
+		return fmt.Errorf("%d records cannot take %v writes a second: no key gets more than %d", w.Records, w.Writes, hottestKey)
+	case w.ValueBytes < smallestValue || max(w.ValueBytes, w.MaxValueBytes) > limits.ValueBytes:
+		return fmt.Errorf("values must have %d to %d bytes", smallestValue, limits.ValueBytes)
+	case w.MaxValueBytes != 0 && w.MaxValueBytes < w.ValueBytes:
+		return errors.New("the largest value size is below the smallest")
+	case w.TTL != 0:
+		return limits.TTL(w.TTL)
+	}
+	return nil
+}
+
+func (w Workload) newValue() []byte {
+	size := w.ValueBytes
+	if w.MaxValueBytes > size {
+		size = int(float64(size) * math.Pow(float64(w.MaxValueBytes)/float64(size), rand.Float64()))
+	}
+	return randomBytes(size)
+}
+
+func randomBytes(size int) []byte {
+	value := make([]byte, 0, (size+7)&^7)
+	for len(value) < size {
+		value = binary.LittleEndian.AppendUint64(value, rand.Uint64())
+	}
+	return value[:size]
+}
+
+func hash(value []byte) uint64 {
+	if len(value) == 0 {
+		return 0
+	}
+	return xxhash.Sum64(value)
+}
+
+// Site is where one controller runs. Controllers are numbered by their place in the fleet's list.
+type Site struct {
+	Name   string `json:"name"`
+	Region string `json:"region"`
+	Addr   string `json:"addr"`
+	// Weight is the site's share of the records.
+	Weight int `json:"weight"`
+}
+
+// keyspace gives each record a home and a rate of writes, the same in every process. Records below
+// Workload.Records exist from the start; those above are created later and get no steady writes.
+type keyspace struct {
+	fleet   []Site
+	records int
+	// firsts holds each site's first record, and then the total.
+	firsts []uint32
+	// A record's rank is its number times the stride, and its rate scale/rank^zipfExponent.
+	stride uint64
+	scale  float64
+}
+
+func newKeyspace(w Workload, fleet []Site) *keyspace {
+	k := &keyspace{fleet: fleet, records: w.Records, firsts: []uint32{0}}
+	total, sum := 0, 0
+	for _, site := range fleet {
+		total += max(site.Weight, 1)
+	}
+	for _, site := range fleet {
+		sum += max(site.Weight, 1)
+		k.firsts = append(k.firsts, uint32(w.Records*sum/total))
+	}
+	k.stride = uint64(float64(w.Records) / math.Phi)
+	for gcd(k.stride, uint64(w.Records)) != 1 {
+		k.stride++
+	}
+
+	weights := 0.0
+	for rank := w.Records; rank >= 1; rank-- {
+		weights += zipf(rank)
+	}
+	// What the hottest keys cannot take goes to the rest, in proportion.
+	for rank := 1; rank <= w.Records; rank++ {
+		k.scale = (w.Writes - hottestKey*float64(rank-1)) / weights
+		if k.scale*zipf(rank) <= hottestKey {
+			break
+		}
+		weights -= zipf(rank)
+	}
+	return k
+}
+
+func zipf(rank int) float64 { return math.Pow(float64(rank), -zipfExponent) }
+
+func gcd(a, b uint64) uint64 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}
+
+func (k *keyspace) initial(record uint32) bool { return int(record) < k.records }
+
+// rate is the record's writes per second.
+func (k *keyspace) rate(record uint32) float64 {
+	if !k.initial(record) {
+		return 0
+	}
+	return min(hottestKey, k.scale*zipf(int(uint64(record)*k.stride%uint64(k.records))+1))
+}
+
+// nextDue is the record's first write after t. Writes are evenly spaced from a phase of the record's
+// own, so its schedule is the same whoever holds it.
+func (k *keyspace) nextDue(record uint32, t history.Time) history.Time {
+	const year = 365 * 24 * time.Hour
+	period := int64(min(1e6/k.rate(record), float64(year.Microseconds())))
+	phase := int64(xxhash.Sum64(binary.LittleEndian.AppendUint32(nil, record)) % uint64(period))
+	return t + history.Time(period-(int64(t)+phase)%period)
+}
+
+// created is the number of the nth record that a site creates.
+func (k *keyspace) created(site int32, n int) uint32 {
+	return uint32(k.records + n*len(k.fleet) + int(site))
+}
+
+func (k *keyspace) key(record uint32) string {
+	site := (int(record) - k.records) % len(k.fleet)
+	if k.initial(record) {
+		site = sort.Search(len(k.fleet), func(site int) bool { return k.firsts[site+1] > record })
+	}
+	return k.prefix(int32(site)) + strconv.FormatUint(uint64(record), 10)
+}
+
+const keyMark = "/drill-"
+
+func (k *keyspace) prefix(site int32) string { return k.fleet[site].Name + keyMark }
+
+func recordOf(key string) (uint32, error) {
+	_, number, _ := strings.Cut(key, keyMark)
+	record, err := strconv.ParseUint(number, 10, 32)
+	if err != nil {
+		return 0, fmt.Errorf("the drill has no record %q", key)
+	}
+	return uint32(record), nil
+}
