@@ -32,6 +32,7 @@ recorded history against the promises. The exit code is 0 only if they held.`,
 	for _, scenario := range drill.Scenarios() {
 		command.AddCommand(scenarioCommand(scenario))
 	}
+	command.AddCommand(drillPartCommands()...)
 	command.AddCommand(&cobra.Command{
 		Use: "worker", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -60,6 +61,7 @@ func scenarioCommand(scenario drill.Scenario) *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
+	flags.IntVar(&o.Regions, "regions", o.Regions, "the number of regions")
 	shapeFlags(flags, &o.Shape)
 	workloadFlags(flags, &o.Workload)
 	flags.Float64Var(&o.Loss, "loss", o.Loss, "the `fraction` of packets lost between regions, such as 0.01")
@@ -80,7 +82,6 @@ func scenarioCommand(scenario drill.Scenario) *cobra.Command {
 }
 
 func shapeFlags(flags *pflag.FlagSet, s *drill.Shape) {
-	flags.IntVar(&s.Regions, "regions", s.Regions, "the number of regions")
 	flags.IntSliceVar(&s.Sites, "sites", s.Sites, "the sites in each region: one `count`, or a list such as 200,50,120")
 	flags.BoolVar(&s.Uneven, "uneven", false, "give sites from one to eight shares of the records")
 	flags.DurationVar(&s.RoundTrip, "round-trip", 0, "the round trip between all regions (default: 80 to 250 ms)")

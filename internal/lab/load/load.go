@@ -147,8 +147,8 @@ func (l *Load) Settle(ctx context.Context) error {
 // Drain makes every controller give up its records.
 func (l *Load) Drain(ctx context.Context) error {
 	return l.each(ctx, func(ctx context.Context, c *controller) error {
- return retry(ctx, func() error { return c.session.Drain(ctx) })
-})
+		return retry(ctx, func() error { return c.session.Drain(ctx) })
+	})
 }
 
 // Finish completes the history. The sessions stay open, so that no record moves while other

@@ -1,0 +1,161 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/internal/lab/check"
+	"example.com/kestrel/internal/lab/drill"
+	"example.com/kestrel/internal/lab/history"
+	"example.com/kestrel/internal/lab/load"
+)
+
+func drillPartCommands() []*cobra.Command {
+	parts := []*cobra.Command{drillPlanCommand(), drillNodesCommand(), drillLoadCommand(), drillCheckCommand(), drillMergeCommand()}
+	for _, part := range parts {
+		part.GroupID = partGroup
+	}
+	return parts
+}
+
+func drillPlanCommand() *cobra.Command {
+	defaults := drill.Defaults()
+	plan := drill.Plan{Workload: defaults.Workload}
+	var regions []string
+	command := &cobra.Command{
+		Use: "plan DIR", Short: "Write the directory that every machine needs a copy of", Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			for _, machines := range regions {
+				plan.Machines = append(plan.Machines, strings.Split(machines, ","))
+			}
+			return drill.WritePlan(args[0], defaults.Shape, plan)
+		},
+	}
+	flags := command.Flags()
+	flags.StringArrayVar(&regions, "region", nil, "the `hosts` of one region, separated by commas; repeat it for each region")
+	flags.IntVar(&plan.Port, "port", 7000, "the first port on each machine; each of its sites takes three more")
+	shapeFlags(flags, &defaults.Shape)
+	workloadFlags(flags, &plan.Workload)
+	return command
+}
+
+// machineCommand makes a command run as one machine of the plan that its argument names.
+func machineCommand(command *cobra.Command, run func(context.Context, drill.Machine) error) *cobra.Command {
+	var machine drill.Machine
+	command.Flags().StringVar(&machine.Host, "machine", "", "this machine's `host`, as the plan has it")
+	command.Flags().StringVar(&machine.Dir, "dir", "", "this machine's `directory` for data, logs and its history")
+	require(command, "machine", "dir")
+	command.Args = cobra.ExactArgs(1)
+	command.RunE = func(command *cobra.Command, args []string) (err error) {
+		if machine.Plan, err = drill.ReadPlan(args[0]); err == nil {
+			err = machine.Validate()
+		}
+		if err != nil {
+			return codedError{exitUsage, err}
+		}
+		machine.Progress = progressTo(command)
+		return run(command.Context(), machine)
+	}
+	return command
+}
+
+func require(command *cobra.Command, flags ...string) {
+	for _, flag := range flags {
+		cobra.CheckErr(command.MarkFlagRequired(flag))
+	}
+}
+
+func drillNodesCommand() *cobra.Command {
+	return machineCommand(&cobra.Command{Use: "nodes PLAN", Short: "Run this machine's nodes until interrupted"},
+		func(ctx context.Context, machine drill.Machine) error { return machine.RunNodes(ctx) })
+}
+
+// trafficFlags adds the times of the traffic, in seconds since 1970.
+func trafficFlags(command *cobra.Command) (start, stop *float64) {
+	start = command.Flags().Float64("start", 0, "when the traffic starts, in `seconds` since 1970; the set-up must be done by then")
+	stop = command.Flags().Float64("stop", 0, "when the traffic stops, in `seconds` since 1970; faults must be over by then")
+	require(command, "start", "stop")
+	return start, stop
+}
+
+func unixTime(seconds float64) time.Time { return time.UnixMicro(int64(seconds * 1e6)) }
+
+func drillLoadCommand() *cobra.Command {
+	command := &cobra.Command{Use: "load PLAN", Short: "Run the controllers of this machine's sites, and record their history"}
+	start, stop := trafficFlags(command)
+	settle := command.Flags().Duration("settle", 16*time.Second, "the time from --stop until records are read back")
+	readBack := command.Flags().Duration("read-back", 30*time.Second, "the time that all machines have for reading back")
+	return machineCommand(command, func(ctx context.Context, machine drill.Machine) error {
+		times := load.Timetable{Start: unixTime(*start), Stop: unixTime(*stop)}
+		times.ReadBack, times.End = times.Stop.Add(*settle), times.Stop.Add(*settle+*readBack)
+		if time.Until(times.Start) <= 0 || !times.Stop.After(times.Start) {
+			return usagef("--start must be in the future, and --stop after it")
+		}
+		return machine.RunLoad(ctx, times)
+	})
+}
+
+func drillCheckCommand() *cobra.Command {
+	command := &cobra.Command{Use: "check PLAN", Short: "With all other machines at once, check a share of the history and print it as JSON"}
+	start, stop := trafficFlags(command)
+	flags := command.Flags()
+	warmup := flags.Duration("warmup", 2*time.Second, "how much of the traffic is not measured")
+	at := flags.Float64("fault-at", 0, "when the fault began, in `seconds` since 1970")
+	healed := flags.Float64("healed-at", 0, "when the fault was over, in `seconds` since 1970")
+	silenced := flags.StringSlice("silenced", nil, "`regions`, machines or sites whose records had to move")
+	excused := flags.StringSlice("excused", nil, "`regions`, machines or sites, or all, whose controllers were allowed to lose leases")
+	clockError := flags.Duration("clock-error", 50*time.Millisecond, "the most that any two machines' clocks differed")
+	timeout := flags.Duration("timeout", 5*time.Minute, "how long to wait for the other machines")
+	command.MarkFlagsRequiredTogether("fault-at", "healed-at")
+	return machineCommand(command, func(ctx context.Context, machine drill.Machine) error {
+		run := check.Run{Start: history.At(unixTime(*start).Add(*warmup)), Stop: history.At(unixTime(*stop)), ClockError: *clockError}
+		fault := check.Fault{Name: "fault", At: history.At(unixTime(*at)), Healed: history.At(unixTime(*healed))}
+		var silencedErr, excusedErr error
+		fault.Silenced, silencedErr = machine.Controllers(*silenced)
+		fault.Excused, excusedErr = machine.Controllers(*excused)
+		switch err := errors.Join(silencedErr, excusedErr); {
+		case err != nil:
+			return codedError{exitUsage, err}
+		case run.Start >= run.Stop || *clockError < 0:
+			return usagef("the traffic must outlast --warmup, and --clock-error cannot be negative")
+		case *at == 0 && len(fault.Silenced)+len(fault.Excused) == 0:
+		case fault.At < run.Start || fault.Healed < fault.At:
+			return usagef("--fault-at must follow the warm-up, and --healed-at the fault")
+		default:
+			run.Faults = append(run.Faults, fault)
+		}
+		ctx, cancel := context.WithTimeoutCause(ctx, *timeout, fmt.Errorf("not every machine took part within %v", *timeout))
+		defer cancel()
+		share, err := machine.Check(ctx, run)
+		if err != nil {
+			return err
+		}
+		return json.NewEncoder(command.OutOrStdout()).Encode(share)
+	})
+}
+
+func drillMergeCommand() *cobra.Command {
+	var output drillOutput
+	command := &cobra.Command{
+		Use: "merge PLAN SHARE...", Short: "Give the verdict from what check printed on each machine", Args: cobra.MinimumNArgs(2),
+		RunE: func(command *cobra.Command, args []string) error {
+			plan, err := drill.ReadPlan(args[0])
+			if err != nil {
+				return codedError{exitUsage, err}
+			}
+			result, err := plan.Merge(args[1:])
+			if err != nil {
+				return err
+			}
+			return output.write(command, result)
+		},
+	}
+	output.flags(command.Flags())
+	return command
+}

@@ -1,0 +1,115 @@
+package drill
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"example.com/kestrel/internal/lab/launch"
+	"example.com/kestrel/internal/lab/load"
+	"example.com/kestrel/internal/topology"
+)
+
+const (
+	planFile     = "plan.json"
+	planVersion  = 1
+	portsPerSite = 3
+)
+
+// Plan is a drill that spans machines. Each machine gets a copy of its directory, which is small,
+// and the machines share nothing else.
+type Plan struct {
+	Version  int           `json:"version"`
+	Workload load.Workload `json:"workload"`
+	// Machines lists the hosts of each region, among which its sites are dealt in turn.
+	Machines [][]string `json:"machines"`
+	// Port is where a machine's checker listens. Its sites use the ports that follow.
+	Port int `json:"port"`
+
+	dir string
+	*layout
+}
+
+// WritePlan writes a plan, with a new cluster's authority and topology, into dir.
+func WritePlan(dir string, shape Shape, plan Plan) error {
+	plan.Version, shape.Regions = planVersion, len(plan.Machines)
+	if err := errors.Join(shape.Validate(), plan.Workload.Validate()); err != nil {
+		return err
+	}
+	counts, hosts := shape.siteCounts(), plan.hosts()
+	for region, machines := range plan.Machines {
+		if len(machines) > counts[region] {
+			return fmt.Errorf("region %d has %d machines for %d sites", region, len(machines), counts[region])
+		}
+	}
+	if slices.Sort(hosts); len(slices.Compact(hosts)) != len(plan.hosts()) {
+		return errors.New("a machine is listed twice")
+	}
+	cluster, err := launch.Create(launch.Spec{
+		Dir: dir, Sites: counts, RoundTrips: shape.roundTrips(), Customize: shape.customize,
+		Host: func(region, site int) string { return plan.Machines[region][site%len(plan.Machines[region])] },
+		Port: func(region, site int) int { return plan.Port + 1 + site/len(plan.Machines[region])*portsPerSite },
+		Only: func(topology.Site) bool { return false },
+	})
+	if err != nil {
+		return err
+	}
+	text, err := json.MarshalIndent(plan, "", "  ")
+	return errors.Join(err, cluster.Close(), os.WriteFile(filepath.Join(dir, planFile), text, 0o644))
+}
+
+// ReadPlan reads the plan in dir.
+func ReadPlan(dir string) (*Plan, error) {
+	plan := &Plan{dir: dir}
+	if err := readJSON(filepath.Join(dir, planFile), plan); err != nil {
+		return nil, err
+	}
+	if plan.Version != planVersion {
+		return nil, fmt.Errorf("the plan in %s has version %d, not %d", dir, plan.Version, planVersion)
+	}
+	fleet, err := topology.Load(launch.FilesIn(dir).Topology())
+	if err != nil {
+		return nil, err
+	}
+	plan.layout = newLayout(fleet)
+	return plan, nil
+}
+
+func readJSON(path string, into any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(text, into); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func (p *Plan) hosts() []string { return slices.Concat(p.Machines...) }
+
+func (p *Plan) checkerAddr(host string) string { return net.JoinHostPort(host, strconv.Itoa(p.Port)) }
+
+func hostOf(addr string) string {
+	host, _, _ := net.SplitHostPort(addr)
+	return host
+}
+
+// Controllers numbers the controllers of some regions, machines or sites, or of "all".
+func (p *Plan) Controllers(names []string) (found []int32, err error) {
+	for _, name := range names {
+		matching := p.where(func(site load.Site) bool {
+			return slices.Contains([]string{"all", site.Region, site.Name, hostOf(site.Addr)}, name)
+		})
+		if len(matching) == 0 {
+			return nil, fmt.Errorf("the plan has no region, machine or site %q", name)
+		}
+		found = append(found, matching...)
+	}
+	return found, nil
+}
