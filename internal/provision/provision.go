@@ -60,6 +60,8 @@ type Options struct {
 	// DataRoot is the parent of the data directories, which are named after their sites.
 	DataRoot string
 	Lab      config.Lab
+	// Only, if set, picks the sites to provision.
+	Only func(topology.Site) bool
 }
 
 // Init creates a new cluster's files. It refuses a directory that already has an authority.
@@ -87,13 +89,13 @@ func (d Dir) Update(fleet *topology.Topology, options Options) (added []string, 
 		return nil, err
 	}
 	defer lock.Close()
-	if err := d.writeTopology(fleet); err != nil {
+	if err := errors.Join(d.writeTopology(fleet), os.MkdirAll(d.Site(""), 0o700)); err != nil {
 		return nil, err
 	}
 	var group errgroup.Group
 	group.SetLimit(parallelSites)
 	for site := range fleet.Sites() {
-		if _, err := os.Stat(d.Config(site.Name)); errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(d.Config(site.Name)); errors.Is(err, fs.ErrNotExist) && (options.Only == nil || options.Only(site)) {
 			added = append(added, site.Name)
 			group.Go(func() error { return d.addSite(authority, site, options) })
 		}

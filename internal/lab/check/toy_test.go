@@ -52,12 +52,12 @@ func (s *toy) write(fence uint64, sequence uint32, flags history.Flags) {
 	s.drawn++
 	op := history.Op{Kind: history.Write, Controller: s.owner, Fence: fence, Sequence: sequence, Value: s.drawn, Flags: flags}
 	applies := fence == s.fence || fence < s.fence && s.has("has no fence check") || fence > s.fence && s.has("trusts higher fences")
-	switch {
+	switch luck := s.random.IntN(6); {
 	case !applies:
 		op.Outcome = history.Fenced
-	case s.random.IntN(6) == 0:
+	case luck == 0:
 		op.Outcome, applies = history.Unknown, s.random.IntN(2) == 0
-	case s.random.IntN(6) == 0:
+	case luck == 1:
 		op.Outcome, applies = history.Refused, s.has("applies refused writes")
 	}
 	if applies {

@@ -64,9 +64,9 @@ func (d *Drill) breakDown(summary *check.Summary) []Stage {
 	if d.Loopback {
 		roundTrip = 0
 	}
-	floor := func(roundTrips time.Duration) tally.Millis {
+	floor := func(roundTrips int) tally.Millis {
 		// The last renewal may have left a whole period before the fault.
-		return tally.ToMillis((ttl - limits.RenewalPeriod + roundTrips*roundTrip).Microseconds())
+		return tally.ToMillis((ttl - limits.RenewalPeriod + time.Duration(roundTrips)*roundTrip).Microseconds())
 	}
 	return []Stage{
 		{"election", overCells(loggedLeader), 0},

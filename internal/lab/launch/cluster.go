@@ -47,17 +47,34 @@ type Cluster struct {
 
 // Exists reports whether dir holds a cluster.
 func Exists(dir string) bool {
-	_, err := os.Stat(filesIn(dir).Authority())
+	_, err := os.Stat(FilesIn(dir).Authority())
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-func filesIn(dir string) provision.Dir { return provision.Dir(filepath.Join(dir, "config")) }
+// FilesIn is where the cluster in dir keeps its configuration.
+func FilesIn(dir string) provision.Dir { return provision.Dir(filepath.Join(dir, "config")) }
 
 // Create writes and formats a new cluster in spec.Dir. It starts no node.
 func Create(spec Spec) (*Cluster, error) { return open(spec, (*Cluster).create) }
 
 // Open takes up the cluster in spec.Dir again, with the topology that it was created with.
 func Open(spec Spec) (*Cluster, error) { return open(spec, (*Cluster).reopen) }
+
+// Join writes and formats this machine's sites of the cluster that was created in origin.
+func Join(spec Spec, origin string) (*Cluster, error) {
+	return open(spec, func(c *Cluster) (err error) {
+		if err := os.CopyFS(string(c.Files), os.DirFS(string(FilesIn(origin)))); err != nil {
+			return err
+		}
+		if c.Topology, err = topology.Load(c.Files.Topology()); err != nil {
+			return err
+		}
+		if _, err := c.Files.Update(c.Topology, c.options()); err != nil {
+			return err
+		}
+		return c.format()
+	})
+}
 
 func open(spec Spec, prepare func(*Cluster) error) (c *Cluster, err error) {
 	self, err := os.Executable()
@@ -68,7 +85,7 @@ func open(spec Spec, prepare func(*Cluster) error) (c *Cluster, err error) {
 	if spec.Dir, err = filepath.Abs(spec.Dir); err != nil {
 		return nil, err
 	}
-	c = &Cluster{spec: spec, Files: filesIn(spec.Dir), byName: map[string]*Site{}}
+	c = &Cluster{spec: spec, Files: FilesIn(spec.Dir), byName: map[string]*Site{}}
 	if c.lock, err = datadir.Lock(spec.Dir); err != nil {
 		return nil, err
 	}
@@ -90,14 +107,22 @@ func (c *Cluster) create() (err error) {
 	if c.Topology, err = c.spec.topology(&c.ports); err != nil {
 		return err
 	}
-	options := provision.Options{
+	if err := c.Files.Init(c.Topology, c.options()); err != nil {
+		return err
+	}
+	return c.format()
+}
+
+func (c *Cluster) options() provision.Options {
+	return provision.Options{
 		// Relative to each site's configuration, so that the whole directory can be moved or copied.
 		DataRoot: filepath.Join("..", "..", "..", "data"),
 		Lab:      config.Lab{PlainClients: !c.spec.ClientTLS, Profiling: true},
+		Only:     c.spec.Only,
 	}
-	if err := c.Files.Init(c.Topology, options); err != nil {
-		return err
-	}
+}
+
+func (c *Cluster) format() error {
 	if err := c.loadSites(); err != nil {
 		return err
 	}
@@ -107,6 +132,9 @@ func (c *Cluster) create() (err error) {
 func (c *Cluster) reopen() (err error) {
 	if c.Topology, err = topology.Load(c.Files.Topology()); err != nil {
 		return err
+	}
+	if c.spec.Only != nil {
+		return c.loadSites() // Whoever spread the cluster over machines chose its ports.
 	}
 	for site := range c.Topology.Sites() {
 		for _, addr := range []string{site.Addr, site.PeerAddr, site.HTTPAddr} {
@@ -125,6 +153,9 @@ func (c *Cluster) reopen() (err error) {
 func (c *Cluster) loadSites() error {
 	for r, region := range c.Topology.Regions {
 		for i, listed := range region.Sites {
+			if c.spec.Only != nil && !c.spec.Only(listed) {
+				continue
+			}
 			cfg, err := config.Load(c.Files.Config(listed.Name))
 			if err != nil {
 				return err

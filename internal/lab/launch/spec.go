@@ -36,6 +36,10 @@ type Spec struct {
 
 	// Host gives a site's IP address; by default, loopback.
 	Host func(region, site int) string
+	// Port gives the first of a site's three ports; by default, free ones are claimed.
+	Port func(region, site int) int
+	// Only picks the sites that run on this machine; by default, all.
+	Only func(topology.Site) bool
 	// Start starts a site's process, for example inside a network namespace.
 	Start func(*Site, *exec.Cmd) error
 	// Dial reaches the nodes' HTTP ports.
@@ -85,7 +89,11 @@ func (s Spec) site(region, index int, ports *portRange) (topology.Site, error) {
 		host = s.Host(region, index)
 	}
 	site := topology.Site{Name: SiteName(region, index), Region: RegionName(region)}
-	for _, addr := range []*string{&site.Addr, &site.PeerAddr, &site.HTTPAddr} {
+	for i, addr := range []*string{&site.Addr, &site.PeerAddr, &site.HTTPAddr} {
+		if s.Port != nil {
+			*addr = net.JoinHostPort(host, strconv.Itoa(s.Port(region, index)+i))
+			continue
+		}
 		port, err := ports.next()
 		if err != nil {
 			return site, err
@@ -99,7 +107,7 @@ func (s Spec) site(region, index int, ports *portRange) (topology.Site, error) {
 // and a collector worker for every core. The caller's own settings come later, and so win.
 func (s Spec) environment(nodes int) []string {
 	const oversubscription, fewest, most = 4, 2, 8
-	threads := min(max(oversubscription*runtime.GOMAXPROCS(0)/nodes, fewest), most)
+	threads := min(max(oversubscription*runtime.GOMAXPROCS(0)/max(nodes, 1), fewest), most)
 	env := []string{"GOMAXPROCS=" + strconv.Itoa(threads), "GOGC=200"}
 	return append(append(env, os.Environ()...), s.Env...)
 }
