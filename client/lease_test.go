@@ -25,7 +25,7 @@ func TestTheDeadlineRunsFromWhenTheRenewalWasSent(t *testing.T) {
 
 		time.Sleep(time.Until(lease.Deadline()) - 1)
 		s.is(lease.Err(), nil)
-		time.Sleep(1)
+		time.Sleep(time.Nanosecond)
 		<-first.Done()
 		s.is(context.Cause(first), client.ErrDoubt)
 		s.told(client.Doubt)

@@ -72,7 +72,6 @@ func (c *Client) dial(addr string) (*grpc.ClientConn, error) {
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(security),
 		grpc.WithNoProxy(),
-		grpc.WithSharedWriteBuffer(true),
 		// Without it, a watch on a node whose machine has vanished would wait for ever.
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
 		grpc.WithStaticStreamWindowSize(windowBytes),

@@ -2,27 +2,16 @@ package client
 
 import (
 	"crypto/tls"
-	"crypto/x509"
-	"os"
+
+	"example.com/kestrel/internal/pki"
 )
 
-// LoadTLS reads the cluster's authority and the caller's certificate and key from PEM files. The
-// certificate is read again for each connection, so it can be rotated without a restart.
-func LoadTLS(authorityFile, certificateFile, keyFile string) (*tls.Config, error) {
-	authority, err := os.ReadFile(authorityFile)
+// LoadIdentity returns the configuration for [WithTLS] from a folder with ca.crt, tls.crt and
+// tls.key. The certificate is read again for each connection, so it can be rotated without a restart.
+func LoadIdentity(folder string) (*tls.Config, error) {
+	config, err := pki.ClientConfig(folder)
 	if err != nil {
-		return nil, failf(ErrInvalid, "%v", err)
+		return nil, failf(ErrInvalid, "identity %s: %v", folder, err)
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(authority) {
-		return nil, failf(ErrInvalid, "%s holds no PEM certificate", authorityFile)
-	}
-	load := func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
-		return &certificate, err
-	}
-	if _, err := load(nil); err != nil {
-		return nil, failf(ErrInvalid, "certificate %s with key %s: %v", certificateFile, keyFile, err)
-	}
-	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, GetClientCertificate: load}, nil
+	return config, nil
 }

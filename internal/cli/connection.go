@@ -20,10 +20,10 @@ type connection struct {
 	*client.Client
 	command *cobra.Command
 
-	addrs         string
-	json          bool
-	timeout       time.Duration
-	ca, cert, key string
+	addrs    string
+	json     bool
+	timeout  time.Duration
+	identity string
 }
 
 // clientCommand makes a command call run with a client of the node that its flags name, and exit
@@ -34,9 +34,7 @@ func clientCommand(command *cobra.Command, run func(ctx context.Context, c *conn
 	flags.StringVar(&c.addrs, "addr", os.Getenv("KESTREL_ADDR"), "a node's host:port, or several separated by commas ($KESTREL_ADDR)")
 	flags.BoolVar(&c.json, "json", false, "print one JSON object on each line")
 	flags.DurationVar(&c.timeout, "timeout", limits.RequestTimeout, "give up on a request after this long")
-	flags.StringVar(&c.ca, "ca", os.Getenv("KESTREL_CA"), "the cluster's authority, a PEM `file` ($KESTREL_CA)")
-	flags.StringVar(&c.cert, "cert", os.Getenv("KESTREL_CERT"), "the caller's certificate, a PEM `file` ($KESTREL_CERT)")
-	flags.StringVar(&c.key, "key", os.Getenv("KESTREL_KEY"), "the certificate's private key, a PEM `file` ($KESTREL_KEY)")
+	flags.StringVar(&c.identity, "identity", os.Getenv("KESTREL_IDENTITY"), "the `folder` of the caller's certificate and key ($KESTREL_IDENTITY)")
 	command.RunE = func(_ *cobra.Command, args []string) error {
 		if err := c.dial(); err != nil {
 			return withExitCode(err)
@@ -52,11 +50,8 @@ func (c *connection) dial() (err error) {
 		return usagef("name a node with --addr or KESTREL_ADDR")
 	}
 	options := []client.Option{client.WithTimeout(c.timeout)}
-	if c.ca != "" || c.cert != "" || c.key != "" {
-		if c.ca == "" || c.cert == "" || c.key == "" {
-			return usagef("--ca, --cert and --key go together")
-		}
-		config, err := client.LoadTLS(c.ca, c.cert, c.key)
+	if c.identity != "" {
+		config, err := client.LoadIdentity(c.identity)
 		if err != nil {
 			return err
 		}

@@ -30,7 +30,6 @@ const (
 	maxBodyBytes = 2 * limits.BatchBytes
 )
 
-// A misspelt field is an error: ignoring "expected_version" would turn a condition off.
 var format = &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}}
 
 // Server is a gRPC server whose public services also answer POST /v1/SERVICE/METHOD.
@@ -41,7 +40,7 @@ type Server struct {
 }
 
 // Wrap adds to web each public method that is registered from now on, unless its client streams.
-func Wrap(server *grpc.Server, web *http.ServeMux) *Server {
+func Wrap(web *http.ServeMux, server *grpc.Server) *Server {
 	return &Server{server, web, runtime.NewServeMux()}
 }
 
@@ -112,6 +111,7 @@ func (*call) SetHeader(metadata.MD) error  { return nil }
 func (*call) SendHeader(metadata.MD) error { return nil }
 func (*call) SetTrailer(metadata.MD)       {}
 
+// RecvMsg refuses an unknown field: ignoring a misspelt "expected_version" would drop a condition.
 func (c *call) RecvMsg(message any) error {
 	body, err := io.ReadAll(http.MaxBytesReader(c.writer, c.request.Body, maxBodyBytes))
 	if errors.As(err, new(*http.MaxBytesError)) {

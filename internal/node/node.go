@@ -11,10 +11,10 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"google.golang.org/grpc"
 
 	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/datadir"
+	"example.com/kestrel/internal/jsonapi"
 	"example.com/kestrel/internal/mapcache"
 	"example.com/kestrel/internal/pki"
 	"example.com/kestrel/internal/route"
@@ -51,7 +51,7 @@ type Node struct {
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
 	Network transport.Network
-	GRPC    *grpc.Server
+	GRPC    *jsonapi.Server
 	HTTP    *http.ServeMux
 
 	// What a part offers to the parts after it.

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"example.com/kestrel/internal/auth"
+	"example.com/kestrel/internal/jsonapi"
 )
 
 const (
@@ -51,7 +52,7 @@ func (n *Node) openPorts() (err error) {
 		n.ports.grpc = n.gate.Listener(n.ports.grpc)
 		n.ports.http = tls.NewListener(n.gate.Listener(n.ports.http), n.gate.Config("h2", "http/1.1"))
 	}
-	n.GRPC = grpc.NewServer(
+	n.GRPC = jsonapi.Wrap(n.HTTP, grpc.NewServer(
 		grpc.Creds(credentials),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.MaxRecvMsgSize(maxRequestBytes),
@@ -60,7 +61,7 @@ func (n *Node) openPorts() (err error) {
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 30 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-	)
+	))
 	return nil
 }
 
