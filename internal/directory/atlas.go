@@ -66,6 +66,17 @@ func (a Atlas) Site(name string) (*wire.SiteEntry, *wire.RegionEntry) {
 	return nil, nil
 }
 
+// OpenSites holds the sites that may be given replicas.
+func (a Atlas) OpenSites() map[string]bool {
+	open := map[string]bool{}
+	for _, region := range a.Regions() {
+		for _, site := range a.Map(group.ID(region.Group)).GetSites() {
+			open[site.Name] = site.State == wire.SiteEntry_ACTIVE && region.State == wire.RegionEntry_ACTIVE
+		}
+	}
+	return open
+}
+
 // Homes gives each home's newest entry in any region's map.
 func (a Atlas) Homes() map[string]*wire.HomeEntry {
 	homes := map[string]*wire.HomeEntry{}

@@ -64,6 +64,11 @@ func NewPlanner(fleet *topology.Topology) *Planner {
 // Size is the number of voters that each group should have.
 func (p *Planner) Size() int { return p.size }
 
+// Fits reports whether a group can have all its voters on usable sites.
+func (p *Planner) Fits(usable func(site string) bool) bool {
+	return p.Voters(group.Root, p.fleet.Regions[0].Name, nil, usable) != nil
+}
+
 // Add counts a group's voters, the preferred leader first, towards the load of their sites.
 func (p *Planner) Add(voters []string) { p.count(voters, 1) }
 

@@ -26,26 +26,22 @@ func (s *Steward) tendCell(ctx context.Context, cell group.ID, wake <-chan struc
 	var moves sync.WaitGroup
 	defer moves.Wait()
 	var driving sync.Map
-	query := route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{}}}, Stale: true}
 	var alertUntil time.Time
 	for {
-		request := query.Request(cell)
-		request.Site = s.Site
-		if response, err := s.Caller.Call(ctx, request); err == nil {
-			answer, _ := response.Answer()
-			for _, home := range answer.GetStats().GetHomes() {
-				if home.Phase != wire.HomeState_FROZEN {
-					continue
-				}
-				if _, busy := driving.LoadOrStore(home.Name, true); !busy {
-					moves.Go(func() {
-						defer driving.Delete(home.Name)
-						if err := s.drive(ctx, cell, home); err != nil && ctx.Err() == nil {
-							s.Log.Warn("a home stays frozen until its move ends", "home", home.Name, "to", group.ID(home.Target), "error", err)
-							pause(ctx, time.Second, nil)
-						}
-					})
-				}
+		// If the local replica cannot answer, it will not lead for long.
+		stats, _ := s.Caller.Stats(ctx, cell, s.Site)
+		for _, home := range stats.GetHomes() {
+			if home.Phase != wire.HomeState_FROZEN {
+				continue
+			}
+			if _, busy := driving.LoadOrStore(home.Name, true); !busy {
+				moves.Go(func() {
+					defer driving.Delete(home.Name)
+					if err := s.drive(ctx, cell, home); err != nil && ctx.Err() == nil {
+						s.Log.Warn("a home stays frozen until its move ends", "home", home.Name, "to", group.ID(home.Target), "error", err)
+						pause(ctx, time.Second, nil)
+					}
+				})
 			}
 		}
 		period := roundPeriod

@@ -16,30 +16,32 @@ import (
 // outcomePeriod is how often whoever started a move asks how it went.
 const outcomePeriod = 100 * time.Millisecond
 
-// Move moves a home to a cell, and returns the cell that had it. It only starts the move and
+// Find returns the cell that serves a home.
+func (s *Steward) Find(ctx context.Context, home string) (group.ID, error) {
+	// Any read will do, whether or not the record exists.
+	_, cell, err := s.Caller.QueryHome(ctx, home, route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Get{Get: home + "/-"}}})
+	return cell, err
+}
+
+// Move moves a home from the cell that serves it to another. It only starts the move and
 // watches: if ctx ends first the error wraps route.ErrUnknown, and the old cell carries on.
-func (s *Steward) Move(ctx context.Context, home string, to group.ID) (from group.ID, err error) {
+func (s *Steward) Move(ctx context.Context, home string, from, to group.ID) error {
 	groups := s.Maps.Atlas().Groups()
 	at := slices.IndexFunc(groups, func(p directory.Placed) bool { return p.ID == to && to.IsCell() && !p.Creating })
-	if at < 0 {
-		return 0, fmt.Errorf("%w: there is no cell %v", route.ErrInvalid, to)
-	}
-	// Any read finds the cell that serves the home.
-	_, from, err = s.Caller.QueryHome(ctx, home, route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Get{Get: home + "/-"}}})
-	if err != nil || from == to {
-		return from, err
+	if at < 0 || from == to {
+		return fmt.Errorf("%w: there is no other cell %v", route.ErrInvalid, to)
 	}
 	state, err := s.homeState(ctx, from, home)
 	if err != nil {
-		return from, err
+		return err
 	}
 	if state.Phase != wire.HomeState_SERVING {
-		return from, fmt.Errorf("%w: home %s is already moving", route.ErrRefused, home)
+		return fmt.Errorf("%w: home %s is already moving", route.ErrRefused, home)
 	}
 	// A home stays frozen for as long as its target has no majority, so the target must have slack.
 	target := s.Prober.Inspect(ctx, groups[at].Quorum).Status
 	if voters := probe.Voters(target); !target.GetLeading() || probe.Slack(target) < min(1, len(voters)/2) {
-		return from, fmt.Errorf("%w: %v has no voter to spare", route.ErrRefused, to)
+		return fmt.Errorf("%w: %v has no voter to spare", route.ErrRefused, to)
 	}
 
 	epoch := state.Epoch + 1
@@ -48,13 +50,13 @@ func (s *Steward) Move(ctx context.Context, home string, to group.ID) (from grou
 		Step: wire.MoveStep_FREEZE, Home: home, Epoch: epoch, Target: uint64(to), TargetVoters: probe.Voters(target),
 	})
 	if err != nil {
-		return from, err
+		return err
 	}
 	if result.Code != wire.Code_OK || result.Home.GetPhase() == wire.HomeState_FROZEN && result.Home.Target != uint64(to) {
-		return from, fmt.Errorf("%w: another move of home %s got in first", route.ErrRefused, home)
+		return fmt.Errorf("%w: another move of home %s got in first", route.ErrRefused, home)
 	}
 	if err := s.awaitMove(ctx, from, home, epoch); err != nil {
-		return from, err
+		return err
 	}
 
 	// The target's region finds the home by itself in a while, so a failure here loses nothing.
@@ -67,7 +69,7 @@ func (s *Steward) Move(ctx context.Context, home string, to group.ID) (from grou
 		}
 		return &wire.Change{Homes: []*wire.HomeEntry{{Name: home, Group: uint64(to), Epoch: epoch}}}, nil
 	})
-	return from, nil
+	return nil
 }
 
 func (s *Steward) awaitMove(ctx context.Context, from group.ID, home string, epoch uint64) error {
@@ -86,7 +88,7 @@ func (s *Steward) awaitMove(ctx context.Context, from group.ID, home string, epo
 }
 
 func (s *Steward) homeState(ctx context.Context, cell group.ID, home string) (*wire.HomeState, error) {
-	stats, err := ReadStats(ctx, s.Caller, cell, false)
+	stats, err := s.Caller.Stats(ctx, cell, "")
 	if err != nil {
 		return nil, err
 	}

@@ -10,7 +10,6 @@ import (
 	"example.com/kestrel/internal/directory"
 	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/probe"
-	"example.com/kestrel/internal/route"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -111,7 +110,7 @@ func (p *parent) readStats(ctx context.Context, v *view) {
 			reads.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 				defer cancel()
-				fresh[i], _ = ReadStats(ctx, p.Caller, id, false)
+				fresh[i], _ = p.Caller.Stats(ctx, id, "")
 			})
 		}
 	}
@@ -134,8 +133,11 @@ func (p *parent) readStats(ctx context.Context, v *view) {
 		p.background.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, balanceWindow/2)
 			defer cancel()
-			_, err := p.Move(ctx, home, to)
-			p.Log.Info("moved a home to even the load", "home", home, "to", to, "error", err)
+			from, err := p.Find(ctx, home)
+			if err == nil {
+				err = p.Move(ctx, home, from, to)
+			}
+			p.Log.Info("tried to even the load by moving a home", "home", home, "to", to, "error", err)
 		})
 	}
 }
@@ -185,11 +187,4 @@ func (p *parent) logChange(before *wire.Map, change *wire.Change) {
 	for _, region := range change.Regions {
 		p.Log.Info("region retired", "retired", region.Name)
 	}
-}
-
-// ReadStats reads a cell's statistics: linearizably, or if stale from the nearest replica.
-func ReadStats(ctx context.Context, caller *route.Caller, cell group.ID, stale bool) (*wire.Stats, error) {
-	query := &wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{}}}
-	answer, err := caller.QueryCell(ctx, cell, route.CellQuery{Query: query, Stale: stale})
-	return answer.GetStats(), err
 }

@@ -59,15 +59,10 @@ type view struct {
 }
 
 func newView(now time.Time, atlas directory.Atlas, own *wire.Map, base *topology.Topology, leaders map[group.ID]*wire.ReplicaStatus) *view {
-	v := &view{now: now, atlas: atlas, own: own, leaders: leaders, staying: atlas.Staying(base), open: map[string]bool{}}
+	v := &view{now: now, atlas: atlas, own: own, leaders: leaders, staying: atlas.Staying(base), open: atlas.OpenSites()}
 	v.planner = placement.NewPlanner(v.staying)
 	for _, placed := range atlas.Groups() {
 		v.planner.Add(placed.Wish)
-	}
-	for _, region := range atlas.Regions() {
-		for _, site := range atlas.Map(group.ID(region.Group)).GetSites() {
-			v.open[site.Name] = site.State == wire.SiteEntry_ACTIVE && region.State == wire.RegionEntry_ACTIVE
-		}
 	}
 	return v
 }

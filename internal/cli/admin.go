@@ -1,0 +1,237 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/overview"
+	"example.com/kestrel/internal/yamlfile"
+)
+
+const (
+	progressPeriod = 500 * time.Millisecond
+	defaultWait    = 10 * time.Minute
+)
+
+func init() { commands = append(commands, adminCommand) }
+
+func adminCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "admin",
+		Short: "Change the hierarchy: sites, regions, cells and homes",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(applyCommand(), drainSiteCommand(), retireSiteCommand(), retireRegionCommand(), addHomeCommand(), growCommand(), moveHomeCommand())
+	return command
+}
+
+// change is one run of a command that asks for something until the cluster has done it.
+type change struct {
+	*connection
+	admin kestrelv1.AdminClient
+	until time.Time
+}
+
+func changeCommand(command *cobra.Command, run func(ctx context.Context, c change, args []string) error) *cobra.Command {
+	wait := command.Flags().Duration("wait", defaultWait, "watch the change for at most this long")
+	return clientCommand(command, func(ctx context.Context, c *connection, args []string) error {
+		return run(ctx, change{c, kestrelv1.NewAdminClient(c.Conn()), time.Now().Add(*wait)}, args)
+	})
+}
+
+// follow repeats a call, printing its progress, until it is done. If gone is set, that is what it
+// means when the call's subject ceases to exist.
+func (c change) follow(ctx context.Context, gone string, call func(context.Context) (*kestrelv1.Progress, error)) error {
+	for last := ""; ; {
+		callCtx, cancel := context.WithTimeout(ctx, c.timeout)
+		progress, err := call(callCtx)
+		cancel()
+		switch {
+		case err == nil:
+		case last == "":
+			return adminError(err)
+		case gone != "" && status.Code(err) == codes.NotFound:
+			progress = &kestrelv1.Progress{Done: true, Detail: gone}
+		default:
+			// The change has been asked for, so no later error can say that it will not happen.
+			progress = &kestrelv1.Progress{Detail: "no news: " + status.Convert(err).Message()}
+		}
+		if progress.Detail != last && ctx.Err() == nil {
+			if err := c.printMessage(progress, "%s", progress.Detail); err != nil {
+				return err
+			}
+			last = progress.Detail
+		}
+		if progress.Done {
+			return nil
+		}
+		if ctx.Err() != nil || time.Now().After(c.until) {
+			return codedError{exitUnknown, fmt.Errorf("not done yet (%s): run the command again to go on", last)}
+		}
+		time.Sleep(progressPeriod)
+	}
+}
+
+// adminError keeps a broken connection from passing for a refusal.
+func adminError(err error) error {
+	if code := status.Code(err); code == codes.Unknown || code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled {
+		return codedError{exitUnknown, fmt.Errorf("%s", status.Convert(err).Message())}
+	}
+	return err
+}
+
+func (c change) drainControllers(ctx context.Context, site string, undo bool) error {
+	return c.follow(ctx, "", func(ctx context.Context) (*kestrelv1.Progress, error) {
+		drained, err := kestrelv1.NewOwnershipClient(c.Conn()).Drain(ctx, &kestrelv1.DrainRequest{Site: site, Undo: undo})
+		if undo {
+			return &kestrelv1.Progress{Done: true, Detail: "the controllers of site " + site + " may inherit records"}, err
+		}
+		held := int(drained.GetRemaining())
+		return &kestrelv1.Progress{Done: held == 0, Detail: "the controllers of site " + site + " hold " + overview.Count(held, "record")}, err
+	})
+}
+
+func applyCommand() *cobra.Command {
+	request := &kestrelv1.ApplyTopologyRequest{}
+	command := clientCommand(&cobra.Command{
+		Use:   "apply TOPOLOGY",
+		Short: "Add a topology file's new sites and regions, and take its addresses and settings",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, c *connection, args []string) (err error) {
+		if request.Topology, err = yamlfile.Read(args[0]); err != nil {
+			return usagef("%w", err)
+		}
+		ctx, cancel := context.WithTimeout(ctx, c.timeout)
+		defer cancel()
+		response, err := kestrelv1.NewAdminClient(c.Conn()).ApplyTopology(ctx, request)
+		if err != nil {
+			return adminError(err)
+		}
+		lines := response.Changes
+		switch {
+		case len(lines) == 0:
+			lines = append(lines, "nothing to change")
+		case request.DryRun:
+			lines = append(lines, "(a dry run: nothing was changed)")
+		}
+		for _, kept := range response.Kept {
+			lines = append(lines, kept+" is not in the file, and stays until it is retired")
+		}
+		return c.printMessage(response, "%s", strings.Join(lines, "\n"))
+	})
+	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "only list the changes")
+	return command
+}
+
+func drainSiteCommand() *cobra.Command {
+	var undo bool
+	command := changeCommand(&cobra.Command{
+		Use:   "drain SITE",
+		Short: "Move a site's replicas, and its controllers' records, elsewhere",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, c change, args []string) error {
+		err := c.follow(ctx, "", func(ctx context.Context) (*kestrelv1.Progress, error) {
+			return c.admin.DrainSite(ctx, &kestrelv1.DrainSiteRequest{Site: args[0], Undo: undo})
+		})
+		if err != nil {
+			return err
+		}
+		return c.drainControllers(ctx, args[0], undo)
+	})
+	command.Flags().BoolVar(&undo, "undo", false, "put the site back in service")
+	return command
+}
+
+func retireSiteCommand() *cobra.Command {
+	var force bool
+	command := changeCommand(&cobra.Command{
+		Use:   "retire-site SITE",
+		Short: "Drain a site and remove it from the cluster; its home stays",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, c change, args []string) error {
+		request := &kestrelv1.RetireSiteRequest{Site: args[0], Force: force, DryRun: true}
+		retire := func(ctx context.Context) (*kestrelv1.Progress, error) { return c.admin.RetireSite(ctx, request) }
+		if err := c.follow(ctx, "", retire); err != nil {
+			return err
+		}
+		if err := c.drainControllers(ctx, args[0], false); err != nil {
+			return err
+		}
+		request.DryRun = false
+		return c.follow(ctx, "site "+args[0]+" is retired: stop its node and revoke its certificate", retire)
+	})
+	command.Flags().BoolVar(&force, "force", false, "go ahead even if groups will have fewer voters")
+	return command
+}
+
+func retireRegionCommand() *cobra.Command {
+	request := &kestrelv1.RetireRegionRequest{}
+	command := changeCommand(&cobra.Command{
+		Use:   "retire-region REGION",
+		Short: "Hand a region's cells to another region, and remove it and its sites",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, c change, args []string) error {
+		request.Region = args[0]
+		return c.follow(ctx, "region "+args[0]+" is retired: stop its nodes and revoke their certificates",
+			func(ctx context.Context) (*kestrelv1.Progress, error) { return c.admin.RetireRegion(ctx, request) })
+	})
+	command.Flags().StringVar(&request.Successor, "to", "", "the `region` that takes the cells (default: its first backup)")
+	command.Flags().BoolVar(&request.Force, "force", false, "go ahead even if what remains can survive less")
+	return command
+}
+
+func addHomeCommand() *cobra.Command {
+	return changeCommand(&cobra.Command{
+		Use:   "add-home HOME REGION",
+		Short: "Create a home in a region",
+		Args:  cobra.ExactArgs(2),
+	}, func(ctx context.Context, c change, args []string) error {
+		return c.follow(ctx, "", func(ctx context.Context) (*kestrelv1.Progress, error) {
+			return c.admin.AddHome(ctx, &kestrelv1.AddHomeRequest{Home: args[0], Region: args[1]})
+		})
+	})
+}
+
+func growCommand() *cobra.Command {
+	return changeCommand(&cobra.Command{
+		Use:   "grow REGION CELLS",
+		Short: "Add cells to a region until it has so many",
+		Args:  cobra.ExactArgs(2),
+	}, func(ctx context.Context, c change, args []string) error {
+		cells, err := strconv.ParseUint(args[1], 10, 16)
+		if err != nil {
+			return usagef("%q is not a number of cells", args[1])
+		}
+		return c.follow(ctx, "", func(ctx context.Context) (*kestrelv1.Progress, error) {
+			return c.admin.GrowRegion(ctx, &kestrelv1.GrowRegionRequest{Region: args[0], Cells: uint32(cells)})
+		})
+	})
+}
+
+func moveHomeCommand() *cobra.Command {
+	return clientCommand(&cobra.Command{
+		Use:   "move-home HOME CELL|REGION",
+		Short: "Move a home's records and leases to another cell",
+		Args:  cobra.ExactArgs(2),
+	}, func(ctx context.Context, c *connection, args []string) error {
+		ctx, cancel := context.WithTimeout(ctx, c.timeout)
+		defer cancel()
+		moved, err := kestrelv1.NewAdminClient(c.Conn()).MoveHome(ctx, &kestrelv1.MoveHomeRequest{Home: args[0], To: args[1]})
+		switch {
+		case err != nil:
+			return adminError(err)
+		case moved.From == moved.To:
+			return c.printMessage(moved, "home %s is already in %s", args[0], moved.To)
+		}
+		return c.printMessage(moved, "home %s moved from %s to %s", args[0], moved.From, moved.To)
+	})
+}

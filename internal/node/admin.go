@@ -1,0 +1,14 @@
+package node
+
+import (
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/admin"
+	"example.com/kestrel/internal/overview"
+)
+
+func (n *Node) startAdmin() error {
+	observer := &overview.Observer{Site: n.Site.Name, Topology: n.Topology, Atlas: n.Maps.Atlas, Prober: n.Steward.Prober, Caller: n.Caller}
+	n.Admin = &admin.Server{Steward: n.Steward, Observer: observer}
+	kestrelv1.RegisterAdminServer(n.GRPC, n.Admin)
+	return nil
+}
