@@ -34,7 +34,7 @@ func (s *Server) ApplyTopology(ctx context.Context, request *kestrelv1.ApplyTopo
 		if err != nil || request.DryRun {
 			return plan.response, err
 		}
-		// The root goes first, because it is what keeps two regions from taking one name.
+		// The root goes first, so that no site is ever without a home.
 		for i, id := range plan.order {
 			err := s.Steward.Maps.Update(ctx, id, func(*wire.Map) (*wire.Change, error) {
 				current, err := planApply(s.atlas(), file)

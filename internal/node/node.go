@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.com/kestrel/internal/admin"
 	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/datadir"
 	"example.com/kestrel/internal/jsonapi"
@@ -35,6 +36,7 @@ var parts = []func(*Node) error{
 
 	// Directory.
 	(*Node).startDirectory,
+	(*Node).startAdmin,
 
 	// Ownership API.
 
@@ -60,6 +62,7 @@ type Node struct {
 	Maps    *mapcache.Client
 	Host    steward.Host
 	Steward *steward.Steward
+	Admin   *admin.Server
 
 	lifecycle
 	transport *transport.Transport
