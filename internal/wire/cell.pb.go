@@ -3572,6 +3572,8 @@ type Stats_Pool_Room struct {
 	Capacity      uint32                 `protobuf:"varint,2,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	Inherited     uint32                 `protobuf:"varint,3,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	Held          uint32                 `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	Session       uint64                 `protobuf:"fixed64,5,opt,name=session,proto3" json:"session,omitempty"`
+	Draining      bool                   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3632,6 +3634,20 @@ func (x *Stats_Pool_Room) GetHeld() uint32 {
 		return x.Held
 	}
 	return 0
+}
+
+func (x *Stats_Pool_Room) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Stats_Pool_Room) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
 }
 
 type Deal_Heir struct {
@@ -3938,7 +3954,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\t\n" +
-	"\x05OWNER\x10\x02\"\x85\x04\n" +
+	"\x05OWNER\x10\x02\"\xbc\x04\n" +
 	"\x05Stats\x12-\n" +
 	"\x05homes\x18\x01 \x03(\v2\x17.kestrel.wire.HomeStateR\x05homes\x12.\n" +
 	"\x05pools\x18\x02 \x03(\v2\x18.kestrel.wire.Stats.PoolR\x05pools\x12\x1a\n" +
@@ -3947,17 +3963,19 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\aorphans\x18\x05 \x01(\x04R\aorphans\x12\x14\n" +
 	"\x05fence\x18\x06 \x01(\x04R\x05fence\x12\x1c\n" +
 	"\tfailovers\x18\a \x01(\x04R\tfailovers\x12)\n" +
-	"\x10failover_records\x18\b \x01(\x04R\x0ffailoverRecords\x1a\xed\x01\n" +
+	"\x10failover_records\x18\b \x01(\x04R\x0ffailoverRecords\x1a\xa4\x02\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x18\n" +
 	"\aorphans\x18\x03 \x01(\x04R\aorphans\x123\n" +
-	"\x05rooms\x18\x04 \x03(\v2\x1d.kestrel.wire.Stats.Pool.RoomR\x05rooms\x1ah\n" +
+	"\x05rooms\x18\x04 \x03(\v2\x1d.kestrel.wire.Stats.Pool.RoomR\x05rooms\x1a\x9e\x01\n" +
 	"\x04Room\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\rR\bcapacity\x12\x1c\n" +
 	"\tinherited\x18\x03 \x01(\rR\tinherited\x12\x12\n" +
-	"\x04held\x18\x04 \x01(\rR\x04held\"\xdf\x02\n" +
+	"\x04held\x18\x04 \x01(\rR\x04held\x12\x18\n" +
+	"\asession\x18\x05 \x01(\x06R\asession\x12\x1a\n" +
+	"\bdraining\x18\x06 \x01(\bR\bdraining\"\xdf\x02\n" +
 	"\tHomeState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.kestrel.wire.HomeState.PhaseR\x05phase\x12\x14\n" +
