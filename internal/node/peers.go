@@ -32,7 +32,7 @@ func (n *Node) openPeers() error {
 	}
 	n.Network = n.transport
 	n.OnStop(func() { n.transport.Close() })
-	if !n.BBR() {
+	if !transport.HasBBR() {
 		n.Log.Warn("the kernel offers this process no BBR: links that lose packets will be slow")
 	}
 	n.Metrics.MustRegister(n.transport, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
@@ -45,9 +45,6 @@ func (n *Node) openPeers() error {
 	})
 	return nil
 }
-
-// BBR reports whether the node's connections with its peers use BBR congestion control.
-func (n *Node) BBR() bool { return n.transport.BBR() }
 
 func (n *Node) watchCertificates(ctx context.Context, keyring *pki.Keyring) {
 	ticker := time.NewTicker(certificateInterval)

@@ -3,6 +3,7 @@
 //	ca/            the authority; it stays with the operator
 //	operator/      the first operator's identity
 //	topology.yaml
+//	founding.maps  the first groups and their voters
 //	sites/NAME/    all that one node needs: node.yaml, its identity and the topology
 package provision
 
@@ -25,6 +26,7 @@ import (
 	"example.com/kestrel/internal/auth"
 	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/datadir"
+	"example.com/kestrel/internal/directory"
 	"example.com/kestrel/internal/pki"
 	"example.com/kestrel/internal/topology"
 	"example.com/kestrel/internal/yamlfile"
@@ -32,6 +34,7 @@ import (
 
 const (
 	topologyFile = "topology.yaml"
+	foundingFile = "founding.maps"
 	configFile   = "node.yaml"
 	// parallelSites overlaps the syncs of many small files.
 	parallelSites = 32
@@ -60,6 +63,8 @@ type Options struct {
 	// DataRoot is the parent of the data directories, which are named after their sites.
 	DataRoot string
 	Lab      config.Lab
+	// founding is set only for the sites that a cluster begins with.
+	founding string
 	// Only, if set, picks the sites to provision.
 	Only func(topology.Site) bool
 }
@@ -78,8 +83,15 @@ func (d Dir) Init(fleet *topology.Topology, options Options) error {
 	if _, err := authority.Issue(d.Operator(), operator, nil, pki.DefaultLifetime); err != nil {
 		return err
 	}
-	_, err = d.Update(fleet, options)
-	return err
+	founding := filepath.Join(string(d), foundingFile)
+	if err := directory.WriteFounding(founding, fleet); err != nil {
+		return err
+	}
+	options.founding = foundingFile
+	if _, err := d.Update(fleet, options); err != nil {
+		return err
+	}
+	return d.share(founding)
 }
 
 // Update gives every site the topology, and provisions the sites that are new, which it names.
@@ -131,6 +143,7 @@ func (d Dir) addSite(authority *pki.Authority, site topology.Site, options Optio
 		ClusterID: authority.ClusterID(),
 		Site:      site.Name,
 		Topology:  topologyFile,
+		Founding:  options.founding,
 		DataDir:   filepath.Join(options.DataRoot, site.Name),
 		TLS:       pki.FilesIn(""),
 		Lab:       options.Lab,

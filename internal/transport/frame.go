@@ -111,9 +111,8 @@ func writeFrames(conn io.Writer, socket *corkedConn, batch []message) error {
 type corkedConn struct {
 	*net.TCPConn
 	// mu is needed because TLS also writes while reading, to send an alert or answer a key update.
-	mu      sync.Mutex
-	held    *bufio.Writer
-	limited bool
+	mu   sync.Mutex
+	held *bufio.Writer
 }
 
 func (c *corkedConn) cork(buffer *bufio.Writer) {
@@ -138,13 +137,4 @@ func (c *corkedConn) Write(data []byte) (int, error) {
 		return c.held.Write(data)
 	}
 	return c.TCPConn.Write(data)
-}
-
-// limitUnsent chooses whether writes wait for the kernel to send what it holds. Padding does, or it
-// would fill the socket's buffer ahead of real messages.
-func (c *corkedConn) limitUnsent(limited bool) {
-	if limited != c.limited {
-		c.limited = limited
-		setUnsentLimit(c.TCPConn, limited)
-	}
 }

@@ -26,11 +26,11 @@ type link struct {
 	streams []*stream
 	current *stream
 	keepers int
-	// padding is how many bytes of Warm are still to be sent.
-	padding  int
-	pause    time.Duration
-	nextDial time.Time
-	failing  bool
+	// padding is how many bytes are still to be sent of a Warm of warming bytes.
+	padding, warming int
+	pause            time.Duration
+	nextDial         time.Time
+	failing          bool
 }
 
 func (l *link) send(m message) bool {
@@ -53,7 +53,10 @@ func (l *link) keep(change int) {
 func (l *link) warm(bytes int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.padding = max(l.padding, min(bytes, maxQueueBytes))
+	if bytes = min(bytes, maxQueueBytes); bytes <= l.warming || l.current != nil && bytes <= l.current.warmed {
+		return
+	}
+	l.padding, l.warming = bytes, bytes
 	l.advance()
 }
 
@@ -109,7 +112,7 @@ func (l *link) dialled(err error) {
 	if l.current == nil {
 		l.transport.abandoned.Add(uint64(len(l.waiting)))
 		l.release(l.take(nil))
-		l.padding = 0
+		l.padding, l.warming = 0, 0
 	}
 	if l.lane == LaneDatagram {
 		l.peer.keys.stale = false

@@ -101,7 +101,7 @@ func (t *Transport) Collect(out chan<- prometheus.Metric) {
 	counter(abandonedTotal, &t.abandoned)
 	gauge(connectionCount, t.connections.Load())
 	bbr := int64(0)
-	if t.bbr {
+	if HasBBR() {
 		bbr = 1
 	}
 	gauge(bbrInUse, bbr)

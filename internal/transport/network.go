@@ -56,6 +56,7 @@ type Network interface {
 	// with the same owner and lane replaces the list. Other connections close when idle.
 	Keep(owner string, lane Lane, sites []string)
 	// Warm sends about so many bytes of padding, behind any real traffic, so that the
-	// connection's congestion window is open before a burst.
+	// connection's congestion window is open before a burst. The window stays open, so it costs
+	// nothing to ask again: a connection is padded once for each larger amount.
 	Warm(to string, lane Lane, bytes int)
 }

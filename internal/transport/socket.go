@@ -14,9 +14,7 @@ const datagramBufferBytes = 4 << 20
 func (t *Transport) bind() (err error) {
 	// Accepted connections inherit the listener's options. Kernel keep-alives are off because,
 	// under a short user timeout, one lost probe would end a connection.
-	listen := net.ListenConfig{KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) error {
-		return raw.Control(func(fd uintptr) { t.bbr = tuneStream(int(fd)) })
-	}}
+	listen := net.ListenConfig{KeepAlive: -1, Control: tune}
 	listen.SetMultipathTCP(false)
 	if t.listener, err = listen.Listen(context.Background(), "tcp", t.options.Addr); err != nil {
 		return err
@@ -26,13 +24,15 @@ func (t *Transport) bind() (err error) {
 		t.listener.Close()
 		return err
 	}
-	t.dialer = net.Dialer{KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) error {
-		return raw.Control(func(fd uintptr) { tuneStream(int(fd)) })
-	}}
+	t.dialer = net.Dialer{KeepAlive: -1, Control: tune}
 	if !local.IP.IsUnspecified() {
 		t.dialer.LocalAddr = &net.TCPAddr{IP: local.IP, Zone: local.Zone}
 	}
 	return nil
+}
+
+func tune(_, _ string, raw syscall.RawConn) error {
+	return raw.Control(func(fd uintptr) { tuneStream(int(fd)) })
 }
 
 type datagramSocket struct {

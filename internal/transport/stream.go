@@ -13,6 +13,11 @@ import (
 const (
 	// paddingChunk is the most padding that a real message waits behind, here and again in the kernel.
 	paddingChunk = 8 << 10
+	// unsentBytes is how much else may wait in the kernel. The rest stays in the queue, where it
+	// is counted and survives the connection.
+	unsentBytes = 128 << 10
+	// restartInterval is well within the ten seconds after which BBR would probe.
+	restartInterval = 4 * time.Second
 	// lingerTimeout is how long a stream that has said goodbye waits for the peer's last messages.
 	lingerTimeout = 10 * time.Second
 )
@@ -31,11 +36,17 @@ type stream struct {
 	// active is set by traffic in either direction, and cleared by each sweep.
 	active atomic.Bool
 
+	// These belong to the writer.
+	writingPadding bool
+	restarted      time.Time
+
 	// The link's lock guards the rest.
 	confirmed bool // The peer's greeting has arrived, with its stamp.
 	theirs    stamp
 	retired   bool
 	idle      int
+	// warmed is the largest Warm that the connection has carried.
+	warmed int
 }
 
 func (s *stream) wake() {
@@ -118,6 +129,9 @@ func (s *stream) writeLoop() error {
 			if batch = l.take(batch); len(batch) == 0 {
 				padding = min(l.padding, paddingChunk)
 				l.padding -= padding
+				if l.padding == 0 {
+					s.warmed, l.warming = max(s.warmed, l.warming), 0
+				}
 			}
 		}
 		if err != nil || len(batch) == 0 && closing == nil {
@@ -145,6 +159,16 @@ func (s *stream) writeLoop() error {
 
 func (s *stream) write(batch []message, padding bool) error {
 	s.active.Store(true)
-	s.socket.limitUnsent(padding)
+	if padding != s.writingPadding {
+		limit := unsentBytes
+		if s.writingPadding = padding; padding {
+			limit = paddingChunk
+		}
+		setUnsentLimit(s.socket.TCPConn, limit)
+	}
+	// Bulk transfers care for throughput alone, and should let BBR measure their path.
+	if s.link.lane != LaneBulk && time.Since(s.restarted) > restartInterval && restartBBR(s.socket.TCPConn) {
+		s.restarted = time.Now()
+	}
 	return writeFrames(s.conn, s.socket, batch)
 }

@@ -49,7 +49,6 @@ type Transport struct {
 	listener net.Listener
 	socket   *datagramSocket
 	dialer   net.Dialer
-	bbr      bool
 
 	handlers [math.MaxUint8 + 1]atomic.Pointer[Handler]
 	peers    sync.Map // From a site's name to its *peer.
@@ -134,10 +133,6 @@ func (t *Transport) spawn(task func()) bool {
 	t.running.Go(task)
 	return true
 }
-
-// BBR reports whether the kernel lets the connections use BBR. Without it, a long link that loses
-// packets carries a small fraction of its capacity.
-func (t *Transport) BBR() bool { return t.bbr }
 
 // Handle implements Network.
 func (t *Transport) Handle(kind Kind, handler Handler) { t.handlers[kind].Store(&handler) }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,29 +14,83 @@ const (
 	// tcpMaxRetransmitMillis is TCP_RTO_MAX_MS, from Linux 6.15. It accepts no less than a second.
 	tcpMaxRetransmitMillis = 44
 	maxRetransmitMillis    = 1000
+	// streamBufferBytes lets a failover's burst leave in a round trip or two.
+	streamBufferBytes = 4 << 20
+	// stateOpen is TCP_CA_Open: no loss is being repaired.
+	stateOpen = 0
 )
 
-// tuneStream prepares a TCP socket for long, lossy links, and reports whether it got BBR. The
-// other options only hasten recovery, so a kernel may lack them.
-func tuneStream(fd int) (bbr bool) {
-	for _, option := range [][3]int{
+// HasBBR reports whether the kernel lets this process select BBR. Without it, a long link that
+// loses packets carries a small fraction of its capacity.
+func HasBBR() bool { return probe(func(fd int) bool { return setCongestion(fd, "bbr") }) }
+
+// Linux caps a buffer silently and stops tuning it all the same, so a capped size is worse than none.
+var hasLargeBuffers = sync.OnceValue(func() bool {
+	return probe(func(fd int) bool {
+		for _, option := range []int{unix.SO_SNDBUF, unix.SO_RCVBUF} {
+			_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, option, streamBufferBytes)
+			// The kernel doubles what it grants, for its own overhead.
+			if granted, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, option); granted < 2*streamBufferBytes {
+				return false
+			}
+		}
+		return true
+	})
+})
+
+func probe(test func(fd int) bool) bool {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(fd)
+	return test(fd)
+}
+
+func setCongestion(fd int, name string) bool {
+	return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name) == nil
+}
+
+// tuneStream prepares a TCP socket for long, lossy links. A kernel may lack any of the options.
+func tuneStream(fd int) {
+	options := [][3]int{
 		{unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMillis},
 		{unix.IPPROTO_TCP, tcpMaxRetransmitMillis, maxRetransmitMillis},
 		{unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1},
+		{unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes},
 		// Binding the source address would otherwise reserve a port against every destination.
 		{unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1},
-	} {
+	}
+	if hasLargeBuffers() {
+		options = append(options,
+			[3]int{unix.SOL_SOCKET, unix.SO_SNDBUF, streamBufferBytes}, [3]int{unix.SOL_SOCKET, unix.SO_RCVBUF, streamBufferBytes})
+	}
+	for _, option := range options {
 		_ = unix.SetsockoptInt(fd, option[0], option[1], option[2])
 	}
-	return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") == nil
+	setCongestion(fd, "bbr")
 }
 
-func setUnsentLimit(conn *net.TCPConn, limited bool) {
-	limit := 0 // The system's default.
-	if limited {
-		limit = paddingChunk
-	}
+func control(conn *net.TCPConn, use func(fd int)) {
 	if raw, err := conn.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limit) })
+		_ = raw.Control(func(fd uintptr) { use(int(fd)) })
 	}
+}
+
+func setUnsentLimit(conn *net.TCPConn, bytes int) {
+	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
+}
+
+// restartBBR returns BBR to its start-up phase with its window intact, which puts off the probe
+// that would cut the window to four packets every ten seconds. During loss recovery the window is
+// small and would stay so; restartBBR then reports that it should be tried again.
+func restartBBR(conn *net.TCPConn) (done bool) {
+	control(conn, func(fd int) {
+		if name, _ := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); name != "bbr" {
+			done = true
+		} else if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Ca_state == stateOpen {
+			done = setCongestion(fd, "reno") && setCongestion(fd, "bbr")
+		}
+	})
+	return done
 }

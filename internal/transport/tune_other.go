@@ -4,8 +4,11 @@ package transport
 
 import "net"
 
-// Other systems serve for development, and keep their defaults.
+// HasBBR is false on other systems, which serve for development and keep their defaults.
+func HasBBR() bool { return false }
 
-func tuneStream(int) (bbr bool) { return false }
+func tuneStream(int) {}
 
-func setUnsentLimit(*net.TCPConn, bool) {}
+func setUnsentLimit(*net.TCPConn, int) {}
+
+func restartBBR(*net.TCPConn) (done bool) { return true }
