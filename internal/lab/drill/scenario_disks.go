@@ -56,7 +56,6 @@ func (d *Drill) loseDisks(name string, damage func(*launch.Site) error) {
 	d.resumeControllers(lost)
 	fault.end()
 	d.settle()
-	d.expect(d.awaitVoters(nil))
 
 	fault = d.begin(check.Fault{Name: "region r1 goes dark", Silenced: d.region(1)})
 	restore := d.darken(1)

@@ -1,0 +1,143 @@
+package drill
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/lab/launch/launchtest"
+)
+
+var all = flag.Bool("drills.all", false, "run every drill, not only the quick ones")
+
+var quick = []string{"region-dark", "power-cut"}
+
+func TestDrills(t *testing.T) {
+	for _, scenario := range Scenarios() {
+		if !*all && !slices.Contains(quick, scenario.Name) {
+			continue
+		}
+		t.Run(scenario.Name, func(t *testing.T) {
+			t.Parallel()
+			o := scenario.Defaults()
+			o.Binary, o.Progress, o.Calm = launchtest.Binary(t), t.Logf, time.Second
+			o.Workload.Records, o.Workload.Writes, o.Workload.Reads, o.Workload.Deletes = 600, 150, 50, 5
+			o.Workload.Creates = max(o.Workload.Creates, 5)
+			result, err := Run(t.Context(), scenario, o)
+			if errors.Is(err, ErrNeedsNetwork) {
+				t.Skip(err)
+			}
+			require.NoError(t, err)
+			var text, page strings.Builder
+			require.NoError(t, errors.Join(result.Print(&text), result.WriteReport(&page)))
+			require.True(t, result.Passed, "\n%s", &text)
+			require.Positive(t, result.OldFences["fenced"])
+			require.Contains(t, page.String(), "<polyline")
+			t.Logf("\n%s", &text)
+		})
+	}
+}
+
+func TestAnInterruptedDrillLeavesNothing(t *testing.T) {
+	temporary := t.TempDir()
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	scenario := Scenario{Play: func(d *Drill) {
+		d.darken(0)
+		interrupt()
+	}}
+	o := Defaults()
+	o.Binary, o.Warmup, o.Calm, o.Sites, o.Workload.Records = launchtest.Binary(t), 0, time.Millisecond, []int{2}, 10
+	t.Setenv("TMPDIR", temporary)
+	_, err := Run(ctx, scenario, o)
+	require.ErrorIs(t, err, context.Canceled)
+	left, err := os.ReadDir(temporary)
+	require.NoError(t, err)
+	require.Empty(t, left)
+	processes, _ := procfs.AllProcs() // Not every system can list them.
+	for _, process := range processes {
+		if stat, err := process.Stat(); err == nil {
+			require.NotEqual(t, os.Getpid(), stat.PPID, "%s is still running", stat.Comm)
+		}
+	}
+}
+
+// The machines are loopback addresses, and the fault is that one's nodes are stopped for a while.
+func TestDrillAcrossMachines(t *testing.T) {
+	if !*all {
+		t.Skip("needs -drills.all")
+	}
+	t.Parallel()
+	dir := t.TempDir()
+	plan := filepath.Join(dir, "plan")
+	kestrel := func(args ...string) *exec.Cmd {
+		cmd := exec.CommandContext(t.Context(), launchtest.Binary(t), args...)
+		cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) }
+		cmd.Stderr = t.Output()
+		return cmd
+	}
+	var hosts, regions []string
+	for region := range 3 {
+		hosts = append(hosts, fmt.Sprintf("127.%d.%d.%d", 1+os.Getpid()>>8%250, os.Getpid()%256, region+1))
+		regions = append(regions, "--region", hosts[region])
+	}
+	start := func(part, host string, args ...string) (*exec.Cmd, *strings.Builder) {
+		var out strings.Builder
+		cmd := kestrel(append([]string{"drill", part, plan, "--machine", host, "--dir", filepath.Join(dir, host)}, args...)...)
+		cmd.Stdout = &out
+		require.NoError(t, cmd.Start())
+		t.Cleanup(func() { _ = cmd.Wait() })
+		return cmd, &out
+	}
+	require.NoError(t, kestrel(append([]string{"drill", "plan", plan, "--records", "900", "--round-trip", "1ms"}, regions...)...).Run())
+
+	began := time.Now().Add(15 * time.Second)
+	at := func(t time.Time) string { return fmt.Sprintf("%.3f", float64(t.UnixMilli())/1000) }
+	times := []string{"--start", at(began), "--stop", at(began.Add(25 * time.Second))}
+	var nodes, loads []*exec.Cmd
+	for _, host := range hosts {
+		node, _ := start("nodes", host)
+		load, _ := start("load", host, append(times, "--read-back", "5s")...)
+		nodes, loads = append(nodes, node), append(loads, load)
+	}
+	time.Sleep(time.Until(began.Add(4 * time.Second)))
+	fault := []string{"--silenced", "r0", "--fault-at", at(time.Now())}
+	require.NoError(t, nodes[0].Process.Kill())
+	time.Sleep(pastDeadline)
+	start("nodes", hosts[0])
+	fault = append(fault, "--healed-at", at(time.Now()))
+
+	var checks []*exec.Cmd
+	var shares []*strings.Builder
+	for i, host := range hosts {
+		require.NoError(t, loads[i].Wait())
+		check, share := start("check", host, slices.Concat(times, fault)...)
+		checks, shares = append(checks, check), append(shares, share)
+	}
+	merge := []string{"drill", "merge", "--json", plan}
+	for i, check := range checks {
+		require.NoError(t, check.Wait())
+		merge = append(merge, filepath.Join(dir, hosts[i]+".json"))
+		require.NoError(t, os.WriteFile(merge[len(merge)-1], []byte(shares[i].String()), 0o600))
+	}
+	require.Error(t, kestrel(merge[:len(merge)-1]...).Run(), "a verdict without one of the shares")
+	verdict, err := kestrel(merge...).Output()
+	require.NoError(t, err)
+	var result struct {
+		Moved int `json:"records_moved"`
+	}
+	require.NoError(t, json.Unmarshal(verdict, &result))
+	require.Equal(t, 300, result.Moved)
+}
