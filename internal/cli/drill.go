@@ -72,7 +72,7 @@ func scenarioCommand(scenario drill.Scenario) *cobra.Command {
 	flags.DurationVar(&o.Calm, "calm", o.Calm, "how long traffic is measured before the fault")
 	flags.DurationVar(&o.FaultFor, "fault-for", 0, "the least that a fault lasts (default: the drill's own time)")
 	if scenario.Name == "region-dark" {
-		flags.BoolVar(&o.Repair, "repair", false, "stay dark until every cell has five voters again, and time that")
+		flags.BoolVar(&o.Repair, "repair", false, "stay dark until every group has five voters again, and time that")
 	}
 	flags.Uint64Var(&o.Seed, "seed", o.Seed, "draws the faults that are random")
 	flags.StringVar(&o.Dir, "dir", "", "a new `directory` for data, logs and histories, which is kept (default: a temporary one)")

@@ -41,7 +41,7 @@ type Options struct {
 	Warmup, Calm time.Duration
 	// FaultFor is the least that a fault lasts, or zero for the scenario's own time.
 	FaultFor time.Duration
-	// Repair keeps a dark region away until every cell has five voters again.
+	// Repair keeps a dark region away until every group has five voters again.
 	Repair bool
 	// Seed draws the faults of scenarios that have random ones.
 	Seed uint64

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"errors"
+	"time"
 
 	"example.com/kestrel/internal/lab/check"
 	"example.com/kestrel/internal/lab/load"
@@ -31,6 +32,27 @@ var plannedScenarios = []Scenario{
 			change := d.begin(check.Fault{Name: "the controller of " + d.siteName(victim) + " drains"})
 			d.expect(d.step(load.Drain, d.workersOf(victim)))
 			change.end()
+		},
+	},
+	{
+		Name:    "home-moves",
+		Summary: "A home moves between regions under load, and then its controller freezes: fences still rise",
+		Victims: (*layout).firstLeader,
+		Demand:  func(s *check.Summary) error { return errors.Join(someFailover(s), noWriteFails(s)) },
+		Play: func(d *Drill) {
+			victim := d.firstLeader()
+			change := d.begin(check.Fault{Name: "home " + d.siteName(victim) + " moves"})
+			for _, region := range []int{1, 2, 0, 1} {
+				d.expect(d.moveHome(d.siteName(victim), d.regionName(region)))
+				d.sleep(time.Second)
+			}
+			change.end()
+			d.settle()
+			fault := d.begin(check.Fault{Name: "its controller freezes", Silenced: victim})
+			d.pauseControllers(victim)
+			fault.awaitFailover()
+			d.resumeControllers(victim)
+			fault.end()
 		},
 	},
 	{

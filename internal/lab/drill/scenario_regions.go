@@ -17,7 +17,7 @@ var regionScenarios = []Scenario{
 			restore := d.darken(0)
 			fault.awaitFailover()
 			if d.Repair {
-				fault.awaitRepair(0)
+				fault.awaitRepair()
 			}
 			restore()
 			fault.end()

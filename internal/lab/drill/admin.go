@@ -1,0 +1,78 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/limits"
+)
+
+const (
+	repairTimeout = 3 * time.Minute
+	repairPoll    = time.Second
+	fullStrength  = 5
+)
+
+// administer makes one call to the admin API of the last site, which no scenario harms.
+func (d *Drill) administer(call func(context.Context, kestrelv1.AdminClient) error) error {
+	options := []client.Option{client.WithTLS(d.cluster.TLS)}
+	if !d.Loopback {
+		options = append(options, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			return d.network.DialContext(ctx, "tcp", addr)
+		}))
+	}
+	operator, err := client.Dial([]string{d.fleet[len(d.fleet)-1].Addr}, options...)
+	if err != nil {
+		return err
+	}
+	defer operator.Close()
+	ctx, cancel := context.WithTimeout(d.ctx, limits.RequestTimeout)
+	defer cancel()
+	return call(ctx, kestrelv1.NewAdminClient(operator.Conn()))
+}
+
+// awaitRepair lets the fault last until every group has five voters that are heard and current.
+func (o outage) awaitRepair() {
+	o.Progress("waiting for five voters in every group")
+	for {
+		err := o.administer(func(ctx context.Context, admin kestrelv1.AdminClient) error {
+			status, err := admin.Status(ctx, &kestrelv1.StatusRequest{})
+			if len(status.GetGroups()) == 0 {
+				return errors.Join(errors.New("no status"), err)
+			}
+			if i := slices.IndexFunc(status.Groups, weakened); i >= 0 {
+				return fmt.Errorf("%v", status.Groups[i])
+			}
+			return nil
+		})
+		if err == nil {
+			o.result.FiveVotersSeconds = o.age().Round(100 * time.Millisecond).Seconds()
+			return
+		}
+		if o.age() > repairTimeout || !o.sleep(repairPoll) {
+			o.expect(fmt.Errorf("no repair within %v: %w", repairTimeout, err))
+			return
+		}
+	}
+}
+
+func weakened(group *kestrelv1.GroupStatus) bool {
+	return group.Leader == "" || len(group.Voters) != fullStrength || len(group.Absent) > 0
+}
+
+func (d *Drill) moveHome(home, to string) error {
+	return d.administer(func(ctx context.Context, admin kestrelv1.AdminClient) error {
+		moved, err := admin.MoveHome(ctx, &kestrelv1.MoveHomeRequest{Home: home, To: to})
+		if err != nil {
+			return fmt.Errorf("move home %s to %s: %w", home, to, err)
+		}
+		d.Progress("home %s moved from %s to %s", home, moved.From, moved.To)
+		return nil
+	})
+}
