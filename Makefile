@@ -1,10 +1,14 @@
 MODULE := example.com/kestrel
 PROTOS := $(shell find proto -name '*.proto' | sort)
 
-.PHONY: build generate
+.PHONY: build generate release
 
 build:
 	CGO_ENABLED=0 go build -o bin/kestrel ./cmd/kestrel
+
+# Static archives and Debian packages, in dist/.
+release:
+	packaging/release.sh
 
 # Needs protoc; the plugins are tools of the Go module.
 generate:

@@ -38,11 +38,19 @@ func Main(args []string) int {
 	root := &cobra.Command{
 		Use:           "kestrel",
 		Short:         "Fenced record ownership and host search for edge fleets",
+		Version:       version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
 	for _, command := range commands {
 		root.AddCommand(command())
+	}
+	for _, family := range root.Commands() {
+		// Cobra would answer a mistyped subcommand with help and success.
+		if !family.Runnable() {
+			family.Args = cobra.NoArgs
+			family.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+		}
 	}
 	// Cobra reports a wrong command, flag or argument count before this hook runs.
 	parsed := false

@@ -113,7 +113,7 @@ func checkAddr(addr string) error {
 	}
 	ip, err := netip.ParseAddr(host)
 	if ip.IsUnspecified() || err != nil && !hostPattern.MatchString(host) {
-		return errors.New("the host must be a name or IP address at which others reach the site")
+		return errors.New("the host must be a name or IP address, without a port, at which others reach the site")
 	}
 	return nil
 }

@@ -85,8 +85,8 @@ func (k *key) nonceFor(fromDialler bool, counter uint64) []byte {
 // seal builds a packet in buffer.
 func (k *key) seal(buffer *[maxPacket]byte, sender string, m message) []byte {
 	k.sent++
-	header := append(buffer[:0], packetVersion, byte(m.kind))
-	header = binary.BigEndian.AppendUint64(header, k.id)
+	buffer[0], buffer[1] = packetVersion, byte(m.kind)
+	header := binary.BigEndian.AppendUint64(buffer[:2], k.id)
 	header = binary.BigEndian.AppendUint64(header, k.sent)
 	header = append(append(header, byte(len(sender))), sender...)
 	sealed := k.aead.Seal(header[len(header):], k.nonceFor(k.dialled, k.sent), m.payload, header)

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"testing"
@@ -65,7 +66,7 @@ func FuzzFrames(f *testing.F) {
 		for rest := data; ; {
 			m, err := frames.next()
 			if err != nil {
-				require.Equal(t, len(rest) == 0, err == io.EOF) //nolint:errorlint // Only a bare EOF is a clean end.
+				require.Equal(t, len(rest) == 0, errors.Is(err, io.EOF))
 				return
 			}
 			end := frameHeaderLen + int(binary.BigEndian.Uint32(rest))

@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/internal/auth"
+	"example.com/kestrel/internal/pki"
+	"example.com/kestrel/internal/provision"
+)
+
+func init() { commands = append(commands, certCommand) }
+
+func certCommand() *cobra.Command {
+	command := &cobra.Command{Use: "cert", Short: "Issue, list and revoke certificates"}
+	command.AddCommand(certIssueCommand(), certListCommand(), certRevokeCommand())
+	return command
+}
+
+func certIssueCommand() *cobra.Command {
+	var (
+		dir      provision.Dir
+		id       auth.Identity
+		out      string
+		hosts    []string
+		lifetime time.Duration
+	)
+	command := &cobra.Command{
+		Use:   "issue ROLE/NAME",
+		Short: "Issue or rotate the certificate of a node, controller, agent or operator",
+		Example: `  kestrel cert issue controller/billing --prefix nyc/ --prefix bos/ --out billing
+  kestrel cert issue agent/host-17 --out host-17
+  kestrel cert issue node/nyc`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			role, name, _ := strings.Cut(args[0], "/")
+			id.Role, id.Name = auth.Role(role), name
+			if err := id.Validate(); err != nil {
+				return usagef("%q: %w", args[0], err)
+			}
+			switch {
+			case lifetime <= 0:
+				return usagef("--lifetime must be positive")
+			case id.Role != auth.RoleNode && (out == "" || len(hosts) > 0):
+				return usagef("the certificate of a client needs --out and takes no --host")
+			case out == "":
+				out = dir.Site(id.Name)
+			}
+			if err := checkReplaceable(out, id); err != nil {
+				return err
+			}
+			cert, err := dir.Issue(out, id, hosts, lifetime)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Issued %s to %s in %s, until %s.\n",
+				pki.Serial(cert), id, out, cert.NotAfter.Format(time.RFC3339))
+			return nil
+		},
+	}
+	fleetDirFlag(command, &dir)
+	flags := command.Flags()
+	flags.StringVar(&out, "out", "", "the `directory` for the identity; for a node, its site's by default")
+	flags.StringArrayVar(&id.Prefixes, "prefix", nil, "a key prefix that the controller may use; repeat it for more")
+	flags.StringArrayVar(&hosts, "host", nil, "a further name or address at which clients reach the node")
+	flags.DurationVar(&lifetime, "lifetime", pki.DefaultLifetime, "how long the certificate lasts")
+	return command
+}
+
+// checkReplaceable allows a rotation, but not the loss of somebody else's key.
+func checkReplaceable(dir string, id auth.Identity) error {
+	path := filepath.Join(dir, pki.CertFile)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	certs, err := pki.ReadCertificates(path)
+	if err != nil {
+		return err
+	}
+	if present, _ := pki.IdentityOf(certs[0]); present.String() != id.String() {
+		return usagef("%s holds the key of another identity: choose another --out", dir)
+	}
+	return nil
+}
+
+func certListCommand() *cobra.Command {
+	var dir provision.Dir
+	command := &cobra.Command{
+		Use:   "list",
+		Short: "List the certificates issued, the first to expire first",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			authority, err := pki.OpenAuthority(dir.Authority())
+			if err != nil {
+				return err
+			}
+			issued, err := authority.List()
+			if err != nil {
+				return err
+			}
+			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+			fmt.Fprintln(table, "SERIAL\tIDENTITY\tEXPIRES\tREVOKED\tPREFIXES")
+			for _, cert := range issued {
+				id, _ := pki.IdentityOf(cert.Certificate)
+				fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%q\n",
+					pki.Serial(cert.Certificate), id, cert.NotAfter.Format(time.DateOnly), cert.Revoked, id.Prefixes)
+			}
+			return table.Flush()
+		},
+	}
+	fleetDirFlag(command, &dir)
+	return command
+}
+
+func certRevokeCommand() *cobra.Command {
+	var dir provision.Dir
+	command := &cobra.Command{
+		Use:   "revoke SERIAL|ROLE/NAME",
+		Short: "Revoke one certificate, or all that an identity has been issued",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			revoked, err := dir.Revoke(args[0])
+			if errors.Is(err, provision.ErrNoMatch) {
+				return codedError{exitNotFound, err}
+			} else if err != nil {
+				return err
+			}
+			for _, cert := range revoked {
+				fmt.Fprintf(command.OutOrStdout(), "Revoked %s.\n", pki.Serial(cert))
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Copy %s to every site: a node enforces it within seconds, and not before.\n",
+				pki.FilesIn(dir.Authority()).Revoked)
+			return nil
+		},
+	}
+	fleetDirFlag(command, &dir)
+	return command
+}

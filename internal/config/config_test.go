@@ -1,0 +1,53 @@
+package config
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const sample = `cluster_id: abc
+site: nyc
+topology: topology.yaml
+data_dir: /var/lib/kestrel/nyc
+log_level: warn
+tls: {ca: ca.crt, cert: tls.crt, key: tls.key, revoked: ca.crl}
+`
+
+func load(t *testing.T, text string) (*Config, string, error) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "node.yaml")
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	c, err := Load(path)
+	return c, dir, err
+}
+
+func TestLoad(t *testing.T) {
+	c, dir, err := load(t, "\ufeff"+strings.ReplaceAll(sample, "\n", "\r\n\r\n"))
+	require.NoError(t, err)
+	require.Equal(t, filepath.Join(dir, "tls.key"), c.TLS.Key)
+	require.Equal(t, "/var/lib/kestrel/nyc", c.DataDir)
+	require.Equal(t, filepath.Join(MarkRoot("abc"), "nyc"), c.MarkDir)
+	require.Equal(t, slog.LevelWarn, c.LogLevel)
+	require.Zero(t, c.Lab, "the default is the safe one")
+}
+
+func TestErrorsNameTheCause(t *testing.T) {
+	for _, c := range [][3]string{
+		{"site: nyc", "", "site: name is missing"},
+		{"site: nyc", "site: ../nyc", "must start with a letter"},
+		{"key: tls.key, ", "", "tls.key is missing"},
+		{"log_level", "loglevel", `line 5: unknown setting "loglevel"`},
+		{"warn", "loud", `"loud"`},
+		{"log_level: warn", "version: 2", "this release reads version 1"},
+		{"log_level: warn", "listen: {addr: 7400}", "listen: address 7400: missing port"},
+		{"log_level: warn", "mark_dir: /var/lib/kestrel/nyc/marks", "mark_dir is inside data_dir"},
+	} {
+		_, _, err := load(t, strings.Replace(sample, c[0], c[1], 1))
+		require.ErrorContains(t, err, c[2])
+	}
+}

@@ -1,0 +1,24 @@
+package datadir
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFormatTakesOnlyAnEmptyIdleDirectory(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "data")
+	held, err := Lock(dir)
+	require.NoError(t, err)
+	require.ErrorContains(t, Format(dir), "in use")
+	require.NoError(t, held.Close())
+	require.NoFileExists(t, filepath.Join(dir, Genesis), "running a node formats nothing")
+
+	require.NoError(t, os.Mkdir(filepath.Join(dir, "lost+found"), 0o700))
+	require.NoError(t, Format(dir))
+	require.NoError(t, os.Rename(filepath.Join(dir, Genesis), filepath.Join(dir, "store")))
+	require.ErrorContains(t, Format(dir), "not empty")
+	require.NoFileExists(t, filepath.Join(dir, Genesis))
+}
