@@ -169,10 +169,3 @@ func (c *Client) sharedRead(ctx context.Context, id group.ID) error {
 		return done.Err
 	}
 }
-
-// ResolveGroup implements route.Resolver. It asks no parent, which a lost region would stampede:
-// a wish is in the parent's map before any voter changes, and gossip brings it.
-func (c *Client) ResolveGroup(context.Context, group.ID) error {
-	c.Route()
-	return nil
-}

@@ -19,6 +19,9 @@ const (
 	resendBulkAfter = 10 * time.Second
 	// nudgeAfter is how long a live replica may take over news that is known to exist.
 	nudgeAfter = 300 * time.Millisecond
+	// farWait is the longest that a query is parked at a replica other than the nearest, so that
+	// its successor soon returns there.
+	farWait = 3 * time.Second
 	// busyFor is how long an overloaded group is tried before the request is refused.
 	busyFor = time.Second
 )
@@ -152,7 +155,10 @@ func (c *Caller) dispatch(k *call, now time.Time) bool {
 	if v == nil {
 		return false
 	}
-	c.recheck(g, now)
+	c.recheck(k, v, now)
+	if k.request.Stale && v.roundTrip > g.voters[0].roundTrip {
+		k.request.WaitMs = min(k.request.WaitMs, uint32(farWait.Milliseconds()))
+	}
 	a := &attempt{id: c.newID(), call: k, voter: v}
 	k.request.Id = a.id
 	if !c.send(g, v.site, v.via, k.lane, k.request) {

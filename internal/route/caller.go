@@ -160,15 +160,3 @@ func (c *Caller) receive(site, via string, reply *wire.Reply, now time.Time) {
 	}
 	c.flush(g, now)
 }
-
-// lookUp runs a resolver's call apart from the lock.
-func (c *Caller) lookUp(resolve func(context.Context, Resolver)) {
-	if c.closed {
-		return
-	}
-	c.lookups.Go(func() {
-		ctx, cancel := context.WithTimeout(c.ctx, resolveTimeout)
-		defer cancel()
-		resolve(ctx, c.config.Table.currentResolver())
-	})
-}

@@ -58,8 +58,7 @@ func (c *Caller) flush(g *groupState, now time.Time) {
 		if !g.fresh(now) {
 			// Operations need a recent log index. The ping that brings one also finds the leader,
 			// so that nothing ambiguous is sent to a cell that has none.
-			c.refreshVoters(g)
-			c.probe(g, !slices.ContainsFunc(g.voters, func(v *voter) bool { return v.usable(now) }), now)
+			c.hail(g, now)
 			return
 		}
 		if g.commands >= windowCommands || g.bytes >= windowBytes {

@@ -19,6 +19,9 @@ const (
 	maxResolving = 256
 )
 
+// resolveTimeout is how long the directory is waited for.
+const resolveTimeout = 5 * time.Second
+
 // Operation is a change to a cell. It applies at most once, however often it is sent.
 type Operation struct {
 	// Body gets its Since from the caller, and an ID if it has none.
@@ -165,7 +168,9 @@ func (c *Caller) resolve(op *Operation, known bool) {
 		return
 	}
 	home := op.Home
-	c.lookUp(func(ctx context.Context, _ Resolver) {
+	c.lookups.Go(func() {
+		ctx, cancel := context.WithTimeout(c.ctx, resolveTimeout)
+		defer cancel()
 		err := c.resolveHome(ctx, home, known)
 		c.mu.Lock()
 		defer c.unlock()

@@ -14,15 +14,6 @@ type Resolver interface {
 	// ResolveHome is called for a home that is missing from the table or from the cell that the
 	// table names. Its error wraps ErrUnknownHome if the directory says that there is none.
 	ResolveHome(ctx context.Context, home string) error
-	// ResolveGroup is called when none of a group's known voters has been of use for a while.
-	ResolveGroup(ctx context.Context, id group.ID) error
-}
-
-// Membership is the voters of a group, in rank order, as of a log index.
-type Membership struct {
-	Group  group.ID
-	Voters []string
-	Index  uint64
 }
 
 type placement struct {
@@ -43,26 +34,18 @@ type Table struct {
 	homes    map[string]placement
 	groups   map[group.ID]members
 	resolver Resolver
-	changed  func()
 }
 
 // NewTable returns an empty table.
 func NewTable() *Table {
-	return &Table{homes: map[string]placement{}, groups: map[group.ID]members{}, changed: func() {}}
+	return &Table{homes: map[string]placement{}, groups: map[group.ID]members{}}
 }
 
-// SetResolver sets who is asked about homes and groups that the table cannot find.
+// SetResolver sets who is asked about homes that the table cannot find.
 func (t *Table) SetResolver(resolver Resolver) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.resolver = resolver
-}
-
-// OnLearn sets a function, which must not block or use a Caller, to call when Learned has changed.
-func (t *Table) OnLearn(changed func()) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.changed = changed
 }
 
 // SetHome records where a home is, unless a place with a higher epoch is known.
@@ -72,13 +55,6 @@ func (t *Table) SetHome(home string, cell group.ID, epoch uint64) {
 	if epoch >= t.homes[home].epoch {
 		t.homes[home] = placement{cell, epoch}
 	}
-}
-
-// ForgetHome removes a home that no longer exists.
-func (t *Table) ForgetHome(home string) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	delete(t.homes, home)
 }
 
 // Home returns the cell that stores a home.
@@ -116,14 +92,9 @@ func (t *Table) Voters(id group.ID) (sites []string, index uint64) {
 // Learn records a membership unless a later one is known. Founding voters have index zero.
 func (t *Table) Learn(id group.ID, sites []string, index uint64) {
 	t.mu.Lock()
-	known, changed := t.groups[id], t.changed
-	news := len(sites) > 0 && index >= known.index && (index > known.index || !slices.Equal(sites, known.voters))
-	if news {
+	defer t.mu.Unlock()
+	if known := t.groups[id]; len(sites) > 0 && index >= known.index {
 		t.groups[id] = members{slices.Clone(sites), index, known.suggested}
-	}
-	t.mu.Unlock()
-	if news && index > 0 {
-		changed()
 	}
 }
 
@@ -138,13 +109,6 @@ func (t *Table) Suggest(id group.ID, sites []string) {
 	}
 }
 
-// Forget removes a retired group.
-func (t *Table) Forget(id group.ID) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	delete(t.groups, id)
-}
-
 // Cells returns every known cell, in order.
 func (t *Table) Cells() []group.ID {
 	t.mu.RLock()
@@ -157,19 +121,6 @@ func (t *Table) Cells() []group.ID {
 	}
 	slices.Sort(cells)
 	return cells
-}
-
-// Learned returns the memberships that groups have told of, which are worth keeping on disk.
-func (t *Table) Learned() []Membership {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	var learned []Membership
-	for id, known := range t.groups {
-		if known.index > 0 {
-			learned = append(learned, Membership{id, known.voters, known.index})
-		}
-	}
-	return learned
 }
 
 func (t *Table) members(id group.ID) members {
@@ -196,5 +147,3 @@ func (r tableOnly) ResolveHome(_ context.Context, home string) error {
 	}
 	return nil
 }
-
-func (tableOnly) ResolveGroup(context.Context, group.ID) error { return nil }

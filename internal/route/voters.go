@@ -1,7 +1,6 @@
 package route
 
 import (
-	"context"
 	"hash/maphash"
 	"slices"
 	"time"
@@ -23,9 +22,6 @@ const (
 	restTime = 50 * time.Millisecond
 	// freshFor is how long a reply's leader and applied index are relied on without asking again.
 	freshFor = 5 * time.Second
-	// resolveAfter is how long a group is useless before the directory is asked for its voters.
-	resolveAfter   = 3 * time.Second
-	resolveTimeout = 5 * time.Second
 )
 
 // tieSeed spreads the nodes of a region over voters that are equally near.
@@ -66,7 +62,7 @@ type groupState struct {
 	applied uint64
 	ledAt   time.Time
 
-	troubleSince, probedAt, resolvedAt time.Time
+	troubleSince, probedAt, hailedAt time.Time
 	// calls is oldest first, which keeps pipelined writes in order when they are sent again.
 	calls []*call
 	outbox
@@ -193,11 +189,6 @@ func (c *Caller) probe(g *groupState, stuck bool, now time.Time) {
 	for _, v := range g.voters {
 		c.ping(g, v, stuck, now)
 	}
-	if stuck && now.Sub(g.resolvedAt) > resolveAfter && (len(g.voters) == 0 || now.Sub(g.troubleSince) > resolveAfter) {
-		g.resolvedAt = now
-		// A failure changes nothing: the voters already known are still being tried.
-		c.lookUp(func(ctx context.Context, r Resolver) { _ = r.ResolveGroup(ctx, g.id) })
-	}
 }
 
 // ping asks one voter for a sign of life. With detour, a silent one is also asked through a neighbour.
@@ -223,10 +214,36 @@ func (c *Caller) ping(g *groupState, v *voter, detour bool, now time.Time) {
 	}
 }
 
-// recheck pings a leader that is being avoided, or traffic would never return to it.
-func (c *Caller) recheck(g *groupState, now time.Time) {
-	leader := g.voter(g.leader)
-	if leader != nil && (!leader.usable(now) || leader.via != "") && now.Sub(leader.probedAt) >= maxProbePeriod {
-		c.ping(g, leader, false, now)
+// recheck pings the voters that a call would rather have had than the chosen one, or traffic
+// would never return to them.
+func (c *Caller) recheck(k *call, chosen *voter, now time.Time) {
+	for _, v := range k.group.voters {
+		better := v.site == k.group.leader
+		if k.request.Stale {
+			better = v.roundTrip < chosen.roundTrip
+		}
+		if better && (!v.usable(now) || v.via != "") && now.Sub(v.probedAt) >= maxProbePeriod {
+			c.ping(k.group, v, false, now)
+		}
+	}
+}
+
+// hail asks for a group's leader and log index: first the nearest voter, and then all of them.
+func (c *Caller) hail(g *groupState, now time.Time) {
+	c.refreshVoters(g)
+	nearest := slices.IndexFunc(g.voters, func(v *voter) bool { return v.usable(now) })
+	if nearest < 0 {
+		c.probe(g, true, now)
+		return
+	}
+	v := g.voters[nearest]
+	if now.Sub(g.hailedAt) > freshFor && now.Sub(g.probedAt) > maxProbePeriod {
+		g.hailedAt = now
+		c.ping(g, v, false, now)
+	}
+	if v.probedAt.Equal(g.hailedAt) && !v.askedAt.IsZero() {
+		c.wake(v.silentAt(), now)
+	} else {
+		c.probe(g, false, now)
 	}
 }

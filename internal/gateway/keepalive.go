@@ -1,0 +1,137 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+)
+
+var errReplaced = noSession("the session was opened again, closed, or given a newer stream")
+
+// Renew implements kestrelv1.OwnershipServer.
+func (g *Server) Renew(ctx context.Context, request *kestrelv1.RenewRequest) (*kestrelv1.RenewResponse, error) {
+	s, err := g.session(newCaller(ctx, request.Session))
+	if err != nil {
+		return nil, err
+	}
+	if err := s.renew(request.Sequence); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.status(true), nil
+}
+
+// KeepAlive implements kestrelv1.OwnershipServer.
+func (g *Server) KeepAlive(stream kestrelv1.Ownership_KeepAliveServer) error {
+	request, err := stream.Recv()
+	if err != nil {
+		return endOfInput(err)
+	}
+	s, err := g.session(newCaller(stream.Context(), request.Session))
+	if err != nil {
+		return err
+	}
+	g.busy.Add(1)
+	defer g.busy.Add(-1)
+
+	wake := newSignal()
+	s.mu.Lock()
+	s.keepAlive.notify()
+	s.keepAlive = wake
+	s.mu.Unlock()
+
+	// quiet holds a token while nothing has been sent since the last renewal. Answering the next
+	// one regardless lets the client tell a hung node from a silent cell.
+	quiet, ended := newSignal(), make(chan error, 1)
+	go func() {
+		var err error
+		for err == nil {
+			if err = s.renew(request.Sequence); err != nil {
+				break
+			}
+			if len(quiet) > 0 {
+				wake.notify()
+			}
+			quiet.notify()
+			request, err = stream.Recv()
+		}
+		ended <- endOfInput(err)
+	}()
+
+	for everything := true; ; everything = false {
+		select {
+		case <-quiet:
+		default:
+		}
+		s.mu.Lock()
+		if s.closed || s.keepAlive != wake {
+			s.mu.Unlock()
+			return errReplaced
+		}
+		response := s.status(everything)
+		s.mu.Unlock()
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+		select {
+		case <-wake:
+		case err := <-ended:
+			return err
+		}
+	}
+}
+
+func endOfInput(err error) error {
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// renew passes on a renewal, and does the session's upkeep.
+func (s *session) renew(sequence uint64) error {
+	if sequence == 0 {
+		return invalidf("a renewal's sequence starts at 1")
+	}
+	s.server.config.Renewals.Renew(s.who.session, sequence)
+	s.mu.Lock()
+	defer s.unlock()
+	if s.closed {
+		return errNotOpen
+	}
+	now := time.Now()
+	if !s.live(now) {
+		s.server.changed.notify()
+	}
+	s.renewedAt = now
+	for _, l := range s.links {
+		s.read(l)
+	}
+	for home, m := range s.moves {
+		s.pursue(home, m)
+	}
+	s.adjustOffers(now)
+	return nil
+}
+
+// status is what the client has yet to be told, or everything.
+func (s *session) status(everything bool) *kestrelv1.RenewResponse {
+	s.standing = s.standbyStatus()
+	response := &kestrelv1.RenewResponse{StandbyCells: s.standing.cells, StandingBy: s.standing.complete}
+	for _, l := range s.links {
+		if l.attachment != 0 && (l.news || everything) {
+			response.Confirmations = append(response.Confirmations, &kestrelv1.Confirmation{
+				Cell: uint64(l.cell), Attachment: l.attachment, Sequence: l.sequence, Barrier: l.barrier, Ended: !l.attached(),
+			})
+		}
+		l.news = false
+	}
+	if s.server.leaving.Err() != nil {
+		response.MoveTo = s.server.alternatives()
+	}
+	return response
+}

@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	operations *prometheus.CounterVec
+	durations  *prometheus.HistogramVec
+	grants     prometheus.Counter
+	expiries   prometheus.Counter
+}
+
+func newMetrics(registry prometheus.Registerer, sessions func() int) *metrics {
+	factory := promauto.With(registry)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "kestrel_sessions", Help: "Sessions open on this node.",
+	}, func() float64 { return float64(sessions()) })
+	return &metrics{
+		operations: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "kestrel_operations_total", Help: "Operations of this node's clients, by kind and outcome.",
+		}, []string{"kind", "outcome"}),
+		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "kestrel_operation_duration_seconds", Help: "Time from an operation's arrival to its answer.",
+			Buckets: prometheus.ExponentialBuckets(0.002, 2, 14),
+		}, []string{"kind"}),
+		grants: factory.NewCounter(prometheus.CounterOpts{
+			Name: "kestrel_grants_pushed_total", Help: "Grants pushed to this node's sessions.",
+		}),
+		expiries: factory.NewCounter(prometheus.CounterOpts{
+			Name: "kestrel_attachments_lost_total", Help: "Times that a cell ended a session of this node unasked.",
+		}),
+	}
+}
+
+func (m *metrics) observe(kind string, started time.Time, err error) {
+	outcome := "ok"
+	if err != nil {
+		outcome = strings.ToLower(asFailure(err).detail.Reason.String())
+	}
+	m.operations.WithLabelValues(kind, outcome).Inc()
+	m.durations.WithLabelValues(kind).Observe(time.Since(started).Seconds())
+}

@@ -1,0 +1,149 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/route"
+)
+
+const (
+	// streamBudget bounds what one stream has in progress, from when an operation is read until its
+	// result is sent. At the bound the stream is not read, which slows the client down.
+	streamBudget = 32 << 20
+	// An operation costs its size and an allowance for its bookkeeping, or for the value it returns.
+	operationCost = 1 << 10
+	valueCost     = 64 << 10
+	// responseBytes is about the most that one message holds, well within gRPC's default limit.
+	responseBytes = 1 << 20
+)
+
+type costedResult struct {
+	*kestrelv1.OperationResult
+	cost int
+}
+
+// pipeline is the operations in progress on one Operate stream.
+type pipeline struct {
+	ready, room signal
+
+	mu      sync.Mutex
+	spent   int
+	results []costedResult
+	// ended is set, to what the call should return, once no more operations will come.
+	ended *error
+}
+
+// Operate implements kestrelv1.OwnershipServer.
+func (g *Server) Operate(stream kestrelv1.Ownership_OperateServer) error {
+	p := &pipeline{ready: newSignal(), room: newSignal()}
+	go func() {
+		err := endOfInput(g.receive(stream, p))
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.ended = &err
+		p.ready.notify()
+	}()
+	for {
+		select {
+		case <-p.ready:
+		case <-stream.Context().Done():
+			return stream.Context().Err()
+		}
+		p.mu.Lock()
+		results := p.results
+		p.results = nil
+		p.mu.Unlock()
+		freed, err := sendResults(stream, results)
+		if err != nil {
+			return err
+		}
+		p.mu.Lock()
+		p.spent -= freed
+		ended, idle := p.ended, p.spent == 0
+		p.mu.Unlock()
+		p.room.notify()
+		if ended != nil && idle {
+			return *ended
+		}
+	}
+}
+
+func sendResults(stream kestrelv1.Ownership_OperateServer, results []costedResult) (freed int, err error) {
+	response, size := &kestrelv1.OperateResponse{}, 0
+	for i, result := range results {
+		response.Results = append(response.Results, result.OperationResult)
+		freed += result.cost
+		if size += result.SizeVT(); size >= responseBytes || i == len(results)-1 {
+			if err := stream.Send(response); err != nil {
+				return 0, err
+			}
+			response, size = &kestrelv1.OperateResponse{}, 0
+		}
+	}
+	return freed, nil
+}
+
+// receive starts operations as they come, until the stream ends.
+func (g *Server) receive(stream kestrelv1.Ownership_OperateServer, p *pipeline) error {
+	who := newCaller(stream.Context(), "")
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if request.Session != "" && request.Session != who.token {
+			who = newCaller(stream.Context(), request.Session)
+		}
+		now := time.Now()
+		batch := make([]*route.Operation, 0, len(request.Operations))
+		flush := func() {
+			g.config.Caller.Submit(batch...)
+			batch = batch[:0]
+		}
+		for _, op := range request.Operations {
+			cost := operationCost + op.SizeVT()
+			if op.GetGet() != nil || op.GetAcquire() != nil {
+				cost += valueCost
+			}
+			if err := p.reserve(stream.Context(), cost, flush); err != nil {
+				return err
+			}
+			deadline := answerBy(now, time.Duration(op.TimeoutMs)*time.Millisecond)
+			if routed := g.begin(who, op, deadline, func(result *kestrelv1.OperationResult) { p.finish(result, cost) }); routed != nil {
+				batch = append(batch, routed)
+			}
+		}
+		flush()
+	}
+}
+
+// reserve takes room in the budget. Before it waits for any, it calls flush.
+func (p *pipeline) reserve(ctx context.Context, cost int, flush func()) error {
+	for {
+		p.mu.Lock()
+		fits := p.spent < streamBudget
+		if fits {
+			p.spent += cost
+		}
+		p.mu.Unlock()
+		if fits {
+			return nil
+		}
+		flush()
+		select {
+		case <-p.room:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (p *pipeline) finish(result *kestrelv1.OperationResult, cost int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.results = append(p.results, costedResult{result, cost})
+	p.ready.notify()
+}
