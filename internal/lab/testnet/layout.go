@@ -17,7 +17,7 @@ const sitesPerOctet = 250
 // Matrix holds the round trip between every two regions. Each direction takes half of it.
 type Matrix [][]time.Duration
 
-var referenceMs = [5][5]time.Duration{
+var referenceMs = [5][5]int{
 	{0, 80, 100, 170, 250},
 	{80, 0, 90, 130, 210},
 	{100, 90, 0, 120, 180},
@@ -30,7 +30,7 @@ var referenceMs = [5][5]time.Duration{
 func Reference(regions int) Matrix {
 	const size, neighbourMs = len(referenceMs), 80
 	return newMatrix(regions, func(from, to int) time.Duration {
-		return max(referenceMs[from%size][to%size], neighbourMs) * time.Millisecond
+		return time.Duration(max(referenceMs[from%size][to%size], neighbourMs)) * time.Millisecond
 	})
 }
 
