@@ -24,3 +24,19 @@ type Machine interface {
 	// Save writes to the table whatever Apply has put off. It runs before each checkpoint.
 	Save()
 }
+
+// Topical is a Machine that can say which waiting queries a command concerns, so that the others
+// are not asked again.
+type Topical interface {
+	Topic(query []byte) string
+	// Changed returns the topics with news since the last call.
+	Changed() []string
+}
+
+// Leased is a Machine whose replicas vouch for sessions outside the log.
+type Leased interface {
+	// IsBarrier reports whether a replica that holds the command unapplied must vouch for nobody.
+	IsBarrier(command []byte) bool
+	// VotersChanged is called, in log order, for each entry that changes who votes.
+	VotersChanged(index uint64)
+}

@@ -1,0 +1,22 @@
+// Package replica is one member of a Raft group, as a pure state machine: the caller passes in
+// messages, time and disk completions, and supplies the network, the disk and the randomness.
+//
+// # Guarantees
+//
+// A command is answered only once a majority has synced it, and a query that is not marked stale
+// is linearizable. Neither depends on a clock. Both hold through crashes, pauses, lost or reordered
+// messages, and disks that come back empty or old, as long as no more than a minority of the
+// voters is absent or has such a disk at once.
+//
+// # Coming back
+//
+// A replica whose disk is not proven current takes a new identity, which no membership names, so
+// to Raft its former self has crashed for good. The leader adds it as a learner and swaps it in.
+// When too few replicas have proof to elect a leader, they hold a ballot instead (see ballot.go).
+//
+// # What is saved
+//
+// The log and the identity are synced before any message that depends on them. The state machine
+// reaches the disk later, in checkpoints, which lets it write a hot key once for many changes; a
+// restart replays the log from the last checkpoint.
+package replica

@@ -1,0 +1,176 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// A leader that has not been heard to have a majority for this long is replaced.
+	suspectAfter = 1100 * time.Millisecond
+	// Voters entertain a candidate a little sooner, since they did not all hear the last pulse at once.
+	heedFor = suspectAfter - 400*time.Millisecond
+	// Votes are datagrams, so a candidate repeats its requests.
+	voteRetry = 100 * time.Millisecond
+	// A leader that has committed nothing of its log for this long gives way.
+	stuckAfter = 5 * time.Second
+)
+
+// election replaces Raft's random timeouts. Every voter knows from the pulses which live voter
+// has the best log and rank, so one stands at once and the others only if it fails.
+type election struct {
+	// ledAt is when a leader with a majority was last heard, and leaderSite which.
+	ledAt      time.Duration
+	leaderSite string
+	// lostAt is when the wait for a candidate's turn began.
+	lostAt time.Duration
+	termAt time.Duration
+	// An attempt runs until endsAt, and repeats its requests at retryAt.
+	endsAt, retryAt time.Duration
+	requests        []*raftpb.Message
+	warmed          bool
+}
+
+func (e *election) heardLeader(now time.Duration, site string) {
+	e.ledAt, e.lostAt, e.leaderSite = now, now+suspectAfter, site
+	e.endsAt, e.warmed = 0, false
+}
+
+// Leading reports whether the replica is the leader and is in touch with a majority.
+func (r *Replica) Leading() bool {
+	if r.role != raft.StateLeader || r.stalled() || r.now-r.steering.progressAt > stuckAfter {
+		return false
+	}
+	// Followers that voted a moment ago may not have pulsed yet.
+	return r.now-r.steering.ledSince < heardFor || r.inTouch()
+}
+
+// led reports whether the replica leads, or has just heard a leader that has a majority.
+func (r *Replica) led() bool { return r.Leading() || r.now-r.election.ledAt < heardFor }
+
+// heedsLeader reports whether a candidate should be ignored, so that one with a bad link cannot
+// unseat a working leader.
+func (r *Replica) heedsLeader() bool { return r.Leading() || r.now-r.election.ledAt < heedFor }
+
+// Leader is the site of the leader if one is heard, or else empty.
+func (r *Replica) Leader() string {
+	switch {
+	case r.Leading():
+		return r.Site
+	case r.role != raft.StateLeader && r.now-r.election.ledAt < suspectAfter:
+		return r.election.leaderSite
+	}
+	return ""
+}
+
+func (r *Replica) onNewTerm() {
+	e := &r.election
+	e.termAt = r.now
+	if r.node.BasicStatus().RaftState == raft.StateFollower {
+		// Someone else is standing; give it time to win.
+		e.ledAt, e.endsAt, e.lostAt = longAgo, 0, r.now+r.attemptTime()
+	}
+	for _, p := range r.peers {
+		p.pledged = 0
+	}
+}
+
+func (r *Replica) onRole(role raft.StateType, leader uint64) {
+	if role == raft.StateLeader && r.role != raft.StateLeader {
+		r.steering = steering{ledSince: r.now, progressAt: r.now, countedSince: r.now}
+		r.election.endsAt = 0
+		r.Logger.Info("became leader", "term", r.node.BasicStatus().GetTerm())
+		for _, p := range r.peers {
+			p.pulseDue = true
+		}
+	} else if site := r.siteOf(leader); role != raft.StateLeader && leader != r.leader && site != "" {
+		r.election.heardLeader(r.now, site)
+	}
+	r.role, r.leader = role, leader
+}
+
+// attemptTime is long enough for a pre-vote and a vote with the farthest live voter.
+func (r *Replica) attemptTime() time.Duration {
+	farthest := time.Duration(0)
+	for _, p := range r.peers {
+		if r.hears(p) {
+			farthest = max(farthest, r.distance(p.site))
+		}
+	}
+	return 3*farthest + 2*TickPeriod
+}
+
+// ahead counts the eligible peers that have a better log, or the same log and a better rank.
+func (r *Replica) ahead(eligible func(*peer) bool) int {
+	term, index := r.log.last()
+	n := 0
+	for _, p := range r.peers {
+		order := cmp.Or(cmp.Compare(p.pulse.LastTerm, term), cmp.Compare(p.pulse.LastIndex, index),
+			r.membership.rank(r.Site)-r.membership.rank(p.site), cmp.Compare(r.Site, p.site))
+		if order > 0 && r.hears(p) && eligible(p) {
+			n++
+		}
+	}
+	return n
+}
+
+// driveElection stands for leader when it is this replica's turn, and returns when to look again.
+func (r *Replica) driveElection() time.Duration {
+	e := &r.election
+	if r.role == raft.StateLeader || r.now-e.ledAt < heardFor {
+		return never
+	}
+	if !r.membership.votes(r.identity.Replica) || !r.mayVote() || !r.inTouch() {
+		return never
+	}
+	if r.now < e.endsAt {
+		return r.repeatRequests()
+	}
+	attempt := r.attemptTime()
+	if e.endsAt != 0 {
+		e.endsAt, e.lostAt = 0, r.now+time.Duration(r.Random.Int64N(int64(attempt)))
+	}
+	place := r.ahead(func(p *peer) bool {
+		return p.pulse.InTouch && r.membership.votes(p.pulse.Replica) && r.sound(p.pulse.Replica, p.site) &&
+			p.site != e.leaderSite
+	})
+	if place == 0 && !e.warmed && e.ledAt != longAgo {
+		e.warmed = true
+		r.warm()
+	}
+	if turn := e.lostAt + time.Duration(place)*attempt; r.now < turn {
+		return turn
+	}
+	e.requests, e.endsAt, e.retryAt = nil, r.now+attempt, r.now+voteRetry
+	must(r.node.Campaign())
+	return e.retryAt
+}
+
+func (r *Replica) repeatRequests() time.Duration {
+	e := &r.election
+	if r.now >= e.retryAt {
+		e.retryAt = r.now + voteRetry
+		wanted := raftpb.MsgPreVote
+		if r.role == raft.StateCandidate {
+			wanted = raftpb.MsgVote
+		}
+		for _, request := range e.requests {
+			if p := r.peer(r.siteOf(request.GetTo())); p != nil && request.GetType() == wanted {
+				p.small = append(p.small, request)
+			}
+		}
+	}
+	return e.retryAt
+}
+
+// warm opens the congestion windows to the other survivors while the old leader is only suspected.
+func (r *Replica) warm() {
+	for _, p := range r.peers {
+		if r.hears(p) && !p.pulse.Led && r.distance(p.site) > 0 {
+			r.Network.Warm(p.site)
+		}
+	}
+}

@@ -1,0 +1,245 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// logStorage is the synced tail of the log, held in memory. The disk's copy is read only at start.
+type logStorage struct {
+	*raft.MemoryStorage
+	replica *Replica
+}
+
+func (s *logStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	state, _, err := s.MemoryStorage.InitialState()
+	return state, confState(s.replica.membership.Membership), err
+}
+
+// Snapshot only announces the saved checkpoint; the follower then fetches the data in chunks.
+func (s *logStorage) Snapshot() (*raftpb.Snapshot, error) {
+	saved := s.replica.table.saved
+	if saved.Membership.Index < s.replica.membership.Index {
+		// Raft ignores a snapshot whose membership does not name its receiver.
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	return raftSnapshot(saved), nil
+}
+
+func (s *logStorage) last() (term, index uint64) {
+	index, err := s.LastIndex()
+	must(err)
+	term, err = s.Term(index)
+	must(err)
+	return term, index
+}
+
+func raftSnapshot(checkpoint *wire.Checkpoint) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		Index: new(checkpoint.Index), Term: new(checkpoint.Term), ConfState: confState(checkpoint.Membership),
+	}}
+}
+
+// pendingAppend is a write on its way to the disk, and what may happen only after it.
+type pendingAppend struct {
+	since time.Duration
+	after []func()
+}
+
+// append syncs the identity along with the write.
+func (r *Replica) append(write LogWrite, then func()) {
+	r.identity.Writes++
+	write.Identity = proto.CloneOf(r.identity)
+	pending := &pendingAppend{since: r.now}
+	r.appends = append(r.appends, pending)
+	if then != nil {
+		pending.after = append(pending.after, then)
+	}
+	r.Disk.Append(write, func() {
+		r.appends = r.appends[1:]
+		for _, then := range pending.after {
+			then()
+		}
+	})
+}
+
+// afterAppends runs then once every write so far is synced.
+func (r *Replica) afterAppends(then func()) {
+	if len(r.appends) == 0 {
+		then()
+		return
+	}
+	last := r.appends[len(r.appends)-1]
+	last.after = append(last.after, then)
+}
+
+// drain carries out what Raft asks for until it is at rest.
+func (r *Replica) drain() {
+	for r.node.HasReady() {
+		ready := r.node.Ready()
+		if ready.HardState != nil && ready.GetTerm() > r.identity.Term {
+			r.onNewTerm()
+		}
+		if ready.SoftState != nil {
+			r.onRole(ready.RaftState, ready.Lead)
+		}
+		for _, state := range ready.ReadStates {
+			r.onReadIndex(state)
+		}
+		for _, message := range ready.Messages {
+			switch message.GetType() {
+			case raftpb.MsgStorageAppend:
+				r.store(message)
+			case raftpb.MsgStorageApply:
+				for _, entry := range message.Entries {
+					r.apply(entry)
+				}
+				r.deliver(message.Responses)
+			default:
+				r.enqueue(message)
+			}
+		}
+	}
+}
+
+// store saves what a storage message holds, and then releases the messages that waited for it.
+func (r *Replica) store(message *raftpb.Message) {
+	mustSync := len(message.Entries) > 0
+	if message.Term != nil {
+		// A change of the commit index alone can wait for the next write.
+		mustSync = mustSync || message.GetTerm() != r.identity.Term || message.GetVote() != r.identity.Vote
+		r.identity.Term, r.identity.Vote, r.identity.Commit = message.GetTerm(), message.GetVote(), message.GetCommit()
+	}
+	installing := message.Snapshot != nil
+	if installing {
+		r.identity.Generation++
+		r.snapshots.fetch.installing = true
+	}
+	r.noteBarriers(message.Entries)
+	synced := func() {
+		if installing {
+			r.finishInstall()
+			r.noteBarriers(message.Entries)
+		}
+		must(r.log.Append(message.Entries))
+		r.deliver(message.Responses)
+	}
+	if mustSync || installing {
+		r.append(LogWrite{Clear: installing, Entries: message.Entries}, synced)
+	} else {
+		r.afterAppends(synced)
+	}
+}
+
+func (r *Replica) deliver(messages []*raftpb.Message) {
+	for _, message := range messages {
+		if message.GetTo() == r.identity.Replica {
+			r.step(message)
+		} else {
+			r.enqueue(message)
+		}
+	}
+}
+
+// step gives Raft a message. Its errors mean a dropped proposal or a sender that is no longer a
+// member, and both senders cope with silence.
+func (r *Replica) step(message *raftpb.Message) { _ = r.node.Step(message) }
+
+func (r *Replica) noteBarriers(entries []*raftpb.Entry) {
+	if len(entries) > 0 {
+		r.barrier = min(r.barrier, entries[0].GetIndex()-1)
+	}
+	for _, entry := range entries {
+		if entry.GetType() != raftpb.EntryNormal || decodeProposal(entry).Barrier {
+			r.barrier = entry.GetIndex()
+		}
+	}
+}
+
+// decodeProposal returns a proposal that shares the entry's bytes, which never change.
+func decodeProposal(entry *raftpb.Entry) *wire.Proposal {
+	var proposal wire.Proposal
+	must(proposal.UnmarshalVTUnsafe(entry.Data))
+	return &proposal
+}
+
+func (r *Replica) apply(entry *raftpb.Entry) {
+	if entry.GetIndex() != r.applied+1 {
+		must(fmt.Errorf("entry %d follows entry %d", entry.GetIndex(), r.applied))
+	}
+	r.applied = entry.GetIndex()
+	r.table.unsavedBytes += len(entry.Data) + entryOverheadBytes
+	r.steering.progressAt = r.now
+	if entry.GetTerm() > r.appliedTerm {
+		r.appliedTerm = entry.GetTerm()
+		r.refuseProposalsBefore(r.appliedTerm)
+	}
+	if entry.GetType() == raftpb.EntryNormal {
+		r.applyProposal(entry)
+	} else {
+		r.applyChange(entry)
+	}
+}
+
+// onRaft screens a Raft message from a peer.
+func (r *Replica) onRaft(from string, encoded []byte) {
+	message := &raftpb.Message{}
+	if proto.Unmarshal(encoded, message) != nil || raft.IsLocalMsg(message.GetType()) {
+		return
+	}
+	// A message for another identity was meant for a replica whose disk is gone.
+	if message.GetTo() != r.identity.Replica || r.snapshots.founding() {
+		return
+	}
+	sender := r.peer(from)
+	if sender == nil {
+		return
+	}
+	switch message.GetType() {
+	case raftpb.MsgPreVote:
+		if !r.mayVote() || r.heedsLeader() {
+			return
+		}
+	case raftpb.MsgVote, raftpb.MsgTimeoutNow:
+		if !r.mayVote() {
+			return
+		}
+	case raftpb.MsgAppResp:
+		if !message.GetReject() {
+			sender.ackedAt = r.now
+		}
+	case raftpb.MsgSnap:
+		r.startFetch(from, message)
+		return
+	case raftpb.MsgProp:
+		if len(message.Entries) == 0 {
+			return
+		}
+		r.steering.count(r.Geography.RegionOf(from), len(message.Entries))
+		sender.waitsUntil = r.now + time.Second
+	}
+	r.step(message)
+}
+
+// quietLogger drops Raft's running commentary; the replica logs the state changes that matter.
+type quietLogger struct{}
+
+func (quietLogger) Debug(...any)            {}
+func (quietLogger) Debugf(string, ...any)   {}
+func (quietLogger) Info(...any)             {}
+func (quietLogger) Infof(string, ...any)    {}
+func (quietLogger) Warning(...any)          {}
+func (quietLogger) Warningf(string, ...any) {}
+func (quietLogger) Error(...any)            {}
+func (quietLogger) Errorf(string, ...any)   {}
+
+func (quietLogger) Fatal(v ...any)                 { panic(fmt.Sprint(v...)) }
+func (quietLogger) Fatalf(format string, v ...any) { panic(fmt.Sprintf(format, v...)) }
+func (quietLogger) Panic(v ...any)                 { panic(fmt.Sprint(v...)) }
+func (quietLogger) Panicf(format string, v ...any) { panic(fmt.Sprintf(format, v...)) }

@@ -1,0 +1,183 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// Entries for a follower that the quorum does not need wait this long, or for this many
+	// bytes, so that it pays for one message and one sync where the others pay for several.
+	spareFollowerDelay = 40 * time.Millisecond
+	maxHeldBytes       = 256 << 10
+	// A bare commit index waits this long for entries to ride with.
+	commitDelay = 100 * time.Millisecond
+	// A datagram holds at most this many of Raft's small messages.
+	maxRaftPerDatagram = 8
+)
+
+// outbox is what waits to be sent to one peer.
+type outbox struct {
+	// small travels in datagrams, so that votes and heartbeats never queue behind entries.
+	small []*raftpb.Message
+	// stream travels in order on the log's connection.
+	stream      []*raftpb.Message
+	streamBytes int
+	// heldSince is when the stream last stopped being empty, and entriesSince when it got entries.
+	heldSince, entriesSince time.Duration
+	// urgent is set when the stream holds something other than routine replication.
+	urgent bool
+	// waitsUntil is set while the peer forwards proposals, whose callers wait for it to apply them.
+	waitsUntil time.Duration
+	// ackedAt is when the peer last accepted entries. Until it has, it is being probed.
+	ackedAt time.Duration
+
+	pulseDue              bool
+	pulsedAt, announcedAt time.Duration
+}
+
+// Hurry sends the followers what is being held back, for the sake of clients that wait on them.
+func (r *Replica) Hurry() {
+	for _, p := range r.peers {
+		p.urgent = len(p.stream) > 0
+	}
+}
+
+// siteOf also knows replicas that the applied membership does not name yet.
+func (r *Replica) siteOf(replica uint64) string {
+	if site := r.membership.site(replica); site != "" {
+		return site
+	}
+	for _, p := range r.peers {
+		if p.pulse.Replica == replica {
+			return p.site
+		}
+	}
+	return ""
+}
+
+func (r *Replica) enqueue(message *raftpb.Message) {
+	p := r.peer(r.siteOf(message.GetTo()))
+	if p == nil {
+		return
+	}
+	switch message.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		r.election.requests = append(r.election.requests, message)
+		p.small = append(p.small, message)
+		return
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		p.small = append(p.small, message)
+		return
+	case raftpb.MsgSnap:
+		p.announcedAt = r.now
+	}
+	if len(p.stream) == 0 {
+		p.heldSince = r.now
+	}
+	if p.streamBytes == 0 {
+		p.entriesSince = r.now
+	}
+	for _, entry := range message.Entries {
+		p.streamBytes += len(entry.Data) + 1
+	}
+	p.urgent = p.urgent || message.GetType() != raftpb.MsgApp
+	if n := len(p.stream); n == 0 || !merge(p.stream[n-1], message) {
+		p.stream = append(p.stream, message)
+	}
+	if p.streamBytes >= maxHeldBytes {
+		r.sendStream(p)
+	}
+}
+
+// merge folds a message into the one before it where one can stand for both.
+func merge(first, second *raftpb.Message) bool {
+	if first.GetType() != second.GetType() || first.GetTerm() != second.GetTerm() ||
+		first.GetTo() != second.GetTo() || first.GetFrom() != second.GetFrom() {
+		return false
+	}
+	switch first.GetType() {
+	case raftpb.MsgApp:
+		if first.GetIndex()+uint64(len(first.Entries)) != second.GetIndex() {
+			return false
+		}
+		// The slice belongs to Raft's log, so appending must copy it.
+		first.Entries = append(first.Entries[:len(first.Entries):len(first.Entries)], second.Entries...)
+		first.Commit = second.Commit
+		return true
+	case raftpb.MsgAppResp:
+		if first.GetReject() || second.GetReject() {
+			return false
+		}
+		first.Index = new(max(first.GetIndex(), second.GetIndex()))
+		return true
+	}
+	return false
+}
+
+// flush sends what is due, and returns when the rest will be.
+func (r *Replica) flush() time.Duration {
+	next := never
+	for _, p := range r.peers {
+		for p.pulseDue || len(p.small) > 0 {
+			n := min(len(p.small), maxRaftPerDatagram)
+			r.send(p.site, PathDatagram, &wire.Envelope{Pulse: r.pulseFor(p), Raft: encode(p.small[:n])})
+			p.small, p.pulseDue, p.pulsedAt = p.small[n:], false, r.now
+		}
+		if len(p.stream) == 0 {
+			continue
+		}
+		if due := r.streamDue(p); due <= r.now {
+			r.sendStream(p)
+		} else {
+			next = min(next, due)
+		}
+	}
+	return next
+}
+
+func (r *Replica) streamDue(p *peer) time.Duration {
+	switch {
+	case p.urgent, r.role != raft.StateLeader, r.appliedTerm < r.identity.Term, r.now < p.waitsUntil:
+		return r.now
+	case p.streamBytes == 0:
+		return p.heldSince + commitDelay
+	case r.inNearestQuorum(p):
+		return r.now
+	}
+	return p.entriesSince + spareFollowerDelay
+}
+
+// inNearestQuorum reports whether the sound voters nearer than the peer fall short of a majority.
+func (r *Replica) inNearestQuorum(p *peer) bool {
+	distance, rank := r.distance(p.site), r.membership.rank(p.site)
+	return !r.membership.majority(func(replica uint64, site string) bool {
+		if site == r.Site {
+			return true
+		}
+		other := r.distance(site)
+		nearer := other < distance || other == distance && r.membership.rank(site) < rank
+		return nearer && r.sound(replica, site) && r.now-r.peer(site).ackedAt < heardFor+other
+	})
+}
+
+func (r *Replica) sendStream(p *peer) {
+	r.send(p.site, PathLog, &wire.Envelope{Raft: encode(p.stream)})
+	clear(p.stream)
+	p.stream, p.streamBytes, p.urgent = p.stream[:0], 0, false
+}
+
+func encode(messages []*raftpb.Message) [][]byte {
+	encoded := make([][]byte, len(messages))
+	for i, message := range messages {
+		var err error
+		encoded[i], err = proto.Marshal(message)
+		must(err)
+	}
+	return encoded
+}

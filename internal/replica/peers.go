@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// A peer counts as heard for this long after a pulse, which rides out two lost in a row.
+	heardFor = 3*TickPeriod + TickPeriod/2
+	// A site outside the membership is answered for this long after it last named this one.
+	strangerFor = 5 * time.Second
+	// An empty replica that nobody has named for this long was created by a stray message.
+	abandonedAfter = time.Minute
+)
+
+// peer is what a replica knows of another site of its group.
+type peer struct {
+	site  string
+	pulse *wire.Pulse
+	// heardAt is the time of the last pulse, and heardRan how long this replica had run by then.
+	heardAt, heardRan time.Duration
+	// soundSince is when the peer's current spell of being heard and able to vote began.
+	soundSince time.Duration
+	// pledged is the identity under which the peer pledged to the ballot that this leader won.
+	pledged uint64
+	outbox
+}
+
+func (r *Replica) peer(site string) *peer {
+	for _, p := range r.peers {
+		if p.site == site {
+			return p
+		}
+	}
+	return nil
+}
+
+func (r *Replica) addPeer(site string) *peer {
+	p := r.peer(site)
+	if p == nil && site != r.Site {
+		p = &peer{site: site, pulse: &wire.Pulse{}, heardAt: longAgo, heardRan: r.ran}
+		r.peers = append(r.peers, p)
+	}
+	return p
+}
+
+func (r *Replica) hears(p *peer) bool { return r.now-p.heardAt < heardFor }
+
+// sound reports whether a voter is this replica, or exchanges pulses with it and may vote.
+func (r *Replica) sound(replica uint64, site string) bool {
+	if site == r.Site {
+		return replica == r.identity.Replica && r.mayVote()
+	}
+	p := r.peer(site)
+	return p != nil && r.hears(p) && p.pulse.HearsYou && p.pulse.Standing && p.pulse.Replica == replica
+}
+
+func (r *Replica) inTouch() bool { return r.hasState() && r.membership.majority(r.sound) }
+
+func (r *Replica) onPulse(from string, pulse *wire.Pulse) {
+	if from == r.Site {
+		return
+	}
+	if r.hasState() && !r.membership.names(from) && pulse.MembersIndex <= r.membership.Index {
+		r.send(from, PathDatagram, &wire.Envelope{DismissedAt: r.membership.Index})
+		return
+	}
+	p := r.addPeer(from)
+	if !r.hears(p) || !pulse.Standing || pulse.Replica != p.pulse.Replica {
+		p.soundSince = r.now
+	}
+	// The answer to a peer that has just appeared, or that does not hear this replica, goes at once.
+	p.pulseDue = p.pulseDue || !r.hears(p)
+	p.pulse, p.heardAt, p.heardRan = pulse, r.now, r.ran
+	if pulse.Leading && pulse.Term >= r.identity.Term {
+		r.election.heardLeader(r.now, from)
+	}
+	if pulse.PledgedReplica == r.identity.Replica {
+		r.takeSeat(pulse)
+	}
+}
+
+func (r *Replica) pulseFor(p *peer) *wire.Pulse {
+	lastTerm, lastIndex := r.log.last()
+	pulse := &wire.Pulse{
+		Replica: r.identity.Replica, Term: r.identity.Term, LastTerm: lastTerm, LastIndex: lastIndex,
+		// The saved index, because a promotion relies on the learner never forgetting that it was added.
+		MembersIndex: r.table.saved.Membership.Index,
+		Standing:     r.mayVote(), Leading: r.Leading(), Led: r.led(), InTouch: r.inTouch(),
+		HearsYou: r.hears(p), HasState: r.hasState(), NamesYou: r.membership.names(p.site),
+	}
+	if r.awaitsSeat(p) {
+		pulse.PledgedReplica, pulse.Seat = p.pledged, r.membership.seat(p.site)
+	}
+	return pulse
+}
+
+// awaitsSeat reports whether the peer pledged to this leader and has yet to take its old identity.
+func (r *Replica) awaitsSeat(p *peer) bool {
+	return r.role == raft.StateLeader && p.pledged != 0 && p.pledged == p.pulse.Replica && !r.membership.votes(p.pledged)
+}
+
+func (r *Replica) tickPeers() {
+	r.peers = slices.DeleteFunc(r.peers, func(p *peer) bool {
+		return !r.membership.names(p.site) && (!p.pulse.NamesYou || r.now-p.heardAt > strangerFor)
+	})
+	for _, p := range r.peers {
+		// A pulse that rode on a recent heartbeat's answer will do.
+		p.pulseDue = p.pulseDue || r.now-p.pulsedAt > TickPeriod*3/4
+	}
+	if !r.hasState() && len(r.peers) == 0 && r.ran > abandonedAfter && r.snapshots.fetch == nil {
+		r.dismissed = true
+	}
+}

@@ -1,0 +1,174 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// Past this many bytes of unanswered commands a replica answers "busy".
+	maxPendingBytes = 48 << 20
+	// A command waits this long for there to be a leader, and is then refused.
+	leaderWait = 600 * time.Millisecond
+	// A command that was proposed this long ago is answered "unknown".
+	proposalTimeout = 15 * time.Second
+	// A busy leader starts a round of replication at most this often, or this many times in one
+	// round trip of its quorum if that is more often. Each round costs every replica a sync.
+	maxBatchWindow     = 5 * time.Millisecond
+	roundsPerRoundTrip = 16
+)
+
+// proposals follows this replica's commands from arrival to the answer.
+type proposals struct {
+	// queued have not been given to Raft; pending have, and are in order of their numbers.
+	queued, pending []*proposal
+	number          uint64
+	bytes           int
+	queuedBytes     int
+	nextRoundAt     time.Duration
+}
+
+type proposal struct {
+	*wire.Proposal
+	size  int
+	since time.Duration
+	done  func(outcome wire.Reply_Outcome, answer []byte)
+}
+
+// Propose commits a command of the replica's own, ahead of any batching. done says whether the
+// command is known to have been applied.
+func (r *Replica) Propose(command []byte, done func(applied bool)) {
+	r.submit(&wire.Proposal{Command: command}, func(outcome wire.Reply_Outcome, _ []byte) { done(outcome == wire.Reply_OK) })
+	r.proposals.nextRoundAt = 0
+}
+
+func (r *Replica) submit(content *wire.Proposal, done func(wire.Reply_Outcome, []byte)) {
+	if leased, ok := r.machine.(Leased); ok {
+		content.Barrier = leased.IsBarrier(content.Command)
+	}
+	p := &proposal{Proposal: content, size: len(content.Command) + entryOverheadBytes, since: r.now, done: done}
+	r.proposals.queued = append(r.proposals.queued, p)
+	r.proposals.bytes += p.size
+	r.proposals.queuedBytes += p.size
+}
+
+// hasLeader reports whether Raft has somewhere to send a proposal or a read that is likely to work.
+func (r *Replica) hasLeader() bool {
+	if r.role == raft.StateLeader {
+		return r.Leading()
+	}
+	return r.leader != 0 && r.led()
+}
+
+// propose gives Raft the queued commands, and returns when to try again.
+func (r *Replica) propose() time.Duration {
+	s := &r.proposals
+	if len(s.queued) == 0 || !r.hasLeader() {
+		return never
+	}
+	if r.now < s.nextRoundAt && s.queuedBytes < maxHeldBytes {
+		return s.nextRoundAt
+	}
+	for len(s.queued) > 0 {
+		var entries []*raftpb.Entry
+		size := 0
+		for _, p := range s.queued {
+			if size >= maxAppendBytes {
+				break
+			}
+			s.number++
+			p.Origin, p.Number, p.Term = r.origin, s.number, r.identity.Term
+			data, err := p.MarshalVT()
+			must(err)
+			entries = append(entries, &raftpb.Entry{Data: data})
+			size += p.size
+		}
+		if r.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.identity.Replica), Entries: entries}) != nil {
+			// The leadership is being handed over, or the log is full.
+			return never
+		}
+		for _, p := range s.queued[:len(entries)] {
+			p.Command = nil
+			s.pending = append(s.pending, p)
+		}
+		s.queued, s.queuedBytes = slices.Delete(s.queued, 0, len(entries)), s.queuedBytes-size
+	}
+	if r.role == raft.StateLeader {
+		s.nextRoundAt = r.now + min(maxBatchWindow, r.quorumRoundTrip()/roundsPerRoundTrip)
+	}
+	return never
+}
+
+func (r *Replica) quorumRoundTrip() time.Duration {
+	distances := make([]time.Duration, 0, 2*maxVoters)
+	for _, site := range r.membership.voterSites {
+		distances = append(distances, r.distance(site))
+	}
+	slices.Sort(distances)
+	return distances[len(distances)/2]
+}
+
+func (r *Replica) applyProposal(entry *raftpb.Entry) {
+	content := decodeProposal(entry)
+	if content.Term != entry.GetTerm() {
+		return
+	}
+	s := &r.proposals
+	var own *proposal
+	if content.Origin == r.origin {
+		if i := slices.IndexFunc(s.pending, func(p *proposal) bool { return p.Number == content.Number }); i >= 0 {
+			own = s.pending[i]
+			// The proposal is nearly always the first, so closing the gap from the front is cheap.
+			copy(s.pending[1:], s.pending[:i])
+			s.pending = s.pending[1:]
+		}
+	}
+	var answer []byte
+	if content.Wish != nil {
+		r.applyWish(content.Wish)
+	} else {
+		answer = r.machine.Apply(r.applied, content.Command, own != nil)
+	}
+	if own != nil {
+		r.finish(own, wire.Reply_OK, answer)
+	}
+}
+
+func (r *Replica) finish(p *proposal, outcome wire.Reply_Outcome, answer []byte) {
+	r.proposals.bytes -= p.size
+	p.done(outcome, answer)
+}
+
+// failPending answers the oldest pending proposals for as long as they match.
+func (r *Replica) failPending(outcome wire.Reply_Outcome, matches func(*proposal) bool) {
+	for s := &r.proposals; len(s.pending) > 0 && matches(s.pending[0]); {
+		p := s.pending[0]
+		s.pending = s.pending[1:]
+		r.finish(p, outcome, nil)
+	}
+}
+
+// refuseProposalsBefore is called once the log has moved on to a term: a proposal counts only in
+// the term that it names, so those of earlier terms never will.
+func (r *Replica) refuseProposalsBefore(term uint64) {
+	r.failPending(wire.Reply_UNAVAILABLE, func(p *proposal) bool { return p.Term < term })
+}
+
+// abandonProposals is called when a snapshot has skipped entries that may have been this replica's.
+func (r *Replica) abandonProposals() {
+	r.failPending(wire.Reply_UNKNOWN, func(*proposal) bool { return true })
+}
+
+func (r *Replica) expireProposals() {
+	r.failPending(wire.Reply_UNKNOWN, func(p *proposal) bool { return r.now-p.since > proposalTimeout })
+	for s := &r.proposals; len(s.queued) > 0 && r.now-s.queued[0].since > leaderWait; {
+		p := s.queued[0]
+		s.queued, s.queuedBytes = s.queued[1:], s.queuedBytes-p.size
+		r.finish(p, wire.Reply_UNAVAILABLE, nil)
+	}
+}

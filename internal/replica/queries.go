@@ -1,0 +1,210 @@
+package replica
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// Past this many waiting queries of either kind a replica answers "busy".
+	maxWaitingQueries = 32768
+	// A read index is asked for again after readRetry, and the read refused after readTimeout.
+	readRetry   = 700 * time.Millisecond
+	readTimeout = 3 * time.Second
+	maxWait     = time.Minute
+)
+
+// queries holds linearizable reads until Raft confirms them, and stale queries until there is news.
+type queries struct {
+	// unasked have no read index on its way yet.
+	unasked []*read
+	rounds  []*readRound
+	number  uint64
+	reads   int
+
+	parked      map[string][]*parkedQuery
+	parkedCount int
+	// checked is the applied index at which the parked queries were last looked at.
+	checked    uint64
+	recheckAll bool
+}
+
+type read struct {
+	caller
+	since  time.Duration
+	answer func()
+}
+
+// readRound is the reads that share one read index. Its context is never used twice, or a late
+// answer could confirm reads that began after it was given.
+type readRound struct {
+	number, term, index uint64
+	askedAt             time.Duration
+	reads               []*read
+}
+
+type parkedQuery struct {
+	caller
+	query []byte
+	until time.Duration
+}
+
+func (r *Replica) onQuery(c caller, request *wire.Request) {
+	q := &r.queries
+	if !request.Stale {
+		r.read(c, func() {
+			answer, _ := r.machine.Query(request.Query)
+			r.reply(c, wire.Reply_OK, answer)
+		})
+		return
+	}
+	answer, news := r.machine.Query(request.Query)
+	switch {
+	case news || request.WaitMs == 0:
+		r.reply(c, wire.Reply_OK, answer)
+	case q.parkedCount >= maxWaitingQueries:
+		r.reply(c, wire.Reply_BUSY, nil)
+	default:
+		topic := ""
+		if topical, ok := r.machine.(Topical); ok {
+			topic = topical.Topic(request.Query)
+		}
+		if q.parked == nil {
+			q.parked = map[string][]*parkedQuery{}
+		}
+		wait := min(time.Duration(request.WaitMs)*time.Millisecond, maxWait)
+		q.parked[topic] = append(q.parked[topic], &parkedQuery{c, request.Query, r.now + wait})
+		q.parkedCount++
+	}
+}
+
+// read calls answer once the replica has applied everything committed before now.
+func (r *Replica) read(c caller, answer func()) {
+	q := &r.queries
+	if q.reads >= maxWaitingQueries {
+		r.reply(c, wire.Reply_BUSY, nil)
+		return
+	}
+	q.reads++
+	q.unasked = append(q.unasked, &read{c, r.now, answer})
+}
+
+func (r *Replica) issueReads() {
+	q := &r.queries
+	// Raft answers for a lone voter at once, even before it knows what its last run committed.
+	if len(q.unasked) == 0 || !r.hasLeader() || r.appliedTerm < r.identity.Term {
+		return
+	}
+	q.number++
+	q.rounds = append(q.rounds, &readRound{number: q.number, term: r.identity.Term, askedAt: r.now, reads: q.unasked})
+	q.unasked = nil
+	r.node.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, r.origin), q.number))
+}
+
+func (r *Replica) onReadIndex(state raft.ReadState) {
+	if len(state.RequestCtx) != 16 || binary.BigEndian.Uint64(state.RequestCtx) != r.origin {
+		return
+	}
+	// An index that is good for one round is good for all that were asked for before it.
+	number := binary.BigEndian.Uint64(state.RequestCtx[8:])
+	for _, round := range r.queries.rounds {
+		if round.number <= number && round.index == 0 {
+			round.index = state.Index
+		}
+	}
+}
+
+func (r *Replica) answerQueries() {
+	q := &r.queries
+	q.rounds = slices.DeleteFunc(q.rounds, func(round *readRound) bool {
+		if round.index == 0 || round.index > r.applied {
+			return false
+		}
+		q.reads -= len(round.reads)
+		for _, read := range round.reads {
+			read.answer()
+		}
+		return true
+	})
+	if q.checked == r.applied && !q.recheckAll {
+		return
+	}
+	topics := []string{""}
+	if topical, ok := r.machine.(Topical); ok {
+		topics = topical.Changed()
+	}
+	if q.recheckAll {
+		topics = slices.Sorted(maps.Keys(q.parked))
+	}
+	q.checked, q.recheckAll = r.applied, false
+	for _, topic := range topics {
+		r.unpark(topic, func(p *parkedQuery) bool {
+			answer, news := r.machine.Query(p.query)
+			if news {
+				r.reply(p.caller, wire.Reply_OK, answer)
+			}
+			return news
+		})
+	}
+}
+
+// unpark drops the queries of a topic that answered reports to have answered.
+func (r *Replica) unpark(topic string, answered func(*parkedQuery) bool) {
+	q := &r.queries
+	parked := q.parked[topic]
+	if len(parked) == 0 {
+		return
+	}
+	left := slices.DeleteFunc(parked, answered)
+	q.parkedCount -= len(parked) - len(left)
+	if q.parked[topic] = left; len(left) == 0 {
+		delete(q.parked, topic)
+	}
+}
+
+func (r *Replica) expireQueries() {
+	q := &r.queries
+	q.rounds = slices.DeleteFunc(q.rounds, func(round *readRound) bool {
+		if round.term == r.identity.Term && r.now-round.askedAt < readRetry {
+			return false
+		}
+		q.unasked = append(q.unasked, round.reads...)
+		return true
+	})
+	q.unasked = slices.DeleteFunc(q.unasked, func(read *read) bool {
+		if waited := r.now - read.since; waited < leaderWait || waited < readTimeout && r.hasLeader() {
+			return false
+		}
+		q.reads--
+		r.reply(read.caller, wire.Reply_UNAVAILABLE, nil)
+		return true
+	})
+
+	// A replica that is leaving, or is cut off from its group, sends its followers elsewhere.
+	leaving := r.resigned || !r.seated() || r.stalled() || !r.led() && !r.inTouch() && r.now-r.election.ledAt > 2*suspectAfter
+	due := func(p *parkedQuery) bool { return leaving || r.now >= p.until }
+	var topics []string
+	for topic, parked := range q.parked {
+		if slices.ContainsFunc(parked, due) {
+			topics = append(topics, topic)
+		}
+	}
+	slices.Sort(topics)
+	for _, topic := range topics {
+		r.unpark(topic, func(p *parkedQuery) bool {
+			if leaving {
+				r.reply(p.caller, wire.Reply_UNAVAILABLE, nil)
+			} else if due(p) {
+				answer, _ := r.machine.Query(p.query)
+				r.reply(p.caller, wire.Reply_OK, answer)
+			}
+			return due(p)
+		})
+	}
+}

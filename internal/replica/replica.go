@@ -1,0 +1,279 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// TickPeriod is how often a replica pulses its peers and looks at its timeouts.
+	TickPeriod = 200 * time.Millisecond
+	// A replica whose oldest write is this late withdraws until its disk catches up.
+	stallAfter = 2 * time.Second
+
+	defaultCheckpointBytes = 8 << 20
+	defaultChunkBytes      = 2 << 20
+	maxAppendBytes         = 512 << 10
+	maxInflightAppends     = 4096
+	maxInflightBytes       = 32 << 20
+	// Past this much uncommitted log a leader drops proposals, and their callers hear "busy".
+	maxUncommittedBytes = 64 << 20
+	// A leadership transfer is given up after this many ticks.
+	transferTicks = 10
+
+	never = time.Duration(1<<63 - 1)
+	// longAgo is a time before any other that differences with it cannot overflow.
+	longAgo = -never / 2
+)
+
+// Replica is one member of a group. One thread calls its methods, and follows any call with Advance.
+type Replica struct {
+	Config
+	machine Machine
+	// origin tells this run's proposals and reads from those of any other.
+	origin uint64
+
+	now      time.Duration
+	lastTick time.Duration
+	// ran is how long the replica has been running, pauses aside.
+	ran time.Duration
+
+	node       *raft.RawNode
+	log        logStorage
+	identity   *wire.Identity
+	membership membership
+	// leader is the Raft leader of the current term, or zero if that is unknown.
+	leader uint64
+	role   raft.StateType
+
+	applied, appliedTerm uint64
+	// barrier is the index of the last entry that must be applied before sessions are vouched for.
+	barrier uint64
+	appends []*pendingAppend
+
+	peers     []*peer
+	table     table
+	election  election
+	ballot    ballot
+	steering  steering
+	proposals proposals
+	queries   queries
+	snapshots snapshots
+
+	resigned, dismissed bool
+}
+
+// New starts a replica from whatever its disk holds. Times are readings of one monotonic clock.
+func New(config Config, machine Machine, now time.Duration) (*Replica, error) {
+	config.CheckpointBytes = cmp.Or(config.CheckpointBytes, defaultCheckpointBytes)
+	config.ChunkBytes = cmp.Or(config.ChunkBytes, defaultChunkBytes)
+	r := &Replica{Config: config, machine: machine, now: now, lastTick: now - TickPeriod}
+	r.origin = r.randomID()
+	r.log.replica = r
+	r.election = election{ledAt: longAgo, lostAt: now}
+
+	saved := r.Disk.Open()
+	r.identity = cmp.Or(saved.Identity, &wire.Identity{})
+	if err := r.load(); err != nil {
+		return nil, err
+	}
+	if err := r.log.Append(saved.Entries); err != nil {
+		return nil, fmt.Errorf("load the log: %w", err)
+	}
+	r.noteBarriers(saved.Entries)
+	if !saved.Proven {
+		r.identity.Replica, r.identity.Vote = r.randomID(), 0
+		r.append(LogWrite{}, nil)
+		if r.hasState() {
+			r.Logger.Info("disk is not proven current; catching up under a new identity")
+		}
+	}
+	r.startRaft(r.identity.Term)
+	return r, nil
+}
+
+// Found gives an empty replica the state that every founder of the group starts from, and calls
+// done once that is saved. The founders then hold a ballot, just as after a power cut. A replica
+// that has state or has seen a term does nothing.
+func (r *Replica) Found(voters []string, commands [][]byte, done func()) {
+	if r.hasState() || r.identity.Term > 0 || r.snapshots.fetch != nil || r.table.saving != nil {
+		done()
+		return
+	}
+	founding := &wire.Membership{Index: 1, VotersIndex: 1, Wish: &wire.Wish{Sites: voters}}
+	for i, site := range voters {
+		founding.Members = append(founding.Members, &wire.Member{Replica: uint64(i + 1), Site: site})
+		founding.Voters = append(founding.Voters, uint64(i+1))
+	}
+	for _, command := range commands {
+		r.machine.Apply(1, command, false)
+	}
+	r.machine.Save()
+	checkpoint := &wire.Checkpoint{Index: 1, Term: 1, Membership: founding}
+	// The state is staged like a snapshot, so a message that arrives meanwhile finds an empty replica.
+	r.snapshots.fetch = &fetch{staged: true}
+	write := StateWrite{Generation: r.identity.Generation + 1, Clear: true, Changes: r.table.take(), Checkpoint: checkpoint}
+	r.Disk.Save(write, func() {
+		r.identity.Generation++
+		r.append(LogWrite{Clear: true}, func() {
+			r.snapshots.fetch = nil
+			must(r.load())
+			r.startRaft(r.identity.Term)
+			done()
+		})
+	})
+}
+
+// load replaces the state machine, the membership and the log with the saved checkpoint.
+func (r *Replica) load() error {
+	view := r.Disk.View(r.identity.Generation)
+	defer view.Close()
+	r.table = table{disk: r.Disk, generation: r.identity.Generation, changes: map[string][]byte{}}
+	r.log.MemoryStorage = raft.NewMemoryStorage()
+	checkpoint := view.Checkpoint()
+	if checkpoint == nil {
+		checkpoint = &wire.Checkpoint{Membership: &wire.Membership{}}
+	} else if err := r.log.ApplySnapshot(raftSnapshot(checkpoint)); err != nil {
+		return fmt.Errorf("load the checkpoint: %w", err)
+	}
+	r.table.saved = checkpoint
+	r.applied, r.appliedTerm, r.barrier = checkpoint.Index, checkpoint.Term, 0
+	r.identity.Commit = max(r.identity.Commit, checkpoint.Index)
+	r.identity.Term = max(r.identity.Term, checkpoint.Term)
+	r.setMembership(checkpoint.Membership)
+	if err := r.machine.Load(&r.table, scanner(view)); err != nil {
+		return fmt.Errorf("load the state: %w", err)
+	}
+	return nil
+}
+
+// startRaft replaces the Raft node. Nothing may be on its way to the log.
+func (r *Replica) startRaft(term uint64) {
+	must(r.log.SetHardState(&raftpb.HardState{Term: &term, Vote: new(r.identity.Vote), Commit: new(r.identity.Commit)}))
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        r.identity.Replica,
+		HeartbeatTick:             1,
+		ElectionTick:              transferTicks,
+		Storage:                   &r.log,
+		Applied:                   r.applied,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxCommittedSizePerReady:  maxUncommittedBytes,
+		MaxUncommittedEntriesSize: maxUncommittedBytes,
+		MaxInflightMsgs:           maxInflightAppends,
+		MaxInflightBytes:          maxInflightBytes,
+		PreVote:                   true,
+		ReadOnlyOption:            raft.ReadOnlySafe,
+		StepDownOnRemoval:         true,
+		Logger:                    quietLogger{},
+	})
+	must(err)
+	r.node, r.leader, r.role = node, 0, raft.StateFollower
+}
+
+// SetTime tells the replica the time of the calls and disk completions that follow.
+func (r *Replica) SetTime(now time.Duration) { r.now = now }
+
+// Receive takes a message from an authenticated site. The replica keeps parts of the envelope.
+func (r *Replica) Receive(from string, envelope *wire.Envelope) {
+	if envelope.Pulse != nil {
+		r.onPulse(from, envelope.Pulse)
+	}
+	for _, encoded := range envelope.Raft {
+		r.onRaft(from, encoded)
+	}
+	switch {
+	case envelope.Request != nil:
+		r.onRequest(from, envelope.Request)
+	case envelope.Ballot != nil:
+		r.onBallot(from, envelope.Ballot)
+	case envelope.Pledge != nil:
+		r.onPledge(from, envelope.Pledge)
+	case envelope.SnapshotRequest != nil:
+		if chunk := r.readChunk(from, envelope.SnapshotRequest); chunk != nil {
+			r.send(from, PathBulk, &wire.Envelope{SnapshotChunk: chunk})
+		}
+	case envelope.SnapshotChunk != nil:
+		r.onChunk(from, envelope.SnapshotChunk)
+	case envelope.DismissedAt != 0 && envelope.DismissedAt >= r.membership.Index:
+		r.dismissed = true
+	}
+}
+
+// Advance does all the work that is due, and returns the time at which it must next be called.
+func (r *Replica) Advance() time.Duration {
+	if r.now >= r.lastTick+TickPeriod {
+		r.tick()
+	}
+	next := r.driveElection()
+	r.drain()
+	next = min(next, r.propose())
+	r.issueReads()
+	r.drain()
+	r.answerQueries()
+	r.maybeCheckpoint()
+	return min(next, r.flush(), r.lastTick+TickPeriod)
+}
+
+func (r *Replica) tick() {
+	r.ran += min(r.now-r.lastTick, 2*TickPeriod)
+	r.lastTick = r.now
+	r.tickPeers()
+	if r.role == raft.StateLeader {
+		// Only the leader ticks Raft, for its heartbeats. Elections follow the pulses instead.
+		r.node.Tick()
+		r.steer()
+	}
+	r.tickBallot()
+	r.expireProposals()
+	r.expireQueries()
+	r.tickSnapshots()
+}
+
+// Dismissed reports that the group has no more use for this replica, whose disk may be deleted.
+func (r *Replica) Dismissed() bool { return r.dismissed }
+
+// Close releases the replica's views of its disk.
+func (r *Replica) Close() { r.closeViews(never) }
+
+func (r *Replica) send(to string, path Path, envelope *wire.Envelope) {
+	envelope.Group = uint64(r.Group)
+	r.Network.Send(to, path, envelope)
+}
+
+func (r *Replica) hasState() bool { return r.applied > 0 }
+
+func (r *Replica) stalled() bool {
+	return len(r.appends) > 0 && r.now-r.appends[0].since > stallAfter
+}
+
+// mayVote is false from a pledge until the log holds an entry of that ballot's term or later.
+func (r *Replica) mayVote() bool {
+	term, _ := r.log.last()
+	return term >= r.identity.Floor && !r.stalled()
+}
+
+// seated reports whether the replica knows itself to be a voter that has caught up.
+func (r *Replica) seated() bool {
+	return r.membership.votes(r.identity.Replica) && r.appliedTerm >= r.identity.Floor
+}
+
+func (r *Replica) distance(site string) time.Duration {
+	return r.Geography.RoundTrip(r.Geography.RegionOf(r.Site), r.Geography.RegionOf(site))
+}
+
+// randomID avoids zero, the founders' small numbers and the two values that Raft reserves.
+func (r *Replica) randomID() uint64 { return r.Random.Uint64()>>2 | 1<<62 }
+
+// must stops the process on an error that only broken internal state can cause.
+func must(err error) {
+	if err != nil {
+		panic(fmt.Errorf("replica: broken invariant: %w", err))
+	}
+}

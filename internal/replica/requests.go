@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// MaxCommandBytes is the largest command that a group takes.
+	MaxCommandBytes = 6 << 20
+	maxVoters       = 9
+)
+
+// caller is where the answer to a request goes.
+type caller struct {
+	site             string
+	id, membersIndex uint64
+	path             Path
+}
+
+func (r *Replica) onRequest(from string, request *wire.Request) {
+	c := caller{site: from, id: request.Id, membersIndex: request.MembersIndex, path: PathRequest}
+	switch {
+	case request.Command == nil && request.Query == nil && request.Wish == nil && request.Snapshot == nil:
+		reply := r.newReply(c, wire.Reply_OK, nil)
+		reply.Status = r.Status()
+		r.Network.Reply(from, c.path, reply)
+	case !r.seated() || r.stalled():
+		r.reply(c, wire.Reply_UNAVAILABLE, nil)
+	case len(request.Command) > MaxCommandBytes:
+		r.reply(c, wire.Reply_INVALID, fmt.Appendf(nil, "command is %d bytes; the limit is %d", len(request.Command), MaxCommandBytes))
+	case request.Wish != nil && !validWish(request.Wish.Sites):
+		r.reply(c, wire.Reply_INVALID, fmt.Appendf(nil, "a group has 1 to %d voters, each on its own site", maxVoters))
+	case request.Snapshot != nil:
+		c.path = PathBulk
+		r.onSnapshotRequest(c, request.Snapshot)
+	case request.Query != nil:
+		r.onQuery(c, request)
+	case r.proposals.bytes+len(request.Command) > maxPendingBytes:
+		r.reply(c, wire.Reply_BUSY, nil)
+	default:
+		r.steering.count(r.Geography.RegionOf(from), 1)
+		r.submit(&wire.Proposal{Command: request.Command, Wish: request.Wish}, func(outcome wire.Reply_Outcome, answer []byte) {
+			r.reply(c, outcome, answer)
+		})
+	}
+}
+
+func validWish(sites []string) bool {
+	distinct := slices.Compact(slices.Sorted(slices.Values(sites)))
+	return len(sites) > 0 && len(sites) <= maxVoters && len(distinct) == len(sites) && distinct[0] != ""
+}
+
+// onSnapshotRequest serves a backup. A new view holds every command answered before the request.
+func (r *Replica) onSnapshotRequest(c caller, request *wire.SnapshotRequest) {
+	answer := func() {
+		chunk := r.readChunk(c.site, request)
+		if chunk == nil {
+			r.reply(c, wire.Reply_UNAVAILABLE, nil)
+			return
+		}
+		body, err := chunk.MarshalVT()
+		must(err)
+		r.reply(c, wire.Reply_OK, body)
+	}
+	if request.View != 0 {
+		answer()
+		return
+	}
+	r.read(c, func() { r.table.waiting = append(r.table.waiting, answer) })
+}
+
+func (r *Replica) newReply(c caller, outcome wire.Reply_Outcome, body []byte) *wire.Reply {
+	reply := &wire.Reply{
+		Id: c.id, Group: uint64(r.Group), Outcome: outcome, Body: body,
+		Leader: r.Leader(), Term: r.identity.Term, Applied: r.applied, MembersIndex: r.membership.Index,
+	}
+	if c.membersIndex < r.membership.Index {
+		reply.Voters = r.membership.voterSites
+	}
+	return reply
+}
+
+func (r *Replica) reply(c caller, outcome wire.Reply_Outcome, body []byte) {
+	r.Network.Reply(c.site, c.path, r.newReply(c, outcome, body))
+}

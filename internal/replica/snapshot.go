@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// A chunk is asked for again after chunkRetry. Both ends give up after snapshotPatience.
+	chunkRetry       = 5 * time.Second
+	snapshotPatience = 16 * time.Second
+	// Past this many open views the oldest is closed, and its reader starts again.
+	maxViews = 8
+)
+
+// snapshots copies the state between replicas. The receiver pulls one chunk at a time into the
+// next generation on its disk, so memory stays bounded and its old state stays whole until the
+// one write that switches generations.
+type snapshots struct {
+	views []*openView
+	fetch *fetch
+}
+
+type openView struct {
+	View
+	id     uint64
+	reader string
+	usedAt time.Duration
+}
+
+type fetch struct {
+	site         string
+	leader, term uint64
+	request      *wire.SnapshotRequest
+	// askedAt is when the request was last sent, and heardAt when a chunk last came.
+	askedAt, heardAt time.Duration
+	// writing is set while a chunk is on its way to the disk, staged from the last chunk on, and
+	// installing once Raft has accepted the snapshot.
+	writing, staged, installing bool
+}
+
+func (s *snapshots) founding() bool { return s.fetch != nil && s.fetch.site == "" }
+
+// readChunk returns nil if the view has been closed.
+func (r *Replica) readChunk(reader string, request *wire.SnapshotRequest) *wire.SnapshotChunk {
+	s := &r.snapshots
+	id := request.View
+	if id == 0 {
+		if !r.hasState() || s.fetch != nil {
+			return nil
+		}
+		if len(s.views) == maxViews {
+			s.views[0].Close()
+			s.views = s.views[1:]
+		}
+		id = r.randomID()
+		s.views = append(s.views, &openView{View: r.Disk.View(r.table.generation), id: id, reader: reader})
+	}
+	i := slices.IndexFunc(s.views, func(view *openView) bool { return view.id == id })
+	if i < 0 {
+		return nil
+	}
+	view := s.views[i]
+	view.usedAt = r.now
+	chunk := &wire.SnapshotChunk{View: id, From: request.From, Checkpoint: view.Checkpoint()}
+	size := 0
+	view.Scan(string(request.From), func(key string, value []byte) bool {
+		if size >= r.ChunkBytes {
+			chunk.Next = []byte(key)
+			return false
+		}
+		chunk.Keys = append(chunk.Keys, []byte(key))
+		chunk.Values = append(chunk.Values, bytes.Clone(value))
+		size += len(key) + len(value)
+		return true
+	})
+	return chunk
+}
+
+func (r *Replica) closeViews(unusedSince time.Duration) {
+	r.snapshots.views = slices.DeleteFunc(r.snapshots.views, func(view *openView) bool {
+		if view.usedAt >= unusedSince {
+			return false
+		}
+		view.Close()
+		return true
+	})
+}
+
+// startFetch answers a leader's announcement of a snapshot.
+func (r *Replica) startFetch(from string, announcement *raftpb.Message) {
+	current := r.snapshots.fetch
+	if announcement.GetTerm() < r.identity.Term ||
+		current != nil && (current.writing || current.staged || current.term >= announcement.GetTerm()) {
+		return
+	}
+	r.snapshots.fetch = &fetch{
+		site: from, leader: announcement.GetFrom(), term: announcement.GetTerm(),
+		request: &wire.SnapshotRequest{}, heardAt: r.now,
+	}
+	r.askForChunk()
+}
+
+func (r *Replica) askForChunk() {
+	f := r.snapshots.fetch
+	f.askedAt = r.now
+	r.send(f.site, PathBulk, &wire.Envelope{SnapshotRequest: f.request})
+}
+
+func (r *Replica) onChunk(from string, chunk *wire.SnapshotChunk) {
+	f := r.snapshots.fetch
+	if f == nil || f.writing || f.staged || from != f.site || !bytes.Equal(chunk.From, f.request.From) ||
+		f.request.View != 0 && f.request.View != chunk.View ||
+		len(chunk.Keys) != len(chunk.Values) || chunk.GetCheckpoint().GetMembership() == nil {
+		return
+	}
+	write := StateWrite{Generation: r.identity.Generation + 1, Clear: len(chunk.From) == 0}
+	for i, key := range chunk.Keys {
+		write.Changes = append(write.Changes, Change{string(key), append([]byte{}, chunk.Values[i]...)})
+	}
+	f.writing, f.staged = true, len(chunk.Next) == 0
+	if f.staged {
+		write.Checkpoint = chunk.Checkpoint
+	}
+	r.Disk.Save(write, func() {
+		f.writing, f.heardAt = false, r.now
+		if f.staged {
+			r.offerSnapshot(chunk.Checkpoint)
+			return
+		}
+		f.request = &wire.SnapshotRequest{View: chunk.View, From: chunk.Next}
+		r.askForChunk()
+	})
+}
+
+// offerSnapshot lets Raft decide whether the staged state replaces the log. State writes finish
+// in order and none starts while a snapshot is staged, so no checkpoint is under way.
+func (r *Replica) offerSnapshot(checkpoint *wire.Checkpoint) {
+	f := r.snapshots.fetch
+	r.drain()
+	r.step(&raftpb.Message{
+		Type: raftpb.MsgSnap.Enum(), From: &f.leader, To: new(r.identity.Replica), Term: &f.term,
+		Snapshot: raftSnapshot(checkpoint),
+	})
+	r.drain()
+	if !f.installing {
+		r.snapshots.fetch = nil
+	}
+}
+
+func (r *Replica) finishInstall() {
+	r.snapshots.fetch = nil
+	must(r.load())
+	r.abandonProposals()
+	r.queries.recheckAll = true
+	r.Logger.Info("installed a snapshot", "index", r.applied)
+}
+
+func (r *Replica) tickSnapshots() {
+	r.closeViews(r.now - snapshotPatience)
+	if f := r.snapshots.fetch; f != nil && !f.writing && !f.staged {
+		if r.now-f.heardAt > snapshotPatience {
+			r.snapshots.fetch = nil
+		} else if r.now-f.askedAt > chunkRetry {
+			r.askForChunk()
+		}
+	}
+	if r.role != raft.StateLeader {
+		return
+	}
+	// Announcing again is harmless, and makes up for a lost announcement or a failed fetch.
+	var waiting []uint64
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		p := r.peer(r.membership.site(id))
+		if progress.State == tracker.StateSnapshot && p != nil && r.now-p.announcedAt > time.Second {
+			waiting = append(waiting, id)
+		}
+	})
+	for _, id := range waiting {
+		r.node.ReportSnapshot(id, raft.SnapshotFailure)
+	}
+}

@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"slices"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// Status describes the replica and its view of its group.
+func (r *Replica) Status() *wire.ReplicaStatus {
+	m := r.membership
+	status := &wire.ReplicaStatus{
+		Group: uint64(r.Group), Leader: r.Leader(), Leading: r.Leading(), Standing: r.seated() && r.mayVote(),
+		Term: r.identity.Term, Applied: r.applied, MembersIndex: m.Index, Wish: m.Wish,
+	}
+	sites := slices.Clone(m.voterSites)
+	for _, learner := range m.Learners {
+		if site := m.site(learner); !slices.Contains(sites, site) {
+			sites = append(sites, site)
+		}
+	}
+	for _, site := range sites {
+		seat := m.seat(site)
+		described := &wire.ReplicaStatus_Peer{Site: site, Voter: seat != 0, Standing: seat != 0 && r.sound(seat, site)}
+		if p := r.peer(site); p != nil {
+			described.SilentMs = uint64((r.ran - p.heardRan).Milliseconds())
+		}
+		status.Peers = append(status.Peers, described)
+	}
+	return status
+}
+
+// Voters returns the voting sites in rank order, and the log index of that membership.
+func (r *Replica) Voters() ([]string, uint64) { return r.membership.voterSites, r.membership.Index }
+
+// Applied is the index of the last entry applied.
+func (r *Replica) Applied() uint64 { return r.applied }
+
+// Term is the replica's Raft term.
+func (r *Replica) Term() uint64 { return r.identity.Term }
+
+// Seated reports whether the replica is a voter that has caught up.
+func (r *Replica) Seated() bool { return r.seated() }
+
+// InTouch reports whether the replica is a working voter in touch with a majority, directly or
+// through a leader that has one.
+func (r *Replica) InTouch() bool { return r.seated() && !r.stalled() && (r.led() || r.inTouch()) }
+
+// Majority reports whether the sites that count hold a majority of the votes.
+func (r *Replica) Majority(counts func(site string) bool) bool {
+	return r.hasState() && r.membership.majority(func(_ uint64, site string) bool { return counts(site) })
+}
+
+// Vouching returns the view under which this voter may vouch for sessions, and how many voters
+// under that view make a majority. The quorum is zero while it may not: when the log holds a
+// barrier that it has not applied, and when it is joining or leaving.
+func (r *Replica) Vouching() (view uint64, quorum int) {
+	if !r.seated() || r.barrier > r.applied || r.snapshots.fetch != nil && r.snapshots.fetch.installing {
+		return 0, 0
+	}
+	for _, half := range r.membership.halves() {
+		if !slices.Contains(half, r.identity.Replica) {
+			return 0, 0
+		}
+		quorum = max(quorum, len(half)/2+1)
+	}
+	return r.membership.VotersIndex, quorum
+}

@@ -1,0 +1,209 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// Renewals go unacknowledged while a change is being committed, so changes are spaced out.
+	changePause = 2 * TickPeriod
+	// Leadership is reconsidered after each such period of counting where commands come from.
+	countPeriod = 5 * time.Second
+	// Fewer commands than this in a period say nothing about where the writers are.
+	minCommands = 20
+	// Leadership moves by choice only to a voter that has been sound for this long.
+	soundFor = 5 * time.Second
+)
+
+// steering is a leader's care of its group: it moves the voters towards the parent's wish,
+// replaces identities that have lost their disks, and moves the leadership towards the writers.
+type steering struct {
+	ledSince, changedAt time.Duration
+	// progressAt is when the log was last seen fully applied or moving.
+	progressAt   time.Duration
+	countedSince time.Duration
+	commands     map[string]int
+	// caughtUpTo is the commit index of a few ticks ago, which a learner must reach.
+	caughtUpTo, nextCaughtUpTo uint64
+	caughtUpAt                 time.Duration
+}
+
+func (s *steering) count(region string, commands int) {
+	if s.commands == nil {
+		s.commands = map[string]int{}
+	}
+	s.commands[region] += commands
+}
+
+// Resign hands the leadership to another voter, before a graceful stop.
+func (r *Replica) Resign() {
+	r.resigned = true
+	if r.role == raft.StateLeader {
+		r.handOver(0, func(string) bool { return true })
+	}
+}
+
+func (r *Replica) steer() {
+	s := &r.steering
+	if _, last := r.log.last(); last <= r.applied || !r.inTouch() {
+		s.progressAt = r.now
+	}
+	if r.now-s.caughtUpAt > time.Second {
+		s.caughtUpTo, s.nextCaughtUpTo, s.caughtUpAt = cmp.Or(s.nextCaughtUpTo, r.applied), r.applied, r.now
+	}
+	if !r.Leading() || r.appliedTerm < r.identity.Term || r.barrier > r.applied {
+		return
+	}
+	if r.resigned {
+		r.Resign()
+		return
+	}
+	if r.now-s.changedAt >= changePause {
+		r.changeMembers()
+	}
+	if r.now-s.countedSince >= countPeriod {
+		r.followWriters()
+		s.countedSince, s.commands = r.now, nil
+	}
+}
+
+// changeMembers proposes the next step towards the wish. Raft turns a change that it cannot take
+// into an empty entry, which is harmless: the next tick looks again.
+func (r *Replica) changeMembers() {
+	m := r.membership
+	if len(m.Outgoing) > 0 {
+		r.proposeChange(raftpb.ConfChangeTransitionAuto, nil, nil)
+		return
+	}
+	for _, learner := range m.Learners {
+		p := r.peer(m.site(learner))
+		if p == nil || !m.wished(p.site) || r.hears(p) && p.pulse.Replica != learner {
+			r.proposeChange(raftpb.ConfChangeTransitionAuto, change(raftpb.ConfChangeRemoveNode, learner), nil)
+			return
+		}
+	}
+	for _, p := range r.peers {
+		if id := p.pulse.Replica; m.wished(p.site) && r.hears(p) && m.site(id) == "" && !r.awaitsSeat(p) && id != 0 {
+			added := &wire.Membership{Members: []*wire.Member{{Replica: id, Site: p.site}}}
+			r.proposeChange(raftpb.ConfChangeTransitionAuto, change(raftpb.ConfChangeAddLearnerNode, id), added)
+			return
+		}
+	}
+	r.swapVoters()
+}
+
+// swapVoters promotes the learners that have caught up, each in place of a voter that should go.
+func (r *Replica) swapVoters() {
+	m := r.membership
+	voters := slices.Clone(m.Voters)
+	var changes []*raftpb.ConfChangeSingle
+	remove := func(voter uint64) {
+		voters = slices.DeleteFunc(voters, func(id uint64) bool { return id == voter })
+		changes = append(changes, change(raftpb.ConfChangeRemoveNode, voter)...)
+	}
+	for _, learner := range m.Learners {
+		site := m.site(learner)
+		if !r.caughtUp(learner) || r.peer(site).pulse.MembersIndex < m.Index {
+			continue
+		}
+		if leaving := cmp.Or(m.seat(site), r.mostDispensable(voters, site)); leaving != 0 {
+			remove(leaving)
+		}
+		voters = append(voters, learner)
+		changes = append(changes, change(raftpb.ConfChangeAddNode, learner)...)
+	}
+	if len(changes) == 0 && len(voters) > len(m.Wish.Sites) {
+		if leaving := r.mostDispensable(voters, ""); leaving != 0 {
+			remove(leaving)
+		}
+	}
+	switch {
+	case len(changes) == 0 || m.count(voters, r.sound) <= len(voters)/2:
+	case !slices.Contains(voters, r.identity.Replica) && r.handOver(0, m.wished):
+	default:
+		r.proposeChange(raftpb.ConfChangeTransitionJointExplicit, changes, nil)
+	}
+}
+
+// mostDispensable picks an unwished voter: one of the newcomer's region if there is one, so that
+// no region gains a vote on the way, and otherwise one that is not sound.
+func (r *Replica) mostDispensable(voters []uint64, newcomer string) uint64 {
+	best, bestScore := uint64(0), -1
+	for _, voter := range voters {
+		site := r.membership.site(voter)
+		if r.membership.wished(site) {
+			continue
+		}
+		score := 0
+		for _, reason := range []bool{r.Geography.RegionOf(site) == r.Geography.RegionOf(newcomer), !r.sound(voter, site), site != r.Site} {
+			score *= 2
+			if reason {
+				score++
+			}
+		}
+		if score > bestScore {
+			best, bestScore = voter, score
+		}
+	}
+	return best
+}
+
+func (r *Replica) caughtUp(replica uint64) bool {
+	caughtUp := false
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == replica {
+			caughtUp = progress.State == tracker.StateReplicate && progress.Match >= r.steering.caughtUpTo
+		}
+	})
+	return caughtUp && r.sound(replica, r.membership.site(replica))
+}
+
+func change(kind raftpb.ConfChangeType, replica uint64) []*raftpb.ConfChangeSingle {
+	return []*raftpb.ConfChangeSingle{{Type: &kind, NodeId: &replica}}
+}
+
+func (r *Replica) proposeChange(transition raftpb.ConfChangeTransition, changes []*raftpb.ConfChangeSingle, added *wire.Membership) {
+	context, err := added.MarshalVT()
+	must(err)
+	// A change dropped during a leadership transfer is proposed again by the next leader.
+	_ = r.node.ProposeConfChange(&raftpb.ConfChangeV2{Transition: &transition, Changes: changes, Context: context})
+}
+
+// followWriters moves the leadership to the region that sends most commands or, in a quiet
+// group, to the best-ranked voter.
+func (r *Replica) followWriters() {
+	total := 0
+	for _, commands := range r.steering.commands {
+		total += commands
+	}
+	rank := r.membership.rank(r.Site)
+	busiest := func(site string) bool { return r.steering.commands[r.Geography.RegionOf(site)]*3 > total*2 }
+	r.handOver(soundFor, func(site string) bool {
+		better := r.membership.rank(site) < rank
+		if total < minCommands {
+			return better
+		}
+		return busiest(site) && !busiest(r.Site) && r.membership.wished(site)
+	})
+}
+
+// handOver starts a transfer to the best-ranked suitable voter, and reports whether there is one.
+func (r *Replica) handOver(proven time.Duration, suitable func(site string) bool) bool {
+	for _, site := range r.membership.voterSites {
+		seat := r.membership.seat(site)
+		if p := r.peer(site); p != nil && suitable(site) && r.caughtUp(seat) && p.pulse.InTouch && r.now-p.soundSince >= proven {
+			r.node.TransferLeader(seat)
+			p.waitsUntil = r.now + transferTicks*TickPeriod
+			return true
+		}
+	}
+	return false
+}
