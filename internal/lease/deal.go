@@ -1,0 +1,132 @@
+package lease
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// DealRecords bounds one deal: it settles, and gives out, about this many records.
+const DealRecords = 2048
+
+type heir struct {
+	*session
+	tier uint32
+}
+
+// deal gives the records of ended sessions to whoever is queued for them, and the rest to heirs.
+func (s *State) deal(named []*wire.Deal_Heir) {
+	for budget := DealRecords; budget > 0 && len(s.ended) > 0; {
+		if r, found := s.ended[0].records.Min(); found {
+			s.settle(r)
+			budget--
+		} else {
+			s.ended = s.ended[1:]
+		}
+	}
+
+	heirs := map[string][]heir{}
+	for _, h := range named {
+		if c := s.sessions[SessionID(h.Session)]; c != nil {
+			heirs[c.Controller.Pool] = append(heirs[c.Controller.Pool], heir{c, h.Tier})
+		}
+	}
+	budget := DealRecords
+	for _, name := range slices.Sorted(maps.Keys(heirs)) {
+		if p := s.pools[name]; p != nil {
+			budget -= s.dealPool(p, heirs[name], budget)
+		}
+	}
+}
+
+// dealPool returns how many records it gave out.
+func (s *State) dealPool(p *pool, heirs []heir, budget int) int {
+	room := 0
+	for _, h := range heirs {
+		room += h.room()
+	}
+	// Records that no heir may hold are passed over without using the budget, or they would block
+	// those behind them for ever.
+	var orphans []*record
+	p.orphans.Ascend(func(r *record) bool {
+		if slices.ContainsFunc(heirs, func(h heir) bool { return h.room() > 0 && h.mayHold(r.key) }) {
+			orphans = append(orphans, r)
+		}
+		return len(orphans) < budget && room > 0
+	})
+	dealt := 0
+	tried := map[*record]bool{}
+	for _, r := range orphans {
+		if !r.orphan || dealt >= budget {
+			continue
+		}
+		lot, keeper := []*record{r}, (*session)(nil)
+		if r.bundle != "" {
+			mates := r.home.bundles[r.bundle]
+			if tried[mates[0]] {
+				continue
+			}
+			tried[mates[0]] = true
+			lot, keeper = s.orphanedMates(r)
+		}
+		if to := choose(heirs, lot, keeper); to != nil {
+			for _, mate := range lot {
+				s.grant(mate, claim{session: to}, inherited)
+			}
+			dealt += len(lot)
+		}
+	}
+	return dealt
+}
+
+// orphanedMates returns the orphans of a record's bundle, and the heir that has any of the rest.
+func (s *State) orphanedMates(r *record) (lot []*record, keeper *session) {
+	for _, mate := range r.home.bundles[r.bundle] {
+		s.settle(mate)
+		if mate.orphan && mate.pool == r.pool {
+			lot = append(lot, mate)
+		} else if mate.held() && mate.inherited {
+			keeper = mate.owner.session
+		}
+	}
+	return lot, keeper
+}
+
+// choose picks the keeper if it has room, and otherwise the least filled heir of the lowest tier.
+func choose(heirs []heir, lot []*record, keeper *session) *session {
+	var best heir
+	for _, h := range heirs {
+		if h.room() < len(lot) || slices.ContainsFunc(lot, func(r *record) bool { return !h.mayHold(r.key) }) {
+			continue
+		}
+		if h.session == keeper {
+			return keeper
+		}
+		if best.session == nil || h.tier < best.tier ||
+			h.tier == best.tier && uint64(h.inherited)*uint64(best.Capacity) < uint64(best.inherited)*uint64(h.Capacity) {
+			best = h
+		}
+	}
+	return best.session
+}
+
+// Backlog counts the records whose owner has ended and that no deal has looked at yet, and those
+// that wait for an heir.
+func (s *State) Backlog() (unsettled, orphans int) {
+	for _, c := range s.ended {
+		unsettled += c.records.Len()
+	}
+	for _, p := range s.pools {
+		orphans += p.orphans.Len()
+	}
+	return unsettled, orphans
+}
+
+// Orphans counts the records of a pool that wait for an heir.
+func (s *State) Orphans(pool string) int {
+	if p := s.pools[pool]; p != nil {
+		return p.orphans.Len()
+	}
+	return 0
+}

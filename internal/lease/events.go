@@ -1,0 +1,84 @@
+package lease
+
+import (
+	"strings"
+
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// A replica remembers about this much of its latest events. A watcher that falls further
+	// behind is told so, and lists again.
+	maxEventBytes      = 12 << 20
+	eventOverheadBytes = 160
+)
+
+type event struct {
+	kind       wire.Event_Kind
+	key, owner string
+	value      []byte
+	version    uint64
+	fence      Fence
+}
+
+func (e *event) size() int { return len(e.value) + eventOverheadBytes }
+
+// eventLog bounds the events of all homes together. Each home holds its own, the last of which
+// has the home's revision.
+type eventLog struct {
+	order []*home
+	bytes int
+}
+
+func (s *State) emit(kind wire.Event_Kind, r *record, value []byte) {
+	h, log := r.home, &s.events
+	e := event{kind: kind, key: r.key, owner: r.ownerName(), value: value, version: r.version, fence: r.fence}
+	h.Revision++
+	h.events, log.order, log.bytes = append(h.events, e), append(log.order, h), log.bytes+e.size()
+	s.changed[homeTopic(h.Name)] = struct{}{}
+	for log.bytes > maxEventBytes {
+		oldest := log.order[0]
+		if log.order = log.order[1:]; len(oldest.events) > 0 {
+			log.bytes -= oldest.events[0].size()
+			oldest.events[0], oldest.events = event{}, oldest.events[1:]
+		}
+	}
+}
+
+func (log *eventLog) forget(h *home) {
+	for i := range h.events {
+		log.bytes -= h.events[i].size()
+	}
+	h.events = nil
+}
+
+func (s *State) watch(query *wire.WatchQuery) (*wire.Answer, bool) {
+	name, _, _ := strings.Cut(query.GetPrefix(), "/")
+	h := s.homes[name]
+	if h == nil || !h.serving() {
+		return s.wrongCell(name), true
+	}
+	// This replica may be behind the one that the watcher last read.
+	if query.After >= h.Revision {
+		return &wire.Answer{Position: query.After}, false
+	}
+	before := h.Revision - uint64(len(h.events))
+	if query.After < before {
+		return &wire.Answer{Code: wire.Code_COMPACTED, Position: before}, true
+	}
+	answer := &wire.Answer{Position: query.After}
+	size := 0
+	for _, e := range h.events[query.After-before:] {
+		if answer.More = size >= pageBytes; answer.More {
+			break
+		}
+		if answer.Position++; strings.HasPrefix(e.key, query.Prefix) {
+			answer.Events = append(answer.Events, &wire.Event{Kind: e.kind, Revision: answer.Position, Record: &wire.Record{
+				Key: e.key, Value: e.value, Version: e.version, Owner: e.owner, Fence: uint64(e.fence),
+			}})
+			size += e.size()
+		}
+	}
+	// A watcher of a quiet prefix in a busy home is moved on before its place is forgotten.
+	return answer, len(answer.Events) > 0 || answer.Position-query.After >= uint64(min(256, len(h.events)/4))
+}

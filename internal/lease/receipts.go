@@ -1,0 +1,53 @@
+package lease
+
+import "example.com/kestrel/internal/wire"
+
+// A cell keeps the results of its last operations in blocks, and drops the oldest block when it
+// has too many. The horizon then moves, and operations from before it are answered TOO_OLD.
+const (
+	receiptsPerBlock = 512
+	maxReceiptBlocks = 64
+)
+
+type receipts struct {
+	results map[uint64][]byte
+	blocks  []*wire.SavedReceipts
+	// first numbers the oldest block, and the blocks from unsaved on have changed.
+	first, unsaved uint64
+}
+
+func (r *receipts) find(id uint64) *wire.Result {
+	encoded, found := r.results[id]
+	if !found {
+		return nil
+	}
+	var result wire.Result
+	if err := result.UnmarshalVT(encoded); err != nil {
+		panic("lease: a receipt is corrupt")
+	}
+	return &result
+}
+
+func (s *State) keepReceipt(id uint64, result *wire.Result) {
+	r := &s.receipts
+	if _, found := r.results[id]; found {
+		return
+	}
+	if n := len(r.blocks); n == 0 || len(r.blocks[n-1].Ids) == receiptsPerBlock {
+		r.blocks = append(r.blocks, &wire.SavedReceipts{})
+	}
+	block, encoded := r.blocks[len(r.blocks)-1], marshal(result)
+	block.Ids, block.Results, block.LastIndex = append(block.Ids, id), append(block.Results, encoded), s.index
+	r.results[id] = encoded
+	r.unsaved = min(r.unsaved, r.first+uint64(len(r.blocks))-1)
+
+	if len(r.blocks) > maxReceiptBlocks {
+		oldest := r.blocks[0]
+		for _, id := range oldest.Ids {
+			delete(r.results, id)
+		}
+		s.saved.Horizon = oldest.LastIndex
+		s.table.Delete(numberedKey(receiptPrefix, r.first))
+		r.blocks[0], r.blocks, r.first = nil, r.blocks[1:], r.first+1
+	}
+}
