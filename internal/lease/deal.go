@@ -130,3 +130,6 @@ func (s *State) Orphans(pool string) int {
 	}
 	return 0
 }
+
+// Failovers counts the sessions that have expired while they held leases.
+func (s *State) Failovers() uint64 { return s.saved.Failovers }

@@ -131,8 +131,7 @@ func (s *State) begin(h *home, step *wire.MoveStep) *home {
 		return nil
 	}
 	s.purge(h)
-	h.Phase, h.Epoch = wire.HomeState_INSTALLING, step.Epoch
-	// A pointer from an earlier move may be out of date, but is all that the cell knows.
+	h.Phase, h.Epoch, h.Target, h.TargetVoters = wire.HomeState_INSTALLING, step.Epoch, 0, nil
 	return h
 }
 

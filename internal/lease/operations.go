@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"errors"
 	"slices"
 
 	"example.com/kestrel/internal/limits"
@@ -14,10 +15,6 @@ func (s *State) execute(operation *wire.Operation) *wire.Result {
 		result.Fresh = false
 		return result
 	}
-	h, result := s.route(operation)
-	if result != nil {
-		return result
-	}
 	// The steps of a move and the founding of a home guard themselves against repeats.
 	switch kind := operation.Kind.(type) {
 	case *wire.Operation_Move:
@@ -25,45 +22,43 @@ func (s *State) execute(operation *wire.Operation) *wire.Result {
 	case *wire.Operation_AddHome:
 		return s.addHome(kind.AddHome.GetHome())
 	}
-	tooOld := operation.Since < s.saved.Horizon || h != nil && operation.Since < h.Horizon
-	if tooOld && !s.provenNew(operation) {
+	name, err := homeOf(operation)
+	if err != nil {
+		return failure(wire.Code_INVALID, "%v", err)
+	}
+	// This comes before any redirect, which promises that no earlier attempt applied here.
+	h := s.homes[name]
+	if (operation.Since < s.saved.Horizon || h != nil && operation.Since < h.Horizon) && !s.provenNew(operation) {
 		return &wire.Result{Code: wire.Code_TOO_OLD}
 	}
-	result = s.dispatch(operation, h)
+	if _, elsewhere := s.servedHome(name); name != "" && elsewhere != nil {
+		return elsewhere
+	}
+	result := s.dispatch(operation, h)
 	if result.Code != wire.Code_EARLY && result.Code != wire.Code_TOO_OLD {
 		s.keepReceipt(operation.Id, result)
 	}
 	return result
 }
 
-// route finds the home that an operation concerns, if any, or says why it cannot be served.
-func (s *State) route(operation *wire.Operation) (*home, *wire.Result) {
-	var key string
+// homeOf names the home that an operation concerns, if any.
+func homeOf(operation *wire.Operation) (string, error) {
 	switch kind := operation.Kind.(type) {
 	case *wire.Operation_Write:
 		if len(kind.Write.GetMutations()) == 0 {
-			return nil, failure(wire.Code_INVALID, "the write is empty")
+			return "", errors.New("the write is empty")
 		}
-		key = kind.Write.Mutations[0].Key
+		return limits.Home(kind.Write.Mutations[0].Key)
 	case *wire.Operation_Acquire:
-		key = kind.Acquire.GetKey()
+		return limits.Home(kind.Acquire.GetKey())
 	case *wire.Operation_Cancel:
-		key = kind.Cancel.GetKey()
+		return limits.Home(kind.Cancel.GetKey())
 	case *wire.Operation_Release:
-		key = kind.Release.GetKey()
+		return limits.Home(kind.Release.GetKey())
 	case *wire.Operation_Revoke:
-		key = kind.Revoke.GetKey()
-	default:
-		if name := operation.GetAttach().GetHome(); name != "" {
-			return s.servedHome(name)
-		}
-		return nil, nil
+		return limits.Home(kind.Revoke.GetKey())
 	}
-	name, err := limits.Home(key)
-	if err != nil {
-		return nil, failure(wire.Code_INVALID, "%v", err)
-	}
-	return s.servedHome(name)
+	return operation.GetAttach().GetHome(), nil
 }
 
 func (s *State) dispatch(operation *wire.Operation, h *home) *wire.Result {

@@ -39,7 +39,7 @@ type State struct {
 	ended []*session
 	// endedNow lists the sessions that the current entry has ended.
 	endedNow []SessionID
-	pools map[string]*pool
+	pools    map[string]*pool
 	// displaced holds, by the controller that they return to, the records that another one holds.
 	displaced map[string]*recordTree
 

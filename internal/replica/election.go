@@ -45,11 +45,11 @@ func (r *Replica) Leading() bool {
 		return false
 	}
 	// Followers that voted a moment ago may not have pulsed yet.
-	return r.now-r.steering.ledSince < heardFor || r.inTouch()
+	return r.now-r.steering.ledSince < HeardFor || r.inTouch()
 }
 
 // led reports whether the replica leads, or has just heard a leader that has a majority.
-func (r *Replica) led() bool { return r.Leading() || r.now-r.election.ledAt < heardFor }
+func (r *Replica) led() bool { return r.Leading() || r.now-r.election.ledAt < HeardFor }
 
 // heedsLeader reports whether a candidate should be ignored, so that one with a bad link cannot
 // unseat a working leader.
@@ -120,10 +120,10 @@ func (r *Replica) ahead(eligible func(*peer) bool) int {
 // driveElection stands for leader when it is this replica's turn, and returns when to look again.
 func (r *Replica) driveElection() time.Duration {
 	e := &r.election
-	if r.role == raft.StateLeader || r.now-e.ledAt < heardFor {
+	if r.role == raft.StateLeader || r.now-e.ledAt < HeardFor {
 		return never
 	}
-	if !r.membership.votes(r.identity.Replica) || !r.mayVote() || !r.inTouch() {
+	if r.resigned || !r.membership.votes(r.identity.Replica) || !r.mayVote() || !r.inTouch() {
 		return never
 	}
 	if r.now < e.endsAt {

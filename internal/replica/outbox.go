@@ -162,7 +162,7 @@ func (r *Replica) inNearestQuorum(p *peer) bool {
 		}
 		other := r.distance(site)
 		nearer := other < distance || other == distance && r.membership.rank(site) < rank
-		return nearer && r.sound(replica, site) && r.now-r.peer(site).ackedAt < heardFor+other
+		return nearer && r.sound(replica, site) && r.now-r.peer(site).ackedAt < HeardFor+other
 	})
 }
 

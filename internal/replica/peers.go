@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// A peer counts as heard for this long after a pulse, which rides out two lost in a row.
-	heardFor = 3*TickPeriod + TickPeriod/2
+	// HeardFor is how long a peer counts as heard after a pulse. It rides out two lost in a row.
+	HeardFor = 3*TickPeriod + TickPeriod/2
 	// A site outside the membership is answered for this long after it last named this one.
 	strangerFor = 5 * time.Second
 	// An empty replica that nobody has named for this long was created by a stray message.
@@ -49,7 +49,7 @@ func (r *Replica) addPeer(site string) *peer {
 	return p
 }
 
-func (r *Replica) hears(p *peer) bool { return r.now-p.heardAt < heardFor }
+func (r *Replica) hears(p *peer) bool { return r.now-p.heardAt < HeardFor }
 
 // sound reports whether a voter is this replica, or exchanges pulses with it and may vote.
 func (r *Replica) sound(replica uint64, site string) bool {
@@ -91,7 +91,7 @@ func (r *Replica) pulseFor(p *peer) *wire.Pulse {
 		Replica: r.identity.Replica, Term: r.identity.Term, LastTerm: lastTerm, LastIndex: lastIndex,
 		// The saved index, because a promotion relies on the learner never forgetting that it was added.
 		MembersIndex: r.table.saved.Membership.Index,
-		Standing:     r.mayVote(), Leading: r.Leading(), Led: r.led(), InTouch: r.inTouch(),
+		Standing:     r.mayVote(), Leading: r.Leading(), Led: r.led(), InTouch: r.inTouch() && !r.resigned,
 		HearsYou: r.hears(p), HasState: r.hasState(), NamesYou: r.membership.names(p.site),
 	}
 	if r.awaitsSeat(p) {

@@ -88,7 +88,7 @@ func New(config Config, machine Machine, now time.Duration) (*Replica, error) {
 	}
 	r.noteBarriers(saved.Entries)
 	if !saved.Proven {
-		r.identity.Replica, r.identity.Vote = r.randomID(), 0
+		r.identity.Replica, r.identity.Lineage, r.identity.Vote = r.randomID(), r.randomID(), 0
 		r.append(LogWrite{}, nil)
 		if r.hasState() {
 			r.Logger.Info("disk is not proven current; catching up under a new identity")

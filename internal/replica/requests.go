@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"go.etcd.io/raft/v3"
+
 	"example.com/kestrel/internal/wire"
 )
 
@@ -27,7 +29,7 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 		reply := r.newReply(c, wire.Reply_OK, nil)
 		reply.Status = r.Status()
 		r.Network.Reply(from, c.path, reply)
-	case !r.seated() || r.stalled():
+	case !r.seated() || r.stalled() || r.resigned && r.role != raft.StateLeader && r.hasLeader():
 		r.reply(c, wire.Reply_UNAVAILABLE, nil)
 	case len(request.Command) > MaxCommandBytes:
 		r.reply(c, wire.Reply_INVALID, fmt.Appendf(nil, "command is %d bytes; the limit is %d", len(request.Command), MaxCommandBytes))

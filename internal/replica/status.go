@@ -66,3 +66,15 @@ func (r *Replica) Vouching() (view uint64, quorum int) {
 	}
 	return r.membership.VotersIndex, quorum
 }
+
+// LastIndex is the index of the last entry on disk.
+func (r *Replica) LastIndex() uint64 {
+	_, index := r.log.last()
+	return index
+}
+
+// VotersIndex is the index of the last applied change of the voters.
+func (r *Replica) VotersIndex() uint64 { return r.membership.VotersIndex }
+
+// NextTick is a time at which the replica will run in any case.
+func (r *Replica) NextTick() time.Duration { return r.lastTick + TickPeriod }

@@ -207,3 +207,10 @@ func (r *Replica) handOver(proven time.Duration, suitable func(site string) bool
 	}
 	return false
 }
+
+// Resigned reports whether a replica that was told to resign can stop without failing a request.
+func (r *Replica) Resigned() bool {
+	// With no majority, or nobody to take over, there is nothing to wait for.
+	alone := !r.inTouch() || len(r.membership.voterSites) == 1
+	return r.resigned && (alone || r.role != raft.StateLeader && r.hasLeader() && r.proposals.bytes == 0)
+}

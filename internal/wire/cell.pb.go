@@ -3360,8 +3360,10 @@ type SavedCell struct {
 	Horizon         uint64 `protobuf:"varint,4,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	Failovers       uint64 `protobuf:"varint,5,opt,name=failovers,proto3" json:"failovers,omitempty"`
 	FailoverRecords uint64 `protobuf:"varint,6,opt,name=failover_records,json=failoverRecords,proto3" json:"failover_records,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The log index of the last command.
+	Index         uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SavedCell) Reset() {
@@ -3432,6 +3434,13 @@ func (x *SavedCell) GetFailovers() uint64 {
 func (x *SavedCell) GetFailoverRecords() uint64 {
 	if x != nil {
 		return x.FailoverRecords
+	}
+	return 0
+}
+
+func (x *SavedCell) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
 	}
 	return 0
 }
@@ -4060,14 +4069,15 @@ const file_wire_cell_proto_rawDesc = "" +
 	" \x01(\x04R\adropped\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
-	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xb6\x01\n" +
+	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xcc\x01\n" +
 	"\tSavedCell\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12\x18\n" +
 	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\x12\x1c\n" +
 	"\tfailovers\x18\x05 \x01(\x04R\tfailovers\x12)\n" +
-	"\x10failover_records\x18\x06 \x01(\x04R\x0ffailoverRecords\"Z\n" +
+	"\x10failover_records\x18\x06 \x01(\x04R\x0ffailoverRecords\x12\x14\n" +
+	"\x05index\x18\a \x01(\x04R\x05index\"Z\n" +
 	"\rSavedReceipts\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\x1d\n" +

@@ -1252,7 +1252,9 @@ type Identity struct {
 	// Counts synced writes. The proof of a current disk compares it with the mark in memory.
 	Writes uint64 `protobuf:"varint,6,opt,name=writes,proto3" json:"writes,omitempty"`
 	// Which of the state's key ranges is live; a snapshot is received into the next one.
-	Generation    uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Drawn anew at each start without proof, so that writes is never compared across two histories.
+	Lineage       uint64 `protobuf:"fixed64,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1332,6 +1334,13 @@ func (x *Identity) GetWrites() uint64 {
 func (x *Identity) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Identity) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
 	}
 	return 0
 }
@@ -1617,7 +1626,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x128\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x18.kestrel.wire.MembershipR\n" +
-	"membership\"\xb2\x01\n" +
+	"membership\"\xcc\x01\n" +
 	"\bIdentity\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1627,7 +1636,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06writes\x18\x06 \x01(\x04R\x06writes\x12\x1e\n" +
 	"\n" +
 	"generation\x18\a \x01(\x04R\n" +
-	"generation\"\xaa\x01\n" +
+	"generation\x12\x18\n" +
+	"\alineage\x18\b \x01(\x06R\alineage\"\xaa\x01\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +

@@ -1,0 +1,169 @@
+// Package cell joins a replica, the lease state machine and the timing of sessions into one pure
+// core. Every voter reports silence; whichever leads turns a majority of reports into an expiry.
+package cell
+
+import (
+	"time"
+
+	"example.com/kestrel/internal/lease"
+	"example.com/kestrel/internal/liveness"
+	"example.com/kestrel/internal/replica"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// A report is repeated this often for as long as it stands.
+	reportRetry = 100 * time.Millisecond
+	// Sessions that fall silent this close together are reported together.
+	reportGrain         = 5 * time.Millisecond
+	sessionsPerDatagram = 64
+)
+
+// Acknowledger carries a voter's answers to digests.
+type Acknowledger interface {
+	ToNode(site string, message *wire.RenewalMessage)
+}
+
+// Cell is one replica of a cell. It is driven just as a replica.Replica is.
+type Cell struct {
+	*replica.Replica
+	state *lease.State
+	voter *liveness.Voter
+	acks  Acknowledger
+	now   time.Duration
+
+	// cleared is set once the log has voided whatever an earlier run of this voter reported.
+	cleared, clearing bool
+	view              uint64
+	// reportedTo is the leader that last got this voter's report.
+	reportedTo       string
+	scanAt, repeatAt time.Duration
+	warden
+}
+
+// New starts a cell's replica from whatever its disk holds.
+func New(config replica.Config, acks Acknowledger, now time.Duration) (*Cell, error) {
+	state := lease.New()
+	member, err := replica.New(config, state, now)
+	if err != nil {
+		return nil, err
+	}
+	return &Cell{
+		Replica: member, state: state, acks: acks, now: now,
+		voter:  liveness.NewVoter(state, member.LastIndex(), replica.HeardFor, now),
+		warden: warden{cases: map[lease.SessionID]*silenceCase{}},
+	}, nil
+}
+
+// SetTime tells the cell the time of the calls and disk completions that follow.
+func (c *Cell) SetTime(now time.Duration) {
+	c.now = now
+	c.Replica.SetTime(now)
+	c.voter.SetTime(now, c.InTouch())
+}
+
+// Receive takes a message from an authenticated site.
+func (c *Cell) Receive(from string, envelope *wire.Envelope) {
+	switch {
+	case envelope.Digest != nil:
+		c.onDigest(from, envelope.Digest)
+	case envelope.Silence != nil:
+		c.onSilence(from, envelope.Silence)
+	default:
+		c.Replica.Receive(from, envelope)
+	}
+}
+
+func (c *Cell) onDigest(from string, digest *wire.Digest) {
+	voters, index := c.Voters()
+	view, quorum := c.Vouching()
+	ack := &wire.DigestAck{Cell: uint64(c.Group), Applied: c.Applied(), Relayed: digest.Relayed, View: view, Quorum: uint32(quorum)}
+	if quorum == 0 {
+		ack.Quorum = uint32(len(voters)/2 + 1)
+	}
+	if c.Seated() {
+		c.voter.Hear(digest, quorum > 0 && c.cleared, ack)
+	}
+	if len(ack.Sessions) > 0 {
+		c.acks.ToNode(from, &wire.RenewalMessage{Ack: ack})
+	}
+	if digest.MembersIndex < index {
+		c.acks.ToNode(from, &wire.RenewalMessage{Voters: []*wire.CellVoters{{Cell: ack.Cell, MembersIndex: index, Voters: voters}}})
+	}
+}
+
+// Advance does all the work that is due, and returns the time at which it must next be called.
+func (c *Cell) Advance() time.Duration {
+	next := c.Replica.Advance()
+	if !c.Seated() {
+		return next
+	}
+	// A follower that serves a session's stream learns of new grants only with the commit index.
+	busy := c.state.TakePushed() && c.Leading()
+	if busy {
+		c.Hurry()
+	}
+	if !c.cleared && !c.clearing && c.Leader() != "" {
+		c.clearing, busy = true, true
+		c.propose(&wire.Command{KeepAll: true}, func(applied bool) { c.cleared, c.clearing = applied, false })
+	}
+	c.report()
+	if c.Leading() && c.judge() {
+		busy = true
+	}
+	if busy {
+		next = c.Replica.Advance()
+	}
+	return min(next, c.scanAt)
+}
+
+func (c *Cell) propose(command *wire.Command, done func(applied bool)) {
+	encoded, err := command.MarshalVT()
+	if err != nil {
+		panic(err)
+	}
+	c.Propose(encoded, done)
+}
+
+// report sends this voter's report to the leader or, while there is none, to every voter, so that
+// the next leader starts with them in hand.
+func (c *Cell) report() {
+	if view := c.VotersIndex(); view != c.view {
+		c.view = view
+		c.voter.Restart()
+	}
+	leader := c.Leader()
+	if c.now < c.scanAt && leader == c.reportedTo {
+		return
+	}
+	report, isNew, wait := c.voter.Report()
+	c.scanAt = c.now + min(max(wait, reportGrain), replica.TickPeriod)
+	if len(report.Silent)+len(report.Heard) > 0 {
+		if isNew || leader != c.reportedTo || c.now >= c.repeatAt {
+			c.repeatAt = c.now + reportRetry
+			c.sendReport(leader, report)
+		}
+		c.scanAt = min(c.scanAt, c.repeatAt)
+	} else if wait > replica.TickPeriod {
+		// The replica's own tick comes soon enough, and saves a wake-up.
+		c.scanAt = c.NextTick()
+	}
+	c.reportedTo = leader
+}
+
+func (c *Cell) sendReport(leader string, report *wire.Silence) {
+	c.onSilence(c.Site, report)
+	voters, _ := c.Voters()
+	for start := 0; start < max(len(report.Silent), len(report.Heard)); start += sessionsPerDatagram / 2 {
+		part := func(all []uint64) []uint64 { return all[min(start, len(all)):min(start+sessionsPerDatagram/2, len(all))] }
+		envelope := &wire.Envelope{Group: uint64(c.Group), Silence: &wire.Silence{
+			Silent: part(report.Silent), SilentRounds: part(report.SilentRounds),
+			Heard: part(report.Heard), HeardRounds: part(report.HeardRounds),
+		}}
+		for _, site := range voters {
+			if site != c.Site && (site == leader || leader == "") {
+				c.Network.Send(site, replica.PathDatagram, envelope)
+			}
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"example.com/kestrel/internal/group"
+)
+
+// The format's version is in the name of the replicas' directory, so it cannot be half written,
+// and a release finds a newer format before it has opened anything.
+const (
+	replicasPrefix = "replicas-v"
+	replicasDir    = replicasPrefix + "1"
+	// corruptSuffix names the files of a replica that were set aside, and discardSuffix those that
+	// are being deleted.
+	corruptSuffix = ".corrupt"
+	discardSuffix = ".discard"
+)
+
+// CheckFormat refuses a data directory that a newer release has written.
+func CheckFormat(dataDir string) error {
+	entries, err := os.ReadDir(dataDir)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if name := entry.Name(); strings.HasPrefix(name, replicasPrefix) && name != replicasDir {
+			return fmt.Errorf("%s holds %s, a format that this release cannot read; it knows %s", dataDir, name, replicasDir)
+		}
+	}
+	return nil
+}
+
+func (h *Host) savedGroups() ([]group.ID, error) {
+	entries, err := os.ReadDir(filepath.Join(h.DataDir, replicasDir))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var groups []group.ID
+	for _, entry := range entries {
+		if id, err := strconv.ParseUint(entry.Name(), 10, 64); err == nil {
+			groups = append(groups, group.ID(id))
+		} else if strings.HasSuffix(entry.Name(), discardSuffix) {
+			if err := os.RemoveAll(filepath.Join(h.DataDir, replicasDir, entry.Name())); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return groups, nil
+}
+
+func (h *Host) replicaDir(id group.ID) string {
+	return filepath.Join(h.DataDir, replicasDir, strconv.FormatUint(uint64(id), 10))
+}
+
+func (h *Host) markFile(id group.ID) string {
+	return filepath.Join(h.MarkDir, strconv.FormatUint(uint64(id), 10))
+}
+
+// setAside takes a replica's files out of use in one step.
+func (h *Host) setAside(id group.ID, suffix string) error {
+	dir := h.replicaDir(id)
+	return errors.Join(os.RemoveAll(h.markFile(id)), os.RemoveAll(dir+suffix), os.Rename(dir, dir+suffix))
+}
+
+func (h *Host) discard(id group.ID) error {
+	return errors.Join(h.setAside(id, discardSuffix), os.RemoveAll(h.replicaDir(id)+discardSuffix))
+}

@@ -1,0 +1,108 @@
+package host
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/kestrel/internal/group"
+	"example.com/kestrel/internal/liveness"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// So many of a region's sites, from its last one back, are candidates for relay. Placement
+	// keeps replicas off the last two.
+	relayCandidates = 6
+)
+
+// Renewals renews the sessions of a node's controllers, and relays for its region when asked. It
+// is safe for concurrent use and never blocks.
+type Renewals struct {
+	host *Host
+
+	mu        sync.Mutex
+	node      *liveness.Node
+	listeners map[uint64]func([]*wire.Confirmation)
+	timer     *time.Timer
+	armed     time.Duration
+}
+
+func newRenewals(h *Host) *Renewals {
+	r := &Renewals{host: h, listeners: map[uint64]func([]*wire.Confirmation){}, armed: liveness.Never}
+	r.node = liveness.NewNode(sender{h}, h.Roster, r.candidates)
+	r.timer = time.AfterFunc(liveness.Never, func() { r.with(func() { r.armed = liveness.Never }) })
+	return r
+}
+
+func (r *Renewals) candidates() []string {
+	region, _ := r.host.Topology().Region(r.host.RegionOf(r.host.Site))
+	names := make([]string, 0, relayCandidates)
+	for _, site := range slices.Backward(region.Sites[max(0, len(region.Sites)-relayCandidates):]) {
+		names = append(names, site.Name)
+	}
+	return names
+}
+
+// with makes a change, and then sends whatever it has made due.
+func (r *Renewals) with(change func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change()
+	now := r.host.now()
+	if next := r.node.Advance(now); next < r.armed {
+		r.armed = next
+		r.timer.Reset(next - now)
+	}
+}
+
+// Open starts a session. The callback gets its confirmations, and must not block.
+func (r *Renewals) Open(session uint64, confirmed func([]*wire.Confirmation)) {
+	r.with(func() {
+		r.listeners[session] = confirmed
+		r.node.Open(session)
+	})
+}
+
+// Follow renews the session with a cell; holds says whether it has or awaits leases there.
+func (r *Renewals) Follow(session uint64, cell group.ID, holds bool) {
+	r.with(func() { r.node.Follow(session, cell, holds) })
+}
+
+// Unfollow stops renewing the session with a cell.
+func (r *Renewals) Unfollow(session uint64, cell group.ID) {
+	r.with(func() { r.node.Unfollow(session, cell) })
+}
+
+// Renew passes on a controller's renewal.
+func (r *Renewals) Renew(session, sequence uint64) { r.with(func() { r.node.Renew(session, sequence) }) }
+
+// Close stops renewing a session.
+func (r *Renewals) Close(session uint64) {
+	r.with(func() {
+		delete(r.listeners, session)
+		r.node.Close(session)
+	})
+}
+
+func (r *Renewals) receive(from string, payload []byte) {
+	message := &wire.RenewalMessage{}
+	if message.UnmarshalVT(payload) != nil {
+		return
+	}
+	var calls []func()
+	r.with(func() {
+		news := r.node.Receive(r.host.now(), from, message)
+		for len(news) > 0 {
+			n := 1
+			for n < len(news) && news[n].Session == news[0].Session {
+				n++
+			}
+			listener, own := r.listeners[news[0].Session], news[:n]
+			calls, news = append(calls, func() { listener(own) }), news[n:]
+		}
+	})
+	for _, call := range calls {
+		call()
+	}
+}

@@ -1,0 +1,240 @@
+package liveness
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/group"
+	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// A site sends at most this often, however many controllers it has.
+	minSendGap = limits.RenewalPeriod / 2
+	// After so many renewals in a row without a newer confirmation, a site also renews directly
+	// with a cell that holds its leases, and after so many it sends that cell only probes.
+	directAfter = 3
+	probeAfter  = 18
+	// A site uses this many relays at once. One that has ignored so many sends in a row is passed
+	// over for relayRest.
+	relaysUsed     = 2
+	relayPatience  = 10
+	relayRest      = 30 * time.Second
+	cellsPerRenewal = 200
+)
+
+// Renewer renews the sessions of one site's controllers with their cells.
+type Renewer struct {
+	network Network
+	roster  group.Roster
+	// candidates lists the region's possible relays, best first.
+	candidates func() []string
+	relays     map[string]*relayHealth
+	sessions   map[uint64]*renewed
+	due        bool
+	sendAt     time.Duration
+}
+
+type relayHealth struct {
+	unanswered int
+	restsUntil time.Duration
+}
+
+type renewed struct {
+	sequence uint64
+	due      bool
+	cells    map[group.ID]*followed
+}
+
+type followed struct {
+	holds bool
+	// unconfirmed counts the renewals since the cell last confirmed a newer one.
+	unconfirmed int
+	// direct adds up the answers that bypass the relays.
+	direct tally
+	// told is the last confirmation passed on.
+	told *wire.Confirmation
+}
+
+// NewRenewer returns a renewer with no sessions.
+func NewRenewer(network Network, roster group.Roster, candidates func() []string) *Renewer {
+	return &Renewer{
+		network: network, roster: roster, candidates: candidates,
+		relays: map[string]*relayHealth{}, sessions: map[uint64]*renewed{},
+	}
+}
+
+// Open starts a session, unless it is open.
+func (r *Renewer) Open(session uint64) {
+	if r.sessions[session] == nil {
+		r.sessions[session] = &renewed{cells: map[group.ID]*followed{}}
+	}
+}
+
+// Close stops renewing a session.
+func (r *Renewer) Close(session uint64) { delete(r.sessions, session) }
+
+// Follow renews the session with a cell. Only a cell where it holds or awaits leases is ever
+// renewed directly, or every standby would rush to the voters when a neighbouring region dies.
+func (r *Renewer) Follow(session uint64, cell group.ID, holds bool) {
+	if s := r.sessions[session]; s != nil {
+		if s.cells[cell] == nil {
+			s.cells[cell] = &followed{}
+		}
+		s.cells[cell].holds = holds
+	}
+}
+
+// Unfollow stops renewing the session with a cell.
+func (r *Renewer) Unfollow(session uint64, cell group.ID) {
+	if s := r.sessions[session]; s != nil {
+		delete(s.cells, cell)
+	}
+}
+
+// Renew passes on a controller's renewal. A controller that hangs is renewed no more.
+func (r *Renewer) Renew(session, sequence uint64) {
+	if s := r.sessions[session]; s != nil && sequence > s.sequence {
+		s.sequence, s.due, r.due = sequence, true, true
+	}
+}
+
+// Advance sends the renewals that are due, and returns when to call it next.
+func (r *Renewer) Advance(now time.Duration) time.Duration {
+	if !r.due {
+		return Never
+	}
+	if now < r.sendAt {
+		return r.sendAt
+	}
+	r.due, r.sendAt = false, now+minSendGap
+	var renewals []*wire.Renewal
+	direct := map[group.ID]*wire.Digest{}
+	for _, id := range slices.Sorted(maps.Keys(r.sessions)) {
+		if s := r.sessions[id]; s.due {
+			s.due = false
+			renewals = append(renewals, s.renewals(id, direct)...)
+		}
+	}
+	if len(renewals) > 0 {
+		for _, relay := range r.chooseRelays(now) {
+			inDatagrams(renewals, func(some []*wire.Renewal) { r.network.ToNode(relay, &wire.RenewalMessage{Renewals: some}) })
+		}
+	}
+	for _, cell := range slices.Sorted(maps.Keys(direct)) {
+		sendDigest(r.network, r.roster, cell, direct[cell])
+	}
+	return Never
+}
+
+// renewals returns what goes to the relays, and adds to the digests that go to voters directly.
+func (s *renewed) renewals(id uint64, direct map[group.ID]*wire.Digest) []*wire.Renewal {
+	var renewals []*wire.Renewal
+	for cells := range slices.Chunk(slices.Sorted(maps.Keys(s.cells)), cellsPerRenewal) {
+		renewal := &wire.Renewal{Session: id, Sequence: s.sequence}
+		for _, cell := range cells {
+			f, sequence := s.cells[cell], s.sequence
+			// An owner that can send but not hear must not keep its leases for ever.
+			if f.unconfirmed++; f.unconfirmed > probeAfter {
+				renewal.ProbedCells, sequence = append(renewal.ProbedCells, uint64(cell)), 0
+			} else {
+				renewal.Cells = append(renewal.Cells, uint64(cell))
+			}
+			if f.holds && f.unconfirmed > directAfter {
+				if direct[cell] == nil {
+					direct[cell] = &wire.Digest{}
+				}
+				direct[cell].Sessions, direct[cell].Sequences = append(direct[cell].Sessions, id), append(direct[cell].Sequences, sequence)
+			}
+		}
+		renewals = append(renewals, renewal)
+	}
+	return renewals
+}
+
+func (r *Renewer) chooseRelays(now time.Duration) []string {
+	candidates := r.candidates()
+	var chosen []string
+	for _, site := range candidates {
+		health := r.relays[site]
+		if health == nil {
+			health = &relayHealth{}
+			r.relays[site] = health
+		}
+		if health.unanswered >= relayPatience {
+			*health = relayHealth{restsUntil: now + relayRest}
+		}
+		if now >= health.restsUntil {
+			health.unanswered++
+			if chosen = append(chosen, site); len(chosen) == relaysUsed {
+				return chosen
+			}
+		}
+	}
+	if len(chosen) == 0 {
+		// With every candidate silent the fault is likely here, so none is held against them.
+		clear(r.relays)
+		return candidates[:min(relaysUsed, len(candidates))]
+	}
+	return chosen
+}
+
+// Receive takes a relay's or a voter's answer, and returns the confirmations that hold news.
+func (r *Renewer) Receive(now time.Duration, from string, message *wire.RenewalMessage) []*wire.Confirmation {
+	if health := r.relays[from]; health != nil && message.FromRelay {
+		health.unanswered = 0
+	}
+	var asked []*wire.CellVoters
+	for _, cell := range message.UnknownCells {
+		if voters, index := r.roster.Voters(group.ID(cell)); len(voters) > 0 {
+			asked = append(asked, &wire.CellVoters{Cell: cell, MembersIndex: index, Voters: voters})
+		}
+	}
+	inDatagrams(asked, func(some []*wire.CellVoters) { r.network.ToNode(from, &wire.RenewalMessage{Voters: some}) })
+
+	confirmations := message.Confirmations
+	if ack := message.Ack; ack != nil && wellFormed(ack) {
+		for i, session := range ack.Sessions {
+			if f := r.followed(session, ack.Cell); f != nil {
+				f.direct.add(now, from, ack, i)
+				confirmations = append(confirmations, f.direct.confirmation(now, session, group.ID(ack.Cell)))
+			}
+		}
+	}
+	return slices.DeleteFunc(confirmations, func(confirmation *wire.Confirmation) bool {
+		f := r.followed(confirmation.Session, confirmation.Cell)
+		return f == nil || !r.isNews(f, confirmation)
+	})
+}
+
+func (r *Renewer) followed(session, cell uint64) *followed {
+	if s := r.sessions[session]; s != nil {
+		return s.cells[group.ID(cell)]
+	}
+	return nil
+}
+
+func (r *Renewer) isNews(f *followed, c *wire.Confirmation) bool {
+	if c.Reachable && f.unconfirmed > probeAfter {
+		// The voters' timers have been running, so the next renewal goes at once and directly.
+		f.unconfirmed, r.sessions[c.Session].due, r.due = directAfter, true, true
+	}
+	told := f.told
+	if told == nil || c.Attachment > told.Attachment {
+		told = &wire.Confirmation{Attachment: c.Attachment}
+		f.told = told
+	}
+	isNews := c.GoneAt > told.GoneAt
+	told.GoneAt = max(told.GoneAt, c.GoneAt)
+	if c.Attachment < told.Attachment {
+		return isNews
+	}
+	if c.Sequence > told.Sequence {
+		f.unconfirmed = 0
+	}
+	isNews = isNews || c.Sequence > told.Sequence || c.Newest > told.Newest
+	told.Sequence, told.Newest = max(told.Sequence, c.Sequence), max(told.Newest, c.Newest)
+	return isNews
+}

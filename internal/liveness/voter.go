@@ -1,0 +1,144 @@
+package liveness
+
+import (
+	"time"
+
+	"example.com/kestrel/internal/lease"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// Never is later than any time.
+	Never = time.Duration(1<<63 - 1)
+	// A longer gap between two looks at the clock was a pause, and counts as only this much silence.
+	maxStep = 300 * time.Millisecond
+	// A session gets this much longer to be heard after a voter starts, and after its leases
+	// arrive from another cell, because its controller must first find the way here.
+	grace = 3 * time.Second
+)
+
+// Sessions is a cell's applied state.
+type Sessions interface {
+	Session(id lease.SessionID) (lease.Session, bool)
+	Sessions(visit func(lease.Session) bool)
+}
+
+// Voter times the silence of every session of one cell.
+type Voter struct {
+	sessions Sessions
+	timers   map[lease.SessionID]*timer
+	// clock runs only while silence counts, and so never faster than real time.
+	clock, now time.Duration
+	// counted is how long the clock has been running without a break.
+	counted time.Duration
+	// noticeLag is how long it takes the voter to notice that it has lost touch.
+	noticeLag time.Duration
+	// known is the applied index at which the voter started; sessions from before it get grace.
+	known uint64
+}
+
+type timer struct {
+	attachment, adoptedAt, sequence uint64
+	// deadline is on the voter's clock, heardAt in real time.
+	deadline, heardAt time.Duration
+	// reported is the last round in which the voter reported the session.
+	reported uint64
+}
+
+// NewVoter starts a voter. Sessions attached up to the log index known predate it.
+func NewVoter(sessions Sessions, known uint64, noticeLag, now time.Duration) *Voter {
+	return &Voter{sessions: sessions, timers: map[lease.SessionID]*timer{}, known: known, noticeLag: noticeLag, now: now}
+}
+
+// SetTime moves the voter's clock. It comes before any other call made at a later time.
+func (v *Voter) SetTime(now time.Duration, inTouch bool) {
+	if inTouch {
+		step := min(now-v.now, maxStep)
+		v.clock, v.counted = v.clock+step, v.counted+step
+	} else {
+		// The silence since the last word from the majority was the voter's own, not the sessions'.
+		v.clock, v.counted = v.clock-min(v.counted, v.noticeLag), 0
+	}
+	v.now = now
+}
+
+// Restart gives every session a full TTL again. Acknowledgements made under one set of voters are
+// no promise about another, so the new set must outwait them.
+func (v *Voter) Restart() {
+	for id, t := range v.timers {
+		if session, attached := v.sessions.Session(id); attached {
+			t.deadline = max(t.deadline, v.clock+session.TTL)
+		}
+	}
+}
+
+func (v *Voter) timer(session lease.Session) *timer {
+	t := v.timers[session.ID]
+	if t == nil || t.attachment != session.Attachment {
+		t = &timer{attachment: session.Attachment, deadline: v.clock + session.TTL, heardAt: v.now}
+		if session.Attachment <= v.known {
+			t.deadline, t.heardAt = t.deadline+grace, -Never/2
+		}
+		v.timers[session.ID] = t
+	}
+	if t.adoptedAt != session.AdoptedAt {
+		t.adoptedAt, t.deadline = session.AdoptedAt, v.clock+session.TTL+grace
+	}
+	return t
+}
+
+// Hear takes a digest and adds its answers to the acknowledgement. Unless the voter is vouching,
+// it answers only probes.
+func (v *Voter) Hear(digest *wire.Digest, vouching bool, ack *wire.DigestAck) {
+	for i, id := range digest.Sessions[:min(len(digest.Sessions), len(digest.Sequences))] {
+		sequence := digest.Sequences[i]
+		session, attached := v.sessions.Session(lease.SessionID(id))
+		if attached && sequence != 0 {
+			t := v.timer(session)
+			if sequence > t.sequence {
+				t.sequence, t.deadline, t.heardAt = sequence, v.clock+session.TTL, v.now
+			}
+			if !vouching || t.reported == session.Round {
+				continue
+			}
+		} else {
+			sequence = 0
+		}
+		ack.Sessions, ack.Sequences = append(ack.Sessions, id), append(ack.Sequences, sequence)
+		ack.Attachments, ack.Newest = append(ack.Attachments, session.Attachment), append(ack.Newest, session.Newest)
+		ack.Barriers = append(ack.Barriers, session.Barrier)
+	}
+}
+
+// Report returns what the leader should know, whether any of it is new, and how soon more may be.
+// The voter is bound by the report from this moment, whether or not it is delivered.
+func (v *Voter) Report() (report *wire.Silence, isNew bool, next time.Duration) {
+	report, next = &wire.Silence{}, Never
+	attached := 0
+	v.sessions.Sessions(func(session lease.Session) bool {
+		attached++
+		switch t := v.timer(session); {
+		case v.clock >= t.deadline:
+			isNew, t.reported = isNew || t.reported != session.Round, session.Round
+			report.Silent, report.SilentRounds = append(report.Silent, uint64(session.ID)), append(report.SilentRounds, session.Round)
+		case t.reported == session.Round:
+			report.Heard, report.HeardRounds = append(report.Heard, uint64(session.ID)), append(report.HeardRounds, session.Round)
+		default:
+			next = min(next, t.deadline-v.clock)
+		}
+		return true
+	})
+	if len(v.timers) > attached {
+		for id := range v.timers {
+			if _, found := v.sessions.Session(id); !found {
+				delete(v.timers, id)
+			}
+		}
+	}
+	return report, isNew, next
+}
+
+// HeardWithin reports whether the session attached or renewed that recently.
+func (v *Voter) HeardWithin(session lease.Session, period time.Duration) bool {
+	return v.now-v.timer(session).heardAt <= period
+}
