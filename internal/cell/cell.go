@@ -155,7 +155,9 @@ func (c *Cell) sendReport(leader string, report *wire.Silence) {
 	c.onSilence(c.Site, report)
 	voters, _ := c.Voters()
 	for start := 0; start < max(len(report.Silent), len(report.Heard)); start += sessionsPerDatagram / 2 {
-		part := func(all []uint64) []uint64 { return all[min(start, len(all)):min(start+sessionsPerDatagram/2, len(all))] }
+		part := func(all []uint64) []uint64 {
+			return all[min(start, len(all)):min(start+sessionsPerDatagram/2, len(all))]
+		}
 		envelope := &wire.Envelope{Group: uint64(c.Group), Silence: &wire.Silence{
 			Silent: part(report.Silent), SilentRounds: part(report.SilentRounds),
 			Heard: part(report.Heard), HeardRounds: part(report.HeardRounds),

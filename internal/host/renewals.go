@@ -75,7 +75,9 @@ func (r *Renewals) Unfollow(session uint64, cell group.ID) {
 }
 
 // Renew passes on a controller's renewal.
-func (r *Renewals) Renew(session, sequence uint64) { r.with(func() { r.node.Renew(session, sequence) }) }
+func (r *Renewals) Renew(session, sequence uint64) {
+	r.with(func() { r.node.Renew(session, sequence) })
+}
 
 // Close stops renewing a session.
 func (r *Renewals) Close(session uint64) {

@@ -79,6 +79,9 @@ func (s *State) dispatch(operation *wire.Operation, h *home) *wire.Result {
 			c.Capacity = *kind.Attach.Capacity
 			s.unsaved.session(c.id)
 		}
+		if c != nil {
+			result.Count = uint64(c.inherited)
+		}
 		return result
 	case *wire.Operation_Detach:
 		return s.detach(SessionID(operation.Session), kind.Detach)

@@ -19,9 +19,9 @@ const (
 	probeAfter  = 18
 	// A site uses this many relays at once. One that has ignored so many sends in a row is passed
 	// over for relayRest.
-	relaysUsed     = 2
-	relayPatience  = 10
-	relayRest      = 30 * time.Second
+	relaysUsed      = 2
+	relayPatience   = 10
+	relayRest       = 30 * time.Second
 	cellsPerRenewal = 200
 )
 

@@ -61,9 +61,6 @@ func (n *Node) followMaps() {
 
 // startDirectory founds a new cluster's replicas, and starts the gossip of maps and the steward.
 func (n *Node) startDirectory() error {
-	if n.Host == nil {
-		return nil
-	}
 	if err := steward.Genesis(n.Host, n.Site.Name, n.Config.DataDir, n.founding); err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"example.com/kestrel/internal/admin"
 	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/datadir"
+	"example.com/kestrel/internal/host"
 	"example.com/kestrel/internal/jsonapi"
 	"example.com/kestrel/internal/mapcache"
 	"example.com/kestrel/internal/pki"
@@ -32,7 +33,7 @@ var parts = []func(*Node) error{
 	(*Node).startRoutes,
 	(*Node).startMaps,
 
-	// Replicas.
+	(*Node).startReplicas,
 
 	// Directory.
 	(*Node).startDirectory,
@@ -60,7 +61,7 @@ type Node struct {
 	Routes  *route.Table
 	Caller  *route.Caller
 	Maps    *mapcache.Client
-	Host    steward.Host
+	Host    *host.Host
 	Steward *steward.Steward
 	Admin   *admin.Server
 
@@ -84,6 +85,9 @@ func Run(ctx context.Context, cfg *config.Config, log *slog.Logger) error {
 		return err
 	}
 	defer lock.Close()
+	if err := host.CheckFormat(cfg.DataDir); err != nil {
+		return err
+	}
 	if err := os.MkdirAll(cfg.MarkDir, 0o700); err != nil {
 		return err
 	}

@@ -27,8 +27,9 @@ const (
 type RenewalMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From a site to a relay.
-	Renewals []*Renewal    `protobuf:"bytes,1,rep,name=renewals,proto3" json:"renewals,omitempty"`
-	Voters   []*CellVoters `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
+	Renewals []*Renewal `protobuf:"bytes,1,rep,name=renewals,proto3" json:"renewals,omitempty"`
+	// From a site to a relay that asked, or from a voter whose digest named an old membership.
+	Voters []*CellVoters `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
 	// From a relay to a site.
 	FromRelay     bool            `protobuf:"varint,3,opt,name=from_relay,json=fromRelay,proto3" json:"from_relay,omitempty"`
 	Confirmations []*Confirmation `protobuf:"bytes,4,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
@@ -322,11 +323,9 @@ type DigestAck struct {
 	// Zero answers a probe.
 	Sequences []uint64 `protobuf:"varint,7,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
 	// Zero says that the session is not attached as of the applied index.
-	Attachments []uint64 `protobuf:"varint,8,rep,packed,name=attachments,proto3" json:"attachments,omitempty"`
-	Newest      []uint64 `protobuf:"varint,9,rep,packed,name=newest,proto3" json:"newest,omitempty"`
-	Barriers    []uint64 `protobuf:"varint,10,rep,packed,name=barriers,proto3" json:"barriers,omitempty"`
-	// Set if the digest's membership was out of date.
-	Voters        *CellVoters `protobuf:"bytes,11,opt,name=voters,proto3" json:"voters,omitempty"`
+	Attachments   []uint64 `protobuf:"varint,8,rep,packed,name=attachments,proto3" json:"attachments,omitempty"`
+	Newest        []uint64 `protobuf:"varint,9,rep,packed,name=newest,proto3" json:"newest,omitempty"`
+	Barriers      []uint64 `protobuf:"varint,10,rep,packed,name=barriers,proto3" json:"barriers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,13 +426,6 @@ func (x *DigestAck) GetNewest() []uint64 {
 func (x *DigestAck) GetBarriers() []uint64 {
 	if x != nil {
 		return x.Barriers
-	}
-	return nil
-}
-
-func (x *DigestAck) GetVoters() *CellVoters {
-	if x != nil {
-		return x.Voters
 	}
 	return nil
 }
@@ -642,7 +634,7 @@ const file_wire_liveness_proto_rawDesc = "" +
 	"\rmembers_index\x18\x01 \x01(\x04R\fmembersIndex\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\x06R\bsessions\x12\x1c\n" +
 	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12\x18\n" +
-	"\arelayed\x18\x04 \x01(\bR\arelayed\"\xc1\x02\n" +
+	"\arelayed\x18\x04 \x01(\bR\arelayed\"\x8f\x02\n" +
 	"\tDigestAck\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\x04R\x04view\x12\x16\n" +
@@ -654,8 +646,7 @@ const file_wire_liveness_proto_rawDesc = "" +
 	"\vattachments\x18\b \x03(\x04R\vattachments\x12\x16\n" +
 	"\x06newest\x18\t \x03(\x04R\x06newest\x12\x1a\n" +
 	"\bbarriers\x18\n" +
-	" \x03(\x04R\bbarriers\x120\n" +
-	"\x06voters\x18\v \x01(\v2\x18.kestrel.wire.CellVotersR\x06voters\"\xe1\x01\n" +
+	" \x03(\x04R\bbarriers\"\xe1\x01\n" +
 	"\fConfirmation\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x1e\n" +
@@ -700,12 +691,11 @@ var file_wire_liveness_proto_depIdxs = []int32{
 	2, // 1: kestrel.wire.RenewalMessage.voters:type_name -> kestrel.wire.CellVoters
 	5, // 2: kestrel.wire.RenewalMessage.confirmations:type_name -> kestrel.wire.Confirmation
 	4, // 3: kestrel.wire.RenewalMessage.ack:type_name -> kestrel.wire.DigestAck
-	2, // 4: kestrel.wire.DigestAck.voters:type_name -> kestrel.wire.CellVoters
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_wire_liveness_proto_init() }

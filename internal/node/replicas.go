@@ -1,0 +1,30 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"example.com/kestrel/internal/directory"
+	"example.com/kestrel/internal/host"
+)
+
+// resignTimeout bounds the wait for other voters to take over a stopping node's leaderships.
+const resignTimeout = 3 * time.Second
+
+// startReplicas runs the replicas that the disk holds, and any that their groups ask for later.
+func (n *Node) startReplicas() (err error) {
+	n.Host, err = host.New(host.Config{
+		Site: n.Site.Name, DataDir: n.Config.DataDir, MarkDir: n.Config.MarkDir, Network: n.Network,
+		Topology: n.Topology, Roster: n.Routes, Directory: directory.NewMachine, Logger: n.Log, Metrics: n.Metrics,
+	})
+	if err != nil {
+		return err
+	}
+	n.OnStop(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), resignTimeout)
+		defer cancel()
+		n.Host.Resign(ctx)
+		n.Host.Close()
+	})
+	return nil
+}
