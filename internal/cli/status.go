@@ -17,9 +17,6 @@ import (
 	"example.com/kestrel/internal/overview"
 )
 
-// manyGroups is the most groups that status lists without being asked to.
-const manyGroups = 40
-
 func init() { commands = append(commands, statusCommand) }
 
 func statusCommand() *cobra.Command {
@@ -41,7 +38,7 @@ func statusCommand() *cobra.Command {
 		return c.printMessage(status, "%s", strings.TrimRight(text.String(), "\n"))
 	})
 	command.Flags().StringVar(&region, "region", "", "probe and list every site of this region, and list only its groups")
-	command.Flags().BoolVar(&all, "all", false, "in a large fleet, list the healthy cells too")
+	command.Flags().BoolVar(&all, "all", false, "in a large fleet, list every group and not only those worst off")
 	return command
 }
 
@@ -73,7 +70,7 @@ func writeStatus(out io.Writer, status *kestrelv1.StatusResponse, only string, a
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\n", region.Name, len(region.Sites),
 			overview.CountSites(region, kestrelv1.SiteStatus_UP), overview.CountSites(region, kestrelv1.SiteStatus_SILENT), region.Quorum, state)
 	}
-	writeGroups(table, status.Groups, only, all || only != "" || len(status.Groups) <= manyGroups)
+	writeGroups(table, status.Groups, only, all)
 
 	header := "\nSITE\tREACH\tDUTY\tREPLICAS\tLEADS\n"
 	for _, region := range status.Regions {
@@ -89,14 +86,10 @@ func writeStatus(out io.Writer, status *kestrelv1.StatusResponse, only string, a
 func writeGroups(table io.Writer, groups []*kestrelv1.GroupStatus, only string, all bool) {
 	fmt.Fprintln(table, "\nGROUP\tREGION\tLEADER\tSLACK\tHOMES\tRECORDS\tVOTERS (!absent, +joining)")
 	hidden := 0
+	if !all || only != "" {
+		groups, hidden = overview.Notable(groups, only)
+	}
 	for _, g := range groups {
-		if only != "" && g.Region != only {
-			continue
-		}
-		if !all && g.Kind == kestrelv1.GroupStatus_CELL && g.Leader != "" && len(g.Absent)+len(g.Joining) == 0 {
-			hidden++
-			continue
-		}
 		var voters []string
 		for _, site := range g.Voters {
 			if slices.Contains(g.Absent, site) {
@@ -111,7 +104,7 @@ func writeGroups(table io.Writer, groups []*kestrelv1.GroupStatus, only string, 
 			orDash(len(g.Homes), g.Kind == kestrelv1.GroupStatus_CELL), orDash(g.Records, g.HasCounts), strings.Join(voters, " "))
 	}
 	if hidden > 0 {
-		fmt.Fprintf(table, "and %s with every voter (--all lists them)\n", overview.Count(hidden, "cell"))
+		fmt.Fprintf(table, "and %s, none worse off than these (--all lists them)\n", overview.Count(hidden, "more group"))
 	}
 }
 

@@ -29,6 +29,7 @@ type Planner struct {
 	fleet *topology.Topology
 	// size is the number of voters in a group, and perRegion the most that one region may have.
 	size, perRegion int
+	spread          []int
 	ranks           map[string][]string
 	relay           map[string]bool
 	replicas, leads map[string]int
@@ -57,6 +58,9 @@ func NewPlanner(fleet *topology.Topology) *Planner {
 		p.size, p.perRegion = 5, 2
 	default:
 		p.size, p.perRegion = 3, 1
+	}
+	if p.spread = fleet.Settings.Spread(); p.size < 5 {
+		p.spread = slices.Repeat([]int{1}, p.size)
 	}
 	return p
 }
@@ -155,12 +159,13 @@ func tieBreak(id group.ID, site string) uint64 {
 // even so, it returns current.
 func (p *Planner) Voters(id group.ID, home string, current []string, usable func(site string) bool) []string {
 	var options [][]string
+	seats := 0
 	for _, region := range p.Rank(home) {
-		if len(options) == p.size {
+		if seats >= p.size && len(options) >= min(p.size, len(p.spread)) {
 			break
 		}
 		if sites := p.options(id, region, current, usable); len(sites) > 0 {
-			options = append(options, sites)
+			options, seats = append(options, sites), seats+len(sites)
 		}
 	}
 	var voters []string
@@ -207,14 +212,10 @@ func (p *Planner) options(id group.ID, region string, current []string, usable f
 // divide says how many voters each region gets: its share of the spread, and then one at a time,
 // in order, what other regions had no room for.
 func (p *Planner) divide(options [][]string) []int {
-	spread := p.fleet.Settings.Spread()
-	if p.size < 5 {
-		spread = nil
-	}
 	counts := make([]int, len(options))
 	left := p.size
-	for i := range min(len(options), len(spread)) {
-		counts[i] = min(spread[i], len(options[i]))
+	for i := range min(len(options), len(p.spread)) {
+		counts[i] = min(p.spread[i], len(options[i]))
 		left -= counts[i]
 	}
 	for level := range p.perRegion {

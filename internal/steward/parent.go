@@ -72,13 +72,10 @@ func (p *parent) round(ctx context.Context) error {
 	}
 
 	v := newView(time.Now(), p.Maps.Atlas(), own, p.Topology(), leaders)
-	var change *wire.Change
-	if v.isRoot() {
-		change = p.repairer.planRoot(v)
-	} else {
+	if !v.isRoot() {
 		p.readStats(ctx, v)
-		change = p.repairer.planRegion(v, p.stats)
 	}
+	change := p.repairer.planChange(v, p.stats)
 	if sites := p.repairer.scout.due(); len(sites) > 0 {
 		p.background.Go(func() {
 			select {

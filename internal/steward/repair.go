@@ -84,6 +84,14 @@ func (v *view) home(id group.ID) string {
 	return region.GetName()
 }
 
+// planChange works out a parent's next change. Only a region needs its cells' statistics.
+func (r *repairer) planChange(v *view, stats map[group.ID]*wire.Stats) *wire.Change {
+	if v.isRoot() {
+		return r.planRoot(v)
+	}
+	return r.planRegion(v, stats)
+}
+
 // plan returns the entries of the parent's groups that should change.
 func (r *repairer) plan(v *view) []*wire.Quorum {
 	led := slices.DeleteFunc(slices.Clone(v.own.Quorums), func(q *wire.Quorum) bool { return v.leaders[group.ID(q.Group)] == nil })
