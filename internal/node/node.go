@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/admin"
 	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/datadir"
@@ -64,6 +65,7 @@ type Node struct {
 	Host    *host.Host
 	Steward *steward.Steward
 	Admin   *admin.Server
+	Search  kestrelv1.HostSearchServer
 
 	lifecycle
 	transport *transport.Transport

@@ -8,6 +8,7 @@ import (
 func (n *Node) startSearch() error {
 	service := search.New(n.Site.Name, n.Topology, n.Network, n.Metrics)
 	kestrelv1.RegisterHostSearchServer(n.GRPC, service)
+	n.Search = service
 	n.Go("search", service.Run)
 	return nil
 }
