@@ -1,0 +1,193 @@
+package acceptance
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"syscall"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/lab/launch/launchtest"
+	"example.com/kestrel/internal/limits"
+)
+
+var commandTests = map[string]func(user){
+	"hold-put-get":     holdPutGet,
+	"paused-owner":     pausedOwnerIsFenced,
+	"values":           valuesOfEveryKind,
+	"bad-commands":     badCommandsChangeNothing,
+	"list-watch":       listWatchDelete,
+	"handoff-drain":    handoffDrainRevoke,
+	"program-exits":    programEndsItsLease,
+	"program-recalled": programIsStoppedBeforeItsLeaseEnds,
+	"program-lost":     programIsKilledWithItsLease,
+}
+
+// hold starts a holder of the test's key, and returns it with its fence.
+func (u user) hold(site int, flags ...any) (*process, int64) {
+	u.Helper()
+	holder := u.kestrel(site, append([]any{"hold", u.key, "--ttl", longTTL}, flags...)...)
+	return holder, number(u, holder.event("granted")["fence"])
+}
+
+func (u user) queue(site int, flags ...any) *process {
+	u.Helper()
+	waiter := u.kestrel(site, append([]any{"hold", u.key, "--wait", "--ttl", longTTL}, flags...)...)
+	c := u.dial(0)
+	u.eventually("the waiter queues", func() bool { return len(u.record(c, u.key).Queue) > 0 })
+	return waiter
+}
+
+func holdPutGet(u user) {
+	u.kestrel(0, "get", u.key).exits(6)
+	location := u.kestrel(4, "locate", u.key).exits(0).next()
+	require.NotEmpty(u, location["cell"])
+	require.Len(u, location["voters"], 5)
+	require.Contains(u, location["voters"], location["leader"])
+
+	first, fence := u.hold(0, "--name", "first")
+	u.kestrel(1, "hold", u.key).exits(3)
+	version := u.kestrel(2, "put", u.key, "héllo <b>", "--fence", fence).exits(0).next()["version"]
+	u.kestrel(2, "put", u.key, "never granted", "--fence", fence+1000).exits(3)
+	u.kestrel(2, "put", u.key, "stale", "--fence", fence, "--if-version", 99).exits(4)
+	record := u.kestrel(3, "get", u.key).exits(0).next()
+	require.Equal(u, []any{u.key, "héllo <b>", version, "first@" + u.Sites[0].Name}, []any{record["key"], record["value"], record["version"], record["owner"]})
+	require.Equal(u, fence, number(u, record["fence"]))
+
+	second := u.queue(3)
+	first.signal(syscall.SIGTERM).exits(0).event("released")
+	grant := second.event("granted")
+	require.Equal(u, "héllo <b>", grant["value"])
+	require.Greater(u, number(u, grant["fence"]), fence)
+	u.kestrel(0, "put", u.key, "late", "--fence", fence).exits(3)
+	second.signal(syscall.SIGINT).exits(0)
+	require.Empty(u, u.kestrel(0, "get", u.key).exits(0).next()["owner"])
+}
+
+func pausedOwnerIsFenced(u user) {
+	owner, fence := u.hold(0, "--ttl", limits.DefaultTTL)
+	heir := u.queue(2)
+	owner.signal(syscall.SIGSTOP)
+	require.Greater(u, number(u, heir.event("granted")["fence"]), fence)
+	u.kestrel(0, "put", u.key, "late", "--fence", fence).exits(3)
+	owner.signal(syscall.SIGCONT).exits(3).event("lost")
+}
+
+func valuesOfEveryKind(u user) {
+	_, fence := u.hold(0)
+	require.Equal(u, "", u.kestrel(0, "get", u.key).exits(0).next()["value"])
+	u.kestrel(0, "put", u.key, "--file", u.file("binary", []byte{0xff, 0}), "--fence", fence).exits(0)
+	record := u.kestrel(0, "get", u.key).exits(0).next()
+	require.Equal(u, "/wA=", record["value_base64"])
+	require.NotContains(u, record, "value")
+
+	largest := bytes.Repeat([]byte("x"), limits.ValueBytes)
+	u.kestrel(1, "put", u.key, "--file", u.file("largest", largest), "--fence", fence).exits(0)
+	u.kestrel(1, "put", u.key, "--file", u.file("larger", append(largest, 'y')), "--fence", fence).exits(2)
+	require.True(u, string(largest) == u.kestrel(4, "get", u.key).exits(0).next()["value"])
+}
+
+func badCommandsChangeNothing(u user) {
+	for complaint, args := range map[string][]any{
+		"home/name":  {"hold", "no-slash"},
+		"nowhere":    {"hold", "nowhere/key"},
+		"limit":      {"get", u.key + strings.Repeat("k", limits.KeyBytes)},
+		"control":    {"hold", u.key + "\n"},
+		"TTL":        {"hold", u.key, "--ttl", "1ms"},
+		`"@"`:        {"hold", u.key, "--name", "a@b"},
+		"one KEY":    {"hold", u.key, "true"},
+		"not found":  {"hold", u.key, "--", "no-such-program"},
+		"fence":      {"put", u.key, "value"},
+		"--file":     {"put", u.key, "--fence", 1},
+		"host:port":  {"get", u.key, "--addr", "no-port"},
+		"identity":   {"get", u.key, "--identity", u.TempDir()},
+		"controller": {"drain"},
+		"pool":       {"standby", "--capacity", 1},
+		"home":       {"watch", "no-slash"},
+	} {
+		require.Contains(u, u.kestrel(0, args...).exits(2).stderr.String(), complaint)
+	}
+	require.Empty(u, receive(u, u.kestrel(0, "list", u.key).exits(0).lines))
+}
+
+func listWatchDelete(u user) {
+	watcher := u.kestrel(2, "watch", u.key)
+	watcher.event("started")
+	holder, fence := u.hold(0, "--name", "lister")
+	granted := watcher.event("owner")
+	u.kestrel(0, "put", u.key, "one", "--fence", fence).exits(0)
+	require.Equal(u, "one", watcher.event("put")["value"])
+	require.Equal(u, "one", u.kestrel(3, "list", u.key, "--values").exits(0).next()["value"])
+	require.Equal(u, u.key, u.kestrel(3, "list", "--owner", "lister").exits(0).next()["key"])
+
+	u.kestrel(0, "delete", u.key, "--fence", fence+1).exits(3)
+	u.kestrel(0, "delete", u.key, "--fence", fence).exits(0)
+	watcher.event("delete")
+	holder.exits(3).event("lost")
+	u.kestrel(0, "get", u.key).exits(6)
+	watcher.signal(syscall.SIGINT).exits(0)
+
+	resumed := u.kestrel(4, "watch", u.key, "--after", granted["revision"])
+	for _, kind := range []string{"started", "put", "delete"} {
+		resumed.event(kind)
+	}
+	_, recreated := u.hold(1)
+	require.Greater(u, recreated, fence)
+}
+
+func handoffDrainRevoke(u user) {
+	standby := func(site int, name string) *process {
+		p := u.kestrel(site, "standby", "--name", name, "--pool", "drained", "--ttl", longTTL)
+		p.event("ready")
+		return p
+	}
+	one, other := standby(1, "one"), standby(2, "other")
+	holder, fence := u.hold(0, "--pool", "drained")
+	u.kestrel(0, "handoff", u.key, "nobody", "--fence", fence).exits(4)
+	u.kestrel(0, "handoff", u.key, "one@"+u.Sites[1].Name, "--fence", fence).exits(0)
+	holder.exits(3).event("lost")
+	one.event("granted")
+
+	u.kestrel(4, "drain", "--controller", "one").exits(0)
+	one.event("recalled")
+	one.event("released")
+	other.event("granted")
+
+	u.kestrel(4, "revoke", u.key, "--force").exits(0)
+	other.event("lost")
+}
+
+func programEndsItsLease(u user) {
+	script := `"$0" put "$KESTREL_RECORD" "fence $KESTREL_FENCE" --fence "$KESTREL_FENCE" --json; exit 42`
+	holder, fence := u.hold(0, "--", "sh", "-c", script, launchtest.Binary(u))
+	holder.exits(42)
+	record := u.record(u.dial(0), u.key)
+	require.Equal(u, fmt.Sprint("fence ", fence), string(record.Value))
+	require.Empty(u, record.Owner)
+}
+
+// holdWith runs a script under the lease, and returns once the script has saved something.
+func (u user) holdWith(script string) *process {
+	save := `save() { "$0" put "$KESTREL_RECORD" "$1" --fence "$KESTREL_FENCE" >/dev/null; }; `
+	holder, _ := u.hold(0, "--", "sh", "-c", save+script, launchtest.Binary(u))
+	c := u.dial(0)
+	u.eventually("the program runs", func() bool { return len(u.record(c, u.key).Value) > 0 })
+	return holder
+}
+
+func programIsStoppedBeforeItsLeaseEnds(u user) {
+	holder := u.holdWith(`trap 'save goodbye; exit' TERM; save hello; while :; do sleep 0.1; done`)
+	heir := u.queue(1)
+	u.kestrel(2, "revoke", u.key).exits(0)
+	require.Equal(u, "goodbye", heir.event("granted")["value"])
+	holder.exits(3).event("recalled")
+	holder.event("lost")
+}
+
+func programIsKilledWithItsLease(u user) {
+	holder := u.holdWith(`trap '' TERM; save hello; while :; do sleep 0.1; done`)
+	u.kestrel(2, "revoke", u.key, "--force").exits(0)
+	// The program shares the holder's output, so that ends only when both are gone.
+	holder.exits(3).event("lost")
+}

@@ -1,0 +1,147 @@
+package acceptance
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/limits"
+)
+
+var languageTests = map[string]func(user){
+	"curl":      func(u user) { acquirePutSearch(u, u.curl()) },
+	"grpcurl":   func(u user) { acquirePutSearch(u, u.grpcurl()) },
+	"bad-json":  badJSONChangesNothing,
+	"python":    pythonClient,
+	"subscribe": exampleControllersTakeOver,
+}
+
+// caller makes one call with a command-line tool, and returns the messages that it prints.
+type caller func(method string, request any) []object
+
+func (u user) messages(command *exec.Cmd, request any) (messages []object) {
+	u.Helper()
+	body, isText := request.(string)
+	if !isText {
+		encoded, err := json.Marshal(request)
+		require.NoError(u, err)
+		body = string(encoded)
+	}
+	command.Stdin = strings.NewReader(body)
+	output, _ := command.CombinedOutput()
+	for decoder := json.NewDecoder(strings.NewReader(string(output))); decoder.More(); {
+		var message object
+		require.NoError(u, decoder.Decode(&message), "%s", output)
+		if result, streamed := message["result"].(object); streamed {
+			message = result
+		}
+		messages = append(messages, message)
+	}
+	require.NotEmpty(u, messages, "%s", command)
+	return messages
+}
+
+func (u user) curl(flags ...string) caller {
+	u.needs("curl")
+	return func(method string, request any) []object {
+		url := u.Sites[1].HTTP + "/v1/" + method
+		return u.messages(exec.Command("curl", append(flags, "-sS", "--noproxy", "*", "--data-binary", "@-", url)...), request)
+	}
+}
+
+func (u user) grpcurl() caller {
+	u.needs("grpcurl")
+	return func(method string, request any) []object {
+		return u.messages(exec.Command("grpcurl", "-plaintext", "-format-error", "-d", "@", u.Sites[1].Addr, "kestrel.v1."+method), request)
+	}
+}
+
+func reason(failure []object) any {
+	details, _ := failure[0]["details"].([]any)
+	if len(details) == 0 {
+		return failure[0]
+	}
+	return details[0].(object)["reason"]
+}
+
+func acquirePutSearch(u user, call caller) {
+	name := filepath.Base(u.key)
+	session := call("Ownership/OpenSession", object{"name": name, "ttl_ms": longTTL.Milliseconds()})[0]["session"]
+	grant := call("Ownership/Acquire", object{"session": session, "key": u.key})[0]["grant"].(object)
+	require.NotContains(u, call("Ownership/Renew", object{"session": session, "sequence": 1})[0], "code")
+	put := object{"key": u.key, "fence": grant["fence"], "value": []byte("hello")}
+	version := call("Ownership/Put", put)[0]["version"]
+	record := call("Ownership/Get", object{"key": u.key})[0]["record"].(object)
+	require.Equal(u, []any{"aGVsbG8=", version, grant["fence"]}, []any{record["value"], record["version"], record["fence"]})
+	require.Empty(u, call("Ownership/CloseSession", object{"session": session})[0])
+	require.Equal(u, "FENCED", reason(call("Ownership/Put", put)))
+
+	u.eventually("the host is found", func() bool {
+		clock := call("HostSearch/Report", object{})[0]["clock"]
+		call("HostSearch/Report", object{"clock": clock, "hosts": []object{{"id": name, "attrs": object{"cpu": 12}}}})
+		return strings.Contains(fmt.Sprint(call("HostSearch/Search", object{"query": "cpu < 50"})), "id:"+name)
+	})
+}
+
+func badJSONChangesNothing(u user) {
+	call := u.curl()
+	_, fence := u.hold(0)
+	put := fmt.Sprintf(`{"key": %q, "fence": %d, `, u.key, fence)
+	for complaint, body := range map[string]string{
+		"malformed":     put,
+		"unknown field": put + `"value": "eA==", "expected_verison": 9}`,
+		"bytes":         put + `"value": "not base64!"}`,
+		"the limit is":  put + `"value": "` + strings.Repeat("A", 2*limits.ValueBytes) + `"}`,
+		"over the":      put + `"value": "` + strings.Repeat("A", 2*limits.BatchBytes) + `"}`,
+	} {
+		failure := call("Ownership/Put", body)[0]
+		require.EqualValues(u, 3, failure["code"], complaint)
+		require.Contains(u, failure["message"], complaint)
+	}
+	require.Empty(u, u.record(u.dial(0), u.key).Value)
+	require.Contains(u, call("Ownership/Put", "\ufeff"+put+"\r\n\r\n"+`"value": "eA=="}`)[0], "version")
+	require.EqualValues(u, 3, call("HostSearch/Search", object{"query": "cpu <"})[0]["error"].(object)["code"])
+}
+
+func pythonClient(u user) {
+	u.needs("python3")
+	tests := exec.Command("python3", "-B", "-W", "error", "-m", "unittest")
+	tests.Dir = filepath.Join(root, "python")
+	tests.Env = append(os.Environ(), "KESTREL_HTTP="+u.Sites[2].HTTP, "KESTREL_HOME="+u.Sites[3].Name)
+	output, err := tests.CombinedOutput()
+	require.NoError(u, err, "%s", output)
+	require.Regexp(u, `Ran [1-9]\d* tests`, string(output))
+}
+
+func exampleControllersTakeOver(u user) {
+	program := buildOutside(u.T)
+	c := u.dial(4)
+	// meters waits until a controller has counted past a number of units, and returns its count.
+	meters := func(name string, past int) (units int) {
+		u.eventually(name+" meters the subscriber", func() bool {
+			record := u.record(c, u.key)
+			units, _ = strconv.Atoi(string(record.Value))
+			if strings.HasPrefix(record.Owner, name+"@") {
+				require.GreaterOrEqual(u, units, past, "units were lost")
+				return units > past+2
+			}
+			return false
+		})
+		return units
+	}
+	first := u.start(program, u.Sites[0].Addr, "first", u.key)
+	units := meters("first", 0)
+	second := u.start(program, u.Sites[2].Addr, "second")
+	first.signal(syscall.SIGKILL)
+	units = meters("second", units)
+	u.start(program, u.Sites[1].Addr, "third")
+	second.signal(syscall.SIGTERM).exits(0)
+	meters("third", units)
+}
