@@ -60,7 +60,7 @@ func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 	if l.events, err = data.Events(l.life, &kestrelv1.EventsRequest{Session: s.token}); err != nil {
 		return nil, err
 	}
-	if l.operate, err = data.Operate(l.life); err != nil {
+	if l.operate, err = data.Operate(l.life, grpc.ForceCodecV2(kestrelv1.Codec{})); err != nil {
 		return nil, err
 	}
 	return l, nil

@@ -1,7 +1,6 @@
 package acceptance
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,22 +19,23 @@ func outsideModule(t *testing.T) func(args ...string) string {
 	checkout, err := filepath.Abs(root)
 	require.NoError(t, err)
 	folder := t.TempDir()
-	for _, name := range []string{"examples/subscribers/main.go", "go.sum"} {
+	for _, name := range []string{"examples/subscribers/main.go", "go.mod", "go.sum"} {
 		content, err := os.ReadFile(filepath.Join(checkout, name))
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(filepath.Join(folder, filepath.Base(name)), content, 0o600))
 	}
-	module := fmt.Sprintf("module outside.example/controller\nrequire example.com/kestrel v0.0.0\nreplace example.com/kestrel => %q\n", checkout)
-	require.NoError(t, os.WriteFile(filepath.Join(folder, "go.mod"), []byte(module), 0o600))
-	return func(args ...string) string {
+	run := func(args ...string) string {
 		t.Helper()
 		var complaint strings.Builder
-		command := exec.Command("go", append([]string{args[0], "-mod=mod"}, args[1:]...)...)
-		command.Dir, command.Stderr = folder, &complaint
+		command := exec.Command("go", args...)
+		command.Dir, command.Stderr, command.Env = folder, &complaint, append(os.Environ(), "GOPROXY=off")
 		output, err := command.Output()
 		require.NoError(t, err, "%s", &complaint)
 		return string(output)
 	}
+	// The module keeps the checkout's versions, so that the test needs no network.
+	run("mod", "edit", "-module=outside.example/controller", "-require=example.com/kestrel@v0.0.0", "-replace=example.com/kestrel="+checkout)
+	return run
 }
 
 func buildOutside(t *testing.T) string {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/auth"
 	"example.com/kestrel/internal/jsonapi"
 )
@@ -54,6 +55,7 @@ func (n *Node) openPorts() (err error) {
 	}
 	n.GRPC = jsonapi.Wrap(n.HTTP, grpc.NewServer(
 		grpc.Creds(credentials),
+		grpc.ForceServerCodecV2(kestrelv1.Codec{}),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.MaxRecvMsgSize(maxRequestBytes),
 		grpc.MaxConcurrentStreams(maxStreams),

@@ -1,0 +1,57 @@
+package kestrelv1
+
+import (
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+)
+
+// Codec is gRPC's protobuf codec with generated code for the messages of the Operate stream. The
+// bytes are the same, so either end may use it alone.
+type Codec struct{}
+
+type generated interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVT([]byte) error
+}
+
+func fast(message any) (generated, bool) {
+	switch message.(type) {
+	case *OperateRequest, *OperateResponse:
+		return message.(generated), true
+	}
+	return nil, false
+}
+
+// Name implements encoding.CodecV2.
+func (Codec) Name() string { return proto.Name }
+
+// Marshal implements encoding.CodecV2.
+func (Codec) Marshal(message any) (mem.BufferSlice, error) {
+	m, ok := fast(message)
+	if !ok {
+		return encoding.GetCodecV2(proto.Name).Marshal(message)
+	}
+	size := m.SizeVT()
+	if mem.IsBelowBufferPoolingThreshold(size) {
+		buffer := make([]byte, size)
+		_, err := m.MarshalToSizedBufferVT(buffer)
+		return mem.BufferSlice{mem.SliceBuffer(buffer)}, err
+	}
+	pool := mem.DefaultBufferPool()
+	buffer := pool.Get(size)
+	_, err := m.MarshalToSizedBufferVT(*buffer)
+	return mem.BufferSlice{mem.NewBuffer(buffer, pool)}, err
+}
+
+// Unmarshal implements encoding.CodecV2.
+func (Codec) Unmarshal(data mem.BufferSlice, message any) error {
+	m, ok := fast(message)
+	if !ok {
+		return encoding.GetCodecV2(proto.Name).Unmarshal(data, message)
+	}
+	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer buffer.Free()
+	return m.UnmarshalVT(buffer.ReadOnlyData())
+}
