@@ -41,6 +41,7 @@ var parts = []func(*Node) error{
 	(*Node).startAdmin,
 
 	// Ownership API.
+	(*Node).startGateway,
 
 	// Search.
 	(*Node).startSearch,
@@ -59,15 +60,18 @@ type Node struct {
 	HTTP    *http.ServeMux
 
 	// What a part offers to the parts after it.
-	Routes  *route.Table
-	Caller  *route.Caller
-	Maps    *mapcache.Client
-	Host    *host.Host
-	Steward *steward.Steward
-	Admin   *admin.Server
-	Search  kestrelv1.HostSearchServer
+	Routes    *route.Table
+	Caller    *route.Caller
+	Ownership kestrelv1.OwnershipServer
+	Maps      *mapcache.Client
+	Host      *host.Host
+	Steward   *steward.Steward
+	Admin     *admin.Server
+	Search    kestrelv1.HostSearchServer
 
 	lifecycle
+	// leave sends the node's controllers elsewhere, while its ports are still open.
+	leave     func()
 	transport *transport.Transport
 	gate      *pki.Gate
 	ports     ports
@@ -123,6 +127,7 @@ func Run(ctx context.Context, cfg *config.Config, log *slog.Logger) error {
 	select {
 	case <-ctx.Done():
 		n.Log.Info("node stopping")
+		n.leave()
 		return nil
 	case err := <-n.failed:
 		return err

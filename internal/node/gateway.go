@@ -1,0 +1,28 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/gateway"
+)
+
+// leaveTimeout is how long a stopping node waits for its controllers to move to other nodes.
+const leaveTimeout = 3 * time.Second
+
+func (n *Node) startGateway() error {
+	server := gateway.New(gateway.Config{
+		Site: n.Site.Name, Network: n.Network, Topology: n.Topology, Caller: n.Caller,
+		Renewals: n.Host.Renewals(), Metrics: n.Metrics,
+	})
+	kestrelv1.RegisterOwnershipServer(n.GRPC, server)
+	n.Ownership = server
+	n.Go("gateway", server.Run)
+	n.leave = func() {
+		ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
+		defer cancel()
+		server.Leave(ctx)
+	}
+	return nil
+}
