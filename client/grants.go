@@ -6,11 +6,14 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 )
 
-// applyEvents applies the next part of one cell's stream.
-func (s *Session) applyEvents(response *kestrelv1.EventsResponse) {
+// applyEvents applies the next part of one cell's stream, unless it skips or repeats something.
+func (s *Session) applyEvents(response *kestrelv1.EventsResponse) (inOrder bool) {
 	a := s.attachment(response.Cursor.GetCell(), response.Cursor.GetAttachment())
 	if a == nil {
-		return
+		return true
+	}
+	if response.After != nil && *response.After != a.position {
+		return false
 	}
 	for _, event := range response.Events {
 		switch event.Kind {
@@ -25,6 +28,7 @@ func (s *Session) applyEvents(response *kestrelv1.EventsResponse) {
 		}
 	}
 	a.advance(response.Cursor.Position)
+	return true
 }
 
 // granted takes a grant from the stream or from the answer to an acquire.

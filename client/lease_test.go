@@ -70,6 +70,15 @@ func TestAConfirmationWaitsForItsBarrier(t *testing.T) {
 	})
 }
 
+func TestAGapInTheEventsReopensTheSession(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		s.inherit()
+		s.a.events <- &kestrelv1.EventsResponse{Cursor: at(1, 10, 3), After: new(uint64(2))}
+		time.Sleep(limits.RenewalPeriod)
+		s.a.locked(func() { s.holds(len(s.a.opened.Cursors) == 1 && s.a.opened.Cursors[0].Position == 1, "got %v", s.a.opened) })
+	})
+}
+
 func TestAGrantInDoubtCanBeWrittenAtOnce(t *testing.T) {
 	playAlone(t, func(s *scene) {
 		s.a.push(at(2, 20, 1), &kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: key, Fence: 7}})

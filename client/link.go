@@ -210,7 +210,13 @@ func follow[Message any](s *Session, l *link, receive func() (*Message, error), 
 	}
 }
 
-func (s *Session) readEvents(l *link) { follow(s, l, l.events.Recv, s.applyEvents) }
+func (s *Session) readEvents(l *link) {
+	follow(s, l, l.events.Recv, func(response *kestrelv1.EventsResponse) {
+		if l.life.Err() == nil && !s.applyEvents(response) {
+			l.stop()
+		}
+	})
+}
 
 func (s *Session) readConfirmations(l *link) {
 	follow(s, l, l.keepAlive.Recv, func(response *kestrelv1.RenewResponse) {

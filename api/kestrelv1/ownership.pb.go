@@ -825,9 +825,12 @@ func (x *EventsRequest) GetSession() string {
 
 // EventsResponse is the next events from one cell. Apply them in order, then move the cursor.
 type EventsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cursor        *Cursor                `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Events        []*SessionEvent        `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor *Cursor                `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Events []*SessionEvent        `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	// The position that these events follow. If it is not the client's, a late call from an earlier
+	// connection has disturbed the stream: apply nothing, and open the session again.
+	After         *uint64 `protobuf:"varint,3,opt,name=after,proto3,oneof" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -874,6 +877,13 @@ func (x *EventsResponse) GetEvents() []*SessionEvent {
 		return x.Events
 	}
 	return nil
+}
+
+func (x *EventsResponse) GetAfter() uint64 {
+	if x != nil && x.After != nil {
+		return *x.After
+	}
+	return 0
 }
 
 type SessionEvent struct {
@@ -3140,10 +3150,12 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\abarrier\x18\x04 \x01(\x04R\abarrier\x12\x14\n" +
 	"\x05ended\x18\x05 \x01(\bR\x05ended\")\n" +
 	"\rEventsRequest\x12\x18\n" +
-	"\asession\x18\x01 \x01(\tR\asession\"n\n" +
+	"\asession\x18\x01 \x01(\tR\asession\"\x93\x01\n" +
 	"\x0eEventsResponse\x12*\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x12.kestrel.v1.CursorR\x06cursor\x120\n" +
-	"\x06events\x18\x02 \x03(\v2\x18.kestrel.v1.SessionEventR\x06events\"\xd1\x01\n" +
+	"\x06events\x18\x02 \x03(\v2\x18.kestrel.v1.SessionEventR\x06events\x12\x19\n" +
+	"\x05after\x18\x03 \x01(\x04H\x00R\x05after\x88\x01\x01B\b\n" +
+	"\x06_after\"\xd1\x01\n" +
 	"\fSessionEvent\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.kestrel.v1.SessionEvent.KindR\x04kind\x12'\n" +
 	"\x05grant\x18\x02 \x01(\v2\x11.kestrel.v1.GrantR\x05grant\x12\x12\n" +
@@ -3468,6 +3480,7 @@ func file_kestrel_v1_ownership_proto_init() {
 	if File_kestrel_v1_ownership_proto != nil {
 		return
 	}
+	file_kestrel_v1_ownership_proto_msgTypes[8].OneofWrappers = []any{}
 	file_kestrel_v1_ownership_proto_msgTypes[19].OneofWrappers = []any{}
 	file_kestrel_v1_ownership_proto_msgTypes[21].OneofWrappers = []any{}
 	file_kestrel_v1_ownership_proto_msgTypes[23].OneofWrappers = []any{}

@@ -98,7 +98,7 @@ func (s *session) nextPage(stream signal) (*kestrelv1.EventsResponse, error) {
 		if l := m.link; l != nil && l.delivered >= m.position {
 			delete(s.moves, home)
 			moved := &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_MOVED, Home: home, Requeue: m.requeue}
-			return &kestrelv1.EventsResponse{Cursor: cursor(l.cell, l.attachment, l.delivered), Events: []*kestrelv1.SessionEvent{moved}}, nil
+			return &kestrelv1.EventsResponse{Cursor: cursor(l.cell, l.attachment, l.delivered), Events: []*kestrelv1.SessionEvent{moved}, After: new(l.delivered)}, nil
 		}
 	}
 	if len(s.pages) == 0 {
@@ -112,6 +112,7 @@ func (s *session) nextPage(stream signal) (*kestrelv1.EventsResponse, error) {
 		}
 	}
 	l := next.link
+	next.response.After = new(l.delivered)
 	l.delivered, l.reading = next.response.Cursor.Position, nil
 	s.passBarrier(l)
 	s.read(l)

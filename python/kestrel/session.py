@@ -279,6 +279,8 @@ class Session:
     def _apply(self, page: Message) -> None:
         with self._changed:
             if attachment := self._attachment(page["cursor"]):
+                if int(page.get("after", attachment.position)) != attachment.position:
+                    raise Refused("the stream skips or repeats events")
                 for event in page["events"]:
                     if event["kind"] == "MOVING":
                         self._home_moving(event["home"] + "/")
