@@ -118,18 +118,8 @@ func (r *record) measureTraffic() {
 		if !op.Is(history.Steady) {
 			continue
 		}
-		latency := op.End.Sub(op.Due)
-		if op.Kind != history.Write {
-			r.summary.other(op, latency)
-			continue
-		}
-		if op.Outcome == history.OK && op.Due >= r.run.Start && op.Due < calmEnds {
-			r.summary.CalmWrites.Add(latency)
-			if int(op.Controller) < len(r.run.QuorumRoundTrips) {
-				r.summary.OverQuorum.Add(latency - r.run.QuorumRoundTrips[op.Controller])
-			}
-		}
-		if r.silenced(op) {
+		r.measureCalm(op)
+		if op.Kind != history.Write || r.silenced(op) {
 			continue
 		}
 		if waiting == 0 {
@@ -140,13 +130,40 @@ func (r *record) measureTraffic() {
 		}
 		if op.Outcome == history.OK {
 			waiting = 0
-			r.summary.slice(op.Due).Writes.Add(latency.Round(time.Millisecond))
+			r.summary.slice(op.Due).Writes.Add(op.End.Sub(op.Due).Round(time.Millisecond))
 		} else {
 			r.summary.WritesFailed++
 		}
 	}
 	if stall > 0 && len(r.faults) > 0 {
 		r.summary.Stall.Add(stall)
+	}
+}
+
+// calmMargin keeps the operations that the first fault caught in flight out of the calm's latency.
+const calmMargin = 500 * time.Millisecond
+
+func (r *record) measureCalm(op *history.Op) {
+	s, calmEnds := r.summary, r.run.CalmUntil()
+	if op.Outcome != history.OK {
+		return
+	}
+	if op.Kind == history.Write && op.End >= r.run.Start && op.End < calmEnds {
+		s.CalmAcknowledged++
+	}
+	if op.Due < r.run.Start || op.Due.Add(calmMargin) >= calmEnds {
+		return
+	}
+	latency := op.End.Sub(op.Due)
+	if op.Kind != history.Write {
+		latencies := s.Others[op.Kind.String()]
+		latencies.Add(latency)
+		s.Others[op.Kind.String()] = latencies
+		return
+	}
+	s.CalmWrites.Add(latency)
+	if int(op.Controller) < len(r.run.QuorumRoundTrips) {
+		s.OverQuorum.Add(latency - r.run.QuorumRoundTrips[op.Controller])
 	}
 }
 

@@ -59,7 +59,9 @@ type Summary struct {
 	WriteGap   tally.Durations `json:"write_gap"`
 	FirstWrite tally.Durations `json:"first_write"`
 	HandoffGap tally.Durations `json:"handoff_gap"`
-	// CalmWrites are the acknowledged writes that were due before the first fault.
+	// CalmAcknowledged counts the writes acknowledged before the first fault.
+	CalmAcknowledged int64 `json:"calm_acknowledged"`
+	// CalmWrites is the latency of the writes that were due before it.
 	CalmWrites tally.Durations `json:"calm_writes"`
 	// OverQuorum is by how much each of them exceeded its quorum's round trip.
 	OverQuorum tally.Durations `json:"over_quorum"`
@@ -120,6 +122,7 @@ func (s *Summary) Merge(other *Summary) {
 	s.RecordsAffected += other.RecordsAffected
 	s.RecordsMoved += other.RecordsMoved
 	s.WritesFailed += other.WritesFailed
+	s.CalmAcknowledged += other.CalmAcknowledged
 	s.Doubts += other.Doubts
 	s.GrantGap.Merge(other.GrantGap)
 	s.WriteGap.Merge(other.WriteGap)
@@ -160,14 +163,6 @@ func (s *Summary) sliceAt(index int) *Slice {
 		s.Timeline[index] = &Slice{}
 	}
 	return s.Timeline[index]
-}
-
-func (s *Summary) other(op *history.Op, latency time.Duration) {
-	if op.Outcome == history.OK && op.Due >= s.Run.Start && op.Due < s.Run.CalmUntil() {
-		latencies := s.Others[op.Kind.String()]
-		latencies.Add(latency)
-		s.Others[op.Kind.String()] = latencies
-	}
 }
 
 func (s *Summary) note(rule Rule, record uint32, evidence ...*history.Op) {

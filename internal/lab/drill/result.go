@@ -80,7 +80,7 @@ func (r *Result) fill(s *check.Summary, fleet *layout, workload load.Workload) {
 		r.Others[kind] = latencies.Spread()
 	}
 	if calm := s.Run.CalmUntil().Sub(s.Run.Start); calm > 0 {
-		r.WritesPerSecond = math.Round(float64(r.Write.Count) / calm.Seconds())
+		r.WritesPerSecond = math.Round(float64(s.CalmAcknowledged) / calm.Seconds())
 	}
 	if u := r.Usage; u != nil && u.NodeCPUSeconds > 0 {
 		u.WritesPerCoreSecond = math.Round(r.WritesPerSecond * u.Seconds / u.NodeCPUSeconds)
