@@ -30,6 +30,9 @@ func (s *Steward) tendCell(ctx context.Context, cell group.ID, wake <-chan struc
 	for {
 		// If the local replica cannot answer, it will not lead for long.
 		stats, _ := s.Caller.Stats(ctx, cell, s.Site)
+		if stats != nil {
+			s.findings.Store(cell, stats)
+		}
 		for _, home := range stats.GetHomes() {
 			if home.Phase != wire.HomeState_FROZEN {
 				continue

@@ -64,6 +64,7 @@ func (p *parent) round(ctx context.Context) error {
 			leaders[group.ID(status.Group)] = status
 		}
 	}
+	p.findings.Store(p.id, leaderless(len(own.Quorums)-len(leaders)))
 	for len(p.probed) > 0 {
 		outcome := <-p.probed
 		for i, site := range outcome.sites {

@@ -54,6 +54,8 @@ type Steward struct {
 	news <-chan struct{}
 	// moving carries the cells that are about to freeze a home.
 	moving chan group.ID
+	// findings holds for the metrics what each task saw last: a cell's *wire.Stats, a parent's leaderless.
+	findings sync.Map
 }
 
 // New returns a steward that starts with Run and is fed by Receive.
@@ -124,6 +126,7 @@ func (s *Steward) Run(ctx context.Context) {
 			if !leading[id] {
 				t.stop()
 				delete(tasks, id)
+				s.findings.Delete(id)
 			} else if id == moving || news && !id.IsCell() {
 				t.nudge()
 			}

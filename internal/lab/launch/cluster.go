@@ -153,7 +153,7 @@ func (c *Cluster) reopen() (err error) {
 func (c *Cluster) loadSites() error {
 	for r, region := range c.Topology.Regions {
 		for i, listed := range region.Sites {
-			if c.spec.Only != nil && !c.spec.Only(listed) {
+			if c.spec.Only != nil && !c.spec.Only(listed) || c.byName[listed.Name] != nil {
 				continue
 			}
 			cfg, err := config.Load(c.Files.Config(listed.Name))
