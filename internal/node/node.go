@@ -47,6 +47,7 @@ var parts = []func(*Node) error{
 	(*Node).startSearch,
 
 	// HTTP/JSON and pages.
+	(*Node).startPage,
 }
 
 // Node is one site's process.
