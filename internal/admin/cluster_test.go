@@ -144,6 +144,7 @@ func TestRecordsNeedNoParent(t *testing.T) {
 	if err := o.at.Start(); err != nil {
 		t.Fatal(err)
 	}
+	o.await("the cell to elect a leader", func(s *kestrelv1.StatusResponse) bool { return groupNamed(s, "cell-1-1").GetLeader() != "" })
 	o.expect(0, "root quorum has no leader", "status")
 	o.expect(0, "No leader in the region quorum of r0", "status")
 	o.write("r0-s0")()

@@ -7,9 +7,6 @@ import (
 )
 
 func (n *Node) startAdmin() error {
-	if n.Steward == nil {
-		return nil
-	}
 	observer := &overview.Observer{Site: n.Site.Name, Topology: n.Topology, Atlas: n.Maps.Atlas, Prober: n.Steward.Prober, Caller: n.Caller}
 	n.Admin = &admin.Server{Steward: n.Steward, Observer: observer}
 	kestrelv1.RegisterAdminServer(n.GRPC, n.Admin)

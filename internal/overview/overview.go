@@ -21,8 +21,9 @@ const (
 	// In a fleet of more than probeAllBelow sites, only sampledSites of each region are probed.
 	probeAllBelow = 100
 	sampledSites  = 4
-	// lookTimeout bounds one look at the fleet.
-	lookTimeout = 4 * time.Second
+	// How long the groups have to answer: at first, and again once connections are open.
+	firstLook  = 2500 * time.Millisecond
+	secondLook = 1200 * time.Millisecond
 )
 
 // Observer looks at the fleet when asked, and does nothing in between. It is safe for concurrent use.
@@ -57,10 +58,8 @@ type surveyed struct {
 // share one look and its result, which must not be modified.
 func (o *Observer) Status(region string) *kestrelv1.StatusResponse {
 	status, _, _ := o.looks.Do(region, func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.Background(), lookTimeout)
-		defer cancel()
 		started := time.Now()
-		status := describe(o.look(ctx, region))
+		status := describe(o.look(region))
 		status.Site = o.Site
 		o.mu.Lock()
 		defer o.mu.Unlock()
@@ -70,26 +69,40 @@ func (o *Observer) Status(region string) *kestrelv1.StatusResponse {
 	return status.(*kestrelv1.StatusResponse)
 }
 
-func (o *Observer) look(ctx context.Context, region string) *survey {
+func (o *Observer) look(region string) *survey {
 	s := &survey{atlas: o.Atlas(), fleet: o.Topology(), echoes: map[string]*wire.Echo{}}
-	groups := s.atlas.Groups()
-	s.groups = make([]surveyed, len(groups))
-	var all sync.WaitGroup
-	for i, placed := range groups {
-		all.Go(func() {
-			g := surveyed{Placed: placed, Sighting: o.Prober.Inspect(ctx, placed.Quorum)}
-			if placed.ID.IsCell() && g.Status.GetLeading() {
-				g.stats, _ = o.Caller.Stats(ctx, placed.ID, g.Status.Leader)
-			}
-			s.groups[i] = g
-		})
-	}
+	started := time.Now()
+	var first sync.WaitGroup
+	first.Go(func() { s.groups = o.inspect(s.atlas, firstLook) })
 	sites := sample(s.fleet, region)
-	for i, echo := range o.Prober.ProbeAll(ctx, sites) {
+	for i, echo := range o.Prober.ProbeAll(context.Background(), sites) {
 		s.echoes[sites[i]] = echo
 	}
-	all.Wait()
+	first.Wait()
+	// Waiting for silent sites takes longer than an election, so what the groups said may be old by now.
+	if time.Since(started) > secondLook {
+		s.groups = o.inspect(s.atlas, secondLook)
+	}
 	return s
+}
+
+func (o *Observer) inspect(atlas directory.Atlas, timeout time.Duration) []surveyed {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	placed := atlas.Groups()
+	groups := make([]surveyed, len(placed))
+	var all sync.WaitGroup
+	for i, p := range placed {
+		all.Go(func() {
+			g := surveyed{Placed: p, Sighting: o.Prober.Inspect(ctx, p.Quorum)}
+			if p.ID.IsCell() && g.Status.GetLeading() {
+				g.stats, _ = o.Caller.Stats(ctx, p.ID, g.Status.Leader)
+			}
+			groups[i] = g
+		})
+	}
+	all.Wait()
+	return groups
 }
 
 func sample(fleet *topology.Topology, whole string) (sites []string) {
