@@ -130,7 +130,7 @@ func (o *operator) write(home string) (check func()) {
 
 func count(ctx, stopping context.Context, c *client.Client, session *client.Session, lease *client.Lease) error {
 	writes := uint64(0)
-	for ; stopping.Err() == nil; time.Sleep(20 * time.Millisecond) {
+	for ; writes == 0 || stopping.Err() == nil; time.Sleep(20 * time.Millisecond) {
 		writes++
 		if version, err := lease.Put(ctx, []byte(strconv.FormatUint(writes, 10))); err != nil || version != writes {
 			return fmt.Errorf("write %d made version %d: %w", writes, version, err)
