@@ -1,0 +1,192 @@
+// Package searchload runs the hosts and the queries of some sites through the public client
+// library, and logs them for package searchcheck. Queries are open loop.
+package searchload
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/history"
+	"example.com/kestrel/internal/lab/searchcheck"
+)
+
+const (
+	reportTimeout = 2 * time.Second
+	queryTimeout  = 15 * time.Second
+	// maxInFlight bounds a process's unanswered queries. One that is due past it is logged as failed.
+	maxInFlight = 20_000
+	// longestCatchUp is how late a query may start. A process that was frozen skips the rest.
+	longestCatchUp = 2 * time.Second
+)
+
+// Config describes one process's part of the load.
+type Config struct {
+	World searchcheck.World `json:"world"`
+	// Queries is the rate of the whole fleet, which its sites share equally.
+	Queries float64 `json:"queries"`
+	// Addrs has the node of each of this process's sites, by index into World.Sites.
+	Addrs map[int]string `json:"addrs"`
+}
+
+// Weather changes a running load.
+type Weather struct {
+	Mood searchcheck.Mood `json:"mood"`
+	// Flood multiplies the rate of queries, unless it is zero.
+	Flood float64 `json:"flood"`
+}
+
+// Load is the hosts and askers of one process.
+type Load struct {
+	Config
+	log      *searchcheck.Log
+	sites    []*site
+	weather  atomic.Pointer[Weather]
+	inFlight atomic.Int64
+	calls    sync.WaitGroup
+}
+
+type site struct {
+	index  int
+	client *client.Client
+	// spare holds the reports of an earlier round, whose maps the next one reuses.
+	spare atomic.Pointer[[]client.HostReport]
+}
+
+// New prepares a load that writes its log to out.
+func New(config Config, out io.Writer, options ...client.Option) (*Load, error) {
+	l := &Load{Config: config, log: searchcheck.NewLog(out)}
+	l.SetWeather(Weather{})
+	for index, addr := range config.Addrs {
+		connection, err := client.Dial([]string{addr}, options...)
+		if err != nil {
+			return nil, err
+		}
+		l.sites = append(l.sites, &site{index: index, client: connection})
+	}
+	return l, nil
+}
+
+// SetWeather may be called at any time.
+func (l *Load) SetWeather(weather Weather) { l.weather.Store(&weather) }
+
+// Run reports and asks until ctx ends, and then completes the log.
+func (l *Load) Run(ctx context.Context) error {
+	var loops sync.WaitGroup
+	for _, s := range l.sites {
+		if s.index < l.World.Hosts {
+			loops.Go(func() { l.report(ctx, s) })
+		}
+	}
+	if l.Queries > 0 && len(l.sites) > 0 {
+		loops.Go(func() { l.ask(ctx) })
+	}
+	loops.Wait()
+	l.calls.Wait()
+	for _, s := range l.sites {
+		s.client.Close()
+	}
+	return l.log.Close()
+}
+
+func sleepUntil(ctx context.Context, timer *time.Timer, due time.Time) bool {
+	if wait := time.Until(due); wait > 0 {
+		timer.Reset(wait)
+		select {
+		case <-ctx.Done():
+		case <-timer.C:
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// report sends a round every interval, whether or not the last has been answered.
+func (l *Load) report(ctx context.Context, s *site) {
+	timer := time.NewTimer(time.Hour)
+	due := time.Now().Add(rand.N(client.ReportInterval))
+	for number := uint32(0); sleepUntil(ctx, timer, due); number++ {
+		made := time.Now()
+		due = due.Add((made.Sub(due)/client.ReportInterval + 1) * client.ReportInterval)
+		round := searchcheck.Round{Site: s.index, Number: number, Mood: l.weather.Load().Mood, Made: history.At(made)}
+		l.log.Round(round)
+		l.calls.Go(func() {
+			reports := l.reports(s, round, made)
+			ctx, cancel := context.WithTimeout(context.Background(), reportTimeout)
+			defer cancel()
+			// A failure excuses nothing: the checker still expects these hosts, or a flag.
+			if s.client.Report(ctx, reports...) == nil {
+				s.spare.Store(&reports)
+			}
+		})
+	}
+}
+
+func (l *Load) reports(s *site, round searchcheck.Round, made time.Time) []client.HostReport {
+	var reports []client.HostReport
+	if spare := s.spare.Swap(nil); spare != nil {
+		reports = *spare
+	}
+	for i, host := 0, s.index; host < l.World.Hosts; i, host = i+1, host+len(l.World.Sites) {
+		if i == len(reports) {
+			reports = append(reports, client.HostReport{
+				ID: searchcheck.HostID(host), Attrs: map[string]float64{}, Labels: map[string]string{},
+			})
+		}
+		report := l.World.Report(host, round)
+		report.Fill(reports[i].Attrs, reports[i].Labels)
+		reports[i].Measured = made
+	}
+	return reports
+}
+
+// ask starts queries as a Poisson process.
+func (l *Load) ask(ctx context.Context) {
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	rate := l.Queries * float64(len(l.sites)) / float64(len(l.World.Sites))
+	timer := time.NewTimer(time.Hour)
+	for due := time.Now(); ; {
+		gap := random.ExpFloat64() / rate / max(l.weather.Load().Flood, 1)
+		if due = due.Add(time.Duration(min(gap, 1e6) * float64(time.Second))); !sleepUntil(ctx, timer, due) {
+			return
+		}
+		if time.Since(due) > longestCatchUp {
+			due = time.Now()
+		}
+		s := l.sites[random.IntN(len(l.sites))]
+		answer := &searchcheck.Answer{Query: searchcheck.Draw(random), Site: s.index, Due: history.At(due)}
+		l.calls.Go(func() {
+			l.search(s, answer)
+			l.log.Answer(answer)
+		})
+	}
+}
+
+func (l *Load) search(s *site, logged *searchcheck.Answer) {
+	defer l.inFlight.Add(-1)
+	if l.inFlight.Add(1) > maxInFlight {
+		logged.Error, logged.Returned = "the load has too many queries in flight", history.Now()
+		return
+	}
+	q := &searchcheck.Mix[logged.Query]
+	sites, regions := q.Places(l.World.Sites[s.index])
+	ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
+	defer cancel()
+	answer, err := s.client.Search(ctx, client.Query{
+		Where: q.Where, Limit: q.Limit, OrderBy: q.OrderBy, Descending: q.Descending,
+		MaxAge: q.MaxAge, Count: q.Count, Sites: sites, Regions: regions,
+	})
+	if logged.Returned = history.Now(); err != nil {
+		logged.Error = err.Error()
+		return
+	}
+	logged.At, logged.Count = history.At(answer.At), answer.Count
+	logged.Incomplete, logged.LimitReached = answer.Incomplete, answer.LimitReached
+	for i := range answer.Hosts {
+		host := &answer.Hosts[i]
+		logged.Add(host.ID, host.Site, host.Age, host)
+	}
+}

@@ -1,0 +1,137 @@
+package searchsim
+
+import (
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/lab/searchcheck"
+	"example.com/kestrel/internal/search/clock"
+	"example.com/kestrel/internal/search/gossip"
+	"example.com/kestrel/internal/search/handover"
+	"example.com/kestrel/internal/search/query"
+	"example.com/kestrel/internal/search/table"
+)
+
+const reportAttempts = 3
+
+// report makes one round of a site's hosts, and sets the time of the next.
+func (s *Sim) report(site *Site, number uint32) {
+	round := searchcheck.Round{Site: site.index, Number: number, Mood: site.Mood, Made: s.Now()}
+	s.History.Rounds = append(s.History.Rounds, round)
+	var rows []table.Row
+	attrs, labels := map[string]float64{}, map[string]string{}
+	for host := site.index; host < s.Hosts; host += len(s.Sites) {
+		report := s.World.Report(host, round)
+		report.Fill(attrs, labels)
+		row, err := table.NewRow(searchcheck.HostID(host), attrs, labels)
+		must(err)
+		rows = append(rows, row)
+	}
+	s.sendReports(site, rows, s.read(&site.client), reportAttempts)
+	s.after(950*time.Millisecond+s.upTo(100*time.Millisecond), &site.client, func() { s.report(site, number+1) })
+}
+
+// sendReports does as the client library does: it dates the reports by a reading of the node's clock.
+func (s *Sim) sendReports(site *Site, rows []table.Row, made clock.Time, attempts int) {
+	epoch, born := site.reading.Epoch, site.reading.At(made)
+	s.after(localDelay, &site.server, func() {
+		s.step(site, func(now clock.Time) {
+			err, current := site.Node.Report(rows, epoch, born, now), site.Node.Epoch()
+			s.after(localDelay, &site.client, func() {
+				site.reading.Observe(current, now, s.read(&site.client))
+				if err != nil && attempts > 1 {
+					s.sendReports(site, rows, made, attempts-1)
+				}
+			})
+		})
+	})
+}
+
+func (s *Sim) askNext() {
+	s.after(time.Duration(s.random.ExpFloat64()/s.Queries*float64(time.Second)), nil, func() {
+		site := s.Sites[s.random.IntN(len(s.Sites))]
+		if index := searchcheck.Draw(s.random); site.client.pausedUntil <= s.now {
+			s.askMix(site, index)
+		}
+		s.askNext()
+	})
+}
+
+func (s *Sim) askMix(site *Site, index int) {
+	q := &searchcheck.Mix[index]
+	request := &kestrelv1.SearchRequest{
+		Query: q.Where, Limit: uint32(q.Limit), OrderBy: q.OrderBy, Descending: q.Descending,
+		MaxAgeMs: uint32(q.MaxAge.Milliseconds()), Count: q.Count,
+	}
+	request.Sites, request.Regions = q.Places(site.Site)
+	logged := &searchcheck.Answer{Query: index, Site: site.index, Due: s.Now()}
+	s.Ask(site, request, func(answer Answer) {
+		logged.At, logged.Returned, logged.Count = s.Now(), s.Now(), answer.Count
+		logged.Incomplete, logged.LimitReached = len(answer.Missing) > 0, answer.LimitReached
+		for i := range answer.Rows {
+			if row := &answer.Rows[i]; !q.Count {
+				logged.Add(row.ID, row.Site, answer.Ages[i], values{row})
+			}
+		}
+		s.History.Answers = append(s.History.Answers, logged)
+	})
+}
+
+// Answer is a result after the asker's last cut.
+type Answer struct {
+	gossip.Result
+	handover.Verdict
+	Ages []time.Duration
+}
+
+// Ask starts a query. If the node dies or refuses, done is never called.
+func (s *Sim) Ask(site *Site, request *kestrelv1.SearchRequest, done func(Answer)) {
+	q, err := query.Compile(request)
+	must(err)
+	sent := s.read(&site.client)
+	s.after(localDelay, &site.server, func() {
+		s.step(site, func(arrived clock.Time) {
+			site.Node.Search(q, arrived, func(result gossip.Result) {
+				now := s.read(&site.server)
+				rows, covers := table.Encode(result.Rows, now), handover.EncodeCovers(result.Covers, now)
+				s.after(localDelay, &site.client, func() {
+					written := sent.Shift(now.Sub(arrived))
+					result.Rows, err = table.Decode(rows, written)
+					must(err)
+					result.Covers = handover.DecodeCovers(covers, written)
+					if s.SkipLastCut {
+						done(cut(request, result, written.Add(10*localDelay)))
+					} else {
+						done(cut(request, result, s.read(&site.client)))
+					}
+				})
+			})
+		})
+	})
+}
+
+func cut(request *kestrelv1.SearchRequest, result gossip.Result, now clock.Time) Answer {
+	answer, last := Answer{Result: result}, handover.NewCut(request)
+	answer.Rows = nil
+	for _, row := range result.Rows {
+		if age, keep := last.Keep(&row, now); keep {
+			answer.Rows, answer.Ages = append(answer.Rows, row), append(answer.Ages, age)
+		}
+	}
+	answer.Verdict = last.Judge(result.Covers, result.Truncated, now)
+	return answer
+}
+
+type values struct{ *table.Row }
+
+func (v values) Attr(name string) (float64, bool) {
+	field, ok := v.Find(name)
+	return field.Value, ok
+}
+
+func (v values) Label(name string) (string, bool) {
+	if field, ok := v.Find(name); ok {
+		return field.Word.Value().Text, true
+	}
+	return "", false
+}

@@ -1,0 +1,108 @@
+package searchsim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"example.com/kestrel/internal/search/clock"
+	"example.com/kestrel/internal/search/gossip"
+	"example.com/kestrel/internal/search/searchwire"
+)
+
+const (
+	// localDelay is the one-way delay inside a region, and to a site's own node.
+	localDelay = 500 * time.Microsecond
+	// longestDelay is the worst that Weather.Late holds a message.
+	longestDelay = 10 * time.Second
+)
+
+// Weather is the state of the links between nodes. Each share is of messages.
+type Weather struct {
+	// Lost messages never arrive, Doubled ones arrive twice, and Late ones up to ten seconds late.
+	Lost, Doubled, Late float64
+	// OneWay lets a split's higher side be heard by the lower.
+	OneWay bool
+}
+
+func (s *Sim) send(from *Site, to string, payload []byte) {
+	target := s.byName[to]
+	if from.Side != target.Side && (!s.OneWay || from.Side < target.Side) || s.random.Float64() < s.Lost {
+		return
+	}
+	for copies := true; copies; copies = s.random.Float64() < s.Doubled {
+		delay := localDelay + s.upTo(localDelay) + s.Fleet.RoundTrip(from.Region, target.Region)/2
+		if s.random.Float64() < s.Late {
+			delay += s.upTo(longestDelay)
+		}
+		s.after(delay, &target.server, func() {
+			s.step(target, func(now clock.Time) {
+				target.Received += int64(len(payload))
+				target.Messages++
+				_, _ = s.trace.Write(payload)
+				target.Node.Deliver(from.Name, payload, now)
+			})
+		})
+	}
+}
+
+// Restart starts a site's node afresh, with a new clock.
+func (s *Sim) Restart(site *Site) {
+	site.server, site.wakeAt = s.newProcess(), clock.Forever
+	site.Node = s.Start(Boot{
+		Fleet: s.Fleet, Self: site.Name, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Now: s.read(&site.server),
+		Send: func(to string, payload []byte) { s.send(site, to, payload) },
+	})
+	s.step(site, func(clock.Time) {})
+}
+
+// Kill stops a site's node. Its hosts go on reporting.
+func (s *Sim) Kill(site *Site) { site.Node = nil }
+
+// Pause freezes a site's node.
+func (s *Sim) Pause(site *Site, duration time.Duration) { site.server.pausedUntil = s.now + duration }
+
+// PauseClient freezes a site's hosts and askers.
+func (s *Sim) PauseClient(site *Site, duration time.Duration) {
+	site.client.pausedUntil = s.now + duration
+}
+
+// Tamper changes a message as it reaches a node, to plant a bug.
+type Tamper func(node *gossip.Node, message *searchwire.Message, now clock.Time)
+
+// Kestrel makes the nodes of the product. tamper may be nil.
+func Kestrel(tamper Tamper) func(Boot) Node {
+	return func(boot Boot) Node {
+		return &KestrelNode{gossip.NewNode(boot.Fleet, boot.Self, boot.Random, output(boot.Send), boot.Now), tamper}
+	}
+}
+
+// KestrelNode is the product's state machine behind its wire format.
+type KestrelNode struct {
+	*gossip.Node
+	tamper Tamper
+}
+
+// Deliver implements [Node].
+func (k *KestrelNode) Deliver(from string, payload []byte, now clock.Time) {
+	message := &searchwire.Message{}
+	must(message.UnmarshalVT(payload))
+	if k.tamper != nil {
+		k.tamper(k.Node, message, now)
+	}
+	k.Receive(from, message, now)
+}
+
+type output func(to string, payload []byte)
+
+func (o output) Send(to string, message *searchwire.Message) {
+	payload, err := message.MarshalVT()
+	must(err)
+	o(to, payload)
+}
+
+// must stops a run whose own inputs are wrong.
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

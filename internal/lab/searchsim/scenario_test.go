@@ -1,0 +1,215 @@
+package searchsim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/lab/searchcheck"
+	"example.com/kestrel/internal/search/clock"
+	"example.com/kestrel/internal/search/gossip"
+	"example.com/kestrel/internal/search/groups"
+	"example.com/kestrel/internal/topology"
+	"example.com/kestrel/internal/topology/topologytest"
+)
+
+func warm(regions, sites, hosts int, queries float64) *Sim {
+	s := New(Config{Seed: 1, Fleet: topologytest.Reference(regions, sites), Hosts: hosts, Queries: queries})
+	s.Run(warmUp)
+	return s
+}
+
+func (s *Sim) await(t *testing.T, site string, request *kestrelv1.SearchRequest) Answer {
+	var answer *Answer
+	s.Ask(s.Site(site), request, func(a Answer) { answer = &a })
+	s.Run(1100 * time.Millisecond)
+	require.NotNil(t, answer, "no answer within 1.1 s")
+	return *answer
+}
+
+func missing(answer Answer) (names []string) {
+	for _, cover := range answer.Missing {
+		names = append(names, cover.Region+"/"+cover.Site+" "+cover.Gap.String())
+	}
+	return names
+}
+
+func pulled(answer Answer) (names []string) {
+	for _, pull := range answer.Pulls {
+		names = append(names, pull.Region+" "+pull.Group)
+	}
+	return names
+}
+
+func (s *Sim) traffic(duration time.Duration) (bytes, messages int64) {
+	for _, site := range s.Sites {
+		site.Received, site.Messages = 0, 0
+	}
+	s.Run(duration)
+	for _, site := range s.Sites {
+		bytes, messages = bytes+site.Received, messages+site.Messages
+	}
+	return bytes, messages
+}
+
+func TestOnlyMatchingGroupsArePulled(t *testing.T) {
+	s := warm(2, 10, 2000, 0)
+	for _, c := range []struct {
+		request *kestrelv1.SearchRequest
+		want    []string
+	}{
+		{&kestrelv1.SearchRequest{Query: "cpu > 80 and ram_free > 2GiB"}, []string{"r0 cpu >=75%", "r1 cpu >=75%"}},
+		{&kestrelv1.SearchRequest{Query: "cpu < 70 and ram_free >= 64GiB", Limit: 5}, []string{"r0 ram_free >=64GiB"}},
+		{&kestrelv1.SearchRequest{Query: "cpu >= 25 and not cpu >= 75 and region = r1"}, []string{"r1 cpu 25%-50%", "r1 cpu 50%-75%"}},
+		{&kestrelv1.SearchRequest{OrderBy: "cpu", Descending: true, Limit: 5}, []string{"r0 cpu >=75%", "r1 cpu >=75%"}},
+		{&kestrelv1.SearchRequest{Query: "cpu < 10 and cpu > 90"}, nil},
+	} {
+		c.request.Explain = true
+		answer := s.await(t, "r0-s0", c.request)
+		require.ElementsMatch(t, c.want, pulled(answer), c.request)
+		require.Empty(t, answer.Missing)
+	}
+}
+
+func TestAnAnswerNamesWhatIsMissing(t *testing.T) {
+	s := warm(3, 6, 180, 0)
+	s.Kill(s.Site("r1-s3"))
+	for _, site := range s.Sites[12:] {
+		site.Side = 1
+	}
+	s.Run(3 * time.Second)
+	require.Equal(t, []string{"r1/r1-s3 SILENT", "r2/ UNREACHABLE"}, missing(s.await(t, "r0-s0", &kestrelv1.SearchRequest{})))
+	require.Empty(t, s.await(t, "r0-s0", &kestrelv1.SearchRequest{Sites: []string{"r1-s2"}}).Missing)
+
+	s.Restart(s.Site("r1-s3"))
+	s.Run(1500 * time.Millisecond)
+	request := &kestrelv1.SearchRequest{Regions: []string{"r1"}}
+	require.Equal(t, []string{"r1/r1-s3 PARTIAL"}, missing(s.await(t, "r0-s0", request)))
+	s.Run(2 * time.Second)
+	require.Empty(t, s.await(t, "r0-s0", request).Missing)
+
+	request.MaxAgeMs = 100
+	require.Contains(t, missing(s.await(t, "r0-s0", request)), "r1/ TOO_OLD")
+}
+
+func TestAGroupOutlivesAllItsMembersAndARegionItsRelays(t *testing.T) {
+	s := warm(2, 20, 400, 0)
+	layout := groups.NewLayout(s.Fleet, "r1-s0")
+	var want []string
+	for _, name := range slices.Concat(layout.Groups[0].Candidates[:layout.Members], layout.Relays) {
+		s.Kill(s.Site(name))
+		want = append(want, "r1/"+name+" SILENT")
+	}
+	s.Run(4 * time.Second)
+	answer := s.await(t, "r0-s0", &kestrelv1.SearchRequest{Query: "cpu < 20"})
+	require.ElementsMatch(t, want, missing(answer))
+}
+
+func TestASiteCutOffFindsItsOwnHosts(t *testing.T) {
+	s := warm(1, 20, 200, 0)
+	s.Site("r0-s7").Side = 1
+	s.Run(8 * time.Second)
+	answer := s.await(t, "r0-s7", &kestrelv1.SearchRequest{})
+	require.Len(t, answer.Rows, 10)
+	require.Len(t, answer.Missing, 19)
+}
+
+func TestTheRosterCanChange(t *testing.T) {
+	s := warm(2, 6, 120, 0)
+	regions := slices.Clone(s.Fleet.Regions)
+	regions[1].Sites = regions[1].Sites[:5]
+	whole := s.Fleet
+	s.Kill(s.Site("r1-s5"))
+	for _, c := range []struct {
+		fleet   *topology.Topology
+		missing []string
+	}{{topology.New(regions), nil}, {whole, []string{"r1/r1-s5 SILENT"}}} {
+		for _, site := range s.Sites {
+			s.step(site, func(now clock.Time) { site.Node.SetTopology(c.fleet, now) })
+		}
+		s.Run(2 * time.Second)
+		answer := s.await(t, "r0-s0", &kestrelv1.SearchRequest{})
+		require.Equal(t, c.missing, missing(answer))
+		require.Len(t, answer.Rows, 110)
+	}
+}
+
+func TestAMisspeltNameIsNotAnEmptyAnswer(t *testing.T) {
+	s := warm(2, 4, 800, 0)
+	require.ErrorContains(t, s.await(t, "r0-s0", &kestrelv1.SearchRequest{Query: "cpu < 50 and ram_fre > 1"}).Misspelling,
+		`position 14: no host searched has reported a numeric attribute named "ram_fre"`)
+	// The names are known although no host in the pulled group need have them.
+	answer := s.await(t, "r0-s0", &kestrelv1.SearchRequest{Query: "cpu > 99.9 and gpus > 100 and gpu = none"})
+	require.NoError(t, answer.Misspelling)
+	require.Empty(t, answer.Rows)
+}
+
+func TestLimitedAnswersDiffer(t *testing.T) {
+	s := warm(1, 10, 500, 0)
+	firsts := map[string]bool{}
+	for range 20 {
+		answer := s.await(t, "r0-s0", &kestrelv1.SearchRequest{Query: "cpu < 50", Limit: 1})
+		require.True(t, answer.LimitReached)
+		firsts[answer.Rows[0].ID] = true
+	}
+	require.Greater(t, len(firsts), 15)
+}
+
+func TestFlappingHidesNothingAndAtMostDoublesTraffic(t *testing.T) {
+	s := warm(2, 10, 1000, 40)
+	start := s.Now()
+	calm, _ := s.traffic(10 * time.Second)
+	for _, site := range s.Sites {
+		site.Mood = searchcheck.Flapping
+	}
+	s.Run(7 * time.Second)
+	flapping, _ := s.traffic(10 * time.Second)
+	require.Less(t, flapping, 2*calm)
+	summary := s.Check(start, s.Now())
+	require.Empty(t, summary.Examples)
+	require.Zero(t, summary.Calm.Incomplete)
+}
+
+func TestLossRarelyFlagsAnAnswer(t *testing.T) {
+	s := warm(3, 20, 600, 100)
+	start := s.Now()
+	s.Lost = .01
+	s.Run(20 * time.Second)
+	figures := s.Check(start, s.Now()).Calm.Figures()
+	require.Less(t, figures.IncompletePercent, 1.0)
+	require.Less(t, float64(figures.Age.P99), 2500.0)
+}
+
+func TestAFleetWithoutHostsIsNearlySilent(t *testing.T) {
+	s := warm(2, 50, 0, 0)
+	_, messages := s.traffic(10 * time.Second)
+	require.Less(t, messages, int64(3*10*len(s.Sites)), "over three messages a second for each site")
+	answer := s.await(t, "r0-s0", &kestrelv1.SearchRequest{Query: "cpu < 50"})
+	require.Empty(t, answer.Missing)
+}
+
+func TestAGroupGrowsUnderLoadAndShrinksAfter(t *testing.T) {
+	s := warm(1, 40, 4000, 0)
+	first := groups.NewLayout(s.Fleet, "r0-s0").Groups[0]
+	serving := func(queries int) (members int) {
+		for _, site := range s.Sites {
+			clear(site.Node.(*KestrelNode).Counters.PullsServed)
+		}
+		for i := range queries {
+			s.Ask(s.Sites[i%len(s.Sites)], &kestrelv1.SearchRequest{Query: "cpu < 0.1"}, func(a Answer) { require.Empty(t, a.Missing) })
+			s.Run(2 * gossip.Interval / time.Duration(queries))
+		}
+		for _, site := range s.Sites {
+			if site.Node.(*KestrelNode).Counters.PullsServed[first.Name] > 0 {
+				members++
+			}
+		}
+		return members
+	}
+	require.Greater(t, serving(8000), 3)
+	s.Run(20 * time.Second)
+	require.Equal(t, 3, serving(200))
+}

@@ -1,0 +1,207 @@
+// Package searchsim runs a fleet's search on one thread from one seed. The nodes are the real state
+// machines; time, clocks, links, hosts and askers are simulated, and package searchcheck judges the
+// answers. Work takes no time, so latencies are those of the network and the timers alone.
+package searchsim
+
+import (
+	"container/heap"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"example.com/kestrel/internal/lab/history"
+	"example.com/kestrel/internal/lab/searchcheck"
+	"example.com/kestrel/internal/search/clock"
+	"example.com/kestrel/internal/search/gossip"
+	"example.com/kestrel/internal/search/query"
+	"example.com/kestrel/internal/search/table"
+	"example.com/kestrel/internal/topology"
+)
+
+// Node is a design of search as the simulator drives it. The methods are those of [gossip.Node].
+type Node interface {
+	Epoch() clock.Epoch
+	Due() clock.Time
+	Tick(now clock.Time)
+	SetTopology(fleet *topology.Topology, now clock.Time)
+	Report(rows []table.Row, epoch clock.Epoch, born, now clock.Time) error
+	Search(q *query.Query, now clock.Time, done func(gossip.Result)) bool
+	Deliver(from string, payload []byte, now clock.Time)
+}
+
+// Boot is what a starting node is given.
+type Boot struct {
+	Fleet  *topology.Topology
+	Self   string
+	Random *rand.Rand
+	Now    clock.Time
+	Send   func(to string, payload []byte)
+}
+
+// Config describes a run.
+type Config struct {
+	Seed    uint64
+	Fleet   *topology.Topology
+	Hosts   int
+	Queries float64
+	// Start makes a node. It is [Kestrel] unless set.
+	Start func(Boot) Node
+	// SkipLastCut plants a bug: askers trust the ages and flags as of when the node answered.
+	SkipLastCut bool
+}
+
+// Sim is a run. Its exported fields may be changed between calls of [Sim.Run].
+type Sim struct {
+	Config
+	Weather
+	World   searchcheck.World
+	History searchcheck.History
+	Sites   []*Site
+
+	now    time.Duration
+	events agenda
+	serial uint64
+	random *rand.Rand
+	byName map[string]*Site
+	trace  *xxhash.Digest
+}
+
+// Site is a node and the one client process that runs its hosts and its askers.
+type Site struct {
+	searchcheck.Site
+	// Node is nil while the node is down.
+	Node Node
+	Mood searchcheck.Mood
+	// Side is the site's side of a split.
+	Side int
+	// Received counts the payload bytes from other nodes, and Messages the messages.
+	Received, Messages int64
+
+	index          int
+	server, client process
+	wakeAt         clock.Time
+	// reading is what the client knows of the node's clock.
+	reading clock.Peer
+}
+
+// process has a clock of its own, and can be paused.
+type process struct {
+	offset      time.Duration
+	rate        float64
+	pausedUntil time.Duration
+}
+
+func (s *Sim) newProcess() process {
+	// Clocks are as far out as they may be: half a per cent fast or slow.
+	return process{offset: time.Duration(s.random.Int64N(int64(1000 * time.Hour))), rate: .995 + .005*float64(s.random.IntN(3))}
+}
+
+func (s *Sim) read(p *process) clock.Time {
+	return clock.Time(p.offset + time.Duration(float64(s.now)*p.rate))
+}
+
+// New starts every node, and its hosts and askers.
+func New(config Config) *Sim {
+	s := &Sim{Config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), byName: map[string]*Site{}, trace: xxhash.New()}
+	if s.Start == nil {
+		s.Start = Kestrel(nil)
+	}
+	s.World = searchcheck.World{Seed: config.Seed, Hosts: config.Hosts}
+	for place := range config.Fleet.Sites() {
+		site := &Site{Site: searchcheck.Site{Name: place.Name, Region: place.Region}, index: len(s.Sites), client: s.newProcess()}
+		s.Sites, s.World.Sites = append(s.Sites, site), append(s.World.Sites, site.Site)
+		s.byName[site.Name] = site
+	}
+	for _, site := range s.Sites {
+		s.Restart(site)
+		if site.index < s.Hosts {
+			s.after(s.upTo(time.Second), &site.client, func() { s.report(site, 0) })
+		}
+	}
+	if s.Queries > 0 {
+		s.askNext()
+	}
+	return s
+}
+
+// Site finds a site by name.
+func (s *Sim) Site(name string) *Site { return s.byName[name] }
+
+// Now is the true time.
+func (s *Sim) Now() history.Time { return history.Time(0).Add(s.now) }
+
+// Trace is a hash of every message delivered so far.
+func (s *Sim) Trace() uint64 { return s.trace.Sum64() }
+
+// Run lets time pass.
+func (s *Sim) Run(duration time.Duration) {
+	end := s.now + duration
+	for len(s.events) > 0 && s.events[0].at <= end {
+		e := heap.Pop(&s.events).(*event)
+		if s.now = e.at; e.process != nil && e.process.pausedUntil > s.now {
+			// A process that wakes finds its timers and its sockets ready in no particular order.
+			s.after(e.process.pausedUntil-s.now+s.upTo(time.Millisecond), e.process, e.do)
+		} else {
+			e.do()
+		}
+	}
+	s.now = end
+}
+
+// Check judges the answers so far. The calm figures are of those from start until fault.
+func (s *Sim) Check(start, fault history.Time) *searchcheck.Summary {
+	return searchcheck.Check(&s.World, &s.History, searchcheck.Options{Start: start, Fault: fault, Stop: s.Now()})
+}
+
+func (s *Sim) upTo(limit time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(limit) + 1))
+}
+
+// step lets a site's node act, if it is up, and then sets its timer.
+func (s *Sim) step(site *Site, act func(now clock.Time)) {
+	node := site.Node
+	if node == nil {
+		return
+	}
+	now := s.read(&site.server)
+	act(now)
+	if due := node.Due(); due < site.wakeAt {
+		site.wakeAt = due
+		s.after(time.Duration(float64(max(due.Sub(now), 0))/site.server.rate)+time.Microsecond, &site.server, func() {
+			if site.Node == node && site.wakeAt == due {
+				site.wakeAt = clock.Forever
+				s.step(site, node.Tick)
+			}
+		})
+	}
+}
+
+type event struct {
+	at      time.Duration
+	serial  uint64
+	process *process
+	do      func()
+}
+
+// after runs do once the delay has passed and the process, if any, is not paused.
+func (s *Sim) after(delay time.Duration, p *process, do func()) {
+	s.serial++
+	heap.Push(&s.events, &event{s.now + delay, s.serial, p, do})
+}
+
+type agenda []*event
+
+func (a agenda) Len() int      { return len(a) }
+func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
+func (a *agenda) Push(e any)   { *a = append(*a, e.(*event)) }
+
+func (a agenda) Less(i, j int) bool {
+	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].serial < a[j].serial
+}
+
+func (a *agenda) Pop() any {
+	last := (*a)[len(*a)-1]
+	*a = (*a)[:len(*a)-1]
+	return last
+}

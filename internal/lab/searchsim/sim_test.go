@@ -1,0 +1,129 @@
+package searchsim
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/lab/searchcheck"
+	"example.com/kestrel/internal/search/clock"
+	"example.com/kestrel/internal/search/gossip"
+	"example.com/kestrel/internal/search/searchwire"
+	"example.com/kestrel/internal/search/table"
+	"example.com/kestrel/internal/topology/topologytest"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed to simulate")
+	seeds     = flag.Uint64("seeds", 12, "how many seeds to simulate")
+)
+
+const warmUp = 6 * time.Second
+
+func small(seed uint64) Config {
+	sizes := [][]int{{8, 5, 2}, {16, 1}, {6}, {4, 4, 4, 4}}[seed%4]
+	fleet := topologytest.Fleet(sizes, func(a, b int) time.Duration { return time.Duration(60*(a+b)) * time.Millisecond })
+	// With few hosts some sites are vacant.
+	return Config{Seed: seed, Fleet: fleet, Hosts: []int{300, 300, 10}[seed%3], Queries: 60}
+}
+
+func TestStormsNeverBreakThePromiseAndLeaveNoTrace(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			replay := fmt.Sprintf("go test ./internal/lab/searchsim -run Storms -seed %d -seeds 1", seed)
+			s := New(small(seed))
+			s.Run(warmUp)
+			s.Storm(40 * time.Second)
+			s.Run(15 * time.Second)
+			healed := s.Now()
+			s.Run(5 * time.Second)
+			summary := s.Check(healed, s.Now())
+			require.Empty(t, summary.Examples, replay)
+			require.Positive(t, summary.CheckedComplete, replay)
+			require.Positive(t, summary.Calm.Answered, replay)
+			require.Zero(t, summary.Calm.Incomplete, replay)
+		})
+	}
+}
+
+func TestASeedReplays(t *testing.T) {
+	run := func(seed uint64) uint64 {
+		s := New(small(seed))
+		s.Storm(15 * time.Second)
+		return s.Trace()
+	}
+	require.Equal(t, run(4), run(4))
+	require.NotEqual(t, run(4), run(16))
+}
+
+func batchesOf(message *searchwire.Message) []*searchwire.Batch {
+	if message.Offer != nil {
+		return []*searchwire.Batch{message.Offer.Batch}
+	}
+	return message.Gossip.GetBatches()
+}
+
+// dropLingering takes the hosts that have left a group's range out of its batches.
+func dropLingering(node *gossip.Node, message *searchwire.Message, now clock.Time) {
+	if message.Offer == nil {
+		return
+	}
+	layout, batch := node.Layout(), message.Offer.Batch
+	rows, err := table.Decode(batch.Rows, now)
+	must(err)
+	batch.Rows = table.Encode(slices.DeleteFunc(rows, func(row table.Row) bool {
+		for attribute := range layout.Attributes {
+			if uint32(layout.GroupOf(attribute, &row).ID) == message.Offer.Group {
+				return false
+			}
+		}
+		return true
+	}), now)
+}
+
+func TestTheCheckerNoticesPlantedBugs(t *testing.T) {
+	for name, bug := range map[string]struct {
+		rule    searchcheck.Rule
+		tamper  Tamper
+		skipCut bool
+	}{
+		"stamping on arrival": {rule: searchcheck.Stale, tamper: func(_ *gossip.Node, m *searchwire.Message, now clock.Time) {
+			m.YourReading = now.Microseconds()
+		}},
+		"no last cut":  {rule: searchcheck.Stale, skipCut: true},
+		"no lingering": {rule: searchcheck.Hidden, tamper: dropLingering},
+		"never partial": {rule: searchcheck.Hidden, tamper: func(_ *gossip.Node, m *searchwire.Message, _ clock.Time) {
+			for _, batch := range batchesOf(m) {
+				batch.Partial = false
+			}
+		}},
+		"silent sites count as covered": {rule: searchcheck.Hidden, tamper: func(_ *gossip.Node, m *searchwire.Message, _ clock.Time) {
+			clear(m.Answer.GetCuts())
+		}},
+		"members ignore the query": {rule: searchcheck.Mismatch, tamper: func(_ *gossip.Node, m *searchwire.Message, _ clock.Time) {
+			if m.Request != nil {
+				m.Request.Search.Query = ""
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(30) {
+				config := small(12 * seed)
+				config.Start, config.SkipLastCut = Kestrel(bug.tamper), bug.skipCut
+				s := New(config)
+				s.Run(warmUp)
+				s.Storm(40 * time.Second)
+				if s.Check(0, 0).Violations[bug.rule] > 0 {
+					return
+				}
+			}
+			t.Fatalf("30 storms never showed that %s", bug.rule)
+		})
+	}
+}
