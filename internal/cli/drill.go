@@ -38,6 +38,11 @@ recorded history against the promises. The exit code is 0 only if they held.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return drill.Work(command.Context(), command.InOrStdin(), command.OutOrStdout())
 		},
+	}, &cobra.Command{
+		Use: "search-worker", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return drill.WorkOnSearch(command.Context(), command.InOrStdin())
+		},
 	})
 	return command
 }

@@ -42,10 +42,11 @@ type Drill struct {
 	abort context.CancelCauseFunc
 
 	// network is nil on loopback.
-	network *testnet.Network
-	cluster *launch.Cluster
-	workers []*worker
-	helpers sync.WaitGroup
+	network   *testnet.Network
+	cluster   *launch.Cluster
+	workers   []*worker
+	searchers []*searcher
+	helpers   sync.WaitGroup
 
 	run    check.Run
 	result Result
@@ -85,6 +86,7 @@ func (d *Drill) perform(scenario Scenario) error {
 	}
 	d.Progress("traffic: %v writes a second", d.Workload.Writes)
 	d.must(d.step(load.StartTraffic, d.workers))
+	d.startSearch()
 	d.sleep(d.Warmup)
 	d.run.Start = history.Now()
 	d.startProfiles()
@@ -96,6 +98,7 @@ func (d *Drill) perform(scenario Scenario) error {
 	d.Progress("deposed owners try their old fences")
 	d.expect(d.step(load.TryOldFences, d.workers))
 	d.run.Stop = history.Now()
+	d.stopSearch()
 	d.expect(d.step(load.StopTraffic, d.workers))
 	d.expect(d.step(load.Settle, d.workers))
 	d.Progress("reading everything back")
@@ -181,6 +184,7 @@ func (d *Drill) startIn(region int, cmd *exec.Cmd) error {
 
 func (d *Drill) tearDown() (err error) {
 	d.abort(nil)
+	d.stopSearch()
 	for _, w := range d.workers {
 		w.signal(syscall.SIGKILL)
 		<-w.exited
@@ -271,6 +275,9 @@ func (d *Drill) judge(scenario Scenario) (*Result, error) {
 		if err := scenario.Demand(summary); err != nil {
 			d.result.Problems = append(d.result.Problems, err.Error())
 		}
+	}
+	if err := d.judgeSearch(); err != nil {
+		return nil, err
 	}
 	d.result.WAN = wanEmulated
 	if d.Loopback {

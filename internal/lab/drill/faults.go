@@ -118,9 +118,11 @@ func (d *Drill) darken(regions ...int) (restore func()) {
 	}
 	d.pauseNodes(dark)
 	d.pauseControllers(dark)
+	d.signalSearchers(dark, syscall.SIGSTOP)
 	return func() {
 		d.resumeNodes(dark)
 		d.resumeControllers(dark)
+		d.signalSearchers(dark, syscall.SIGCONT)
 		d.heal()
 	}
 }

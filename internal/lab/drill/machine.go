@@ -13,6 +13,7 @@ import (
 	"example.com/kestrel/internal/lab/history"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/load"
+	"example.com/kestrel/internal/lab/searchcheck"
 	"example.com/kestrel/internal/topology"
 )
 
@@ -80,10 +81,12 @@ func (m Machine) RunLoad(ctx context.Context, times load.Timetable) error {
 	if _, err := os.Stat(assignment.History); err == nil {
 		return fmt.Errorf("%s exists: each run needs a new cluster and new directories", assignment.History)
 	}
+	searched := make(chan error, 1)
+	go func() { searched <- m.runSearch(ctx, controllers, times) }()
 	err = assignment.run(func(l *load.Load) error {
 		return l.Keep(ctx, times, func(step load.Step) { m.Progress("%s: done; %+v", step, l.Status()) })
 	})
-	if err != nil {
+	if err = errors.Join(err, <-searched); err != nil {
 		return errors.Join(err, os.WriteFile(filepath.Join(m.Dir, problemsFile), []byte(err.Error()), 0o600))
 	}
 	return nil
@@ -91,9 +94,10 @@ func (m Machine) RunLoad(ctx context.Context, times load.Timetable) error {
 
 // Share is one machine's verdict on its share of the records.
 type Share struct {
-	Machine  string         `json:"machine"`
-	Problems string         `json:"problems,omitempty"`
-	Summary  *check.Summary `json:"summary"`
+	Machine  string               `json:"machine"`
+	Problems string               `json:"problems,omitempty"`
+	Summary  *check.Summary       `json:"summary"`
+	Search   *searchcheck.Summary `json:"search,omitempty"`
 }
 
 // Check exchanges histories with all other machines, which must be doing the same, and checks
@@ -103,21 +107,30 @@ func (m Machine) Check(ctx context.Context, run check.Run) (*Share, error) {
 	for _, host := range m.hosts() {
 		peers = append(peers, m.checkerAddr(host))
 	}
+	searched, rounds, err := m.readSearch()
+	if err != nil {
+		return nil, err
+	}
 	listener, err := net.Listen("tcp", m.checkerAddr(m.Host))
 	if err != nil {
 		return nil, err
 	}
-	ops, err := history.Exchange(ctx, listener, peers, []string{filepath.Join(m.Dir, historyFile)})
+	ops, err := history.Exchange(ctx, listener, peers, append(rounds, filepath.Join(m.Dir, historyFile)))
 	if err != nil {
 		return nil, err
 	}
+	ops = takeRounds(searched, ops)
 	m.Progress("checking %d operations", len(ops))
 	problems, err := os.ReadFile(filepath.Join(m.Dir, problemsFile))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
 	run.QuorumRoundTrips = m.quorumRoundTrips()
-	return &Share{Machine: m.Host, Problems: string(problems), Summary: check.Check(run, ops)}, nil
+	share := &Share{Machine: m.Host, Problems: string(problems), Summary: check.Check(run, ops)}
+	if m.Workload.Searches() {
+		share.Search = m.checkSearch(searched, run, m.Workload.Hosts)
+	}
+	return share, nil
 }
 
 // Merge gives the verdict from the files that hold each machine's share.
@@ -125,6 +138,7 @@ func (p *Plan) Merge(paths []string) (*Result, error) {
 	result := &Result{Drill: "fleet", WAN: wanExternal}
 	missing := p.hosts()
 	var total *check.Summary
+	var searched searchcheck.Summary
 	for _, path := range paths {
 		var share Share
 		if err := readJSON(path, &share); err != nil {
@@ -142,12 +156,18 @@ func (p *Plan) Merge(paths []string) (*Result, error) {
 			return nil, fmt.Errorf("%s was checked against other times or faults than %s", path, paths[0])
 		}
 		total.Merge(share.Summary)
+		if share.Search != nil {
+			searched.Merge(share.Search)
+		}
 		if share.Problems != "" {
 			result.Problems = append(result.Problems, share.Machine+": "+share.Problems)
 		}
 	}
 	if len(missing) > 0 {
 		return nil, fmt.Errorf("no verdict without the shares of %v", missing)
+	}
+	if searched.Violations != nil {
+		result.addSearch(&searched)
 	}
 	result.fill(total, p.layout, p.Workload)
 	return result, nil

@@ -54,8 +54,9 @@ type Result struct {
 	Doubts          int64                   `json:"doubts"`
 	OldFences       map[string]int64        `json:"old_fences"`
 
-	Search           tally.Spread `json:"search_ms"`
-	QueriesPerSecond float64      `json:"queries_per_s"`
+	Search           tally.Spread  `json:"search_ms"`
+	QueriesPerSecond float64       `json:"queries_per_s"`
+	SearchDetail     *SearchResult `json:"search,omitempty"`
 
 	SetUpSeconds      float64        `json:"set_up_s,omitempty"`
 	FiveVotersSeconds float64        `json:"five_voters_s,omitempty"`
@@ -70,7 +71,7 @@ func (r *Result) fill(s *check.Summary, fleet *layout, workload load.Workload) {
 	r.summary = s
 	r.Sites, r.Cells, r.Records, r.Operations = len(fleet.fleet), len(fleet.cells), s.Records, s.Operations
 	r.RecordsAffected, r.RecordsMoved = s.RecordsAffected, s.RecordsMoved
-	r.Violations, r.FalseFailovers, r.Broken, r.Evidence = s.ViolationCount(), s.FalseFailovers, s.Violations, s.Examples
+	r.Violations, r.FalseFailovers, r.Broken, r.Evidence = r.Violations+s.ViolationCount(), s.FalseFailovers, s.Violations, s.Examples
 	r.GrantGap, r.WriteGap, r.FirstWrite = s.GrantGap.Spread(), s.WriteGap.Spread(), s.FirstWrite.Spread()
 	r.Stall, r.HandoffGap, r.AcquiresRefused = s.Stall.Spread(), s.HandoffGap.Spread(), s.AcquiresRefused.Spread()
 	r.Write, r.OverQuorum = s.CalmWrites.Spread(), s.OverQuorum.Spread()
@@ -124,6 +125,7 @@ func (r *Result) Rows() (rows []Row) {
 		spread("Latency of a "+kind, r.Others[kind])
 	}
 	add(r.Search.Count > 0, "Searches", "%.0f a second; %v", r.QueriesPerSecond, r.Search)
+	rows = append(rows, r.SearchDetail.rows()...)
 	add(true, "Healthy controllers", "%d failed writes, %d doubts", r.WritesFailed, r.Doubts)
 	add(len(r.OldFences) > 0, "Old and made-up fences", "%d fenced, %d accepted", r.OldFences["fenced"], r.OldFences["ok"])
 	if u := r.Usage; u != nil {

@@ -25,7 +25,7 @@ type Scenario struct {
 
 // Scenarios lists every drill.
 func Scenarios() []Scenario {
-	return slices.Concat(regionScenarios, linkScenarios, siteScenarios, diskScenarios, plannedScenarios)
+	return slices.Concat(regionScenarios, linkScenarios, siteScenarios, diskScenarios, plannedScenarios, searchScenarios)
 }
 
 // Defaults are the scenario's options where no flag says otherwise.

@@ -62,6 +62,9 @@ func (d *Drill) sample() (s sample, err error) {
 	for _, w := range d.workers {
 		s.load = append(s.load, read(w.cmd.Process.Pid))
 	}
+	for _, searcher := range d.searchers {
+		s.load = append(s.load, read(searcher.cmd.Process.Pid))
+	}
 	return s, err
 }
 

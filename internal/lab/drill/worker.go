@@ -29,15 +29,20 @@ type Assignment struct {
 	Identity string `json:"identity,omitempty"`
 }
 
+// clientOptions makes clients use the certificate in a directory, if one is named.
+func clientOptions(identity string) ([]client.Option, error) {
+	if identity == "" {
+		return nil, nil
+	}
+	config, err := pki.ClientConfig(identity)
+	return []client.Option{client.WithTLS(config)}, err
+}
+
 // run calls drive with the assigned load.
 func (a Assignment) run(drive func(*load.Load) error) error {
-	var options []client.Option
-	if a.Identity != "" {
-		config, err := pki.ClientConfig(a.Identity)
-		if err != nil {
-			return err
-		}
-		options = append(options, client.WithTLS(config))
+	options, err := clientOptions(a.Identity)
+	if err != nil {
+		return err
 	}
 	file, err := os.Create(a.History)
 	if err != nil {

@@ -45,11 +45,13 @@ const (
 	Doubt
 	// Loss is the library's word that the lease has ended.
 	Loss
+	// Round is a site's hosts reporting. It only carries that between the checkers of search.
+	Round
 	kinds
 )
 
 func (k Kind) String() string {
-	return [kinds]string{"grant", "write", "delete", "release", "read", "doubt", "loss"}[k]
+	return [kinds]string{"grant", "write", "delete", "release", "read", "doubt", "loss", "round"}[k]
 }
 
 // Outcome is how an operation ended.

@@ -70,6 +70,9 @@ func (w Workload) Validate() error {
 	return nil
 }
 
+// Searches reports whether the workload has hosts or queries.
+func (w Workload) Searches() bool { return w.Hosts > 0 || w.Queries > 0 }
+
 func (w Workload) newValue() []byte {
 	size := w.ValueBytes
 	if w.MaxValueBytes > size {

@@ -32,6 +32,7 @@ const (
 	Duplicate   Rule = "a host is returned twice"
 	Hidden      Rule = "a sure match is missing from an unflagged answer"
 	Misordered  Rule = "an ordered answer is out of order"
+	Overreach   Rule = "a group that cannot hold a match was pulled"
 	Miscounted  Rule = "an answer disagrees with its count or limit"
 )
 
@@ -110,6 +111,11 @@ func (c *checker) check(a *Answer) {
 	}
 	if a.At < a.Due || a.At > a.Returned {
 		c.violate(Understated, a, "its ages are as of a moment outside the call")
+	}
+	for _, group := range a.Pulled {
+		if slices.Contains(c.query.Spares, group) {
+			c.violate(Overreach, a, "%s", group)
+		}
 	}
 	c.checkHosts(a, period)
 	if c.query.Count || !a.Incomplete && (limit == 0 || a.Count < limit) {

@@ -32,6 +32,8 @@ type Answer struct {
 	Error                    string
 	Incomplete, LimitReached bool
 	Count                    int
+	// Pulled names the groups that the answer explained, if it was asked to.
+	Pulled []string
 	// Each returned host has an element in all three.
 	Hosts        []int32
 	Fingerprints []uint32

@@ -35,6 +35,8 @@ type Query struct {
 	Limit   int
 	MaxAge  time.Duration
 	Count   bool
+	// Spares lists the default groups that cannot hold a match, and so must not be pulled.
+	Spares []string
 
 	OrderBy    string
 	Descending bool
@@ -46,27 +48,33 @@ type Query struct {
 var Mix = []Query{
 	{
 		Class: Broad, Weight: 300, Limit: 100, Where: "cpu < 50% and ram_free > 4GB",
+		Spares:  []string{"cpu 50%-75%", "cpu >=75%"},
 		Matches: func(r *Report) bool { return r.CPU < 50 && r.RAMFree > 4e9 },
 	},
 	{
 		Class: Broad, Weight: 200, Limit: 100, Where: "ram_free >= 16 GiB AND arch = amd64",
+		Spares:  []string{"ram_free <4GiB", "ram_free 4GiB-16GiB"},
 		Matches: func(r *Report) bool { return r.RAMFree >= 16*GiB && r.Arch == "amd64" },
 	},
 	{
 		Class: Broad, Weight: 170, Limit: 10, Where: "disk_free > 300GiB and tier not in (core, metro)",
+		Spares:  []string{"disk_free <256GiB"},
 		Matches: func(r *Report) bool { return r.DiskFree > 300*GiB && r.Tier == "edge" },
 	},
 	{
 		Class: Broad, Weight: 30, Limit: 10, MaxAge: 3 * time.Second, Where: "not (cpu >= 25 or exists gpu)",
+		Spares:  []string{"cpu 25%-50%", "cpu 50%-75%", "cpu >=75%"},
 		Matches: func(r *Report) bool { return r.CPU < 25 && r.GPU == "" },
 	},
 	{
 		Class: Rare, Weight: 50, Where: "cpu > 90 and ram_free < 1.2GiB and arch = arm64",
+		Spares:  []string{"cpu <25%", "cpu 25%-50%", "cpu 50%-75%", "ram_free 4GiB-16GiB", "ram_free 16GiB-64GiB", "ram_free >=64GiB"},
 		Matches: func(r *Report) bool { return r.CPU > 90 && r.RAMFree < 1.2*GiB && r.Arch == "arm64" },
 	},
 	{
 		// Flapping hosts match this with every report, from either side of an edge.
 		Class: Rare, Weight: 60, Scope: OwnRegion, Where: "45 <= cpu < 55 and tier = core",
+		Spares:  []string{"cpu <25%", "cpu >=75%"},
 		Matches: func(r *Report) bool { return 45 <= r.CPU && r.CPU < 55 && r.Tier == "core" },
 	},
 	{
@@ -79,18 +87,22 @@ var Mix = []Query{
 	},
 	{
 		Class: Ordered, Weight: 30, Limit: 10, Where: "cpu < 50", OrderBy: "ram_free", Descending: true,
+		Spares:  []string{"cpu 50%-75%", "cpu >=75%"},
 		Matches: func(r *Report) bool { return r.CPU < 50 }, Rank: func(r *Report) float64 { return -r.RAMFree },
 	},
 	{
 		Class: Ordered, Weight: 30, Limit: 20, Scope: OwnRegion, Where: "ram_free > 8GiB", OrderBy: "cpu",
+		Spares:  []string{"ram_free <4GiB"},
 		Matches: func(r *Report) bool { return r.RAMFree > 8*GiB }, Rank: func(r *Report) float64 { return r.CPU },
 	},
 	{
 		Class: FleetWide, Weight: 40, Limit: 1000, Where: "gpus >= 2 and ram_free > 16GiB",
+		Spares:  []string{"ram_free <4GiB", "ram_free 4GiB-16GiB"},
 		Matches: func(r *Report) bool { return r.GPUs >= 2 && r.RAMFree > 16*GiB },
 	},
 	{
 		Class: FleetWide, Weight: 20, Limit: 1000, Where: "cpu between 30 and 70 and arch != amd64 and tier in (core)",
+		Spares:  []string{"cpu <25%", "cpu >=75%"},
 		Matches: func(r *Report) bool { return 30 <= r.CPU && r.CPU <= 70 && r.Arch != "amd64" && r.Tier == "core" },
 	},
 }

@@ -18,6 +18,7 @@ import (
 const (
 	reportTimeout = 2 * time.Second
 	queryTimeout  = 15 * time.Second
+	explainOneIn  = 20
 	// maxInFlight bounds a process's unanswered queries. One that is due past it is logged as failed.
 	maxInFlight = 20_000
 	// longestCatchUp is how late a query may start. A process that was frozen skips the rest.
@@ -177,7 +178,7 @@ func (l *Load) search(s *site, logged *searchcheck.Answer) {
 	defer cancel()
 	answer, err := s.client.Search(ctx, client.Query{
 		Where: q.Where, Limit: q.Limit, OrderBy: q.OrderBy, Descending: q.Descending,
-		MaxAge: q.MaxAge, Count: q.Count, Sites: sites, Regions: regions,
+		MaxAge: q.MaxAge, Count: q.Count, Sites: sites, Regions: regions, Explain: rand.IntN(explainOneIn) == 0,
 	})
 	if logged.Returned = history.Now(); err != nil {
 		logged.Error = err.Error()
@@ -185,6 +186,9 @@ func (l *Load) search(s *site, logged *searchcheck.Answer) {
 	}
 	logged.At, logged.Count = history.At(answer.At), answer.Count
 	logged.Incomplete, logged.LimitReached = answer.Incomplete, answer.LimitReached
+	for _, pull := range answer.Pulls {
+		logged.Pulled = append(logged.Pulled, pull.Group)
+	}
 	for i := range answer.Hosts {
 		host := &answer.Hosts[i]
 		logged.Add(host.ID, host.Site, host.Age, host)

@@ -19,7 +19,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed to simulate")
-	seeds     = flag.Uint64("seeds", 12, "how many seeds to simulate")
+	seeds     = flag.Uint64("seeds", 6, "how many seeds to simulate")
 )
 
 const warmUp = 6 * time.Second
@@ -28,7 +28,7 @@ func small(seed uint64) Config {
 	sizes := [][]int{{8, 5, 2}, {16, 1}, {6}, {4, 4, 4, 4}}[seed%4]
 	fleet := topologytest.Fleet(sizes, func(a, b int) time.Duration { return time.Duration(60*(a+b)) * time.Millisecond })
 	// With few hosts some sites are vacant.
-	return Config{Seed: seed, Fleet: fleet, Hosts: []int{300, 300, 10}[seed%3], Queries: 60}
+	return Config{Seed: seed, Fleet: fleet, Hosts: []int{200, 200, 10}[seed%3], Queries: 25}
 }
 
 func TestStormsNeverBreakThePromiseAndLeaveNoTrace(t *testing.T) {

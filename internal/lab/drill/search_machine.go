@@ -1,0 +1,73 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/lab/history"
+	"example.com/kestrel/internal/lab/load"
+	"example.com/kestrel/internal/lab/searchcheck"
+	"example.com/kestrel/internal/lab/searchload"
+)
+
+const (
+	searchFile = "search.history"
+	roundsFile = "rounds.history"
+)
+
+// runSearch runs the hosts and askers of some sites from a little before the traffic until it stops.
+func (m Machine) runSearch(ctx context.Context, own sites, times load.Timetable) error {
+	if !m.Workload.Searches() {
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(ctx, times.Stop)
+	defer cancel()
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Until(times.Start) - 2*searchWarmup):
+	}
+	assignment := searchAssignment{Config: m.searchConfig(m.Workload.Hosts, m.Workload.Queries, own), Log: filepath.Join(m.Dir, searchFile)}
+	return assignment.run(ctx, func(*searchload.Load) {})
+}
+
+// readSearch returns the machine's answers, and the histories to exchange. Answers are checked where
+// they were given, so every machine needs every round of reports: each is addressed to them all.
+func (m Machine) readSearch() (h *searchcheck.History, paths []string, err error) {
+	if h = new(searchcheck.History); !m.Workload.Searches() {
+		return h, nil, nil
+	}
+	if err := h.Read(filepath.Join(m.Dir, searchFile)); err != nil {
+		return nil, nil, err
+	}
+	file, err := os.Create(filepath.Join(m.Dir, roundsFile))
+	if err != nil {
+		return nil, nil, err
+	}
+	rounds, machines := history.NewWriter(file), len(m.hosts())
+	for _, round := range h.Rounds {
+		for machine := range machines {
+			rounds.Add(history.Op{
+				Kind: history.Round, Record: uint32(machine), Controller: int32(round.Site), Sequence: round.Number,
+				Value: uint64(round.Mood), Due: round.Made, Start: round.Made, End: round.Made,
+			})
+		}
+	}
+	h.Rounds = nil
+	return h, []string{file.Name()}, errors.Join(rounds.Close(), file.Close())
+}
+
+// takeRounds moves the rounds out of the exchanged operations, and returns the rest.
+func takeRounds(h *searchcheck.History, ops []history.Op) []history.Op {
+	return slices.DeleteFunc(ops, func(op history.Op) bool {
+		if op.Kind == history.Round {
+			h.Rounds = append(h.Rounds, searchcheck.Round{
+				Site: int(op.Controller), Number: op.Sequence, Mood: searchcheck.Mood(op.Value), Made: op.End,
+			})
+		}
+		return op.Kind == history.Round
+	})
+}
