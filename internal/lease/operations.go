@@ -190,15 +190,20 @@ func (s *State) release(operation *wire.Operation, release *wire.Release) *wire.
 	if r == nil {
 		return fenced(operation, release.Key, release.Fence)
 	}
-	if release.To != "" {
-		return s.handOff(r, release.To)
-	}
-	if successor := s.sessions[r.successor]; successor != nil && len(r.queue) == 0 && successor.mayHold(r.key) {
+	owner, result := r.owner.session, &wire.Result{}
+	switch successor := s.sessions[r.successor]; {
+	case release.To != "":
+		result = s.handOff(r, release.To)
+	case successor != nil && len(r.queue) == 0 && successor.mayHold(r.key):
 		s.grant(r, claim{session: successor}, passed)
-	} else {
+	default:
 		s.vacate(r, release.ToPool || r.recalled)
 	}
-	return &wire.Result{}
+	// An owner that did not ask for this would go on believing in its lease.
+	if result.Code == wire.Code_OK && owner.id != SessionID(operation.Session) {
+		s.notify(owner, &wire.Grant{Kind: wire.Grant_REVOKED, Key: release.Key, Fence: release.Fence})
+	}
+	return result
 }
 
 // handOff passes a record to the newest session of the name: an older one is likely a dead
