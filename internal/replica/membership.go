@@ -35,6 +35,12 @@ func (m membership) votes(replica uint64) bool {
 	return slices.Contains(m.Voters, replica) || slices.Contains(m.Outgoing, replica)
 }
 
+// joining reports whether a voter's change is half done. Its group still needs a majority of the
+// voters before it, so it cannot yet make up for the loss of one of them.
+func (m membership) joining(replica uint64) bool {
+	return len(m.Outgoing) > 0 && !slices.Contains(m.Outgoing, replica)
+}
+
 // seat is the identity under which a site votes, the newer one if it has two, or zero.
 func (m membership) seat(site string) uint64 {
 	for _, half := range m.halves() {

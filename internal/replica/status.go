@@ -11,7 +11,7 @@ import (
 func (r *Replica) Status() *wire.ReplicaStatus {
 	m := r.membership
 	status := &wire.ReplicaStatus{
-		Group: uint64(r.Group), Leader: r.Leader(), Leading: r.Leading(), Standing: r.seated() && r.mayVote(),
+		Group: uint64(r.Group), Leader: r.Leader(), Leading: r.Leading(), Standing: r.seated() && r.mayVote() && !m.joining(r.identity.Replica),
 		Term: r.identity.Term, Applied: r.applied, MembersIndex: m.Index, Wish: m.Wish,
 	}
 	sites := slices.Clone(m.voterSites)
@@ -22,7 +22,7 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 	}
 	for _, site := range sites {
 		seat := m.seat(site)
-		described := &wire.ReplicaStatus_Peer{Site: site, Voter: seat != 0, Standing: seat != 0 && r.sound(seat, site)}
+		described := &wire.ReplicaStatus_Peer{Site: site, Voter: seat != 0, Standing: seat != 0 && r.sound(seat, site) && !m.joining(seat)}
 		if p := r.peer(site); p != nil {
 			described.SilentMs = uint64((r.ran - p.heardRan).Milliseconds())
 		}
