@@ -2,16 +2,20 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"example.com/kestrel/internal/lab/drill"
+	"example.com/kestrel/internal/lab/history"
 	"example.com/kestrel/internal/lab/load"
 )
 
@@ -33,6 +37,7 @@ recorded history against the promises. The exit code is 0 only if they held.`,
 		command.AddCommand(scenarioCommand(scenario))
 	}
 	command.AddCommand(drillPartCommands()...)
+	command.AddCommand(drillShowCommand())
 	command.AddCommand(&cobra.Command{
 		Use: "worker", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -84,6 +89,29 @@ func scenarioCommand(scenario drill.Scenario) *cobra.Command {
 	flags.StringSliceVar(&o.Profile, "profile", nil, "`sites` whose nodes' CPU profiles are written to --dir")
 	output.flags(flags)
 	return command
+}
+
+func drillShowCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "show RECORD HISTORY...", Short: "Print all that some history files hold on one record", Args: cobra.MinimumNArgs(2),
+		RunE: func(command *cobra.Command, args []string) error {
+			record, err := strconv.ParseUint(args[0], 10, 32)
+			if err != nil {
+				return usagef("%q is not a record's number", args[0])
+			}
+			var ops []history.Op
+			err = history.ScanFiles(args[1:], func(op history.Op) {
+				if op.Record == uint32(record) {
+					ops = append(ops, op)
+				}
+			})
+			slices.SortStableFunc(ops, func(a, b history.Op) int { return cmp.Compare(a.Start, b.Start) })
+			for _, op := range ops {
+				fmt.Fprintln(command.OutOrStdout(), &op)
+			}
+			return err
+		},
+	}
 }
 
 func shapeFlags(flags *pflag.FlagSet, s *drill.Shape) {

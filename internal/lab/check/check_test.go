@@ -145,6 +145,18 @@ func TestLivenessFindings(t *testing.T) {
 	}
 }
 
+func TestUnansweredDeleteExcusesOnlyARecordThatIsGone(t *testing.T) {
+	for inherited, affected := range map[uint64]int64{0: 0, 5: 1} {
+		ops := append(failover(26),
+			history.Op{Kind: history.Write, Controller: 1, Fence: 1, Sequence: 1, Value: 5, Start: second(3), End: second(4)},
+			history.Op{Kind: history.Delete, Outcome: history.Unknown, Controller: 1, Fence: 1, Sequence: 2, Start: second(11), End: second(25)})
+		ops[1].Value = inherited
+		if s := Check(dark, ops); s.RecordsAffected != affected || s.Violations[SlowFailover] != affected {
+			t.Errorf("the heir saw %d: %d affected, %v", inherited, s.RecordsAffected, s.Violations)
+		}
+	}
+}
+
 func TestClockErrorForgivesOnlyThatMuch(t *testing.T) {
 	ops := append(failover(12), history.Op{
 		Kind: history.Doubt, Controller: 1, Fence: 1, Start: second(12.05), End: second(13), Flags: history.Believed,

@@ -50,8 +50,7 @@ func (r *record) measureFailovers() {
 				grant, write = firstEnded(grant, later.grant), firstEnded(write, later.firstWrite)
 			}
 		}
-		// A handoff or delete in flight may have ended the lease before the fault could.
-		if yield := r.leases[owner].yield; yield != nil && (yield.Start < fault.At || yield.Outcome == history.OK) {
+		if r.leftByItself(owner, fault.At) {
 			continue
 		}
 		r.summary.RecordsAffected++
@@ -69,6 +68,17 @@ func (r *record) measureFailovers() {
 			r.violate(SlowFailover, r.leases[owner].grant, grant)
 		}
 	}
+}
+
+// leftByItself reports whether a handoff or delete ended the lease, so that the fault had nothing
+// to move. An owner that can send but not hear never learns that its delete applied.
+func (r *record) leftByItself(owner int, fault history.Time) bool {
+	yield := r.leases[owner].yield
+	if yield == nil {
+		return false
+	}
+	survived := owner+1 < len(r.leases) && r.leases[owner+1].grant.Value != 0
+	return yield.Outcome == history.OK || yield.Start < fault || yield.Kind == history.Delete && !survived
 }
 
 // ownerAt is the index of the newest lease that had been delivered by then, or -1.
