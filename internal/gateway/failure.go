@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -60,14 +61,17 @@ func asFailure(err error) failure {
 	case errors.As(err, &known):
 		return known
 	case errors.Is(err, route.ErrRefused):
-		return failf(kestrelv1.Failure_REFUSED, "%v", err)
+		return failf(kestrelv1.Failure_REFUSED, "%s", cause(err, route.ErrRefused))
 	case errors.Is(err, route.ErrInvalid), errors.Is(err, route.ErrUnknownHome):
 		return invalidf("%v", err)
 	case status.Code(err) == codes.PermissionDenied:
 		return failf(kestrelv1.Failure_DENIED, "%s", status.Convert(err).Message())
 	}
-	return failf(kestrelv1.Failure_UNKNOWN, "%v", err)
+	return failf(kestrelv1.Failure_UNKNOWN, "%s", cause(err, route.ErrUnknown))
 }
+
+// cause is an error's text without its kind, which the failure's reason says.
+func cause(err, kind error) string { return strings.TrimPrefix(err.Error(), kind.Error()+": ") }
 
 // checkInput turns the errors of limits into one failure, or nil.
 func checkInput(errs ...error) error {

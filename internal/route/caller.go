@@ -53,7 +53,7 @@ func NewCaller(config Config) *Caller {
 		groups:   map[group.ID]*groupState{},
 		attempts: map[uint64]*attempt{},
 		relayed:  map[uint64]relayed{},
-		backlog:  backlog{behind: map[string]int{}, resolving: map[string][]*Operation{}},
+		backlog:  backlog{stragglers: map[lease]straggler{}, resolving: map[string][]*Operation{}},
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	config.Network.Handle(transport.KindReply, c.handleReply)
@@ -88,6 +88,10 @@ func (c *Caller) Leader(id group.ID) string {
 }
 
 func (c *Caller) unlock() {
+	for c.unblocked {
+		c.unblocked = false
+		c.releaseDelayed(time.Now())
+	}
 	callbacks := c.after
 	c.after = nil
 	c.mu.Unlock()

@@ -150,11 +150,6 @@ func (c *Caller) conclude(op *Operation, result *wire.Result, now time.Time) boo
 		c.complete(op, result, nil)
 		return true
 	}
-	if !op.lagging {
-		op.lagging = true
-		for _, m := range op.Body.GetWrite().GetMutations() {
-			c.behind[m.Key]++
-		}
-	}
+	c.straggle(op)
 	return false
 }

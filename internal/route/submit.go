@@ -43,12 +43,20 @@ type Operation struct {
 	// cell is where the operation was last queued.
 	cell group.ID
 	// ambiguous says that an attempt in that cell, under the present Since, may apply.
-	ambiguous bool
-	search    homeSearch
-	// lagging says that the operation is counted in backlog.behind.
-	lagging    bool
+	ambiguous  bool
+	search     homeSearch
 	earlySince time.Time
 	notBefore  time.Time
+}
+
+type lease struct {
+	key   string
+	fence uint64
+}
+
+type straggler struct {
+	op       *Operation
+	sequence uint64
 }
 
 // backlog is the operations in progress that are not in any cell's outbox.
@@ -57,9 +65,12 @@ type backlog struct {
 	count, bytes int
 	// delayed waits for a moving home, or for an earlier write.
 	delayed []*Operation
-	// behind counts, by key, the writes that must be sent again. Newer writes that depend on them
-	// are held, or each would overtake the one before it and come back EARLY for ever.
-	behind    map[string]int
+	// stragglers holds, for each lease, its first write that has to be sent again. Later writes
+	// wait until that one has ended and then go in order, or each could overtake the one before it
+	// and come back EARLY for ever.
+	stragglers map[lease]straggler
+	// unblocked says that a straggler has ended since the lock was taken.
+	unblocked bool
 	resolving map[string][]*Operation
 }
 
@@ -105,7 +116,13 @@ func (c *Caller) place(op *Operation, now time.Time) *groupState {
 	if c.expire(op, now) {
 		return nil
 	}
-	if now.Before(op.notBefore) || c.held(op) {
+	if c.held(op) {
+		// The write that it waits for finds the way.
+		op.search, op.earlySince, op.notBefore = homeSearch{home: op.Home}, time.Time{}, time.Time{}
+		c.delay(op, now)
+		return nil
+	}
+	if now.Before(op.notBefore) {
 		c.delay(op, now)
 		return nil
 	}
@@ -129,12 +146,19 @@ func (c *Caller) place(op *Operation, now time.Time) *groupState {
 }
 
 func (c *Caller) held(op *Operation) bool {
-	if len(c.behind) == 0 || op.lagging {
-		return false
-	}
-	return slices.ContainsFunc(op.Body.GetWrite().GetMutations(), func(m *wire.Mutation) bool {
-		return m.After != 0 && c.behind[m.Key] > 0
+	return len(c.stragglers) > 0 && slices.ContainsFunc(op.Body.GetWrite().GetMutations(), func(m *wire.Mutation) bool {
+		first, found := c.stragglers[lease{m.Key, m.Fence}]
+		return found && first.sequence <= m.After
 	})
+}
+
+// straggle notes that a write has to be sent again.
+func (c *Caller) straggle(op *Operation) {
+	for _, m := range op.Body.GetWrite().GetMutations() {
+		if first, found := c.stragglers[lease{m.Key, m.Fence}]; m.Sequence != 0 && (!found || m.Sequence < first.sequence) {
+			c.stragglers[lease{m.Key, m.Fence}] = straggler{op, m.Sequence}
+		}
+	}
 }
 
 func (c *Caller) delay(op *Operation, now time.Time) {
@@ -229,13 +253,10 @@ func (c *Caller) fail(op *Operation, reason string) {
 func (c *Caller) complete(op *Operation, result *wire.Result, err error) {
 	c.count--
 	c.bytes -= op.size
-	if op.lagging {
-		for _, m := range op.Body.GetWrite().GetMutations() {
-			if c.behind[m.Key]--; c.behind[m.Key] == 0 {
-				delete(c.behind, m.Key)
-				now := time.Now()
-				c.wake(now, now)
-			}
+	for _, m := range op.Body.GetWrite().GetMutations() {
+		if c.stragglers[lease{m.Key, m.Fence}].op == op {
+			delete(c.stragglers, lease{m.Key, m.Fence})
+			c.unblocked = true
 		}
 	}
 	c.after = append(c.after, func() { op.Done(op.cell, result, err) })
