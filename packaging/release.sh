@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-nfpm=github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.49.1
+nfpm=github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.47.0
 platforms=("$@")
 [ $# -gt 0 ] || platforms=(linux/amd64 linux/arm64 darwin/arm64)
 version=$(awk '/^## [0-9]/ { print $2; exit }' CHANGELOG.md)

@@ -67,7 +67,9 @@ func (f *fleet) keyring(name string) *pki.Keyring {
 }
 
 // start runs a site, at the address that it had before if it had one.
-func (f *fleet) start(name string) *site {
+func (f *fleet) start(name string) *site { return f.startWith(name, Listen) }
+
+func (f *fleet) startWith(name string, listen func(Options) (*Transport, error)) *site {
 	options := Options{
 		Site: name, Addr: f.addrs[name], Keyring: f.keyring(name),
 		Topology: f.topology.Load, Log: slog.New(slog.DiscardHandler),
@@ -76,7 +78,7 @@ func (f *fleet) start(name string) *site {
 		// An address of its own keeps a stopped site's port from every other socket on the machine.
 		options.Addr = loopbackHost(len(f.addrs)) + ":0"
 	}
-	transport, err := Listen(options)
+	transport, err := listen(options)
 	require.NoError(f, err)
 	f.Cleanup(func() { transport.Close() })
 	f.addrs[name] = transport.listener.Addr().String()

@@ -57,13 +57,13 @@ func (t *Transport) connect(addr string, overdue time.Duration) (net.Conn, error
 	defer cancel()
 	second := make(chan net.Conn, 1)
 	hedge := time.AfterFunc(overdue, func() {
-		conn, err := t.dialer.DialContext(ctx, "tcp", addr)
+		conn, err := t.dial(ctx, "tcp", addr)
 		if err == nil {
 			cancel()
 		}
 		second <- conn
 	})
-	conn, err := t.dialer.DialContext(ctx, "tcp", addr)
+	conn, err := t.dial(ctx, "tcp", addr)
 	cancel()
 	if !hedge.Stop() {
 		if other := <-second; other != nil {

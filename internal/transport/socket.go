@@ -24,10 +24,11 @@ func (t *Transport) bind() (err error) {
 		t.listener.Close()
 		return err
 	}
-	t.dialer = net.Dialer{KeepAlive: -1, Control: tune}
+	dialer := net.Dialer{KeepAlive: -1, Control: tune}
 	if !local.IP.IsUnspecified() {
-		t.dialer.LocalAddr = &net.TCPAddr{IP: local.IP, Zone: local.Zone}
+		dialer.LocalAddr = &net.TCPAddr{IP: local.IP, Zone: local.Zone}
 	}
+	t.dial = dialer.DialContext
 	return nil
 }
 

@@ -48,7 +48,7 @@ type Transport struct {
 	options  Options
 	listener net.Listener
 	socket   *datagramSocket
-	dialer   net.Dialer
+	dial     func(ctx context.Context, network, addr string) (net.Conn, error)
 
 	handlers [math.MaxUint8 + 1]atomic.Pointer[Handler]
 	peers    sync.Map // From a site's name to its *peer.
