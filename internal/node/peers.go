@@ -69,7 +69,7 @@ func (n *Node) watchCertificates(ctx context.Context, keyring *pki.Keyring) {
 			n.Log.Info("certificates reloaded", "expires", keyring.Expires())
 		}
 		for _, caller := range n.gate.Sweep(time.Now()) {
-			n.Log.Warn("cut a client whose certificate is revoked or expired", "identity", caller.String())
+			n.Log.Warn("cut a client whose certificate is revoked or expired", "identity", caller)
 		}
 	}
 }

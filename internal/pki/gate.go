@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -57,14 +58,16 @@ func (g *Gate) Identify(state tls.ConnectionState) (auth.Identity, error) {
 }
 
 // Sweep closes the connections whose certificate has been revoked or has expired, and names their callers.
-func (g *Gate) Sweep(now time.Time) (cut []auth.Identity) {
+func (g *Gate) Sweep(now time.Time) (cut []string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for conn, proof := range g.open {
 		if now.After(proof.Expires) || !g.keyring.Trusts(proof) {
 			delete(g.open, conn)
 			conn.Conn.Close()
-			cut = append(cut, proof.Identity)
+			if name := proof.String(); !slices.Contains(cut, name) {
+				cut = append(cut, name)
+			}
 		}
 	}
 	return cut

@@ -50,6 +50,9 @@ func Decode(data []byte, into any) error {
 	if mistakes, ok := errors.AsType[*yaml.TypeError](err); ok {
 		return reword(mistakes.Errors)
 	}
+	if err != nil && !strings.HasPrefix(err.Error(), "yaml:") {
+		return err
+	}
 	for err == nil {
 		var extra any
 		if err = decoder.Decode(&extra); extra != nil {
@@ -59,7 +62,7 @@ func Decode(data []byte, into any) error {
 	if errors.Is(err, io.EOF) {
 		return nil
 	}
-	return err
+	return fmt.Errorf("%w (common causes: a tab, a non-breaking space, wrong indentation or a missing colon)", err)
 }
 
 func reword(mistakes []string) error {
