@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -84,7 +85,7 @@ func failureError(failure *kestrelv1.Failure) error {
 	default:
 		kind = ErrUnknown
 	}
-	return failf(kind, "%s", failure.Message)
+	return failf(kind, "%s", strings.TrimPrefix(failure.Message, kind.Error()+": "))
 }
 
 // callError turns the error of a gRPC call into one of this package's. It is of the fallback kind

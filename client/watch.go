@@ -80,6 +80,8 @@ func (w *watch) follow(ctx context.Context) error {
 		if err != nil {
 			if resumed {
 				w.giveUp = time.Now().Add(w.client.timeout)
+			} else if ctx.Err() != nil {
+				return status.Error(codes.DeadlineExceeded, "the home's cell did not answer in time")
 			}
 			if errors.Is(err, io.EOF) {
 				return status.Error(codes.Unavailable, "the node ended the watch")

@@ -155,7 +155,7 @@ func (h *holder) run(ctx context.Context, controller client.Controller, wait boo
 			case client.Lost, client.Released:
 				return h.lost(session, lease)
 			default:
-				// A full disk or a closed pipe is no reason to give up the record.
+				// A full disk is no reason to give up the record.
 				_ = h.printEvent(event.Kind, lease)
 			}
 		case err := <-exited:
