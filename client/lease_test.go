@@ -75,7 +75,9 @@ func TestAGapInTheEventsReopensTheSession(t *testing.T) {
 		s.inherit()
 		s.a.events <- &kestrelv1.EventsResponse{Cursor: at(1, 10, 3), After: new(uint64(2))}
 		time.Sleep(limits.RenewalPeriod)
-		s.a.locked(func() { s.holds(len(s.a.opened.Cursors) == 1 && s.a.opened.Cursors[0].Position == 1, "got %v", s.a.opened) })
+		s.a.locked(func() {
+			s.holds(len(s.a.opened.Cursors) == 1 && s.a.opened.Cursors[0].Position == 1, "got %v", s.a.opened)
+		})
 	})
 }
 

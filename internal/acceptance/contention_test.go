@@ -72,6 +72,7 @@ func TestContention(t *testing.T) {
 	}
 	running, stop := context.WithCancel(t.Context())
 	var turns atomic.Int64
+	var sessions []*client.Session
 	var controllers sync.WaitGroup
 	defer controllers.Wait()
 	defer stop()
@@ -85,6 +86,7 @@ func TestContention(t *testing.T) {
 			}
 		}
 		session := u.open(u.dial(site), client.Controller{Name: fmt.Sprint("rival", site), TTL: limits.DefaultTTL, Work: work})
+		sessions = append(sessions, session)
 		for key := range counters {
 			controllers.Go(func() {
 				for running.Err() == nil {
@@ -101,6 +103,12 @@ func TestContention(t *testing.T) {
 	operator := u.dial(4)
 	progress := func() {
 		before := turns.Load()
+		defer func() {
+			if t.Failed() {
+				t.Logf("%d turns in this step", turns.Load()-before)
+				u.describe(operator, home, sessions)
+			}
+		}()
 		u.eventually("the records change hands", func() bool { return turns.Load() > before+50 })
 	}
 	for round := range *contentionRounds {
@@ -135,4 +143,16 @@ func TestContention(t *testing.T) {
 		c.mu.Unlock()
 	}
 	t.Logf("%d turns", turns.Load())
+}
+
+// describe logs who holds a home's records according to the cell, and according to the sessions.
+func (u user) describe(c *client.Client, home string, sessions []*client.Session) {
+	for record, err := range c.List(u.Context(), client.Filter{Prefix: home + "/"}) {
+		u.Logf("cell: %+v %v", record, err)
+	}
+	for _, session := range sessions {
+		for _, lease := range session.Leases() {
+			u.Logf("%s: %s under %d: %v", session.Site(), lease.Key(), lease.Fence(), lease.Err())
+		}
+	}
 }

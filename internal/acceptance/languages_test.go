@@ -96,7 +96,7 @@ func badJSONChangesNothing(u user) {
 	put := fmt.Sprintf(`{"key": %q, "fence": %d, `, u.key, fence)
 	for complaint, body := range map[string]string{
 		"malformed":     put,
-		"unknown field": put + `"value": "eA==", "expected_verison": 9}`,
+		"unknown field": put + `"value": "eA==", "expect_version": 9}`,
 		"bytes":         put + `"value": "not base64!"}`,
 		"the limit is":  put + `"value": "` + strings.Repeat("A", 2*limits.ValueBytes) + `"}`,
 		"over the":      put + `"value": "` + strings.Repeat("A", 2*limits.BatchBytes) + `"}`,
