@@ -8,6 +8,8 @@ import (
 	"os/exec"
 	"strconv"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 const variable = "KESTREL_LIFELINE_FD"
@@ -21,7 +23,18 @@ type Line struct{ child, parent *os.File }
 // New returns a line with no children.
 func New() (*Line, error) {
 	child, parent, err := os.Pipe()
-	return &Line{child, parent}, err
+	if err != nil {
+		return nil, err
+	}
+	defer child.Close()
+	// All children share this end's mode. Starting one would switch a file from os.Pipe back to
+	// blocking while another switches it forth, and that one's read would then fail at once.
+	plain, err := unix.FcntlInt(child.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		parent.Close()
+		return nil, err
+	}
+	return &Line{os.NewFile(uintptr(plain), "lifeline"), parent}, nil
 }
 
 // Attach ties a command, whose Env is already set, to the line.
