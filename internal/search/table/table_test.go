@@ -1,0 +1,87 @@
+package table
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"example.com/kestrel/internal/search/clock"
+)
+
+func TestATableKeepsExactValuesAndNeverMakesARowYounger(t *testing.T) {
+	const now = clock.Time(time.Hour)
+	name := rapid.StringMatching(`[a-c][a-z]`)
+	number := rapid.OneOf(rapid.Float64(), rapid.Map(rapid.Int64(), func(n int64) float64 { return float64(n) / 100 }),
+		rapid.Map(rapid.Int64(), func(n int64) float64 { return float64(n) * pageBytes }), rapid.Just(math.Copysign(0, -1)))
+	field := rapid.Custom(func(t *rapid.T) Field {
+		if rapid.Bool().Draw(t, "label") {
+			return Field{Word: Label(name.Draw(t, "name"), rapid.String().Draw(t, "text"))}
+		}
+		return Field{Attribute(name.Draw(t, "name")), number.Draw(t, "value")}
+	})
+	row := rapid.Custom(func(t *rapid.T) Row {
+		return Row{
+			ID: rapid.String().Draw(t, "id"), Site: name.Draw(t, "site"), Fields: rapid.SliceOf(field).Draw(t, "fields"),
+			Born: now - clock.Time(rapid.Int64Range(0, 5e9).Draw(t, "age")),
+		}
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		rows := rapid.SliceOfN(row, 0, 40).Draw(t, "rows")
+		decoded, err := Decode(Encode(rows, now), now)
+		require.NoError(t, err)
+		require.Len(t, decoded, len(rows))
+		for i, got := range decoded {
+			require.LessOrEqual(t, got.Born, rows[i].Born)
+			require.Less(t, rows[i].Born.Sub(got.Born), 60*time.Millisecond)
+			got.Born = rows[i].Born
+			require.Equal(t, fmt.Sprint(rows[i]), fmt.Sprint(got))
+		}
+	})
+}
+
+func FuzzDecode(f *testing.F) {
+	row, err := NewRow("h", map[string]float64{"cpu": 1.5, "x": math.Pi}, map[string]string{"arch": "arm"})
+	require.NoError(f, err)
+	whole := Encode([]Row{row, row}, 0)
+	for size := range len(whole) + 1 {
+		f.Add(whole[:size])
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if rows, err := Decode(data, 0); err == nil {
+			again, err := Decode(Encode(rows, 0), 0)
+			require.NoError(t, err)
+			require.Len(t, again, len(rows))
+		}
+	})
+}
+
+func TestBadReportsAreRefused(t *testing.T) {
+	many := map[string]float64{}
+	for i := range MaxFields + 1 {
+		many[fmt.Sprint("a", i)] = 0
+	}
+	for want, report := range map[string]struct {
+		id     string
+		attrs  map[string]float64
+		labels map[string]string
+	}{
+		"1 to 128 bytes":           {id: ""},
+		"of printable text":        {id: "a\x1b[2J"},
+		"not a finite number":      {"h", map[string]float64{"cpu": math.NaN()}, nil},
+		"must start with a letter": {"h", map[string]float64{"9": 1}, nil},
+		`"site" is reserved`:       {"h", nil, map[string]string{"site": "x"}},
+		`"AND" is reserved`:        {"h", nil, map[string]string{"AND": "x"}},
+		"both an attribute":        {"h", map[string]float64{"a": 1}, map[string]string{"a": "x"}},
+		"label a is not printable": {"h", nil, map[string]string{"a": "\xff"}},
+		"over the limit of 1024":   {"h", nil, map[string]string{"a": strings.Repeat("x", 1024)}},
+		"the limit of 32":          {"h", many, nil},
+	} {
+		_, err := NewRow(report.id, report.attrs, report.labels)
+		require.ErrorContains(t, err, want)
+	}
+}
