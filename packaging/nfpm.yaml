@@ -23,6 +23,7 @@ contents:
   - {src: dist/kestrel/THIRD-PARTY, dst: /usr/share/doc/kestrel/THIRD-PARTY}
   - {src: dist/kestrel/*.md, dst: /usr/share/doc/kestrel/}
   - {src: dist/kestrel/three-regions.yaml, dst: /usr/share/doc/kestrel/three-regions.yaml}
+  - {src: packaging/alerts.yaml, dst: /usr/share/doc/kestrel/alerts.yaml}
   - {src: docs, dst: /usr/share/doc/kestrel/docs, type: tree}
   - {dst: /etc/kestrel, type: dir}
 scripts:

@@ -81,7 +81,7 @@ func checkQuorums(old, next *wire.Map, change *wire.Change) error {
 		case before == nil:
 		case quorum.MembersIndex < before.MembersIndex:
 			return fmt.Errorf("the membership of %v would go back", id)
-		case quorum.Creating && !(before.Creating && slices.Equal(quorum.Voters, before.Voters)):
+		case quorum.Creating && (!before.Creating || !slices.Equal(quorum.Voters, before.Voters)):
 			return fmt.Errorf("%v would be founded twice", id)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -58,7 +59,7 @@ func read(t testing.TB, machine replica.Machine) *wire.Map {
 func foundedRegion(t testing.TB, saved table) replica.Machine {
 	machine := load(t, saved)
 	first := directory.Founding(topologytest.Reference(3, 12))[1]
-	apply(t, machine, directory.DirectoryCharter(nil, first).Commands[0])
+	apply(t, machine, directory.ParentCharter(nil, first).Commands[0])
 	return machine
 }
 
@@ -149,5 +150,25 @@ func TestDamagedAndNewerFilesAreToldApart(t *testing.T) {
 		if _, err := directory.ReadMaps(path); err == nil || errors.Is(err, directory.ErrDamaged) == (name == "newer") {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+// BenchmarkStart is what a node of a fleet of 3,000 sites does with its maps when it starts.
+func BenchmarkStart(b *testing.B) {
+	fleet := topologytest.Fleet(slices.Repeat([]int{200}, 15), func(a, b int) time.Duration { return time.Duration(b - a) })
+	path := filepath.Join(b.TempDir(), "founding")
+	if err := directory.WriteFounding(path, fleet); err != nil {
+		b.Fatal(err)
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		maps, err := directory.ReadMaps(path)
+		if err != nil {
+			b.Fatal(err)
+		}
+		atlas, _ := directory.Atlas{}.With(maps...)
+		atlas.Topology(fleet)
+		b.ReportMetric(float64(atlas[1].SizeVT()), "region-map-bytes")
+		b.ReportMetric(float64(atlas.Root().SizeVT()), "root-map-bytes")
 	}
 }

@@ -80,8 +80,8 @@ type Charter struct {
 	Commands [][]byte
 }
 
-// DirectoryCharter founds the root or a region quorum with its first map.
-func DirectoryCharter(voters []string, first *wire.Map) Charter {
+// ParentCharter founds the root or a region quorum with its first map.
+func ParentCharter(voters []string, first *wire.Map) Charter {
 	return Charter{group.ID(first.Group), voters, [][]byte{Encode(&wire.Change{Found: first})}}
 }
 
@@ -97,7 +97,7 @@ func Charters(founding []*wire.Map) []Charter {
 			if id := group.ID(quorum.Group); id.IsCell() {
 				charters = append(charters, Charter{id, quorum.Voters, [][]byte{AddHomes(homes[quorum.Group], 0)}})
 			} else if first := Find(founding, id); first != nil {
-				charters = append(charters, DirectoryCharter(quorum.Voters, first))
+				charters = append(charters, ParentCharter(quorum.Voters, first))
 			}
 		}
 	}

@@ -83,7 +83,7 @@ func (p *Page) serve(w http.ResponseWriter, r *http.Request, name string) {
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
 	w.Header().Set("Cache-Control", "no-store")
-	w.Write(body.Bytes())
+	_, _ = body.WriteTo(w) // The reader has left.
 }
 
 func (p *Page) gather(ctx context.Context, v *view) (_ *view, err error) {

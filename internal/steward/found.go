@@ -87,7 +87,7 @@ func (s *Steward) foundGroup(ctx context.Context, placed directory.Placed) error
 	}
 	charter := directory.Charter{ID: placed.ID, Voters: quorum.Voters}
 	if quorum.Founding != nil {
-		charter = directory.DirectoryCharter(quorum.Voters, quorum.Founding)
+		charter = directory.ParentCharter(quorum.Voters, quorum.Founding)
 	}
 	return s.Host.Found(charter.ID, charter.Voters, charter.Commands)
 }

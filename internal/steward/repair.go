@@ -20,6 +20,9 @@ const (
 	confirmAway = 3 * time.Second
 	// stuckAfter is how long a site that is heard may take to catch up and vote.
 	stuckAfter = 10 * time.Minute
+	// calmFor is how long no map must have changed before a voter moves just to even out sites.
+	// Loads are in flux until other moves are over.
+	calmFor = 15 * time.Second
 
 	// A parent has at most so many groups copying state, to regain slack and to merely improve.
 	repairsAtOnce      = 8
@@ -37,6 +40,9 @@ type repairer struct {
 	scout scout
 	// silent and lagging hold since when a wished site has been seen to be away, or not to vote.
 	silent, lagging map[seat]time.Time
+	// versions is the sum of all maps' versions, which has been the same since calmSince.
+	versions  uint64
+	calmSince time.Time
 }
 
 func newRepairer() *repairer {
@@ -124,6 +130,7 @@ func (r *repairer) plan(v *view) []*wire.Quorum {
 		if status.MembersIndex >= quorum.MembersIndex && (quorum.Creating || newVoters || !slices.Equal(wish, quorum.Wish)) {
 			v.planner.Remove(quorum.Wish)
 			v.planner.Add(wish)
+			r.calmSince = v.now
 			changed = append(changed, &wire.Quorum{Group: quorum.Group, Voters: voters, MembersIndex: status.MembersIndex, Wish: wish})
 		}
 	}
@@ -138,7 +145,7 @@ func (r *repairer) wish(v *view, quorum *wire.Quorum) (sites []string, urgent bo
 	if !urgent && (!settled(v, quorum) || len(probe.Able(v.leaders[id])) < len(current)) {
 		return current, false
 	}
-	choose := func(candidate func(site string) bool) []string {
+	choose := func(even bool, candidate func(site string) bool) []string {
 		usable := func(site string) bool {
 			if slices.Contains(current, site) {
 				return keep(site)
@@ -146,19 +153,19 @@ func (r *repairer) wish(v *view, quorum *wire.Quorum) (sites []string, urgent bo
 			return v.open[site] && candidate(site)
 		}
 		sites := v.planner.Voters(id, v.home(id), current, usable)
-		if !urgent && slices.Equal(sites, current) {
+		if even && slices.Equal(sites, current) {
 			return v.planner.Evened(id, current, usable)
 		}
 		return sites
 	}
-	if slices.Equal(choose(func(string) bool { return true }), current) {
+	if slices.Equal(choose(!urgent, func(string) bool { return true }), current) {
 		return current, urgent
 	}
 	r.scout.explore(v, id)
 	if urgent {
-		return choose(func(site string) bool { return r.scout.answers(v.now, site) }), true
+		return choose(false, func(site string) bool { return r.scout.answers(v.now, site) }), true
 	}
-	return choose(func(site string) bool { return r.scout.steady(v.now, site) }), false
+	return choose(v.now.Sub(r.calmSince) >= calmFor, func(site string) bool { return r.scout.steady(v.now, site) }), false
 }
 
 func (r *repairer) away(now time.Time, s seat) bool {
@@ -185,12 +192,22 @@ func (r *repairer) updateTimers(v *view, led []*wire.Quorum) {
 			} else if r.scout.watch(site); !r.scout.answers(v.now, site) {
 				silence = v.now.Sub(lagging[s])
 			}
+			if silence >= awayAfter/2 {
+				r.scout.explore(v, s.id)
+			}
 			if silence >= awayAfter {
 				silent[s] = cmp.Or(r.silent[s], v.now)
 			}
 		}
 	}
 	r.silent, r.lagging = silent, lagging
+	versions := uint64(0)
+	for _, m := range v.atlas {
+		versions += m.Version
+	}
+	if versions != r.versions {
+		r.versions, r.calmSince = versions, v.now
+	}
 	for s := range lagging {
 		if r.away(v.now, s) {
 			r.scout.shun(v.now, s.site)

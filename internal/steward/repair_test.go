@@ -40,9 +40,11 @@ func TestFiveVotersSoonAfterALostRegionAndBackWhenItReturns(t *testing.T) {
 
 	clear(f.downSince)
 	f.mostChanging = 0
-	before := f.commits
-	if f.run(steadyAfter - roundPeriod); f.commits != before {
-		t.Fatal("voters went back to a region that had only just returned")
+	f.run(steadyAfter - roundPeriod)
+	for id := range f.groups {
+		if slices.Contains(f.regions(id), "r0") {
+			t.Fatalf("%v went back to a region that had only just returned", id)
+		}
 	}
 	f.run(4 * time.Minute)
 	for _, quorum := range f.atlas.Map(group.Region(1)).Quorums {
@@ -63,7 +65,7 @@ func TestTwoRegionsLeftHoldFourVoters(t *testing.T) {
 	f.requireVoters(4)
 	f.requireRest()
 	clear(f.downSince)
-	f.run(3 * time.Minute)
+	f.run(6 * time.Minute)
 	f.requireVoters(5)
 	f.requireRest()
 	if got := fmt.Sprint(f.regions(firstCell)); got != "[r0 r0 r1 r1 r2]" {

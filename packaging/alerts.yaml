@@ -1,0 +1,77 @@
+# Example Prometheus alerts. They expect every node to be scraped under job="kestrel", with a
+# region label on each target.
+groups:
+  - name: kestrel
+    rules:
+      - alert: KestrelGroupWithoutLeader
+        expr: kestrel_group_children_leaderless > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups under {{ $labels.group }} have no leader. If they are cells, their records cannot be written. Run kestrel status."
+
+      - alert: KestrelReplicaWithoutLeader
+        expr: sum by (region) (kestrel_replicas_leaderless) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas in {{ $labels.region }} hear no leader: their groups have no majority, or their sites are cut off."
+
+      - alert: KestrelNoVoterToSpare
+        expr: min by (group) (kestrel_group_slack) < 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.group }} stops if it loses one more voter, and has not been repaired. Reboot nothing."
+
+      - alert: KestrelVoterNotReplaced
+        expr: max by (group) (kestrel_group_absent_voters) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.group }} lacks a voter: its parent is down, or no site can take the seat."
+
+      - alert: KestrelRecordsWithoutHeir
+        expr: max by (group) (kestrel_cell_orphans) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} records of {{ $labels.group }} have no owner. Add controllers or capacity to their pool."
+
+      - alert: KestrelHomeFrozen
+        expr: max by (group) (kestrel_cell_frozen_homes) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A home is stuck on its way out of {{ $labels.group }}, and is not served. Its target cell needs a majority."
+
+      - alert: KestrelFailover
+        # The series follows the cell's leader, so it is compared across nodes.
+        expr: >-
+          max by (group) (kestrel_cell_failover_records_total)
+          - max by (group) (kestrel_cell_failover_records_total offset 5m) > 0
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $value }} records of {{ $labels.group }} lost their owner in the last five minutes."
+
+      - alert: KestrelRegionDark
+        expr: max by (region) (up{job="kestrel"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node of {{ $labels.region }} answers."
+
+      - alert: KestrelSearchIncomplete
+        expr: >-
+          sum(rate(kestrel_search_queries_total{outcome="incomplete"}[5m]))
+          / sum(rate(kestrel_search_queries_total[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of searches miss some sites."
+
+      - alert: KestrelCertificateExpires
+        expr: kestrel_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate on {{ $labels.instance }} expires within 30 days."
