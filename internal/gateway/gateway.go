@@ -126,10 +126,14 @@ func (g *Server) Run(ctx context.Context) error {
 // their operations have ended, or until ctx ends.
 func (g *Server) Leave(ctx context.Context) {
 	g.leave()
-	for _, s := range g.allSessions() {
-		s.wakeStreams()
-	}
-	for g.busy.Load() > 0 && ctx.Err() == nil {
+	for ctx.Err() == nil {
+		waiting := g.busy.Load() > 0
+		for _, s := range g.allSessions() {
+			waiting = s.dismiss() || waiting
+		}
+		if !waiting {
+			return
+		}
 		time.Sleep(leavePoll)
 	}
 }

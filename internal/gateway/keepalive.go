@@ -131,7 +131,7 @@ func (s *session) status(everything bool) *kestrelv1.RenewResponse {
 		l.news = false
 	}
 	if s.server.leaving.Err() != nil {
-		response.MoveTo = s.server.alternatives()
+		response.MoveTo, s.dismissed = s.server.alternatives(), true
 	}
 	return response
 }

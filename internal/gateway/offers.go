@@ -13,6 +13,8 @@ const (
 	idleAfter = time.Minute
 	// settleFor is how long a new attachment is kept regardless, for a handoff that is on its way.
 	settleFor = 5 * time.Second
+	// writeOffAfter is how long a cell may be silent before its share of the capacity goes to others.
+	writeOffAfter = 3 * time.Second
 	// retryAfter is the pause after a change of an offer has failed.
 	retryAfter = 500 * time.Millisecond
 )
@@ -27,9 +29,18 @@ type offer struct {
 	// adjusting says that a change is in flight. There is one at a time, so that they apply in order.
 	adjusting bool
 	retryAt   time.Time
+	// heardAt is when the cell last confirmed a renewal or an offer, or was first made one.
+	heardAt time.Time
 }
 
-func (o offer) committed() int { return max(o.offered, o.inherited) }
+// committed is how much of the session's capacity the cell ties up. An offer to a cell that has
+// fallen silent cannot be withdrawn, and must not leave records in other cells without an heir.
+func (o offer) committed(now time.Time) int {
+	if now.Sub(o.heardAt) > writeOffAfter {
+		return o.inherited
+	}
+	return max(o.offered, o.inherited)
+}
 
 type standbyStatus struct {
 	cells    uint32
@@ -39,14 +50,14 @@ type standbyStatus struct {
 func (s *session) standsBy() bool { return s.capacity > 0 && !s.draining }
 
 // adjustOffers moves the session's attachments towards its plan. Capacity is taken back from one
-// cell before it is given to another, so that the session never inherits more than it asked for.
+// cell before it is given to another, so that the session inherits no more than it asked for.
 func (s *session) adjustOffers(now time.Time) {
 	if !s.live(now) {
 		return
 	}
 	spare := s.capacity
 	for _, l := range s.links {
-		spare -= l.committed()
+		spare -= l.committed(now)
 	}
 	for cell := range s.plan {
 		s.link(cell)
@@ -56,9 +67,9 @@ func (s *session) adjustOffers(now time.Time) {
 		switch {
 		case l.adjusting || now.Before(l.retryAt):
 		case planned && s.standsBy():
-			if wanted > l.committed() {
-				wanted = min(wanted, l.committed()+max(spare, 0))
-				spare -= wanted - l.committed()
+			if wanted > l.committed(now) {
+				wanted = min(wanted, l.committed(now)+max(spare, 0))
+				spare -= wanted - l.committed(now)
 			}
 			if !l.attached() || !l.exact || wanted != l.offered {
 				s.setOffer(l, wanted)
@@ -78,10 +89,13 @@ func (s *session) mayLeave(l *link, now time.Time) bool {
 }
 
 func (s *session) setOffer(l *link, capacity int) {
+	if l.offered == 0 {
+		l.heardAt = time.Now()
+	}
 	l.adjusting, l.exact, l.offered = true, false, max(l.offered, capacity)
 	s.attach(&route.Operation{Cell: l.cell}, &wire.Attach{Capacity: new(uint32(capacity))}, func(_ *link, result *wire.Result, err error) {
 		if err == nil && result.Code == wire.Code_OK && l.attached() && result.Attachment == l.attachment {
-			l.offered, l.inherited, l.exact = capacity, int(result.Count), true
+			l.offered, l.inherited, l.exact, l.heardAt = capacity, int(result.Count), true, time.Now()
 		}
 		s.adjusted(l, l.exact)
 	})

@@ -54,6 +54,8 @@ type session struct {
 	mu        sync.Mutex
 	closed    bool
 	renewedAt time.Time
+	// dismissed says that the client has been told that the node is stopping.
+	dismissed bool
 	links     map[group.ID]*link
 	moves     map[string]*move
 	// keepAlive and events wake the current streams. A stream ends once its own is replaced.
@@ -111,7 +113,7 @@ func (s *session) resume(request *kestrelv1.OpenSessionRequest) {
 		if cursor.Attachment > l.attachment {
 			s.adopt(l, cursor.Attachment)
 			// What the session holds and has offered there is not known, so assume the most.
-			l.offered = s.capacity
+			l.offered, l.heardAt = s.capacity, s.renewedAt
 			s.follow(l, true)
 		}
 		if cursor.Attachment == l.attachment {
@@ -140,10 +142,14 @@ func (s *session) abandoned(now time.Time) bool {
 
 func (s *session) live(now time.Time) bool { return !s.closed && now.Sub(s.renewedAt) < liveFor }
 
-func (s *session) wakeStreams() {
+// dismiss has the client told that the node is stopping, and reports whether it has yet to hear.
+func (s *session) dismiss() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.keepAlive.notify()
+	if !s.dismissed {
+		s.keepAlive.notify()
+	}
+	return !s.dismissed && s.live(time.Now())
 }
 
 func (s *session) attachments() map[group.ID]uint64 {
@@ -233,7 +239,7 @@ func (s *session) confirmed(confirmations []*wire.Confirmation) {
 		}
 		s.expect(l, c.Newest)
 		if c.Sequence > l.sequence && c.Sequence >= l.withheld.GetSequence() {
-			l.withheld = &wire.Confirmation{Sequence: c.Sequence, Barrier: c.Barrier}
+			l.withheld, l.heardAt = &wire.Confirmation{Sequence: c.Sequence, Barrier: c.Barrier}, time.Now()
 			s.passBarrier(l)
 		}
 	}

@@ -131,6 +131,10 @@ func (c *Caller) sweep() {
 func (c *Caller) sweepLocked(now time.Time) {
 	for _, g := range c.groups {
 		c.review(g, now)
+		// Clients can name cells that do not exist.
+		if len(g.voters)+len(g.calls)+len(g.queue) == 0 {
+			delete(c.groups, g.id)
+		}
 	}
 	c.sweepOperations(now)
 }
