@@ -4,10 +4,10 @@ package lifeline
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/exec"
 	"strconv"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -53,15 +53,19 @@ func (l *Line) Close() {
 func Follow(ctx context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	fd, err := strconv.Atoi(os.Getenv(variable))
-	var stat syscall.Stat_t
-	if err != nil || syscall.Fstat(fd, &stat) != nil || stat.Mode&syscall.S_IFMT != syscall.S_IFIFO {
+	var stat unix.Stat_t
+	if err != nil || unix.Fstat(fd, &stat) != nil || stat.Mode&unix.S_IFMT != unix.S_IFIFO {
 		return ctx, cancel
 	}
-	// A read that does not block needs no thread of its own.
-	_ = syscall.SetNonblock(fd, true)
 	go func() {
 		defer cancel()
-		_, _ = os.NewFile(uintptr(fd), "lifeline").Read(make([]byte, 1))
+		// Unlike a read, a poll does not depend on the pipe's blocking mode, which every process
+		// that shares the pipe can change.
+		for {
+			if _, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, -1); !errors.Is(err, unix.EINTR) {
+				return
+			}
+		}
 	}()
 	return ctx, cancel
 }
