@@ -17,6 +17,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/auth"
 	"example.com/kestrel/internal/jsonapi"
+	"example.com/kestrel/internal/socket"
 )
 
 const (
@@ -73,7 +74,7 @@ func (n *Node) listen(addr string) (net.Listener, error) {
 		return nil, bindError(err)
 	}
 	n.OnStop(func() { listener.Close() })
-	return listener, nil
+	return socket.Listener{TCPListener: listener.(*net.TCPListener)}, nil
 }
 
 func bindError(err error) error {

@@ -42,7 +42,7 @@ func (l *link) emit(m message) bool {
 	buffer := packetPool.Get().(*[maxPacket]byte)
 	defer packetPool.Put(buffer)
 	ks := &l.peer.keys
-	return l.transport.socket.send(ks.sending.seal(buffer, l.transport.options.Site, m), ks.target)
+	return l.transport.socket.Send(ks.sending.seal(buffer, l.transport.options.Site, m), ks.target)
 }
 
 func (t *Transport) datagramLoop() {

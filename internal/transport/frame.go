@@ -8,6 +8,8 @@ import (
 	"io"
 	"net"
 	"sync"
+
+	"example.com/kestrel/internal/socket"
 )
 
 // Each direction of a connection is a greeting and then frames. The TLS handshake agrees on the version.
@@ -108,9 +110,11 @@ func writeFrames(conn io.Writer, socket *corkedConn, batch []message) error {
 	return err
 }
 
+func corkable(conn *net.TCPConn) *corkedConn { return &corkedConn{Conn: socket.Wrap(conn)} }
+
 // corkedConn gathers the records that TLS would write with a system call each.
 type corkedConn struct {
-	*net.TCPConn
+	*socket.Conn
 	// mu is needed because TLS also writes while reading, to send an alert or answer a key update.
 	mu   sync.Mutex
 	held *bufio.Writer
@@ -119,7 +123,7 @@ type corkedConn struct {
 func (c *corkedConn) cork(buffer *bufio.Writer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	buffer.Reset(c.TCPConn)
+	buffer.Reset(c.Conn)
 	c.held = buffer
 }
 
@@ -137,5 +141,5 @@ func (c *corkedConn) Write(data []byte) (int, error) {
 	if c.held != nil {
 		return c.held.Write(data)
 	}
-	return c.TCPConn.Write(data)
+	return c.Conn.Write(data)
 }

@@ -39,7 +39,7 @@ func (l *link) dial() error {
 	if err != nil {
 		return err
 	}
-	socket := &corkedConn{TCPConn: raw.(*net.TCPConn)}
+	socket := corkable(raw.(*net.TCPConn))
 	conn := tls.Client(socket, peerConfig(t.options.Keyring.DialConfig(l.peer.name, protocol)))
 	return t.handshake(conn, socket, func(s *stream) (bool, error) {
 		s.link, s.dialled = l, true
@@ -103,7 +103,7 @@ func (t *Transport) acceptLoop() {
 }
 
 func (t *Transport) accept(raw *net.TCPConn) error {
-	socket := &corkedConn{TCPConn: raw}
+	socket := corkable(raw)
 	conn := tls.Server(socket, peerConfig(t.options.Keyring.AcceptConfig(protocol)))
 	return t.handshake(conn, socket, func(s *stream) (bool, error) {
 		lane, theirs, err := readGreeting(conn)

@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
-	"syscall"
 	"time"
 )
 
@@ -33,7 +32,7 @@ type keys struct {
 	// sending is the newest key that the peer is known to have.
 	sending *key
 	// target is where packets go, and advertised the topology's address that it stands for.
-	target     syscall.Sockaddr
+	target     netip.AddrPort
 	advertised string
 	// stale asks for a handshake. The present keys serve until it succeeds.
 	stale bool
@@ -91,7 +90,7 @@ func (l *link) useKey(k *key, advertised string, target netip.AddrPort) {
 		return
 	}
 	ks.sending, ks.stale, l.pause = k, false, 0
-	ks.advertised, ks.target = advertised, l.transport.socket.sockaddr(target)
+	ks.advertised, ks.target = advertised, target
 	held := l.take(nil)
 	for _, m := range held {
 		l.emit(m)

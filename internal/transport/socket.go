@@ -5,6 +5,8 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+
+	"example.com/kestrel/internal/socket"
 )
 
 // datagramBufferBytes holds a burst while the process waits for a core. The kernel may grant less.
@@ -36,32 +38,11 @@ func tune(_, _ string, raw syscall.RawConn) error {
 	return raw.Control(func(fd uintptr) { tuneStream(int(fd)) })
 }
 
-type datagramSocket struct {
-	*net.UDPConn
-	raw  syscall.RawConn
-	ipv4 bool
-}
-
-func listenDatagrams(addr netip.AddrPort) (*datagramSocket, error) {
+func listenDatagrams(addr netip.AddrPort) (*socket.Datagrams, error) {
 	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(addr))
 	if err != nil {
 		return nil, err
 	}
 	_, _ = conn.SetReadBuffer(datagramBufferBytes), conn.SetWriteBuffer(datagramBufferBytes)
-	raw, err := conn.SyscallConn()
-	return &datagramSocket{conn, raw, conn.LocalAddr().(*net.UDPAddr).IP.To4() != nil}, err
-}
-
-func (s *datagramSocket) sockaddr(target netip.AddrPort) syscall.Sockaddr {
-	if addr := target.Addr().Unmap(); s.ipv4 && addr.Is4() {
-		return &syscall.SockaddrInet4{Port: int(target.Port()), Addr: addr.As4()}
-	}
-	return &syscall.SockaddrInet6{Port: int(target.Port()), Addr: target.Addr().As16()}
-}
-
-// send drops a packet for which the kernel has no room, where UDPConn would wait.
-func (s *datagramSocket) send(packet []byte, target syscall.Sockaddr) bool {
-	sent := false
-	_ = s.raw.Control(func(fd uintptr) { sent = syscall.Sendto(int(fd), packet, 0, target) == nil })
-	return sent
+	return socket.WrapDatagrams(conn), nil
 }

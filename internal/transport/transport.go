@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/kestrel/internal/pki"
+	"example.com/kestrel/internal/socket"
 	"example.com/kestrel/internal/topology"
 )
 
@@ -47,7 +48,7 @@ type Transport struct {
 	counters
 	options  Options
 	listener net.Listener
-	socket   *datagramSocket
+	socket   *socket.Datagrams
 	dial     func(ctx context.Context, network, addr string) (net.Conn, error)
 
 	handlers [math.MaxUint8 + 1]atomic.Pointer[Handler]

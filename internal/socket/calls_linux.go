@@ -1,0 +1,42 @@
+package socket
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+func read(fd uintptr, buffer []byte) (int, error) {
+	return call(unix.SYS_RECVFROM, fd, buffer, 0, nil, 0)
+}
+
+func write(fd uintptr, data []byte) (int, error) {
+	return call(unix.SYS_SENDTO, fd, data, unix.MSG_NOSIGNAL, nil, 0)
+}
+
+func sendTo(fd uintptr, packet []byte, target netip.AddrPort, ipv4 bool) (err error) {
+	port := binary.NativeEndian.Uint16([]byte{byte(target.Port() >> 8), byte(target.Port())})
+	if ipv4 {
+		address := unix.RawSockaddrInet4{Family: unix.AF_INET, Port: port, Addr: target.Addr().As4()}
+		_, err = call(unix.SYS_SENDTO, fd, packet, 0, unsafe.Pointer(&address), unix.SizeofSockaddrInet4)
+	} else {
+		address := unix.RawSockaddrInet6{Family: unix.AF_INET6, Port: port, Addr: target.Addr().As16()}
+		_, err = call(unix.SYS_SENDTO, fd, packet, 0, unsafe.Pointer(&address), unix.SizeofSockaddrInet6)
+	}
+	return err
+}
+
+func call(trap, fd uintptr, buffer []byte, flags uintptr, address unsafe.Pointer, addressBytes uintptr) (int, error) {
+	for {
+		n, _, errno := unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)),
+			flags, uintptr(address), addressBytes)
+		if errno == 0 {
+			return int(n), nil
+		}
+		if errno != unix.EINTR {
+			return 0, errno
+		}
+	}
+}

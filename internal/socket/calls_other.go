@@ -1,0 +1,21 @@
+//go:build !linux
+
+package socket
+
+import (
+	"net/netip"
+	"syscall"
+)
+
+// Other systems have no stable way to make a call behind the scheduler's back.
+
+func read(fd uintptr, buffer []byte) (int, error) { return syscall.Read(int(fd), buffer) }
+
+func write(fd uintptr, data []byte) (int, error) { return syscall.Write(int(fd), data) }
+
+func sendTo(fd uintptr, packet []byte, target netip.AddrPort, ipv4 bool) error {
+	if ipv4 {
+		return syscall.Sendto(int(fd), packet, 0, &syscall.SockaddrInet4{Port: int(target.Port()), Addr: target.Addr().As4()})
+	}
+	return syscall.Sendto(int(fd), packet, 0, &syscall.SockaddrInet6{Port: int(target.Port()), Addr: target.Addr().As16()})
+}

@@ -1,0 +1,100 @@
+package socket
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+)
+
+// Conn is a TCP connection with the cheaper Read and Write.
+type Conn struct {
+	*net.TCPConn
+	reader, writer transfer
+}
+
+// transfer is one direction of a socket. Its state is kept here so that a call allocates nothing.
+type transfer struct {
+	mu     sync.Mutex
+	raw    syscall.RawConn
+	step   func(fd uintptr) bool
+	buffer []byte
+	done   int
+	err    error
+}
+
+// Wrap takes over the reading and writing of a connection.
+func Wrap(conn *net.TCPConn) *Conn {
+	// SyscallConn fails only for a connection that was never opened.
+	raw, _ := conn.SyscallConn()
+	c := &Conn{TCPConn: conn, reader: transfer{raw: raw}, writer: transfer{raw: raw}}
+	c.reader.step, c.writer.step = c.reader.readOnce, c.writer.writeAll
+	return c
+}
+
+func (c *Conn) Read(buffer []byte) (int, error) {
+	if len(buffer) == 0 {
+		return 0, nil
+	}
+	n, err := c.reader.run("read", c.reader.raw.Read, buffer)
+	if n == 0 && err == nil {
+		err = io.EOF
+	}
+	return n, err
+}
+
+func (c *Conn) Write(data []byte) (int, error) {
+	return c.writer.run("write", c.writer.raw.Write, data)
+}
+
+func (t *transfer) run(name string, wait func(func(uintptr) bool) error, buffer []byte) (int, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.buffer, t.done, t.err = buffer, 0, nil
+	err := wait(t.step)
+	if t.buffer = nil; t.err != nil {
+		err = &net.OpError{Op: name, Net: "socket", Err: os.NewSyscallError(name, t.err)}
+	}
+	return t.done, err
+}
+
+// readOnce and writeAll return false to wait until the socket is ready.
+func (t *transfer) readOnce(fd uintptr) bool {
+	n, err := read(fd, t.buffer)
+	if err == nil {
+		t.done = n
+	}
+	return t.settle(err)
+}
+
+func (t *transfer) writeAll(fd uintptr) bool {
+	for t.done < len(t.buffer) {
+		n, err := write(fd, t.buffer[t.done:])
+		if err != nil {
+			return t.settle(err)
+		}
+		t.done += n
+	}
+	return true
+}
+
+func (t *transfer) settle(err error) bool {
+	if err == syscall.EAGAIN { //nolint:errorlint // A bare errno, on the hot path.
+		return false
+	}
+	t.err = err
+	return true
+}
+
+// Listener wraps the connections that a TCP listener accepts.
+type Listener struct{ *net.TCPListener }
+
+// Accept waits for the next connection.
+func (l Listener) Accept() (net.Conn, error) {
+	conn, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	return Wrap(conn), nil
+}
