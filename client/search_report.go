@@ -11,7 +11,7 @@ import (
 	"example.com/kestrel/internal/search/table"
 )
 
-// ReportInterval is how often a host should report. One that is silent for more than 2.8 seconds
+// ReportInterval is how often a host should report. One that is silent for more than 2.5 seconds
 // may be left out of an answer without a flag, and after 5 seconds it is gone.
 const ReportInterval = time.Second
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"syscall"
 
 	"example.com/kestrel/internal/lab/check"
@@ -58,10 +57,10 @@ var searchScenarios = []Scenario{
 		d.sleep(shortFault)
 		fault.end()
 	}),
-	searchScenario("search-pauses", "A member, a relay, and then hosts and askers freeze for 10 s", func(d *Drill) {
+	searchScenario("search-pauses", "A member, a porter and a relay, then hosts and askers, freeze for 10 s", func(d *Drill) {
 		search := d.searchLayout()
-		victims := slices.Compact(d.numbers(search.Groups[0].Candidates[0], search.Relays[0]))
-		fault := d.begin(check.Fault{Name: "a member and a relay of r0 freeze", Excused: victims})
+		victims := d.numbers(search.Groups[0].Candidates[0], search.Porters[0], search.Relays[0])
+		fault := d.begin(check.Fault{Name: "a member, a porter and a relay of r0 freeze", Excused: victims})
 		d.pauseNodes(victims)
 		fault.last(longPause)
 		d.resumeNodes(victims)

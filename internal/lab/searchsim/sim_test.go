@@ -62,28 +62,24 @@ func TestASeedReplays(t *testing.T) {
 }
 
 func batchesOf(message *searchwire.Message) []*searchwire.Batch {
-	if message.Offer != nil {
-		return []*searchwire.Batch{message.Offer.Batch}
-	}
-	return message.Gossip.GetBatches()
+	return slices.Concat(message.Offer.GetBatches(), message.Gossip.GetBatches())
 }
 
 // dropLingering takes the hosts that have left a group's range out of its batches.
 func dropLingering(node *gossip.Node, message *searchwire.Message, now clock.Time) {
-	if message.Offer == nil {
-		return
-	}
-	layout, batch := node.Layout(), message.Offer.Batch
-	rows, err := table.Decode(batch.Rows, now)
-	must(err)
-	batch.Rows = table.Encode(slices.DeleteFunc(rows, func(row table.Row) bool {
-		for attribute := range layout.Attributes {
-			if uint32(layout.GroupOf(attribute, &row).ID) == message.Offer.Group {
-				return false
+	layout := node.Layout()
+	for _, batch := range message.Offer.GetBatches() {
+		rows, err := table.Decode(batch.Rows, now)
+		must(err)
+		batch.Rows = table.Encode(slices.DeleteFunc(rows, func(row table.Row) bool {
+			for attribute := range layout.Attributes {
+				if uint32(layout.GroupOf(attribute, &row).ID) == batch.Group {
+					return false
+				}
 			}
-		}
-		return true
-	}), now)
+			return true
+		}), now)
+	}
 }
 
 func TestTheCheckerNoticesPlantedBugs(t *testing.T) {

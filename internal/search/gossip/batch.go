@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/search/clock"
+	"example.com/kestrel/internal/search/groups"
 	"example.com/kestrel/internal/search/query"
 	"example.com/kestrel/internal/search/searchwire"
 	"example.com/kestrel/internal/search/table"
@@ -11,8 +12,9 @@ import (
 
 // batch is the full set of one site's hosts in one group.
 type batch struct {
-	site string
-	tag  uint8
+	site  string
+	group groups.ID
+	tag   uint8
 	// made is a lower bound on when the site made the batch.
 	made     clock.Time
 	behindMs uint32
@@ -27,14 +29,14 @@ type batch struct {
 
 func decodeBatch(coded *searchwire.Batch, base clock.Time) *batch {
 	return &batch{
-		site: coded.Site, tag: uint8(coded.Tag), made: base.Back(coded.AgeMs), behindMs: coded.BehindMs,
+		site: coded.Site, group: groups.ID(coded.Group), tag: uint8(coded.Tag), made: base.Back(coded.AgeMs), behindMs: coded.BehindMs,
 		partial: coded.Partial, names: query.Vocabulary(coded.Names), encoded: coded.Rows, count: int(coded.RowCount),
 	}
 }
 
 func (b *batch) encode(now clock.Time) *searchwire.Batch {
 	return &searchwire.Batch{
-		Site: b.site, Tag: uint32(b.tag), AgeMs: now.AgeMs(b.made), BehindMs: b.behindMs,
+		Site: b.site, Group: uint32(b.group), Tag: uint32(b.tag), AgeMs: now.AgeMs(b.made), BehindMs: b.behindMs,
 		Partial: b.partial, Names: string(b.names), Rows: b.encoded, RowCount: uint32(b.count),
 	}
 }

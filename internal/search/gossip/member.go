@@ -12,13 +12,13 @@ import (
 
 const (
 	// gossipInterval is the time between the exchanges that one member opens.
-	gossipInterval = 200 * time.Millisecond
+	gossipInterval = 300 * time.Millisecond
 	// tenure is how long a node serves a group after it was last needed.
 	tenure = 15 * time.Second
 	// settleTime is how long a new member takes to learn what the others know.
-	settleTime = Interval + 2*gossipInterval
-	// maxGossipBytes bounds the batches of one message. The rest wait for the next exchange.
-	maxGossipBytes = 4 << 20
+	settleTime = Interval + forwardInterval + gossipInterval
+	// maxBatchBytes bounds the batches of one message. The rest wait for the next.
+	maxBatchBytes = 4 << 20
 )
 
 // member is a node's copy of one group.
@@ -101,19 +101,7 @@ func (m *member) settled(now clock.Time) bool {
 	return now.Sub(m.joined) > settleTime && now.Sub(m.lastExchange) < 3*gossipInterval
 }
 
-func (n *Node) onOffer(at arrival, offer *searchwire.Offer) {
-	group := n.group(offer.Group)
-	if group == nil || offer.Batch.GetSite() != at.from {
-		return
-	}
-	m := n.join(group, true)
-	receipt := &searchwire.Receipt{Group: offer.Group, Tag: offer.Batch.Tag, Accepted: at.base != clock.Never}
-	n.adoptAll(m, at, offer.Batch)
-	receipt.Size = uint32(m.size)
-	n.reply(at.from, &searchwire.Message{Receipt: receipt})
-}
-
-func (n *Node) adoptAll(m *member, at arrival, batches ...*searchwire.Batch) {
+func (n *Node) adoptAll(m *member, at arrival, batches []*searchwire.Batch) {
 	for _, coded := range batches {
 		if b := decodeBatch(coded, at.base); n.now.Sub(b.made) < handover.Window && m.adopt(n.layout, b) {
 			n.Counters.BatchesAdopted++
@@ -184,7 +172,7 @@ func (n *Node) onGossip(at arrival, gossip *searchwire.Gossip, isReply bool) {
 		return
 	}
 	m := n.join(group, false)
-	n.adoptAll(m, at, gossip.Batches...)
+	n.adoptAll(m, at, gossip.Batches)
 	if len(gossip.Digest) == 0 {
 		return
 	}
@@ -205,7 +193,7 @@ func (n *Node) lacking(m *member, gossip *searchwire.Gossip) []*searchwire.Batch
 	sameRoster := gossip.Roster == n.layout.RosterHash && len(gossip.Digest) == 2*len(m.batches)
 	var batches []*searchwire.Batch
 	start, bytes := n.random.IntN(len(m.batches)), 0
-	for i := 0; i < len(m.batches) && bytes < maxGossipBytes; i++ {
+	for i := 0; i < len(m.batches) && bytes < maxBatchBytes; i++ {
 		position := (start + i) % len(m.batches)
 		b := m.batches[position]
 		if b == nil {

@@ -1,9 +1,9 @@
 // Package gossip is one node's part in search, as a state machine without goroutines, clocks or I/O.
 //
-// A node plays up to four roles. As a site it takes its hosts' reports and hands one member of each
-// group a batch every interval. As a member it spreads a group's batches by push-pull gossip and
-// answers pulls. As an asker it plans a query and pulls the groups. As a relay it carries queries to
-// other regions.
+// A node plays up to five roles. As a site it takes its hosts' reports and makes a batch for each
+// group every interval. As a porter it gathers sites' batches and hands them to one member of each
+// group. As a member it spreads a group's batches by push-pull gossip and answers pulls. As an asker
+// it plans a query and pulls the groups. As a relay it carries queries to other regions.
 //
 // Guarantees: every time that the package returns is a lower bound, so no report looks younger than
 // it is; and a result's covers name every site for which some needed batch is missing. Both hold
@@ -25,8 +25,9 @@ import (
 
 const wireVersion = 1
 
-// pauseThreshold is how overdue a timer must be for the node to conclude that it was paused.
-const pauseThreshold = 500 * time.Millisecond
+// pauseThreshold is how overdue a timer must be for the node to conclude that it was paused. A
+// pause that goes unnoticed and one interval between reports add up to less than MaxReportGap.
+const pauseThreshold = 400 * time.Millisecond
 
 // Output receives what a node does. It must not call the node.
 type Output interface {
@@ -50,6 +51,8 @@ type Node struct {
 
 	peers map[string]*peer
 	site  site
+	// forwarding has, for each group, the batches that the node holds as a porter.
+	forwarding []outbox
 	// members has an entry for each group, nil unless the node serves it.
 	members []*member
 	asker   asker
@@ -115,9 +118,10 @@ func (n *Node) SetTopology(fleet *topology.Topology, now clock.Time) {
 func (n *Node) reset(layout *groups.Layout) {
 	n.layout = layout
 	n.members = make([]*member, len(layout.Groups))
+	n.forwarding = make([]outbox, len(layout.Groups))
 	n.asker.sizes = make([]int, len(layout.Groups))
 	n.asker.widths = make([]width, len(layout.Groups))
-	n.site = newSite(len(layout.Groups), n.now, n.random)
+	n.site = newSite(n.now, n.random)
 }
 
 // Tick runs the timers that are due.
@@ -125,6 +129,7 @@ func (n *Node) Tick(now clock.Time) {
 	n.begin(now)
 	defer n.end()
 	n.tickSite()
+	n.tickForwarding()
 	n.tickMembers()
 	n.tickJobs()
 }
@@ -162,7 +167,7 @@ func (n *Node) end() {
 	}
 	clear(n.loopback)
 	n.loopback = n.loopback[:0]
-	n.due = max(n.now, min(n.site.due(), n.membersDue(), n.jobsDue()))
+	n.due = max(n.now, min(n.site.due(), n.forwardingDue(), n.membersDue(), n.jobsDue()))
 }
 
 // arrival is a message's sender and the time that its ages count back from.
@@ -194,7 +199,7 @@ func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 	case message.Gossip != nil:
 		n.onGossip(at, message.Gossip, message.Reply)
 	case message.Receipt != nil:
-		n.onReceipt(from, message.Receipt)
+		n.onReceipt(message.Receipt)
 	case message.Request != nil && shed:
 		n.refuse(from, message.Request.Id)
 	case message.Request != nil:

@@ -16,8 +16,8 @@ const (
 	probeInterval = 2 * time.Second
 )
 
-// peer is what a node knows of another. Suspicion is private and only steers traffic: it is never
-// passed on, and never decides what an answer covers.
+// peer is what a node knows of another. Suspicion is private and only steers traffic: another's
+// word prompts a probe and no more, and it never decides what an answer covers.
 type peer struct {
 	clock clock.Peer
 	// overdue is when the oldest unanswered message makes the peer suspect.
@@ -61,8 +61,35 @@ func (n *Node) responsive(candidates []string, count int) []string {
 	return found
 }
 
+// appendSilent adds the candidates that would be members of a group if they answered.
+func (n *Node) appendSilent(silent []string, group *groups.Group) []string {
+	members := n.responsive(group.Candidates, n.layout.Members)
+	for _, name := range group.Candidates {
+		if len(members) == n.layout.Members && name == members[len(members)-1] {
+			break
+		}
+		if !slices.Contains(members, name) && !slices.Contains(silent, name) {
+			silent = append(silent, name)
+		}
+	}
+	return silent
+}
+
+// verifySilent probes nodes that another has found silent, so that a query need not wait for them.
+func (n *Node) verifySilent(names []string) {
+	for _, name := range names {
+		if _, inRegion := n.layout.Position(name); !inRegion {
+			continue
+		}
+		if p := n.peer(name); n.now >= p.nextProbe && p.overdue == clock.Forever {
+			p.nextProbe = n.now.Add(probeInterval)
+			n.ask(name, &searchwire.Message{})
+		}
+	}
+}
+
 // choose picks one of the first width responsive candidates that has not been tried. A node keeps
-// to the same one, so it needs one connection for each group, and its batches keep that warm. A
+// to the same one, so it needs few connections and they stay warm. A
 // node that reaches none of them serves itself. The result is empty if all have been tried.
 func (n *Node) choose(candidates []string, width int, tried []string) string {
 	self, best := n.layout.Self, ""

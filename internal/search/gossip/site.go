@@ -11,7 +11,6 @@ import (
 	"example.com/kestrel/internal/search/clock"
 	"example.com/kestrel/internal/search/handover"
 	"example.com/kestrel/internal/search/query"
-	"example.com/kestrel/internal/search/searchwire"
 	"example.com/kestrel/internal/search/table"
 )
 
@@ -21,7 +20,7 @@ const (
 	// MaxSiteHosts bounds the hosts of one site. Past it new hosts are refused and the site is partial.
 	MaxSiteHosts = 10_000
 	// MaxReportGap is the longest silence after which a host is still sure to be found.
-	MaxReportGap = 2800 * time.Millisecond
+	MaxReportGap = 2500 * time.Millisecond
 
 	// linger is how long a host stays in a group after it has left the range. It exceeds
 	// handover.Covered, so of any two batches that cover the site, the later holds a host that
@@ -29,8 +28,6 @@ const (
 	linger = handover.Window + time.Second
 	// earlyBatchDelay gathers the reports that make a site send its batches ahead of time.
 	earlyBatchDelay = 50 * time.Millisecond
-	// offerAttempts bounds the sends of one batch. After them the site waits for the next interval.
-	offerAttempts = 4
 	// nameMemory is how long a name that no host reports is still not taken for a misspelling.
 	nameMemory = 10 * time.Minute
 	// maxNames bounds a site's vocabulary. Past it the site's batches vouch for every name.
@@ -56,29 +53,22 @@ type stay struct {
 	until clock.Time
 }
 
-// offer is a batch on its way to a member.
-type offer struct {
-	batch   *batch
-	tried   []string
-	retryAt clock.Time
-}
-
 type site struct {
 	hosts []*host
 	byID  map[string]*host
-	// names says when each name, spelt as in a vocabulary, was last reported.
+	// names says when each name without groups was last seen to come or go.
 	names map[table.Entry]clock.Time
 	// partialUntil ends the time in which some live hosts may not have been heard. After a restart
 	// it also outlasts the batches from before, whose hosts no longer linger anywhere.
 	partialUntil clock.Time
 	nextBatch    clock.Time
 	tag          uint8
-	offers       []offer
+	outbox       outbox
 }
 
-func newSite(groups int, now clock.Time, random *rand.Rand) site {
+func newSite(now clock.Time, random *rand.Rand) site {
 	return site{
-		byID: map[string]*host{}, names: map[table.Entry]clock.Time{}, offers: make([]offer, groups),
+		byID: map[string]*host{}, names: map[table.Entry]clock.Time{},
 		partialUntil: now.Add(handover.Covered), tag: uint8(random.Uint32()),
 		// A random phase keeps a region's sites from sending at once.
 		nextBatch: now.Add(time.Duration(random.Int64N(int64(Interval)))),
@@ -191,15 +181,7 @@ func (n *Node) forgetNames() {
 	}
 }
 
-func (s *site) due() clock.Time {
-	due := s.nextBatch
-	for i := range s.offers {
-		if s.offers[i].batch != nil {
-			due = min(due, s.offers[i].retryAt)
-		}
-	}
-	return due
-}
+func (s *site) due() clock.Time { return min(s.nextBatch, s.outbox.due()) }
 
 func (n *Node) tickSite() {
 	s := &n.site
@@ -207,11 +189,7 @@ func (n *Node) tickSite() {
 		s.nextBatch = s.nextBatch.Add((n.now.Sub(s.nextBatch)/Interval + 1) * Interval)
 		n.cutBatches()
 	}
-	for group := range s.offers {
-		if s.offers[group].batch != nil && n.now >= s.offers[group].retryAt {
-			n.sendOffer(group, "")
-		}
-	}
+	n.flush(&s.outbox, 0, n.layout.Porters, n.layout.PorterCount)
 }
 
 // cutBatches queues a batch for every group, empty ones too, or if the site has no hosts, for the
@@ -227,7 +205,7 @@ func (n *Node) cutBatches() {
 		return true
 	})
 	n.forgetNames()
-	rows := make([][]table.Row, len(s.offers))
+	rows := make([][]table.Row, len(n.layout.Groups))
 	var behind time.Duration
 	for _, h := range s.hosts {
 		// A host that is late may be alive, and its report would expire before the batch does.
@@ -241,46 +219,13 @@ func (n *Node) cutBatches() {
 	}
 	s.tag++
 	names := n.vocabulary()
-	for group := range s.offers {
-		s.offers[group] = offer{retryAt: n.now}
-		if (len(s.hosts) == 0) == (group == n.layout.Vacant.Index) {
-			s.offers[group].batch = &batch{
-				site: n.layout.Self, tag: s.tag, made: n.now, behindMs: n.now.AgeMs(n.now.Add(-behind)),
-				partial: n.now < s.partialUntil, names: names,
-				encoded: table.Encode(rows[group], n.now), count: len(rows[group]),
-			}
+	s.outbox.parcels, s.outbox.next = nil, n.now
+	for i, group := range n.layout.Groups {
+		if (len(s.hosts) == 0) == (group == n.layout.Vacant) {
+			s.outbox.parcels = append(s.outbox.parcels, parcel{batch: &batch{
+				site: n.layout.Self, group: group.ID, tag: s.tag, made: n.now, behindMs: n.now.AgeMs(n.now.Add(-behind)),
+				partial: n.now < s.partialUntil, names: names, encoded: table.Encode(rows[i], n.now), count: len(rows[i]),
+			}})
 		}
-	}
-}
-
-// sendOffer sends a group's batch to the named member, or else to one not yet tried.
-func (n *Node) sendOffer(index int, to string) {
-	o, group := &n.site.offers[index], n.layout.Groups[index]
-	if to == "" {
-		to = n.choose(group.Candidates, n.layout.Members, o.tried)
-	}
-	if to == "" || len(o.tried) == offerAttempts {
-		*o = offer{}
-		return
-	}
-	o.tried = append(o.tried, to)
-	o.retryAt = n.ask(to, &searchwire.Message{Offer: &searchwire.Offer{Group: uint32(group.ID), Batch: o.batch.encode(n.now)}})
-	n.Counters.BatchesOffered++
-}
-
-func (n *Node) onReceipt(from string, receipt *searchwire.Receipt) {
-	group := n.group(receipt.Group)
-	if group == nil {
-		return
-	}
-	o := &n.site.offers[group.Index]
-	switch {
-	case o.batch == nil || uint32(o.batch.tag) != receipt.Tag:
-	case receipt.Accepted:
-		*o = offer{}
-		n.asker.sizes[group.Index] = int(receipt.Size)
-	default:
-		// The offer had no reading of the member's clock. The receipt has brought one.
-		n.sendOffer(group.Index, from)
 	}
 }

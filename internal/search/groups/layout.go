@@ -17,7 +17,7 @@ import (
 )
 
 // ID names a group on the wire. It follows from the group's bounds, so nodes with different
-// configurations never mistake each other's groups.
+// configurations never mistake each other's groups. It is never zero.
 type ID uint32
 
 // Group holds a region's hosts with Low <= attribute < High.
@@ -56,6 +56,9 @@ type Layout struct {
 	Members int
 	// Relays are the region's nodes that carry queries to other regions.
 	Relays []string
+	// Porters are the nodes to hand batches to, best first. PorterCount of them are in use.
+	Porters     []string
+	PorterCount int
 
 	positions    map[string]int
 	byID         map[ID]*Group
@@ -119,7 +122,7 @@ func rangeName(config topology.SearchAttribute, i int) string {
 }
 
 func (l *Layout) addGroup(name, identity string, low, high float64) *Group {
-	group := &Group{ID: ID(xxhash.Sum64String(identity)), Index: len(l.Groups), Name: name, Low: low, High: high}
+	group := &Group{ID: ID(xxhash.Sum64String(identity)) | 1, Index: len(l.Groups), Name: name, Low: low, High: high}
 	l.Groups = append(l.Groups, group)
 	l.byID[group.ID] = group
 	return group

@@ -11,11 +11,14 @@ const (
 	// MaxMembers bounds a group's candidates, and so its width under load.
 	MaxMembers = 12
 
+	sitesPerPorter = 32
+	minPorters     = 2
+
 	sitesPerRelay = 24
 	minRelays     = 2
 	maxRelays     = 8
-	// spareRelays stand in when a region's relays are all silent.
-	spareRelays = 4
+	// spares stand in for silent relays and porters.
+	spares = 4
 	// keptCounterparts have their connections held open: the one in use and its stand-in.
 	keptCounterparts = 2
 )
@@ -36,10 +39,10 @@ func ranked(key string, nodes []string) []string {
 	})
 }
 
-func relaysOf(roster []string) (relays, spares []string) {
+func relaysOf(roster []string) (relays, standIns []string) {
 	ranking := ranked("relay", roster)
 	count := min(max(len(roster)/sitesPerRelay, minRelays), maxRelays, len(roster))
-	return slices.Clone(ranking[:count]), slices.Clone(ranking[count:min(count+spareRelays, len(roster))])
+	return slices.Clone(ranking[:count]), slices.Clone(ranking[count:min(count+spares, len(roster))])
 }
 
 // rankCandidates deals the nodes out to the groups in turn, so that no node has two duties while
@@ -50,16 +53,25 @@ func (l *Layout) rankCandidates() {
 	for _, relay := range l.Relays {
 		duties[relay]++
 	}
+	deal := func(ranking *[]string) string {
+		best := slices.MinFunc(*ranking, func(a, b string) int { return cmp.Compare(duties[a], duties[b]) })
+		*ranking = slices.DeleteFunc(*ranking, func(node string) bool { return node == best })
+		duties[best]++
+		return best
+	}
+	porters := ranked("porter", l.Roster)
+	l.PorterCount = min(max(len(l.Roster)/sitesPerPorter, minPorters), len(l.Roster))
+	for range l.PorterCount {
+		l.Porters = append(l.Porters, deal(&porters))
+	}
+	l.Porters = append(l.Porters, porters[:min(spares, len(porters))]...)
 	rankings := make([][]string, len(l.Groups))
 	for i, group := range l.Groups {
 		rankings[i] = ranked(group.Name, l.Roster)
 	}
 	for range min(MaxMembers, len(l.Roster)) {
 		for i, group := range l.Groups {
-			best := slices.MinFunc(rankings[i], func(a, b string) int { return cmp.Compare(duties[a], duties[b]) })
-			rankings[i] = slices.DeleteFunc(rankings[i], func(node string) bool { return node == best })
-			group.Candidates = append(group.Candidates, best)
-			duties[best]++
+			group.Candidates = append(group.Candidates, deal(&rankings[i]))
 		}
 	}
 
@@ -70,9 +82,9 @@ func (l *Layout) rankCandidates() {
 		turn = l.positions[l.Self]
 	}
 	for _, region := range l.Fleet.Regions {
-		if relays, spares := relaysOf(siteNames(l.Fleet, region.Name)); region.Name != l.Region && len(relays) > 0 {
+		if relays, standIns := relaysOf(siteNames(l.Fleet, region.Name)); region.Name != l.Region && len(relays) > 0 {
 			first := turn % len(relays)
-			l.counterparts[region.Name] = slices.Concat(relays[first:], relays[:first], spares)
+			l.counterparts[region.Name] = slices.Concat(relays[first:], relays[:first], standIns)
 		}
 	}
 }

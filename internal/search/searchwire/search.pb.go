@@ -223,6 +223,7 @@ type Batch struct {
 	// A table whose ages count back from when the batch was made.
 	Rows          []byte `protobuf:"bytes,7,opt,name=rows,proto3" json:"rows,omitempty"`
 	RowCount      uint32 `protobuf:"varint,8,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	Group         uint32 `protobuf:"fixed32,9,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,11 +314,20 @@ func (x *Batch) GetRowCount() uint32 {
 	return 0
 }
 
-// Offer hands a member a site's own batch.
+func (x *Batch) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+// Offer hands a porter a site's batches, or a member one group's batches.
 type Offer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"fixed32,1,opt,name=group,proto3" json:"group,omitempty"`
-	Batch         *Batch                 `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero for a porter.
+	Group         uint32   `protobuf:"fixed32,1,opt,name=group,proto3" json:"group,omitempty"`
+	Serial        uint32   `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	Batches       []*Batch `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,9 +369,16 @@ func (x *Offer) GetGroup() uint32 {
 	return 0
 }
 
-func (x *Offer) GetBatch() *Batch {
+func (x *Offer) GetSerial() uint32 {
 	if x != nil {
-		return x.Batch
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Offer) GetBatches() []*Batch {
+	if x != nil {
+		return x.Batches
 	}
 	return nil
 }
@@ -369,10 +386,12 @@ func (x *Offer) GetBatch() *Batch {
 type Receipt struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Group    uint32                 `protobuf:"fixed32,1,opt,name=group,proto3" json:"group,omitempty"`
-	Tag      uint32                 `protobuf:"varint,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	Serial   uint32                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	Accepted bool                   `protobuf:"varint,3,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	// The rows in the group.
-	Size          uint32 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	// The rows in the member's group, or in every group as far as the porter knows.
+	Sizes []uint32 `protobuf:"varint,4,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	// Members of those groups that do not answer the sender. The receiver finds out for itself.
+	Silent        []string `protobuf:"bytes,5,rep,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,9 +433,9 @@ func (x *Receipt) GetGroup() uint32 {
 	return 0
 }
 
-func (x *Receipt) GetTag() uint32 {
+func (x *Receipt) GetSerial() uint32 {
 	if x != nil {
-		return x.Tag
+		return x.Serial
 	}
 	return 0
 }
@@ -428,11 +447,18 @@ func (x *Receipt) GetAccepted() bool {
 	return false
 }
 
-func (x *Receipt) GetSize() uint32 {
+func (x *Receipt) GetSizes() []uint32 {
 	if x != nil {
-		return x.Size
+		return x.Sizes
 	}
-	return 0
+	return nil
+}
+
+func (x *Receipt) GetSilent() []string {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
 }
 
 // Gossip is one of the three steps of an exchange: a digest, batches and a digest, batches.
@@ -746,7 +772,7 @@ const file_wire_search_proto_rawDesc = "" +
 	"\x06gossip\x18\t \x01(\v2\x1b.kestrel.wire.search.GossipR\x06gossip\x126\n" +
 	"\arequest\x18\n" +
 	" \x01(\v2\x1c.kestrel.wire.search.RequestR\arequest\x123\n" +
-	"\x06answer\x18\v \x01(\v2\x1b.kestrel.wire.search.AnswerR\x06answer\"\xc2\x01\n" +
+	"\x06answer\x18\v \x01(\v2\x1b.kestrel.wire.search.AnswerR\x06answer\"\xd8\x01\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\rR\x03tag\x12\x15\n" +
@@ -755,15 +781,18 @@ const file_wire_search_proto_rawDesc = "" +
 	"\apartial\x18\x05 \x01(\bR\apartial\x12\x14\n" +
 	"\x05names\x18\x06 \x01(\tR\x05names\x12\x12\n" +
 	"\x04rows\x18\a \x01(\fR\x04rows\x12\x1b\n" +
-	"\trow_count\x18\b \x01(\rR\browCount\"O\n" +
+	"\trow_count\x18\b \x01(\rR\browCount\x12\x14\n" +
+	"\x05group\x18\t \x01(\aR\x05group\"k\n" +
 	"\x05Offer\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\aR\x05group\x120\n" +
-	"\x05batch\x18\x02 \x01(\v2\x1a.kestrel.wire.search.BatchR\x05batch\"a\n" +
+	"\x05group\x18\x01 \x01(\aR\x05group\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\rR\x06serial\x124\n" +
+	"\abatches\x18\x03 \x03(\v2\x1a.kestrel.wire.search.BatchR\abatches\"\x81\x01\n" +
 	"\aReceipt\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\aR\x05group\x12\x10\n" +
-	"\x03tag\x18\x02 \x01(\rR\x03tag\x12\x1a\n" +
-	"\baccepted\x18\x03 \x01(\bR\baccepted\x12\x12\n" +
-	"\x04size\x18\x04 \x01(\rR\x04size\"\x84\x01\n" +
+	"\x05group\x18\x01 \x01(\aR\x05group\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\rR\x06serial\x12\x1a\n" +
+	"\baccepted\x18\x03 \x01(\bR\baccepted\x12\x14\n" +
+	"\x05sizes\x18\x04 \x03(\rR\x05sizes\x12\x16\n" +
+	"\x06silent\x18\x05 \x03(\tR\x06silent\"\x84\x01\n" +
 	"\x06Gossip\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\aR\x05group\x12\x16\n" +
 	"\x06roster\x18\x02 \x01(\x06R\x06roster\x12\x16\n" +
@@ -829,7 +858,7 @@ var file_wire_search_proto_depIdxs = []int32{
 	5,  // 2: kestrel.wire.search.Message.gossip:type_name -> kestrel.wire.search.Gossip
 	6,  // 3: kestrel.wire.search.Message.request:type_name -> kestrel.wire.search.Request
 	7,  // 4: kestrel.wire.search.Message.answer:type_name -> kestrel.wire.search.Answer
-	2,  // 5: kestrel.wire.search.Offer.batch:type_name -> kestrel.wire.search.Batch
+	2,  // 5: kestrel.wire.search.Offer.batches:type_name -> kestrel.wire.search.Batch
 	2,  // 6: kestrel.wire.search.Gossip.batches:type_name -> kestrel.wire.search.Batch
 	8,  // 7: kestrel.wire.search.Request.search:type_name -> kestrel.v1.SearchRequest
 	0,  // 8: kestrel.wire.search.Answer.status:type_name -> kestrel.wire.search.Answer.Status
