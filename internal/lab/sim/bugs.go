@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"example.com/kestrel/internal/lease"
+	"example.com/kestrel/internal/wire"
+)
+
+// bug is a defect planted in what surrounds the cores, to show that the checks notice its effect.
+type bug string
+
+const (
+	// skipsFenceCheck lets a write through under any fence.
+	skipsFenceCheck bug = "no fence check"
+	// acknowledgesBeforeSync has the disk report a write of the log at once.
+	acknowledgesBeforeSync bug = "acknowledging before the sync"
+	// trustsOldDisk has every disk pass for current.
+	trustsOldDisk bug = "voting from an old disk"
+	// countsStaleSilence lets a report of silence count in later rounds.
+	countsStaleSilence bug = "a stale silence report"
+)
+
+// tamper changes a message on its way into a replica, to the same effect as a planted bug in there.
+func (w *world) tamper(envelope *wire.Envelope) {
+	switch {
+	case w.bug == skipsFenceCheck && envelope.GetRequest().GetCommand() != nil:
+		command := decode[wire.Command](envelope.Request.Command)
+		for _, op := range command.Operations {
+			for _, mutation := range op.GetWrite().GetMutations() {
+				mutation.Fence = w.model.records[mutation.Key].fence
+			}
+		}
+		envelope.Request.Command = encode(command)
+	case w.bug == countsStaleSilence && envelope.Silence != nil:
+		for i, id := range envelope.Silence.Silent {
+			session, _ := w.ledgers[cellOf(envelope.Group)].state.Session(lease.SessionID(id))
+			envelope.Silence.SilentRounds[i] = session.Round
+		}
+	}
+}

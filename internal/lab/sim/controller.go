@@ -1,0 +1,246 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// driftShare is the share of the TTL that a controller takes off its deadlines.
+	driftShare = 32
+	streamWait = time.Second
+)
+
+// controller is a session, with what the client library and its node's gateway do for it.
+type controller struct {
+	caller
+	session  uint64
+	spec     *wire.Controller
+	capacity uint32
+	// sent holds, for each renewal, when it was sent by the controller's clock and in true time.
+	sent  [][2]time.Duration
+	links [cellCount]link
+
+	holdings []*holding
+	claims   []*claim
+	moves    []*homeMove
+	// past lists the leases that it has given up or lost.
+	past    []*holding
+	written int
+}
+
+// link is the session's standing in one cell.
+type link struct {
+	attachment, goneAt, position uint64
+	deadline                     time.Duration
+	// withheld are the confirmations that wait for the stream.
+	withheld []*wire.Confirmation
+	// attaching counts the operations under way that may attach the session.
+	attaching               int
+	holds, reading, offered bool
+	// These are true times, for the check of expiries.
+	confirmedAt, troubledAt time.Duration
+}
+
+func (k *link) attached() bool { return k.attachment > k.goneAt }
+
+func (c *controller) String() string { return fmt.Sprintf("%s@%s#%d", c.spec.Name, c.site, c.session) }
+
+// addController starts a session that does nothing until it is told to.
+func (w *world) addController(at *site, spec *wire.Controller, capacity uint32) *controller {
+	spec.Site = at.name
+	if spec.TtlMs == 0 {
+		spec.TtlMs = uint32(limits.DefaultTTL.Milliseconds())
+	}
+	w.counts.Sessions++
+	c := &controller{caller: w.newCaller(at), session: uint64(w.counts.Sessions), spec: spec, capacity: capacity}
+	w.controllers = append(w.controllers, c)
+	w.tell("%v starts: %v", c, spec)
+	c.renew()
+	return c
+}
+
+// controller is nil for a session whose controller is dead.
+func (w *world) controller(session uint64) *controller {
+	for _, c := range w.controllers {
+		if c.session == session {
+			return c
+		}
+	}
+	return nil
+}
+
+func (c *controller) die() {
+	c.w.tell("%v dies", c)
+	c.kill()
+	c.w.controllers = slices.DeleteFunc(slices.Clone(c.w.controllers), func(other *controller) bool { return other == c })
+}
+
+// renew sends a renewal, and does the session's upkeep.
+func (c *controller) renew() {
+	c.after(limits.RenewalPeriod, c.renew)
+	c.sent = append(c.sent, [2]time.Duration{c.clock(), c.w.now})
+	s, sequence, links := c.site, uint64(len(c.sent)), c.links
+	s.run(func() {
+		s.renewals.Open(c.session)
+		for cell, k := range links {
+			if k.attached() || k.attaching > 0 {
+				s.renewals.Follow(c.session, cellID(cell), k.holds)
+			} else {
+				s.renewals.Unfollow(c.session, cellID(cell))
+			}
+		}
+		s.renewals.Renew(c.session, sequence)
+		s.advanceRenewals()
+	})
+	for cell := range c.links {
+		c.readStream(cell)
+		c.standBy(cell)
+	}
+	for _, m := range c.moves {
+		c.pursue(m)
+	}
+}
+
+func (c *controller) standBy(cell int) {
+	if k := &c.links[cell]; c.capacity > 0 && !k.offered {
+		k.offered = true
+		attach := &wire.Attach{Controller: c.spec, Capacity: &c.capacity}
+		c.attaching(&operation{body: &wire.Operation{Kind: &wire.Operation_Attach{Attach: attach}}, cell: cell},
+			func(_ int, result *wire.Result) {
+				k.offered = result != nil && k.attached() && result.Attachment == k.attachment
+			})
+	}
+}
+
+// attaching sends an operation that may attach the session, and renews wherever it goes.
+func (c *controller) attaching(op *operation, done func(int, *wire.Result)) {
+	var visited []int
+	began := c.clock()
+	op.body.Session = c.session
+	op.sending = func(cell int) {
+		visited = append(visited, cell)
+		c.links[cell].attaching++
+		c.links[cell].holds = c.links[cell].holds || op.home != ""
+	}
+	op.done = func(cell int, result *wire.Result) {
+		if c.adopt(cell, result.GetAttachment()) && result.Fresh {
+			c.extend(cell, began)
+		}
+		done(cell, result)
+		for _, cell := range visited {
+			c.links[cell].attaching--
+		}
+	}
+	c.submit(op)
+}
+
+// adopt notes an attachment that a cell has named, and reports whether it is the live one.
+func (c *controller) adopt(cell int, attachment uint64) bool {
+	k := &c.links[cell]
+	if attachment > k.attachment {
+		c.end(cell, k.attachment)
+		k.attachment = attachment
+		c.readStream(cell)
+	}
+	return k.attached() && attachment == k.attachment
+}
+
+// end notes that every attachment up to a log index has ended.
+func (c *controller) end(cell int, goneAt uint64) {
+	k := &c.links[cell]
+	was := k.attached()
+	if k.goneAt = max(k.goneAt, goneAt); !was || k.attached() {
+		return
+	}
+	c.w.tell("%v learns that attachment %d in cell %d has ended", c, k.attachment, cell)
+	*k = link{attachment: k.attachment, goneAt: k.goneAt, attaching: k.attaching, holds: k.attaching > 0, troubledAt: c.w.now}
+	for _, h := range slices.Clone(c.holdings) {
+		if h.cell == cell && !h.moving {
+			c.drop(h)
+		}
+	}
+	for _, waiting := range slices.Clone(c.claims) {
+		if waiting.queued && waiting.cell == cell {
+			c.cancel(waiting)
+		}
+	}
+	for _, m := range slices.Clone(c.moves) {
+		if m.found && m.cell == cell {
+			c.startMove(m.home)
+		}
+	}
+}
+
+func (c *controller) confirm(confirmation *wire.Confirmation) {
+	cell := cellOf(confirmation.Cell)
+	c.end(cell, confirmation.GoneAt)
+	if k := &c.links[cell]; c.adopt(cell, confirmation.Attachment) && confirmation.Sequence > 0 {
+		k.withheld = append(k.withheld, confirmation)
+		c.passBarriers(cell)
+	}
+}
+
+func (c *controller) passBarriers(cell int) {
+	k := &c.links[cell]
+	k.withheld = slices.DeleteFunc(k.withheld, func(confirmation *wire.Confirmation) bool {
+		if confirmation.Barrier > k.position {
+			return false
+		}
+		sent := c.sent[confirmation.Sequence-1]
+		k.confirmedAt = max(k.confirmedAt, sent[1])
+		c.extend(cell, sent[0])
+		return true
+	})
+}
+
+func (c *controller) extend(cell int, sent time.Duration) {
+	ttl := time.Duration(c.spec.TtlMs) * time.Millisecond
+	c.links[cell].deadline = max(c.links[cell].deadline, sent+ttl-ttl/driftShare)
+	c.w.model.checkBeliefs(c)
+}
+
+func (c *controller) readStream(cell int) {
+	k := &c.links[cell]
+	if k.reading || !k.attached() {
+		return
+	}
+	k.reading = true
+	attachment := k.attachment
+	query := &wire.Query{Kind: &wire.Query_Stream{Stream: &wire.StreamQuery{Session: c.session, Attachment: attachment, After: k.position}}}
+	c.request(cell, &wire.Request{Query: encode(query), Stale: true, WaitMs: uint32(streamWait.Milliseconds())}, func(reply *wire.Reply) {
+		if k.attachment != attachment || !k.attached() {
+			return
+		}
+		k.reading = false
+		switch answer := answerIn(reply); {
+		case answer == nil:
+		case answer.Code == wire.Code_NOT_FOUND:
+			c.end(cell, attachment)
+		case answer.Code == wire.Code_OK:
+			for _, grant := range answer.Grants {
+				c.hear(cell, grant)
+			}
+			k.position = max(k.position, answer.Position)
+			c.passBarriers(cell)
+			c.settleMoves()
+			c.readStream(cell)
+		}
+	})
+}
+
+// close ends the session in good order, if the cells hear of it.
+func (c *controller) close() {
+	for cell, k := range c.links {
+		if k.attached() {
+			detach := &wire.Operation{Id: c.w.random.Uint64(), Session: c.session, Since: c.cells[cell].applied}
+			detach.Kind = &wire.Operation_Detach{Detach: &wire.Detach{Attachment: k.attachment}}
+			c.request(cell, &wire.Request{Command: encode(&wire.Command{Operations: []*wire.Operation{detach}})}, func(*wire.Reply) {})
+		}
+	}
+	c.die()
+}

@@ -1,0 +1,219 @@
+package sim
+
+import (
+	"bytes"
+	"maps"
+	"math/bits"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/kestrel/internal/lease"
+	"example.com/kestrel/internal/wire"
+)
+
+// ledger is one cell's log as the first replica to apply each entry saw it. It also applies the
+// entries to a state that never restarts, which every checkpoint must equal and the model observes.
+type ledger struct {
+	w    *world
+	cell int
+	// pages holds a page for each index, from the founding checkpoint at index 1 on.
+	pages []page
+	// holders is the set of sites that have ever synced each entry.
+	holders    map[position]uint64
+	state      *lease.State
+	table      ledgerTable
+	membership *wire.Membership
+}
+
+type position struct{ term, index uint64 }
+
+type page struct {
+	entry *raftpb.Entry
+	// saved is the digest of the state after the entry.
+	saved uint64
+}
+
+// ledgerTable implements replica.Table, and keeps the digest of its contents.
+type ledgerTable struct {
+	values map[string][]byte
+	digest uint64
+}
+
+func digestOf(key string, value []byte) uint64 {
+	return (xxhash.Sum64String(key) | 1) * (xxhash.Sum64(value) | 1)
+}
+
+func (t *ledgerTable) Get(key string) ([]byte, bool) {
+	value, found := t.values[key]
+	return value, found
+}
+
+func (t *ledgerTable) Set(key string, value []byte) {
+	t.Delete(key)
+	t.values[key] = value
+	t.digest += digestOf(key, value)
+}
+
+func (t *ledgerTable) Delete(key string) {
+	if value, found := t.values[key]; found {
+		t.digest -= digestOf(key, value)
+		delete(t.values, key)
+	}
+}
+
+func (w *world) newLedger(cell int) *ledger {
+	l := &ledger{w: w, cell: cell, holders: map[position]uint64{}, state: lease.New(), membership: &wire.Membership{}}
+	l.table.values = map[string][]byte{}
+	must(l.state.Load(&l.table, func(string, func(string, []byte) error) error { return nil }))
+	for _, command := range foundingCommands(cell) {
+		l.state.Apply(1, command, false)
+	}
+	l.state.Save()
+	l.pages = []page{{}, {saved: l.table.digest}}
+	return l
+}
+
+func (l *ledger) last() uint64 { return uint64(len(l.pages) - 1) }
+
+func (l *ledger) synced(s *site, entry *raftpb.Entry) {
+	l.holders[position{entry.GetTerm(), entry.GetIndex()}] |= 1 << s.number
+}
+
+// catchUp takes the entries that a replica has just applied. It applies only what it has synced.
+func (l *ledger) catchUp(m *member) {
+	if m.core.Applied() <= m.checked {
+		return
+	}
+	for index := max(m.checked, m.disk.checkpoint().GetIndex()) + 1; index <= m.core.Applied(); index++ {
+		entry := m.disk.log[index]
+		switch {
+		case entry == nil:
+			l.w.fail(savedByMajority, "%v applied entry %d before it had synced it", m, index)
+		case index > l.last():
+			l.commit(entry)
+		case entry.GetTerm() != l.pages[index].entry.GetTerm() || !bytes.Equal(entry.Data, l.pages[index].entry.Data):
+			l.w.fail(replicasAgree, "%v applied entry %d of term %d, where another had applied one of term %d",
+				m, index, entry.GetTerm(), l.pages[index].entry.GetTerm())
+		}
+	}
+	m.checked = m.core.Applied()
+}
+
+func (l *ledger) commit(entry *raftpb.Entry) {
+	w := l.w
+	w.counts.Entries++
+	if holders := bits.OnesCount64(l.holders[position{entry.GetTerm(), entry.GetIndex()}]); holders <= w.fewestVoters()/2 {
+		w.fail(savedByMajority, "entry %d of cell %d was applied when %d sites had synced it", entry.GetIndex(), l.cell, holders)
+	}
+	if entry.GetTerm() > l.pages[l.last()].entry.GetTerm() {
+		w.counts.Elections++
+	}
+	if entry.GetType() != raftpb.EntryNormal {
+		l.applyChange(entry)
+	} else if proposal := decode[wire.Proposal](entry.Data); proposal.Term == entry.GetTerm() && proposal.Wish == nil {
+		w.model.apply(l, entry.GetIndex(), proposal.Command)
+	}
+	l.state.Save()
+	l.pages = append(l.pages, page{entry, l.table.digest})
+}
+
+// applyChange tells the state of an entry that enters or leaves a joint membership. The other
+// changes concern only learners.
+func (l *ledger) applyChange(entry *raftpb.Entry) {
+	change := decodeChange(entry)
+	l.w.tell("cell %d #%d changes members: %v", l.cell, entry.GetIndex(), change.Changes)
+	if _, joint := change.EnterJoint(); joint || change.LeaveJoint() {
+		l.w.counts.VoterChanges++
+		l.state.VotersChanged(entry.GetIndex())
+	}
+}
+
+func (l *ledger) noteMembership(membership *wire.Membership) {
+	if membership.Index > l.membership.Index {
+		l.membership = membership
+		l.w.tell("cell %d has members %v", l.cell, membership)
+	}
+}
+
+func (l *ledger) checkCheckpoint(m *member, g *generation, own bool) {
+	if !own && g.checkpoint.Index > 1 {
+		l.w.counts.Snapshots++
+	}
+	digest := uint64(0)
+	for key, value := range g.values {
+		digest += digestOf(key, value)
+	}
+	if index := g.checkpoint.Index; index > l.last() || digest != l.pages[index].saved {
+		var differing []string
+		for _, key := range slices.Sorted(maps.Keys(g.values)) {
+			if !bytes.Equal(g.values[key], l.table.values[key]) {
+				differing = append(differing, key)
+			}
+		}
+		l.w.fail(replicasAgree, "the checkpoint of %v at %d is not the state at that index; at %d these keys differ: %q",
+			m, index, l.last(), strings.Join(differing, " "))
+	}
+}
+
+// checkDismissal fails if a replica throws away a disk that its cell counts on.
+func (l *ledger) checkDismissal(m *member) {
+	if id := m.disk.identity.GetReplica(); slices.Contains(l.membership.Voters, id) && m.site.damage[l.cell].kind == intact {
+		l.w.fail(savedByMajority, "%v was dismissed although it is a voter", m)
+	}
+}
+
+// halves returns the sites of each set of voters that needs a majority.
+func (l *ledger) halves() [][]*site {
+	var halves [][]*site
+	for _, ids := range [][]uint64{l.membership.Voters, l.membership.Outgoing} {
+		var half []*site
+		for _, member := range l.membership.Members {
+			if slices.Contains(ids, member.Replica) {
+				half = append(half, l.w.byName[member.Site])
+			}
+		}
+		if half != nil {
+			halves = append(halves, half)
+		}
+	}
+	return halves
+}
+
+func (l *ledger) voters() []*site {
+	all := slices.Concat(l.halves()...)
+	slices.SortFunc(all, func(a, b *site) int { return a.number - b.number })
+	return slices.Compact(all)
+}
+
+func (l *ledger) majority(counts func(*site) bool) bool {
+	halves := l.halves()
+	return len(halves) > 0 && !slices.ContainsFunc(halves, func(half []*site) bool { return count(half, counts) <= len(half)/2 })
+}
+
+// leader is nil if no replica leads.
+func (l *ledger) leader() *site {
+	for _, s := range l.w.sites {
+		if s.working(l.cell) && s.members[l.cell].core.Leading() {
+			return s
+		}
+	}
+	return nil
+}
+
+func (l *ledger) query(query *wire.Query) *wire.Answer {
+	answer, _ := l.state.Query(encode(query))
+	return decode[wire.Answer](answer)
+}
+
+func count[T any](items []T, counts func(T) bool) int {
+	n := 0
+	for _, item := range items {
+		if counts(item) {
+			n++
+		}
+	}
+	return n
+}

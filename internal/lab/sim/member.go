@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"example.com/kestrel/internal/cell"
+	"example.com/kestrel/internal/replica"
+	"example.com/kestrel/internal/wire"
+)
+
+// A core that asks this many times in a row to be run again at once would spin a real processor.
+const maxImpatience = 100
+
+// member is one run of one site's replica of a cell.
+type member struct {
+	site    *site
+	cell    int
+	core    *cell.Cell
+	disk    *disk
+	stopped bool
+
+	calls, messages []func()
+	roused          bool
+	armed           time.Duration
+	impatience      int
+	// checked is the last applied entry that the ledger has seen.
+	checked uint64
+}
+
+func (m *member) String() string { return fmt.Sprintf("%s/%d", m.site, m.cell) }
+
+func (m *member) ledger() *ledger { return m.site.w.ledgers[m.cell] }
+
+func (s *site) startMember(number int) {
+	w := s.w
+	if s.images[number] == nil {
+		s.images[number] = newImage()
+	}
+	m := &member{site: s, cell: number}
+	m.disk = &disk{image: s.images[number], member: m}
+	core, err := cell.New(replica.Config{
+		Group: cellID(number), Site: s.name, Network: s, Disk: m.disk, Geography: &w.network,
+		Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Logger: w.logger(m),
+		CheckpointBytes: w.checkpointBytes, ChunkBytes: w.chunkBytes,
+	}, s, s.clock())
+	if err != nil {
+		w.fail(diskLoads, "%v: %v", m, err)
+	}
+	m.core, s.members[number] = core, m
+	if voters := s.founds[number]; voters != nil {
+		m.do(func() { core.Found(voters, foundingCommands(number), func() { s.founds[number] = nil }) })
+	}
+	m.rouse()
+}
+
+func foundingCommands(cell int) [][]byte {
+	var commands [][]byte
+	for i := cell; i < len(homes); i += cellCount {
+		add := &wire.Operation{Id: uint64(i + 1), Kind: &wire.Operation_AddHome{AddHome: &wire.AddHome{Home: homes[i]}}}
+		commands = append(commands, encode(&wire.Command{Operations: []*wire.Operation{add}}))
+	}
+	return commands
+}
+
+func (m *member) do(call func()) {
+	m.calls = append(m.calls, call)
+	m.rouse()
+}
+
+func (m *member) receive(from string, envelope *wire.Envelope) {
+	m.messages = append(m.messages, func() { m.core.Receive(from, envelope) })
+	m.rouse()
+}
+
+func (m *member) rouse() {
+	if !m.roused {
+		m.roused = true
+		m.site.after(m.site.w.between(0, m.site.w.lag), m.step)
+	}
+}
+
+// step is one turn of the loop that owns the core.
+func (m *member) step() {
+	if m.stopped {
+		return
+	}
+	s, calls, messages := m.site, m.calls, m.messages
+	m.roused, m.calls, m.messages = false, nil, nil
+	now := s.clock()
+	m.core.SetTime(now)
+	for _, call := range append(calls, messages...) {
+		call()
+	}
+	next := m.core.Advance()
+	m.ledger().catchUp(m)
+	voters, index := m.core.Voters()
+	s.roster.Learn(cellID(m.cell), voters, index)
+
+	if m.impatience++; next > now {
+		m.impatience = 0
+	} else if m.impatience > maxImpatience {
+		s.w.fail(coreRests, "%v asks again and again to be run at once", m)
+	}
+	if m.core.Dismissed() {
+		m.discard()
+	} else if m.armed <= now || next < m.armed {
+		m.armed = next
+		s.after(next-now, func() {
+			if m.armed == next {
+				m.armed = 0
+				m.step()
+			}
+		})
+	}
+}
+
+func (m *member) discard() {
+	s := m.site
+	s.w.tell("%v is dismissed", m)
+	s.w.counts.Dismissals++
+	if m.core.Close(); m.disk.views != 0 {
+		s.w.fail(coreRests, "%v left %d views open", m, m.disk.views)
+	}
+	m.ledger().checkDismissal(m)
+	m.stopped, s.members[m.cell], s.images[m.cell], s.marks[m.cell] = true, nil, nil, mark{}
+}
+
+// working reports whether the site's replica could play its part as a voter now.
+func (s *site) working(cell int) bool {
+	m := s.members[cell]
+	return m != nil && s.running() && s.stalledUntil <= s.w.now && m.core.Seated()
+}

@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	grantWithin  = 15 * time.Second
+	settleWithin = time.Minute
+)
+
+// repair ends every fault at some sites, and the network's faults everywhere.
+func (w *world) repair(sites []*site) {
+	w.era++
+	w.network.heal()
+	for _, s := range sites {
+		s.stalledUntil = 0
+		s.resume()
+		s.start()
+	}
+}
+
+// proven reports whether the site's disk would let it vote at once.
+func (s *site) proven(cell int) bool {
+	im, membership := s.images[cell], s.w.ledgers[cell].membership
+	if im == nil || !im.provenBy(s.marks[cell]) || im.checkpoint() == nil {
+		return false
+	}
+	term := im.checkpoint().Term
+	for _, entry := range im.log {
+		term = max(term, entry.GetTerm())
+	}
+	pending := s.members[cell] != nil && len(s.members[cell].disk.appends.syncing) > 0 && !s.members[cell].core.Status().Standing
+	return slices.Contains(membership.Voters, im.identity.Replica) && term >= im.identity.Floor && !pending &&
+		(len(membership.Outgoing) == 0 || slices.Contains(membership.Outgoing, im.identity.Replica))
+}
+
+// fewestSufficient picks a bare majority of voters with proof. If there is none, the cell may hold
+// out for all voters but one, if they have state, or else for all.
+func (l *ledger) fewestSufficient() []*site {
+	var chosen []*site
+	voters := shuffled(l.w, l.voters())
+	for _, s := range voters {
+		if s.proven(l.cell) {
+			if chosen = append(chosen, s); l.majority(func(s *site) bool { return slices.Contains(chosen, s) }) {
+				return chosen
+			}
+		}
+	}
+	settled := !slices.ContainsFunc(voters, func(s *site) bool {
+		return s.images[l.cell] == nil || s.images[l.cell].checkpoint().GetMembership().GetVotersIndex() != l.membership.VotersIndex
+	})
+	if settled && len(voters) > 3 && len(l.halves()) == 1 {
+		return voters[1:]
+	}
+	return l.w.sites
+}
+
+// healMajority cuts off all but a majority of one cell, and demands a grant for a newcomer. The
+// other controllers die, or run on where they cannot both send and hear.
+func (w *world) healMajority() {
+	l := pick(w, w.ledgers[:]...)
+	healed := l.fewestSufficient()
+	healed = append(slices.Clone(healed), pick(w, w.sites...))
+	rest := w.except(healed...)
+	w.tell("HEALING only %v, for cell %d", healed, l.cell)
+	w.repair(healed)
+	for _, s := range rest {
+		w.doOneOf([]weighted{
+			{2, func() { w.network.split([]*site{s}, healed) }},
+			{1, func() { w.network.cut([]*site{s}, w.sites) }},
+			{1, func() { w.network.cut(w.sites, []*site{s}) }},
+		})
+	}
+	for _, c := range w.controllers {
+		if slices.Contains(healed, c.site) {
+			c.die()
+		}
+	}
+	newcomer := w.addController(healed[len(healed)-1], &wire.Controller{Name: "newcomer"}, 0)
+	key, began, voters := homes[l.cell]+"/1", w.now, l.voters()
+	granted := w.runUntil(grantWithin, func() bool {
+		newcomer.acquire(key, true, "")
+		return newcomer.holds(key)
+	})
+	// A change that was already under way may have given the votes to sites that are cut off.
+	lostVotes := !slices.Equal(voters, l.voters()) && !l.majority(func(s *site) bool { return slices.Contains(healed, s) })
+	if !granted && !lostVotes {
+		w.fail(majorityGrants, "%v has no grant for %s; healed %v; %s", newcomer, key, healed, l.describe())
+	} else if granted {
+		w.counts.SlowestGrant = w.now - began
+	}
+}
+
+func (l *ledger) describe() string {
+	text := fmt.Sprintf("cell %d is at %d with %v", l.cell, l.last(), l.membership)
+	for _, s := range l.w.sites {
+		if m := s.members[l.cell]; m != nil {
+			text += fmt.Sprintf("\n%s: %v\n    %v", s, m.core.Status(), m.disk.identity)
+		}
+	}
+	return text
+}
+
+// healAll ends every fault, and demands that the fleet comes to rest with nothing left over.
+func (w *world) healAll() {
+	w.tell("HEALING everything")
+	w.repair(w.sites)
+	w.loss = min(w.loss, mildLoss)
+	for _, c := range w.controllers {
+		c.resume()
+	}
+	if !w.runUntil(settleWithin, func() bool { return w.unsettled() == "" }) {
+		w.fail(fleetSettles, "%s\n%s\n%s", w.unsettled(), w.ledgers[0].describe(), w.ledgers[1].describe())
+	}
+}
+
+// unsettled says what has yet to come to rest, if anything.
+func (w *world) unsettled() string {
+	for _, l := range w.ledgers {
+		wished := l.membership.GetWish().GetSites()
+		if l.leader() == nil || len(l.membership.Members) != len(wished) {
+			return fmt.Sprintf("cell %d has no leader, or not the members that were wished", l.cell)
+		}
+		for _, name := range wished {
+			if s := w.byName[name]; !s.working(l.cell) || !slices.Contains(l.membership.Voters, s.images[l.cell].identity.GetReplica()) {
+				return fmt.Sprintf("%s is not a working voter of cell %d", name, l.cell)
+			}
+		}
+	}
+	if len(w.model.servedBy) != len(homes) {
+		return "a home is not served"
+	}
+	for _, key := range keys {
+		r := w.model.records[key]
+		if !r.owned {
+			continue
+		}
+		if c := w.controller(r.holder); c == nil || c.holding(key) == nil || c.holding(key).fence != r.fence {
+			return fmt.Sprintf("session %d holds %s under fence %d, and no controller knows", r.holder, key, r.fence)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Counts says how much happened in a run.
+type Counts struct {
+	Messages, Entries, Faults, DamagedDisks                   int
+	Elections, VoterChanges, Snapshots, Dismissals            int
+	Sessions, Grants, Writes, Reads, Expiries, Recalls, Moves int
+	TooOld                                                    int
+	Simulated                                                 time.Duration
+	// SlowestGrant is how long the newcomer waited once a majority was healed.
+	SlowestGrant time.Duration
+}
+
+// Add adds another run's counts.
+func (c *Counts) Add(other Counts) {
+	*c = Counts{
+		c.Messages + other.Messages, c.Entries + other.Entries, c.Faults + other.Faults, c.DamagedDisks + other.DamagedDisks,
+		c.Elections + other.Elections, c.VoterChanges + other.VoterChanges, c.Snapshots + other.Snapshots, c.Dismissals + other.Dismissals,
+		c.Sessions + other.Sessions, c.Grants + other.Grants, c.Writes + other.Writes, c.Reads + other.Reads,
+		c.Expiries + other.Expiries, c.Recalls + other.Recalls, c.Moves + other.Moves, c.TooOld + other.TooOld,
+		c.Simulated + other.Simulated, max(c.SlowestGrant, other.SlowestGrant),
+	}
+}
+
+// Outcome is how a run ended.
+type Outcome struct {
+	Counts
+	// Digest sums up every message and when it was sent.
+	Digest uint64
+	// Err is the first broken promise, or a core's panic.
+	Err error
+}
+
+// Run simulates one seed. If trace is not nil, it is told everything that happens.
+func Run(seed uint64, trace io.Writer) Outcome { return runWith(seed, trace, "") }
+
+func runWith(seed uint64, trace io.Writer, planted bug) Outcome {
+	w := newWorld(seed, trace)
+	w.shape, w.bug = w.drawShape(), planted
+	return w.play(func() {
+		w.found()
+		for i := range w.controllerN {
+			w.hire(fmt.Sprintf("c%d", i), pick(w, w.sites...))
+		}
+		for range 2 {
+			w.addOperator(pick(w, w.sites...)).work()
+		}
+		if w.chance(0.005) {
+			w.after(w.between(3*time.Second, 10*time.Second), func() { w.operators[0].flood(w.random.IntN(cellCount)) })
+		}
+		w.unleash()
+		w.runFor(w.between(8*time.Second, 30*time.Second))
+		w.quiet = true
+		w.healMajority()
+		w.healAll()
+	})
+}
+
+func newWorld(seed uint64, trace io.Writer) *world {
+	return &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, digest: xxhash.New(), byName: map[string]*site{}}
+}
+
+func (w *world) play(script func()) (outcome Outcome) {
+	defer func() {
+		w.counts.Simulated = w.now
+		outcome = Outcome{Counts: w.counts, Digest: w.digest.Sum64()}
+		switch cause := recover().(type) {
+		case nil:
+		case violation:
+			outcome.Err = cause
+		default:
+			outcome.Err = fmt.Errorf("panic: %v: at %v\n%s", cause, w.now, debug.Stack())
+		}
+	}()
+	script()
+	return outcome
+}
+
+// found builds the fleet, and starts both cells with their voters spread over the regions.
+func (w *world) found() {
+	w.tell("%+v", w.shape)
+	w.network, w.model = w.newNetwork(), w.newModel()
+	for region := range w.regions {
+		for range w.sitesPerRegion {
+			w.addSite(region)
+		}
+	}
+	for cell := range cellCount {
+		w.ledgers[cell] = w.newLedger(cell)
+		var voters []string
+		for i := range w.voters {
+			voters = append(voters, w.region((i + cell) % w.regions)[i/w.regions].name)
+		}
+		for _, name := range voters {
+			w.byName[name].founds[cell] = voters
+		}
+		for _, s := range w.sites {
+			s.roster.Learn(cellID(cell), voters, 0)
+		}
+	}
+	for _, s := range w.sites {
+		s.start()
+	}
+}

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"bufio"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed")
+	seedCount = flag.Uint64("seeds", 120, "how many seeds to run")
+	tracing   = flag.Bool("story", false, "print everything that happens")
+)
+
+func TestMain(m *testing.M) {
+	// A run keeps little and throws much away.
+	debug.SetGCPercent(1000)
+	os.Exit(m.Run())
+}
+
+func story(t *testing.T) io.Writer {
+	if !*tracing {
+		return nil
+	}
+	out := bufio.NewWriter(os.Stdout)
+	t.Cleanup(func() { require.NoError(t, out.Flush()) })
+	return out
+}
+
+// eachSeed runs seeds on every processor, for as long as run returns true.
+func eachSeed(first, count uint64, run func(seed uint64) bool) {
+	var taken atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := taken.Add(1); n <= count; n = taken.Add(1) {
+				if !run(first + n - 1) {
+					taken.Store(count)
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func TestSeeds(t *testing.T) {
+	var mu sync.Mutex
+	var total Counts
+	trace := story(t)
+	eachSeed(*firstSeed, *seedCount, func(seed uint64) bool {
+		outcome := Run(seed, trace)
+		mu.Lock()
+		defer mu.Unlock()
+		total.Add(outcome.Counts)
+		if outcome.Err != nil {
+			t.Errorf("seed %d: %v\nreplay: go test ./internal/lab/sim -run TestSeeds -seeds 1 -seed %d -story", seed, outcome.Err, seed)
+		}
+		return true
+	})
+	t.Logf("%d seeds: %+v", *seedCount, total)
+	if *seedCount >= 100 {
+		require.NotContains(t, fmt.Sprintf("%+v", total), ":0 ", "something that the runs should exercise never happened")
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(6) {
+		first := Run(seed, nil)
+		require.Equal(t, first, Run(seed, nil), "seed %d", seed)
+		require.NotEqual(t, first.Digest, Run(seed+1, nil).Digest)
+	}
+	require.Equal(t, Run(1, nil), Run(1, io.Discard), "telling the story changed it")
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	for planted, expected := range map[bug][]rule{
+		skipsFenceCheck:        {oldFenceFails},
+		acknowledgesBeforeSync: {savedByMajority},
+		trustsOldDisk:          {replicasAgree},
+		countsStaleSilence:     {oneBeliever},
+	} {
+		t.Run(string(planted), func(t *testing.T) {
+			var caught atomic.Uint64
+			eachSeed(1, 3000, func(seed uint64) bool {
+				var broken violation
+				if errors.As(runWith(seed, nil, planted).Err, &broken) && broken.rule == expected[0] {
+					caught.CompareAndSwap(0, seed)
+				}
+				return caught.Load() == 0
+			})
+			require.NotZero(t, caught.Load())
+			t.Logf("caught by seed %d", caught.Load())
+		})
+	}
+}

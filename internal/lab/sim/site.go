@@ -1,0 +1,182 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/group"
+	"example.com/kestrel/internal/liveness"
+	"example.com/kestrel/internal/replica"
+	"example.com/kestrel/internal/transport"
+	"example.com/kestrel/internal/wire"
+)
+
+// site is a machine and the node on it. It does for the cores what package host does.
+type site struct {
+	process
+	name           string
+	number, region int
+
+	// These outlive the process.
+	images       [cellCount]*image
+	marks        [cellCount]mark
+	founds       [cellCount][]string
+	roster       roster
+	stalledUntil time.Duration
+	backup       [cellCount]*image
+	damage       [cellCount]damage
+
+	members  [cellCount]*member
+	renewals *liveness.Node
+	armed    time.Duration
+	// replies holds what to do with the answer to each request.
+	replies map[uint64]func(*wire.Reply)
+}
+
+func (s *site) String() string { return s.name }
+
+// roster implements group.Roster.
+type roster [cellCount]struct {
+	voters []string
+	index  uint64
+}
+
+func (r *roster) Voters(id group.ID) ([]string, uint64) {
+	known := r[cellOf(uint64(id))]
+	return known.voters, known.index
+}
+
+func (r *roster) Learn(id group.ID, voters []string, index uint64) {
+	if known := &r[cellOf(uint64(id))]; len(voters) > 0 && (known.voters == nil || index > known.index) {
+		known.voters, known.index = slices.Clone(voters), index
+	}
+}
+
+func (w *world) addSite(region int) {
+	s := &site{process: w.newProcess(), number: len(w.sites), region: region}
+	s.name, s.up = fmt.Sprintf("%c%d", 'A'+region, s.number%w.sitesPerRegion+1), false
+	w.sites, w.byName[s.name] = append(w.sites, s), s
+}
+
+func (w *world) region(region int) []*site {
+	return w.sites[region*w.sitesPerRegion : (region+1)*w.sitesPerRegion]
+}
+
+func (w *world) except(some ...*site) []*site {
+	return slices.DeleteFunc(slices.Clone(w.sites), func(s *site) bool { return slices.Contains(some, s) })
+}
+
+func (s *site) start() {
+	if s.up {
+		return
+	}
+	s.w.tell("%s starts", s)
+	// A node's clock starts at zero with its process.
+	s.up, s.replies, s.armed = true, map[uint64]func(*wire.Reply){}, liveness.Never
+	s.offset -= s.clock()
+	var relays []string
+	for _, candidate := range slices.Backward(s.w.region(s.region)) {
+		relays = append(relays, candidate.name)
+	}
+	s.renewals = liveness.NewNode(s, &s.roster, func() []string { return relays })
+	for cell := range cellCount {
+		if s.images[cell] != nil || s.founds[cell] != nil {
+			s.startMember(cell)
+		}
+	}
+}
+
+// crash kills the process. The machine keeps its marks.
+func (s *site) crash() {
+	s.w.tell("%s crashes", s)
+	s.kill()
+	for cell, m := range s.members {
+		if m != nil {
+			m.stopped, s.members[cell] = true, nil
+			m.disk.crash()
+		}
+	}
+}
+
+func (s *site) reboot() {
+	s.crash()
+	s.w.tell("%s loses its marks", s)
+	s.marks = [cellCount]mark{}
+}
+
+func (s *site) deliver(p packet) {
+	s.run(func() {
+		switch p.kind {
+		case transport.KindGroup:
+			s.toMember(p)
+		case transport.KindReply:
+			reply := decode[wire.Reply](p.payload)
+			s.roster.Learn(group.ID(reply.Group), reply.Voters, reply.MembersIndex)
+			if answered := s.replies[reply.Id]; answered != nil {
+				delete(s.replies, reply.Id)
+				answered(reply)
+			}
+		default:
+			news := s.renewals.Receive(s.clock(), p.from.name, decode[wire.RenewalMessage](p.payload))
+			s.advanceRenewals()
+			for _, confirmation := range news {
+				if c := s.w.controller(confirmation.Session); c != nil {
+					c.run(func() { c.confirm(confirmation) })
+				}
+			}
+		}
+	})
+}
+
+func (s *site) toMember(p packet) {
+	envelope := &wire.Envelope{}
+	must(envelope.UnmarshalVTUnsafe(p.payload))
+	s.w.tamper(envelope)
+	cell := cellOf(envelope.Group)
+	if s.members[cell] == nil && envelope.GetPulse().GetNamesYou() {
+		s.startMember(cell)
+	}
+	if m := s.members[cell]; m != nil {
+		m.receive(p.from.name, envelope)
+	} else if request := envelope.Request; request != nil {
+		s.Reply(p.from.name, replica.PathRequest, &wire.Reply{Id: request.Id, Group: envelope.Group, Outcome: wire.Reply_NO_REPLICA})
+	}
+}
+
+func (s *site) advanceRenewals() {
+	if next := s.renewals.Advance(s.clock()); next < s.armed {
+		s.armed = next
+		s.after(next-s.clock(), func() {
+			if s.armed == next {
+				s.armed = liveness.Never
+				s.advanceRenewals()
+			}
+		})
+	}
+}
+
+// Send implements replica.Network.
+func (s *site) Send(to string, path replica.Path, envelope *wire.Envelope) {
+	s.w.tellMessage(s, to, envelope)
+	s.w.network.send(s, to, path, transport.KindGroup, encode(envelope))
+}
+
+// Reply implements replica.Network.
+func (s *site) Reply(to string, path replica.Path, reply *wire.Reply) {
+	s.w.network.send(s, to, path, transport.KindReply, encode(reply))
+}
+
+// Warm implements replica.Network. Simulated links have no congestion window.
+func (s *site) Warm(string) {}
+
+// ToVoter implements liveness.Network.
+func (s *site) ToVoter(to string, envelope *wire.Envelope) {
+	s.Send(to, replica.PathDatagram, envelope)
+}
+
+// ToNode implements liveness.Network.
+func (s *site) ToNode(to string, message *wire.RenewalMessage) {
+	s.w.tellMessage(s, to, message)
+	s.w.network.send(s, to, replica.PathDatagram, transport.KindRenewal, encode(message))
+}

@@ -1,0 +1,174 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// world is everything in one run. Its time is true time, which no process can read.
+type world struct {
+	shape
+	random *rand.Rand
+	now    time.Duration
+	agenda agenda
+	// trace is nil unless the run is being told; digest sums up every message either way.
+	trace  io.Writer
+	digest *xxhash.Digest
+	counts Counts
+	bug    bug
+
+	sites       []*site
+	byName      map[string]*site
+	network     network
+	ledgers     [cellCount]*ledger
+	model       model
+	controllers []*controller
+	operators   []*operator
+	// quiet stops controllers and operators from starting anything new.
+	quiet bool
+	// era ends the faults of an earlier act, whose repairs must not disturb a later one.
+	era int
+}
+
+// violation is a broken promise. It unwinds the run as a panic.
+type violation struct {
+	rule   rule
+	detail string
+}
+
+func (v violation) Error() string { return string(v.rule) + ": " + v.detail }
+
+func (w *world) fail(broken rule, format string, arguments ...any) {
+	panic(violation{broken, fmt.Sprintf("at %v: ", w.now) + fmt.Sprintf(format, arguments...)})
+}
+
+func (w *world) tell(format string, arguments ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%9.4f %s\n", w.now.Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (w *world) after(delay time.Duration, action func()) {
+	w.agenda.push(w.now+delay, action)
+}
+
+// runUntil runs for at most the limit, and reports whether the condition came true. A nil
+// condition never does.
+func (w *world) runUntil(limit time.Duration, condition func() bool) bool {
+	for end := w.now + limit; w.now < end; {
+		pause := min(end, w.now+50*time.Millisecond)
+		for len(w.agenda.events) > 0 && w.agenda.events[0].at <= pause {
+			next := w.agenda.pop()
+			w.now = next.at
+			next.action()
+		}
+		w.now = pause
+		w.noteTrouble()
+		if condition != nil && condition() {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *world) runFor(period time.Duration) { w.runUntil(period, nil) }
+
+func (w *world) chance(probability float64) bool { return w.random.Float64() < probability }
+
+func (w *world) between(low, high time.Duration) time.Duration {
+	return low + time.Duration(w.random.Int64N(int64(high-low)+1))
+}
+
+func pick[T any](w *world, choices ...T) T { return choices[w.random.IntN(len(choices))] }
+
+func shuffled[T any](w *world, items []T) []T {
+	mixed := make([]T, len(items))
+	for i, j := range w.random.Perm(len(items)) {
+		mixed[i] = items[j]
+	}
+	return mixed
+}
+
+// weighted is one of several things that may happen next.
+type weighted struct {
+	weight int
+	action func()
+}
+
+func (w *world) doOneOf(choices []weighted) {
+	total := 0
+	for _, choice := range choices {
+		total += choice.weight
+	}
+	drawn := w.random.IntN(total)
+	for _, choice := range choices {
+		if drawn -= choice.weight; drawn < 0 {
+			choice.action()
+			return
+		}
+	}
+}
+
+type event struct {
+	at     time.Duration
+	number uint64
+	action func()
+}
+
+func (e event) before(other event) bool {
+	return e.at < other.at || e.at == other.at && e.number < other.number
+}
+
+// agenda is a binary heap of events. container/heap would allocate for each of them.
+type agenda struct {
+	events []event
+	pushed uint64
+}
+
+func (a *agenda) push(at time.Duration, action func()) {
+	a.pushed++
+	a.events = append(a.events, event{at, a.pushed, action})
+	for i := len(a.events) - 1; i > 0 && a.events[i].before(a.events[(i-1)/2]); i = (i - 1) / 2 {
+		a.events[i], a.events[(i-1)/2] = a.events[(i-1)/2], a.events[i]
+	}
+}
+
+func (a *agenda) pop() event {
+	first, last := a.events[0], len(a.events)-1
+	a.events[0], a.events = a.events[last], a.events[:last]
+	for i := 0; ; {
+		child := 2*i + 1
+		if child+1 < last && a.events[child+1].before(a.events[child]) {
+			child++
+		}
+		if child >= last || !a.events[child].before(a.events[i]) {
+			return first
+		}
+		a.events[i], a.events[child], i = a.events[child], a.events[i], child
+	}
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func encode(message interface{ MarshalVT() ([]byte, error) }) []byte {
+	encoded, err := message.MarshalVT()
+	must(err)
+	return encoded
+}
+
+func decode[M any, P interface {
+	*M
+	UnmarshalVT([]byte) error
+}](encoded []byte) P {
+	message := P(new(M))
+	must(message.UnmarshalVT(encoded))
+	return message
+}
