@@ -28,6 +28,8 @@ type election struct {
 	// lostAt is when the wait for a candidate's turn began.
 	lostAt time.Duration
 	termAt time.Duration
+	// greeted is the last leader that was believed on Raft's word alone, before its first pulse.
+	greeted uint64
 	// An attempt runs until endsAt, and repeats its requests at retryAt.
 	endsAt, retryAt time.Duration
 	requests        []*raftpb.Message
@@ -68,7 +70,7 @@ func (r *Replica) Leader() string {
 
 func (r *Replica) onNewTerm() {
 	e := &r.election
-	e.termAt = r.now
+	e.termAt, e.greeted = r.now, 0
 	if r.node.BasicStatus().RaftState == raft.StateFollower {
 		// Someone else is standing; give it time to win.
 		e.ledAt, e.endsAt, e.lostAt = longAgo, 0, r.now+r.attemptTime()
@@ -86,7 +88,8 @@ func (r *Replica) onRole(role raft.StateType, leader uint64) {
 		for _, p := range r.peers {
 			p.pulseDue = true
 		}
-	} else if site := r.siteOf(leader); role != raft.StateLeader && leader != r.leader && site != "" {
+	} else if site := r.siteOf(leader); role != raft.StateLeader && leader != r.election.greeted && site != "" {
+		r.election.greeted = leader
 		r.election.heardLeader(r.now, site)
 	}
 	r.role, r.leader = role, leader

@@ -210,6 +210,12 @@ func (r *Replica) onRaft(from string, encoded []byte) {
 		if !r.mayVote() {
 			return
 		}
+	case raftpb.MsgHeartbeat, raftpb.MsgApp:
+		// A leader that has lost its majority may still send, and must not end every attempt to
+		// replace it. One that has a majority says so in its pulse, which ends the attempt.
+		if r.role == raft.StatePreCandidate && r.now < r.election.endsAt && message.GetTerm() == r.identity.Term {
+			return
+		}
 	case raftpb.MsgAppResp:
 		if !message.GetReject() {
 			sender.ackedAt = r.now

@@ -134,7 +134,7 @@ func (l *ledger) applyChange(entry *raftpb.Entry) {
 func (l *ledger) noteMembership(membership *wire.Membership) {
 	if membership.Index > l.membership.Index {
 		l.membership = membership
-		l.w.tell("cell %d has members %v", l.cell, membership)
+		l.w.tell("cell %d has %s", l.cell, describeMembers(membership))
 	}
 }
 

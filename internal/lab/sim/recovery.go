@@ -96,16 +96,6 @@ func (w *world) healMajority() {
 	}
 }
 
-func (l *ledger) describe() string {
-	text := fmt.Sprintf("cell %d is at %d with %v", l.cell, l.last(), l.membership)
-	for _, s := range l.w.sites {
-		if m := s.members[l.cell]; m != nil {
-			text += fmt.Sprintf("\n%s: %v\n    %v", s, m.core.Status(), m.disk.identity)
-		}
-	}
-	return text
-}
-
 // healAll ends every fault, and demands that the fleet comes to rest with nothing left over.
 func (w *world) healAll() {
 	w.tell("HEALING everything")
@@ -115,7 +105,7 @@ func (w *world) healAll() {
 		c.resume()
 	}
 	if !w.runUntil(settleWithin, func() bool { return w.unsettled() == "" }) {
-		w.fail(fleetSettles, "%s\n%s\n%s", w.unsettled(), w.ledgers[0].describe(), w.ledgers[1].describe())
+		w.fail(fleetSettles, "%s%s%s", w.unsettled(), w.ledgers[0].describe(), w.ledgers[1].describe())
 	}
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 
 	"go.etcd.io/raft/v3"
@@ -54,4 +55,32 @@ func decodeChange(entry *raftpb.Entry) *raftpb.ConfChangeV2 {
 	change := &raftpb.ConfChangeV2{}
 	must(proto.Unmarshal(entry.Data, change))
 	return change
+}
+
+// short is enough of a replica's identity to tell it from the others.
+func short(replica uint64) uint64 { return replica % 1000 }
+
+func describeMembers(m *wire.Membership) string {
+	names := func(replicas []uint64) (named []string) {
+		for _, member := range m.Members {
+			if slices.Contains(replicas, member.Replica) {
+				named = append(named, fmt.Sprintf("%s:%d", member.Site, short(member.Replica)))
+			}
+		}
+		return named
+	}
+	return fmt.Sprintf("members@%d voters%v outgoing%v learners%v wish%v",
+		m.Index, names(m.Voters), names(m.Outgoing), names(m.Learners), m.GetWish().GetSites())
+}
+
+func (l *ledger) describe() string {
+	text := fmt.Sprintf("\ncell %d is at %d with %s", l.cell, l.last(), describeMembers(l.membership))
+	for _, s := range l.w.sites {
+		if m := s.members[l.cell]; m != nil {
+			id, status := m.disk.identity, m.core.Status()
+			text += fmt.Sprintf("\n  %s:%d term %d floor %d applied %d last %d members@%d standing %v leader %q",
+				s, short(id.GetReplica()), status.Term, id.GetFloor(), status.Applied, m.core.LastIndex(), status.MembersIndex, status.Standing, status.Leader)
+		}
+	}
+	return text
 }
