@@ -22,6 +22,10 @@ const (
 	// can, provided that the region has roomyRegion sites.
 	relays      = 2
 	roomyRegion = 5
+
+	// A voter moves to a site that holds so many replicas fewer. Smaller differences are not worth
+	// copying a cell for.
+	unevenBy = 3
 )
 
 // Planner places groups one after another, counting the replicas that each site holds.
@@ -133,12 +137,11 @@ func (p *Planner) load(site string) int {
 // of the same region, if that makes the load more even.
 func (p *Planner) Evened(id group.ID, voters []string, usable func(site string) bool) []string {
 	for i, voter := range slices.Backward(voters) {
-		// A site with one replica that relays nothing is as light as a voter can be.
-		if p.load(voter) < 2 {
+		if p.load(voter) < unevenBy {
 			continue
 		}
 		for _, site := range p.Candidates(id, p.fleet.RegionOf(voter)) {
-			if p.load(site)+2 <= p.load(voter) && !slices.Contains(voters, site) && usable(site) {
+			if p.load(site)+unevenBy <= p.load(voter) && !slices.Contains(voters, site) && usable(site) {
 				return slices.Replace(slices.Clone(voters), i, i+1, site)
 			}
 		}

@@ -127,7 +127,7 @@ func (f *fleet) round(id group.ID) {
 	}
 	change := r.planChange(newView(f.now, f.atlas, own, f.base, leaders), nil)
 	for _, site := range r.scout.due() {
-		r.scout.record(f.now, site, f.up(site))
+		r.scout.record(f.now, site, f.base.RegionOf(site), f.up(site))
 	}
 	if !directory.Empty(change) {
 		f.commit(id, change)

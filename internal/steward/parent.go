@@ -68,7 +68,7 @@ func (p *parent) round(ctx context.Context) error {
 	for len(p.probed) > 0 {
 		outcome := <-p.probed
 		for i, site := range outcome.sites {
-			p.repairer.scout.record(time.Now(), site, outcome.echoes[i] != nil)
+			p.repairer.scout.record(time.Now(), site, p.Topology().RegionOf(site), outcome.echoes[i] != nil)
 		}
 	}
 

@@ -165,7 +165,7 @@ func (r *repairer) wish(v *view, quorum *wire.Quorum) (sites []string, urgent bo
 	if urgent {
 		return choose(false, func(site string) bool { return r.scout.answers(v.now, site) }), true
 	}
-	return choose(v.now.Sub(r.calmSince) >= calmFor, func(site string) bool { return r.scout.steady(v.now, site) }), false
+	return choose(v.now.Sub(r.calmSince) >= calmFor, func(site string) bool { return r.scout.steady(v.now, site, v.staying.RegionOf(site)) }), false
 }
 
 func (r *repairer) away(now time.Time, s seat) bool {

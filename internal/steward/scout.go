@@ -11,10 +11,11 @@ import (
 const (
 	// freshFor is how long an answer to a probe counts.
 	freshFor = 10 * time.Second
-	// steadyAfter is how long a site must keep answering before a healthy group moves a voter to it.
+	// steadyAfter is how long sites of a region must keep answering before a healthy group moves a
+	// voter there. Timing each site instead would crowd the few that were probed first.
 	steadyAfter = 30 * time.Second
 	// shunFor is how long a site that a group found away is given no replica, even if it answers.
-	shunFor = 15 * time.Second
+	shunFor = 30 * time.Second
 
 	// In each round that needs sites, a steward probes in each of a group's best regions the sites
 	// that should be chosen first, and a few of those that did not answer last time.
@@ -26,18 +27,24 @@ const (
 // scout keeps track of which sites could take a replica. It probes only while some group needs
 // one, and then only a few sites of each region.
 type scout struct {
-	sites map[string]siteHealth
+	sites   map[string]siteHealth
+	regions map[string]regionHealth
 	// explored and wanted hold the regions and sites to probe after this round.
 	explored, wanted map[string]bool
 }
 
 type siteHealth struct {
-	// since begins the site's unbroken run of answers, and is zero if the last probe failed.
-	since, probed, shunned time.Time
+	answered        bool
+	probed, shunned time.Time
 }
 
+// regionHealth is a region's unbroken run of answers.
+type regionHealth struct{ first, last time.Time }
+
 func newScout() scout {
-	return scout{sites: map[string]siteHealth{}, explored: map[string]bool{}, wanted: map[string]bool{}}
+	return scout{
+		sites: map[string]siteHealth{}, regions: map[string]regionHealth{}, explored: map[string]bool{}, wanted: map[string]bool{},
+	}
 }
 
 // explore asks for probes of sites that a group could use.
@@ -52,7 +59,7 @@ func (s *scout) explore(v *view, id group.ID) {
 		for _, site := range v.planner.Candidates(group.ID(v.own.Group), region) {
 			switch health, probed := s.sites[site]; {
 			case !v.open[site]:
-			case probed && health.since.IsZero():
+			case probed && !health.answered:
 				failed = append(failed, site)
 			default:
 				hopeful = append(hopeful, site)
@@ -77,16 +84,14 @@ func (s *scout) due() []string {
 }
 
 // record takes the outcome of a probe.
-func (s *scout) record(now time.Time, site string, answered bool) {
-	health := s.sites[site]
-	switch {
-	case !answered:
-		health.since = time.Time{}
-	case health.since.IsZero() || now.Sub(health.probed) > freshFor:
-		health.since = now
+func (s *scout) record(now time.Time, site, region string, answered bool) {
+	s.sites[site] = siteHealth{answered, now, s.sites[site].shunned}
+	if run := s.regions[region]; answered {
+		if now.Sub(run.last) > freshFor {
+			run.first = now
+		}
+		s.regions[region] = regionHealth{run.first, now}
 	}
-	health.probed = now
-	s.sites[site] = health
 }
 
 func (s *scout) shun(now time.Time, site string) {
@@ -95,9 +100,9 @@ func (s *scout) shun(now time.Time, site string) {
 
 func (s *scout) answers(now time.Time, site string) bool {
 	health := s.sites[site]
-	return !health.since.IsZero() && now.Sub(health.probed) <= freshFor && !now.Before(health.shunned)
+	return health.answered && now.Sub(health.probed) <= freshFor && !now.Before(health.shunned)
 }
 
-func (s *scout) steady(now time.Time, site string) bool {
-	return s.answers(now, site) && now.Sub(s.sites[site].since) >= steadyAfter
+func (s *scout) steady(now time.Time, site, region string) bool {
+	return s.answers(now, site) && now.Sub(s.regions[region].first) >= steadyAfter
 }
