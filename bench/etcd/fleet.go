@@ -136,6 +136,23 @@ func (o *owner) read(ctx context.Context, s *site, first, end int) error {
 	return err
 }
 
+// putUntilSaved sets an ownership key and returns its revision.
+func (s *site) putUntilSaved(ctx context.Context, key, value string, options ...clientv3.OpOption) (revision int64, err error) {
+	err = retry(ctx, func() error {
+		response, err := s.client.Put(ctx, key, value, options...)
+		if err == nil {
+			revision = response.Header.Revision
+		}
+		return err
+	})
+	return revision, err
+}
+
+// unchanged is a fence: it holds until the key is written again or deleted.
+func unchanged(key string, revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(key), "=", revision)
+}
+
 // retry outlasts etcd's timeouts, leader changes and overload.
 func retry(ctx context.Context, attempt func() error) error {
 	for {

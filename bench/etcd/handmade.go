@@ -28,7 +28,7 @@ func newHandmadeRecipe(f *fleet) recipe { return handmadeRecipe{f} }
 func siteKey(s *site) string { return fmt.Sprintf("o/%04d", s.index) }
 
 func (r handmadeRecipe) own(ctx context.Context, s *site) (*owner, <-chan time.Time, error) {
-	put, err := s.client.Put(ctx, siteKey(s), "owner")
+	revision, err := s.putUntilSaved(ctx, siteKey(s), "owner")
 	if err != nil {
 		return nil, nil, err
 	}
@@ -52,7 +52,7 @@ func (r handmadeRecipe) own(ctx context.Context, s *site) (*owner, <-chan time.T
 			detected <- time.Now()
 		}
 	}()
-	return r.ownerAt(s, s.client, put.Header.Revision), detected, nil
+	return &owner{client: s.client, fence: unchanged(siteKey(s), revision)}, detected, nil
 }
 
 func (r handmadeRecipe) listen(ctx context.Context, region int, s *site) (socket *net.UDPConn, err error) {
@@ -78,9 +78,5 @@ func (r handmadeRecipe) inherit(ctx context.Context, s *site, client *clientv3.C
 		return nil, err
 	}
 	current := response.Responses[len(response.Responses)-1].GetResponseRange().Kvs[0]
-	return r.ownerAt(s, client, current.ModRevision), nil
-}
-
-func (handmadeRecipe) ownerAt(s *site, client *clientv3.Client, revision int64) *owner {
-	return &owner{client: client, fence: clientv3.Compare(clientv3.ModRevision(siteKey(s)), "=", revision)}
+	return &owner{client: client, fence: unchanged(key, current.ModRevision)}, nil
 }

@@ -23,8 +23,11 @@ func newLeaseRecipe(f *fleet) recipe {
 }
 
 func (r *leaseRecipe) own(ctx context.Context, s *site) (*owner, <-chan time.Time, error) {
-	lease, err := s.client.Grant(ctx, int64(r.LeaseTTLS))
-	if err != nil {
+	var lease *clientv3.LeaseGrantResponse
+	if err := retry(ctx, func() (err error) {
+		lease, err = s.client.Grant(ctx, int64(r.LeaseTTLS))
+		return err
+	}); err != nil {
 		return nil, nil, err
 	}
 	if lease.TTL != int64(r.LeaseTTLS) {
@@ -37,22 +40,22 @@ func (r *leaseRecipe) own(ctx context.Context, s *site) (*owner, <-chan time.Tim
 		_, _ = s.client.KeepAliveOnce(attempt, lease.ID) // An expiry shows in the watch.
 	})
 	ownerKey, standbyKey := fmt.Sprintf("q/%04d/owner", s.index), fmt.Sprintf("q/%04d/standby", s.index)
-	first, err := s.client.Put(ctx, ownerKey, "", clientv3.WithLease(lease.ID))
+	first, err := s.putUntilSaved(ctx, ownerKey, "", clientv3.WithLease(lease.ID))
 	if err != nil {
 		return nil, nil, err
 	}
 	// The standby's key has no lease, which spares etcd its renewals and the risk of losing it.
-	second, err := s.client.Put(ctx, standbyKey, "")
+	second, err := s.putUntilSaved(ctx, standbyKey, "")
 	if err != nil {
 		return nil, nil, err
 	}
-	r.standbyFences[s.index] = clientv3.Compare(clientv3.CreateRevision(standbyKey), "=", second.Header.Revision)
+	r.standbyFences[s.index] = unchanged(standbyKey, second)
 
 	// The leader is the first to apply the deletion, and the standby beside it is the one that acts.
 	detected := make(chan time.Time, 1)
 	report := sync.OnceFunc(func() { detected <- time.Now() })
 	for _, m := range r.survivors() {
-		deletions := m.client.Watch(ctx, ownerKey, clientv3.WithRev(first.Header.Revision), clientv3.WithFilterPut())
+		deletions := m.client.Watch(ctx, ownerKey, clientv3.WithRev(first), clientv3.WithFilterPut())
 		go func() {
 			for response := range deletions {
 				if len(response.Events) > 0 {
@@ -61,8 +64,7 @@ func (r *leaseRecipe) own(ctx context.Context, s *site) (*owner, <-chan time.Tim
 			}
 		}()
 	}
-	fence := clientv3.Compare(clientv3.CreateRevision(ownerKey), "=", first.Header.Revision)
-	return &owner{client: s.client, fence: fence}, detected, nil
+	return &owner{client: s.client, fence: unchanged(ownerKey, first)}, detected, nil
 }
 
 func (r *leaseRecipe) inherit(_ context.Context, s *site, client *clientv3.Client) (*owner, error) {

@@ -4,13 +4,18 @@ package main
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 )
 
-const maxWritesPerKey = 100
+// The skew of Kestrel's drill.
+const (
+	zipfExponent    = 0.99
+	maxWritesPerKey = 100
+)
 
 // quantiles are in milliseconds.
 type quantiles struct {
@@ -47,15 +52,15 @@ func (s *samples) drain() (q quantiles, count int) {
 	return quantiles{at(50), at(99), at(100)}, len(values)
 }
 
-// zipf returns cumulative rates for keys by rank: in proportion to 1/rank, but none above
+// zipf returns cumulative rates for keys by rank: by Zipf's law, but none above
 // maxWritesPerKey, and adding up to the given rate.
 func zipf(keys int, rate float64) []float64 {
 	cumulative := make([]float64, keys)
 	low, high := 0.0, float64(keys)*maxWritesPerKey
-	for range 50 {
+	for range 40 {
 		scale, sum := (low+high)/2, 0.0
 		for rank := range cumulative {
-			sum += min(scale/float64(rank+1), maxWritesPerKey)
+			sum += min(scale/math.Pow(float64(rank+1), zipfExponent), maxWritesPerKey)
 			cumulative[rank] = sum
 		}
 		if sum < rate {

@@ -1,0 +1,81 @@
+# Giving etcd its best shot
+
+## The problem
+
+"Twice as fast as etcd" means nothing against a badly set up etcd. `bench/etcd` runs the same job on
+the same network. This is how we chose its recipes and settings. All figures are for etcd 3.7.5 and
+130,000 records, on a shared 32-core virtual machine whose load average was 7 to 20 unless noted.
+They are single runs unless a range is given, and the noise is as large as most differences.
+
+## Timeouts
+
+Both systems must ride out a 1 s blip. The test is eight blips under load: four of ten owners, and
+four of the leader's region.
+
+| Recipe | Election timeout | Owner's timeout | Sites wrongly deposed |
+|---|---|---|---|
+| Lease | 500 ms | TTL 1 s | 10 |
+| Lease | 500 ms | **TTL 2 s** | 0 |
+| Hand-made | 500 ms | **1.7 s**, as Kestrel's | 0 |
+
+TTLs are whole seconds, so 2 s is the least that works. At 500 ms a blip makes etcd change its
+leader, which we do not hold against it: the election is then over before the hand-made recipe's
+detection is. 300 ms gained the lease recipe nothing (7.4 s).
+
+## Tuning the hand-made recipe
+
+| Cores a member | Records a transaction | Database commits | Write gap p99 |
+|---|---|---|---|
+| 4 | 128 | default (100 ms, 10,000 writes) | 8.2 s |
+| 32 | 128 | default | 6.7 s |
+| 16 | 128 | 5 s, 1,000,000 | 8.9 s |
+| 8 | 32 | default | 6.4 s |
+| 8 | 128 | default | 4.6 s |
+| 8 | 650 | default | 4.2-4.4 s (2 runs) |
+| **8** | **650** | **1 s, 100,000** | 4.0-4.8 s (3 runs) |
+
+## Where it ended
+
+p99 in seconds.
+
+| Network | Recipe | Grant gap | Write gap | Beyond detection |
+|---|---|---|---|---|
+| Reference (3 runs) | Hand-made | 2.6-2.7 | 4.0-4.8 | 2.3-3.1 |
+| Reference (3 runs) | Lease | 7.2-8.8 | 7.3-9.0 | 0.9-1.1 |
+| 1% loss (load average 30) | Hand-made | 3.0 | 4.9 | 3.4 |
+| 1% loss (load average 30) | Lease | 8.5 | 8.8 | 1.1 |
+| All links 250 ms, election 700 ms (load average 36) | Hand-made | 5.8 | 9.0 | 7.3 |
+| All links 250 ms, election 700 ms (load average 70) | Lease | 14.1 | 14.6 | 2.8 |
+
+The hand-made recipe is left with 130 MB to push through one log, one cold connection and one apply
+loop. The lease recipe pays for the election, then for the whole TTL again because a new leader
+restarts it, and then for revocations that etcd issues 16 at a time, each behind the first writes
+of earlier sites. Its short time beyond detection only shows that detection has absorbed the queue.
+
+## Cost
+
+Fenced writes per core-second at saturation, with the rate reached.
+
+| Cores a member | Database commits | Single | 128 to a transaction |
+|---|---|---|---|
+| 32 | default | 1,360 (18,400/s) | 3,700 (33,600/s) |
+| 4 | default | 2,040 (15,500/s) | 3,900 (36,700/s) |
+| 2 | default | 2,240 (9,600/s) | 4,700 (35,400/s) |
+| 1 | default | 1,990 (4,100/s) | 5,400 (19,000/s) |
+| **2** | **1 s, 100,000** (2 runs) | 2,380-2,420 (8,800-9,900/s) | 5,600-8,000 (37,000-41,000/s) |
+
+At the drill's open-loop 6,600 a second, with 8 cores a member, it is only about 720: there is less
+to batch in each sync and each packet. Compare saturation with saturation, or load with load.
+
+No setting came near the reference's 33,000 single writes a second. Offered all of it and 650,000
+records (on a busy machine), one cluster fell to 1,000 a second and took 49 s to fail over. So the
+benchmark measures one region's cluster.
+
+## Wrong guesses
+
+- We expected more cores to be harmless. With `GOMAXPROCS` at 32, five members spent 12 cores on
+  6,600 writes a second, and leaving it there would have nearly doubled etcd's apparent cost.
+- We expected rare database commits to speed up the burst. At 5 s they gave the worst run, and at
+  1 s they helped only the cost.
+- An earlier estimate for the hand-made recipe, 1.6 to 1.9 s, came from 100-byte writes with no read,
+  a shorter timeout and a proxy without slow start. Real values and real TCP more than double it.
