@@ -1434,6 +1434,138 @@ func (x *Proposal) GetCommand() []byte {
 	return nil
 }
 
+// Entry is a Raft log entry. It has the wire format of the Raft library's own.
+type Entry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Type          int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Entry) Reset() {
+	*x = Entry{}
+	mi := &file_wire_group_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Entry) ProtoMessage() {}
+
+func (x *Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_group_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Entry.ProtoReflect.Descriptor instead.
+func (*Entry) Descriptor() ([]byte, []int) {
+	return file_wire_group_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Entry) GetType() int32 {
+	if x != nil {
+		return x.Type
+	}
+	return 0
+}
+
+func (x *Entry) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Entry) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Entry) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+// LogRecord is one atomic write to a replica's log on disk.
+type LogRecord struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	// Drops every earlier entry.
+	Clear bool `protobuf:"varint,2,opt,name=clear,proto3" json:"clear,omitempty"`
+	// They replace the log from the first one's index on.
+	Entries       []*Entry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogRecord) Reset() {
+	*x = LogRecord{}
+	mi := &file_wire_group_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogRecord) ProtoMessage() {}
+
+func (x *LogRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_group_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
+func (*LogRecord) Descriptor() ([]byte, []int) {
+	return file_wire_group_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *LogRecord) GetIdentity() *Identity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *LogRecord) GetClear() bool {
+	if x != nil {
+		return x.Clear
+	}
+	return false
+}
+
+func (x *LogRecord) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type ReplicaStatus_Peer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -1448,7 +1580,7 @@ type ReplicaStatus_Peer struct {
 
 func (x *ReplicaStatus_Peer) Reset() {
 	*x = ReplicaStatus_Peer{}
-	mi := &file_wire_group_proto_msgTypes[15]
+	mi := &file_wire_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1592,7 @@ func (x *ReplicaStatus_Peer) String() string {
 func (*ReplicaStatus_Peer) ProtoMessage() {}
 
 func (x *ReplicaStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[15]
+	mi := &file_wire_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1776,16 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x18\n" +
 	"\abarrier\x18\x04 \x01(\bR\abarrier\x12&\n" +
 	"\x04wish\x18\x05 \x01(\v2\x12.kestrel.wire.WishR\x04wish\x12\x18\n" +
-	"\acommand\x18\x06 \x01(\fR\acommandB#Z!example.com/kestrel/internal/wireb\x06proto3"
+	"\acommand\x18\x06 \x01(\fR\acommand\"Y\n" +
+	"\x05Entry\x12\x12\n" +
+	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x84\x01\n" +
+	"\tLogRecord\x122\n" +
+	"\bidentity\x18\x01 \x01(\v2\x16.kestrel.wire.IdentityR\bidentity\x12\x14\n" +
+	"\x05clear\x18\x02 \x01(\bR\x05clear\x12-\n" +
+	"\aentries\x18\x03 \x03(\v2\x13.kestrel.wire.EntryR\aentriesB#Z!example.com/kestrel/internal/wireb\x06proto3"
 
 var (
 	file_wire_group_proto_rawDescOnce sync.Once
@@ -1659,7 +1800,7 @@ func file_wire_group_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_group_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_wire_group_proto_goTypes = []any{
 	(Reply_Outcome)(0),         // 0: kestrel.wire.Reply.Outcome
 	(*Envelope)(nil),           // 1: kestrel.wire.Envelope
@@ -1677,9 +1818,11 @@ var file_wire_group_proto_goTypes = []any{
 	(*Checkpoint)(nil),         // 13: kestrel.wire.Checkpoint
 	(*Identity)(nil),           // 14: kestrel.wire.Identity
 	(*Proposal)(nil),           // 15: kestrel.wire.Proposal
-	(*ReplicaStatus_Peer)(nil), // 16: kestrel.wire.ReplicaStatus.Peer
-	(*Digest)(nil),             // 17: kestrel.wire.Digest
-	(*Silence)(nil),            // 18: kestrel.wire.Silence
+	(*Entry)(nil),              // 16: kestrel.wire.Entry
+	(*LogRecord)(nil),          // 17: kestrel.wire.LogRecord
+	(*ReplicaStatus_Peer)(nil), // 18: kestrel.wire.ReplicaStatus.Peer
+	(*Digest)(nil),             // 19: kestrel.wire.Digest
+	(*Silence)(nil),            // 20: kestrel.wire.Silence
 }
 var file_wire_group_proto_depIdxs = []int32{
 	6,  // 0: kestrel.wire.Envelope.pulse:type_name -> kestrel.wire.Pulse
@@ -1688,24 +1831,26 @@ var file_wire_group_proto_depIdxs = []int32{
 	8,  // 3: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
 	9,  // 4: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
 	10, // 5: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
-	17, // 6: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
-	18, // 7: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
+	19, // 6: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
+	20, // 7: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
 	4,  // 8: kestrel.wire.Request.wish:type_name -> kestrel.wire.Wish
 	9,  // 9: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
 	0,  // 10: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
 	5,  // 11: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
 	4,  // 12: kestrel.wire.ReplicaStatus.wish:type_name -> kestrel.wire.Wish
-	16, // 13: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
+	18, // 13: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
 	13, // 14: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
 	11, // 15: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
 	4,  // 16: kestrel.wire.Membership.wish:type_name -> kestrel.wire.Wish
 	12, // 17: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
 	4,  // 18: kestrel.wire.Proposal.wish:type_name -> kestrel.wire.Wish
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	14, // 19: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
+	16, // 20: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_wire_group_proto_init() }
@@ -1720,7 +1865,7 @@ func file_wire_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_group_proto_rawDesc), len(file_wire_group_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

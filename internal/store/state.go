@@ -1,0 +1,156 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/kestrel/internal/replica"
+	"example.com/kestrel/internal/wire"
+)
+
+// Each key is a generation's number, one of these tags, and for the state its own key.
+const (
+	checkpointTag = 'c'
+	stateTag      = 's'
+)
+
+const (
+	cacheBytes = 8 << 20
+	// A checkpoint is one batch that goes straight to a table, so the memtable stays small.
+	memTableBytes       = 256 << 10
+	blockBytes          = 8 << 10
+	changeOverheadBytes = 16
+)
+
+func openState(dir string, config Config) (*pebble.DB, error) {
+	options := &pebble.Options{
+		FS: vfs.Default, CacheSize: cacheBytes, MemTableSize: memTableBytes, FormatMajorVersion: pebble.FormatColumnarBlocks,
+		DisableWAL: true, Logger: logger{config},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { config.Failed(classify(err)) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { config.Failed(classify(info.Details)) },
+		},
+	}
+	options.Levels[0].BlockSize = blockBytes
+	return pebble.Open(dir, options)
+}
+
+// dropGenerations need not be durable: it is repeated at each start.
+func (s *Store) dropGenerations(before uint64) {
+	if before > 0 {
+		s.check(s.db.DeleteRange(generationKey(0), generationKey(before), pebble.NoSync))
+	}
+}
+
+func (s *Store) writeState(writes []replica.StateWrite) {
+	size := 0
+	for _, write := range writes {
+		for _, change := range write.Changes {
+			size += len(change.Key) + len(change.Value) + changeOverheadBytes
+		}
+	}
+	batch := s.db.NewBatchWithSize(size + blockBytes)
+	for _, write := range writes {
+		if write.Clear {
+			s.check(batch.DeleteRange(generationKey(write.Generation), generationKey(write.Generation+1), nil))
+		}
+		for _, change := range write.Changes {
+			if key := stateKey(write.Generation, change.Key); change.Value == nil {
+				s.check(batch.Delete(key, nil))
+			} else {
+				s.check(batch.Set(key, change.Value, nil))
+			}
+		}
+		if write.Checkpoint != nil {
+			encoded, err := write.Checkpoint.MarshalVT()
+			s.check(errors.Join(err, batch.Set(append(generationKey(write.Generation), checkpointTag), encoded, nil)))
+		}
+	}
+	// Pebble keeps no log of its own here, so the flush is what makes the batch durable.
+	s.check(errors.Join(batch.Commit(pebble.NoSync), batch.Close(), s.db.Flush()))
+	for _, write := range writes {
+		if write.Live {
+			s.truncateLog(write.Checkpoint.Index)
+		}
+	}
+}
+
+// Get reads one key of the state.
+func (s *Store) Get(generation uint64, key string) ([]byte, bool) {
+	return s.get(s.db, stateKey(generation, key))
+}
+
+func (s *Store) get(reader pebble.Reader, key []byte) ([]byte, bool) {
+	value, closer, err := reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false
+	}
+	s.check(err)
+	defer closer.Close()
+	return bytes.Clone(value), true
+}
+
+func (s *Store) scan(reader pebble.Reader, from, to []byte, visit func(key, value []byte) bool) {
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	s.check(err)
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if s.check(err); !visit(iterator.Key(), value) {
+			break
+		}
+	}
+	s.check(iterator.Close())
+}
+
+// View pins one generation of the state as it is now.
+func (s *Store) View(generation uint64) replica.View { return view{s, s.db.NewSnapshot(), generation} }
+
+type view struct {
+	store      *Store
+	snapshot   *pebble.Snapshot
+	generation uint64
+}
+
+func (v view) Checkpoint() *wire.Checkpoint {
+	encoded, found := v.store.get(v.snapshot, append(generationKey(v.generation), checkpointTag))
+	if !found {
+		return nil
+	}
+	checkpoint := &wire.Checkpoint{}
+	if checkpoint.UnmarshalVT(encoded) != nil || checkpoint.Membership == nil {
+		v.store.Failed(fmt.Errorf("%w: checkpoint", ErrCorrupt))
+	}
+	return checkpoint
+}
+
+func (v view) Scan(from string, visit func(string, []byte) bool) {
+	prefix := len(stateKey(v.generation, ""))
+	v.store.scan(v.snapshot, stateKey(v.generation, from), generationKey(v.generation+1), func(key, value []byte) bool {
+		return visit(string(key[prefix:]), value)
+	})
+}
+
+func (v view) Close() { v.store.check(v.snapshot.Close()) }
+
+func generationKey(generation uint64) []byte {
+	return binary.BigEndian.AppendUint64(make([]byte, 0, 64), generation)
+}
+
+func stateKey(generation uint64, key string) []byte {
+	return append(append(generationKey(generation), stateTag), key...)
+}
+
+type logger struct{ Config }
+
+func (logger) Infof(string, ...any) {}
+
+func (l logger) Errorf(format string, arguments ...any) {
+	l.Logger.Error("storage engine", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l logger) Fatalf(format string, arguments ...any) { l.Failed(fmt.Errorf(format, arguments...)) }

@@ -1,0 +1,17 @@
+//go:build !linux
+
+package wal
+
+import "os"
+
+func create(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+}
+
+// writeSynced calls Sync because on macOS only that reaches past the drive's cache.
+func writeSynced(file *os.File, data []byte, offset int64) error {
+	if _, err := file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return file.Sync()
+}
