@@ -67,12 +67,13 @@ func (t *table) take() []Change {
 	return changes
 }
 
-func scanner(view View) Scanner {
+func (r *Replica) scanner(view View) Scanner {
 	return func(prefix string, visit func(string, []byte) error) (err error) {
 		view.Scan(prefix, func(key string, value []byte) bool {
 			if !strings.HasPrefix(key, prefix) {
 				return false
 			}
+			r.volume += len(value)
 			err = visit(key, value)
 			return err == nil
 		})

@@ -34,6 +34,7 @@ type election struct {
 	endsAt, retryAt time.Duration
 	requests        []*raftpb.Message
 	warmed          bool
+	warmAt          time.Duration
 }
 
 func (e *election) heardLeader(now time.Duration, site string) {
@@ -86,7 +87,7 @@ func (r *Replica) onRole(role raft.StateType, leader uint64) {
 		r.election.endsAt = 0
 		r.Logger.Info("became leader", "term", r.node.BasicStatus().GetTerm())
 		for _, p := range r.peers {
-			p.pulseDue = true
+			p.pulseDue, p.hold = true, 0
 		}
 	} else if site := r.siteOf(leader); role != raft.StateLeader && leader != r.election.greeted && site != "" {
 		r.election.greeted = leader
@@ -142,7 +143,7 @@ func (r *Replica) driveElection() time.Duration {
 	})
 	if place == 0 && !e.warmed && e.ledAt != longAgo {
 		e.warmed = true
-		r.warm()
+		r.warm(e.leaderSite)
 	}
 	if turn := e.lostAt + time.Duration(place)*attempt; r.now < turn {
 		return turn
@@ -167,13 +168,4 @@ func (r *Replica) repeatRequests() time.Duration {
 		}
 	}
 	return e.retryAt
-}
-
-// warm opens the congestion windows to the other survivors while the old leader is only suspected.
-func (r *Replica) warm() {
-	for _, p := range r.peers {
-		if r.hears(p) && !p.pulse.Led && r.distance(p.site) > 0 {
-			r.Network.Warm(p.site)
-		}
-	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/internal/wire"
 )
@@ -50,16 +49,28 @@ func raftSnapshot(checkpoint *wire.Checkpoint) *raftpb.Snapshot {
 type pendingAppend struct {
 	since time.Duration
 	after []func()
+	// entries and bytes are set while the write is held back, which only the newest can be.
+	entries []*raftpb.Entry
+	bytes   int
 }
 
 // append syncs the identity along with the write.
 func (r *Replica) append(write LogWrite, then func()) {
-	r.identity.Writes++
-	write.Identity = proto.CloneOf(r.identity)
+	r.submitHeld()
 	pending := &pendingAppend{since: r.now}
 	r.appends = append(r.appends, pending)
 	if then != nil {
 		pending.after = append(pending.after, then)
+	}
+	r.submitAppend(write, pending)
+}
+
+func (r *Replica) submitAppend(write LogWrite, pending *pendingAppend) {
+	r.identity.Writes++
+	own := r.identity
+	write.Identity = &wire.Identity{
+		Replica: own.Replica, Term: own.Term, Vote: own.Vote, Commit: own.Commit,
+		Floor: own.Floor, Writes: own.Writes, Generation: own.Generation, Lineage: own.Lineage,
 	}
 	r.Disk.Append(write, func() {
 		r.appends = r.appends[1:]
@@ -67,6 +78,35 @@ func (r *Replica) append(write LogWrite, then func()) {
 			then()
 		}
 	})
+}
+
+// appendSoon adds a leader's new entries to a write that waits for more. Nothing that depends on
+// them happens any sooner, so it is only a slower disk.
+func (r *Replica) appendSoon(entries []*raftpb.Entry, then func()) {
+	if r.held == nil {
+		r.held = &pendingAppend{since: r.now}
+		r.appends = append(r.appends, r.held)
+	}
+	r.held.entries, r.held.after = append(r.held.entries, entries...), append(r.held.after, then)
+	for _, entry := range entries {
+		r.held.bytes += len(entry.Data)
+	}
+}
+
+// releaseHeld submits the held write if it is due, and otherwise returns when it will be.
+func (r *Replica) releaseHeld() time.Duration {
+	if r.held != nil && r.held.bytes < maxHeldBytes && r.now < r.held.since+r.slack(0) {
+		return r.held.since + r.slack(0)
+	}
+	r.submitHeld()
+	return never
+}
+
+func (r *Replica) submitHeld() {
+	if held := r.held; held != nil {
+		r.held = nil
+		r.submitAppend(LogWrite{Entries: held.entries}, held)
+	}
 }
 
 // afterAppends runs then once every write so far is synced.
@@ -110,13 +150,16 @@ func (r *Replica) drain() {
 
 // store saves what a storage message holds, and then releases the messages that waited for it.
 func (r *Replica) store(message *raftpb.Message) {
-	mustSync := len(message.Entries) > 0
+	installing := message.Snapshot != nil
+	voted := message.Term != nil && (message.GetTerm() != r.identity.Term || message.GetVote() != r.identity.Vote)
+	routine := !installing && !voted && r.role == raft.StateLeader && r.appliedTerm == r.identity.Term
+	if !routine {
+		// The held entries go with the identity that they were appended under.
+		r.submitHeld()
+	}
 	if message.Term != nil {
-		// A change of the commit index alone can wait for the next write.
-		mustSync = mustSync || message.GetTerm() != r.identity.Term || message.GetVote() != r.identity.Vote
 		r.identity.Term, r.identity.Vote, r.identity.Commit = message.GetTerm(), message.GetVote(), message.GetCommit()
 	}
-	installing := message.Snapshot != nil
 	if installing {
 		r.identity.Generation++
 		r.snapshots.fetch.installing = true
@@ -130,9 +173,13 @@ func (r *Replica) store(message *raftpb.Message) {
 		must(r.log.Append(message.Entries))
 		r.deliver(message.Responses)
 	}
-	if mustSync || installing {
+	switch {
+	case routine && len(message.Entries) > 0:
+		r.appendSoon(message.Entries, synced)
+	case len(message.Entries) > 0 || voted || installing:
 		r.append(LogWrite{Clear: installing, Entries: message.Entries}, synced)
-	} else {
+	default:
+		// A change of the commit index alone can wait for the next write.
 		r.afterAppends(synced)
 	}
 }
@@ -175,6 +222,7 @@ func (r *Replica) apply(entry *raftpb.Entry) {
 	}
 	r.applied = entry.GetIndex()
 	r.table.unsavedBytes += len(entry.Data) + entryOverheadBytes
+	r.volume += len(entry.Data)
 	r.steering.progressAt = r.now
 	if entry.GetTerm() > r.appliedTerm {
 		r.appliedTerm = entry.GetTerm()
@@ -188,9 +236,8 @@ func (r *Replica) apply(entry *raftpb.Entry) {
 }
 
 // onRaft screens a Raft message from a peer.
-func (r *Replica) onRaft(from string, encoded []byte) {
-	message := &raftpb.Message{}
-	if proto.Unmarshal(encoded, message) != nil || raft.IsLocalMsg(message.GetType()) {
+func (r *Replica) onRaft(from string, message *raftpb.Message) {
+	if raft.IsLocalMsg(message.GetType()) {
 		return
 	}
 	// A message for another identity was meant for a replica whose disk is gone.
@@ -215,10 +262,6 @@ func (r *Replica) onRaft(from string, encoded []byte) {
 		// replace it. One that has a majority says so in its pulse, which ends the attempt.
 		if r.role == raft.StatePreCandidate && r.now < r.election.endsAt && message.GetTerm() == r.identity.Term {
 			return
-		}
-	case raftpb.MsgAppResp:
-		if !message.GetReject() {
-			sender.ackedAt = r.now
 		}
 	case raftpb.MsgSnap:
 		r.startFetch(from, message)

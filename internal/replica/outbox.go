@@ -1,20 +1,22 @@
 package replica
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/internal/wire"
 )
 
 const (
-	// Entries for a follower that the quorum does not need wait this long, or for this many
-	// bytes, so that it pays for one message and one sync where the others pay for several.
-	spareFollowerDelay = 40 * time.Millisecond
-	maxHeldBytes       = 256 << 10
+	// Only the farthest voter of the nearest quorum decides when an entry commits. Entries for the
+	// others, and for the leader's own disk, wait up to this long, or for this many bytes, so that
+	// each pays for one message and one sync where it would have paid for several.
+	maxHold      = 50 * time.Millisecond
+	maxHeldBytes = 256 << 10
 	// A bare commit index waits this long for entries to ride with.
 	commitDelay = 100 * time.Millisecond
 	// A datagram holds at most this many of Raft's small messages.
@@ -34,8 +36,8 @@ type outbox struct {
 	urgent bool
 	// waitsUntil is set while the peer forwards proposals, whose callers wait for it to apply them.
 	waitsUntil time.Duration
-	// ackedAt is when the peer last accepted entries. Until it has, it is being probed.
-	ackedAt time.Duration
+	// hold is how long the peer's entries may wait.
+	hold time.Duration
 
 	pulseDue              bool
 	pulsedAt, announcedAt time.Duration
@@ -122,11 +124,11 @@ func merge(first, second *raftpb.Message) bool {
 
 // flush sends what is due, and returns when the rest will be.
 func (r *Replica) flush() time.Duration {
-	next := never
+	next := r.releaseHeld()
 	for _, p := range r.peers {
 		for p.pulseDue || len(p.small) > 0 {
 			n := min(len(p.small), maxRaftPerDatagram)
-			r.send(p.site, PathDatagram, &wire.Envelope{Pulse: r.pulseFor(p), Raft: encode(p.small[:n])})
+			r.send(p.site, PathDatagram, &wire.Envelope{Pulse: r.pulseFor(p), Raft: messagesToWire(p.small[:n])})
 			p.small, p.pulseDue, p.pulsedAt = p.small[n:], false, r.now
 		}
 		if len(p.stream) == 0 {
@@ -147,37 +149,39 @@ func (r *Replica) streamDue(p *peer) time.Duration {
 		return r.now
 	case p.streamBytes == 0:
 		return p.heldSince + commitDelay
-	case r.inNearestQuorum(p):
-		return r.now
 	}
-	return p.entriesSince + spareFollowerDelay
+	return p.entriesSince + p.hold
 }
 
-// inNearestQuorum reports whether the sound voters nearer than the peer fall short of a majority.
-func (r *Replica) inNearestQuorum(p *peer) bool {
-	distance, rank := r.distance(p.site), r.membership.rank(p.site)
-	return !r.membership.majority(func(replica uint64, site string) bool {
-		if site == r.Site {
-			return true
+// planHolds works out how long each voter's entries can wait without delaying their commit.
+func (r *Replica) planHolds() {
+	var voters []*peer
+	for _, site := range r.membership.voterSites {
+		if p := r.peer(site); p != nil && r.sound(r.membership.seat(site), site) && r.caughtUp(p.pulse.Replica) {
+			voters = append(voters, p)
 		}
-		other := r.distance(site)
-		nearer := other < distance || other == distance && r.membership.rank(site) < rank
-		return nearer && r.sound(replica, site) && r.now-r.peer(site).ackedAt < HeardFor+other
-	})
+	}
+	slices.SortStableFunc(voters, func(a, b *peer) int { return cmp.Compare(r.distance(a.site), r.distance(b.site)) })
+	needed := len(r.membership.voterSites) / 2
+	r.steering.quorumRoundTrip = 0
+	if needed > 0 && len(voters) >= needed && len(r.membership.Outgoing) == 0 {
+		r.steering.quorumRoundTrip = r.distance(voters[needed-1].site)
+	}
+	for _, p := range r.peers {
+		p.hold = maxHold
+		if place := slices.Index(voters, p); place < needed || len(r.membership.Outgoing) > 0 {
+			p.hold = r.slack(r.distance(p.site))
+		}
+	}
+}
+
+// slack is how long entries may wait on their way to a voter of the nearest quorum.
+func (r *Replica) slack(distance time.Duration) time.Duration {
+	return min(max(r.steering.quorumRoundTrip-distance, 0)/2, maxHold)
 }
 
 func (r *Replica) sendStream(p *peer) {
-	r.send(p.site, PathLog, &wire.Envelope{Raft: encode(p.stream)})
+	r.send(p.site, PathLog, &wire.Envelope{Raft: messagesToWire(p.stream)})
 	clear(p.stream)
 	p.stream, p.streamBytes, p.urgent = p.stream[:0], 0, false
-}
-
-func encode(messages []*raftpb.Message) [][]byte {
-	encoded := make([][]byte, len(messages))
-	for i, message := range messages {
-		var err error
-		encoded[i], err = proto.Marshal(message)
-		must(err)
-	}
-	return encoded
 }

@@ -18,9 +18,9 @@ const (
 	// A command that was proposed this long ago is answered "unknown".
 	proposalTimeout = 15 * time.Second
 	// A busy leader starts a round of replication at most this often, or this many times in one
-	// round trip of its quorum if that is more often. Each round costs every replica a sync.
-	maxBatchWindow     = 5 * time.Millisecond
-	roundsPerRoundTrip = 16
+	// round trip of its quorum if that is more often. Each round costs a message and a sync.
+	maxBatchWindow     = 7 * time.Millisecond
+	roundsPerRoundTrip = 12
 )
 
 // proposals follows this replica's commands from arrival to the answer.
@@ -99,18 +99,9 @@ func (r *Replica) propose() time.Duration {
 		s.queued, s.queuedBytes = slices.Delete(s.queued, 0, len(entries)), s.queuedBytes-size
 	}
 	if r.role == raft.StateLeader {
-		s.nextRoundAt = r.now + min(maxBatchWindow, r.quorumRoundTrip()/roundsPerRoundTrip)
+		s.nextRoundAt = r.now + min(maxBatchWindow, r.steering.quorumRoundTrip/roundsPerRoundTrip)
 	}
 	return never
-}
-
-func (r *Replica) quorumRoundTrip() time.Duration {
-	distances := make([]time.Duration, 0, 2*maxVoters)
-	for _, site := range r.membership.voterSites {
-		distances = append(distances, r.distance(site))
-	}
-	slices.Sort(distances)
-	return distances[len(distances)/2]
 }
 
 func (r *Replica) applyProposal(entry *raftpb.Entry) {

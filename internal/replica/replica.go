@@ -56,6 +56,9 @@ type Replica struct {
 	// barrier is the index of the last entry that must be applied before sessions are vouched for.
 	barrier uint64
 	appends []*pendingAppend
+	held    *pendingAppend
+	// volume is how many bytes the replica has loaded and applied.
+	volume int
 
 	peers     []*peer
 	table     table
@@ -147,7 +150,7 @@ func (r *Replica) load() error {
 	r.identity.Commit = max(r.identity.Commit, checkpoint.Index)
 	r.identity.Term = max(r.identity.Term, checkpoint.Term)
 	r.setMembership(checkpoint.Membership)
-	if err := r.machine.Load(&r.table, scanner(view)); err != nil {
+	if err := r.machine.Load(&r.table, r.scanner(view)); err != nil {
 		return fmt.Errorf("load the state: %w", err)
 	}
 	return nil
@@ -185,8 +188,8 @@ func (r *Replica) Receive(from string, envelope *wire.Envelope) {
 	if envelope.Pulse != nil {
 		r.onPulse(from, envelope.Pulse)
 	}
-	for _, encoded := range envelope.Raft {
-		r.onRaft(from, encoded)
+	for _, message := range envelope.Raft {
+		r.onRaft(from, MessageFromWire(message))
 	}
 	switch {
 	case envelope.Request != nil:
@@ -229,7 +232,9 @@ func (r *Replica) tick() {
 		// Only the leader ticks Raft, for its heartbeats. Elections follow the pulses instead.
 		r.node.Tick()
 		r.steer()
+		r.planHolds()
 	}
+	r.keepWarm()
 	r.tickBallot()
 	r.expireProposals()
 	r.expireQueries()

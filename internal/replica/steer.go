@@ -28,9 +28,11 @@ const (
 type steering struct {
 	ledSince, changedAt time.Duration
 	// progressAt is when the log was last seen fully applied or moving.
-	progressAt   time.Duration
-	countedSince time.Duration
-	commands     map[string]int
+	progressAt time.Duration
+	// quorumRoundTrip is the round trip to the farthest voter of the nearest working quorum.
+	quorumRoundTrip time.Duration
+	countedSince    time.Duration
+	commands        map[string]int
 	// caughtUpTo is the commit index of a few ticks ago, which a learner must reach.
 	caughtUpTo, nextCaughtUpTo uint64
 	caughtUpAt                 time.Duration
@@ -143,7 +145,7 @@ func (r *Replica) mostDispensable(voters []uint64, newcomer string) uint64 {
 			continue
 		}
 		score := 0
-		for _, reason := range []bool{r.Geography.RegionOf(site) == r.Geography.RegionOf(newcomer), !r.sound(voter, site), site != r.Site} {
+		for _, reason := range []bool{r.sameRegion(site, newcomer), !r.sound(voter, site), site != r.Site} {
 			score *= 2
 			if reason {
 				score++

@@ -89,16 +89,15 @@ func (Reply_Outcome) EnumDescriptor() ([]byte, []int) {
 
 // Envelope is the payload of every message for a replica. Its group is encoded first.
 type Envelope struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	// Encoded Raft messages.
-	Raft            [][]byte         `protobuf:"bytes,2,rep,name=raft,proto3" json:"raft,omitempty"`
-	Pulse           *Pulse           `protobuf:"bytes,3,opt,name=pulse,proto3" json:"pulse,omitempty"`
-	Request         *Request         `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
-	Ballot          *Ballot          `protobuf:"bytes,5,opt,name=ballot,proto3" json:"ballot,omitempty"`
-	Pledge          *Pledge          `protobuf:"bytes,6,opt,name=pledge,proto3" json:"pledge,omitempty"`
-	SnapshotRequest *SnapshotRequest `protobuf:"bytes,7,opt,name=snapshot_request,json=snapshotRequest,proto3" json:"snapshot_request,omitempty"`
-	SnapshotChunk   *SnapshotChunk   `protobuf:"bytes,8,opt,name=snapshot_chunk,json=snapshotChunk,proto3" json:"snapshot_chunk,omitempty"`
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Group           uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Raft            []*RaftMessage         `protobuf:"bytes,2,rep,name=raft,proto3" json:"raft,omitempty"`
+	Pulse           *Pulse                 `protobuf:"bytes,3,opt,name=pulse,proto3" json:"pulse,omitempty"`
+	Request         *Request               `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
+	Ballot          *Ballot                `protobuf:"bytes,5,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	Pledge          *Pledge                `protobuf:"bytes,6,opt,name=pledge,proto3" json:"pledge,omitempty"`
+	SnapshotRequest *SnapshotRequest       `protobuf:"bytes,7,opt,name=snapshot_request,json=snapshotRequest,proto3" json:"snapshot_request,omitempty"`
+	SnapshotChunk   *SnapshotChunk         `protobuf:"bytes,8,opt,name=snapshot_chunk,json=snapshotChunk,proto3" json:"snapshot_chunk,omitempty"`
 	// Tells a site that the membership at this log index does not name it.
 	DismissedAt   uint64   `protobuf:"varint,9,opt,name=dismissed_at,json=dismissedAt,proto3" json:"dismissed_at,omitempty"`
 	Digest        *Digest  `protobuf:"bytes,10,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -144,7 +143,7 @@ func (x *Envelope) GetGroup() uint64 {
 	return 0
 }
 
-func (x *Envelope) GetRaft() [][]byte {
+func (x *Envelope) GetRaft() []*RaftMessage {
 	if x != nil {
 		return x.Raft
 	}
@@ -1434,7 +1433,132 @@ func (x *Proposal) GetCommand() []byte {
 	return nil
 }
 
-// Entry is a Raft log entry. It has the wire format of the Raft library's own.
+// RaftMessage is the part of the Raft library's message that travels. A snapshot is only announced.
+type RaftMessage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Type          int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
+	To            uint64                 `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
+	From          uint64                 `protobuf:"fixed64,3,opt,name=from,proto3" json:"from,omitempty"`
+	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	LogTerm       uint64                 `protobuf:"varint,5,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index         uint64                 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	Entries       []*Entry               `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
+	Commit        uint64                 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
+	Reject        bool                   `protobuf:"varint,10,opt,name=reject,proto3" json:"reject,omitempty"`
+	RejectHint    uint64                 `protobuf:"varint,11,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
+	Context       []byte                 `protobuf:"bytes,12,opt,name=context,proto3" json:"context,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftMessage) Reset() {
+	*x = RaftMessage{}
+	mi := &file_wire_group_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftMessage) ProtoMessage() {}
+
+func (x *RaftMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_group_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
+func (*RaftMessage) Descriptor() ([]byte, []int) {
+	return file_wire_group_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RaftMessage) GetType() int32 {
+	if x != nil {
+		return x.Type
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetLogTerm() uint64 {
+	if x != nil {
+		return x.LogTerm
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *RaftMessage) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetReject() bool {
+	if x != nil {
+		return x.Reject
+	}
+	return false
+}
+
+func (x *RaftMessage) GetRejectHint() uint64 {
+	if x != nil {
+		return x.RejectHint
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetContext() []byte {
+	if x != nil {
+		return x.Context
+	}
+	return nil
+}
+
+// Entry is a Raft log entry.
 type Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Type          int32                  `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
@@ -1447,7 +1571,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wire_group_proto_msgTypes[15]
+	mi := &file_wire_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1583,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[15]
+	mi := &file_wire_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1596,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{15}
+	return file_wire_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Entry) GetType() int32 {
@@ -1517,7 +1641,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_wire_group_proto_msgTypes[16]
+	mi := &file_wire_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1653,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[16]
+	mi := &file_wire_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1666,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{16}
+	return file_wire_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogRecord) GetIdentity() *Identity {
@@ -1580,7 +1704,7 @@ type ReplicaStatus_Peer struct {
 
 func (x *ReplicaStatus_Peer) Reset() {
 	*x = ReplicaStatus_Peer{}
-	mi := &file_wire_group_proto_msgTypes[17]
+	mi := &file_wire_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1716,7 @@ func (x *ReplicaStatus_Peer) String() string {
 func (*ReplicaStatus_Peer) ProtoMessage() {}
 
 func (x *ReplicaStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[17]
+	mi := &file_wire_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,10 +1764,10 @@ var File_wire_group_proto protoreflect.FileDescriptor
 
 const file_wire_group_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x13wire/liveness.proto\"\xfc\x03\n" +
+	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x13wire/liveness.proto\"\x97\x04\n" +
 	"\bEnvelope\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
-	"\x04raft\x18\x02 \x03(\fR\x04raft\x12)\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12-\n" +
+	"\x04raft\x18\x02 \x03(\v2\x19.kestrel.wire.RaftMessageR\x04raft\x12)\n" +
 	"\x05pulse\x18\x03 \x01(\v2\x13.kestrel.wire.PulseR\x05pulse\x12/\n" +
 	"\arequest\x18\x04 \x01(\v2\x15.kestrel.wire.RequestR\arequest\x12,\n" +
 	"\x06ballot\x18\x05 \x01(\v2\x14.kestrel.wire.BallotR\x06ballot\x12,\n" +
@@ -1776,7 +1900,21 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x18\n" +
 	"\abarrier\x18\x04 \x01(\bR\abarrier\x12&\n" +
 	"\x04wish\x18\x05 \x01(\v2\x12.kestrel.wire.WishR\x04wish\x12\x18\n" +
-	"\acommand\x18\x06 \x01(\fR\acommand\"Y\n" +
+	"\acommand\x18\x06 \x01(\fR\acommand\"\xa4\x02\n" +
+	"\vRaftMessage\x12\x12\n" +
+	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x06R\x04from\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x19\n" +
+	"\blog_term\x18\x05 \x01(\x04R\alogTerm\x12\x14\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\x12-\n" +
+	"\aentries\x18\a \x03(\v2\x13.kestrel.wire.EntryR\aentries\x12\x16\n" +
+	"\x06commit\x18\b \x01(\x04R\x06commit\x12\x16\n" +
+	"\x06reject\x18\n" +
+	" \x01(\bR\x06reject\x12\x1f\n" +
+	"\vreject_hint\x18\v \x01(\x04R\n" +
+	"rejectHint\x12\x18\n" +
+	"\acontext\x18\f \x01(\fR\acontext\"Y\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1800,7 +1938,7 @@ func file_wire_group_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_group_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_wire_group_proto_goTypes = []any{
 	(Reply_Outcome)(0),         // 0: kestrel.wire.Reply.Outcome
 	(*Envelope)(nil),           // 1: kestrel.wire.Envelope
@@ -1818,39 +1956,42 @@ var file_wire_group_proto_goTypes = []any{
 	(*Checkpoint)(nil),         // 13: kestrel.wire.Checkpoint
 	(*Identity)(nil),           // 14: kestrel.wire.Identity
 	(*Proposal)(nil),           // 15: kestrel.wire.Proposal
-	(*Entry)(nil),              // 16: kestrel.wire.Entry
-	(*LogRecord)(nil),          // 17: kestrel.wire.LogRecord
-	(*ReplicaStatus_Peer)(nil), // 18: kestrel.wire.ReplicaStatus.Peer
-	(*Digest)(nil),             // 19: kestrel.wire.Digest
-	(*Silence)(nil),            // 20: kestrel.wire.Silence
+	(*RaftMessage)(nil),        // 16: kestrel.wire.RaftMessage
+	(*Entry)(nil),              // 17: kestrel.wire.Entry
+	(*LogRecord)(nil),          // 18: kestrel.wire.LogRecord
+	(*ReplicaStatus_Peer)(nil), // 19: kestrel.wire.ReplicaStatus.Peer
+	(*Digest)(nil),             // 20: kestrel.wire.Digest
+	(*Silence)(nil),            // 21: kestrel.wire.Silence
 }
 var file_wire_group_proto_depIdxs = []int32{
-	6,  // 0: kestrel.wire.Envelope.pulse:type_name -> kestrel.wire.Pulse
-	2,  // 1: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
-	7,  // 2: kestrel.wire.Envelope.ballot:type_name -> kestrel.wire.Ballot
-	8,  // 3: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
-	9,  // 4: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
-	10, // 5: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
-	19, // 6: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
-	20, // 7: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
-	4,  // 8: kestrel.wire.Request.wish:type_name -> kestrel.wire.Wish
-	9,  // 9: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
-	0,  // 10: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
-	5,  // 11: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
-	4,  // 12: kestrel.wire.ReplicaStatus.wish:type_name -> kestrel.wire.Wish
-	18, // 13: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
-	13, // 14: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
-	11, // 15: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
-	4,  // 16: kestrel.wire.Membership.wish:type_name -> kestrel.wire.Wish
-	12, // 17: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
-	4,  // 18: kestrel.wire.Proposal.wish:type_name -> kestrel.wire.Wish
-	14, // 19: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
-	16, // 20: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
+	6,  // 1: kestrel.wire.Envelope.pulse:type_name -> kestrel.wire.Pulse
+	2,  // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
+	7,  // 3: kestrel.wire.Envelope.ballot:type_name -> kestrel.wire.Ballot
+	8,  // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
+	9,  // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
+	10, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
+	20, // 7: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
+	21, // 8: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
+	4,  // 9: kestrel.wire.Request.wish:type_name -> kestrel.wire.Wish
+	9,  // 10: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
+	0,  // 11: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
+	5,  // 12: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
+	4,  // 13: kestrel.wire.ReplicaStatus.wish:type_name -> kestrel.wire.Wish
+	19, // 14: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
+	13, // 15: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
+	11, // 16: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
+	4,  // 17: kestrel.wire.Membership.wish:type_name -> kestrel.wire.Wish
+	12, // 18: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
+	4,  // 19: kestrel.wire.Proposal.wish:type_name -> kestrel.wire.Wish
+	17, // 20: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
+	14, // 21: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
+	17, // 22: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_wire_group_proto_init() }
@@ -1865,7 +2006,7 @@ func file_wire_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_group_proto_rawDesc), len(file_wire_group_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"example.com/kestrel/internal/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -42,10 +43,8 @@ func (w *world) tellMessage(from *site, to string, message proto.Message) {
 			rest.SnapshotChunk.Keys, rest.SnapshotChunk.Values = nil, nil
 		}
 		text = fmt.Sprintf("/%d %v", cellOf(envelope.Group), rest)
-		for _, encoded := range envelope.Raft {
-			decoded := &raftpb.Message{}
-			must(proto.Unmarshal(encoded, decoded))
-			text += " | " + strings.ReplaceAll(raft.DescribeMessage(decoded, func([]byte) string { return "" }), "\n", "")
+		for _, decoded := range envelope.Raft {
+			text += " | " + strings.ReplaceAll(raft.DescribeMessage(replica.MessageFromWire(decoded), func([]byte) string { return "" }), "\n", "")
 		}
 	}
 	w.tell("net %s>%s %s", from, to, text)

@@ -29,3 +29,22 @@ func EntriesFromWire(entries []*wire.Entry) []*raftpb.Entry {
 	}
 	return converted
 }
+
+func messagesToWire(messages []*raftpb.Message) []*wire.RaftMessage {
+	converted := make([]*wire.RaftMessage, len(messages))
+	for i, m := range messages {
+		converted[i] = &wire.RaftMessage{
+			Type: int32(m.GetType()), To: m.GetTo(), From: m.GetFrom(), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(),
+			Entries: EntriesToWire(m.Entries), Commit: m.GetCommit(), Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Context: m.Context,
+		}
+	}
+	return converted
+}
+
+// MessageFromWire returns a message that shares its fields with the one that travelled.
+func MessageFromWire(m *wire.RaftMessage) *raftpb.Message {
+	return &raftpb.Message{
+		Type: (*raftpb.MessageType)(&m.Type), To: &m.To, From: &m.From, Term: &m.Term, LogTerm: &m.LogTerm, Index: &m.Index,
+		Entries: EntriesFromWire(m.Entries), Commit: &m.Commit, Reject: &m.Reject, RejectHint: &m.RejectHint, Context: m.Context,
+	}
+}

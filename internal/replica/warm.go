@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A connection stays warm, so asking again matters only after it has been replaced.
+	warmEvery = 4 * time.Second
+	// A group that has held less than this sends no burst worth preparing for.
+	warmAboveBytes = 256 << 10
+)
+
+// keepWarm prepares the links that would carry the first writes after the loss of the leader's
+// region. Only the likeliest successor does so in advance; any other waits for its suspicion.
+func (r *Replica) keepWarm() {
+	e := &r.election
+	if r.now < e.warmAt || r.now-e.ledAt > HeardFor {
+		return
+	}
+	e.warmAt = r.now + warmEvery/2 + time.Duration(r.Random.Int64N(int64(warmEvery)))
+	sites := r.membership.voterSites
+	if i := slices.IndexFunc(sites, func(site string) bool { return !r.sameRegion(site, e.leaderSite) }); i >= 0 && sites[i] == r.Site {
+		r.warm(e.leaderSite)
+	}
+}
+
+// warm opens the congestion windows to the distant voters that would outlive a leader's region.
+func (r *Replica) warm(leader string) {
+	if r.volume < warmAboveBytes {
+		return
+	}
+	for _, site := range r.membership.voterSites {
+		if p := r.peer(site); p != nil && r.hears(p) && r.distance(site) > 0 && !r.sameRegion(site, leader) {
+			r.Network.Warm(site)
+		}
+	}
+}
+
+func (r *Replica) sameRegion(a, b string) bool {
+	return r.Geography.RegionOf(a) == r.Geography.RegionOf(b)
+}
