@@ -234,6 +234,10 @@ func (c *claim) answered(answer *kestrelv1.AcquireResponse, err error, sent time
 	}
 	switch {
 	case !c.unanswered():
+		// The cancel that follows may go to one cell, and the request have reached the next.
+		if c.lease == nil && answer.Grant != nil {
+			s.discard(c.key, Fence(answer.Grant.Fence))
+		}
 	case a == nil || c.overtaken:
 		c.restart()
 	case answer.Grant == nil && s.leases[c.key] == nil:
