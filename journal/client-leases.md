@@ -45,6 +45,11 @@ restart, and asking it to stop takes longer than the 53 ms between the deadline 
 - We assumed that whoever releases a lease is its owner. After `kestrel handoff` under the bare fence,
   the old holder's session was still renewed and it believed in its lease for ever. The first
   end-to-end test found it. The cell now tells the owner, as it did for a delete.
+- The node cancelled every acquire whose outcome it did not know, to be safe. But the client may
+  already have had the grant as an event, and a cancel tells nobody. `TestContention` saw two
+  controllers believe in one record twice in about 300 rounds of faults, and a trace of every message
+  showed the grant arriving 0.2 ms before the "unknown". The fence rejected the stale write. Now only
+  whoever chose a request's ID cancels it.
 - A recall arrives as a repeat of the grant. If it crosses the release it looks like a new grant, so
   an unknown lease that comes as recalled or repeated is given back and never believed.
 - A node counts events as delivered when it sends them, so a late call from an abandoned connection

@@ -13,6 +13,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/auth"
 	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/transport/transporttest"
 )
 
 func (c *cluster) session(api kestrelv1.OwnershipClient, name string) string {
@@ -236,5 +237,33 @@ func TestWatchResumesOnAnotherNode(t *testing.T) {
 		}
 		require.Len(t, next.Changes, 1)
 		require.Equal(t, "after", string(next.Changes[0].Record.Value))
+	}
+}
+
+// The caller may have had the grant as an event, and would then believe in a cancelled lease.
+func TestOnlyWhoeverChoseItsIDCancelsAnUnknownAcquire(t *testing.T) {
+	c := newCluster(t)
+	api := c.api("r0-s1", auth.Anyone)
+	token := c.session(api, "unsure")
+	owner := func(key string) string {
+		read, err := api.Get(c.ctx, &kestrelv1.GetRequest{Key: key})
+		require.NoError(t, err)
+		return read.Record.Owner
+	}
+	_, err := api.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: token, Key: "east/first"})
+	require.NoError(t, err)
+
+	c.hub.Drop(func(m transporttest.Message) bool { return m.To == "r0-s1" })
+	for id, key := range []string{"east/nodes", "east/callers"} {
+		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+		_, err := api.Acquire(ctx, &kestrelv1.AcquireRequest{Session: token, Key: key, RequestId: uint64(id)})
+		cancel()
+		requireFailure(t, kestrelv1.Failure_UNKNOWN, err)
+	}
+	c.hub.Drop(nil)
+	require.Eventually(t, func() bool { return owner("east/nodes") == "" }, patience, 10*time.Millisecond)
+	for range 50 {
+		require.Equal(t, "unsure@r0-s1", owner("east/callers"))
+		time.Sleep(10 * time.Millisecond)
 	}
 }

@@ -149,8 +149,9 @@ func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish f
 			if result.Grant != nil {
 				response.Grant = who.grant(result.Grant)
 			}
-		} else if asFailure(err).detail.Reason == kestrelv1.Failure_UNKNOWN {
-			// A caller that let the node choose the request ID could not cancel it itself.
+		} else if request.RequestId == 0 && asFailure(err).detail.Reason == kestrelv1.Failure_UNKNOWN {
+			// This caller could not cancel the request itself. One that chose the ID must, because it
+			// may have had the grant as an event and believe in the lease.
 			s.insist(cancellation(who, request.Key, requestID), home)
 		}
 		s.after = append(s.after, func() { finish(&kestrelv1.OperationResult{Acquire: response}, err) })
@@ -188,7 +189,7 @@ func (g *Server) run(ctx context.Context, token string, op *kestrelv1.Operation)
 	if result.Failure != nil {
 		return nil, failure{result.Failure}
 	}
-	if acquired := result.Acquire; acquired != nil && ctx.Err() != nil {
+	if acquired := result.Acquire; acquired != nil && ctx.Err() != nil && op.GetAcquire().RequestId == 0 {
 		// Nobody is left to learn of the lease.
 		g.giveBack(who, op.GetAcquire().Key, acquired.RequestId)
 		return nil, asFailure(ctx.Err())
