@@ -28,7 +28,9 @@ func (s *State) execute(operation *wire.Operation) *wire.Result {
 	}
 	// This comes before any redirect, which promises that no earlier attempt applied here.
 	h := s.homes[name]
-	if (operation.Since < s.saved.Horizon || h != nil && operation.Since < h.Horizon) && !s.provenNew(operation) {
+	// An attempt from before the home came back may have been called refused when it left, so no
+	// sequence number lets it in.
+	if h != nil && operation.Since < h.Horizon || operation.Since < s.saved.Horizon && !s.provenNew(operation) {
 		return &wire.Result{Code: wire.Code_TOO_OLD}
 	}
 	if _, elsewhere := s.servedHome(name); name != "" && elsewhere != nil {

@@ -28,9 +28,11 @@ const stragglerWait = time.Second
 type ballot struct {
 	// neededSince is when a ballot became the only way to a leader, or zero.
 	neededSince time.Duration
-	own         *wire.Ballot
-	endsAt      time.Duration
-	pledges     map[string]*wire.Pledge
+	// backoff parts two candidates that each think it is their turn.
+	backoff time.Duration
+	own     *wire.Ballot
+	endsAt  time.Duration
+	pledges map[string]*wire.Pledge
 	// pledgedTo is the nonce of the last ballot that this run pledged to.
 	pledgedTo uint64
 }
@@ -61,7 +63,7 @@ func (r *Replica) atRest() bool {
 func (r *Replica) tickBallot() {
 	b := &r.ballot
 	if r.heedsLeader() || r.membership.seat(r.Site) == 0 {
-		b.neededSince, b.own = 0, nil
+		b.neededSince, b.backoff, b.own = 0, 0, nil
 		return
 	}
 	if b.own != nil && r.now < b.endsAt && b.own.Term == r.identity.Term {
@@ -73,7 +75,8 @@ func (r *Replica) tickBallot() {
 	for _, p := range r.peers {
 		if r.hears(p) {
 			term = max(term, p.pulse.Term)
-			if p.pulse.Led || p.pulse.InTouch {
+			// A peer that counts the votes of an older membership may never be able to win.
+			if p.pulse.Led || p.pulse.InTouch && p.pulse.MembersIndex >= r.membership.Index {
 				b.neededSince = 0
 				return
 			}
@@ -91,7 +94,7 @@ func (r *Replica) tickBallot() {
 	}
 	b.neededSince = cmp.Or(b.neededSince, r.now)
 	attempt := r.attemptTime() + 2*TickPeriod
-	wait := TickPeriod + attempt*time.Duration(r.ahead(func(p *peer) bool { return r.membership.seat(p.site) != 0 }))
+	wait := TickPeriod + b.backoff + attempt*time.Duration(r.ahead(func(p *peer) bool { return r.membership.seat(p.site) != 0 }))
 	if !all {
 		wait += stragglerWait
 	}
@@ -101,6 +104,7 @@ func (r *Replica) tickBallot() {
 	lastTerm, lastIndex := r.log.last()
 	b.own = &wire.Ballot{Nonce: r.randomID(), Term: term + 1, LastTerm: lastTerm, LastIndex: lastIndex}
 	b.endsAt, b.pledges = r.now+attempt, map[string]*wire.Pledge{}
+	b.backoff = time.Duration(r.Random.Int64N(int64(2 * attempt)))
 	r.onBallot(r.Site, b.own)
 	r.canvass()
 }

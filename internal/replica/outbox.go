@@ -56,7 +56,7 @@ func (r *Replica) siteOf(replica uint64) string {
 		return site
 	}
 	for _, p := range r.peers {
-		if p.pulse.Replica == replica {
+		if p.pulse.Replica == replica && replica != 0 {
 			return p.site
 		}
 	}

@@ -83,6 +83,24 @@ func (r *Replica) onPulse(from string, pulse *wire.Pulse) {
 	if pulse.PledgedReplica == r.identity.Replica {
 		r.takeSeat(pulse)
 	}
+	if pulse.MembersIndex > r.membership.Index && !r.heedsLeader() {
+		r.learnCommit(pulse.SavedTerm, pulse.SavedIndex)
+	}
+}
+
+// learnCommit applies as much of the log as a peer's checkpoint shows to be committed. With no
+// leader to tell them, replicas would otherwise disagree for ever on who votes, and each would wait
+// for an election or a ballot that the others do not see.
+func (r *Replica) learnCommit(term, index uint64) {
+	if !r.hasState() || r.role == raft.StateLeader || !r.atRest() {
+		return
+	}
+	// An entry of the checkpoint's term, and no later than it, comes from the same leader's log.
+	index = min(index, r.LastIndex())
+	if own, err := r.log.Term(index); err == nil && own == term && index > r.identity.Commit {
+		r.identity.Commit = index
+		r.startRaft(r.identity.Term)
+	}
 }
 
 func (r *Replica) pulseFor(p *peer) *wire.Pulse {
@@ -91,7 +109,8 @@ func (r *Replica) pulseFor(p *peer) *wire.Pulse {
 		Replica: r.identity.Replica, Term: r.identity.Term, LastTerm: lastTerm, LastIndex: lastIndex,
 		// The saved index, because a promotion relies on the learner never forgetting that it was added.
 		MembersIndex: r.table.saved.Membership.Index,
-		Standing:     r.mayVote(), Leading: r.Leading(), Led: r.led(), InTouch: r.inTouch() && !r.resigned,
+		SavedTerm:    r.table.saved.Term, SavedIndex: r.table.saved.Index,
+		Standing: r.mayVote(), Leading: r.Leading(), Led: r.led(), InTouch: r.inTouch() && !r.resigned,
 		HearsYou: r.hears(p), HasState: r.hasState(), NamesYou: r.membership.names(p.site),
 	}
 	if r.awaitsSeat(p) {
@@ -100,9 +119,11 @@ func (r *Replica) pulseFor(p *peer) *wire.Pulse {
 	return pulse
 }
 
-// awaitsSeat reports whether the peer pledged to this leader and has yet to take its old identity.
+// awaitsSeat reports whether the peer pledged to this leader, and can and should still take its old
+// identity. Any other peer comes back as a learner.
 func (r *Replica) awaitsSeat(p *peer) bool {
-	return r.role == raft.StateLeader && p.pledged != 0 && p.pledged == p.pulse.Replica && !r.membership.votes(p.pledged)
+	return r.role == raft.StateLeader && p.pledged != 0 && p.pledged == p.pulse.Replica && p.pulse.Term <= r.identity.Term &&
+		r.membership.seat(p.site) != 0 && !r.membership.votes(p.pledged)
 }
 
 func (r *Replica) tickPeers() {

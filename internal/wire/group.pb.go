@@ -629,7 +629,10 @@ type Pulse struct {
 	PledgedReplica uint64 `protobuf:"fixed64,12,opt,name=pledged_replica,json=pledgedReplica,proto3" json:"pledged_replica,omitempty"`
 	Seat           uint64 `protobuf:"fixed64,13,opt,name=seat,proto3" json:"seat,omitempty"`
 	// Whether the sender exchanges messages with a majority.
-	InTouch       bool `protobuf:"varint,14,opt,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`
+	InTouch bool `protobuf:"varint,14,opt,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`
+	// The position of the sender's checkpoint, which is committed.
+	SavedTerm     uint64 `protobuf:"varint,15,opt,name=saved_term,json=savedTerm,proto3" json:"saved_term,omitempty"`
+	SavedIndex    uint64 `protobuf:"varint,16,opt,name=saved_index,json=savedIndex,proto3" json:"saved_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -760,6 +763,20 @@ func (x *Pulse) GetInTouch() bool {
 		return x.InTouch
 	}
 	return false
+}
+
+func (x *Pulse) GetSavedTerm() uint64 {
+	if x != nil {
+		return x.SavedTerm
+	}
+	return 0
+}
+
+func (x *Pulse) GetSavedIndex() uint64 {
+	if x != nil {
+		return x.SavedIndex
+	}
+	return 0
 }
 
 // Ballot stands for leader when too few replicas can prove their disks current.
@@ -1824,7 +1841,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
 	"\bstanding\x18\x03 \x01(\bR\bstanding\x12\x1b\n" +
-	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\"\x8d\x03\n" +
+	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\"\xcd\x03\n" +
 	"\x05Pulse\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1841,7 +1858,11 @@ const file_wire_group_proto_rawDesc = "" +
 	"\tnames_you\x18\v \x01(\bR\bnamesYou\x12'\n" +
 	"\x0fpledged_replica\x18\f \x01(\x06R\x0epledgedReplica\x12\x12\n" +
 	"\x04seat\x18\r \x01(\x06R\x04seat\x12\x19\n" +
-	"\bin_touch\x18\x0e \x01(\bR\ainTouch\"n\n" +
+	"\bin_touch\x18\x0e \x01(\bR\ainTouch\x12\x1d\n" +
+	"\n" +
+	"saved_term\x18\x0f \x01(\x04R\tsavedTerm\x12\x1f\n" +
+	"\vsaved_index\x18\x10 \x01(\x04R\n" +
+	"savedIndex\"n\n" +
 	"\x06Ballot\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +

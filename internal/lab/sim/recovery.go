@@ -82,13 +82,13 @@ func (w *world) healMajority() {
 		}
 	}
 	newcomer := w.addController(healed[len(healed)-1], &wire.Controller{Name: "newcomer"}, 0)
-	key, began, voters := homes[l.cell]+"/1", w.now, l.voters()
+	key, began, voters := homes[l.cell]+"/1", w.now, l.membership.VotersIndex
 	granted := w.runUntil(grantWithin, func() bool {
 		newcomer.acquire(key, true, "")
 		return newcomer.holds(key)
 	})
 	// A change that was already under way may have given the votes to sites that are cut off.
-	lostVotes := !slices.Equal(voters, l.voters()) && !l.majority(func(s *site) bool { return slices.Contains(healed, s) })
+	lostVotes := voters != l.membership.VotersIndex && !l.majority(func(s *site) bool { return slices.Contains(healed, s) })
 	if !granted && !lostVotes {
 		w.fail(majorityGrants, "%v has no grant for %s; healed %v; %s", newcomer, key, healed, l.describe())
 	} else if granted {
