@@ -53,6 +53,7 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 		}
 	}
 	if !s.reportRate.AllowN(time.Now(), max(len(rows), 1)) {
+		s.refusedReports.Store(true)
 		return nil, status.Errorf(codes.ResourceExhausted, "the node takes at most %d reports a second", MaxReportsPerSecond)
 	}
 	refusal, err := await(ctx, s, s.upkeep, func(now clock.Time, done func(error)) {

@@ -46,6 +46,7 @@ type Service struct {
 	stopped         chan struct{}
 
 	queryRate, reportRate *rate.Limiter
+	refusedReports        atomic.Bool
 	// streamedRows counts the rows of answers that clients have yet to read.
 	streamedRows atomic.Int64
 
@@ -113,6 +114,9 @@ func (s *Service) Run(ctx context.Context) error {
 				s.step(<-s.upkeep)
 			}
 			now = clock.Now()
+			if s.refusedReports.Swap(false) {
+				s.node.MarkPartial(now)
+			}
 			s.node.Tick(now)
 		}
 		if due := s.node.Due(); due != armed {

@@ -10,6 +10,7 @@ from .errors import Refused
 from .transport import Message, Transport
 
 _FRESH_MS = 5000
+_DRIFT = 1.011  # Two clocks may differ in rate by this factor.
 _COVERED_MS = 3000
 
 
@@ -107,7 +108,10 @@ class Client:
 
     def report(self, host: str, attrs: Mapping[str, float], labels: Mapping[str, str] | None = None) -> None:
         """Report what has just been measured of one host of this node's site."""
+        measured = time.monotonic()
         clock = self.transport.call("HostSearch/Report", {})["clock"]
+        # The reading is younger than the values by as much as the node kept us waiting.
+        clock["microseconds"] = int(clock["microseconds"]) - int((time.monotonic() - measured) * 1e6 * _DRIFT)
         hosts = [{"id": host, "attrs": dict(attrs), "labels": dict(labels or {})}]
         if not self.transport.call("HostSearch/Report", {"clock": clock, "hosts": hosts})["accepted"]:
             raise Refused("the report took too long to arrive: measure again")
@@ -121,7 +125,7 @@ class Client:
         elapsed_ms = (time.monotonic() - sent) * 1000
 
         def age_ms(page: Message, item: Message) -> float:
-            return float(item["age_ms"] + elapsed_ms - int(page["waited_us"]) / 1000)
+            return float((item["age_ms"] + elapsed_ms) * _DRIFT - int(page["waited_us"]) / 1000)
 
         found = [
             Host(host["id"], host["site"], age_ms(page, host), host["attrs"], host["labels"])

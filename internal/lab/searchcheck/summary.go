@@ -3,6 +3,7 @@ package searchcheck
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"example.com/kestrel/internal/lab/tally"
 )
@@ -103,7 +104,7 @@ func (s *Summary) Merge(other *Summary) {
 	}
 	for rule, count := range other.Violations {
 		s.Violations[rule] += count
-		examples := append(s.Examples[rule], other.Examples[rule]...)
+		examples := slices.Concat(s.Examples[rule], other.Examples[rule])
 		s.Examples[rule] = examples[:min(len(examples), maxExamples)]
 	}
 	s.HostsChecked += other.HostsChecked

@@ -18,7 +18,6 @@ import (
 
 	"example.com/kestrel/internal/search/clock"
 	"example.com/kestrel/internal/search/groups"
-	"example.com/kestrel/internal/search/handover"
 	"example.com/kestrel/internal/search/searchwire"
 	"example.com/kestrel/internal/topology"
 )
@@ -155,18 +154,20 @@ func (n *Node) begin(now clock.Time) {
 	}
 	// The hosts' reports and the peers' replies may still be in the socket buffers.
 	n.Counters.Pauses++
-	n.site.partialUntil = now.Add(handover.Covered)
+	n.MarkPartial(now)
 	for _, p := range n.peers {
 		p.overdue = clock.Forever
 	}
 }
 
 func (n *Node) end() {
-	for i := 0; i < len(n.loopback); i++ {
-		n.receive(n.layout.Self, n.loopback[i], false)
+	for len(n.loopback) > 0 {
+		messages := n.loopback
+		n.loopback = nil
+		for _, message := range messages {
+			n.receive(n.layout.Self, message, false)
+		}
 	}
-	clear(n.loopback)
-	n.loopback = n.loopback[:0]
 	n.due = max(n.now, min(n.site.due(), n.forwardingDue(), n.membersDue(), n.jobsDue()))
 }
 

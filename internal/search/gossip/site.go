@@ -100,7 +100,7 @@ func (n *Node) Report(rows []table.Row, epoch clock.Epoch, born, now clock.Time)
 	}
 	full := len(s.hosts)+newcomers > MaxSiteHosts
 	if len(rows) > 0 && (full || now.Sub(born) > handover.LiveLag) {
-		s.partialUntil = now.Add(handover.Covered)
+		n.MarkPartial(now)
 	}
 	switch {
 	case full:
@@ -119,6 +119,10 @@ func (n *Node) Report(rows []table.Row, epoch clock.Epoch, born, now clock.Time)
 	n.Counters.Reports += uint64(len(rows))
 	return nil
 }
+
+// MarkPartial notes that some reports were late or refused, so that the site does not vouch for
+// having heard every host.
+func (n *Node) MarkPartial(now clock.Time) { n.site.partialUntil = now.Add(handover.Covered) }
 
 func (n *Node) store(row table.Row) {
 	h := n.site.byID[row.ID]

@@ -109,7 +109,7 @@ func appendNumber(data []byte, value float64) []byte {
 		case float64(whole) == value && whole%pageBytes == 0:
 			return binary.AppendUvarint(data, whole/pageBytes<<2|formPages)
 		case float64(whole) == value:
-			return binary.AppendUvarint(data, whole<<2|formInteger)
+			return binary.AppendUvarint(data, whole<<2+formInteger)
 		case float64(hundredths)/100 == value:
 			return binary.AppendUvarint(data, hundredths<<2|formHundredths)
 		}

@@ -1,0 +1,82 @@
+package search
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/auth"
+	"example.com/kestrel/internal/search/gossip"
+	"example.com/kestrel/internal/search/table"
+	"example.com/kestrel/internal/topology"
+	"example.com/kestrel/internal/topology/topologytest"
+	"example.com/kestrel/internal/transport/transporttest"
+)
+
+func start(t *testing.T) (*Service, context.Context) {
+	hub, fleet := transporttest.NewHub(), topologytest.Reference(1, 1)
+	t.Cleanup(hub.Close)
+	s := New("r0-s0", func() *topology.Topology { return fleet }, hub.Join("r0-s0"), prometheus.NewRegistry())
+	go func() { _ = s.Run(t.Context()) }()
+	return s, auth.With(t.Context(), auth.Anyone)
+}
+
+func reports(first, count int) (hosts []*kestrelv1.HostReport) {
+	for i := range count {
+		hosts = append(hosts, &kestrelv1.HostReport{Id: fmt.Sprint("h", first+i)})
+	}
+	return hosts
+}
+
+func reading(ctx context.Context, t *testing.T, s *Service) *kestrelv1.NodeClock {
+	response, err := s.Report(ctx, &kestrelv1.ReportRequest{})
+	require.NoError(t, err)
+	return response.Clock
+}
+
+func TestAReportNeedsARecentReadingOfTheNodesClock(t *testing.T) {
+	s, ctx := start(t)
+	now := reading(ctx, t, s)
+	for name, given := range map[string]*kestrelv1.NodeClock{
+		"none":       nil,
+		"other run":  {Epoch: now.Epoch + 2, Microseconds: now.Microseconds},
+		"old":        {Epoch: now.Epoch, Microseconds: now.Microseconds - 5_000_001},
+		"the future": {Epoch: now.Epoch, Microseconds: 1 << 62},
+	} {
+		response, err := s.Report(ctx, &kestrelv1.ReportRequest{Clock: given, Hosts: reports(0, 1)})
+		require.NoError(t, err, name)
+		require.False(t, response.Accepted, name)
+	}
+}
+
+func TestCallsPastALimitAreRefused(t *testing.T) {
+	s, ctx := start(t)
+	report := func(ctx context.Context, hosts []*kestrelv1.HostReport) codes.Code {
+		_, err := s.Report(ctx, &kestrelv1.ReportRequest{Clock: reading(ctx, t, s), Hosts: hosts})
+		return status.Code(err)
+	}
+	require.Equal(t, codes.InvalidArgument, report(ctx, reports(0, table.MaxReportsPerCall+1)))
+	for first := 0; first < gossip.MaxSiteHosts; first += table.MaxReportsPerCall {
+		require.Equal(t, codes.OK, report(ctx, reports(first, table.MaxReportsPerCall)))
+	}
+	require.Equal(t, codes.ResourceExhausted, report(ctx, reports(gossip.MaxSiteHosts, 1)))
+	require.Equal(t, codes.OK, report(ctx, reports(0, 1)))
+
+	agent := auth.With(ctx, auth.Identity{Role: auth.RoleAgent, Name: "h0"})
+	require.Equal(t, codes.OK, report(agent, reports(0, 1)))
+	require.Equal(t, codes.PermissionDenied, report(agent, reports(1, 1)))
+	_, _, err := s.search(agent, &kestrelv1.SearchRequest{})
+	require.Equal(t, codes.PermissionDenied, status.Code(err))
+
+	s.queryRate, s.reportRate = rate.NewLimiter(0, 0), rate.NewLimiter(0, 1)
+	require.Equal(t, codes.ResourceExhausted, report(ctx, reports(0, 1)))
+	_, _, err = s.search(ctx, &kestrelv1.SearchRequest{})
+	require.Equal(t, codes.ResourceExhausted, status.Code(err))
+}
