@@ -8,11 +8,15 @@ import (
 	"math"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/search/clock"
 	"example.com/kestrel/internal/search/handover"
 	"example.com/kestrel/internal/search/table"
 )
+
+var generatedCodec = grpc.ForceCodecV2(kestrelv1.Codec{})
 
 // Query selects hosts.
 type Query struct {
@@ -200,7 +204,7 @@ func (c *Client) search(ctx context.Context, q Query, take func([]table.Row) err
 		return end, err
 	}
 	sent := clock.Now()
-	stream, err := kestrelv1.NewHostSearchClient(node.data).Search(ctx, end.request)
+	stream, err := kestrelv1.NewHostSearchClient(node.data).Search(ctx, end.request, generatedCodec)
 	if err != nil {
 		return end, ReadError(err)
 	}

@@ -69,7 +69,7 @@ func (c *Client) report(ctx context.Context, hosts []*kestrelv1.HostReport, born
 		if request.Clock != nil {
 			request.Hosts = hosts
 		}
-		response, err := kestrelv1.NewHostSearchClient(c.Conn()).Report(ctx, request)
+		response, err := kestrelv1.NewHostSearchClient(c.Conn()).Report(ctx, request, generatedCodec)
 		if err != nil {
 			return ReadError(err)
 		}

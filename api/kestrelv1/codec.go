@@ -6,7 +6,7 @@ import (
 	"google.golang.org/grpc/mem"
 )
 
-// Codec is gRPC's protobuf codec with generated code for the messages of the Operate stream. The
+// Codec is gRPC's protobuf codec with generated code for the Operate stream and search. The
 // bytes are the same, so either end may use it alone.
 type Codec struct{}
 
@@ -18,7 +18,7 @@ type generated interface {
 
 func fast(message any) (generated, bool) {
 	switch message.(type) {
-	case *OperateRequest, *OperateResponse:
+	case *OperateRequest, *OperateResponse, *ReportRequest, *ReportResponse, *SearchRequest, *SearchPage:
 		return message.(generated), true
 	}
 	return nil, false

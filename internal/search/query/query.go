@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/search/handover"
@@ -44,6 +45,8 @@ func Compile(request *kestrelv1.SearchRequest) (*Query, error) {
 	switch {
 	case len(request.GetQuery()) > MaxBytes:
 		return nil, fmt.Errorf("the query is %d bytes long: the limit is %d", len(request.Query), MaxBytes)
+	case !utf8.ValidString(request.GetQuery()):
+		return nil, errors.New("the query is not UTF-8")
 	case request.GetLimit() > MaxLimit:
 		return nil, fmt.Errorf("the limit is %d: it can be at most %d", request.Limit, MaxLimit)
 	case q.MaxAge > handover.Window:

@@ -111,7 +111,7 @@ func FuzzCompile(f *testing.F) {
 			return
 		}
 		if err != nil {
-			require.Greater(t, len(text), MaxBytes, "%v", err)
+			require.True(t, len(text) > MaxBytes || !utf8.ValidString(text), "%v", err)
 			return
 		}
 		row := host(t)
