@@ -48,3 +48,20 @@ the old cell until that says the home has moved.
 A goroutine and a timer for each write would be most of a small node's work. The caller has one
 timer, set to the earliest thing due and never sooner than 20 ms, and a session has none: its upkeep
 runs when its controller renews. That also means that a hung controller attaches nowhere.
+
+## The new leader that looked unfit
+
+A follower that had passed a command to a leader that then died answers `UNAVAILABLE` once the next
+term begins. The caller took that as a reason to avoid it, although it was often the new leader
+itself. In `site-dies` (30 sites, 1,000 writes/s of 32 bytes, a busy machine) the longest stall
+beyond the election fell from 0.61 s in one run to 0.44 s in each of two. Sending every command of an
+old term again at once, even to the same site, changed nothing with 1 KiB values (0.70 s both ways,
+three runs each) and was dropped.
+
+## The node must not give leases up
+
+The node at first cancelled every acquire whose outcome it did not learn. A contention test then
+showed two controllers believing in one record: the first had had its grant as an event. The fence
+held, but the belief was wrong. The rule now is that the node ends nothing that a client may believe
+in. It cancels only an acquire whose ID it chose, which may not queue; and when a session has missed
+too many notices, it waits out the TTL before it detaches.

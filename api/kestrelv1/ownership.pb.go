@@ -1150,7 +1150,8 @@ type AcquireRequest struct {
 	Queue bool `protobuf:"varint,3,opt,name=queue,proto3" json:"queue,omitempty"`
 	// Records of a home with the same label pass to the same heir.
 	Bundle string `protobuf:"bytes,4,opt,name=bundle,proto3" json:"bundle,omitempty"`
-	// Unique within the session. With zero, the node chooses one.
+	// Unique within the session, and needed with `queue`. With zero, the node chooses one, and itself
+	// cancels the acquire if it cannot report the outcome.
 	RequestId     uint64 `protobuf:"fixed64,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

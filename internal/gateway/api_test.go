@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -75,23 +77,25 @@ func TestBadInputNamesItsCause(t *testing.T) {
 	}
 	_, longPage := api.List(c.ctx, &kestrelv1.ListRequest{Limit: limits.ListRecords + 1})
 	_, vagueDrain := api.Drain(c.ctx, &kestrelv1.DrainRequest{})
+	_, namelessWait := api.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: c.session(api, "waiter"), Key: "east/a", Queue: true})
 	a := &kestrelv1.Mutation{Key: "east/a"}
 	for cause, err := range map[string]error{
-		"home/name":         write(&kestrelv1.Mutation{Key: "bare"}),
-		"unknown home":      write(&kestrelv1.Mutation{Key: "nowhere/a"}),
-		"key is":            write(&kestrelv1.Mutation{Key: "east/" + strings.Repeat("k", limits.KeyBytes)}),
-		"value is":          write(&kestrelv1.Mutation{Key: "east/a", Value: make([]byte, limits.ValueBytes+1)}),
-		"batch has 0":       write(),
-		"twice":             write(a, a),
-		"one home":          write(a, &kestrelv1.Mutation{Key: "west/a"}),
-		"needs a session":   write(&kestrelv1.Mutation{Key: "east/a", Sequence: 1}),
-		"can be retried":    batch(&kestrelv1.BatchRequest{Retry: true}, a),
-		"TTL":               open(&kestrelv1.OpenSessionRequest{TtlMs: 1}),
-		"token is 5 bytes":  open(&kestrelv1.OpenSessionRequest{Session: "short"}),
-		"needs a pool":      open(&kestrelv1.OpenSessionRequest{Capacity: 1}),
-		"cursor":            open(&kestrelv1.OpenSessionRequest{Cursors: []*kestrelv1.Cursor{{}}}),
-		"at most 1000":      longPage,
-		"names exactly one": vagueDrain,
+		"home/name":          write(&kestrelv1.Mutation{Key: "bare"}),
+		"unknown home":       write(&kestrelv1.Mutation{Key: "nowhere/a"}),
+		"key is":             write(&kestrelv1.Mutation{Key: "east/" + strings.Repeat("k", limits.KeyBytes)}),
+		"value is":           write(&kestrelv1.Mutation{Key: "east/a", Value: make([]byte, limits.ValueBytes+1)}),
+		"batch has 0":        write(),
+		"twice":              write(a, a),
+		"one home":           write(a, &kestrelv1.Mutation{Key: "west/a"}),
+		"needs a session":    write(&kestrelv1.Mutation{Key: "east/a", Sequence: 1}),
+		"can be retried":     batch(&kestrelv1.BatchRequest{Retry: true}, a),
+		"TTL":                open(&kestrelv1.OpenSessionRequest{TtlMs: 1}),
+		"token is 5 bytes":   open(&kestrelv1.OpenSessionRequest{Session: "short"}),
+		"needs a pool":       open(&kestrelv1.OpenSessionRequest{Capacity: 1}),
+		"cursor":             open(&kestrelv1.OpenSessionRequest{Cursors: []*kestrelv1.Cursor{{}}}),
+		"needs a request ID": namelessWait,
+		"at most 1000":       longPage,
+		"names exactly one":  vagueDrain,
 	} {
 		require.Contains(t, requireFailure(t, kestrelv1.Failure_INVALID, err).Message, cause)
 	}
@@ -254,16 +258,55 @@ func TestOnlyWhoeverChoseItsIDCancelsAnUnknownAcquire(t *testing.T) {
 	require.NoError(t, err)
 
 	c.hub.Drop(func(m transporttest.Message) bool { return m.To == "r0-s1" })
+	// Both go at once: a node that has noticed the silence sends nothing, and rightly refuses.
+	failures := make(chan error, 2)
 	for id, key := range []string{"east/nodes", "east/callers"} {
-		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
-		_, err := api.Acquire(ctx, &kestrelv1.AcquireRequest{Session: token, Key: key, RequestId: uint64(id)})
-		cancel()
-		requireFailure(t, kestrelv1.Failure_UNKNOWN, err)
+		go func() {
+			ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+			defer cancel()
+			_, err := api.Acquire(ctx, &kestrelv1.AcquireRequest{Session: token, Key: key, RequestId: uint64(id)})
+			failures <- err
+		}()
 	}
+	requireFailure(t, kestrelv1.Failure_UNKNOWN, <-failures)
+	requireFailure(t, kestrelv1.Failure_UNKNOWN, <-failures)
 	c.hub.Drop(nil)
 	require.Eventually(t, func() bool { return owner("east/nodes") == "" }, patience, 10*time.Millisecond)
 	for range 50 {
 		require.Equal(t, "unsure@r0-s1", owner("east/callers"))
 		time.Sleep(10 * time.Millisecond)
 	}
+}
+
+func TestSessionThatMissedRevocationsLosesItsAttachment(t *testing.T) {
+	const revocations = 1100
+	c := newCluster(t)
+	api := c.api("r0-s1", auth.Anyone)
+	token := c.session(api, "deaf")
+	var revoking sync.WaitGroup
+	for i := range revocations {
+		revoking.Go(func() {
+			key := fmt.Sprint("east/", i)
+			_, err := api.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: token, Key: key})
+			assert.NoError(t, err)
+			_, err = api.Revoke(c.ctx, &kestrelv1.RevokeRequest{Key: key, Force: true})
+			assert.NoError(t, err)
+		})
+	}
+	revoking.Wait()
+	_, err := api.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: token, Key: "east/kept"})
+	require.NoError(t, err)
+	c.awaitApplied(east)
+
+	_, err = api.Events(c.ctx, &kestrelv1.EventsRequest{Session: token})
+	require.NoError(t, err)
+	for sequence, ended := uint64(1), false; !ended; sequence++ {
+		time.Sleep(limits.RenewalPeriod)
+		renewed, err := api.Renew(c.ctx, &kestrelv1.RenewRequest{Session: token, Sequence: sequence})
+		require.NoError(t, err)
+		ended = renewed.Confirmations[0].Ended
+	}
+	kept, err := api.Get(c.ctx, &kestrelv1.GetRequest{Key: "east/kept"})
+	require.NoError(t, err)
+	require.Equal(t, "deaf@r0-s1", kept.Record.Owner, "nobody else may have it while the client could still believe")
 }

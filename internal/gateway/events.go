@@ -181,9 +181,7 @@ func (s *session) streamed(l *link, r *reading, response route.Response, err err
 		s.unfollowIfOver(l)
 	case answer.Code == wire.Code_COMPACTED:
 		// The client cannot know which of its leases have ended, so all of them must.
-		s.detach(l, false, func(*wire.Result, error) {})
-		s.end(l, l.attachment)
-		s.unfollowIfOver(l)
+		s.abandon(l)
 	case answer.Code != wire.Code_OK:
 	case answer.Position <= l.delivered:
 		s.read(l)
@@ -193,6 +191,25 @@ func (s *session) streamed(l *link, r *reading, response route.Response, err err
 		s.pages = append(s.pages, page{l, events})
 		s.events.notify()
 	}
+}
+
+// abandon ends an attachment for the client now, and in the cell once the client's deadline has
+// passed, in case the client does not hear.
+func (s *session) abandon(l *link) {
+	attachment := l.attachment
+	s.end(l, attachment)
+	s.unfollowIfOver(l)
+	var detach func()
+	detach = func() {
+		s.mu.Lock()
+		defer s.unlock()
+		s.detach(l.cell, &wire.Detach{Attachment: attachment}, func(_ *wire.Result, err error) {
+			if err != nil && !s.closed {
+				time.AfterFunc(retryAfter, detach)
+			}
+		})
+	}
+	time.AfterFunc(time.Duration(s.controller.TtlMs)*time.Millisecond, detach)
 }
 
 func (s *session) translate(l *link, grants []*wire.Grant) []*kestrelv1.SessionEvent {

@@ -105,7 +105,7 @@ func (s *session) leaveIfIdle(l *link, now time.Time) {
 	l.usedAt = now
 	attachment := l.attachment
 	l.adjusting = true
-	s.detach(l, true, func(result *wire.Result, err error) {
+	s.detach(l.cell, &wire.Detach{Attachment: attachment, IfIdle: true}, func(result *wire.Result, err error) {
 		if err == nil && result.Code == wire.Code_OK {
 			s.end(l, attachment)
 			s.unfollowIfOver(l)
@@ -128,11 +128,11 @@ func (s *session) adjusted(l *link, succeeded bool) {
 	}
 }
 
-// detach ends a link's attachment. Done runs under the session's lock.
-func (s *session) detach(l *link, ifIdle bool, done func(*wire.Result, error)) {
+// detach sends a Detach once the lock is released. Done runs under the lock.
+func (s *session) detach(cell group.ID, detach *wire.Detach, done func(*wire.Result, error)) {
 	body := s.who.operation(0)
-	body.Kind = &wire.Operation_Detach{Detach: &wire.Detach{Attachment: l.attachment, IfIdle: ifIdle}}
-	s.submit(&route.Operation{Body: body, Cell: l.cell, Done: func(_ group.ID, result *wire.Result, err error) {
+	body.Kind = &wire.Operation_Detach{Detach: detach}
+	s.submit(&route.Operation{Body: body, Cell: cell, Done: func(_ group.ID, result *wire.Result, err error) {
 		s.mu.Lock()
 		defer s.unlock()
 		done(result, err)

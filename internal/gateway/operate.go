@@ -144,6 +144,13 @@ func (p *pipeline) reserve(ctx context.Context, cost int, flush func()) error {
 func (p *pipeline) finish(result *kestrelv1.OperationResult, cost int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	// A value may be larger than was allowed for. A read can still be refused.
+	if extra := result.SizeVT() - valueCost; extra > 0 && result.Record != nil && p.spent > 2*streamBudget {
+		refusal := failf(kestrelv1.Failure_REFUSED, "the stream has too many large values waiting to be sent")
+		result = &kestrelv1.OperationResult{Tag: result.Tag, Failure: refusal.detail}
+	} else if extra > 0 {
+		cost, p.spent = cost+extra, p.spent+extra
+	}
 	p.results = append(p.results, costedResult{result, cost})
 	p.ready.notify()
 }

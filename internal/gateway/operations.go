@@ -135,6 +135,10 @@ func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish f
 	if err := checkInput(limits.Name("bundle", request.Bundle)); err != nil {
 		return nil, err
 	}
+	if request.Queue && request.RequestId == 0 {
+		// Its grant can come as an event, after which the node may no longer cancel it.
+		return nil, invalidf("an acquire that may queue needs a request ID")
+	}
 	s, err := g.session(who)
 	if err != nil {
 		return nil, err

@@ -158,8 +158,12 @@ func (c *Caller) receive(site, via string, reply *wire.Reply, now time.Time) {
 		return
 	}
 	c.config.Table.Learn(g.id, reply.Voters, reply.MembersIndex)
-	news := c.observe(g, site, via, reply, now)
-	if a := c.attempts[reply.Id]; a != nil && a.voter.site == site && a.call.group == g {
+	a := c.attempts[reply.Id]
+	if a != nil && (a.voter.site != site || a.call.group != g) {
+		return
+	}
+	news := c.observe(g, site, via, reply, a, now)
+	if a != nil {
 		delete(c.attempts, reply.Id)
 		c.answered(a, reply, now)
 	}

@@ -122,8 +122,8 @@ func (c *Caller) refreshVoters(g *groupState) {
 }
 
 // observe notes what a reply says of its sender and the group, and reports whether a request that
-// waits might now do better.
-func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, now time.Time) (news bool) {
+// waits might now do better. The attempt that it answers may be nil.
+func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *attempt, now time.Time) (news bool) {
 	// Terms fall when a group is restored from a backup, so an old high one is not held to.
 	if reply.Leader != "" && (reply.Term >= g.term || !g.fresh(now)) {
 		news = reply.Term != g.term || reply.Leader != g.leader
@@ -148,7 +148,11 @@ func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, now
 	}
 	switch reply.Outcome {
 	case wire.Reply_UNAVAILABLE, wire.Reply_NO_REPLICA:
-		v.unfit, v.restUntil = true, now.Add(restTime)
+		// A command that was lost with a deposed leader says nothing against the replica that passed
+		// it on, which may well be the new leader.
+		if a == nil || a.term == 0 || a.term >= reply.Term || reply.Leader == "" {
+			v.unfit, v.restUntil = true, now.Add(restTime)
+		}
 	case wire.Reply_OK:
 		v.unfit = reply.Leader == "" || reply.Status != nil && !reply.Status.Standing
 	}
