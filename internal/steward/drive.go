@@ -6,10 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"example.com/kestrel/internal/directory"
 	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/route"
-	"example.com/kestrel/internal/transport"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -71,7 +69,7 @@ func (s *Steward) drive(ctx context.Context, cell group.ID, home *wire.HomeState
 	step := func(id group.ID, step wire.MoveStep_Step) (*wire.Result, error) {
 		return s.moveStep(ctx, id, &wire.MoveStep{Step: step, Home: home.Name, Epoch: home.Epoch})
 	}
-	last := wire.MoveStep_FINISH
+	last, started := wire.MoveStep_FINISH, time.Now()
 	failure := s.copyHome(ctx, cell, home)
 	if failure != nil {
 		refusal, err := step(target, wire.MoveStep_REFUSE)
@@ -93,7 +91,7 @@ func (s *Steward) drive(ctx context.Context, cell group.ID, home *wire.HomeState
 	case last == wire.MoveStep_THAW:
 		s.Log.Warn("called off the move of a home", "home", home.Name, "to", target, "error", failure)
 	default:
-		s.Log.Info("home moved", "home", home.Name, "from", cell, "to", target, "epoch", home.Epoch)
+		s.Log.Info("home moved", "home", home.Name, "from", cell, "to", target, "epoch", home.Epoch, "took", time.Since(started))
 	}
 	return nil
 }
@@ -118,8 +116,15 @@ func (s *Steward) copyHome(ctx context.Context, cell group.ID, home *wire.HomeSt
 func (s *Steward) copyPage(ctx context.Context, cell group.ID, home *wire.HomeState, after string) (*wire.HomeState, error) {
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
+	// A stale read is exact if it shows the home frozen under this epoch.
 	export := &wire.Query{Kind: &wire.Query_Export{Export: &wire.ExportQuery{Home: home.Name, After: after}}}
-	answer, err := s.Caller.QueryCell(ctx, cell, route.CellQuery{Query: export})
+	request := route.CellQuery{Query: export, Stale: true}.Request(cell)
+	request.Site = s.Site
+	response, err := s.Caller.Call(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := response.Answer()
 	if err != nil {
 		return nil, err
 	}
@@ -144,9 +149,4 @@ func (s *Steward) moveStep(ctx context.Context, cell group.ID, step *wire.MoveSt
 
 func resultError(result *wire.Result) error {
 	return fmt.Errorf("%w: the cell answered %v %s", route.ErrRefused, result.Code, result.Detail)
-}
-
-// notifyMove has a cell's leader look out for a frozen home, which otherwise waits for its next round.
-func (s *Steward) notifyMove(leader string, cell group.ID) {
-	s.Network.Send(leader, transport.LaneRequest, transport.KindDirectory, directory.Encode(&wire.DirectoryMessage{Moving: uint64(cell)}))
 }

@@ -10,11 +10,19 @@ import (
 	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/probe"
 	"example.com/kestrel/internal/route"
+	"example.com/kestrel/internal/transport"
 	"example.com/kestrel/internal/wire"
 )
 
-// outcomePeriod is how often whoever started a move asks how it went.
-const outcomePeriod = 100 * time.Millisecond
+const (
+	// outcomePeriod is how often whoever started a move asks how it went.
+	outcomePeriod = 100 * time.Millisecond
+	// Before a home is frozen, the connections that will carry it get so much padding, and so many
+	// round trips to send it, but no more than longestWarming.
+	warmBytes      = 4 << 20
+	warmRoundTrips = 12
+	longestWarming = 3 * time.Second
+)
 
 // Find returns the cell that serves a home.
 func (s *Steward) Find(ctx context.Context, home string) (group.ID, error) {
@@ -45,7 +53,9 @@ func (s *Steward) Move(ctx context.Context, home string, from, to group.ID) erro
 	}
 
 	epoch := state.Epoch + 1
-	s.notifyMove(s.Caller.Leader(from), from)
+	if !s.prepare(ctx, from, target) {
+		return fmt.Errorf("%w: the time ran out before the move began", route.ErrRefused)
+	}
 	result, err := s.moveStep(ctx, from, &wire.MoveStep{
 		Step: wire.MoveStep_FREEZE, Home: home, Epoch: epoch, Target: uint64(to), TargetVoters: probe.Voters(target),
 	})
@@ -70,6 +80,26 @@ func (s *Steward) Move(ctx context.Context, home string, from, to group.ID) erro
 		return &wire.Change{Homes: []*wire.HomeEntry{{Name: home, Group: uint64(to), Epoch: epoch}}}, nil
 	})
 	return nil
+}
+
+// prepare opens the congestion windows on a home's way while it is still served, and then has the
+// old cell's leader look out for it. It reports whether ctx is still live.
+func (s *Steward) prepare(ctx context.Context, from group.ID, target *wire.ReplicaStatus) bool {
+	tell := func(site string, message *wire.DirectoryMessage) {
+		s.Network.Send(site, transport.LaneRequest, transport.KindDirectory, directory.Encode(message))
+	}
+	fleet, source := s.Topology(), s.Caller.Leader(from)
+	var farthest time.Duration
+	remote := slices.DeleteFunc(append(probe.Voters(target), source), func(site string) bool {
+		roundTrip := fleet.RoundTrip(fleet.RegionOf(site), fleet.RegionOf(target.Leader))
+		farthest = max(farthest, roundTrip)
+		return roundTrip == 0 || site == source
+	})
+	tell(source, &wire.DirectoryMessage{WarmRequests: []string{target.Leader}})
+	tell(target.Leader, &wire.DirectoryMessage{WarmLogs: remote})
+	_, live := pause(ctx, min(warmRoundTrips*farthest, longestWarming), nil)
+	tell(source, &wire.DirectoryMessage{Moving: uint64(from)})
+	return live
 }
 
 func (s *Steward) awaitMove(ctx context.Context, from group.ID, home string, epoch uint64) error {

@@ -63,8 +63,14 @@ func New(config Config) *Steward {
 	return &Steward{Config: config, news: config.Maps.Watch(), moving: make(chan group.ID, 16)}
 }
 
-// Receive handles the notice of a move in a message. A dropped one delays the move by a round.
+// Receive handles the notices of a move in a message. A dropped one only makes the move slower.
 func (s *Steward) Receive(_ string, message *wire.DirectoryMessage) {
+	for _, site := range message.WarmRequests {
+		s.Network.Warm(site, transport.LaneRequest, warmBytes)
+	}
+	for _, site := range message.WarmLogs {
+		s.Network.Warm(site, transport.LaneLog, warmBytes)
+	}
 	if message.Moving != 0 {
 		select {
 		case s.moving <- group.ID(message.Moving):

@@ -910,7 +910,10 @@ type DirectoryMessage struct {
 	Probe *Probe   `protobuf:"bytes,5,opt,name=probe,proto3" json:"probe,omitempty"`
 	Echo  *Echo    `protobuf:"bytes,6,opt,name=echo,proto3" json:"echo,omitempty"`
 	// A home of this cell is about to be frozen.
-	Moving        uint64 `protobuf:"varint,7,opt,name=moving,proto3" json:"moving,omitempty"`
+	Moving uint64 `protobuf:"varint,7,opt,name=moving,proto3" json:"moving,omitempty"`
+	// The receiver will soon send a moving home to these sites: in a request, and in its log.
+	WarmRequests  []string `protobuf:"bytes,8,rep,name=warm_requests,json=warmRequests,proto3" json:"warm_requests,omitempty"`
+	WarmLogs      []string `protobuf:"bytes,9,rep,name=warm_logs,json=warmLogs,proto3" json:"warm_logs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -992,6 +995,20 @@ func (x *DirectoryMessage) GetMoving() uint64 {
 		return x.Moving
 	}
 	return 0
+}
+
+func (x *DirectoryMessage) GetWarmRequests() []string {
+	if x != nil {
+		return x.WarmRequests
+	}
+	return nil
+}
+
+func (x *DirectoryMessage) GetWarmLogs() []string {
+	if x != nil {
+		return x.WarmLogs
+	}
+	return nil
 }
 
 // Probe asks whether a site is up, and for the status of its replica of a group if one is named.
@@ -1241,7 +1258,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\tSavedMaps\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04maps\x18\x02 \x03(\fR\x04maps\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xd7\x02\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\x99\x03\n" +
 	"\x10DirectoryMessage\x12H\n" +
 	"\bversions\x18\x01 \x03(\v2,.kestrel.wire.DirectoryMessage.VersionsEntryR\bversions\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\x12\x12\n" +
@@ -1249,7 +1266,9 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x04maps\x18\x04 \x03(\v2\x11.kestrel.wire.MapR\x04maps\x12)\n" +
 	"\x05probe\x18\x05 \x01(\v2\x13.kestrel.wire.ProbeR\x05probe\x12&\n" +
 	"\x04echo\x18\x06 \x01(\v2\x12.kestrel.wire.EchoR\x04echo\x12\x16\n" +
-	"\x06moving\x18\a \x01(\x04R\x06moving\x1a;\n" +
+	"\x06moving\x18\a \x01(\x04R\x06moving\x12#\n" +
+	"\rwarm_requests\x18\b \x03(\tR\fwarmRequests\x12\x1b\n" +
+	"\twarm_logs\x18\t \x03(\tR\bwarmLogs\x1a;\n" +
 	"\rVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"-\n" +
