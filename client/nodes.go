@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -107,7 +108,12 @@ func (c *Client) reach(ctx context.Context) (*node, error) {
 			return nil, errClientClosed
 		}
 		if ctx.Err() != nil || !reached && tried >= len(c.listed) && time.Since(started) > firstContact {
-			return nil, failf(ErrRefused, "cannot reach the node at %s: %s", n.addr, connectionError(n.data))
+			cause := connectionError(n.data)
+			// A node closes a connection that does not start with TLS, and cannot say why.
+			if c.tls == nil && strings.Contains(cause, "server preface") {
+				cause += "; every cluster but a development one needs an identity"
+			}
+			return nil, failf(ErrRefused, "cannot reach the node at %s: %s", n.addr, cause)
 		}
 		c.leave(n)
 		if tried%len(c.listed) == 0 {

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
+	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/launch/launchtest"
 	"example.com/kestrel/internal/pki"
@@ -99,6 +100,7 @@ func TestSecurity(t *testing.T) {
 		"roles limit callers":          rolesLimitCallers,
 		"revocation cuts a live call":  revocationCutsALiveCall,
 		"rotation needs no restart":    rotationNeedsNoRestart,
+		"values stay out of logs":      valuesStayOutOfLogs,
 		"keys are private":             keysArePrivate,
 	} {
 		t.Run(name, func(t *testing.T) { test(secured{t, cluster}) })
@@ -107,6 +109,9 @@ func TestSecurity(t *testing.T) {
 
 func everyPortNeedsAnIdentity(s secured) {
 	require.Equal(s, [2]bool{true, true}, s.admitted(s.TLS))
+
+	out, _ := s.run("get", "r0-s0/a", "--addr", s.Sites[0].Addr)
+	require.Contains(s, out, "needs an identity")
 
 	other := s.TempDir()
 	out, err := s.run("init", "../../examples/topology/three-regions.yaml", "--dir", other)
@@ -184,6 +189,26 @@ func rotationNeedsNoRestart(s secured) {
 	s.cert("revoke", "operator/witness")
 	require.Eventually(s, func() bool { return s.admitted(witness) == [2]bool{} }, patience, interval)
 	launchtest.WaitReady(s, s.Cluster)
+}
+
+func valuesStayOutOfLogs(s secured) {
+	const secret = "correct-horse"
+	c, err := client.Dial([]string{s.Sites[0].Addr}, client.WithTLS(s.TLS))
+	require.NoError(s, err)
+	defer c.Close()
+	session, err := c.Open(s.Context(), client.Controller{Name: "writer"})
+	require.NoError(s, err)
+	lease, err := session.TryAcquire(s.Context(), "r0-s0/secret")
+	require.NoError(s, err)
+	_, err = lease.Put(s.Context(), []byte(secret))
+	require.NoError(s, err)
+	_, err = c.Put(s.Context(), "r0-s0/secret", []byte(secret), 1<<40)
+	require.ErrorIs(s, err, client.ErrFenced)
+	for _, site := range s.Sites {
+		log, err := os.ReadFile(site.LogFile)
+		require.NoError(s, err)
+		require.NotContains(s, string(log), secret)
+	}
 }
 
 func keysArePrivate(s secured) {

@@ -69,9 +69,13 @@ type Options struct {
 	Only func(topology.Site) bool
 }
 
-// Init creates a new cluster's files. It refuses a directory that already has an authority.
+// Init creates a new cluster's files. It refuses a directory that already has an authority or sites.
 func (d Dir) Init(fleet *topology.Topology, options Options) error {
 	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return err
+	}
+	// Sites that are left from another authority would pass for this cluster's.
+	if err := os.Mkdir(d.Site(""), 0o700); err != nil {
 		return err
 	}
 	clusterID := strings.ToLower(rand.Text()[:16])
@@ -83,19 +87,28 @@ func (d Dir) Init(fleet *topology.Topology, options Options) error {
 	if _, err := authority.Issue(d.Operator(), operator, nil, pki.DefaultLifetime); err != nil {
 		return err
 	}
-	founding := filepath.Join(string(d), foundingFile)
-	if err := directory.WriteFounding(founding, fleet); err != nil {
-		return err
-	}
 	options.founding = foundingFile
-	if _, err := d.Update(fleet, options); err != nil {
+	if _, err := d.update(fleet, options); err != nil {
 		return err
 	}
-	return d.share(founding)
+	// The founding maps come last, and so show that Init finished.
+	if err := directory.WriteFounding(d.founding(), fleet); err != nil {
+		return err
+	}
+	return d.share(d.founding())
 }
+
+func (d Dir) founding() string { return filepath.Join(string(d), foundingFile) }
 
 // Update gives every site the topology, and provisions the sites that are new, which it names.
 func (d Dir) Update(fleet *topology.Topology, options Options) (added []string, err error) {
+	if _, err := os.Stat(d.founding()); err != nil {
+		return nil, fmt.Errorf("%s holds no cluster, or its creation was cut short: %w", d, err)
+	}
+	return d.update(fleet, options)
+}
+
+func (d Dir) update(fleet *topology.Topology, options Options) (added []string, err error) {
 	authority, lock, err := d.lockAuthority()
 	if err != nil {
 		return nil, err

@@ -28,6 +28,8 @@ func install(t *testing.T, dir Dir, site string) (*config.Config, error) {
 
 func TestFleetGrowsAndRevokes(t *testing.T) {
 	dir, options := Dir(t.TempDir()), Options{DataRoot: "/data"}
+	_, err := dir.Update(topologytest.Reference(3, 2), options)
+	require.ErrorContains(t, err, "holds no cluster")
 	require.NoError(t, dir.Init(topologytest.Reference(3, 2), options))
 	require.ErrorIs(t, dir.Init(topologytest.Reference(3, 2), options), fs.ErrExist)
 	founder, err := install(t, dir, "r0-s0")

@@ -104,6 +104,9 @@ func (c *Cluster) create() (err error) {
 	if Exists(c.spec.Dir) {
 		return fmt.Errorf("%s already holds a cluster", c.spec.Dir)
 	}
+	if _, err := os.Stat(filepath.Join(c.spec.Dir, "data")); err == nil {
+		return fmt.Errorf("%s holds data but no cluster's configuration: choose another directory", c.spec.Dir)
+	}
 	if c.Topology, err = c.spec.topology(&c.ports); err != nil {
 		return err
 	}

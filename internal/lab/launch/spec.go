@@ -108,6 +108,6 @@ func (s Spec) site(region, index int, ports *portRange) (topology.Site, error) {
 func (s Spec) environment(nodes int) []string {
 	const oversubscription, fewest, most = 4, 1, 8
 	threads := min(max(oversubscription*runtime.GOMAXPROCS(0)/max(nodes, 1), fewest), most)
-	env := []string{"GOMAXPROCS=" + strconv.Itoa(threads), "GOGC=200"}
+	env := []string{"GOMAXPROCS=" + strconv.Itoa(threads)}
 	return append(append(env, os.Environ()...), s.Env...)
 }

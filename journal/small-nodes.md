@@ -1,0 +1,34 @@
+# What a node with no replica costs
+
+Most sites hold no replica, and the aim for them is 40 MB resident and 2% of a core. In the lab
+the same costs decide whether 1,000 nodes fit on one machine.
+
+## Method
+
+`kestrel drill region-dark --sites 15 --records 29000 --writes 1500 --calm 6s`, with the three
+variants running at the same moment, three times. The machine was overloaded by other work (a load of
+160 to 210 on 32 cores), so only the differences within a round mean anything.
+
+| Nodes' environment | Cores for all 45 nodes | A node with no replica | Its largest resident size |
+|---|---|---|---|
+| `GOMAXPROCS=2 GOGC=200` | 3.36, 3.78, 3.30 | 3.7 to 3.9% | 41 to 42 MB |
+| `GOMAXPROCS=2 GOGC=100` | 3.39, 3.85, 3.36 | 3.7 to 3.9% | 37 to 38 MB |
+| `GOMAXPROCS=1 GOGC=200` | 2.80, 3.08, 2.73 | 3.1 to 3.2% | 41 to 42 MB |
+
+## What we chose
+
+- **One thread for each node on a crowded machine.** It saves 17 to 19%. With two, every hand-over between
+  goroutines wakes a second thread that finds nothing to do: `futex` alone was 14% of a profile.
+- **Go's default collector setting.** We had guessed that `GOGC=200` would be worth its memory. It saves 1 to 2% of
+  the CPU and costs 4 MB a node. Without it, lab nodes also behave as installed ones do.
+- **Socket calls that bypass the scheduler** (`internal/socket`). For the peer sockets alone, four paired runs
+  of 60 nodes used 2, 5, 6 and 10% less CPU. An ordinary call wakes the runtime's monitor thread.
+
+## Where the memory is
+
+We expected buffers and tables built at start-up. But package initialisation allocates 1.3 MB, and about 30 MB of the
+resident size is the program file, nearly all of which this kernel maps. Those pages are shared by all nodes on a
+machine and can be reclaimed. Unmapping them after start-up would lower the figure and free nothing, so we did not.
+
+Parsing a topology of 3,000 sites takes about 60 ms and 9 MB of garbage (`BenchmarkParse3000Sites`), which
+the node returns to the system once it has started.
