@@ -124,10 +124,13 @@ func (c *Caller) advance(k *call, now time.Time) {
 	if k.current == nil || c.hopeless(k.current, now) {
 		stuck = !c.dispatch(k, now)
 	}
-	if stuck || !now.Before(k.current.lateAt) {
-		c.probe(g, stuck, now)
-	} else {
+	switch {
+	case stuck:
+		c.probe(g, true, now)
+	case now.Before(k.current.lateAt):
 		c.wake(k.current.lateAt, now)
+	default:
+		c.suspect(g, k.current.voter, now)
 	}
 	c.wake(k.deadline, now)
 }

@@ -2,7 +2,6 @@ package route
 
 import (
 	"maps"
-	"math/rand/v2"
 	"time"
 
 	"example.com/kestrel/internal/limits"
@@ -41,13 +40,15 @@ func (c *Caller) send(g *groupState, site, via string, lane transport.Lane, requ
 	return c.config.Network.Send(via, lane, transport.KindForward, marshal(forward))
 }
 
-// neighbour draws another node of the region through which to reach a site, or returns "".
-func (c *Caller) neighbour(site string) string {
+// neighbour picks a node of this region to go through, another one for each second of silence. All
+// nodes choose among the same few, or each detour would cost two handshakes just when time is short.
+func (c *Caller) neighbour(site string, silence time.Duration) string {
 	fleet := c.config.Topology()
 	region, _ := fleet.Region(fleet.RegionOf(c.config.Site))
-	first := rand.IntN(len(region.Sites) + 1)
-	for i := range region.Sites {
-		if name := region.Sites[(first+i)%len(region.Sites)].Name; name != c.config.Site && name != site {
+	candidates := region.Sites[max(0, len(region.Sites)-detourSites):]
+	first := int((silence - detourAfter) / maxProbePeriod)
+	for i := range candidates {
+		if name := candidates[(first+i)%len(candidates)].Name; name != c.config.Site && name != site {
 			return name
 		}
 	}

@@ -15,9 +15,13 @@ const (
 	probeID = 1
 	// silenceSlack, on top of two round trips, is how long a live site may leave a ping unanswered.
 	silenceSlack = 150 * time.Millisecond
-	// A group in trouble is probed at an eighth of the trouble's age, within these bounds.
+	// A group in trouble is probed at a sixth of the trouble's age, within these bounds.
 	minProbePeriod = 50 * time.Millisecond
 	maxProbePeriod = time.Second
+	// A voter that has ignored pings for detourAfter is also tried through one of the region's
+	// last detourSites sites.
+	detourAfter = time.Second
+	detourSites = 6
 	// restTime is how long a replica that turned a request down is left alone.
 	restTime = 50 * time.Millisecond
 	// freshFor is how long a reply's leader and applied index are relied on without asking again.
@@ -37,6 +41,7 @@ type voter struct {
 	via string
 	// askedAt is when the oldest unanswered ping left, and probedAt the newest.
 	askedAt, probedAt time.Time
+	heardAt           time.Time
 	// unfit says that the replica has no leader, is catching up or does not exist.
 	unfit     bool
 	restUntil time.Time
@@ -143,6 +148,7 @@ func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *
 		return news
 	}
 	wasUsable := v.usable(now)
+	v.heardAt = now
 	if via == "" || v.silent(now) || v.via != "" {
 		v.via, v.askedAt = via, time.Time{}
 	}
@@ -177,12 +183,29 @@ func (c *Caller) pick(k *call, now time.Time) *voter {
 	return best
 }
 
+// suspect looks into a voter whose answer is late. One that answers other requests or a ping is
+// merely slow, and asking the whole group about it would only add to the load.
+func (c *Caller) suspect(g *groupState, v *voter, now time.Time) {
+	if quietAt := v.heardAt.Add(v.roundTrip + lateAfter); now.Before(quietAt) && !v.unfit {
+		c.wake(quietAt, now)
+		return
+	}
+	if v.askedAt.IsZero() && !v.unfit {
+		c.ping(g, v, false, now)
+	}
+	if overdueAt := v.askedAt.Add(v.roundTrip + minProbePeriod); now.Before(overdueAt) {
+		c.wake(overdueAt, now)
+		return
+	}
+	c.probe(g, false, now)
+}
+
 // probe pings every voter of a group that is slow to answer, as often as is due.
 func (c *Caller) probe(g *groupState, stuck bool, now time.Time) {
 	if now.Sub(g.probedAt) > 2*maxProbePeriod {
 		g.troubleSince = now
 	}
-	period := min(max(now.Sub(g.troubleSince)/8, minProbePeriod), maxProbePeriod)
+	period := min(max(now.Sub(g.troubleSince)/6, minProbePeriod), maxProbePeriod)
 	if next := g.probedAt.Add(period); now.Before(next) {
 		c.wake(next, now)
 		return
@@ -204,8 +227,8 @@ func (c *Caller) ping(g *groupState, v *voter, detour bool, now time.Time) {
 	via := v.via
 	if v.silent(now) {
 		via = ""
-		if detour {
-			via = c.neighbour(v.site)
+		if silence := now.Sub(v.askedAt); detour && silence >= detourAfter {
+			via = c.neighbour(v.site, silence)
 		}
 	}
 	c.send(g, v.site, "", transport.LaneRequest, request)

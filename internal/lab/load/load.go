@@ -24,7 +24,7 @@ import (
 
 const (
 	// inFlight bounds a process's requests outside the steady traffic.
-	inFlight   = 4096
+	inFlight   = 1024
 	retryPause = 100 * time.Millisecond
 	pollPeriod = 20 * time.Millisecond
 )
