@@ -39,6 +39,7 @@ func drillPlanCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringArrayVar(&regions, "region", nil, "the `hosts` of one region, separated by commas; repeat it for each region")
+	flags.StringSliceVar(&plan.Loaders, "loaders", nil, "other `hosts` that run the load and the check (default: each machine its own)")
 	flags.IntVar(&plan.Port, "port", 7000, "the first port on each machine; each of its sites takes three more")
 	shapeFlags(flags, &defaults.Shape)
 	workloadFlags(flags, &plan.Workload)
@@ -84,7 +85,7 @@ func trafficFlags(command *cobra.Command) (start, stop *float64) {
 	return start, stop
 }
 
-func unixTime(seconds float64) time.Time { return time.UnixMicro(int64(seconds * 1e6)) }
+func unixTime(seconds float64) time.Time { return history.Time(seconds * 1e6).Instant() }
 
 func drillLoadCommand() *cobra.Command {
 	command := &cobra.Command{Use: "load PLAN", Short: "Run the controllers of this machine's sites, and record their history"}

@@ -122,7 +122,7 @@ func (r *record) measureTraffic() {
 		if op.Is(history.Probe) {
 			r.summary.Probes[op.Outcome.String()]++
 		}
-		if op.Kind == history.Doubt && !r.silenced(op) {
+		if op.Kind == history.Doubt && op.End >= r.run.Start && !r.silenced(op) {
 			r.summary.Doubts++
 		}
 		if !op.Is(history.Steady) {

@@ -36,7 +36,7 @@ type Machine struct {
 
 // Validate fails unless the plan has the machine.
 func (m Machine) Validate() error {
-	if !slices.Contains(m.hosts(), m.Host) {
+	if !slices.Contains(m.hosts(), m.Host) && !slices.Contains(m.Loaders, m.Host) {
 		return fmt.Errorf("the plan has no machine %q", m.Host)
 	}
 	return nil
@@ -68,10 +68,13 @@ func (m Machine) RunNodes(ctx context.Context) (err error) {
 	return nil
 }
 
-// RunLoad runs the controllers of the machine's sites.
+// RunLoad runs the machine's controllers.
 func (m Machine) RunLoad(ctx context.Context, times load.Timetable) error {
-	controllers, err := m.Controllers([]string{m.Host})
-	if err := errors.Join(err, os.MkdirAll(m.Dir, 0o700)); err != nil {
+	controllers := m.loadedFrom(m.Host)
+	if len(controllers) == 0 {
+		return fmt.Errorf("the plan runs no load on %s", m.Host)
+	}
+	if err := os.MkdirAll(m.Dir, 0o700); err != nil {
 		return err
 	}
 	assignment := Assignment{
@@ -83,7 +86,7 @@ func (m Machine) RunLoad(ctx context.Context, times load.Timetable) error {
 	}
 	searched := make(chan error, 1)
 	go func() { searched <- m.runSearch(ctx, controllers, times) }()
-	err = assignment.run(func(l *load.Load) error {
+	err := assignment.run(func(l *load.Load) error {
 		return l.Keep(ctx, times, func(step load.Step) { m.Progress("%s: done; %+v", step, l.Status()) })
 	})
 	if err = errors.Join(err, <-searched); err != nil {
@@ -104,7 +107,7 @@ type Share struct {
 // this machine's share of the records.
 func (m Machine) Check(ctx context.Context, run check.Run) (*Share, error) {
 	var peers []string
-	for _, host := range m.hosts() {
+	for _, host := range m.loaders() {
 		peers = append(peers, m.checkerAddr(host))
 	}
 	searched, rounds, err := m.readSearch()
@@ -136,7 +139,7 @@ func (m Machine) Check(ctx context.Context, run check.Run) (*Share, error) {
 // Merge gives the verdict from the files that hold each machine's share.
 func (p *Plan) Merge(paths []string) (*Result, error) {
 	result := &Result{Drill: "fleet", WAN: wanExternal}
-	missing := p.hosts()
+	missing := p.loaders()
 	var total *check.Summary
 	var searched searchcheck.Summary
 	for _, path := range paths {

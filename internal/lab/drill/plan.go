@@ -28,6 +28,9 @@ type Plan struct {
 	Workload load.Workload `json:"workload"`
 	// Machines lists the hosts of each region, among which its sites are dealt in turn.
 	Machines [][]string `json:"machines"`
+	// Loaders, if any, run the load and the check in place of the machines, which may then lose
+	// their power. Each takes an equal run of the machines, in order.
+	Loaders []string `json:"loaders,omitempty"`
 	// Port is where a machine's checker listens. Its sites use the ports that follow.
 	Port int `json:"port"`
 
@@ -41,14 +44,17 @@ func WritePlan(dir string, shape Shape, plan Plan) error {
 	if err := errors.Join(shape.Validate(), plan.Workload.Validate()); err != nil {
 		return err
 	}
-	counts, hosts := shape.siteCounts(), plan.hosts()
+	counts, hosts := shape.siteCounts(), slices.Concat(plan.hosts(), plan.Loaders)
 	for region, machines := range plan.Machines {
 		if len(machines) > counts[region] {
 			return fmt.Errorf("region %d has %d machines for %d sites", region, len(machines), counts[region])
 		}
 	}
-	if slices.Sort(hosts); len(slices.Compact(hosts)) != len(plan.hosts()) {
+	if len(slices.Compact(slices.Sorted(slices.Values(hosts)))) != len(hosts) {
 		return errors.New("a machine is listed twice")
+	}
+	if len(plan.Loaders) > len(plan.hosts()) {
+		return errors.New("there are more loaders than machines with nodes")
 	}
 	cluster, err := launch.Create(launch.Spec{
 		Dir: dir, Sites: counts, RoundTrips: shape.roundTrips(), Customize: shape.customize,
@@ -92,6 +98,21 @@ func readJSON(path string, into any) error {
 }
 
 func (p *Plan) hosts() []string { return slices.Concat(p.Machines...) }
+
+func (p *Plan) loaders() []string {
+	if len(p.Loaders) > 0 {
+		return p.Loaders
+	}
+	return p.hosts()
+}
+
+// loadedFrom lists the sites whose controllers run on a machine.
+func (p *Plan) loadedFrom(loader string) sites {
+	hosts, loaders := p.hosts(), p.loaders()
+	return p.where(func(site load.Site) bool {
+		return loaders[slices.Index(hosts, hostOf(site.Addr))*len(loaders)/len(hosts)] == loader
+	})
+}
 
 func (p *Plan) checkerAddr(host string) string { return net.JoinHostPort(host, strconv.Itoa(p.Port)) }
 

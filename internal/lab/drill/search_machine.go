@@ -47,7 +47,7 @@ func (m Machine) readSearch() (h *searchcheck.History, paths []string, err error
 	if err != nil {
 		return nil, nil, err
 	}
-	rounds, machines := history.NewWriter(file), len(m.hosts())
+	rounds, machines := history.NewWriter(file), len(m.loaders())
 	for _, round := range h.Rounds {
 		for machine := range machines {
 			rounds.Add(history.Op{

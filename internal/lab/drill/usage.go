@@ -8,10 +8,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/testnet"
@@ -31,6 +34,9 @@ type Usage struct {
 	IdleNodes      int     `json:"idle_nodes"`
 	IdleResidentMB float64 `json:"idle_node_resident_mb"`
 	IdleCPUPercent float64 `json:"idle_node_cpu_percent"`
+	// Renewals are what all nodes send to renew sessions: relayed, direct and acknowledging.
+	RenewalsPerSecond     float64 `json:"renewal_messages_per_s"`
+	RenewalBytesPerSecond float64 `json:"renewal_bytes_per_s"`
 	// Datagrams between regions are renewals, their acknowledgements and the voters' pulses.
 	DatagramsPerSecond     float64 `json:"datagrams_per_s"`
 	DatagramBytesPerSecond float64 `json:"datagram_bytes_per_s"`
@@ -70,6 +76,7 @@ func (d *Drill) sample() (s sample, err error) {
 
 // measureUsage measures the processes while wait runs, on systems that have /proc.
 func (d *Drill) measureUsage(wait func()) {
+	renewalsBefore := d.countRenewals()
 	before, beforeErr := d.sample()
 	wait()
 	after, afterErr := d.sample()
@@ -82,6 +89,12 @@ func (d *Drill) measureUsage(wait func()) {
 		DatagramsPerSecond:     float64(after.network.UDP.Packets-before.network.UDP.Packets) / seconds,
 		DatagramBytesPerSecond: float64(after.network.UDP.Bytes-before.network.UDP.Bytes) / seconds,
 		StreamBytesPerSecond:   float64(after.network.TCP.Bytes-before.network.TCP.Bytes) / seconds,
+	}
+	for i, now := range d.countRenewals() {
+		if then := renewalsBefore[i]; now.at.After(then.at) {
+			u.RenewalsPerSecond += (now.messages - then.messages) / now.at.Sub(then.at).Seconds()
+			u.RenewalBytesPerSecond += (now.bytes - then.bytes) / now.at.Sub(then.at).Seconds()
+		}
 	}
 	idle := d.withoutReplica()
 	u.IdleNodes = len(idle)
@@ -102,7 +115,7 @@ func (d *Drill) measureUsage(wait func()) {
 	}
 	for _, figure := range []*float64{
 		&u.Seconds, &u.NodeCPUSeconds, &u.LoadCPUSeconds, &u.NodesResidentMB, &u.BusiestCPUPercent, &u.IdleResidentMB,
-		&u.IdleCPUPercent, &u.DatagramsPerSecond, &u.DatagramBytesPerSecond, &u.StreamBytesPerSecond,
+		&u.IdleCPUPercent, &u.RenewalsPerSecond, &u.RenewalBytesPerSecond, &u.DatagramsPerSecond, &u.DatagramBytesPerSecond, &u.StreamBytesPerSecond,
 	} {
 		*figure = math.Round(*figure*100) / 100
 	}
@@ -130,19 +143,57 @@ func (d *Drill) startProfiles() {
 }
 
 func (d *Drill) profile(node *launch.Site, stage string, duration time.Duration) error {
-	url := fmt.Sprintf("%s/debug/pprof/profile?seconds=%.0f", node.HTTP, max(duration.Seconds(), 1))
-	request, err := http.NewRequestWithContext(d.ctx, http.MethodGet, url, nil)
+	profile, err := d.get(fmt.Sprintf("%s/debug/pprof/profile?seconds=%.0f", node.HTTP, max(duration.Seconds(), 1)))
 	if err != nil {
 		return err
+	}
+	return os.WriteFile(filepath.Join(d.Dir, node.Name+"-"+stage+".pprof"), profile, 0o600)
+}
+
+type renewalCount struct {
+	at              time.Time
+	messages, bytes float64
+}
+
+var renewalMetric = regexp.MustCompile(`(?m)^kestrel_transport_sent_(messages|bytes)_total{kind="renewal".*} (\S+)$`)
+
+// countRenewals reads each node's counters.
+func (d *Drill) countRenewals() []renewalCount {
+	const atOnce = 8
+	counts := make([]renewalCount, len(d.fleet))
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	for i, node := range d.cluster.Sites {
+		group.Go(func() error {
+			metrics, err := d.get(node.HTTP + "/metrics")
+			counts[i].at = time.Now()
+			for _, match := range renewalMetric.FindAllSubmatch(metrics, -1) {
+				value, _ := strconv.ParseFloat(string(match[2]), 64)
+				if string(match[1]) == "bytes" {
+					counts[i].bytes += value
+				} else {
+					counts[i].messages += value
+				}
+			}
+			return err
+		})
+	}
+	d.expect(group.Wait())
+	return counts
+}
+
+func (d *Drill) get(url string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(d.ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
 	}
 	response, err := d.cluster.HTTP.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
-	profile, err := io.ReadAll(response.Body)
-	if err != nil || response.StatusCode != http.StatusOK {
-		return errors.Join(errors.New(response.Status), err)
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %s", url, response.Status)
 	}
-	return os.WriteFile(filepath.Join(d.Dir, node.Name+"-"+stage+".pprof"), profile, 0o600)
+	return io.ReadAll(response.Body)
 }

@@ -159,6 +159,10 @@ func (d *Drill) workersOf(controllers sites) []*worker {
 
 // step takes the load processes through one step together.
 func (d *Drill) step(step load.Step, workers []*worker) (err error) {
+	// A worker has room for one result, which an aborted drill may not have collected.
+	if d.ctx.Err() != nil {
+		return context.Cause(d.ctx)
+	}
 	for _, w := range workers {
 		if err := w.steps.Encode(step); err != nil {
 			return err

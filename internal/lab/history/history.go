@@ -10,14 +10,28 @@ import (
 	"time"
 )
 
-// Time is a wall-clock reading in microseconds since 1970. Only checkers compare such readings.
+// Time counts microseconds since 1970: the wall clock at the process's start, and the monotonic
+// clock from then on, so that a drill may step clocks. Only checkers compare such readings.
 type Time int64
 
-// Now reads the wall clock.
+// origin is a reading that was not interrupted between its two clocks, as a second one confirms.
+var origin = func() time.Time {
+	for {
+		first, second := time.Now(), time.Now()
+		if (second.Sub(first) - second.Round(0).Sub(first)).Abs() < 2*time.Microsecond {
+			return first
+		}
+	}
+}()
+
+// Now reads the clock.
 func Now() Time { return At(time.Now()) }
 
 // At converts a time.
-func At(t time.Time) Time { return Time(t.UnixMicro()) }
+func At(t time.Time) Time { return Time(origin.Add(t.Sub(origin)).UnixMicro()) }
+
+// Instant converts back, to a time that steps of the wall clock do not move.
+func (t Time) Instant() time.Time { return origin.Add(time.UnixMicro(int64(t)).Sub(origin)) }
 
 // Add returns the time d later.
 func (t Time) Add(d time.Duration) Time { return t + Time(d.Microseconds()) }
