@@ -49,7 +49,9 @@ restart, and asking it to stop takes longer than the 53 ms between the deadline 
   already have had the grant as an event, and a cancel tells nobody. `TestContention` saw two
   controllers believe in one record twice in about 300 rounds of faults, and a trace of every message
   showed the grant arriving 0.2 ms before the "unknown". The fence rejected the stale write. Now only
-  whoever chose a request's ID cancels it.
+  whoever chose a request's ID cancels it, and 360 more rounds saw nothing
+  (`go test ./internal/acceptance -run Contention -contention-rounds 60`, six times). One earlier run made
+  no progress for 40 s after a move, while the machine's load was over 1,000; it did not recur.
 - A recall arrives as a repeat of the grant. If it crosses the release it looks like a new grant, so
   an unknown lease that comes as recalled or repeated is given back and never believed.
 - A node counts events as delivered when it sends them, so a late call from an abandoned connection

@@ -1,6 +1,11 @@
 package acceptance
 
 import (
+	"bytes"
+	"fmt"
+	"maps"
+	"os/exec"
+	"syscall"
 	"testing"
 	"time"
 
@@ -61,11 +66,26 @@ func TestSessionsThroughFaults(t *testing.T) {
 	advised := u.acquire(u.open(u.dial(2), client.Controller{Name: "advised"}), u.key+"/advised")
 	inFlight(advised, u.Sites[2].Stop)
 
-	t.Log("without a majority nobody becomes the owner")
-	u.Sites[0].Kill()
-	u.Sites[1].Kill()
+	t.Log("without a majority a leased program is paused, and nobody becomes the owner")
+	program := u.kestrel(4, "hold", u.key+"/program", "--ttl", "3s", "--", "sh", "-c", `echo "{\"pid\": $$}"; exec sleep 600`)
+	printed := program.next()
+	maps.Copy(printed, program.next())
+	paused := func() bool {
+		state, err := exec.Command("ps", "-o", "stat=", "-p", fmt.Sprint(printed["pid"])).Output()
+		require.NoError(t, err)
+		return bytes.Contains(state, []byte("T"))
+	}
+	u.Sites[0].Pause()
+	u.Sites[1].Pause()
 	holder := u.kestrel(4, "hold", u.key+"/refused", "--timeout", "1s")
 	require.Contains(t, []int{4, 5}, receive(u, holder.exit))
 	require.Empty(t, receive(u, holder.lines))
 	u.kestrel(4, "get", u.key, "--timeout", "1s").exits(4)
+	program.event("doubt")
+	u.eventually("the program is paused", paused)
+	u.Sites[0].Resume()
+	u.Sites[1].Resume()
+	program.event("resumed")
+	u.eventually("the program runs again", func() bool { return !paused() })
+	program.signal(syscall.SIGTERM).exits(0)
 }
