@@ -111,11 +111,18 @@ func (r *Replica) swapVoters() {
 		voters = slices.DeleteFunc(voters, func(id uint64) bool { return id == voter })
 		changes = append(changes, change(raftpb.ConfChangeRemoveNode, voter)...)
 	}
+	reseating := false
 	for _, learner := range m.Learners {
 		site := m.site(learner)
 		if !r.caughtUp(learner) || r.peer(site).pulse.MembersIndex < m.Index {
 			continue
 		}
+		// A site fills only one of its two seats in a joint membership. Two such sites and an absent
+		// one would leave the winner of a ballot without a majority.
+		if m.seat(site) != 0 && reseating {
+			continue
+		}
+		reseating = reseating || m.seat(site) != 0
 		if leaving := cmp.Or(m.seat(site), r.mostDispensable(voters, site)); leaving != 0 {
 			remove(leaving)
 		}

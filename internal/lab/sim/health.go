@@ -34,8 +34,9 @@ func (w *world) blameless(c *controller, cell int) bool {
 	reaches := func(from *site) bool {
 		return l.majority(func(s *site) bool { return s.working(cell) && n.linked(from, s) })
 	}
-	return !slices.ContainsFunc(voters, func(s *site) bool { return s.running() && !n.linked(c.site, s) }) ||
-		reaches(c.site) || !slices.ContainsFunc(voters, func(s *site) bool { return s.running() && reaches(s) })
+	// A pulse that straggles in from before a split tells a voter that it is still in touch.
+	headless := w.stragglers == 0 && !slices.ContainsFunc(voters, func(s *site) bool { return s.running() && reaches(s) })
+	return headless || reaches(c.site) || !slices.ContainsFunc(voters, func(s *site) bool { return s.running() && !n.linked(c.site, s) })
 }
 
 // checkExpiry fails if a session has been blameless since before its last confirmed renewal.

@@ -44,17 +44,19 @@ func (s *site) proven(cell int) bool {
 func (l *ledger) fewestSufficient() []*site {
 	var chosen []*site
 	voters := shuffled(l.w, l.voters())
+	// A change of the voters is over only once some of them have learnt that it is.
+	informed := func(s *site) bool {
+		return s.images[l.cell] != nil && s.images[l.cell].checkpoint().GetMembership().GetVotersIndex() == l.membership.VotersIndex
+	}
 	for _, s := range voters {
 		if s.proven(l.cell) {
-			if chosen = append(chosen, s); l.majority(func(s *site) bool { return slices.Contains(chosen, s) }) {
+			chosen = append(chosen, s)
+			if slices.ContainsFunc(chosen, informed) && l.majority(func(s *site) bool { return slices.Contains(chosen, s) }) {
 				return chosen
 			}
 		}
 	}
-	settled := !slices.ContainsFunc(voters, func(s *site) bool {
-		return s.images[l.cell] == nil || s.images[l.cell].checkpoint().GetMembership().GetVotersIndex() != l.membership.VotersIndex
-	})
-	if settled && len(voters) > 3 && len(l.halves()) == 1 {
+	if count(voters, informed) == len(voters) && len(voters) > 3 && len(l.halves()) == 1 {
 		return voters[1:]
 	}
 	return l.w.sites
@@ -88,7 +90,7 @@ func (w *world) healMajority() {
 		return newcomer.holds(key)
 	})
 	// A change that was already under way may have given the votes to sites that are cut off.
-	lostVotes := voters != l.membership.VotersIndex && !l.majority(func(s *site) bool { return slices.Contains(healed, s) })
+	lostVotes := voters != l.membership.VotersIndex && !l.majority(func(s *site) bool { return slices.Contains(healed, s) && s.proven(l.cell) })
 	if !granted && !lostVotes {
 		w.fail(majorityGrants, "%v has no grant for %s; healed %v; %s", newcomer, key, healed, l.describe())
 	} else if granted {
