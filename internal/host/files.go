@@ -9,7 +9,10 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/google/renameio/v2"
+
 	"example.com/kestrel/internal/group"
+	"example.com/kestrel/internal/wire"
 )
 
 // The format's version is in the name of the replicas' directory, so it cannot be half written,
@@ -21,6 +24,8 @@ const (
 	// are being deleted.
 	corruptSuffix = ".corrupt"
 	discardSuffix = ".discard"
+	// tombstoneSuffix names the few bytes that outlive a dismissed replica.
+	tombstoneSuffix = ".tombstone"
 )
 
 // CheckFormat refuses a data directory that a newer release has written.
@@ -69,6 +74,25 @@ func (h *Host) setAside(id group.ID, suffix string) error {
 	return errors.Join(os.RemoveAll(h.markFile(id)), os.RemoveAll(dir+suffix), os.Rename(dir, dir+suffix))
 }
 
-func (h *Host) discard(id group.ID) error {
+// readTombstone returns nil if the group has never dismissed this site.
+func (h *Host) readTombstone(id group.ID) (*wire.Tombstone, error) {
+	path, tombstone := h.replicaDir(id)+tombstoneSuffix, &wire.Tombstone{}
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err := errors.Join(err, tombstone.UnmarshalVT(encoded)); err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	return tombstone, nil
+}
+
+func (h *Host) discard(id group.ID, tombstone *wire.Tombstone) error {
+	if tombstone != nil {
+		encoded, err := tombstone.MarshalVT()
+		if err := errors.Join(err, renameio.WriteFile(h.replicaDir(id)+tombstoneSuffix, encoded, 0o600)); err != nil {
+			return err
+		}
+	}
 	return errors.Join(h.setAside(id, discardSuffix), os.RemoveAll(h.replicaDir(id)+discardSuffix))
 }

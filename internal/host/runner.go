@@ -30,7 +30,7 @@ type core interface {
 	Found(voters []string, commands [][]byte, done func())
 	Resign()
 	Resigned() bool
-	Dismissed() bool
+	Dismissed() (*wire.Tombstone, bool)
 	Status() *wire.ReplicaStatus
 	Voters() ([]string, uint64)
 	Close()
@@ -51,6 +51,7 @@ type runner struct {
 	// The rest belongs to the goroutine.
 	core          core
 	stop, discard bool
+	tombstone     *wire.Tombstone
 	membersIndex  uint64
 	statusAt      time.Duration
 }
@@ -123,7 +124,7 @@ func (r *runner) run() {
 	err = disk.Close()
 	if err == nil && r.discard {
 		r.log.Info("replica removed")
-		err = r.host.discard(r.id)
+		err = r.host.discard(r.id, r.tombstone)
 	}
 	if err != nil {
 		r.fail(err)
@@ -132,6 +133,10 @@ func (r *runner) run() {
 
 func (r *runner) open() (*store.Store, error) {
 	h := r.host
+	tombstone, err := h.readTombstone(r.id)
+	if err != nil {
+		return nil, err
+	}
 	disk, err := store.Open(store.Config{
 		Dir: h.replicaDir(r.id), MarkFile: h.markFile(r.id), Logger: r.log, Finished: r.do, Failed: r.fail,
 	})
@@ -142,7 +147,7 @@ func (r *runner) open() (*store.Store, error) {
 	_, _ = crand.Read(seed[:]) // It never fails.
 	config := replica.Config{
 		Group: r.id, Site: h.Site, Network: sender{h}, Disk: disk, Geography: h,
-		Random: rand.New(rand.NewChaCha8(seed)), Logger: r.log,
+		Random: rand.New(rand.NewChaCha8(seed)), Logger: r.log, Tombstone: tombstone,
 	}
 	if r.id.IsCell() {
 		r.core, err = cell.New(config, sender{h}, h.now())
@@ -204,8 +209,8 @@ func (r *runner) loop() {
 			timer.Reset(next - r.host.now())
 		}
 
-		if r.core.Dismissed() {
-			r.stop, r.discard = true, true
+		if tombstone, dismissed := r.core.Dismissed(); dismissed {
+			r.stop, r.discard, r.tombstone = true, true, tombstone
 		}
 		if r.core.Resigned() {
 			resign()

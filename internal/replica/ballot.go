@@ -135,8 +135,12 @@ func (r *Replica) onBallot(from string, candidate *wire.Ballot) {
 		return
 	}
 	lastTerm, lastIndex := r.log.last()
-	if candidate.Term <= r.identity.Term ||
-		cmp.Or(cmp.Compare(candidate.LastTerm, lastTerm), cmp.Compare(candidate.LastIndex, lastIndex)) < 0 {
+	behind := func(term, index uint64) bool {
+		return cmp.Or(cmp.Compare(candidate.LastTerm, term), cmp.Compare(candidate.LastIndex, index)) < 0
+	}
+	// Without its tombstone a dismissed site would pass for one more empty disk, and help a replica
+	// that was rolled back to revive a membership that has ended.
+	if candidate.Term <= r.identity.Term || behind(lastTerm, lastIndex) || behind(r.Tombstone.GetTerm(), r.Tombstone.GetIndex()) {
 		return
 	}
 	r.ballot.pledgedTo, r.ballot.neededSince = candidate.Nonce, r.now

@@ -67,7 +67,9 @@ func (r *Replica) onPulse(from string, pulse *wire.Pulse) {
 		return
 	}
 	if r.hasState() && !r.membership.names(from) && pulse.MembersIndex <= r.membership.Index {
-		r.send(from, PathDatagram, &wire.Envelope{DismissedAt: r.membership.Index})
+		r.send(from, PathDatagram, &wire.Envelope{
+			DismissedAt: r.membership.Index, Tombstone: &wire.Tombstone{Term: r.appliedTerm, Index: r.applied},
+		})
 		return
 	}
 	p := r.addPeer(from)

@@ -20,6 +20,8 @@ type Config struct {
 	Geography Geography
 	Random    *rand.Rand
 	Logger    *slog.Logger
+	// Tombstone is what the site's last dismissed replica of the group left, or nil.
+	Tombstone *wire.Tombstone
 	// CheckpointBytes is how much log builds up between checkpoints, and ChunkBytes the size of
 	// one piece of a snapshot. Zero chooses the default; neither changes any answer.
 	CheckpointBytes, ChunkBytes int

@@ -206,6 +206,9 @@ func (r *Replica) Receive(from string, envelope *wire.Envelope) {
 		r.onChunk(from, envelope.SnapshotChunk)
 	case envelope.DismissedAt != 0 && envelope.DismissedAt >= r.membership.Index:
 		r.dismissed = true
+		if envelope.Tombstone.GetIndex() > r.Tombstone.GetIndex() {
+			r.Tombstone = envelope.Tombstone
+		}
 	}
 }
 
@@ -241,8 +244,11 @@ func (r *Replica) tick() {
 	r.tickSnapshots()
 }
 
-// Dismissed reports that the group has no more use for this replica, whose disk may be deleted.
-func (r *Replica) Dismissed() bool { return r.dismissed }
+// Dismissed reports that the group has no more use for this replica. Its disk may be deleted once
+// the tombstone, if there is one, is saved for the site's next replica of the group.
+func (r *Replica) Dismissed() (tombstone *wire.Tombstone, dismissed bool) {
+	return r.Tombstone, r.dismissed
+}
 
 // Close releases the replica's views of its disk.
 func (r *Replica) Close() { r.closeViews(never) }

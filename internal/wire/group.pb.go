@@ -84,7 +84,7 @@ func (x Reply_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Outcome.Descriptor instead.
 func (Reply_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{2, 0}
+	return file_wire_group_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // Envelope is the payload of every message for a replica. Its group is encoded first.
@@ -99,9 +99,11 @@ type Envelope struct {
 	SnapshotRequest *SnapshotRequest       `protobuf:"bytes,7,opt,name=snapshot_request,json=snapshotRequest,proto3" json:"snapshot_request,omitempty"`
 	SnapshotChunk   *SnapshotChunk         `protobuf:"bytes,8,opt,name=snapshot_chunk,json=snapshotChunk,proto3" json:"snapshot_chunk,omitempty"`
 	// Tells a site that the membership at this log index does not name it.
-	DismissedAt   uint64   `protobuf:"varint,9,opt,name=dismissed_at,json=dismissedAt,proto3" json:"dismissed_at,omitempty"`
-	Digest        *Digest  `protobuf:"bytes,10,opt,name=digest,proto3" json:"digest,omitempty"`
-	Silence       *Silence `protobuf:"bytes,11,opt,name=silence,proto3" json:"silence,omitempty"`
+	DismissedAt uint64   `protobuf:"varint,9,opt,name=dismissed_at,json=dismissedAt,proto3" json:"dismissed_at,omitempty"`
+	Digest      *Digest  `protobuf:"bytes,10,opt,name=digest,proto3" json:"digest,omitempty"`
+	Silence     *Silence `protobuf:"bytes,11,opt,name=silence,proto3" json:"silence,omitempty"`
+	// With dismissed_at: how far the sender has applied the log.
+	Tombstone     *Tombstone `protobuf:"bytes,12,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +215,67 @@ func (x *Envelope) GetSilence() *Silence {
 	return nil
 }
 
+func (x *Envelope) GetTombstone() *Tombstone {
+	if x != nil {
+		return x.Tombstone
+	}
+	return nil
+}
+
+// Tombstone is all that a site keeps of a group that has dismissed it: a committed log position at
+// which it was no member.
+type Tombstone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tombstone) Reset() {
+	*x = Tombstone{}
+	mi := &file_wire_group_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tombstone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tombstone) ProtoMessage() {}
+
+func (x *Tombstone) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_group_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
+func (*Tombstone) Descriptor() ([]byte, []int) {
+	return file_wire_group_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Tombstone) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Tombstone) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Request asks any replica for one thing. With nothing set but the ID it is a ping, which the
 // replica answers at once with its status.
 type Request struct {
@@ -239,7 +302,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_wire_group_proto_msgTypes[1]
+	mi := &file_wire_group_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +314,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[1]
+	mi := &file_wire_group_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +327,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{1}
+	return file_wire_group_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Request) GetId() uint64 {
@@ -344,7 +407,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_wire_group_proto_msgTypes[2]
+	mi := &file_wire_group_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +419,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[2]
+	mi := &file_wire_group_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +432,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{2}
+	return file_wire_group_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -454,7 +517,7 @@ type Wish struct {
 
 func (x *Wish) Reset() {
 	*x = Wish{}
-	mi := &file_wire_group_proto_msgTypes[3]
+	mi := &file_wire_group_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +529,7 @@ func (x *Wish) String() string {
 func (*Wish) ProtoMessage() {}
 
 func (x *Wish) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[3]
+	mi := &file_wire_group_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +542,7 @@ func (x *Wish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wish.ProtoReflect.Descriptor instead.
 func (*Wish) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{3}
+	return file_wire_group_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Wish) GetEpoch() uint64 {
@@ -516,7 +579,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_wire_group_proto_msgTypes[4]
+	mi := &file_wire_group_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +591,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[4]
+	mi := &file_wire_group_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +604,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{4}
+	return file_wire_group_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaStatus) GetGroup() uint64 {
@@ -639,7 +702,7 @@ type Pulse struct {
 
 func (x *Pulse) Reset() {
 	*x = Pulse{}
-	mi := &file_wire_group_proto_msgTypes[5]
+	mi := &file_wire_group_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +714,7 @@ func (x *Pulse) String() string {
 func (*Pulse) ProtoMessage() {}
 
 func (x *Pulse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[5]
+	mi := &file_wire_group_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +727,7 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
 func (*Pulse) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{5}
+	return file_wire_group_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Pulse) GetReplica() uint64 {
@@ -792,7 +855,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_wire_group_proto_msgTypes[6]
+	mi := &file_wire_group_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +867,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[6]
+	mi := &file_wire_group_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +880,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{6}
+	return file_wire_group_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ballot) GetNonce() uint64 {
@@ -860,7 +923,7 @@ type Pledge struct {
 
 func (x *Pledge) Reset() {
 	*x = Pledge{}
-	mi := &file_wire_group_proto_msgTypes[7]
+	mi := &file_wire_group_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +935,7 @@ func (x *Pledge) String() string {
 func (*Pledge) ProtoMessage() {}
 
 func (x *Pledge) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[7]
+	mi := &file_wire_group_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +948,7 @@ func (x *Pledge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
 func (*Pledge) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{7}
+	return file_wire_group_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Pledge) GetNonce() uint64 {
@@ -921,7 +984,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_wire_group_proto_msgTypes[8]
+	mi := &file_wire_group_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +996,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[8]
+	mi := &file_wire_group_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1009,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{8}
+	return file_wire_group_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotRequest) GetView() uint64 {
@@ -978,7 +1041,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_wire_group_proto_msgTypes[9]
+	mi := &file_wire_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1053,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[9]
+	mi := &file_wire_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1066,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{9}
+	return file_wire_group_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotChunk) GetView() uint64 {
@@ -1058,7 +1121,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_wire_group_proto_msgTypes[10]
+	mi := &file_wire_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1133,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[10]
+	mi := &file_wire_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1146,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{10}
+	return file_wire_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Member) GetReplica() uint64 {
@@ -1118,7 +1181,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_group_proto_msgTypes[11]
+	mi := &file_wire_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1193,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[11]
+	mi := &file_wire_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1206,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{11}
+	return file_wire_group_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -1207,7 +1270,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_wire_group_proto_msgTypes[12]
+	mi := &file_wire_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1282,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[12]
+	mi := &file_wire_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1295,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{12}
+	return file_wire_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Checkpoint) GetIndex() uint64 {
@@ -1277,7 +1340,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_group_proto_msgTypes[13]
+	mi := &file_wire_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1352,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[13]
+	mi := &file_wire_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1365,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{13}
+	return file_wire_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Identity) GetReplica() uint64 {
@@ -1380,7 +1443,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_wire_group_proto_msgTypes[14]
+	mi := &file_wire_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1455,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[14]
+	mi := &file_wire_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1468,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{14}
+	return file_wire_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Proposal) GetOrigin() uint64 {
@@ -1470,7 +1533,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_wire_group_proto_msgTypes[15]
+	mi := &file_wire_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1545,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[15]
+	mi := &file_wire_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1558,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{15}
+	return file_wire_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -1588,7 +1651,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wire_group_proto_msgTypes[16]
+	mi := &file_wire_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1663,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[16]
+	mi := &file_wire_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1676,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{16}
+	return file_wire_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Entry) GetType() int32 {
@@ -1658,7 +1721,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_wire_group_proto_msgTypes[17]
+	mi := &file_wire_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1733,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[17]
+	mi := &file_wire_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1746,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{17}
+	return file_wire_group_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogRecord) GetIdentity() *Identity {
@@ -1721,7 +1784,7 @@ type ReplicaStatus_Peer struct {
 
 func (x *ReplicaStatus_Peer) Reset() {
 	*x = ReplicaStatus_Peer{}
-	mi := &file_wire_group_proto_msgTypes[18]
+	mi := &file_wire_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1796,7 @@ func (x *ReplicaStatus_Peer) String() string {
 func (*ReplicaStatus_Peer) ProtoMessage() {}
 
 func (x *ReplicaStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[18]
+	mi := &file_wire_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1809,7 @@ func (x *ReplicaStatus_Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus_Peer.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus_Peer) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{4, 0}
+	return file_wire_group_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *ReplicaStatus_Peer) GetSite() string {
@@ -1781,7 +1844,7 @@ var File_wire_group_proto protoreflect.FileDescriptor
 
 const file_wire_group_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x13wire/liveness.proto\"\x97\x04\n" +
+	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x13wire/liveness.proto\"\xce\x04\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12-\n" +
 	"\x04raft\x18\x02 \x03(\v2\x19.kestrel.wire.RaftMessageR\x04raft\x12)\n" +
@@ -1794,7 +1857,11 @@ const file_wire_group_proto_rawDesc = "" +
 	"\fdismissed_at\x18\t \x01(\x04R\vdismissedAt\x12,\n" +
 	"\x06digest\x18\n" +
 	" \x01(\v2\x14.kestrel.wire.DigestR\x06digest\x12/\n" +
-	"\asilence\x18\v \x01(\v2\x15.kestrel.wire.SilenceR\asilence\"\x80\x02\n" +
+	"\asilence\x18\v \x01(\v2\x15.kestrel.wire.SilenceR\asilence\x125\n" +
+	"\ttombstone\x18\f \x01(\v2\x17.kestrel.wire.TombstoneR\ttombstone\"5\n" +
+	"\tTombstone\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x80\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
 	"\rmembers_index\x18\x02 \x01(\x04R\fmembersIndex\x12\x18\n" +
@@ -1959,60 +2026,62 @@ func file_wire_group_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_group_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_wire_group_proto_goTypes = []any{
 	(Reply_Outcome)(0),         // 0: kestrel.wire.Reply.Outcome
 	(*Envelope)(nil),           // 1: kestrel.wire.Envelope
-	(*Request)(nil),            // 2: kestrel.wire.Request
-	(*Reply)(nil),              // 3: kestrel.wire.Reply
-	(*Wish)(nil),               // 4: kestrel.wire.Wish
-	(*ReplicaStatus)(nil),      // 5: kestrel.wire.ReplicaStatus
-	(*Pulse)(nil),              // 6: kestrel.wire.Pulse
-	(*Ballot)(nil),             // 7: kestrel.wire.Ballot
-	(*Pledge)(nil),             // 8: kestrel.wire.Pledge
-	(*SnapshotRequest)(nil),    // 9: kestrel.wire.SnapshotRequest
-	(*SnapshotChunk)(nil),      // 10: kestrel.wire.SnapshotChunk
-	(*Member)(nil),             // 11: kestrel.wire.Member
-	(*Membership)(nil),         // 12: kestrel.wire.Membership
-	(*Checkpoint)(nil),         // 13: kestrel.wire.Checkpoint
-	(*Identity)(nil),           // 14: kestrel.wire.Identity
-	(*Proposal)(nil),           // 15: kestrel.wire.Proposal
-	(*RaftMessage)(nil),        // 16: kestrel.wire.RaftMessage
-	(*Entry)(nil),              // 17: kestrel.wire.Entry
-	(*LogRecord)(nil),          // 18: kestrel.wire.LogRecord
-	(*ReplicaStatus_Peer)(nil), // 19: kestrel.wire.ReplicaStatus.Peer
-	(*Digest)(nil),             // 20: kestrel.wire.Digest
-	(*Silence)(nil),            // 21: kestrel.wire.Silence
+	(*Tombstone)(nil),          // 2: kestrel.wire.Tombstone
+	(*Request)(nil),            // 3: kestrel.wire.Request
+	(*Reply)(nil),              // 4: kestrel.wire.Reply
+	(*Wish)(nil),               // 5: kestrel.wire.Wish
+	(*ReplicaStatus)(nil),      // 6: kestrel.wire.ReplicaStatus
+	(*Pulse)(nil),              // 7: kestrel.wire.Pulse
+	(*Ballot)(nil),             // 8: kestrel.wire.Ballot
+	(*Pledge)(nil),             // 9: kestrel.wire.Pledge
+	(*SnapshotRequest)(nil),    // 10: kestrel.wire.SnapshotRequest
+	(*SnapshotChunk)(nil),      // 11: kestrel.wire.SnapshotChunk
+	(*Member)(nil),             // 12: kestrel.wire.Member
+	(*Membership)(nil),         // 13: kestrel.wire.Membership
+	(*Checkpoint)(nil),         // 14: kestrel.wire.Checkpoint
+	(*Identity)(nil),           // 15: kestrel.wire.Identity
+	(*Proposal)(nil),           // 16: kestrel.wire.Proposal
+	(*RaftMessage)(nil),        // 17: kestrel.wire.RaftMessage
+	(*Entry)(nil),              // 18: kestrel.wire.Entry
+	(*LogRecord)(nil),          // 19: kestrel.wire.LogRecord
+	(*ReplicaStatus_Peer)(nil), // 20: kestrel.wire.ReplicaStatus.Peer
+	(*Digest)(nil),             // 21: kestrel.wire.Digest
+	(*Silence)(nil),            // 22: kestrel.wire.Silence
 }
 var file_wire_group_proto_depIdxs = []int32{
-	16, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
-	6,  // 1: kestrel.wire.Envelope.pulse:type_name -> kestrel.wire.Pulse
-	2,  // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
-	7,  // 3: kestrel.wire.Envelope.ballot:type_name -> kestrel.wire.Ballot
-	8,  // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
-	9,  // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
-	10, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
-	20, // 7: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
-	21, // 8: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
-	4,  // 9: kestrel.wire.Request.wish:type_name -> kestrel.wire.Wish
-	9,  // 10: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
-	0,  // 11: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
-	5,  // 12: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
-	4,  // 13: kestrel.wire.ReplicaStatus.wish:type_name -> kestrel.wire.Wish
-	19, // 14: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
-	13, // 15: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
-	11, // 16: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
-	4,  // 17: kestrel.wire.Membership.wish:type_name -> kestrel.wire.Wish
-	12, // 18: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
-	4,  // 19: kestrel.wire.Proposal.wish:type_name -> kestrel.wire.Wish
-	17, // 20: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
-	14, // 21: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
-	17, // 22: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	17, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
+	7,  // 1: kestrel.wire.Envelope.pulse:type_name -> kestrel.wire.Pulse
+	3,  // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
+	8,  // 3: kestrel.wire.Envelope.ballot:type_name -> kestrel.wire.Ballot
+	9,  // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
+	10, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
+	11, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
+	21, // 7: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
+	22, // 8: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
+	2,  // 9: kestrel.wire.Envelope.tombstone:type_name -> kestrel.wire.Tombstone
+	5,  // 10: kestrel.wire.Request.wish:type_name -> kestrel.wire.Wish
+	10, // 11: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
+	0,  // 12: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
+	6,  // 13: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
+	5,  // 14: kestrel.wire.ReplicaStatus.wish:type_name -> kestrel.wire.Wish
+	20, // 15: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
+	14, // 16: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
+	12, // 17: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
+	5,  // 18: kestrel.wire.Membership.wish:type_name -> kestrel.wire.Wish
+	13, // 19: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
+	5,  // 20: kestrel.wire.Proposal.wish:type_name -> kestrel.wire.Wish
+	18, // 21: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
+	15, // 22: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
+	18, // 23: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_wire_group_proto_init() }
@@ -2027,7 +2096,7 @@ func file_wire_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_group_proto_rawDesc), len(file_wire_group_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

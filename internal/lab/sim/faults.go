@@ -152,6 +152,7 @@ const (
 )
 
 func (s *site) takeBackup() {
+	s.backedUpTombstones = s.tombstones
 	for cell, current := range s.images {
 		if s.backup[cell] = nil; current != nil {
 			s.backup[cell] = current.clone()
@@ -160,11 +161,11 @@ func (s *site) takeBackup() {
 }
 
 // damaged reports whether the cell has yet to make up for a damaged disk: by seating the site
-// again, or by dropping it while it holds nothing.
+// again, or by dismissing it. A site that has never been a member has nothing to lose.
 func (s *site) damaged(cell int) bool {
 	l, m, d := s.w.ledgers[cell], s.members[cell], &s.damage[cell]
-	checkpointed := s.images[cell] != nil && s.images[cell].checkpoint() != nil
-	if m != nil && m.core.Seated() && m.core.Applied() > d.index || !checkpointed && !slices.Contains(l.voters(), s) && l.last() > d.index {
+	if m != nil && m.core.Seated() && m.core.Applied() > d.index || s.tombstones[cell].GetIndex() > d.index ||
+		l.everMembers&(1<<s.number) == 0 {
 		d.kind = intact
 	}
 	return d.kind != intact
@@ -201,9 +202,11 @@ func (s *site) damageDisk(kind damageKind) {
 		for at := range l.holders {
 			reached = max(reached, at.index)
 		}
-		s.images[cell], s.damage[cell] = nil, damage{kind, reached}
-		if kind == rolledBack && s.backup[cell] != nil {
-			s.images[cell] = s.backup[cell].clone()
+		s.images[cell], s.tombstones[cell], s.damage[cell] = nil, nil, damage{kind, reached}
+		if kind == rolledBack {
+			if s.tombstones[cell] = s.backedUpTombstones[cell]; s.backup[cell] != nil {
+				s.images[cell] = s.backup[cell].clone()
+			}
 		}
 	}
 }

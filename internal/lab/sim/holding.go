@@ -113,8 +113,12 @@ func (c *controller) hear(cell int, grant *wire.Grant) {
 			h.moving, h.deadline = true, c.links[cell].deadline
 		}
 	}
-	for _, waiting := range c.claims {
+	for _, waiting := range slices.Clone(c.claims) {
 		waiting.overtaken = waiting.overtaken || concerns(waiting.key)
+		// The stream shows no grant that has been revoked, so this may have been the claim's.
+		if waiting.queued && waiting.key == grant.Key {
+			c.cancel(waiting)
+		}
 	}
 	if grant.Kind == wire.Grant_MOVING {
 		c.startMove(grant.Key)
@@ -134,7 +138,7 @@ func (c *controller) granted(cell int, grant *wire.Grant) {
 		}
 		h = &holding{key: grant.Key, fence: grant.Fence, version: grant.Version}
 		asked := waiting != nil && waiting.id == grant.Acquire
-		if pushed := grant.Acquire == 0 && !grant.Recalled && !grant.Repeated; !asked && !pushed {
+		if pushed := grant.Acquire == 0 && !grant.Recalled && !grant.Repeated; !asked && !pushed || c.gaveUp(h) {
 			c.release(h, &wire.Release{ToPool: true})
 			return
 		}
@@ -150,6 +154,12 @@ func (c *controller) granted(cell int, grant *wire.Grant) {
 		c.w.counts.Recalls++
 		c.release(h, &wire.Release{})
 	}
+}
+
+// gaveUp reports whether the controller has already done with a lease, or with a later one. Two
+// cells' streams are not in order with each other.
+func (c *controller) gaveUp(h *holding) bool {
+	return slices.ContainsFunc(c.past, func(past *holding) bool { return past.key == h.key && past.fence >= h.fence })
 }
 
 func (c *controller) drop(h *holding) {

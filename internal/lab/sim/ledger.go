@@ -26,6 +26,8 @@ type ledger struct {
 	state      *lease.State
 	table      ledgerTable
 	membership *wire.Membership
+	// everMembers is the set of sites that any membership has named.
+	everMembers uint64
 }
 
 type position struct{ term, index uint64 }
@@ -134,6 +136,9 @@ func (l *ledger) applyChange(entry *raftpb.Entry) {
 func (l *ledger) noteMembership(membership *wire.Membership) {
 	if membership.Index > l.membership.Index {
 		l.membership = membership
+		for _, member := range membership.Members {
+			l.everMembers |= 1 << l.w.byName[member.Site].number
+		}
 		l.w.tell("cell %d has %s", l.cell, describeMembers(membership))
 	}
 }

@@ -43,7 +43,7 @@ func (s *site) startMember(number int) {
 	core, err := cell.New(replica.Config{
 		Group: cellID(number), Site: s.name, Network: s, Disk: m.disk, Geography: &w.network,
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Logger: w.logger(m),
-		CheckpointBytes: w.checkpointBytes, ChunkBytes: w.chunkBytes,
+		CheckpointBytes: w.checkpointBytes, ChunkBytes: w.chunkBytes, Tombstone: s.tombstones[number],
 	}, s, s.clock())
 	if err != nil {
 		w.fail(diskLoads, "%v: %v", m, err)
@@ -103,7 +103,8 @@ func (m *member) step() {
 	} else if m.impatience > maxImpatience {
 		s.w.fail(coreRests, "%v asks again and again to be run at once", m)
 	}
-	if m.core.Dismissed() {
+	if tombstone, dismissed := m.core.Dismissed(); dismissed {
+		s.tombstones[m.cell] = tombstone
 		m.discard()
 	} else if m.armed <= now || next < m.armed {
 		m.armed = next

@@ -85,16 +85,22 @@ func (w *world) healMajority() {
 	}
 	newcomer := w.addController(healed[len(healed)-1], &wire.Controller{Name: "newcomer"}, 0)
 	key, began, voters := homes[l.cell]+"/1", w.now, l.membership.VotersIndex
+	hasVotes := func() bool {
+		return l.majority(func(s *site) bool { return slices.Contains(healed, s) && s.proven(l.cell) })
+	}
+	hadVotes := hasVotes()
 	granted := w.runUntil(grantWithin, func() bool {
 		newcomer.acquire(key, true, "")
 		return newcomer.holds(key)
 	})
-	// A change that was already under way may have given the votes to sites that are cut off.
-	lostVotes := voters != l.membership.VotersIndex && !l.majority(func(s *site) bool { return slices.Contains(healed, s) && s.proven(l.cell) })
-	if !granted && !lostVotes {
-		w.fail(majorityGrants, "%v has no grant for %s; healed %v; %s", newcomer, key, healed, l.describe())
-	} else if granted {
+	switch {
+	case granted:
 		w.counts.SlowestGrant = w.now - began
+	case len(rest) > 0 && (hadVotes || voters != l.membership.VotersIndex) && !hasVotes():
+		// A change of voters or a ballot that was under way has cost the healed sites their majority.
+		w.counts.MajoritiesLost++
+	default:
+		w.fail(majorityGrants, "%v has no grant for %s; healed %v; %s", newcomer, key, healed, l.describe())
 	}
 }
 

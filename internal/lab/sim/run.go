@@ -17,6 +17,8 @@ type Counts struct {
 	Sessions, Grants, Writes, Reads, Expiries, Recalls, Moves int
 	TooOld                                                    int
 	Simulated                                                 time.Duration
+	// MajoritiesLost counts the runs in which the healed sites stopped being a majority.
+	MajoritiesLost int
 	// SlowestGrant is how long the newcomer waited once a majority was healed.
 	SlowestGrant time.Duration
 }
@@ -28,7 +30,7 @@ func (c *Counts) Add(other Counts) {
 		c.Elections + other.Elections, c.VoterChanges + other.VoterChanges, c.Snapshots + other.Snapshots, c.Dismissals + other.Dismissals,
 		c.Sessions + other.Sessions, c.Grants + other.Grants, c.Writes + other.Writes, c.Reads + other.Reads,
 		c.Expiries + other.Expiries, c.Recalls + other.Recalls, c.Moves + other.Moves, c.TooOld + other.TooOld,
-		c.Simulated + other.Simulated, max(c.SlowestGrant, other.SlowestGrant),
+		c.Simulated + other.Simulated, c.MajoritiesLost + other.MajoritiesLost, max(c.SlowestGrant, other.SlowestGrant),
 	}
 }
 
@@ -55,7 +57,7 @@ func runWith(seed uint64, trace io.Writer, planted bug) Outcome {
 		for range 2 {
 			w.addOperator(pick(w, w.sites...)).work()
 		}
-		if w.chance(0.005) {
+		if w.chunkBytes == largeChunks && w.chance(0.015) {
 			w.after(w.between(3*time.Second, 10*time.Second), func() { w.operators[0].flood(w.random.IntN(cellCount)) })
 		}
 		w.unleash()

@@ -14,6 +14,8 @@ const (
 	wildDrift = 300_000
 	// Up to this much loss excuses no expiry.
 	mildLoss = 0.01
+	// Only chunks this large carry a cell's full table of receipts in good time.
+	largeChunks = 1 << 20
 )
 
 // Home i starts in cell i%2. The first two never move.
@@ -63,7 +65,7 @@ func (w *world) drawShape() shape {
 		loss: pick(w, 0, 0, mildLoss, mildLoss, 0.1), duplication: pick(w, 0, 0.02), stragglers: pick(w, 0, 0.005),
 		jitter: pick(w, ms, 10*ms, 40*ms), lag: pick(w, 0, ms, 20*ms), syncTime: pick(w, ms, 5*ms, 50*ms),
 		maxDrift:        pick[int64](w, 0, saneDrift, saneDrift, saneDrift, wildDrift),
-		checkpointBytes: pick(w, 300, 2<<10, 16<<10), chunkBytes: pick(w, 300, 2<<10, 1<<20),
+		checkpointBytes: pick(w, 300, 2<<10, 16<<10), chunkBytes: pick(w, 300, 2<<10, largeChunks),
 		ttls: []time.Duration{limits.DefaultTTL, limits.DefaultTTL, pick(w, limits.MinimumTTL, limits.DefaultTTL, 3*time.Second)},
 	}
 }

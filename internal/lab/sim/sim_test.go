@@ -69,6 +69,8 @@ func TestSeeds(t *testing.T) {
 	})
 	t.Logf("%d seeds: %+v", *seedCount, total)
 	if *seedCount >= 100 {
+		require.Less(t, total.MajoritiesLost, int(*seedCount)/50)
+		total.MajoritiesLost = 1
 		require.NotContains(t, fmt.Sprintf("%+v", total), ":0 ", "something that the runs should exercise never happened")
 	}
 }

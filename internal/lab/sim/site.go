@@ -19,13 +19,15 @@ type site struct {
 	number, region int
 
 	// These outlive the process.
-	images       [cellCount]*image
-	marks        [cellCount]mark
-	founds       [cellCount][]string
-	roster       roster
-	stalledUntil time.Duration
-	backup       [cellCount]*image
-	damage       [cellCount]damage
+	images             [cellCount]*image
+	tombstones         [cellCount]*wire.Tombstone
+	marks              [cellCount]mark
+	founds             [cellCount][]string
+	roster             roster
+	stalledUntil       time.Duration
+	backup             [cellCount]*image
+	backedUpTombstones [cellCount]*wire.Tombstone
+	damage             [cellCount]damage
 
 	members  [cellCount]*member
 	renewals *liveness.Node
