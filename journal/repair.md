@@ -35,8 +35,13 @@ cell; ordinary repair then moves its voters. No cell is ever deleted.
 
 `kestrel drill region-dark --regions 5 --sites 6 --sites-per-cell 1 --records 15000 --writes 300 --repair`,
 on a 32-core machine that was busy with other work: five voters in all 36 groups 34.9 s after the fault.
-With the other regions' writers running, changing `voter_spread` and draining a site moved voters
-in all 17 groups of a 20-site fleet and failed no write.
+That was before the changes below. The later part of that run, the region's return, coincided with
+a load average of several hundred and failed 5,052 writes, so it says nothing about returning.
+
+Two runs of `kestrel drill calm` on the test network covered planned changes instead, and neither
+failed a write. One changed `voter_spread` and drained a site, which moved voters in all 17 groups
+of 20 sites. The other drained every site of a region and put them back: the slowest write took
+454 ms, and no lease was in doubt.
 
 ## What went wrong
 
