@@ -101,7 +101,7 @@ func TestDrillAcrossMachines(t *testing.T) {
 		t.Cleanup(func() { _ = cmd.Wait() })
 		return cmd, &out
 	}
-	require.NoError(t, kestrel(append([]string{"drill", "plan", plan, "--records", "900", "--round-trip", "1ms"}, regions...)...).Run())
+	require.NoError(t, kestrel(append([]string{"drill", "plan", plan, "--records", "900", "--hosts", "300", "--queries", "30", "--round-trip", "1ms"}, regions...)...).Run())
 
 	began := time.Now().Add(15 * time.Second)
 	at := func(t time.Time) string { return fmt.Sprintf("%.3f", float64(t.UnixMilli())/1000) }
@@ -136,8 +136,12 @@ func TestDrillAcrossMachines(t *testing.T) {
 	verdict, err := kestrel(merge...).Output()
 	require.NoError(t, err)
 	var result struct {
-		Moved int `json:"records_moved"`
+		Moved  int `json:"records_moved"`
+		Search struct {
+			Checked int `json:"checked_complete"`
+		} `json:"search"`
 	}
 	require.NoError(t, json.Unmarshal(verdict, &result))
 	require.Equal(t, 300, result.Moved)
+	require.Positive(t, result.Search.Checked)
 }
