@@ -63,7 +63,7 @@ func Open(spec Spec) (*Cluster, error) { return open(spec, (*Cluster).reopen) }
 // Join writes and formats this machine's sites of the cluster that was created in origin.
 func Join(spec Spec, origin string) (*Cluster, error) {
 	return open(spec, func(c *Cluster) (err error) {
-		if err := os.CopyFS(string(c.Files), os.DirFS(string(FilesIn(origin)))); err != nil {
+		if err := copyPrivately(string(c.Files), string(FilesIn(origin))); err != nil {
 			return err
 		}
 		if c.Topology, err = topology.Load(c.Files.Topology()); err != nil {
@@ -73,6 +73,24 @@ func Join(spec Spec, origin string) (*Cluster, error) {
 			return err
 		}
 		return c.format()
+	})
+}
+
+// copyPrivately copies a folder that holds keys. os.CopyFS would let everyone read them.
+func copyPrivately(to, from string) error {
+	source := os.DirFS(from)
+	return fs.WalkDir(source, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		if entry.IsDir() {
+			return os.MkdirAll(filepath.Join(to, path), 0o700)
+		}
+		data, err := fs.ReadFile(source, path)
+		if err != nil {
+			return err
+		}
+		return os.WriteFile(filepath.Join(to, path), data, 0o600)
 	})
 }
 

@@ -1,0 +1,67 @@
+# Ages and completeness without wall clocks
+
+## The problem
+
+A returned report must be at most 5 s old in true time, after up to seven hops, any of which can be
+paused for 10 s with the report in its socket buffer. An unflagged answer must hold every host that
+kept matching. Neither may depend on wall clocks.
+
+## Ages
+
+| Option | Outcome |
+|---|---|
+| Stamp on arrival | Wrong. Kept as a planted bug in `searchsim`, where storms show stale answers |
+| Count from when the request was sent | Right, but nested requests count a wait twice: a relay that waits 1 s for a dark region would add 1 s to the other regions' reports at each level. Rejected on paper |
+| The receiver issues a reading and the sender counts from it | Chosen |
+
+Every message carries the sender's clock, and a lower bound on the receiver's. All ages in it count back
+from that bound. A node keeps the *tightest* reading of each peer, not the latest, so one retransmitted
+packet ages nothing. The slack is one one-way trip for each hop, and 1% of each interval for drift.
+
+Go's monotonic clock stops while Linux is suspended, so search reads `CLOCK_BOOTTIME`. Through
+`unix.ClockGettime` that took a sixth of the search goroutine's CPU, nearly all of it in waking the
+runtime's monitor thread. A raw system call avoids that.
+
+## Completeness is a sum that has to fit
+
+A batch covers its site for 3 s and reports are cut at 4.9 s. So a live host's report must be at most
+1.7 s old in the batch, or it expires inside an unflagged answer. A node that is paused for 1.3 s
+between two timers never notices, and breaks that.
+
+| Option | Cost |
+|---|---|
+| Tick every 250 ms to notice shorter pauses | Four more wake-ups a second on every node |
+| Flag the site whenever a host is late | Every host that dies flags its region. In a large fleet that is always |
+| Backdate the batch to when its latest live host was 1.7 s old | Chosen. No timer, and a dead host costs up to 0.8 s of the 3 s, once |
+
+A longer pause is noticed by a late timer, and marks the site partial.
+
+Three more cases came from working through the sum, not from tests:
+
+- A restart forgets which hosts linger. A batch from before it and one from after could both miss a
+  flapping host, so a new node stays partial for the whole 3 s, not just until its hosts have reported.
+- The library may cut a host from an answer that had just met its limit. That answer is then below its limit
+  and not whole. Members send a few spare rows, and if those run out the answer is flagged.
+- `--max-age` looks like one more condition, but the promise is about 5 s. A match that it excludes flags the answer.
+
+The first Python client fetched its clock reading after the values were measured, which a paused node
+turns into stamping on arrival. It now subtracts the wait.
+
+## Counting
+
+Members could count for themselves, but a flapping host is in two groups whose batches differ in age,
+so it would be counted twice or not at all. A count therefore moves IDs, and the library counts them.
+
+## Misspelt names
+
+"No host in the pulled groups has this name" is no evidence: `cpu > 99 and gpu = a100` may pull a group
+without a GPU. So each batch lists all the names that its site has seen in ten minutes. And
+`not exists draining` is a fair query when nothing drains, so an unknown name is an error only when the
+answer is empty and complete.
+
+## How it is checked
+
+Every report of the load follows from a seed, so the log holds one entry per site and second, and the
+checker recomputes the values. It expects a host whenever its reports were *sent* regularly, acknowledged
+or not. Excusing unacknowledged reports would have excused exactly the paused and restarted nodes.
+Six bugs planted in the simulated protocol and eleven in histories are each noticed.
