@@ -61,6 +61,11 @@ func serve[T any](ctx context.Context, call func(context.Context) (*T, error)) (
 	if err == nil {
 		return response, nil
 	}
+	return nil, failure(err)
+}
+
+// failure gives an error the gRPC code and the Failure of its kind.
+func failure(err error) error {
 	code, reason := codes.Unknown, kestrelv1.Failure_UNKNOWN
 	switch {
 	case errors.Is(err, errNotFound):
@@ -71,7 +76,7 @@ func serve[T any](ctx context.Context, call func(context.Context) (*T, error)) (
 		code, reason = codes.ResourceExhausted, kestrelv1.Failure_REFUSED
 	}
 	detailed, _ := status.New(code, err.Error()).WithDetails(&kestrelv1.Failure{Reason: reason, Message: err.Error()})
-	return nil, detailed.Err()
+	return detailed.Err()
 }
 
 // kindError is an error of one of the kinds that serve knows, with a message of its own.

@@ -31,6 +31,7 @@ func adminCommand() *cobra.Command {
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(applyCommand(), drainSiteCommand(), retireSiteCommand(), retireRegionCommand(), addHomeCommand(), growCommand(), moveHomeCommand())
+	command.AddCommand(recoverCellCommand())
 	return command
 }
 

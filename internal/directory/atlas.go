@@ -66,6 +66,9 @@ func (a Atlas) Site(name string) (*wire.SiteEntry, *wire.RegionEntry) {
 	return nil, nil
 }
 
+// Retired reports whether a recovery has ended the cell.
+func (a Atlas) Retired(id group.ID) bool { return Retired(a.Root(), id) != nil }
+
 // OpenSites holds the sites that may be given replicas.
 func (a Atlas) OpenSites() map[string]bool {
 	open := map[string]bool{}
@@ -117,6 +120,9 @@ func (a Atlas) Groups() []Placed {
 	for _, m := range a {
 		for _, quorum := range m.Quorums {
 			placed := Placed{Quorum: quorum, ID: group.ID(quorum.Group), Parent: group.ID(m.Group)}
+			if a.Retired(placed.ID) {
+				continue
+			}
 			if !placed.ID.IsCell() {
 				placed.Region = Region(m, placed.ID).GetName()
 			} else if region := Region(a.Root(), placed.Parent); !m.Sealed || Quorum(a.Map(group.ID(region.GetSuccessor())), placed.ID) == nil {

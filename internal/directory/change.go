@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -37,6 +38,9 @@ func Changed(old *wire.Map, change *wire.Change) (*wire.Map, error) {
 		Settings:   old.Settings,
 		Sealed:     change.Seal,
 		LeastCells: max(old.LeastCells, change.LeastCells),
+		FenceFloor: max(old.FenceFloor, change.FenceFloor),
+		Restored:   cmp.Or(change.Restored, old.Restored),
+		Retired:    upsert(old.Retired, change.Retired, (*wire.RetiredCell).GetGroup),
 	}
 	if change.Settings != nil {
 		next.Settings = change.Settings
@@ -86,8 +90,8 @@ func checkQuorums(old, next *wire.Map, change *wire.Change) error {
 		}
 	}
 	for _, id := range change.RemoveQuorums {
-		if Region(next, group.ID(id)).GetState() != wire.RegionEntry_RETIRED {
-			return fmt.Errorf("%v is not the quorum of a retired region", group.ID(id))
+		if Region(next, group.ID(id)).GetState() != wire.RegionEntry_RETIRED && Retired(next, group.ID(id)) == nil {
+			return fmt.Errorf("%v is neither a retired cell nor the quorum of a retired region", group.ID(id))
 		}
 	}
 	return nil
@@ -125,6 +129,11 @@ func Quorum(m *wire.Map, id group.ID) *wire.Quorum {
 // Region is the root's entry for the region with this quorum, or nil.
 func Region(root *wire.Map, id group.ID) *wire.RegionEntry {
 	return first(root.GetRegions(), func(r *wire.RegionEntry) bool { return r.Group == uint64(id) })
+}
+
+// Retired is a map's entry for a retired cell, or nil.
+func Retired(m *wire.Map, id group.ID) *wire.RetiredCell {
+	return first(m.GetRetired(), func(r *wire.RetiredCell) bool { return r.Group == uint64(id) })
 }
 
 // Site is a region's entry for a site, or nil.

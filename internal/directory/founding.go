@@ -95,7 +95,7 @@ func Charters(founding []*wire.Map) []Charter {
 		}
 		for _, quorum := range parent.Quorums {
 			if id := group.ID(quorum.Group); id.IsCell() {
-				charters = append(charters, Charter{id, quorum.Voters, [][]byte{AddHomes(homes[quorum.Group], 0)}})
+				charters = append(charters, Charter{id, quorum.Voters, [][]byte{AddHomes(homes[quorum.Group], 0, 0)}})
 			} else if first := Find(founding, id); first != nil {
 				charters = append(charters, ParentCharter(quorum.Voters, first))
 			}
@@ -105,14 +105,14 @@ func Charters(founding []*wire.Map) []Charter {
 }
 
 // AddHomes is the cell command that creates homes. It may be repeated.
-func AddHomes(homes []string, since uint64) []byte {
+func AddHomes(homes []string, since, floor uint64) []byte {
 	command := &wire.Command{}
 	for _, home := range homes {
 		// Every founder must build the same command, so the ID cannot be random.
 		id := fnv.New64a()
 		id.Write([]byte(home))
 		command.Operations = append(command.Operations, &wire.Operation{
-			Id: id.Sum64(), Since: since, Kind: &wire.Operation_AddHome{AddHome: &wire.AddHome{Home: home}},
+			Id: id.Sum64(), Since: since, Kind: &wire.Operation_AddHome{AddHome: &wire.AddHome{Home: home, Floor: floor}},
 		})
 	}
 	return Encode(command)

@@ -109,6 +109,10 @@ func (s *session) renew(sequence uint64) error {
 	}
 	s.renewedAt = now
 	for _, l := range s.links {
+		if s.server.config.Caller.Table().Retired(l.cell) {
+			s.end(l, l.attachment)
+			s.unfollowIfOver(l)
+		}
 		s.read(l)
 	}
 	for home, m := range s.moves {

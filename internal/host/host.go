@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -33,8 +34,10 @@ type Config struct {
 	Roster                 group.Roster
 	// Directory makes the state machine of a group that is not a cell.
 	Directory func(group.ID) replica.Machine
-	Logger    *slog.Logger
-	Metrics   prometheus.Registerer
+	// Retired reports whether a group has ended for ever.
+	Retired func(group.ID) bool
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // Host is the replicas of one node. It is safe for concurrent use.
@@ -61,7 +64,11 @@ func New(config Config) (*Host, error) {
 	h.metrics = newMetrics(h)
 	h.renewals = newRenewals(h)
 	for _, id := range saved {
-		h.start(id)
+		if !h.Retired(id) {
+			h.start(id)
+		} else if err := h.discard(id); err != nil {
+			h.Logger.Error("cannot delete the replica of a retired cell", "group", id.String(), "error", err)
+		}
 	}
 	h.Network.Handle(transport.KindGroup, h.receive)
 	h.Network.Handle(transport.KindRenewal, h.renewals.receive)
@@ -103,7 +110,10 @@ func (h *Host) receive(from string, payload []byte) {
 	h.mu.RLock()
 	r := h.runners[id]
 	h.mu.RUnlock()
-	if r == nil && envelope.GetPulse().GetNamesYou() {
+	if r == nil && envelope.Pulse != nil && h.Retired(id) {
+		// A voter that returns hears this sooner than it can fetch the maps or win an election.
+		sender{h}.Send(from, replica.PathDatagram, &wire.Envelope{Group: envelope.Group, DismissedAt: math.MaxUint64})
+	} else if r == nil && envelope.GetPulse().GetNamesYou() {
 		r = h.start(id)
 	}
 	outcome := wire.Reply_NO_REPLICA

@@ -31,6 +31,8 @@ func (s *State) move(step *wire.MoveStep) *wire.Result {
 		}
 	case wire.MoveStep_INSTALL:
 		result = s.install(h, step)
+	case wire.MoveStep_RESTORE:
+		result = s.beginRestore(h, step)
 	case wire.MoveStep_REFUSE:
 		result = s.refuse(h, step)
 	case wire.MoveStep_FINISH:
@@ -112,6 +114,7 @@ func (s *State) serve(h *home) {
 		}
 	}
 	h.Phase, h.Target, h.TargetVoters, h.Installed, h.Horizon = wire.HomeState_SERVING, 0, nil, "", s.index
+	h.Restoring = false
 }
 
 func (s *State) purge(h *home) {
@@ -131,7 +134,7 @@ func (s *State) begin(h *home, step *wire.MoveStep) *home {
 		return nil
 	}
 	s.purge(h)
-	h.Phase, h.Epoch, h.Target, h.TargetVoters = wire.HomeState_INSTALLING, step.Epoch, 0, nil
+	h.Phase, h.Epoch, h.Target, h.TargetVoters, h.Restoring = wire.HomeState_INSTALLING, step.Epoch, 0, nil, false
 	return h
 }
 
@@ -147,6 +150,9 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 			return failure(wire.Code_INVALID, "record %q does not belong in this page", saved.Key)
 		}
 	}
+	if page.Restore && (h == nil || h.Source != page.Source || step.Epoch > h.Epoch) {
+		return failure(wire.Code_INVALID, "the home is not being restored from this backup")
+	}
 	if (h == nil || step.Epoch > h.Epoch) && page.After == "" {
 		if h = s.begin(h, step); h == nil {
 			return failure(wire.Code_INVALID, "the cell already serves home %q", step.Home)
@@ -155,7 +161,7 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 	switch {
 	case h == nil || step.Epoch > h.Epoch || step.Epoch == h.Epoch && h.Phase == wire.HomeState_INSTALLING && page.After > h.Installed:
 		return &wire.Result{Code: wire.Code_EARLY}
-	case step.Epoch != h.Epoch || h.Phase != wire.HomeState_INSTALLING || page.After != h.Installed:
+	case page.Restore != h.Restoring || step.Epoch != h.Epoch || h.Phase != wire.HomeState_INSTALLING || page.After != h.Installed:
 		return &wire.Result{}
 	}
 	for _, saved := range page.Records {
@@ -167,7 +173,10 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 		s.restore(r, detached(saved))
 		s.unsaved.record(r)
 	}
-	s.saved.Fence, h.Revision, h.Installed = max(s.saved.Fence, page.Fence), page.Revision, strings.Clone(page.Next)
+	s.saved.Fence, h.Installed = max(s.saved.Fence, page.Fence), strings.Clone(page.Next)
+	if !page.Restore {
+		h.Revision, h.Source = page.Revision, page.Source
+	}
 	if page.Next == "" {
 		s.serve(h)
 	}
@@ -195,7 +204,7 @@ func (s *State) export(query *wire.ExportQuery) *wire.Answer {
 	if h == nil || !h.serving() && h.Phase != wire.HomeState_FROZEN {
 		return s.wrongCell(query.GetHome())
 	}
-	page := &wire.ExportPage{After: query.After, Fence: s.saved.Fence, Revision: h.Revision}
+	page := &wire.ExportPage{After: query.After, Fence: s.saved.Fence, Revision: h.Revision, Source: h.Source}
 	size := 0
 	s.ascend(h.Name+"/", query.After, func(r *record) bool {
 		if size >= exportPageBytes {

@@ -20,6 +20,7 @@ func (s *State) execute(operation *wire.Operation) *wire.Result {
 	case *wire.Operation_Move:
 		return s.move(kind.Move)
 	case *wire.Operation_AddHome:
+		s.saved.Fence = max(s.saved.Fence, min(kind.AddHome.GetFloor(), uint64(MaxFence)))
 		return s.addHome(kind.AddHome.GetHome())
 	}
 	name, err := homeOf(operation)

@@ -56,6 +56,9 @@ func (c *Client) Route() {
 				}
 			}
 		}
+		for _, retired := range m.Retired {
+			table.Retire(group.ID(retired.Group))
+		}
 		for _, home := range m.Homes {
 			if cell := group.ID(home.Group); cell.IsCell() {
 				table.SetHome(home.Name, cell, home.Epoch)

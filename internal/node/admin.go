@@ -3,6 +3,7 @@ package node
 import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/admin"
+	"example.com/kestrel/internal/backup"
 	"example.com/kestrel/internal/overview"
 )
 
@@ -10,5 +11,6 @@ func (n *Node) startAdmin() error {
 	observer := &overview.Observer{Site: n.Site.Name, Topology: n.Topology, Atlas: n.Maps.Atlas, Prober: n.Steward.Prober, Caller: n.Caller}
 	n.Admin = &admin.Server{Steward: n.Steward, Observer: observer}
 	kestrelv1.RegisterAdminServer(n.GRPC, n.Admin)
+	kestrelv1.RegisterBackupServer(n.GRPC, &admin.BackupServer{Keeper: &backup.Keeper{Steward: n.Steward, ClusterID: n.Config.ClusterID}})
 	return nil
 }

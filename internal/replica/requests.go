@@ -29,6 +29,9 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 		reply := r.newReply(c, wire.Reply_OK, nil)
 		reply.Status = r.Status()
 		r.Network.Reply(from, c.path, reply)
+	case request.Snapshot != nil && request.Stale && r.hasState():
+		c.path = PathBulk
+		r.onSnapshotRequest(c, request.Snapshot, true)
 	case !r.seated() || r.stalled() || r.resigned && r.role != raft.StateLeader && r.hasLeader():
 		r.reply(c, wire.Reply_UNAVAILABLE, nil)
 	case len(request.Command) > MaxCommandBytes:
@@ -37,7 +40,7 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 		r.reply(c, wire.Reply_INVALID, fmt.Appendf(nil, "a group has 1 to %d voters, each on its own site", maxVoters))
 	case request.Snapshot != nil:
 		c.path = PathBulk
-		r.onSnapshotRequest(c, request.Snapshot)
+		r.onSnapshotRequest(c, request.Snapshot, false)
 	case request.Query != nil:
 		r.onQuery(c, request)
 	case r.proposals.bytes+len(request.Command) > maxPendingBytes:
@@ -55,8 +58,9 @@ func validWish(sites []string) bool {
 	return len(sites) > 0 && len(sites) <= maxVoters && len(distinct) == len(sites) && distinct[0] != ""
 }
 
-// onSnapshotRequest serves a backup. A new view holds every command answered before the request.
-func (r *Replica) onSnapshotRequest(c caller, request *wire.SnapshotRequest) {
+// onSnapshotRequest serves a backup. A new view holds every command answered before the request,
+// or for a salvage whatever this replica has applied.
+func (r *Replica) onSnapshotRequest(c caller, request *wire.SnapshotRequest, salvage bool) {
 	answer := func() {
 		chunk := r.readChunk(c.site, request)
 		if chunk == nil {
@@ -67,11 +71,15 @@ func (r *Replica) onSnapshotRequest(c caller, request *wire.SnapshotRequest) {
 		must(err)
 		r.reply(c, wire.Reply_OK, body)
 	}
-	if request.View != 0 {
+	afterCheckpoint := func() { r.table.waiting = append(r.table.waiting, answer) }
+	switch {
+	case request.View != 0:
 		answer()
-		return
+	case salvage:
+		afterCheckpoint()
+	default:
+		r.read(c, afterCheckpoint)
 	}
-	r.read(c, func() { r.table.waiting = append(r.table.waiting, answer) })
 }
 
 func (r *Replica) newReply(c caller, outcome wire.Reply_Outcome, body []byte) *wire.Reply {

@@ -109,27 +109,6 @@ func (c *Caller) Wish(ctx context.Context, id group.ID, wish *wire.Wish) error {
 	return err
 }
 
-// Snapshot reads a consistent copy of a group's state from one replica, a chunk at a time. After
-// an error the chunks so far are of no use.
-func (c *Caller) Snapshot(ctx context.Context, id group.ID, visit func(*wire.SnapshotChunk) error) error {
-	request := Request{Group: id, Body: &wire.Request{Snapshot: &wire.SnapshotRequest{}}, Bulk: true}
-	for {
-		response, err := c.Call(ctx, request)
-		if err != nil {
-			return err
-		}
-		chunk := &wire.SnapshotChunk{}
-		if err := chunk.UnmarshalVT(response.Body); err != nil {
-			return failure(false, "%s sent a malformed snapshot: %v", id, err)
-		}
-		if err := visit(chunk); err != nil || len(chunk.Next) == 0 {
-			return err
-		}
-		request.Site = response.Site
-		request.Body = &wire.Request{Snapshot: &wire.SnapshotRequest{View: chunk.View, From: chunk.Next}}
-	}
-}
-
 // CellQuery is a read of a cell.
 type CellQuery struct {
 	*wire.Query

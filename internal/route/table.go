@@ -33,12 +33,13 @@ type Table struct {
 	mu       sync.RWMutex
 	homes    map[string]placement
 	groups   map[group.ID]members
+	retired  map[group.ID]bool
 	resolver Resolver
 }
 
 // NewTable returns an empty table.
 func NewTable() *Table {
-	return &Table{homes: map[string]placement{}, groups: map[group.ID]members{}}
+	return &Table{homes: map[string]placement{}, groups: map[group.ID]members{}, retired: map[group.ID]bool{}}
 }
 
 // SetResolver sets who is asked about homes that the table cannot find.
@@ -109,13 +110,27 @@ func (t *Table) Suggest(id group.ID, sites []string) {
 	}
 }
 
-// Cells returns every known cell, in order.
+// Retire records that a cell has ended for ever, and its leases with it.
+func (t *Table) Retire(cell group.ID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.retired[cell] = true
+}
+
+// Retired reports whether a cell has ended for ever.
+func (t *Table) Retired(cell group.ID) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.retired[cell]
+}
+
+// Cells returns every known cell that is not retired, in order.
 func (t *Table) Cells() []group.ID {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	var cells []group.ID
 	for id := range t.groups {
-		if id.IsCell() {
+		if id.IsCell() && !t.retired[id] {
 			cells = append(cells, id)
 		}
 	}

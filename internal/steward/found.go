@@ -42,7 +42,7 @@ func Genesis(host Host, site, dataDir string, founding []*wire.Map) error {
 }
 
 // found starts the site's replicas of groups that a parent is creating, and deletes those of
-// retired regions. It sleeps while the maps name none.
+// retired regions and cells. It sleeps while the maps name none.
 func (s *Steward) found(ctx context.Context, wake <-chan struct{}) {
 	for {
 		retry := false
@@ -56,7 +56,7 @@ func (s *Steward) found(ctx context.Context, wake <-chan struct{}) {
 			}
 		}
 		for _, status := range s.Host.Replicas() {
-			if id := group.ID(status.Group); directory.Region(atlas.Root(), id).GetState() == wire.RegionEntry_RETIRED {
+			if id := group.ID(status.Group); directory.Region(atlas.Root(), id).GetState() == wire.RegionEntry_RETIRED || atlas.Retired(id) {
 				s.Host.Drop(id)
 			}
 		}

@@ -157,7 +157,7 @@ func (p *parent) instruct(ctx context.Context, own *wire.Map, leaders map[group.
 				err = p.Caller.Wish(ctx, id, &wire.Wish{Epoch: status.Wish.GetEpoch() + 1, Sites: quorum.Wish})
 			}
 			if homes := uncreated(own, id, p.stats[id]); err == nil && id.IsCell() && p.stats[id] != nil && len(homes) > 0 {
-				_, err = p.Caller.Command(ctx, id, directory.AddHomes(homes[:min(len(homes), homesPerCommand)], status.Applied))
+				_, err = p.Caller.Command(ctx, id, directory.AddHomes(homes[:min(len(homes), homesPerCommand)], status.Applied, own.FenceFloor))
 			}
 			if err != nil {
 				p.Log.Debug("a group will be instructed again", "group", id, "error", err)

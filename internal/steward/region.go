@@ -24,6 +24,9 @@ func (r *repairer) planRegion(v *view, stats map[group.ID]*wire.Stats) *wire.Cha
 	if adopt(v, change); len(change.Quorums)+len(change.Homes) > 0 {
 		return change
 	}
+	if dropRetired(v, change); len(change.Retired) > 0 {
+		return change
+	}
 	change.Quorums = r.plan(v)
 	complete := r.addCells(v, change)
 	recordMoves(v, stats, change)
@@ -49,10 +52,19 @@ func adopt(v *view, change *wire.Change) {
 	}
 }
 
+// dropRetired lets go of the cells that a recovery has ended, so that new ones take their places.
+func dropRetired(v *view, change *wire.Change) {
+	for _, retired := range v.atlas.Root().GetRetired() {
+		if directory.Quorum(v.own, group.ID(retired.Group)) != nil {
+			change.Retired, change.RemoveQuorums = append(change.Retired, retired), append(change.RemoveQuorums, retired.Group)
+		}
+	}
+}
+
 // notAdopted lists the entries of a sealed map that its successor's lacks.
 func notAdopted(sealed, successor *wire.Map) (quorums []*wire.Quorum, homes []*wire.HomeEntry) {
 	for _, quorum := range sealed.Quorums {
-		if directory.Quorum(successor, group.ID(quorum.Group)) == nil {
+		if id := group.ID(quorum.Group); directory.Quorum(successor, id) == nil && directory.Retired(successor, id) == nil {
 			quorums = append(quorums, quorum)
 		}
 	}
@@ -70,6 +82,11 @@ func (r *repairer) addCells(v *view, change *wire.Change) bool {
 	number, serial := group.ID(v.own.Group).RegionNumber(), 0
 	for _, quorum := range v.own.Quorums {
 		if id := group.ID(quorum.Group); id.RegionNumber() == number {
+			serial = max(serial, id.Serial())
+		}
+	}
+	for _, retired := range v.own.Retired {
+		if id := group.ID(retired.Group); id.RegionNumber() == number {
 			serial = max(serial, id.Serial())
 		}
 	}
@@ -116,6 +133,7 @@ func assignHomes(v *view, change *wire.Change) {
 		if home.Group == v.own.Group && home.Epoch == directory.FirstEpoch && known[home.Name] == nil && len(cells) > 0 {
 			cell := slices.MinFunc(cells, func(a, b *wire.Quorum) int { return counts[a.Group] - counts[b.Group] }).Group
 			counts[cell]++
+			change.FenceFloor = v.atlas.Root().FenceFloor
 			change.Homes = append(change.Homes, &wire.HomeEntry{Name: home.Name, Group: cell, Epoch: directory.FirstEpoch})
 		}
 	}

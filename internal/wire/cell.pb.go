@@ -130,6 +130,9 @@ const (
 	MoveStep_FINISH MoveStep_Step = 4
 	// Old cell, only after REFUSE answered OK: serve again.
 	MoveStep_THAW MoveStep_Step = 5
+	// Stop serving an empty home, or take one that no cell serves, to INSTALL it from a backup. The
+	// page gives its source, revision and fence. The code is HELD if it is served with records.
+	MoveStep_RESTORE MoveStep_Step = 6
 )
 
 // Enum value maps for MoveStep_Step.
@@ -141,6 +144,7 @@ var (
 		3: "REFUSE",
 		4: "FINISH",
 		5: "THAW",
+		6: "RESTORE",
 	}
 	MoveStep_Step_value = map[string]int32{
 		"UNSPECIFIED": 0,
@@ -149,6 +153,7 @@ var (
 		"REFUSE":      3,
 		"FINISH":      4,
 		"THAW":        5,
+		"RESTORE":     6,
 	}
 )
 
@@ -1353,8 +1358,10 @@ func (x *Drain) GetUndo() bool {
 
 // AddHome creates an empty home. It does nothing if the cell has ever known the name.
 type AddHome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Home          string                 `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Home  string                 `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
+	// The home's fences are higher, since its name may have been in use before a restore.
+	Floor         uint64 `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1394,6 +1401,13 @@ func (x *AddHome) GetHome() string {
 		return x.Home
 	}
 	return ""
+}
+
+func (x *AddHome) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
 }
 
 // RaiseFences makes every later fence higher than the floor.
@@ -2646,7 +2660,10 @@ type HomeState struct {
 	// The last key installed.
 	Installed string `protobuf:"bytes,8,opt,name=installed,proto3" json:"installed,omitempty"`
 	// The log index at which the cell last began to serve the home. An earlier `since` is too old.
-	Horizon       uint64 `protobuf:"varint,9,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Horizon uint64 `protobuf:"varint,9,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// The backup that the home last came from, and whether that is what is being installed.
+	Source        uint64 `protobuf:"fixed64,10,opt,name=source,proto3" json:"source,omitempty"`
+	Restoring     bool   `protobuf:"varint,11,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2744,15 +2761,32 @@ func (x *HomeState) GetHorizon() uint64 {
 	return 0
 }
 
+func (x *HomeState) GetSource() uint64 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *HomeState) GetRestoring() bool {
+	if x != nil {
+		return x.Restoring
+	}
+	return false
+}
+
 // ExportPage is part of a home. The pages are consistent with each other if the home is frozen.
 type ExportPage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	After   string                 `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
 	Records []*SavedRecord         `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
 	// The last key of this page, or empty in the last page.
-	Next          string `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
-	Fence         uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
-	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	Next     string `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	Fence    uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	Source   uint64 `protobuf:"fixed64,6,opt,name=source,proto3" json:"source,omitempty"`
+	// The page comes from that backup, and counts only after a RESTORE of it.
+	Restore       bool `protobuf:"varint,7,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2820,6 +2854,20 @@ func (x *ExportPage) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *ExportPage) GetSource() uint64 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *ExportPage) GetRestore() bool {
+	if x != nil {
+		return x.Restore
+	}
+	return false
 }
 
 type SessionRound struct {
@@ -3851,18 +3899,19 @@ const file_wire_cell_proto_rawDesc = "" +
 	"controller\x18\x01 \x01(\tR\n" +
 	"controller\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
-	"\x04undo\x18\x03 \x01(\bR\x04undo\"\x1d\n" +
+	"\x04undo\x18\x03 \x01(\bR\x04undo\"3\n" +
 	"\aAddHome\x12\x12\n" +
-	"\x04home\x18\x01 \x01(\tR\x04home\"#\n" +
+	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
+	"\x05floor\x18\x02 \x01(\x04R\x05floor\"#\n" +
 	"\vRaiseFences\x12\x14\n" +
-	"\x05floor\x18\x01 \x01(\x04R\x05floor\"\xa4\x02\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\"\xb1\x02\n" +
 	"\bMoveStep\x12/\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1b.kestrel.wire.MoveStep.StepR\x04step\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06target\x18\x04 \x01(\x04R\x06target\x12#\n" +
 	"\rtarget_voters\x18\x05 \x03(\tR\ftargetVoters\x12,\n" +
-	"\x04page\x18\x06 \x01(\v2\x18.kestrel.wire.ExportPageR\x04page\"R\n" +
+	"\x04page\x18\x06 \x01(\v2\x18.kestrel.wire.ExportPageR\x04page\"_\n" +
 	"\x04Step\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -3872,7 +3921,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06REFUSE\x10\x03\x12\n" +
 	"\n" +
 	"\x06FINISH\x10\x04\x12\b\n" +
-	"\x04THAW\x10\x05\"9\n" +
+	"\x04THAW\x10\x05\x12\v\n" +
+	"\aRESTORE\x10\x06\"9\n" +
 	"\aResults\x12.\n" +
 	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xb6\x02\n" +
 	"\x06Result\x12&\n" +
@@ -3984,7 +4034,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tinherited\x18\x03 \x01(\rR\tinherited\x12\x12\n" +
 	"\x04held\x18\x04 \x01(\rR\x04held\x12\x18\n" +
 	"\asession\x18\x05 \x01(\x06R\asession\x12\x1a\n" +
-	"\bdraining\x18\x06 \x01(\bR\bdraining\"\xdf\x02\n" +
+	"\bdraining\x18\x06 \x01(\bR\bdraining\"\x95\x03\n" +
 	"\tHomeState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.kestrel.wire.HomeState.PhaseR\x05phase\x12\x14\n" +
@@ -3994,7 +4044,10 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\brevision\x18\x06 \x01(\x04R\brevision\x12\x18\n" +
 	"\arecords\x18\a \x01(\x04R\arecords\x12\x1c\n" +
 	"\tinstalled\x18\b \x01(\tR\tinstalled\x12\x18\n" +
-	"\ahorizon\x18\t \x01(\x04R\ahorizon\"H\n" +
+	"\ahorizon\x18\t \x01(\x04R\ahorizon\x12\x16\n" +
+	"\x06source\x18\n" +
+	" \x01(\x06R\x06source\x12\x1c\n" +
+	"\trestoring\x18\v \x01(\bR\trestoring\"H\n" +
 	"\x05Phase\x12\v\n" +
 	"\aSERVING\x10\x00\x12\n" +
 	"\n" +
@@ -4002,14 +4055,16 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05MOVED\x10\x02\x12\x0e\n" +
 	"\n" +
 	"INSTALLING\x10\x03\x12\v\n" +
-	"\aREFUSED\x10\x04\"\x9d\x01\n" +
+	"\aREFUSED\x10\x04\"\xcf\x01\n" +
 	"\n" +
 	"ExportPage\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x123\n" +
 	"\arecords\x18\x02 \x03(\v2\x19.kestrel.wire.SavedRecordR\arecords\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\tR\x04next\x12\x14\n" +
 	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x04R\brevision\">\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x16\n" +
+	"\x06source\x18\x06 \x01(\x06R\x06source\x12\x18\n" +
+	"\arestore\x18\a \x01(\bR\arestore\">\n" +
 	"\fSessionRound\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"k\n" +

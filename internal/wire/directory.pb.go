@@ -71,7 +71,7 @@ func (x SiteEntry_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SiteEntry_State.Descriptor instead.
 func (SiteEntry_State) EnumDescriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{3, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type RegionEntry_State int32
@@ -120,7 +120,7 @@ func (x RegionEntry_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RegionEntry_State.Descriptor instead.
 func (RegionEntry_State) EnumDescriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{4, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type ChangeResult_Code int32
@@ -170,7 +170,7 @@ func (x ChangeResult_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeResult_Code.Descriptor instead.
 func (ChangeResult_Code) EnumDescriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{7, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // Map is the whole state of the root quorum or of a region quorum.
@@ -191,7 +191,14 @@ type Map struct {
 	// The region is handing its cells to another, and this map will not change again.
 	Sealed bool `protobuf:"varint,8,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// The region has at least so many cells, however few sites it has.
-	LeastCells    uint32 `protobuf:"varint,9,opt,name=least_cells,json=leastCells,proto3" json:"least_cells,omitempty"`
+	LeastCells uint32 `protobuf:"varint,9,opt,name=least_cells,json=leastCells,proto3" json:"least_cells,omitempty"`
+	// The fences of a home that is created from now on are higher. A restore or a recovery raises the
+	// root's, and a region takes that along with each new home.
+	FenceFloor uint64 `protobuf:"varint,20,opt,name=fence_floor,json=fenceFloor,proto3" json:"fence_floor,omitempty"`
+	// In the root's map: the backup that was last restored.
+	Restored uint64 `protobuf:"fixed64,21,opt,name=restored,proto3" json:"restored,omitempty"`
+	// The root decides these, and a region lists its own once it has let go of them.
+	Retired       []*RetiredCell `protobuf:"bytes,22,rep,name=retired,proto3" json:"retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +296,107 @@ func (x *Map) GetLeastCells() uint32 {
 	return 0
 }
 
+func (x *Map) GetFenceFloor() uint64 {
+	if x != nil {
+		return x.FenceFloor
+	}
+	return 0
+}
+
+func (x *Map) GetRestored() uint64 {
+	if x != nil {
+		return x.Restored
+	}
+	return 0
+}
+
+func (x *Map) GetRetired() []*RetiredCell {
+	if x != nil {
+		return x.Retired
+	}
+	return nil
+}
+
+// RetiredCell is a cell that lost its majority for good. No node runs a replica of it again.
+type RetiredCell struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// The cell that takes its homes, and the salvage that they come from.
+	Target uint64 `protobuf:"varint,2,opt,name=target,proto3" json:"target,omitempty"`
+	Source uint64 `protobuf:"fixed64,3,opt,name=source,proto3" json:"source,omitempty"`
+	// Above every fence and every epoch that those homes have had.
+	Floor uint64 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The sites that may have a replica.
+	Sites         []string `protobuf:"bytes,5,rep,name=sites,proto3" json:"sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetiredCell) Reset() {
+	*x = RetiredCell{}
+	mi := &file_wire_directory_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetiredCell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetiredCell) ProtoMessage() {}
+
+func (x *RetiredCell) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetiredCell.ProtoReflect.Descriptor instead.
+func (*RetiredCell) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RetiredCell) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *RetiredCell) GetTarget() uint64 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
+func (x *RetiredCell) GetSource() uint64 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *RetiredCell) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *RetiredCell) GetSites() []string {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
 type Quorum struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -307,7 +415,7 @@ type Quorum struct {
 
 func (x *Quorum) Reset() {
 	*x = Quorum{}
-	mi := &file_wire_directory_proto_msgTypes[1]
+	mi := &file_wire_directory_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +427,7 @@ func (x *Quorum) String() string {
 func (*Quorum) ProtoMessage() {}
 
 func (x *Quorum) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[1]
+	mi := &file_wire_directory_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +440,7 @@ func (x *Quorum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quorum.ProtoReflect.Descriptor instead.
 func (*Quorum) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{1}
+	return file_wire_directory_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Quorum) GetGroup() uint64 {
@@ -389,7 +497,7 @@ type HomeEntry struct {
 
 func (x *HomeEntry) Reset() {
 	*x = HomeEntry{}
-	mi := &file_wire_directory_proto_msgTypes[2]
+	mi := &file_wire_directory_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +509,7 @@ func (x *HomeEntry) String() string {
 func (*HomeEntry) ProtoMessage() {}
 
 func (x *HomeEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[2]
+	mi := &file_wire_directory_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +522,7 @@ func (x *HomeEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeEntry.ProtoReflect.Descriptor instead.
 func (*HomeEntry) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{2}
+	return file_wire_directory_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HomeEntry) GetName() string {
@@ -452,7 +560,7 @@ type SiteEntry struct {
 
 func (x *SiteEntry) Reset() {
 	*x = SiteEntry{}
-	mi := &file_wire_directory_proto_msgTypes[3]
+	mi := &file_wire_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +572,7 @@ func (x *SiteEntry) String() string {
 func (*SiteEntry) ProtoMessage() {}
 
 func (x *SiteEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[3]
+	mi := &file_wire_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +585,7 @@ func (x *SiteEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteEntry.ProtoReflect.Descriptor instead.
 func (*SiteEntry) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{3}
+	return file_wire_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SiteEntry) GetName() string {
@@ -538,7 +646,7 @@ type RegionEntry struct {
 
 func (x *RegionEntry) Reset() {
 	*x = RegionEntry{}
-	mi := &file_wire_directory_proto_msgTypes[4]
+	mi := &file_wire_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +658,7 @@ func (x *RegionEntry) String() string {
 func (*RegionEntry) ProtoMessage() {}
 
 func (x *RegionEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[4]
+	mi := &file_wire_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +671,7 @@ func (x *RegionEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionEntry.ProtoReflect.Descriptor instead.
 func (*RegionEntry) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{4}
+	return file_wire_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RegionEntry) GetGroup() uint64 {
@@ -611,7 +719,7 @@ type PlacementSettings struct {
 
 func (x *PlacementSettings) Reset() {
 	*x = PlacementSettings{}
-	mi := &file_wire_directory_proto_msgTypes[5]
+	mi := &file_wire_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +731,7 @@ func (x *PlacementSettings) String() string {
 func (*PlacementSettings) ProtoMessage() {}
 
 func (x *PlacementSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[5]
+	mi := &file_wire_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +744,7 @@ func (x *PlacementSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementSettings.ProtoReflect.Descriptor instead.
 func (*PlacementSettings) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{5}
+	return file_wire_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PlacementSettings) GetSitesPerCell() uint32 {
@@ -665,20 +773,23 @@ type Change struct {
 	Regions     []*RegionEntry     `protobuf:"bytes,5,rep,name=regions,proto3" json:"regions,omitempty"`
 	Settings    *PlacementSettings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	RemoveSites []string           `protobuf:"bytes,7,rep,name=remove_sites,json=removeSites,proto3" json:"remove_sites,omitempty"`
-	// Only the quorums of retired regions.
+	// Only retired cells, and the quorums of retired regions.
 	RemoveQuorums []uint64 `protobuf:"varint,8,rep,packed,name=remove_quorums,json=removeQuorums,proto3" json:"remove_quorums,omitempty"`
 	Seal          bool     `protobuf:"varint,9,opt,name=seal,proto3" json:"seal,omitempty"`
 	// The first state of an empty directory.
 	Found *Map `protobuf:"bytes,10,opt,name=found,proto3" json:"found,omitempty"`
 	// Never lowers the map's.
-	LeastCells    uint32 `protobuf:"varint,11,opt,name=least_cells,json=leastCells,proto3" json:"least_cells,omitempty"`
+	LeastCells    uint32         `protobuf:"varint,11,opt,name=least_cells,json=leastCells,proto3" json:"least_cells,omitempty"`
+	FenceFloor    uint64         `protobuf:"varint,20,opt,name=fence_floor,json=fenceFloor,proto3" json:"fence_floor,omitempty"`
+	Restored      uint64         `protobuf:"fixed64,21,opt,name=restored,proto3" json:"restored,omitempty"`
+	Retired       []*RetiredCell `protobuf:"bytes,22,rep,name=retired,proto3" json:"retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_wire_directory_proto_msgTypes[6]
+	mi := &file_wire_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +801,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[6]
+	mi := &file_wire_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +814,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{6}
+	return file_wire_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Change) GetVersion() uint64 {
@@ -783,6 +894,27 @@ func (x *Change) GetLeastCells() uint32 {
 	return 0
 }
 
+func (x *Change) GetFenceFloor() uint64 {
+	if x != nil {
+		return x.FenceFloor
+	}
+	return 0
+}
+
+func (x *Change) GetRestored() uint64 {
+	if x != nil {
+		return x.Restored
+	}
+	return 0
+}
+
+func (x *Change) GetRetired() []*RetiredCell {
+	if x != nil {
+		return x.Retired
+	}
+	return nil
+}
+
 type ChangeResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          ChangeResult_Code      `protobuf:"varint,1,opt,name=code,proto3,enum=kestrel.wire.ChangeResult_Code" json:"code,omitempty"`
@@ -793,7 +925,7 @@ type ChangeResult struct {
 
 func (x *ChangeResult) Reset() {
 	*x = ChangeResult{}
-	mi := &file_wire_directory_proto_msgTypes[7]
+	mi := &file_wire_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +937,7 @@ func (x *ChangeResult) String() string {
 func (*ChangeResult) ProtoMessage() {}
 
 func (x *ChangeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[7]
+	mi := &file_wire_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +950,7 @@ func (x *ChangeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResult.ProtoReflect.Descriptor instead.
 func (*ChangeResult) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{7}
+	return file_wire_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChangeResult) GetCode() ChangeResult_Code {
@@ -848,7 +980,7 @@ type SavedMaps struct {
 
 func (x *SavedMaps) Reset() {
 	*x = SavedMaps{}
-	mi := &file_wire_directory_proto_msgTypes[8]
+	mi := &file_wire_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +992,7 @@ func (x *SavedMaps) String() string {
 func (*SavedMaps) ProtoMessage() {}
 
 func (x *SavedMaps) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[8]
+	mi := &file_wire_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +1005,7 @@ func (x *SavedMaps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedMaps.ProtoReflect.Descriptor instead.
 func (*SavedMaps) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{8}
+	return file_wire_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SavedMaps) GetFormat() uint32 {
@@ -920,7 +1052,7 @@ type DirectoryMessage struct {
 
 func (x *DirectoryMessage) Reset() {
 	*x = DirectoryMessage{}
-	mi := &file_wire_directory_proto_msgTypes[9]
+	mi := &file_wire_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1064,7 @@ func (x *DirectoryMessage) String() string {
 func (*DirectoryMessage) ProtoMessage() {}
 
 func (x *DirectoryMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[9]
+	mi := &file_wire_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1077,7 @@ func (x *DirectoryMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryMessage.ProtoReflect.Descriptor instead.
 func (*DirectoryMessage) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{9}
+	return file_wire_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DirectoryMessage) GetVersions() map[uint64]uint64 {
@@ -1022,7 +1154,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_wire_directory_proto_msgTypes[10]
+	mi := &file_wire_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1166,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[10]
+	mi := &file_wire_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1179,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{10}
+	return file_wire_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Probe) GetId() uint64 {
@@ -1076,7 +1208,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_wire_directory_proto_msgTypes[11]
+	mi := &file_wire_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1220,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[11]
+	mi := &file_wire_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1233,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{11}
+	return file_wire_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Echo) GetId() uint64 {
@@ -1135,7 +1267,7 @@ type RegionEntry_RoundTrip struct {
 
 func (x *RegionEntry_RoundTrip) Reset() {
 	*x = RegionEntry_RoundTrip{}
-	mi := &file_wire_directory_proto_msgTypes[12]
+	mi := &file_wire_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1279,7 @@ func (x *RegionEntry_RoundTrip) String() string {
 func (*RegionEntry_RoundTrip) ProtoMessage() {}
 
 func (x *RegionEntry_RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[12]
+	mi := &file_wire_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1292,7 @@ func (x *RegionEntry_RoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionEntry_RoundTrip.ProtoReflect.Descriptor instead.
 func (*RegionEntry_RoundTrip) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{4, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *RegionEntry_RoundTrip) GetRegion() string {
@@ -1181,7 +1313,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\"\xee\x02\n" +
+	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\"\xe0\x03\n" +
 	"\x03Map\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
@@ -1192,7 +1324,17 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\bsettings\x18\a \x01(\v2\x1f.kestrel.wire.PlacementSettingsR\bsettings\x12\x16\n" +
 	"\x06sealed\x18\b \x01(\bR\x06sealed\x12\x1f\n" +
 	"\vleast_cells\x18\t \x01(\rR\n" +
-	"leastCells\"\xba\x01\n" +
+	"leastCells\x12\x1f\n" +
+	"\vfence_floor\x18\x14 \x01(\x04R\n" +
+	"fenceFloor\x12\x1a\n" +
+	"\brestored\x18\x15 \x01(\x06R\brestored\x123\n" +
+	"\aretired\x18\x16 \x03(\v2\x19.kestrel.wire.RetiredCellR\aretired\"\x7f\n" +
+	"\vRetiredCell\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
+	"\x06target\x18\x02 \x01(\x04R\x06target\x12\x16\n" +
+	"\x06source\x18\x03 \x01(\x06R\x06source\x12\x14\n" +
+	"\x05floor\x18\x04 \x01(\x04R\x05floor\x12\x14\n" +
+	"\x05sites\x18\x05 \x03(\tR\x05sites\"\xba\x01\n" +
 	"\x06Quorum\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12#\n" +
@@ -1233,7 +1375,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\aRETIRED\x10\x02\"\\\n" +
 	"\x11PlacementSettings\x12$\n" +
 	"\x0esites_per_cell\x18\x01 \x01(\rR\fsitesPerCell\x12!\n" +
-	"\fvoter_spread\x18\x02 \x01(\tR\vvoterSpread\"\xca\x03\n" +
+	"\fvoter_spread\x18\x02 \x01(\tR\vvoterSpread\"\xbc\x04\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\aquorums\x18\x02 \x03(\v2\x14.kestrel.wire.QuorumR\aquorums\x12-\n" +
@@ -1247,7 +1389,11 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05found\x18\n" +
 	" \x01(\v2\x11.kestrel.wire.MapR\x05found\x12\x1f\n" +
 	"\vleast_cells\x18\v \x01(\rR\n" +
-	"leastCells\"\x88\x01\n" +
+	"leastCells\x12\x1f\n" +
+	"\vfence_floor\x18\x14 \x01(\x04R\n" +
+	"fenceFloor\x12\x1a\n" +
+	"\brestored\x18\x15 \x01(\x06R\brestored\x123\n" +
+	"\aretired\x18\x16 \x03(\v2\x19.kestrel.wire.RetiredCellR\aretired\"\x88\x01\n" +
 	"\fChangeResult\x123\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1f.kestrel.wire.ChangeResult.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\"+\n" +
@@ -1293,54 +1439,57 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_wire_directory_proto_goTypes = []any{
 	(SiteEntry_State)(0),          // 0: kestrel.wire.SiteEntry.State
 	(RegionEntry_State)(0),        // 1: kestrel.wire.RegionEntry.State
 	(ChangeResult_Code)(0),        // 2: kestrel.wire.ChangeResult.Code
 	(*Map)(nil),                   // 3: kestrel.wire.Map
-	(*Quorum)(nil),                // 4: kestrel.wire.Quorum
-	(*HomeEntry)(nil),             // 5: kestrel.wire.HomeEntry
-	(*SiteEntry)(nil),             // 6: kestrel.wire.SiteEntry
-	(*RegionEntry)(nil),           // 7: kestrel.wire.RegionEntry
-	(*PlacementSettings)(nil),     // 8: kestrel.wire.PlacementSettings
-	(*Change)(nil),                // 9: kestrel.wire.Change
-	(*ChangeResult)(nil),          // 10: kestrel.wire.ChangeResult
-	(*SavedMaps)(nil),             // 11: kestrel.wire.SavedMaps
-	(*DirectoryMessage)(nil),      // 12: kestrel.wire.DirectoryMessage
-	(*Probe)(nil),                 // 13: kestrel.wire.Probe
-	(*Echo)(nil),                  // 14: kestrel.wire.Echo
-	(*RegionEntry_RoundTrip)(nil), // 15: kestrel.wire.RegionEntry.RoundTrip
-	nil,                           // 16: kestrel.wire.DirectoryMessage.VersionsEntry
-	(*ReplicaStatus)(nil),         // 17: kestrel.wire.ReplicaStatus
+	(*RetiredCell)(nil),           // 4: kestrel.wire.RetiredCell
+	(*Quorum)(nil),                // 5: kestrel.wire.Quorum
+	(*HomeEntry)(nil),             // 6: kestrel.wire.HomeEntry
+	(*SiteEntry)(nil),             // 7: kestrel.wire.SiteEntry
+	(*RegionEntry)(nil),           // 8: kestrel.wire.RegionEntry
+	(*PlacementSettings)(nil),     // 9: kestrel.wire.PlacementSettings
+	(*Change)(nil),                // 10: kestrel.wire.Change
+	(*ChangeResult)(nil),          // 11: kestrel.wire.ChangeResult
+	(*SavedMaps)(nil),             // 12: kestrel.wire.SavedMaps
+	(*DirectoryMessage)(nil),      // 13: kestrel.wire.DirectoryMessage
+	(*Probe)(nil),                 // 14: kestrel.wire.Probe
+	(*Echo)(nil),                  // 15: kestrel.wire.Echo
+	(*RegionEntry_RoundTrip)(nil), // 16: kestrel.wire.RegionEntry.RoundTrip
+	nil,                           // 17: kestrel.wire.DirectoryMessage.VersionsEntry
+	(*ReplicaStatus)(nil),         // 18: kestrel.wire.ReplicaStatus
 }
 var file_wire_directory_proto_depIdxs = []int32{
-	4,  // 0: kestrel.wire.Map.quorums:type_name -> kestrel.wire.Quorum
-	5,  // 1: kestrel.wire.Map.homes:type_name -> kestrel.wire.HomeEntry
-	6,  // 2: kestrel.wire.Map.sites:type_name -> kestrel.wire.SiteEntry
-	7,  // 3: kestrel.wire.Map.regions:type_name -> kestrel.wire.RegionEntry
-	8,  // 4: kestrel.wire.Map.settings:type_name -> kestrel.wire.PlacementSettings
-	3,  // 5: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
-	0,  // 6: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
-	15, // 7: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
-	1,  // 8: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
-	4,  // 9: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
-	5,  // 10: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
-	6,  // 11: kestrel.wire.Change.sites:type_name -> kestrel.wire.SiteEntry
-	7,  // 12: kestrel.wire.Change.regions:type_name -> kestrel.wire.RegionEntry
-	8,  // 13: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
-	3,  // 14: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
-	2,  // 15: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
-	16, // 16: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
-	3,  // 17: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
-	13, // 18: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
-	14, // 19: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
-	17, // 20: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	5,  // 0: kestrel.wire.Map.quorums:type_name -> kestrel.wire.Quorum
+	6,  // 1: kestrel.wire.Map.homes:type_name -> kestrel.wire.HomeEntry
+	7,  // 2: kestrel.wire.Map.sites:type_name -> kestrel.wire.SiteEntry
+	8,  // 3: kestrel.wire.Map.regions:type_name -> kestrel.wire.RegionEntry
+	9,  // 4: kestrel.wire.Map.settings:type_name -> kestrel.wire.PlacementSettings
+	4,  // 5: kestrel.wire.Map.retired:type_name -> kestrel.wire.RetiredCell
+	3,  // 6: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
+	0,  // 7: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
+	16, // 8: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
+	1,  // 9: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
+	5,  // 10: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
+	6,  // 11: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
+	7,  // 12: kestrel.wire.Change.sites:type_name -> kestrel.wire.SiteEntry
+	8,  // 13: kestrel.wire.Change.regions:type_name -> kestrel.wire.RegionEntry
+	9,  // 14: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
+	3,  // 15: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
+	4,  // 16: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
+	2,  // 17: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
+	17, // 18: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
+	3,  // 19: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
+	14, // 20: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
+	15, // 21: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
+	18, // 22: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -1355,7 +1504,7 @@ func file_wire_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

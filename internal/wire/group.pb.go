@@ -288,7 +288,8 @@ type Request struct {
 	Command []byte `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
 	// A query for the state machine, linearizable unless stale is set.
 	Query []byte `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
-	// The replica answers from what it has applied. Only queries that follow a stream may do so.
+	// The replica answers from what it has applied. Only queries that follow a stream may do so,
+	// and the snapshot that salvages a group without a majority.
 	Stale bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
 	// How long a stale query may wait for something new.
 	WaitMs uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`

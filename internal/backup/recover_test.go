@@ -1,0 +1,155 @@
+package backup_test
+
+import (
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/launch/launchtest"
+)
+
+var tokenInPlan = regexp.MustCompile(`--confirm (\w+)`)
+
+// doom picks a cell and a majority of its voters whose loss leaves the root, and some other region's
+// quorum and cell, their own majorities.
+func (o *operator) doom() (cell *kestrelv1.GroupStatus, sites []string) {
+	groups := o.groups()
+	survives := func(name string) bool {
+		left := slices.DeleteFunc(slices.Clone(groups[name].Voters), func(site string) bool { return slices.Contains(sites, site) })
+		return len(left) > len(groups[name].Voters)/2
+	}
+	for _, name := range []string{"cell-1-1", "cell-2-1", "cell-3-1"} {
+		cell = groups[name]
+		for subset := range 1 << len(cell.Voters) {
+			sites = nil
+			for i, site := range cell.Voters {
+				if subset>>i&1 == 1 {
+					sites = append(sites, site)
+				}
+			}
+			if len(sites) == len(cell.Voters)/2+1 && survives("root") &&
+				slices.ContainsFunc([]string{"1", "2", "3"}, func(r string) bool { return survives("region-"+r) && survives("cell-"+r+"-1") }) {
+				return cell, sites
+			}
+		}
+	}
+	o.t.Fatal("every majority of a cell takes the root or all other cells with it")
+	return nil, nil
+}
+
+// settle waits until every running voter of a home's cell has applied all that is acknowledged. A
+// backup's read goes through one replica only, so this asks each site for its own figure.
+func (o *operator) settle(cell string, sites ...string) {
+	applied := regexp.MustCompile(`(?m)^kestrel_replica_applied_index\{group="` + cell + `"\} (\S+)`)
+	o.await("the replicas of "+cell+" to agree", func() bool {
+		var seen []string
+		for _, site := range sites {
+			seen = append(seen, applied.FindString(o.metrics(site)))
+		}
+		return seen[0] != "" && len(slices.Compact(seen)) == 1
+	})
+}
+
+func TestRecoverCell(t *testing.T) {
+	t.Parallel()
+	o, ctx, salvage := start(t, 3, 3, 3), t.Context(), filepath.Join(t.TempDir(), "salvage")
+	cell, doomed := o.doom()
+	survivors := slices.DeleteFunc(slices.Clone(cell.Voters), func(site string) bool { return slices.Contains(doomed, site) })
+	o.at = o.Site(survivors[0])
+	home, recover := cell.Homes[0], []string{"admin", "recover-cell", cell.Name}
+	o.expect(2, "no cell", "admin", "recover-cell", "root")
+	o.expect(4, "has a majority", recover...)
+
+	// One survivor misses a write that the other has, and both miss the last grant.
+	owner := o.session(client.Controller{Name: "owner"})
+	lease := o.put(owner, home+"/key", []byte("early"))
+	o.fillLarge(cell.Homes[1])
+	o.Site(survivors[1]).Kill()
+	_, err := lease.Put(ctx, []byte("salvaged"))
+	require.NoError(t, err)
+	want := o.contents(home + "/")
+	wantLarge := o.contents(cell.Homes[1] + "/")
+	o.settle(cell.Name, append(slices.Clone(doomed), survivors[0])...)
+	o.at.Kill()
+	o.at = o.Site(doomed[0])
+	unseen := o.nextFence(home + "/unseen")
+	for _, site := range doomed {
+		o.Site(site).Kill()
+	}
+	for _, site := range survivors {
+		require.NoError(t, o.Site(site).Start())
+	}
+	o.at = o.Site(survivors[1])
+
+	var plan string
+	o.await("a plan", func() bool {
+		var exit int
+		plan, exit = o.run(recover...)
+		require.Contains(t, []int{0, 4}, exit, plan)
+		return exit == 0
+	})
+	require.Contains(t, plan, "is read from "+survivors[0])
+	require.Contains(t, plan, "Silent sites: "+strings.Join(slices.Sorted(slices.Values(doomed)), " "))
+	o.expect(4, "is not that of plan", append(recover, "--confirm", "0123456789", "--save", salvage)...)
+	confirm := append(recover, "--confirm", tokenInPlan.FindStringSubmatch(plan)[1], "--save", salvage)
+	o.expect(0, "recovered 8 records of 3 homes", confirm...)
+
+	require.Equal(t, want, o.contents(home+"/"))
+	require.Equal(t, wantLarge, o.contents(cell.Homes[1]+"/"))
+	require.Greater(t, o.nextFence(home+"/unseen"), unseen)
+	o.await("the old owner to hear", func() bool { return len(owner.Leases()) == 0 })
+	require.ErrorIs(t, lease.Err(), client.ErrLost)
+	o.put(o.session(client.Controller{Name: "next"}), home+"/key", []byte("after"))
+	o.expect(0, "is retired", recover...)
+
+	// The old majority returns with its disks and their proofs, and deletes its replicas.
+	for _, site := range doomed {
+		require.NoError(t, o.Site(site).Start())
+	}
+	launchtest.WaitReady(t, o.Cluster)
+	for _, site := range cell.Voters {
+		o.at = o.Site(site)
+		require.NotContains(t, o.metrics(site), `kestrel_replica_applied_index{group="`+cell.Name+`"}`)
+		o.expect(0, "after", "get", home+"/key")
+		o.expect(3, "", "put", home+"/key", "stale", "--fence", strconv.FormatUint(uint64(lease.Fence()), 10))
+	}
+	o.expect(0, "recovered", confirm...)
+	o.expect(0, "after", "get", home+"/key")
+	o.await("a new cell in its place", func() bool {
+		groups := o.groups()
+		return groups[cell.Name] == nil && groups[strings.TrimSuffix(cell.Name, "1")+"2"].GetLeader() != ""
+	})
+}
+
+func TestSalvageNeedsNoQuorum(t *testing.T) {
+	t.Parallel()
+	o, file := start(t, 1, 1, 1), filepath.Join(t.TempDir(), "salvage")
+	session := o.session(client.Controller{Name: "writer"})
+	var highest client.Fence
+	for _, site := range o.Sites {
+		highest = max(highest, o.put(session, site.Name+"/key", []byte(site.Name)).Fence())
+	}
+	want := o.contents("")
+	for _, cell := range []string{"cell-1-1", "cell-2-1", "cell-3-1"} {
+		o.settle(cell, "r0-s0", "r1-s0", "r2-s0")
+	}
+	require.NoError(t, o.Sites[1].Wipe())
+	require.NoError(t, o.Sites[2].Wipe())
+
+	o.expect(4, "salvage reads what is left", "backup", file)
+	require.NoFileExists(t, file)
+	o.expect(4, "without the root", "admin", "recover-cell", "cell-1-1")
+	o.expect(0, "cell-2-1 is read from r0-s0", "backup", file, "--salvage")
+
+	fresh := start(t, 1)
+	fresh.expect(0, "restored 3 records", "restore", file, "--generation", "1", "--region", "r0")
+	require.Equal(t, want, fresh.contents(""))
+	require.Greater(t, fresh.nextFence("r2-s0/key"), highest)
+}

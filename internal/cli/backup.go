@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/backup"
+	"example.com/kestrel/internal/backupfile"
+	"example.com/kestrel/internal/overview"
+)
+
+// backupSilence is how long, beyond the timeout, a node may look for homes without sending any.
+const backupSilence = 45 * time.Second
+
+func init() { commands = append(commands, backupCommand) }
+
+func backupCommand() *cobra.Command {
+	request := &kestrelv1.ReadBackupRequest{}
+	command := clientCommand(&cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save every record of a running cluster in a new file",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, c *connection, args []string) error {
+		summary, err := saveBackup(ctx, c, args[0], request)
+		if err != nil {
+			return err
+		}
+		return c.printMessage(summary, "%ssaved %s in %s; the generation is %d",
+			warningLines(summary.Warnings), countHomes(summary.Homes), args[0], backup.Generation(summary.Fence))
+	})
+	command.Flags().BoolVar(&request.Salvage, "salvage", false, "read a cell that has no majority from its best replica, which may lack acknowledged writes")
+	return command
+}
+
+func saveBackup(ctx context.Context, c *connection, path string, request *kestrelv1.ReadBackupRequest) (summary *kestrelv1.BackupSummary, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := kestrelv1.NewBackupClient(c.Conn()).ReadBackup(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	err = backupfile.Write(path, func() (*kestrelv1.BackupFrame, error) {
+		// A node that hangs must not hang a scheduled backup for ever.
+		defer time.AfterFunc(c.timeout+backupSilence, cancel).Stop()
+		frame, err := stream.Recv()
+		summary = frame.GetSummary()
+		return frame, err
+	})
+	if errors.Is(err, fs.ErrExist) {
+		err = usagef("%w, and a backup replaces none", err)
+	}
+	return summary, err
+}
+
+// openBackup checks a whole file before anything is asked of a cluster.
+func openBackup(path string) (*backupfile.File, error) {
+	file, err := backupfile.Open(path)
+	if err != nil {
+		return nil, usagef("%w", err)
+	}
+	return file, nil
+}
+
+func countHomes(homes []*kestrelv1.BackupHome) string {
+	records := 0
+	for _, home := range homes {
+		records += int(home.Records)
+	}
+	return fmt.Sprintf("%s of %s", overview.Count(records, "record"), overview.Count(len(homes), "home"))
+}
+
+func warningLines(warnings []string) (lines string) {
+	for _, warning := range warnings {
+		lines += "! " + warning + "\n"
+	}
+	return lines
+}

@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/overview"
+)
+
+type recoverOptions struct{ confirm, save, to string }
+
+func recoverCellCommand() *cobra.Command {
+	var options recoverOptions
+	command := changeCommand(&cobra.Command{
+		Use:   "recover-cell CELL [--confirm TOKEN --save FILE]",
+		Short: "Give up a cell whose majority is gone for good, and salvage its homes",
+		Long: `Give up a cell whose majority is gone for good, and salvage its homes into another cell.
+
+Acknowledged writes may be lost. Without --confirm, the command only shows what it would do.`,
+		Args: cobra.ExactArgs(1),
+	}, func(ctx context.Context, c change, args []string) error { return c.recoverCell(ctx, args[0], options) })
+	flags := command.Flags()
+	flags.StringVar(&options.confirm, "confirm", "", "go ahead with the plan that printed this `token`")
+	flags.StringVar(&options.save, "save", "", "the new `file` that keeps the salvage; a recovery that is cut short resumes from it")
+	flags.StringVar(&options.to, "to", "", "the `cell or region` that takes the homes (default: the nearest)")
+	command.MarkFlagsRequiredTogether("confirm", "save")
+	return command
+}
+
+func (c change) recoverCell(ctx context.Context, cell string, options recoverOptions) error {
+	server := kestrelv1.NewBackupClient(c.Conn())
+	if options.confirm == "" {
+		ctx, cancel := context.WithTimeout(ctx, c.timeout)
+		defer cancel()
+		plan, err := server.PlanRecovery(ctx, &kestrelv1.PlanRecoveryRequest{Cell: cell})
+		if err != nil {
+			return err
+		}
+		return c.printMessage(plan, "%s", describePlan(cell, plan))
+	}
+	if _, err := os.Stat(options.save); errors.Is(err, fs.ErrNotExist) {
+		if _, err := saveBackup(ctx, c.connection, options.save, &kestrelv1.ReadBackupRequest{Cell: cell}); err != nil {
+			return err
+		}
+	}
+	file, err := openBackup(options.save)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if file.Summary.RecoveryToken != options.confirm {
+		return codedError{exitRefused, fmt.Errorf("the salvage in %s is not that of plan %s: look at the plan again, and name a new file", options.save, options.confirm)}
+	}
+	request := &kestrelv1.RetireCellRequest{Cell: cell, Source: file.Source, Summary: file.Summary, To: options.to}
+	return c.fill(ctx, file, "recovered "+countHomes(file.Summary.Homes), func(ctx context.Context) (*kestrelv1.Intake, error) {
+		return server.RetireCell(ctx, request)
+	})
+}
+
+func describePlan(cell string, plan *kestrelv1.RecoveryPlan) string {
+	if plan.Retired {
+		return cell + " is retired. If its recovery was cut short, repeat that command."
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "%s has no majority. Recovery retires it for ever, and saves %s:\n", cell, countHomes(plan.Homes))
+	for _, home := range plan.Homes {
+		fmt.Fprintf(&text, "  %s: %s\n", home.Name, overview.Count(int(home.Records), "record"))
+	}
+	fmt.Fprintf(&text, `%sSilent sites: %s. If they can come back, bring them back instead: then nothing is lost.
+If they are only cut off, the cell may still be serving there. Make sure that they are stopped.
+Nothing has changed. To go ahead, add: --confirm %s --save FILE`,
+		warningLines(plan.Warnings), cmp.Or(strings.Join(plan.SilentSites, " "), "none"), plan.Token)
+	return text.String()
+}
