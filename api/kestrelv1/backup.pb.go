@@ -823,10 +823,10 @@ type RecoveryPlan struct {
 	Token string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	// The sites that have to be gone for good.
 	SilentSites []string `protobuf:"bytes,3,rep,name=silent_sites,json=silentSites,proto3" json:"silent_sites,omitempty"`
-	// The site with the best replica, if there is one, and the last log entry that it has applied.
-	Survivor string        `protobuf:"bytes,4,opt,name=survivor,proto3" json:"survivor,omitempty"`
-	Applied  uint64        `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
-	Homes    []*BackupHome `protobuf:"bytes,6,rep,name=homes,proto3" json:"homes,omitempty"`
+	// The site with the best replica, if there is one, and the last entry of its log.
+	Survivor  string        `protobuf:"bytes,4,opt,name=survivor,proto3" json:"survivor,omitempty"`
+	LastIndex uint64        `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Homes     []*BackupHome `protobuf:"bytes,6,rep,name=homes,proto3" json:"homes,omitempty"`
 	// What may be lost.
 	Warnings      []string `protobuf:"bytes,7,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -891,9 +891,9 @@ func (x *RecoveryPlan) GetSurvivor() string {
 	return ""
 }
 
-func (x *RecoveryPlan) GetApplied() uint64 {
+func (x *RecoveryPlan) GetLastIndex() uint64 {
 	if x != nil {
-		return x.Applied
+		return x.LastIndex
 	}
 	return 0
 }
@@ -1120,13 +1120,14 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x04page\x18\x03 \x01(\v2\x16.kestrel.v1.BackupPageR\x04page\"\x15\n" +
 	"\x13RestorePageResponse\")\n" +
 	"\x13PlanRecoveryRequest\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\tR\x04cell\"\xe1\x01\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\"\xe6\x01\n" +
 	"\fRecoveryPlan\x12\x18\n" +
 	"\aretired\x18\x01 \x01(\bR\aretired\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12!\n" +
 	"\fsilent_sites\x18\x03 \x03(\tR\vsilentSites\x12\x1a\n" +
-	"\bsurvivor\x18\x04 \x01(\tR\bsurvivor\x12\x18\n" +
-	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12,\n" +
+	"\bsurvivor\x18\x04 \x01(\tR\bsurvivor\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12,\n" +
 	"\x05homes\x18\x06 \x03(\v2\x16.kestrel.v1.BackupHomeR\x05homes\x12\x1a\n" +
 	"\bwarnings\x18\a \x03(\tR\bwarnings\"\x84\x01\n" +
 	"\x11RetireCellRequest\x12\x12\n" +

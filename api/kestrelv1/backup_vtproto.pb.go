@@ -861,8 +861,8 @@ func (m *RecoveryPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x32
 		}
 	}
-	if m.Applied != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Applied))
+	if m.LastIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastIndex))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -1321,8 +1321,8 @@ func (m *RecoveryPlan) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Applied != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Applied))
+	if m.LastIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastIndex))
 	}
 	if len(m.Homes) > 0 {
 		for _, e := range m.Homes {
@@ -3415,9 +3415,9 @@ func (m *RecoveryPlan) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Applied", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LastIndex", wireType)
 			}
-			m.Applied = 0
+			m.LastIndex = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3427,7 +3427,7 @@ func (m *RecoveryPlan) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Applied |= uint64(b&0x7F) << shift
+				m.LastIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5824,9 +5824,9 @@ func (m *RecoveryPlan) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Applied", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LastIndex", wireType)
 			}
-			m.Applied = 0
+			m.LastIndex = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5836,7 +5836,7 @@ func (m *RecoveryPlan) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Applied |= uint64(b&0x7F) << shift
+				m.LastIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -74,7 +74,7 @@ func (k *Keeper) plan(ctx context.Context, name string) (*survey, *kestrelv1.Rec
 	if a == nil || a.silence == nil {
 		return nil, nil, refusef("%s has a majority, and needs no recovery", name)
 	}
-	plan := &kestrelv1.RecoveryPlan{Survivor: a.survivor, Applied: a.echoes[a.survivor].GetStatus().GetApplied()}
+	plan := &kestrelv1.RecoveryPlan{Survivor: a.survivor, LastIndex: a.echoes[a.survivor].GetStatus().GetLastIndex()}
 	if plan.SilentSites, err = checkGone(a); err != nil {
 		return nil, nil, err
 	}

@@ -141,8 +141,8 @@ func lostHome(name string, cell group.ID) string {
 }
 
 func salvaged(a *account) string {
-	return fmt.Sprintf("%v is read from %s as of log entry %d: later writes, deletes and grants are lost, acknowledged or not",
-		a.ID, a.survivor, a.echoes[a.survivor].Status.Applied)
+	return fmt.Sprintf("%v is read from %s as of log entry %d: any later write or delete is lost, even if it was acknowledged",
+		a.ID, a.survivor, a.echoes[a.survivor].Status.LastIndex)
 }
 
 func (r *reading) copyCell(ctx context.Context, s *survey, a *account, homes []string) error {

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/lab/launch/launchtest"
 )
 
@@ -44,8 +46,7 @@ func (o *operator) doom() (cell *kestrelv1.GroupStatus, sites []string) {
 	return nil, nil
 }
 
-// settle waits until every running voter of a home's cell has applied all that is acknowledged. A
-// backup's read goes through one replica only, so this asks each site for its own figure.
+// settle waits until the sites have applied the same entries of a cell.
 func (o *operator) settle(cell string, sites ...string) {
 	applied := regexp.MustCompile(`(?m)^kestrel_replica_applied_index\{group="` + cell + `"\} (\S+)`)
 	o.await("the replicas of "+cell+" to agree", func() bool {
@@ -77,6 +78,7 @@ func TestRecoverCell(t *testing.T) {
 	want := o.contents(home + "/")
 	wantLarge := o.contents(cell.Homes[1] + "/")
 	o.settle(cell.Name, append(slices.Clone(doomed), survivors[0])...)
+	// The crash makes it forget that its last entries are committed.
 	o.at.Kill()
 	o.at = o.Site(doomed[0])
 	unseen := o.nextFence(home + "/unseen")
@@ -143,13 +145,41 @@ func TestSalvageNeedsNoQuorum(t *testing.T) {
 	require.NoError(t, o.Sites[1].Wipe())
 	require.NoError(t, o.Sites[2].Wipe())
 
+	require.NoError(t, o.at.Reboot())
+	require.NoError(t, o.at.Start())
+	o.await("the last node", func() bool { _, exit := o.run("status"); return exit == 0 })
+
+	o.expect(4, "without the root", "admin", "recover-cell", "cell-1-1")
 	o.expect(4, "salvage reads what is left", "backup", file)
 	require.NoFileExists(t, file)
-	o.expect(4, "without the root", "admin", "recover-cell", "cell-1-1")
 	o.expect(0, "cell-2-1 is read from r0-s0", "backup", file, "--salvage")
 
 	fresh := start(t, 1)
 	fresh.expect(0, "restored 3 records", "restore", file, "--generation", "1", "--region", "r0")
 	require.Equal(t, want, fresh.contents(""))
 	require.Greater(t, fresh.nextFence("r2-s0/key"), highest)
+}
+
+func TestCellWithNoSurvivorIsRefilledFromBackup(t *testing.T) {
+	t.Parallel()
+	o, dir := start(t, 1, 1, 1), t.TempDir()
+	backup, session := filepath.Join(dir, "backup"), o.session(client.Controller{Name: "writer"})
+	o.put(session, "r1-s0/key", []byte("backed up"))
+	o.expect(0, "saved", "backup", backup)
+	o.put(session, "r0-s0/key", []byte("untouched"))
+	want, highest := o.contents(""), o.nextFence("r1-s0/later")
+	for _, site := range o.Sites {
+		site.Kill()
+		require.NoError(t, os.RemoveAll(filepath.Join(site.DataDir, "replicas-v1", strconv.Itoa(int(group.Cell(2, 1))))))
+	}
+	require.NoError(t, o.Start())
+	o.await("the other groups", func() bool { _, exit := o.run("get", "r0-s0/key"); return exit == 0 })
+
+	plan := o.expect(0, "home r1-s0 loses ALL its records", "admin", "recover-cell", "cell-2-1")
+	o.expect(0, "recovered 0 records of 1 home", "admin", "recover-cell", "cell-2-1", "--to", "r2",
+		"--confirm", tokenInPlan.FindStringSubmatch(plan)[1], "--save", filepath.Join(dir, "salvage"))
+	o.expect(0, "cell-3-1", "locate", "r1-s0/key")
+	o.expect(0, "restored 1 record", "restore", backup, "--generation", "1", "--home", "r1-s0")
+	require.Equal(t, want, o.contents(""))
+	require.Greater(t, o.nextFence("r1-s0/later"), highest)
 }

@@ -100,19 +100,23 @@ func (k *Keeper) ask(ctx context.Context, a *account, salvage bool) error {
 	if voters, _ := k.Caller.Table().Voters(a.ID); len(voters) == 0 {
 		k.Caller.Table().Suggest(a.ID, a.Voters)
 	}
-	patience, cancel := context.WithTimeout(ctx, cellPatience)
-	defer cancel()
-	if a.stats, a.silence = k.Caller.Stats(patience, a.ID, ""); a.silence == nil {
-		return nil
+	if salvage {
+		sighting := k.Prober.Inspect(ctx, a.Quorum)
+		a.echoes, salvage = sighting.Echoes, !sighting.Status.GetLeading()
 	}
-	sighting := k.Prober.Inspect(ctx, a.Quorum)
-	if !salvage || sighting.Status.GetLeading() {
-		return a.silence
+	if _, err := checkGone(a); salvage && err == nil {
+		a.silence = refusef("%v has no majority", a.ID)
+	} else {
+		patience, cancel := context.WithTimeout(ctx, cellPatience)
+		defer cancel()
+		if a.stats, a.silence = k.Caller.Stats(patience, a.ID, ""); a.silence == nil || !salvage {
+			return a.silence
+		}
 	}
-	a.echoes = sighting.Echoes
-	// Applied entries are committed, so the replica with the most has all that the others have.
+	// As in an election, the most up-to-date log has every committed entry that the others have.
 	for _, site := range slices.Sorted(maps.Keys(a.echoes)) {
-		if a.echoes[site].GetStatus().GetApplied() > a.echoes[a.survivor].GetStatus().GetApplied() {
+		status, best := a.echoes[site].Status, a.echoes[a.survivor].GetStatus()
+		if status.GetApplied() > 0 && cmp.Or(cmp.Compare(status.LastTerm, best.GetLastTerm()), cmp.Compare(status.LastIndex, best.GetLastIndex())) > 0 {
 			a.survivor = site
 		}
 	}

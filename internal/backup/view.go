@@ -17,7 +17,7 @@ type view struct {
 	caller *route.Caller
 	cell   group.ID
 	site   string
-	// salvage says that the replica answers alone, from what it has applied.
+	// salvage says that the replica answers alone, from what its log holds.
 	salvage bool
 	first   *wire.SnapshotChunk
 }

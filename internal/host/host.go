@@ -66,7 +66,7 @@ func New(config Config) (*Host, error) {
 	for _, id := range saved {
 		if !h.Retired(id) {
 			h.start(id)
-		} else if err := h.discard(id); err != nil {
+		} else if err := h.discard(id, nil); err != nil {
 			h.Logger.Error("cannot delete the replica of a retired cell", "group", id.String(), "error", err)
 		}
 	}

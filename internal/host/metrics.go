@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -28,6 +29,12 @@ func newMetrics(h *Host) *metrics {
 	sum("kestrel_replicas_leading", "Replicas that lead their group.", func(s *wire.ReplicaStatus) bool { return s.Leading })
 	sum("kestrel_replicas_catching_up", "Replicas that may not vote yet.", func(s *wire.ReplicaStatus) bool { return !s.Standing })
 	sum("kestrel_replicas_leaderless", "Replicas that hear no leader.", func(s *wire.ReplicaStatus) bool { return s.Leader == "" })
+	applied := prometheus.NewDesc("kestrel_replica_applied_index", "The last log entry that a replica has applied.", []string{"group"}, nil)
+	h.Metrics.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
+		for _, status := range h.Replicas() {
+			out <- prometheus.MustNewConstMetric(applied, prometheus.GaugeValue, float64(status.Applied), group.ID(status.Group).String())
+		}
+	}))
 	return &metrics{
 		renewalDatagrams: factory.NewCounter(prometheus.CounterOpts{
 			Name: "kestrel_renewal_datagrams_total", Help: "Renewals, digests and their answers sent.",

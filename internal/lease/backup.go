@@ -4,8 +4,12 @@ import (
 	"fmt"
 	"strings"
 
+	"example.com/kestrel/internal/replica"
 	"example.com/kestrel/internal/wire"
 )
+
+// Blank implements replica.Salvageable.
+func (s *State) Blank() replica.Machine { return New() }
 
 // Cursor finds the first key of a saved state at or after a key, or "" if there is none. It is
 // called with rising keys.

@@ -199,7 +199,7 @@ func (r *Replica) Receive(from string, envelope *wire.Envelope) {
 	case envelope.Pledge != nil:
 		r.onPledge(from, envelope.Pledge)
 	case envelope.SnapshotRequest != nil:
-		if chunk := r.readChunk(from, envelope.SnapshotRequest); chunk != nil {
+		if chunk := r.readChunk(from, envelope.SnapshotRequest, false); chunk != nil {
 			r.send(from, PathBulk, &wire.Envelope{SnapshotChunk: chunk})
 		}
 	case envelope.SnapshotChunk != nil:

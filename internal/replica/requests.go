@@ -59,10 +59,10 @@ func validWish(sites []string) bool {
 }
 
 // onSnapshotRequest serves a backup. A new view holds every command answered before the request,
-// or for a salvage whatever this replica has applied.
+// or for a salvage whatever this replica's log holds.
 func (r *Replica) onSnapshotRequest(c caller, request *wire.SnapshotRequest, salvage bool) {
 	answer := func() {
-		chunk := r.readChunk(c.site, request)
+		chunk := r.readChunk(c.site, request, salvage)
 		if chunk == nil {
 			r.reply(c, wire.Reply_UNAVAILABLE, nil)
 			return

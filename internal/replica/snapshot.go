@@ -49,7 +49,7 @@ type fetch struct {
 func (s *snapshots) founding() bool { return s.fetch != nil && s.fetch.site == "" }
 
 // readChunk returns nil if the view has been closed.
-func (r *Replica) readChunk(reader string, request *wire.SnapshotRequest) *wire.SnapshotChunk {
+func (r *Replica) readChunk(reader string, request *wire.SnapshotRequest, salvage bool) *wire.SnapshotChunk {
 	s := &r.snapshots
 	id := request.View
 	if id == 0 {
@@ -61,7 +61,13 @@ func (r *Replica) readChunk(reader string, request *wire.SnapshotRequest) *wire.
 			s.views = s.views[1:]
 		}
 		id = r.randomID()
-		s.views = append(s.views, &openView{View: r.Disk.View(r.table.generation), id: id, reader: reader})
+		opened := &openView{id: id, reader: reader}
+		if salvage {
+			opened.View = r.salvageView()
+		} else {
+			opened.View = r.Disk.View(r.table.generation)
+		}
+		s.views = append(s.views, opened)
 	}
 	i := slices.IndexFunc(s.views, func(view *openView) bool { return view.id == id })
 	if i < 0 {

@@ -573,7 +573,10 @@ type ReplicaStatus struct {
 	MembersIndex uint64 `protobuf:"varint,7,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
 	Wish         *Wish  `protobuf:"bytes,8,opt,name=wish,proto3" json:"wish,omitempty"`
 	// Voters and learners, this replica included.
-	Peers         []*ReplicaStatus_Peer `protobuf:"bytes,9,rep,name=peers,proto3" json:"peers,omitempty"`
+	Peers []*ReplicaStatus_Peer `protobuf:"bytes,9,rep,name=peers,proto3" json:"peers,omitempty"`
+	// The last entry of the log on disk.
+	LastTerm      uint64 `protobuf:"varint,20,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,21,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -669,6 +672,20 @@ func (x *ReplicaStatus) GetPeers() []*ReplicaStatus_Peer {
 		return x.Peers
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
 }
 
 // Pulse is what each replica tells each other one several times a second.
@@ -1894,7 +1911,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\aINVALID\x10\x05\"2\n" +
 	"\x04Wish\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"\x91\x03\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xcd\x03\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -1904,7 +1921,10 @@ const file_wire_group_proto_rawDesc = "" +
 	"\aapplied\x18\x06 \x01(\x04R\aapplied\x12#\n" +
 	"\rmembers_index\x18\a \x01(\x04R\fmembersIndex\x12&\n" +
 	"\x04wish\x18\b \x01(\v2\x12.kestrel.wire.WishR\x04wish\x126\n" +
-	"\x05peers\x18\t \x03(\v2 .kestrel.wire.ReplicaStatus.PeerR\x05peers\x1ai\n" +
+	"\x05peers\x18\t \x03(\v2 .kestrel.wire.ReplicaStatus.PeerR\x05peers\x12\x1b\n" +
+	"\tlast_term\x18\x14 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x15 \x01(\x04R\tlastIndex\x1ai\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
