@@ -16,6 +16,8 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
+
+	"example.com/kestrel/internal/socket"
 )
 
 const (
@@ -83,9 +85,11 @@ func (c *Client) dial(addr string) (*grpc.ClientConn, error) {
 			MinConnectTimeout: 5 * time.Second,
 		}),
 	}
-	if c.dialer != nil {
-		options = append(options, grpc.WithContextDialer(c.dialer))
+	dialer := c.dialer
+	if dialer == nil {
+		dialer = socket.Dial
 	}
+	options = append(options, grpc.WithContextDialer(dialer))
 	return grpc.NewClient("passthrough:///"+addr, options...)
 }
 

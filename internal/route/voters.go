@@ -14,10 +14,11 @@ const (
 	// probeID marks the pings that only tell who is alive, and so need no bookkeeping.
 	probeID = 1
 	// silenceSlack, on top of two round trips, is how long a live site may leave a ping unanswered.
-	silenceSlack = 150 * time.Millisecond
+	silenceSlack = 300 * time.Millisecond
 	// A group in trouble is probed at a sixth of the trouble's age, within these bounds.
 	minProbePeriod = 50 * time.Millisecond
 	maxProbePeriod = time.Second
+	maxPingPause   = 2 * time.Second
 	// A voter that has ignored pings for detourAfter is also tried through one of the region's
 	// last detourSites sites.
 	detourAfter = time.Second
@@ -220,7 +221,8 @@ func (c *Caller) probe(g *groupState, stuck bool, now time.Time) {
 
 // ping asks one voter for a sign of life. With detour, a silent one is also asked through a neighbour.
 func (c *Caller) ping(g *groupState, v *voter, detour bool, now time.Time) {
-	if !v.askedAt.IsZero() && now.Sub(v.probedAt) < maxProbePeriod {
+	// A ping is lost only with its connection, so one that is unanswered is repeated ever more rarely.
+	if !v.askedAt.IsZero() && now.Sub(v.probedAt) < min(max(now.Sub(v.askedAt)/2, maxProbePeriod), maxPingPause) {
 		return
 	}
 	request := &wire.Request{Id: probeID}

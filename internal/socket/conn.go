@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"context"
 	"io"
 	"net"
 	"os"
@@ -85,6 +86,15 @@ func (t *transfer) settle(err error) bool {
 	}
 	t.err = err
 	return true
+}
+
+// Dial opens a TCP connection. It hides the descriptor, or gRPC would read from that directly.
+func Dial(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return struct{ net.Conn }{Wrap(conn.(*net.TCPConn))}, nil
 }
 
 // Listener wraps the connections that a TCP listener accepts.

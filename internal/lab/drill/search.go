@@ -100,7 +100,7 @@ func (d *Drill) startSearch() {
 	}
 	d.Progress("search: %d hosts, %v queries a second", d.Workload.Hosts, d.Workload.Queries)
 	for region := range d.Regions {
-		for own := range slices.Chunk(d.region(region), 2*sitesPerWorker) {
+		for own := range slices.Chunk(d.region(region), 4*sitesPerWorker) {
 			d.must(d.startSearcher(region, own))
 		}
 	}

@@ -19,7 +19,7 @@ import (
 )
 
 // sitesPerWorker keeps each load process's pauses and queues short.
-const sitesPerWorker = 100
+const sitesPerWorker = 50
 
 // Assignment is the part of the load that one process runs.
 type Assignment struct {
@@ -113,7 +113,7 @@ func (d *Drill) startWorker(region int, controllers sites) error {
 	}
 	defer log.Close()
 	w.cmd.Stderr = log
-	w.cmd.Env = append([]string{"GOMAXPROCS=4", "GOGC=300"}, os.Environ()...)
+	w.cmd.Env = append([]string{"GOMAXPROCS=1", "GOGC=300"}, os.Environ()...)
 	w.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	in, inErr := w.cmd.StdinPipe()
 	out, outErr := w.cmd.StdoutPipe()

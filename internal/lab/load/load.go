@@ -24,7 +24,10 @@ import (
 
 const (
 	// inFlight bounds a process's requests outside the steady traffic.
-	inFlight   = 1024
+	inFlight = 512
+	// openPause spaces out the sessions of a process. Each costs its node dozens of handshakes, and
+	// nodes that share a machine cannot all afford them at once.
+	openPause  = 100 * time.Millisecond
 	retryPause = 100 * time.Millisecond
 	pollPeriod = 20 * time.Millisecond
 )
@@ -109,26 +112,37 @@ func (l *Load) Status() Status {
 
 // SetUp returns once each controller holds its site's records, has written them and stands by.
 func (l *Load) SetUp(ctx context.Context) error {
-	err := l.each(ctx, func(ctx context.Context, c *controller) error {
+	open := func(ctx context.Context, c *controller) error {
+		sleep(ctx, time.Duration(slices.Index(l.controllers, c))*openPause)
 		if err := retry(ctx, func() error { return c.open(ctx) }); err != nil {
 			return err
 		}
-		first := l.keys.firsts[c.id]
-		return c.parallel(ctx, int(l.keys.firsts[c.id+1]-first), func(i int) error {
-			return retry(ctx, func() error {
-				held, err := c.acquire(ctx, first+uint32(i), 0)
-				if err == nil {
-					err = held.awaitFirstWrite(ctx)
-				}
-				return err
-			})
-		})
-	})
-	if err != nil {
-		return err
+		return c.populate(ctx, 0, 1)
 	}
-	return l.each(ctx, func(ctx context.Context, c *controller) error {
+	populate := func(ctx context.Context, c *controller) error { return c.populate(ctx, 1, l.Workload.Records) }
+	standBy := func(ctx context.Context, c *controller) error {
 		return retry(ctx, func() error { return c.session.WaitStandby(ctx) })
+	}
+	for _, step := range []func(context.Context, *controller) error{open, standBy, populate, standBy} {
+		if err := l.each(ctx, step); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// populate acquires and writes those of the controller's own records that lie in a range.
+func (c *controller) populate(ctx context.Context, from, to int) error {
+	first := c.load.keys.firsts[c.id]
+	to = min(to, int(c.load.keys.firsts[c.id+1]-first))
+	return c.parallel(ctx, max(to-from, 0), func(i int) error {
+		return retry(ctx, func() error {
+			held, err := c.acquire(ctx, first+uint32(from+i), 0)
+			if err == nil {
+				err = held.awaitFirstWrite(ctx)
+			}
+			return err
+		})
 	})
 }
 

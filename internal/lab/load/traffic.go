@@ -15,7 +15,7 @@ import (
 
 const (
 	// The traffic loop wakes at most and at least this often.
-	shortestNap, longestNap = 500 * time.Microsecond, 5 * time.Millisecond
+	shortestNap, longestNap = time.Millisecond, 5 * time.Millisecond
 	// One read in this many is of any record in the fleet, and the rest of one just written here.
 	remoteReads = 10
 )
