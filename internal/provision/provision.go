@@ -108,6 +108,15 @@ func (d Dir) Update(fleet *topology.Topology, options Options) (added []string, 
 	return d.update(fleet, options)
 }
 
+// AddFounders provisions sites that the cluster begins with and that Options.Only kept from Init.
+func (d Dir) AddFounders(fleet *topology.Topology, options Options) error {
+	options.founding = foundingFile
+	if _, err := d.Update(fleet, options); err != nil {
+		return err
+	}
+	return d.share(d.founding())
+}
+
 func (d Dir) update(fleet *topology.Topology, options Options) (added []string, err error) {
 	authority, lock, err := d.lockAuthority()
 	if err != nil {

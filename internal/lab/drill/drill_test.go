@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -74,7 +75,7 @@ func TestAnInterruptedDrillLeavesNothing(t *testing.T) {
 	}
 }
 
-// The machines are loopback addresses, and the fault is that one's nodes are stopped for a while.
+// The machines are loopback addresses, and for a while one's nodes are stopped and its load frozen.
 func TestDrillAcrossMachines(t *testing.T) {
 	if !*all {
 		t.Skip("needs -drills.all")
@@ -114,8 +115,9 @@ func TestDrillAcrossMachines(t *testing.T) {
 	}
 	time.Sleep(time.Until(began.Add(4 * time.Second)))
 	fault := []string{"--silenced", "r0", "--fault-at", at(time.Now())}
-	require.NoError(t, nodes[0].Process.Kill())
+	require.NoError(t, errors.Join(loads[0].Process.Signal(syscall.SIGSTOP), nodes[0].Process.Kill()))
 	time.Sleep(pastDeadline)
+	require.NoError(t, loads[0].Process.Signal(syscall.SIGCONT))
 	start("nodes", hosts[0])
 	fault = append(fault, "--healed-at", at(time.Now()))
 

@@ -69,7 +69,7 @@ func Join(spec Spec, origin string) (*Cluster, error) {
 		if c.Topology, err = topology.Load(c.Files.Topology()); err != nil {
 			return err
 		}
-		if _, err := c.Files.Update(c.Topology, c.options()); err != nil {
+		if err := c.Files.AddFounders(c.Topology, c.options()); err != nil {
 			return err
 		}
 		return c.format()

@@ -33,7 +33,14 @@ const (
 
 // Do takes one step.
 func (l *Load) Do(ctx context.Context, step Step) error {
-	limit := stepTime + time.Duration(l.Workload.Records)*stepTimePerRecord
+	return l.doWithin(ctx, step, l.stepLimit())
+}
+
+func (l *Load) stepLimit() time.Duration {
+	return stepTime + time.Duration(l.Workload.Records)*stepTimePerRecord
+}
+
+func (l *Load) doWithin(ctx context.Context, step Step, limit time.Duration) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("gave up after %v", limit))
 	defer cancel()
 	do, known := map[Step]func(context.Context) error{
@@ -123,7 +130,11 @@ func (l *Load) Keep(ctx context.Context, times Timetable, done func(Step)) error
 		{Finish, times.ReadBack, times.End},
 	} {
 		sleep(ctx, time.Until(stage.from))
-		err := l.Do(ctx, stage.step)
+		limit := l.stepLimit()
+		if stage.step == SetUp {
+			limit = time.Until(stage.by).Round(time.Millisecond)
+		}
+		err := l.doWithin(ctx, stage.step, limit)
 		if late := time.Since(stage.by); err == nil && late > 0 {
 			err = fmt.Errorf("%s ended %v behind the timetable", stage.step, late.Round(time.Millisecond))
 		}
