@@ -12,7 +12,7 @@ import (
 
 const (
 	// gossipInterval is the time between the exchanges that one member opens.
-	gossipInterval = 300 * time.Millisecond
+	gossipInterval = 200 * time.Millisecond
 	// tenure is how long a node serves a group after it was last needed.
 	tenure = 15 * time.Second
 	// settleTime is how long a new member takes to learn what the others know.
