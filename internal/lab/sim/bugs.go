@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"example.com/kestrel/internal/lease"
 	"example.com/kestrel/internal/wire"
 )
@@ -15,12 +17,12 @@ const (
 	acknowledgesBeforeSync bug = "acknowledging before the sync"
 	// trustsOldDisk has every disk pass for current.
 	trustsOldDisk bug = "voting from an old disk"
-	// countsStaleSilence lets a report of silence count in later rounds.
+	// countsStaleSilence has a report of silence come again, and count in later rounds.
 	countsStaleSilence bug = "a stale silence report"
 )
 
 // tamper changes a message on its way into a replica, to the same effect as a planted bug in there.
-func (w *world) tamper(envelope *wire.Envelope) {
+func (w *world) tamper(p packet, envelope *wire.Envelope) {
 	switch {
 	case w.bug == skipsFenceCheck && envelope.GetRequest().GetCommand() != nil:
 		command := decode[wire.Command](envelope.Request.Command)
@@ -31,6 +33,9 @@ func (w *world) tamper(envelope *wire.Envelope) {
 		}
 		envelope.Request.Command = encode(command)
 	case w.bug == countsStaleSilence && envelope.Silence != nil:
+		if w.chance(0.5) {
+			w.after(w.between(0, 5*time.Second), func() { p.to.deliver(p) })
+		}
 		for i, id := range envelope.Silence.Silent {
 			session, _ := w.ledgers[cellOf(envelope.Group)].state.Session(lease.SessionID(id))
 			envelope.Silence.SilentRounds[i] = session.Round

@@ -49,9 +49,9 @@ type operation struct {
 	ambiguous bool
 
 	// The model keeps what the caller was told, and what happened.
-	result           *wire.Result
-	refused, applied bool
-	versions         []uint64
+	result                     *wire.Result
+	finished, refused, applied bool
+	versions                   []uint64
 }
 
 func (w *world) newCaller(at *site) caller {
@@ -250,7 +250,7 @@ func (c *caller) conclude(op *operation, result *wire.Result) bool {
 }
 
 func (c *caller) finish(op *operation, result *wire.Result) {
-	op.result = result
+	op.finished, op.result = true, result
 	if result == nil {
 		op.refused = !op.ambiguous && !op.body.Retry
 	} else {

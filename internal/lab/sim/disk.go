@@ -105,6 +105,9 @@ func (d *disk) setMark() {
 // Append implements replica.Disk.
 func (d *disk) Append(write replica.LogWrite, done func()) {
 	d.push(&d.appends, done, func() {
+		if write.Identity.Floor > d.identity.GetFloor() {
+			d.member.site.w.delicate()
+		}
 		d.identity = write.Identity
 		if write.Clear {
 			clear(d.log)

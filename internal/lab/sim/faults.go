@@ -1,9 +1,6 @@
 package sim
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // unleash strikes faults until the era ends. Each run draws its own mix and pace.
 func (w *world) unleash() {
@@ -23,18 +20,29 @@ func (w *world) unleash() {
 		{some(1), func() {
 			w.tell("a storm begins")
 			w.network.storms++
-			w.repairLater(w.spell(), func() { w.network.storms-- })
+			w.inThisEra(w.spell(), func() { w.network.storms-- })
 		}},
 		{some(3), w.troubleController},
 		{some(1), w.stepClock},
+		{some(2), w.ambush},
+		{some(2), w.flicker},
 	}
 	era, gap := w.era, pick(w, 700*time.Millisecond, 2*time.Second, 5*time.Second)
+	strike := func() {
+		w.counts.Faults++
+		pick(w, w.sites...).takeBackup()
+		w.doOneOf(faults)
+	}
+	alertness := pick(w, 0, 0.1, 0.3)
+	w.delicate = func() {
+		if w.era == era && w.chance(alertness) {
+			w.inThisEra(w.between(0, 300*time.Millisecond), strike)
+		}
+	}
 	var next func()
 	next = func() {
 		if w.era == era {
-			w.counts.Faults++
-			pick(w, w.sites...).takeBackup()
-			w.doOneOf(faults)
+			strike()
 			w.after(w.between(0, 2*gap), next)
 		}
 	}
@@ -54,11 +62,12 @@ func (w *world) spell() time.Duration {
 	return w.between(0, pick(w, 500*time.Millisecond, 2500*time.Millisecond, 2500*time.Millisecond, 10*time.Second))
 }
 
-func (w *world) repairLater(delay time.Duration, repair func()) {
+// inThisEra acts after a delay, unless the era has ended by then.
+func (w *world) inThisEra(delay time.Duration, action func()) {
 	era := w.era
 	w.after(delay, func() {
 		if w.era == era {
-			repair()
+			action()
 		}
 	})
 }
@@ -66,7 +75,7 @@ func (w *world) repairLater(delay time.Duration, repair func()) {
 func (w *world) outage(stop func(*site), sites ...*site) {
 	for _, s := range sites {
 		stop(s)
-		w.repairLater(w.spell(), s.start)
+		w.inThisEra(w.spell(), s.start)
 	}
 }
 
@@ -110,9 +119,21 @@ func (w *world) partition() {
 	period, oneWay := w.spell(), w.chance(0.35)
 	w.tell("%v is cut from %v for %v (one way: %v)", side, others, period, oneWay)
 	if oneWay {
-		w.repairLater(period, w.network.cut(side, others))
+		w.inThisEra(period, w.network.cut(side, others))
 	} else {
-		w.repairLater(period, w.network.split(side, others))
+		w.inThisEra(period, w.network.split(side, others))
+	}
+}
+
+// flicker hides one region from each other site in turn, for about a TTL, so that reports of
+// silence come one by one.
+func (w *world) flicker() {
+	region, period := w.region(w.victim().region), w.between(time.Second, 2500*time.Millisecond)
+	for i, s := range shuffled(w, w.except(region...))[:3] {
+		w.inThisEra(time.Duration(i)*period*3/4, func() {
+			w.tell("%s does not hear %v for %v", s, region, period)
+			w.inThisEra(period, w.network.cut(region, []*site{s}))
+		})
 	}
 }
 
@@ -133,80 +154,5 @@ func (w *world) stepClock() {
 	if s := w.victim(); !w.saneClocks() {
 		w.tell("the clock of %s leaps", s)
 		s.offset += w.spell()
-	}
-}
-
-// damage is a disk that lacks writes which it once reported as synced.
-type damage struct {
-	kind damageKind
-	// index is how far the cell's log may have reached when it happened.
-	index uint64
-}
-
-type damageKind uint8
-
-const (
-	intact damageKind = iota
-	wiped
-	rolledBack
-)
-
-func (s *site) takeBackup() {
-	s.backedUpTombstones = s.tombstones
-	for cell, current := range s.images {
-		if s.backup[cell] = nil; current != nil {
-			s.backup[cell] = current.clone()
-		}
-	}
-}
-
-// damaged reports whether the cell has yet to make up for a damaged disk: by seating the site
-// again, or by dismissing it. A site that has never been a member has nothing to lose.
-func (s *site) damaged(cell int) bool {
-	l, m, d := s.w.ledgers[cell], s.members[cell], &s.damage[cell]
-	if m != nil && m.core.Seated() && m.core.Applied() > d.index || s.tombstones[cell].GetIndex() > d.index ||
-		l.everMembers&(1<<s.number) == 0 {
-		d.kind = intact
-	}
-	return d.kind != intact
-}
-
-// mayHarm keeps to the fault budget: a minority of damaged disks. At most one of them is rolled
-// back, because the network can make one more voter absent at any time, and an old disk, unlike an
-// empty one, does not give itself away.
-func (w *world) mayHarm(victim *site, kind damageKind) bool {
-	for cell, l := range w.ledgers {
-		others := slices.DeleteFunc(w.except(victim), func(s *site) bool { return !s.damaged(cell) })
-		founding := slices.ContainsFunc(w.sites, func(s *site) bool { return s.founds[cell] != nil })
-		if founding || l.last() < 2 || len(others) >= (w.fewestVoters()-1)/2 ||
-			kind == rolledBack && slices.ContainsFunc(others, func(s *site) bool { return s.damage[cell].kind == rolledBack }) {
-			return false
-		}
-	}
-	return true
-}
-
-func (w *world) harm(s *site, kind damageKind) {
-	if w.mayHarm(s, kind) {
-		w.outage(pick(w, (*site).crash, (*site).reboot), s)
-		s.damageDisk(kind)
-	}
-}
-
-// damageDisk empties the disk of a site that is down, or restores its last backup.
-func (s *site) damageDisk(kind damageKind) {
-	s.w.tell("the disk of %s is damaged (rolled back: %v)", s, kind == rolledBack)
-	s.w.counts.DamagedDisks++
-	for cell, l := range s.w.ledgers {
-		reached := l.last()
-		for at := range l.holders {
-			reached = max(reached, at.index)
-		}
-		s.images[cell], s.tombstones[cell], s.damage[cell] = nil, nil, damage{kind, reached}
-		if kind == rolledBack {
-			if s.tombstones[cell] = s.backedUpTombstones[cell]; s.backup[cell] != nil {
-				s.images[cell] = s.backup[cell].clone()
-			}
-		}
 	}
 }

@@ -112,6 +112,7 @@ func (l *ledger) commit(entry *raftpb.Entry) {
 	}
 	if entry.GetTerm() > l.pages[l.last()].entry.GetTerm() {
 		w.counts.Elections++
+		w.delicate()
 	}
 	if entry.GetType() != raftpb.EntryNormal {
 		l.applyChange(entry)
@@ -126,6 +127,7 @@ func (l *ledger) commit(entry *raftpb.Entry) {
 // changes concern only learners.
 func (l *ledger) applyChange(entry *raftpb.Entry) {
 	change := decodeChange(entry)
+	l.w.delicate()
 	l.w.tell("cell %d #%d changes members: %v", l.cell, entry.GetIndex(), change.Changes)
 	if _, joint := change.EnterJoint(); joint || change.LeaveJoint() {
 		l.w.counts.VoterChanges++

@@ -90,7 +90,10 @@ func (w *world) newModel() model {
 
 // apply judges a command at the moment when the first replica applies it.
 func (m *model) apply(l *ledger, index uint64, encoded []byte) {
-	w, command := m.w, decode[wire.Command](encoded)
+	w, command := m.w, &wire.Command{}
+	if command.UnmarshalVT(encoded) != nil {
+		command.Reset()
+	}
 	var threatened []lease.Session
 	for _, named := range command.Expire {
 		if session, attached := l.state.Session(lease.SessionID(named.Session)); attached {
@@ -215,6 +218,7 @@ func (m *model) observe(l *ledger, home string) {
 		m.w.fail(oneCellServes, "both cells serve %s", home)
 	case !served:
 		m.w.counts.Moves++
+		m.w.delicate()
 		m.servedBy[home] = l.cell
 	}
 	for _, key := range keys {

@@ -59,7 +59,12 @@ func (w *world) newNetwork() network {
 }
 
 // RegionOf implements replica.Geography. A site's name is its region's letter and a digit.
-func (n *network) RegionOf(site string) string { return site[:min(1, len(site))] }
+func (n *network) RegionOf(site string) string {
+	if n.w.byName[site] == nil {
+		return "A"
+	}
+	return site[:1]
+}
 
 // RoundTrip implements replica.Geography.
 func (n *network) RoundTrip(from, to string) time.Duration {
@@ -84,6 +89,9 @@ func (n *network) lost(p packet) bool {
 func (n *network) send(from *site, to string, path replica.Path, kind transport.Kind, payload []byte) {
 	w := n.w
 	p := packet{from: from, to: w.byName[to], kind: kind, payload: payload}
+	if p.to == nil {
+		return
+	}
 	w.counts.Messages++
 	var header [10]byte
 	binary.LittleEndian.PutUint64(header[:], uint64(w.now))

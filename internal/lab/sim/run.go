@@ -69,7 +69,7 @@ func runWith(seed uint64, trace io.Writer, planted bug) Outcome {
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {
-	return &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, digest: xxhash.New(), byName: map[string]*site{}}
+	return &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, digest: xxhash.New(), byName: map[string]*site{}, delicate: func() {}}
 }
 
 func (w *world) play(script func()) (outcome Outcome) {

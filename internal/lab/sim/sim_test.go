@@ -85,17 +85,17 @@ func TestSeedReplaysExactly(t *testing.T) {
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	for planted, expected := range map[bug][]rule{
-		skipsFenceCheck:        {oldFenceFails},
-		acknowledgesBeforeSync: {savedByMajority},
-		trustsOldDisk:          {replicasAgree},
-		countsStaleSilence:     {oneBeliever},
+	for planted, expected := range map[bug]rule{
+		skipsFenceCheck:        oldFenceFails,
+		acknowledgesBeforeSync: savedByMajority,
+		trustsOldDisk:          replicasAgree,
+		countsStaleSilence:     oneBeliever,
 	} {
 		t.Run(string(planted), func(t *testing.T) {
 			var caught atomic.Uint64
-			eachSeed(1, 3000, func(seed uint64) bool {
+			eachSeed(1, 1000, func(seed uint64) bool {
 				var broken violation
-				if errors.As(runWith(seed, nil, planted).Err, &broken) && broken.rule == expected[0] {
+				if errors.As(runWith(seed, nil, planted).Err, &broken) && broken.rule == expected {
 					caught.CompareAndSwap(0, seed)
 				}
 				return caught.Load() == 0

@@ -134,7 +134,7 @@ func (s *site) deliver(p packet) {
 func (s *site) toMember(p packet) {
 	envelope := &wire.Envelope{}
 	must(envelope.UnmarshalVTUnsafe(p.payload))
-	s.w.tamper(envelope)
+	s.w.tamper(p, envelope)
 	cell := cellOf(envelope.Group)
 	if s.members[cell] == nil && envelope.GetPulse().GetNamesYou() {
 		s.startMember(cell)

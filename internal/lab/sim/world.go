@@ -32,6 +32,8 @@ type world struct {
 	quiet bool
 	// era ends the faults of an earlier act, whose repairs must not disturb a later one.
 	era int
+	// delicate is called at moments when a fault would do most harm.
+	delicate func()
 }
 
 // violation is a broken promise. It unwinds the run as a panic.

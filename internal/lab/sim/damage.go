@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"slices"
+	"time"
+)
+
+// damage is a disk that lacks writes which it once reported as synced.
+type damage struct {
+	kind damageKind
+	// index is how far the cell's log may have reached when it happened.
+	index uint64
+}
+
+type damageKind uint8
+
+const (
+	intact damageKind = iota
+	wiped
+	rolledBack
+)
+
+func (s *site) takeBackup() {
+	s.backedUpTombstones = s.tombstones
+	for cell, current := range s.images {
+		if s.backup[cell] = nil; current != nil {
+			s.backup[cell] = current.clone()
+		}
+	}
+}
+
+// damaged reports whether the cell has yet to make up for a damaged disk: by seating the site
+// again, or by dismissing it. A site that has never been a member has nothing to lose.
+func (s *site) damaged(cell int) bool {
+	l, m, d := s.w.ledgers[cell], s.members[cell], &s.damage[cell]
+	if m != nil && m.core.Seated() && m.core.Applied() > d.index || s.tombstones[cell].GetIndex() > d.index ||
+		l.everMembers&(1<<s.number) == 0 {
+		d.kind = intact
+	}
+	return d.kind != intact
+}
+
+// mayHarm keeps to the fault budget: a minority of damaged disks. At most one of them is rolled
+// back, because the network can make one more voter absent at any time, and an old disk, unlike an
+// empty one, does not give itself away.
+func (w *world) mayHarm(victim *site, kind damageKind) bool {
+	for cell, l := range w.ledgers {
+		others := slices.DeleteFunc(w.except(victim), func(s *site) bool { return !s.damaged(cell) })
+		founding := slices.ContainsFunc(w.sites, func(s *site) bool { return s.founds[cell] != nil })
+		if founding || l.last() < 2 || len(others) >= (w.fewestVoters()-1)/2 ||
+			kind == rolledBack && slices.ContainsFunc(others, func(s *site) bool { return s.damage[cell].kind == rolledBack }) {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *world) harm(s *site, kind damageKind) {
+	if w.mayHarm(s, kind) {
+		w.outage(pick(w, (*site).crash, (*site).reboot), s)
+		s.damageDisk(kind)
+	}
+}
+
+// damageDisk empties the disk of a site that is down, or restores its last backup.
+func (s *site) damageDisk(kind damageKind) {
+	s.w.tell("the disk of %s is damaged (rolled back: %v)", s, kind == rolledBack)
+	s.w.counts.DamagedDisks++
+	for cell, l := range s.w.ledgers {
+		reached := l.last()
+		for at := range l.holders {
+			reached = max(reached, at.index)
+		}
+		s.images[cell], s.tombstones[cell], s.damage[cell] = nil, nil, damage{kind, reached}
+		if kind == rolledBack {
+			if s.tombstones[cell] = s.backedUpTombstones[cell]; s.backup[cell] != nil {
+				s.images[cell] = s.backup[cell].clone()
+			}
+		}
+	}
+}
+
+// ambush lets a bare majority commit, and then leaves one of them, without those entries, to the
+// voters that never had them. Faults drawn one by one seldom line up like that.
+func (w *world) ambush() {
+	voters := shuffled(w, pick(w, w.ledgers[:]...).voters())
+	if len(voters) == 0 {
+		return
+	}
+	forgetful, behind := voters[0], voters[1:1+(len(voters)-1)/2]
+	w.tell("%v is left behind, and %v is backed up", behind, forgetful)
+	forgetful.takeBackup()
+	repair := w.network.split(behind, w.except(behind...))
+	w.inThisEra(w.between(time.Second, 5*time.Second), func() {
+		repair()
+		w.harm(forgetful, pick(w, rolledBack, rolledBack, wiped))
+		forgetful.start()
+		informed := voters[1+len(behind):]
+		informed = informed[w.random.IntN(len(informed)):]
+		w.tell("%v is cut off", informed)
+		w.inThisEra(w.between(2*time.Second, 6*time.Second), w.network.split(informed, w.except(informed...)))
+	})
+}

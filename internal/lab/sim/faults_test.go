@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/wire"
+)
+
+func threeVoters() shape {
+	fleet := plainShape()
+	fleet.regions, fleet.voters = 3, 3
+	return fleet
+}
+
+func TestDeafLeaderIsReplaced(t *testing.T) {
+	script(t, func(s scene) {
+		owner, h := s.owner("B2", 0)
+		deaf := s.cell.leader()
+		s.network.cut(s.sites, []*site{deaf})
+		s.await(5*time.Second, "a new leader", func() bool { return s.cell.leader() != nil && s.cell.leader() != deaf })
+		s.write(owner, h)
+		s.keeps(owner, h)
+	})
+}
+
+// The cell's voters were A1, B1 and C1. To C1's old disk and to B1, which was cut off, they still are.
+func TestEndedMembershipCannotBeRevived(t *testing.T) {
+	scriptIn(t, threeVoters(), 1, func(s scene) {
+		owner, h := s.owner("C2", 0)
+		restored := s.byName["C1"]
+		restored.takeBackup()
+		s.network.split(s.at("B1"), s.sites)
+		s.await(20*time.Second, "A1 to be dismissed", func() bool {
+			if s.cell.membership.Wish.Epoch == 0 {
+				s.operator.wish(0, []string{"C1", "A2", "B1"})
+			}
+			return s.byName["A1"].images[0] == nil
+		})
+		s.write(owner, h)
+
+		restored.reboot()
+		restored.damageDisk(rolledBack)
+		s.network.heal()
+		s.network.split(s.at("A2"), s.sites)
+		restored.start()
+		s.runFor(15 * time.Second)
+		require.Nil(t, s.cell.leader())
+		s.healAll()
+		require.EqualValues(t, 1, s.model.records[key].version)
+	})
+}
+
+// A change of voters leaves the replicas with different memberships for a while.
+func TestPowerCutAtAnyMomentOfAChange(t *testing.T) {
+	for moment := range 12 {
+		for _, sites := range [][]string{{"A1", "A2", "B1", "B2", "C1", "C2"}, {"B2", "C2"}, {"C1", "C2"}} {
+			t.Run(fmt.Sprint(moment, sites), func(t *testing.T) {
+				scriptIn(t, threeVoters(), uint64(moment), func(s scene) {
+					s.operator.wish(0, []string{"C2", "A1", "B2"})
+					s.await(5*time.Second, "a joint membership to be near", func() bool { return len(s.cell.membership.Learners) > 0 })
+					s.runFor(time.Duration(moment) * 200 * time.Millisecond)
+					s.powerCut(s.at(sites...)...)
+					s.healAll()
+				})
+			})
+		}
+	}
+}
+
+func TestPowerCutOfAllEvictsNobody(t *testing.T) {
+	script(t, func(s scene) {
+		owner, h := s.owner("B2", 0)
+		s.write(owner, h)
+		s.waiter("C2")
+		s.powerCut(s.sites...)
+		s.runFor(15 * time.Second)
+		s.keeps(owner, h)
+		s.write(owner, h)
+	})
+}
+
+func TestHealedSplitEvictsNobody(t *testing.T) {
+	script(t, func(s scene) {
+		owner, h := s.owner("B2", 0)
+		s.waiter("C2")
+		for _, period := range []time.Duration{time.Second, 3 * time.Second, 20 * time.Second} {
+			for region := range s.regions {
+				s.network.split(s.region(region), s.except(s.region(region)...))
+			}
+			s.runFor(period)
+			s.network.heal()
+			s.runFor(5 * time.Second)
+			s.keeps(owner, h)
+		}
+	})
+}
+
+func TestLossAndBlipsEvictNobody(t *testing.T) {
+	fleet := plainShape()
+	fleet.loss, fleet.jitter = mildLoss, 20*time.Millisecond
+	scriptIn(t, fleet, 1, func(s scene) {
+		owner, h := s.owner("B2", 0)
+		s.waiter("C2")
+		for end := s.now + 30*time.Minute; s.now < end; {
+			region := s.region(s.random.IntN(s.regions))
+			repair := s.network.split(region, s.except(region...))
+			s.runFor(s.between(0, time.Second))
+			repair()
+			s.runFor(s.between(2*time.Second, 6*time.Second))
+		}
+		s.keeps(owner, h)
+	})
+}
+
+func TestLeaseSurvivesAMoveOfItsHome(t *testing.T) {
+	script(t, func(s scene) {
+		owner, h := s.owner("B2", 0)
+		waiter := s.waiter("C2")
+		for moves := range 3 {
+			s.operator.freeze(homeOf(key))
+			s.await(10*time.Second, "the move", func() bool { return s.counts.Moves > moves })
+			s.write(owner, h)
+			s.runFor(5 * time.Second)
+			s.keeps(owner, h)
+		}
+		owner.release(h, &wire.Release{})
+		s.await(2*time.Second, "the waiter's turn", func() bool { return waiter.holds(key) })
+	})
+}

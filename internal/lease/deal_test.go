@@ -1,0 +1,113 @@
+package lease
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// fill gives session 1 some records, in bundles of a size if that is not zero.
+func (c *testCell) fill(records, bundleSize int) {
+	for i := range records {
+		operation := acquire(1, fmt.Sprintf("h/%05d", i))
+		if bundleSize > 0 {
+			operation.GetAcquire().Bundle = fmt.Sprint(i / bundleSize)
+		}
+		c.ok(operation)
+	}
+}
+
+func (c *testCell) held(session uint64) int {
+	found, _ := c.Session(SessionID(session))
+	return found.Held
+}
+
+func TestDealFillsNearHeirsFirstAndEvenly(t *testing.T) {
+	c := newCell(t)
+	c.fill(100, 0)
+	c.all(standBy(2, 20), standBy(3, 100), standBy(4, 300), standBy(5, 1000), acquire(6, "h/00000"))
+	heirs := deal(2, 3, 4, 5)
+	heirs.Heirs[1].Tier, heirs.Heirs[2].Tier, heirs.Heirs[3].Tier = 1, 1, 2
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: heirs})
+	require.Equal(t, []int{20, 20, 59, 0}, []int{c.held(2), c.held(3), c.held(4), c.held(5)})
+	require.Equal(t, "g@site", c.read("h/00000").Owner, "the queue comes before the pool")
+}
+
+func TestDealKeepsBundlesTogether(t *testing.T) {
+	c := newCell(t)
+	c.fill(30, 10)
+	c.all(standBy(2, 15), standBy(3, 15), standBy(4, 9))
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(2, 3, 4)})
+	require.Equal(t, []int{10, 10, 0}, []int{c.held(2), c.held(3), c.held(4)})
+	require.Equal(t, c.read("h/00000").Owner, c.read("h/00009").Owner)
+	require.Equal(t, 10, c.Orphans("pool"))
+
+	c.restart()
+	c.ok(standBy(4, 10))
+	c.command(&wire.Command{Deal: deal(2, 3, 4)})
+	require.Equal(t, 10, c.held(4))
+}
+
+func TestDealIsBounded(t *testing.T) {
+	c := newCell(t)
+	c.fill(2*DealRecords+1, 0)
+	c.ok(standBy(2, 1<<20))
+	c.command(&wire.Command{Expire: c.expiry(1)})
+	for _, held := range []int{DealRecords, 2 * DealRecords, 2*DealRecords + 1} {
+		c.restart()
+		c.command(&wire.Command{Deal: deal(2)})
+		require.Equal(t, held, c.held(2))
+	}
+}
+
+func TestDealRespectsPrefixes(t *testing.T) {
+	c := newCell(t)
+	c.fill(DealRecords+5, 0)
+	c.take(1, "h/last")
+	narrow := standBy(2, 100)
+	narrow.GetAttach().Controller.Prefixes = []string{"h/l"}
+	c.ok(narrow)
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(2)})
+	c.command(&wire.Command{Deal: deal(2)})
+	require.Equal(t, 1, c.held(2))
+	require.Equal(t, "c@site", c.read("h/last").Owner)
+}
+
+// obey releases what the leader recalls, until it recalls no more, and counts the rounds.
+func (c *testCell) obey(owner uint64, limit int) (rounds int) {
+	for ; ; rounds++ {
+		recalls := c.PlanRecalls(limit, func(SessionID) bool { return true })
+		if len(recalls) == 0 {
+			return rounds
+		}
+		c.command(&wire.Command{Recalls: recalls})
+		require.Empty(c.t, c.PlanRecalls(limit, func(SessionID) bool { return true }), "too many recalls are open")
+		for _, recall := range recalls {
+			c.ok(release(owner, &wire.Release{Key: recall.Key, Fence: recall.Fence}))
+		}
+		c.command(&wire.Command{Deal: deal(2)})
+	}
+}
+
+func TestDrainGoesOnlyAsFarAsThereIsRoom(t *testing.T) {
+	c := newCell(t)
+	c.fill(10, 0)
+	c.all(standBy(2, 6), &wire.Operation{Session: 1, Kind: &wire.Operation_Drain{Drain: &wire.Drain{}}})
+	require.Equal(t, 2, c.obey(1, 4))
+	require.Equal(t, []int{4, 6}, []int{c.held(1), c.held(2)})
+}
+
+func TestRecordsFailBackGradually(t *testing.T) {
+	c := newCell(t)
+	c.fill(10, 0)
+	c.ok(standBy(2, 10))
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(2)})
+	c.restart()
+	// Session 27 has session 1's name.
+	c.ok(standBy(27, 0))
+	require.Equal(t, 3, c.obey(2, 4))
+	require.Equal(t, []int{0, 10}, []int{c.held(2), c.held(27)})
+}

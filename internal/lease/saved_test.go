@@ -1,0 +1,170 @@
+package lease
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"example.com/kestrel/internal/wire"
+)
+
+var someKeys = []string{"h/1", "h/2", "h/3", "h/4"}
+
+// drawCommand draws a command that is likely to do something to the cell.
+func drawCommand(t *rapid.T, c *testCell) *wire.Command {
+	session := rapid.SampledFrom([]uint64{1, 2, 3, 27}).Draw(t, "session")
+	key, flag := rapid.SampledFrom(someKeys).Draw(t, "key"), rapid.Bool().Draw(t, "flag")
+	var fence, acquired uint64
+	if r := c.records[key]; r != nil {
+		fence, acquired = uint64(r.fence), r.owner.acquire
+	}
+	found, _ := c.Session(SessionID(session))
+	bundled := acquire(session, key)
+	bundled.GetAcquire().Bundle = "bundle"
+	operations := []*wire.Operation{
+		acquire(session, key), acquire(session, key), bundled, standBy(session, 2), cancel(session, key, acquired), revoke(key, flag),
+		write(&wire.Mutation{Key: key, Fence: fence, Value: []byte(key), Sequence: c.last}),
+		write(&wire.Mutation{Key: key, Fence: fence, Delete: flag}),
+		release(session, &wire.Release{Key: key, Fence: fence, ToPool: flag}),
+		release(session, &wire.Release{Key: key, Fence: fence, To: "c"}),
+		{Session: session, Kind: &wire.Operation_Detach{Detach: &wire.Detach{Attachment: found.Attachment, IfIdle: flag}}},
+		{Session: session, Kind: &wire.Operation_Drain{Drain: &wire.Drain{Undo: flag}}},
+		moveStep(wire.MoveStep_FREEZE, c.homes["h"].Epoch+1, nil), moveStep(wire.MoveStep_THAW, c.homes["h"].Epoch, nil),
+	}
+	commands := []*wire.Command{
+		{Expire: c.expiry(session)}, {Keep: c.expiry(session)}, {Deal: deal(1, 2, 3, 27)}, {Deal: deal(session)},
+		{Recalls: c.PlanRecalls(2, func(SessionID) bool { return true })},
+	}
+	if c.homes["h"].Phase == wire.HomeState_FROZEN && flag {
+		commands, operations = nil, operations[len(operations)-1:]
+	}
+	for _, operation := range operations {
+		operation.Id, operation.Since = 1000+c.last, c.last
+		commands = append(commands, &wire.Command{Operations: []*wire.Operation{operation}})
+	}
+	return commands[rapid.IntRange(0, len(commands)-1).Draw(t, "command")]
+}
+
+func TestRestartsChangeNoAnswer(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		steady, restarted := newCell(t), newCell(t)
+		for range 150 {
+			command := drawCommand(t, steady)
+			steady.last++
+			restarted.last++
+			require.Equal(t, steady.Apply(steady.last, marshal(command), true), restarted.Apply(steady.last, marshal(command), true))
+			if rapid.Bool().Draw(t, "restart") {
+				restarted.restart()
+			}
+			queries := []*wire.Query{{Kind: &wire.Query_Stats{}}, {Kind: &wire.Query_List{List: &wire.ListQuery{Values: true}}}}
+			steady.Sessions(func(s Session) bool {
+				queries = append(queries, &wire.Query{Kind: &wire.Query_Stream{Stream: &wire.StreamQuery{Session: uint64(s.ID), Attachment: s.Attachment}}})
+				return true
+			})
+			for _, query := range queries {
+				want, _ := steady.Query(marshal(query))
+				got, _ := restarted.Query(marshal(query))
+				require.Equal(t, want, got, query)
+			}
+		}
+		steady.Save()
+		restarted.Save()
+		require.Equal(t, steady.memory, restarted.memory)
+	})
+}
+
+// busyCell has a little of everything.
+func busyCell(t require.TestingT) *testCell {
+	c := newCell(t)
+	c.fill(3, 2)
+	c.ok(write(&wire.Mutation{Key: "h/1", Fence: c.take(2, "h/1"), Value: []byte("v"), Sequence: 1}))
+	c.all(acquire(3, "h/1"), standBy(4, 2), acquire(5, "h/2"), revoke("h/2", true), acquire(5, "h/3"))
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(4)})
+	c.command(&wire.Command{Expire: c.expiry(5)})
+	return c
+}
+
+// exercise uses every part of a cell, which must not panic, and must leave a state that loads.
+func (c *testCell) exercise() {
+	c.command(&wire.Command{Recalls: c.PlanRecalls(2, func(SessionID) bool { return true }), Deal: deal(2, 3, 4)})
+	c.listed(&wire.ListQuery{Values: true})
+	c.ask(&wire.Query{Kind: &wire.Query_Stats{}})
+	c.all(moveStep(wire.MoveStep_THAW, 1, nil), acquire(6, "h/1"), acquire(6, "h/new"), moveStep(wire.MoveStep_FREEZE, 1, nil), moveStep(wire.MoveStep_THAW, 1, nil))
+	for _, session := range slices.Sorted(maps.Keys(c.sessions)) {
+		c.streamed(uint64(session), c.sessions[session].Attachment, 0)
+		c.command(&wire.Command{Expire: c.expiry(uint64(session)), Deal: deal(4)})
+	}
+	c.restart()
+}
+
+// A command that panics would stop every replica of its cell, at every start.
+func FuzzCommands(f *testing.F) {
+	c := busyCell(f)
+	page, _ := c.ask(&wire.Query{Kind: &wire.Query_Export{Export: &wire.ExportQuery{Home: "h"}}})
+	freeze := &wire.Command{Operations: []*wire.Operation{moveStep(wire.MoveStep_FREEZE, 1, nil)}}
+	for i, operation := range []*wire.Operation{
+		acquire(7, "h/1"), standBy(2, 9), cancel(2, "h/1", 5), revoke("h/1", true), raise(1 << 50),
+		write(&wire.Mutation{Key: "h/1", Fence: 4, Sequence: 2, After: 1, Delete: true}),
+		release(2, &wire.Release{Key: "h/1", Fence: 4, To: "e"}), moveStep(wire.MoveStep_INSTALL, 2, page.Page),
+		moveStep(wire.MoveStep_REFUSE, 2, nil), moveStep(wire.MoveStep_FINISH, 1, nil),
+		{Session: 2, Kind: &wire.Operation_Detach{Detach: &wire.Detach{Attachment: 5}}},
+		{Kind: &wire.Operation_Drain{Drain: &wire.Drain{Site: "site"}}},
+	} {
+		operation.Id = uint64(100 + i)
+		command := marshal(&wire.Command{Operations: []*wire.Operation{operation}})
+		f.Add(command, marshal(&wire.Command{Expire: c.expiry(2), Deal: deal(4), Recalls: []*wire.Recall{{Key: "h/1", Fence: 4}}}))
+		f.Add(marshal(freeze), command)
+	}
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		c := busyCell(t)
+		for _, command := range [][]byte{first, second} {
+			c.last++
+			c.IsBarrier(command)
+			c.Apply(c.last, command, true)
+		}
+		c.restart()
+		c.exercise()
+	})
+}
+
+func FuzzQueries(f *testing.F) {
+	for _, query := range []*wire.Query{
+		{Kind: &wire.Query_Get{Get: "h/1"}}, {Kind: &wire.Query_Stats{}},
+		{Kind: &wire.Query_List{List: &wire.ListQuery{Prefix: "h/", Owner: "c", After: "h/0", Limit: 1, Values: true}}},
+		{Kind: &wire.Query_Stream{Stream: &wire.StreamQuery{Session: 4, Attachment: 7, After: 1}}},
+		{Kind: &wire.Query_Watch{Watch: &wire.WatchQuery{Prefix: "h/", After: 1}}},
+		{Kind: &wire.Query_Export{Export: &wire.ExportQuery{Home: "h", After: "h/1"}}},
+	} {
+		f.Add(marshal(query))
+	}
+	c := busyCell(f)
+	c.Save()
+	before := maps.Clone(c.memory)
+	f.Fuzz(func(t *testing.T, query []byte) {
+		c.Topic(query)
+		answer, _ := c.Query(query)
+		require.NoError(t, new(wire.Answer).UnmarshalVT(answer))
+		c.Save()
+		require.Equal(t, before, c.memory, "a query changed the state")
+	})
+}
+
+// A damaged state must give an error when it is loaded, so that the replica is set aside, and not
+// a panic at some later time.
+func FuzzSavedState(f *testing.F) {
+	c := busyCell(f)
+	c.Save()
+	for key, value := range c.memory {
+		f.Add(key, value)
+	}
+	f.Fuzz(func(t *testing.T, key string, value []byte) {
+		damaged := &testCell{State: New(), t: t, memory: maps.Clone(c.memory), last: c.last, ids: c.ids}
+		damaged.memory[key] = value
+		if damaged.Load(damaged.memory, damaged.memory.scan) == nil {
+			damaged.exercise()
+		}
+	})
+}

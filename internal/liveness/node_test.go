@@ -1,0 +1,205 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/group"
+	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/transport"
+	"example.com/kestrel/internal/wire"
+)
+
+const cell = group.ID(1 << 16)
+
+var voters = []string{"v1", "v2", "v3"}
+
+// testNode records what a node sends. Every cell has the same three voters.
+type testNode struct {
+	*Node
+	now      time.Duration
+	sequence uint64
+	digests  []*wire.Digest
+	messages map[string][]*wire.RenewalMessage
+	largest  int
+}
+
+func newTestNode() *testNode {
+	n := &testNode{messages: map[string][]*wire.RenewalMessage{}}
+	n.Node = NewNode(n, n, func() []string { return []string{"r1", "r2", "r3"} })
+	return n
+}
+
+func (n *testNode) Voters(group.ID) ([]string, uint64) { return voters, 1 }
+func (n *testNode) Learn(group.ID, []string, uint64)   {}
+
+func (n *testNode) ToVoter(_ string, envelope *wire.Envelope) {
+	n.digests, n.largest = append(n.digests, envelope.Digest), max(n.largest, envelope.SizeVT())
+}
+
+func (n *testNode) ToNode(site string, message *wire.RenewalMessage) {
+	n.messages[site], n.largest = append(n.messages[site], message), max(n.largest, message.SizeVT())
+}
+
+// renew sends session 1's next renewals, and keeps only what the last one caused.
+func (n *testNode) renew(times int) {
+	for range times {
+		n.now, n.sequence, n.digests = n.now+limits.RenewalPeriod, n.sequence+1, nil
+		clear(n.messages)
+		n.Renew(1, n.sequence)
+		n.Advance(n.now)
+	}
+}
+
+func following(holds bool) *testNode {
+	n := newTestNode()
+	n.Open(1)
+	n.Follow(1, cell, holds)
+	return n
+}
+
+type answer struct {
+	voter                      string
+	view, attachment, sequence uint64
+}
+
+func (a answer) message() *wire.RenewalMessage {
+	return &wire.RenewalMessage{Ack: &wire.DigestAck{
+		Cell: uint64(cell), View: a.view, Quorum: 2, Applied: 50, Sessions: []uint64{1}, Sequences: []uint64{a.sequence},
+		Attachments: []uint64{a.attachment}, Newest: []uint64{a.sequence}, Barriers: []uint64{a.sequence},
+	}}
+}
+
+func TestWhatMakesAMajority(t *testing.T) {
+	for name, test := range map[string]struct {
+		answers   []answer
+		confirmed uint64
+	}{
+		"two voters":        {[]answer{{"v1", 1, 5, 9}, {"v2", 1, 5, 7}}, 7},
+		"the best two":      {[]answer{{"v1", 1, 5, 9}, {"v2", 1, 5, 7}, {"v3", 1, 5, 8}}, 8},
+		"one voter twice":   {[]answer{{"v1", 1, 5, 9}, {"v1", 1, 5, 9}}, 0},
+		"two views":         {[]answer{{"v1", 1, 5, 9}, {"v2", 2, 5, 9}}, 0},
+		"two attachments":   {[]answer{{"v1", 1, 5, 9}, {"v2", 1, 6, 9}}, 0},
+		"a probe":           {[]answer{{"v1", 1, 5, 9}, {"v2", 1, 5, 0}}, 0},
+		"a view that ended": {[]answer{{"v1", 1, 5, 9}, {"v1", 2, 5, 3}, {"v2", 2, 5, 9}}, 3},
+	} {
+		n, confirmed := following(true), uint64(0)
+		for _, a := range test.answers {
+			for _, confirmation := range n.Receive(0, a.voter, a.message()) {
+				confirmed = confirmation.Sequence
+				require.GreaterOrEqual(t, confirmation.Barrier, confirmed, "%s: a barrier was lost", name)
+			}
+		}
+		require.Equal(t, test.confirmed, confirmed, name)
+	}
+}
+
+func TestUnconfirmedOwnerGoesDirectAndThenOnlyProbes(t *testing.T) {
+	n := following(true)
+	n.renew(directAfter)
+	require.Empty(t, n.digests)
+	require.Len(t, n.messages, relaysUsed)
+	n.renew(1)
+	require.Len(t, n.digests, len(voters))
+	require.Equal(t, []uint64{n.sequence}, n.digests[0].Sequences)
+
+	n.renew(probeAfter - directAfter)
+	require.Equal(t, []uint64{0}, n.digests[0].Sequences)
+	require.Empty(t, n.messages["r3"][0].Renewals[0].Cells, "the silent relays are passed over, and probes go to the next")
+
+	for _, voter := range voters[:2] {
+		n.Receive(n.now, voter, answer{voter, 1, 5, 0}.message())
+	}
+	n.renew(1)
+	require.Equal(t, []uint64{n.sequence}, n.digests[0].Sequences)
+}
+
+func TestStandbyNeverGoesDirect(t *testing.T) {
+	n := following(false)
+	for range 2 * probeAfter {
+		n.renew(1)
+		require.Empty(t, n.digests)
+	}
+}
+
+func TestHungControllerIsNotRenewed(t *testing.T) {
+	n := following(true)
+	n.renew(1)
+	clear(n.messages)
+	n.Renew(1, n.sequence)
+	require.Equal(t, Never, n.Advance(time.Minute))
+	require.Empty(t, n.messages)
+}
+
+func TestRelayRepeatsBrieflyAndThenForgets(t *testing.T) {
+	n := newTestNode()
+	for _, sequence := range []uint64{7, 6} {
+		n.Receive(0, "site", &wire.RenewalMessage{Renewals: []*wire.Renewal{{Session: 1, Sequence: sequence, Cells: []uint64{uint64(cell)}}}})
+	}
+	for now := time.Duration(0); now != Never; now = n.Advance(now) {
+		require.Less(t, now, 2*forgetAfter)
+	}
+	require.Len(t, n.digests, 3*len(voters))
+	for _, digest := range n.digests {
+		require.Equal(t, []uint64{7}, digest.Sequences)
+	}
+}
+
+func TestEveryMessageFitsADatagram(t *testing.T) {
+	const large = 1 << 34
+	site, relay := newTestNode(), newTestNode()
+	for session := range uint64(100) {
+		site.Open(session)
+		for serial := range 450 {
+			site.Follow(session, group.Cell(300, serial), true)
+		}
+		site.Renew(session, large)
+	}
+	site.Advance(0)
+	for _, message := range site.messages["r1"] {
+		relay.Receive(0, "site", message)
+	}
+	relay.Advance(0)
+	// The acknowledgement of a full digest, from a cell that has been busy for years.
+	full := relay.digests[0]
+	ack := &wire.DigestAck{
+		Cell: uint64(group.Cell(300, 0)), View: large, Quorum: 1, Applied: large, Relayed: true,
+		Sessions: full.Sessions, Sequences: full.Sequences, Attachments: full.Sequences, Newest: full.Sequences, Barriers: full.Sequences,
+	}
+	relay.ToNode("relay", &wire.RenewalMessage{Ack: ack})
+	relay.Receive(0, "v1", &wire.RenewalMessage{Ack: ack})
+	relay.Receive(0, "site", site.messages["r1"][0])
+	require.LessOrEqual(t, max(site.largest, relay.largest), transport.MaxDatagram)
+}
+
+func FuzzRenewalMessage(f *testing.F) {
+	relayed := answer{"v1", 1, 5, 9}.message()
+	relayed.Ack.Relayed = true
+	for _, message := range []*wire.RenewalMessage{
+		answer{"v1", 1, 5, 9}.message(), relayed,
+		{Renewals: []*wire.Renewal{{Session: 1, Sequence: 2, Cells: []uint64{uint64(cell)}, ProbedCells: []uint64{3}}}},
+		{FromRelay: true, UnknownCells: []uint64{1}, Confirmations: []*wire.Confirmation{{Session: 1, Cell: uint64(cell), Reachable: true}}},
+		{Voters: []*wire.CellVoters{{Cell: 1, Voters: voters}}},
+	} {
+		encoded, err := message.MarshalVT()
+		require.NoError(f, err)
+		f.Add(encoded)
+	}
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		n := following(true)
+		n.renew(probeAfter + 1)
+		n.Receive(n.now, "site", n.messages["r3"][0])
+		for _, from := range []string{"v1", "r1"} {
+			message := &wire.RenewalMessage{}
+			if message.UnmarshalVT(payload) != nil {
+				return
+			}
+			for _, confirmation := range n.Receive(n.now, from, message) {
+				require.EqualValues(t, []uint64{1, uint64(cell)}, []uint64{confirmation.Session, confirmation.Cell})
+			}
+			n.renew(1)
+		}
+	})
+}

@@ -1,0 +1,119 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"example.com/kestrel/internal/lease"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	ttl = 2 * time.Second
+	lag = 500 * time.Millisecond
+)
+
+// testVoter times the one session that it holds.
+type testVoter struct {
+	*Voter
+	session lease.Session
+}
+
+func (v *testVoter) Session(id lease.SessionID) (lease.Session, bool) {
+	return v.session, id == v.session.ID
+}
+func (v *testVoter) Sessions(visit func(lease.Session) bool) { visit(v.session) }
+
+func startVoter(known uint64) *testVoter {
+	v := &testVoter{session: lease.Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5}}
+	v.Voter = NewVoter(v, known, lag, 0)
+	v.Report()
+	return v
+}
+
+func (v *testVoter) pass(period time.Duration, inTouch bool) {
+	for end := v.now + period; v.now < end; {
+		v.SetTime(v.now+100*time.Millisecond, inTouch)
+	}
+}
+
+func (v *testVoter) acknowledges(sequence uint64) bool {
+	ack := &wire.DigestAck{}
+	v.Hear(&wire.Digest{Sessions: []uint64{1}, Sequences: []uint64{sequence}}, true, ack)
+	return len(ack.Sessions) > 0
+}
+
+func (v *testVoter) reports() bool {
+	report, _, _ := v.Report()
+	return len(report.Silent) > 0
+}
+
+// untilReport is how much more silence it takes.
+func (v *testVoter) untilReport() time.Duration {
+	began := v.now
+	for !v.reports() {
+		v.pass(100*time.Millisecond, true)
+	}
+	return v.now - began
+}
+
+func TestWhatCountsAsSilence(t *testing.T) {
+	for name, test := range map[string]struct {
+		act  func(*testVoter)
+		left time.Duration
+	}{
+		"nothing":            {func(*testVoter) {}, ttl - time.Second},
+		"a new renewal":      {func(v *testVoter) { v.acknowledges(8) }, ttl},
+		"a repeated renewal": {func(v *testVoter) { v.acknowledges(7) }, ttl - time.Second},
+		"a probe":            {func(v *testVoter) { v.acknowledges(0) }, ttl - time.Second},
+		"a new round":        {func(v *testVoter) { v.session.Round++ }, ttl - time.Second},
+		"a pause":            {func(v *testVoter) { v.SetTime(v.now+time.Hour, true) }, ttl - time.Second - maxStep},
+		"losing touch":       {func(v *testVoter) { v.pass(time.Minute, false) }, ttl - time.Second + lag},
+		"new voters":         {func(v *testVoter) { v.Restart() }, ttl},
+		"a new attachment":   {func(v *testVoter) { v.session.Attachment++ }, ttl},
+		"a home arriving":    {func(v *testVoter) { v.session.AdoptedAt = 9 }, ttl + grace},
+	} {
+		v := startVoter(0)
+		v.acknowledges(7)
+		v.pass(time.Second, true)
+		test.act(v)
+		require.Equal(t, test.left, v.untilReport(), name)
+	}
+	require.Equal(t, ttl+grace, startVoter(5).untilReport(), "after a restart")
+}
+
+func TestReportBindsTheVoterUntilANewRound(t *testing.T) {
+	v := startVoter(0)
+	v.untilReport()
+	require.False(t, v.acknowledges(1))
+	require.True(t, v.acknowledges(0), "a probe is always answered")
+	report, _, _ := v.Report()
+	require.Empty(t, report.Silent)
+	require.Equal(t, []uint64{5}, report.HeardRounds)
+	v.session.Round = 6
+	require.True(t, v.acknowledges(1))
+}
+
+func TestNoReportWithinATTLOfAnAcknowledgedRenewal(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		v := startVoter(0)
+		// Renewal n is sent at the latest when it is first heard of.
+		sentAt, promised := []time.Duration{0}, time.Duration(0)
+		t.Repeat(map[string]func(*rapid.T){
+			"time": func(t *rapid.T) {
+				v.pass(time.Duration(rapid.IntRange(0, 15).Draw(t, "tenths"))*100*time.Millisecond, rapid.IntRange(0, 3).Draw(t, "touch") > 0)
+			},
+			"send": func(*rapid.T) { sentAt = append(sentAt, v.now) },
+			"hear": func(t *rapid.T) {
+				if n := rapid.IntRange(0, len(sentAt)-1).Draw(t, "sequence"); v.acknowledges(uint64(n)) && n > 0 {
+					promised = max(promised, sentAt[n]+ttl)
+				}
+			},
+			"keep":   func(*rapid.T) { v.session.Round++ },
+			"report": func(t *rapid.T) { require.False(t, v.reports() && v.now < promised) },
+		})
+	})
+}

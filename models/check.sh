@@ -1,0 +1,39 @@
+#!/usr/bin/env bash
+# Checks each model exhaustively with Spin, and checks that Spin rejects each broken variant.
+# It needs spin and a C compiler.
+set -euo pipefail
+models=$(cd "$(dirname "$0")" && pwd)
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+cd "$work"
+
+# check MODEL BROKEN [NAME=VALUE...] expects no error if BROKEN is 0, and a failed assertion if not.
+check() {
+	local model=$1 broken=$2 optimize=-O1 report
+	shift 2
+	[ "$broken" = 0 ] || optimize=-O0
+	spin -DBROKEN="$broken" "${@/#/-D}" -a "$models/$model.pml"
+	"${CC:-cc}" -w "$optimize" -DSAFETY -DNOREDUCE -DMEMLIM=4000 -o pan pan.c
+	report=$(./pan -n -w24 -m2000000 2>&1) || true
+	if [ "$broken" = 0 ] && grep -q 'errors: 0' <<<"$report" && ! grep -qi 'not completed\|too small\|out of memory' <<<"$report"; then
+		echo "$model $*: holds in all $(awk '/states, stored/ { print $1 }' <<<"$report") states"
+	elif [ "$broken" != 0 ] && grep -q 'assertion violated' <<<"$report"; then
+		echo "$model $*: rejects broken variant $broken"
+	else
+		printf '%s\n%s\n' "$report" "$model $* BROKEN=$broken: FAILED"
+		return 1
+	fi
+}
+
+check expiry 0 N=3 RESTARTING=1
+for broken in 1 2 3; do check expiry $broken N=3 RESTARTING=1; done
+
+check ballot 0 N=3 TERMS=3 STANDS=7 ROLLED=1 WIPED=1
+check ballot 0 N=5 TERMS=2 STANDS=12 ROLLED=1 WIPED=0
+check ballot 0 N=5 TERMS=2 STANDS=4 ROLLED=1 WIPED=16
+for broken in 1 2; do check ballot $broken N=3 TERMS=3 STANDS=7 ROLLED=1 WIPED=1; done
+check ballot 3 N=5 TERMS=2 STANDS=12 ROLLED=1 WIPED=0
+check ballot 4 N=5 TERMS=2 STANDS=4 ROLLED=1 WIPED=16
+
+check move 0 N=3 EPOCHS=4
+for broken in 1 2 3 4; do check move $broken N=3 EPOCHS=4; done
