@@ -45,3 +45,26 @@ Killing a load process loses its writes in flight, and a later sighting of one w
 nobody wrote. Logging each write before it is sent would double the history. To the cluster a frozen
 controller is as dead as a killed one, and it makes the harder test: it wakes with old fences and
 writes still queued.
+
+## Bugs planted in the real thing
+
+A toy store shows that the checker works, not that the load records what it must. So three one-line bugs
+were built into the binary with `go build -overlay`, and each failed a drill of the default size:
+
+| Bug | Drill | Found |
+|---|---|---|
+| The cell does not compare fences | `region-dark` | 1,156 writes under old fences, and all 9 made-up fences accepted |
+| The cell acknowledges one version in 50 without storing it | `region-dark` | 320 saved writes missing |
+| The library's deadline is one and a half TTLs | `region-cut` | Two believers for each of the 1,000 records |
+
+## What the first drills found
+
+- **In the system.** `empty-disks` darkens a second region as soon as the first is ready again, and a cell
+  stalled. A node had passed `/readyz` in the middle of a joint change, whose outgoing half still counted
+  the lost disk. A replica now reports itself standing only once its change is complete.
+- **In the checker.** `region-deaf` reported three records that never moved. Their owner could send but not
+  hear, so its deletes had applied with no answer and there was nothing left to move. Such a record is now
+  excused, but only if the next grant shows that its value is gone.
+- **In the measurement.** The calm's p99 was 5.8 s: it counted the dark region's writes that the fault
+  caught in flight, and that were acknowledged when the region returned. Writes due in the calm's last half
+  second are now left out of its latency. The rate counts acknowledgements instead, so a backlog still shows.

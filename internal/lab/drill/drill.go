@@ -213,8 +213,9 @@ func (d *Drill) showProgress() {
 func (d *Drill) settle() {
 	d.expect(d.awaitReady(d.all()))
 	d.expect(d.step(load.Settle, d.workers))
-	// The check reports a record that stays without an owner.
-	d.await(settleTimeout, func() bool { return status(d.workers).Written >= int64(d.Workload.Records) })
+	// Some records are always between owners. The check reports one that stays without.
+	moving := (d.Workload.Handoffs + d.Workload.Deletes) / 2
+	d.await(settleTimeout, func() bool { return status(d.workers).Written >= int64(d.Workload.Records)-int64(moving) })
 }
 
 func (d *Drill) awaitReady(set sites) error {
