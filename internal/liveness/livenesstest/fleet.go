@@ -1,0 +1,195 @@
+// Package livenesstest runs the renewers, relays and voters of a whole fleet on one thread and a
+// virtual clock, and counts what they send.
+package livenesstest
+
+import (
+	"container/heap"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"example.com/kestrel/internal/group"
+	"example.com/kestrel/internal/lease"
+	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	regions = 3
+	quorum  = 3
+	// A tidy controller holds records in one cell, and stands by with so many of another region.
+	standbyCells = 5
+)
+
+// Shape describes a fleet of three regions, with one controller at each site.
+type Shape struct {
+	Seed uint64
+	// Sites and Cells count those of one region.
+	Sites, Cells int
+	// Scattered attaches every controller to every cell.
+	Scattered bool
+	// Direct has each site send to the voters itself.
+	Direct bool
+	// Pushes is how many grants each cell pushes in a second.
+	Pushes int
+	// Loss and Duplication are shares of the datagrams between regions, Late a share of all.
+	Loss, Duplication, Late float64
+	// Age is added to every sequence number, log index and stream position.
+	Age uint64
+}
+
+// Fleet is a running fleet.
+type Fleet struct {
+	Shape
+	Now time.Duration
+	// Confirmed, if set, is told each confirmation that a site passes on to its controller.
+	Confirmed func(*wire.Confirmation)
+	Counts
+
+	random *rand.Rand
+	events events
+	sites  []*Site
+	byName map[string]*Site
+	cells  map[group.ID]*Cell
+	order  []*Cell
+}
+
+// Cell is the applied state that a cell's voters share.
+type Cell struct {
+	id       group.ID
+	voters   []string
+	sessions map[lease.SessionID]*lease.Session
+	order    []*lease.Session
+	position uint64
+}
+
+// Session implements liveness.Sessions.
+func (c *Cell) Session(id lease.SessionID) (lease.Session, bool) {
+	if session := c.sessions[id]; session != nil {
+		return *session, true
+	}
+	return lease.Session{}, false
+}
+
+// Sessions implements liveness.Sessions.
+func (c *Cell) Sessions(visit func(lease.Session) bool) {
+	for _, session := range c.order {
+		if !visit(*session) {
+			return
+		}
+	}
+}
+
+// New starts a fleet.
+func New(shape Shape) *Fleet {
+	f := &Fleet{Shape: shape, random: rand.New(rand.NewPCG(shape.Seed, 0)), byName: map[string]*Site{}, cells: map[group.ID]*Cell{}}
+	for i := range regions * shape.Sites {
+		s := &Site{fleet: f, region: i / shape.Sites, session: f.random.Uint64(), sequence: f.Age + f.random.Uint64N(1000)}
+		s.name = fmt.Sprintf("r%d-s%d", s.region, i%shape.Sites)
+		f.sites, f.byName[s.name] = append(f.sites, s), s
+	}
+	for i := range regions * shape.Cells {
+		f.addCell(i/shape.Cells, i%shape.Cells)
+	}
+	for i, s := range f.sites {
+		for j, cell := range f.order {
+			region, distance := j/shape.Cells, (j+shape.Cells-i%shape.Cells)%shape.Cells
+			if shape.Scattered || region == s.region && distance == 0 || region == (s.region+1)%regions && distance < standbyCells {
+				f.attach(s, cell)
+			}
+		}
+		s.Restart()
+		f.every(limits.RenewalPeriod, s.renew)
+	}
+	return f
+}
+
+// addCell spreads a cell's voters 2-2-1, each on a site of its own while there are enough.
+func (f *Fleet) addCell(region, serial int) {
+	cell := &Cell{id: group.Cell(region+1, serial+1), sessions: map[lease.SessionID]*lease.Session{}, position: f.Age}
+	for seat := range 5 {
+		cell.voters = append(cell.voters, f.Site((region+seat/2)%regions, (5*serial+seat)%(f.Sites-2)).name)
+	}
+	f.cells[cell.id], f.order = cell, append(f.order, cell)
+	if f.Pushes > 0 {
+		f.every(time.Second/time.Duration(f.Pushes), func() {
+			cell.position++
+			session := cell.order[f.random.IntN(len(cell.order))]
+			if session.Newest = cell.position; cell.position%4 == 0 {
+				session.Barrier = cell.position
+			}
+		})
+	}
+}
+
+func (f *Fleet) attach(s *Site, cell *Cell) {
+	cell.position++
+	session := &lease.Session{
+		ID: lease.SessionID(s.session), TTL: limits.DefaultTTL, Attachment: cell.position, Round: cell.position, Newest: cell.position,
+	}
+	cell.sessions[session.ID], cell.order, s.follows = session, append(cell.order, session), append(s.follows, cell.id)
+}
+
+// Site returns a site. The last two of a region are its relays.
+func (f *Fleet) Site(region, index int) *Site { return f.sites[region*f.Sites+index] }
+
+// Cell returns a cell's state.
+func (f *Fleet) Cell(id group.ID) *Cell { return f.cells[id] }
+
+// Attachments counts the pairs of a session and a cell.
+func (f *Fleet) Attachments() (count int) {
+	for _, s := range f.sites {
+		count += len(s.follows)
+	}
+	return count
+}
+
+// Voters implements group.Roster.
+func (f *Fleet) Voters(id group.ID) ([]string, uint64) { return f.cells[id].voters, f.Age }
+
+// Learn implements group.Roster.
+func (f *Fleet) Learn(group.ID, []string, uint64) {}
+
+// Run moves the clock on, and counts afresh.
+func (f *Fleet) Run(period time.Duration) {
+	f.Counts = Counts{}
+	for end := f.Now + period; f.events[0].at <= end; {
+		next := heap.Pop(&f.events).(event)
+		f.Now = next.at
+		next.do()
+	}
+}
+
+func (f *Fleet) after(delay time.Duration, do func()) { heap.Push(&f.events, event{f.Now + delay, do}) }
+
+func (f *Fleet) upTo(most time.Duration) time.Duration {
+	return time.Duration(f.random.Int64N(int64(most)))
+}
+
+// every runs do like a ticker on a busy machine: at a random phase, and up to 10 ms late.
+func (f *Fleet) every(period time.Duration, do func()) {
+	var tick func()
+	tick = func() {
+		f.after(f.upTo(10*time.Millisecond), do)
+		f.after(period, tick)
+	}
+	f.after(f.upTo(period), tick)
+}
+
+type event struct {
+	at time.Duration
+	do func()
+}
+
+type events []event
+
+func (e events) Len() int           { return len(e) }
+func (e events) Less(i, j int) bool { return e[i].at < e[j].at }
+func (e events) Swap(i, j int)      { e[i], e[j] = e[j], e[i] }
+func (e *events) Push(item any)     { *e = append(*e, item.(event)) }
+
+func (e *events) Pop() any {
+	last := (*e)[len(*e)-1]
+	*e = (*e)[:len(*e)-1]
+	return last
+}
