@@ -42,10 +42,13 @@ func (c *controller) open(ctx context.Context) (err error) {
 
 // parallel calls do for each number below count, within the controller's share of inFlight.
 func (c *controller) parallel(ctx context.Context, count int, do func(int) error) error {
-	const most = 256
+	return parallel(ctx, count, min(startingWidth, inFlight/len(c.load.controllers)+1), do)
+}
+
+func parallel(ctx context.Context, count, width int, do func(int) error) error {
 	var next atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	for range min(count, most, inFlight/len(c.load.controllers)+1) {
+	for range min(count, width) {
 		group.Go(func() error {
 			for i := int(next.Add(1)) - 1; i < count; i = int(next.Add(1)) - 1 {
 				if err := cmp.Or(context.Cause(ctx), do(i)); err != nil {

@@ -25,11 +25,11 @@ import (
 const (
 	// inFlight bounds a process's requests outside the steady traffic.
 	inFlight = 512
-	// openPause spaces out the sessions of a process. Each costs its node dozens of handshakes, and
-	// nodes that share a machine cannot all afford them at once.
-	openPause  = 100 * time.Millisecond
-	retryPause = 100 * time.Millisecond
-	pollPeriod = 20 * time.Millisecond
+	// A process starts so many controllers at once, each with so many requests in flight. A start
+	// costs a node dozens of handshakes, and nodes that share a machine cannot all afford them at once.
+	startingAtOnce, startingWidth = 3, 256
+	retryPause                    = 100 * time.Millisecond
+	pollPeriod                    = 20 * time.Millisecond
 )
 
 // Config describes one process's part of the load.
@@ -112,37 +112,29 @@ func (l *Load) Status() Status {
 
 // SetUp returns once each controller holds its site's records, has written them and stands by.
 func (l *Load) SetUp(ctx context.Context) error {
-	open := func(ctx context.Context, c *controller) error {
-		sleep(ctx, time.Duration(slices.Index(l.controllers, c))*openPause)
+	turns := make(chan struct{}, startingAtOnce)
+	err := l.each(ctx, func(ctx context.Context, c *controller) error {
+		turns <- struct{}{}
+		defer func() { <-turns }()
 		if err := retry(ctx, func() error { return c.open(ctx) }); err != nil {
 			return err
 		}
-		return c.populate(ctx, 0, 1)
-	}
-	populate := func(ctx context.Context, c *controller) error { return c.populate(ctx, 1, l.Workload.Records) }
-	standBy := func(ctx context.Context, c *controller) error {
-		return retry(ctx, func() error { return c.session.WaitStandby(ctx) })
-	}
-	for _, step := range []func(context.Context, *controller) error{open, standBy, populate, standBy} {
-		if err := l.each(ctx, step); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// populate acquires and writes those of the controller's own records that lie in a range.
-func (c *controller) populate(ctx context.Context, from, to int) error {
-	first := c.load.keys.firsts[c.id]
-	to = min(to, int(c.load.keys.firsts[c.id+1]-first))
-	return c.parallel(ctx, max(to-from, 0), func(i int) error {
-		return retry(ctx, func() error {
-			held, err := c.acquire(ctx, first+uint32(from+i), 0)
-			if err == nil {
-				err = held.awaitFirstWrite(ctx)
-			}
-			return err
+		first := l.keys.firsts[c.id]
+		return parallel(ctx, int(l.keys.firsts[c.id+1]-first), startingWidth, func(i int) error {
+			return retry(ctx, func() error {
+				held, err := c.acquire(ctx, first+uint32(i), 0)
+				if err == nil {
+					err = held.awaitFirstWrite(ctx)
+				}
+				return err
+			})
 		})
+	})
+	if err != nil {
+		return err
+	}
+	return l.each(ctx, func(ctx context.Context, c *controller) error {
+		return retry(ctx, func() error { return c.session.WaitStandby(ctx) })
 	})
 }
 
