@@ -9,7 +9,7 @@ import (
 
 const (
 	defaultCluster      = "kestrel"
-	defaultSitesPerCell = 10
+	defaultSitesPerCell = 20
 	defaultVoterSpread  = "2-2-1"
 
 	voters          = 5

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -10,6 +12,9 @@ import (
 const (
 	leastRedialPause = 25 * time.Millisecond
 	mostRedialPause  = 500 * time.Millisecond
+	// A link that has long been failing, and has nothing to send, waits up to this much more. When
+	// a region returns, its thousands of kept connections then do not all shake hands at once.
+	idleRedialSpread = 15 * time.Second
 )
 
 // link is one lane to one site: a queue, and the connections that come and go beneath it.
@@ -27,10 +32,10 @@ type link struct {
 	current *stream
 	keepers int
 	// padding is how many bytes are still to be sent of a Warm of warming bytes.
-	padding, warming int
-	pause            time.Duration
-	nextDial         time.Time
-	failing          bool
+	padding, warming                     int
+	pause                                time.Duration
+	nextDial, nextIdleDial, failingSince time.Time
+	failing                              bool
 }
 
 func (l *link) send(m message) bool {
@@ -82,6 +87,9 @@ func (l *link) dialLoop() {
 		l.mu.Lock()
 		l.busy = l.needsDial() && l.transport.ctx.Err() == nil
 		needed, wait := l.busy, time.Until(l.nextDial)
+		if l.failing && len(l.waiting) == 0 {
+			wait = max(wait, min(time.Until(l.nextIdleDial), mostRedialPause/5))
+		}
 		l.mu.Unlock()
 		if !needed {
 			return
@@ -105,10 +113,12 @@ func (l *link) dialled(err error) {
 	l.pause = min(max(2*l.pause, leastRedialPause), mostRedialPause)
 	l.nextDial = time.Now().Add(l.pause)
 	if err == nil {
-		l.failing = false
+		l.failing, l.failingSince = false, time.Time{}
 		return
 	}
 	l.transport.dialFailures.Add(1)
+	l.nextIdleDial = time.Now().Add(rand.N(min(time.Since(cmp.Or(l.failingSince, time.Now())), idleRedialSpread) + 1))
+	l.failingSince = cmp.Or(l.failingSince, time.Now())
 	if l.current == nil {
 		l.transport.abandoned.Add(uint64(len(l.waiting)))
 		l.release(l.take(nil))
