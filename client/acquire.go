@@ -238,7 +238,7 @@ func (c *claim) answered(answer *kestrelv1.AcquireResponse, err error, sent time
 		if c.lease == nil && answer.Grant != nil {
 			s.discard(c.key, Fence(answer.Grant.Fence))
 		}
-	case a == nil || c.overtaken:
+	case a == nil || c.overtaken, answer.Grant == nil && c.revoked != 0:
 		c.restart()
 	case answer.Grant == nil && s.leases[c.key] == nil:
 		c.queueOn(a.lifeline)

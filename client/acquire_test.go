@@ -94,6 +94,27 @@ func TestEventsThatOvertakeTheAnswerVoidIt(t *testing.T) {
 	}
 }
 
+func TestAWaiterWhoseGrantWasRevokedUnseenQueuesAgain(t *testing.T) {
+	revoked := &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_REVOKED, Grant: &kestrelv1.Grant{Key: key, Fence: 7}}
+	for _, answeredFirst := range []bool{true, false} {
+		playAlone(t, func(s *scene) {
+			outcome := start(func() error { _, err := s.session.Acquire(s.Context(), key); return err })
+			first := s.a.next()
+			if answeredFirst {
+				first.queue(at(1, 10, 0))
+			}
+			s.a.push(at(1, 10, 2), revoked)
+			if !answeredFirst {
+				first.queue(at(1, 10, 0))
+			}
+			s.holds(len(s.a.operations) == 1, "the claim waits outside the queue")
+			s.cancelOf(first).succeed()
+			s.a.next().grant(8, at(1, 10, 2))
+			s.is(<-outcome, nil)
+		})
+	}
+}
+
 func TestAQueuedAcquireOutlastsTheTimeoutAndItsAttachment(t *testing.T) {
 	playAlone(t, func(s *scene) {
 		outcome := start(func() error { _, err := s.session.Acquire(s.Context(), key); return err })

@@ -2,6 +2,7 @@ package client
 
 import (
 	"strings"
+	"time"
 
 	"example.com/kestrel/api/kestrelv1"
 )
@@ -51,7 +52,7 @@ func (s *Session) granted(a *attachment, grant *kestrelv1.Grant) {
 	// An unknown lease that comes as recalled or repeated may be one that was just released or lost,
 	// so it must never be believed.
 	pushed := grant.GetRequestId() == 0 && !grant.GetRecalled() && !grant.GetRepeated()
-	if s.closing || !asked && !pushed {
+	if s.closing || !asked && !pushed || fence <= s.discarded[grant.GetKey()] {
 		s.discard(grant.GetKey(), fence)
 		return
 	}
@@ -77,6 +78,9 @@ func (s *Session) revoked(key string, fence Fence) {
 		l.drop()
 	} else if c := s.claims[key]; c != nil && c.unanswered() {
 		c.revoked = max(c.revoked, fence)
+	} else if c != nil && c.line != nil {
+		// The stream shows no grant that has been revoked, so the claim's turn may have come and gone.
+		c.restart()
 	}
 }
 
@@ -128,7 +132,20 @@ func (s *Session) homeMoved(a *attachment, home string, requeue bool) {
 }
 
 // discard releases a grant that the controller does not hold, in case the cell thinks that it does.
+//
+// The cell from which the record's home has just moved may still push the same grant, under a
+// deadline that can last one more TTL.
 func (s *Session) discard(key string, fence Fence) {
+	if fence > s.discarded[key] {
+		s.discarded[key] = fence
+		time.AfterFunc(s.controller.TTL, func() {
+			s.mu.Lock()
+			defer s.unlock()
+			if s.discarded[key] == fence {
+				delete(s.discarded, key)
+			}
+		})
+	}
 	if !s.closing {
 		go s.insist(releaseOperation(&kestrelv1.ReleaseRequest{Key: key, Fence: uint64(fence), ToPool: true}))
 	}

@@ -200,6 +200,9 @@ func TestALeaseFollowsItsHome(t *testing.T) {
 		s.a.push(at(1, 10, 1), repeated)
 		s.told()
 		s.holds(s.a.next().GetRelease().GetToPool(), "an unknown lease was not given back")
+		// The old cell's stream is late, and its deadline has yet to pass.
+		s.a.push(at(2, 20, 1), &kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: key, Fence: 7}})
+		s.told()
 	})
 }
 

@@ -38,7 +38,9 @@ type Session struct {
 	claims      map[string]*claim
 	attachments map[uint64]*attachment
 	// moving holds what the session has in each home that is between cells.
-	moving            map[string]*lifeline
+	moving map[string]*lifeline
+	// discarded holds the highest fence under which each key was lately given back.
+	discarded         map[string]Fence
 	renewals          renewals
 	pipeline          pipeline
 	events            []Event
@@ -63,6 +65,7 @@ func (c *Client) Open(ctx context.Context, controller Controller) (*Session, err
 		claims:      map[string]*claim{},
 		attachments: map[uint64]*attachment{},
 		moving:      map[string]*lifeline{},
+		discarded:   map[string]Fence{},
 		pipeline:    pipeline{sent: map[uint64]*operation{}},
 	}
 	s.life, s.stop = context.WithCancel(c.life)
