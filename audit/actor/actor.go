@@ -1,0 +1,220 @@
+// Package actor is the audit's client: one process for each site, which acts as a controller, a
+// host agent and a reader at once, through the public library alone.
+package actor
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/signal"
+	"sync"
+	"syscall"
+	"time"
+
+	"example.com/kestrel/audit/record"
+	"example.com/kestrel/client"
+)
+
+// Variable is the environment variable that holds a Config as JSON, and makes a process an actor.
+const Variable = "KESTREL_AUDIT_ACTOR"
+
+// Config describes one actor. SIGUSR1 stops its traffic, and SIGTERM closes its session.
+type Config struct {
+	Dir         string
+	Seed        uint64
+	Incarnation int
+	// Sites are also the homes and the controllers' names. Index picks this actor's.
+	Sites []string
+	Index int
+	// Addrs start with the site's own node. Source is the address to dial from.
+	Addrs  []string
+	Source string
+	// Pace is the mean pause between the steps of each of the actor's loops.
+	Pace time.Duration
+}
+
+// Process names the actor's history.
+func (c Config) Process() string { return fmt.Sprintf("%s#%d", c.Sites[c.Index], c.Incarnation) }
+
+type actor struct {
+	Config
+	Reader
+	session *client.Session
+	// traffic ends when the actor is to start no more calls.
+	traffic context.Context
+
+	mu     sync.Mutex
+	random *rand.Rand
+	// driven has each lease whose grant is recorded, and says whether a goroutine writes under it.
+	driven map[*client.Lease]bool
+}
+
+// Main runs the actor and exits, if this process is meant to be one.
+func Main() {
+	text := os.Getenv(Variable)
+	if text == "" {
+		return
+	}
+	a := &actor{driven: map[*client.Lease]bool{}}
+	err := json.Unmarshal([]byte(text), &a.Config)
+	if err == nil {
+		err = a.run()
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+func (a *actor) dial(addrs []string) (*client.Client, error) {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(a.Source)}}
+	return client.Dial(addrs, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", addr)
+	}))
+}
+
+func (a *actor) run() (err error) {
+	life, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	a.traffic, stop = signal.NotifyContext(life, syscall.SIGUSR1)
+	defer stop()
+	a.random = rand.New(rand.NewPCG(a.Seed, uint64(a.Index<<16+a.Incarnation)))
+	if a.Log, err = record.Create(a.Dir, a.Process()); err != nil {
+		return err
+	}
+	if a.Client, err = a.dial(a.Addrs); err != nil {
+		return err
+	}
+	local, err := a.dial(a.Addrs[:1])
+	if err != nil {
+		return err
+	}
+	go a.report(local)
+	go a.repeat(4, a.search)
+	go a.repeat(1, a.meddle)
+	go a.Watch(life, pick(a, a.Sites), client.Now)
+
+	controller := client.Controller{Name: a.Sites[a.Index], Pool: "audit", Capacity: 5000, Failback: true, Notify: a.notice}
+	for {
+		if a.session, err = a.Client.Open(life, controller); err == nil {
+			break
+		}
+		if !sleep(life, 100*time.Millisecond) {
+			return nil
+		}
+	}
+	go a.sample(life)
+	if a.Incarnation == 0 {
+		a.found()
+	}
+	go a.repeat(2, a.contend)
+	go a.repeat(2, a.contend)
+	go a.repeat(20, func() { _ = a.acquire(pick(a, a.Sites)+"/once-"+a.Log.Unique(), false, a.patience()) })
+	for third := range 3 {
+		key := a.Sites[(a.Index+third*len(a.Sites)/3)%len(a.Sites)] + "/queued-0"
+		go a.repeat(2, func() { _ = a.acquire(key, true, 0) })
+	}
+	<-life.Done()
+	e := a.Log.Begin(record.Entry{Kind: record.Close})
+	a.Log.End(e, a.session.Close(context.Background()))
+	return nil
+}
+
+// found takes the site's records that only ever move by inheritance.
+func (a *actor) found() {
+	for _, key := range Keys(a.Sites[a.Index]) {
+		if _, class := record.Split(key); class == record.Kept || class == record.Bundled {
+			for a.acquire(key, false, time.Minute) != nil && sleep(a.traffic, a.Pace) {
+				continue
+			}
+		}
+	}
+}
+
+func (a *actor) repeat(paces int, step func()) {
+	for a.rest(paces) {
+		step()
+	}
+}
+
+func (a *actor) rest(paces int) bool {
+	return sleep(a.traffic, time.Duration(a.draw(2*paces*int(a.Pace))))
+}
+
+func (a *actor) draw(n int) int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.random.IntN(n)
+}
+
+func pick[T any](a *actor, from []T) T { return from[a.draw(len(from))] }
+
+// patience is often so short that a call is abandoned in flight, and otherwise leaves the limit to
+// the library.
+func (a *actor) patience() time.Duration {
+	switch a.draw(8) {
+	case 0:
+		return time.Duration(1+a.draw(200)) * time.Millisecond
+	case 1, 2, 3, 4:
+		return time.Duration(300+a.draw(2000)) * time.Millisecond
+	}
+	return 0
+}
+
+// within runs a call under a time limit, or under the library's own if that is zero.
+func within(limit time.Duration, call func(context.Context)) {
+	ctx := context.Background()
+	if limit > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, limit)
+		defer cancel()
+	}
+	call(ctx)
+}
+
+func (a *actor) notice(event client.Event) {
+	lease := event.Lease
+	e := record.Entry{Kind: record.Event, Detail: string(event.Kind), Key: lease.Key(), Fence: uint64(lease.Fence()), Pushed: lease.Pushed()}
+	if event.Kind == client.Granted {
+		value, version := lease.Value()
+		e.Value, e.Version, e.Owner = decode(value), version, a.Sites[a.Index]
+		a.mu.Lock()
+		a.driven[lease] = false
+		a.mu.Unlock()
+	}
+	a.Log.Note(e)
+}
+
+// sample records when the library lets the controller act, and keeps a writer on every lease.
+func (a *actor) sample(life context.Context) {
+	const period, savePeriod = 10 * time.Millisecond, 250 * time.Millisecond
+	unsaved, saved := map[*client.Lease]*record.Entry{}, map[*client.Lease]time.Duration{}
+	for sleep(life, period) {
+		now := record.Now()
+		for _, lease := range a.session.Leases() {
+			if deadline := lease.Deadline(); lease.Err() == nil {
+				unsaved[lease] = &record.Entry{Kind: record.Belief, Key: lease.Key(), Fence: uint64(lease.Fence()), Call: now, Return: now}
+				if !deadline.IsZero() {
+					unsaved[lease].Until = record.Stamp(deadline)
+				}
+			}
+			a.mu.Lock()
+			if busy, granted := a.driven[lease]; granted && !busy && a.traffic.Err() == nil {
+				a.driven[lease] = true
+				go a.drive(lease)
+			}
+			a.mu.Unlock()
+		}
+		for lease, e := range unsaved {
+			if e.Call != now || now-saved[lease] > savePeriod {
+				a.Log.Add(e)
+				saved[lease] = now
+				delete(unsaved, lease)
+			}
+		}
+	}
+}

@@ -1,0 +1,288 @@
+// Package chaos starts a cluster and its actors, and puts them through rounds of overlapping faults.
+// It learns about the cluster only through the public API.
+package chaos
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/audit/actor"
+	"example.com/kestrel/audit/record"
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/launch"
+	"example.com/kestrel/internal/lab/testnet"
+	"example.com/kestrel/internal/topology"
+)
+
+// Options describe one run. The seed fixes the fleet and the schedule, but not the interleaving.
+type Options struct {
+	Seed        uint64
+	Dir, Binary string
+	Rounds      int
+	Pace        time.Duration
+	// Faults, unless empty, names the only faults to draw from.
+	Faults []string
+	// Small runs five sites on loopback, with brief faults only.
+	Small bool
+}
+
+// recoveryLimit is how long a cluster may take to be healthy once every fault is undone.
+const recoveryLimit = 90 * time.Second
+
+type run struct {
+	Options
+	ctx     context.Context
+	random  *rand.Rand
+	log     *record.Log
+	network *testnet.Network
+	cluster *launch.Cluster
+	names   []string
+	actors  []*process
+	reader  actor.Reader
+	admin   kestrelv1.AdminClient
+	// images are old copies of each site's disk.
+	images map[*launch.Site][]string
+	// errands are the operator's calls in progress.
+	errands sync.WaitGroup
+	err     error
+}
+
+// History is where a run in dir keeps its history.
+func History(dir string) string { return filepath.Join(dir, "history") }
+
+// Run records a history. An error means that the run could not be made, not that a promise broke.
+func Run(ctx context.Context, options Options) (err error) {
+	r := &run{Options: options, ctx: ctx, random: rand.New(rand.NewPCG(options.Seed, 0)), images: map[*launch.Site][]string{}}
+	if err := os.MkdirAll(History(r.Dir), 0o755); err != nil {
+		return err
+	}
+	if r.log, err = record.Create(History(r.Dir), "runner"); err != nil {
+		return err
+	}
+	defer r.log.Close()
+	spec, err := r.fleet()
+	if err != nil {
+		return err
+	}
+	if r.network != nil {
+		defer r.network.Close()
+	}
+	if r.cluster, err = launch.Create(spec); err != nil {
+		return err
+	}
+	defer r.cluster.Close()
+	var addrs []string
+	for _, site := range r.cluster.Sites {
+		r.names, addrs = append(r.names, site.Name), append(addrs, site.Addr)
+		r.copyDisk(site)
+	}
+	if err := errors.Join(r.err, r.cluster.Start()); err != nil {
+		return err
+	}
+	observer, err := client.Dial(addrs, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		return spec.Dial(ctx, "tcp", addr)
+	}))
+	if err != nil {
+		return err
+	}
+	defer observer.Close()
+	r.reader, r.admin = actor.Reader{Client: observer, Log: r.log}, kestrelv1.NewAdminClient(observer.Conn())
+	if r.awaitHealth() != nil {
+		r.exercise()
+	}
+	return errors.Join(r.err, ctx.Err())
+}
+
+func (r *run) fleet() (spec launch.Spec, err error) {
+	spec = launch.Spec{Dir: filepath.Join(r.Dir, "cluster"), Binary: r.Binary, Sites: []int{2, 2, 1}, Dial: new(net.Dialer).DialContext}
+	if r.Small {
+		return spec, nil
+	}
+	spec.Sites = choose(r, [][]int{{3, 3, 3}, {2, 2, 2}, {3, 3, 3, 3}, {5, 3, 2}, {2, 2, 2, 2, 2}, {6, 4, 4}})
+	spread := choose(r, []string{"2-2-1", "2-2-1", "1-2-2"})
+	spec.Customize = func(t *topology.Topology) { t.Settings.SitesPerCell, t.Settings.VoterSpread = 2, spread }
+	trips := choose(r, []testnet.Matrix{testnet.Reference(len(spec.Sites)), testnet.Uniform(len(spec.Sites), 20*time.Millisecond)})
+	r.say("fleet %v, spread %s, round trips %v", spec.Sites, spread, trips[0])
+	if r.network, err = testnet.New(trips); err != nil {
+		return spec, err
+	}
+	spec.RoundTrips, spec.Dial = trips, r.network.DialContext
+	spec.Host = func(region, site int) string { return testnet.SiteAddr(region, site).String() }
+	spec.Port = func(int, int) int { return 7400 }
+	spec.Start = func(site *launch.Site, cmd *exec.Cmd) error { return r.network.Start(site.RegionIndex, cmd) }
+	return spec, nil
+}
+
+func (r *run) exercise() {
+	watching, stop := context.WithCancel(r.ctx)
+	var watches sync.WaitGroup
+	defer watches.Wait()
+	defer stop()
+	for i, site := range r.cluster.Sites {
+		watches.Go(func() { r.reader.Watch(watching, site.Name, 0) })
+		p := &process{site: site, config: actor.Config{Dir: History(r.Dir), Seed: r.Seed, Incarnation: -1,
+			Sites: r.names, Index: i, Addrs: []string{site.Addr}, Source: "127.0.0.1", Pace: r.Pace}}
+		if r.network != nil {
+			p.config.Source = testnet.SiteAddr(site.RegionIndex, site.Index).String()
+		}
+		for range 2 * r.random.IntN(2) {
+			p.config.Addrs = append(p.config.Addrs, choose(r, r.cluster.Sites).Addr)
+		}
+		r.actors = append(r.actors, p)
+		r.startActor(p)
+		defer p.end(syscall.SIGKILL)
+	}
+	calm := 6 * time.Second
+	if r.Small {
+		calm = 2 * time.Second
+	}
+	r.sleep(calm)
+	for round := 0; ; round++ {
+		status := r.awaitHealth()
+		if status == nil {
+			return
+		}
+		if round == r.Rounds {
+			break
+		}
+		for _, home := range r.names {
+			r.errands.Go(func() { r.reader.List(r.ctx, home, record.Bundled, record.Census) })
+		}
+		r.round(round, status)
+		r.sleep(calm / 2)
+	}
+	for _, p := range r.actors {
+		p.signal(syscall.SIGUSR1)
+	}
+	r.sleep(calm)
+	r.readBack()
+	r.sleep(calm / 2)
+}
+
+// readBack reads every record that the history names.
+func (r *run) readBack() {
+	history, err := record.Load(History(r.Dir))
+	r.check(err)
+	keys := map[string]bool{}
+	for _, e := range history {
+		if e.Kind == record.Acquire && !keys[e.Key] {
+			keys[e.Key] = true
+			r.errands.Go(func() { _, _ = r.reader.Get(r.ctx, e.Key, record.Final) })
+			if len(keys)%500 == 0 {
+				r.errands.Wait()
+			}
+		}
+	}
+	r.errands.Wait()
+}
+
+// awaitHealth returns once every group has all its voters, or nil if that takes too long.
+func (r *run) awaitHealth() *kestrelv1.StatusResponse {
+	var last string
+	for start := time.Now(); r.ctx.Err() == nil && r.err == nil; r.sleep(200 * time.Millisecond) {
+		for _, site := range r.cluster.Sites {
+			if !site.Running() {
+				r.fail("no-crash", "node %s exited: %s", site.Name, site.LogTail())
+				return nil
+			}
+		}
+		for _, p := range r.actors {
+			if !p.running() {
+				r.fail("no-crash", "controller %s exited", p.config.Process())
+				return nil
+			}
+		}
+		ctx, cancel := context.WithTimeout(r.ctx, 10*time.Second)
+		status, err := r.admin.Status(ctx, &kestrelv1.StatusRequest{})
+		cancel()
+		if err == nil && status.Health == kestrelv1.StatusResponse_HEALTHY &&
+			!slices.ContainsFunc(status.Groups, func(g *kestrelv1.GroupStatus) bool { return len(g.MovingHomes) > 0 }) {
+			r.say("healthy after %v", time.Since(start).Round(time.Millisecond))
+			return status
+		}
+		if last = fmt.Sprint(status, err); time.Since(start) > recoveryLimit {
+			r.fail("recovers", "not healthy %v after the last fault: %s", recoveryLimit, last)
+			break
+		}
+	}
+	return nil
+}
+
+func (r *run) say(format string, args ...any) {
+	r.log.Note(record.Entry{Kind: record.Fault, Detail: fmt.Sprintf(format, args...)})
+}
+
+func (r *run) fail(rule, format string, args ...any) {
+	r.log.Note(record.Entry{Kind: record.Failure, Detail: rule, Error: fmt.Sprintf(format, args...)})
+}
+
+func (r *run) check(err error) { r.err = errors.Join(r.err, err) }
+
+func (r *run) sleep(d time.Duration) {
+	select {
+	case <-r.ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+func choose[T any](r *run, from []T) T { return from[r.random.IntN(len(from))] }
+
+// process is a site's actor, through all its incarnations.
+type process struct {
+	site   *launch.Site
+	config actor.Config
+	cmd    *exec.Cmd
+	exited chan struct{}
+}
+
+func (r *run) startActor(p *process) {
+	p.config.Incarnation++
+	config, err := json.Marshal(p.config)
+	r.check(err)
+	self, err := os.Executable()
+	r.check(err)
+	cmd, exited := exec.CommandContext(r.ctx, self), make(chan struct{})
+	cmd.Env, cmd.Stderr = append(os.Environ(), actor.Variable+"="+string(config), "GOMAXPROCS=2"), os.Stderr
+	if r.network != nil {
+		r.check(r.network.Start(p.site.RegionIndex, cmd))
+	} else {
+		r.check(cmd.Start())
+	}
+	p.cmd, p.exited = cmd, exited
+	go func() {
+		_ = cmd.Wait()
+		close(exited)
+	}()
+}
+
+func (p *process) running() bool {
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+func (p *process) signal(signal syscall.Signal) {
+	if p.cmd.Process != nil {
+		_ = p.cmd.Process.Signal(signal)
+	}
+}
+
+func (p *process) end(signal syscall.Signal) {
+	p.signal(signal)
+	<-p.exited
+}

@@ -1,0 +1,118 @@
+// Audit checks Kestrel's promises from outside: it records what clients send and get back while
+// nodes fail, and judges the record. See README.md.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"example.com/kestrel/audit/actor"
+	"example.com/kestrel/audit/chaos"
+	"example.com/kestrel/audit/record"
+	"example.com/kestrel/audit/verdict"
+)
+
+func main() {
+	actor.Main()
+	if err := run(); err != nil {
+		fmt.Fprintln(os.Stderr, "audit:", err)
+		os.Exit(1)
+	}
+}
+
+func run() error {
+	var options chaos.Options
+	first := flag.Uint64("seed", 1, "the first seed")
+	seeds := flag.Uint64("seeds", 1, "how many seeds to run, one after another")
+	only := flag.String("faults", "", "draw only from these, separated by commas: "+strings.Join(chaos.Names(), ", "))
+	again := flag.String("check", "", "judge the history in this run's `directory` again, and run nothing")
+	flag.IntVar(&options.Rounds, "rounds", 8, "rounds of overlapping faults for each seed")
+	flag.DurationVar(&options.Pace, "pace", 50*time.Millisecond, "the mean pause in each client loop; less is more load")
+	flag.BoolVar(&options.Small, "small", false, "five sites on loopback with brief faults, which needs no root")
+	flag.StringVar(&options.Binary, "binary", "", "the kestrel command; by default it is built from this checkout")
+	flag.Parse()
+	if *again != "" {
+		return judge(os.Stdout, *again)
+	}
+	if *only != "" {
+		options.Faults = strings.Split(*only, ",")
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	root, err := os.MkdirTemp("", "kestrel-audit-")
+	if err != nil {
+		return err
+	}
+	if options.Binary == "" {
+		options.Binary = filepath.Join(root, "kestrel")
+		if out, err := exec.CommandContext(ctx, "go", "build", "-o", options.Binary, "example.com/kestrel/cmd/kestrel").CombinedOutput(); err != nil {
+			return fmt.Errorf("build: %w: %s", err, out)
+		}
+	}
+	var failures error
+	for seed := *first; seed < *first+*seeds && ctx.Err() == nil; seed++ {
+		options.Seed, options.Dir = seed, filepath.Join(root, fmt.Sprint("seed-", seed))
+		fmt.Printf("seed %d in %s\n", seed, options.Dir)
+		if err := errors.Join(chaos.Run(ctx, options), judge(os.Stdout, options.Dir)); err != nil {
+			failures = errors.Join(failures, fmt.Errorf("seed %d, kept in %s: %w", seed, options.Dir, err))
+		} else if err := os.RemoveAll(options.Dir); err != nil {
+			return err
+		}
+	}
+	if failures != nil {
+		return failures
+	}
+	fmt.Println("every promise held")
+	return os.RemoveAll(root)
+}
+
+// judge prints what a run covered, and the first violations of each rule.
+func judge(out io.Writer, dir string) error {
+	const shownPerRule = 3
+	history, err := record.Load(chaos.History(dir))
+	if err != nil {
+		return err
+	}
+	if len(history) == 0 {
+		return errors.New("no history")
+	}
+	result := verdict.Check(history)
+	var counts []string
+	for _, name := range slices.Sorted(maps.Keys(result.Counts)) {
+		counts = append(counts, fmt.Sprint(name, " ", result.Counts[name]))
+	}
+	fmt.Fprintf(out, "  %d entries: %s\n", len(history), strings.Join(counts, ", "))
+	rules := map[string]int{}
+	for _, v := range result.Violations {
+		if rules[v.Rule]++; rules[v.Rule] > shownPerRule {
+			continue
+		}
+		fmt.Fprintf(out, "  BROKEN %s: %s\n", v.Rule, v.Text)
+		for _, e := range v.Evidence {
+			line, _ := json.Marshal(e)
+			fmt.Fprintf(out, "    %.900s\n", line)
+		}
+	}
+	if len(rules) == 0 {
+		return nil
+	}
+	for _, e := range history {
+		if e.Kind == record.Fault {
+			fmt.Fprintf(out, "  %.3f %.200s\n", e.Call.Seconds(), e.Detail)
+		}
+	}
+	return fmt.Errorf("violations by rule: %v", rules)
+}

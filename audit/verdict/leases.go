@@ -1,0 +1,186 @@
+package verdict
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"example.com/kestrel/audit/record"
+)
+
+// lease is what is known of one fence.
+type lease struct {
+	grant, owner, belief, lost *record.Entry
+	// given says that the owner gave the lease up itself, or was asked to.
+	given    bool
+	acquired bool
+}
+
+func (t *timeline) leases() map[uint64]*lease {
+	leases := map[uint64]*lease{}
+	for _, e := range t.entries {
+		if leases[e.Fence] == nil {
+			leases[e.Fence] = new(lease)
+		}
+		l := leases[e.Fence]
+		switch {
+		case e.Kind == record.Belief:
+			l.belief = e
+		case e.Kind == record.Acquire:
+			l.acquired = true
+		case e.Kind == record.Event && e.Detail == "granted":
+			if l.grant != nil {
+				t.broken("fences-rise", "one fence was granted twice", e, l.grant)
+			}
+			l.grant = e
+		case e.Kind == record.Event && e.Detail == "lost":
+			l.lost = e
+		case e.Kind == record.Release, e.Kind == record.Handoff, e.Kind == record.Delete, e.Kind == record.Event && e.Detail == "recalled":
+			l.given = true
+		}
+		if e.Owner != "" && e.Kind != record.Handoff {
+			if l.owner != nil && l.owner.Owner != e.Owner {
+				t.broken("fences-rise", "one fence has two owners", e, l.owner)
+			}
+			l.owner = e
+		}
+	}
+	return leases
+}
+
+func (t *timeline) checkLeases() {
+	_, class := record.Split(t.key)
+	leases := t.leases()
+	// ended[i] is the earliest sighting among those at or past the i-th position.
+	rising := slices.SortedFunc(slices.Values(t.sightings), func(a, b sighting) int { return a.at.compare(b.at) })
+	ended := slices.Clone(rising)
+	for i := len(ended) - 2; i >= 0; i-- {
+		if ended[i+1].Return < ended[i].Return {
+			ended[i] = ended[i+1]
+		}
+	}
+	for fence, l := range leases {
+		if l.grant != nil && !l.grant.Pushed && !l.acquired && !slices.ContainsFunc(t.entries, func(e *record.Entry) bool {
+			return e.Kind == record.Acquire && e.Process == l.grant.Process && e.Outcome == ""
+		}) {
+			t.broken("failed-acquire", "a controller became owner though its acquires had failed", l.grant)
+		}
+		i := sort.Search(len(rising), func(i int) bool { return rising[i].at.compare(position{fence, over, 0}) >= 0 })
+		if l.belief == nil || i == len(rising) || class == record.Wild {
+			continue
+		}
+		t.Counts["beliefs judged"]++
+		closed := slices.ContainsFunc(t.kinds[record.Close], func(e *record.Entry) bool { return e.Process == l.belief.Process })
+		if end := ended[i]; l.belief.Call > end.Return {
+			t.broken("one-believer", fmt.Sprintf("a controller could still act %v after its lease was seen to be over", l.belief.Call-end.Return), l.belief, end.Entry, l.grant)
+		} else if !l.given && !closed && l.belief.Until > end.Return {
+			t.broken("one-believer", fmt.Sprintf("a lease was seen to be over %v before its deadline", l.belief.Until-end.Return), l.belief, end.Entry, l.grant, l.lost)
+		}
+	}
+	if first := t.entries[0]; class == record.Once && first.Kind == record.Acquire && first.Never() && len(rising) > 0 {
+		t.broken("refused-never-applies", "a refused acquire created its record", first, rising[0].Entry)
+	}
+	for _, e := range t.entries {
+		if e.Detail != record.Final {
+			continue
+		}
+		if l := leases[e.Fence]; e.Owner != "" && (l.belief == nil || l.belief.Call < e.Call) && !t.superseded(e) {
+			t.broken("settles", "the record's owner does not know that it is", e, l.grant, l.belief, l.lost)
+		} else if e.Owner == "" && alwaysOwned(class) && !t.superseded(e) && class != record.Queued {
+			t.broken("settles", "the record has no owner, though heirs stand by", e)
+		}
+	}
+}
+
+// superseded reports whether the record changed hands after a read, as failback makes it do.
+func (t *timeline) superseded(read *record.Entry) bool {
+	return slices.ContainsFunc(t.sightings, func(s sighting) bool { return s.Fence > read.Fence })
+}
+
+func alwaysOwned(class string) bool {
+	return class == record.Kept || class == record.Bundled || class == record.Queued
+}
+
+// checkRounds holds each round to its claims.
+func (c *checker) checkRounds() {
+	for _, round := range c.kinds[record.Round] {
+		for _, t := range c.keys {
+			home, class := record.Split(t.key)
+			claims := round.Claims
+			if slices.Contains(claims.Served, home) && alwaysOwned(class) && claims.Until-claims.From > promised {
+				t.checkFailover(round)
+			}
+			if slices.Contains(claims.Stopped, home) {
+				t.checkStopped(round)
+			}
+			if slices.Contains(claims.SafeHomes, home) && class != record.Wild {
+				t.checkEvictions(round)
+			}
+		}
+	}
+}
+
+// checkFailover demands that, whoever owned the record and whatever became of it, somebody may act
+// on it and has written to it in the last seconds of the promised time.
+func (t *timeline) checkFailover(round *record.Entry) {
+	from, to := round.Claims.From+promised-5*time.Second, round.Claims.From+promised
+	var believed, written bool
+	var last *record.Entry
+	for _, e := range t.entries {
+		if e.Kind == record.Event && e.Call < to {
+			last = e
+			if e.Detail == "granted" && e.Pushed && e.Call > round.Call {
+				t.Counts["failovers in time"]++
+			}
+		}
+		believed = believed || (e.Kind == record.Belief && from <= e.Call && e.Call <= to)
+		written = written || (e.Kind == record.Put && e.Outcome == record.OK && e.Call > round.Claims.From && e.Return <= to)
+	}
+	t.Counts["records judged for failover"]++
+	if !believed {
+		t.broken("failover", t.key+" had no working owner 15 s after the faults", round, last)
+	} else if !written {
+		t.broken("keeps-serving", t.key+" was not written in the 15 s after the faults", round, last)
+	}
+}
+
+func (t *timeline) checkStopped(round *record.Entry) {
+	// A signal is sent at once, but may take a moment to stop the process.
+	const signalDelay = 100 * time.Millisecond
+	for _, e := range t.entries {
+		if e.Outcome == "" || e.Call < round.Claims.From+signalDelay || e.Return > round.Claims.Until {
+			continue
+		}
+		t.Counts["calls without a majority"]++
+		if e.Outcome == record.OK && (e.Kind == record.Put || e.Kind == record.Get || (e.Kind == record.Acquire && !e.Pushed && !t.heldAt(e))) {
+			t.broken("needs-majority", "a call succeeded while a majority of its cell was down", e, round)
+		}
+	}
+}
+
+func (t *timeline) checkEvictions(round *record.Entry) {
+	// An earlier round's expiry is over by the time that a later renewal is confirmed.
+	believed := map[uint64]*record.Entry{}
+	start, _ := slices.BinarySearchFunc(t.entries, round.Call, func(e *record.Entry, at time.Duration) int { return cmp.Compare(e.Call, at) })
+	for _, e := range t.entries[start:] {
+		if e.Call > round.Return+time.Second {
+			break
+		}
+		if !slices.Contains(round.Claims.Safe, e.Controller()) {
+			continue
+		}
+		switch {
+		case e.Kind == record.Belief:
+			if believed[e.Fence] == nil {
+				t.Counts["healthy leases judged"]++
+			}
+			believed[e.Fence] = e
+		case e.Kind == record.Release || e.Kind == record.Handoff || e.Kind == record.Delete:
+			delete(believed, e.Fence)
+		case e.Kind == record.Event && e.Detail == "lost" && believed[e.Fence] != nil:
+			t.broken("no-eviction", "a healthy controller lost its lease", e, believed[e.Fence], round)
+		}
+	}
+}
