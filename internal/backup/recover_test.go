@@ -64,9 +64,9 @@ func TestRecoverCell(t *testing.T) {
 	cell, doomed := o.doom()
 	survivors := slices.DeleteFunc(slices.Clone(cell.Voters), func(site string) bool { return slices.Contains(doomed, site) })
 	o.at = o.Site(survivors[0])
-	home, recover := cell.Homes[0], []string{"admin", "recover-cell", cell.Name}
+	home, command := cell.Homes[0], []string{"admin", "recover-cell", cell.Name}
 	o.expect(2, "no cell", "admin", "recover-cell", "root")
-	o.expect(4, "has a majority", recover...)
+	o.expect(4, "has a majority", command...)
 
 	// One survivor misses a write that the other has, and both miss the last grant.
 	owner := o.session(client.Controller{Name: "owner"})
@@ -93,14 +93,14 @@ func TestRecoverCell(t *testing.T) {
 	var plan string
 	o.await("a plan", func() bool {
 		var exit int
-		plan, exit = o.run(recover...)
+		plan, exit = o.run(command...)
 		require.Contains(t, []int{0, 4}, exit, plan)
 		return exit == 0
 	})
 	require.Contains(t, plan, "is read from "+survivors[0])
 	require.Contains(t, plan, "Silent sites: "+strings.Join(slices.Sorted(slices.Values(doomed)), " "))
-	o.expect(4, "is not that of plan", append(recover, "--confirm", "0123456789", "--save", salvage)...)
-	confirm := append(recover, "--confirm", tokenInPlan.FindStringSubmatch(plan)[1], "--save", salvage)
+	o.expect(4, "is not that of plan", append(command, "--confirm", "0123456789", "--save", salvage)...)
+	confirm := slices.Concat(command, []string{"--confirm", tokenInPlan.FindStringSubmatch(plan)[1], "--save", salvage})
 	o.expect(0, "recovered 8 records of 3 homes", confirm...)
 
 	require.Equal(t, want, o.contents(home+"/"))
@@ -109,7 +109,7 @@ func TestRecoverCell(t *testing.T) {
 	o.await("the old owner to hear", func() bool { return len(owner.Leases()) == 0 })
 	require.ErrorIs(t, lease.Err(), client.ErrLost)
 	o.put(o.session(client.Controller{Name: "next"}), home+"/key", []byte("after"))
-	o.expect(0, "is retired", recover...)
+	o.expect(0, "is retired", command...)
 
 	// The old majority returns with its disks and their proofs, and deletes its replicas.
 	for _, site := range doomed {
