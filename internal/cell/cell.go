@@ -82,10 +82,7 @@ func (c *Cell) onDigest(from string, digest *wire.Digest) {
 		ack.Quorum = uint32(len(voters)/2 + 1)
 	}
 	if c.Seated() {
-		c.voter.Hear(digest, quorum > 0 && c.cleared, ack)
-	}
-	if len(ack.Sessions) > 0 {
-		c.acks.ToNode(from, &wire.RenewalMessage{Ack: ack})
+		c.voter.Hear(digest, quorum > 0 && c.cleared, ack, func(part *wire.DigestAck) { c.acks.ToNode(from, &wire.RenewalMessage{Ack: part}) })
 	}
 	if digest.MembersIndex < index {
 		c.acks.ToNode(from, &wire.RenewalMessage{Voters: []*wire.CellVoters{{Cell: ack.Cell, MembersIndex: index, Voters: voters}}})

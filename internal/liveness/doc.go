@@ -9,6 +9,14 @@
 // a majority of acknowledgements, so with sane clock rates its belief ends before the expiry.
 // Lost, repeated and reordered datagrams can only delay a renewal or an expiry.
 //
+// # Abbreviations
+//
+// A session's standing in a cell seldom changes, and its sequence rises by one each period. So a
+// RollCall stands for many renewals, a RollAnswer for their acknowledgements, and a Brief for many
+// confirmations. Each names by its hash the content that it leaves out. The receiver either has
+// that very content and restores exactly the items that were meant, or treats the message as lost.
+// The guarantees therefore need nothing of either side's memory, which a restart may empty.
+//
 // # What is saved
 //
 // Nothing. A voter that restarts has forgotten its reports, so its cell commits a new round for

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/limits"
@@ -36,7 +37,7 @@ func (n *testNode) Voters(group.ID) ([]string, uint64) { return voters, 1 }
 func (n *testNode) Learn(group.ID, []string, uint64)   {}
 
 func (n *testNode) ToVoter(_ string, envelope *wire.Envelope) {
-	n.digests, n.largest = append(n.digests, envelope.Digest), max(n.largest, envelope.SizeVT())
+	n.digests, n.largest = append(n.digests, proto.CloneOf(envelope.Digest)), max(n.largest, envelope.SizeVT())
 }
 
 func (n *testNode) ToNode(site string, message *wire.RenewalMessage) {
@@ -107,7 +108,7 @@ func TestUnconfirmedOwnerGoesDirectAndThenOnlyProbes(t *testing.T) {
 
 	n.renew(probeAfter - directAfter)
 	require.Equal(t, []uint64{0}, n.digests[0].Sequences)
-	require.Empty(t, n.messages["r3"][0].Renewals[0].Cells, "the silent relays are passed over, and probes go to the next")
+	require.Equal(t, bitOf(cell), n.messages["r3"][0].Renewals[0].Probed, "the silent relays are passed over, and probes go to the next")
 
 	for _, voter := range voters[:2] {
 		n.Receive(n.now, voter, answer{voter, 1, 5, 0}.message())
@@ -136,7 +137,7 @@ func TestHungControllerIsNotRenewed(t *testing.T) {
 func TestRelayRepeatsBrieflyAndThenForgets(t *testing.T) {
 	n := newTestNode()
 	for _, sequence := range []uint64{7, 6} {
-		n.Receive(0, "site", &wire.RenewalMessage{Renewals: []*wire.Renewal{{Session: 1, Sequence: sequence, Cells: []uint64{uint64(cell)}}}})
+		n.Receive(0, "site", &wire.RenewalMessage{Renewals: []*wire.Renewal{{Session: 1, Sequence: sequence, Block: uint64(cell) / blockCells, Cells: bitOf(cell)}}})
 	}
 	for now := time.Duration(0); now != Never; now = n.Advance(now) {
 		require.Less(t, now, 2*forgetAfter)
@@ -148,9 +149,9 @@ func TestRelayRepeatsBrieflyAndThenForgets(t *testing.T) {
 }
 
 func TestEveryMessageFitsADatagram(t *testing.T) {
-	const large = 1 << 34
+	const large = 1 << 63
 	site, relay := newTestNode(), newTestNode()
-	for session := range uint64(100) {
+	for session := range uint64(150) {
 		site.Open(session)
 		for serial := range 450 {
 			site.Follow(session, group.Cell(300, serial), true)
@@ -162,14 +163,19 @@ func TestEveryMessageFitsADatagram(t *testing.T) {
 		relay.Receive(0, "site", message)
 	}
 	relay.Advance(0)
-	// The acknowledgement of a full digest, from a cell that has been busy for years.
+	// The acknowledgement of a full digest, from a cell whose every number is as long as can be.
+	voter := startVoter(0)
+	voter.session.Attachment, voter.session.Newest, voter.session.Barrier = large, large, large
 	full := relay.digests[0]
-	ack := &wire.DigestAck{
-		Cell: uint64(group.Cell(300, 0)), View: large, Quorum: 1, Applied: large, Relayed: true,
-		Sessions: full.Sessions, Sequences: full.Sequences, Attachments: full.Sequences, Newest: full.Sequences, Barriers: full.Sequences,
+	for i := range full.Sessions {
+		full.Sessions[i] = uint64(voter.session.ID)
 	}
-	relay.ToNode("relay", &wire.RenewalMessage{Ack: ack})
-	relay.Receive(0, "v1", &wire.RenewalMessage{Ack: ack})
+	header := &wire.DigestAck{Cell: uint64(group.Cell(300, 0)), View: large, Quorum: 1, Applied: large, Relayed: true}
+	voter.Hear(full, true, header, func(ack *wire.DigestAck) {
+		relay.ToNode("relay", &wire.RenewalMessage{Ack: ack})
+		relay.Receive(0, "v1", &wire.RenewalMessage{Ack: ack})
+	})
+	require.Greater(t, len(relay.messages["relay"]), 1)
 	relay.Receive(0, "site", site.messages["r1"][0])
 	require.LessOrEqual(t, max(site.largest, relay.largest), transport.MaxDatagram)
 }
@@ -179,7 +185,8 @@ func FuzzRenewalMessage(f *testing.F) {
 	relayed.Ack.Relayed = true
 	for _, message := range []*wire.RenewalMessage{
 		answer{"v1", 1, 5, 9}.message(), relayed,
-		{Renewals: []*wire.Renewal{{Session: 1, Sequence: 2, Cells: []uint64{uint64(cell)}, ProbedCells: []uint64{3}}}},
+		{Renewals: []*wire.Renewal{{Session: 1, Sequence: 2, Block: uint64(cell) / blockCells, Cells: 9, Probed: 8}}},
+		{FromRelay: true, Briefs: []*wire.Brief{{Session: 1, Block: uint64(cell) / blockCells, Sequences: []uint64{4}, Cells: []uint64{1}}}},
 		{FromRelay: true, UnknownCells: []uint64{1}, Confirmations: []*wire.Confirmation{{Session: 1, Cell: uint64(cell), Reachable: true}}},
 		{Voters: []*wire.CellVoters{{Cell: 1, Voters: voters}}},
 	} {

@@ -14,6 +14,8 @@ const (
 	repeatFor = 2*limits.RenewalPeriod + limits.RenewalPeriod/4
 	// A relay forgets a session that has not renewed with a cell for this long.
 	forgetAfter = 3 * time.Second
+	// A relay asks a site for the voters of at most this many cells at once.
+	maxUnknownCells = 64
 )
 
 // Relay gathers the renewals of a region's sites into one digest for each interested voter, and
@@ -31,6 +33,7 @@ type relayedCell struct {
 	sessions map[uint64]*relayed
 	order    []*relayed
 	unknown  bool
+	rolls    rolls
 }
 
 type relayed struct {
@@ -38,7 +41,12 @@ type relayed struct {
 	session, renewal uint64
 	probe            bool
 	seenAt           time.Duration
+	// called is set while a call stands for the renewal in the digest being made.
+	called bool
 }
+
+// due reports whether the session's renewal or probe goes into a digest now.
+func (e *relayed) due(now time.Duration) bool { return now-e.seenAt <= repeatFor }
 
 // NewRelay returns a relay, which costs nothing until a site uses it.
 func NewRelay(network Network, roster group.Roster) *Relay {
@@ -56,8 +64,11 @@ func (r *Relay) Receive(now time.Duration, from string, message *wire.RenewalMes
 		if cell := r.cells[group.ID(ack.Cell)]; cell != nil {
 			for i, session := range ack.Sessions {
 				if entry := cell.sessions[session]; entry != nil {
-					entry.add(now, from, ack, i)
+					entry.add(now, from, ack, listed(ack, i))
 				}
+			}
+			for _, answer := range ack.Answers {
+				cell.rolls.answered(now, from, ack, answer)
 			}
 		}
 	}
@@ -69,27 +80,50 @@ func (r *Relay) Receive(now time.Duration, from string, message *wire.RenewalMes
 // renew notes a site's renewals, and answers with what the voters said of the earlier ones.
 func (r *Relay) renew(now time.Duration, site string, renewals []*wire.Renewal) {
 	var confirmations []*wire.Confirmation
+	var briefs []*wire.Brief
 	var unknown []uint64
 	for _, renewal := range renewals {
-		for i, id := range slices.Concat(renewal.Cells, renewal.ProbedCells) {
-			cell := r.cell(group.ID(id))
+		var entries [blockCells]*relayed
+		var known standings
+		for id := range cellsOf(renewal) {
+			cell := r.cell(id)
 			entry := cell.entry(renewal.Session)
 			if renewal.Sequence >= entry.renewal {
-				entry.renewal, entry.probe, entry.seenAt = renewal.Sequence, i >= len(renewal.Cells), now
+				entry.renewal, entry.probe, entry.seenAt = renewal.Sequence, renewal.Probed&bitOf(id) != 0, now
 			}
-			if confirmation := entry.confirmation(now, renewal.Session, cell.id); confirmation != nil {
+			if cell.unknown && len(entry.votes) == 0 && len(unknown) < maxUnknownCells {
+				unknown = append(unknown, uint64(id))
+			}
+			entries[id%blockCells] = entry
+			known.add(id, entry.standing)
+		}
+		brief := &wire.Brief{Session: renewal.Session, Block: renewal.Block, Known: known.hash()}
+		for id := range cellsOf(renewal) {
+			if entry := entries[id%blockCells]; brief.Known == renewal.Known && entry.routine(now) {
+				confirmBriefly(brief, id, entry.sequence)
+			} else if confirmation := entry.confirmation(now, renewal.Session, id); confirmation != nil {
 				confirmations = append(confirmations, confirmation)
-			} else if cell.unknown {
-				unknown = append(unknown, id)
 			}
 		}
+		if len(brief.Cells) > 0 {
+			briefs = append(briefs, brief)
+		}
 	}
-	inDatagrams(confirmations, func(some []*wire.Confirmation) {
-		r.network.ToNode(site, &wire.RenewalMessage{FromRelay: true, Confirmations: some})
-	})
-	if len(confirmations) == 0 || len(unknown) > 0 {
-		r.network.ToNode(site, &wire.RenewalMessage{FromRelay: true, UnknownCells: unknown})
+	// Something goes back even when there is nothing to say, since a site leaves a silent relay.
+	reply := &wire.RenewalMessage{FromRelay: true, UnknownCells: unknown}
+	out := datagram{size: reply.SizeVT(), send: func() {
+		r.network.ToNode(site, reply)
+		reply = &wire.RenewalMessage{FromRelay: true}
+	}}
+	for _, brief := range briefs {
+		out.reserve(brief.SizeVT() + framingBytes)
+		reply.Briefs = append(reply.Briefs, brief)
 	}
+	for _, confirmation := range confirmations {
+		out.reserve(confirmation.SizeVT() + framingBytes)
+		reply.Confirmations = append(reply.Confirmations, confirmation)
+	}
+	out.send()
 }
 
 func (r *Relay) cell(id group.ID) *relayedCell {
@@ -120,22 +154,18 @@ func (r *Relay) Advance(now time.Duration) time.Duration {
 	}
 	r.flushAt = now + limits.RenewalPeriod
 	r.order = slices.DeleteFunc(r.order, func(cell *relayedCell) bool {
-		digest := &wire.Digest{Relayed: true}
 		cell.order = slices.DeleteFunc(cell.order, func(entry *relayed) bool {
 			if now-entry.seenAt > forgetAfter {
 				delete(cell.sessions, entry.session)
-				return true
 			}
-			if now-entry.seenAt <= repeatFor {
-				sequence := entry.renewal
-				if entry.probe {
-					sequence = 0
-				}
-				digest.Sessions, digest.Sequences = append(digest.Sessions, entry.session), append(digest.Sequences, sequence)
-			}
-			return false
+			return now-entry.seenAt > forgetAfter
 		})
-		cell.unknown = !sendDigest(r.network, r.roster, cell.id, digest)
+		calls, listed := cell.rolls.digest(now, cell.order)
+		voters, index := r.roster.Voters(cell.id)
+		cell.unknown = len(voters) == 0
+		for _, site := range voters {
+			sendDigest(r.network, site, cell.id, &wire.Digest{MembersIndex: index, Relayed: true}, listed, callsFor(now, site, calls))
+		}
 		if len(cell.order) == 0 {
 			delete(r.cells, cell.id)
 		}

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -19,10 +20,9 @@ const (
 	probeAfter  = 18
 	// A site uses this many relays at once. One that has ignored so many sends in a row is passed
 	// over for relayRest.
-	relaysUsed      = 2
-	relayPatience   = 10
-	relayRest       = 30 * time.Second
-	cellsPerRenewal = 200
+	relaysUsed    = 2
+	relayPatience = 10
+	relayRest     = 30 * time.Second
 )
 
 // Renewer renews the sessions of one site's controllers with their cells.
@@ -45,17 +45,36 @@ type relayHealth struct {
 type renewed struct {
 	sequence uint64
 	due      bool
-	cells    map[group.ID]*followed
+	// cells is in the order of their IDs.
+	cells []*followed
+}
+
+func (s *renewed) find(cell group.ID) (int, bool) {
+	return slices.BinarySearchFunc(s.cells, cell, func(f *followed, cell group.ID) int { return cmp.Compare(f.cell, cell) })
+}
+
+// block returns the session's cells in a block, and the hash of its standings there.
+func (s *renewed) block(block uint64) ([]*followed, uint64) {
+	first, _ := s.find(group.ID(block * blockCells))
+	end, _ := s.find(group.ID((block + 1) * blockCells))
+	cells := s.cells[first:max(first, end)]
+	var known standings
+	for _, f := range cells {
+		known.add(f.cell, f.told)
+	}
+	return cells, known.hash()
 }
 
 type followed struct {
+	cell  group.ID
 	holds bool
 	// unconfirmed counts the renewals since the cell last confirmed a newer one.
 	unconfirmed int
 	// direct adds up the answers that bypass the relays.
 	direct tally
-	// told is the last confirmation passed on.
-	told *wire.Confirmation
+	// told, sequence and goneAt are the latest that has been passed on.
+	told             standing
+	sequence, goneAt uint64
 }
 
 // NewRenewer returns a renewer with no sessions.
@@ -69,7 +88,7 @@ func NewRenewer(network Network, roster group.Roster, candidates func() []string
 // Open starts a session, unless it is open.
 func (r *Renewer) Open(session uint64) {
 	if r.sessions[session] == nil {
-		r.sessions[session] = &renewed{cells: map[group.ID]*followed{}}
+		r.sessions[session] = &renewed{}
 	}
 }
 
@@ -80,17 +99,18 @@ func (r *Renewer) Close(session uint64) { delete(r.sessions, session) }
 // renewed directly, or every standby would rush to the voters when a neighbouring region dies.
 func (r *Renewer) Follow(session uint64, cell group.ID, holds bool) {
 	if s := r.sessions[session]; s != nil {
-		if s.cells[cell] == nil {
-			s.cells[cell] = &followed{}
+		i, found := s.find(cell)
+		if !found {
+			s.cells = slices.Insert(s.cells, i, &followed{cell: cell})
 		}
-		s.cells[cell].holds = holds
+		s.cells[i].holds = holds
 	}
 }
 
 // Unfollow stops renewing the session with a cell.
 func (r *Renewer) Unfollow(session uint64, cell group.ID) {
 	if s := r.sessions[session]; s != nil {
-		delete(s.cells, cell)
+		s.cells = slices.DeleteFunc(s.cells, func(f *followed) bool { return f.cell == cell })
 	}
 }
 
@@ -111,7 +131,7 @@ func (r *Renewer) Advance(now time.Duration) time.Duration {
 	}
 	r.due, r.sendAt = false, now+minSendGap
 	var renewals []*wire.Renewal
-	direct := map[group.ID]*wire.Digest{}
+	direct := map[group.ID][]row{}
 	for _, id := range slices.Sorted(maps.Keys(r.sessions)) {
 		if s := r.sessions[id]; s.due {
 			s.due = false
@@ -124,32 +144,33 @@ func (r *Renewer) Advance(now time.Duration) time.Duration {
 		}
 	}
 	for _, cell := range slices.Sorted(maps.Keys(direct)) {
-		sendDigest(r.network, r.roster, cell, direct[cell])
+		voters, index := r.roster.Voters(cell)
+		for _, site := range voters {
+			sendDigest(r.network, site, cell, &wire.Digest{MembersIndex: index}, direct[cell], nil)
+		}
 	}
 	return Never
 }
 
 // renewals returns what goes to the relays, and adds to the digests that go to voters directly.
-func (s *renewed) renewals(id uint64, direct map[group.ID]*wire.Digest) []*wire.Renewal {
+func (s *renewed) renewals(id uint64, direct map[group.ID][]row) []*wire.Renewal {
 	var renewals []*wire.Renewal
-	for cells := range slices.Chunk(slices.Sorted(maps.Keys(s.cells)), cellsPerRenewal) {
-		renewal := &wire.Renewal{Session: id, Sequence: s.sequence}
-		for _, cell := range cells {
-			f, sequence := s.cells[cell], s.sequence
+	for rest := s.cells; len(rest) > 0; {
+		block := uint64(rest[0].cell) / blockCells
+		cells, known := s.block(block)
+		renewal := &wire.Renewal{Session: id, Sequence: s.sequence, Block: block, Known: known}
+		for _, f := range cells {
+			sequence := s.sequence
+			renewal.Cells |= bitOf(f.cell)
 			// An owner that can send but not hear must not keep its leases for ever.
 			if f.unconfirmed++; f.unconfirmed > probeAfter {
-				renewal.ProbedCells, sequence = append(renewal.ProbedCells, uint64(cell)), 0
-			} else {
-				renewal.Cells = append(renewal.Cells, uint64(cell))
+				renewal.Probed, sequence = renewal.Probed|bitOf(f.cell), 0
 			}
 			if f.holds && f.unconfirmed > directAfter {
-				if direct[cell] == nil {
-					direct[cell] = &wire.Digest{}
-				}
-				direct[cell].Sessions, direct[cell].Sequences = append(direct[cell].Sessions, id), append(direct[cell].Sequences, sequence)
+				direct[f.cell] = append(direct[f.cell], row{session: id, sequence: sequence})
 			}
 		}
-		renewals = append(renewals, renewal)
+		renewals, rest = append(renewals, renewal), rest[len(cells):]
 	}
 	return renewals
 }
@@ -195,10 +216,13 @@ func (r *Renewer) Receive(now time.Duration, from string, message *wire.RenewalM
 	inDatagrams(asked, func(some []*wire.CellVoters) { r.network.ToNode(from, &wire.RenewalMessage{Voters: some}) })
 
 	confirmations := message.Confirmations
+	for _, brief := range message.Briefs {
+		confirmations = r.expand(confirmations, brief)
+	}
 	if ack := message.Ack; ack != nil && wellFormed(ack) {
 		for i, session := range ack.Sessions {
 			if f := r.followed(session, ack.Cell); f != nil {
-				f.direct.add(now, from, ack, i)
+				f.direct.add(now, from, ack, listed(ack, i))
 				confirmations = append(confirmations, f.direct.confirmation(now, session, group.ID(ack.Cell)))
 			}
 		}
@@ -209,9 +233,35 @@ func (r *Renewer) Receive(now time.Duration, from string, message *wire.RenewalM
 	})
 }
 
+// expand appends those of a brief's confirmations that are news. If the standings have changed
+// since the renewal that the brief answers, it counts as lost.
+func (r *Renewer) expand(confirmations []*wire.Confirmation, brief *wire.Brief) []*wire.Confirmation {
+	s := r.sessions[brief.Session]
+	if s == nil || len(brief.Cells) != len(brief.Sequences) {
+		return confirmations
+	}
+	cells, known := s.block(brief.Block)
+	if known != brief.Known {
+		return confirmations
+	}
+	for _, f := range cells {
+		for i, sequence := range brief.Sequences {
+			if brief.Cells[i]&bitOf(f.cell) != 0 && sequence > f.sequence {
+				confirmations = append(confirmations, &wire.Confirmation{
+					Session: brief.Session, Cell: uint64(f.cell), Sequence: sequence,
+					Attachment: f.told.attachment, Newest: f.told.newest, Barrier: f.told.barrier,
+				})
+			}
+		}
+	}
+	return confirmations
+}
+
 func (r *Renewer) followed(session, cell uint64) *followed {
 	if s := r.sessions[session]; s != nil {
-		return s.cells[group.ID(cell)]
+		if i, found := s.find(group.ID(cell)); found {
+			return s.cells[i]
+		}
 	}
 	return nil
 }
@@ -221,20 +271,19 @@ func (r *Renewer) isNews(f *followed, c *wire.Confirmation) bool {
 		// The voters' timers have been running, so the next renewal goes at once and directly.
 		f.unconfirmed, r.sessions[c.Session].due, r.due = directAfter, true, true
 	}
-	told := f.told
-	if told == nil || c.Attachment > told.Attachment {
-		told = &wire.Confirmation{Attachment: c.Attachment}
-		f.told = told
+	if c.Attachment > f.told.attachment {
+		f.told, f.sequence, f.goneAt = standing{attachment: c.Attachment}, 0, 0
 	}
-	isNews := c.GoneAt > told.GoneAt
-	told.GoneAt = max(told.GoneAt, c.GoneAt)
-	if c.Attachment < told.Attachment {
+	isNews := c.GoneAt > f.goneAt
+	f.goneAt = max(f.goneAt, c.GoneAt)
+	if c.Attachment < f.told.attachment {
 		return isNews
 	}
-	if c.Sequence > told.Sequence {
+	if c.Sequence > f.sequence {
 		f.unconfirmed = 0
 	}
-	isNews = isNews || c.Sequence > told.Sequence || c.Newest > told.Newest
-	told.Sequence, told.Newest = max(told.Sequence, c.Sequence), max(told.Newest, c.Newest)
+	isNews = isNews || c.Sequence > f.sequence || c.Newest > f.told.newest
+	f.sequence = max(f.sequence, c.Sequence)
+	f.told.merge(standing{c.Attachment, c.Newest, c.Barrier})
 	return isNews
 }

@@ -8,25 +8,29 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-const (
-	// Answers to probes add up to a majority if they are no older than this.
-	probeWindow = 700 * time.Millisecond
-	// These keep a digest, its acknowledgement and every other message within one datagram.
-	sessionsPerDigest = 36
-	datagramBytes     = 1150
-)
+// Answers to probes add up to a majority if they are no older than this.
+const probeWindow = 700 * time.Millisecond
 
-// Network carries the datagrams of renewers and relays. It encodes a message before it returns.
-type Network interface {
-	ToVoter(site string, envelope *wire.Envelope)
-	ToNode(site string, message *wire.RenewalMessage)
+// standing is what a cell's log says of a session. It seldom changes.
+type standing struct{ attachment, newest, barrier uint64 }
+
+// merge takes in what is later in another standing, and reports whether that is a new attachment.
+func (s *standing) merge(other standing) bool {
+	isNew := other.attachment > s.attachment
+	if isNew {
+		*s = other
+	} else if other.attachment == s.attachment {
+		s.newest, s.barrier = max(s.newest, other.newest), max(s.barrier, other.barrier)
+	}
+	return isNew
 }
 
 // tally adds up what the voters of one cell say of one session.
 type tally struct {
-	votes                                         []vote
-	attachment, sequence, newest, barrier, goneAt uint64
-	reachableUntil                                time.Duration
+	standing
+	votes            []vote
+	sequence, goneAt uint64
+	reachableUntil   time.Duration
 }
 
 type vote struct {
@@ -41,18 +45,20 @@ func wellFormed(ack *wire.DigestAck) bool {
 	return ack.Quorum > 0 && len(ack.Sequences) == n && len(ack.Attachments) == n && len(ack.Newest) == n && len(ack.Barriers) == n
 }
 
-// add takes item i of a voter's acknowledgement.
-func (t *tally) add(now time.Duration, site string, ack *wire.DigestAck, i int) {
+// listed is item i of an acknowledgement's lists.
+func listed(ack *wire.DigestAck, i int) row {
+	return row{ack.Sessions[i], ack.Sequences[i], standing{ack.Attachments[i], ack.Newest[i], ack.Barriers[i]}}
+}
+
+// add takes one item of a voter's acknowledgement.
+func (t *tally) add(now time.Duration, site string, ack *wire.DigestAck, item row) {
 	at := slices.IndexFunc(t.votes, func(v vote) bool { return v.site == site })
 	if at < 0 {
 		at, t.votes = len(t.votes), append(t.votes, vote{site: site})
 	}
-	own, attachment, sequence := &t.votes[at], ack.Attachments[i], ack.Sequences[i]
-	if attachment > t.attachment {
-		t.attachment, t.sequence, t.newest, t.barrier = attachment, 0, 0, 0
-	}
-	if attachment == t.attachment {
-		t.newest, t.barrier = max(t.newest, ack.Newest[i]), max(t.barrier, ack.Barriers[i])
+	own, attachment, sequence := &t.votes[at], item.attachment, item.sequence
+	if t.merge(item.standing) {
+		t.sequence = 0
 	}
 	if attachment == 0 {
 		t.goneAt = max(t.goneAt, ack.Applied)
@@ -87,6 +93,11 @@ func (t *tally) count(matches func(vote) bool) int {
 	return n
 }
 
+// routine reports whether the confirmation holds nothing but a standing and a sequence.
+func (t *tally) routine(now time.Duration) bool {
+	return t.sequence > 0 && t.goneAt < t.attachment && now >= t.reachableUntil
+}
+
 // confirmation is nil while there is nothing to say.
 func (t *tally) confirmation(now time.Duration, session uint64, cell group.ID) *wire.Confirmation {
 	if len(t.votes) == 0 {
@@ -100,35 +111,4 @@ func (t *tally) confirmation(now time.Duration, session uint64, cell group.ID) *
 		confirmation.GoneAt = t.goneAt
 	}
 	return confirmation
-}
-
-// sendDigest sends renewals to every voter of a cell, and reports whether the voters are known.
-func sendDigest(network Network, roster group.Roster, cell group.ID, digest *wire.Digest) bool {
-	voters, index := roster.Voters(cell)
-	for start := 0; start < len(digest.Sessions); start += sessionsPerDigest {
-		end := min(start+sessionsPerDigest, len(digest.Sessions))
-		envelope := &wire.Envelope{Group: uint64(cell), Digest: &wire.Digest{
-			MembersIndex: index, Relayed: digest.Relayed, Sessions: digest.Sessions[start:end], Sequences: digest.Sequences[start:end],
-		}}
-		for _, site := range voters {
-			network.ToVoter(site, envelope)
-		}
-	}
-	return len(voters) > 0
-}
-
-// inDatagrams calls send for each run of items that fits in one datagram.
-func inDatagrams[T interface{ SizeVT() int }](items []T, send func([]T)) {
-	start, size := 0, 0
-	for i, item := range items {
-		const framing = 3
-		itemSize := item.SizeVT() + framing
-		if size += itemSize; size > datagramBytes && i > start {
-			send(items[start:i])
-			start, size = i, itemSize
-		}
-	}
-	if start < len(items) {
-		send(items[start:])
-	}
 }

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"maps"
 	"time"
 
 	"example.com/kestrel/internal/lease"
@@ -27,6 +28,7 @@ type Sessions interface {
 type Voter struct {
 	sessions Sessions
 	timers   map[lease.SessionID]*timer
+	rolls    map[uint64]*heldRoll
 	// clock runs only while silence counts, and so never faster than real time.
 	clock, now time.Duration
 	// counted is how long the clock has been running without a break.
@@ -35,6 +37,11 @@ type Voter struct {
 	noticeLag time.Duration
 	// known is the applied index at which the voter started; sessions from before it get grace.
 	known uint64
+}
+
+type heldRoll struct {
+	rows     []row
+	calledAt time.Duration
 }
 
 type timer struct {
@@ -47,7 +54,10 @@ type timer struct {
 
 // NewVoter starts a voter. Sessions attached up to the log index known predate it.
 func NewVoter(sessions Sessions, known uint64, noticeLag, now time.Duration) *Voter {
-	return &Voter{sessions: sessions, timers: map[lease.SessionID]*timer{}, known: known, noticeLag: noticeLag, now: now}
+	return &Voter{
+		sessions: sessions, timers: map[lease.SessionID]*timer{}, rolls: map[uint64]*heldRoll{},
+		known: known, noticeLag: noticeLag, now: now,
+	}
 }
 
 // SetTime moves the voter's clock. It comes before any other call made at a later time.
@@ -87,27 +97,59 @@ func (v *Voter) timer(session lease.Session) *timer {
 	return t
 }
 
-// Hear takes a digest and adds its answers to the acknowledgement. Unless the voter is vouching,
+// Hear takes a digest and sends its answers under the given header. Unless the voter is vouching,
 // it answers only probes.
-func (v *Voter) Hear(digest *wire.Digest, vouching bool, ack *wire.DigestAck) {
+func (v *Voter) Hear(digest *wire.Digest, vouching bool, header *wire.DigestAck, send func(*wire.DigestAck)) {
+	acks := newAcknowledger(header, send)
 	for i, id := range digest.Sessions[:min(len(digest.Sessions), len(digest.Sequences))] {
-		sequence := digest.Sequences[i]
-		session, attached := v.sessions.Session(lease.SessionID(id))
-		if attached && sequence != 0 {
-			t := v.timer(session)
-			if sequence > t.sequence {
-				t.sequence, t.deadline, t.heardAt = sequence, v.clock+session.TTL, v.now
-			}
-			if !vouching || t.reported == session.Round {
-				continue
-			}
-		} else {
-			sequence = 0
+		if item, answered := v.hear(id, digest.Sequences[i], vouching); answered {
+			acks.list(item)
 		}
-		ack.Sessions, ack.Sequences = append(ack.Sessions, id), append(ack.Sequences, sequence)
-		ack.Attachments, ack.Newest = append(ack.Attachments, session.Attachment), append(ack.Newest, session.Newest)
-		ack.Barriers = append(ack.Barriers, session.Barrier)
 	}
+	for _, call := range digest.Calls {
+		acks.answer(v.hearCall(call, vouching, acks))
+	}
+	acks.flush()
+}
+
+// hear takes one renewal or probe, and returns the answer if there is to be one.
+func (v *Voter) hear(id, sequence uint64, vouching bool) (row, bool) {
+	session, attached := v.sessions.Session(lease.SessionID(id))
+	item := row{session: id, standing: standing{session.Attachment, session.Newest, session.Barrier}}
+	if !attached || sequence == 0 {
+		return item, true
+	}
+	t := v.timer(session)
+	if sequence > t.sequence {
+		t.sequence, t.deadline, t.heardAt = sequence, v.clock+session.TTL, v.now
+	}
+	item.sequence = sequence
+	return item, vouching && t.reported != session.Round
+}
+
+// hearCall hears each renewal that a call stands for. Answers that differ from the roll are listed.
+func (v *Voter) hearCall(call *wire.RollCall, vouching bool, acks *acknowledger) *wire.RollAnswer {
+	answer := &wire.RollAnswer{Call: hashCall(call)}
+	if rows := rowsOf(call.Roll); rows != nil && v.rolls[call.Name] == nil {
+		maps.DeleteFunc(v.rolls, func(_ uint64, held *heldRoll) bool { return v.now-held.calledAt > forgetAfter })
+		v.rolls[call.Name] = &heldRoll{rows: rows}
+	}
+	held := v.rolls[call.Name]
+	if answer.Unknown = held == nil; answer.Unknown {
+		return answer
+	}
+	held.calledAt = v.now
+	for i, called := range calledRows(held.rows, call) {
+		item, answered := v.hear(called.session, called.sequence, vouching)
+		if answered && item == called {
+			continue
+		}
+		except(answer, i)
+		if answered {
+			acks.list(item)
+		}
+	}
+	return answer
 }
 
 // Report returns what the leader should know, whether any of it is new, and how soon more may be.

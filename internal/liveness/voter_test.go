@@ -41,9 +41,10 @@ func (v *testVoter) pass(period time.Duration, inTouch bool) {
 }
 
 func (v *testVoter) acknowledges(sequence uint64) bool {
-	ack := &wire.DigestAck{}
-	v.Hear(&wire.Digest{Sessions: []uint64{1}, Sequences: []uint64{sequence}}, true, ack)
-	return len(ack.Sessions) > 0
+	answered := false
+	digest := &wire.Digest{Sessions: []uint64{1}, Sequences: []uint64{sequence}}
+	v.Hear(digest, true, &wire.DigestAck{}, func(ack *wire.DigestAck) { answered = len(ack.Sessions) > 0 })
+	return answered
 }
 
 func (v *testVoter) reports() bool {
@@ -95,6 +96,42 @@ func TestReportBindsTheVoterUntilANewRound(t *testing.T) {
 	require.Equal(t, []uint64{5}, report.HeardRounds)
 	v.session.Round = 6
 	require.True(t, v.acknowledges(1))
+}
+
+func TestCallIsAnsweredAsItsRenewalWouldBe(t *testing.T) {
+	onRoll := encodeRoll([]row{{1, 10, standing{attachment: 5}}})
+	for name, test := range map[string]struct {
+		act                       func(*testVoter)
+		roll                      *wire.Roll
+		unknown, excepted, listed bool
+	}{
+		"as on the roll":  {act: func(*testVoter) {}, roll: onRoll},
+		"an unknown roll": {act: func(*testVoter) {}, unknown: true},
+		"a ragged roll":   {act: func(*testVoter) {}, roll: &wire.Roll{Sessions: []uint64{1}}, unknown: true},
+		"reported":        {act: func(v *testVoter) { v.untilReport() }, roll: onRoll, excepted: true},
+		"a new barrier":   {act: func(v *testVoter) { v.session.Barrier = 3 }, roll: onRoll, excepted: true, listed: true},
+		"attached anew":   {act: func(v *testVoter) { v.session.Attachment = 9 }, roll: onRoll, excepted: true, listed: true},
+	} {
+		v, acks := startVoter(0), 0
+		test.act(v)
+		digest := &wire.Digest{Calls: []*wire.RollCall{{Name: 7, Age: 4, Codes: []byte{onTime + 1}, Roll: test.roll}}}
+		v.Hear(digest, true, &wire.DigestAck{}, func(ack *wire.DigestAck) {
+			acks++
+			require.Equal(t, test.unknown, ack.Answers[0].Unknown, name)
+			require.Equal(t, test.excepted, len(ack.Answers[0].Except) > 0, name)
+			require.Equal(t, test.listed, len(ack.Sessions) > 0, name)
+		})
+		require.Equal(t, 1, acks, name)
+		require.Equal(t, test.unknown, v.Heard(1) != 15, name)
+	}
+}
+
+// Heard is the highest sequence that the voter has heard of a session.
+func (v *Voter) Heard(id lease.SessionID) uint64 {
+	if t := v.timers[id]; t != nil {
+		return t.sequence
+	}
+	return 0
 }
 
 func TestNoReportWithinATTLOfAnAcknowledgedRenewal(t *testing.T) {

@@ -34,6 +34,7 @@ type RenewalMessage struct {
 	FromRelay     bool            `protobuf:"varint,3,opt,name=from_relay,json=fromRelay,proto3" json:"from_relay,omitempty"`
 	Confirmations []*Confirmation `protobuf:"bytes,4,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
 	UnknownCells  []uint64        `protobuf:"varint,5,rep,packed,name=unknown_cells,json=unknownCells,proto3" json:"unknown_cells,omitempty"`
+	Briefs        []*Brief        `protobuf:"bytes,7,rep,name=briefs,proto3" json:"briefs,omitempty"`
 	// From a voter to whoever sent it a digest.
 	Ack           *DigestAck `protobuf:"bytes,6,opt,name=ack,proto3" json:"ack,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -105,6 +106,13 @@ func (x *RenewalMessage) GetUnknownCells() []uint64 {
 	return nil
 }
 
+func (x *RenewalMessage) GetBriefs() []*Brief {
+	if x != nil {
+		return x.Briefs
+	}
+	return nil
+}
+
 func (x *RenewalMessage) GetAck() *DigestAck {
 	if x != nil {
 		return x.Ack
@@ -112,13 +120,18 @@ func (x *RenewalMessage) GetAck() *DigestAck {
 	return nil
 }
 
+// Renewal renews a session with some cells of one block, which is 64 consecutive cell IDs.
 type Renewal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Session  uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
 	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Cells    []uint64               `protobuf:"varint,3,rep,packed,name=cells,proto3" json:"cells,omitempty"`
-	// Cells that get a probe instead, which resets no timer.
-	ProbedCells   []uint64 `protobuf:"varint,4,rep,packed,name=probed_cells,json=probedCells,proto3" json:"probed_cells,omitempty"`
+	Block    uint64                 `protobuf:"varint,5,opt,name=block,proto3" json:"block,omitempty"`
+	// One bit for each cell.
+	Cells uint64 `protobuf:"varint,6,opt,name=cells,proto3" json:"cells,omitempty"`
+	// Those of the cells that get a probe instead, which resets no timer.
+	Probed uint64 `protobuf:"varint,7,opt,name=probed,proto3" json:"probed,omitempty"`
+	// The hash of the session's standings in the cells, as the site knows them.
+	Known         uint64 `protobuf:"fixed64,8,opt,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,16 +180,108 @@ func (x *Renewal) GetSequence() uint64 {
 	return 0
 }
 
-func (x *Renewal) GetCells() []uint64 {
+func (x *Renewal) GetBlock() uint64 {
+	if x != nil {
+		return x.Block
+	}
+	return 0
+}
+
+func (x *Renewal) GetCells() uint64 {
 	if x != nil {
 		return x.Cells
+	}
+	return 0
+}
+
+func (x *Renewal) GetProbed() uint64 {
+	if x != nil {
+		return x.Probed
+	}
+	return 0
+}
+
+func (x *Renewal) GetKnown() uint64 {
+	if x != nil {
+		return x.Known
+	}
+	return 0
+}
+
+// Brief stands for confirmations whose standings the site knew already. Its lists run in parallel.
+type Brief struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	Block   uint64                 `protobuf:"varint,2,opt,name=block,proto3" json:"block,omitempty"`
+	Known   uint64                 `protobuf:"fixed64,3,opt,name=known,proto3" json:"known,omitempty"`
+	// Each sequence, and the bits of the cells that confirm it.
+	Sequences     []uint64 `protobuf:"varint,4,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	Cells         []uint64 `protobuf:"varint,5,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Brief) Reset() {
+	*x = Brief{}
+	mi := &file_wire_liveness_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Brief) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Brief) ProtoMessage() {}
+
+func (x *Brief) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_liveness_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Brief.ProtoReflect.Descriptor instead.
+func (*Brief) Descriptor() ([]byte, []int) {
+	return file_wire_liveness_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Brief) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Brief) GetBlock() uint64 {
+	if x != nil {
+		return x.Block
+	}
+	return 0
+}
+
+func (x *Brief) GetKnown() uint64 {
+	if x != nil {
+		return x.Known
+	}
+	return 0
+}
+
+func (x *Brief) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
 	}
 	return nil
 }
 
-func (x *Renewal) GetProbedCells() []uint64 {
+func (x *Brief) GetCells() []uint64 {
 	if x != nil {
-		return x.ProbedCells
+		return x.Cells
 	}
 	return nil
 }
@@ -192,7 +297,7 @@ type CellVoters struct {
 
 func (x *CellVoters) Reset() {
 	*x = CellVoters{}
-	mi := &file_wire_liveness_proto_msgTypes[2]
+	mi := &file_wire_liveness_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +309,7 @@ func (x *CellVoters) String() string {
 func (*CellVoters) ProtoMessage() {}
 
 func (x *CellVoters) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_liveness_proto_msgTypes[2]
+	mi := &file_wire_liveness_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +322,7 @@ func (x *CellVoters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellVoters.ProtoReflect.Descriptor instead.
 func (*CellVoters) Descriptor() ([]byte, []int) {
-	return file_wire_liveness_proto_rawDescGZIP(), []int{2}
+	return file_wire_liveness_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CellVoters) GetCell() uint64 {
@@ -248,13 +353,14 @@ type Digest struct {
 	Sessions      []uint64               `protobuf:"fixed64,2,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
 	Sequences     []uint64               `protobuf:"varint,3,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
 	Relayed       bool                   `protobuf:"varint,4,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	Calls         []*RollCall            `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_wire_liveness_proto_msgTypes[3]
+	mi := &file_wire_liveness_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -266,7 +372,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_liveness_proto_msgTypes[3]
+	mi := &file_wire_liveness_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -279,7 +385,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_wire_liveness_proto_rawDescGZIP(), []int{3}
+	return file_wire_liveness_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Digest) GetMembersIndex() uint64 {
@@ -310,6 +416,227 @@ func (x *Digest) GetRelayed() bool {
 	return false
 }
 
+func (x *Digest) GetCalls() []*RollCall {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+// Roll is a list of sessions that a relay has voters remember. It never changes.
+type Roll struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sessions      []uint64               `protobuf:"fixed64,1,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
+	Sequences     []uint64               `protobuf:"varint,2,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	Attachments   []uint64               `protobuf:"varint,3,rep,packed,name=attachments,proto3" json:"attachments,omitempty"`
+	Newest        []uint64               `protobuf:"varint,4,rep,packed,name=newest,proto3" json:"newest,omitempty"`
+	Barriers      []uint64               `protobuf:"varint,5,rep,packed,name=barriers,proto3" json:"barriers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Roll) Reset() {
+	*x = Roll{}
+	mi := &file_wire_liveness_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Roll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Roll) ProtoMessage() {}
+
+func (x *Roll) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_liveness_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Roll.ProtoReflect.Descriptor instead.
+func (*Roll) Descriptor() ([]byte, []int) {
+	return file_wire_liveness_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Roll) GetSessions() []uint64 {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+func (x *Roll) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
+func (x *Roll) GetAttachments() []uint64 {
+	if x != nil {
+		return x.Attachments
+	}
+	return nil
+}
+
+func (x *Roll) GetNewest() []uint64 {
+	if x != nil {
+		return x.Newest
+	}
+	return nil
+}
+
+func (x *Roll) GetBarriers() []uint64 {
+	if x != nil {
+		return x.Barriers
+	}
+	return nil
+}
+
+// RollCall stands for renewals of a roll's sessions.
+type RollCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hash of the roll.
+	Name uint64 `protobuf:"fixed64,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Two bits for each session. Zero leaves it out, and any other code renews it with its sequence
+	// on the roll + age + code - 2.
+	Age   uint64 `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"`
+	Codes []byte `protobuf:"bytes,3,opt,name=codes,proto3" json:"codes,omitempty"`
+	// Set unless the voter has lately shown that it has the roll.
+	Roll          *Roll `protobuf:"bytes,4,opt,name=roll,proto3" json:"roll,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollCall) Reset() {
+	*x = RollCall{}
+	mi := &file_wire_liveness_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollCall) ProtoMessage() {}
+
+func (x *RollCall) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_liveness_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollCall.ProtoReflect.Descriptor instead.
+func (*RollCall) Descriptor() ([]byte, []int) {
+	return file_wire_liveness_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RollCall) GetName() uint64 {
+	if x != nil {
+		return x.Name
+	}
+	return 0
+}
+
+func (x *RollCall) GetAge() uint64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
+func (x *RollCall) GetCodes() []byte {
+	if x != nil {
+		return x.Codes
+	}
+	return nil
+}
+
+func (x *RollCall) GetRoll() *Roll {
+	if x != nil {
+		return x.Roll
+	}
+	return nil
+}
+
+// RollAnswer acknowledges a call's renewals, each with the standing that the roll gives it.
+type RollAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hash of the call.
+	Call uint64 `protobuf:"fixed64,1,opt,name=call,proto3" json:"call,omitempty"`
+	// One bit for each session that is not so acknowledged.
+	Except []byte `protobuf:"bytes,2,opt,name=except,proto3" json:"except,omitempty"`
+	// The voter does not have the roll, and acknowledges nothing.
+	Unknown       bool `protobuf:"varint,3,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollAnswer) Reset() {
+	*x = RollAnswer{}
+	mi := &file_wire_liveness_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollAnswer) ProtoMessage() {}
+
+func (x *RollAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_liveness_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollAnswer.ProtoReflect.Descriptor instead.
+func (*RollAnswer) Descriptor() ([]byte, []int) {
+	return file_wire_liveness_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RollAnswer) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
+func (x *RollAnswer) GetExcept() []byte {
+	if x != nil {
+		return x.Except
+	}
+	return nil
+}
+
+func (x *RollAnswer) GetUnknown() bool {
+	if x != nil {
+		return x.Unknown
+	}
+	return false
+}
+
 // DigestAck answers a digest. Its lists run in parallel.
 type DigestAck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -323,16 +650,17 @@ type DigestAck struct {
 	// Zero answers a probe.
 	Sequences []uint64 `protobuf:"varint,7,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
 	// Zero says that the session is not attached as of the applied index.
-	Attachments   []uint64 `protobuf:"varint,8,rep,packed,name=attachments,proto3" json:"attachments,omitempty"`
-	Newest        []uint64 `protobuf:"varint,9,rep,packed,name=newest,proto3" json:"newest,omitempty"`
-	Barriers      []uint64 `protobuf:"varint,10,rep,packed,name=barriers,proto3" json:"barriers,omitempty"`
+	Attachments   []uint64      `protobuf:"varint,8,rep,packed,name=attachments,proto3" json:"attachments,omitempty"`
+	Newest        []uint64      `protobuf:"varint,9,rep,packed,name=newest,proto3" json:"newest,omitempty"`
+	Barriers      []uint64      `protobuf:"varint,10,rep,packed,name=barriers,proto3" json:"barriers,omitempty"`
+	Answers       []*RollAnswer `protobuf:"bytes,11,rep,name=answers,proto3" json:"answers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DigestAck) Reset() {
 	*x = DigestAck{}
-	mi := &file_wire_liveness_proto_msgTypes[4]
+	mi := &file_wire_liveness_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +672,7 @@ func (x *DigestAck) String() string {
 func (*DigestAck) ProtoMessage() {}
 
 func (x *DigestAck) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_liveness_proto_msgTypes[4]
+	mi := &file_wire_liveness_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +685,7 @@ func (x *DigestAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestAck.ProtoReflect.Descriptor instead.
 func (*DigestAck) Descriptor() ([]byte, []int) {
-	return file_wire_liveness_proto_rawDescGZIP(), []int{4}
+	return file_wire_liveness_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DigestAck) GetCell() uint64 {
@@ -430,6 +758,13 @@ func (x *DigestAck) GetBarriers() []uint64 {
 	return nil
 }
 
+func (x *DigestAck) GetAnswers() []*RollAnswer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
 // Confirmation is what a majority of one cell said of one session.
 type Confirmation struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -452,7 +787,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_wire_liveness_proto_msgTypes[5]
+	mi := &file_wire_liveness_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +799,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_liveness_proto_msgTypes[5]
+	mi := &file_wire_liveness_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +812,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_wire_liveness_proto_rawDescGZIP(), []int{5}
+	return file_wire_liveness_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Confirmation) GetSession() uint64 {
@@ -551,7 +886,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_wire_liveness_proto_msgTypes[6]
+	mi := &file_wire_liveness_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +898,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_liveness_proto_msgTypes[6]
+	mi := &file_wire_liveness_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +911,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_wire_liveness_proto_rawDescGZIP(), []int{6}
+	return file_wire_liveness_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Silence) GetSilent() []uint64 {
@@ -611,30 +946,56 @@ var File_wire_liveness_proto protoreflect.FileDescriptor
 
 const file_wire_liveness_proto_rawDesc = "" +
 	"\n" +
-	"\x13wire/liveness.proto\x12\fkestrel.wire\"\xa6\x02\n" +
+	"\x13wire/liveness.proto\x12\fkestrel.wire\"\xd3\x02\n" +
 	"\x0eRenewalMessage\x121\n" +
 	"\brenewals\x18\x01 \x03(\v2\x15.kestrel.wire.RenewalR\brenewals\x120\n" +
 	"\x06voters\x18\x02 \x03(\v2\x18.kestrel.wire.CellVotersR\x06voters\x12\x1d\n" +
 	"\n" +
 	"from_relay\x18\x03 \x01(\bR\tfromRelay\x12@\n" +
 	"\rconfirmations\x18\x04 \x03(\v2\x1a.kestrel.wire.ConfirmationR\rconfirmations\x12#\n" +
-	"\runknown_cells\x18\x05 \x03(\x04R\funknownCells\x12)\n" +
-	"\x03ack\x18\x06 \x01(\v2\x17.kestrel.wire.DigestAckR\x03ack\"x\n" +
+	"\runknown_cells\x18\x05 \x03(\x04R\funknownCells\x12+\n" +
+	"\x06briefs\x18\a \x03(\v2\x13.kestrel.wire.BriefR\x06briefs\x12)\n" +
+	"\x03ack\x18\x06 \x01(\v2\x17.kestrel.wire.DigestAckR\x03ack\"\xa5\x01\n" +
 	"\aRenewal\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05cells\x18\x03 \x03(\x04R\x05cells\x12!\n" +
-	"\fprobed_cells\x18\x04 \x03(\x04R\vprobedCells\"]\n" +
+	"\x05block\x18\x05 \x01(\x04R\x05block\x12\x14\n" +
+	"\x05cells\x18\x06 \x01(\x04R\x05cells\x12\x16\n" +
+	"\x06probed\x18\a \x01(\x04R\x06probed\x12\x14\n" +
+	"\x05known\x18\b \x01(\x06R\x05knownJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x81\x01\n" +
+	"\x05Brief\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
+	"\x05block\x18\x02 \x01(\x04R\x05block\x12\x14\n" +
+	"\x05known\x18\x03 \x01(\x06R\x05known\x12\x1c\n" +
+	"\tsequences\x18\x04 \x03(\x04R\tsequences\x12\x14\n" +
+	"\x05cells\x18\x05 \x03(\x04R\x05cells\"]\n" +
 	"\n" +
 	"CellVoters\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12#\n" +
 	"\rmembers_index\x18\x02 \x01(\x04R\fmembersIndex\x12\x16\n" +
-	"\x06voters\x18\x03 \x03(\tR\x06voters\"\x81\x01\n" +
+	"\x06voters\x18\x03 \x03(\tR\x06voters\"\xaf\x01\n" +
 	"\x06Digest\x12#\n" +
 	"\rmembers_index\x18\x01 \x01(\x04R\fmembersIndex\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\x06R\bsessions\x12\x1c\n" +
 	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12\x18\n" +
-	"\arelayed\x18\x04 \x01(\bR\arelayed\"\x8f\x02\n" +
+	"\arelayed\x18\x04 \x01(\bR\arelayed\x12,\n" +
+	"\x05calls\x18\x05 \x03(\v2\x16.kestrel.wire.RollCallR\x05calls\"\x96\x01\n" +
+	"\x04Roll\x12\x1a\n" +
+	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x1c\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\x12 \n" +
+	"\vattachments\x18\x03 \x03(\x04R\vattachments\x12\x16\n" +
+	"\x06newest\x18\x04 \x03(\x04R\x06newest\x12\x1a\n" +
+	"\bbarriers\x18\x05 \x03(\x04R\bbarriers\"n\n" +
+	"\bRollCall\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\x06R\x04name\x12\x10\n" +
+	"\x03age\x18\x02 \x01(\x04R\x03age\x12\x14\n" +
+	"\x05codes\x18\x03 \x01(\fR\x05codes\x12&\n" +
+	"\x04roll\x18\x04 \x01(\v2\x12.kestrel.wire.RollR\x04roll\"R\n" +
+	"\n" +
+	"RollAnswer\x12\x12\n" +
+	"\x04call\x18\x01 \x01(\x06R\x04call\x12\x16\n" +
+	"\x06except\x18\x02 \x01(\fR\x06except\x12\x18\n" +
+	"\aunknown\x18\x03 \x01(\bR\aunknown\"\xc3\x02\n" +
 	"\tDigestAck\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\x04R\x04view\x12\x16\n" +
@@ -646,7 +1007,8 @@ const file_wire_liveness_proto_rawDesc = "" +
 	"\vattachments\x18\b \x03(\x04R\vattachments\x12\x16\n" +
 	"\x06newest\x18\t \x03(\x04R\x06newest\x12\x1a\n" +
 	"\bbarriers\x18\n" +
-	" \x03(\x04R\bbarriers\"\xe1\x01\n" +
+	" \x03(\x04R\bbarriers\x122\n" +
+	"\aanswers\x18\v \x03(\v2\x18.kestrel.wire.RollAnswerR\aanswers\"\xe1\x01\n" +
 	"\fConfirmation\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x1e\n" +
@@ -676,26 +1038,34 @@ func file_wire_liveness_proto_rawDescGZIP() []byte {
 	return file_wire_liveness_proto_rawDescData
 }
 
-var file_wire_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_wire_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_wire_liveness_proto_goTypes = []any{
 	(*RenewalMessage)(nil), // 0: kestrel.wire.RenewalMessage
 	(*Renewal)(nil),        // 1: kestrel.wire.Renewal
-	(*CellVoters)(nil),     // 2: kestrel.wire.CellVoters
-	(*Digest)(nil),         // 3: kestrel.wire.Digest
-	(*DigestAck)(nil),      // 4: kestrel.wire.DigestAck
-	(*Confirmation)(nil),   // 5: kestrel.wire.Confirmation
-	(*Silence)(nil),        // 6: kestrel.wire.Silence
+	(*Brief)(nil),          // 2: kestrel.wire.Brief
+	(*CellVoters)(nil),     // 3: kestrel.wire.CellVoters
+	(*Digest)(nil),         // 4: kestrel.wire.Digest
+	(*Roll)(nil),           // 5: kestrel.wire.Roll
+	(*RollCall)(nil),       // 6: kestrel.wire.RollCall
+	(*RollAnswer)(nil),     // 7: kestrel.wire.RollAnswer
+	(*DigestAck)(nil),      // 8: kestrel.wire.DigestAck
+	(*Confirmation)(nil),   // 9: kestrel.wire.Confirmation
+	(*Silence)(nil),        // 10: kestrel.wire.Silence
 }
 var file_wire_liveness_proto_depIdxs = []int32{
 	1, // 0: kestrel.wire.RenewalMessage.renewals:type_name -> kestrel.wire.Renewal
-	2, // 1: kestrel.wire.RenewalMessage.voters:type_name -> kestrel.wire.CellVoters
-	5, // 2: kestrel.wire.RenewalMessage.confirmations:type_name -> kestrel.wire.Confirmation
-	4, // 3: kestrel.wire.RenewalMessage.ack:type_name -> kestrel.wire.DigestAck
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 1: kestrel.wire.RenewalMessage.voters:type_name -> kestrel.wire.CellVoters
+	9, // 2: kestrel.wire.RenewalMessage.confirmations:type_name -> kestrel.wire.Confirmation
+	2, // 3: kestrel.wire.RenewalMessage.briefs:type_name -> kestrel.wire.Brief
+	8, // 4: kestrel.wire.RenewalMessage.ack:type_name -> kestrel.wire.DigestAck
+	6, // 5: kestrel.wire.Digest.calls:type_name -> kestrel.wire.RollCall
+	5, // 6: kestrel.wire.RollCall.roll:type_name -> kestrel.wire.Roll
+	7, // 7: kestrel.wire.DigestAck.answers:type_name -> kestrel.wire.RollAnswer
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_wire_liveness_proto_init() }
@@ -709,7 +1079,7 @@ func file_wire_liveness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_liveness_proto_rawDesc), len(file_wire_liveness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

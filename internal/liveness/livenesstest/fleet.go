@@ -11,6 +11,7 @@ import (
 	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/lease"
 	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/liveness"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -44,6 +45,8 @@ type Fleet struct {
 	Now time.Duration
 	// Confirmed, if set, is told each confirmation that a site passes on to its controller.
 	Confirmed func(*wire.Confirmation)
+	// Heard, if set, is called when a voter has taken a digest.
+	Heard func(*Site, group.ID, *liveness.Voter)
 	Counts
 
 	random *rand.Rand

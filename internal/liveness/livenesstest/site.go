@@ -35,9 +35,6 @@ type Site struct {
 	armed  time.Duration
 }
 
-// Renewal is the controller's session and the last sequence number that it sent.
-func (s *Site) Renewal() (session, sequence uint64) { return s.session, s.sequence }
-
 // Restart makes the node forget all but its controller.
 func (s *Site) Restart() {
 	f := s.fleet
@@ -81,8 +78,10 @@ func (s *Site) ToVoter(site string, envelope *wire.Envelope) {
 		}
 		to.voters[id].SetTime(s.fleet.Now, true)
 		ack := &wire.DigestAck{Cell: envelope.Group, View: s.fleet.Age, Quorum: quorum, Applied: s.fleet.cells[id].position, Relayed: true}
-		to.voters[id].Hear(envelope.Digest, true, ack)
-		to.ToNode(s.name, &wire.RenewalMessage{Ack: ack})
+		to.voters[id].Hear(envelope.Digest, true, ack, func(part *wire.DigestAck) { to.ToNode(s.name, &wire.RenewalMessage{Ack: part}) })
+		if s.fleet.Heard != nil {
+			s.fleet.Heard(to, id, to.voters[id])
+		}
 	})
 }
 
