@@ -14,6 +14,8 @@ import (
 const (
 	// A report is repeated this often for as long as it stands.
 	reportRetry = 100 * time.Millisecond
+	// A voter asks again this soon for a new round, since a request can be lost on its way to the leader.
+	clearRetry = time.Second
 	// Sessions that fall silent this close together are reported together.
 	reportGrain         = 5 * time.Millisecond
 	sessionsPerDatagram = 64
@@ -33,8 +35,9 @@ type Cell struct {
 	now   time.Duration
 
 	// cleared is set once the log has voided whatever an earlier run of this voter reported.
-	cleared, clearing bool
-	view              uint64
+	cleared bool
+	clearAt time.Duration
+	view    uint64
 	// reportedTo is the leader that last got this voter's report.
 	reportedTo       string
 	scanAt, repeatAt time.Duration
@@ -100,9 +103,9 @@ func (c *Cell) Advance() time.Duration {
 	if busy {
 		c.Hurry()
 	}
-	if !c.cleared && !c.clearing && c.Leader() != "" {
-		c.clearing, busy = true, true
-		c.propose(&wire.Command{KeepAll: true}, func(applied bool) { c.cleared, c.clearing = applied, false })
+	if !c.cleared && c.now >= c.clearAt && c.Leader() != "" {
+		c.clearAt, busy = c.now+clearRetry, true
+		c.propose(&wire.Command{KeepAll: true}, func(applied bool) { c.cleared = c.cleared || applied })
 	}
 	c.report()
 	if c.Leading() && c.judge() {

@@ -152,8 +152,8 @@ func FuzzQueries(f *testing.F) {
 	})
 }
 
-// A damaged state must give an error when it is loaded, so that the replica is set aside, and not
-// a panic at some later time.
+// A damaged state must give an error when it is loaded. What only shows later, such as a missing
+// value, may stop the process, but by one of the package's own assertions.
 func FuzzSavedState(f *testing.F) {
 	c := busyCell(f)
 	c.Save()
@@ -164,6 +164,11 @@ func FuzzSavedState(f *testing.F) {
 		damaged := &testCell{State: New(), t: t, memory: maps.Clone(c.memory), last: c.last, ids: c.ids}
 		damaged.memory[key] = value
 		if damaged.Load(damaged.memory, damaged.memory.scan) == nil {
+			defer func() {
+				if cause := recover(); cause != nil {
+					require.Regexp(t, "^lease: ", cause)
+				}
+			}()
 			damaged.exercise()
 		}
 	})

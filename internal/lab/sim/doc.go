@@ -2,8 +2,8 @@
 // from one seed, over a simulated network, simulated disks and simulated clocks.
 //
 // A run has three acts. First faults strike at random while model controllers work and model
-// operators move homes and voters. Then only a majority of one cell is healed, and a newcomer must
-// get a grant within 15 s. Last, everything is healed and must settle.
+// operators move homes and voters. Then, in most runs, only a majority of one cell is healed, and a
+// newcomer must get a grant within 15 s. Last, everything is healed and must settle.
 //
 // Safety is checked at every step. The ledger (ledger.go) holds each entry from the moment that any
 // replica applies it, and compares every replica and checkpoint with it. The model (model.go) knows

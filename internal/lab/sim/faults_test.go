@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/internal/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -69,6 +70,22 @@ func TestPowerCutAtAnyMomentOfAChange(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestRestartedVoterVouchesThoughItsFirstRequestIsLost(t *testing.T) {
+	scriptIn(t, threeVoters(), 1, func(s scene) {
+		owner, h := s.owner("B2", 0)
+		s.byName["C1"].crash()
+		restarted, leader := s.byName["B1"], s.byName["A1"]
+		restarted.crash()
+		restarted.start()
+		toLeader := s.network.streams[streamKey{restarted.number, leader.number, replica.PathLog}]
+		s.await(2*time.Second, "its request for a new round", func() bool { return len(toLeader.queue) > 0 })
+		toLeader.queue = nil
+		s.runFor(3 * time.Second)
+		require.True(t, owner.holds(key))
+		s.keeps(owner, h)
+	})
 }
 
 func TestPowerCutOfAllEvictsNobody(t *testing.T) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -112,6 +113,8 @@ func (w *world) healAll() {
 	for _, c := range w.controllers {
 		c.resume()
 	}
+	w.addController(pick(w, w.sites...), &wire.Controller{Name: "heir", Pool: "pool"}, 100)
+	w.runFor(time.Second)
 	if !w.runUntil(settleWithin, func() bool { return w.unsettled() == "" }) {
 		w.fail(fleetSettles, "%s%s%s", w.unsettled(), w.ledgers[0].describe(), w.ledgers[1].describe())
 	}
@@ -133,6 +136,39 @@ func (w *world) unsettled() string {
 	if len(w.model.servedBy) != len(homes) {
 		return "a home is not served"
 	}
+	return cmp.Or(w.strayLease(), w.strandedWaiter(), w.ledgers[0].neglectedOrphans(), w.ledgers[1].neglectedOrphans())
+}
+
+func (w *world) strandedWaiter() string {
+	for _, c := range w.controllers {
+		for _, waiting := range c.claims {
+			l := w.ledgers[w.model.servedBy[homeOf(waiting.key)]]
+			records := l.query(&wire.Query{Kind: &wire.Query_Get{Get: waiting.key}}).Records
+			if len(records) == 0 || records[0].Owner == "" || !slices.Contains(records[0].Queue, c.spec.Name+"@"+c.spec.Site) {
+				return fmt.Sprintf("%v waits for %s, which is %v", c, waiting.key, records)
+			}
+		}
+	}
+	return ""
+}
+
+func (l *ledger) stats() *wire.Stats {
+	return l.query(&wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{}}}).Stats
+}
+
+func (l *ledger) neglectedOrphans() string {
+	for _, pool := range l.stats().Pools {
+		for _, room := range pool.Rooms {
+			c := l.w.controller(room.Session)
+			if pool.Orphans > 0 && c != nil && c.spec.Prefixes == nil && int(room.Capacity-room.Inherited) >= len(keys) {
+				return fmt.Sprintf("cell %d has orphans although %v has room", l.cell, c)
+			}
+		}
+	}
+	return ""
+}
+
+func (w *world) strayLease() string {
 	for _, key := range keys {
 		r := w.model.records[key]
 		if !r.owned {

@@ -63,7 +63,10 @@ func runWith(seed uint64, trace io.Writer, planted bug) Outcome {
 		w.unleash()
 		w.runFor(w.between(8*time.Second, 30*time.Second))
 		w.quiet = true
-		w.healMajority()
+		// Healing only a majority kills most controllers, so some runs leave them to settle instead.
+		if w.chance(0.8) {
+			w.healMajority()
+		}
 		w.healAll()
 	})
 }

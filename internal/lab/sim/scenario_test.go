@@ -118,11 +118,7 @@ func (s scene) hoard(c *controller, leases int) {
 		})
 	}
 	c.request(0, &wire.Request{Command: encode(command)}, func(*wire.Reply) {})
-	s.await(5*time.Second, "the leases", func() bool { return s.stats().Records > uint64(leases) })
-}
-
-func (s scene) stats() *wire.Stats {
-	return s.cell.query(&wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{}}}).Stats
+	s.await(5*time.Second, "the leases", func() bool { return s.cell.stats().Records > uint64(leases) })
 }
 
 func (s scene) powerCut(sites ...*site) {
