@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"sync"
 
+	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/internal/config"
@@ -76,7 +77,8 @@ func Join(spec Spec, origin string) (*Cluster, error) {
 	})
 }
 
-// copyPrivately copies a folder that holds keys. os.CopyFS would let everyone read them.
+// copyPrivately copies a folder that holds keys. os.CopyFS would let everyone read them, and
+// would not sync them against a drill's power cut.
 func copyPrivately(to, from string) error {
 	source := os.DirFS(from)
 	return fs.WalkDir(source, ".", func(path string, entry fs.DirEntry, err error) error {
@@ -90,7 +92,7 @@ func copyPrivately(to, from string) error {
 		if err != nil {
 			return err
 		}
-		return os.WriteFile(filepath.Join(to, path), data, 0o600)
+		return renameio.WriteFile(filepath.Join(to, path), data, 0o600)
 	})
 }
 
