@@ -1,7 +1,7 @@
 MODULE := example.com/kestrel
 PROTOS := $(shell find proto -name '*.proto' | sort)
 
-.PHONY: build generate release
+.PHONY: build fixture generate release
 
 build:
 	CGO_ENABLED=0 go build -o bin/kestrel ./cmd/kestrel
@@ -18,3 +18,7 @@ generate:
 		--plugin=protoc-gen-go-vtproto=$$(go tool -n protoc-gen-go-vtproto) \
 		--go_out=module=$(MODULE):. --go-grpc_out=module=$(MODULE):. \
 		--go-vtproto_out=module=$(MODULE),features=marshal+unmarshal+unmarshal_unsafe+size:. $(PROTOS)
+
+# Rewrites the data folder and the backup that tests open. Only for a format that is not released yet.
+fixture:
+	go test ./internal/store -count=1 -run '^TestReleasedFolderOpens$$' -rewrite-fixture

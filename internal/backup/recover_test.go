@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -8,13 +9,16 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/group"
+	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/launch/launchtest"
+	"example.com/kestrel/internal/limits"
 )
 
 var tokenInPlan = regexp.MustCompile(`--confirm (\w+)`)
@@ -46,15 +50,18 @@ func (o *operator) doom() (cell *kestrelv1.GroupStatus, sites []string) {
 	return nil, nil
 }
 
+func (o *operator) applied(cell, site string) int {
+	_, line, _ := strings.Cut(o.metrics(site), `kestrel_replica_applied_index{group="`+cell+`"} `)
+	line, _, _ = strings.Cut(line, "\n")
+	index, err := strconv.Atoi(line)
+	require.NoError(o.t, err, "%s has no replica of %s", site, cell)
+	return index
+}
+
 // settle waits until the sites have applied the same entries of a cell.
 func (o *operator) settle(cell string, sites ...string) {
-	applied := regexp.MustCompile(`(?m)^kestrel_replica_applied_index\{group="` + cell + `"\} (\S+)`)
 	o.await("the replicas of "+cell+" to agree", func() bool {
-		var seen []string
-		for _, site := range sites {
-			seen = append(seen, applied.FindString(o.metrics(site)))
-		}
-		return seen[0] != "" && len(slices.Compact(seen)) == 1
+		return !slices.ContainsFunc(sites, func(site string) bool { return o.applied(cell, site) != o.applied(cell, sites[0]) })
 	})
 }
 
@@ -64,9 +71,9 @@ func TestRecoverCell(t *testing.T) {
 	cell, doomed := o.doom()
 	survivors := slices.DeleteFunc(slices.Clone(cell.Voters), func(site string) bool { return slices.Contains(doomed, site) })
 	o.at = o.Site(survivors[0])
-	home, command := cell.Homes[0], []string{"admin", "recover-cell", cell.Name}
+	home, recovery := cell.Homes[0], []string{"admin", "recover-cell", cell.Name}
 	o.expect(2, "no cell", "admin", "recover-cell", "root")
-	o.expect(4, "has a majority", command...)
+	o.expect(4, "has a majority", recovery...)
 
 	// One survivor misses a write that the other has, and both miss the last grant.
 	owner := o.session(client.Controller{Name: "owner"})
@@ -93,14 +100,14 @@ func TestRecoverCell(t *testing.T) {
 	var plan string
 	o.await("a plan", func() bool {
 		var exit int
-		plan, exit = o.run(command...)
+		plan, exit = o.run(recovery...)
 		require.Contains(t, []int{0, 4}, exit, plan)
 		return exit == 0
 	})
 	require.Contains(t, plan, "is read from "+survivors[0])
 	require.Contains(t, plan, "Silent sites: "+strings.Join(slices.Sorted(slices.Values(doomed)), " "))
-	o.expect(4, "is not that of plan", append(command, "--confirm", "0123456789", "--save", salvage)...)
-	confirm := slices.Concat(command, []string{"--confirm", tokenInPlan.FindStringSubmatch(plan)[1], "--save", salvage})
+	o.expect(4, "is not that of plan", append(recovery, "--confirm", "0123456789", "--save", salvage)...)
+	confirm := slices.Concat(recovery, []string{"--confirm", tokenInPlan.FindStringSubmatch(plan)[1], "--save", salvage})
 	o.expect(0, "recovered 8 records of 3 homes", confirm...)
 
 	require.Equal(t, want, o.contents(home+"/"))
@@ -109,7 +116,7 @@ func TestRecoverCell(t *testing.T) {
 	o.await("the old owner to hear", func() bool { return len(owner.Leases()) == 0 })
 	require.ErrorIs(t, lease.Err(), client.ErrLost)
 	o.put(o.session(client.Controller{Name: "next"}), home+"/key", []byte("after"))
-	o.expect(0, "is retired", command...)
+	o.expect(0, "is retired", recovery...)
 
 	// The old majority returns with its disks and their proofs, and deletes its replicas.
 	for _, site := range doomed {
@@ -160,6 +167,72 @@ func TestSalvageNeedsNoQuorum(t *testing.T) {
 	require.Greater(t, fresh.nextFence("r2-s0/key"), highest)
 }
 
+// loseReplicas crashes every node, and brings the sites back without their replicas of one cell.
+func (o *operator) loseReplicas(cell group.ID, sites ...*launch.Site) {
+	for _, site := range o.Sites {
+		site.Pause()
+	}
+	for _, site := range o.Sites {
+		site.Kill()
+	}
+	for _, site := range sites {
+		require.NoError(o.t, os.RemoveAll(filepath.Join(site.DataDir, "replicas-v1", strconv.Itoa(int(cell)))))
+	}
+	require.NoError(o.t, o.Start())
+	o.await("the other groups", func() bool { _, exit := o.run("list", "r2-s0/"); return exit == 0 })
+}
+
+// The crash comes when the first pages have arrived. Wherever the move is by then, no record may be lost.
+func TestRecoveryInMidMove(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []group.ID{group.Cell(1, 1), group.Cell(2, 1)} {
+		o := start(t, 1, 1, 1)
+		session := o.session(client.Controller{Name: "writer"})
+		var highest client.Fence
+		for i := range 24 {
+			highest = o.put(session, "r0-s0/"+strconv.Itoa(i), bytes.Repeat([]byte{byte(i)}, limits.ValueBytes)).Fence()
+		}
+		want := o.contents("")
+		o.settle("cell-1-1", "r0-s0", "r1-s0", "r2-s0")
+		move := o.command("admin", "move-home", "r0-s0", "cell-2-1", "--timeout", "1m")
+		before, deadline := o.applied("cell-2-1", "r0-s0"), time.Now().Add(patience)
+		require.NoError(t, move.Start())
+		// Each page is one entry of the target's log, and there are a dozen.
+		for o.applied("cell-2-1", "r0-s0") < before+2 {
+			require.True(t, time.Now().Before(deadline), "the move does not begin")
+		}
+		o.loseReplicas(lost, o.Sites[1:]...)
+		_ = move.Wait() // Its node has crashed.
+
+		plan := o.expect(0, "has no majority", "admin", "recover-cell", lost.String())
+		t.Log(plan)
+		o.expect(0, "recovered", "admin", "recover-cell", lost.String(),
+			"--confirm", tokenInPlan.FindStringSubmatch(plan)[1], "--save", filepath.Join(t.TempDir(), "salvage"))
+		require.Equal(t, want, o.contents(""))
+		require.Greater(t, o.nextFence("r0-s0/0"), highest)
+		for _, g := range o.groups() {
+			require.Empty(t, g.MovingHomes, g.Name)
+		}
+		o.expect(0, "moved", "admin", "move-home", "r0-s0", o.otherCell("r0-s0/0"))
+		o.expect(0, "saved 24 records of 3 homes", "backup", filepath.Join(t.TempDir(), "backup"))
+	}
+}
+
+// otherCell names a cell that stands and does not have the key.
+func (o *operator) otherCell(key string) (name string) {
+	location, err := o.dial().Locate(o.t.Context(), key)
+	require.NoError(o.t, err)
+	o.await("another cell", func() bool {
+		for _, g := range o.groups() {
+			if g.Kind == kestrelv1.GroupStatus_CELL && g.Name != location.Cell && !g.Creating && g.Slack > 0 {
+				name = g.Name
+			}
+		}
+		return name != ""
+	})
+	return name
+}
+
 func TestCellWithNoSurvivorIsRefilledFromBackup(t *testing.T) {
 	t.Parallel()
 	o, dir := start(t, 1, 1, 1), t.TempDir()
@@ -168,12 +241,7 @@ func TestCellWithNoSurvivorIsRefilledFromBackup(t *testing.T) {
 	o.expect(0, "saved", "backup", backup)
 	o.put(session, "r0-s0/key", []byte("untouched"))
 	want, highest := o.contents(""), o.nextFence("r1-s0/later")
-	for _, site := range o.Sites {
-		site.Kill()
-		require.NoError(t, os.RemoveAll(filepath.Join(site.DataDir, "replicas-v1", strconv.Itoa(int(group.Cell(2, 1))))))
-	}
-	require.NoError(t, o.Start())
-	o.await("the other groups", func() bool { _, exit := o.run("get", "r0-s0/key"); return exit == 0 })
+	o.loseReplicas(group.Cell(2, 1), o.Sites...)
 
 	plan := o.expect(0, "home r1-s0 loses ALL its records", "admin", "recover-cell", "cell-2-1")
 	o.expect(0, "recovered 0 records of 1 home", "admin", "recover-cell", "cell-2-1", "--to", "r2",

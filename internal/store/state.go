@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,8 +30,9 @@ const (
 )
 
 func openState(dir string, config Config) (*pebble.DB, error) {
+	// Earlier table formats have no checksum in their footers.
 	options := &pebble.Options{
-		FS: vfs.Default, CacheSize: cacheBytes, MemTableSize: memTableBytes, FormatMajorVersion: pebble.FormatColumnarBlocks,
+		FS: vfs.Default, CacheSize: cacheBytes, MemTableSize: memTableBytes, FormatMajorVersion: pebble.FormatTableFormatV6,
 		DisableWAL: true, Logger: logger{config},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { config.Failed(classify(err)) },
@@ -37,7 +40,12 @@ func openState(dir string, config Config) (*pebble.DB, error) {
 		},
 	}
 	options.Levels[0].BlockSize = blockBytes
-	return pebble.Open(dir, options)
+	db, err := pebble.Open(dir, options)
+	// Pebble does not count a file that is missing or cut short as corruption, and has no value for the latter.
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || err != nil && strings.Contains(err.Error(), "size mismatch") {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return db, err
 }
 
 // dropGenerations need not be durable: it is repeated at each start.
