@@ -62,6 +62,11 @@ safe choice. But a replica saves its commit index only along with its next write
 last acknowledged writes in its log and never applies them. A salvage now replays the whole log into a
 scratch state machine. The price is that an entry which was never committed may take effect.
 
+**Taking a silent replica for an empty one.** A test that crashes every node in mid-move was shown a plan that
+said "loses ALL its records" while a survivor had them all: that replica was still replaying its log, and until
+then reported no state. The token, which covers the plan, refused the recovery a moment later. A replica now
+says that it is opening, and the survey waits for it.
+
 **Retiring the cell in its region's map.** A region quorum has the same spread over regions as its cells, so
 it tends to die with them. The root decides, and the region follows if it can.
 

@@ -205,7 +205,7 @@ func TestRecoveryInMidMove(t *testing.T) {
 		_ = move.Wait() // Its node has crashed.
 
 		plan := o.expect(0, "has no majority", "admin", "recover-cell", lost.String())
-		t.Log(plan)
+		require.NotContains(t, plan, "loses ALL")
 		o.expect(0, "recovered", "admin", "recover-cell", lost.String(),
 			"--confirm", tokenInPlan.FindStringSubmatch(plan)[1], "--save", filepath.Join(t.TempDir(), "salvage"))
 		require.Equal(t, want, o.contents(""))

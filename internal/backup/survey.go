@@ -39,6 +39,16 @@ func (a *account) home(name string) *wire.HomeState {
 	return nil
 }
 
+// opening names a site whose replica looks empty only because it is still being read, if there is one.
+func (a *account) opening() string {
+	for site, echo := range a.echoes {
+		if echo.Status.GetOpening() {
+			return site
+		}
+	}
+	return ""
+}
+
 // holder is where the newest copy of a home is.
 type holder struct {
 	cell  group.ID
@@ -100,9 +110,14 @@ func (k *Keeper) ask(ctx context.Context, a *account, salvage bool) error {
 	if voters, _ := k.Caller.Table().Voters(a.ID); len(voters) == 0 {
 		k.Caller.Table().Suggest(a.ID, a.Voters)
 	}
-	if salvage {
+	for salvage {
 		sighting := k.Prober.Inspect(ctx, a.Quorum)
-		a.echoes, salvage = sighting.Echoes, !sighting.Status.GetLeading()
+		if a.echoes, salvage = sighting.Echoes, !sighting.Status.GetLeading(); a.opening() == "" {
+			break
+		}
+		if time.Sleep(roundPause); ctx.Err() != nil {
+			return refusef("%s is still opening its replica of %v", a.opening(), a.ID)
+		}
 	}
 	if _, err := checkGone(a); salvage && err == nil {
 		a.silence = refusef("%v has no majority", a.ID)

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,9 +73,12 @@ func describePlan(cell string, plan *kestrelv1.RecoveryPlan) string {
 	for _, home := range plan.Homes {
 		fmt.Fprintf(&text, "  %s: %s\n", home.Name, overview.Count(int(home.Records), "record"))
 	}
-	fmt.Fprintf(&text, `%sSilent sites: %s. If they can come back, bring them back instead: then nothing is lost.
+	text.WriteString(warningLines(plan.Warnings))
+	if len(plan.SilentSites) > 0 {
+		fmt.Fprintf(&text, `Silent sites: %s. If they can come back, bring them back instead: then nothing is lost.
 If they are only cut off, the cell may still be serving there. Make sure that they are stopped.
-Nothing has changed. To go ahead, add: --confirm %s --save FILE`,
-		warningLines(plan.Warnings), cmp.Or(strings.Join(plan.SilentSites, " "), "none"), plan.Token)
+`, strings.Join(plan.SilentSites, " "))
+	}
+	fmt.Fprintf(&text, "Nothing has changed. To go ahead, add: --confirm %s --save FILE", plan.Token)
 	return text.String()
 }

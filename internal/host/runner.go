@@ -72,7 +72,7 @@ func newRunner(h *Host, id group.ID) *runner {
 		host: h, id: id, log: h.Logger.With("group", id.String()),
 		wake: make(chan struct{}, 1), resigned: make(chan struct{}), stopped: make(chan struct{}),
 	}
-	r.status.Store(&wire.ReplicaStatus{Group: uint64(id)})
+	r.status.Store(&wire.ReplicaStatus{Group: uint64(id), Opening: true})
 	return r
 }
 

@@ -575,8 +575,10 @@ type ReplicaStatus struct {
 	// Voters and learners, this replica included.
 	Peers []*ReplicaStatus_Peer `protobuf:"bytes,9,rep,name=peers,proto3" json:"peers,omitempty"`
 	// The last entry of the log on disk.
-	LastTerm      uint64 `protobuf:"varint,20,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64 `protobuf:"varint,21,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm  uint64 `protobuf:"varint,20,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,21,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The replica is still reading its disk, so the rest says nothing of it.
+	Opening       bool `protobuf:"varint,22,opt,name=opening,proto3" json:"opening,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +688,13 @@ func (x *ReplicaStatus) GetLastIndex() uint64 {
 		return x.LastIndex
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetOpening() bool {
+	if x != nil {
+		return x.Opening
+	}
+	return false
 }
 
 // Pulse is what each replica tells each other one several times a second.
@@ -1911,7 +1920,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\aINVALID\x10\x05\"2\n" +
 	"\x04Wish\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xcd\x03\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xe7\x03\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -1924,7 +1933,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x05peers\x18\t \x03(\v2 .kestrel.wire.ReplicaStatus.PeerR\x05peers\x12\x1b\n" +
 	"\tlast_term\x18\x14 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x15 \x01(\x04R\tlastIndex\x1ai\n" +
+	"last_index\x18\x15 \x01(\x04R\tlastIndex\x12\x18\n" +
+	"\aopening\x18\x16 \x01(\bR\aopening\x1ai\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
