@@ -32,8 +32,8 @@ type attempt struct {
 	call  *call
 	voter *voter
 	// term is the group's as known when the attempt left, or zero if it was not known.
-	term             uint64
-	lateAt, resendAt time.Time
+	term                     uint64
+	sentAt, lateAt, resendAt time.Time
 }
 
 // call is a request that is repeated until one of its attempts is answered.
@@ -137,15 +137,22 @@ func (c *Caller) advance(k *call, now time.Time) {
 
 // hopeless reports whether an attempt is no longer worth waiting for.
 func (c *Caller) hopeless(a *attempt, now time.Time) bool {
-	g := a.call.group
-	if !now.Before(a.resendAt) {
+	k, g := a.call, a.call.group
+	if k.only != "" {
+		return !now.Before(a.resendAt)
+	}
+	if a.term != 0 && a.term != g.term && a.voter.site != g.leader && !k.request.Stale {
 		return true
 	}
-	if a.call.only != "" {
-		return false
-	}
-	deposed := a.term != 0 && a.term != g.term && a.voter.site != g.leader && !a.call.request.Stale
-	return deposed || a.voter.silent(now)
+	return (!now.Before(a.resendAt) || a.voter.silent(now)) && g.mayRepeat(a)
+}
+
+// mayRepeat lets only a group's oldest command be repeated on a mere suspicion, until that has
+// been seen to help. Each copy costs the group a log entry, so repeating them all would bury a
+// group that is only slow.
+func (g *groupState) mayRepeat(a *attempt) bool {
+	isCommand := func(k *call) bool { return len(k.request.Command) > 0 }
+	return !isCommand(a.call) || g.rescuedAt.After(a.sentAt) || g.calls[slices.IndexFunc(g.calls, isCommand)] == a.call
 }
 
 // dispatch makes a new attempt if some replica is of use.
@@ -162,7 +169,7 @@ func (c *Caller) dispatch(k *call, now time.Time) bool {
 	if k.request.Stale && v.roundTrip > g.voters[0].roundTrip {
 		k.request.WaitMs = min(k.request.WaitMs, uint32(farWait.Milliseconds()))
 	}
-	a := &attempt{id: c.newID(), call: k, voter: v}
+	a := &attempt{id: c.newID(), call: k, voter: v, sentAt: now}
 	k.request.Id = a.id
 	if !c.send(g, v.site, v.via, k.lane, k.request) {
 		v.restUntil = now.Add(restTime)
@@ -184,10 +191,14 @@ func (c *Caller) dispatch(k *call, now time.Time) bool {
 
 func (c *Caller) answered(a *attempt, reply *wire.Reply, now time.Time) {
 	k := a.call
+	rescued := len(k.request.Command) > 0 && k.open[0] != a
 	k.open = slices.DeleteFunc(k.open, func(other *attempt) bool { return other == a })
 	switch reply.Outcome {
 	case wire.Reply_OK:
-		c.end(k, a.voter.site, reply, nil)
+		if c.end(k, a.voter.site, reply, nil); rescued {
+			k.group.rescuedAt = now
+			c.review(k.group, now)
+		}
 		return
 	case wire.Reply_INVALID:
 		// Every attempt holds the same request, so none of them applies.

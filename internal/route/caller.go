@@ -15,6 +15,10 @@ import (
 // sweepGrain is the least time between two looks at everything that waits.
 const sweepGrain = 20 * time.Millisecond
 
+// Each sweep in an unbroken run of them makes the grain a sixteenth coarser, up to this many, so
+// that long trouble does not keep the node busy looking at it.
+const maxSweepsCounted = 80
+
 // Config is what a Caller needs from its node.
 type Config struct {
 	Site     string
@@ -38,8 +42,9 @@ type Caller struct {
 	attempts map[uint64]*attempt
 	relayed  map[uint64]relayed
 	backlog
-	timer  *time.Timer
-	wakeAt time.Time
+	timer           *time.Timer
+	wakeAt, sweptAt time.Time
+	sweeps          int
 	// after holds the callbacks to run once the lock is released.
 	after []func()
 }
@@ -107,7 +112,7 @@ func (c *Caller) newID() uint64 {
 
 // wake makes sure of a sweep no later than about the given time.
 func (c *Caller) wake(at, now time.Time) {
-	if soonest := now.Add(sweepGrain); at.Before(soonest) {
+	if soonest := now.Add(sweepGrain + time.Duration(c.sweeps)*sweepGrain/16); at.Before(soonest) {
 		at = soonest
 	}
 	if c.closed || !c.wakeAt.IsZero() && !at.Before(c.wakeAt) {
@@ -125,7 +130,12 @@ func (c *Caller) sweep() {
 	c.mu.Lock()
 	defer c.unlock()
 	c.wakeAt = time.Time{}
-	c.sweepLocked(time.Now())
+	now := time.Now()
+	if c.sweeps = min(c.sweeps+1, maxSweepsCounted); now.Sub(c.sweptAt) > lateAfter-sweepGrain {
+		c.sweeps = 0
+	}
+	c.sweptAt = now
+	c.sweepLocked(now)
 }
 
 func (c *Caller) sweepLocked(now time.Time) {

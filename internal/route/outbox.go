@@ -18,14 +18,29 @@ const (
 	commandBytes      = 512 << 10
 	commandOperations = 1024
 	commandAcquires   = 12
+	maxCommandGap     = 500 * time.Millisecond
 	// earlyFor is how long a write waits for an earlier one that has not reached the cell.
 	earlyFor = 3 * time.Second
 )
 
 // outbox is the operations that are queued for one cell, and the size of those in flight to it.
 type outbox struct {
-	queue           []*Operation // In order of submission.
-	commands, bytes int
+	queue []*Operation // In order of submission.
+	bytes int
+	// sentAt lists when the commands in flight left, oldest first, and quickest is the least time
+	// that one has taken under this leader.
+	sentAt   []time.Time
+	quickest time.Duration
+}
+
+// nextCommandAt spaces commands out by half of how overdue the oldest is. A message costs far more
+// than an operation, so a cell that falls behind gets fewer, fuller commands and can catch up.
+func (o *outbox) nextCommandAt(now time.Time) time.Time {
+	if len(o.sentAt) == 0 || o.quickest == 0 {
+		return now
+	}
+	overdue := now.Sub(o.sentAt[0]) - o.quickest*3/2 - sweepGrain
+	return o.sentAt[len(o.sentAt)-1].Add(min(overdue/2, maxCommandGap))
 }
 
 func (o *outbox) enqueue(op *Operation) {
@@ -54,6 +69,10 @@ func (o *outbox) take() (batch []*Operation, size int) {
 
 // flush sends as much of a cell's queue as the window allows.
 func (c *Caller) flush(g *groupState, now time.Time) {
+	if due := g.nextCommandAt(now); len(g.queue) > 0 && now.Before(due) {
+		c.wake(due, now)
+		return
+	}
 	for len(g.queue) > 0 && !c.closed {
 		if !g.fresh(now) {
 			// Operations need a recent log index. The ping that brings one also finds the leader,
@@ -61,7 +80,7 @@ func (c *Caller) flush(g *groupState, now time.Time) {
 			c.hail(g, now)
 			return
 		}
-		if g.commands >= windowCommands || g.bytes >= windowBytes {
+		if len(g.sentAt) >= windowCommands || g.bytes >= windowBytes {
 			c.wake(now.Add(lateAfter), now)
 			return
 		}
@@ -82,12 +101,14 @@ func (c *Caller) sendCommand(g *groupState, now time.Time) {
 			deadline = op.Deadline
 		}
 	}
-	g.commands++
-	g.bytes += size
+	g.sentAt, g.bytes = append(g.sentAt, now), g.bytes+size
 	k := &call{group: g, request: &wire.Request{Command: marshal(command)}, lane: transport.LaneRequest, deadline: deadline}
 	k.finish = func(k *call, _ string, reply *wire.Reply, err error) {
-		g.commands--
-		g.bytes -= size
+		i := slices.Index(g.sentAt, now)
+		g.sentAt, g.bytes = slices.Delete(g.sentAt, i, i+1), g.bytes-size
+		if took := time.Since(now); err == nil && (g.quickest == 0 || took < g.quickest) {
+			g.quickest = took
+		}
 		c.settle(k, batch, reply, err)
 	}
 	c.start(k, now)

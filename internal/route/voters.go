@@ -49,7 +49,9 @@ type voter struct {
 }
 
 // silentAt is when the site counts as dead, unless it answers first.
-func (v *voter) silentAt() time.Time { return v.askedAt.Add(2*v.roundTrip + silenceSlack) }
+func (v *voter) silentAt() time.Time {
+	return v.askedAt.Add(2*v.roundTrip + silenceSlack)
+}
 
 func (v *voter) silent(now time.Time) bool { return !v.askedAt.IsZero() && !now.Before(v.silentAt()) }
 
@@ -69,6 +71,8 @@ type groupState struct {
 	ledAt   time.Time
 
 	troubleSince, probedAt, hailedAt time.Time
+	// rescuedAt is when a repeated command was last answered before its earlier attempt.
+	rescuedAt time.Time
 	// calls is oldest first, which keeps pipelined writes in order when they are sent again.
 	calls []*call
 	outbox
@@ -141,6 +145,9 @@ func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *
 	if news || len(reply.Voters) > 0 {
 		c.refreshVoters(g)
 	}
+	if news {
+		g.quickest = 0
+	}
 	if leader := g.voter(g.leader); news && leader != nil {
 		leader.unfit, leader.restUntil = false, time.Time{}
 	}
@@ -201,7 +208,7 @@ func (c *Caller) suspect(g *groupState, v *voter, now time.Time) {
 	c.probe(g, false, now)
 }
 
-// probe pings every voter of a group that is slow to answer, as often as is due.
+// probe pings the voters of a group that is slow to answer, nearest first and as often as is due.
 func (c *Caller) probe(g *groupState, stuck bool, now time.Time) {
 	if now.Sub(g.probedAt) > 2*maxProbePeriod {
 		g.troubleSince = now
@@ -215,7 +222,12 @@ func (c *Caller) probe(g *groupState, stuck bool, now time.Time) {
 	c.wake(now.Add(period), now)
 	c.refreshVoters(g)
 	for _, v := range g.voters {
+		overdue := !v.askedAt.IsZero() && now.Sub(v.askedAt) > v.roundTrip+minProbePeriod
 		c.ping(g, v, stuck, now)
+		// One follower that answers will say who leads, and each further one may cost a handshake.
+		if !stuck && !overdue && v.site != g.leader && !v.unfit && g.fresh(now) {
+			return
+		}
 	}
 }
 
