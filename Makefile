@@ -1,7 +1,7 @@
 MODULE := example.com/kestrel
 PROTOS := $(shell find proto -name '*.proto' | sort)
 
-.PHONY: build fixture generate release
+.PHONY: audit build fixture generate release
 
 build:
 	CGO_ENABLED=0 go build -o bin/kestrel ./cmd/kestrel
@@ -22,3 +22,8 @@ generate:
 # Rewrites the data folder and the backup that tests open. Only for a format that is not released yet.
 fixture:
 	go test ./internal/store -count=1 -run '^TestReleasedFolderOpens$$' -rewrite-fixture
+
+# Checks the promises from outside; see audit/README.md. Needs root.
+audit:
+	go test ./audit/... -count 1 -shapes 1x1,1x3,2x3,3x1,3x2,3x5
+	go run ./audit -seeds 6

@@ -1,0 +1,150 @@
+package verdict
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/audit/record"
+)
+
+type story map[string]*record.Entry
+
+const key = "h/kept-0"
+
+func at(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
+
+func (s story) add(name, process string, kind record.Kind, call, ret float64, e record.Entry) {
+	e.Process, e.Kind, e.Call, e.Return = process, kind, at(call), at(ret)
+	if e.Key == "" && e.Fence != 0 {
+		e.Key = key
+	}
+	s[name] = &e
+}
+
+// legal is a history that keeps every promise: a writes and hangs, b inherits, writes and later
+// deletes, and a creates the record again. Meanwhile a host reports and is found.
+func legal() story {
+	type entry = record.Entry
+	s, ok, one := story{}, record.OK, uint64(1)
+	s.add("acquire", "a#0", record.Acquire, 1, 1.1, entry{Outcome: ok, Fence: 5})
+	s.add("grant a", "a#0", record.Event, 1.1, 1.1, entry{Detail: "granted", Fence: 5, Owner: "a"})
+	s.add("put x", "a#0", record.Put, 2, 2.5, entry{Outcome: ok, Fence: 5, Value: "x", Version: 1, Sequence: 1})
+	s.add("put y", "a#0", record.Put, 2.1, 2.5, entry{Outcome: ok, Fence: 5, Value: "y", Version: 2, Sequence: 2, Expected: &one})
+	s.add("get y", "b#0", record.Get, 3, 3.1, entry{Outcome: ok, Fence: 5, Value: "y", Version: 2, Owner: "a"})
+	s.add("forged", "b#0", record.Put, 3.2, 3.3, entry{Outcome: record.Fenced, Fence: 99, Value: "f", Detail: record.Forged})
+	s.add("unknown", "a#0", record.Put, 4, 5, entry{Outcome: record.Unknown, Fence: 5, Value: "u", Sequence: 3})
+	s.add("belief a", "a#0", record.Belief, 5, 5, entry{Fence: 5, Until: at(5.5)})
+	s.add("grant b", "b#0", record.Event, 6, 6, entry{Detail: "granted", Fence: 8, Owner: "b", Pushed: true, Value: "u", Version: 3})
+	s.add("stale", "a#0", record.Put, 7, 7.1, entry{Outcome: record.Fenced, Fence: 5, Value: "s"})
+	s.add("put z", "b#0", record.Put, 8, 8.1, entry{Outcome: ok, Fence: 8, Value: "z", Version: 4, Batch: "1"})
+	s.add("put other", "b#0", record.Put, 8, 8.1, entry{Outcome: ok, Key: "g/hot-0", Fence: 7, Value: "o", Version: 1, Batch: "1"})
+	s.add("belief b", "b#0", record.Belief, 17, 17, entry{Fence: 8, Until: at(18)})
+	s.add("delete", "b#0", record.Delete, 21, 21.1, entry{Outcome: ok, Fence: 8})
+	s.add("gone", "a#0", record.Get, 22, 22.1, entry{Outcome: record.NotFound, Key: key})
+	s.add("again", "a#0", record.Acquire, 23, 23.1, entry{Outcome: ok, Fence: 9})
+	s.add("grant again", "a#0", record.Event, 23.1, 23.1, entry{Detail: "granted", Fence: 9, Owner: "a"})
+	s.add("final", "runner", record.Get, 25, 25.1, entry{Outcome: ok, Detail: record.Final, Fence: 9, Owner: "a"})
+	s.add("belief again", "a#0", record.Belief, 26, 26, entry{Fence: 9, Until: at(27)})
+	s.add("round", "runner", record.Round, 4, 20, entry{Claims: &record.Claims{From: at(4), Until: at(20), Served: []string{"h"}, Safe: []string{"b"}, SafeHomes: []string{"h"}}})
+
+	s.add("started", "runner", record.Change, 0.5, 0.5, entry{Watch: "w", Detail: "started", Key: "h/"})
+	for i, change := range []entry{
+		{Detail: "owner", Fence: 5, Owner: "a"},
+		{Detail: "put", Fence: 5, Owner: "a", Value: "x", Version: 1},
+		{Detail: "put", Fence: 5, Owner: "a", Value: "y", Version: 2},
+		{Detail: "put", Fence: 5, Owner: "a", Value: "u", Version: 3},
+		{Detail: "owner", Fence: 8, Owner: "b", Version: 3},
+		{Detail: "put", Fence: 8, Owner: "b", Value: "z", Version: 4},
+		{Detail: "delete", Fence: 8, Owner: "b", Version: 5},
+		{Detail: "owner", Fence: 9, Owner: "a"},
+	} {
+		change.Watch, change.Revision = "w", uint64(i+1)
+		s.add("change "+string(rune('1'+i)), "runner", record.Change, 24+float64(i)/100, 24+float64(i)/100, change)
+	}
+
+	host := record.Host{ID: "host", Site: "h", CPU: 10, RAM: 1}
+	for i := range 8 {
+		host.Serial = float64(i)
+		s.add("report "+string(rune('0'+i)), "c#0", record.Report, float64(i+1), float64(i+1), entry{Outcome: ok, Hosts: []record.Host{host}})
+	}
+	host.Age = time.Second
+	s.add("search", "b#0", record.Search, 8.4, 8.5, entry{Outcome: ok, Hosts: []record.Host{host}, Query: &record.Query{MaxCPU: 50, At: at(8.5)}})
+	return s
+}
+
+func (s story) rules() (rules []string) {
+	history := slices.SortedFunc(maps.Values(s), func(a, b *record.Entry) int { return cmp.Compare(a.Call, b.Call) })
+	for _, v := range Check(history).Violations {
+		rules = append(rules, v.Rule)
+	}
+	return rules
+}
+
+func TestLegalHistoryPasses(t *testing.T) { require.Empty(t, legal().rules()) }
+
+func TestPlantedErrorsAreNoticed(t *testing.T) {
+	type entry = record.Entry
+	for _, planted := range []struct {
+		name, rule string
+		plant      func(story)
+	}{
+		{"the heir misses an acknowledged write", "saved", func(s story) { s["grant b"].Value, s["grant b"].Version = "x", 1 }},
+		{"the heir gets an empty record", "saved", func(s story) { s["grant b"].Value, s["grant b"].Version = "", 0 }},
+		{"a record vanishes", "saved", func(s story) { s["get y"].Outcome = record.NotFound }},
+		{"a deleted value returns", "saved", func(s story) { s["final"].Value, s["final"].Version = "z", 4 }},
+		{"two writes share a version", "saved", func(s story) { s["put z"].Version, s["change 6"].Version = 3, 3 }},
+		{"a stale read", "linearizable", func(s story) { s["get y"].Value, s["get y"].Version = "x", 1 }},
+		{"a damaged value", "real-values", func(s story) { s["get y"].Value = "damaged" }},
+		{"a deposed owner writes", "fenced", func(s story) { s["stale"].Outcome, s["stale"].Version = record.OK, 4 }},
+		{"a forged fence writes", "fenced", func(s story) { s["forged"].Outcome, s["forged"].Version = record.OK, 3 }},
+		{"a refused write applies", "refused-never-applies", func(s story) { s["unknown"].Outcome = record.Refused }},
+		{"a refused delete applies", "refused-never-applies", func(s story) { s["delete"].Outcome = record.Refused }},
+		{"a write applies twice", "at-most-once", func(s story) { s["get y"].Version = 3 }},
+		{"pipelined writes swap", "write-order", func(s story) { s["put x"].Sequence = 9 }},
+		{"a condition is ignored", "expected-version", func(s story) { *s["put y"].Expected = 7 }},
+		{"half a batch", "batch-atomic", func(s story) { s["put other"].Outcome, s["put z"].Outcome = record.Unknown, record.Unknown }},
+		{"fences restart after a delete", "fences-rise", func(s story) { s["again"].Fence = 2 }},
+		{"a fence is reused", "fences-rise", func(s story) { s["grant again"].Fence = 8 }},
+		{"two believers", "one-believer", func(s story) { s["belief a"].Call = at(6.1) }},
+		{"a deadline outlasts the lease", "one-believer", func(s story) { s["belief a"].Until = at(6.1) }},
+		{"a failed acquire is granted", "failed-acquire", func(s story) { s["again"].Outcome, s["again"].Fence = record.Unknown, 0 }},
+		{"an owner that does not know", "settles", func(s story) { delete(s, "belief again") }},
+		{"no failover", "failover", func(s story) { delete(s, "belief b") }},
+		{"no write after it", "keeps-serving", func(s story) { s["put z"].Outcome = record.Unknown }},
+		{"a late refusal", "answers-in-time", func(s story) { s["stale"].Return = at(22.5) }},
+		{"a write without a majority", "needs-majority", func(s story) { s["round"].Claims.Stopped = []string{"h"} }},
+		{"a healthy owner is evicted", "no-eviction", func(s story) { s.add("lost", "b#0", record.Event, 18, 18, entry{Detail: "lost", Fence: 8}) }},
+		{"a good fence is refused", "true-refusals", func(s story) {
+			s.add("bare", "b#0", record.Put, 2.6, 2.7, entry{Outcome: record.Fenced, Detail: record.Bare, Fence: 5, Value: "b"})
+		}},
+		{"a bundle stays apart", "bundle", func(s story) {
+			for i, name := range []string{"a", "b", "c", "d"} {
+				owner := string(rune('a' + i%2))
+				s.add(name, "runner", record.Get, float64(i/2), 3, entry{Outcome: record.OK, Detail: record.Census, Key: "h/bundled-" + owner, Fence: 1, Owner: owner})
+			}
+		}},
+		{"a watch skips a write", "watch-complete", func(s story) { delete(s, "change 3") }},
+		{"a watch skips a grant", "watch-complete", func(s story) { delete(s, "change 5") }},
+		{"a watch stops early", "watch-catches-up", func(s story) { delete(s, "change 8") }},
+		{"a watch repeats", "watch-order", func(s story) { s.add("repeat", "runner", record.Change, 24.5, 24.5, *s["change 8"]) }},
+		{"watches differ", "watch-agrees", func(s story) {
+			s.add("other", "b#0", record.Change, 24, 24, entry{Watch: "v", Detail: "owner", Fence: 5, Owner: "a", Revision: 2})
+		}},
+		{"an age is understated", "search-fresh", func(s story) { s["search"].Hosts[0].Serial = 5 }},
+		{"a report is too old", "search-fresh", func(s story) { s["search"].Hosts[0].Serial, s["search"].Hosts[0].Age = 1, at(7) }},
+		{"a host does not match", "search-matches", func(s story) { s["search"].Query.MinCPU = 20 }},
+		{"a host comes twice", "search-shape", func(s story) { s["search"].Hosts = slices.Repeat(s["search"].Hosts, 2) }},
+		{"a host is left out with no flag", "search-complete", func(s story) { s["search"].Hosts = nil }},
+	} {
+		t.Run(planted.name, func(t *testing.T) {
+			s := legal()
+			planted.plant(s)
+			require.Contains(t, s.rules(), planted.rule)
+		})
+	}
+}
