@@ -14,7 +14,8 @@ import (
 // session has the lease already, it returns that one.
 //
 // After any error the caller is not the owner and will not become it: the library cancels a request
-// whose outcome is unknown, and releases a late grant.
+// whose outcome is unknown, and releases a late grant. After [ErrUnknown] the record may thus have
+// been created, and have passed to the session's pool.
 func (s *Session) TryAcquire(ctx context.Context, key string, options ...AcquireOption) (*Lease, error) {
 	return s.acquire(ctx, key, false, options)
 }
@@ -72,12 +73,15 @@ func (s *Session) acquire(ctx context.Context, key string, queue bool, options [
 				failure = ErrUnknown
 			}
 			return nil, fmt.Errorf("%w: %q was not granted, and the request is withdrawn: %w", failure, key, w.cause())
-		case errors.Is(err, ErrUnknown):
+		case errors.Is(err, ErrUnknown), errors.Is(err, errRestart) && !w.patient:
 			failure = ErrUnknown
 		case errors.Is(err, errRestart), errors.Is(err, errNoSession):
 		case queue && errors.Is(err, ErrHeld):
 			// The session itself is the owner, and its grant is on the way.
 		case w.patient && errors.Is(err, ErrRefused) && !errors.Is(err, ErrDenied) && !errors.Is(err, ErrClosed):
+		case errors.Is(failure, ErrUnknown):
+			// An earlier request may have created the record and, once cancelled, left it to the pool.
+			return nil, failf(ErrUnknown, "an earlier request for %q may have been granted and withdrawn; now %v", key, err)
 		default:
 			return nil, err
 		}

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -50,6 +51,22 @@ func TestAnUnknownAcquireIsCancelledBeforeTheNextTry(t *testing.T) {
 	})
 }
 
+func TestARefusalAfterAnUnknownAcquireIsUnknown(t *testing.T) {
+	for _, reason := range []kestrelv1.Failure_Reason{kestrelv1.Failure_HELD, kestrelv1.Failure_REFUSED} {
+		playAlone(t, func(s *scene) {
+			outcome := s.tryAcquire()
+			first := s.a.next()
+			first.fail(kestrelv1.Failure_UNKNOWN)
+			s.cancelOf(first).succeed()
+			s.a.next().fail(reason)
+			err := <-outcome
+			s.is(err, client.ErrUnknown)
+			s.holds(!errors.Is(err, client.ErrHeld) && !errors.Is(err, client.ErrRefused), "%v is of two kinds", err)
+			s.told()
+		})
+	}
+}
+
 func TestAnAcquireGivesUpAndALateGrantGoesBack(t *testing.T) {
 	playAlone(t, func(s *scene) {
 		began := time.Now()
@@ -88,7 +105,7 @@ func TestEventsThatOvertakeTheAnswerVoidIt(t *testing.T) {
 			acquire.grant(7, at(1, 10, 1))
 			s.cancelOf(acquire).succeed()
 			s.a.next().fail(kestrelv1.Failure_HELD)
-			s.is(<-outcome, client.ErrHeld)
+			s.is(<-outcome, client.ErrUnknown)
 			s.told()
 		})
 	}
