@@ -10,8 +10,14 @@ import (
 	"example.com/kestrel/internal/limits"
 )
 
-// lingerTime is how long operations may take to finish on a node that the session has left.
-const lingerTime = 3 * time.Second
+const (
+	// lingerTime is how long operations may take to finish on a node that the session has left.
+	lingerTime = 3 * time.Second
+	// A session that is away from its first node tries that one every returnPeriod, and goes back
+	// once it has worked returnProofs times in a row.
+	returnPeriod = time.Second
+	returnProofs = 3
+)
 
 // link is a session's streams to one node. If any of them fails, the session starts a new link.
 type link struct {
@@ -123,6 +129,10 @@ func (s *Session) serve(l *link) (moveTo []string) {
 		}
 	}()
 
+	recovered := make(chan *node, 1)
+	if l.node.addr != s.client.listed[0] {
+		go s.awaitFirstNode(l.life, recovered)
+	}
 	ticker := time.NewTicker(limits.RenewalPeriod)
 	defer ticker.Stop()
 	for first := true; ; first = false {
@@ -143,6 +153,11 @@ func (s *Session) serve(l *link) (moveTo []string) {
 		case addrs := <-l.moveTo:
 			s.client.leave(l.node)
 			return addrs
+		case n := <-recovered:
+			s.client.mu.Lock()
+			s.client.current = n
+			s.client.mu.Unlock()
+			return []string{n.addr}
 		case <-l.life.Done():
 			// A node that fails every link at once must not make the session spin.
 			if first {
@@ -151,6 +166,40 @@ func (s *Session) serve(l *link) (moveTo []string) {
 			return nil
 		}
 	}
+}
+
+// awaitFirstNode says when the first listed node serves again. A session that stayed away would
+// lose its leases to a later fault of a site that is not its own. A node can accept connections and
+// yet be cut off, so the proof is a read of one of the session's records through it.
+func (s *Session) awaitFirstNode(ctx context.Context, recovered chan<- *node) {
+	n, err := s.client.node(s.client.listed[0])
+	for proofs := 0; err == nil && pause(ctx, returnPeriod); {
+		if proofs++; !s.servedBy(ctx, n) {
+			proofs = 0
+		} else if proofs == returnProofs {
+			recovered <- n
+			return
+		}
+	}
+}
+
+func (s *Session) servedBy(ctx context.Context, n *node) bool {
+	if !ready(ctx, n.data) {
+		return false
+	}
+	var key string
+	s.mu.Lock()
+	for key = range s.leases {
+		break
+	}
+	s.unlock()
+	if key == "" {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectPatience)
+	defer cancel()
+	_, err := kestrelv1.NewOwnershipClient(n.data).Get(ctx, &kestrelv1.GetRequest{Key: key})
+	return err == nil
 }
 
 // reconnect returns a new link, or nil once the session is over.

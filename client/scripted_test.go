@@ -33,6 +33,8 @@ type scriptedNode struct {
 	// confirming is what each renewal is answered with, apart from its sequence.
 	confirming []*kestrelv1.Confirmation
 	hung       bool
+	// readable says that the node reaches its cells.
+	readable bool
 }
 
 // request is an operation that waits for the test's answer.
@@ -107,6 +109,15 @@ func (n *scriptedNode) OpenSession(_ context.Context, r *kestrelv1.OpenSessionRe
 func (n *scriptedNode) CloseSession(context.Context, *kestrelv1.CloseSessionRequest) (*kestrelv1.CloseSessionResponse, error) {
 	n.locked(func() { n.closed = true })
 	return &kestrelv1.CloseSessionResponse{}, nil
+}
+
+func (n *scriptedNode) Get(context.Context, *kestrelv1.GetRequest) (_ *kestrelv1.GetResponse, err error) {
+	n.locked(func() {
+		if !n.readable {
+			err = errors.New("no majority")
+		}
+	})
+	return &kestrelv1.GetResponse{}, err
 }
 
 func (n *scriptedNode) KeepAlive(stream kestrelv1.Ownership_KeepAliveServer) error {

@@ -130,3 +130,24 @@ func TestASessionFollowsAStoppingNodesAdvice(t *testing.T) {
 		s.told()
 	})
 }
+
+func TestASessionReturnsToItsFirstNodeOnceThatServes(t *testing.T) {
+	for _, addrs := range [][]string{{"a:1"}, {"a:1", "b:1"}} {
+		play(t, client.Controller{}, addrs, func(s *scene) {
+			lease := s.inherit()
+			s.a.say(&kestrelv1.RenewResponse{MoveTo: []string{"b:1"}})
+			time.Sleep(10 * time.Second)
+			away := putAsync(lease, "away")
+			s.b.next().succeed(4)
+			s.is(<-away, nil)
+
+			s.a.locked(func() { s.a.readable = true })
+			time.Sleep(5 * time.Second)
+			back := putAsync(lease, "back")
+			s.b.expectNothing()
+			s.a.next().succeed(5)
+			s.is(<-back, nil)
+			s.told()
+		})
+	}
+}
