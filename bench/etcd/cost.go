@@ -6,6 +6,9 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"os"
+	"os/exec"
+	"strconv"
 	"sync"
 	"time"
 )
@@ -48,6 +51,16 @@ func measureCost(ctx context.Context, t *trial) (any, error) {
 	single, singleErr := t.saturate(ctx, singleWriters, 1)
 	batched, batchedErr := t.saturate(ctx, batchWriters, min(bulkBatch, t.Records/t.Sites))
 	return map[string]throughput{"single": single, "batched": batched}, errors.Join(singleErr, batchedErr)
+}
+
+// kestrelCost is the measurement that puts the load of "cost" on Kestrel.
+const kestrelCost = "kestrel-cost"
+
+// measureKestrelCost builds Kestrel from the enclosing module, and has it print its own results.
+func measureKestrelCost(ctx context.Context, cores int) error {
+	cmd := exec.CommandContext(ctx, "go", "run", "./cmd/kestrel", "bench", "cost", "--wan", "--json", "--node-cores", strconv.Itoa(cores))
+	cmd.Dir, cmd.Stdout, cmd.Stderr = "../..", os.Stdout, os.Stderr
+	return cmd.Run()
 }
 
 func (t *trial) saturate(ctx context.Context, writers, batch int) (throughput, error) {

@@ -71,7 +71,7 @@ func main() {
 	flag.BoolVar(&s.TuneTCP, "tune-tcp", true, "raise the kernel's TCP buffer limits to 64 MiB")
 	flag.IntVar(&s.MemberCores, "member-cores", 0, "GOMAXPROCS of each member (default 8, and 2 for cost)")
 	flag.StringVar(&s.MemberFlags, "member-flags", "", "more flags for each member, separated by spaces")
-	all := slices.Sorted(maps.Keys(measurements))
+	all := append(slices.Sorted(maps.Keys(measurements)), kestrelCost)
 	names := flag.String("run", strings.Join(all, ","), "measurements to take, each on a fresh cluster")
 	flag.Parse()
 	// Idle threads of the load generator would spin on the cores that the members need.
@@ -94,7 +94,7 @@ func run(ctx context.Context, s settings, names []string) error {
 			maxSites, maxWritesPerKey)
 	}
 	for _, name := range names {
-		if measurements[name] == nil {
+		if measurements[name] == nil && name != kestrelCost {
 			return fmt.Errorf("no measurement is called %q; see -help", name)
 		}
 	}
@@ -111,6 +111,9 @@ func measure(ctx context.Context, s settings, name string) error {
 	const limit = 5 * time.Minute
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
+	if name == kestrelCost {
+		return measureKestrelCost(ctx, cmp.Or(s.MemberCores, 2))
+	}
 	// etcd fails over fastest with many cores, and does the most for each core with few.
 	if name == "cost" {
 		s.MemberCores = cmp.Or(s.MemberCores, 2)
