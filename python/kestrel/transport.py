@@ -2,9 +2,14 @@
 
 import http.client
 import json
+import os
+import selectors
 import ssl
+import time
+import weakref
+from collections import deque
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, contextmanager, suppress
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -12,9 +17,14 @@ from .errors import Invalid, Refused, Unknown, from_status
 
 Message = dict[str, Any]
 
+_FRESH_SECONDS = 1.0
+
+# Each connection with the process that used it last, and when: a forked child must not share it.
+_Idle = deque[tuple[int, float, http.client.HTTPConnection]]
+
 
 class Transport:
-    """Opens a connection for each call, so that a stale one never makes an outcome unknown."""
+    """Reuses only a connection that has just worked, since a stale one would make an outcome unknown."""
 
     def __init__(self, url: str, tls: ssl.SSLContext | None, timeout: float) -> None:
         parts = urlsplit(url)
@@ -24,6 +34,8 @@ class Transport:
             raise Invalid("a TLS context needs an https address")
         self._secure, self._address, self._tls = parts.scheme == "https", parts.netloc, tls
         self.timeout = timeout
+        self._idle: _Idle = deque()
+        weakref.finalize(self, _close_all, self._idle)
 
     def connect(self, timeout: float | None = None) -> http.client.HTTPConnection:
         timeout = timeout or self.timeout
@@ -39,14 +51,46 @@ class Transport:
         return connection
 
     def call(self, method: str, request: Message) -> Message:
-        with closing(self.connect()) as connection:
+        with self._borrow() as connection:
             return call_on(connection, method, request)
 
     def stream(self, method: str, request: Message, *, endless: bool = False) -> Iterator[Message]:
-        with closing(self.connect()) as connection:
+        with closing(self.connect()) if endless else self._borrow() as connection:
             if endless:
                 connection.sock.settimeout(None)
             yield from stream_on(connection, method, request)
+
+    @contextmanager
+    def _borrow(self) -> Iterator[http.client.HTTPConnection]:
+        connection = self._take_idle() or self.connect()
+        try:
+            yield connection
+        except BaseException:
+            connection.close()
+            raise
+        if connection.sock:
+            self._idle.append((os.getpid(), time.monotonic(), connection))
+
+    def _take_idle(self) -> http.client.HTTPConnection | None:
+        with suppress(IndexError):
+            while True:
+                process, since, connection = self._idle.popleft()
+                fresh = process == os.getpid() and time.monotonic() - since < _FRESH_SECONDS
+                if fresh and not _hung_up(connection):
+                    return connection
+                connection.close()
+        return None
+
+
+def _hung_up(connection: http.client.HTTPConnection) -> bool:
+    with selectors.DefaultSelector() as selector:
+        selector.register(connection.sock, selectors.EVENT_READ)
+        return bool(selector.select(0))
+
+
+def _close_all(idle: _Idle) -> None:
+    for *_, connection in idle:
+        connection.close()
 
 
 def call_on(connection: http.client.HTTPConnection, method: str, request: Message) -> Message:
