@@ -86,10 +86,11 @@ func (c *Client) List(ctx context.Context, filter Filter) iter.Seq2[Record, erro
 			yield(Record{}, err)
 			return
 		}
-		for after := ""; ; {
+		request := &kestrelv1.ListRequest{Prefix: filter.Prefix, Owner: filter.Owner, Values: filter.Values}
+		for {
 			var page *kestrelv1.ListResponse
 			err := c.repeat(ctx, ErrRefused, func(ctx context.Context, api kestrelv1.OwnershipClient) (err error) {
-				page, err = api.List(ctx, &kestrelv1.ListRequest{Prefix: filter.Prefix, Owner: filter.Owner, Values: filter.Values, After: after})
+				page, err = api.List(ctx, request)
 				return err
 			})
 			if err != nil {
@@ -101,7 +102,7 @@ func (c *Client) List(ctx context.Context, filter Filter) iter.Seq2[Record, erro
 					return
 				}
 			}
-			if after = page.Next; after == "" {
+			if request.After, request.ReadAt = page.Next, page.ReadAt; request.After == "" {
 				return
 			}
 		}

@@ -225,7 +225,7 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{37, 0}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{38, 0}
 }
 
 // Failure says why an operation failed. Except for UNKNOWN, it did not and will not take effect.
@@ -2471,8 +2471,11 @@ type ListRequest struct {
 	// The previous page's `next`.
 	After string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
 	// At most and by default 1,000. A page may be shorter, even empty, and not be the last.
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	Values        bool   `protobuf:"varint,5,opt,name=values,proto3" json:"values,omitempty"`
+	Limit  uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Values bool   `protobuf:"varint,5,opt,name=values,proto3" json:"values,omitempty"`
+	// The previous page's `read_at`, if any. The page may then come from the nearest replica, and is
+	// no older than that one. Without it the page is read linearizably, which takes a round trip.
+	ReadAt        *ReadPoint `protobuf:"bytes,6,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2542,20 +2545,81 @@ func (x *ListRequest) GetValues() bool {
 	return false
 }
 
+func (x *ListRequest) GetReadAt() *ReadPoint {
+	if x != nil {
+		return x.ReadAt
+	}
+	return nil
+}
+
+// ReadPoint is a place in a cell's log.
+type ReadPoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadPoint) Reset() {
+	*x = ReadPoint{}
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadPoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadPoint) ProtoMessage() {}
+
+func (x *ReadPoint) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadPoint.ProtoReflect.Descriptor instead.
+func (*ReadPoint) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ReadPoint) GetCell() uint64 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *ReadPoint) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type ListResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// Empty in the last page.
 	Next string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// If the prefix holds a slash, the home's revision when the page was read.
-	Revision      uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision      uint64     `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	ReadAt        *ReadPoint `protobuf:"bytes,4,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[34]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2567,7 +2631,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[34]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2580,7 +2644,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{34}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListResponse) GetRecords() []*Record {
@@ -2604,6 +2668,13 @@ func (x *ListResponse) GetRevision() uint64 {
 	return 0
 }
 
+func (x *ListResponse) GetReadAt() *ReadPoint {
+	if x != nil {
+		return x.ReadAt
+	}
+	return nil
+}
+
 type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Holds at least "home/".
@@ -2616,7 +2687,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[35]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2699,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[35]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2712,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{35}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WatchRequest) GetPrefix() string {
@@ -2670,7 +2741,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[36]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2753,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[36]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2766,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{36}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WatchResponse) GetChanges() []*Change {
@@ -2723,7 +2794,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[37]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2806,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[37]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2819,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{37}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Change) GetKind() Change_Kind {
@@ -2781,7 +2852,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[38]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +2864,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[38]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +2877,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LocateRequest) GetKey() string {
@@ -2828,7 +2899,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[39]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2840,7 +2911,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[39]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2853,7 +2924,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LocateResponse) GetCell() string {
@@ -2888,7 +2959,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[40]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +2971,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[40]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +2984,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RevokeRequest) GetKey() string {
@@ -2938,7 +3009,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[41]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2950,7 +3021,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[41]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +3034,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{42}
 }
 
 // DrainRequest names exactly one of a session, a controller and a site. The last two need an
@@ -2982,7 +3053,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2994,7 +3065,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3007,7 +3078,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DrainRequest) GetSession() string {
@@ -3048,7 +3119,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3131,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3144,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DrainResponse) GetRemaining() uint64 {
@@ -3278,17 +3349,22 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"9\n" +
 	"\vGetResponse\x12*\n" +
-	"\x06record\x18\x01 \x01(\v2\x12.kestrel.v1.RecordR\x06record\"\x7f\n" +
+	"\x06record\x18\x01 \x01(\v2\x12.kestrel.v1.RecordR\x06record\"\xaf\x01\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06values\x18\x05 \x01(\bR\x06values\"l\n" +
+	"\x06values\x18\x05 \x01(\bR\x06values\x12.\n" +
+	"\aread_at\x18\x06 \x01(\v2\x15.kestrel.v1.ReadPointR\x06readAt\"5\n" +
+	"\tReadPoint\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9c\x01\n" +
 	"\fListResponse\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.kestrel.v1.RecordR\arecords\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\"K\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\x12.\n" +
+	"\aread_at\x18\x04 \x01(\v2\x15.kestrel.v1.ReadPointR\x06readAt\"K\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x19\n" +
 	"\x05after\x18\x02 \x01(\x04H\x00R\x05after\x88\x01\x01B\b\n" +
@@ -3357,7 +3433,7 @@ func file_kestrel_v1_ownership_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_ownership_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kestrel_v1_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_kestrel_v1_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_kestrel_v1_ownership_proto_goTypes = []any{
 	(Failure_Reason)(0),          // 0: kestrel.v1.Failure.Reason
 	(SessionEvent_Kind)(0),       // 1: kestrel.v1.SessionEvent.Kind
@@ -3396,16 +3472,17 @@ var file_kestrel_v1_ownership_proto_goTypes = []any{
 	(*GetRequest)(nil),           // 34: kestrel.v1.GetRequest
 	(*GetResponse)(nil),          // 35: kestrel.v1.GetResponse
 	(*ListRequest)(nil),          // 36: kestrel.v1.ListRequest
-	(*ListResponse)(nil),         // 37: kestrel.v1.ListResponse
-	(*WatchRequest)(nil),         // 38: kestrel.v1.WatchRequest
-	(*WatchResponse)(nil),        // 39: kestrel.v1.WatchResponse
-	(*Change)(nil),               // 40: kestrel.v1.Change
-	(*LocateRequest)(nil),        // 41: kestrel.v1.LocateRequest
-	(*LocateResponse)(nil),       // 42: kestrel.v1.LocateResponse
-	(*RevokeRequest)(nil),        // 43: kestrel.v1.RevokeRequest
-	(*RevokeResponse)(nil),       // 44: kestrel.v1.RevokeResponse
-	(*DrainRequest)(nil),         // 45: kestrel.v1.DrainRequest
-	(*DrainResponse)(nil),        // 46: kestrel.v1.DrainResponse
+	(*ReadPoint)(nil),            // 37: kestrel.v1.ReadPoint
+	(*ListResponse)(nil),         // 38: kestrel.v1.ListResponse
+	(*WatchRequest)(nil),         // 39: kestrel.v1.WatchRequest
+	(*WatchResponse)(nil),        // 40: kestrel.v1.WatchResponse
+	(*Change)(nil),               // 41: kestrel.v1.Change
+	(*LocateRequest)(nil),        // 42: kestrel.v1.LocateRequest
+	(*LocateResponse)(nil),       // 43: kestrel.v1.LocateResponse
+	(*RevokeRequest)(nil),        // 44: kestrel.v1.RevokeRequest
+	(*RevokeResponse)(nil),       // 45: kestrel.v1.RevokeResponse
+	(*DrainRequest)(nil),         // 46: kestrel.v1.DrainRequest
+	(*DrainResponse)(nil),        // 47: kestrel.v1.DrainResponse
 }
 var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Failure.Reason
@@ -3429,51 +3506,53 @@ var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	17, // 18: kestrel.v1.OperationResult.acquire:type_name -> kestrel.v1.AcquireResponse
 	33, // 19: kestrel.v1.OperationResult.record:type_name -> kestrel.v1.Record
 	33, // 20: kestrel.v1.GetResponse.record:type_name -> kestrel.v1.Record
-	33, // 21: kestrel.v1.ListResponse.records:type_name -> kestrel.v1.Record
-	40, // 22: kestrel.v1.WatchResponse.changes:type_name -> kestrel.v1.Change
-	2,  // 23: kestrel.v1.Change.kind:type_name -> kestrel.v1.Change.Kind
-	33, // 24: kestrel.v1.Change.record:type_name -> kestrel.v1.Record
-	5,  // 25: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
-	7,  // 26: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
-	7,  // 27: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
-	10, // 28: kestrel.v1.Ownership.Events:input_type -> kestrel.v1.EventsRequest
-	14, // 29: kestrel.v1.Ownership.CloseSession:input_type -> kestrel.v1.CloseSessionRequest
-	16, // 30: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
-	18, // 31: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
-	20, // 32: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
-	22, // 33: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
-	24, // 34: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
-	27, // 35: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
-	29, // 36: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
-	34, // 37: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
-	36, // 38: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
-	38, // 39: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
-	41, // 40: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
-	43, // 41: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
-	45, // 42: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
-	6,  // 43: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
-	8,  // 44: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
-	8,  // 45: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
-	11, // 46: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
-	15, // 47: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
-	17, // 48: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
-	19, // 49: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
-	21, // 50: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
-	23, // 51: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
-	25, // 52: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
-	28, // 53: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
-	31, // 54: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
-	35, // 55: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
-	37, // 56: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
-	39, // 57: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
-	42, // 58: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
-	44, // 59: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
-	46, // 60: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
-	43, // [43:61] is the sub-list for method output_type
-	25, // [25:43] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	37, // 21: kestrel.v1.ListRequest.read_at:type_name -> kestrel.v1.ReadPoint
+	33, // 22: kestrel.v1.ListResponse.records:type_name -> kestrel.v1.Record
+	37, // 23: kestrel.v1.ListResponse.read_at:type_name -> kestrel.v1.ReadPoint
+	41, // 24: kestrel.v1.WatchResponse.changes:type_name -> kestrel.v1.Change
+	2,  // 25: kestrel.v1.Change.kind:type_name -> kestrel.v1.Change.Kind
+	33, // 26: kestrel.v1.Change.record:type_name -> kestrel.v1.Record
+	5,  // 27: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
+	7,  // 28: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
+	7,  // 29: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
+	10, // 30: kestrel.v1.Ownership.Events:input_type -> kestrel.v1.EventsRequest
+	14, // 31: kestrel.v1.Ownership.CloseSession:input_type -> kestrel.v1.CloseSessionRequest
+	16, // 32: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
+	18, // 33: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
+	20, // 34: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
+	22, // 35: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
+	24, // 36: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
+	27, // 37: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
+	29, // 38: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
+	34, // 39: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
+	36, // 40: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
+	39, // 41: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
+	42, // 42: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
+	44, // 43: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
+	46, // 44: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
+	6,  // 45: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
+	8,  // 46: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
+	8,  // 47: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
+	11, // 48: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
+	15, // 49: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
+	17, // 50: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
+	19, // 51: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
+	21, // 52: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
+	23, // 53: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
+	25, // 54: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
+	28, // 55: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
+	31, // 56: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
+	35, // 57: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
+	38, // 58: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
+	40, // 59: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
+	43, // 60: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
+	45, // 61: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
+	47, // 62: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
+	45, // [45:63] is the sub-list for method output_type
+	27, // [27:45] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_ownership_proto_init() }
@@ -3492,14 +3571,14 @@ func file_kestrel_v1_ownership_proto_init() {
 		(*Operation_Release)(nil),
 		(*Operation_Get)(nil),
 	}
-	file_kestrel_v1_ownership_proto_msgTypes[35].OneofWrappers = []any{}
+	file_kestrel_v1_ownership_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_ownership_proto_rawDesc), len(file_kestrel_v1_ownership_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

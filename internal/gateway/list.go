@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/limits"
 	"example.com/kestrel/internal/route"
 	"example.com/kestrel/internal/wire"
@@ -86,7 +87,7 @@ func (g *Server) listPage(ctx context.Context, request *kestrelv1.ListRequest, p
 			return nil, err
 		}
 		for _, answer := range answers {
-			response.Revision = answer.Position
+			response.Revision, response.ReadAt = answer.Position, &kestrelv1.ReadPoint{Cell: uint64(answer.cell), Index: answer.Index}
 			for _, record := range answer.Records {
 				if len(response.Records) == limit || size >= pageBytes {
 					response.Next = response.Records[len(response.Records)-1].Key
@@ -104,14 +105,14 @@ func (g *Server) listPage(ctx context.Context, request *kestrelv1.ListRequest, p
 	return response, nil
 }
 
-func (g *Server) listAll(ctx context.Context, request *kestrelv1.ListRequest, prefixes []string, limit int) ([]*wire.Answer, error) {
-	answers, errs := make([]*wire.Answer, len(prefixes)), make([]error, len(prefixes))
+func (g *Server) listAll(ctx context.Context, request *kestrelv1.ListRequest, prefixes []string, limit int) ([]listed, error) {
+	answers, errs := make([]listed, len(prefixes)), make([]error, len(prefixes))
 	var asking sync.WaitGroup
 	for i, prefix := range prefixes {
 		asking.Go(func() {
 			home, _, _ := strings.Cut(prefix, "/")
 			list := &wire.ListQuery{Prefix: prefix, Owner: request.Owner, After: request.After, Limit: uint32(limit), Values: request.Values}
-			answers[i], errs[i] = g.query(ctx, home, prefix, listQuery(list))
+			answers[i], errs[i] = g.listHome(ctx, home, list, request.ReadAt)
 		})
 	}
 	asking.Wait()
@@ -119,4 +120,26 @@ func (g *Server) listAll(ctx context.Context, request *kestrelv1.ListRequest, pr
 		return nil, asFailure(err)
 	}
 	return answers, nil
+}
+
+// listed is a cell's answer to a list.
+type listed struct {
+	*wire.Answer
+	cell group.ID
+}
+
+// listHome reads from the nearest replica if that has reached the point of the list's previous
+// page, since all that it then holds was true at some moment of the list.
+func (g *Server) listHome(ctx context.Context, home string, list *wire.ListQuery, since *kestrelv1.ReadPoint) (listed, error) {
+	query := listQuery(list)
+	cell, _ := g.config.Caller.Table().Home(home)
+	query.Stale = since != nil && group.ID(since.Cell) == cell
+	answer, cell, err := g.config.Caller.QueryHome(ctx, home, query)
+	if err != nil {
+		return listed{}, asFailure(err)
+	}
+	if query.Stale && (cell != group.ID(since.Cell) || answer.Index < since.Index) {
+		return g.listHome(ctx, home, list, nil)
+	}
+	return listed{answer, cell}, codeError(answer.Code, answer.Detail, list.Prefix)
 }

@@ -92,7 +92,7 @@ func (s *State) get(key string) *wire.Answer {
 }
 
 func (s *State) list(query *wire.ListQuery) *wire.Answer {
-	answer := &wire.Answer{}
+	answer := &wire.Answer{Index: s.index}
 	if name, _, oneHome := strings.Cut(query.GetPrefix(), "/"); oneHome {
 		h, _ := s.servedHome(name)
 		if h == nil {

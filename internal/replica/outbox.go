@@ -145,7 +145,7 @@ func (r *Replica) flush() time.Duration {
 
 func (r *Replica) streamDue(p *peer) time.Duration {
 	switch {
-	case p.urgent, r.role != raft.StateLeader, r.appliedTerm < r.identity.Term, r.now < p.waitsUntil:
+	case p.urgent, r.role != raft.StateLeader, r.appliedTerm < r.identity.Term, r.now < p.waitsUntil, p.pulse.Eager:
 		return r.now
 	case p.streamBytes == 0:
 		return p.heldSince + commitDelay

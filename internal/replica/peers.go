@@ -113,7 +113,7 @@ func (r *Replica) pulseFor(p *peer) *wire.Pulse {
 		MembersIndex: r.table.saved.Membership.Index,
 		SavedTerm:    r.table.saved.Term, SavedIndex: r.table.saved.Index,
 		Standing: r.mayVote(), Leading: r.Leading(), Led: r.led(), InTouch: r.inTouch() && !r.resigned,
-		HearsYou: r.hears(p), HasState: r.hasState(), NamesYou: r.membership.names(p.site),
+		HearsYou: r.hears(p), HasState: r.hasState(), NamesYou: r.membership.names(p.site), Eager: r.now < r.queries.eagerUntil,
 	}
 	if r.awaitsSeat(p) {
 		pulse.PledgedReplica, pulse.Seat = p.pledged, r.membership.seat(p.site)

@@ -33,6 +33,8 @@ type queries struct {
 	// checked is the applied index at which the parked queries were last looked at.
 	checked    uint64
 	recheckAll bool
+	// eagerUntil is set while a query may wait that wants each commit at once.
+	eagerUntil time.Duration
 }
 
 type read struct {
@@ -63,6 +65,12 @@ func (r *Replica) onQuery(c caller, request *wire.Request) {
 			r.reply(c, wire.Reply_OK, answer)
 		})
 		return
+	}
+	if request.Eager {
+		if leader := r.peer(r.Leader()); leader != nil && r.now >= q.eagerUntil {
+			leader.pulseDue = true
+		}
+		q.eagerUntil = max(q.eagerUntil, r.now+min(time.Duration(request.WaitMs)*time.Millisecond, maxWait)+TickPeriod)
 	}
 	answer, news := r.machine.Query(request.Query)
 	switch {

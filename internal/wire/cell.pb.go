@@ -2266,11 +2266,13 @@ type Answer struct {
 	Grants  []*Grant   `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
 	Events  []*Event   `protobuf:"bytes,6,rep,name=events,proto3" json:"events,omitempty"`
 	// The stream position or home revision that the answer reaches.
-	Position      uint64      `protobuf:"varint,7,opt,name=position,proto3" json:"position,omitempty"`
-	More          bool        `protobuf:"varint,8,opt,name=more,proto3" json:"more,omitempty"`
-	Stats         *Stats      `protobuf:"bytes,9,opt,name=stats,proto3" json:"stats,omitempty"`
-	Page          *ExportPage `protobuf:"bytes,10,opt,name=page,proto3" json:"page,omitempty"`
-	Homes         []string    `protobuf:"bytes,11,rep,name=homes,proto3" json:"homes,omitempty"`
+	Position uint64      `protobuf:"varint,7,opt,name=position,proto3" json:"position,omitempty"`
+	More     bool        `protobuf:"varint,8,opt,name=more,proto3" json:"more,omitempty"`
+	Stats    *Stats      `protobuf:"bytes,9,opt,name=stats,proto3" json:"stats,omitempty"`
+	Page     *ExportPage `protobuf:"bytes,10,opt,name=page,proto3" json:"page,omitempty"`
+	Homes    []string    `protobuf:"bytes,11,rep,name=homes,proto3" json:"homes,omitempty"`
+	// Of a list: the log index of the last command applied.
+	Index         uint64 `protobuf:"varint,12,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2380,6 +2382,13 @@ func (x *Answer) GetHomes() []string {
 		return x.Homes
 	}
 	return nil
+}
+
+func (x *Answer) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 type Record struct {
@@ -3982,7 +3991,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"StatsQuery\"7\n" +
 	"\vExportQuery\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"\x9e\x03\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"\xb4\x03\n" +
 	"\x06Answer\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12+\n" +
@@ -3995,7 +4004,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05stats\x18\t \x01(\v2\x13.kestrel.wire.StatsR\x05stats\x12,\n" +
 	"\x04page\x18\n" +
 	" \x01(\v2\x18.kestrel.wire.ExportPageR\x04page\x12\x14\n" +
-	"\x05homes\x18\v \x03(\tR\x05homes\"\xb8\x01\n" +
+	"\x05homes\x18\v \x03(\tR\x05homes\x12\x14\n" +
+	"\x05index\x18\f \x01(\x04R\x05index\"\xb8\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

@@ -288,15 +288,17 @@ type Request struct {
 	Command []byte `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
 	// A query for the state machine, linearizable unless stale is set.
 	Query []byte `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
-	// The replica answers from what it has applied. Only queries that follow a stream may do so,
-	// and the snapshot that salvages a group without a majority.
+	// The replica answers from what it has applied. Only queries that follow a stream or continue a
+	// list may do so, and the snapshot that salvages a group without a majority.
 	Stale bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
 	// How long a stale query may wait for something new.
 	WaitMs uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// The parent's wish for the group's voters. OK means that the wish is committed.
 	Wish *Wish `protobuf:"bytes,7,opt,name=wish,proto3" json:"wish,omitempty"`
 	// Reads a consistent copy of the state; the reply's body is a SnapshotChunk.
-	Snapshot      *SnapshotRequest `protobuf:"bytes,8,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Snapshot *SnapshotRequest `protobuf:"bytes,8,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// A waiting query wants each commit at once, and not when the leader next has entries to send.
+	Eager         bool `protobuf:"varint,9,opt,name=eager,proto3" json:"eager,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,6 +387,13 @@ func (x *Request) GetSnapshot() *SnapshotRequest {
 		return x.Snapshot
 	}
 	return nil
+}
+
+func (x *Request) GetEager() bool {
+	if x != nil {
+		return x.Eager
+	}
+	return false
 }
 
 type Reply struct {
@@ -721,8 +730,10 @@ type Pulse struct {
 	// Whether the sender exchanges messages with a majority.
 	InTouch bool `protobuf:"varint,14,opt,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`
 	// The position of the sender's checkpoint, which is committed.
-	SavedTerm     uint64 `protobuf:"varint,15,opt,name=saved_term,json=savedTerm,proto3" json:"saved_term,omitempty"`
-	SavedIndex    uint64 `protobuf:"varint,16,opt,name=saved_index,json=savedIndex,proto3" json:"saved_index,omitempty"`
+	SavedTerm  uint64 `protobuf:"varint,15,opt,name=saved_term,json=savedTerm,proto3" json:"saved_term,omitempty"`
+	SavedIndex uint64 `protobuf:"varint,16,opt,name=saved_index,json=savedIndex,proto3" json:"saved_index,omitempty"`
+	// Whether the sender serves eager queries.
+	Eager         bool `protobuf:"varint,17,opt,name=eager,proto3" json:"eager,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,6 +878,13 @@ func (x *Pulse) GetSavedIndex() uint64 {
 		return x.SavedIndex
 	}
 	return 0
+}
+
+func (x *Pulse) GetEager() bool {
+	if x != nil {
+		return x.Eager
+	}
+	return false
 }
 
 // Ballot stands for leader when too few replicas can prove their disks current.
@@ -1888,7 +1906,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\ttombstone\x18\f \x01(\v2\x17.kestrel.wire.TombstoneR\ttombstone\"5\n" +
 	"\tTombstone\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x80\x02\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x96\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
 	"\rmembers_index\x18\x02 \x01(\x04R\fmembersIndex\x12\x18\n" +
@@ -1897,7 +1915,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x05stale\x18\x05 \x01(\bR\x05stale\x12\x17\n" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12&\n" +
 	"\x04wish\x18\a \x01(\v2\x12.kestrel.wire.WishR\x04wish\x129\n" +
-	"\bsnapshot\x18\b \x01(\v2\x1d.kestrel.wire.SnapshotRequestR\bsnapshot\"\x88\x03\n" +
+	"\bsnapshot\x18\b \x01(\v2\x1d.kestrel.wire.SnapshotRequestR\bsnapshot\x12\x14\n" +
+	"\x05eager\x18\t \x01(\bR\x05eager\"\x88\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x125\n" +
@@ -1939,7 +1958,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
 	"\bstanding\x18\x03 \x01(\bR\bstanding\x12\x1b\n" +
-	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\"\xcd\x03\n" +
+	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\"\xe3\x03\n" +
 	"\x05Pulse\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1960,7 +1979,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\n" +
 	"saved_term\x18\x0f \x01(\x04R\tsavedTerm\x12\x1f\n" +
 	"\vsaved_index\x18\x10 \x01(\x04R\n" +
-	"savedIndex\"n\n" +
+	"savedIndex\x12\x14\n" +
+	"\x05eager\x18\x11 \x01(\bR\x05eager\"n\n" +
 	"\x06Ballot\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +

@@ -81,7 +81,7 @@ class Client:
             yield from map(_record, page["records"])
             if not page["next"]:
                 return
-            request["after"] = page["next"]
+            request["after"], request["read_at"] = page["next"], page["read_at"]
 
     def watch(self, prefix: str, after: int | None = None) -> Iterator[Change]:
         """Yield the changes under a prefix of one home, after a revision or from now."""
