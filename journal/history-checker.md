@@ -65,6 +65,9 @@ were built into the binary with `go build -overlay`, and each failed a drill of 
 - **In the checker.** `region-deaf` reported three records that never moved. Their owner could send but not
   hear, so its deletes had applied with no answer and there was nothing left to move. Such a record is now
   excused, but only if the next grant shows that its value is gone.
+- **In the drill.** `drain` reported a record without an owner. The draining controller had created it in the
+  last moment of traffic, and it was read back in the 190 ms between its release and the heir's grant. The
+  rule stayed as it was; the drill now reads back only once no lease has changed for a second.
 - **In the measurement.** The calm's p99 was 5.8 s: it counted the dark region's writes that the fault
   caught in flight, and that were acknowledged when the region returned. Writes due in the calm's last half
   second are now left out of its latency. The rate counts acknowledgements instead, so a backlog still shows.

@@ -26,6 +26,7 @@ import (
 const (
 	readyTimeout   = 3 * time.Minute
 	settleTimeout  = 30 * time.Second
+	quietPeriod    = time.Second
 	pollPeriod     = 10 * time.Millisecond
 	progressPeriod = 5 * time.Second
 )
@@ -101,6 +102,7 @@ func (d *Drill) perform(scenario Scenario) error {
 	d.stopSearch()
 	d.expect(d.step(load.StopTraffic, d.workers))
 	d.expect(d.step(load.Settle, d.workers))
+	d.awaitQuiet()
 	d.Progress("reading everything back")
 	d.expect(d.step(load.ReadBack, d.workers))
 	d.expect(d.step(load.Finish, d.workers))
@@ -216,6 +218,18 @@ func (d *Drill) settle() {
 	// Some records are always between owners. The check reports one that stays without.
 	moving := (d.Workload.Handoffs + d.Workload.Deletes) / 2
 	d.await(settleTimeout, func() bool { return status(d.workers).Written >= int64(d.Workload.Records)-int64(moving) })
+}
+
+// awaitQuiet lets the moves that the last traffic began end, since a record that is read back
+// between two owners would count as left without one.
+func (d *Drill) awaitQuiet() {
+	last, changed := status(d.workers), time.Now()
+	d.await(settleTimeout, func() bool {
+		if now := status(d.workers); now != last {
+			last, changed = now, time.Now()
+		}
+		return time.Since(changed) > quietPeriod
+	})
 }
 
 func (d *Drill) awaitReady(set sites) error {
