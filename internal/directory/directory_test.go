@@ -114,7 +114,7 @@ func FuzzApply(f *testing.F) {
 
 func TestFoundingMapsDescribeTheTopology(t *testing.T) {
 	fleet := topologytest.Reference(5, 12)
-	fleet.Settings.VoterSpread = "1-2-2"
+	fleet.Settings.VoterSpread, fleet.Settings.SitesPerCell = "1-2-2", 10
 	path := filepath.Join(t.TempDir(), "founding")
 	if err := directory.WriteFounding(path, fleet); err != nil {
 		t.Fatal(err)
