@@ -21,6 +21,7 @@ func TestMain(m *testing.M) {
 
 // TestShortAudit leaves the rules about time to the command, since tests share their machine.
 func TestShortAudit(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	require.NoError(t, chaos.Run(t.Context(), chaos.Options{Seed: 1, Dir: dir, Binary: launchtest.Binary(t), Rounds: 2, Pace: 100 * time.Millisecond, Small: true}))
 	history, err := record.Load(chaos.History(dir))

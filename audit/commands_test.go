@@ -111,9 +111,11 @@ func (s *shell) await(b *background, event string) object {
 
 func (s *shell) until(what string, condition func() bool) {
 	s.Helper()
-	for start := time.Now(); !condition(); time.Sleep(poll) {
+	start := time.Now()
+	for ; !condition(); time.Sleep(poll) {
 		require.Less(s, time.Since(start), patience, what)
 	}
+	s.Log(what, "after", time.Since(start))
 }
 
 func serves(url string) bool {
@@ -126,6 +128,7 @@ func fence(line object) string { return fmt.Sprintf("%.0f", line["fence"]) }
 var done = []int{0}
 
 func TestCommands(t *testing.T) {
+	t.Parallel()
 	for shape := range strings.SplitSeq(*shapes, ",") {
 		t.Run(shape, func(t *testing.T) {
 			s, dir := &shell{T: t, binary: launchtest.Binary(t)}, t.TempDir()

@@ -12,6 +12,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -77,7 +78,10 @@ func Dial(addrs []string, options ...Option) (*Client, error) {
 			c.Close()
 			return nil, err
 		}
-		c.listed = append(c.listed, addr)
+		// The list is walked by address, so a repeat would hide all that follow it.
+		if !slices.Contains(c.listed, addr) {
+			c.listed = append(c.listed, addr)
+		}
 	}
 	c.current = c.nodes[addrs[0]]
 	return c, nil

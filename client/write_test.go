@@ -151,3 +151,12 @@ func TestASessionReturnsToItsFirstNodeOnceThatServes(t *testing.T) {
 		})
 	}
 }
+
+func TestARepeatedAddressDoesNotTrapASession(t *testing.T) {
+	play(t, client.Controller{}, []string{"a:1", "a:1", "b:1"}, func(s *scene) {
+		s.inherit()
+		s.a.locked(func() { s.a.hung = true })
+		time.Sleep(10 * time.Second)
+		s.told()
+	})
+}
