@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/kestrel/internal/replica"
@@ -25,8 +26,14 @@ const (
 	cacheBytes = 8 << 20
 	// A checkpoint is one batch that goes straight to a table, so the memtable stays small.
 	memTableBytes       = 256 << 10
-	blockBytes          = 8 << 10
+	blockBytes          = 16 << 10
 	changeOverheadBytes = 16
+	// Every checkpoint overlaps the whole state, which a compaction therefore rewrites. So this
+	// many gather first, each in one table, and filters keep reads out of most of them.
+	checkpointsPerCompaction = 16
+	tableBytes               = 16 << 20
+	baseLevelBytes           = 1 << 30
+	filterBitsPerKey         = 10
 )
 
 func openState(dir string, config Config) (*pebble.DB, error) {
@@ -39,7 +46,10 @@ func openState(dir string, config Config) (*pebble.DB, error) {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { config.Failed(classify(info.Details)) },
 		},
 	}
-	options.Levels[0].BlockSize = blockBytes
+	// Pebble starts a compaction at half its threshold.
+	options.L0CompactionThreshold, options.L0StopWritesThreshold = 2*checkpointsPerCompaction, 4*checkpointsPerCompaction
+	options.TargetFileSizes[0], options.FlushSplitBytes, options.LBaseMaxBytes = tableBytes, 4*tableBytes, baseLevelBytes
+	options.Levels[0].BlockSize, options.Levels[0].FilterPolicy = blockBytes, bloom.FilterPolicy(filterBitsPerKey)
 	db, err := pebble.Open(dir, options)
 	// Pebble does not count a file that is missing or cut short as corruption, and has no value for the latter.
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || err != nil && strings.Contains(err.Error(), "size mismatch") {
