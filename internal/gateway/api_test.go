@@ -15,6 +15,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/auth"
 	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/transport"
 	"example.com/kestrel/internal/transport/transporttest"
 )
 
@@ -215,6 +216,27 @@ func TestListPagesAcrossCellsInKeyOrder(t *testing.T) {
 			request.After = page.Next
 		}
 		require.Equal(t, want, got, "limit %d", limit)
+	}
+}
+
+func TestListContinuesAtTheNearestReplicaUnlessThatLags(t *testing.T) {
+	c := newCluster(t)
+	owner, api := c.open(c.nodes["r0-s1"].addr, client.Controller{Name: "owner"}), c.api("r2-s1", auth.Anyone)
+	owner.hold("east/a", "first")
+	second := owner.hold("east/b", "old")
+	c.awaitApplied(east)
+	before, err := api.List(c.ctx, &kestrelv1.ListRequest{Prefix: "east/", Limit: 1})
+	require.NoError(t, err)
+
+	c.hub.Drop(func(m transporttest.Message) bool { return m.To == "r2-s0" && m.Lane == transport.LaneLog })
+	_, err = second.Put(c.ctx, []byte("new"))
+	require.NoError(t, err)
+	after, err := api.List(c.ctx, &kestrelv1.ListRequest{Prefix: "east/", Limit: 1})
+	require.NoError(t, err)
+	for want, first := range map[string]*kestrelv1.ListResponse{"old": before, "new": after} {
+		page, err := api.List(c.ctx, &kestrelv1.ListRequest{Prefix: "east/", Values: true, After: first.Next, ReadAt: first.ReadAt})
+		require.NoError(t, err)
+		require.Equal(t, want, string(page.Records[0].Value))
 	}
 }
 

@@ -210,8 +210,13 @@ func (g *growth) failOver(ctx context.Context) error {
 // move ends when the home is in another region's cell and every lease is believed there.
 func (g *growth) move(ctx context.Context) error {
 	_, err := kestrelv1.NewAdminClient(g.operator.Conn()).MoveHome(ctx, &kestrelv1.MoveHomeRequest{Home: home, To: launch.RegionName(1)})
-	if err != nil {
-		return err
+	// A large home takes longer than a request may, and moves all the same.
+	for moved := err == nil; !moved; {
+		if failure := sleep(ctx, 100*time.Millisecond); failure != nil {
+			return errors.Join(err, failure)
+		}
+		location, failure := g.operator.Locate(ctx, home+"/x")
+		moved = failure == nil && location.Cell != g.location.Cell
 	}
 	for _, lease := range g.heirs {
 		for lease.Err() != nil {
