@@ -137,6 +137,11 @@ func (r *Replica) drain() {
 			case raftpb.MsgStorageAppend:
 				r.store(message)
 			case raftpb.MsgStorageApply:
+				if r.proposals.own > 0 && r.role == raft.StateLeader {
+					// Deals take long to apply, and the followers can do theirs meanwhile.
+					r.Hurry()
+					r.flush()
+				}
 				for _, entry := range message.Entries {
 					r.apply(entry)
 				}

@@ -30,7 +30,9 @@ type proposals struct {
 	number          uint64
 	bytes           int
 	queuedBytes     int
-	nextRoundAt     time.Duration
+	// own counts the open proposals that the replica made for itself.
+	own         int
+	nextRoundAt time.Duration
 }
 
 type proposal struct {
@@ -43,7 +45,11 @@ type proposal struct {
 // Propose commits a command of the replica's own, ahead of any batching. done says whether the
 // command is known to have been applied.
 func (r *Replica) Propose(command []byte, done func(applied bool)) {
-	r.submit(&wire.Proposal{Command: command}, func(outcome wire.Reply_Outcome, _ []byte) { done(outcome == wire.Reply_OK) })
+	r.proposals.own++
+	r.submit(&wire.Proposal{Command: command}, func(outcome wire.Reply_Outcome, _ []byte) {
+		r.proposals.own--
+		done(outcome == wire.Reply_OK)
+	})
 	r.proposals.nextRoundAt = 0
 }
 
