@@ -18,7 +18,10 @@ const (
 	commandBytes      = 512 << 10
 	commandOperations = 1024
 	commandAcquires   = 12
-	maxCommandGap     = 500 * time.Millisecond
+	// maxCommandGap is the longest that a command waits because earlier ones are overdue.
+	maxCommandGap = 4 * time.Second
+	// lastChance is how much time an operation must have left to be worth sending again.
+	lastChance = time.Second
 	// earlyFor is how long a write waits for an earlier one that has not reached the cell.
 	earlyFor = 3 * time.Second
 )
@@ -33,14 +36,14 @@ type outbox struct {
 	quickest time.Duration
 }
 
-// nextCommandAt spaces commands out by half of how overdue the oldest is. A message costs far more
+// nextCommandAt spaces commands out by two thirds of how overdue the oldest is. A message costs far more
 // than an operation, so a cell that falls behind gets fewer, fuller commands and can catch up.
 func (o *outbox) nextCommandAt(now time.Time) time.Time {
 	if len(o.sentAt) == 0 || o.quickest == 0 {
 		return now
 	}
 	overdue := now.Sub(o.sentAt[0]) - o.quickest*3/2 - sweepGrain
-	return o.sentAt[len(o.sentAt)-1].Add(min(overdue/2, maxCommandGap))
+	return o.sentAt[len(o.sentAt)-1].Add(min(overdue*2/3, maxCommandGap))
 }
 
 func (o *outbox) enqueue(op *Operation) {
@@ -130,7 +133,11 @@ func (c *Caller) settle(k *call, batch []*Operation, reply *wire.Reply, err erro
 				again = append(again, op)
 			}
 		case !now.Before(k.deadline):
-			// The command ended at the earliest deadline of its operations.
+			// The command ended at the earliest deadline of its operations. Those that are due just
+			// after it end too, or the rest would be sent again once for each of them.
+			if op.ambiguous && op.Deadline.Sub(now) < lastChance {
+				op.Deadline = now
+			}
 			again = append(again, op)
 		case op.uncertain() && !errors.Is(err, ErrUnknown):
 			c.fail(op, "an earlier attempt was not answered, and the last was "+err.Error())

@@ -21,8 +21,6 @@ import (
 // sitesPerWorker keeps each load process's pauses and queues short.
 const sitesPerWorker = 50
 
-const workerNiceness = -10
-
 // Assignment is the part of the load that one process runs.
 type Assignment struct {
 	load.Config
@@ -125,9 +123,7 @@ func (d *Drill) startWorker(region int, controllers sites) error {
 	if err := d.startIn(region, w.cmd); err != nil {
 		return err
 	}
-	// One process stands for dozens of controllers, and on a busy machine must get more than one
-	// node's share of it. Without the privilege it runs as it is.
-	_ = syscall.Setpriority(syscall.PRIO_PGRP, w.cmd.Process.Pid, workerNiceness)
+	setNiceness(w.cmd.Process.Pid, workerNiceness)
 	d.workers, w.steps = append(d.workers, w), json.NewEncoder(in)
 	go func() {
 		w.listen(json.NewDecoder(out))
