@@ -137,10 +137,7 @@ func (r *Replica) driveElection() time.Duration {
 	if e.endsAt != 0 {
 		e.endsAt, e.lostAt = 0, r.now+time.Duration(r.Random.Int64N(int64(attempt)))
 	}
-	place := r.ahead(func(p *peer) bool {
-		return p.pulse.InTouch && r.membership.votes(p.pulse.Replica) && r.sound(p.pulse.Replica, p.site) &&
-			p.site != e.leaderSite
-	})
+	place := r.ahead(func(p *peer) bool { return r.couldLead(p) && p.site != e.leaderSite })
 	if place == 0 && !e.warmed && e.ledAt != longAgo {
 		e.warmed = true
 		r.warm(e.leaderSite)

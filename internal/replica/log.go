@@ -258,8 +258,12 @@ func (r *Replica) onRaft(from string, message *raftpb.Message) {
 		if !r.mayVote() || r.heedsLeader() {
 			return
 		}
-	case raftpb.MsgVote, raftpb.MsgTimeoutNow:
+	case raftpb.MsgVote:
 		if !r.mayVote() {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		if !r.mayVote() || r.resigned {
 			return
 		}
 	case raftpb.MsgHeartbeat, raftpb.MsgApp:

@@ -47,6 +47,10 @@ func (s *steering) count(region string, commands int) {
 
 // Resign hands the leadership to another voter, before a graceful stop.
 func (r *Replica) Resign() {
+	// The others are told at once, so that they do not pick this replica as their successor.
+	for _, p := range r.peers {
+		p.pulseDue = p.pulseDue || !r.resigned
+	}
 	r.resigned = true
 	if r.role == raft.StateLeader {
 		r.handOver(0, func(string) bool { return true })
@@ -220,6 +224,11 @@ func (r *Replica) handOver(proven time.Duration, suitable func(site string) bool
 // Resigned reports whether a replica that was told to resign can stop without failing a request.
 func (r *Replica) Resigned() bool {
 	// With no majority, or nobody to take over, there is nothing to wait for.
-	alone := !r.inTouch() || len(r.membership.voterSites) == 1
+	alone := !r.inTouch() || !slices.ContainsFunc(r.peers, r.couldLead)
 	return r.resigned && (alone || r.role != raft.StateLeader && r.hasLeader() && r.proposals.bytes == 0)
+}
+
+// couldLead reports whether a peer is a sound voter that has a majority and has not resigned.
+func (r *Replica) couldLead(p *peer) bool {
+	return p.pulse.InTouch && r.membership.votes(p.pulse.Replica) && r.sound(p.pulse.Replica, p.site)
 }

@@ -79,13 +79,17 @@ func (w *world) outage(stop func(*site), sites ...*site) {
 	}
 }
 
-func (w *world) stopGracefully(s *site) {
-	w.tell("%s resigns", s)
+func (s *site) resign() {
 	for _, m := range s.members {
 		if m != nil {
 			m.do(m.core.Resign)
 		}
 	}
+}
+
+func (w *world) stopGracefully(s *site) {
+	w.tell("%s resigns", s)
+	s.resign()
 	life := s.life
 	// The restart belongs to no era, or the site would stay resigned for ever.
 	w.after(w.between(0, 2*time.Second), func() {
