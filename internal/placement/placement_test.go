@@ -166,6 +166,7 @@ func TestReplicasAreEvenAndSpareTheRelays(t *testing.T) {
 
 func TestHeavySitesGetLighterCompany(t *testing.T) {
 	fleet := topologytest.Reference(1, 40)
+	fleet.Settings.SitesPerCell = 10
 	for i := range 3 {
 		fleet.Regions[0].Sites[4*i].Weight = 20
 	}

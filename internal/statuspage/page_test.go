@@ -90,7 +90,9 @@ func serve(t *testing.T, caller auth.Identity, looks int32) string {
 	for i := range sizes {
 		sizes[i] = 200
 	}
-	f := &fleet{groups: placement.Genesis(topologytest.Fleet(sizes, func(a, b int) time.Duration { return time.Duration(b - a) }))}
+	layout := topologytest.Fleet(sizes, func(a, b int) time.Duration { return time.Duration(b - a) })
+	layout.Settings.SitesPerCell = 10
+	f := &fleet{groups: placement.Genesis(layout)}
 	mux := http.NewServeMux()
 	(&statuspage.Page{Admin: f, Ownership: f, Search: f}).Register(mux)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
