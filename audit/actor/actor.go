@@ -193,8 +193,12 @@ func (a *actor) notice(event client.Event) {
 func (a *actor) sample(life context.Context) {
 	const period, savePeriod = 10 * time.Millisecond, 250 * time.Millisecond
 	unsaved, saved := map[*client.Lease]*record.Entry{}, map[*client.Lease]time.Duration{}
-	for sleep(life, period) {
+	for previous := record.Now(); sleep(life, period); {
 		now := record.Now()
+		if now-previous > savePeriod {
+			a.Log.Add(&record.Entry{Kind: record.Stall, Call: previous, Return: now})
+		}
+		previous = now
 		for _, lease := range a.session.Leases() {
 			if deadline := lease.Deadline(); lease.Err() == nil {
 				unsaved[lease] = &record.Entry{Kind: record.Belief, Key: lease.Key(), Fence: uint64(lease.Fence()), Call: now, Return: now}

@@ -34,6 +34,8 @@ const (
 	Change Kind = "change"
 	// Pause says that the process named in Detail was frozen from Call to Return.
 	Pause Kind = "pause"
+	// Stall says that the process did not run from Call to Return. It excuses nothing.
+	Stall Kind = "stall"
 	// Fault describes a step of the schedule in Detail.
 	Fault Kind = "fault"
 	// Round carries what a set of overlapping faults must leave working.

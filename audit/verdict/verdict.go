@@ -14,6 +14,9 @@ import (
 // promised is the time within which a failover or a refusal comes.
 const promised = 15 * time.Second
 
+// LongestStall is the count that shows how busy the machine was.
+const LongestStall = "longest unplanned stall in ms"
+
 // Violation is a broken rule and the entries that show it.
 type Violation struct {
 	Rule, Text string
@@ -62,6 +65,11 @@ func Check(history []*record.Entry) Result {
 	}
 	for _, e := range c.kinds[record.Failure] {
 		c.broken(e.Detail, "seen while running", e)
+	}
+	for _, e := range c.kinds[record.Stall] {
+		if !c.paused(e.Process, e.Call, e.Return) {
+			c.Counts[LongestStall] = max(c.Counts[LongestStall], int((e.Return - e.Call).Milliseconds()))
+		}
 	}
 	for _, t := range c.keys {
 		t.gather()
