@@ -157,6 +157,26 @@ func TestUnansweredDeleteExcusesOnlyARecordThatIsGone(t *testing.T) {
 	}
 }
 
+func TestUnansweredDeleteDoesNotExcuseARecordThatNeverMoved(t *testing.T) {
+	for _, c := range []struct {
+		final history.Op
+		slow  int64
+	}{
+		{history.Op{Controller: history.Nobody}, 0},
+		{history.Op{Controller: 1, Fence: 1, Value: 5}, 1},
+	} {
+		c.final.Kind, c.final.Flags, c.final.Start, c.final.End = history.Read, history.Final, second(50), second(51)
+		s := Check(dark, []history.Op{
+			failover(0)[0], c.final,
+			{Kind: history.Write, Controller: 1, Fence: 1, Sequence: 1, Value: 5, Start: second(3), End: second(4)},
+			{Kind: history.Delete, Outcome: history.Unknown, Controller: 1, Fence: 1, Sequence: 2, Start: second(11), End: second(25)},
+		})
+		if s.Violations[SlowFailover] != c.slow {
+			t.Errorf("after %v: %v", &c.final, s.Violations)
+		}
+	}
+}
+
 func TestClockErrorForgivesOnlyThatMuch(t *testing.T) {
 	ops := append(failover(12), history.Op{
 		Kind: history.Doubt, Controller: 1, Fence: 1, Start: second(12.05), End: second(13), Flags: history.Believed,

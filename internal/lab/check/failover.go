@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"example.com/kestrel/internal/lab/history"
@@ -77,8 +78,18 @@ func (r *record) leftByItself(owner int, fault history.Time) bool {
 	if yield == nil {
 		return false
 	}
-	survived := owner+1 < len(r.leases) && r.leases[owner+1].grant.Value != 0
-	return yield.Outcome == history.OK || yield.Start < fault || yield.Kind == history.Delete && !survived
+	return yield.Outcome == history.OK || yield.Start < fault || mayDelete(yield) && r.seenGone(owner)
+}
+
+// seenGone reports whether the next owner got an empty record or, if there was none, a later read
+// found no record. That nobody was granted it is no evidence: a failed failover looks the same.
+func (r *record) seenGone(owner int) bool {
+	if owner+1 < len(r.leases) {
+		return r.leases[owner+1].grant.Value == 0
+	}
+	return slices.ContainsFunc(r.ops, func(op *history.Op) bool {
+		return op.Kind == history.Read && op.Outcome == history.OK && op.Fence == 0 && op.Start > r.leases[owner].yield.Start
+	})
 }
 
 // ownerAt is the index of the newest lease that had been delivered by then, or -1.
