@@ -132,6 +132,31 @@ func TestAWaiterWhoseGrantWasRevokedUnseenQueuesAgain(t *testing.T) {
 	}
 }
 
+func TestAWaiterQueuesAgainOnlyIfAMoveLostItsPlace(t *testing.T) {
+	for _, kept := range []bool{true, false} {
+		playAlone(t, func(s *scene) {
+			outcome := start(func() error { _, err := s.session.Acquire(s.Context(), key); return err })
+			acquire := s.a.next()
+			acquire.queue(at(1, 10, 0))
+			s.a.push(at(1, 10, 1), &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_MOVING, Home: "home"})
+			moved := &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_MOVED, Home: "home"}
+			if kept {
+				moved.Waiting = []uint64{acquire.GetAcquire().GetRequestId()}
+			}
+			s.a.confirm(&kestrelv1.Confirmation{Cell: 2, Attachment: 20})
+			s.a.push(at(2, 20, 0), moved)
+			if !kept {
+				s.cancelOf(acquire).succeed()
+				acquire = s.a.next()
+				acquire.queue(at(2, 20, 0))
+			}
+			s.a.expectNothing()
+			s.a.push(at(2, 20, 1), acquire.grantEvent(8))
+			s.is(<-outcome, nil)
+		})
+	}
+}
+
 func TestAQueuedAcquireOutlastsTheTimeoutAndItsAttachment(t *testing.T) {
 	playAlone(t, func(s *scene) {
 		outcome := start(func() error { _, err := s.session.Acquire(s.Context(), key); return err })

@@ -25,7 +25,7 @@ func (s *Session) applyEvents(response *kestrelv1.EventsResponse) (inOrder bool)
 		case kestrelv1.SessionEvent_MOVING:
 			s.homeMoving(a, event.Home)
 		case kestrelv1.SessionEvent_MOVED:
-			s.homeMoved(a, event.Home, event.Requeue)
+			s.homeMoved(a, event.Home, event.Waiting)
 		}
 	}
 	a.advance(response.Cursor.Position)
@@ -114,7 +114,7 @@ func (s *Session) homeMoving(a *attachment, home string) {
 }
 
 // homeMoved settles what did not come along to the cell that now serves a home.
-func (s *Session) homeMoved(a *attachment, home string, requeue bool) {
+func (s *Session) homeMoved(a *attachment, home string, waiting []uint64) {
 	line := s.moving[home]
 	if line == nil {
 		return
@@ -123,8 +123,12 @@ func (s *Session) homeMoved(a *attachment, home string, requeue bool) {
 	for l := range line.leases {
 		s.discard(l.key, l.fence)
 	}
-	if !requeue {
-		for c := range line.queued {
+	kept := make(map[uint64]bool, len(waiting))
+	for _, id := range waiting {
+		kept[id] = true
+	}
+	for c := range line.queued {
+		if kept[c.id] {
 			c.queueOn(a.lifeline)
 		}
 	}

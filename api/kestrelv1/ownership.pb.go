@@ -130,8 +130,8 @@ const (
 	// home's leases, which keep the deadline that they have until they are GRANTED again.
 	SessionEvent_MOVING SessionEvent_Kind = 2
 	// This cell now serves the home. Its leases that were not GRANTED again since MOVING are
-	// lost. Cancel each acquire that was queued in the home and send a new one if `requeue` is
-	// set; otherwise they now wait under this cell and attachment.
+	// lost. The acquires in `waiting` now wait under this cell and attachment. Cancel each other
+	// one that was queued in the home, and send a new one.
 	SessionEvent_MOVED SessionEvent_Kind = 3
 )
 
@@ -892,8 +892,9 @@ type SessionEvent struct {
 	// For GRANTED; for REVOKED only its key and fence.
 	Grant *Grant `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
 	// For MOVING and MOVED.
-	Home          string `protobuf:"bytes,3,opt,name=home,proto3" json:"home,omitempty"`
-	Requeue       bool   `protobuf:"varint,4,opt,name=requeue,proto3" json:"requeue,omitempty"`
+	Home string `protobuf:"bytes,3,opt,name=home,proto3" json:"home,omitempty"`
+	// For MOVED: request IDs.
+	Waiting       []uint64 `protobuf:"fixed64,5,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,11 +950,11 @@ func (x *SessionEvent) GetHome() string {
 	return ""
 }
 
-func (x *SessionEvent) GetRequeue() bool {
+func (x *SessionEvent) GetWaiting() []uint64 {
 	if x != nil {
-		return x.Requeue
+		return x.Waiting
 	}
-	return false
+	return nil
 }
 
 // Grant is a lease with the record's last value.
@@ -3227,18 +3228,18 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\v2\x12.kestrel.v1.CursorR\x06cursor\x120\n" +
 	"\x06events\x18\x02 \x03(\v2\x18.kestrel.v1.SessionEventR\x06events\x12\x19\n" +
 	"\x05after\x18\x03 \x01(\x04H\x00R\x05after\x88\x01\x01B\b\n" +
-	"\x06_after\"\xd1\x01\n" +
+	"\x06_after\"\xd7\x01\n" +
 	"\fSessionEvent\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.kestrel.v1.SessionEvent.KindR\x04kind\x12'\n" +
 	"\x05grant\x18\x02 \x01(\v2\x11.kestrel.v1.GrantR\x05grant\x12\x12\n" +
 	"\x04home\x18\x03 \x01(\tR\x04home\x12\x18\n" +
-	"\arequeue\x18\x04 \x01(\bR\arequeue\"7\n" +
+	"\awaiting\x18\x05 \x03(\x06R\awaiting\"7\n" +
 	"\x04Kind\x12\v\n" +
 	"\aGRANTED\x10\x00\x12\v\n" +
 	"\aREVOKED\x10\x01\x12\n" +
 	"\n" +
 	"\x06MOVING\x10\x02\x12\t\n" +
-	"\x05MOVED\x10\x03\"\xce\x01\n" +
+	"\x05MOVED\x10\x03J\x04\b\x04\x10\x05\"\xce\x01\n" +
 	"\x05Grant\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x14\n" +

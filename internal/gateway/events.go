@@ -33,7 +33,7 @@ type move struct {
 	// link is the cell that serves the home now, whose events up to position repeat its leases.
 	link     *link
 	position uint64
-	requeue  bool
+	waiting  []uint64
 }
 
 // Events implements kestrelv1.OwnershipServer.
@@ -97,7 +97,7 @@ func (s *session) nextPage(stream signal) (*kestrelv1.EventsResponse, error) {
 	for home, m := range s.moves {
 		if l := m.link; l != nil && l.delivered >= m.position {
 			delete(s.moves, home)
-			moved := &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_MOVED, Home: home, Requeue: m.requeue}
+			moved := &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_MOVED, Home: home, Waiting: m.waiting}
 			return &kestrelv1.EventsResponse{Cursor: cursor(l.cell, l.attachment, l.delivered), Events: []*kestrelv1.SessionEvent{moved}, After: new(l.delivered)}, nil
 		}
 	}
@@ -275,7 +275,10 @@ func (s *session) pursue(home string, m *move) {
 			delete(s.moves, home)
 		}
 		if err == nil && result.Code == wire.Code_OK && l.attached() && result.Attachment == l.attachment {
-			m.link, m.position, m.requeue = l, result.Newest, result.Fresh
+			m.link, m.position = l, result.Newest
+			for _, acquire := range result.Waiting {
+				m.waiting = append(m.waiting, acquire^s.who.mask)
+			}
 			s.expect(l, result.Newest)
 			s.events.notify()
 		}

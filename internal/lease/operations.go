@@ -100,8 +100,12 @@ func (s *State) dispatch(operation *wire.Operation, h *home) *wire.Result {
 	return failure(wire.Code_INVALID, "unknown operation")
 }
 
-// complete adds to a result what receipts leave out: the value that comes with a grant.
+// complete adds to a result what receipts leave out: the value that comes with a grant, and the
+// places in a home's queues.
 func (s *State) complete(operation *wire.Operation, result *wire.Result) *wire.Result {
+	if c, home := s.sessions[SessionID(operation.Session)], operation.GetAttach().GetHome(); c != nil && home != "" {
+		result.Waiting = c.waitingIn(home)
+	}
 	if result.Grant == nil {
 		return result
 	}

@@ -198,6 +198,20 @@ func TestMoveCarriesLeasesAndTheCounter(t *testing.T) {
 	target.expect(wire.Code_HELD, moveStep(wire.MoveStep_REFUSE, 1, nil))
 }
 
+func TestAttachByHomeNamesTheSurvivingPlaces(t *testing.T) {
+	old, target := newCell(t), emptyCell(t)
+	kept, lost := acquire(2, "h/1"), acquire(3, "h/1")
+	old.all(acquire(1, "h/1"), kept, lost)
+	old.moveTo(target, 1)
+	target.command(&wire.Command{Expire: target.expiry(3)})
+	target.ok(standBy(3, 1))
+	for session, waiting := range map[uint64][]uint64{2: {kept.Id}, 3: nil} {
+		attach := standBy(session, 0)
+		attach.GetAttach().Home = "h"
+		require.Equal(t, waiting, target.ok(attach).Waiting)
+	}
+}
+
 // A caller that hears "moved" reports a refusal if it then gives up.
 func TestAttemptFromBeforeAHomeCameBackNeverApplies(t *testing.T) {
 	c, other := newCell(t), emptyCell(t)

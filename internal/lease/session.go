@@ -56,6 +56,20 @@ func (c *session) mayHold(key string) bool {
 	return len(prefixes) == 0 || slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
+// waitingIn lists the session's acquires that are queued in a home.
+func (c *session) waitingIn(home string) []uint64 {
+	var acquires []uint64
+	for r := range c.waits {
+		for _, waiter := range r.queue {
+			if waiter.session == c && r.home.Name == home {
+				acquires = append(acquires, waiter.acquire)
+			}
+		}
+	}
+	slices.Sort(acquires)
+	return acquires
+}
+
 // room is how many more records the session may inherit.
 func (c *session) room() int {
 	if c.Draining || c.Controller.Pool == "" {

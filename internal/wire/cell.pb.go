@@ -1604,7 +1604,10 @@ type Result struct {
 	Home   *HomeState `protobuf:"bytes,8,opt,name=home,proto3" json:"home,omitempty"`
 	Count  uint64     `protobuf:"varint,9,opt,name=count,proto3" json:"count,omitempty"`
 	// For HELD: the owner, as name@site.
-	Owner         string `protobuf:"bytes,10,opt,name=owner,proto3" json:"owner,omitempty"`
+	Owner string `protobuf:"bytes,10,opt,name=owner,proto3" json:"owner,omitempty"`
+	// For an attach by home: the session's acquires that are in the home's queues. A session that
+	// expired on the way has lost its places, and may have attached again since.
+	Waiting       []uint64 `protobuf:"fixed64,11,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1707,6 +1710,13 @@ func (x *Result) GetOwner() string {
 		return x.Owner
 	}
 	return ""
+}
+
+func (x *Result) GetWaiting() []uint64 {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
 }
 
 // Grant is a lease with the record's last value, or in a stream a change to a lease.
@@ -3933,7 +3943,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04THAW\x10\x05\x12\v\n" +
 	"\aRESTORE\x10\x06\"9\n" +
 	"\aResults\x12.\n" +
-	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xb6\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xd0\x02\n" +
 	"\x06Result\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
@@ -3947,7 +3957,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04home\x18\b \x01(\v2\x17.kestrel.wire.HomeStateR\x04home\x12\x14\n" +
 	"\x05count\x18\t \x01(\x04R\x05count\x12\x14\n" +
 	"\x05owner\x18\n" +
-	" \x01(\tR\x05owner\"\xa5\x02\n" +
+	" \x01(\tR\x05owner\x12\x18\n" +
+	"\awaiting\x18\v \x03(\x06R\awaiting\"\xa5\x02\n" +
 	"\x05Grant\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.kestrel.wire.Grant.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +

@@ -26,6 +26,7 @@ func (w *world) unleash() {
 		{some(1), w.stepClock},
 		{some(2), w.ambush},
 		{some(2), w.flicker},
+		{some(3), func() { w.clog(w.victim(), w.spell()) }},
 	}
 	era, gap := w.era, pick(w, 700*time.Millisecond, 2*time.Second, 5*time.Second)
 	strike := func() {
@@ -108,6 +109,11 @@ func (w *world) pauseSite(s *site, period time.Duration) {
 func (w *world) stall(s *site, period time.Duration) {
 	w.tell("the disk of %s stalls for %v", s, period)
 	s.stalledUntil = max(s.stalledUntil, w.now+period)
+}
+
+func (w *world) clog(s *site, period time.Duration) {
+	w.tell("the streams of %s are clogged for %v", s, period)
+	s.cloggedUntil = max(s.cloggedUntil, w.now+period)
 }
 
 func (w *world) partition() {

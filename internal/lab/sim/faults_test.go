@@ -148,3 +148,26 @@ func TestLeaseSurvivesAMoveOfItsHome(t *testing.T) {
 		s.await(2*time.Second, "the waiter's turn", func() bool { return waiter.holds(key) })
 	})
 }
+
+// The old cell goes on confirming an owner that never hears of the move, and the new one expires it.
+func TestOwnerThatMissesAMoveStopsBelieving(t *testing.T) {
+	script(t, func(s scene) {
+		owner, _ := s.owner("B2", 0)
+		waiter := s.waiter("C2")
+		s.clog(owner.site, time.Minute)
+		s.operator.freeze(homeOf(key))
+		s.take(waiter)
+		require.NotNil(t, owner.holding(key))
+		require.False(t, owner.holds(key))
+	})
+}
+
+func TestLeaderWithCloggedStreamsGivesWay(t *testing.T) {
+	script(t, func(s scene) {
+		owner, _ := s.owner("B2", 0)
+		waiter := s.waiter("C2")
+		s.clog(s.cell.leader(), time.Minute)
+		owner.die()
+		s.take(waiter)
+	})
+}

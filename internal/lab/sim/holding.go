@@ -34,6 +34,7 @@ type homeMove struct {
 	asking, found bool
 	cell          int
 	position      uint64
+	waiting       []uint64
 }
 
 func (c *controller) believes(h *holding) bool {
@@ -193,7 +194,7 @@ func (c *controller) pursue(m *homeMove) {
 	attach := &wire.Operation{Kind: &wire.Operation_Attach{Attach: &wire.Attach{Controller: c.spec, Home: m.home}}}
 	c.attaching(&operation{body: attach, home: m.home}, func(cell int, result *wire.Result) {
 		m.asking, m.found = false, c.adopt(cell, result.GetAttachment())
-		m.cell, m.position = cell, result.GetNewest()
+		m.cell, m.position, m.waiting = cell, result.GetNewest(), result.GetWaiting()
 		c.settleMoves()
 	})
 }
@@ -210,9 +211,11 @@ func (c *controller) settleMoves() {
 				c.release(h, &wire.Release{ToPool: true})
 			}
 		}
-		for _, waiting := range c.claims {
-			if waiting.queued && homeOf(waiting.key) == m.home {
+		for _, waiting := range slices.Clone(c.claims) {
+			if slices.Contains(m.waiting, waiting.id) {
 				waiting.cell = m.cell
+			} else if waiting.queued && waiting.overtaken && homeOf(waiting.key) == m.home {
+				c.cancel(waiting)
 			}
 		}
 	}

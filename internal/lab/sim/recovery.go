@@ -18,6 +18,9 @@ const (
 func (w *world) repair(sites []*site) {
 	w.era++
 	w.network.heal()
+	for _, s := range w.sites {
+		s.cloggedUntil = 0
+	}
 	for _, s := range sites {
 		s.stalledUntil = 0
 		s.resume()

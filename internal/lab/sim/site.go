@@ -19,15 +19,16 @@ type site struct {
 	number, region int
 
 	// These outlive the process.
-	images             [cellCount]*image
-	tombstones         [cellCount]*wire.Tombstone
-	marks              [cellCount]mark
-	founds             [cellCount][]string
-	roster             roster
-	stalledUntil       time.Duration
-	backup             [cellCount]*image
-	backedUpTombstones [cellCount]*wire.Tombstone
-	damage             [cellCount]damage
+	images     [cellCount]*image
+	tombstones [cellCount]*wire.Tombstone
+	marks      [cellCount]mark
+	founds     [cellCount][]string
+	roster     roster
+	// A stalled disk finishes no write. A clogged site's streams stand still, while its datagrams pass.
+	stalledUntil, cloggedUntil time.Duration
+	backup                     [cellCount]*image
+	backedUpTombstones         [cellCount]*wire.Tombstone
+	damage                     [cellCount]damage
 
 	members  [cellCount]*member
 	renewals *liveness.Node

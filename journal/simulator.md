@@ -1,0 +1,90 @@
+# What the simulator found
+
+## The problem
+
+The cores had passed every drill on real processes when the simulator first ran, and 7 of its first 300
+seeds failed. A drill stages one fault at a time and takes tens of seconds. Most of the bugs below need
+two or three faults within one round trip of a change of voters, a ballot or a move.
+
+## How it judges
+
+| Option | Verdict |
+|---|---|
+| Record what clients see, and search for a linearization | The drills do this. It finds a fault long after its cause, and cannot see a lease that two controllers believe in but nobody writes under. Not built again |
+| A second implementation of the cell to compare with | It would have to repeat every choice of heir, and would share its author's mistakes. Not built |
+| **Watch the log through the simulated disks** | Chosen. The first apply of an entry is its moment in true time. A small model takes grants as given and works out everything that is promised about them. The cores needed no hook |
+
+The state that the model watches is production code, applied once and never restarted. That also
+gives every checkpoint something to be compared with.
+
+## Bugs
+
+Seeds are those of the code at the time. Rates are from batches of 2,300 to 10,000 seeds.
+
+### Wrong answers
+
+**An ended membership came back and overwrote committed entries** (1 seed in 10,000). The voters went
+from A, B, C to D, B, C, with B cut off. A was dismissed and deleted its replica. C's disk was then rolled
+back. To B and C the voters were still A, B and C, and A answered their ballot as an empty disk: all
+three present, two with state, so the ballot stood. Only one disk was faulty; the deletion made the
+second. A dismissed site now keeps a tombstone, a committed log position, and pledges to no candidate
+behind it. A first idea, to compare membership indexes, deadlocks if a power cut makes everyone forget
+that the last change committed. What remains: a former voter that loses its tombstone counts as a
+damaged disk of the old membership. `TestEndedMembershipCannotBeRevived`.
+
+**A write reported as refused was applied** (1 in 2,300). A cell answered "moved", so the caller wrote off
+its earlier attempts and later gave up. The home moved back, and a delayed attempt arrived. The home's
+horizon should have stopped it, but a write whose sequence number proved it new was excused from
+horizons. It is now excused only from the receipts' horizon.
+`TestAttemptFromBeforeAHomeCameBackNeverApplies`.
+
+**Two believers after a move** (found while writing the model controller, then reproduced against the
+client). The new cell repeats a pushed grant that the session has not yet read from the old one. The
+client does not know the lease and releases it. Then the old cell's push arrives, under a deadline that
+has not passed. The client now remembers for a TTL what it gave back. `TestALeaseFollowsItsHome`.
+
+### No progress
+
+| Bug | Rate | Fix |
+|---|---|---|
+| A leader that could send but not hear kept its cell for ever. Each heartbeat ended the followers' pre-vote, and passed for a sign of a majority | 1 in 35 | Only a pulse, or a new leader's first message, shows a leader. A pre-candidate ignores heartbeats during its attempt. Silencing the leader instead would strand a follower that needs its log |
+| After a power cut in a change of voters, replicas held different memberships. One thought an election possible, so the others held no ballot | 1 in 1,000 | Pulses carry the checkpoint's position, from which peers learn what is committed without a leader. A ballot does not wait for a peer with an older membership |
+| Two replicas with different memberships each thought it their turn, and held ballots in lockstep for ever | 1 in 2,300 | A random pause after a failed ballot |
+| A replica that had pledged waited for ever for a seat that it could not take: its term had passed the leader's, or its site had lost the seat | 1 in 1,000 | It comes back as a learner |
+| "No leader" is replica 0, which matched a peer that had never pulsed. That peer passed for the leader | 1 in 2,300 | Zero names nobody |
+| Two sites were reseated in one joint change and the power failed. Each can fill only one of its two seats, so with a third site away the ballot's winner had no majority | 1 in 3,000 | One site is reseated at a time |
+| A restarted voter's request for a new round was lost in a broken stream. It vouched for nobody until the proposal timed out, 15 s later | 1 in 3,000 | It asks again each second |
+| A waiter was granted a record, which was revoked before the waiter read its stream. The stream is a view, so only the revocation showed, and the client waited outside the queue for ever | 1 in 3,000 | A revocation of its key restarts a claim |
+| A waiter expired in a home's new cell, which cost it its place, and then attached again for another reason. "Queue again if this attach was fresh" then left it waiting for ever | 1 in 250, once the check looked for it | The new cell names the acquires that still wait |
+
+## What the checks had wrong
+
+- "A majority" was first counted in sites. A site whose replica has a new identity is not a vote, and a
+  change of voters is not over until one of the healed sites knows it.
+- A change of voters or a ballot that is under way when the split comes can leave the healed sites
+  without a majority. The ballot is the harsher case: three voters with proof pledge, the other two
+  vanish, and the cell waits for a fourth. Letting a pledged voter vote again needs proof that the
+  candidate holds no forgotten vote, which the messages do not carry. Such runs are counted as
+  `MajoritiesLost`, not failed, and the batch fails if they reach 2%.
+- An owner that was cut off counted as healthy if no voter had a majority either. A pulse that arrives
+  seconds late makes a voter think otherwise, so that clause now applies only to runs without such pulses.
+- With 300-byte chunks a full table of receipts takes 64 round trips to copy, longer than the 15 s.
+  Runs that fill the table now use large chunks.
+
+## Faults drawn one by one are too kind
+
+With independent faults it took about 400 seeds to catch the planted vote from an old disk. Two staged
+faults were added. An *ambush* lets a bare majority commit, rolls one of them back and leaves it with the
+voters that lag. A *flicker* hides a region from one voter after another. Faults are also drawn to new
+terms, pledges, changes of voters and moves. The same bug then fell within the first few dozen seeds.
+
+## The models
+
+Spin found nothing in the three protocols, and rejects all eleven broken variants. Its one complaint was
+about the model, which demanded an inherited entry of every later leader, when Raft promises that only
+from the term in which the entry commits. The ballot's model leaves out changes of membership, and the
+one safety bug in the ballot lay exactly there.
+
+The first model of five sites, with any earlier image and a second empty disk, did not finish in 40 s.
+It is now two smaller runs. In the model of expiry a voter could at first skip ticks; that is the same as
+reporting later, and dropping it, with restarts kept to one voter, brought the search to 6.5 million states.
