@@ -17,14 +17,14 @@ func TestALostRegionIsRepairedAndRetired(t *testing.T) {
 	check := o.write("r0-s0")
 	o.Site("r0-s0").Kill()
 	o.Site("r0-s1").Kill()
-	o.expect(0, "Region r0 is dark", "status")
+	o.Expect(0, "Region r0 is dark", "status")
 	status := o.await("five voters everywhere", healthy)
 	if status.SurvivesSites != 2 || len(status.CriticalRegions) > 0 {
 		t.Fatal(status.Verdict)
 	}
-	o.expect(0, "region r0 is retired", "admin", "retire-region", "r0")
-	o.expect(4, "would not survive", "admin", "retire-region", "r1")
-	if cell := groupNamed(o.status(), "cell-1-1"); cell.GetRegion() != "r1" {
+	o.Expect(0, "region r0 is retired", "admin", "retire-region", "r0")
+	o.Expect(4, "would not survive", "admin", "retire-region", "r1")
+	if cell := groupNamed(o.Status(), "cell-1-1"); cell.GetRegion() != "r1" {
 		t.Fatalf("the cell of r0 is %v", cell)
 	}
 	check()
@@ -37,23 +37,23 @@ func TestTheHierarchyGrowsAndShrinksUnderLoad(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	o.expect(0, "add region r3 with 2 sites", "admin", "apply", o.Files.Topology(), "--dry-run")
-	o.expect(0, "add site r0-s2 in region r0", "admin", "apply", o.Files.Topology())
-	o.expect(0, "nothing to change", "admin", "apply", o.Files.Topology())
+	o.Expect(0, "add region r3 with 2 sites", "admin", "apply", o.Files.Topology(), "--dry-run")
+	o.Expect(0, "add site r0-s2 in region r0", "admin", "apply", o.Files.Topology())
+	o.Expect(0, "nothing to change", "admin", "apply", o.Files.Topology())
 	if err := o.Start(); err != nil {
 		t.Fatal(err)
 	}
 	launchtest.WaitReady(t, o.Cluster, added...)
 
-	o.expect(0, "region r0 has 2 cells", "admin", "grow", "r0", "2")
-	o.expect(0, "home billing is in cell-1-2", "admin", "add-home", "billing", "r0")
+	o.Expect(0, "region r0 has 2 cells", "admin", "grow", "r0", "2")
+	o.Expect(0, "home billing is in cell-1-2", "admin", "add-home", "billing", "r0")
 	checkBilling := o.write("billing")
-	o.expect(0, "from cell-1-1 to cell-1-2", "admin", "move-home", "r0-s0", "cell-1-2")
-	o.expect(0, "from cell-1-2 to cell-4-1", "admin", "move-home", "r0-s0", "r3")
-	o.expect(0, "from cell-4-1 to cell-1-1", "admin", "move-home", "r0-s0", "cell-1-1")
-	o.expect(0, "already in cell-1-1", "admin", "move-home", "r0-s0", "r0")
+	o.Expect(0, "from cell-1-1 to cell-1-2", "admin", "move-home", "r0-s0", "cell-1-2")
+	o.Expect(0, "from cell-1-2 to cell-4-1", "admin", "move-home", "r0-s0", "r3")
+	o.Expect(0, "from cell-4-1 to cell-1-1", "admin", "move-home", "r0-s0", "cell-1-1")
+	o.Expect(0, "already in cell-1-1", "admin", "move-home", "r0-s0", "r0")
 
-	o.expect(0, "site r0-s0 is retired", "admin", "retire-site", "r0-s0")
+	o.Expect(0, "site r0-s0 is retired", "admin", "retire-site", "r0-s0")
 	o.Site("r0-s0").Kill()
 	if status := o.await("a healthy cluster", healthy); len(status.Regions[0].Sites) != 2 {
 		t.Fatal(status.Regions[0])
@@ -64,21 +64,21 @@ func TestTheHierarchyGrowsAndShrinksUnderLoad(t *testing.T) {
 
 func TestBadRequestsChangeNothing(t *testing.T) {
 	o := start(t, "r0-s0", 2, 2, 1)
-	o.expect(6, `no site "nowhere"`, "admin", "drain", "nowhere")
-	o.expect(6, `no region "nowhere"`, "status", "--region", "nowhere")
-	o.expect(6, `no cell or region "cell-9-9"`, "admin", "move-home", "r0-s0", "cell-9-9")
-	o.expect(2, `unknown home "nowhere"`, "admin", "move-home", "nowhere", "r1")
-	o.expect(2, "must start with a letter or digit", "admin", "add-home", "a/b", "r0")
-	o.expect(4, "exists already, in region r1", "admin", "add-home", "r1-s0", "r0")
-	o.expect(2, "at most 8 cells", "admin", "grow", "r0", "9")
-	o.expect(4, "3 voters instead of 5", "admin", "retire-site", "r0-s1")
-	o.expect(4, "last site of its region", "admin", "retire-site", "r2-s0")
-	o.expect(2, "topology", "admin", "apply", o.Files.Config("r0-s0"))
-	o.expect(0, "survives the loss of any one region or of any 2 sites", "status")
-	if output, _ := o.run("status"); strings.Contains(output, "DUTY") {
+	o.Expect(6, `no site "nowhere"`, "admin", "drain", "nowhere")
+	o.Expect(6, `no region "nowhere"`, "status", "--region", "nowhere")
+	o.Expect(6, `no cell or region "cell-9-9"`, "admin", "move-home", "r0-s0", "cell-9-9")
+	o.Expect(2, `unknown home "nowhere"`, "admin", "move-home", "nowhere", "r1")
+	o.Expect(2, "must start with a letter or digit", "admin", "add-home", "a/b", "r0")
+	o.Expect(4, "exists already, in region r1", "admin", "add-home", "r1-s0", "r0")
+	o.Expect(2, "at most 8 cells", "admin", "grow", "r0", "9")
+	o.Expect(4, "3 voters instead of 5", "admin", "retire-site", "r0-s1")
+	o.Expect(4, "last site of its region", "admin", "retire-site", "r2-s0")
+	o.Expect(2, "topology", "admin", "apply", o.Files.Config("r0-s0"))
+	o.Expect(0, "survives the loss of any one region or of any 2 sites", "status")
+	if output, _ := o.Run("status"); strings.Contains(output, "DUTY") {
 		t.Fatalf("a site is off duty:\n%s", output)
 	}
-	o.expect(0, "no other site has room", "admin", "drain", "r0-s0")
+	o.Expect(0, "no other site has room", "admin", "drain", "r0-s0")
 	o.await("r0-s0 to lead nothing", func(s *kestrelv1.StatusResponse) bool { return healthy(s) && s.Regions[0].Sites[0].Leads == 0 })
 }
 
@@ -98,9 +98,11 @@ func TestAMoveEndsAlthoughItsDriverAndItsCallerDie(t *testing.T) {
 		}
 	}
 	check := o.write("r0-s0")
-	driver := o.Site(groupNamed(o.status(), "cell-1-1").Leader)
+	driver := o.Site(groupNamed(o.Status(), "cell-1-1").Leader)
 	var moving sync.WaitGroup
-	moving.Go(func() { (&operator{o.Cluster, t, driver}).run("admin", "move-home", "r0-s0", "r1") })
+	moving.Go(func() {
+		(&operator{launchtest.Operator{Cluster: o.Cluster, T: t, At: driver}}).Run("admin", "move-home", "r0-s0", "r1")
+	})
 	admin := kestrelv1.NewAdminClient(c.Conn())
 	for frozen := false; !frozen; {
 		status, err := admin.Status(t.Context(), &kestrelv1.StatusRequest{})
@@ -127,7 +129,7 @@ func TestAMoveEndsAlthoughItsDriverAndItsCallerDie(t *testing.T) {
 
 func TestRecordsNeedNoParent(t *testing.T) {
 	o := start(t, "r1-s6", 7, 7, 7)
-	status := o.status()
+	status := o.Status()
 	cell := groupNamed(status, "cell-1-1")
 	for _, parent := range []string{"root", "region-1"} {
 		for _, site := range groupNamed(status, parent).Voters {
@@ -138,16 +140,16 @@ func TestRecordsNeedNoParent(t *testing.T) {
 	}
 	// The site that clients use loses its maps, and the cell its leader.
 	o.Site(cell.Leader).Kill()
-	if err := o.at.Wipe(); err != nil {
+	if err := o.At.Wipe(); err != nil {
 		t.Fatal(err)
 	}
-	if err := o.at.Start(); err != nil {
+	if err := o.At.Start(); err != nil {
 		t.Fatal(err)
 	}
 	o.await("the cell to elect a leader", func(s *kestrelv1.StatusResponse) bool { return groupNamed(s, "cell-1-1").GetLeader() != "" })
-	o.expect(0, "root quorum has no leader", "status")
-	o.expect(0, "No leader in the region quorum of r0", "status")
+	o.Expect(0, "root quorum has no leader", "status")
+	o.Expect(0, "No leader in the region quorum of r0", "status")
 	o.write("r0-s0")()
-	o.expect(2, "unknown home", "get", "nowhere/key")
-	o.expect(4, "root", "admin", "add-home", "late", "r0", "--timeout", "2s")
+	o.Expect(2, "unknown home", "get", "nowhere/key")
+	o.Expect(4, "root", "admin", "add-home", "late", "r0", "--timeout", "2s")
 }

@@ -46,7 +46,7 @@ func (o *operator) doom() (cell *kestrelv1.GroupStatus, sites []string) {
 			}
 		}
 	}
-	o.t.Fatal("every majority of a cell takes the root or all other cells with it")
+	o.T.Fatal("every majority of a cell takes the root or all other cells with it")
 	return nil, nil
 }
 
@@ -54,7 +54,7 @@ func (o *operator) applied(cell, site string) int {
 	_, line, _ := strings.Cut(o.metrics(site), `kestrel_replica_applied_index{group="`+cell+`"} `)
 	line, _, _ = strings.Cut(line, "\n")
 	index, err := strconv.Atoi(line)
-	require.NoError(o.t, err, "%s has no replica of %s", site, cell)
+	require.NoError(o.T, err, "%s has no replica of %s", site, cell)
 	return index
 }
 
@@ -70,10 +70,10 @@ func TestRecoverCell(t *testing.T) {
 	o, ctx, salvage := start(t, 3, 3, 3), t.Context(), filepath.Join(t.TempDir(), "salvage")
 	cell, doomed := o.doom()
 	survivors := slices.DeleteFunc(slices.Clone(cell.Voters), func(site string) bool { return slices.Contains(doomed, site) })
-	o.at = o.Site(survivors[0])
+	o.At = o.Site(survivors[0])
 	home, recovery := cell.Homes[0], []string{"admin", "recover-cell", cell.Name}
-	o.expect(2, "no cell", "admin", "recover-cell", "root")
-	o.expect(4, "has a majority", recovery...)
+	o.Expect(2, "no cell", "admin", "recover-cell", "root")
+	o.Expect(4, "has a majority", recovery...)
 
 	// One survivor misses a write that the other has, and both miss the last grant.
 	owner := o.session(client.Controller{Name: "owner"})
@@ -86,8 +86,8 @@ func TestRecoverCell(t *testing.T) {
 	wantLarge := o.contents(cell.Homes[1] + "/")
 	o.settle(cell.Name, append(slices.Clone(doomed), survivors[0])...)
 	// The crash makes it forget that its last entries are committed.
-	o.at.Kill()
-	o.at = o.Site(doomed[0])
+	o.At.Kill()
+	o.At = o.Site(doomed[0])
 	unseen := o.nextFence(home + "/unseen")
 	for _, site := range doomed {
 		o.Site(site).Kill()
@@ -95,20 +95,20 @@ func TestRecoverCell(t *testing.T) {
 	for _, site := range survivors {
 		require.NoError(t, o.Site(site).Start())
 	}
-	o.at = o.Site(survivors[1])
+	o.At = o.Site(survivors[1])
 
 	var plan string
 	o.await("a plan", func() bool {
 		var exit int
-		plan, exit = o.run(recovery...)
+		plan, exit = o.Run(recovery...)
 		require.Contains(t, []int{0, 4}, exit, plan)
 		return exit == 0
 	})
 	require.Contains(t, plan, "is read from "+survivors[0])
 	require.Contains(t, plan, "Silent sites: "+strings.Join(slices.Sorted(slices.Values(doomed)), " "))
-	o.expect(4, "is not that of plan", append(recovery, "--confirm", "0123456789", "--save", salvage)...)
+	o.Expect(4, "is not that of plan", append(recovery, "--confirm", "0123456789", "--save", salvage)...)
 	confirm := slices.Concat(recovery, []string{"--confirm", tokenInPlan.FindStringSubmatch(plan)[1], "--save", salvage})
-	o.expect(0, "recovered 8 records of 3 homes", confirm...)
+	o.Expect(0, "recovered 8 records of 3 homes", confirm...)
 
 	require.Equal(t, want, o.contents(home+"/"))
 	require.Equal(t, wantLarge, o.contents(cell.Homes[1]+"/"))
@@ -116,7 +116,7 @@ func TestRecoverCell(t *testing.T) {
 	o.await("the old owner to hear", func() bool { return len(owner.Leases()) == 0 })
 	require.ErrorIs(t, lease.Err(), client.ErrLost)
 	o.put(o.session(client.Controller{Name: "next"}), home+"/key", []byte("after"))
-	o.expect(0, "is retired", recovery...)
+	o.Expect(0, "is retired", recovery...)
 
 	// The old majority returns with its disks and their proofs, and deletes its replicas.
 	for _, site := range doomed {
@@ -124,13 +124,13 @@ func TestRecoverCell(t *testing.T) {
 	}
 	launchtest.WaitReady(t, o.Cluster)
 	for _, site := range cell.Voters {
-		o.at = o.Site(site)
+		o.At = o.Site(site)
 		require.NotContains(t, o.metrics(site), `kestrel_replica_applied_index{group="`+cell.Name+`"}`)
-		o.expect(0, "after", "get", home+"/key")
-		o.expect(3, "", "put", home+"/key", "stale", "--fence", strconv.FormatUint(uint64(lease.Fence()), 10))
+		o.Expect(0, "after", "get", home+"/key")
+		o.Expect(3, "", "put", home+"/key", "stale", "--fence", strconv.FormatUint(uint64(lease.Fence()), 10))
 	}
-	o.expect(0, "recovered", confirm...)
-	o.expect(0, "after", "get", home+"/key")
+	o.Expect(0, "recovered", confirm...)
+	o.Expect(0, "after", "get", home+"/key")
 	o.await("a new cell in its place", func() bool {
 		groups := o.groups()
 		return groups[cell.Name] == nil && groups[strings.TrimSuffix(cell.Name, "1")+"2"].GetLeader() != ""
@@ -152,17 +152,17 @@ func TestSalvageNeedsNoQuorum(t *testing.T) {
 	require.NoError(t, o.Sites[1].Wipe())
 	require.NoError(t, o.Sites[2].Wipe())
 
-	require.NoError(t, o.at.Reboot())
-	require.NoError(t, o.at.Start())
-	o.await("the last node", func() bool { _, exit := o.run("status"); return exit == 0 })
+	require.NoError(t, o.At.Reboot())
+	require.NoError(t, o.At.Start())
+	o.await("the last node", func() bool { _, exit := o.Run("status"); return exit == 0 })
 
-	o.expect(4, "without the root", "admin", "recover-cell", "cell-1-1")
-	o.expect(4, "salvage reads what is left", "backup", file)
+	o.Expect(4, "without the root", "admin", "recover-cell", "cell-1-1")
+	o.Expect(4, "salvage reads what is left", "backup", file)
 	require.NoFileExists(t, file)
-	o.expect(0, "cell-2-1 is read from r0-s0", "backup", file, "--salvage")
+	o.Expect(0, "cell-2-1 is read from r0-s0", "backup", file, "--salvage")
 
 	fresh := start(t, 1)
-	fresh.expect(0, "restored 3 records", "restore", file, "--generation", "1", "--region", "r0")
+	fresh.Expect(0, "restored 3 records", "restore", file, "--generation", "1", "--region", "r0")
 	require.Equal(t, want, fresh.contents(""))
 	require.Greater(t, fresh.nextFence("r2-s0/key"), highest)
 }
@@ -176,10 +176,10 @@ func (o *operator) loseReplicas(cell group.ID, sites ...*launch.Site) {
 		site.Kill()
 	}
 	for _, site := range sites {
-		require.NoError(o.t, os.RemoveAll(filepath.Join(site.DataDir, "replicas-v1", strconv.Itoa(int(cell)))))
+		require.NoError(o.T, os.RemoveAll(filepath.Join(site.DataDir, "replicas-v1", strconv.Itoa(int(cell)))))
 	}
-	require.NoError(o.t, o.Start())
-	o.await("the other groups", func() bool { _, exit := o.run("list", "r2-s0/"); return exit == 0 })
+	require.NoError(o.T, o.Start())
+	o.await("the other groups", func() bool { _, exit := o.Run("list", "r2-s0/"); return exit == 0 })
 }
 
 // The crash comes when the first pages have arrived. Wherever the move is by then, no record may be lost.
@@ -194,8 +194,8 @@ func TestRecoveryInMidMove(t *testing.T) {
 		}
 		want := o.contents("")
 		o.settle("cell-1-1", "r0-s0", "r1-s0", "r2-s0")
-		move := o.command("admin", "move-home", "r0-s0", "cell-2-1", "--timeout", "1m")
-		before, deadline := o.applied("cell-2-1", "r0-s0"), time.Now().Add(patience)
+		move := o.Command("admin", "move-home", "r0-s0", "cell-2-1", "--timeout", "1m")
+		before, deadline := o.applied("cell-2-1", "r0-s0"), time.Now().Add(launchtest.Patience)
 		require.NoError(t, move.Start())
 		// Each page is one entry of the target's log, and there are a dozen.
 		for o.applied("cell-2-1", "r0-s0") < before+2 {
@@ -204,24 +204,24 @@ func TestRecoveryInMidMove(t *testing.T) {
 		o.loseReplicas(lost, o.Sites[1:]...)
 		_ = move.Wait() // Its node has crashed.
 
-		plan := o.expect(0, "has no majority", "admin", "recover-cell", lost.String())
+		plan := o.Expect(0, "has no majority", "admin", "recover-cell", lost.String())
 		require.NotContains(t, plan, "loses ALL")
-		o.expect(0, "recovered", "admin", "recover-cell", lost.String(),
+		o.Expect(0, "recovered", "admin", "recover-cell", lost.String(),
 			"--confirm", tokenInPlan.FindStringSubmatch(plan)[1], "--save", filepath.Join(t.TempDir(), "salvage"))
 		require.Equal(t, want, o.contents(""))
 		require.Greater(t, o.nextFence("r0-s0/0"), highest)
 		for _, g := range o.groups() {
 			require.Empty(t, g.MovingHomes, g.Name)
 		}
-		o.expect(0, "moved", "admin", "move-home", "r0-s0", o.otherCell("r0-s0/0"))
-		o.expect(0, "saved 24 records of 3 homes", "backup", filepath.Join(t.TempDir(), "backup"))
+		o.Expect(0, "moved", "admin", "move-home", "r0-s0", o.otherCell("r0-s0/0"))
+		o.Expect(0, "saved 24 records of 3 homes", "backup", filepath.Join(t.TempDir(), "backup"))
 	}
 }
 
 // otherCell names a cell that stands and does not have the key.
 func (o *operator) otherCell(key string) (name string) {
-	location, err := o.dial().Locate(o.t.Context(), key)
-	require.NoError(o.t, err)
+	location, err := o.Dial().Locate(o.T.Context(), key)
+	require.NoError(o.T, err)
 	o.await("another cell", func() bool {
 		for _, g := range o.groups() {
 			if g.Kind == kestrelv1.GroupStatus_CELL && g.Name != location.Cell && !g.Creating && g.Slack > 0 {
@@ -238,16 +238,16 @@ func TestCellWithNoSurvivorIsRefilledFromBackup(t *testing.T) {
 	o, dir := start(t, 1, 1, 1), t.TempDir()
 	backup, session := filepath.Join(dir, "backup"), o.session(client.Controller{Name: "writer"})
 	o.put(session, "r1-s0/key", []byte("backed up"))
-	o.expect(0, "saved", "backup", backup)
+	o.Expect(0, "saved", "backup", backup)
 	o.put(session, "r0-s0/key", []byte("untouched"))
 	want, highest := o.contents(""), o.nextFence("r1-s0/later")
 	o.loseReplicas(group.Cell(2, 1), o.Sites...)
 
-	plan := o.expect(0, "home r1-s0 loses ALL its records", "admin", "recover-cell", "cell-2-1")
-	o.expect(0, "recovered 0 records of 1 home", "admin", "recover-cell", "cell-2-1", "--to", "r2",
+	plan := o.Expect(0, "home r1-s0 loses ALL its records", "admin", "recover-cell", "cell-2-1")
+	o.Expect(0, "recovered 0 records of 1 home", "admin", "recover-cell", "cell-2-1", "--to", "r2",
 		"--confirm", tokenInPlan.FindStringSubmatch(plan)[1], "--save", filepath.Join(dir, "salvage"))
-	o.expect(0, "cell-3-1", "locate", "r1-s0/key")
-	o.expect(0, "restored 1 record", "restore", backup, "--generation", "1", "--home", "r1-s0")
+	o.Expect(0, "cell-3-1", "locate", "r1-s0/key")
+	o.Expect(0, "restored 1 record", "restore", backup, "--generation", "1", "--home", "r1-s0")
 	require.Equal(t, want, o.contents(""))
 	require.Greater(t, o.nextFence("r1-s0/later"), highest)
 }

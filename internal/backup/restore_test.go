@@ -36,7 +36,7 @@ func TestRestoreKeepsRecordsAndRaisesFences(t *testing.T) {
 	t.Parallel()
 	old, ctx, dir := start(t, 1, 1, 1), t.Context(), t.TempDir()
 	file := filepath.Join(dir, "monday")
-	old.expect(0, "is in", "admin", "add-home", "billing", "r2")
+	old.Expect(0, "is in", "admin", "add-home", "billing", "r2")
 	old.fillLarge("r0-s0")
 	plain, pooled := old.session(client.Controller{Name: "plain"}), old.session(client.Controller{Name: "member", Pool: "pool"})
 	_, err := old.put(plain, "billing/twice", []byte("first"), client.InBundle("pair")).Put(ctx, []byte("\xff\x00second"))
@@ -48,10 +48,10 @@ func TestRestoreKeepsRecordsAndRaisesFences(t *testing.T) {
 	old.put(pooled, "r1-s0/pooled", []byte("for the heir"))
 	want := old.contents("")
 
-	old.expect(0, "saved 11 records of 4 homes", "backup", file)
-	old.expect(2, "replaces none", "backup", file)
-	old.expect(4, "overwrites none", "restore", file, "--generation", "1")
-	old.expect(0, "is in", "admin", "add-home", "later", "r0")
+	old.Expect(0, "saved 11 records of 4 homes", "backup", file)
+	old.Expect(2, "replaces none", "backup", file)
+	old.Expect(4, "overwrites none", "restore", file, "--generation", "1")
+	old.Expect(0, "is in", "admin", "add-home", "later", "r0")
 	highest := max(old.nextFence("later/key"), old.nextFence("billing/after"), old.nextFence("r0-s0/after"), old.nextFence("r1-s0/after"))
 
 	// The new cluster has another shape, and lacks a region.
@@ -59,23 +59,23 @@ func TestRestoreKeepsRecordsAndRaisesFences(t *testing.T) {
 	whole, err := os.ReadFile(file)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(file+".cut", whole[:len(whole)/2], 0o600))
-	first.expect(2, "cut short", "restore", file+".cut", "--generation", "1", "--region", "r1")
-	first.expect(2, "must be from 1 to 511", "restore", file, "--generation", "0")
-	first.expect(2, "must be from 1 to 511", "restore", file, "--generation", "512")
-	first.expect(2, "which this cluster lacks", "restore", file, "--generation", "1")
-	first.expect(0, "can be restored", "restore", file, "--generation", "1", "--region", "r1", "--dry-run")
+	first.Expect(2, "cut short", "restore", file+".cut", "--generation", "1", "--region", "r1")
+	first.Expect(2, "must be from 1 to 511", "restore", file, "--generation", "0")
+	first.Expect(2, "must be from 1 to 511", "restore", file, "--generation", "512")
+	first.Expect(2, "which this cluster lacks", "restore", file, "--generation", "1")
+	first.Expect(0, "can be restored", "restore", file, "--generation", "1", "--region", "r1", "--dry-run")
 	require.Empty(t, first.contents(""))
 	require.Less(t, first.nextFence("r0-s1/own"), client.Fence(10), "a refused restore raises nothing")
 	require.NoFileExists(t, filepath.Join(dir, backupfile.LedgerName))
 	want["r0-s1/own"] = first.contents("")["r0-s1/own"]
 
-	first.expect(0, "restored 11 records", "restore", file, "--generation", "1", "--region", "r1")
+	first.Expect(0, "restored 11 records", "restore", file, "--generation", "1", "--region", "r1")
 	require.Equal(t, want, first.contents(""))
-	for record, err := range first.dial().List(ctx, client.Filter{}) {
+	for record, err := range first.Dial().List(ctx, client.Filter{}) {
 		require.NoError(t, err)
 		require.Empty(t, record.Owner, record.Key)
 	}
-	_, err = first.dial().Put(ctx, "billing/twice", nil, plain.Leases()[0].Fence())
+	_, err = first.Dial().Put(ctx, "billing/twice", nil, plain.Leases()[0].Fence())
 	require.ErrorIs(t, err, client.ErrFenced)
 	heir := first.session(client.Controller{Name: "heir", Pool: "pool", Capacity: 10})
 	first.await("the pooled record", func() bool { return len(heir.Leases()) == 1 })
@@ -86,12 +86,12 @@ func TestRestoreKeepsRecordsAndRaisesFences(t *testing.T) {
 	// Repeating a finished restore undoes nothing.
 	first.put(first.session(client.Controller{Name: "writer"}), "r1-s0/empty", []byte("newer"))
 	want = first.contents("")
-	first.expect(0, "restored", "restore", file, "--generation", "1", "--region", "r1")
+	first.Expect(0, "restored", "restore", file, "--generation", "1", "--region", "r1")
 	require.Equal(t, want, first.contents(""))
 
 	// A home that the backup never knew, in a cell that is founded later, is above the old fences too.
-	first.expect(0, "has 2 cells", "admin", "grow", "r0", "2")
-	first.expect(0, "is in cell-1-2", "admin", "add-home", "later", "r0")
+	first.Expect(0, "has 2 cells", "admin", "grow", "r0", "2")
+	first.Expect(0, "is in cell-1-2", "admin", "add-home", "later", "r0")
 	latest := highest
 	for _, key := range []string{"later/key", "billing/after", "r0-s0/after", "r1-s0/deleted"} {
 		fence := first.nextFence(key)
@@ -101,28 +101,28 @@ func TestRestoreKeepsRecordsAndRaisesFences(t *testing.T) {
 
 	// Neither the backup nor a third cluster knows of the first restore, but the ledger does.
 	second := start(t, 1)
-	second.expect(2, "generation is spent", "restore", file, "--generation", "1", "--region", "r0")
-	second.expect(0, "restored 1 record of 1 home", "restore", file, "--generation", "2", "--region", "r0", "--home", "billing")
+	second.Expect(2, "generation is spent", "restore", file, "--generation", "1", "--region", "r0")
+	second.Expect(0, "restored 1 record of 1 home", "restore", file, "--generation", "2", "--region", "r0", "--home", "billing")
 	require.Equal(t, map[string]string{"billing/twice": want["billing/twice"]}, second.contents(""))
 	require.Greater(t, second.nextFence("billing/twice"), latest)
 	// So does a backup of the restored cluster, wherever it is kept.
 	elsewhere := filepath.Join(t.TempDir(), "tuesday")
-	first.expect(0, "the generation is 1", "backup", elsewhere)
-	second.expect(2, "must be from 2", "restore", elsewhere, "--generation", "1")
+	first.Expect(0, "the generation is 1", "backup", elsewhere)
+	second.Expect(2, "must be from 2", "restore", elsewhere, "--generation", "1")
 }
 
 func TestRestoreResumes(t *testing.T) {
 	t.Parallel()
 	old, ctx, path := start(t, 1), t.Context(), filepath.Join(t.TempDir(), "backup")
 	old.fillLarge("r0-s0")
-	old.expect(0, "saved 7 records", "backup", path)
+	old.Expect(0, "saved 7 records", "backup", path)
 	file, err := backupfile.Open(path)
 	require.NoError(t, err)
 	defer file.Close()
 
 	// The first attempt sends one page, and then every node crashes.
 	fresh := start(t, 3)
-	server, intake := kestrelv1.NewBackupClient(fresh.dial().Conn()), &kestrelv1.Intake{}
+	server, intake := kestrelv1.NewBackupClient(fresh.Dial().Conn()), &kestrelv1.Intake{}
 	fresh.await("the homes to close", func() bool {
 		intake, err = server.BeginRestore(ctx, &kestrelv1.BeginRestoreRequest{Source: file.Source, Summary: file.Summary, Generation: 1})
 		require.NoError(t, err)
@@ -144,10 +144,10 @@ func TestRestoreResumes(t *testing.T) {
 	launchtest.WaitReady(t, fresh.Cluster)
 
 	// Half a home is neither served nor backed up.
-	fresh.expect(4, "", "get", "r0-s0/large-0", "--timeout", "1s")
-	fresh.expect(2, "half restored", "backup", path+".half")
+	fresh.Expect(4, "", "get", "r0-s0/large-0", "--timeout", "1s")
+	fresh.Expect(2, "half restored", "backup", path+".half")
 	require.NoFileExists(t, path+".half")
-	fresh.expect(0, "restored 7 records", "restore", path, "--generation", "1")
+	fresh.Expect(0, "restored 7 records", "restore", path, "--generation", "1")
 	require.Equal(t, old.contents(""), fresh.contents(""))
 }
 
@@ -160,7 +160,7 @@ func TestBackupsUnderWritesMovesAndCrashes(t *testing.T) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer stop()
-	session, admin := o.session(client.Controller{Name: "writer"}), kestrelv1.NewAdminClient(o.dial().Conn())
+	session, admin := o.session(client.Controller{Name: "writer"}), kestrelv1.NewAdminClient(o.Dial().Conn())
 	acknowledged, moves := map[string]*atomic.Uint64{}, atomic.Int64{}
 	for _, site := range o.Sites {
 		home, count := site.Name, &atomic.Uint64{}
@@ -184,7 +184,7 @@ func TestBackupsUnderWritesMovesAndCrashes(t *testing.T) {
 			}
 		})
 	}
-	deadline := time.Now().Add(patience)
+	deadline := time.Now().Add(launchtest.Patience)
 	for i := 0; i < 20 || moves.Load() < 40; i++ {
 		require.True(t, time.Now().Before(deadline), "%d backups and %d moves", i, moves.Load())
 		if i == 10 {
@@ -194,7 +194,7 @@ func TestBackupsUnderWritesMovesAndCrashes(t *testing.T) {
 		for home, count := range acknowledged {
 			before[home] = count.Load()
 		}
-		o.expect(0, "saved 6 records of 3 homes", "backup", path)
+		o.Expect(0, "saved 6 records of 3 homes", "backup", path)
 		file, err := backupfile.Open(path)
 		require.NoError(t, err)
 		require.NoError(t, file.Pages(func(page *kestrelv1.BackupPage) error {
@@ -210,12 +210,12 @@ func TestBackupsUnderWritesMovesAndCrashes(t *testing.T) {
 func TestOnlyOperators(t *testing.T) {
 	t.Parallel()
 	cluster, dir := launchtest.Start(t, launch.Spec{Sites: []int{1}, ClientTLS: true}), t.TempDir()
-	o, file, controller := &operator{cluster, t, cluster.Sites[0]}, filepath.Join(dir, "backup"), filepath.Join(dir, "controller")
+	o, file, controller := &operator{launchtest.Operator{Cluster: cluster, T: t, At: cluster.Sites[0]}}, filepath.Join(dir, "backup"), filepath.Join(dir, "controller")
 	_, err := o.Files.Issue(controller, auth.Identity{Role: auth.RoleController, Name: "c", Prefixes: []string{"r0-s0/"}}, nil, time.Hour)
 	require.NoError(t, err)
-	o.expect(4, "denied", "backup", file, "--identity", controller)
+	o.Expect(4, "denied", "backup", file, "--identity", controller)
 	require.NoFileExists(t, file)
-	o.expect(0, "saved", "backup", file, "--identity", o.Files.Operator())
-	o.expect(4, "denied", "restore", file, "--generation", "1", "--identity", controller)
-	o.expect(4, "denied", "admin", "recover-cell", "cell-1-1", "--identity", controller)
+	o.Expect(0, "saved", "backup", file, "--identity", o.Files.Operator())
+	o.Expect(4, "denied", "restore", file, "--generation", "1", "--identity", controller)
+	o.Expect(4, "denied", "admin", "recover-cell", "cell-1-1", "--identity", controller)
 }
