@@ -56,6 +56,8 @@ has not passed. The client now remembers for a TTL what it gave back. `TestALeas
 | A restarted voter's request for a new round was lost in a broken stream. It vouched for nobody until the proposal timed out, 15 s later | 1 in 3,000 | It asks again each second |
 | A waiter was granted a record, which was revoked before the waiter read its stream. The stream is a view, so only the revocation showed, and the client waited outside the queue for ever | 1 in 3,000 | A revocation of its key restarts a claim |
 | A waiter expired in a home's new cell, which cost it its place, and then attached again for another reason. "Queue again if this attach was fresh" then left it waiting for ever | 1 in 250, once the check looked for it | The new cell names the acquires that still wait |
+| A leader that had just been deposed steered once more, and Raft passed its change of members on to the new leader, which applied it to a later membership. Here it listed a member twice; it could as well have removed the wrong voter | 1 in 5,000 | A replica learns its role before it ticks, and a leader drops forwarded changes |
+| A deaf standby inherited records and kept them. Each new attempt to attach followed the cell afresh, so its node never came to send only probes | 1 in 5,000 | The count of unconfirmed renewals outlasts following |
 
 ## What the checks had wrong
 
@@ -77,6 +79,21 @@ With independent faults it took about 400 seeds to catch the planted vote from a
 faults were added. An *ambush* lets a bare majority commit, rolls one of them back and leaves it with the
 voters that lag. A *flicker* hides a region from one voter after another. Faults are also drawn to new
 terms, pledges, changes of voters and moves. The same bug then fell within the first few dozen seeds.
+
+## What the seeds do not catch
+
+Fourteen single-line mutations of the cores were each run against 100 to 600 seeds and the scripted
+scenarios.
+
+| Caught by | Mutations |
+|---|---|
+| Seeds, within the first 150 | Fence not compared; receipts ignored; counter not moved; sequence not saved; a minority's expiry; silence counted out of touch; a read that does not wait for its index; a proposal counted in any term; a ballot by bare majority |
+| A scripted scenario only | No tombstone; no barrier on notices |
+| Neither | An expiry that ignores its round; acknowledging after a report; vouching after a restart without a new round |
+
+The last three matter only if a voter reports, hears the session again, and the expiry still commits, all
+within a few hundred milliseconds. They are the three broken variants of `expiry.pml`, and unit tests
+of `lease` and `liveness` cover the first two.
 
 ## The models
 

@@ -117,6 +117,16 @@ func TestUnconfirmedOwnerGoesDirectAndThenOnlyProbes(t *testing.T) {
 	require.Equal(t, []uint64{n.sequence}, n.digests[0].Sequences)
 }
 
+func TestFollowingAgainDoesNotPutOffTheProbes(t *testing.T) {
+	n := following(true)
+	for range probeAfter + 1 {
+		n.Unfollow(1, cell)
+		n.Follow(1, cell, true)
+		n.renew(1)
+	}
+	require.Equal(t, []uint64{0}, n.digests[0].Sequences)
+}
+
 func TestStandbyNeverGoesDirect(t *testing.T) {
 	n := following(false)
 	for range 2 * probeAfter {

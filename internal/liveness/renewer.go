@@ -47,6 +47,9 @@ type renewed struct {
 	due      bool
 	// cells is in the order of their IDs.
 	cells []*followed
+	// lapsed keeps the count of unconfirmed renewals of cells that are no longer followed. A deaf
+	// node that tries again and again to attach would otherwise never come to send only probes.
+	lapsed map[group.ID]int
 }
 
 func (s *renewed) find(cell group.ID) (int, bool) {
@@ -88,7 +91,7 @@ func NewRenewer(network Network, roster group.Roster, candidates func() []string
 // Open starts a session, unless it is open.
 func (r *Renewer) Open(session uint64) {
 	if r.sessions[session] == nil {
-		r.sessions[session] = &renewed{}
+		r.sessions[session] = &renewed{lapsed: map[group.ID]int{}}
 	}
 }
 
@@ -101,7 +104,8 @@ func (r *Renewer) Follow(session uint64, cell group.ID, holds bool) {
 	if s := r.sessions[session]; s != nil {
 		i, found := s.find(cell)
 		if !found {
-			s.cells = slices.Insert(s.cells, i, &followed{cell: cell})
+			s.cells = slices.Insert(s.cells, i, &followed{cell: cell, unconfirmed: s.lapsed[cell]})
+			delete(s.lapsed, cell)
 		}
 		s.cells[i].holds = holds
 	}
@@ -109,8 +113,15 @@ func (r *Renewer) Follow(session uint64, cell group.ID, holds bool) {
 
 // Unfollow stops renewing the session with a cell.
 func (r *Renewer) Unfollow(session uint64, cell group.ID) {
-	if s := r.sessions[session]; s != nil {
-		s.cells = slices.DeleteFunc(s.cells, func(f *followed) bool { return f.cell == cell })
+	s := r.sessions[session]
+	if s == nil {
+		return
+	}
+	if i, found := s.find(cell); found {
+		if unconfirmed := s.cells[i].unconfirmed; unconfirmed > 0 {
+			s.lapsed[cell] = unconfirmed
+		}
+		s.cells = slices.Delete(s.cells, i, i+1)
 	}
 }
 

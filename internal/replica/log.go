@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -276,7 +277,9 @@ func (r *Replica) onRaft(from string, message *raftpb.Message) {
 		r.startFetch(from, message)
 		return
 	case raftpb.MsgProp:
-		if len(message.Entries) == 0 {
+		// A change of members makes sense only against the membership that its proposer saw.
+		changes := slices.ContainsFunc(message.Entries, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal })
+		if len(message.Entries) == 0 || changes {
 			return
 		}
 		r.steering.count(r.Geography.RegionOf(from), len(message.Entries))

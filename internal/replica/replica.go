@@ -215,6 +215,8 @@ func (r *Replica) Receive(from string, envelope *wire.Envelope) {
 // Advance does all the work that is due, and returns the time at which it must next be called.
 func (r *Replica) Advance() time.Duration {
 	if r.now >= r.lastTick+TickPeriod {
+		// A leader that has just been deposed must know it before it steers.
+		r.drain()
 		r.tick()
 	}
 	next := r.driveElection()

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/internal/replica"
 	"example.com/kestrel/internal/wire"
@@ -85,6 +87,21 @@ func TestRestartedVoterVouchesThoughItsFirstRequestIsLost(t *testing.T) {
 		s.runFor(3 * time.Second)
 		require.True(t, owner.holds(key))
 		s.keeps(owner, h)
+	})
+}
+
+// Raft has a deposed leader pass on what it proposes, however old the membership that it saw.
+func TestForwardedChangeOfMembersIsDropped(t *testing.T) {
+	scriptIn(t, threeVoters(), 1, func(s scene) {
+		change, err := proto.Marshal(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{
+			{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(3))},
+		}})
+		require.NoError(t, err)
+		entries := replica.EntriesToWire([]*raftpb.Entry{{Type: raftpb.EntryConfChangeV2.Enum(), Data: change}})
+		forwarded := &wire.RaftMessage{Type: int32(raftpb.MsgProp), From: 2, To: 1, Entries: entries}
+		s.byName["A1"].members[0].receive("B1", &wire.Envelope{Raft: []*wire.RaftMessage{forwarded}})
+		s.runFor(2 * time.Second)
+		require.EqualValues(t, 1, s.cell.membership.Index)
 	})
 }
 
