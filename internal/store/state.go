@@ -26,7 +26,7 @@ const (
 	cacheBytes = 8 << 20
 	// A checkpoint is one batch that goes straight to a table, so the memtable stays small.
 	memTableBytes       = 256 << 10
-	blockBytes          = 16 << 10
+	blockBytes          = 8 << 10
 	changeOverheadBytes = 16
 	// Every checkpoint overlaps the whole state, which a compaction therefore rewrites. So this
 	// many gather first, each in one table, and filters keep reads out of most of them.
@@ -39,7 +39,7 @@ const (
 func openState(dir string, config Config) (*pebble.DB, error) {
 	// Earlier table formats have no checksum in their footers.
 	options := &pebble.Options{
-		FS: vfs.Default, CacheSize: cacheBytes, MemTableSize: memTableBytes, FormatMajorVersion: pebble.FormatTableFormatV6,
+		FS: tableFS{vfs.Default}, CacheSize: cacheBytes, MemTableSize: memTableBytes, FormatMajorVersion: pebble.FormatTableFormatV6,
 		DisableWAL: true, Logger: logger{config},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { config.Failed(classify(err)) },
