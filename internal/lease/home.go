@@ -65,11 +65,12 @@ func (s *State) ascend(prefix, after string, visit func(*record) bool) {
 	})
 }
 
-func (s *State) recordsOf(h *home) []*record {
-	records := make([]*record, 0, h.Records)
+// recordsOf lists a home's first records.
+func (s *State) recordsOf(h *home, most int) []*record {
+	records := make([]*record, 0, min(int(h.Records), most))
 	s.ascend(h.Name+"/", "", func(r *record) bool {
 		records = append(records, r)
-		return true
+		return len(records) < most
 	})
 	return records
 }

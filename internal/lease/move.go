@@ -36,8 +36,9 @@ func (s *State) move(step *wire.MoveStep) *wire.Result {
 	case wire.MoveStep_REFUSE:
 		result = s.refuse(h, step)
 	case wire.MoveStep_FINISH:
-		if frozen {
-			s.purge(h)
+		// The step is repeated until the home has no records. Those that are left are never served.
+		if frozen || h != nil && h.Phase == wire.HomeState_MOVED && h.Epoch == step.Epoch {
+			s.purge(h, stepRecords)
 			h.Phase = wire.HomeState_MOVED
 		}
 	case wire.MoveStep_THAW:
@@ -67,7 +68,7 @@ func (s *State) freeze(h *home, step *wire.MoveStep) {
 		}
 		return &wire.Claim{Session: uint64(c.id), Acquire: c.acquire, Controller: c.Controller, Identity: c.Identity}
 	}
-	for _, r := range s.recordsOf(h) {
+	for _, r := range s.recordsOf(h, maxRecords) {
 		s.settle(r)
 		s.reindex(r, func() {
 			parked := &parkedClaims{owner: park(r.owner)}
@@ -96,7 +97,7 @@ func (s *State) serve(h *home) {
 		s.unsaved.session(c.id)
 		return claim{c, parked.Acquire}
 	}
-	for _, r := range s.recordsOf(h) {
+	for _, r := range s.recordsOf(h, maxRecords) {
 		s.reindex(r, func() {
 			parked := r.parked
 			r.parked, r.owner = nil, adopt(parked.owner)
@@ -117,8 +118,8 @@ func (s *State) serve(h *home) {
 	h.Restoring = false
 }
 
-func (s *State) purge(h *home) {
-	for _, r := range s.recordsOf(h) {
+func (s *State) purge(h *home, most int) {
+	for _, r := range s.recordsOf(h, most) {
 		s.remove(r)
 	}
 	s.events.forget(h)
@@ -133,7 +134,7 @@ func (s *State) begin(h *home, step *wire.MoveStep) *home {
 	} else if h.serving() {
 		return nil
 	}
-	s.purge(h)
+	s.purge(h, maxRecords)
 	h.Phase, h.Epoch, h.Target, h.TargetVoters, h.Restoring = wire.HomeState_INSTALLING, step.Epoch, 0, nil, false
 	return h
 }

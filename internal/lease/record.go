@@ -35,7 +35,7 @@ type record struct {
 
 	quiet, repeated, inherited, recalled, orphan bool
 
-	unsaved bool
+	unsaved, removed bool
 }
 
 type claim struct {
@@ -78,6 +78,7 @@ func (s *State) remove(r *record) {
 	s.unlink(r)
 	s.setBundle(r, "")
 	delete(s.records, r.key)
+	r.removed = true
 	s.ordered.Delete(r)
 	r.home.Records--
 	s.table.Delete(r.valueKey)

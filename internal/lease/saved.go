@@ -60,13 +60,27 @@ func (u *unsaved) record(r *record) {
 
 func (u *unsaved) session(id SessionID) { u.sessions[id] = struct{}{} }
 
-// Save writes what has changed to the table.
-func (s *State) Save() {
-	for _, r := range s.unsaved.records {
-		if r.unsaved = false; s.records[r.key] == r {
+// SaveSome implements replica.Gradual.
+func (s *State) SaveSome() bool {
+	left := len(s.unsaved.records) - stepRecords
+	if left > 0 {
+		s.saveRecords(s.unsaved.records[left:])
+		s.unsaved.records = s.unsaved.records[:left]
+	}
+	return left > 0
+}
+
+func (s *State) saveRecords(records []*record) {
+	for _, r := range records {
+		if r.unsaved = false; !r.removed {
 			s.table.Set(recordPrefix+r.key, marshal(r.save()))
 		}
 	}
+}
+
+// Save writes what has changed to the table.
+func (s *State) Save() {
+	s.saveRecords(s.unsaved.records)
 	for id := range s.unsaved.sessions {
 		if c := s.sessions[id]; c != nil {
 			s.table.Set(numberedKey(sessionPrefix, uint64(id)), marshal(c.SavedSession))

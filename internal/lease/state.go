@@ -19,6 +19,9 @@ const (
 	// A cell refuses to create records past this many.
 	maxRecords = 8 << 20
 
+	// One step saves, or drops after a move, at most this many records.
+	stepRecords = 16384
+
 	treeDegree = 16
 )
 

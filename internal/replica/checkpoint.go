@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"maps"
-	"slices"
 	"strings"
 	"time"
 
@@ -19,6 +17,10 @@ const (
 	// this many checkpoints' worth of log has built up.
 	calmAfterElection    = 4 * time.Second
 	maxCheckpointsPutOff = 8
+	// Under heavy writes a checkpoint waits for this long after the last, or for this many
+	// checkpoints' worth of log. Fewer and larger ones cost much less for each write.
+	minCheckpointGap     = 2 * time.Second
+	maxCheckpointsJoined = 4
 	// A leader keeps the log since this many checkpoints for a live follower that lags.
 	maxCheckpointsKept = 8
 )
@@ -27,23 +29,44 @@ const (
 type table struct {
 	disk       Disk
 	generation uint64
-	// A nil value is a deletion. saving holds the changes of a checkpoint that is being written.
-	changes, saving map[string][]byte
+	changes    changeSet
+	// saving holds the changes of a checkpoint that is being written.
+	saving *changeSet
 
 	saved        *wire.Checkpoint
 	unsavedBytes int
+	takenAt      time.Duration
 	// kept lists the indexes of the checkpoints that the log in memory still reaches back to.
 	kept []uint64
 	// waiting runs after the next checkpoint.
 	waiting []func()
 }
 
-func (t *table) Get(key string) ([]byte, bool) {
-	if value, changed := t.changes[key]; changed {
-		return value, value != nil
+// changeSet is the last change to each key, in a form that a checkpoint takes with no work for each.
+type changeSet struct {
+	list  []Change
+	place map[string]int
+}
+
+func (c *changeSet) set(key string, value []byte) {
+	if i, changed := c.place[key]; changed {
+		c.list[i].Value = value
+		return
 	}
-	if value, changed := t.saving[key]; changed {
-		return value, value != nil
+	if c.place == nil {
+		c.place = map[string]int{}
+	}
+	c.place[key], c.list = len(c.list), append(c.list, Change{key, value})
+}
+
+func (t *table) Get(key string) ([]byte, bool) {
+	for _, set := range [...]*changeSet{&t.changes, t.saving} {
+		if set == nil {
+			continue
+		}
+		if i, changed := set.place[key]; changed {
+			return set.list[i].Value, set.list[i].Value != nil
+		}
 	}
 	return t.disk.Get(t.generation, key)
 }
@@ -52,19 +75,15 @@ func (t *table) Set(key string, value []byte) {
 	if value == nil {
 		value = []byte{}
 	}
-	t.changes[key] = value
+	t.changes.set(key, value)
 }
 
-func (t *table) Delete(key string) { t.changes[key] = nil }
+func (t *table) Delete(key string) { t.changes.set(key, nil) }
 
-// take starts a checkpoint, and returns its changes in key order.
+// take starts a checkpoint, and returns its changes in no order.
 func (t *table) take() []Change {
-	changes := make([]Change, 0, len(t.changes))
-	for _, key := range slices.Sorted(maps.Keys(t.changes)) {
-		changes = append(changes, Change{key, t.changes[key]})
-	}
-	t.saving, t.changes, t.unsavedBytes = t.changes, map[string][]byte{}, 0
-	return changes
+	t.saving, t.changes, t.unsavedBytes = new(t.changes), changeSet{}, 0
+	return t.saving.list
 }
 
 func (r *Replica) scanner(view View) Scanner {
@@ -93,17 +112,23 @@ func (r *Replica) checkpointDue() bool {
 	threshold := r.CheckpointBytes + int(r.origin%uint64(r.CheckpointBytes))/2
 	if r.now-r.election.termAt < calmAfterElection {
 		threshold *= maxCheckpointsPutOff
+	} else if r.now-t.takenAt < minCheckpointGap {
+		threshold *= maxCheckpointsJoined
 	}
 	return t.unsavedBytes >= threshold
 }
 
-func (r *Replica) maybeCheckpoint() {
+// maybeCheckpoint starts a checkpoint if one is due, and returns when to call it again.
+func (r *Replica) maybeCheckpoint() time.Duration {
 	if !r.checkpointDue() {
-		return
+		return never
+	}
+	if gradual, ok := r.machine.(Gradual); ok && gradual.SaveSome() {
+		return r.now
 	}
 	r.machine.Save()
 	generation, waiting := r.table.generation, r.table.waiting
-	r.table.waiting = nil
+	r.table.waiting, r.table.takenAt = nil, r.now
 	checkpoint := &wire.Checkpoint{Index: r.applied, Term: r.appliedTerm, Membership: r.membership.Membership}
 	r.Disk.Save(StateWrite{Generation: generation, Changes: r.table.take(), Checkpoint: checkpoint, Live: true}, func() {
 		r.table.saving, r.table.saved = nil, checkpoint
@@ -112,6 +137,7 @@ func (r *Replica) maybeCheckpoint() {
 			then()
 		}
 	})
+	return never
 }
 
 // compact drops the log in memory up to the checkpoint before last, or for the sake of a live

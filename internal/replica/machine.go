@@ -25,6 +25,12 @@ type Machine interface {
 	Save()
 }
 
+// Gradual is a Machine that may have put off more than one step should do.
+type Gradual interface {
+	// SaveSome does a bounded part of Save and returns true, unless Save has no more than that to do.
+	SaveSome() bool
+}
+
 // Topical is a Machine that can say which waiting queries a command concerns, so that the others
 // are not asked again.
 type Topical interface {

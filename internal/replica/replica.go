@@ -137,7 +137,7 @@ func (r *Replica) Found(voters []string, commands [][]byte, done func()) {
 func (r *Replica) load() error {
 	view := r.Disk.View(r.identity.Generation)
 	defer view.Close()
-	r.table = table{disk: r.Disk, generation: r.identity.Generation, changes: map[string][]byte{}}
+	r.table = table{disk: r.Disk, generation: r.identity.Generation}
 	r.log.MemoryStorage = raft.NewMemoryStorage()
 	checkpoint := view.Checkpoint()
 	if checkpoint == nil {
@@ -225,7 +225,7 @@ func (r *Replica) Advance() time.Duration {
 	r.issueReads()
 	r.drain()
 	r.answerQueries()
-	r.maybeCheckpoint()
+	next = min(next, r.maybeCheckpoint())
 	return min(next, r.flush(), r.lastTick+TickPeriod)
 }
 

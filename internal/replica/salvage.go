@@ -23,7 +23,7 @@ func (r *Replica) salvageView() View {
 	if !ok || r.LastIndex() <= r.table.saved.Index {
 		return view
 	}
-	machine, scratch := kind.Blank(), &table{disk: r.Disk, generation: r.table.generation, changes: map[string][]byte{}}
+	machine, scratch := kind.Blank(), &table{disk: r.Disk, generation: r.table.generation}
 	must(machine.Load(scratch, r.scanner(view)))
 	entries, err := r.log.Entries(r.table.saved.Index+1, r.LastIndex()+1, math.MaxUint64)
 	must(err)
@@ -36,7 +36,9 @@ func (r *Replica) salvageView() View {
 		}
 	}
 	machine.Save()
-	return overlay{view, scratch.take()}
+	changes := scratch.take()
+	slices.SortFunc(changes, func(a, b Change) int { return strings.Compare(a.Key, b.Key) })
+	return overlay{view, changes}
 }
 
 // overlay is a view with changes, in key order, laid over it.

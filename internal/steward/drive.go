@@ -32,7 +32,7 @@ func (s *Steward) tendCell(ctx context.Context, cell group.ID, wake <-chan struc
 			s.findings.Store(cell, stats)
 		}
 		for _, home := range stats.GetHomes() {
-			if home.Phase != wire.HomeState_FROZEN {
+			if home.Phase != wire.HomeState_FROZEN && !leftovers(home) {
 				continue
 			}
 			if _, busy := driving.LoadOrStore(home.Name, true); !busy {
@@ -69,8 +69,15 @@ func (s *Steward) drive(ctx context.Context, cell group.ID, home *wire.HomeState
 	step := func(id group.ID, step wire.MoveStep_Step) (*wire.Result, error) {
 		return s.moveStep(ctx, id, &wire.MoveStep{Step: step, Home: home.Name, Epoch: home.Epoch})
 	}
+	if leftovers(home) {
+		return s.dropLeftovers(ctx, cell, home)
+	}
 	last, started := wire.MoveStep_FINISH, time.Now()
 	failure := s.copyHome(ctx, cell, home)
+	if failure != nil && ctx.Err() != nil {
+		// The node leads no more. The next leader goes on with the move, unless it is refused now.
+		return failure
+	}
 	if failure != nil {
 		refusal, err := step(target, wire.MoveStep_REFUSE)
 		switch {
@@ -92,6 +99,22 @@ func (s *Steward) drive(ctx context.Context, cell group.ID, home *wire.HomeState
 		s.Log.Warn("called off the move of a home", "home", home.Name, "to", target, "error", failure)
 	default:
 		s.Log.Info("home moved", "home", home.Name, "from", cell, "to", target, "epoch", home.Epoch, "took", time.Since(started))
+	}
+	return nil
+}
+
+// leftovers reports whether a home has moved, and was too large to be dropped in one step.
+func leftovers(home *wire.HomeState) bool {
+	return home.GetPhase() == wire.HomeState_MOVED && home.Records > 0
+}
+
+func (s *Steward) dropLeftovers(ctx context.Context, cell group.ID, home *wire.HomeState) error {
+	for leftovers(home) {
+		result, err := s.moveStep(ctx, cell, &wire.MoveStep{Step: wire.MoveStep_FINISH, Home: home.Name, Epoch: home.Epoch})
+		if err != nil {
+			return err
+		}
+		home = result.Home
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -108,6 +109,8 @@ func (g *growth) keepWriting(ctx context.Context) {
 func (g *growth) measure(ctx context.Context, name string, do func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
+	// A profile fails if the step is short, or kills its node.
+	go func() { _ = g.profile(ctx, strings.ReplaceAll(name, " ", "-"), "profile?seconds=5") }()
 	began := time.Now()
 	if err := do(ctx); err != nil {
 		return err
