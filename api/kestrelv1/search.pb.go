@@ -30,7 +30,7 @@ const (
 	Coverage_NONE Coverage_Gap = 0
 	// No batch of the last three seconds was found.
 	Coverage_SILENT Coverage_Gap = 1
-	// The site's node has just started or woken, or reports have been late or refused.
+	// The site's node has just started or woken, or reports have been late, refused or cut off.
 	Coverage_PARTIAL Coverage_Gap = 2
 	// The region did not answer in time.
 	Coverage_UNREACHABLE Coverage_Gap = 3

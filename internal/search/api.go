@@ -3,6 +3,8 @@ package search
 import (
 	"context"
 	"errors"
+	"math"
+	"math/rand/v2"
 	"time"
 
 	"google.golang.org/grpc"
@@ -22,7 +24,10 @@ import (
 const (
 	MaxQueriesPerSecond = 2000
 	MaxReportsPerSecond = 5 * gossip.MaxSiteHosts
-	maxStreamedRows     = 2 * query.MaxLimit
+	// rationsPerSecond takes the place of MaxQueriesPerSecond on a machine that is short of CPU.
+	rationsPerSecond = 4
+	rationWait       = 3 * time.Second
+	maxStreamedRows  = 2 * query.MaxLimit
 )
 
 // pageRows keeps a page of the largest reports under gRPC's default limit of 4 MiB.
@@ -31,6 +36,7 @@ const pageRows = 2000
 var (
 	errStopping = status.Error(codes.Unavailable, "the node is stopping")
 	errTooBusy  = status.Error(codes.ResourceExhausted, "the node has too many searches under way")
+	errStrained = status.Error(codes.ResourceExhausted, "the node is short of CPU and rations queries")
 	errTooOften = status.Errorf(codes.ResourceExhausted, "the node takes at most %d queries a second", MaxQueriesPerSecond)
 )
 
@@ -62,6 +68,7 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 	})
 	switch {
 	case err != nil:
+		s.refusedReports.Store(true)
 		return nil, err
 	case errors.Is(refusal, gossip.ErrSiteFull):
 		return nil, status.Error(codes.ResourceExhausted, refusal.Error())
@@ -121,6 +128,9 @@ func (s *Service) search(ctx context.Context, request *kestrelv1.SearchRequest) 
 	if !s.queryRate.Allow() {
 		return nil, gossip.Result{}, errTooOften
 	}
+	if err := s.ration(ctx); err != nil {
+		return nil, gossip.Result{}, err
+	}
 	q, err := query.Compile(request)
 	if err == nil {
 		err = q.Check(s.layout.Load())
@@ -144,6 +154,20 @@ func (s *Service) search(ctx context.Context, request *kestrelv1.SearchRequest) 
 		err = found.err
 	}
 	return q, found.Result, err
+}
+
+// ration leaves a strained machine's CPU to renewals and writes. A caller who asks one query at a
+// time is slowed, and a flood is refused.
+func (s *Service) ration(ctx context.Context) error {
+	if rand.Float64() >= math.Float64frombits(s.strain.Load()) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, rationWait)
+	defer cancel()
+	if s.rations.Wait(ctx) != nil {
+		return errStrained
+	}
+	return nil
 }
 
 // writePage cuts some rows. A compact page has them all, because its client cuts them again.

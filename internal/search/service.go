@@ -5,6 +5,7 @@ package search
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -46,7 +47,10 @@ type Service struct {
 	stopped         chan struct{}
 
 	queryRate, reportRate *rate.Limiter
-	refusedReports        atomic.Bool
+	// strain has the bits of [gossip.Node.Strain]. That share of queries must wait for a ration.
+	strain         atomic.Uint64
+	rations        *rate.Limiter
+	refusedReports atomic.Bool
 	// streamedRows counts the rows of answers that clients have yet to read.
 	streamedRows atomic.Int64
 
@@ -69,6 +73,7 @@ func New(self string, fleet func() *topology.Topology, network transport.Network
 		network: network, fleet: fleet, seen: fleet(), stopped: make(chan struct{}),
 		upkeep: make(chan event, queueLength), queries: make(chan event, queueLength),
 		queryRate:  rate.NewLimiter(MaxQueriesPerSecond, MaxQueriesPerSecond),
+		rations:    rate.NewLimiter(rationsPerSecond, 2*rationsPerSecond),
 		reportRate: rate.NewLimiter(MaxReportsPerSecond, MaxReportsPerSecond),
 	}
 	s.metrics = newMetrics(s, registry)
@@ -118,6 +123,7 @@ func (s *Service) Run(ctx context.Context) error {
 				s.node.MarkPartial(now)
 			}
 			s.node.Tick(now)
+			s.strain.Store(math.Float64bits(s.node.Strain()))
 		}
 		if due := s.node.Due(); due != armed {
 			armed = due

@@ -95,6 +95,17 @@ func TestAnAnswerNamesWhatIsMissing(t *testing.T) {
 	require.Contains(t, missing(s.await(t, "r0-s0", request)), "r1/ TOO_OLD")
 }
 
+func TestASiteWhoseHostsAllFallSilentIsFlaggedForAWhile(t *testing.T) {
+	s := warm(1, 3, 60, 0)
+	s.PauseClient(s.Site("r0-s1"), time.Hour)
+	s.Run(5 * time.Second)
+	for range 8 {
+		require.Equal(t, []string{"r0/r0-s1 PARTIAL"}, missing(s.await(t, "r0-s0", &kestrelv1.SearchRequest{})))
+	}
+	s.Run(8 * time.Second)
+	require.Empty(t, s.await(t, "r0-s0", &kestrelv1.SearchRequest{}).Missing)
+}
+
 func TestAGroupOutlivesAllItsMembersAndARegionItsRelays(t *testing.T) {
 	s := warm(2, 20, 400, 0)
 	layout := groups.NewLayout(s.Fleet, "r1-s0")

@@ -154,6 +154,7 @@ func (n *Node) absorb(c *call, base clock.Time, answer *searchwire.Answer) bool 
 	if c.group == nil {
 		return true
 	}
+	n.strain.hear(time.Duration(answer.LatenessMs)*time.Millisecond, n.now)
 	index := c.group.Index
 	if advice := &n.asker.widths[index]; int(answer.Width) >= advice.members || n.now >= advice.until {
 		*advice = width{int(answer.Width), n.now.Add(widthMemory)}

@@ -81,6 +81,7 @@ type job struct {
 func (n *Node) Search(q *query.Query, now clock.Time, done func(Result)) bool {
 	n.begin(now)
 	defer n.end()
+	n.strain.sampleAt = min(n.strain.sampleAt, now.Add(sampleDelay))
 	return n.start(&job{query: q, done: done}, n.layout.Scope(q), Deadline)
 }
 

@@ -48,8 +48,9 @@ type Node struct {
 	due      clock.Time
 	loopback []*searchwire.Message
 
-	peers map[string]*peer
-	site  site
+	strain strain
+	peers  map[string]*peer
+	site   site
 	// forwarding has, for each group, the batches that the node holds as a porter.
 	forwarding []outbox
 	// members has an entry for each group, nil unless the node serves it.
@@ -73,6 +74,7 @@ func NewNode(fleet *topology.Topology, self string, random *rand.Rand, output Ou
 		output: output, random: random, epoch: clock.Epoch(random.Uint32() | 1), now: now, due: now,
 		peers: map[string]*peer{}, Counters: Counters{PullsServed: map[string]uint64{}},
 	}
+	n.strain.sampleAt = clock.Forever
 	n.asker = asker{calls: map[uint64]*call{}, lastID: uint64(random.Uint32())}
 	n.reset(groups.NewLayout(fleet, self))
 	n.end()
@@ -149,6 +151,7 @@ func (n *Node) Shed(from string, message *searchwire.Message, now clock.Time) {
 
 func (n *Node) begin(now clock.Time) {
 	n.now = now
+	n.strain.sample(n.due, now)
 	if now.Sub(n.due) < pauseThreshold {
 		return
 	}
@@ -168,7 +171,7 @@ func (n *Node) end() {
 			n.receive(n.layout.Self, message, false)
 		}
 	}
-	n.due = max(n.now, min(n.site.due(), n.forwardingDue(), n.membersDue(), n.jobsDue()))
+	n.due = max(n.now, min(n.site.due(), n.forwardingDue(), n.membersDue(), n.jobsDue(), n.strain.sampleAt))
 }
 
 // arrival is a message's sender and the time that its ages count back from.

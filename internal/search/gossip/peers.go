@@ -36,7 +36,7 @@ func (n *Node) peer(name string) *peer {
 
 // ask sends a message that calls for a reply, and returns when to stop waiting for it.
 func (n *Node) ask(to string, message *searchwire.Message) clock.Time {
-	deadline := n.now.Add(patience + n.layout.RoundTrip(to))
+	deadline := n.now.Add(n.patience() + n.layout.RoundTrip(to))
 	p := n.peer(to)
 	p.overdue = min(p.overdue, deadline)
 	n.send(to, message)

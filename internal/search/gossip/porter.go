@@ -24,8 +24,8 @@ const (
 type outbox struct {
 	parcels []parcel
 	// next is the earliest time for the next message, which is numbered serial+1.
-	next   clock.Time
-	serial uint32
+	next, sentAt clock.Time
+	serial       uint32
 }
 
 type parcel struct {
@@ -68,8 +68,8 @@ func (n *Node) flush(o *outbox, group groups.ID, candidates []string, width int)
 		bytes += len(p.encoded)
 	}
 	if len(offer.Batches) > 0 {
-		o.next = n.now.Add(forwardInterval)
-		n.ask(n.choose(candidates, width, nil), &searchwire.Message{Offer: offer})
+		o.sentAt = n.now
+		o.next = n.ask(n.choose(candidates, width, nil), &searchwire.Message{Offer: offer}).Add(forwardInterval - patience)
 		n.Counters.BatchesOffered += uint64(len(offer.Batches))
 	}
 }
@@ -125,6 +125,8 @@ func (n *Node) onReceipt(receipt *searchwire.Receipt) {
 	// brought. And a site's batches may need more than one message.
 	if receipt.Serial == o.serial && (!receipt.Accepted || o == &n.site.outbox) {
 		o.next = n.now.Add(resendDelay)
+	} else if receipt.Serial == o.serial {
+		o.next = o.sentAt.Add(forwardInterval)
 	}
 	for i := 0; i < len(sizes) && len(sizes) == len(receipt.Sizes); i++ {
 		sizes[i] = int(receipt.Sizes[i])

@@ -80,7 +80,8 @@ func (n *Node) servePull(from string, request *searchwire.Request, q *query.Quer
 	answer := &searchwire.Answer{
 		Id: request.Id, Truncated: found.truncated, Known: uint64(n.known(m, q)),
 		Roster: n.layout.RosterHash, Cuts: make([]byte, len(m.batches)), Settled: m.settled(n.now), Size: uint32(m.size),
-		Width: uint32(m.load.add(pullWork+found.scanned+returnWork*len(found.rows), int(request.Width), n.now)),
+		LatenessMs: uint32(n.strain.lateness.Milliseconds()),
+		Width:      uint32(m.load.add(pullWork+found.scanned+returnWork*len(found.rows), int(request.Width), n.now)),
 	}
 	for position, b := range m.batches {
 		answer.Cuts[position] = encodeCut(b.cut(), n.now)

@@ -28,6 +28,12 @@ const (
 	linger = handover.Window + time.Second
 	// earlyBatchDelay gathers the reports that make a site send its batches ahead of time.
 	earlyBatchDelay = 50 * time.Millisecond
+	// A site does not vouch for its hosts while under half of those that it had in the last
+	// peakMemory are reporting: many falling silent at once says more about the way to the node than
+	// about them. That needs crowd hosts which have each reported regularReports times.
+	peakMemory     = 15 * time.Second
+	crowd          = 8
+	regularReports = 3
 	// nameMemory is how long a name that no host reports is still not taken for a misspelling.
 	nameMemory = 10 * time.Minute
 	// maxNames bounds a site's vocabulary. Past it the site's batches vouch for every name.
@@ -42,7 +48,8 @@ var (
 )
 
 type host struct {
-	row table.Row
+	row     table.Row
+	reports int
 	// stays has the groups that hold the host.
 	stays []stay
 }
@@ -61,9 +68,12 @@ type site struct {
 	// partialUntil ends the time in which some live hosts may not have been heard. After a restart
 	// it also outlasts the batches from before, whose hosts no longer linger anywhere.
 	partialUntil clock.Time
-	nextBatch    clock.Time
-	tag          uint8
-	outbox       outbox
+	// peak is the most regular hosts that were reporting at once, as of peakAt.
+	peak      int
+	peakAt    clock.Time
+	nextBatch clock.Time
+	tag       uint8
+	outbox    outbox
 }
 
 func newSite(now clock.Time, random *rand.Rand) site {
@@ -139,6 +149,7 @@ func (n *Node) store(row table.Row) {
 		n.noteNames(&row)
 	}
 	h.row = row
+	h.reports++
 	for i := range h.stays {
 		h.stays[i].until = min(h.stays[i].until, n.now.Add(linger))
 	}
@@ -211,10 +222,14 @@ func (n *Node) cutBatches() {
 	n.forgetNames()
 	rows := make([][]table.Row, len(n.layout.Groups))
 	var behind time.Duration
+	reporting := 0
 	for _, h := range s.hosts {
 		// A host that is late may be alive, and its report would expire before the batch does.
 		if lag := n.now.Sub(h.row.Born); lag <= MaxReportGap {
 			behind = max(behind, lag-handover.LiveLag)
+			if h.reports >= regularReports {
+				reporting++
+			}
 		}
 		h.stays = slices.DeleteFunc(h.stays, func(s stay) bool { return s.until <= n.now })
 		for _, stay := range h.stays {
@@ -222,14 +237,25 @@ func (n *Node) cutBatches() {
 		}
 	}
 	s.tag++
+	partial := n.fallenSilent(reporting) || n.now < s.partialUntil
 	names := n.vocabulary()
 	s.outbox.parcels, s.outbox.next = nil, n.now
 	for i, group := range n.layout.Groups {
 		if (len(s.hosts) == 0) == (group == n.layout.Vacant) {
 			s.outbox.parcels = append(s.outbox.parcels, parcel{batch: &batch{
 				site: n.layout.Self, group: group.ID, tag: s.tag, made: n.now, behindMs: n.now.AgeMs(n.now.Add(-behind)),
-				partial: n.now < s.partialUntil, names: names, encoded: table.Encode(rows[i], n.now), count: len(rows[i]),
+				partial: partial, names: names, encoded: table.Encode(rows[i], n.now), count: len(rows[i]),
 			}})
 		}
 	}
+}
+
+// fallenSilent takes the number of regular hosts that are still reporting, and reports whether the
+// others may be alive but unheard. On a machine short of CPU any one of them may be.
+func (n *Node) fallenSilent(reporting int) bool {
+	s := &n.site
+	if reporting >= s.peak || n.now.Sub(s.peakAt) > peakMemory {
+		s.peak, s.peakAt = reporting, n.now
+	}
+	return s.peak >= crowd && 2*reporting < s.peak || reporting < s.peak && n.Strain() == 1
 }

@@ -634,8 +634,10 @@ type Answer struct {
 	// The member is up to date with the others, so they would know no more.
 	Settled bool `protobuf:"varint,10,opt,name=settled,proto3" json:"settled,omitempty"`
 	// How many members the group's load calls for.
-	Width         uint32 `protobuf:"varint,11,opt,name=width,proto3" json:"width,omitempty"`
-	Size          uint32 `protobuf:"varint,12,opt,name=size,proto3" json:"size,omitempty"`
+	Width uint32 `protobuf:"varint,11,opt,name=width,proto3" json:"width,omitempty"`
+	Size  uint32 `protobuf:"varint,12,opt,name=size,proto3" json:"size,omitempty"`
+	// How late the member's timers run.
+	LatenessMs    uint32 `protobuf:"varint,13,opt,name=lateness_ms,json=latenessMs,proto3" json:"lateness_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -754,6 +756,13 @@ func (x *Answer) GetSize() uint32 {
 	return 0
 }
 
+func (x *Answer) GetLatenessMs() uint32 {
+	if x != nil {
+		return x.LatenessMs
+	}
+	return 0
+}
+
 var File_wire_search_proto protoreflect.FileDescriptor
 
 const file_wire_search_proto_rawDesc = "" +
@@ -804,7 +813,7 @@ const file_wire_search_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\aR\x05group\x12\x14\n" +
 	"\x05width\x18\x04 \x01(\rR\x05width\x12\x18\n" +
 	"\aregions\x18\x05 \x03(\tR\aregions\x12\x1b\n" +
-	"\tbudget_ms\x18\x06 \x01(\rR\bbudgetMs\"\xa3\x03\n" +
+	"\tbudget_ms\x18\x06 \x01(\rR\bbudgetMs\"\xc4\x03\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\x06status\x18\x02 \x01(\x0e2\".kestrel.wire.search.Answer.StatusR\x06status\x12\x12\n" +
@@ -818,7 +827,9 @@ const file_wire_search_proto_rawDesc = "" +
 	"\asettled\x18\n" +
 	" \x01(\bR\asettled\x12\x14\n" +
 	"\x05width\x18\v \x01(\rR\x05width\x12\x12\n" +
-	"\x04size\x18\f \x01(\rR\x04size\"6\n" +
+	"\x04size\x18\f \x01(\rR\x04size\x12\x1f\n" +
+	"\vlateness_ms\x18\r \x01(\rR\n" +
+	"latenessMs\"6\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\v\n" +
 	"\aWORKING\x10\x01\x12\b\n" +

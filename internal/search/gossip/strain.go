@@ -1,0 +1,66 @@
+package gossip
+
+import (
+	"time"
+
+	"example.com/kestrel/internal/search/clock"
+)
+
+const (
+	// sampleDelay spaces the timers that a node sets, while it has queries, only to see how late they are.
+	sampleDelay = 200 * time.Millisecond
+	// longestSample keeps one pause from passing for a lasting shortage.
+	longestSample = 80 * time.Millisecond
+	// Between these two degrees of lateness a node goes from taking every query to rationing them all.
+	strained, starved = 8 * time.Millisecond, 25 * time.Millisecond
+	hearsayLife       = 2 * time.Second
+	// strainedWaits is how often a message and its reply wait for a processor.
+	strainedWaits = 6
+)
+
+// strain measures how short of CPU the node's machine is, by how late the node's timers run.
+// Queues and connections of its own keep search from delaying a renewal only while there is CPU for both.
+type strain struct {
+	lateness           time.Duration
+	lastStep, sampleAt clock.Time
+	// heard is the worst lateness that a member has lately told of. A scheduler favours a node that
+	// mostly sleeps, so an asker may run on time while the members that it loads do not.
+	heard   time.Duration
+	heardAt clock.Time
+}
+
+func (s *strain) sample(due, now clock.Time) {
+	// A timer that the last step left due at once involved no wait for a processor.
+	if now >= due && due > s.lastStep {
+		s.lateness += (min(now.Sub(due), longestSample) - s.lateness) / 4
+	}
+	s.lastStep = now
+	if now >= s.sampleAt {
+		s.sampleAt = clock.Forever
+	}
+}
+
+func (s *strain) hear(lateness time.Duration, now clock.Time) {
+	if lateness >= s.heard || now.Sub(s.heardAt) > hearsayLife {
+		s.heard, s.heardAt = min(lateness, longestSample), now
+	}
+}
+
+// excess is by how much the node or its members are later than is harmless.
+func (n *Node) excess() time.Duration {
+	lateness := n.strain.lateness
+	if n.now.Sub(n.strain.heardAt) <= hearsayLife {
+		lateness = max(lateness, n.strain.heard)
+	}
+	return max(lateness-strained, 0)
+}
+
+// Strain is the share of clients' queries that the node should ration, from 0 to 1.
+func (n *Node) Strain() float64 {
+	return min(float64(n.excess())/float64(starved-strained), 1)
+}
+
+// patience grows with strain, or a slow machine would suspect everyone and dial their stand-ins.
+func (n *Node) patience() time.Duration {
+	return patience + strainedWaits*n.excess()
+}
