@@ -172,6 +172,9 @@ func (c *Caller) QueryHome(ctx context.Context, home string, query CellQuery) (*
 
 // Do submits one operation to a cell and waits for its result.
 func (c *Caller) Do(ctx context.Context, cell group.ID, body *wire.Operation) (*wire.Result, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, fmt.Errorf("%w: %s: %w", ErrRefused, cell, err)
+	}
 	type outcome struct {
 		result *wire.Result
 		err    error

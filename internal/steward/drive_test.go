@@ -155,3 +155,24 @@ func frozenHome(t *testing.T) (*Steward, *lossyCell) {
 	}}})
 	return &Steward{Config: Config{Site: "r0-s0", Caller: caller, Log: slog.New(slog.DiscardHandler)}}, target
 }
+
+func TestALeaderThatStepsDownLeavesItsMoveToTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, target := frozenHome(t)
+		leading, stepDown := context.WithCancel(t.Context())
+		target.setLoss(func(*wire.MoveStep) (request, reply bool) {
+			stepDown()
+			return false, false
+		})
+		s.tendCell(leading, firstCell, nil)
+		time.Sleep(time.Second)
+
+		next, stop := context.WithTimeout(t.Context(), time.Minute)
+		defer stop()
+		s.tendCell(next, firstCell, nil)
+		moved, err := s.homeState(t.Context(), firstCell+1, "home")
+		require.NoError(t, err)
+		require.Equal(t, wire.HomeState_SERVING, moved.Phase)
+		require.EqualValues(t, movedRecords, moved.Records)
+	})
+}
