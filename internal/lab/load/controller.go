@@ -70,7 +70,12 @@ func (c *controller) acquire(ctx context.Context, record uint32, due history.Tim
 		return nil, err
 	}
 	held := c.track(granted, record)
-	held.begin(op)
+	if granted.Pushed() {
+		// The session inherited the record meanwhile, and the event records that grant.
+		c.load.end(op, client.ErrUnknown)
+	} else {
+		held.begin(op)
+	}
 	return held, nil
 }
 
