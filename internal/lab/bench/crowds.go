@@ -65,10 +65,11 @@ func (c *crowd) count(began time.Time) {
 	c.durations.Add(time.Since(began))
 }
 
-// press has every caller repeat a call for four periods.
+// press has every caller repeat a call for four periods, and make it at least once.
 func (c *crowd) press(call func() error) error {
 	return each(c.size, c.size, func(int) error {
-		for began := time.Now(); began.Sub(c.began) < 4*c.Period; began = time.Now() {
+		for again := true; again; again = time.Since(c.began) < 4*c.Period {
+			began := time.Now()
 			if err := call(); err != nil {
 				return err
 			}
@@ -95,6 +96,7 @@ func (c *crowd) read(ctx context.Context) error {
 	if _, err := c.lease.Put(ctx, value); err != nil {
 		return err
 	}
+	c.began = time.Now()
 	return c.press(func() error { return expectSaved(ctx, c.witness, c.lease.Key(), 1, value) })
 }
 
