@@ -65,7 +65,7 @@ type Saved struct {
 // LogWrite is an atomic change to the log.
 type LogWrite struct {
 	Identity *wire.Identity
-	// Clear first drops the whole log, and the state of every other generation.
+	// Clear first drops the whole log. Earlier generations of the state may go once done has run.
 	Clear bool
 	// Entries replace the log from the first one's index on.
 	Entries []*raftpb.Entry

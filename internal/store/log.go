@@ -119,8 +119,6 @@ func (s *Store) writeLog(writes []replica.LogWrite) {
 	s.check(err)
 	s.mark.set(writes[len(writes)-1].Identity)
 	for _, write := range writes {
-		if s.spans.note(segment, write.Clear, write.Entries); write.Clear {
-			s.dropGenerations(write.Identity.Generation)
-		}
+		s.spans.note(segment, write.Clear, write.Entries)
 	}
 }

@@ -73,6 +73,9 @@ func (s *Store) writeState(writes []replica.StateWrite) {
 		}
 	}
 	batch := s.db.NewBatchWithSize(size + blockBytes)
+	if before := s.obsolete.Swap(0); before > 0 {
+		s.check(batch.DeleteRange(generationKey(0), generationKey(before), nil))
+	}
 	for _, write := range writes {
 		if write.Clear {
 			s.check(batch.DeleteRange(generationKey(write.Generation), generationKey(write.Generation+1), nil))

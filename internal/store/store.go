@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -35,6 +36,9 @@ type Store struct {
 	log   *wal.Log
 	mark  *mark
 	saved replica.Saved
+
+	// obsolete is the generation below which the next save drops the state, or zero.
+	obsolete atomic.Uint64
 
 	spans   spans
 	appends queue[replica.LogWrite]
@@ -88,7 +92,17 @@ func (s *Store) Open() replica.Saved {
 }
 
 // Append queues a change to the log.
-func (s *Store) Append(write replica.LogWrite, done func()) { s.appends.push(write, done) }
+func (s *Store) Append(write replica.LogWrite, done func()) {
+	if write.Clear {
+		// The replica reads its old generation until it hears of the switch.
+		generation, switched := write.Identity.Generation, done
+		done = func() {
+			s.obsolete.Store(generation)
+			switched()
+		}
+	}
+	s.appends.push(write, done)
+}
 
 // Save queues a change to the state.
 func (s *Store) Save(write replica.StateWrite, done func()) { s.saves.push(write, done) }

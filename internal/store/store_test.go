@@ -354,3 +354,20 @@ func FuzzLog(f *testing.F) {
 		require.LessOrEqual(t, s.saved.Identity.GetCommit(), uint64(len(s.saved.Entries)))
 	})
 }
+
+// The replica answers stale queries from its old state until it has heard that the log switched.
+func TestOldStateOutlivesTheSwitchUntilTheReplicaKnows(t *testing.T) {
+	d := newDisk(t)
+	d.save(replica.StateWrite{Live: true}, 2, "old")
+	d.save(replica.StateWrite{Generation: 1, Clear: true}, 50, "new")
+	readable := make(chan bool)
+	d.Append(replica.LogWrite{Clear: true, Identity: &wire.Identity{Generation: 1, Writes: 1}}, func() {
+		_, found := d.Get(0, "old")
+		readable <- found
+	})
+	require.True(t, <-readable)
+	d.write(replica.LogWrite{})
+	d.save(replica.StateWrite{Generation: 1, Live: true}, 51)
+	require.Empty(t, keysOf(d.View(0)))
+	require.Equal(t, []string{"new"}, keysOf(d.View(1)))
+}
