@@ -11,6 +11,8 @@ const (
 	// behind is told so, and lists again.
 	maxEventBytes      = 12 << 20
 	eventOverheadBytes = 160
+	// A value keeps its whole log entry in memory, so an event also goes after this much more log.
+	maxPinnedBytes = 4 * maxEventBytes
 )
 
 type event struct {
@@ -26,18 +28,25 @@ func (e *event) size() int { return len(e.value) + eventOverheadBytes }
 // eventLog bounds the events of all homes together. Each home holds its own, the last of which
 // has the home's revision.
 type eventLog struct {
-	order []*home
+	order []eventPlace
 	bytes int
+	// volume is how many bytes of commands have been applied.
+	volume int
+}
+
+type eventPlace struct {
+	home   *home
+	volume int
 }
 
 func (s *State) emit(kind wire.Event_Kind, r *record, value []byte) {
 	h, log := r.home, &s.events
 	e := event{kind: kind, key: r.key, owner: r.ownerName(), value: value, version: r.version, fence: r.fence}
 	h.Revision++
-	h.events, log.order, log.bytes = append(h.events, e), append(log.order, h), log.bytes+e.size()
+	h.events, log.order, log.bytes = append(h.events, e), append(log.order, eventPlace{h, log.volume}), log.bytes+e.size()
 	s.changed[homeTopic(h.Name)] = struct{}{}
-	for log.bytes > maxEventBytes {
-		oldest := log.order[0]
+	for log.bytes > maxEventBytes || log.volume-log.order[0].volume >= maxPinnedBytes {
+		oldest := log.order[0].home
 		if log.order = log.order[1:]; len(oldest.events) > 0 {
 			log.bytes -= oldest.events[0].size()
 			oldest.events[0], oldest.events = event{}, oldest.events[1:]

@@ -124,3 +124,15 @@ func TestStream(t *testing.T) {
 	answer, _ = c.streamed(2, attachment, 0)
 	require.Equal(t, wire.Code_NOT_FOUND, answer.Code)
 }
+
+// An event's value is part of its log entry, and keeps all of that in memory.
+func TestEventsDoNotPinRefusedWrites(t *testing.T) {
+	c := newCell(t)
+	fence := c.take(1, "h/1")
+	refused := &wire.Mutation{Key: "h/1", Fence: fence + 1, Value: make([]byte, limits.ValueBytes)}
+	for range 2 * maxPinnedBytes / limits.ValueBytes {
+		c.all(write(refused), write(&wire.Mutation{Key: "h/1", Fence: fence, Value: []byte("v")}))
+	}
+	require.LessOrEqual(t, len(c.homes["h"].events), maxPinnedBytes/limits.ValueBytes)
+	require.NotEmpty(t, c.homes["h"].events)
+}

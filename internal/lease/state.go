@@ -60,6 +60,7 @@ func New() *State { return &State{} }
 // Apply executes a wire.Command, and returns wire.Results if they are wanted.
 func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 	s.index, s.endedNow = index, s.endedNow[:0]
+	s.events.volume += len(encoded)
 	// Values share the log entry's memory. Whatever else outlives the entry is copied, or one short
 	// string would keep the whole entry alive.
 	var command wire.Command
