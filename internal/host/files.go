@@ -12,6 +12,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"example.com/kestrel/internal/group"
+	"example.com/kestrel/internal/wal"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -71,7 +72,7 @@ func (h *Host) markFile(id group.ID) string {
 // setAside takes a replica's files out of use in one step.
 func (h *Host) setAside(id group.ID, suffix string) error {
 	dir := h.replicaDir(id)
-	return errors.Join(os.RemoveAll(h.markFile(id)), os.RemoveAll(dir+suffix), os.Rename(dir, dir+suffix))
+	return errors.Join(os.RemoveAll(h.markFile(id)), os.RemoveAll(dir+suffix), os.Rename(dir, dir+suffix), wal.Sync(filepath.Dir(dir)))
 }
 
 // readTombstone returns nil if the group has never dismissed this site.
@@ -90,7 +91,9 @@ func (h *Host) readTombstone(id group.ID) (*wire.Tombstone, error) {
 func (h *Host) discard(id group.ID, tombstone *wire.Tombstone) error {
 	if tombstone != nil {
 		encoded, err := tombstone.MarshalVT()
-		if err := errors.Join(err, renameio.WriteFile(h.replicaDir(id)+tombstoneSuffix, encoded, 0o600)); err != nil {
+		// renameio syncs the file but not its name, which must be durable before the replica goes.
+		path := h.replicaDir(id) + tombstoneSuffix
+		if err := errors.Join(err, renameio.WriteFile(path, encoded, 0o600), wal.Sync(filepath.Dir(path))); err != nil {
 			return err
 		}
 	}
