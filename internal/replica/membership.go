@@ -121,13 +121,23 @@ func (r *Replica) applyWish(wish *wire.Wish) {
 	r.setMembership(next)
 }
 
+func decodeChange(entry *raftpb.Entry) *raftpb.ConfChangeV2 {
+	change := &raftpb.ConfChangeV2{}
+	must(proto.Unmarshal(entry.Data, change))
+	return change
+}
+
+// changesVoters relies on voters changing only on the way into or out of a joint membership.
+func changesVoters(change *raftpb.ConfChangeV2) bool {
+	return len(change.Changes) == 0 || change.GetTransition() == raftpb.ConfChangeTransitionJointExplicit
+}
+
 // applyChange applies a change of membership, whose context lists the sites of any new members.
 func (r *Replica) applyChange(entry *raftpb.Entry) {
-	var change raftpb.ConfChangeV2
-	must(proto.Unmarshal(entry.Data, &change))
+	change := decodeChange(entry)
 	var added wire.Membership
 	must(added.UnmarshalVT(change.Context))
-	state := r.node.ApplyConfChange(&change)
+	state := r.node.ApplyConfChange(change)
 
 	old := r.membership
 	next := &wire.Membership{

@@ -29,6 +29,10 @@ func (r *Replica) salvageView() View {
 	must(err)
 	for _, entry := range entries {
 		if entry.GetType() != raftpb.EntryNormal {
+			// An expiry that this voided must not fence the writes that followed it.
+			if leased, ok := machine.(Leased); ok && changesVoters(decodeChange(entry)) {
+				leased.VotersChanged(entry.GetIndex())
+			}
 			continue
 		}
 		if proposal := decodeProposal(entry); proposal.Term == entry.GetTerm() && proposal.Wish == nil {
