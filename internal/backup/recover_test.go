@@ -182,40 +182,51 @@ func (o *operator) loseReplicas(cell group.ID, sites ...*launch.Site) {
 	o.await("the other groups", func() bool { _, exit := o.Run("list", "r2-s0/"); return exit == 0 })
 }
 
-// The crash comes when the first pages have arrived. Wherever the move is by then, no record may be lost.
+// The crash comes when the first pages have arrived. Wherever the move is by then, no record may be
+// lost; but a move that got away has not shown what the test is for, so another follows it.
 func TestRecoveryInMidMove(t *testing.T) {
 	t.Parallel()
 	for _, lost := range []group.ID{group.Cell(1, 1), group.Cell(2, 1)} {
-		o := start(t, 1, 1, 1)
-		session := o.session(client.Controller{Name: "writer"})
-		var highest client.Fence
-		for i := range 24 {
-			highest = o.put(session, "r0-s0/"+strconv.Itoa(i), bytes.Repeat([]byte{byte(i)}, limits.ValueBytes)).Fence()
+		for moves := 1; !recoverInMove(t, lost); moves++ {
+			require.Less(t, moves, 5, "every move ended before the crash")
 		}
-		want := o.contents("")
-		o.settle("cell-1-1", "r0-s0", "r1-s0", "r2-s0")
-		move := o.Command("admin", "move-home", "r0-s0", "cell-2-1", "--timeout", "1m")
-		before, deadline := o.applied("cell-2-1", "r0-s0"), time.Now().Add(launchtest.Patience)
-		require.NoError(t, move.Start())
-		// Each page is one entry of the target's log, and there are a dozen.
-		for o.applied("cell-2-1", "r0-s0") < before+2 {
-			require.True(t, time.Now().Before(deadline), "the move does not begin")
-		}
-		o.loseReplicas(lost, o.Sites[1:]...)
-		_ = move.Wait() // Its node has crashed.
-
-		plan := o.Expect(0, "has no majority", "admin", "recover-cell", lost.String())
-		require.NotContains(t, plan, "loses ALL")
-		o.Expect(0, "recovered", "admin", "recover-cell", lost.String(),
-			"--confirm", tokenInPlan.FindStringSubmatch(plan)[1], "--save", filepath.Join(t.TempDir(), "salvage"))
-		require.Equal(t, want, o.contents(""))
-		require.Greater(t, o.nextFence("r0-s0/0"), highest)
-		for _, g := range o.groups() {
-			require.Empty(t, g.MovingHomes, g.Name)
-		}
-		o.Expect(0, "moved", "admin", "move-home", "r0-s0", o.otherCell("r0-s0/0"))
-		o.Expect(0, "saved 24 records of 3 homes", "backup", filepath.Join(t.TempDir(), "backup"))
 	}
+}
+
+func recoverInMove(t *testing.T, lost group.ID) (unfinished bool) {
+	o := start(t, 1, 1, 1)
+	session := o.session(client.Controller{Name: "writer"})
+	var highest client.Fence
+	for i := range 24 {
+		highest = o.put(session, "r0-s0/"+strconv.Itoa(i), bytes.Repeat([]byte{byte(i)}, limits.ValueBytes)).Fence()
+	}
+	want := o.contents("")
+	o.settle("cell-1-1", "r0-s0", "r1-s0", "r2-s0")
+	move := o.Command("admin", "move-home", "r0-s0", "cell-2-1", "--timeout", "1m")
+	before, deadline := o.applied("cell-2-1", "r0-s0"), time.Now().Add(launchtest.Patience)
+	require.NoError(t, move.Start())
+	// Each page is one entry of the target's log, and there are a dozen.
+	for o.applied("cell-2-1", "r0-s0") < before+2 {
+		require.True(t, time.Now().Before(deadline), "the move does not begin")
+	}
+	o.loseReplicas(lost, o.Sites[1:]...)
+	_ = move.Wait() // Its node has crashed.
+
+	plan := o.Expect(0, "has no majority", "admin", "recover-cell", lost.String())
+	require.NotContains(t, plan, "loses ALL")
+	// Until the move has ended, the old cell has the home: frozen if it stands, and in the plan if not.
+	unfinished = lost == group.Cell(1, 1) && strings.Contains(plan, "24 records") ||
+		len(o.groups()["cell-1-1"].GetMovingHomes()) > 0
+	o.Expect(0, "recovered", "admin", "recover-cell", lost.String(),
+		"--confirm", tokenInPlan.FindStringSubmatch(plan)[1], "--save", filepath.Join(t.TempDir(), "salvage"))
+	require.Equal(t, want, o.contents(""))
+	require.Greater(t, o.nextFence("r0-s0/0"), highest)
+	for _, g := range o.groups() {
+		require.Empty(t, g.MovingHomes, g.Name)
+	}
+	o.Expect(0, "moved", "admin", "move-home", "r0-s0", o.otherCell("r0-s0/0"))
+	o.Expect(0, "saved 24 records of 3 homes", "backup", filepath.Join(t.TempDir(), "backup"))
+	return unfinished
 }
 
 // otherCell names a cell that stands and does not have the key.
