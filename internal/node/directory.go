@@ -61,10 +61,6 @@ func (n *Node) followMaps() {
 
 // startDirectory founds a new cluster's replicas, and starts the gossip of maps and the steward.
 func (n *Node) startDirectory() error {
-	if err := steward.Genesis(n.Host, n.Site.Name, n.Config.DataDir, n.founding); err != nil {
-		return err
-	}
-	n.founding = nil
 	gossip := mapcache.NewGossip(n.Site.Name, n.Network, n.Maps.Cache, n.Topology)
 	n.Steward = steward.New(steward.Config{
 		Site: n.Site.Name, Topology: n.Topology, Network: n.Network, Host: n.Host, Maps: n.Maps, Caller: n.Caller,
@@ -77,6 +73,11 @@ func (n *Node) startDirectory() error {
 			n.Steward.Prober.Receive(from, message)
 			n.Steward.Receive(from, message)
 		}
+	})
+	n.Go("genesis", func(ctx context.Context) error {
+		founding := n.founding
+		n.founding = nil
+		return n.Steward.Genesis(ctx, n.Config.DataDir, founding)
 	})
 	n.Go("map gossip", func(ctx context.Context) error { gossip.Run(ctx, n.Log); return nil })
 	n.Go("steward", func(ctx context.Context) error { n.Steward.Run(ctx); return nil })
