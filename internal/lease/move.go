@@ -165,6 +165,8 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 	case page.Restore != h.Restoring || step.Epoch != h.Epoch || h.Phase != wire.HomeState_INSTALLING || page.After != h.Installed:
 		return &wire.Result{}
 	}
+	// A session's records share one description of it, which is larger than the rest of each.
+	owners := map[uint64]*wire.Claim{}
 	for _, saved := range page.Records {
 		r := s.create(h, saved.Key)
 		if saved.Version > 0 {
@@ -172,6 +174,13 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 		}
 		saved.Value = nil
 		s.restore(r, detached(saved))
+		if owner := r.parked.owner; owner != nil {
+			if first := owners[owner.Session]; first != nil && first.Identity == owner.Identity && proto.Equal(first.Controller, owner.Controller) {
+				owner.Controller, owner.Identity = first.Controller, first.Identity
+			} else {
+				owners[owner.Session] = owner
+			}
+		}
 		s.unsaved.record(r)
 	}
 	s.saved.Fence, h.Installed = max(s.saved.Fence, page.Fence), strings.Clone(page.Next)

@@ -21,6 +21,7 @@ const (
 	// checkpoints' worth of log. Fewer and larger ones cost much less for each write.
 	minCheckpointGap     = 2 * time.Second
 	maxCheckpointsJoined = 4
+	maxExpectedChanges   = 1 << 17
 	// A leader keeps the log since this many checkpoints for a live follower that lags.
 	maxCheckpointsKept = 8
 )
@@ -46,6 +47,8 @@ type table struct {
 type changeSet struct {
 	list  []Change
 	place map[string]int
+	// expected spares a busy table from growing both anew for each checkpoint.
+	expected int
 }
 
 func (c *changeSet) set(key string, value []byte) {
@@ -54,7 +57,7 @@ func (c *changeSet) set(key string, value []byte) {
 		return
 	}
 	if c.place == nil {
-		c.place = map[string]int{}
+		c.place, c.list = make(map[string]int, c.expected), make([]Change, 0, c.expected)
 	}
 	c.place[key], c.list = len(c.list), append(c.list, Change{key, value})
 }
@@ -82,7 +85,7 @@ func (t *table) Delete(key string) { t.changes.set(key, nil) }
 
 // take starts a checkpoint, and returns its changes in no order.
 func (t *table) take() []Change {
-	t.saving, t.changes, t.unsavedBytes = new(t.changes), changeSet{}, 0
+	t.saving, t.changes, t.unsavedBytes = new(t.changes), changeSet{expected: min(len(t.changes.list), maxExpectedChanges)}, 0
 	return t.saving.list
 }
 
