@@ -37,9 +37,23 @@ type jsonRecord struct {
 	Queue   []string     `json:"queue,omitempty"`
 }
 
-// describe gives a record as JSON and as a line of text, in which the value is quoted so that it
-// cannot drive a terminal.
-func describe(r client.Record, withValue bool) (jsonRecord, string) {
+// quoted is a line of text and perhaps a value, which is quoted so that it cannot drive a terminal.
+// That takes longer than fetching the value, so it waits until the text is wanted.
+type quoted struct {
+	line      string
+	value     []byte
+	withValue bool
+}
+
+func (q quoted) String() string {
+	if q.withValue {
+		return fmt.Sprintf("%s value=%q", q.line, q.value)
+	}
+	return q.line
+}
+
+// describe gives a record as JSON and as a line of text.
+func describe(r client.Record, withValue bool) (jsonRecord, quoted) {
 	object := jsonRecord{Key: r.Key, Version: r.Version, Owner: r.Owner, Fence: r.Fence, Bundle: r.Bundle, Pool: r.Pool, Queue: r.Queue}
 	line := fmt.Sprintf("%s version=%d fence=%d", r.Key, r.Version, r.Fence)
 	for _, field := range [][2]string{{"owner", r.Owner}, {"pool", r.Pool}, {"bundle", r.Bundle}, {"queue", strings.Join(r.Queue, ",")}} {
@@ -49,9 +63,8 @@ func describe(r client.Record, withValue bool) (jsonRecord, string) {
 	}
 	if withValue {
 		object.jsonValue = valueJSON(r.Value)
-		line += fmt.Sprintf(" value=%q", r.Value)
 	}
-	return object, line
+	return object, quoted{line, r.Value, withValue}
 }
 
 func getCommand() *cobra.Command {
@@ -114,7 +127,7 @@ func watchCommand() *cobra.Command {
 				Revision uint64            `json:"revision"`
 				*jsonRecord
 			}{Event: change.Kind, Revision: change.Revision}
-			line := args[0]
+			line := quoted{line: args[0]}
 			if change.Kind != client.Started {
 				object.jsonRecord = new(jsonRecord)
 				*object.jsonRecord, line = describe(change.Record, change.Kind == client.Written)

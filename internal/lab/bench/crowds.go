@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,7 @@ func (o *operations) crowds(ctx context.Context) error {
 			return err
 		}
 		c := &crowd{operations: o, size: kind.size, lease: lease, began: time.Now()}
+		go func() { _ = o.profile(ctx, strings.ReplaceAll(name, " ", "-"), "profile?seconds=2") }()
 		if err := kind.run(c, ctx); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
