@@ -247,7 +247,7 @@ func (r *Replica) onRaft(from string, message *raftpb.Message) {
 		return
 	}
 	// A message for another identity was meant for a replica whose disk is gone.
-	if message.GetTo() != r.identity.Replica || r.snapshots.founding() {
+	if message.GetTo() != r.identity.Replica || r.snapshots.founding() || r.sheds(message) {
 		return
 	}
 	sender := r.peer(from)

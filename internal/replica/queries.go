@@ -72,6 +72,11 @@ func (r *Replica) onQuery(c caller, request *wire.Request) {
 		}
 		q.eagerUntil = max(q.eagerUntil, r.now+min(time.Duration(request.WaitMs)*time.Millisecond, maxWait)+TickPeriod)
 	}
+	r.inTurn(c, func() { r.answerOrPark(c, request) })
+}
+
+func (r *Replica) answerOrPark(c caller, request *wire.Request) {
+	q := &r.queries
 	answer, news := r.machine.Query(request.Query)
 	switch {
 	case news || request.WaitMs == 0:
@@ -136,7 +141,7 @@ func (r *Replica) answerQueries() {
 		}
 		q.reads -= len(round.reads)
 		for _, read := range round.reads {
-			read.answer()
+			r.inTurn(read.caller, read.answer)
 		}
 		return true
 	})
@@ -153,6 +158,11 @@ func (r *Replica) answerQueries() {
 	q.checked, q.recheckAll = r.applied, false
 	for _, topic := range topics {
 		r.unpark(topic, func(p *parkedQuery) bool {
+			if !r.turns.open() {
+				request := &wire.Request{Query: p.query, WaitMs: uint32(max(p.until-r.now, 0).Milliseconds())}
+				r.inTurn(p.caller, func() { r.answerOrPark(p.caller, request) })
+				return true
+			}
 			answer, news := r.machine.Query(p.query)
 			if news {
 				r.reply(p.caller, wire.Reply_OK, answer)

@@ -67,6 +67,7 @@ type Replica struct {
 	steering  steering
 	proposals proposals
 	queries   queries
+	turns     turns
 	snapshots snapshots
 
 	resigned, dismissed bool
@@ -225,6 +226,7 @@ func (r *Replica) Advance() time.Duration {
 	r.issueReads()
 	r.drain()
 	r.answerQueries()
+	next = min(next, r.takeTurns())
 	next = min(next, r.maybeCheckpoint())
 	return min(next, r.flush(), r.lastTick+TickPeriod)
 }

@@ -43,7 +43,7 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 		r.onSnapshotRequest(c, request.Snapshot, false)
 	case request.Query != nil:
 		r.onQuery(c, request)
-	case r.proposals.bytes+len(request.Command) > maxPendingBytes:
+	case r.tooBusyFor(request.Command):
 		r.reply(c, wire.Reply_BUSY, nil)
 	default:
 		r.steering.count(r.Geography.RegionOf(from), 1)
@@ -94,5 +94,6 @@ func (r *Replica) newReply(c caller, outcome wire.Reply_Outcome, body []byte) *w
 }
 
 func (r *Replica) reply(c caller, outcome wire.Reply_Outcome, body []byte) {
+	r.turns.spent += len(body)
 	r.Network.Reply(c.site, c.path, r.newReply(c, outcome, body))
 }

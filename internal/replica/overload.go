@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// A replica answers about this much between two calls of Advance. A crowd that reads large
+	// values would otherwise keep it from its pulses, and cost it its leadership.
+	answerBytesPerTurn = 8 << 20
+	// A query that has waited this long for its turn is answered "busy", before its caller repeats it.
+	turnWait = time.Second
+
+	// The log stays in memory until a checkpoint has saved it. Once this much has built up behind a
+	// checkpoint, large commands are answered "busy"; at twice as much a follower takes no entries.
+	maxUnsavedBytes   = 64 << 20
+	largeCommandBytes = 64 << 10
+)
+
+// turns spreads the work of answering queries over calls of Advance.
+type turns struct {
+	spent   int
+	waiting []read
+}
+
+// inTurn calls answer now, or after the queries before it. A later answer is only newer.
+func (r *Replica) inTurn(c caller, answer func()) {
+	switch t := &r.turns; {
+	case t.open():
+		answer()
+	case len(t.waiting) >= maxWaitingQueries:
+		r.reply(c, wire.Reply_BUSY, nil)
+	default:
+		t.waiting = append(t.waiting, read{c, r.now, answer})
+	}
+}
+
+func (t *turns) open() bool { return len(t.waiting) == 0 && t.spent < answerBytesPerTurn }
+
+// takeTurns ends one turn, and returns when the next is due.
+func (r *Replica) takeTurns() time.Duration {
+	t := &r.turns
+	for len(t.waiting) > 0 && t.spent < answerBytesPerTurn {
+		next := t.waiting[0]
+		t.waiting[0], t.waiting = read{}, t.waiting[1:]
+		if r.now-next.since > turnWait {
+			r.reply(next.caller, wire.Reply_BUSY, nil)
+		} else {
+			next.answer()
+		}
+	}
+	if t.spent = 0; len(t.waiting) == 0 {
+		return never
+	}
+	return r.now + time.Microsecond
+}
+
+// unsavedOver reports whether the log has outrun a checkpoint that is being written.
+func (r *Replica) unsavedOver(bytes int) bool {
+	return r.table.saving != nil && r.table.unsavedBytes > bytes
+}
+
+func (r *Replica) tooBusyFor(command []byte) bool {
+	return r.proposals.bytes+len(command) > maxPendingBytes || len(command) > largeCommandBytes && r.unsavedOver(maxUnsavedBytes)
+}
+
+// sheds reports whether to drop a message, which Raft takes for loss.
+func (r *Replica) sheds(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgApp && len(message.Entries) > 0 && r.unsavedOver(2*maxUnsavedBytes)
+}
