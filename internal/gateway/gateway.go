@@ -51,6 +51,8 @@ type Config struct {
 	Caller   *route.Caller
 	Renewals Renewals
 	Metrics  prometheus.Registerer
+	// Codec is the one that the gRPC server uses.
+	Codec *Codec
 }
 
 // Server implements kestrelv1.OwnershipServer.

@@ -141,5 +141,8 @@ func (g *Server) listHome(ctx context.Context, home string, list *wire.ListQuery
 	if query.Stale && (cell != group.ID(since.Cell) || answer.Index < since.Index) {
 		return g.listHome(ctx, home, list, nil)
 	}
+	if err := g.config.Codec.admit(answer.SizeVT()); err != nil {
+		return listed{}, err
+	}
 	return listed{answer, cell}, codeError(answer.Code, answer.Detail, list.Prefix)
 }

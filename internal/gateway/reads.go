@@ -37,6 +37,9 @@ func (g *Server) query(ctx context.Context, home, subject string, query route.Ce
 	if err != nil {
 		return nil, asFailure(err)
 	}
+	if err := g.config.Codec.admit(answer.SizeVT()); err != nil {
+		return nil, err
+	}
 	return answer, codeError(answer.Code, answer.Detail, subject)
 }
 

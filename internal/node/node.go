@@ -16,6 +16,7 @@ import (
 	"example.com/kestrel/internal/admin"
 	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/datadir"
+	"example.com/kestrel/internal/gateway"
 	"example.com/kestrel/internal/host"
 	"example.com/kestrel/internal/jsonapi"
 	"example.com/kestrel/internal/mapcache"
@@ -76,6 +77,7 @@ type Node struct {
 	transport *transport.Transport
 	gate      *pki.Gate
 	ports     ports
+	codec     gateway.Codec
 	checks    []readinessCheck
 	founding  []*wire.Map
 	topology  atomic.Pointer[topology.Topology]

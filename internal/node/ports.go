@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
-	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/auth"
 	"example.com/kestrel/internal/jsonapi"
 	"example.com/kestrel/internal/socket"
@@ -56,7 +55,7 @@ func (n *Node) openPorts() (err error) {
 	}
 	n.GRPC = jsonapi.Wrap(n.HTTP, grpc.NewServer(
 		grpc.Creds(credentials),
-		grpc.ForceServerCodecV2(kestrelv1.Codec{}),
+		grpc.ForceServerCodecV2(&n.codec),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.MaxRecvMsgSize(maxRequestBytes),
 		grpc.MaxConcurrentStreams(maxStreams),
