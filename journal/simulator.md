@@ -58,6 +58,14 @@ has not passed. The client now remembers for a TTL what it gave back. `TestALeas
 | A waiter expired in a home's new cell, which cost it its place, and then attached again for another reason. "Queue again if this attach was fresh" then left it waiting for ever | 1 in 250, once the check looked for it | The new cell names the acquires that still wait |
 | A leader that had just been deposed steered once more, and Raft passed its change of members on to the new leader, which applied it to a later membership. Here it listed a member twice; it could as well have removed the wrong voter | 1 in 5,000 | A replica learns its role before it ticks, and a leader drops forwarded changes |
 | A deaf standby inherited records and kept them. Each new attempt to attach followed the cell afresh, so its node never came to send only probes | 1 in 5,000 | The count of unconfirmed renewals outlasts following |
+| The leader lost its disk as a change ended. Only the site that it had just dismissed knew that the change was committed, and the others waited for ever for the old half's votes | 1 in 25,000 | An empty replica's pulse carries its tombstone, as a committed position |
+
+### Still open
+
+Two seeds in 25,000 took over 15 s to the grant. Both began with a ballot, of 4 s and of 8 s at 10% loss,
+and went on with changes of voters. Each step of a change restarts every session's timer, and a voter
+that has just been seated adds its 3 s of grace. A leader could hold its next change back while a
+session is silent; that has not been tried.
 
 ## What the checks had wrong
 

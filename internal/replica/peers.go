@@ -85,7 +85,7 @@ func (r *Replica) onPulse(from string, pulse *wire.Pulse) {
 	if pulse.PledgedReplica == r.identity.Replica {
 		r.takeSeat(pulse)
 	}
-	if pulse.MembersIndex > r.membership.Index && !r.heedsLeader() {
+	if (pulse.MembersIndex > r.membership.Index || !pulse.HasState && pulse.SavedIndex > 0) && !r.heedsLeader() {
 		r.learnCommit(pulse.SavedTerm, pulse.SavedIndex)
 	}
 }
@@ -114,6 +114,10 @@ func (r *Replica) pulseFor(p *peer) *wire.Pulse {
 		SavedTerm:    r.table.saved.Term, SavedIndex: r.table.saved.Index,
 		Standing: r.mayVote(), Leading: r.Leading(), Led: r.led(), InTouch: r.inTouch() && !r.resigned,
 		HearsYou: r.hears(p), HasState: r.hasState(), NamesYou: r.membership.names(p.site), Eager: r.now < r.queries.eagerUntil,
+	}
+	if !r.hasState() {
+		// A dismissed site may be the last to know that the change which dismissed it was committed.
+		pulse.SavedTerm, pulse.SavedIndex = r.Tombstone.GetTerm(), r.Tombstone.GetIndex()
 	}
 	if r.awaitsSeat(p) {
 		pulse.PledgedReplica, pulse.Seat = p.pledged, r.membership.seat(p.site)

@@ -729,7 +729,7 @@ type Pulse struct {
 	Seat           uint64 `protobuf:"fixed64,13,opt,name=seat,proto3" json:"seat,omitempty"`
 	// Whether the sender exchanges messages with a majority.
 	InTouch bool `protobuf:"varint,14,opt,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`
-	// The position of the sender's checkpoint, which is committed.
+	// The position of the sender's checkpoint or tombstone, which is committed.
 	SavedTerm  uint64 `protobuf:"varint,15,opt,name=saved_term,json=savedTerm,proto3" json:"saved_term,omitempty"`
 	SavedIndex uint64 `protobuf:"varint,16,opt,name=saved_index,json=savedIndex,proto3" json:"saved_index,omitempty"`
 	// Whether the sender serves eager queries.

@@ -57,6 +57,28 @@ func TestEndedMembershipCannotBeRevived(t *testing.T) {
 	})
 }
 
+// Only the leader and the site that it dismissed know that the change is over.
+func TestLeaderLosesItsDiskAsAChangeEnds(t *testing.T) {
+	scriptIn(t, threeVoters(), 1, func(s scene) {
+		leader := s.byName["A1"]
+		s.operator.wish(0, []string{"A1", "C1", "C2"})
+		s.await(5*time.Second, "a joint membership", func() bool { return len(s.cell.membership.Outgoing) > 0 })
+		s.await(5*time.Second, "the last entry to arrive", func() bool {
+			im := s.byName["C2"].images[0]
+			last := im.log[s.byName["C2"].members[0].core.LastIndex()]
+			return last.GetType() != raftpb.EntryNormal && last.GetIndex() > s.cell.membership.Index && len(decodeChange(last).Changes) == 0
+		})
+		s.network.cut(s.at("A1", "B1"), s.at("C1", "C2"))
+		s.await(5*time.Second, "B1 to be dismissed", func() bool { return s.byName["B1"].tombstones[0] != nil })
+		require.NotEqual(t, s.cell.membership.Index, s.byName["C2"].images[0].checkpoint().Membership.Index)
+		leader.crash()
+		leader.damageDisk(wiped)
+		// The word that the change is committed must not wait in a stream.
+		s.runFor(20 * time.Second)
+		s.healAll()
+	})
+}
+
 // A change of voters leaves the replicas with different memberships for a while.
 func TestPowerCutAtAnyMomentOfAChange(t *testing.T) {
 	for moment := range 12 {
