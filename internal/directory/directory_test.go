@@ -15,6 +15,7 @@ import (
 	"example.com/kestrel/internal/directory"
 	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/replica"
+	"example.com/kestrel/internal/topology"
 	"example.com/kestrel/internal/topology/topologytest"
 	"example.com/kestrel/internal/wire"
 )
@@ -113,8 +114,16 @@ func FuzzApply(f *testing.F) {
 }
 
 func TestFoundingMapsDescribeTheTopology(t *testing.T) {
-	fleet := topologytest.Reference(5, 12)
-	fleet.Settings.VoterSpread, fleet.Settings.SitesPerCell = "1-2-2", 10
+	small := topologytest.Reference(5, 12)
+	small.Settings.SitesPerCell = 10
+	checkFounding(t, small)
+	// The default size of a cell must give each of these regions two cells too.
+	checkFounding(t, topologytest.Reference(5, 24))
+}
+
+func checkFounding(t *testing.T, fleet *topology.Topology) {
+	t.Helper()
+	fleet.Settings.VoterSpread = "1-2-2"
 	path := filepath.Join(t.TempDir(), "founding")
 	if err := directory.WriteFounding(path, fleet); err != nil {
 		t.Fatal(err)
