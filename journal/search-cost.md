@@ -32,3 +32,27 @@ Sending batches to members had told every site which members were dead. Without 
 after a group's three members died spent 600 ms finding out, and came back flagged. A porter's receipt now
 names the members that it finds silent. The site does not believe it, but probes them itself, so one sick
 porter cannot have healthy members shunned.
+
+## When the CPU runs out
+
+We assumed that queues and connections of its own would keep search from delaying a renewal. That holds only
+while there is CPU for both. Every run below shared its cores with other work, so they show how things
+fail, not where the limit is.
+
+| Run | Rationing | Outcome |
+|---|---|---|
+| 500 nodes, 150,000 hosts, 5,000 queries/s, 24 cores | None | Most leases in doubt, about 1,000 records moved; stopped without a verdict |
+| 120 nodes, 20,000 hosts, a flood of 6,000 queries/s, 8 cores | None | 256 false failovers, some before the flood |
+| The same | From 15 to 60 ms of the asker's own lateness | 466 false failovers, and one unflagged answer that lacked a site |
+| The same | That of its members too | 207 false failovers |
+| The same, on another 8 cores | From 8 to 25 ms, leaving out timers that were due at once (chosen) | No doubt and no failover; half the flood refused |
+| 150 nodes, 150,000 hosts, 5,000 queries/s, 30 cores | Chosen | Leases lost throughout; stopped without a verdict |
+| The same with a tenth of the records and a fifth of the writes; the nodes got under 6 cores | Chosen | No failover; most queries refused or flagged |
+
+A node measures how late its timers run, and rations a share of queries to four a second. Askers mostly sleep and
+may run on time, so members tell them of their own lateness. The floor keeps the reference workload, under two
+queries per node and second, from being refused on a busy machine. Reports cannot be rationed without hiding hosts.
+
+The unflagged answer was a real hole. That site's reports were being made but had not reached its node for over
+2.5 s, so it took its hosts for dead and vouched for an empty batch. A site now stays partial while most of its
+regular hosts are silent, or any of them on a starved machine, for up to 15 s.
