@@ -23,7 +23,7 @@ func checkMutations(h *home, mutations []*wire.Mutation) error {
 	if len(mutations) > limits.BatchRecords {
 		return fmt.Errorf("the batch has %d records; the limit is %d", len(mutations), limits.BatchRecords)
 	}
-	size := 0
+	size, named := 0, make(map[string]struct{}, len(mutations))
 	for i, m := range mutations {
 		name, err := limits.Home(m.Key)
 		if err = errors.Join(err, limits.Value(m.Value)); err != nil {
@@ -32,7 +32,7 @@ func checkMutations(h *home, mutations []*wire.Mutation) error {
 		if name != h.Name {
 			return fmt.Errorf("the batch spans the homes %q and %q", h.Name, name)
 		}
-		if slices.ContainsFunc(mutations[:i], func(other *wire.Mutation) bool { return other.Key == m.Key }) {
+		if named[m.Key] = struct{}{}; len(named) == i {
 			return fmt.Errorf("the batch names %q twice", m.Key)
 		}
 		size += len(m.Value)
