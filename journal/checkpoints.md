@@ -29,8 +29,8 @@ a slower read of a cold value, and up to 16 checkpoints of extra disk for each r
 Under heavy writes a checkpoint now also waits for 2 s or four times its usual size. That took
 compaction from 16% of a batched write to under 3%, in a profile of four seconds.
 
-What remains of a batched write is spread thin: the collector 17%, applying 15%, copying values 12%,
-system calls 12%. Each write changes two keys, the record's and the value's. Joining them is the next
+What remains of a batched write is spread thin: checkpoints about a third, the collector 17%, applying 15%,
+the network 11%. Each write changes two keys, the record's and the value's. Joining them is the next
 thing to try, and is a change of format.
 
 ## Steps that grew with the cell
