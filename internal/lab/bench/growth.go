@@ -11,6 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/launch"
@@ -213,6 +216,9 @@ func (g *growth) failOver(ctx context.Context) error {
 // move ends when the home is in another region's cell and every lease is believed there.
 func (g *growth) move(ctx context.Context) error {
 	_, err := kestrelv1.NewAdminClient(g.operator.Conn()).MoveHome(ctx, &kestrelv1.MoveHomeRequest{Home: home, To: launch.RegionName(1)})
+	if status.Code(err) == codes.ResourceExhausted {
+		return err
+	}
 	// A large home takes longer than a request may, and moves all the same.
 	for moved := err == nil; !moved; {
 		if failure := sleep(ctx, 100*time.Millisecond); failure != nil {
