@@ -51,11 +51,13 @@ func New(config replica.Config, acks Acknowledger, now time.Duration) (*Cell, er
 	if err != nil {
 		return nil, err
 	}
-	return &Cell{
+	c := &Cell{
 		Replica: member, state: state, acks: acks, now: now,
 		voter:  liveness.NewVoter(state, member.LastIndex(), replica.HeardFor, now),
 		warden: warden{cases: map[lease.SessionID]*silenceCase{}},
-	}, nil
+	}
+	member.ExpiryNear = c.expiryNear
+	return c, nil
 }
 
 // SetTime tells the cell the time of the calls and disk completions that follow.

@@ -190,6 +190,16 @@ func (c *Cell) alive(session lease.Session) bool {
 	return c.voter.HeardWithin(session, heirHeardWithin) && (found == nil || found.round != session.Round || !found.proposed)
 }
 
+// expiryNear reports whether an owner has gone unheard.
+func (c *Cell) expiryNear() bool {
+	near := false
+	c.state.Sessions(func(session lease.Session) bool {
+		near = session.Held > 0 && !c.alive(session)
+		return !near
+	})
+	return near
+}
+
 // heirs lists live sessions with room, nearest to this leader first, so that their first writes
 // cross no other wide-area link than the quorum's.
 func (c *Cell) heirs(records int, anyPool bool) []*wire.Deal_Heir {

@@ -83,17 +83,22 @@ func (s *State) freeze(h *home, step *wire.MoveStep) {
 }
 
 // serve brings parked claims to life. Their sessions start a new round and a new timer here: a
-// controller may still believe in a lease on the word of the cell that froze it.
+// controller may still believe in a lease on the word of the cell that froze it. After a thaw that
+// cell is this one, so a session that stayed attached keeps its timer.
 func (s *State) serve(h *home) {
+	thawing := h.Phase == wire.HomeState_FROZEN
 	adopt := func(parked *wire.Claim) claim {
 		if parked == nil || checkController(SessionID(parked.Session), parked.Controller) != nil {
 			return claim{}
 		}
 		c := s.sessions[SessionID(parked.Session)]
+		stayed := thawing && c != nil
 		if c == nil {
 			c = s.admit(SessionID(parked.Session), parked.Controller, parked.Identity)
 		}
-		c.Round, c.adoptedAt = s.index, s.index
+		if !stayed {
+			c.Round, c.adoptedAt = s.index, s.index
+		}
 		s.unsaved.session(c.id)
 		return claim{c, parked.Acquire}
 	}
@@ -183,6 +188,9 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 		}
 		s.unsaved.record(r)
 	}
+	for _, id := range page.Cancelled {
+		s.keepReceipt(id, cancelledIn(h))
+	}
 	s.saved.Fence, h.Installed = max(s.saved.Fence, page.Fence), strings.Clone(page.Next)
 	if !page.Restore {
 		h.Revision, h.Source = page.Revision, page.Source
@@ -227,5 +235,8 @@ func (s *State) export(query *wire.ExportQuery) *wire.Answer {
 		size += saved.SizeVT()
 		return true
 	})
+	if page.Next == "" && !h.serving() {
+		page.Cancelled = s.receipts.matching(cancelledIn(h))
+	}
 	return &wire.Answer{Page: page, Home: h.HomeState}
 }

@@ -71,7 +71,7 @@ func (s *State) dispatch(operation *wire.Operation, h *home) *wire.Result {
 	case *wire.Operation_Acquire:
 		return s.acquire(operation, h, kind.Acquire)
 	case *wire.Operation_Cancel:
-		return s.cancel(SessionID(operation.Session), kind.Cancel)
+		return s.cancel(SessionID(operation.Session), h, kind.Cancel)
 	case *wire.Operation_Release:
 		return s.release(operation, kind.Release)
 	case *wire.Operation_Revoke:
@@ -160,11 +160,9 @@ func (s *State) acquire(operation *wire.Operation, h *home, acquire *wire.Acquir
 	return result
 }
 
-func (s *State) cancel(id SessionID, cancel *wire.Cancel) *wire.Result {
+func (s *State) cancel(id SessionID, h *home, cancel *wire.Cancel) *wire.Result {
 	// The receipt stops an acquire that has yet to arrive.
-	if s.receipts.find(cancel.Acquire) == nil {
-		s.keepReceipt(cancel.Acquire, &wire.Result{Code: wire.Code_CANCELLED})
-	}
+	s.keepReceipt(cancel.Acquire, cancelledIn(h))
 	r, cancelled := s.records[cancel.Key], claim{s.sessions[id], cancel.Acquire}
 	switch {
 	case r == nil || cancelled.session == nil || cancel.Acquire == 0:

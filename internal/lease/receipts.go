@@ -1,6 +1,10 @@
 package lease
 
-import "example.com/kestrel/internal/wire"
+import (
+	"bytes"
+
+	"example.com/kestrel/internal/wire"
+)
 
 // A cell keeps the results of its last operations in blocks, and drops the oldest block when it
 // has too many. The horizon then moves, and operations from before it are answered TOO_OLD.
@@ -26,6 +30,26 @@ func (r *receipts) find(id uint64) *wire.Result {
 		panic("lease: a receipt is corrupt")
 	}
 	return &result
+}
+
+// cancelledIn is the receipt of an acquire that was cancelled before it arrived. It moves with its
+// home, since the acquire may still be following the home from cell to cell.
+func cancelledIn(h *home) *wire.Result {
+	return &wire.Result{Code: wire.Code_CANCELLED, Home: &wire.HomeState{Name: h.Name}}
+}
+
+// matching lists the operations with the given result, oldest first.
+func (r *receipts) matching(result *wire.Result) []uint64 {
+	var ids []uint64
+	wanted := marshal(result)
+	for _, block := range r.blocks {
+		for i, encoded := range block.Results {
+			if bytes.Equal(encoded, wanted) {
+				ids = append(ids, block.Ids[i])
+			}
+		}
+	}
+	return ids
 }
 
 func (s *State) keepReceipt(id uint64, result *wire.Result) {

@@ -84,7 +84,8 @@ func (r *Replica) tickBallot() {
 	}
 	enough, all := r.membership.enough(func(site string) (bool, bool) {
 		if p := r.peer(site); p != nil {
-			return r.hears(p) && p.pulse.HearsYou, p.pulse.HasState
+			// A peer with a better log would refuse, and the attempt would only spoil that peer's own.
+			return r.hears(p) && p.pulse.HearsYou && r.compareLog(p) <= 0, p.pulse.HasState
 		}
 		return true, true
 	})

@@ -107,13 +107,17 @@ func (r *Replica) attemptTime() time.Duration {
 	return 3*farthest + 2*TickPeriod
 }
 
+// compareLog is positive if the peer's log is better than this replica's.
+func (r *Replica) compareLog(p *peer) int {
+	term, index := r.log.last()
+	return cmp.Or(cmp.Compare(p.pulse.LastTerm, term), cmp.Compare(p.pulse.LastIndex, index))
+}
+
 // ahead counts the eligible peers that have a better log, or the same log and a better rank.
 func (r *Replica) ahead(eligible func(*peer) bool) int {
-	term, index := r.log.last()
 	n := 0
 	for _, p := range r.peers {
-		order := cmp.Or(cmp.Compare(p.pulse.LastTerm, term), cmp.Compare(p.pulse.LastIndex, index),
-			r.membership.rank(r.Site)-r.membership.rank(p.site), cmp.Compare(r.Site, p.site))
+		order := cmp.Or(r.compareLog(p), r.membership.rank(r.Site)-r.membership.rank(p.site), cmp.Compare(r.Site, p.site))
 		if order > 0 && r.hears(p) && eligible(p) {
 			n++
 		}

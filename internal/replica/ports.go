@@ -22,6 +22,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// Tombstone is what the site's last dismissed replica of the group left, or nil.
 	Tombstone *wire.Tombstone
+	// ExpiryNear, if set, reports whether a change of voters would now put off a session's expiry.
+	ExpiryNear func() bool
 	// CheckpointBytes is how much log builds up between checkpoints, and ChunkBytes the size of
 	// one piece of a snapshot. Zero chooses the default; neither changes any answer.
 	CheckpointBytes, ChunkBytes int

@@ -15,6 +15,8 @@ import (
 const (
 	// Renewals go unacknowledged while a change is being committed, so changes are spaced out.
 	changePause = 2 * TickPeriod
+	// A change restarts every session's timer, so it waits for an expiry that is near, but no longer than this.
+	maxYield = 8 * time.Second
 	// Leadership is reconsidered after each such period of counting where commands come from.
 	countPeriod = 5 * time.Second
 	// Fewer commands than this in a period say nothing about where the writers are.
@@ -27,6 +29,8 @@ const (
 // replaces identities that have lost their disks, and moves the leadership towards the writers.
 type steering struct {
 	ledSince, changedAt time.Duration
+	// yieldedAt is when the next change of voters first waited for an expiry, or zero.
+	yieldedAt time.Duration
 	// progressAt is when the log was last seen fully applied or moving.
 	progressAt time.Duration
 	// quorumRoundTrip is the round trip to the farthest voter of the nearest working quorum.
@@ -86,6 +90,7 @@ func (r *Replica) steer() {
 func (r *Replica) changeMembers() {
 	m := r.membership
 	if len(m.Outgoing) > 0 {
+		r.steering.yieldedAt = 0
 		r.proposeChange(raftpb.ConfChangeTransitionAuto, nil, nil)
 		return
 	}
@@ -140,10 +145,22 @@ func (r *Replica) swapVoters() {
 	}
 	switch {
 	case len(changes) == 0 || m.count(voters, r.sound) <= len(voters)/2:
+	case r.yieldsToExpiry():
 	case !slices.Contains(voters, r.identity.Replica) && r.handOver(0, m.wished):
 	default:
 		r.proposeChange(raftpb.ConfChangeTransitionJointExplicit, changes, nil)
 	}
+}
+
+// yieldsToExpiry reports whether a change of voters that is ready should wait.
+func (r *Replica) yieldsToExpiry() bool {
+	s := &r.steering
+	if r.ExpiryNear == nil || !r.ExpiryNear() {
+		s.yieldedAt = 0
+		return false
+	}
+	s.yieldedAt = cmp.Or(s.yieldedAt, r.now)
+	return r.now-s.yieldedAt < maxYield
 }
 
 // mostDispensable picks an unwished voter: one of the newcomer's region if there is one, so that

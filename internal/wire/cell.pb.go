@@ -2805,7 +2805,9 @@ type ExportPage struct {
 	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	Source   uint64 `protobuf:"fixed64,6,opt,name=source,proto3" json:"source,omitempty"`
 	// The page comes from that backup, and counts only after a RESTORE of it.
-	Restore       bool `protobuf:"varint,7,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore bool `protobuf:"varint,7,opt,name=restore,proto3" json:"restore,omitempty"`
+	// On the last page of a move: acquires that were cancelled before they arrived.
+	Cancelled     []uint64 `protobuf:"fixed64,8,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2887,6 +2889,13 @@ func (x *ExportPage) GetRestore() bool {
 		return x.Restore
 	}
 	return false
+}
+
+func (x *ExportPage) GetCancelled() []uint64 {
+	if x != nil {
+		return x.Cancelled
+	}
+	return nil
 }
 
 type SessionRound struct {
@@ -4076,7 +4085,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05MOVED\x10\x02\x12\x0e\n" +
 	"\n" +
 	"INSTALLING\x10\x03\x12\v\n" +
-	"\aREFUSED\x10\x04\"\xcf\x01\n" +
+	"\aREFUSED\x10\x04\"\xed\x01\n" +
 	"\n" +
 	"ExportPage\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x123\n" +
@@ -4085,7 +4094,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06source\x18\x06 \x01(\x06R\x06source\x12\x18\n" +
-	"\arestore\x18\a \x01(\bR\arestore\">\n" +
+	"\arestore\x18\a \x01(\bR\arestore\x12\x1c\n" +
+	"\tcancelled\x18\b \x03(\x06R\tcancelled\">\n" +
 	"\fSessionRound\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\"k\n" +

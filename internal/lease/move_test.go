@@ -1,0 +1,44 @@
+package lease
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/wire"
+)
+
+func TestCancelFollowsItsHome(t *testing.T) {
+	first, second := newCell(t), emptyCell(t)
+	second.ids = 1000
+	late := acquire(1, "h/1")
+	late.Id = 500
+	first.ok(cancel(1, "h/1", late.Id))
+	first.restart()
+
+	first.moveTo(second, 1)
+	late.Since = second.last
+	second.expect(wire.Code_CANCELLED, late)
+
+	third := emptyCell(t)
+	third.ids = 2000
+	second.moveTo(third, 2)
+	late.Since = third.last
+	third.expect(wire.Code_CANCELLED, late)
+	third.take(2, "h/1")
+}
+
+func TestThawRestartsOnlyTheTimersOfSessionsThatLeft(t *testing.T) {
+	c := newCell(t)
+	c.take(1, "h/1")
+	c.take(2, "h/2")
+	c.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))
+	c.command(&wire.Command{Expire: c.expiry(2)})
+	c.ok(moveStep(wire.MoveStep_THAW, 1, nil))
+
+	stayed, _ := c.Session(1)
+	require.Equal(t, 1, stayed.Held)
+	require.Zero(t, stayed.AdoptedAt)
+	left, _ := c.Session(2)
+	require.Equal(t, c.last, left.AdoptedAt)
+}
