@@ -17,6 +17,9 @@ const (
 	// when a connection breaks. It doubles with each attempt that is still open.
 	resendAfter     = 1500 * time.Millisecond
 	resendBulkAfter = 10 * time.Second
+	// A large request, or one with a large answer, gets largePatience more unless its replica is dead.
+	largeCommandBytes = 64 << 10
+	largePatience     = 3 * time.Second
 	// nudgeAfter is how long a live replica may take over news that is known to exist.
 	nudgeAfter = 300 * time.Millisecond
 	// farWait is the longest that a query is parked at a replica other than the nearest, so that
@@ -144,7 +147,20 @@ func (c *Caller) hopeless(a *attempt, now time.Time) bool {
 	if a.term != 0 && a.term != g.term && a.voter.site != g.leader && !k.request.Stale {
 		return true
 	}
-	return (!now.Before(a.resendAt) || a.voter.silent(now)) && g.mayRepeat(a)
+	return (!now.Before(a.resendAt) || a.voter.silent(now)) && g.mayRepeat(a) && a.worthRepeating(now)
+}
+
+// worthRepeating holds back the copy of a large command, or of a query that a page of grants
+// answers. Pings queue behind those, so a replica that is busy with them seems silent, and in a
+// failover each copy would add the whole burst again. The group's other replicas know better.
+func (a *attempt) worthRepeating(now time.Time) bool {
+	request, v := a.call.request, a.voter
+	if request.WaitMs == 0 && len(request.Command) < largeCommandBytes {
+		return true
+	}
+	// A replica that answers a later message, but not the query, has nothing to say or never got it.
+	overtaken := request.WaitMs > 0 && v.heardAt.After(a.lateAt)
+	return overtaken || v.missedAt.After(a.sentAt) || !now.Before(a.resendAt.Add(largePatience))
 }
 
 // mayRepeat lets only a group's oldest command be repeated on a mere suspicion, until that has

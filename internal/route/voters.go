@@ -23,6 +23,8 @@ const (
 	// last detourSites sites.
 	detourAfter = time.Second
 	detourSites = 6
+	// missedAfter is how long a replica must have sent its peers no pulse to be taken for dead.
+	missedAfter = time.Second
 	// restTime is how long a replica that turned a request down is left alone.
 	restTime = 50 * time.Millisecond
 	// freshFor is how long a reply's leader and applied index are relied on without asking again.
@@ -42,7 +44,8 @@ type voter struct {
 	via string
 	// askedAt is when the oldest unanswered ping left, and probedAt the newest.
 	askedAt, probedAt time.Time
-	heardAt           time.Time
+	// missedAt is when another replica last said that it does not hear this one either.
+	heardAt, missedAt time.Time
 	// unfit says that the replica has no leader, is catching up or does not exist.
 	unfit     bool
 	restUntil time.Time
@@ -150,6 +153,11 @@ func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *
 	}
 	if leader := g.voter(g.leader); news && leader != nil {
 		leader.unfit, leader.restUntil = false, time.Time{}
+	}
+	for _, peer := range reply.Status.GetPeers() {
+		if v := g.voter(peer.Site); v != nil && time.Duration(peer.SilentMs)*time.Millisecond > missedAfter {
+			v.missedAt = now
+		}
 	}
 	v := g.voter(site)
 	if v == nil {
