@@ -177,6 +177,19 @@ func TestUnansweredDeleteDoesNotExcuseARecordThatNeverMoved(t *testing.T) {
 	}
 }
 
+func TestUnansweredOrLateHandoffDoesNotExcuseASlowFailover(t *testing.T) {
+	for _, c := range []struct {
+		outcome history.Outcome
+		start   float64
+		slow    int64
+	}{{history.OK, 9, 0}, {history.Unknown, 9, 1}, {history.OK, 25.5, 1}} {
+		handoff := history.Op{Kind: history.Release, Outcome: c.outcome, Controller: 1, Fence: 1, Start: second(c.start), End: second(c.start + 0.2)}
+		if s := Check(dark, append(failover(26), handoff)); s.Violations[SlowFailover] != c.slow {
+			t.Errorf("after %v: %v", &handoff, s.Violations)
+		}
+	}
+}
+
 func TestClockErrorForgivesOnlyThatMuch(t *testing.T) {
 	ops := append(failover(12), history.Op{
 		Kind: history.Doubt, Controller: 1, Fence: 1, Start: second(12.05), End: second(13), Flags: history.Believed,

@@ -51,7 +51,12 @@ func (r *record) measureFailovers() {
 				grant, write = firstEnded(grant, later.grant), firstEnded(write, later.firstWrite)
 			}
 		}
-		if r.leftByItself(owner, fault.At) {
+		slow := min(since(fault.At, grant), fault.Healed.Sub(fault.At)) > Deadline+r.run.ClockError
+		if slow && !r.leftInTime(owner, fault.At) {
+			r.violate(SlowFailover, r.leases[owner].grant, grant)
+		}
+		// A handoff or delete that was under way says nothing about how long a failover takes.
+		if yield := r.leases[owner].yield; r.leftByItself(owner) || yield != nil && yield.Start < fault.At {
 			continue
 		}
 		r.summary.RecordsAffected++
@@ -65,20 +70,19 @@ func (r *record) measureFailovers() {
 			r.summary.FirstWrite.Add(write.End.Sub(write.Start))
 			r.summary.slice(write.End).Recovered++
 		}
-		if min(since(fault.At, grant), fault.Healed.Sub(fault.At)) > Deadline+r.run.ClockError {
-			r.violate(SlowFailover, r.leases[owner].grant, grant)
-		}
 	}
 }
 
 // leftByItself reports whether a handoff or delete ended the lease, so that the fault had nothing
 // to move. An owner that can send but not hear never learns that its delete applied.
-func (r *record) leftByItself(owner int, fault history.Time) bool {
+func (r *record) leftByItself(owner int) bool {
 	yield := r.leases[owner].yield
-	if yield == nil {
-		return false
-	}
-	return yield.Outcome == history.OK || yield.Start < fault || mayDelete(yield) && r.seenGone(owner)
+	return yield != nil && (yield.Outcome == history.OK || mayDelete(yield) && r.seenGone(owner))
+}
+
+// leftInTime reports whether the owner gave the lease up before a failover was overdue.
+func (r *record) leftInTime(owner int, fault history.Time) bool {
+	return r.leftByItself(owner) && r.leases[owner].yield.Start <= fault.Add(Deadline+r.run.ClockError)
 }
 
 // seenGone reports whether the next owner got an empty record or, if there was none, a later read
