@@ -98,6 +98,9 @@ func (s *State) serve(h *home) {
 		}
 		if !stayed {
 			c.Round, c.adoptedAt = s.index, s.index
+			if c.records.Len() == 0 {
+				c.arrivedAt = s.index
+			}
 		}
 		s.unsaved.session(c.id)
 		return claim{c, parked.Acquire}

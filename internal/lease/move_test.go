@@ -42,3 +42,24 @@ func TestThawRestartsOnlyTheTimersOfSessionsThatLeft(t *testing.T) {
 	left, _ := c.Session(2)
 	require.Equal(t, c.last, left.AdoptedAt)
 }
+
+func TestOnlyASessionWithoutLeasesHereMustFindItsWay(t *testing.T) {
+	from, to := newCell(t), emptyCell(t)
+	to.ids = 1000
+	to.ok(&wire.Operation{Kind: &wire.Operation_AddHome{AddHome: &wire.AddHome{Home: "g"}}})
+	to.take(1, "g/1")
+	from.take(1, "h/1")
+	from.take(2, "h/2")
+	from.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))
+	answer, _ := from.ask(&wire.Query{Kind: &wire.Query_Export{Export: &wire.ExportQuery{Home: "h"}}})
+	to.ok(moveStep(wire.MoveStep_INSTALL, 1, answer.Page))
+	for id, arrivedAt := range map[SessionID]uint64{1: 0, 2: to.last} {
+		session, _ := to.Session(id)
+		require.Equal(t, [2]uint64{to.last, arrivedAt}, [2]uint64{session.AdoptedAt, session.ArrivedAt})
+	}
+
+	// A voter that learns of the move from a snapshot must restart the timers too.
+	to.restart()
+	session, _ := to.Session(1)
+	require.Equal(t, to.last, session.AdoptedAt)
+}

@@ -11,6 +11,10 @@ import (
 // execute applies an operation unless it has been applied before.
 func (s *State) execute(operation *wire.Operation) *wire.Result {
 	if result := s.receipts.find(operation.Id); result != nil {
+		// The cancel may have found no receipt only because the acquire's had been dropped.
+		if result.Code == wire.Code_CANCELLED && operation.Since < s.saved.Horizon {
+			return &wire.Result{Code: wire.Code_TOO_OLD}
+		}
 		// Only the first attempt knows when it was sent.
 		result.Fresh = false
 		return result

@@ -221,3 +221,16 @@ func TestAttemptFromBeforeAHomeCameBackNeverApplies(t *testing.T) {
 	other.moveTo(c, 2)
 	c.expect(wire.Code_TOO_OLD, straggler)
 }
+
+func TestCancelDoesNotCallAForgottenAcquireRefused(t *testing.T) {
+	c := newCell(t)
+	granted := acquire(1, "h/1")
+	c.ok(granted)
+	for c.saved.Horizon <= granted.Since {
+		c.ok(raise(0))
+	}
+	c.ok(cancel(1, "h/1", granted.Id))
+	c.expect(wire.Code_TOO_OLD, granted)
+	granted.Since = c.last
+	c.expect(wire.Code_CANCELLED, granted)
+}

@@ -149,6 +149,10 @@ func (s *State) Load(table replica.Table, scan replica.Scanner) error {
 		scan(recordPrefix, s.loadRecord), scan(receiptPrefix, s.loadReceipts),
 	)
 	s.index = s.saved.Index
+	// A snapshot may hide the arrival of a home, which would have restarted some timers.
+	for _, c := range s.attached {
+		c.adoptedAt = s.index
+	}
 	return err
 }
 

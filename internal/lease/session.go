@@ -32,8 +32,9 @@ type session struct {
 	waits   map[*record]struct{}
 
 	inherited, recalled int
-	// adoptedAt is the log index at which the session last gained leases from a moving home.
-	adoptedAt uint64
+	// adoptedAt is the log index at which the session last gained leases from a moving home, and
+	// arrivedAt the last at which it did so while it held none here. Neither is saved.
+	adoptedAt, arrivedAt uint64
 }
 
 func newSession(id SessionID, saved *wire.SavedSession) *session {
@@ -206,15 +207,15 @@ type Session struct {
 	TTL  time.Duration
 	Site string
 	Pool string
-	// Attachment, Round and AdoptedAt are log indexes; Newest and Barrier are stream positions.
-	Attachment, Round, AdoptedAt, Newest, Barrier uint64
-	Held, Room                                    int
+	// Attachment, Round, AdoptedAt and ArrivedAt are log indexes; Newest and Barrier are stream positions.
+	Attachment, Round, AdoptedAt, ArrivedAt, Newest, Barrier uint64
+	Held, Room                                               int
 }
 
 func (s *State) describeSession(c *session) Session {
 	return Session{
 		ID: c.id, TTL: time.Duration(c.Controller.TtlMs) * time.Millisecond, Site: c.Controller.Site, Pool: c.Controller.Pool,
-		Attachment: c.Attachment, Round: s.round(c), AdoptedAt: c.adoptedAt, Newest: c.Newest, Barrier: c.Barrier,
+		Attachment: c.Attachment, Round: s.round(c), AdoptedAt: c.adoptedAt, ArrivedAt: c.arrivedAt, Newest: c.Newest, Barrier: c.Barrier,
 		Held: c.records.Len(), Room: c.room(),
 	}
 }

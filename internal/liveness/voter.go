@@ -13,7 +13,7 @@ const (
 	Never = time.Duration(1<<63 - 1)
 	// A longer gap between two looks at the clock was a pause, and counts as only this much silence.
 	maxStep = 300 * time.Millisecond
-	// A session gets this much longer to be heard after a voter starts, and after its leases
+	// A session gets this much longer to be heard after a voter starts, and after its first leases
 	// arrive from another cell, because its controller must first find the way here.
 	grace = 3 * time.Second
 )
@@ -45,7 +45,7 @@ type heldRoll struct {
 }
 
 type timer struct {
-	attachment, adoptedAt, sequence uint64
+	attachment, adoptedAt, arrivedAt, sequence uint64
 	// deadline is on the voter's clock, heardAt in real time.
 	deadline, heardAt time.Duration
 	// reported is the last round in which the voter reported the session.
@@ -92,7 +92,10 @@ func (v *Voter) timer(session lease.Session) *timer {
 		v.timers[session.ID] = t
 	}
 	if t.adoptedAt != session.AdoptedAt {
-		t.adoptedAt, t.deadline = session.AdoptedAt, v.clock+session.TTL+grace
+		t.adoptedAt, t.deadline = session.AdoptedAt, max(t.deadline, v.clock+session.TTL)
+	}
+	if t.arrivedAt < session.ArrivedAt {
+		t.arrivedAt, t.deadline = session.ArrivedAt, v.clock+session.TTL+grace
 	}
 	return t
 }

@@ -75,7 +75,8 @@ func TestWhatCountsAsSilence(t *testing.T) {
 		"losing touch":       {func(v *testVoter) { v.pass(time.Minute, false) }, ttl - time.Second + lag},
 		"new voters":         {func(v *testVoter) { v.Restart() }, ttl},
 		"a new attachment":   {func(v *testVoter) { v.session.Attachment++ }, ttl},
-		"a home arriving":    {func(v *testVoter) { v.session.AdoptedAt = 9 }, ttl + grace},
+		"a home arriving":    {func(v *testVoter) { v.session.AdoptedAt, v.session.ArrivedAt = 9, 9 }, ttl + grace},
+		"a further home":     {func(v *testVoter) { v.session.AdoptedAt = 9 }, ttl},
 	} {
 		v := startVoter(0)
 		v.acknowledges(7)

@@ -60,9 +60,16 @@ func (r *Replica) atRest() bool {
 	return len(r.appends) == 0 && (r.snapshots.fetch == nil || !r.snapshots.fetch.staged)
 }
 
+// redeeming reports whether the replica is copying the state that will give it back the vote that it
+// pledged. The ballot's winner may have no majority until then, and another ballot would not help.
+func (r *Replica) redeeming() bool {
+	term, _ := r.log.last()
+	return term < r.identity.Floor && r.fetching() && r.snapshots.fetch.term == r.identity.Term
+}
+
 func (r *Replica) tickBallot() {
 	b := &r.ballot
-	if r.heedsLeader() || r.membership.seat(r.Site) == 0 {
+	if r.heedsLeader() || r.redeeming() || r.membership.seat(r.Site) == 0 {
 		b.neededSince, b.backoff, b.own = 0, 0, nil
 		return
 	}

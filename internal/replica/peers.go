@@ -112,7 +112,7 @@ func (r *Replica) pulseFor(p *peer) *wire.Pulse {
 		// The saved index, because a promotion relies on the learner never forgetting that it was added.
 		MembersIndex: r.table.saved.Membership.Index,
 		SavedTerm:    r.table.saved.Term, SavedIndex: r.table.saved.Index,
-		Standing: r.mayVote(), Leading: r.Leading(), Led: r.led(), InTouch: r.inTouch() && !r.resigned,
+		Standing: r.mayVote(), Leading: r.Leading(), Led: r.led() || r.redeeming(), InTouch: r.inTouch() && !r.resigned,
 		HearsYou: r.hears(p), HasState: r.hasState(), NamesYou: r.membership.names(p.site), Eager: r.now < r.queries.eagerUntil,
 	}
 	if !r.hasState() {

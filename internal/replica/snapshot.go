@@ -100,11 +100,22 @@ func (r *Replica) closeViews(unusedSince time.Duration) {
 	})
 }
 
+// fetching reports whether a snapshot is coming in. Any replica's checkpoint is committed, so the
+// copy goes on through a change of leader; it might otherwise never outlast one.
+func (r *Replica) fetching() bool {
+	f := r.snapshots.fetch
+	if f == nil || f.request.GetView() == 0 {
+		return false
+	}
+	source := r.peer(f.site)
+	return source != nil && r.hears(source) && r.now-f.heardAt < chunkRetry/2
+}
+
 // startFetch answers a leader's announcement of a snapshot.
 func (r *Replica) startFetch(from string, announcement *raftpb.Message) {
 	current := r.snapshots.fetch
 	if announcement.GetTerm() < r.identity.Term ||
-		current != nil && (current.writing || current.staged || current.term >= announcement.GetTerm()) {
+		current != nil && (current.writing || current.staged || current.term >= announcement.GetTerm() || r.fetching()) {
 		return
 	}
 	r.snapshots.fetch = &fetch{
@@ -151,6 +162,9 @@ func (r *Replica) onChunk(from string, chunk *wire.SnapshotChunk) {
 func (r *Replica) offerSnapshot(checkpoint *wire.Checkpoint) {
 	f := r.snapshots.fetch
 	r.drain()
+	if r.role == raft.StateFollower && r.leader != 0 && r.identity.Term > f.term {
+		f.leader, f.term = r.leader, r.identity.Term
+	}
 	r.step(&raftpb.Message{
 		Type: raftpb.MsgSnap.Enum(), From: &f.leader, To: new(r.identity.Replica), Term: &f.term,
 		Snapshot: raftSnapshot(checkpoint),

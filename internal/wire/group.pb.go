@@ -716,7 +716,7 @@ type Pulse struct {
 	MembersIndex uint64                 `protobuf:"varint,5,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
 	Standing     bool                   `protobuf:"varint,6,opt,name=standing,proto3" json:"standing,omitempty"`
 	Leading      bool                   `protobuf:"varint,7,opt,name=leading,proto3" json:"leading,omitempty"`
-	// Whether the sender hears a leader that has a majority.
+	// Whether the sender hears a leader that has a majority, or copies the state of a ballot's winner.
 	Led bool `protobuf:"varint,8,opt,name=led,proto3" json:"led,omitempty"`
 	// Whether the sender hears the receiver.
 	HearsYou bool `protobuf:"varint,9,opt,name=hears_you,json=hearsYou,proto3" json:"hears_you,omitempty"`

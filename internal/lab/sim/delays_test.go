@@ -70,3 +70,36 @@ func TestAbandonedMoveDoesNotPutOffAnExpiry(t *testing.T) {
 		require.EqualValues(t, 1, s.cell.stats().Homes[0].Epoch)
 	})
 }
+
+// lagBehind leaves sites so far behind that their snapshot takes many seconds.
+func (s scene) lagBehind(sites ...*site) {
+	owner, h := s.owner("A2", 0)
+	s.hoard(owner, 1500)
+	s.network.split(sites, s.sites)
+	for range 200 {
+		s.write(owner, h)
+	}
+	s.network.heal()
+}
+
+func TestBallotOutlastsALongSnapshot(t *testing.T) {
+	scriptIn(t, threeVoters(), 1, func(s scene) {
+		s.lagBehind(s.byName["B1"])
+		s.byName["C1"].crash()
+		s.byName["C1"].damageDisk(wiped)
+		s.powerCut(s.at("A1", "B1", "C1")...)
+		s.healAll()
+	})
+}
+
+// A1 and B1 commit nothing until D1 has caught up, so each in turn gives way to the other.
+func TestSnapshotOutlastsChangesOfLeader(t *testing.T) {
+	script(t, func(s scene) {
+		s.lagBehind(s.byName["D1"])
+		s.network.split(s.at("C1", "E1"), s.sites)
+		s.addOperator(s.byName["A2"]).put(&wire.Mutation{Key: key}, identity)
+		last := s.cell.last()
+		s.await(time.Minute, "a commit", func() bool { return s.cell.last() > last })
+		require.Positive(t, s.counts.Snapshots)
+	})
+}
