@@ -6,6 +6,7 @@ import (
 
 	"example.com/kestrel/internal/lease"
 	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/replica"
 )
 
 // troubleLingers is how long after its trouble a controller may take to be heard again.
@@ -35,7 +36,8 @@ func (w *world) blameless(c *controller, cell int) bool {
 		return l.majority(func(s *site) bool { return s.working(cell) && n.linked(from, s) })
 	}
 	// A pulse that straggles in from before a split tells a voter that it is still in touch.
-	headless := w.stragglers == 0 && !slices.ContainsFunc(voters, func(s *site) bool { return s.running() && reaches(s) })
+	haunted := n.ghostAt != 0 && w.now-n.ghostAt < replica.HeardFor
+	headless := !haunted && !slices.ContainsFunc(voters, func(s *site) bool { return s.running() && reaches(s) })
 	return headless || reaches(c.site) || !slices.ContainsFunc(voters, func(s *site) bool { return s.running() && !n.linked(c.site, s) })
 }
 

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -28,6 +29,9 @@ type ledger struct {
 	membership *wire.Membership
 	// everMembers is the set of sites that any membership has named.
 	everMembers uint64
+	// upheavalAt is when the last ballot or change of voters began, and ballots holds the nonces seen.
+	upheavalAt time.Duration
+	ballots    map[uint64]bool
 }
 
 type position struct{ term, index uint64 }
@@ -68,7 +72,7 @@ func (t *ledgerTable) Delete(key string) {
 
 func (w *world) newLedger(cell int) *ledger {
 	l := &ledger{w: w, cell: cell, holders: map[position]uint64{}, state: lease.New(), membership: &wire.Membership{}}
-	l.table.values = map[string][]byte{}
+	l.table.values, l.ballots = map[string][]byte{}, map[uint64]bool{}
 	must(l.state.Load(&l.table, func(string, func(string, []byte) error) error { return nil }))
 	for _, command := range foundingCommands(cell) {
 		l.state.Apply(1, command, false)
@@ -81,7 +85,19 @@ func (w *world) newLedger(cell int) *ledger {
 func (l *ledger) last() uint64 { return uint64(len(l.pages) - 1) }
 
 func (l *ledger) synced(s *site, entry *raftpb.Entry) {
-	l.holders[position{entry.GetTerm(), entry.GetIndex()}] |= 1 << s.number
+	at := position{entry.GetTerm(), entry.GetIndex()}
+	if entry.GetType() != raftpb.EntryNormal && l.holders[at] == 0 {
+		if _, joint := decodeChange(entry).EnterJoint(); joint {
+			l.upheavalAt = l.w.now
+		}
+	}
+	l.holders[at] |= 1 << s.number
+}
+
+func (l *ledger) noteBallot(ballot *wire.Ballot) {
+	if !l.ballots[ballot.Nonce] {
+		l.ballots[ballot.Nonce], l.upheavalAt = true, l.w.now
+	}
 }
 
 // catchUp takes the entries that a replica has just applied. It applies only what it has synced.

@@ -23,6 +23,8 @@ type network struct {
 	streams map[streamKey]*stream
 	// storms counts the faults that make every link lose many datagrams.
 	storms int
+	// ghostAt is when a straggler last arrived from a site that could no longer have sent it.
+	ghostAt time.Duration
 }
 
 type packet struct {
@@ -110,10 +112,16 @@ func (n *network) send(from *site, to string, path replica.Path, kind transport.
 	}
 	for again := true; again; again = w.chance(w.duplication) {
 		delay := n.delay(from, p.to)
-		if w.chance(w.stragglers) {
+		straggles := w.chance(w.stragglers)
+		if straggles {
 			delay += w.between(0, 5*time.Second)
 		}
-		w.after(delay, func() { p.to.deliver(p) })
+		w.after(delay, func() {
+			if straggles && kind == transport.KindGroup && (!n.linked(from, p.to) || !from.running()) {
+				n.ghostAt = w.now
+			}
+			p.to.deliver(p)
+		})
 	}
 }
 

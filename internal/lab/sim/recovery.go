@@ -6,12 +6,15 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/replica"
 	"example.com/kestrel/internal/wire"
 )
 
 const (
 	grantWithin  = 15 * time.Second
 	settleWithin = time.Minute
+	// A replica has noticed a split, and has saved what it began before that, within this long.
+	noticeWithin = 2 * replica.HeardFor
 )
 
 // repair ends every fault at some sites, and the network's faults everywhere.
@@ -28,18 +31,23 @@ func (w *world) repair(sites []*site) {
 	}
 }
 
+// pledged reports whether a pledge to a ballot bars the disk's replica from other votes.
+func (im *image) pledged() bool {
+	term := im.checkpoint().GetTerm()
+	for _, entry := range im.log {
+		term = max(term, entry.GetTerm())
+	}
+	return term < im.identity.GetFloor()
+}
+
 // proven reports whether the site's disk would let it vote at once.
 func (s *site) proven(cell int) bool {
 	im, membership := s.images[cell], s.w.ledgers[cell].membership
 	if im == nil || !im.provenBy(s.marks[cell]) || im.checkpoint() == nil {
 		return false
 	}
-	term := im.checkpoint().Term
-	for _, entry := range im.log {
-		term = max(term, entry.GetTerm())
-	}
 	pending := s.members[cell] != nil && len(s.members[cell].disk.appends.syncing) > 0 && !s.members[cell].core.Status().Standing
-	return slices.Contains(membership.Voters, im.identity.Replica) && term >= im.identity.Floor && !pending &&
+	return slices.Contains(membership.Voters, im.identity.Replica) && !im.pledged() && !pending &&
 		(len(membership.Outgoing) == 0 || slices.Contains(membership.Outgoing, im.identity.Replica))
 }
 
@@ -93,19 +101,31 @@ func (w *world) healMajority() {
 		return l.majority(func(s *site) bool { return slices.Contains(healed, s) && s.proven(l.cell) })
 	}
 	hadVotes := hasVotes()
-	granted := w.runUntil(grantWithin, func() bool {
+	granted := func() bool {
 		newcomer.acquire(key, true, "")
 		return newcomer.holds(key)
-	})
-	switch {
-	case granted:
-		w.counts.SlowestGrant = w.now - began
-	case len(rest) > 0 && (hadVotes || voters != l.membership.VotersIndex) && !hasVotes():
-		// A change of voters or a ballot that was under way has cost the healed sites their majority.
-		w.counts.MajoritiesLost++
-	default:
-		w.fail(majorityGrants, "%v has no grant for %s; healed %v; %s", newcomer, key, healed, l.describe())
 	}
+	pledged := func(s *site) bool { return s.images[l.cell] != nil && s.images[l.cell].pledged() }
+	if !w.runUntil(grantWithin, granted) {
+		cause := voters != l.membership.VotersIndex || hadVotes && slices.ContainsFunc(healed, pledged)
+		if len(rest) == 0 || hasVotes() || !cause || l.upheavalAt > began+noticeWithin {
+			w.fail(majorityGrants, "%v has no grant for %s; healed %v; %s", newcomer, key, healed, l.describe())
+		}
+		// A change of voters or a ballot that was under way has cost the healed sites their majority.
+		// The grant is then due once the other sites are back.
+		w.counts.MajoritiesLost++
+		w.tell("HEALING the other sites too")
+		for _, c := range w.controllers {
+			if c != newcomer {
+				c.die()
+			}
+		}
+		w.repair(w.sites)
+		if began = w.now; !w.runUntil(grantWithin, granted) {
+			w.fail(majorityGrants, "%v has no grant for %s with all sites back; %s", newcomer, key, l.describe())
+		}
+	}
+	w.counts.SlowestGrant = w.now - began
 }
 
 // healAll ends every fault, and demands that the fleet comes to rest with nothing left over.

@@ -57,14 +57,16 @@ func runWith(seed uint64, trace io.Writer, planted bug) Outcome {
 		for range 2 {
 			w.addOperator(pick(w, w.sites...)).work()
 		}
-		if w.chunkBytes == largeChunks && w.chance(0.015) {
+		floods := w.chance(0.015)
+		if floods {
 			w.after(w.between(3*time.Second, 10*time.Second), func() { w.operators[0].flood(w.random.IntN(cellCount)) })
 		}
 		w.unleash()
 		w.runFor(w.between(8*time.Second, 30*time.Second))
 		w.quiet = true
 		// Healing only a majority kills most controllers, so some runs leave them to settle instead.
-		if w.chance(0.8) {
+		// So do those that must copy a full table of receipts in chunks far smaller than production's.
+		if w.chance(0.8) && (!floods || w.chunkBytes == largeChunks) {
 			w.healMajority()
 		}
 		w.healAll()

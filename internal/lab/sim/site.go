@@ -161,6 +161,9 @@ func (s *site) advanceRenewals() {
 
 // Send implements replica.Network.
 func (s *site) Send(to string, path replica.Path, envelope *wire.Envelope) {
+	if envelope.Ballot != nil {
+		s.w.ledgers[cellOf(envelope.Group)].noteBallot(envelope.Ballot)
+	}
 	s.w.tellMessage(s, to, envelope)
 	s.w.network.send(s, to, path, transport.KindGroup, encode(envelope))
 }
