@@ -48,6 +48,9 @@ fail, not where the limit is.
 | The same, on another 8 cores | From 8 to 25 ms, leaving out timers that were due at once (chosen) | No doubt and no failover; half the flood refused |
 | 150 nodes, 150,000 hosts, 5,000 queries/s, 30 cores | Chosen | Leases lost throughout; stopped without a verdict |
 | The same with a tenth of the records and a fifth of the writes; the nodes got under 6 cores | Chosen | No failover; most queries refused or flagged |
+| 500 nodes, 150,000 hosts, 5,000 queries/s, 32 quiet cores, nodes without a replica at a low priority (3 runs) | Chosen | 2,319 to 3,453 records moved falsely; half the queries refused. The low priority starved the nodes with search roles, so drills with search no longer set it |
+| The same at equal priority, 32 cores shared with a background job | Chosen | No failover; 4,896 queries/s answered and 454 refused |
+| The same | From 20 to 45 ms | No failover; 59 refused. Not kept: it still fails, and higher thresholds lost leases above |
 
 A node measures how late its timers run, and rations a share of queries to four a second. Askers mostly sleep and
 may run on time, so members tell them of their own lateness. The floor keeps the reference workload, under two

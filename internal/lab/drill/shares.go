@@ -20,7 +20,8 @@ const (
 
 // shareMachine lowers the priority of the nodes that neither vote in a cell nor relay renewals.
 func (d *Drill) shareMachine() {
-	if len(d.fleet) <= crowded*runtime.NumCPU() {
+	// Search gives heavy roles to any node, so then none is small.
+	if len(d.fleet) <= crowded*runtime.NumCPU() || d.Workload.Searches() {
 		return
 	}
 	var busy sites
