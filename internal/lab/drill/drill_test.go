@@ -75,12 +75,18 @@ func TestAnInterruptedDrillLeavesNothing(t *testing.T) {
 	}
 }
 
-// The machines are loopback addresses, and for a while one's nodes are stopped and its load frozen.
+// The machines are loopback addresses, and for a while one's nodes are stopped. If its load is
+// frozen too, its records must move. If not, its sessions go to other nodes and none may.
 func TestDrillAcrossMachines(t *testing.T) {
 	if !*all {
 		t.Skip("needs -drills.all")
 	}
 	t.Parallel()
+	t.Run("load frozen", func(t *testing.T) { drillAcrossMachines(t, true) })
+	t.Run("load running", func(t *testing.T) { drillAcrossMachines(t, false) })
+}
+
+func drillAcrossMachines(t *testing.T, frozen bool) {
 	dir := t.TempDir()
 	plan := filepath.Join(dir, "plan")
 	kestrel := func(args ...string) *exec.Cmd {
@@ -114,8 +120,12 @@ func TestDrillAcrossMachines(t *testing.T) {
 		nodes, loads = append(nodes, node), append(loads, load)
 	}
 	time.Sleep(time.Until(began.Add(4 * time.Second)))
-	fault := []string{"--silenced", "r0", "--fault-at", at(time.Now())}
-	require.NoError(t, errors.Join(loads[0].Process.Signal(syscall.SIGSTOP), nodes[0].Process.Kill()))
+	fault, moved := []string{"--fault-at", at(time.Now())}, 0
+	if frozen {
+		fault, moved = append(fault, "--silenced", "r0"), 300
+		require.NoError(t, loads[0].Process.Signal(syscall.SIGSTOP))
+	}
+	require.NoError(t, nodes[0].Process.Kill())
 	time.Sleep(pastDeadline)
 	require.NoError(t, loads[0].Process.Signal(syscall.SIGCONT))
 	start("nodes", hosts[0])
@@ -144,6 +154,6 @@ func TestDrillAcrossMachines(t *testing.T) {
 		} `json:"search"`
 	}
 	require.NoError(t, json.Unmarshal(verdict, &result))
-	require.Equal(t, 300, result.Moved)
+	require.Equal(t, moved, result.Moved)
 	require.Positive(t, result.Search.Checked)
 }
