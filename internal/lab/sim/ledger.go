@@ -29,9 +29,9 @@ type ledger struct {
 	membership *wire.Membership
 	// everMembers is the set of sites that any membership has named.
 	everMembers uint64
-	// upheavalAt is when the last ballot or change of voters began, and ballots holds the nonces seen.
-	upheavalAt time.Duration
-	ballots    map[uint64]bool
+	// changeAt and ballotAt are when the last change of voters and the last ballot began.
+	changeAt, ballotAt time.Duration
+	ballots            map[uint64]bool
 }
 
 type position struct{ term, index uint64 }
@@ -88,7 +88,7 @@ func (l *ledger) synced(s *site, entry *raftpb.Entry) {
 	at := position{entry.GetTerm(), entry.GetIndex()}
 	if entry.GetType() != raftpb.EntryNormal && l.holders[at] == 0 {
 		if _, joint := decodeChange(entry).EnterJoint(); joint {
-			l.upheavalAt = l.w.now
+			l.changeAt = l.w.now
 		}
 	}
 	l.holders[at] |= 1 << s.number
@@ -96,7 +96,7 @@ func (l *ledger) synced(s *site, entry *raftpb.Entry) {
 
 func (l *ledger) noteBallot(ballot *wire.Ballot) {
 	if !l.ballots[ballot.Nonce] {
-		l.ballots[ballot.Nonce], l.upheavalAt = true, l.w.now
+		l.ballots[ballot.Nonce], l.ballotAt = true, l.w.now
 	}
 }
 

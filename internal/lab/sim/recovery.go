@@ -107,8 +107,9 @@ func (w *world) healMajority() {
 	}
 	pledged := func(s *site) bool { return s.images[l.cell] != nil && s.images[l.cell].pledged() }
 	if !w.runUntil(grantWithin, granted) {
-		cause := voters != l.membership.VotersIndex || hadVotes && slices.ContainsFunc(healed, pledged)
-		if len(rest) == 0 || hasVotes() || !cause || l.upheavalAt > began+noticeWithin {
+		byChange := voters != l.membership.VotersIndex && l.changeAt <= began+noticeWithin
+		byBallot := hadVotes && slices.ContainsFunc(healed, pledged) && l.ballotAt <= began+noticeWithin
+		if len(rest) == 0 || hasVotes() || !byChange && !byBallot {
 			w.fail(majorityGrants, "%v has no grant for %s; healed %v; %s", newcomer, key, healed, l.describe())
 		}
 		// A change of voters or a ballot that was under way has cost the healed sites their majority.
