@@ -105,7 +105,8 @@ func (c *Cell) Advance() time.Duration {
 	if busy {
 		c.Hurry()
 	}
-	if !c.cleared && c.now >= c.clearAt && c.Leader() != "" {
+	// A voter that is copying the state would not see its request applied.
+	if !c.cleared && c.now >= c.clearAt && c.Leader() != "" && !c.Fetching() {
 		c.clearAt, busy = c.now+clearRetry, true
 		c.propose(&wire.Command{KeepAll: true}, func(applied bool) { c.cleared = c.cleared || applied })
 	}

@@ -64,7 +64,7 @@ func (r *Replica) atRest() bool {
 // pledged. The ballot's winner may have no majority until then, and another ballot would not help.
 func (r *Replica) redeeming() bool {
 	term, _ := r.log.last()
-	return term < r.identity.Floor && r.fetching() && r.snapshots.fetch.term == r.identity.Term
+	return term < r.identity.Floor && r.Fetching() && r.snapshots.fetch.term == r.identity.Term
 }
 
 func (r *Replica) tickBallot() {

@@ -100,9 +100,9 @@ func (r *Replica) closeViews(unusedSince time.Duration) {
 	})
 }
 
-// fetching reports whether a snapshot is coming in. Any replica's checkpoint is committed, so the
+// Fetching reports whether a snapshot is coming in. Any replica's checkpoint is committed, so the
 // copy goes on through a change of leader; it might otherwise never outlast one.
-func (r *Replica) fetching() bool {
+func (r *Replica) Fetching() bool {
 	f := r.snapshots.fetch
 	if f == nil || f.request.GetView() == 0 {
 		return false
@@ -115,7 +115,7 @@ func (r *Replica) fetching() bool {
 func (r *Replica) startFetch(from string, announcement *raftpb.Message) {
 	current := r.snapshots.fetch
 	if announcement.GetTerm() < r.identity.Term ||
-		current != nil && (current.writing || current.staged || current.term >= announcement.GetTerm() || r.fetching()) {
+		current != nil && (current.writing || current.staged || current.term >= announcement.GetTerm() || r.Fetching()) {
 		return
 	}
 	r.snapshots.fetch = &fetch{

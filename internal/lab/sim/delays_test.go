@@ -103,3 +103,17 @@ func TestSnapshotOutlastsChangesOfLeader(t *testing.T) {
 		require.Positive(t, s.counts.Snapshots)
 	})
 }
+
+// Each new round voids the reports of silence, and lengthens the log that the voter is chasing.
+func TestVoterAsksForNoRoundsWhileItCopiesTheState(t *testing.T) {
+	script(t, func(s scene) {
+		lagging := s.byName["D1"]
+		s.lagBehind(lagging)
+		lagging.crash()
+		lagging.start()
+		last := s.cell.last()
+		s.await(time.Minute, "the snapshot", func() bool { return s.counts.Snapshots > 0 })
+		require.LessOrEqual(t, s.cell.last(), last+2)
+		s.healAll()
+	})
+}
