@@ -47,7 +47,8 @@ other machines' nodes while three loads were still running late.
 
 ## What follows
 
-Nothing here was fixed, and the 750-site failure stands. It is the fault of [overload.md](overload.md) again: lateness makes work,
+One amplifier has since been removed: heirs asked again for pages of grants, and resent large commands, when a replica
+was only slow. We had no machines to test that on, so the 750-site failure stands. It is the fault of [overload.md](overload.md) again: lateness makes work,
 and renewals wait behind it. In the order that we would try them:
 
 1. Spread a region's cells over several successors. The dark region had three neighbours at 80 ms, and one led everything.
