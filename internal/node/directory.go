@@ -81,22 +81,27 @@ func (n *Node) startDirectory() error {
 	})
 	n.Go("map gossip", func(ctx context.Context) error { gossip.Run(ctx, n.Log); return nil })
 	n.Go("steward", func(ctx context.Context) error { n.Steward.Run(ctx); return nil })
-	n.Ready("replicas", n.replicasReady)
+	started := time.Now()
+	n.Ready("replicas", func() error { return n.replicasReady(time.Since(started) < parentPatience) })
 	n.Ready("home", n.homeReady)
 	return nil
 }
 
-// replicasReady does not wait for a parent that has no leader, because a restart must need none.
-func (n *Node) replicasReady() error {
+// parentPatience is how long a starting node expects its parents to find leaders. Without that
+// wait it would be ready, and a moment later catching up.
+const parentPatience = 5 * time.Second
+
+// replicasReady waits for a parent that has no leader only while patient, because a restart must need none.
+func (n *Node) replicasReady(patient bool) error {
 	replicas := n.Host.Replicas()
 	for _, status := range replicas {
-		if id := group.ID(status.Group); !status.Standing && (id.IsCell() || status.Leader != "") {
+		if id := group.ID(status.Group); !status.Standing && (patient || id.IsCell() || status.Leader != "") {
 			return fmt.Errorf("the replica of %v is catching up", id)
 		}
 	}
 	for _, placed := range n.Maps.Atlas().GroupsAt(n.Site.Name) {
 		voters, _ := n.Routes.Voters(placed.ID)
-		if slices.Contains(voters, n.Site.Name) && slices.Contains(placed.Wish, n.Site.Name) && placed.ID.IsCell() &&
+		if slices.Contains(voters, n.Site.Name) && slices.Contains(placed.Wish, n.Site.Name) && (patient || placed.ID.IsCell()) &&
 			!slices.ContainsFunc(replicas, func(s *wire.ReplicaStatus) bool { return s.Group == placed.Group }) {
 			return fmt.Errorf("there is no replica of %v yet", placed.ID)
 		}
