@@ -17,6 +17,8 @@ import (
 const (
 	// outcomePeriod is how often whoever started a move asks how it went.
 	outcomePeriod = 100 * time.Millisecond
+	// slackPatience is how long a move waits for its target to have a leader and a voter to spare.
+	slackPatience = 2 * time.Second
 	// Before a home is frozen, the connections that will carry it get so much padding, and so many
 	// round trips to send it, but no more than longestWarming.
 	warmBytes      = 4 << 20
@@ -46,9 +48,8 @@ func (s *Steward) Move(ctx context.Context, home string, from, to group.ID) erro
 	if state.Phase != wire.HomeState_SERVING {
 		return fmt.Errorf("%w: home %s is already moving", route.ErrRefused, home)
 	}
-	// A home stays frozen for as long as its target has no majority, so the target must have slack.
-	target := s.Prober.Inspect(ctx, groups[at].Quorum).Status
-	if voters := probe.Voters(target); !target.GetLeading() || probe.Slack(target) < min(1, len(voters)/2) {
+	target := s.awaitSlack(ctx, groups[at].Quorum)
+	if target == nil {
 		return fmt.Errorf("%w: %v has no voter to spare", route.ErrRefused, to)
 	}
 
@@ -79,6 +80,19 @@ func (s *Steward) Move(ctx context.Context, home string, from, to group.ID) erro
 		}
 		return &wire.Change{Homes: []*wire.HomeEntry{{Name: home, Group: uint64(to), Epoch: epoch}}}, nil
 	})
+	return nil
+}
+
+// awaitSlack returns the status of a cell's leader, or nil if the cell has no voter to spare: a home
+// stays frozen for as long as its target has no majority. It rides out a change of leader.
+func (s *Steward) awaitSlack(ctx context.Context, cell *wire.Quorum) *wire.ReplicaStatus {
+	deadline := time.Now().Add(slackPatience)
+	for live := true; live && time.Now().Before(deadline); _, live = pause(ctx, outcomePeriod, nil) {
+		status := s.Prober.Inspect(ctx, cell).Status
+		if status.GetLeading() && probe.Slack(status) >= min(1, len(probe.Voters(status))/2) {
+			return status
+		}
+	}
 	return nil
 }
 
