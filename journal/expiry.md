@@ -32,6 +32,8 @@ keep voids every expiry in flight, and one flapping session could hold up a regi
 
 - A voter notices that it has lost touch only 0.7 s after the fact. It takes that time back from
   its count, or an owner would have under a second to be heard after a split heals.
+- A change of voters restarts the timers, so the leader puts one off for up to 8 s while an owner is
+  unheard. Otherwise a series of changes could keep a dead owner's leases past the 15 s.
 - An expiry only marks sessions as ended. Deals of 2,048 records follow, proposed in the same round,
   so no step does unbounded work and the gap has no extra round trip.
 - An operator's forced revoke is the one grant that does not wait for the owner's belief to end. The

@@ -60,12 +60,46 @@ has not passed. The client now remembers for a TTL what it gave back. `TestALeas
 | A deaf standby inherited records and kept them. Each new attempt to attach followed the cell afresh, so its node never came to send only probes | 1 in 5,000 | The count of unconfirmed renewals outlasts following |
 | The leader lost its disk as a change ended. Only the site that it had just dismissed knew that the change was committed, and the others waited for ever for the old half's votes | 1 in 25,000 | An empty replica's pulse carries its tombstone, as a committed position |
 
-### Still open
+## The run of 100,000 seeds
 
-Two seeds in 25,000 took over 15 s to the grant. Both began with a ballot, of 4 s and of 8 s at 10% loss,
-and went on with changes of voters. Each step of a change restarts every session's timer, and a voter
-that has just been seated adds its 3 s of grace. A leader could hold its next change back while a
-session is silent; that has not been tried.
+| Code | Seeds | Wrong answers | No progress in time | Majorities lost |
+|---|---|---|---|---|
+| Just before `f6f65d1` | 1 to 100,000: 700 simulated hours, 1.6 million faults | 2 | 7 | 529 |
+| `0a24c47`, with stricter checks | 4,000 from 300,001 | 0 | 1 | 13 |
+| `537e016` | 30,000 from 1,000,001 | 0 | 1, and 2 that a new check misjudged | 141 |
+| `6f76cf6`, with every fix below | 58,000 from 3,000,001 | 0 | 4, all **open** | 313 |
+
+The first slow seeds were all put down to one cause, a ballot followed by changes of voters. Read one by
+one, the failures had many. A seed shifts with the code, so one that passes after a fix proves little; each
+fix has a scripted test.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 69372, 72894 | **A granted acquire was called cancelled.** Its receipt was dropped, the cancel then found none and left its own, and a retry read that | A cancel's receipt answers no attempt from before the horizon |
+| 34224 | An acquire was cancelled in one cell, followed its home to another, and was granted. The client releases a late grant, but only if the answer reaches it | The receipts of cancels move with the home |
+| 22768 | The deadlock in the last row above | `f6f65d1` |
+| 14290, 22904 | Each step of a change of voters restarted a dead owner's timer | The change waits up to 8 s while an owner is unheard |
+| 22904 | For 8 s, replicas with worse logs took the terms that the best one wanted | Nobody holds a ballot that it cannot win without a peer whose log is better |
+| 45330 | An abandoned move gave a dead owner a new TTL and 3 s of grace | A thaw keeps the timer of a session that stayed attached: it never believed on another cell's word |
+| 69371 | A second home arrived and gave the same | The TTL must restart. Grace goes only to a session with no lease in the cell |
+| 84043 | A ballot of 4 s at 10% loss, a TTL of 3 s and the grace on a clock 30% slow, then a read sent to a voter that was cut off | **Open** |
+| 303405 | A ballot's winner had no majority until a snapshot ended. After 2 s it held another ballot, which restarted the snapshot, for ever. A script showed the same with ordinary leaders, which give way after 5 s | A snapshot goes on through a change of leader, and a pledged replica that is fetching holds off ballots |
+| 1025938 | A restarted voter asked for a new round each second of its snapshot, which pushed the log past it | It asks once it has the state. That the leader keeps only eight checkpoints of log is **open** |
+
+The last run's four failures are not fixed.
+
+| Seed | Cause |
+|---|---|
+| 3017887 | Two replicas with equal logs stood within 42 ms of each other three times running, despite the random pause. The ballot took 10 s, with no loss and true clocks |
+| 3046816 | The ballot took 7 s at 10% loss, with clocks up to 30% off. The owner expired at 12.9 s, too late for the newcomer to hear of it and believe |
+| 3027018 | A ballot began at the instant of the split, and the three healed voters pledged to it. The check does not excuse this, and was left so |
+| 3050616 | The leader removed a healed voter 2 s after the split, which left two of four. It should by then have known the others to be cut off; why it did not is unknown. The wider excuse would have hidden this |
+
+For the changes of voters, the other option was to restart timers only when a new majority can avoid an old
+one. It was not built: it would have changed the safety argument, and waiting does not.
+
+Reading this code showed one more hole, which no seed had hit. The arrival of a home is not saved, so a voter
+that learnt of it from a snapshot kept its old timer. A snapshot now restarts every timer.
 
 ## What the checks had wrong
 
@@ -76,10 +110,14 @@ session is silent; that has not been tried.
   vanish, and the cell waits for a fourth. Letting a pledged voter vote again needs proof that the
   candidate holds no forgotten vote, which the messages do not carry. Such runs are counted as
   `MajoritiesLost`, not failed, and the batch fails if they reach 2%.
+  At first any loss of the majority was excused. Now the ballot or change must have begun within 1.4 s of
+  the split, and the grant is due within 15 s of the other sites' return. The wait itself is **open**.
 - An owner that was cut off counted as healthy if no voter had a majority either. A pulse that arrives
-  seconds late makes a voter think otherwise, so that clause now applies only to runs without such pulses.
+  seconds late makes a voter think otherwise. Dropping the clause from every run with such pulses was too
+  much; it now lapses only for 0.7 s after a late message from a site that is cut off or down.
 - With 300-byte chunks a full table of receipts takes 64 round trips to copy, longer than the 15 s.
-  Runs that fill the table now use large chunks.
+  Giving such runs large chunks hid two livelocks, seeds 303405 and 1025938. They keep their small chunks
+  again, and skip only the 15 s check. Production's chunks are 2 MiB.
 
 ## Faults drawn one by one are too kind
 
