@@ -3,8 +3,8 @@
 ## The problem
 
 "Twice as fast as etcd" means nothing against a badly set up etcd. `bench/etcd` runs the same job on
-the same network. This is how we chose its recipes and settings. All figures are for etcd 3.7.5 and
-130,000 records, on a shared 32-core virtual machine whose load average was 7 to 20 unless noted.
+the same network. This is how we chose its recipes and settings. Figures are for etcd 3.7.5 and
+130,000 records and, except under "Side by side", on a shared 32-core virtual machine whose load average was 7 to 20 unless noted.
 They are single runs unless a range is given, and the noise is as large as most differences.
 
 ## Timeouts
@@ -51,6 +51,35 @@ The hand-made recipe is left with 130 MB to push through one log, one cold conne
 loop. The lease recipe pays for the election, then for the whole TTL again because a new leader
 restarts it, and then for revocations that etcd issues 16 at a time, each behind the first writes
 of earlier sites. Its short time beyond detection only shows that detection has absorbed the queue.
+
+## Side by side
+
+These runs had a 32-core virtual machine to themselves. etcd and the first three of Kestrel's took turns
+(`d907a94`); Kestrel's other three came later, on another such machine (`6f76cf6`). Kestrel loses the same
+200 sites and 130,000 records, and carries 60% more load, since its other regions have owners too.
+
+    cd bench/etcd && go run . -run lease,handmade
+    kestrel drill region-dark --regions 3 --sites 200,60,60 --records 208000 --writes 10560 --client-tls
+
+p99 in seconds, every run in order. All moved every record, and none moved one wrongly.
+
+| System | Grant gap | Write gap | Beyond detection |
+|---|---|---|---|
+| etcd, lease | 8.44, 6.44, 6.72 | 8.62, 6.61, 6.85 | 1.22, 0.84, 0.95 |
+| etcd, hand-made | 2.55, 2.54, 3.01 | 3.52, 3.77, 4.09 | 1.78, 2.04, 2.36 |
+| Kestrel | 4.74, 2.85, 2.65 | 4.96, 3.12, 2.97 | 3.26, 1.45, 1.27 |
+| Kestrel, later | 5.01, 2.68, 3.00 | 5.34, 2.98, 3.17 | 3.67, 1.34, 1.46 |
+
+Kestrel's last column is the p99 of the gap less the p99 of detection; etcd's is taken record by record.
+
+By medians, Kestrel's gap is 0.46 of the lease recipe's, and the aim was half. Its time beyond detection
+is 0.71 of the hand-made recipe's, which misses the same aim. The hand-made recipe, which ran faster here
+than on the shared machine, delivers the values a little sooner than Kestrel. It loses on the first writes.
+
+Two of Kestrel's six runs were slower than any of the hand-made recipe's. In both, the expiry committed on time
+and the values were late. We blamed the first on the host, which withheld 5% of the processors' time in
+that round, but it withheld almost none in the second. Each was the first drill on a fresh machine, so
+we suspect the cost of touching a virtual machine's memory for the first time. We have not shown that.
 
 ## Cost
 
