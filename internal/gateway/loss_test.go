@@ -23,7 +23,7 @@ import (
 // Writes without a sequence have only the node's accounting of attempts to keep them from applying
 // twice. Each goes to its own record, whose version then counts how often it applied.
 func TestOutcomesHoldWhileMessagesAreLostAndTheHomeMoves(t *testing.T) {
-	const records, lastWrites, writingSite = 150, 8, "r1-s1"
+	const records, writingSite = 150, "r1-s1"
 	c := newCluster(t)
 	owner := c.open(c.nodes["r0-s1"].addr, client.Controller{Name: "owner"})
 	leases := make([]*client.Lease, records)
@@ -57,17 +57,6 @@ func TestOutcomesHoldWhileMessagesAreLostAndTheHomeMoves(t *testing.T) {
 	pause()
 	c.move("east", west, east, 2, pause)
 	group.Wait()
-	// A few losses in a row can outlast every deadline above. This writer goes on, under the same
-	// loss, until it is acknowledged.
-	for i := range lastWrites {
-		lease, err := owner.TryAcquire(c.ctx, fmt.Sprint("east/last-", i))
-		require.NoError(t, err)
-		_, err = api.Put(c.ctx, &kestrelv1.PutRequest{Key: lease.Key(), Fence: uint64(lease.Fence())})
-		leases, outcomes = append(leases, lease), append(outcomes, status.Code(err))
-		if err == nil {
-			break
-		}
-	}
 	c.hub.Drop(nil)
 
 	counts := map[codes.Code]int{}
