@@ -34,6 +34,9 @@ func (t *timeline) leases() map[uint64]*lease {
 			if l.grant != nil {
 				t.broken("fences-rise", "one fence was granted twice", e, l.grant)
 			}
+			if e.Fence >= 1<<53 {
+				t.broken("fences-rise", "a fence is not below 2^53", e)
+			}
 			l.grant = e
 		case e.Kind == record.Event && e.Detail == "lost":
 			l.lost = e

@@ -110,6 +110,7 @@ func TestPlantedErrorsAreNoticed(t *testing.T) {
 		{"half a batch", "batch-atomic", func(s story) { s["put other"].Outcome, s["put z"].Outcome = record.Unknown, record.Unknown }},
 		{"fences restart after a delete", "fences-rise", func(s story) { s["again"].Fence = 2 }},
 		{"a fence is reused", "fences-rise", func(s story) { s["grant again"].Fence = 8 }},
+		{"a fence is too large for a double", "fences-rise", func(s story) { s["grant again"].Fence, s["again"].Fence = 1<<53, 1<<53 }},
 		{"two believers", "one-believer", func(s story) { s["belief a"].Call = at(6.1) }},
 		{"a deadline outlasts the lease", "one-believer", func(s story) { s["belief a"].Until = at(6.1) }},
 		{"a failed acquire is granted", "failed-acquire", func(s story) { s["again"].Outcome, s["again"].Fence = record.Unknown, 0 }},
