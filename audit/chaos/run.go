@@ -200,7 +200,7 @@ func (r *run) awaitHealth() *kestrelv1.StatusResponse {
 		}
 		for _, p := range r.actors {
 			if !p.running() {
-				r.fail("no-crash", "controller %s exited", p.config.Process())
+				r.fail("no-crash", "controller %s exited: %v", p.config.Process(), p.cmd.ProcessState)
 				return nil
 			}
 		}
