@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `ec0f8b2`: the first that passes the main job at 600 sites. It is not the
+The tag `baseline` is commit `ec0f8b2`: the first that we saw pass the main job at 600 sites. It is not the
 first that ran. `f9256c4` passed at 9 sites and fell apart at 600, and the work between the two is in
 [cpu-per-write.md](cpu-per-write.md) and [overload.md](overload.md).
 

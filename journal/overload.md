@@ -13,6 +13,7 @@ lateness creates work. Counting messages by kind found them; profiles, which wer
 | Relays, the busiest small nodes, starved first; every site then renewed directly | 73,000 renewal datagrams a second, 50,000 of them digests split to fit | One datagram for each voter ([renewal-traffic.md](renewal-traffic.md)); keys to the site's own cell agreed in advance |
 | Every late command was sent again, and each copy is a log entry | 154 MB/s of requests for 33 MB/s of writes | Only a cell's oldest command is repeated, until a repeat is seen to help |
 | When a command's earliest operation timed out, the rest were sent again, once for each | 60 MB/s of requests for 10 MB/s of writes | Operations due within a second of each other end together |
+| Pings queue behind a page of grants or a large command, so a busy replica seemed dead and the burst was repeated up to five times | By reading, after a failover on separate machines did not drain. The fix has not been run there | Large requests are repeated early only if the other replicas also miss that one |
 | Nothing made callers slow down | Latency grew to the 14 s deadline | Commands are spaced by two thirds of how overdue the oldest is, so a slow cell gets fewer and fuller ones |
 
 ## What failed
@@ -31,12 +32,19 @@ Two changes make the drill gentler, and the reference figures depend on them.
   first. The drill raises the priority of its load processes and, on a crowded machine, lowers that of
   nodes without a replica.
 
-The last two fixes above and the priorities went in together. Before them the reference run collapsed
+The fixes for timeouts and for spacing and the priorities went in together. Before them the reference run collapsed
 when the dark region returned, three times out of three; we have not shown that the fixes alone are
-enough. Three later runs on a fresh virtual machine (`444f767`) gave no verdict within 130 s, for a
-cause that we did not capture.
+enough, and together they are not reliably enough either. With both, the run passed once on our own
+machine (gap p99 6.1 s) and failed once (8,278 false failovers). On fresh virtual machines it gave no
+verdict in six runs of six. In the three of `501c0ef` whose output we kept, healthy owners were evicted
+during the set-up or the calm, and the evictions then fed themselves: each moves 650 records with their
+values, and one run had moved 1.7 million. That is the next loop to break.
 
 ## What remains
 
 Renewals share a process, and on a crowded machine one thread, with data. A voter or relay that gets a
 few percent of a core is late whatever it does first, and after 1.7 s that is an eviction.
+
+Two ideas are untried. Half of a region's cells could name the *second* backup as successor, which
+would halve the burst on each at no cost in write latency. And a voter that knows that it is running
+late could stop counting silence, as one with a stalled disk does.
