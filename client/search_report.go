@@ -12,7 +12,7 @@ import (
 )
 
 // ReportInterval is how often a host should report. One that is silent for more than 2.5 seconds
-// may be left out of an answer without a flag, and after 5 seconds it is gone.
+// flags its site in answers, until after 15 seconds its node takes it to be off.
 const ReportInterval = time.Second
 
 const (
@@ -32,6 +32,8 @@ type HostReport struct {
 	// Measured is a reading of [time.Now] from before the values were taken. Zero means that they
 	// are current when [Client.Report] is called.
 	Measured time.Time
+	// Last says that no report follows, as [Client.Retire] does.
+	Last bool
 }
 
 // nodeClock is what the client knows of the clock of the node that it reports to.
@@ -48,7 +50,7 @@ func (c *Client) Report(ctx context.Context, hosts ...HostReport) error {
 	born := called
 	reports := make([]*kestrelv1.HostReport, len(hosts))
 	for i, host := range hosts {
-		reports[i] = &kestrelv1.HostReport{Id: host.ID, Attrs: host.Attrs, Labels: host.Labels}
+		reports[i] = &kestrelv1.HostReport{Id: host.ID, Attrs: host.Attrs, Labels: host.Labels, Last: host.Last}
 		if !host.Measured.IsZero() {
 			born = min(born, called.Add(-time.Since(host.Measured)))
 		}
@@ -65,20 +67,46 @@ func (c *Client) Report(ctx context.Context, hosts ...HostReport) error {
 
 func (c *Client) report(ctx context.Context, hosts []*kestrelv1.HostReport, born clock.Time) error {
 	for range reportAttempts {
-		request := &kestrelv1.ReportRequest{Clock: c.nodeClock.at(born)}
-		if request.Clock != nil {
-			request.Hosts = hosts
-		}
-		response, err := kestrelv1.NewHostSearchClient(c.Conn()).Report(ctx, request, generatedCodec)
-		if err != nil {
-			return ReadError(err)
-		}
-		c.nodeClock.observe(response.Clock)
-		if response.Accepted {
-			return nil
+		if accepted, err := c.offer(ctx, hosts, c.nodeClock.at(born)); accepted || err != nil {
+			return err
 		}
 	}
 	return failf(ErrRefused, "the report was more than five seconds old when it reached the node")
+}
+
+// Announce tells the node that some hosts are about to report. From its return on, an answer that
+// lacks one of them because its reports are held up on the way is flagged. Without it that holds
+// from the host's first successful [Client.Report].
+func (c *Client) Announce(ctx context.Context, ids ...string) error {
+	return c.announce(ctx, ids, false)
+}
+
+// Retire tells the node that some hosts have stopped reporting, so that their silence flags no answer.
+func (c *Client) Retire(ctx context.Context, ids ...string) error { return c.announce(ctx, ids, true) }
+
+func (c *Client) announce(ctx context.Context, ids []string, last bool) error {
+	hosts := make([]*kestrelv1.HostReport, len(ids))
+	for i, id := range ids {
+		hosts[i] = &kestrelv1.HostReport{Id: id, Last: last}
+	}
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	for part := range slices.Chunk(hosts, table.MaxReportsPerCall) {
+		if _, err := c.offer(ctx, part, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// offer sends hosts to the node. Without a reading it announces them, and fetches one.
+func (c *Client) offer(ctx context.Context, hosts []*kestrelv1.HostReport, born *kestrelv1.NodeClock) (accepted bool, err error) {
+	response, err := kestrelv1.NewHostSearchClient(c.Conn()).Report(ctx, &kestrelv1.ReportRequest{Clock: born, Hosts: hosts}, generatedCodec)
+	if err != nil {
+		return false, ReadError(err)
+	}
+	c.nodeClock.observe(response.Clock)
+	return response.Accepted, nil
 }
 
 func (n *nodeClock) observe(reading *kestrelv1.NodeClock) {

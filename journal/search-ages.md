@@ -31,7 +31,7 @@ between two timers never notices, and breaks that.
 | Option | Cost |
 |---|---|
 | Tick every 250 ms to notice shorter pauses | Four more wake-ups a second on every node |
-| Flag the site whenever a host is late | Every host that dies flags its region. In a large fleet that is always |
+| Flag the site whenever a host is 1.7 s late | One retransmission at any host flags its region. In a large fleet that is always |
 | Backdate the batch to when its latest live host was 1.7 s old | Chosen. No timer, and a dead host costs up to 0.8 s of the 3 s, once |
 
 A longer pause is noticed by a late timer, and marks the site partial.
@@ -46,6 +46,31 @@ Three more cases came from working through the sum, not from tests:
 
 The first Python client fetched its clock reading after the values were measured, which a paused node
 turns into stamping on arrival. It now subtracts the wait.
+
+## Reports that are made but do not arrive
+
+A drill squeezed onto 15 cores gave 1,591 cases of a host missing from an unflagged answer. The examples were of one
+site, seconds after its hosts began to report. The node took any host that was silent for 2.5 s to be off, unless a crowd of at least eight
+hosts with three reports each fell silent together. The simulator could pause a node or a sender, but had no way to hold
+reports *between* two running processes, so it never saw the gap. `HoldReports` does that. On the old code it hides hosts
+in three of four cases: a new crowd, a new lone host and an old lone host.
+
+Silence cannot tell a dead host from a slow path, so some rule has to say which is assumed.
+
+| Option | Outcome |
+|---|---|
+| A report counts once it is acknowledged | Sound and free, but it excuses exactly the starved node. Rejected |
+| Better guesses: crowds, late timers, unread bytes in the sockets | What we had. Each misses the queue before the one that it watches |
+| A closed connection proves that the host is gone | No: a client redials after a lost keepalive, and HTTP clients after every call |
+| Every known host is expected until it retires or 15 s pass | Chosen. One rule replaced three thresholds |
+
+The protocol already had the other half. A report echoes a reading that the node issued, so a sender has spoken to the
+node before it has anything to send. That first call now names the hosts, and the agent and the drill's load make no
+report until it is answered. The checker did not change.
+
+The price is that a host that dies without a word flags its site for 15 s. At one such
+death per host and year, 150,000 hosts would flag 7% of the answers that need the whole fleet, each naming one site.
+Orderly stops cost nothing, because the agent retires. We took honest flags over rare ones.
 
 ## Counting
 

@@ -57,5 +57,4 @@ may run on time, so members tell them of their own lateness. The floor keeps the
 queries per node and second, from being refused on a busy machine. Reports cannot be rationed without hiding hosts.
 
 The unflagged answer was a real hole. That site's reports were being made but had not reached its node for over
-2.5 s, so it took its hosts for dead and vouched for an empty batch. A site now stays partial while most of its
-regular hosts are silent, or any of them on a starved machine, for up to 15 s.
+2.5 s, so it took its hosts for dead and vouched for an empty batch. [search-ages.md](search-ages.md) has the fix.

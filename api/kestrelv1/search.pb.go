@@ -145,9 +145,11 @@ func (x *NodeClock) GetMicroseconds() int64 {
 type HostReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique in the fleet.
-	Id            string             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Attrs         map[string]float64 `protobuf:"bytes,2,rep,name=attrs,proto3" json:"attrs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	Labels        map[string]string  `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Id     string             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Attrs  map[string]float64 `protobuf:"bytes,2,rep,name=attrs,proto3" json:"attrs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Labels map[string]string  `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// No report follows. Otherwise the node expects one, and flags its site if the host falls silent.
+	Last          bool `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,10 +205,18 @@ func (x *HostReport) GetLabels() map[string]string {
 	return nil
 }
 
+func (x *HostReport) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
 type ReportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A reading that the node issued before the hosts were measured: the reports count as that old.
-	// A caller without one sends no hosts and takes it from the response.
+	// A caller without one takes it from the response. Hosts sent without one are only announced:
+	// the node expects their reports from then on.
 	Clock         *NodeClock    `protobuf:"bytes,1,opt,name=clock,proto3" json:"clock,omitempty"`
 	Hosts         []*HostReport `protobuf:"bytes,2,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -845,12 +855,13 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"kestrel.v1\"E\n" +
 	"\tNodeClock\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\aR\x05epoch\x12\"\n" +
-	"\fmicroseconds\x18\x02 \x01(\x03R\fmicroseconds\"\x86\x02\n" +
+	"\fmicroseconds\x18\x02 \x01(\x03R\fmicroseconds\"\x9a\x02\n" +
 	"\n" +
 	"HostReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x127\n" +
 	"\x05attrs\x18\x02 \x03(\v2!.kestrel.v1.HostReport.AttrsEntryR\x05attrs\x12:\n" +
-	"\x06labels\x18\x03 \x03(\v2\".kestrel.v1.HostReport.LabelsEntryR\x06labels\x1a8\n" +
+	"\x06labels\x18\x03 \x03(\v2\".kestrel.v1.HostReport.LabelsEntryR\x06labels\x12\x12\n" +
+	"\x04last\x18\x04 \x01(\bR\x04last\x1a8\n" +
 	"\n" +
 	"AttrsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

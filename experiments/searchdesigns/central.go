@@ -32,13 +32,11 @@ func startCentral(perHost bool) func(searchsim.Boot) searchsim.Node {
 	}
 }
 
-func (c *central) Report(rows []table.Row, given clock.Epoch, born, now clock.Time) error {
+func (c *central) Report(reports []gossip.Report, given clock.Epoch, born, now clock.Time) error {
 	if given != epoch {
 		return gossip.ErrStaleClock
 	}
-	for i := range rows {
-		rows[i].Site, rows[i].Born = c.Self, born
-	}
+	rows := dated(reports, c.Self, born)
 	size := len(rows)
 	if c.perHost {
 		size = 1
@@ -106,4 +104,12 @@ func (c *central) scan(request *searchwire.Request, now clock.Time) *searchwire.
 	return &searchwire.Answer{
 		Id: request.Id, Rows: table.Encode(best(q, found), now), Coverage: handover.EncodeCovers([]handover.Cover{oldest}, now),
 	}
+}
+
+func dated(reports []gossip.Report, site string, born clock.Time) []table.Row {
+	rows := make([]table.Row, len(reports))
+	for i, report := range reports {
+		rows[i] = table.Row{ID: report.ID, Site: site, Born: born, Fields: report.Fields}
+	}
+	return rows
 }

@@ -64,13 +64,13 @@ func startFocus() func(searchsim.Boot) searchsim.Node {
 	}
 }
 
-func (f *focus) Report(rows []table.Row, given clock.Epoch, born, _ clock.Time) error {
+func (f *focus) Report(reports []gossip.Report, given clock.Epoch, born, _ clock.Time) error {
 	if given != epoch {
 		return gossip.ErrStaleClock
 	}
 	holds := make([]bool, len(f.layout.Groups))
+	rows := dated(reports, f.Self, born)
 	for i := range rows {
-		rows[i].Site, rows[i].Born = f.Self, born
 		for attribute := range f.layout.Attributes {
 			holds[f.layout.GroupOf(attribute, &rows[i]).Index] = true
 		}

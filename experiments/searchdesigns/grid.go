@@ -42,10 +42,10 @@ func rangeOf(bounds []float64, row *table.Row, attribute table.Word) int {
 	return slices.IndexFunc(bounds, func(bound float64) bool { return value < bound }) - 1
 }
 
-func (g gridNode) Report(rows []table.Row, epoch clock.Epoch, born, now clock.Time) error {
+func (g gridNode) Report(rows []gossip.Report, epoch clock.Epoch, born, now clock.Time) error {
 	rows = slices.Clone(rows)
 	for i := range rows {
-		number := side*rangeOf(cpuBounds, &rows[i], cpu) + rangeOf(ramBounds, &rows[i], ram)
+		number := side*rangeOf(cpuBounds, &rows[i].Row, cpu) + rangeOf(ramBounds, &rows[i].Row, ram)
 		rows[i].Fields = append(slices.Clip(rows[i].Fields), table.Field{Word: square, Value: float64(number)})
 	}
 	return g.Node.Report(rows, epoch, born, now)

@@ -28,6 +28,7 @@ func reportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		report.Last = true
 		if err := c.Report(ctx, report); err != nil {
 			return err
 		}

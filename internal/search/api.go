@@ -48,10 +48,11 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 		return nil, status.Errorf(codes.InvalidArgument, "%d reports in one call are more than the limit of %d", count, table.MaxReportsPerCall)
 	}
 	caller := auth.From(ctx)
-	rows := make([]table.Row, len(request.Hosts))
+	rows := make([]gossip.Report, len(request.Hosts))
 	for i, host := range request.Hosts {
 		var err error
-		if rows[i], err = table.NewRow(host.Id, host.Attrs, host.Labels); err != nil {
+		rows[i].Last = host.Last
+		if rows[i].Row, err = table.NewRow(host.Id, host.Attrs, host.Labels); err != nil {
 			return nil, invalid(err)
 		}
 		if err := caller.MayReport(host.Id); err != nil {

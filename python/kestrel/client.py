@@ -106,13 +106,18 @@ class Client:
         """Remove a record under a fence, and end its lease."""
         self.transport.call("Ownership/Delete", {"key": key, "fence": fence, "expected_version": if_version})
 
-    def report(self, host: str, attrs: Mapping[str, float], labels: Mapping[str, str] | None = None) -> None:
-        """Report what has just been measured of one host of this node's site."""
+    def report(
+        self, host: str, attrs: Mapping[str, float], labels: Mapping[str, str] | None = None, *, last: bool = False
+    ) -> None:
+        """Report what has just been measured of one host of this node's site.
+
+        Unless the report is the last, the node expects another each second, and flags the site if none comes.
+        """
         measured = time.monotonic()
         clock = self.transport.call("HostSearch/Report", {})["clock"]
         # The reading is younger than the values by as much as the node kept us waiting.
         clock["microseconds"] = int(clock["microseconds"]) - int((time.monotonic() - measured) * 1e6 * _DRIFT)
-        hosts = [{"id": host, "attrs": dict(attrs), "labels": dict(labels or {})}]
+        hosts = [{"id": host, "attrs": dict(attrs), "labels": dict(labels or {}), "last": last}]
         if not self.transport.call("HostSearch/Report", {"clock": clock, "hosts": hosts})["accepted"]:
             raise Refused("the report took too long to arrive: measure again")
 

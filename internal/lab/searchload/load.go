@@ -4,6 +4,8 @@ package searchload
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"sync"
@@ -54,6 +56,8 @@ type Load struct {
 type site struct {
 	index  int
 	client *client.Client
+	// unannounced says why the site's hosts have not started.
+	unannounced error
 	// spare holds the reports of an earlier round, whose maps the next one reuses.
 	spare atomic.Pointer[[]client.HostReport]
 }
@@ -88,10 +92,14 @@ func (l *Load) Run(ctx context.Context) error {
 	}
 	loops.Wait()
 	l.calls.Wait()
+	err := l.log.Close()
 	for _, s := range l.sites {
 		s.client.Close()
+		if s.unannounced != nil {
+			err = errors.Join(err, fmt.Errorf("the hosts of %s never reached their node: %w", l.World.Sites[s.index].Name, s.unannounced))
+		}
 	}
-	return l.log.Close()
+	return err
 }
 
 func sleepUntil(ctx context.Context, timer *time.Timer, due time.Time) bool {
@@ -108,7 +116,10 @@ func sleepUntil(ctx context.Context, timer *time.Timer, due time.Time) bool {
 // report sends a round every interval, whether or not the last has been answered.
 func (l *Load) report(ctx context.Context, s *site) {
 	timer := time.NewTimer(time.Hour)
-	due := time.Now().Add(rand.N(client.ReportInterval))
+	if !sleepUntil(ctx, timer, time.Now().Add(rand.N(client.ReportInterval))) || !l.announce(ctx, s, timer) {
+		return
+	}
+	due := time.Now()
 	for number := uint32(0); sleepUntil(ctx, timer, due); number++ {
 		made := time.Now()
 		due = due.Add((made.Sub(due)/client.ReportInterval + 1) * client.ReportInterval)
@@ -123,6 +134,22 @@ func (l *Load) report(ctx context.Context, s *site) {
 				s.spare.Store(&reports)
 			}
 		})
+	}
+}
+
+// announce does as an agent does before its first report. Hosts that never get through fail the run.
+func (l *Load) announce(ctx context.Context, s *site, timer *time.Timer) bool {
+	var ids []string
+	for host := s.index; host < l.World.Hosts; host += len(l.World.Sites) {
+		ids = append(ids, searchcheck.HostID(host))
+	}
+	for {
+		if s.unannounced = s.client.Announce(ctx, ids...); s.unannounced == nil {
+			return true
+		}
+		if !sleepUntil(ctx, timer, time.Now().Add(client.ReportInterval)) {
+			return false
+		}
 	}
 }
 

@@ -18,23 +18,23 @@ const reportAttempts = 3
 func (s *Sim) report(site *Site, number uint32) {
 	round := searchcheck.Round{Site: site.index, Number: number, Mood: site.Mood, Made: s.Now()}
 	s.History.Rounds = append(s.History.Rounds, round)
-	var rows []table.Row
+	var rows []gossip.Report
 	attrs, labels := map[string]float64{}, map[string]string{}
 	for host := site.index; host < s.Hosts; host += len(s.Sites) {
 		report := s.World.Report(host, round)
 		report.Fill(attrs, labels)
 		row, err := table.NewRow(searchcheck.HostID(host), attrs, labels)
 		must(err)
-		rows = append(rows, row)
+		rows = append(rows, gossip.Report{Row: row})
 	}
 	s.sendReports(site, rows, s.read(&site.client), reportAttempts)
 	s.after(950*time.Millisecond+s.upTo(100*time.Millisecond), &site.client, func() { s.report(site, number+1) })
 }
 
 // sendReports does as the client library does: it dates the reports by a reading of the node's clock.
-func (s *Sim) sendReports(site *Site, rows []table.Row, made clock.Time, attempts int) {
+func (s *Sim) sendReports(site *Site, rows []gossip.Report, made clock.Time, attempts int) {
 	epoch, born := site.reading.Epoch, site.reading.At(made)
-	s.after(localDelay, &site.server, func() {
+	s.through(site, func() {
 		s.step(site, func(now clock.Time) {
 			err, current := site.Node.Report(rows, epoch, born, now), site.Node.Epoch()
 			s.after(localDelay, &site.client, func() {
@@ -45,6 +45,11 @@ func (s *Sim) sendReports(site *Site, rows []table.Row, made clock.Time, attempt
 			})
 		})
 	})
+}
+
+// through carries a call from a site's hosts to their node.
+func (s *Sim) through(site *Site, arrive func()) {
+	s.after(localDelay, &site.inlet, func() { s.after(0, &site.server, arrive) })
 }
 
 func (s *Sim) askNext() {

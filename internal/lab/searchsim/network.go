@@ -66,6 +66,12 @@ func (s *Sim) PauseClient(site *Site, duration time.Duration) {
 	site.client.pausedUntil = s.now + duration
 }
 
+// HoldReports keeps a site's reports on their way, as a full socket, a connection that is not yet
+// accepted or a starved sender does. The hosts go on making them, and the node runs on time.
+func (s *Sim) HoldReports(site *Site, duration time.Duration) {
+	site.inlet.pausedUntil = s.now + duration
+}
+
 // Tamper changes a message as it reaches a node, to plant a bug.
 type Tamper func(node *gossip.Node, message *searchwire.Message, now clock.Time)
 

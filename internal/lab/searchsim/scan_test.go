@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/search/gossip"
 	"example.com/kestrel/internal/search/table"
 	"example.com/kestrel/internal/topology"
 	"example.com/kestrel/internal/topology/topologytest"
@@ -87,7 +88,7 @@ func TestSearchAgreesWithAPlainScan(t *testing.T) {
 				}
 				row, err := table.NewRow(hosts[i].id, hosts[i].attrs, hosts[i].labels)
 				require.NoError(t, err)
-				s.sendReports(hosts[i].site, []table.Row{row}, s.read(&hosts[i].site.client), reportAttempts)
+				s.sendReports(hosts[i].site, []gossip.Report{{Row: row}}, s.read(&hosts[i].site.client), reportAttempts)
 			}
 			s.Run(time.Second)
 		}

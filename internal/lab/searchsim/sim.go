@@ -15,7 +15,6 @@ import (
 	"example.com/kestrel/internal/search/clock"
 	"example.com/kestrel/internal/search/gossip"
 	"example.com/kestrel/internal/search/query"
-	"example.com/kestrel/internal/search/table"
 	"example.com/kestrel/internal/topology"
 )
 
@@ -25,7 +24,7 @@ type Node interface {
 	Due() clock.Time
 	Tick(now clock.Time)
 	SetTopology(fleet *topology.Topology, now clock.Time)
-	Report(rows []table.Row, epoch clock.Epoch, born, now clock.Time) error
+	Report(reports []gossip.Report, epoch clock.Epoch, born, now clock.Time) error
 	Search(q *query.Query, now clock.Time, done func(gossip.Result)) bool
 	Deliver(from string, payload []byte, now clock.Time)
 }
@@ -80,7 +79,9 @@ type Site struct {
 
 	index          int
 	server, client process
-	wakeAt         clock.Time
+	// inlet is the way from the hosts to the node.
+	inlet  process
+	wakeAt clock.Time
 	// reading is what the client knows of the node's clock.
 	reading clock.Peer
 }

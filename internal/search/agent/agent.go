@@ -21,6 +21,9 @@ import (
 // firstSample is how long the first measurement of the CPU lasts.
 const firstSample = 250 * time.Millisecond
 
+// callTimeout bounds a call: a report that waits longer for its node is better measured again.
+const callTimeout = client.ReportInterval + client.ReportInterval/2
+
 // Agent describes what to report.
 type Agent struct {
 	// Fixed has the host's ID, and values that replace measured ones of the same name.
@@ -78,6 +81,13 @@ func (a *Agent) Run(ctx context.Context, node *client.Client, started func() err
 	timer := time.NewTimer(firstSample)
 	defer timer.Stop()
 	var failure error
+	announced := false
+	defer func() {
+		// If this fails, the site is flagged until the node gives the host up.
+		if announced {
+			_ = a.tell(context.WithoutCancel(ctx), node.Retire)
+		}
+	}()
 	for {
 		select {
 		case <-ctx.Done():
@@ -85,7 +95,14 @@ func (a *Agent) Run(ctx context.Context, node *client.Client, started func() err
 		case <-timer.C:
 			timer.Reset(client.ReportInterval)
 		}
-		err := a.report(ctx, node)
+		var err error
+		// No report is made before the node knows to miss it.
+		if !announced {
+			err = a.tell(ctx, node.Announce)
+		}
+		if announced = err == nil; announced {
+			err = a.report(ctx, node)
+		}
 		switch {
 		case ctx.Err() != nil:
 			return nil
@@ -105,13 +122,18 @@ func (a *Agent) Run(ctx context.Context, node *client.Client, started func() err
 	}
 }
 
+func (a *Agent) tell(ctx context.Context, call func(context.Context, ...string) error) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return call(ctx, a.Fixed.ID)
+}
+
 func (a *Agent) report(ctx context.Context, node *client.Client) error {
 	report, err := a.Measure(ctx)
 	if err != nil {
 		return err
 	}
-	// A report that waits longer for its node is better measured again.
-	ctx, cancel := context.WithTimeout(ctx, client.ReportInterval+client.ReportInterval/2)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return node.Report(ctx, report)
 }

@@ -122,7 +122,13 @@ func (n *Node) reset(layout *groups.Layout) {
 	n.forwarding = make([]outbox, len(layout.Groups))
 	n.asker.sizes = make([]int, len(layout.Groups))
 	n.asker.widths = make([]width, len(layout.Groups))
+	known := n.site.hosts
 	n.site = newSite(n.now, n.random)
+	for _, h := range known {
+		if h.expectedUntil != clock.Never {
+			n.site.host(h.row.ID, clock.Never).expectedUntil = h.expectedUntil
+		}
+	}
 }
 
 // Tick runs the timers that are due.
@@ -150,6 +156,7 @@ func (n *Node) Shed(from string, message *searchwire.Message, now clock.Time) {
 }
 
 func (n *Node) begin(now clock.Time) {
+	last := n.now
 	n.now = now
 	n.strain.sample(n.due, now)
 	if now.Sub(n.due) < pauseThreshold {
@@ -158,6 +165,7 @@ func (n *Node) begin(now clock.Time) {
 	// The hosts' reports and the peers' replies may still be in the socket buffers.
 	n.Counters.Pauses++
 	n.MarkPartial(now)
+	n.site.discount(now.Sub(max(n.due, last)))
 	for _, p := range n.peers {
 		p.overdue = clock.Forever
 	}
