@@ -28,7 +28,7 @@ func newBench() *cobra.Command {
 	add := func(use, short string, least func() int, run func(*cobra.Command) error) *cobra.Command {
 		command := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
 			if options.NodeCores < 1 || least() < 1 {
-				return codedError{exitUsage, errors.New("cores and times must be positive, and records at least 1,000")}
+				return codedError{exitUsage, errors.New("cores and times must be positive, and records at least 1,000 (25,600 for cost)")}
 			}
 			options.Report = func(result bench.Result) {
 				if asJSON {
@@ -52,8 +52,12 @@ func newBench() *cobra.Command {
 	flags.StringVar(&shape.Only, "only", "", "run only the lines whose name and interface match this regular expression")
 	flags.StringVar(&shape.Python, "python", "", "the folder that holds the Python client; without it, Python is left out")
 
-	add("cost", "Count fenced writes per core-second at saturation", func() int { return 1 },
-		func(command *cobra.Command) error { return bench.Cost(command.Context(), options, bench.EtcdShape) })
+	load := bench.EtcdShape
+	flags = add("cost", "Count fenced writes per core-second at saturation",
+		func() int { return min(load.Records/(load.Controllers*load.Batch), int(load.Period)) },
+		func(command *cobra.Command) error { return bench.Cost(command.Context(), options, load) }).Flags()
+	flags.IntVar(&load.Records, "records", load.Records, "records of 1 KiB in the cell")
+	flags.DurationVar(&load.Period, "period", load.Period, "how long to measure each load; a minute includes compactions")
 
 	var records int
 	add("growth", "Time restart, catch-up, failover and a move of one large home", func() int { return records / 1000 },

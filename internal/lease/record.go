@@ -18,6 +18,8 @@ type record struct {
 	fence         Fence
 	// sequence is that of the lease's last write.
 	sequence uint64
+	// written is the value if it has changed since the table was last told, and otherwise nil.
+	written []byte
 
 	// The fields below decide where the record is indexed; change them only inside reindex.
 
@@ -89,11 +91,22 @@ func (s *State) value(r *record) []byte {
 	if r.version == 0 {
 		return nil
 	}
+	if r.written != nil {
+		return r.written
+	}
 	value, found := s.table.Get(r.valueKey)
 	if !found {
 		panic("lease: a written record has no value")
 	}
 	return value
+}
+
+// setValue keeps a value out of the table until the next checkpoint, which a later one may overtake.
+func (s *State) setValue(r *record, value []byte) {
+	if r.written = value; value == nil {
+		r.written = []byte{}
+	}
+	s.unsaved.record(r)
 }
 
 func (s *State) setBundle(r *record, bundle string) {

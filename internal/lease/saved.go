@@ -72,9 +72,13 @@ func (s *State) SaveSome() bool {
 
 func (s *State) saveRecords(records []*record) {
 	for _, r := range records {
-		if r.unsaved = false; !r.removed {
+		if !r.removed {
 			s.table.Set(recordPrefix+r.key, marshal(r.save()))
+			if r.written != nil {
+				s.table.Set(r.valueKey, r.written)
+			}
 		}
+		r.unsaved, r.written = false, nil
 	}
 }
 

@@ -94,7 +94,7 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 		if m := mutations[i]; m.Delete {
 			s.delete(r, m.Sequence == 0)
 		} else {
-			s.table.Set(r.valueKey, m.Value)
+			s.setValue(r, m.Value)
 			s.emit(wire.Event_PUT, r, m.Value)
 		}
 	}
@@ -112,6 +112,6 @@ func (s *State) delete(r *record, tellOwner bool) {
 		return
 	}
 	s.table.Delete(r.valueKey)
-	r.version = 0
+	r.version, r.written = 0, nil
 	s.vacate(r, false)
 }

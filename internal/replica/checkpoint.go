@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,11 +21,12 @@ const (
 	maxCheckpointsPutOff = 8
 	// Under heavy writes a checkpoint waits for this long after the last, or for this many
 	// checkpoints' worth of log. Fewer and larger ones cost much less for each write.
-	minCheckpointGap     = 2 * time.Second
-	maxCheckpointsJoined = 4
+	minCheckpointGap     = 5 * time.Second
+	maxCheckpointsJoined = 24
 	maxExpectedChanges   = 1 << 17
-	// A leader keeps the log since this many checkpoints for a live follower that lags.
-	maxCheckpointsKept = 8
+	// Behind its checkpoint a replica keeps at most this many checkpoints' worth of log in memory,
+	// and a leader the second figure for a live follower that lags.
+	checkpointsKept, maxCheckpointsKept = 4, 48
 )
 
 // table is the saved state with the changes since the last checkpoint laid over it.
@@ -34,11 +37,11 @@ type table struct {
 	// saving holds the changes of a checkpoint that is being written.
 	saving *changeSet
 
-	saved        *wire.Checkpoint
-	unsavedBytes int
-	takenAt      time.Duration
-	// kept lists the indexes of the checkpoints that the log in memory still reaches back to.
-	kept []uint64
+	saved *wire.Checkpoint
+	// unsavedBytes is the log since the newest checkpoint, and savingBytes the log that one covers,
+	// up to the most that is joined on purpose.
+	unsavedBytes, savingBytes int
+	takenAt                   time.Duration
 	// waiting runs after the next checkpoint.
 	waiting []func()
 }
@@ -85,6 +88,7 @@ func (t *table) Delete(key string) { t.changes.set(key, nil) }
 
 // take starts a checkpoint, and returns its changes in no order.
 func (t *table) take() []Change {
+	t.savingBytes = min(t.unsavedBytes, maxCheckpointsJoined*defaultCheckpointBytes)
 	t.saving, t.changes, t.unsavedBytes = new(t.changes), changeSet{expected: min(len(t.changes.list), maxExpectedChanges)}, 0
 	return t.saving.list
 }
@@ -113,10 +117,10 @@ func (r *Replica) checkpointDue() bool {
 	}
 	// Replicas that share a disk should not all save at once.
 	threshold := r.CheckpointBytes + int(r.origin%uint64(r.CheckpointBytes))/2
-	if r.now-r.election.termAt < calmAfterElection {
-		threshold *= maxCheckpointsPutOff
-	} else if r.now-t.takenAt < minCheckpointGap {
+	if r.now-t.takenAt < minCheckpointGap {
 		threshold *= maxCheckpointsJoined
+	} else if r.now-r.election.termAt < calmAfterElection {
+		threshold *= maxCheckpointsPutOff
 	}
 	return t.unsavedBytes >= threshold
 }
@@ -134,8 +138,9 @@ func (r *Replica) maybeCheckpoint() time.Duration {
 	r.table.waiting, r.table.takenAt = nil, r.now
 	checkpoint := &wire.Checkpoint{Index: r.applied, Term: r.appliedTerm, Membership: r.membership.Membership}
 	r.Disk.Save(StateWrite{Generation: generation, Changes: r.table.take(), Checkpoint: checkpoint, Live: true}, func() {
+		previous := r.table.saved.Index
 		r.table.saving, r.table.saved = nil, checkpoint
-		r.compact()
+		r.compact(previous)
 		for _, then := range waiting {
 			then()
 		}
@@ -143,12 +148,10 @@ func (r *Replica) maybeCheckpoint() time.Duration {
 	return never
 }
 
-// compact drops the log in memory up to the checkpoint before last, or for the sake of a live
-// follower up to an earlier one.
-func (r *Replica) compact() {
-	t := &r.table
-	t.kept = append(t.kept, t.saved.Index)
-	needed := t.saved.Index
+// compact drops the log in memory up to the previous checkpoint, or further if that lies far back,
+// but spares what a live follower needs.
+func (r *Replica) compact(previous uint64) {
+	needed := r.table.saved.Index
 	if r.role == raft.StateLeader {
 		r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if p := r.peer(r.membership.site(id)); p != nil && r.hears(p) {
@@ -156,10 +159,20 @@ func (r *Replica) compact() {
 			}
 		})
 	}
-	for len(t.kept) > 1 && (t.kept[0] <= needed || len(t.kept) > maxCheckpointsKept) {
-		if first, _ := r.log.FirstIndex(); t.kept[0] >= first {
-			must(r.log.Compact(t.kept[0]))
+	first, _ := r.log.FirstIndex()
+	if first > r.table.saved.Index {
+		return
+	}
+	entries, err := r.log.Entries(first, r.table.saved.Index+1, math.MaxUint64)
+	must(err)
+	size := 0
+	for _, entry := range slices.Backward(entries) {
+		index := entry.GetIndex()
+		spare := index <= previous || size >= checkpointsKept*r.CheckpointBytes
+		if spare && index <= needed || size >= maxCheckpointsKept*r.CheckpointBytes {
+			must(r.log.Compact(index))
+			return
 		}
-		t.kept = t.kept[1:]
+		size += len(entry.Data) + entryOverheadBytes
 	}
 }

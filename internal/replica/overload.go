@@ -16,7 +16,8 @@ const (
 	turnWait = time.Second
 
 	// The log stays in memory until a checkpoint has saved it. Once this much has built up behind a
-	// checkpoint, large commands are answered "busy"; at twice as much a follower takes no entries.
+	// checkpoint, or as much as that checkpoint covers, large commands are answered "busy". After this
+	// much more, a follower takes no entries.
 	maxUnsavedBytes   = 64 << 20
 	largeCommandBytes = 64 << 10
 )
@@ -59,16 +60,17 @@ func (r *Replica) takeTurns() time.Duration {
 	return r.now + time.Microsecond
 }
 
-// unsavedOver reports whether the log has outrun a checkpoint that is being written.
-func (r *Replica) unsavedOver(bytes int) bool {
-	return r.table.saving != nil && r.table.unsavedBytes > bytes
+// outran reports whether the log has outrun a checkpoint that is being written by more than a margin.
+func (r *Replica) outran(margin int) bool {
+	t := &r.table
+	return t.saving != nil && t.unsavedBytes > max(maxUnsavedBytes, t.savingBytes)+margin
 }
 
 func (r *Replica) tooBusyFor(command []byte) bool {
-	return r.proposals.bytes+len(command) > maxPendingBytes || len(command) > largeCommandBytes && r.unsavedOver(maxUnsavedBytes)
+	return r.proposals.bytes+len(command) > maxPendingBytes || len(command) > largeCommandBytes && r.outran(0)
 }
 
 // sheds reports whether to drop a message, which Raft takes for loss.
 func (r *Replica) sheds(message *raftpb.Message) bool {
-	return message.GetType() == raftpb.MsgApp && len(message.Entries) > 0 && r.unsavedOver(2*maxUnsavedBytes)
+	return message.GetType() == raftpb.MsgApp && len(message.Entries) > 0 && r.outran(maxUnsavedBytes)
 }

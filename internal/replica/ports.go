@@ -83,7 +83,8 @@ type Change struct {
 type StateWrite struct {
 	Generation uint64
 	// Clear first drops all of the generation.
-	Clear   bool
+	Clear bool
+	// Changes names each key once, in any order.
 	Changes []Change
 	// Checkpoint, if set, describes the generation after the changes.
 	Checkpoint *wire.Checkpoint

@@ -24,19 +24,19 @@ const (
 
 const (
 	cacheBytes = 8 << 20
-	// A checkpoint is one batch that goes straight to a table, so the memtable stays small.
-	memTableBytes       = 256 << 10
-	blockBytes          = 8 << 10
-	changeOverheadBytes = 16
+	// Checkpoints go straight to tables, so the memtable stays small.
+	memTableBytes = 256 << 10
+	blockBytes    = 8 << 10
 	// Every checkpoint overlaps the whole state, which a compaction therefore rewrites. So this
-	// many gather first, each in one table, and filters keep reads out of most of them.
+	// many gather first, or this many tables of large ones, and filters keep reads out of most of them.
 	checkpointsPerCompaction = 16
+	tablesPerCompaction      = 48
 	tableBytes               = 16 << 20
 	baseLevelBytes           = 1 << 30
 	filterBitsPerKey         = 10
 )
 
-func openState(dir string, config Config) (*pebble.DB, error) {
+func stateOptions(config Config) *pebble.Options {
 	// Earlier table formats have no checksum in their footers.
 	options := &pebble.Options{
 		FS: tableFS{vfs.Default}, CacheSize: cacheBytes, MemTableSize: memTableBytes, FormatMajorVersion: pebble.FormatTableFormatV6,
@@ -50,6 +50,12 @@ func openState(dir string, config Config) (*pebble.DB, error) {
 	options.L0CompactionThreshold, options.L0StopWritesThreshold = 2*checkpointsPerCompaction, 4*checkpointsPerCompaction
 	options.TargetFileSizes[0], options.FlushSplitBytes, options.LBaseMaxBytes = tableBytes, 4*tableBytes, baseLevelBytes
 	options.Levels[0].BlockSize, options.Levels[0].FilterPolicy = blockBytes, bloom.FilterPolicy(filterBitsPerKey)
+	options.L0CompactionFileThreshold = tablesPerCompaction
+	options.EnsureDefaults()
+	return options
+}
+
+func openState(dir string, options *pebble.Options) (*pebble.DB, error) {
 	db, err := pebble.Open(dir, options)
 	// Pebble does not count a file that is missing or cut short as corruption, and has no value for the latter.
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || err != nil && strings.Contains(err.Error(), "size mismatch") {
@@ -62,42 +68,6 @@ func openState(dir string, config Config) (*pebble.DB, error) {
 func (s *Store) dropGenerations(before uint64) {
 	if before > 0 {
 		s.check(s.db.DeleteRange(generationKey(0), generationKey(before), pebble.NoSync))
-	}
-}
-
-func (s *Store) writeState(writes []replica.StateWrite) {
-	size := 0
-	for _, write := range writes {
-		for _, change := range write.Changes {
-			size += len(change.Key) + len(change.Value) + changeOverheadBytes
-		}
-	}
-	batch := s.db.NewBatchWithSize(size + blockBytes)
-	if before := s.obsolete.Swap(0); before > 0 {
-		s.check(batch.DeleteRange(generationKey(0), generationKey(before), nil))
-	}
-	for _, write := range writes {
-		if write.Clear {
-			s.check(batch.DeleteRange(generationKey(write.Generation), generationKey(write.Generation+1), nil))
-		}
-		for _, change := range write.Changes {
-			if key := stateKey(write.Generation, change.Key); change.Value == nil {
-				s.check(batch.Delete(key, nil))
-			} else {
-				s.check(batch.Set(key, change.Value, nil))
-			}
-		}
-		if write.Checkpoint != nil {
-			encoded, err := write.Checkpoint.MarshalVT()
-			s.check(errors.Join(err, batch.Set(append(generationKey(write.Generation), checkpointTag), encoded, nil)))
-		}
-	}
-	// Pebble keeps no log of its own here, so the flush is what makes the batch durable.
-	s.check(errors.Join(batch.Commit(pebble.NoSync), batch.Close(), s.db.Flush()))
-	for _, write := range writes {
-		if write.Live {
-			s.truncateLog(write.Checkpoint.Index)
-		}
 	}
 }
 

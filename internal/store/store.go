@@ -32,10 +32,11 @@ type Config struct {
 // Store implements replica.Disk.
 type Store struct {
 	Config
-	db    *pebble.DB
-	log   *wal.Log
-	mark  *mark
-	saved replica.Saved
+	options *pebble.Options
+	db      *pebble.DB
+	log     *wal.Log
+	mark    *mark
+	saved   replica.Saved
 
 	// obsolete is the generation below which the next save drops the state, or zero.
 	obsolete atomic.Uint64
@@ -48,9 +49,9 @@ type Store struct {
 
 // Open opens or creates a store.
 func Open(config Config) (_ *Store, err error) {
-	s := &Store{Config: config}
+	s := &Store{Config: config, options: stateOptions(config)}
 	// Pebble creates the directories and syncs their parents.
-	if s.db, err = openState(filepath.Join(config.Dir, "state"), config); err != nil {
+	if s.db, err = openState(filepath.Join(config.Dir, "state"), s.options); err != nil {
 		return nil, classify(err)
 	}
 	if s.mark, err = openMark(config.MarkFile); err != nil {

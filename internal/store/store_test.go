@@ -371,3 +371,34 @@ func TestOldStateOutlivesTheSwitchUntilTheReplicaKnows(t *testing.T) {
 	require.Empty(t, keysOf(d.View(0)))
 	require.Equal(t, []string{"new"}, keysOf(d.View(1)))
 }
+
+func TestCheckpointOfSeveralTables(t *testing.T) {
+	d := newDisk(t)
+	d.append(1, 1, 3)
+	d.save(replica.StateWrite{Live: true}, 1, "deleted", "kept")
+	write := replica.StateWrite{Live: true, Changes: []replica.Change{{Key: "deleted"}, {Key: "empty", Value: []byte{}}}}
+	for _, key := range []string{"z", "a", "m", "b", "y"} {
+		write.Changes = append(write.Changes, replica.Change{Key: key, Value: bytes.Repeat([]byte(key), tableBytes/2)})
+	}
+	d.save(write, 2)
+	require.Equal(t, "z", write.Changes[2].Key, "the replica goes on reading its list by position")
+	require.Equal(t, []string{"1.3"}, logOf(t, d.reopen()))
+	require.Equal(t, []string{"a", "b", "empty", "kept", "m", "y", "z"}, keysOf(d.View(0)))
+	value, _ := d.Get(0, "y")
+	require.Equal(t, write.Changes[6].Value, value)
+}
+
+// A crash after Pebble has linked a table, and before it has unlinked the first name, leaves both.
+func TestLeftoverOfACheckpointIsNotOverwritten(t *testing.T) {
+	d := newDisk(t)
+	d.append(1, 1, 3)
+	d.save(replica.StateWrite{Live: true}, 1, "first")
+	tables, err := filepath.Glob(filepath.Join(d.config.Dir, "state", "*.sst"))
+	require.NoError(t, err)
+	require.Len(t, tables, 1)
+	require.NoError(t, os.Link(tables[0], filepath.Join(d.config.Dir, "incoming-0.sst")))
+	d.reopen()
+	d.save(replica.StateWrite{Live: true}, 2, "second")
+	d.reopen()
+	require.Equal(t, []string{"first", "second"}, keysOf(d.View(0)))
+}
