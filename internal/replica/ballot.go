@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -19,19 +22,25 @@ const stragglerWait = time.Second
 // intact copy of each committed entry is among them even if a minority is absent, empty or rolled
 // back, and the winner's log is as good as that copy.
 //
-// A pledge binds more than a vote: until its log reaches the ballot's term, the replica votes in
-// nothing but another ballot. A candidate that still holds a vote which a rolled-back disk has
-// forgotten can therefore never complete its majority.
+// A pledge binds more than a vote, until the replica's log reaches the ballot's term. One that has
+// lost its identity votes in nothing but another ballot. One that has not votes only for a
+// candidate that stood after the pledge. The ballot counts only identities that are older than
+// itself, so such a candidate holds no vote that one of its rolled-back disks has forgotten. And a
+// ballot that fails leaves a majority with proof able to elect a leader.
 //
 // Replicas take back their old identities only once the ballot is won, so no leader of an earlier
 // term ever deals with a replica that has forgotten what it acknowledged.
 type ballot struct {
-	// neededSince is when a ballot became the only way to a leader, or zero.
-	neededSince time.Duration
-	// backoff parts two candidates that each think it is their turn.
-	backoff time.Duration
-	own     *wire.Ballot
-	endsAt  time.Duration
+	// turnsFrom is when the wait for this replica's turn began, or zero while no ballot is needed.
+	turnsFrom time.Duration
+	// tried is set once a ballot has been held, so that the next does not wait for stragglers again.
+	tried bool
+	// outranks is set when a lesser rival has stood in the same term.
+	outranks bool
+	own      *wire.Ballot
+	endsAt   time.Duration
+	// asked holds the identity that each site had when the ballot began.
+	asked   map[string]uint64
 	pledges map[string]*wire.Pledge
 	// pledgedTo is the nonce of the last ballot that this run pledged to.
 	pledgedTo uint64
@@ -60,66 +69,105 @@ func (r *Replica) atRest() bool {
 	return len(r.appends) == 0 && (r.snapshots.fetch == nil || !r.snapshots.fetch.staged)
 }
 
+// bound reports whether the replica has pledged to a ballot whose term its log has not reached.
+func (r *Replica) bound() bool {
+	term, _ := r.log.last()
+	return term < r.identity.Floor
+}
+
+// quotePledge lets a request for a vote prove that it was made after the voter's pledge. A
+// candidate makes all its requests at once, and repeats them unchanged.
+func quotePledge(request *raftpb.Message, voter *peer) {
+	if voter.pulse.Kept != 0 {
+		request.Context = binary.BigEndian.AppendUint64(nil, voter.pulse.Kept)
+	}
+}
+
+func (r *Replica) pledgeAllows(request *raftpb.Message) bool {
+	return !r.bound() ||
+		request.GetTerm() > r.identity.Floor && bytes.Equal(request.Context, binary.BigEndian.AppendUint64(nil, r.identity.Kept))
+}
+
 // redeeming reports whether the replica is copying the state that will give it back the vote that it
 // pledged. The ballot's winner may have no majority until then, and another ballot would not help.
 func (r *Replica) redeeming() bool {
-	term, _ := r.log.last()
-	return term < r.identity.Floor && r.Fetching() && r.snapshots.fetch.term == r.identity.Term
+	return r.bound() && r.Fetching() && r.snapshots.fetch.term == r.identity.Term
+}
+
+// ballotTime is how long a ballot stays open, which is enough to ask several times.
+func (r *Replica) ballotTime() time.Duration { return r.attemptTime() + 2*TickPeriod }
+
+// willPledge is false for a peer with a better log: the attempt would only spoil that peer's own.
+func (r *Replica) willPledge(p *peer) bool {
+	return r.hears(p) && p.pulse.HearsYou && r.compareLog(p) <= 0
 }
 
 func (r *Replica) tickBallot() {
 	b := &r.ballot
 	if r.heedsLeader() || r.redeeming() || r.membership.seat(r.Site) == 0 {
-		b.neededSince, b.backoff, b.own = 0, 0, nil
+		*b = ballot{pledgedTo: b.pledgedTo}
 		return
 	}
-	if b.own != nil && r.now < b.endsAt && b.own.Term == r.identity.Term {
+	open := b.own != nil && r.now < b.endsAt && b.own.Term == r.identity.Term
+	if !open {
+		b.own, b.outranks = nil, false
+	}
+	if (!open || b.outranks) && r.ballotDue() {
+		r.openBallot()
+	}
+	if b.own != nil {
 		r.canvass()
-		return
 	}
-	b.own = nil
-	term := r.identity.Term
-	for _, p := range r.peers {
-		if r.hears(p) {
-			term = max(term, p.pulse.Term)
-			// A peer that counts the votes of an older membership may never be able to win.
-			if p.pulse.Led || p.pulse.InTouch && p.pulse.MembersIndex >= r.membership.Index {
-				b.neededSince = 0
-				return
-			}
-		}
-	}
+}
+
+// ballotDue reports whether only a ballot can bring a leader, and it is this replica's turn.
+func (r *Replica) ballotDue() bool {
+	b := &r.ballot
 	enough, all := r.membership.enough(func(site string) (bool, bool) {
 		if p := r.peer(site); p != nil {
-			// A peer with a better log would refuse, and the attempt would only spoil that peer's own.
-			return r.hears(p) && p.pulse.HearsYou && r.compareLog(p) <= 0, p.pulse.HasState
+			return r.willPledge(p), p.pulse.HasState
 		}
 		return true, true
 	})
-	if !enough || r.inTouch() {
-		b.neededSince = 0
-		return
+	needless := slices.ContainsFunc(r.peers, func(p *peer) bool {
+		// A peer that counts the votes of an older membership may never be able to win.
+		return r.hears(p) && (p.pulse.Led || p.pulse.InTouch && p.pulse.MembersIndex >= r.membership.Index)
+	})
+	if !enough || needless || r.inTouch() {
+		b.turnsFrom = 0
+		return false
 	}
-	b.neededSince = cmp.Or(b.neededSince, r.now)
-	attempt := r.attemptTime() + 2*TickPeriod
-	wait := TickPeriod + b.backoff + attempt*time.Duration(r.ahead(func(p *peer) bool { return r.membership.seat(p.site) != 0 }))
-	if !all {
+	b.turnsFrom = cmp.Or(b.turnsFrom, r.now)
+	place := r.ahead(func(p *peer) bool { return r.membership.seat(p.site) != 0 })
+	wait := TickPeriod + time.Duration(place)*r.attemptTime()/2
+	if !all && !b.tried {
 		wait += stragglerWait
 	}
-	if r.now-b.neededSince < wait || !r.atRest() {
-		return
+	return (b.outranks || r.now-b.turnsFrom >= wait) && r.atRest()
+}
+
+func (r *Replica) openBallot() {
+	b, term := &r.ballot, r.identity.Term
+	b.asked, b.pledges = map[string]uint64{r.Site: r.identity.Replica}, map[string]*wire.Pledge{}
+	for _, p := range r.peers {
+		if r.hears(p) {
+			term = max(term, p.pulse.Term)
+		}
+		if r.willPledge(p) && r.membership.seat(p.site) != 0 {
+			b.asked[p.site] = p.pulse.Replica
+		}
 	}
 	lastTerm, lastIndex := r.log.last()
 	b.own = &wire.Ballot{Nonce: r.randomID(), Term: term + 1, LastTerm: lastTerm, LastIndex: lastIndex}
-	b.endsAt, b.pledges = r.now+attempt, map[string]*wire.Pledge{}
-	b.backoff = time.Duration(r.Random.Int64N(int64(2 * attempt)))
+	b.endsAt, b.outranks = r.now+r.ballotTime(), false
 	r.onBallot(r.Site, b.own)
-	r.canvass()
+	// Two candidates that cannot hear each other must not stand in step for ever.
+	b.turnsFrom = b.endsAt + time.Duration(r.Random.Int64N(int64(r.attemptTime())))
 }
 
 func (r *Replica) canvass() {
 	for _, site := range r.membership.voterSites {
-		if site != r.Site && r.ballot.pledges[site] == nil {
+		if site != r.Site && r.ballot.asked[site] != 0 && r.ballot.pledges[site] == nil {
 			r.send(site, PathDatagram, &wire.Envelope{Ballot: r.ballot.own})
 		}
 	}
@@ -134,6 +182,11 @@ func (r *Replica) onBallot(from string, candidate *wire.Ballot) {
 		} else {
 			r.send(from, PathDatagram, &wire.Envelope{Pledge: pledge})
 		}
+	}
+	// Rivals split the pledges. The better one stands again at once, and the other then pledges to it.
+	if own := r.ballot.own; own != nil && own.Term == candidate.Term && cmp.Or(
+		cmp.Compare(own.LastTerm, candidate.LastTerm), cmp.Compare(own.LastIndex, candidate.LastIndex), cmp.Compare(own.Nonce, candidate.Nonce)) > 0 {
+		r.ballot.outranks = true
 	}
 	if r.heedsLeader() || !r.atRest() {
 		return
@@ -151,14 +204,18 @@ func (r *Replica) onBallot(from string, candidate *wire.Ballot) {
 	if candidate.Term <= r.identity.Term || behind(lastTerm, lastIndex) || behind(r.Tombstone.GetTerm(), r.Tombstone.GetIndex()) {
 		return
 	}
-	r.ballot.pledgedTo, r.ballot.neededSince = candidate.Nonce, r.now
-	r.identity.Term, r.identity.Floor, r.identity.Vote = candidate.Term, candidate.Term, 0
+	r.ballot.pledgedTo, r.ballot.tried, r.ballot.turnsFrom = candidate.Nonce, true, r.now+r.ballotTime()
+	kept := uint64(0)
+	if r.mayVote() {
+		kept = candidate.Nonce
+	}
+	r.identity.Term, r.identity.Floor, r.identity.Vote, r.identity.Kept = candidate.Term, candidate.Term, 0, kept
 	r.startRaft(candidate.Term)
 	r.append(LogWrite{}, answer)
 }
 
 func (r *Replica) onPledge(from string, pledge *wire.Pledge) {
-	if b := &r.ballot; b.own != nil && pledge.Nonce == b.own.Nonce {
+	if b := &r.ballot; b.own != nil && pledge.Nonce == b.own.Nonce && pledge.Replica == b.asked[from] {
 		b.pledges[from] = pledge
 		r.countPledges()
 	}
@@ -167,18 +224,20 @@ func (r *Replica) onPledge(from string, pledge *wire.Pledge) {
 // countPledges makes the replica the leader of the ballot's term if it has enough of them.
 func (r *Replica) countPledges() {
 	b := &r.ballot
-	enough, all := r.membership.enough(func(site string) (bool, bool) {
+	enough, _ := r.membership.enough(func(site string) (bool, bool) {
 		return b.pledges[site] != nil, b.pledges[site].GetHasState()
 	})
 	// A pledge that comes after the count costs its replica the long way round, as a learner.
-	patient := !all && r.now < b.endsAt-2*TickPeriod
+	patient := len(b.pledges) < len(b.asked) && r.now < b.endsAt-2*TickPeriod
 	if !enough || patient || b.pledges[r.Site] == nil || !r.atRest() || b.own.Term != r.identity.Term || r.leader != 0 {
 		return
 	}
 	term := b.own.Term
 	b.own = nil
 	r.Logger.Info("won a ballot among replicas without proof", "term", term)
-	r.identity.Replica = r.membership.seat(r.Site)
+	if seat := r.membership.seat(r.Site); seat != r.identity.Replica {
+		r.identity.Replica, r.identity.Kept = seat, 0
+	}
 	// Raft is walked through an election of that term, with the pledges for votes. The lower term
 	// never reaches the disk, because nothing is saved before the campaign has raised it.
 	r.startRaft(term - 1)
@@ -199,7 +258,7 @@ func (r *Replica) takeSeat(pulse *wire.Pulse) {
 	if pulse.Seat == 0 || pulse.Term != r.identity.Floor || !r.atRest() || pulse.Term != r.identity.Term {
 		return
 	}
-	r.identity.Replica = pulse.Seat
+	r.identity.Replica, r.identity.Kept = pulse.Seat, 0
 	r.startRaft(r.identity.Term)
 	r.append(LogWrite{}, nil)
 }

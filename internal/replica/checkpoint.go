@@ -25,8 +25,10 @@ const (
 	maxCheckpointsJoined = 24
 	maxExpectedChanges   = 1 << 17
 	// Behind its checkpoint a replica keeps at most this many checkpoints' worth of log in memory,
-	// and a leader the second figure for a live follower that lags.
+	// and a leader the second figure for a live follower that stands still.
 	checkpointsKept, maxCheckpointsKept = 4, 48
+	// For a follower that is catching up it keeps this much. Past that the follower starts a new snapshot.
+	defaultHeldLogBytes = 1 << 30
 )
 
 // table is the saved state with the changes since the last checkpoint laid over it.
@@ -151,14 +153,7 @@ func (r *Replica) maybeCheckpoint() time.Duration {
 // compact drops the log in memory up to the previous checkpoint, or further if that lies far back,
 // but spares what a live follower needs.
 func (r *Replica) compact(previous uint64) {
-	needed := r.table.saved.Index
-	if r.role == raft.StateLeader {
-		r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if p := r.peer(r.membership.site(id)); p != nil && r.hears(p) {
-				needed = min(needed, max(progress.Match, progress.PendingSnapshot))
-			}
-		})
-	}
+	wanted, awaited := r.logNeeded()
 	first, _ := r.log.FirstIndex()
 	if first > r.table.saved.Index {
 		return
@@ -169,10 +164,38 @@ func (r *Replica) compact(previous uint64) {
 	for _, entry := range slices.Backward(entries) {
 		index := entry.GetIndex()
 		spare := index <= previous || size >= checkpointsKept*r.CheckpointBytes
-		if spare && index <= needed || size >= maxCheckpointsKept*r.CheckpointBytes {
+		if spare && index <= min(wanted, awaited) || index <= awaited && size >= maxCheckpointsKept*r.CheckpointBytes || size >= r.HeldLogBytes {
 			must(r.log.Compact(index))
 			return
 		}
 		size += len(entry.Data) + entryOverheadBytes
 	}
+}
+
+// logNeeded returns the index after which some live follower wants the log, and that after which
+// one needs it that is making progress, through a snapshot or through the log.
+func (r *Replica) logNeeded() (wanted, awaited uint64) {
+	wanted, awaited = r.table.saved.Index, r.table.saved.Index
+	if r.role != raft.StateLeader {
+		return wanted, awaited
+	}
+	first, _ := r.log.FirstIndex()
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		p := r.peer(r.membership.site(id))
+		if p == nil {
+			return
+		}
+		if progress.Match != p.matched {
+			p.matched, p.matchedAt = progress.Match, r.now
+		}
+		// The follower need not be heard: it sends no pulse while it loads a large snapshot.
+		if copied := r.snapshots.readBy(p.site); copied > progress.Match && copied+1 >= first {
+			awaited = min(awaited, copied)
+		} else if r.hears(p) && progress.Match+1 >= first {
+			if wanted = min(wanted, progress.Match); r.now-p.matchedAt < snapshotPatience {
+				awaited = min(awaited, progress.Match)
+			}
+		}
+	})
+	return wanted, awaited
 }

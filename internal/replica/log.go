@@ -71,7 +71,7 @@ func (r *Replica) submitAppend(write LogWrite, pending *pendingAppend) {
 	own := r.identity
 	write.Identity = &wire.Identity{
 		Replica: own.Replica, Term: own.Term, Vote: own.Vote, Commit: own.Commit,
-		Floor: own.Floor, Writes: own.Writes, Generation: own.Generation, Lineage: own.Lineage,
+		Floor: own.Floor, Writes: own.Writes, Generation: own.Generation, Lineage: own.Lineage, Kept: own.Kept,
 	}
 	r.Disk.Append(write, func() {
 		r.appends = r.appends[1:]
@@ -170,6 +170,9 @@ func (r *Replica) store(message *raftpb.Message) {
 		r.identity.Generation++
 		r.snapshots.fetch.installing = true
 	}
+	if n := len(message.Entries); n > 0 {
+		r.appended = message.Entries[n-1].GetIndex()
+	}
 	r.noteBarriers(message.Entries)
 	synced := func() {
 		if installing {
@@ -260,7 +263,7 @@ func (r *Replica) onRaft(from string, message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgVote:
-		if !r.mayVote() {
+		if !r.mayVote() || !r.pledgeAllows(message) {
 			return
 		}
 	case raftpb.MsgTimeoutNow:

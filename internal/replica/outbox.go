@@ -70,6 +70,7 @@ func (r *Replica) enqueue(message *raftpb.Message) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
+		quotePledge(message, p)
 		r.election.requests = append(r.election.requests, message)
 		p.small = append(p.small, message)
 		return

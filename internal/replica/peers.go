@@ -28,6 +28,10 @@ type peer struct {
 	soundSince time.Duration
 	// pledged is the identity under which the peer pledged to the ballot that this leader won.
 	pledged uint64
+	// matched is how much of its log the leader knew the peer to have at the last checkpoint, and
+	// matchedAt when that last changed.
+	matched   uint64
+	matchedAt time.Duration
 	outbox
 }
 
@@ -118,6 +122,9 @@ func (r *Replica) pulseFor(p *peer) *wire.Pulse {
 	if !r.hasState() {
 		// A dismissed site may be the last to know that the change which dismissed it was committed.
 		pulse.SavedTerm, pulse.SavedIndex = r.Tombstone.GetTerm(), r.Tombstone.GetIndex()
+	}
+	if r.bound() {
+		pulse.Kept = r.identity.Kept
 	}
 	if r.awaitsSeat(p) {
 		pulse.PledgedReplica, pulse.Seat = p.pledged, r.membership.seat(p.site)

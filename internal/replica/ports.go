@@ -24,9 +24,10 @@ type Config struct {
 	Tombstone *wire.Tombstone
 	// ExpiryNear, if set, reports whether a change of voters would now put off a session's expiry.
 	ExpiryNear func() bool
-	// CheckpointBytes is how much log builds up between checkpoints, and ChunkBytes the size of
-	// one piece of a snapshot. Zero chooses the default; neither changes any answer.
-	CheckpointBytes, ChunkBytes int
+	// CheckpointBytes is how much log builds up between checkpoints, ChunkBytes the size of one
+	// piece of a snapshot, and HeldLogBytes how much log a leader keeps for a follower that is
+	// catching up. Zero chooses the default; none changes any answer.
+	CheckpointBytes, ChunkBytes, HeldLogBytes int
 }
 
 // Geography tells how far sites are from each other.

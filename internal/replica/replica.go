@@ -53,6 +53,8 @@ type Replica struct {
 	role   raft.StateType
 
 	applied, appliedTerm uint64
+	// appended is the index of the last entry that was handed to the disk.
+	appended uint64
 	// barrier is the index of the last entry that must be applied before sessions are vouched for.
 	barrier uint64
 	appends []*pendingAppend
@@ -77,6 +79,7 @@ type Replica struct {
 func New(config Config, machine Machine, now time.Duration) (*Replica, error) {
 	config.CheckpointBytes = cmp.Or(config.CheckpointBytes, defaultCheckpointBytes)
 	config.ChunkBytes = cmp.Or(config.ChunkBytes, defaultChunkBytes)
+	config.HeldLogBytes = cmp.Or(config.HeldLogBytes, defaultHeldLogBytes)
 	r := &Replica{Config: config, machine: machine, now: now, lastTick: now - TickPeriod}
 	r.origin = r.randomID()
 	r.log.replica = r
@@ -92,7 +95,7 @@ func New(config Config, machine Machine, now time.Duration) (*Replica, error) {
 	}
 	r.noteBarriers(saved.Entries)
 	if !saved.Proven {
-		r.identity.Replica, r.identity.Lineage, r.identity.Vote = r.randomID(), r.randomID(), 0
+		r.identity.Replica, r.identity.Lineage, r.identity.Vote, r.identity.Kept = r.randomID(), r.randomID(), 0, 0
 		r.append(LogWrite{}, nil)
 		if r.hasState() {
 			r.Logger.Info("disk is not proven current; catching up under a new identity")
@@ -268,11 +271,8 @@ func (r *Replica) stalled() bool {
 	return len(r.appends) > 0 && r.now-r.appends[0].since > stallAfter
 }
 
-// mayVote is false from a pledge until the log holds an entry of that ballot's term or later.
-func (r *Replica) mayVote() bool {
-	term, _ := r.log.last()
-	return term >= r.identity.Floor && !r.stalled()
-}
+// mayVote is false for a replica that has taken back a seat, until it has caught up.
+func (r *Replica) mayVote() bool { return (!r.bound() || r.identity.Kept != 0) && !r.stalled() }
 
 // seated reports whether the replica knows itself to be a voter that has caught up.
 func (r *Replica) seated() bool {

@@ -62,7 +62,7 @@ func validWish(sites []string) bool {
 // or for a salvage whatever this replica's log holds.
 func (r *Replica) onSnapshotRequest(c caller, request *wire.SnapshotRequest, salvage bool) {
 	answer := func() {
-		chunk := r.readChunk(c.site, request, salvage)
+		chunk := r.readChunk("", request, salvage)
 		if chunk == nil {
 			r.reply(c, wire.Reply_UNAVAILABLE, nil)
 			return

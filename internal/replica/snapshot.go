@@ -30,7 +30,8 @@ type snapshots struct {
 
 type openView struct {
 	View
-	id     uint64
+	id uint64
+	// reader is the replica that copies the view, and empty for a backup.
 	reader string
 	usedAt time.Duration
 }
@@ -47,6 +48,20 @@ type fetch struct {
 }
 
 func (s *snapshots) founding() bool { return s.fetch != nil && s.fetch.site == "" }
+
+// readBy is the index of the view that a replica last read, or zero if none is open.
+func (s *snapshots) readBy(site string) uint64 {
+	var last *openView
+	for _, view := range s.views {
+		if view.reader == site && (last == nil || view.usedAt >= last.usedAt) {
+			last = view
+		}
+	}
+	if last == nil {
+		return 0
+	}
+	return last.Checkpoint().GetIndex()
+}
 
 // readChunk returns nil if the view has been closed.
 func (r *Replica) readChunk(reader string, request *wire.SnapshotRequest, salvage bool) *wire.SnapshotChunk {

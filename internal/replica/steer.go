@@ -31,6 +31,8 @@ type steering struct {
 	ledSince, changedAt time.Duration
 	// yieldedAt is when the next change of voters first waited for an expiry, or zero.
 	yieldedAt time.Duration
+	// called is the index of the entry that the next voters must acknowledge, or zero.
+	called uint64
 	// progressAt is when the log was last seen fully applied or moving.
 	progressAt time.Duration
 	// quorumRoundTrip is the round trip to the farthest voter of the nearest working quorum.
@@ -80,7 +82,10 @@ func (r *Replica) steer() {
 		r.changeMembers()
 	}
 	if r.now-s.countedSince >= countPeriod {
-		r.followWriters()
+		// A transfer that loses a message holds up the log for seconds.
+		if !r.expiryNear() {
+			r.followWriters()
+		}
 		s.countedSince, s.commands = r.now, nil
 	}
 }
@@ -88,7 +93,9 @@ func (r *Replica) steer() {
 // changeMembers proposes the next step towards the wish. Raft turns a change that it cannot take
 // into an empty entry, which is harmless: the next tick looks again.
 func (r *Replica) changeMembers() {
-	m := r.membership
+	m, called := r.membership, r.steering.called
+	// An answer counts only for a change that has been ready ever since.
+	r.steering.called = 0
 	if len(m.Outgoing) > 0 {
 		r.steering.yieldedAt = 0
 		r.proposeChange(raftpb.ConfChangeTransitionAuto, nil, nil)
@@ -108,82 +115,7 @@ func (r *Replica) changeMembers() {
 			return
 		}
 	}
-	r.swapVoters()
-}
-
-// swapVoters promotes the learners that have caught up, each in place of a voter that should go.
-func (r *Replica) swapVoters() {
-	m := r.membership
-	voters := slices.Clone(m.Voters)
-	var changes []*raftpb.ConfChangeSingle
-	remove := func(voter uint64) {
-		voters = slices.DeleteFunc(voters, func(id uint64) bool { return id == voter })
-		changes = append(changes, change(raftpb.ConfChangeRemoveNode, voter)...)
-	}
-	reseating := false
-	for _, learner := range m.Learners {
-		site := m.site(learner)
-		if !r.caughtUp(learner) || r.peer(site).pulse.MembersIndex < m.Index {
-			continue
-		}
-		// A site fills only one of its two seats in a joint membership. Two such sites and an absent
-		// one would leave the winner of a ballot without a majority.
-		if m.seat(site) != 0 && reseating {
-			continue
-		}
-		reseating = reseating || m.seat(site) != 0
-		if leaving := cmp.Or(m.seat(site), r.mostDispensable(voters, site)); leaving != 0 {
-			remove(leaving)
-		}
-		voters = append(voters, learner)
-		changes = append(changes, change(raftpb.ConfChangeAddNode, learner)...)
-	}
-	if len(changes) == 0 && len(voters) > len(m.Wish.Sites) {
-		if leaving := r.mostDispensable(voters, ""); leaving != 0 {
-			remove(leaving)
-		}
-	}
-	switch {
-	case len(changes) == 0 || m.count(voters, r.sound) <= len(voters)/2:
-	case r.yieldsToExpiry():
-	case !slices.Contains(voters, r.identity.Replica) && r.handOver(0, m.wished):
-	default:
-		r.proposeChange(raftpb.ConfChangeTransitionJointExplicit, changes, nil)
-	}
-}
-
-// yieldsToExpiry reports whether a change of voters that is ready should wait.
-func (r *Replica) yieldsToExpiry() bool {
-	s := &r.steering
-	if r.ExpiryNear == nil || !r.ExpiryNear() {
-		s.yieldedAt = 0
-		return false
-	}
-	s.yieldedAt = cmp.Or(s.yieldedAt, r.now)
-	return r.now-s.yieldedAt < maxYield
-}
-
-// mostDispensable picks an unwished voter: one of the newcomer's region if there is one, so that
-// no region gains a vote on the way, and otherwise one that is not sound.
-func (r *Replica) mostDispensable(voters []uint64, newcomer string) uint64 {
-	best, bestScore := uint64(0), -1
-	for _, voter := range voters {
-		site := r.membership.site(voter)
-		if r.membership.wished(site) {
-			continue
-		}
-		score := 0
-		for _, reason := range []bool{r.sameRegion(site, newcomer), !r.sound(voter, site), site != r.Site} {
-			score *= 2
-			if reason {
-				score++
-			}
-		}
-		if score > bestScore {
-			best, bestScore = voter, score
-		}
-	}
-	return best
+	r.swapVoters(called)
 }
 
 func (r *Replica) caughtUp(replica uint64) bool {

@@ -733,7 +733,9 @@ type Pulse struct {
 	SavedTerm  uint64 `protobuf:"varint,15,opt,name=saved_term,json=savedTerm,proto3" json:"saved_term,omitempty"`
 	SavedIndex uint64 `protobuf:"varint,16,opt,name=saved_index,json=savedIndex,proto3" json:"saved_index,omitempty"`
 	// Whether the sender serves eager queries.
-	Eager         bool `protobuf:"varint,17,opt,name=eager,proto3" json:"eager,omitempty"`
+	Eager bool `protobuf:"varint,17,opt,name=eager,proto3" json:"eager,omitempty"`
+	// The sender's Identity.kept, while its log is below its floor.
+	Kept          uint64 `protobuf:"fixed64,30,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -885,6 +887,13 @@ func (x *Pulse) GetEager() bool {
 		return x.Eager
 	}
 	return false
+}
+
+func (x *Pulse) GetKept() uint64 {
+	if x != nil {
+		return x.Kept
+	}
+	return 0
 }
 
 // Ballot stands for leader when too few replicas can prove their disks current.
@@ -1371,14 +1380,17 @@ type Identity struct {
 	Term    uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Vote    uint64                 `protobuf:"fixed64,3,opt,name=vote,proto3" json:"vote,omitempty"`
 	Commit  uint64                 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
-	// The term of the last ballot pledged to. The replica does not vote until its log reaches it.
+	// The term of the last ballot pledged to. Until its log reaches it, the replica votes only as kept allows.
 	Floor uint64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
 	// Counts synced writes. The proof of a current disk compares it with the mark in memory.
 	Writes uint64 `protobuf:"varint,6,opt,name=writes,proto3" json:"writes,omitempty"`
 	// Which of the state's key ranges is live; a snapshot is received into the next one.
 	Generation uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Drawn anew at each start without proof, so that writes is never compared across two histories.
-	Lineage       uint64 `protobuf:"fixed64,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage uint64 `protobuf:"fixed64,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The nonce of that ballot, if the replica could vote when it pledged and has the same identity
+	// still. It may then vote for a candidate that quotes the nonce.
+	Kept          uint64 `protobuf:"fixed64,9,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1465,6 +1477,13 @@ func (x *Identity) GetGeneration() uint64 {
 func (x *Identity) GetLineage() uint64 {
 	if x != nil {
 		return x.Lineage
+	}
+	return 0
+}
+
+func (x *Identity) GetKept() uint64 {
+	if x != nil {
+		return x.Kept
 	}
 	return 0
 }
@@ -1958,7 +1977,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
 	"\bstanding\x18\x03 \x01(\bR\bstanding\x12\x1b\n" +
-	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\"\xe3\x03\n" +
+	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\"\xf7\x03\n" +
 	"\x05Pulse\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1980,7 +1999,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"saved_term\x18\x0f \x01(\x04R\tsavedTerm\x12\x1f\n" +
 	"\vsaved_index\x18\x10 \x01(\x04R\n" +
 	"savedIndex\x12\x14\n" +
-	"\x05eager\x18\x11 \x01(\bR\x05eager\"n\n" +
+	"\x05eager\x18\x11 \x01(\bR\x05eager\x12\x12\n" +
+	"\x04kept\x18\x1e \x01(\x06R\x04kept\"n\n" +
 	"\x06Ballot\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2021,7 +2041,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x128\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x18.kestrel.wire.MembershipR\n" +
-	"membership\"\xcc\x01\n" +
+	"membership\"\xe0\x01\n" +
 	"\bIdentity\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -2032,7 +2052,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\a \x01(\x04R\n" +
 	"generation\x12\x18\n" +
-	"\alineage\x18\b \x01(\x06R\alineage\"\xaa\x01\n" +
+	"\alineage\x18\b \x01(\x06R\alineage\x12\x12\n" +
+	"\x04kept\x18\t \x01(\x06R\x04kept\"\xaa\x01\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +

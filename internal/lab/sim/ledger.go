@@ -29,9 +29,10 @@ type ledger struct {
 	membership *wire.Membership
 	// everMembers is the set of sites that any membership has named.
 	everMembers uint64
-	// changeAt and ballotAt are when the last change of voters and the last ballot began.
-	changeAt, ballotAt time.Duration
-	ballots            map[uint64]bool
+	// calls holds when each empty entry was first sent. A leader calls the new voters with one
+	// before it moves a vote, and changeCalledAt is that time for the last change of voters.
+	calls                    map[position]time.Duration
+	calledAt, changeCalledAt time.Duration
 }
 
 type position struct{ term, index uint64 }
@@ -72,7 +73,7 @@ func (t *ledgerTable) Delete(key string) {
 
 func (w *world) newLedger(cell int) *ledger {
 	l := &ledger{w: w, cell: cell, holders: map[position]uint64{}, state: lease.New(), membership: &wire.Membership{}}
-	l.table.values, l.ballots = map[string][]byte{}, map[uint64]bool{}
+	l.table.values, l.calls = map[string][]byte{}, map[position]time.Duration{}
 	must(l.state.Load(&l.table, func(string, func(string, []byte) error) error { return nil }))
 	for _, command := range foundingCommands(cell) {
 		l.state.Apply(1, command, false)
@@ -85,18 +86,16 @@ func (w *world) newLedger(cell int) *ledger {
 func (l *ledger) last() uint64 { return uint64(len(l.pages) - 1) }
 
 func (l *ledger) synced(s *site, entry *raftpb.Entry) {
-	at := position{entry.GetTerm(), entry.GetIndex()}
-	if entry.GetType() != raftpb.EntryNormal && l.holders[at] == 0 {
-		if _, joint := decodeChange(entry).EnterJoint(); joint {
-			l.changeAt = l.w.now
-		}
-	}
-	l.holders[at] |= 1 << s.number
+	l.holders[position{entry.GetTerm(), entry.GetIndex()}] |= 1 << s.number
 }
 
-func (l *ledger) noteBallot(ballot *wire.Ballot) {
-	if !l.ballots[ballot.Nonce] {
-		l.ballots[ballot.Nonce], l.ballotAt = true, l.w.now
+func (l *ledger) noteCalls(envelope *wire.Envelope) {
+	for _, message := range envelope.Raft {
+		for _, entry := range message.Entries {
+			if at := (position{entry.Term, entry.Index}); len(entry.Data) == 0 && l.calls[at] == 0 {
+				l.calls[at] = l.w.now
+			}
+		}
 	}
 }
 
@@ -132,6 +131,8 @@ func (l *ledger) commit(entry *raftpb.Entry) {
 	}
 	if entry.GetType() != raftpb.EntryNormal {
 		l.applyChange(entry)
+	} else if len(entry.Data) == 0 {
+		l.calledAt = l.calls[position{entry.GetTerm(), entry.GetIndex()}]
 	} else if proposal := decode[wire.Proposal](entry.Data); proposal.Term == entry.GetTerm() && proposal.Wish == nil {
 		w.model.apply(l, entry.GetIndex(), proposal.Command)
 	}
@@ -146,6 +147,9 @@ func (l *ledger) applyChange(entry *raftpb.Entry) {
 	l.w.delicate()
 	l.w.tell("cell %d #%d changes members: %v", l.cell, entry.GetIndex(), change.Changes)
 	if _, joint := change.EnterJoint(); joint || change.LeaveJoint() {
+		if joint {
+			l.changeCalledAt = l.calledAt
+		}
 		l.w.counts.VoterChanges++
 		l.state.VotersChanged(entry.GetIndex())
 	}

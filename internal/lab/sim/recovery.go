@@ -6,15 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"example.com/kestrel/internal/replica"
 	"example.com/kestrel/internal/wire"
 )
 
 const (
 	grantWithin  = 15 * time.Second
 	settleWithin = time.Minute
-	// A replica has noticed a split, and has saved what it began before that, within this long.
-	noticeWithin = 2 * replica.HeardFor
 )
 
 // repair ends every fault at some sites, and the network's faults everywhere.
@@ -31,24 +28,31 @@ func (w *world) repair(sites []*site) {
 	}
 }
 
-// pledged reports whether a pledge to a ballot bars the disk's replica from other votes.
-func (im *image) pledged() bool {
+// catchingUp reports whether the disk's replica has taken back a seat, and lacks the log that goes with it.
+func (im *image) catchingUp() bool {
 	term := im.checkpoint().GetTerm()
 	for _, entry := range im.log {
 		term = max(term, entry.GetTerm())
 	}
-	return term < im.identity.GetFloor()
+	return term < im.identity.GetFloor() && im.identity.Kept == 0
 }
 
-// proven reports whether the site's disk would let it vote at once.
-func (s *site) proven(cell int) bool {
-	im, membership := s.images[cell], s.w.ledgers[cell].membership
-	if im == nil || !im.provenBy(s.marks[cell]) || im.checkpoint() == nil {
-		return false
+// vote is the identity under which the site's disk would let it vote at once, or zero.
+func (s *site) vote(cell int) uint64 {
+	im := s.images[cell]
+	if im == nil || !im.provenBy(s.marks[cell]) || im.checkpoint() == nil || im.catchingUp() {
+		return 0
 	}
-	pending := s.members[cell] != nil && len(s.members[cell].disk.appends.syncing) > 0 && !s.members[cell].core.Status().Standing
-	return slices.Contains(membership.Voters, im.identity.Replica) && !im.pledged() && !pending &&
-		(len(membership.Outgoing) == 0 || slices.Contains(membership.Outgoing, im.identity.Replica))
+	if m := s.members[cell]; m != nil && len(m.disk.appends.syncing) > 0 && !m.core.Status().Standing {
+		return 0
+	}
+	return im.identity.Replica
+}
+
+// proven reports whether the site could vote at once in each half of the membership.
+func (s *site) proven(cell int) bool {
+	membership, id := s.w.ledgers[cell].membership, s.vote(cell)
+	return slices.Contains(membership.Voters, id) && (len(membership.Outgoing) == 0 || slices.Contains(membership.Outgoing, id))
 }
 
 // fewestSufficient picks a bare majority of voters with proof. If there is none, the cell may hold
@@ -76,7 +80,7 @@ func (l *ledger) fewestSufficient() []*site {
 
 // healMajority cuts off all but a majority of one cell, and demands a grant for a newcomer. The
 // other controllers die, or run on where they cannot both send and hear.
-func (w *world) healMajority() {
+func (w *world) healMajority(slowCopies bool) {
 	l := pick(w, w.ledgers[:]...)
 	healed := l.fewestSufficient()
 	healed = append(slices.Clone(healed), pick(w, w.sites...))
@@ -97,23 +101,25 @@ func (w *world) healMajority() {
 	}
 	newcomer := w.addController(healed[len(healed)-1], &wire.Controller{Name: "newcomer"}, 0)
 	key, began, voters := homes[l.cell]+"/1", w.now, l.membership.VotersIndex
-	hasVotes := func() bool {
-		return l.majority(func(s *site) bool { return slices.Contains(healed, s) && s.proven(l.cell) })
-	}
-	hadVotes := hasVotes()
 	granted := func() bool {
 		newcomer.acquire(key, true, "")
 		return newcomer.holds(key)
 	}
-	pledged := func(s *site) bool { return s.images[l.cell] != nil && s.images[l.cell].pledged() }
-	if !w.runUntil(grantWithin, granted) {
-		byChange := voters != l.membership.VotersIndex && l.changeAt <= began+noticeWithin
-		byBallot := hadVotes && slices.ContainsFunc(healed, pledged) && l.ballotAt <= began+noticeWithin
-		if len(rest) == 0 || hasVotes() || !byChange && !byBallot {
+	// A replica that is catching up does not count as reachable. Elsewhere that earns no time.
+	waitsForCopy := func() bool {
+		return slowCopies && !l.majority(func(s *site) bool {
+			return slices.Contains(healed, s) && s.members[l.cell] != nil && !s.members[l.cell].core.Fetching()
+		})
+	}
+	waited, inTime := w.timeGrant(granted, waitsForCopy)
+	if !inTime {
+		// Only a change that had called its new voters before the split can take the majority away.
+		seated := count(w.sites, func(s *site) bool {
+			return slices.Contains(healed, s) && slices.Contains(l.membership.Voters, s.vote(l.cell))
+		})
+		if len(rest) == 0 || seated > len(l.membership.Voters)/2 || voters == l.membership.VotersIndex || l.changeCalledAt > began {
 			w.fail(majorityGrants, "%v has no grant for %s; healed %v; %s", newcomer, key, healed, l.describe())
 		}
-		// A change of voters or a ballot that was under way has cost the healed sites their majority.
-		// The grant is then due once the other sites are back.
 		w.counts.MajoritiesLost++
 		w.tell("HEALING the other sites too")
 		for _, c := range w.controllers {
@@ -122,11 +128,25 @@ func (w *world) healMajority() {
 			}
 		}
 		w.repair(w.sites)
-		if began = w.now; !w.runUntil(grantWithin, granted) {
+		healed = w.sites
+		if waited, inTime = w.timeGrant(granted, waitsForCopy); !inTime {
 			w.fail(majorityGrants, "%v has no grant for %s with all sites back; %s", newcomer, key, l.describe())
 		}
 	}
-	w.counts.SlowestGrant = w.now - began
+	w.counts.SlowestGrant = waited
+}
+
+// timeGrant waits for a grant on a clock that stands still while excused holds, for at most settleWithin.
+func (w *world) timeGrant(granted, excused func() bool) (waited time.Duration, inTime bool) {
+	last := w.now
+	w.runUntil(settleWithin, func() bool {
+		if !excused() {
+			waited += w.now - last
+		}
+		last, inTime = w.now, granted()
+		return inTime || waited >= grantWithin
+	})
+	return waited, inTime
 }
 
 // healAll ends every fault, and demands that the fleet comes to rest with nothing left over.

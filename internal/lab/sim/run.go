@@ -65,9 +65,8 @@ func runWith(seed uint64, trace io.Writer, planted bug) Outcome {
 		w.runFor(w.between(8*time.Second, 30*time.Second))
 		w.quiet = true
 		// Healing only a majority kills most controllers, so some runs leave them to settle instead.
-		// So do those that must copy a full table of receipts in chunks far smaller than production's.
-		if w.chance(0.8) && (!floods || w.chunkBytes == largeChunks) {
-			w.healMajority()
+		if w.chance(0.8) {
+			w.healMajority(floods && w.chunkBytes != largeChunks)
 		}
 		w.healAll()
 	})

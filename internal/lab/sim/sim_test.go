@@ -19,6 +19,7 @@ import (
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
 	seedCount = flag.Uint64("seeds", 120, "how many seeds to run")
+	slowGrant = flag.Duration("slow", grantWithin, "name the seeds whose grant takes longer than this")
 	tracing   = flag.Bool("story", false, "print everything that happens")
 )
 
@@ -62,6 +63,9 @@ func TestSeeds(t *testing.T) {
 		mu.Lock()
 		defer mu.Unlock()
 		total.Add(outcome.Counts)
+		if outcome.SlowestGrant > *slowGrant {
+			t.Logf("seed %d: the grant took %v", seed, outcome.SlowestGrant)
+		}
 		if outcome.Err != nil {
 			t.Errorf("seed %d: %v\nreplay: go test ./internal/lab/sim -run TestSeeds -seeds 1 -seed %d -story", seed, outcome.Err, seed)
 		}

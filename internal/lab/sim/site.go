@@ -161,9 +161,7 @@ func (s *site) advanceRenewals() {
 
 // Send implements replica.Network.
 func (s *site) Send(to string, path replica.Path, envelope *wire.Envelope) {
-	if envelope.Ballot != nil {
-		s.w.ledgers[cellOf(envelope.Group)].noteBallot(envelope.Ballot)
-	}
+	s.w.ledgers[cellOf(envelope.Group)].noteCalls(envelope)
 	s.w.tellMessage(s, to, envelope)
 	s.w.network.send(s, to, path, transport.KindGroup, encode(envelope))
 }

@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// swap is one change of the voters.
+type swap struct {
+	voters  []uint64
+	changes []*raftpb.ConfChangeSingle
+}
+
+func (s *swap) add(learner uint64) {
+	s.voters, s.changes = append(s.voters, learner), append(s.changes, change(raftpb.ConfChangeAddNode, learner)...)
+}
+
+func (s *swap) remove(voter uint64) {
+	s.voters = slices.DeleteFunc(s.voters, func(id uint64) bool { return id == voter })
+	s.changes = append(s.changes, change(raftpb.ConfChangeRemoveNode, voter)...)
+}
+
+// swapVoters promotes learners that have caught up. A site that takes its own place keeps every
+// working majority whole, so that goes first, alone and without a call.
+func (r *Replica) swapVoters(called uint64) {
+	next := r.planReseat()
+	reseats := r.prudent(next)
+	if !reseats {
+		next = r.planMoves()
+	}
+	switch {
+	case !r.prudent(next):
+	case r.yieldsToExpiry():
+	case !slices.Contains(next.voters, r.identity.Replica) && r.handOver(0, r.membership.wished):
+	case !reseats && !r.callVoters(next.voters, called):
+	default:
+		r.proposeChange(raftpb.ConfChangeTransitionJointExplicit, next.changes, nil)
+	}
+}
+
+func (r *Replica) promotable(learner uint64) bool {
+	return r.caughtUp(learner) && r.peer(r.membership.site(learner)).pulse.MembersIndex >= r.membership.Index
+}
+
+// planReseat gives one site's seat to its new identity. A site fills only one of its two seats in
+// a joint membership, so two at once and an absent site would leave a ballot's winner no majority.
+func (r *Replica) planReseat() swap {
+	m := r.membership
+	next := swap{voters: slices.Clone(m.Voters)}
+	for _, learner := range m.Learners {
+		if seat := m.seat(m.site(learner)); seat != 0 && r.promotable(learner) {
+			next.remove(seat)
+			next.add(learner)
+			break
+		}
+	}
+	return next
+}
+
+// planMoves promotes each newcomer in place of a voter that should go, and drops any surplus.
+func (r *Replica) planMoves() swap {
+	m := r.membership
+	next := swap{voters: slices.Clone(m.Voters)}
+	for _, learner := range m.Learners {
+		if site := m.site(learner); m.seat(site) == 0 && r.promotable(learner) {
+			if leaving := r.mostDispensable(next.voters, site); leaving != 0 {
+				next.remove(leaving)
+			}
+			next.add(learner)
+		}
+	}
+	for len(next.voters) > len(m.Wish.Sites) {
+		next.remove(r.mostDispensable(next.voters, ""))
+	}
+	return next
+}
+
+// prudent reports whether a swap leaves a sound majority, and one that outlives any region if both
+// the present and the wished voters do. Four voters on the way between three and five would not.
+func (r *Replica) prudent(next swap) bool {
+	m := r.membership
+	if len(next.changes) == 0 || m.count(next.voters, r.sound) <= len(next.voters)/2 {
+		return false
+	}
+	soundSites := func(voters []uint64) (sites []string) {
+		for _, voter := range voters {
+			if site := m.site(voter); r.sound(voter, site) {
+				sites = append(sites, site)
+			}
+		}
+		return sites
+	}
+	return !r.outliveRegions(soundSites(m.Voters), len(m.Voters)) || !r.outliveRegions(m.Wish.Sites, len(m.Wish.Sites)) ||
+		r.outliveRegions(soundSites(next.voters), len(next.voters))
+}
+
+// outliveRegions reports whether the sites are a majority of that many voters without any one region.
+func (r *Replica) outliveRegions(sites []string, voters int) bool {
+	return !slices.ContainsFunc(sites, func(lost string) bool {
+		left := slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return r.sameRegion(site, lost) })
+		return len(left) <= voters/2
+	})
+}
+
+// callVoters appends an empty entry, and from then on reports whether a majority of the voters has
+// it. The old voters alone commit a change and cannot take it back, so the new ones must be known
+// to answer now. Pulses do not show that: a site that wakes deaf reads old ones, and says that it hears.
+func (r *Replica) callVoters(voters []uint64, called uint64) bool {
+	if called == 0 {
+		if r.node.Propose(nil) == nil {
+			r.drain()
+			r.steering.called = r.appended
+			r.Hurry()
+		}
+		return false
+	}
+	r.steering.called = called
+	answered := 0
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if slices.Contains(voters, id) && progress.Match >= called {
+			answered++
+		}
+	})
+	return answered > len(voters)/2
+}
+
+func (r *Replica) expiryNear() bool { return r.ExpiryNear != nil && r.ExpiryNear() }
+
+// yieldsToExpiry reports whether a change of voters that is ready should wait.
+func (r *Replica) yieldsToExpiry() bool {
+	s := &r.steering
+	if !r.expiryNear() {
+		s.yieldedAt = 0
+		return false
+	}
+	s.yieldedAt = cmp.Or(s.yieldedAt, r.now)
+	return r.now-s.yieldedAt < maxYield
+}
+
+// mostDispensable picks an unwished voter: one of the newcomer's region if there is one, so that
+// no region gains a vote on the way, and otherwise one that is not sound.
+func (r *Replica) mostDispensable(voters []uint64, newcomer string) uint64 {
+	best, bestScore := uint64(0), -1
+	for _, voter := range voters {
+		site := r.membership.site(voter)
+		if r.membership.wished(site) {
+			continue
+		}
+		score := 0
+		for _, reason := range []bool{r.sameRegion(site, newcomer), !r.sound(voter, site), site != r.Site} {
+			score *= 2
+			if reason {
+				score++
+			}
+		}
+		if score > bestScore {
+			best, bestScore = voter, score
+		}
+	}
+	return best
+}
