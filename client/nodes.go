@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
 	"example.com/kestrel/internal/socket"
@@ -75,8 +74,6 @@ func (c *Client) dial(addr string) (*grpc.ClientConn, error) {
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(security),
 		grpc.WithNoProxy(),
-		// Without it, a watch on a node whose machine has vanished would wait for ever.
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)),
@@ -89,8 +86,7 @@ func (c *Client) dial(addr string) (*grpc.ClientConn, error) {
 	if dialer == nil {
 		dialer = socket.Dial
 	}
-	options = append(options, grpc.WithContextDialer(dialer))
-	return grpc.NewClient("passthrough:///"+addr, options...)
+	return grpc.NewClient("passthrough:///"+addr, append(options, watchSilence(dialer)...)...)
 }
 
 // reach waits until the client is connected to a node. Nothing has been sent when it fails.

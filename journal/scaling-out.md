@@ -14,7 +14,7 @@ ended after about 30 s, against 6 s in the next build, whose set-up was rewritte
 
 **15 sites, clocks stepped.** The promises held, but one search failed with "keepalive ping failed to receive ACK".
 gRPC's client counts a read only if its wall-clock time is above the last one's, so after a step back of 30 s a busy
-connection looks dead. This is not fixed. TCP's keep-alive has no such fault, but cannot see a frozen node.
+connection looks dead. [api-connections.md](api-connections.md) has the fix.
 
 **250 sites.** No verdict failed: dark, cut off alive, or with 1% loss. Releases had a p99 of 2 s even in the calm; we
 suspect handoffs to a far controller that has never used the cell.

@@ -3,6 +3,7 @@ package socket
 import (
 	"encoding/binary"
 	"net/netip"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -39,4 +40,8 @@ func call(trap, fd uintptr, buffer []byte, flags uintptr, address unsafe.Pointer
 			return 0, errno
 		}
 	}
+}
+
+func setUserTimeout(fd uintptr, timeout time.Duration) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }

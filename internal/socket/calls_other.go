@@ -5,6 +5,7 @@ package socket
 import (
 	"net/netip"
 	"syscall"
+	"time"
 )
 
 // Other systems have no stable way to make a call behind the scheduler's back.
@@ -19,3 +20,6 @@ func sendTo(fd uintptr, packet []byte, target netip.AddrPort, ipv4 bool) error {
 	}
 	return syscall.Sendto(int(fd), packet, 0, &syscall.SockaddrInet6{Port: int(target.Port()), Addr: target.Addr().As16()})
 }
+
+// setUserTimeout leaves unacknowledged data to the system's own limit.
+func setUserTimeout(uintptr, time.Duration) {}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // Conn is a TCP connection with the cheaper Read and Write.
@@ -99,6 +100,24 @@ func Dial(ctx context.Context, addr string) (net.Conn, error) {
 
 // Listener wraps the connections that a TCP listener accepts.
 type Listener struct{ *net.TCPListener }
+
+// Listen binds a TCP port. The kernel ends a connection whose other end has acknowledged neither
+// data nor keep-alives for about patience.
+func Listen(addr string, patience time.Duration) (Listener, error) {
+	config := net.ListenConfig{
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: patience / 2, Interval: patience / 6, Count: 3},
+		Control: func(_, _ string, raw syscall.RawConn) error {
+			return raw.Control(func(fd uintptr) { setUserTimeout(fd, patience) })
+		},
+	}
+	// Multipath sockets do not take the timeout.
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(context.Background(), "tcp", addr)
+	if err != nil {
+		return Listener{}, err
+	}
+	return Listener{listener.(*net.TCPListener)}, nil
+}
 
 // Accept waits for the next connection.
 func (l Listener) Accept() (net.Conn, error) {
