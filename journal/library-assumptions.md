@@ -56,8 +56,4 @@ answers in that second, a formatted disk is still as dangerous as one that was r
 - **Restore.** `RESTORE` names the epoch after the surveyed one, so a move that began meanwhile refuses it, and it
   checks for records in the step that closes the home. Floors come from the root and stay inside a generation.
 
-## Not bounded
-
-gRPC receives a whole request before a handler can refuse it. 1,000 concurrent unary puts of 1 MiB took their
-node to 2.1 GB, and one batch of seven million empty mutations to 0.8 GB; both got clear refusals. Unread answers
-over HTTP/JSON are bounded only by the 4,096 reads and the client's connections.
+The bounds on arriving requests, and gRPC's use of wall clocks, are in [api-connections.md](api-connections.md).

@@ -8,12 +8,13 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/limits"
 )
 
 const (
 	// Past this many bytes of large answers that clients have yet to take, large reads are refused.
 	maxUnsentBytes   = 256 << 20
-	largeAnswerBytes = 64 << 10
+	largeAnswerBytes = limits.LargeAnswerBytes
 )
 
 // Codec is the API's codec for a server. It counts the large messages that wait to be sent: gRPC
@@ -29,12 +30,16 @@ func (c *Codec) Marshal(message any) (mem.BufferSlice, error) {
 	if err != nil || len(encoded) != 1 || encoded.Len() < largeAnswerBytes {
 		return encoded, err
 	}
-	data, size := encoded[0].ReadOnlyData(), int64(encoded.Len())
-	c.unsent.Add(size)
-	sent := sync.OnceFunc(func() { c.unsent.Add(-size) })
+	data, sent := encoded[0].ReadOnlyData(), c.Hold(encoded.Len())
 	// gRPC does not promise to free what a broken connection still held.
 	runtime.AddCleanup(&data, func(sent func()) { sent() }, sent)
 	return mem.BufferSlice{mem.NewBuffer(&data, onFree(func() { sent(); encoded.Free() }))}, nil
+}
+
+// Hold counts bytes of an answer as unsent, until the first call of sent.
+func (c *Codec) Hold(bytes int) (sent func()) {
+	c.unsent.Add(int64(bytes))
+	return sync.OnceFunc(func() { c.unsent.Add(-int64(bytes)) })
 }
 
 // onFree is a mem.BufferPool that only hears of its one buffer's end.

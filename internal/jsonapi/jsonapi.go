@@ -12,6 +12,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc"
@@ -21,6 +22,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"example.com/kestrel/internal/inflow"
 	"example.com/kestrel/internal/limits"
 )
 
@@ -28,20 +30,24 @@ const (
 	schema = "kestrel.v1."
 	// maxBodyBytes fits the largest batch in base64.
 	maxBodyBytes = 2 * limits.BatchBytes
+	// readPatience is how long a client may take to read a large answer before the call is cut.
+	readPatience = time.Minute
 )
 
 var format = &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}}
 
 // Server is a gRPC server whose public services also answer POST /v1/SERVICE/METHOD.
 type Server struct {
-	*grpc.Server
+	*inflow.Server
 	web     *http.ServeMux
+	hold    func(bytes int) (sent func())
 	gateway *runtime.ServeMux
 }
 
 // Wrap adds to web each public method that is registered from now on, unless its client streams.
-func Wrap(web *http.ServeMux, server *grpc.Server) *Server {
-	return &Server{server, web, runtime.NewServeMux()}
+// It tells hold of each large answer that waits for its client.
+func Wrap(web *http.ServeMux, hold func(bytes int) (sent func()), server *inflow.Server) *Server {
+	return &Server{server, web, hold, runtime.NewServeMux()}
 }
 
 // RegisterService implements grpc.ServiceRegistrar.
@@ -73,8 +79,29 @@ func (s *Server) handle(pattern string, serve func(*call)) {
 	s.web.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithCancel(runtime.NewServerMetadataContext(r.Context(), runtime.ServerMetadata{}))
 		defer cancel()
-		serve(&call{writer: w, request: r.WithContext(ctx), cancel: cancel})
+		r = r.WithContext(ctx)
+		r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
+		serve(&call{meter: &s.Meter, writer: countingWriter{w, s.hold}, request: r, cancel: cancel})
 	})
+}
+
+// countingWriter counts a large answer for as long as its client leaves it unread.
+type countingWriter struct {
+	http.ResponseWriter
+	hold func(bytes int) (sent func())
+}
+
+func (w countingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w countingWriter) Write(data []byte) (int, error) {
+	if len(data) >= limits.LargeAnswerBytes {
+		// The message waits as well as its text.
+		defer w.hold(2 * len(data))()
+		control := http.NewResponseController(w)
+		_ = control.SetWriteDeadline(time.Now().Add(readPatience))
+		defer control.SetWriteDeadline(time.Time{}) //nolint:errcheck // Only a closed connection refuses.
+	}
+	return w.ResponseWriter.Write(data)
 }
 
 // stream writes each message of a handler as a line of JSON.
@@ -100,6 +127,7 @@ func (s *Server) stream(c *call, handler func() error) {
 
 // call is one HTTP request, seen as a grpc.ServerStream.
 type call struct {
+	meter    *inflow.Meter
 	writer   http.ResponseWriter
 	request  *http.Request
 	cancel   context.CancelFunc
@@ -113,11 +141,16 @@ func (*call) SetTrailer(metadata.MD)       {}
 
 // RecvMsg refuses an unknown field: ignoring a misspelt "expected_version" would drop a condition.
 func (c *call) RecvMsg(message any) error {
-	body, err := io.ReadAll(http.MaxBytesReader(c.writer, c.request.Body, maxBodyBytes))
-	if errors.As(err, new(*http.MaxBytesError)) {
+	body, release, err := c.meter.ReadAll(c.request.Body)
+	defer release()
+	switch {
+	case errors.Is(err, inflow.ErrFull):
+		return err
+	case errors.As(err, new(*http.MaxBytesError)):
 		return status.Errorf(codes.InvalidArgument, "the request is over the limit of %d bytes", maxBodyBytes)
-	}
-	if err == nil && len(body) > 0 {
+	case bytes.Count(body, []byte(",")) > inflow.MaxFields:
+		return inflow.ErrTooManyFields
+	case err == nil && len(body) > 0:
 		err = protojson.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), message.(proto.Message))
 	}
 	if err != nil {

@@ -28,6 +28,9 @@ const (
 	RequestTimeout = 14 * time.Second
 )
 
+// LargeAnswerBytes is the size from which an answer counts against its node until the client has read it.
+const LargeAnswerBytes = 64 << 10
+
 // Home checks a key of the form home/name and returns its home.
 func Home(key string) (string, error) {
 	if len(key) > KeyBytes {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"net/netip"
@@ -15,13 +16,12 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"example.com/kestrel/internal/auth"
+	"example.com/kestrel/internal/inflow"
 	"example.com/kestrel/internal/jsonapi"
 	"example.com/kestrel/internal/socket"
 )
 
 const (
-	// maxRequestBytes bounds one message of the client API.
-	maxRequestBytes = 16 << 20
 	// maxStreams bounds the calls in progress on one client connection; more wait in the client.
 	maxStreams = 4096
 	// Fixed windows spare gRPC the ping with which it would measure the link after every burst.
@@ -30,6 +30,8 @@ const (
 
 	handshakeTimeout = 10 * time.Second
 	httpIdleTimeout  = 2 * time.Minute
+	// clientPatience is how long a client's machine may be silent, or take none of what waits for it.
+	clientPatience = time.Minute
 	// drainTimeout is how long calls may finish at shutdown. Streams never do.
 	drainTimeout = 250 * time.Millisecond
 )
@@ -50,30 +52,33 @@ func (n *Node) openPorts() (err error) {
 		n.Log.Warn("clients need no identity: lab.plain_clients is set")
 	} else {
 		credentials = auth.TLS(n.gate.Config("h2"), n.gate.Identify)
-		n.ports.grpc = n.gate.Listener(n.ports.grpc)
-		n.ports.http = tls.NewListener(n.gate.Listener(n.ports.http), n.gate.Config("h2", "http/1.1"))
 	}
-	n.GRPC = jsonapi.Wrap(n.HTTP, grpc.NewServer(
+	n.GRPC = jsonapi.Wrap(n.HTTP, n.codec.Hold, inflow.NewServer(
+		&n.codec,
 		grpc.Creds(credentials),
-		grpc.ForceServerCodecV2(&n.codec),
 		grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.MaxRecvMsgSize(maxRequestBytes),
 		grpc.MaxConcurrentStreams(maxStreams),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 30 * time.Second}),
+		// gRPC's pings compare wall clocks, and would drop healthy clients after a step back. The
+		// kernel's keep-alive finds vanished ones.
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: math.MaxInt64}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	))
+	if n.ports.grpc = n.GRPC.Listener(n.ports.grpc); !n.Config.Lab.PlainClients {
+		n.ports.grpc = n.gate.Listener(n.ports.grpc)
+		n.ports.http = tls.NewListener(n.gate.Listener(n.ports.http), n.gate.Config("h2", "http/1.1"))
+	}
 	return nil
 }
 
 func (n *Node) listen(addr string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", addr)
+	listener, err := socket.Listen(addr, clientPatience)
 	if err != nil {
 		return nil, bindError(err)
 	}
 	n.OnStop(func() { listener.Close() })
-	return socket.Listener{TCPListener: listener.(*net.TCPListener)}, nil
+	return listener, nil
 }
 
 func bindError(err error) error {
