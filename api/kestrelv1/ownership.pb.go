@@ -225,7 +225,7 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{38, 0}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{40, 0}
 }
 
 // Failure says why an operation failed. Except for UNKNOWN, it did not and will not take effect.
@@ -1525,6 +1525,95 @@ func (*ReleaseResponse) Descriptor() ([]byte, []int) {
 	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{18}
 }
 
+type PrepareHandoffRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// "name@site", or "name" if it is at this site or at the record's home site.
+	To            string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareHandoffRequest) Reset() {
+	*x = PrepareHandoffRequest{}
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareHandoffRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareHandoffRequest) ProtoMessage() {}
+
+func (x *PrepareHandoffRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareHandoffRequest.ProtoReflect.Descriptor instead.
+func (*PrepareHandoffRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *PrepareHandoffRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *PrepareHandoffRequest) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+type PrepareHandoffResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareHandoffResponse) Reset() {
+	*x = PrepareHandoffResponse{}
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareHandoffResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareHandoffResponse) ProtoMessage() {}
+
+func (x *PrepareHandoffResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareHandoffResponse.ProtoReflect.Descriptor instead.
+func (*PrepareHandoffResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{20}
+}
+
 type PutRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Key             string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1537,7 +1626,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[19]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1638,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[19]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1651,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -1602,7 +1691,7 @@ type PutResponse struct {
 
 func (x *PutResponse) Reset() {
 	*x = PutResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[20]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1703,7 @@ func (x *PutResponse) String() string {
 func (*PutResponse) ProtoMessage() {}
 
 func (x *PutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[20]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1716,7 @@ func (x *PutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
 func (*PutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PutResponse) GetVersion() uint64 {
@@ -1648,7 +1737,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[21]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1749,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[21]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1762,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeleteRequest) GetKey() string {
@@ -1705,7 +1794,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[22]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1806,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[22]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1819,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{24}
 }
 
 type Mutation struct {
@@ -1753,7 +1842,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[23]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1854,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[23]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1867,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Mutation) GetKey() string {
@@ -1847,7 +1936,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[24]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1948,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[24]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1961,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BatchRequest) GetSession() string {
@@ -1913,7 +2002,7 @@ type BatchResponse struct {
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[25]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2014,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[25]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2027,7 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BatchResponse) GetVersions() []uint64 {
@@ -1959,7 +2048,7 @@ type OperateRequest struct {
 
 func (x *OperateRequest) Reset() {
 	*x = OperateRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[26]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2060,7 @@ func (x *OperateRequest) String() string {
 func (*OperateRequest) ProtoMessage() {}
 
 func (x *OperateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[26]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2073,7 @@ func (x *OperateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperateRequest.ProtoReflect.Descriptor instead.
 func (*OperateRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OperateRequest) GetSession() string {
@@ -2021,7 +2110,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[27]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2122,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[27]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2135,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{27}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -2158,7 +2247,7 @@ type OperateResponse struct {
 
 func (x *OperateResponse) Reset() {
 	*x = OperateResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[28]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2259,7 @@ func (x *OperateResponse) String() string {
 func (*OperateResponse) ProtoMessage() {}
 
 func (x *OperateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[28]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2272,7 @@ func (x *OperateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperateResponse.ProtoReflect.Descriptor instead.
 func (*OperateResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *OperateResponse) GetResults() []*OperationResult {
@@ -2209,7 +2298,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[29]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2310,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[29]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2323,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OperationResult) GetTag() uint64 {
@@ -2291,7 +2380,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[30]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2392,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[30]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2405,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{30}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Record) GetKey() string {
@@ -2384,7 +2473,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[31]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2485,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[31]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2498,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{31}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetRequest) GetKey() string {
@@ -2428,7 +2517,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[32]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2529,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[32]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2542,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{32}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetResponse) GetRecord() *Record {
@@ -2483,7 +2572,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[33]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2584,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[33]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2597,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{33}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListRequest) GetPrefix() string {
@@ -2564,7 +2653,7 @@ type ReadPoint struct {
 
 func (x *ReadPoint) Reset() {
 	*x = ReadPoint{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[34]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2576,7 +2665,7 @@ func (x *ReadPoint) String() string {
 func (*ReadPoint) ProtoMessage() {}
 
 func (x *ReadPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[34]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2678,7 @@ func (x *ReadPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPoint.ProtoReflect.Descriptor instead.
 func (*ReadPoint) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{34}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadPoint) GetCell() uint64 {
@@ -2620,7 +2709,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[35]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2721,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[35]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2734,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{35}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListResponse) GetRecords() []*Record {
@@ -2688,7 +2777,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[36]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2789,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[36]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2802,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{36}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WatchRequest) GetPrefix() string {
@@ -2742,7 +2831,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[37]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2754,7 +2843,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[37]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2767,7 +2856,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{37}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WatchResponse) GetChanges() []*Change {
@@ -2795,7 +2884,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[38]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +2896,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[38]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +2909,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Change) GetKind() Change_Kind {
@@ -2853,7 +2942,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[39]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2954,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[39]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +2967,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LocateRequest) GetKey() string {
@@ -2900,7 +2989,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[40]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2912,7 +3001,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[40]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2925,7 +3014,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LocateResponse) GetCell() string {
@@ -2960,7 +3049,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[41]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2972,7 +3061,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[41]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2985,7 +3074,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RevokeRequest) GetKey() string {
@@ -3010,7 +3099,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3111,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3124,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{44}
 }
 
 // DrainRequest names exactly one of a session, a controller and a site. The last two need an
@@ -3054,7 +3143,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3155,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3168,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DrainRequest) GetSession() string {
@@ -3120,7 +3209,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[44]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3132,7 +3221,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[44]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3145,7 +3234,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DrainResponse) GetRemaining() uint64 {
@@ -3281,7 +3370,11 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x06 \x01(\x06R\trequestId\x12\x14\n" +
 	"\x05retry\x18\a \x01(\bR\x05retry\"\x11\n" +
-	"\x0fReleaseResponse\"\x8f\x01\n" +
+	"\x0fReleaseResponse\"9\n" +
+	"\x15PrepareHandoffRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\"\x18\n" +
+	"\x16PrepareHandoffResponse\"\x8f\x01\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -3400,7 +3493,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12\x12\n" +
 	"\x04undo\x18\x04 \x01(\bR\x04undo\"-\n" +
 	"\rDrainResponse\x12\x1c\n" +
-	"\tremaining\x18\x01 \x01(\x04R\tremaining2\xb0\t\n" +
+	"\tremaining\x18\x01 \x01(\x04R\tremaining2\x89\n" +
+	"\n" +
 	"\tOwnership\x12N\n" +
 	"\vOpenSession\x12\x1e.kestrel.v1.OpenSessionRequest\x1a\x1f.kestrel.v1.OpenSessionResponse\x12<\n" +
 	"\x05Renew\x12\x18.kestrel.v1.RenewRequest\x1a\x19.kestrel.v1.RenewResponse\x12D\n" +
@@ -3409,7 +3503,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\fCloseSession\x12\x1f.kestrel.v1.CloseSessionRequest\x1a .kestrel.v1.CloseSessionResponse\x12B\n" +
 	"\aAcquire\x12\x1a.kestrel.v1.AcquireRequest\x1a\x1b.kestrel.v1.AcquireResponse\x12?\n" +
 	"\x06Cancel\x12\x19.kestrel.v1.CancelRequest\x1a\x1a.kestrel.v1.CancelResponse\x12B\n" +
-	"\aRelease\x12\x1a.kestrel.v1.ReleaseRequest\x1a\x1b.kestrel.v1.ReleaseResponse\x126\n" +
+	"\aRelease\x12\x1a.kestrel.v1.ReleaseRequest\x1a\x1b.kestrel.v1.ReleaseResponse\x12W\n" +
+	"\x0ePrepareHandoff\x12!.kestrel.v1.PrepareHandoffRequest\x1a\".kestrel.v1.PrepareHandoffResponse\x126\n" +
 	"\x03Put\x12\x16.kestrel.v1.PutRequest\x1a\x17.kestrel.v1.PutResponse\x12?\n" +
 	"\x06Delete\x12\x19.kestrel.v1.DeleteRequest\x1a\x1a.kestrel.v1.DeleteResponse\x12<\n" +
 	"\x05Batch\x12\x18.kestrel.v1.BatchRequest\x1a\x19.kestrel.v1.BatchResponse\x12F\n" +
@@ -3434,56 +3529,58 @@ func file_kestrel_v1_ownership_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_ownership_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kestrel_v1_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_kestrel_v1_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_kestrel_v1_ownership_proto_goTypes = []any{
-	(Failure_Reason)(0),          // 0: kestrel.v1.Failure.Reason
-	(SessionEvent_Kind)(0),       // 1: kestrel.v1.SessionEvent.Kind
-	(Change_Kind)(0),             // 2: kestrel.v1.Change.Kind
-	(*Failure)(nil),              // 3: kestrel.v1.Failure
-	(*Cursor)(nil),               // 4: kestrel.v1.Cursor
-	(*OpenSessionRequest)(nil),   // 5: kestrel.v1.OpenSessionRequest
-	(*OpenSessionResponse)(nil),  // 6: kestrel.v1.OpenSessionResponse
-	(*RenewRequest)(nil),         // 7: kestrel.v1.RenewRequest
-	(*RenewResponse)(nil),        // 8: kestrel.v1.RenewResponse
-	(*Confirmation)(nil),         // 9: kestrel.v1.Confirmation
-	(*EventsRequest)(nil),        // 10: kestrel.v1.EventsRequest
-	(*EventsResponse)(nil),       // 11: kestrel.v1.EventsResponse
-	(*SessionEvent)(nil),         // 12: kestrel.v1.SessionEvent
-	(*Grant)(nil),                // 13: kestrel.v1.Grant
-	(*CloseSessionRequest)(nil),  // 14: kestrel.v1.CloseSessionRequest
-	(*CloseSessionResponse)(nil), // 15: kestrel.v1.CloseSessionResponse
-	(*AcquireRequest)(nil),       // 16: kestrel.v1.AcquireRequest
-	(*AcquireResponse)(nil),      // 17: kestrel.v1.AcquireResponse
-	(*CancelRequest)(nil),        // 18: kestrel.v1.CancelRequest
-	(*CancelResponse)(nil),       // 19: kestrel.v1.CancelResponse
-	(*ReleaseRequest)(nil),       // 20: kestrel.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),      // 21: kestrel.v1.ReleaseResponse
-	(*PutRequest)(nil),           // 22: kestrel.v1.PutRequest
-	(*PutResponse)(nil),          // 23: kestrel.v1.PutResponse
-	(*DeleteRequest)(nil),        // 24: kestrel.v1.DeleteRequest
-	(*DeleteResponse)(nil),       // 25: kestrel.v1.DeleteResponse
-	(*Mutation)(nil),             // 26: kestrel.v1.Mutation
-	(*BatchRequest)(nil),         // 27: kestrel.v1.BatchRequest
-	(*BatchResponse)(nil),        // 28: kestrel.v1.BatchResponse
-	(*OperateRequest)(nil),       // 29: kestrel.v1.OperateRequest
-	(*Operation)(nil),            // 30: kestrel.v1.Operation
-	(*OperateResponse)(nil),      // 31: kestrel.v1.OperateResponse
-	(*OperationResult)(nil),      // 32: kestrel.v1.OperationResult
-	(*Record)(nil),               // 33: kestrel.v1.Record
-	(*GetRequest)(nil),           // 34: kestrel.v1.GetRequest
-	(*GetResponse)(nil),          // 35: kestrel.v1.GetResponse
-	(*ListRequest)(nil),          // 36: kestrel.v1.ListRequest
-	(*ReadPoint)(nil),            // 37: kestrel.v1.ReadPoint
-	(*ListResponse)(nil),         // 38: kestrel.v1.ListResponse
-	(*WatchRequest)(nil),         // 39: kestrel.v1.WatchRequest
-	(*WatchResponse)(nil),        // 40: kestrel.v1.WatchResponse
-	(*Change)(nil),               // 41: kestrel.v1.Change
-	(*LocateRequest)(nil),        // 42: kestrel.v1.LocateRequest
-	(*LocateResponse)(nil),       // 43: kestrel.v1.LocateResponse
-	(*RevokeRequest)(nil),        // 44: kestrel.v1.RevokeRequest
-	(*RevokeResponse)(nil),       // 45: kestrel.v1.RevokeResponse
-	(*DrainRequest)(nil),         // 46: kestrel.v1.DrainRequest
-	(*DrainResponse)(nil),        // 47: kestrel.v1.DrainResponse
+	(Failure_Reason)(0),            // 0: kestrel.v1.Failure.Reason
+	(SessionEvent_Kind)(0),         // 1: kestrel.v1.SessionEvent.Kind
+	(Change_Kind)(0),               // 2: kestrel.v1.Change.Kind
+	(*Failure)(nil),                // 3: kestrel.v1.Failure
+	(*Cursor)(nil),                 // 4: kestrel.v1.Cursor
+	(*OpenSessionRequest)(nil),     // 5: kestrel.v1.OpenSessionRequest
+	(*OpenSessionResponse)(nil),    // 6: kestrel.v1.OpenSessionResponse
+	(*RenewRequest)(nil),           // 7: kestrel.v1.RenewRequest
+	(*RenewResponse)(nil),          // 8: kestrel.v1.RenewResponse
+	(*Confirmation)(nil),           // 9: kestrel.v1.Confirmation
+	(*EventsRequest)(nil),          // 10: kestrel.v1.EventsRequest
+	(*EventsResponse)(nil),         // 11: kestrel.v1.EventsResponse
+	(*SessionEvent)(nil),           // 12: kestrel.v1.SessionEvent
+	(*Grant)(nil),                  // 13: kestrel.v1.Grant
+	(*CloseSessionRequest)(nil),    // 14: kestrel.v1.CloseSessionRequest
+	(*CloseSessionResponse)(nil),   // 15: kestrel.v1.CloseSessionResponse
+	(*AcquireRequest)(nil),         // 16: kestrel.v1.AcquireRequest
+	(*AcquireResponse)(nil),        // 17: kestrel.v1.AcquireResponse
+	(*CancelRequest)(nil),          // 18: kestrel.v1.CancelRequest
+	(*CancelResponse)(nil),         // 19: kestrel.v1.CancelResponse
+	(*ReleaseRequest)(nil),         // 20: kestrel.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),        // 21: kestrel.v1.ReleaseResponse
+	(*PrepareHandoffRequest)(nil),  // 22: kestrel.v1.PrepareHandoffRequest
+	(*PrepareHandoffResponse)(nil), // 23: kestrel.v1.PrepareHandoffResponse
+	(*PutRequest)(nil),             // 24: kestrel.v1.PutRequest
+	(*PutResponse)(nil),            // 25: kestrel.v1.PutResponse
+	(*DeleteRequest)(nil),          // 26: kestrel.v1.DeleteRequest
+	(*DeleteResponse)(nil),         // 27: kestrel.v1.DeleteResponse
+	(*Mutation)(nil),               // 28: kestrel.v1.Mutation
+	(*BatchRequest)(nil),           // 29: kestrel.v1.BatchRequest
+	(*BatchResponse)(nil),          // 30: kestrel.v1.BatchResponse
+	(*OperateRequest)(nil),         // 31: kestrel.v1.OperateRequest
+	(*Operation)(nil),              // 32: kestrel.v1.Operation
+	(*OperateResponse)(nil),        // 33: kestrel.v1.OperateResponse
+	(*OperationResult)(nil),        // 34: kestrel.v1.OperationResult
+	(*Record)(nil),                 // 35: kestrel.v1.Record
+	(*GetRequest)(nil),             // 36: kestrel.v1.GetRequest
+	(*GetResponse)(nil),            // 37: kestrel.v1.GetResponse
+	(*ListRequest)(nil),            // 38: kestrel.v1.ListRequest
+	(*ReadPoint)(nil),              // 39: kestrel.v1.ReadPoint
+	(*ListResponse)(nil),           // 40: kestrel.v1.ListResponse
+	(*WatchRequest)(nil),           // 41: kestrel.v1.WatchRequest
+	(*WatchResponse)(nil),          // 42: kestrel.v1.WatchResponse
+	(*Change)(nil),                 // 43: kestrel.v1.Change
+	(*LocateRequest)(nil),          // 44: kestrel.v1.LocateRequest
+	(*LocateResponse)(nil),         // 45: kestrel.v1.LocateResponse
+	(*RevokeRequest)(nil),          // 46: kestrel.v1.RevokeRequest
+	(*RevokeResponse)(nil),         // 47: kestrel.v1.RevokeResponse
+	(*DrainRequest)(nil),           // 48: kestrel.v1.DrainRequest
+	(*DrainResponse)(nil),          // 49: kestrel.v1.DrainResponse
 }
 var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Failure.Reason
@@ -3495,24 +3592,24 @@ var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	13, // 6: kestrel.v1.SessionEvent.grant:type_name -> kestrel.v1.Grant
 	13, // 7: kestrel.v1.AcquireResponse.grant:type_name -> kestrel.v1.Grant
 	4,  // 8: kestrel.v1.AcquireResponse.cursor:type_name -> kestrel.v1.Cursor
-	26, // 9: kestrel.v1.BatchRequest.mutations:type_name -> kestrel.v1.Mutation
-	30, // 10: kestrel.v1.OperateRequest.operations:type_name -> kestrel.v1.Operation
-	27, // 11: kestrel.v1.Operation.batch:type_name -> kestrel.v1.BatchRequest
+	28, // 9: kestrel.v1.BatchRequest.mutations:type_name -> kestrel.v1.Mutation
+	32, // 10: kestrel.v1.OperateRequest.operations:type_name -> kestrel.v1.Operation
+	29, // 11: kestrel.v1.Operation.batch:type_name -> kestrel.v1.BatchRequest
 	16, // 12: kestrel.v1.Operation.acquire:type_name -> kestrel.v1.AcquireRequest
 	18, // 13: kestrel.v1.Operation.cancel:type_name -> kestrel.v1.CancelRequest
 	20, // 14: kestrel.v1.Operation.release:type_name -> kestrel.v1.ReleaseRequest
-	34, // 15: kestrel.v1.Operation.get:type_name -> kestrel.v1.GetRequest
-	32, // 16: kestrel.v1.OperateResponse.results:type_name -> kestrel.v1.OperationResult
+	36, // 15: kestrel.v1.Operation.get:type_name -> kestrel.v1.GetRequest
+	34, // 16: kestrel.v1.OperateResponse.results:type_name -> kestrel.v1.OperationResult
 	3,  // 17: kestrel.v1.OperationResult.failure:type_name -> kestrel.v1.Failure
 	17, // 18: kestrel.v1.OperationResult.acquire:type_name -> kestrel.v1.AcquireResponse
-	33, // 19: kestrel.v1.OperationResult.record:type_name -> kestrel.v1.Record
-	33, // 20: kestrel.v1.GetResponse.record:type_name -> kestrel.v1.Record
-	37, // 21: kestrel.v1.ListRequest.read_at:type_name -> kestrel.v1.ReadPoint
-	33, // 22: kestrel.v1.ListResponse.records:type_name -> kestrel.v1.Record
-	37, // 23: kestrel.v1.ListResponse.read_at:type_name -> kestrel.v1.ReadPoint
-	41, // 24: kestrel.v1.WatchResponse.changes:type_name -> kestrel.v1.Change
+	35, // 19: kestrel.v1.OperationResult.record:type_name -> kestrel.v1.Record
+	35, // 20: kestrel.v1.GetResponse.record:type_name -> kestrel.v1.Record
+	39, // 21: kestrel.v1.ListRequest.read_at:type_name -> kestrel.v1.ReadPoint
+	35, // 22: kestrel.v1.ListResponse.records:type_name -> kestrel.v1.Record
+	39, // 23: kestrel.v1.ListResponse.read_at:type_name -> kestrel.v1.ReadPoint
+	43, // 24: kestrel.v1.WatchResponse.changes:type_name -> kestrel.v1.Change
 	2,  // 25: kestrel.v1.Change.kind:type_name -> kestrel.v1.Change.Kind
-	33, // 26: kestrel.v1.Change.record:type_name -> kestrel.v1.Record
+	35, // 26: kestrel.v1.Change.record:type_name -> kestrel.v1.Record
 	5,  // 27: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
 	7,  // 28: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
 	7,  // 29: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
@@ -3521,36 +3618,38 @@ var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	16, // 32: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
 	18, // 33: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
 	20, // 34: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
-	22, // 35: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
-	24, // 36: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
-	27, // 37: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
-	29, // 38: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
-	34, // 39: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
-	36, // 40: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
-	39, // 41: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
-	42, // 42: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
-	44, // 43: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
-	46, // 44: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
-	6,  // 45: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
-	8,  // 46: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
-	8,  // 47: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
-	11, // 48: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
-	15, // 49: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
-	17, // 50: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
-	19, // 51: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
-	21, // 52: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
-	23, // 53: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
-	25, // 54: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
-	28, // 55: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
-	31, // 56: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
-	35, // 57: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
-	38, // 58: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
-	40, // 59: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
-	43, // 60: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
-	45, // 61: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
-	47, // 62: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
-	45, // [45:63] is the sub-list for method output_type
-	27, // [27:45] is the sub-list for method input_type
+	22, // 35: kestrel.v1.Ownership.PrepareHandoff:input_type -> kestrel.v1.PrepareHandoffRequest
+	24, // 36: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
+	26, // 37: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
+	29, // 38: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
+	31, // 39: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
+	36, // 40: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
+	38, // 41: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
+	41, // 42: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
+	44, // 43: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
+	46, // 44: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
+	48, // 45: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
+	6,  // 46: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
+	8,  // 47: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
+	8,  // 48: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
+	11, // 49: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
+	15, // 50: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
+	17, // 51: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
+	19, // 52: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
+	21, // 53: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
+	23, // 54: kestrel.v1.Ownership.PrepareHandoff:output_type -> kestrel.v1.PrepareHandoffResponse
+	25, // 55: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
+	27, // 56: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
+	30, // 57: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
+	33, // 58: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
+	37, // 59: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
+	40, // 60: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
+	42, // 61: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
+	45, // 62: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
+	47, // 63: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
+	49, // 64: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
+	46, // [46:65] is the sub-list for method output_type
+	27, // [27:46] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
 	27, // [27:27] is the sub-list for extension extendee
 	0,  // [0:27] is the sub-list for field type_name
@@ -3562,24 +3661,24 @@ func file_kestrel_v1_ownership_proto_init() {
 		return
 	}
 	file_kestrel_v1_ownership_proto_msgTypes[8].OneofWrappers = []any{}
-	file_kestrel_v1_ownership_proto_msgTypes[19].OneofWrappers = []any{}
 	file_kestrel_v1_ownership_proto_msgTypes[21].OneofWrappers = []any{}
 	file_kestrel_v1_ownership_proto_msgTypes[23].OneofWrappers = []any{}
-	file_kestrel_v1_ownership_proto_msgTypes[27].OneofWrappers = []any{
+	file_kestrel_v1_ownership_proto_msgTypes[25].OneofWrappers = []any{}
+	file_kestrel_v1_ownership_proto_msgTypes[29].OneofWrappers = []any{
 		(*Operation_Batch)(nil),
 		(*Operation_Acquire)(nil),
 		(*Operation_Cancel)(nil),
 		(*Operation_Release)(nil),
 		(*Operation_Get)(nil),
 	}
-	file_kestrel_v1_ownership_proto_msgTypes[36].OneofWrappers = []any{}
+	file_kestrel_v1_ownership_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_ownership_proto_rawDesc), len(file_kestrel_v1_ownership_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -34,24 +34,25 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Ownership_OpenSession_FullMethodName  = "/kestrel.v1.Ownership/OpenSession"
-	Ownership_Renew_FullMethodName        = "/kestrel.v1.Ownership/Renew"
-	Ownership_KeepAlive_FullMethodName    = "/kestrel.v1.Ownership/KeepAlive"
-	Ownership_Events_FullMethodName       = "/kestrel.v1.Ownership/Events"
-	Ownership_CloseSession_FullMethodName = "/kestrel.v1.Ownership/CloseSession"
-	Ownership_Acquire_FullMethodName      = "/kestrel.v1.Ownership/Acquire"
-	Ownership_Cancel_FullMethodName       = "/kestrel.v1.Ownership/Cancel"
-	Ownership_Release_FullMethodName      = "/kestrel.v1.Ownership/Release"
-	Ownership_Put_FullMethodName          = "/kestrel.v1.Ownership/Put"
-	Ownership_Delete_FullMethodName       = "/kestrel.v1.Ownership/Delete"
-	Ownership_Batch_FullMethodName        = "/kestrel.v1.Ownership/Batch"
-	Ownership_Operate_FullMethodName      = "/kestrel.v1.Ownership/Operate"
-	Ownership_Get_FullMethodName          = "/kestrel.v1.Ownership/Get"
-	Ownership_List_FullMethodName         = "/kestrel.v1.Ownership/List"
-	Ownership_Watch_FullMethodName        = "/kestrel.v1.Ownership/Watch"
-	Ownership_Locate_FullMethodName       = "/kestrel.v1.Ownership/Locate"
-	Ownership_Revoke_FullMethodName       = "/kestrel.v1.Ownership/Revoke"
-	Ownership_Drain_FullMethodName        = "/kestrel.v1.Ownership/Drain"
+	Ownership_OpenSession_FullMethodName    = "/kestrel.v1.Ownership/OpenSession"
+	Ownership_Renew_FullMethodName          = "/kestrel.v1.Ownership/Renew"
+	Ownership_KeepAlive_FullMethodName      = "/kestrel.v1.Ownership/KeepAlive"
+	Ownership_Events_FullMethodName         = "/kestrel.v1.Ownership/Events"
+	Ownership_CloseSession_FullMethodName   = "/kestrel.v1.Ownership/CloseSession"
+	Ownership_Acquire_FullMethodName        = "/kestrel.v1.Ownership/Acquire"
+	Ownership_Cancel_FullMethodName         = "/kestrel.v1.Ownership/Cancel"
+	Ownership_Release_FullMethodName        = "/kestrel.v1.Ownership/Release"
+	Ownership_PrepareHandoff_FullMethodName = "/kestrel.v1.Ownership/PrepareHandoff"
+	Ownership_Put_FullMethodName            = "/kestrel.v1.Ownership/Put"
+	Ownership_Delete_FullMethodName         = "/kestrel.v1.Ownership/Delete"
+	Ownership_Batch_FullMethodName          = "/kestrel.v1.Ownership/Batch"
+	Ownership_Operate_FullMethodName        = "/kestrel.v1.Ownership/Operate"
+	Ownership_Get_FullMethodName            = "/kestrel.v1.Ownership/Get"
+	Ownership_List_FullMethodName           = "/kestrel.v1.Ownership/List"
+	Ownership_Watch_FullMethodName          = "/kestrel.v1.Ownership/Watch"
+	Ownership_Locate_FullMethodName         = "/kestrel.v1.Ownership/Locate"
+	Ownership_Revoke_FullMethodName         = "/kestrel.v1.Ownership/Revoke"
+	Ownership_Drain_FullMethodName          = "/kestrel.v1.Ownership/Drain"
 )
 
 // OwnershipClient is the client API for Ownership service.
@@ -80,6 +81,9 @@ type OwnershipClient interface {
 	Cancel(ctx context.Context, in *CancelRequest, opts ...grpc.CallOption) (*CancelResponse, error)
 	// Release ends a lease, or hands the record to another controller.
 	Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*ReleaseResponse, error)
+	// PrepareHandoff connects a controller to a record's cell while the owner goes on writing, so
+	// that a handoff in the next 5 s waits for no connection. It changes no lease, and may be repeated.
+	PrepareHandoff(ctx context.Context, in *PrepareHandoffRequest, opts ...grpc.CallOption) (*PrepareHandoffResponse, error)
 	// Put saves a value under a fence.
 	Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*PutResponse, error)
 	// Delete removes a record under a fence, and ends its lease.
@@ -196,6 +200,16 @@ func (c *ownershipClient) Release(ctx context.Context, in *ReleaseRequest, opts 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReleaseResponse)
 	err := c.cc.Invoke(ctx, Ownership_Release_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ownershipClient) PrepareHandoff(ctx context.Context, in *PrepareHandoffRequest, opts ...grpc.CallOption) (*PrepareHandoffResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PrepareHandoffResponse)
+	err := c.cc.Invoke(ctx, Ownership_PrepareHandoff_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -340,6 +354,9 @@ type OwnershipServer interface {
 	Cancel(context.Context, *CancelRequest) (*CancelResponse, error)
 	// Release ends a lease, or hands the record to another controller.
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
+	// PrepareHandoff connects a controller to a record's cell while the owner goes on writing, so
+	// that a handoff in the next 5 s waits for no connection. It changes no lease, and may be repeated.
+	PrepareHandoff(context.Context, *PrepareHandoffRequest) (*PrepareHandoffResponse, error)
 	// Put saves a value under a fence.
 	Put(context.Context, *PutRequest) (*PutResponse, error)
 	// Delete removes a record under a fence, and ends its lease.
@@ -393,6 +410,9 @@ func (UnimplementedOwnershipServer) Cancel(context.Context, *CancelRequest) (*Ca
 }
 func (UnimplementedOwnershipServer) Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Release not implemented")
+}
+func (UnimplementedOwnershipServer) PrepareHandoff(context.Context, *PrepareHandoffRequest) (*PrepareHandoffResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PrepareHandoff not implemented")
 }
 func (UnimplementedOwnershipServer) Put(context.Context, *PutRequest) (*PutResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Put not implemented")
@@ -567,6 +587,24 @@ func _Ownership_Release_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(OwnershipServer).Release(ctx, req.(*ReleaseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ownership_PrepareHandoff_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PrepareHandoffRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OwnershipServer).PrepareHandoff(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ownership_PrepareHandoff_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OwnershipServer).PrepareHandoff(ctx, req.(*PrepareHandoffRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -763,6 +801,10 @@ var Ownership_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Release",
 			Handler:    _Ownership_Release_Handler,
+		},
+		{
+			MethodName: "PrepareHandoff",
+			Handler:    _Ownership_PrepareHandoff_Handler,
 		},
 		{
 			MethodName: "Put",

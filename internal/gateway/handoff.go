@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"cmp"
+	"context"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -10,6 +12,7 @@ import (
 	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/limits"
 	"example.com/kestrel/internal/route"
+	"example.com/kestrel/internal/transport"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -26,14 +29,10 @@ func (g *Server) release(who caller, request *kestrelv1.ReleaseRequest, deadline
 	if err != nil {
 		return nil, err
 	}
-	name, site, placed := strings.Cut(request.To, "@")
-	if err := checkInput(limits.Name("controller name", name), limits.Name("site", site)); err != nil {
+	if err := checkSuccessor(request.To); err != nil {
 		return nil, err
 	}
-	switch {
-	case placed && (name == "" || site == ""):
-		return nil, invalidf("%q is not of the form name or name@site", request.To)
-	case request.To != "" && request.ToPool:
+	if request.To != "" && request.ToPool {
 		return nil, invalidf("a record goes to a controller or to its pool, not both")
 	}
 	attempt := func(salt uint64) *route.Operation {
@@ -54,31 +53,64 @@ func (g *Server) release(who caller, request *kestrelv1.ReleaseRequest, deadline
 			report(cell, result, err)
 			return
 		}
-		sites := slices.Compact([]string{g.config.Site, home})
-		if placed {
-			// The controller may have carried its session to a node that stands in for its own.
-			sites = []string{site}
-			for _, other := range standIns(g.config.Topology(), site) {
-				sites = append(sites, other.Name)
-			}
-		}
 		go func() {
 			// The second try goes out even if nobody accepted: in a retry it finds the receipt of
 			// a second try that has already applied.
-			g.invite(sites, &wire.Invitation{Controller: request.To, Key: request.Key}, deadline)
+			g.invite(request.To, home, request.Key, deadline)
 			g.config.Caller.Submit(attempt(secondTry))
 		}()
 	}
 	return first, nil
 }
 
-// invite asks sites to attach a controller to a key's cell, and waits until one has or none can.
-func (g *Server) invite(sites []string, invitation *wire.Invitation, deadline time.Time) {
-	sites = slices.DeleteFunc(sites, func(site string) bool {
-		_, known := g.config.Topology().Site(site)
+func checkSuccessor(to string) error {
+	name, site, placed := strings.Cut(to, "@")
+	if placed && (name == "" || site == "") {
+		return invalidf("%q is not of the form name or name@site", to)
+	}
+	return checkInput(limits.Name("controller name", name), limits.Name("site", site))
+}
+
+// PrepareHandoff implements kestrelv1.OwnershipServer.
+func (g *Server) PrepareHandoff(ctx context.Context, request *kestrelv1.PrepareHandoffRequest) (*kestrelv1.PrepareHandoffResponse, error) {
+	who := newCaller(ctx, "")
+	home, err := who.home(request.Key)
+	if err = cmp.Or(who.MayControl(), err, checkSuccessor(request.To)); err != nil {
+		return nil, asFailure(err)
+	}
+	if request.To == "" {
+		return nil, invalidf("a handoff needs a controller's name")
+	}
+	ctx, cancel := bound(ctx)
+	defer cancel()
+	if deadline, _ := ctx.Deadline(); !g.invite(request.To, home, request.Key, deadline) {
+		return nil, failf(kestrelv1.Failure_REFUSED, "no running controller named %q has reached the cell of %q", request.To, request.Key)
+	}
+	return &kestrelv1.PrepareHandoffResponse{}, nil
+}
+
+// whereabouts lists the sites whose nodes may serve a controller that is to get a record of a home.
+func (g *Server) whereabouts(controller, home string) []string {
+	fleet := g.config.Topology()
+	sites := slices.Compact([]string{g.config.Site, home})
+	if _, site, placed := strings.Cut(controller, "@"); placed {
+		// The controller may have carried its session to a node that stands in for its own.
+		sites = []string{site}
+		for _, other := range standIns(fleet, site) {
+			sites = append(sites, other.Name)
+		}
+	}
+	return slices.DeleteFunc(sites, func(site string) bool {
+		_, known := fleet.Site(site)
 		return !known
 	})
-	invitation.Id = rand.Uint64()
+}
+
+// invite asks nodes to attach a controller to a key's cell, and reports whether one has.
+func (g *Server) invite(controller, home, key string, deadline time.Time) bool {
+	sites := g.whereabouts(controller, home)
+	cell, _ := g.config.Caller.Table().Home(home)
+	invitation := &wire.Invitation{Id: rand.Uint64(), Controller: controller, Key: key, Leader: g.config.Caller.Leader(cell)}
 	answers := make(chan bool, len(sites)*invitationTries)
 	g.mu.Lock()
 	g.invitations[invitation.Id] = answers
@@ -98,7 +130,7 @@ func (g *Server) invite(sites []string, invitation *wire.Invitation, deadline ti
 			select {
 			case attached := <-answers:
 				if attached {
-					return
+					return true
 				}
 				declined++
 			case <-late:
@@ -106,9 +138,10 @@ func (g *Server) invite(sites []string, invitation *wire.Invitation, deadline ti
 			}
 		}
 		if declined == len(sites) {
-			return
+			break
 		}
 	}
+	return false
 }
 
 func (g *Server) invitationAnswered(answer *wire.InvitationAnswer) {
@@ -128,6 +161,8 @@ func (g *Server) invited(from string, invitation *wire.Invitation) {
 	for _, s := range g.allSessions() {
 		named := invitation.Controller == s.controller.Name || invitation.Controller == s.controller.Name+"@"+s.controller.Site
 		if named && s.accept(invitation.Key, answer) {
+			// The router first asks its nearest voter who leads. This handshake runs beside that one.
+			g.config.Network.Warm(invitation.Leader, transport.LaneRequest, 1)
 			return
 		}
 	}

@@ -72,6 +72,20 @@ func TestHandoffInvitesAControllerThatTheCellDoesNotKnow(t *testing.T) {
 	}
 }
 
+func TestPreparedHandoffNeedsNoInvitation(t *testing.T) {
+	c := newCluster(t)
+	lease := c.open(c.nodes["r0-s1"].addr, client.Controller{Name: "owner"}).hold("east/a", "value")
+	require.ErrorIs(t, lease.PrepareHandoff(c.ctx, "nobody@r2-s1"), client.ErrRefused)
+	require.ErrorIs(t, lease.PrepareHandoff(c.ctx, "next@"), client.ErrInvalid)
+
+	next := c.open(c.nodes["r2-s1"].addr, client.Controller{Name: "next"})
+	// No invitation finds a bare name at a third site, so only the cell's own knowledge can.
+	require.ErrorIs(t, lease.Handoff(c.ctx, "next"), client.ErrRefused)
+	writeThrough(t, lease, func() { assert.NoError(t, lease.PrepareHandoff(c.ctx, "next@r2-s1")) })
+	require.NoError(t, lease.Handoff(c.ctx, "next"))
+	require.Greater(t, next.awaitPush().Fence(), lease.Fence())
+}
+
 // writeThrough pipelines writes to a lease while a disturbance runs, and requires each to apply once.
 func writeThrough(t *testing.T, lease *client.Lease, disturb func()) {
 	_, version := lease.Value()

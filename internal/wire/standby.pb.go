@@ -247,8 +247,10 @@ type Invitation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// "name" or "name@site".
-	Controller    string `protobuf:"bytes,2,opt,name=controller,proto3" json:"controller,omitempty"`
-	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Controller string `protobuf:"bytes,2,opt,name=controller,proto3" json:"controller,omitempty"`
+	Key        string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// Who leads the key's cell, as far as the sender knows.
+	Leader        string `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +302,13 @@ func (x *Invitation) GetController() string {
 func (x *Invitation) GetKey() string {
 	if x != nil {
 		return x.Key
+	}
+	return ""
+}
+
+func (x *Invitation) GetLeader() string {
+	if x != nil {
+		return x.Leader
 	}
 	return ""
 }
@@ -381,14 +390,15 @@ const file_wire_standby_proto_rawDesc = "" +
 	"\x05cells\x18\x02 \x03(\x04R\x05cells\x12\x1e\n" +
 	"\n" +
 	"capacities\x18\x03 \x03(\rR\n" +
-	"capacities\"N\n" +
+	"capacities\"f\n" +
 	"\n" +
 	"Invitation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1e\n" +
 	"\n" +
 	"controller\x18\x02 \x01(\tR\n" +
 	"controller\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\">\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\x12\x16\n" +
+	"\x06leader\x18\x04 \x01(\tR\x06leader\">\n" +
 	"\x10InvitationAnswer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\battached\x18\x02 \x01(\bR\battachedB#Z!example.com/kestrel/internal/wireb\x06proto3"

@@ -23,6 +23,13 @@ var plannedScenarios = []Scenario{
 		Play:    func(*Drill) {},
 	},
 	{
+		Name:    "prepared-handoff",
+		Summary: "Controllers connect the next owner while they still write, and then hand over: no write may fail",
+		Tune:    func(o *Options) { o.Workload.Handoffs, o.Workload.Prepared = 100, true },
+		Demand:  plannedMoves,
+		Play:    func(*Drill) {},
+	},
+	{
 		Name:    "drain",
 		Summary: "A controller gives up all its records: no write may fail",
 		Victims: (*layout).firstLeader,

@@ -176,6 +176,10 @@ func (l *Load) handOff(due history.Time) {
 		to = l.Fleet[rand.IntN(len(l.Fleet))]
 	}
 	if to != l.Fleet[held.controller.id] {
+		if l.Workload.Prepared {
+			// If this fails, the handoff does the same work again.
+			_ = held.PrepareHandoff(context.Background(), ownerName(to))
+		}
 		held.yield(history.Release, due, func() error { return held.Handoff(context.Background(), ownerName(to)) })
 	}
 }

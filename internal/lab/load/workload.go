@@ -36,6 +36,8 @@ type Workload struct {
 	Creates  float64 `json:"creates"`
 	Deletes  float64 `json:"deletes"`
 	Handoffs float64 `json:"handoffs"`
+	// Prepared has each handoff prepared while the owner still writes.
+	Prepared bool    `json:"prepared_handoffs"`
 	Hosts    int     `json:"hosts"`
 	Queries  float64 `json:"queries"`
 	// Value sizes are drawn evenly on a logarithmic scale between these.
