@@ -98,7 +98,8 @@ func (s *State) serve(h *home) {
 		}
 		if !stayed {
 			c.Round, c.adoptedAt = s.index, s.index
-			if c.records.Len() == 0 {
+			// A session that holds or awaits a lease here has no need to find the way.
+			if c.records.Len()+len(c.waits) == 0 {
 				c.arrivedAt = s.index
 			}
 		}

@@ -33,7 +33,7 @@ type session struct {
 
 	inherited, recalled int
 	// adoptedAt is the log index at which the session last gained leases from a moving home, and
-	// arrivedAt the last at which it did so while it held none here. Neither is saved.
+	// arrivedAt the last at which it did so while it held and awaited none here. Neither is saved.
 	adoptedAt, arrivedAt uint64
 }
 
