@@ -68,6 +68,25 @@ func TestFormattingReplacedDisksLosesNothing(t *testing.T) {
 	}
 }
 
+// Four founders are formatted again while the only one with data is down. They must not found the
+// groups anew, however long it stays away.
+func TestFormattedFoundersWaitForTheLast(t *testing.T) {
+	t.Parallel()
+	u := user{T: t, Cluster: launchtest.Start(t, launch.Spec{Sites: []int{2, 2, 1}})}
+	key := u.Sites[0].Name + "/kept"
+	u.acquire(u.open(u.dial(4), client.Controller{Name: "steady"}), key)
+	for _, site := range u.Sites {
+		site.Kill()
+	}
+	u.format(u.Sites[:4]...)
+	// A new group would answer that there is no such record.
+	_, err := u.dial(0, client.WithTimeout(7*time.Second)).Get(t.Context(), key)
+	require.ErrorIs(t, err, client.ErrRefused)
+	require.NoError(t, u.Sites[4].Start())
+	_, err = u.dial(0, client.WithTimeout(5*time.Second)).Get(t.Context(), key)
+	require.ErrorIs(t, err, client.ErrRefused, "one disk of five proves nothing")
+}
+
 func (u user) format(sites ...*launch.Site) {
 	for _, site := range sites {
 		require.NoError(u, site.Wipe())

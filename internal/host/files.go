@@ -88,6 +88,12 @@ func (h *Host) readTombstone(id group.ID) (*wire.Tombstone, error) {
 	return tombstone, nil
 }
 
+// Ended reports whether the group has been retired, or has ever dismissed this site.
+func (h *Host) Ended(id group.ID) bool {
+	tombstone, err := h.readTombstone(id)
+	return tombstone != nil || err != nil || h.Retired(id)
+}
+
 func (h *Host) discard(id group.ID, tombstone *wire.Tombstone) error {
 	if tombstone != nil {
 		encoded, err := tombstone.MarshalVT()

@@ -24,6 +24,9 @@ const (
 
 // Prober sends probes and answers them. It is safe for concurrent use.
 type Prober struct {
+	// Past answers AskPast. It is set before the first call of Receive.
+	Past func(group.ID) wire.Echo_Past
+
 	network  transport.Network
 	roster   group.Roster
 	replicas func() []*wire.ReplicaStatus
@@ -51,6 +54,9 @@ func (p *Prober) Receive(from string, message *wire.DirectoryMessage) {
 				echo.Status = status
 			}
 		}
+		if probe.Past {
+			echo.Past = p.Past(group.ID(probe.Group))
+		}
 		p.network.Send(from, transport.LaneRequest, transport.KindDirectory, directory.Encode(&wire.DirectoryMessage{Echo: echo}))
 	}
 	if echo := message.Echo; echo != nil {
@@ -65,7 +71,17 @@ func (p *Prober) Receive(from string, message *wire.DirectoryMessage) {
 
 // Probe returns a site's echo, or nil if it does not answer in time.
 func (p *Prober) Probe(ctx context.Context, site string, id group.ID) *wire.Echo {
-	probe, answer := &wire.Probe{Id: rand.Uint64(), Group: uint64(id)}, make(chan *wire.Echo, 1)
+	return p.ask(ctx, site, &wire.Probe{Group: uint64(id)})
+}
+
+// AskPast returns what a site remembers of a group, which is unknown if it does not answer in time.
+func (p *Prober) AskPast(ctx context.Context, site string, id group.ID) wire.Echo_Past {
+	return p.ask(ctx, site, &wire.Probe{Group: uint64(id), Past: true}).GetPast()
+}
+
+func (p *Prober) ask(ctx context.Context, site string, probe *wire.Probe) *wire.Echo {
+	answer := make(chan *wire.Echo, 1)
+	probe.Id = rand.Uint64()
 	p.mu.Lock()
 	p.waiting[probe.Id] = answer
 	p.mu.Unlock()

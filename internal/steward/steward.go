@@ -34,6 +34,7 @@ type Host interface {
 	Found(id group.ID, voters []string, commands [][]byte) error
 	Replicas() []*wire.ReplicaStatus
 	Drop(id group.ID)
+	Ended(id group.ID) bool
 }
 
 // Config is what a steward needs from its node.
@@ -56,11 +57,15 @@ type Steward struct {
 	moving chan group.ID
 	// findings holds for the metrics what each task saw last: a cell's *wire.Stats, a parent's leaderless.
 	findings sync.Map
+	// founding holds the groups that Genesis has yet to found.
+	founding sync.Map
 }
 
 // New returns a steward that starts with Run and is fed by Receive.
 func New(config Config) *Steward {
-	return &Steward{Config: config, news: config.Maps.Watch(), moving: make(chan group.ID, 16)}
+	s := &Steward{Config: config, news: config.Maps.Watch(), moving: make(chan group.ID, 16)}
+	s.Prober.Past = s.past
+	return s
 }
 
 // Receive handles the notices of a move in a message. A dropped one only makes the move slower.

@@ -173,6 +173,62 @@ func (ChangeResult_Code) EnumDescriptor() ([]byte, []int) {
 	return file_wire_directory_proto_rawDescGZIP(), []int{8, 0}
 }
 
+type Echo_Past int32
+
+const (
+	// The site was not asked, or cannot tell yet.
+	Echo_UNKNOWN Echo_Past = 0
+	// It remembers nothing of the group, and will not found it.
+	Echo_BLANK Echo_Past = 1
+	// It has founded the group and nothing more, or waits to.
+	Echo_FOUNDING Echo_Past = 2
+	// It knows that the group has had a leader.
+	Echo_USED Echo_Past = 3
+)
+
+// Enum value maps for Echo_Past.
+var (
+	Echo_Past_name = map[int32]string{
+		0: "UNKNOWN",
+		1: "BLANK",
+		2: "FOUNDING",
+		3: "USED",
+	}
+	Echo_Past_value = map[string]int32{
+		"UNKNOWN":  0,
+		"BLANK":    1,
+		"FOUNDING": 2,
+		"USED":     3,
+	}
+)
+
+func (x Echo_Past) Enum() *Echo_Past {
+	p := new(Echo_Past)
+	*p = x
+	return p
+}
+
+func (x Echo_Past) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Echo_Past) Descriptor() protoreflect.EnumDescriptor {
+	return file_wire_directory_proto_enumTypes[3].Descriptor()
+}
+
+func (Echo_Past) Type() protoreflect.EnumType {
+	return &file_wire_directory_proto_enumTypes[3]
+}
+
+func (x Echo_Past) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Echo_Past.Descriptor instead.
+func (Echo_Past) EnumDescriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{12, 0}
+}
+
 // Map is the whole state of the root quorum or of a region quorum.
 type Map struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1145,9 +1201,11 @@ func (x *DirectoryMessage) GetWarmLogs() []string {
 
 // Probe asks whether a site is up, and for the status of its replica of a group if one is named.
 type Probe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Group         uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Group uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	// Asks for the site's past with the group.
+	Past          bool `protobuf:"varint,3,opt,name=past,proto3" json:"past,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1196,12 +1254,20 @@ func (x *Probe) GetGroup() uint64 {
 	return 0
 }
 
+func (x *Probe) GetPast() bool {
+	if x != nil {
+		return x.Past
+	}
+	return false
+}
+
 type Echo struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Status *ReplicaStatus         `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	// Whether the site's kernel lets it use BBR.
-	Bbr           bool `protobuf:"varint,3,opt,name=bbr,proto3" json:"bbr,omitempty"`
+	Bbr           bool      `protobuf:"varint,3,opt,name=bbr,proto3" json:"bbr,omitempty"`
+	Past          Echo_Past `protobuf:"varint,4,opt,name=past,proto3,enum=kestrel.wire.Echo_Past" json:"past,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1255,6 +1321,13 @@ func (x *Echo) GetBbr() bool {
 		return x.Bbr
 	}
 	return false
+}
+
+func (x *Echo) GetPast() Echo_Past {
+	if x != nil {
+		return x.Past
+	}
+	return Echo_UNKNOWN
 }
 
 type RegionEntry_RoundTrip struct {
@@ -1417,14 +1490,21 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\twarm_logs\x18\t \x03(\tR\bwarmLogs\x1a;\n" +
 	"\rVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"-\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"A\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05group\x18\x02 \x01(\x04R\x05group\"]\n" +
+	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
+	"\x04past\x18\x03 \x01(\bR\x04past\"\xc2\x01\n" +
 	"\x04Echo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x06status\x18\x02 \x01(\v2\x1b.kestrel.wire.ReplicaStatusR\x06status\x12\x10\n" +
-	"\x03bbr\x18\x03 \x01(\bR\x03bbrB#Z!example.com/kestrel/internal/wireb\x06proto3"
+	"\x03bbr\x18\x03 \x01(\bR\x03bbr\x12+\n" +
+	"\x04past\x18\x04 \x01(\x0e2\x17.kestrel.wire.Echo.PastR\x04past\"6\n" +
+	"\x04Past\x12\v\n" +
+	"\aUNKNOWN\x10\x00\x12\t\n" +
+	"\x05BLANK\x10\x01\x12\f\n" +
+	"\bFOUNDING\x10\x02\x12\b\n" +
+	"\x04USED\x10\x03B#Z!example.com/kestrel/internal/wireb\x06proto3"
 
 var (
 	file_wire_directory_proto_rawDescOnce sync.Once
@@ -1438,58 +1518,60 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 	return file_wire_directory_proto_rawDescData
 }
 
-var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_wire_directory_proto_goTypes = []any{
 	(SiteEntry_State)(0),          // 0: kestrel.wire.SiteEntry.State
 	(RegionEntry_State)(0),        // 1: kestrel.wire.RegionEntry.State
 	(ChangeResult_Code)(0),        // 2: kestrel.wire.ChangeResult.Code
-	(*Map)(nil),                   // 3: kestrel.wire.Map
-	(*RetiredCell)(nil),           // 4: kestrel.wire.RetiredCell
-	(*Quorum)(nil),                // 5: kestrel.wire.Quorum
-	(*HomeEntry)(nil),             // 6: kestrel.wire.HomeEntry
-	(*SiteEntry)(nil),             // 7: kestrel.wire.SiteEntry
-	(*RegionEntry)(nil),           // 8: kestrel.wire.RegionEntry
-	(*PlacementSettings)(nil),     // 9: kestrel.wire.PlacementSettings
-	(*Change)(nil),                // 10: kestrel.wire.Change
-	(*ChangeResult)(nil),          // 11: kestrel.wire.ChangeResult
-	(*SavedMaps)(nil),             // 12: kestrel.wire.SavedMaps
-	(*DirectoryMessage)(nil),      // 13: kestrel.wire.DirectoryMessage
-	(*Probe)(nil),                 // 14: kestrel.wire.Probe
-	(*Echo)(nil),                  // 15: kestrel.wire.Echo
-	(*RegionEntry_RoundTrip)(nil), // 16: kestrel.wire.RegionEntry.RoundTrip
-	nil,                           // 17: kestrel.wire.DirectoryMessage.VersionsEntry
-	(*ReplicaStatus)(nil),         // 18: kestrel.wire.ReplicaStatus
+	(Echo_Past)(0),                // 3: kestrel.wire.Echo.Past
+	(*Map)(nil),                   // 4: kestrel.wire.Map
+	(*RetiredCell)(nil),           // 5: kestrel.wire.RetiredCell
+	(*Quorum)(nil),                // 6: kestrel.wire.Quorum
+	(*HomeEntry)(nil),             // 7: kestrel.wire.HomeEntry
+	(*SiteEntry)(nil),             // 8: kestrel.wire.SiteEntry
+	(*RegionEntry)(nil),           // 9: kestrel.wire.RegionEntry
+	(*PlacementSettings)(nil),     // 10: kestrel.wire.PlacementSettings
+	(*Change)(nil),                // 11: kestrel.wire.Change
+	(*ChangeResult)(nil),          // 12: kestrel.wire.ChangeResult
+	(*SavedMaps)(nil),             // 13: kestrel.wire.SavedMaps
+	(*DirectoryMessage)(nil),      // 14: kestrel.wire.DirectoryMessage
+	(*Probe)(nil),                 // 15: kestrel.wire.Probe
+	(*Echo)(nil),                  // 16: kestrel.wire.Echo
+	(*RegionEntry_RoundTrip)(nil), // 17: kestrel.wire.RegionEntry.RoundTrip
+	nil,                           // 18: kestrel.wire.DirectoryMessage.VersionsEntry
+	(*ReplicaStatus)(nil),         // 19: kestrel.wire.ReplicaStatus
 }
 var file_wire_directory_proto_depIdxs = []int32{
-	5,  // 0: kestrel.wire.Map.quorums:type_name -> kestrel.wire.Quorum
-	6,  // 1: kestrel.wire.Map.homes:type_name -> kestrel.wire.HomeEntry
-	7,  // 2: kestrel.wire.Map.sites:type_name -> kestrel.wire.SiteEntry
-	8,  // 3: kestrel.wire.Map.regions:type_name -> kestrel.wire.RegionEntry
-	9,  // 4: kestrel.wire.Map.settings:type_name -> kestrel.wire.PlacementSettings
-	4,  // 5: kestrel.wire.Map.retired:type_name -> kestrel.wire.RetiredCell
-	3,  // 6: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
+	6,  // 0: kestrel.wire.Map.quorums:type_name -> kestrel.wire.Quorum
+	7,  // 1: kestrel.wire.Map.homes:type_name -> kestrel.wire.HomeEntry
+	8,  // 2: kestrel.wire.Map.sites:type_name -> kestrel.wire.SiteEntry
+	9,  // 3: kestrel.wire.Map.regions:type_name -> kestrel.wire.RegionEntry
+	10, // 4: kestrel.wire.Map.settings:type_name -> kestrel.wire.PlacementSettings
+	5,  // 5: kestrel.wire.Map.retired:type_name -> kestrel.wire.RetiredCell
+	4,  // 6: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
 	0,  // 7: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
-	16, // 8: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
+	17, // 8: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
 	1,  // 9: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
-	5,  // 10: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
-	6,  // 11: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
-	7,  // 12: kestrel.wire.Change.sites:type_name -> kestrel.wire.SiteEntry
-	8,  // 13: kestrel.wire.Change.regions:type_name -> kestrel.wire.RegionEntry
-	9,  // 14: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
-	3,  // 15: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
-	4,  // 16: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
+	6,  // 10: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
+	7,  // 11: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
+	8,  // 12: kestrel.wire.Change.sites:type_name -> kestrel.wire.SiteEntry
+	9,  // 13: kestrel.wire.Change.regions:type_name -> kestrel.wire.RegionEntry
+	10, // 14: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
+	4,  // 15: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
+	5,  // 16: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
 	2,  // 17: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
-	17, // 18: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
-	3,  // 19: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
-	14, // 20: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
-	15, // 21: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
-	18, // 22: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	18, // 18: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
+	4,  // 19: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
+	15, // 20: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
+	16, // 21: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
+	19, // 22: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
+	3,  // 23: kestrel.wire.Echo.past:type_name -> kestrel.wire.Echo.Past
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -1503,7 +1585,7 @@ func file_wire_directory_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
