@@ -174,23 +174,17 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 	case page.Restore != h.Restoring || step.Epoch != h.Epoch || h.Phase != wire.HomeState_INSTALLING || page.After != h.Installed:
 		return &wire.Result{}
 	}
-	// A session's records share one description of it, which is larger than the rest of each.
-	owners := map[uint64]*wire.Claim{}
+	copies := pageCopies{names: map[string]string{}, sessions: map[uint64]*wire.Claim{}}
 	for _, saved := range page.Records {
 		r := s.create(h, saved.Key)
-		if saved.Version > 0 {
-			s.table.Set(r.valueKey, saved.Value)
+		if s.unsaved.record(r); saved.Version > 0 {
+			s.setValue(r, saved.Value)
 		}
-		saved.Value = nil
-		s.restore(r, detached(saved))
-		if owner := r.parked.owner; owner != nil {
-			if first := owners[owner.Session]; first != nil && first.Identity == owner.Identity && proto.Equal(first.Controller, owner.Controller) {
-				owner.Controller, owner.Identity = first.Controller, first.Identity
-			} else {
-				owners[owner.Session] = owner
-			}
+		saved.Pool, saved.Origin, saved.Owner = copies.name(saved.Pool), copies.name(saved.Origin), copies.claim(saved.Owner)
+		for i, waiter := range saved.Queue {
+			saved.Queue[i] = copies.claim(waiter)
 		}
-		s.unsaved.record(r)
+		s.restore(r, saved)
 	}
 	for _, id := range page.Cancelled {
 		s.keepReceipt(id, cancelledIn(h))
@@ -203,6 +197,34 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 		s.serve(h)
 	}
 	return &wire.Result{}
+}
+
+// pageCopies detaches from a page's log entry what its records have in common, once for all of them.
+type pageCopies struct {
+	names    map[string]string
+	sessions map[uint64]*wire.Claim
+}
+
+func (p pageCopies) name(name string) string {
+	copied, known := p.names[name]
+	if !known {
+		copied = strings.Clone(name)
+		p.names[copied] = copied
+	}
+	return copied
+}
+
+// claim relies on a frozen home's claims of one session all describing it alike.
+func (p pageCopies) claim(c *wire.Claim) *wire.Claim {
+	if c == nil {
+		return nil
+	}
+	first := p.sessions[c.Session]
+	if first == nil {
+		first = detached(c)
+		p.sessions[c.Session] = first
+	}
+	return &wire.Claim{Session: c.Session, Acquire: c.Acquire, Attachment: c.Attachment, Controller: first.Controller, Identity: first.Identity}
 }
 
 func (s *State) refuse(h *home, step *wire.MoveStep) *wire.Result {

@@ -15,8 +15,6 @@ const (
 	// After notice of a move, a cell's leader looks for the frozen home this often and this long.
 	alertPeriod = 20 * time.Millisecond
 	alertFor    = 3 * time.Second
-	// pageTimeout is how long one page may take to copy before the move is called off.
-	pageTimeout = 10 * time.Second
 )
 
 // tendCell drives every frozen home of a cell that the node leads, whoever froze it.
@@ -117,53 +115,6 @@ func (s *Steward) dropLeftovers(ctx context.Context, cell group.ID, home *wire.H
 		home = result.Home
 	}
 	return nil
-}
-
-// copyHome returns nil once the target serves the home under the move's epoch.
-func (s *Steward) copyHome(ctx context.Context, cell group.ID, home *wire.HomeState) error {
-	for after := ""; ; {
-		state, err := s.copyPage(ctx, cell, home, after)
-		switch {
-		case err != nil:
-			return err
-		case state.GetEpoch() == home.Epoch && state.Phase == wire.HomeState_SERVING:
-			return nil
-		case state.GetEpoch() != home.Epoch || state.Phase != wire.HomeState_INSTALLING || state.Installed == after:
-			return fmt.Errorf("the target has the home as %v under epoch %d", state.GetPhase(), state.GetEpoch())
-		}
-		// The target says where it is, so a move that an earlier leader began goes on from there.
-		after = state.Installed
-	}
-}
-
-func (s *Steward) copyPage(ctx context.Context, cell group.ID, home *wire.HomeState, after string) (*wire.HomeState, error) {
-	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
-	defer cancel()
-	// A stale read is exact if it shows the home frozen under this epoch.
-	export := &wire.Query{Kind: &wire.Query_Export{Export: &wire.ExportQuery{Home: home.Name, After: after}}}
-	request := route.CellQuery{Query: export, Stale: true}.Request(cell)
-	request.Site = s.Site
-	response, err := s.Caller.Call(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	answer, err := response.Answer()
-	if err != nil {
-		return nil, err
-	}
-	if answer.Page == nil || answer.Home.GetPhase() != wire.HomeState_FROZEN || answer.Home.Epoch != home.Epoch {
-		return nil, fmt.Errorf("the home is no longer frozen under epoch %d", home.Epoch)
-	}
-	result, err := s.moveStep(ctx, group.ID(home.Target), &wire.MoveStep{
-		Step: wire.MoveStep_INSTALL, Home: home.Name, Epoch: home.Epoch, Page: answer.Page,
-	})
-	if err != nil {
-		return nil, err
-	}
-	if result.Home == nil {
-		return nil, resultError(result)
-	}
-	return result.Home, nil
 }
 
 func (s *Steward) moveStep(ctx context.Context, cell group.ID, step *wire.MoveStep) (*wire.Result, error) {
