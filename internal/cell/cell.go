@@ -131,7 +131,7 @@ func (c *Cell) propose(command *wire.Command, done func(applied bool)) {
 // report sends this voter's report to the leader or, while there is none, to every voter, so that
 // the next leader starts with them in hand.
 func (c *Cell) report() {
-	if view := c.VotersIndex(); view != c.view {
+	if view := c.Shifted(); view != c.view {
 		c.view = view
 		c.voter.Restart()
 	}

@@ -33,8 +33,13 @@ type election struct {
 	// An attempt runs until endsAt, and repeats its requests at retryAt.
 	endsAt, retryAt time.Duration
 	requests        []*raftpb.Message
-	warmed          bool
-	warmAt          time.Duration
+	// The replica does not stand before yieldsUntil, for the sake of a candidate that it supports.
+	// abandoned says that it has given up its own pre-vote for one, and yieldedIn in which term.
+	yieldsUntil time.Duration
+	yieldedIn   uint64
+	abandoned   bool
+	warmed      bool
+	warmAt      time.Duration
 }
 
 func (e *election) heardLeader(now time.Duration, site string) {
@@ -113,12 +118,16 @@ func (r *Replica) compareLog(p *peer) int {
 	return cmp.Or(cmp.Compare(p.pulse.LastTerm, term), cmp.Compare(p.pulse.LastIndex, index))
 }
 
-// ahead counts the eligible peers that have a better log, or the same log and a better rank.
+// precedes reports whether the peer has a better log, or the same log and a better rank.
+func (r *Replica) precedes(p *peer) bool {
+	return cmp.Or(r.compareLog(p), r.membership.rank(r.Site)-r.membership.rank(p.site), cmp.Compare(r.Site, p.site)) > 0
+}
+
+// ahead counts the eligible peers that precede this replica.
 func (r *Replica) ahead(eligible func(*peer) bool) int {
 	n := 0
 	for _, p := range r.peers {
-		order := cmp.Or(r.compareLog(p), r.membership.rank(r.Site)-r.membership.rank(p.site), cmp.Compare(r.Site, p.site))
-		if order > 0 && r.hears(p) && eligible(p) {
+		if r.precedes(p) && r.hears(p) && eligible(p) {
 			n++
 		}
 	}
@@ -146,12 +155,26 @@ func (r *Replica) driveElection() time.Duration {
 		e.warmed = true
 		r.warm(e.leaderSite)
 	}
-	if turn := e.lostAt + time.Duration(place)*attempt; r.now < turn {
+	if turn := max(e.lostAt+time.Duration(place)*attempt, e.yieldsUntil); r.now < turn {
 		return turn
 	}
-	e.requests, e.endsAt, e.retryAt = nil, r.now+attempt, r.now+voteRetry
+	e.requests, e.endsAt, e.retryAt, e.abandoned = nil, r.now+attempt, r.now+voteRetry, false
 	must(r.node.Campaign())
 	return e.retryAt
+}
+
+// support makes way for a candidate that this replica has answered with yes, since two at once
+// split the votes. It does so once a term for a pre-vote, or one that cannot win would bar all others.
+func (r *Replica) support(candidate *peer, answer *raftpb.Message) {
+	e := &r.election
+	if answer.GetType() == raftpb.MsgPreVoteResp {
+		standing := r.now < e.endsAt
+		if e.yieldedIn == answer.GetTerm() || standing && (r.role != raft.StatePreCandidate || !r.precedes(candidate)) {
+			return
+		}
+		e.yieldedIn = answer.GetTerm()
+	}
+	e.yieldsUntil, e.endsAt, e.abandoned = r.now+r.attemptTime(), 0, true
 }
 
 func (r *Replica) repeatRequests() time.Duration {

@@ -266,6 +266,10 @@ func (r *Replica) onRaft(from string, message *raftpb.Message) {
 		if !r.mayVote() || !r.pledgeAllows(message) {
 			return
 		}
+	case raftpb.MsgPreVoteResp:
+		if r.election.abandoned && !message.GetReject() {
+			return
+		}
 	case raftpb.MsgTimeoutNow:
 		if !r.mayVote() || r.resigned {
 			return

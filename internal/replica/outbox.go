@@ -74,7 +74,12 @@ func (r *Replica) enqueue(message *raftpb.Message) {
 		r.election.requests = append(r.election.requests, message)
 		p.small = append(p.small, message)
 		return
-	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		if !message.GetReject() {
+			r.support(p, message)
+		}
+		fallthrough
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
 		p.small = append(p.small, message)
 		return
 	case raftpb.MsgSnap:

@@ -53,6 +53,8 @@ type Replica struct {
 	role   raft.StateType
 
 	applied, appliedTerm uint64
+	// shiftedAt is what Shifted returns.
+	shiftedAt uint64
 	// appended is the index of the last entry that was handed to the disk.
 	appended uint64
 	// barrier is the index of the last entry that must be applied before sessions are vouched for.
@@ -154,6 +156,7 @@ func (r *Replica) load() error {
 	r.identity.Commit = max(r.identity.Commit, checkpoint.Index)
 	r.identity.Term = max(r.identity.Term, checkpoint.Term)
 	r.setMembership(checkpoint.Membership)
+	r.shiftedAt = r.membership.VotersIndex
 	if err := r.machine.Load(&r.table, r.scanner(view)); err != nil {
 		return fmt.Errorf("load the state: %w", err)
 	}

@@ -75,8 +75,10 @@ func (r *Replica) LastIndex() uint64 {
 	return index
 }
 
-// VotersIndex is the index of the last applied change of the voters.
-func (r *Replica) VotersIndex() uint64 { return r.membership.VotersIndex }
+// Shifted is the index of the last change of the voters after which this one must outwait what
+// others acknowledged before it. When a site only takes a new identity, a majority without that
+// site still meets every earlier majority, so only the site itself must.
+func (r *Replica) Shifted() uint64 { return r.shiftedAt }
 
 // NextTick is a time at which the replica will run in any case.
 func (r *Replica) NextTick() time.Duration { return r.lastTick + TickPeriod }

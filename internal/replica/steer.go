@@ -15,7 +15,7 @@ import (
 const (
 	// Renewals go unacknowledged while a change is being committed, so changes are spaced out.
 	changePause = 2 * TickPeriod
-	// A change restarts every session's timer, so it waits for an expiry that is near, but no longer than this.
+	// Moving a vote restarts every session's timer, so it waits for an expiry that is near, but no longer than this.
 	maxYield = 8 * time.Second
 	// Leadership is reconsidered after each such period of counting where commands come from.
 	countPeriod = 5 * time.Second
@@ -82,8 +82,10 @@ func (r *Replica) steer() {
 		r.changeMembers()
 	}
 	if r.now-s.countedSince >= countPeriod {
-		// A transfer that loses a message holds up the log for seconds.
-		if !r.expiryNear() {
+		// A transfer that loses a message holds up the log for seconds, and another leader would not
+		// have kept the log that follows a snapshot.
+		copies := func(p *peer) bool { return r.snapshots.readBy(p.site) > p.pulse.LastIndex }
+		if !r.expiryNear() && !slices.ContainsFunc(r.peers, copies) {
 			r.followWriters()
 		}
 		s.countedSince, s.commands = r.now, nil

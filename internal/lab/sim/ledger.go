@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/kestrel/internal/lease"
+	"example.com/kestrel/internal/liveness"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -72,7 +73,7 @@ func (t *ledgerTable) Delete(key string) {
 }
 
 func (w *world) newLedger(cell int) *ledger {
-	l := &ledger{w: w, cell: cell, holders: map[position]uint64{}, state: lease.New(), membership: &wire.Membership{}}
+	l := &ledger{w: w, cell: cell, holders: map[position]uint64{}, state: lease.New(), membership: &wire.Membership{}, calledAt: liveness.Never}
 	l.table.values, l.calls = map[string][]byte{}, map[position]time.Duration{}
 	must(l.state.Load(&l.table, func(string, func(string, []byte) error) error { return nil }))
 	for _, command := range foundingCommands(cell) {
@@ -131,7 +132,7 @@ func (l *ledger) commit(entry *raftpb.Entry) {
 	}
 	if entry.GetType() != raftpb.EntryNormal {
 		l.applyChange(entry)
-	} else if len(entry.Data) == 0 {
+	} else if len(entry.Data) == 0 && entry.GetTerm() == l.pages[l.last()].entry.GetTerm() {
 		l.calledAt = l.calls[position{entry.GetTerm(), entry.GetIndex()}]
 	} else if proposal := decode[wire.Proposal](entry.Data); proposal.Term == entry.GetTerm() && proposal.Wish == nil {
 		w.model.apply(l, entry.GetIndex(), proposal.Command)
@@ -148,7 +149,7 @@ func (l *ledger) applyChange(entry *raftpb.Entry) {
 	l.w.tell("cell %d #%d changes members: %v", l.cell, entry.GetIndex(), change.Changes)
 	if _, joint := change.EnterJoint(); joint || change.LeaveJoint() {
 		if joint {
-			l.changeCalledAt = l.calledAt
+			l.changeCalledAt, l.calledAt = l.calledAt, liveness.Never
 		}
 		l.w.counts.VoterChanges++
 		l.state.VotersChanged(entry.GetIndex())

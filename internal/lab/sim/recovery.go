@@ -106,10 +106,10 @@ func (w *world) healMajority(slowCopies bool) {
 		return newcomer.holds(key)
 	}
 	// A replica that is catching up does not count as reachable. Elsewhere that earns no time.
+	copies := func(s *site) bool { return s.members[l.cell] != nil && s.members[l.cell].core.Fetching() }
 	waitsForCopy := func() bool {
-		return slowCopies && !l.majority(func(s *site) bool {
-			return slices.Contains(healed, s) && s.members[l.cell] != nil && !s.members[l.cell].core.Fetching()
-		})
+		return slowCopies && slices.ContainsFunc(healed, copies) &&
+			!l.majority(func(s *site) bool { return slices.Contains(healed, s) && s.proven(l.cell) && !copies(s) })
 	}
 	waited, inTime := w.timeGrant(granted, waitsForCopy)
 	if !inTime {
