@@ -23,7 +23,7 @@ const (
 	// checkpoints' worth of log. Fewer and larger ones cost much less for each write.
 	minCheckpointGap     = 5 * time.Second
 	maxCheckpointsJoined = 24
-	maxExpectedChanges   = 1 << 17
+	maxExpectedChanges   = 1 << 18
 	// Behind its checkpoint a replica keeps at most this many checkpoints' worth of log in memory,
 	// and a leader the second figure for a live follower that stands still.
 	checkpointsKept, maxCheckpointsKept = 4, 48

@@ -66,6 +66,12 @@ func BenchmarkCheckpoints(b *testing.B) {
 				require.True(b, found)
 			}
 			b.ReportMetric(float64((used()-began).Microseconds())/reads, "µs/read")
+			began = used()
+			for _, key := range keys[:reads] {
+				_, found := s.Get(0, "v/"+key)
+				require.True(b, found)
+			}
+			b.ReportMetric(float64((used()-began).Microseconds())/reads, "µs/read-in-order")
 		})
 	}
 }

@@ -26,7 +26,7 @@ const (
 	cacheBytes = 8 << 20
 	// Checkpoints go straight to tables, so the memtable stays small.
 	memTableBytes = 256 << 10
-	blockBytes    = 8 << 10
+	blockBytes    = 32 << 10
 	// Every checkpoint overlaps the whole state, which a compaction therefore rewrites. So this
 	// many gather first, or this many tables of large ones, and filters keep reads out of most of them.
 	checkpointsPerCompaction = 16

@@ -28,7 +28,7 @@ const (
 	// A segment grows by as much as it holds, within these bounds.
 	minGrowthBytes = 64 << 10
 	maxGrowthBytes = 1 << 20
-	// A buffer larger than this is freed after its append.
+	// A buffer larger than this is freed after the first small append.
 	maxSpareBytes = 2 * maxGrowthBytes
 	suffix        = ".log"
 )
@@ -149,7 +149,7 @@ func (l *Log) Append(records []Record) (Segment, error) {
 
 	full := end / blockBytes * blockBytes
 	tail := l.buffer[full:]
-	if cap(l.buffer) > maxSpareBytes {
+	if cap(l.buffer) > maxSpareBytes && end < minGrowthBytes {
 		l.buffer = aligned(blockBytes)
 	}
 	l.buffer, l.offset = append(l.buffer[:0], tail...), l.offset+int64(full)
