@@ -56,12 +56,9 @@ func measureCost(ctx context.Context, t *trial) (any, error) {
 // kestrelCost is the measurement that puts the load of "cost" on Kestrel.
 const kestrelCost = "kestrel-cost"
 
-// kestrelPeriod is long enough to include the compactions of Kestrel's tables. etcd is spared its own.
-const kestrelPeriod = "40s"
-
 // measureKestrelCost builds Kestrel from the enclosing module, and has it print its own results.
 func measureKestrelCost(ctx context.Context, cores int) error {
-	cmd := exec.CommandContext(ctx, "go", "run", "./cmd/kestrel", "bench", "cost", "--wan", "--json", "--period", kestrelPeriod, "--node-cores", strconv.Itoa(cores))
+	cmd := exec.CommandContext(ctx, "go", "run", "./cmd/kestrel", "bench", "cost", "--wan", "--json", "--node-cores", strconv.Itoa(cores))
 	cmd.Dir, cmd.Stdout, cmd.Stderr = "../..", os.Stdout, os.Stderr
 	return cmd.Run()
 }

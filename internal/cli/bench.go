@@ -54,10 +54,9 @@ func newBench() *cobra.Command {
 
 	load := bench.EtcdShape
 	flags = add("cost", "Count fenced writes per core-second at saturation",
-		func() int { return min(load.Records/(load.Controllers*load.Batch), int(load.Period)) },
+		func() int { return load.Records / (load.Controllers * load.Batch) },
 		func(command *cobra.Command) error { return bench.Cost(command.Context(), options, load) }).Flags()
 	flags.IntVar(&load.Records, "records", load.Records, "records of 1 KiB in the cell")
-	flags.DurationVar(&load.Period, "period", load.Period, "how long to measure each load; a minute includes compactions")
 
 	var records int
 	add("growth", "Time restart, catch-up, failover and a move of one large home", func() int { return records / 1000 },

@@ -38,7 +38,7 @@ func TestOperations(t *testing.T) {
 
 func TestCost(t *testing.T) {
 	options, results := collect(t)
-	shape := CostShape{Controllers: 4, Records: 400, Writers: 16, BatchWriters: 4, Batch: 32, Period: time.Second}
+	shape := CostShape{Controllers: 4, Records: 400, Writers: 16, BatchWriters: 4, Batch: 32, Period: time.Second, BatchPeriod: time.Second}
 	require.NoError(t, Cost(t.Context(), options, shape))
 	require.Positive(t, results["single writes "].PerCoreSecond)
 	require.Positive(t, results["batched writes "].PerCoreSecond)

@@ -21,12 +21,15 @@ type CostShape struct {
 	Controllers, Records int
 	// Writers make single writes and BatchWriters batches, each waiting for its answer.
 	Writers, BatchWriters, Batch int
-	Settle, Period               time.Duration
+	// Single writes are watched for Period, and batches for BatchPeriod.
+	Settle, Period, BatchPeriod time.Duration
 }
 
-// EtcdShape is the load that bench/etcd puts on etcd.
+// EtcdShape is the load that bench/etcd puts on etcd. Batches are watched for longer than there, so
+// as to include compactions.
 var EtcdShape = CostShape{
-	Controllers: 200, Records: 130_000, Writers: 4000, BatchWriters: 200, Batch: 128, Settle: 2 * time.Second, Period: 10 * time.Second,
+	Controllers: 200, Records: 130_000, Writers: 4000, BatchWriters: 200, Batch: 128,
+	Settle: 2 * time.Second, Period: 10 * time.Second, BatchPeriod: 30 * time.Second,
 }
 
 // Cost saturates one cell of a five-node cluster with fenced writes of 1 KiB. It counts the
@@ -47,10 +50,10 @@ func Cost(ctx context.Context, options Options, shape CostShape) error {
 			return err
 		}
 		run.writes.Store(int64(shape.Records / shape.Controllers * shape.Controllers))
-		if err := run.saturate(ctx, "single", shape.Writers, 1); err != nil {
+		if err := run.saturate(ctx, "single", shape.Writers, 1, shape.Period); err != nil {
 			return err
 		}
-		if err := run.saturate(ctx, "batched", shape.BatchWriters, shape.Batch); err != nil {
+		if err := run.saturate(ctx, "batched", shape.BatchWriters, shape.Batch, shape.BatchPeriod); err != nil {
 			return err
 		}
 		return run.verify(ctx)
@@ -69,7 +72,7 @@ type costRun struct {
 	latency tally.Durations
 }
 
-func (c *costRun) saturate(ctx context.Context, name string, writers, batch int) error {
+func (c *costRun) saturate(ctx context.Context, name string, writers, batch int, period time.Duration) error {
 	group, failed := errgroup.WithContext(ctx)
 	var stop atomic.Bool
 	noise := randomBytes(16 << 20)
@@ -93,7 +96,7 @@ func (c *costRun) saturate(ctx context.Context, name string, writers, batch int)
 			return nil
 		})
 	}
-	result, err := c.observe(failed, name)
+	result, err := c.observe(failed, name, period)
 	stop.Store(true)
 	if err := errors.Join(group.Wait(), err); err != nil {
 		return fmt.Errorf("%s writes: %w", name, err)
@@ -102,12 +105,12 @@ func (c *costRun) saturate(ctx context.Context, name string, writers, batch int)
 	return nil
 }
 
-func (c *costRun) observe(ctx context.Context, name string) (Result, error) {
+func (c *costRun) observe(ctx context.Context, name string, period time.Duration) (Result, error) {
 	settleErr := sleep(ctx, c.Settle)
 	c.takeLatency()
 	began, writesBefore := time.Now(), c.writes.Load()
 	before, _, beforeErr := c.usage()
-	sleepErr := sleep(ctx, c.Period)
+	sleepErr := sleep(ctx, period)
 	after, resident, afterErr := c.usage()
 	writes := float64(c.writes.Load() - writesBefore)
 	result := Result{
