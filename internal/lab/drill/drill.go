@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"example.com/kestrel/internal/lab/history"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/load"
+	"example.com/kestrel/internal/lab/testdisk"
 	"example.com/kestrel/internal/lab/testnet"
 )
 
@@ -48,6 +50,10 @@ type Drill struct {
 	workers   []*worker
 	searchers []*searcher
 	helpers   sync.WaitGroup
+	disks     []*testdisk.Disk
+	// With clocksApart, started counts the processes.
+	clocksApart bool
+	started     atomic.Int64
 
 	run    check.Run
 	result Result
@@ -121,6 +127,11 @@ func (d *Drill) setUp(scenario Scenario) error {
 			return fmt.Errorf("there is no site %q to profile", name)
 		}
 	}
+	if scenario.Prepare != nil {
+		if err := scenario.Prepare(d); err != nil {
+			return err
+		}
+	}
 	d.Progress("starting %d nodes in %d regions, with %d cells", len(d.fleet), d.Regions, len(d.cells))
 	if err := d.cluster.Start(); err != nil {
 		return err
@@ -179,6 +190,9 @@ func (d *Drill) createCluster() (err error) {
 }
 
 func (d *Drill) startIn(region int, cmd *exec.Cmd) error {
+	if d.clocksApart {
+		offsetClocks(cmd, d.started.Add(1))
+	}
 	if d.Loopback {
 		return cmd.Start()
 	}
@@ -192,9 +206,13 @@ func (d *Drill) tearDown() (err error) {
 		w.signal(syscall.SIGKILL)
 		<-w.exited
 	}
+	// A node that waits on a stalled disk cannot be killed.
+	for _, disk := range d.disks {
+		err = errors.Join(err, disk.Close())
+	}
 	if d.cluster != nil {
 		d.eachNode(d.all(), func(site *launch.Site) error { site.Kill(); return nil })
-		err = d.cluster.Close()
+		err = errors.Join(err, d.cluster.Close())
 	}
 	d.helpers.Wait()
 	if d.network != nil {

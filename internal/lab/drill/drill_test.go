@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/internal/lab/launch/launchtest"
+	"example.com/kestrel/internal/lab/testdisk"
 )
 
 var all = flag.Bool("drills.all", false, "run every drill, not only the quick ones")
@@ -37,7 +38,7 @@ func TestDrills(t *testing.T) {
 			o.Workload.Records, o.Workload.Writes, o.Workload.Reads, o.Workload.Deletes = 600, 150, 50, 5
 			o.Workload.Creates = max(o.Workload.Creates, 5)
 			result, err := Run(t.Context(), scenario, o)
-			if errors.Is(err, ErrNeedsNetwork) {
+			if errors.Is(err, ErrNeedsNetwork) || errors.Is(err, ErrNeedsClocks) || errors.Is(err, testdisk.ErrUnavailable) {
 				t.Skip(err)
 			}
 			require.NoError(t, err)

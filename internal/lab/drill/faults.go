@@ -98,6 +98,17 @@ func (d *Drill) killNodes(set sites) {
 
 func (d *Drill) startNodes(set sites) { d.eachNode(set, (*launch.Site).Start) }
 
+func (d *Drill) restartInTurn(set sites) {
+	for i, node := range d.nodes(set) {
+		if d.ctx.Err() != nil {
+			return
+		}
+		node.Stop()
+		d.must(node.Start())
+		d.expect(d.awaitReady(set[i : i+1]))
+	}
+}
+
 func (d *Drill) pauseControllers(set sites) { d.signalControllers(set, syscall.SIGSTOP) }
 
 func (d *Drill) resumeControllers(set sites) { d.signalControllers(set, syscall.SIGCONT) }

@@ -15,6 +15,8 @@ type Scenario struct {
 	NeedsNetwork bool
 	// Tune changes the default options.
 	Tune func(*Options)
+	// Prepare changes the machine before any node starts.
+	Prepare func(*Drill) error
 	// Victims picks controllers that must be in load processes of their own.
 	Victims func(*layout) sites
 	// Play injects the faults, and undoes them.
@@ -25,7 +27,7 @@ type Scenario struct {
 
 // Scenarios lists every drill.
 func Scenarios() []Scenario {
-	return slices.Concat(regionScenarios, linkScenarios, siteScenarios, diskScenarios, plannedScenarios, searchScenarios)
+	return slices.Concat(regionScenarios, linkScenarios, siteScenarios, diskScenarios, failingDiskScenarios, clockScenarios, plannedScenarios, searchScenarios)
 }
 
 // Defaults are the scenario's options where no flag says otherwise.

@@ -44,8 +44,7 @@ var diskScenarios = []Scenario{
 	stopAll("power-cut", "Every node is killed and loses its proof of a current disk, as in a power cut", (*launch.Site).Reboot),
 }
 
-// loseDisks kills the first region and damages its disks. Once it is back the second goes dark, so
-// that every majority needs the replicas that returned.
+// loseDisks kills the first region and damages its disks.
 func (d *Drill) loseDisks(name string, damage func(*launch.Site) error) {
 	lost := d.region(0)
 	fault := d.begin(check.Fault{Name: name, Silenced: lost})
@@ -55,9 +54,13 @@ func (d *Drill) loseDisks(name string, damage func(*launch.Site) error) {
 	d.startNodes(lost)
 	d.resumeControllers(lost)
 	fault.end()
-	d.settle()
+	d.relyOnFirstRegion()
+}
 
-	fault = d.begin(check.Fault{Name: "region r1 goes dark", Silenced: d.region(1)})
+// relyOnFirstRegion darkens the second region, so that every majority needs the first one's replicas.
+func (d *Drill) relyOnFirstRegion() {
+	d.settle()
+	fault := d.begin(check.Fault{Name: "region r1 goes dark", Silenced: d.region(1)})
 	restore := d.darken(1)
 	fault.awaitFailover()
 	restore()

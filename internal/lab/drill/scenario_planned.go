@@ -68,14 +68,7 @@ var plannedScenarios = []Scenario{
 		Demand:  noWriteFails,
 		Play: func(d *Drill) {
 			change := d.begin(check.Fault{Name: "a rolling restart"})
-			for site, node := range d.cluster.Sites {
-				if d.ctx.Err() != nil {
-					break
-				}
-				node.Stop()
-				d.must(node.Start())
-				d.expect(d.awaitReady(sites{int32(site)}))
-			}
+			d.restartInTurn(d.all())
 			change.end()
 		},
 	},
