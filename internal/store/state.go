@@ -56,6 +56,16 @@ func stateOptions(config Config) *pebble.Options {
 }
 
 func openState(dir string, options *pebble.Options) (*pebble.DB, error) {
+	// Pebble's record of its last options has no checksum, so one changed byte in it would fail
+	// every start as a mismatch. Ours never change, and Pebble writes the record again.
+	names, _ := options.FS.List(dir)
+	for _, name := range names {
+		if strings.HasPrefix(name, "OPTIONS-") {
+			if err := options.FS.Remove(options.FS.PathJoin(dir, name)); err != nil {
+				return nil, err
+			}
+		}
+	}
 	db, err := pebble.Open(dir, options)
 	// Pebble does not count a file that is missing or cut short as corruption, and has no value for the latter.
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || err != nil && strings.Contains(err.Error(), "size mismatch") {

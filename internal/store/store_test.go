@@ -278,7 +278,10 @@ func TestDamagedStateIsNeverMistaken(t *testing.T) {
 			"removed":       func(path string, _ []byte) error { return os.Remove(path) },
 			"cut":           func(path string, data []byte) error { return os.Truncate(path, int64(len(data)/2)) },
 			"flipped early": func(path string, data []byte) error { return flip(path, data, 12) },
-			"flipped late":  func(path string, data []byte) error { return flip(path, data, len(data)-12) },
+			"reworded": func(path string, data []byte) error {
+				return flip(path, data, bytes.Index(data, []byte("BytewiseComparator")))
+			},
+			"flipped late": func(path string, data []byte) error { return flip(path, data, len(data)-12) },
 		} {
 			copied := t.TempDir()
 			require.NoError(t, os.CopyFS(copied, os.DirFS(whole)))
