@@ -69,7 +69,7 @@ func (c *Client) node(addr string) (*node, error) {
 func (c *Client) dial(addr string) (*grpc.ClientConn, error) {
 	security := insecure.NewCredentials()
 	if c.tls != nil {
-		security = credentials.NewTLS(c.tls)
+		security = currentTLS{credentials.NewTLS(c.tls), c.tls}
 	}
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(security),

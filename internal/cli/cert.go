@@ -20,8 +20,8 @@ import (
 func init() { commands = append(commands, certCommand) }
 
 func certCommand() *cobra.Command {
-	command := &cobra.Command{Use: "cert", Short: "Issue, list and revoke certificates"}
-	command.AddCommand(certIssueCommand(), certListCommand(), certRevokeCommand())
+	command := &cobra.Command{Use: "cert", Short: "Issue, list and revoke certificates, and replace their authority"}
+	command.AddCommand(certIssueCommand(), certListCommand(), certRevokeCommand(), certAuthorityCommand())
 	return command
 }
 

@@ -45,13 +45,8 @@ func Main(args []string) int {
 	for _, command := range commands {
 		root.AddCommand(command())
 	}
-	for _, family := range root.Commands() {
-		// Cobra would answer a mistyped subcommand with help and success.
-		if !family.Runnable() {
-			family.Args = cobra.NoArgs
-			family.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
-		}
-	}
+	root.InitDefaultCompletionCmd()
+	refuseUnknownSubcommands(root)
 	// Cobra reports a wrong command, flag or argument count before this hook runs.
 	parsed := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
@@ -76,4 +71,15 @@ func Main(args []string) int {
 		return exitUsage
 	}
 	return exitError
+}
+
+// refuseUnknownSubcommands keeps cobra from answering a mistyped subcommand with help and success.
+func refuseUnknownSubcommands(parent *cobra.Command) {
+	for _, family := range parent.Commands() {
+		if !family.Runnable() {
+			family.Args = cobra.NoArgs
+			family.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+		}
+		refuseUnknownSubcommands(family)
+	}
 }

@@ -36,8 +36,10 @@ var validFrom = time.Unix(0, 0)
 // Authority is a cluster's certificate authority, kept in a directory with a copy of each
 // certificate that it issued. Issue is safe for concurrent use.
 type Authority struct {
-	dir  string
-	pair *tls.Certificate
+	dir string
+	// pair signs. It is one of trusted, which holds two while the authority is being replaced.
+	pair    *tls.Certificate
+	trusted []*x509.Certificate
 }
 
 // NewAuthority creates an authority in dir, which must not exist.
@@ -45,22 +47,14 @@ func NewAuthority(dir, cluster, clusterID string) (*Authority, error) {
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return nil, err
 	}
-	cert, key, err := sign(nil, &x509.Certificate{
-		Subject:               pkix.Name{Organization: []string{"Kestrel"}, CommonName: cluster, SerialNumber: clusterID},
-		NotBefore:             validFrom,
-		NotAfter:              time.Now().Add(authorityLifetime),
-		KeyUsage:              x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
-		IsCA:                  true,
-		BasicConstraintsValid: true,
-		MaxPathLenZero:        true,
-	})
+	cert, key, err := sign(nil, authorityTemplate(pkix.Name{Organization: []string{"Kestrel"}, CommonName: cluster, SerialNumber: clusterID}))
 	if err != nil {
 		return nil, err
 	}
 	if err := errors.Join(
 		os.Mkdir(filepath.Join(dir, issuedDir), 0o700),
 		writeKey(filepath.Join(dir, authorityKeyFile), key),
-		writeCertificate(filepath.Join(dir, CAFile), cert),
+		writeCertificates(filepath.Join(dir, CAFile), cert),
 	); err != nil {
 		return nil, err
 	}
@@ -71,19 +65,50 @@ func NewAuthority(dir, cluster, clusterID string) (*Authority, error) {
 	return a, a.writeRevoked(big.NewInt(1), nil)
 }
 
+func authorityTemplate(subject pkix.Name) *x509.Certificate {
+	return &x509.Certificate{
+		Subject:               subject,
+		NotBefore:             validFrom,
+		NotAfter:              time.Now().Add(authorityLifetime),
+		KeyUsage:              x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+		MaxPathLenZero:        true,
+	}
+}
+
 // OpenAuthority loads the authority in dir.
 func OpenAuthority(dir string) (*Authority, error) {
-	pair, err := loadPair(filepath.Join(dir, CAFile), filepath.Join(dir, authorityKeyFile))
+	a := &Authority{dir: dir}
+	var err error
+	if a.trusted, err = ReadCertificates(filepath.Join(dir, CAFile)); err == nil {
+		a.pair, err = loadSigner(a.trusted, filepath.Join(dir, authorityKeyFile))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("certificate authority: %w", err)
 	}
-	return &Authority{dir: dir, pair: pair}, nil
+	return a, nil
+}
+
+// loadSigner pairs a key with whichever of the certificates is its own.
+func loadSigner(certs []*x509.Certificate, keyPath string) (*tls.Certificate, error) {
+	key, err := readKey(keyPath)
+	if err != nil {
+		return nil, err
+	}
+	for _, cert := range certs {
+		var pair tls.Certificate
+		if pair, err = tls.X509KeyPair(encodeBlock(certificateBlock, cert.Raw), key); err == nil {
+			return &pair, nil
+		}
+	}
+	return nil, fmt.Errorf("%s: %w", keyPath, err)
 }
 
 // ClusterID identifies the cluster that the authority was created for.
 func (a *Authority) ClusterID() string { return a.pair.Leaf.Subject.SerialNumber }
 
-// Issue writes a new key, its certificate and the authority's certificate into dir, replacing
+// Issue writes a new key, its certificate and the certificates to trust into dir, replacing
 // any there. Hosts are the names and addresses at which clients reach a node.
 func (a *Authority) Issue(dir string, id auth.Identity, hosts []string, lifetime time.Duration) (*x509.Certificate, error) {
 	if err := id.Validate(); err != nil {
@@ -94,16 +119,16 @@ func (a *Authority) Issue(dir string, id auth.Identity, hosts []string, lifetime
 		return nil, err
 	}
 	// The record comes first: a certificate that is in use can always be found and revoked.
-	if err := writeCertificate(filepath.Join(a.dir, issuedDir, Serial(cert)+".crt"), cert); err != nil {
+	if err := writeCertificates(filepath.Join(a.dir, issuedDir, Serial(cert)+".crt"), cert); err != nil {
 		return nil, err
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
 	return cert, errors.Join(
-		writeCertificate(filepath.Join(dir, CAFile), a.pair.Leaf),
+		writeCertificates(filepath.Join(dir, CAFile), a.trusted...),
 		writeKey(filepath.Join(dir, KeyFile), key),
-		writeCertificate(filepath.Join(dir, CertFile), cert),
+		writeCertificates(filepath.Join(dir, CertFile), cert),
 	)
 }
 
@@ -149,8 +174,12 @@ func sign(issuer *tls.Certificate, template *x509.Certificate) (*x509.Certificat
 	return cert, key, err
 }
 
-func writeCertificate(path string, cert *x509.Certificate) error {
-	return renameio.WriteFile(path, encodeBlock(certificateBlock, cert.Raw), 0o644)
+func writeCertificates(path string, certs ...*x509.Certificate) error {
+	var blocks []byte
+	for _, cert := range certs {
+		blocks = append(blocks, encodeBlock(certificateBlock, cert.Raw)...)
+	}
+	return renameio.WriteFile(path, blocks, 0o644)
 }
 
 func writeKey(path string, key *ecdsa.PrivateKey) error {

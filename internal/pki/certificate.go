@@ -91,17 +91,17 @@ func readPEM(path string) ([]byte, error) {
 	return []byte(strings.TrimPrefix(string(data), "\ufeff")), err
 }
 
-// checkPrivate refuses a key that others could have read or replaced. A group may read it, so that
+// readKey refuses a key that others could have read or replaced. A group may read it, so that
 // root can own the key of a service.
-func checkPrivate(path string) error {
+func readKey(path string) ([]byte, error) {
 	info, err := os.Stat(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if info.Mode().Perm()&0o027 != 0 {
-		return fmt.Errorf("the private key %s is open to other users (mode %04o): chmod 600 it", path, info.Mode().Perm())
+		return nil, fmt.Errorf("the private key %s is open to other users (mode %04o): chmod 600 it", path, info.Mode().Perm())
 	}
-	return nil
+	return readPEM(path)
 }
 
 func encodeBlock(blockType string, der []byte) []byte {

@@ -18,6 +18,7 @@ import (
 // Issued is a certificate that an authority issued.
 type Issued struct {
 	*x509.Certificate
+	// Revoked is also set if its authority has been retired.
 	Revoked bool
 }
 
@@ -42,7 +43,7 @@ func (a *Authority) List() ([]Issued, error) {
 		if err != nil {
 			return nil, err
 		}
-		issued = append(issued, Issued{certs[0], revoked[Serial(certs[0])]})
+		issued = append(issued, Issued{certs[0], revoked[Serial(certs[0])] || !a.trusts(certs[0])})
 	}
 	slices.SortStableFunc(issued, func(a, b Issued) int { return a.NotAfter.Compare(b.NotAfter) })
 	return issued, nil
@@ -62,7 +63,7 @@ func (a *Authority) Revoke(certs ...*x509.Certificate) error {
 }
 
 func (a *Authority) readRevoked() (*x509.RevocationList, error) {
-	lists, err := readRevocationLists(filepath.Join(a.dir, RevokedFile), []*x509.Certificate{a.pair.Leaf})
+	lists, err := readRevocationLists(filepath.Join(a.dir, RevokedFile), a.trusted)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,9 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"runtime"
+	"sync"
+	"weak"
 )
 
 func (k *Keyring) baseConfig(protocols []string) *tls.Config {
@@ -37,39 +40,59 @@ func (k *Keyring) DialConfig(site string, protocols ...string) *tls.Config {
 	return config
 }
 
+// poolFiles maps the weak pointer of each pool that ClientConfig made to the file it came from. A
+// tls.Config has no hook that could renew its RootCAs, and a custom check is not told an IP address.
+var poolFiles sync.Map
+
 // ClientConfig connects to nodes as the identity in dir. Each new connection reads the certificate
-// again, so that it can be rotated under a running client.
+// again, so that it can be rotated under a running client. [Current] does so for the authorities.
 func ClientConfig(dir string) (*tls.Config, error) {
 	files := FilesIn(dir)
-	authorities, err := ReadCertificates(files.CA)
+	pool, err := readPool(files.CA)
 	if err != nil {
 		return nil, err
 	}
 	if _, err := loadPair(files.Cert, files.Key); err != nil {
 		return nil, err
 	}
-	config := &tls.Config{
+	poolFiles.Store(weak.Make(pool), files.CA)
+	runtime.AddCleanup(pool, poolFiles.Delete, any(weak.Make(pool)))
+	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
-		RootCAs:    x509.NewCertPool(),
+		RootCAs:    pool,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return loadPair(files.Cert, files.Key)
 		},
+	}, nil
+}
+
+// Current returns a configuration from [ClientConfig] with the authorities that its file lists now.
+// It returns any other as it is, and so one whose file cannot be read.
+func Current(config *tls.Config) *tls.Config {
+	if path, ours := poolFiles.Load(weak.Make(config.RootCAs)); ours {
+		if pool, err := readPool(path.(string)); err == nil {
+			config = config.Clone()
+			config.RootCAs = pool
+		}
 	}
+	return config
+}
+
+func readPool(path string) (*x509.CertPool, error) {
+	authorities, err := ReadCertificates(path)
+	pool := x509.NewCertPool()
 	for _, authority := range authorities {
-		config.RootCAs.AddCert(authority)
+		pool.AddCert(authority)
 	}
-	return config, nil
+	return pool, err
 }
 
 func loadPair(certPath, keyPath string) (*tls.Certificate, error) {
-	if err := checkPrivate(keyPath); err != nil {
-		return nil, err
-	}
 	cert, err := readPEM(certPath)
 	if err != nil {
 		return nil, err
 	}
-	key, err := readPEM(keyPath)
+	key, err := readKey(keyPath)
 	if err != nil {
 		return nil, err
 	}
