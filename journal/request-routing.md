@@ -65,3 +65,21 @@ showed two controllers believing in one record: the first had had its grant as a
 held, but the belief was wrong. The rule now is that the node ends nothing that a client may believe
 in. It cancels only an acquire whose ID it chose, which may not queue; and when a session has missed
 too many notices, it waits out the TTL before it detaches.
+
+## A lost command is not a slow cell
+
+A test that drops a quarter of one node's messages failed once in 240 runs, with none of its 150 writes acknowledged. We
+blamed the back-off of resends. A trace showed another cause. Commands are spaced by how overdue the oldest is, so after a
+few losses the writes gathered in a handful of large commands, and losing those lost everything.
+
+Dropping exactly every fourth message did not take the luck out: the worst run still had 4 acknowledgements. So the test
+stayed as it was, and the spacing now ignores a command that a later one has overtaken. A slow cell answers in order,
+and is treated as before. Acknowledged writes of 150, on a busy machine:
+
+| | Runs | Fewest | Tenth percentile | Median |
+|---|---|---|---|---|
+| Before | 460 | 3 | 38 | 76 |
+| After | 490 | 13 | 56 | 77 |
+
+Some chance remains. An unanswered ping is repeated only after a second, because a real connection loses none alone, so
+the test fails if about twelve in a row go unanswered.

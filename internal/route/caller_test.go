@@ -235,3 +235,22 @@ func TestNudgeMovesAParkedQueryOffALaggingReplica(t *testing.T) {
 		require.ElementsMatch(t, []string{"r1-s0", "r1-s1"}, asked, "the nearest replicas are asked")
 	})
 }
+
+func TestLostCommandsHoldUpNoLaterOne(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		const takes, lost = time.Millisecond, 7
+		f.result = func(d delivery) *wire.Result {
+			if time.Sleep(takes); d.GetWrite().Mutations[0].Sequence == lost {
+				return nil
+			}
+			return &wire.Result{}
+		}
+		for range 10 {
+			began := time.Now()
+			require.NoError(t, f.write(0).err)
+			require.LessOrEqual(t, time.Since(began), takes+100*time.Millisecond)
+			f.start(lost, 0)
+			time.Sleep(120 * time.Millisecond)
+		}
+	})
+}

@@ -34,15 +34,19 @@ type outbox struct {
 	// that one has taken under this leader.
 	sentAt   []time.Time
 	quickest time.Duration
+	// answered is when the newest command that has been answered left.
+	answered time.Time
 }
 
 // nextCommandAt spaces commands out by two thirds of how overdue the oldest is. A message costs far more
 // than an operation, so a cell that falls behind gets fewer, fuller commands and can catch up.
+// A cell answers in order, so a command that a later one has overtaken was lost, and shows no lag.
 func (o *outbox) nextCommandAt(now time.Time) time.Time {
-	if len(o.sentAt) == 0 || o.quickest == 0 {
+	oldest, _ := slices.BinarySearchFunc(o.sentAt, o.answered, time.Time.Compare)
+	if oldest == len(o.sentAt) || o.quickest == 0 {
 		return now
 	}
-	overdue := now.Sub(o.sentAt[0]) - o.quickest*3/2 - sweepGrain
+	overdue := now.Sub(o.sentAt[oldest]) - o.quickest*3/2 - sweepGrain
 	return o.sentAt[len(o.sentAt)-1].Add(min(overdue*2/3, maxCommandGap))
 }
 
@@ -111,6 +115,9 @@ func (c *Caller) sendCommand(g *groupState, now time.Time) {
 		g.sentAt, g.bytes = slices.Delete(g.sentAt, i, i+1), g.bytes-size
 		if took := time.Since(now); err == nil && (g.quickest == 0 || took < g.quickest) {
 			g.quickest = took
+		}
+		if err == nil && now.After(g.answered) {
+			g.answered = now
 		}
 		c.settle(k, batch, reply, err)
 	}
