@@ -29,3 +29,4 @@ contents:
 scripts:
   postinstall: packaging/debian/postinst.sh
   preremove: packaging/debian/prerm.sh
+  postremove: packaging/debian/postrm.sh

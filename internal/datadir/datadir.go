@@ -20,7 +20,7 @@ func Lock(dir string) (io.Closer, error) { return lock(dir) }
 
 // lock locks the directory itself, so that an empty one stays empty.
 func lock(dir string) (*os.File, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := create(dir); err != nil {
 		return nil, err
 	}
 	handle, err := os.Open(dir)
@@ -35,6 +35,26 @@ func lock(dir string) (*os.File, error) {
 		return nil, fmt.Errorf("lock %s: %w", dir, err)
 	}
 	return handle, nil
+}
+
+// create gives a directory that root makes to the owner of its parent. Otherwise one command run
+// with sudo would lock the service out of its own data.
+func create(dir string) error {
+	if _, err := os.Stat(dir); err == nil {
+		return nil
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil || os.Geteuid() != 0 {
+		return err
+	}
+	parent, err := os.Stat(filepath.Dir(filepath.Clean(dir)))
+	if err != nil {
+		return err
+	}
+	if owner := parent.Sys().(*syscall.Stat_t); owner.Uid != 0 {
+		// Some file systems let not even root do this, and the directory serves root all the same.
+		_ = os.Chown(dir, int(owner.Uid), int(owner.Gid))
+	}
+	return nil
 }
 
 // Format puts the Genesis file in an empty directory, and changes nothing in any other.

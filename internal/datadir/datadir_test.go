@@ -3,6 +3,7 @@ package datadir
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,4 +22,16 @@ func TestFormatTakesOnlyAnEmptyIdleDirectory(t *testing.T) {
 	require.NoError(t, os.Rename(filepath.Join(dir, Genesis), filepath.Join(dir, "store")))
 	require.ErrorContains(t, Format(dir), "not empty")
 	require.NoFileExists(t, filepath.Join(dir, Genesis))
+}
+
+func TestRootFormatsForTheServicesUser(t *testing.T) {
+	const service = 4321
+	parent := t.TempDir()
+	if os.Chown(parent, service, service) != nil {
+		t.Skip("needs root")
+	}
+	require.NoError(t, Format(filepath.Join(parent, "site")))
+	info, err := os.Stat(filepath.Join(parent, "site"))
+	require.NoError(t, err)
+	require.EqualValues(t, service, info.Sys().(*syscall.Stat_t).Uid)
 }
