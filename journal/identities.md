@@ -17,3 +17,14 @@ cell. That decided these choices; none was a matter of speed.
 
 Nodes poll their four files every 2 s. File notifications would be quicker, but each takes an inotify
 instance, of which a user has 128 by default, and the lab runs 1,000 nodes on a machine.
+
+## Replacing the authority
+
+Cross-signing would let a new certificate pass with those who trust only the old authority, and save one round of copying.
+But released authorities have a path length of zero, and after a leak every `ca.crt` must change anyway. So there are
+three steps: trust both, sign with the new, trust the new. The stage is not recorded. It follows from how many
+certificates `ca.crt` has and which one `ca.key` fits, so each step is one rename.
+
+The Go client was the hard part. Its users hold a `tls.Config`, whose `RootCAs` has no hook, and `VerifyConnection` is not
+told the name when that is an IP address. A new option would have left existing programs locked out after the switch.
+So the library remembers which file each pool came from, and reads it again for each handshake.
