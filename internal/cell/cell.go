@@ -19,6 +19,8 @@ const (
 	// Sessions that fall silent this close together are reported together.
 	reportGrain         = 5 * time.Millisecond
 	sessionsPerDatagram = 64
+	// A burst is announced this long before an owner would be reported.
+	burstWarning = 2 * replica.TickPeriod
 )
 
 // Acknowledger carries a voter's answers to digests.
@@ -33,6 +35,8 @@ type Cell struct {
 	voter *liveness.Voter
 	acks  Acknowledger
 	now   time.Duration
+	// dueAt is when the cell last asked to be advanced.
+	dueAt time.Duration
 
 	// cleared is set once the log has voided whatever an earlier run of this voter reported.
 	cleared bool
@@ -41,6 +45,7 @@ type Cell struct {
 	// reportedTo is the leader that last got this voter's report.
 	reportedTo       string
 	scanAt, repeatAt time.Duration
+	burstNear        bool
 	warden
 }
 
@@ -52,7 +57,7 @@ func New(config replica.Config, acks Acknowledger, now time.Duration) (*Cell, er
 		return nil, err
 	}
 	c := &Cell{
-		Replica: member, state: state, acks: acks, now: now,
+		Replica: member, state: state, acks: acks, now: now, dueAt: now,
 		voter:  liveness.NewVoter(state, member.LastIndex(), replica.HeardFor, now),
 		warden: warden{cases: map[lease.SessionID]*silenceCase{}},
 	}
@@ -65,6 +70,8 @@ func (c *Cell) SetTime(now time.Duration) {
 	c.now = now
 	c.Replica.SetTime(now)
 	c.voter.SetTime(now, c.InTouch())
+	c.voter.Overdue(now - c.dueAt)
+	c.dueAt = max(c.dueAt, now)
 }
 
 // Receive takes a message from an authenticated site.
@@ -96,6 +103,11 @@ func (c *Cell) onDigest(from string, digest *wire.Digest) {
 
 // Advance does all the work that is due, and returns the time at which it must next be called.
 func (c *Cell) Advance() time.Duration {
+	c.dueAt = max(c.advance(), c.now)
+	return c.dueAt
+}
+
+func (c *Cell) advance() time.Duration {
 	next := c.Replica.Advance()
 	if !c.Seated() {
 		return next
@@ -120,6 +132,9 @@ func (c *Cell) Advance() time.Duration {
 	return min(next, c.scanAt)
 }
 
+// BurstNear reports whether an owner's records are likely to move in a moment.
+func (c *Cell) BurstNear() bool { return c.burstNear }
+
 func (c *Cell) propose(command *wire.Command, done func(applied bool)) {
 	encoded, err := command.MarshalVT()
 	if err != nil {
@@ -140,6 +155,7 @@ func (c *Cell) report() {
 		return
 	}
 	report, isNew, wait := c.voter.Report()
+	c.burstNear = wait < burstWarning && c.expiryNear()
 	c.scanAt = c.now + min(max(wait, reportGrain), replica.TickPeriod)
 	if len(report.Silent)+len(report.Heard) > 0 {
 		if isNew || leader != c.reportedTo || c.now >= c.repeatAt {

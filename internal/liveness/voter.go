@@ -36,7 +36,8 @@ type Voter struct {
 	// noticeLag is how long it takes the voter to notice that it has lost touch.
 	noticeLag time.Duration
 	// known is the applied index at which the voter started; sessions from before it get grace.
-	known uint64
+	known    uint64
+	lateness lateness
 }
 
 type heldRoll struct {
@@ -69,8 +70,12 @@ func (v *Voter) SetTime(now time.Duration, inTouch bool) {
 		// The silence since the last word from the majority was the voter's own, not the sessions'.
 		v.clock, v.counted = v.clock-min(v.counted, v.noticeLag), 0
 	}
+	v.lateness.pass(now - v.now)
 	v.now = now
 }
+
+// Overdue tells the voter that it was woken so much later than it had asked to be.
+func (v *Voter) Overdue(by time.Duration) { v.lateness.add(by) }
 
 // Restart gives every session a full TTL again. Acknowledgements made under one set of voters are
 // no promise about another, so the new set must outwait them.
@@ -162,14 +167,16 @@ func (v *Voter) Report() (report *wire.Silence, isNew bool, next time.Duration) 
 	attached := 0
 	v.sessions.Sessions(func(session lease.Session) bool {
 		attached++
-		switch t := v.timer(session); {
-		case v.clock >= t.deadline:
+		t := v.timer(session)
+		left := t.deadline + v.lateness.allowance(session.TTL) - v.clock
+		switch {
+		case left <= 0 || t.reported == session.Round && v.clock >= t.deadline:
 			isNew, t.reported = isNew || t.reported != session.Round, session.Round
 			report.Silent, report.SilentRounds = append(report.Silent, uint64(session.ID)), append(report.SilentRounds, session.Round)
 		case t.reported == session.Round:
 			report.Heard, report.HeardRounds = append(report.Heard, uint64(session.ID)), append(report.HeardRounds, session.Round)
 		default:
-			next = min(next, t.deadline-v.clock)
+			next = min(next, left)
 		}
 		return true
 	})

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"example.com/kestrel/internal/lease"
+	"example.com/kestrel/internal/limits"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -154,4 +155,33 @@ func TestNoReportWithinATTLOfAnAcknowledgedRenewal(t *testing.T) {
 			"report": func(t *rapid.T) { require.False(t, v.reports() && v.now < promised) },
 		})
 	})
+}
+
+func TestAVoterThatKeepsRunningLateWaitsLonger(t *testing.T) {
+	for name, test := range map[string]struct {
+		ttl, overdue time.Duration
+		every        int
+		silence      time.Duration
+	}{
+		"on time":         {ttl, punctual, 1, ttl},
+		"one long pause":  {ttl, time.Hour, 1000, ttl},
+		"now and then":    {ttl, 100 * time.Millisecond, 10, ttl},
+		"starved":         {ttl, 90 * time.Millisecond, 1, ttl + maxAllowance},
+		"the longest TTL": {limits.MaximumTTL, 90 * time.Millisecond, 1, limits.MaximumTTL},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := startVoter(0)
+			v.session.TTL = test.ttl
+			v.acknowledges(1)
+			for step := 0; !v.reports(); step++ {
+				if v.pass(100*time.Millisecond, true); step%test.every == 0 {
+					v.Overdue(test.overdue)
+				}
+			}
+			require.Equal(t, test.silence, v.now)
+			v.Overdue(time.Hour)
+			v.Overdue(time.Hour)
+			require.True(t, v.reports(), "lateness took a report back")
+		})
+	}
 }
