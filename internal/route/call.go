@@ -123,15 +123,15 @@ func (c *Caller) advance(k *call, now time.Time) {
 		c.wake(k.notBefore, now)
 		return
 	}
-	g, stuck := k.group, false
+	g, stuck, patience := k.group, false, k.group.lag.patience(now)
 	if k.current == nil || c.hopeless(k.current, now) {
 		stuck = !c.dispatch(k, now)
 	}
 	switch {
 	case stuck:
 		c.probe(g, true, now)
-	case now.Before(k.current.lateAt):
-		c.wake(k.current.lateAt, now)
+	case now.Before(k.current.lateAt.Add(patience)):
+		c.wake(k.current.lateAt.Add(patience), now)
 	default:
 		c.suspect(g, k.current.voter, now)
 	}
@@ -147,7 +147,7 @@ func (c *Caller) hopeless(a *attempt, now time.Time) bool {
 	if a.term != 0 && a.term != g.term && a.voter.site != g.leader && !k.request.Stale {
 		return true
 	}
-	return (!now.Before(a.resendAt) || a.voter.silent(now)) && g.mayRepeat(a) && a.worthRepeating(now)
+	return (!now.Before(a.resendAt.Add(g.lag.patience(now))) || a.voter.silent(now)) && g.mayRepeat(a) && a.worthRepeating(now)
 }
 
 // worthRepeating holds back the copy of a large command, or of a query that a page of grants
@@ -211,6 +211,10 @@ func (c *Caller) answered(a *attempt, reply *wire.Reply, now time.Time) {
 	k.open = slices.DeleteFunc(k.open, func(other *attempt) bool { return other == a })
 	switch reply.Outcome {
 	case wire.Reply_OK:
+		// Only commands are timed, since a parked query takes as long as its news does.
+		if g := k.group; len(k.request.Command) > 0 && g.quickest > 0 && a.term == g.term {
+			g.lag.observe(now.Sub(a.sentAt)-g.quickest, now)
+		}
 		if c.end(k, a.voter.site, reply, nil); rescued {
 			k.group.rescuedAt = now
 			c.review(k.group, now)

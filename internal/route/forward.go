@@ -45,7 +45,9 @@ func (c *Caller) send(g *groupState, site, via string, lane transport.Lane, requ
 func (c *Caller) neighbour(site string, silence time.Duration) string {
 	fleet := c.config.Topology()
 	region, _ := fleet.Region(fleet.RegionOf(c.config.Site))
-	candidates := region.Sites[max(0, len(region.Sites)-detourSites):]
+	// The very last sites relay renewals, and are busy enough.
+	end := max(min(len(region.Sites), detourSites), len(region.Sites)-detourSites)
+	candidates := region.Sites[max(0, end-detourSites):end]
 	first := int((silence - detourAfter) / maxProbePeriod)
 	for i := range candidates {
 		if name := candidates[(first+i)%len(candidates)].Name; name != c.config.Site && name != site {

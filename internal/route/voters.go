@@ -19,8 +19,8 @@ const (
 	minProbePeriod = 50 * time.Millisecond
 	maxProbePeriod = time.Second
 	maxPingPause   = 2 * time.Second
-	// A voter that has ignored pings for detourAfter is also tried through one of the region's
-	// last detourSites sites.
+	// A voter that has ignored pings for detourAfter is also tried through one of detourSites
+	// sites of the region.
 	detourAfter = time.Second
 	detourSites = 6
 	// missedAfter is how long a replica must have sent its peers no pulse to be taken for dead.
@@ -44,6 +44,8 @@ type voter struct {
 	via string
 	// askedAt is when the oldest unanswered ping left, and probedAt the newest.
 	askedAt, probedAt time.Time
+	// patience is the group's when that oldest ping left.
+	patience time.Duration
 	// missedAt is when another replica last said that it does not hear this one either.
 	heardAt, missedAt time.Time
 	// unfit says that the replica has no leader, is catching up or does not exist.
@@ -53,7 +55,12 @@ type voter struct {
 
 // silentAt is when the site counts as dead, unless it answers first.
 func (v *voter) silentAt() time.Time {
-	return v.askedAt.Add(2*v.roundTrip + silenceSlack)
+	return v.askedAt.Add(2*v.roundTrip + silenceSlack + v.patience)
+}
+
+// overdueAt is when the oldest unanswered ping should have been answered.
+func (v *voter) overdueAt() time.Time {
+	return v.askedAt.Add(v.roundTrip + minProbePeriod + v.patience)
 }
 
 func (v *voter) silent(now time.Time) bool { return !v.askedAt.IsZero() && !now.Before(v.silentAt()) }
@@ -79,6 +86,7 @@ type groupState struct {
 	// calls is oldest first, which keeps pipelined writes in order when they are sent again.
 	calls []*call
 	outbox
+	lag lag
 }
 
 func (g *groupState) fresh(now time.Time) bool { return now.Sub(g.ledAt) < freshFor }
@@ -202,14 +210,14 @@ func (c *Caller) pick(k *call, now time.Time) *voter {
 // suspect looks into a voter whose answer is late. One that answers other requests or a ping is
 // merely slow, and asking the whole group about it would only add to the load.
 func (c *Caller) suspect(g *groupState, v *voter, now time.Time) {
-	if quietAt := v.heardAt.Add(v.roundTrip + lateAfter); now.Before(quietAt) && !v.unfit {
+	if quietAt := v.heardAt.Add(v.roundTrip + lateAfter + g.lag.patience(now)); now.Before(quietAt) && !v.unfit {
 		c.wake(quietAt, now)
 		return
 	}
 	if v.askedAt.IsZero() && !v.unfit {
 		c.ping(g, v, false, now)
 	}
-	if overdueAt := v.askedAt.Add(v.roundTrip + minProbePeriod); now.Before(overdueAt) {
+	if overdueAt := v.overdueAt(); now.Before(overdueAt) {
 		c.wake(overdueAt, now)
 		return
 	}
@@ -230,7 +238,7 @@ func (c *Caller) probe(g *groupState, stuck bool, now time.Time) {
 	c.wake(now.Add(period), now)
 	c.refreshVoters(g)
 	for _, v := range g.voters {
-		overdue := !v.askedAt.IsZero() && now.Sub(v.askedAt) > v.roundTrip+minProbePeriod
+		overdue := !v.askedAt.IsZero() && now.After(v.overdueAt())
 		c.ping(g, v, stuck, now)
 		// One follower that answers will say who leads, and each further one may cost a handshake.
 		if !stuck && !overdue && v.site != g.leader && !v.unfit && g.fresh(now) {
@@ -259,7 +267,7 @@ func (c *Caller) ping(g *groupState, v *voter, detour bool, now time.Time) {
 	}
 	v.probedAt = now
 	if v.askedAt.IsZero() {
-		v.askedAt = now
+		v.askedAt, v.patience = now, g.lag.patience(now)
 	}
 }
 
