@@ -52,7 +52,7 @@ func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 	}()
 
 	n.control.Connect()
-	data := kestrelv1.NewOwnershipClient(n.data)
+	data, codec := kestrelv1.NewOwnershipClient(n.data), grpc.ForceCodecV2(kestrelv1.Codec{})
 	opened, err := data.OpenSession(ctx, s.openRequest())
 	if err != nil {
 		return nil, err
@@ -60,13 +60,13 @@ func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 	s.mu.Lock()
 	s.site = opened.Site
 	s.unlock()
-	if l.keepAlive, err = kestrelv1.NewOwnershipClient(n.control).KeepAlive(l.life, grpc.WaitForReady(true)); err != nil {
+	if l.keepAlive, err = kestrelv1.NewOwnershipClient(n.control).KeepAlive(l.life, grpc.WaitForReady(true), codec); err != nil {
 		return nil, err
 	}
-	if l.events, err = data.Events(l.life, &kestrelv1.EventsRequest{Session: s.token}); err != nil {
+	if l.events, err = data.Events(l.life, &kestrelv1.EventsRequest{Session: s.token}, codec); err != nil {
 		return nil, err
 	}
-	if l.operate, err = data.Operate(l.life, grpc.ForceCodecV2(kestrelv1.Codec{})); err != nil {
+	if l.operate, err = data.Operate(l.life, codec); err != nil {
 		return nil, err
 	}
 	return l, nil

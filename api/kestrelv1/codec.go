@@ -6,7 +6,7 @@ import (
 	"google.golang.org/grpc/mem"
 )
 
-// Codec is gRPC's protobuf codec with generated code for the Operate stream and search. The
+// Codec is gRPC's protobuf codec with generated code for a session's streams and search. The
 // bytes are the same, so either end may use it alone.
 type Codec struct{}
 
@@ -18,7 +18,8 @@ type generated interface {
 
 func fast(message any) (generated, bool) {
 	switch message.(type) {
-	case *OperateRequest, *OperateResponse, *ReportRequest, *ReportResponse, *SearchRequest, *SearchPage:
+	case *OperateRequest, *OperateResponse, *RenewRequest, *RenewResponse, *EventsResponse,
+		*ReportRequest, *ReportResponse, *SearchRequest, *SearchPage:
 		return message.(generated), true
 	}
 	return nil, false

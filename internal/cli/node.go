@@ -12,6 +12,7 @@ import (
 	"example.com/kestrel/internal/lifeline"
 	"example.com/kestrel/internal/node"
 	"example.com/kestrel/internal/pki"
+	"example.com/kestrel/internal/threads"
 )
 
 func init() { commands = append(commands, nodeCommand, formatCommand, configCommand) }
@@ -41,6 +42,7 @@ func nodeCommand() *cobra.Command {
 		slog.SetDefault(log)
 		ctx, cancel := lifeline.Follow(command.Context())
 		defer cancel()
+		go threads.Govern(ctx)
 		return node.Run(ctx, cfg, log)
 	})
 }

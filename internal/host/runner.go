@@ -15,6 +15,7 @@ import (
 	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/replica"
 	"example.com/kestrel/internal/store"
+	"example.com/kestrel/internal/threads"
 	"example.com/kestrel/internal/transport"
 	"example.com/kestrel/internal/wire"
 )
@@ -22,11 +23,15 @@ import (
 // Past this many bytes of unread messages a replica drops more, and answers requests "busy".
 const maxInboxBytes = 96 << 20
 
+// Up to this many bytes of commands wait in the inbox for a leader's next round.
+const maxGatheredBytes = 64 << 10
+
 // core is a replica.Replica, or a cell.Cell around one.
 type core interface {
 	SetTime(now time.Duration)
 	Receive(from string, envelope *wire.Envelope)
 	Advance() time.Duration
+	GathersUntil() time.Duration
 	Found(voters []string, commands [][]byte, done func())
 	Resign()
 	Resigned() bool
@@ -47,6 +52,8 @@ type runner struct {
 
 	mu    sync.Mutex
 	inbox inbox
+	// gathering is set while the goroutine is sure to wake in time for the next round.
+	gathering atomic.Bool
 
 	// The rest belongs to the goroutine.
 	core          core
@@ -88,8 +95,11 @@ func (r *runner) deliver(from string, envelope *wire.Envelope, size int) bool {
 	if fits {
 		r.inbox.messages, r.inbox.bytes = append(r.inbox.messages, message{from, envelope}), r.inbox.bytes+size+overhead
 	}
+	waits := len(envelope.Request.GetCommand()) > 0 && r.inbox.bytes < maxGatheredBytes && r.gathering.Load()
 	r.mu.Unlock()
-	r.rouse()
+	if !waits {
+		r.rouse()
+	}
 	return fits
 }
 
@@ -189,6 +199,7 @@ func (r *runner) loop() {
 		case <-timer.C:
 			armed = 0
 		}
+		r.gathering.Store(false)
 		r.mu.Lock()
 		taken, r.inbox = r.inbox, inbox{calls: taken.calls[:0], messages: taken.messages[:0]}
 		r.mu.Unlock()
@@ -204,9 +215,17 @@ func (r *runner) loop() {
 		}
 		clear(taken.calls)
 		clear(taken.messages)
-		if next := r.core.Advance(); next != armed {
+		next := r.core.Advance()
+		if round := r.core.GathersUntil(); round > now {
+			next = min(next, round)
+			r.gathering.Store(true)
+		}
+		if next != armed {
 			armed = next
 			timer.Reset(next - r.host.now())
+		}
+		if c, isCell := r.core.(*cell.Cell); isCell && c.BurstNear() {
+			threads.Widen()
 		}
 
 		if tombstone, dismissed := r.core.Dismissed(); dismissed {

@@ -71,6 +71,10 @@ func (r *Replica) hasLeader() bool {
 	return r.leader != 0 && r.led()
 }
 
+// GathersUntil is a time before which small commands would only wait for the next round. They need
+// not be passed to the replica sooner.
+func (r *Replica) GathersUntil() time.Duration { return r.proposals.nextRoundAt }
+
 // propose gives Raft the queued commands, and returns when to try again.
 func (r *Replica) propose() time.Duration {
 	s := &r.proposals

@@ -16,6 +16,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/load"
 	"example.com/kestrel/internal/pki"
+	"example.com/kestrel/internal/threads"
 )
 
 // sitesPerWorker keeps each load process's pauses and queues short.
@@ -59,6 +60,7 @@ func (a Assignment) run(drive func(*load.Load) error) error {
 
 // Work is the body of a drill's load process: it reads its assignment and then steps.
 func Work(ctx context.Context, in io.Reader, out io.Writer) error {
+	go threads.Govern(ctx)
 	steps := json.NewDecoder(in)
 	var assignment Assignment
 	if err := steps.Decode(&assignment); err != nil {
@@ -113,7 +115,7 @@ func (d *Drill) startWorker(region int, controllers sites) error {
 	}
 	defer log.Close()
 	w.cmd.Stderr = log
-	w.cmd.Env = append([]string{"GOMAXPROCS=1", "GOGC=300"}, os.Environ()...)
+	w.cmd.Env = append([]string{"GOMAXPROCS=4", "GOGC=300"}, os.Environ()...)
 	w.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	in, inErr := w.cmd.StdinPipe()
 	out, outErr := w.cmd.StdoutPipe()

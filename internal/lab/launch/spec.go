@@ -106,7 +106,7 @@ func (s Spec) site(region, index int, ports *portRange) (topology.Site, error) {
 // environment shares the machine among the nodes. Left alone, each would run a scheduler thread
 // and a collector worker for every core. The caller's own settings come later, and so win.
 func (s Spec) environment(nodes int) []string {
-	const oversubscription, fewest, most = 4, 1, 8
+	const oversubscription, fewest, most = 4, 3, 8
 	threads := min(max(oversubscription*runtime.GOMAXPROCS(0)/max(nodes, 1), fewest), most)
 	env := []string{"GOMAXPROCS=" + strconv.Itoa(threads)}
 	return append(append(env, os.Environ()...), s.Env...)

@@ -11,6 +11,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/history"
+	"example.com/kestrel/internal/threads"
 )
 
 // name is that of every controller, and of their pool.
@@ -129,6 +130,8 @@ func (c *controller) notice(event client.Event) {
 }
 
 func (c *controller) inherit(held *lease) {
+	// One process stands for many heirs, each of which would have a machine of its own.
+	threads.Widen()
 	held.begin(c.load.begin(history.Op{Kind: history.Grant, Record: held.record, Controller: c.id, Flags: history.Pushed}))
 	if c.load.inherited.Add(1) == 1 {
 		c.load.news <- struct{}{}
