@@ -5,7 +5,7 @@
  * entries it holds. Site 1 starts as the leader of term 1, with its entry not yet replicated. A vote,
  * pledge or acknowledgement stays with its receiver, who may count it however late.
  *
- * Any site may reboot at any time. It then has a new identity: it has no seat, so no vote or
+ * A site in REBOOTS may reboot at any time. It then has a new identity: it has no seat, so no vote or
  * acknowledgement of its counts, though it may take the log as a learner. Swapping a learner in is
  * Raft's own change of membership, and is left out; the simulator covers it.
  *
@@ -19,8 +19,13 @@
  * BROKEN 2: a bare majority wins a ballot.
  * BROKEN 3: a pledge sets no floor.
  * BROKEN 4: a pledge from an empty disk counts like any other.
+ * BROKEN 5: a site that pledged with proof votes for a candidate that stood before the pledge.
+ * BROKEN 6: a ballot counts an identity that is newer than itself.
  */
 #define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1))
+#ifndef REBOOTS
+#define REBOOTS 31
+#endif
 #define ME (1 << self)
 
 mtype = { follower, candidate, balloting, leader };
@@ -29,12 +34,15 @@ mtype = { follower, candidate, balloting, leader };
    greater number. */
 byte term[N] = 1, log[N] = 1, floor[N];
 bool voted[N] = true, seated[N] = true;
+bool kept[N]; /* It could vote when it pledged, and its log is still below its floor. */
 
 /* In memory. */
 mtype role[N] = follower;
 byte support[N];   /* Who has voted, pledged or acknowledged. */
 byte withState[N]; /* Who had state when it pledged. */
 byte invited[N];   /* Who pledged and still has the identity that it pledged under. */
+byte quoted[N];    /* Whose pledge a candidate knew of when it stood. */
+byte reborn[N];    /* Who has rebooted since a ballot began. */
 
 byte imageTerm = 1, imageLog = 1, imageFloor;
 
@@ -42,9 +50,11 @@ byte leaderLog[TERMS + 1];
 byte committed;
 hidden byte i, j;
 
-#define MAY_VOTE (seated[self] && (log[self] >> floor[self] > 0 || BROKEN == 3))
+#define BOUND (log[self] >> floor[self] == 0 && BROKEN != 3)
+#define MAY_VOTE (seated[self] && (!BOUND || kept[self]))
+#define ALLOWS(from) (!BOUND || term[from] > floor[self] && (quoted[from] & ME || BROKEN == 5))
 
-inline stepDown() { role[self] = follower; support[self] = 0; withState[self] = 0; invited[self] = 0 }
+inline stepDown() { role[self] = follower; support[self] = 0; withState[self] = 0; invited[self] = 0; quoted[self] = 0; reborn[self] = 0 }
 
 inline adopt(newTerm) {
 	if
@@ -63,7 +73,7 @@ inline check() {
 inline lead() {
 	assert(leaderLog[term[self]] == 0);
 	role[self] = leader; support[self] = ME; withState[self] = 0; seated[self] = true; voted[self] = true;
-	log[self] = log[self] | 1 << term[self];
+	log[self] = log[self] | 1 << term[self]; kept[self] = false; quoted[self] = 0; reborn[self] = 0;
 	leaderLog[term[self]] = log[self];
 	check()
 }
@@ -72,22 +82,33 @@ inline reboot() {
 	stepDown();
 	seated[self] = seated[self] && BROKEN == 1;
 	voted[self] = voted[self] && BROKEN == 1;
-	for (i : 0 .. N - 1) { invited[i] = invited[i] & ~ME }
+	kept[self] = false;
+	for (i : 0 .. N - 1) {
+		invited[i] = invited[i] & ~ME; quoted[i] = quoted[i] & ~ME;
+		reborn[i] = reborn[i] | (role[i] == balloting && BROKEN != 6 -> ME : 0)
+	}
 	skip
 }
 
 inline pledge(to) {
+	kept[self] = MAY_VOTE;
 	floor[self] = term[self];
-	support[to] = support[to] | ME;
-	invited[to] = invited[to] | (seated[self] -> 0 : ME);
-	withState[to] = withState[to] | (log[self] > 0 || BROKEN == 4 -> ME : 0)
+	for (i : 0 .. N - 1) { quoted[i] = quoted[i] & ~ME }
+	/* A seat's identity is always old enough, even one that another ballot has just given back. */
+	if
+	:: seated[self] || !(reborn[to] & ME) ->
+		support[to] = support[to] | ME;
+		invited[to] = invited[to] | (seated[self] -> 0 : ME);
+		withState[to] = withState[to] | (log[self] > 0 || BROKEN == 4 -> ME : 0)
+	:: else
+	fi
 }
 
 inline hear(from) {
 	d_step {
 		from < N && from != self && role[from] != follower && term[from] >= term[self] ->
 		if
-		:: role[from] == candidate && MAY_VOTE ->
+		:: role[from] == candidate && MAY_VOTE && ALLOWS(from) ->
 			adopt(term[from]);
 			if
 			:: !voted[self] && log[from] >= log[self] -> voted[self] = true; support[from] = support[from] | ME
@@ -99,7 +120,8 @@ inline hear(from) {
 			seated[self] = true; invited[from] = invited[from] & ~ME
 		:: role[from] == leader && !(invited[from] & ME && floor[self] == term[from]) ->
 			adopt(term[from]); stepDown();
-			log[self] = log[from];
+			log[self] = log[from]; kept[self] = false;
+			for (i : 0 .. N - 1) { quoted[i] = quoted[i] & ~ME }
 			support[from] = support[from] | (seated[self] -> ME : 0)
 		:: else
 		fi
@@ -112,7 +134,9 @@ inline hear(from) {
 proctype site(byte self) {
 end:	do
 	:: d_step { STANDS & ME && MAY_VOTE && term[self] < TERMS ->
-		adopt(term[self] + 1); role[self] = candidate; voted[self] = true; support[self] = ME }
+		adopt(term[self] + 1); role[self] = candidate; voted[self] = true; support[self] = ME;
+		for (i : 0 .. N - 1) { quoted[self] = quoted[self] | (kept[i] && i != self -> 1 << i : 0) }
+		skip }
 	:: d_step { role[self] == candidate && COUNT(support[self]) > N / 2 -> lead() }
 	:: d_step { STANDS & ME && log[self] > 0 && term[self] < TERMS -> adopt(term[self] + 1); role[self] = balloting; pledge(self) }
 	:: d_step { role[self] == balloting && ENOUGH -> lead(); invited[self] = invited[self] & ~ME }
@@ -126,7 +150,7 @@ end:	do
 #if N > 4
 	:: hear(4)
 #endif
-	:: d_step { reboot() }
+	:: d_step { REBOOTS & ME -> reboot() }
 	:: d_step { N < 5 && ROLLED & ME -> imageTerm = term[self]; imageLog = log[self]; imageFloor = floor[self] }
 	:: d_step { ROLLED & ME -> reboot(); term[self] = imageTerm; log[self] = imageLog; floor[self] = imageFloor }
 	:: d_step { WIPED & ME -> reboot(); term[self] = 0; log[self] = 0; floor[self] = 0 }

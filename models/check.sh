@@ -5,12 +5,12 @@ set -euo pipefail
 models=$(cd "$(dirname "$0")" && pwd)
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
-cd "$work"
 
 # check MODEL BROKEN [NAME=VALUE...] expects no error if BROKEN is 0, and a failed assertion if not.
 check() {
-	local model=$1 broken=$2 optimize=-O1 report
+	local model=$1 broken=$2 optimize=-O2 report
 	shift 2
+	cd "$(mktemp -d "$work/XXXXXX")"
 	[ "$broken" = 0 ] || optimize=-O0
 	spin -DBROKEN="$broken" "${@/#/-D}" -a "$models/$model.pml"
 	"${CC:-cc}" -w "$optimize" -DSAFETY -DNOREDUCE -DMEMLIM=4000 -o pan pan.c
@@ -25,15 +25,22 @@ check() {
 	fi
 }
 
-check expiry 0 N=3 RESTARTING=1
+# The three long searches run beside the rest, and take about 1 GB each.
+check expiry 0 N=3 RESTARTING=1 &
+check ballot 0 N=3 TERMS=3 STANDS=7 ROLLED=1 WIPED=1 &
+check ballot 0 N=5 TERMS=3 STANDS=12 ROLLED=1 WIPED=0 REBOOTS=0 &
+searches=$(jobs -p)
+
 for broken in 1 2 3; do check expiry $broken N=3 RESTARTING=1; done
 
-check ballot 0 N=3 TERMS=3 STANDS=7 ROLLED=1 WIPED=1
 check ballot 0 N=5 TERMS=2 STANDS=12 ROLLED=1 WIPED=0
 check ballot 0 N=5 TERMS=2 STANDS=4 ROLLED=1 WIPED=16
 for broken in 1 2; do check ballot $broken N=3 TERMS=3 STANDS=7 ROLLED=1 WIPED=1; done
 check ballot 3 N=5 TERMS=2 STANDS=12 ROLLED=1 WIPED=0
 check ballot 4 N=5 TERMS=2 STANDS=4 ROLLED=1 WIPED=16
+for broken in 5 6; do check ballot $broken N=5 TERMS=3 STANDS=12 ROLLED=1 WIPED=0 REBOOTS=0; done
 
 check move 0 N=3 EPOCHS=4
 for broken in 1 2 3 4; do check move $broken N=3 EPOCHS=4; done
+
+for search in $searches; do wait "$search"; done

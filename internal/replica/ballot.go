@@ -13,7 +13,7 @@ import (
 )
 
 // A ballot waits this long for the last voter before it goes ahead without it.
-const stragglerWait = time.Second
+const stragglerWait = 500 * time.Millisecond
 
 // ballot is an election for when too few replicas can prove their disks current. It differs from
 // Raft's in three ways.
@@ -127,7 +127,7 @@ func (r *Replica) ballotDue() bool {
 		if p := r.peer(site); p != nil {
 			return r.willPledge(p), p.pulse.HasState
 		}
-		return true, true
+		return true, r.remembers()
 	})
 	needless := slices.ContainsFunc(r.peers, func(p *peer) bool {
 		// A peer that counts the votes of an older membership may never be able to win.
@@ -176,7 +176,7 @@ func (r *Replica) canvass() {
 
 func (r *Replica) onBallot(from string, candidate *wire.Ballot) {
 	answer := func() {
-		pledge := &wire.Pledge{Nonce: candidate.Nonce, Replica: r.identity.Replica, HasState: r.hasState()}
+		pledge := &wire.Pledge{Nonce: candidate.Nonce, Replica: r.identity.Replica, HasState: r.remembers()}
 		if from == r.Site {
 			r.onPledge(from, pledge)
 		} else {

@@ -68,10 +68,11 @@ func (r *Replica) append(write LogWrite, then func()) {
 
 func (r *Replica) submitAppend(write LogWrite, pending *pendingAppend) {
 	r.identity.Writes++
+	r.identity.Hollow = r.identity.Hollow && !r.remembers()
 	own := r.identity
 	write.Identity = &wire.Identity{
 		Replica: own.Replica, Term: own.Term, Vote: own.Vote, Commit: own.Commit,
-		Floor: own.Floor, Writes: own.Writes, Generation: own.Generation, Lineage: own.Lineage, Kept: own.Kept,
+		Floor: own.Floor, Writes: own.Writes, Generation: own.Generation, Lineage: own.Lineage, Kept: own.Kept, Hollow: own.Hollow,
 	}
 	r.Disk.Append(write, func() {
 		r.appends = r.appends[1:]

@@ -117,7 +117,7 @@ func (r *Replica) pulseFor(p *peer) *wire.Pulse {
 		MembersIndex: r.table.saved.Membership.Index,
 		SavedTerm:    r.table.saved.Term, SavedIndex: r.table.saved.Index,
 		Standing: r.mayVote(), Leading: r.Leading(), Led: r.led() || r.redeeming(), InTouch: r.inTouch() && !r.resigned,
-		HearsYou: r.hears(p), HasState: r.hasState(), NamesYou: r.membership.names(p.site), Eager: r.now < r.queries.eagerUntil,
+		HearsYou: r.hears(p), HasState: r.remembers(), NamesYou: r.membership.names(p.site), Eager: r.now < r.queries.eagerUntil,
 	}
 	if !r.hasState() {
 		// A dismissed site may be the last to know that the change which dismissed it was committed.

@@ -96,6 +96,7 @@ func New(config Config, machine Machine, now time.Duration) (*Replica, error) {
 		return nil, fmt.Errorf("load the log: %w", err)
 	}
 	r.noteBarriers(saved.Entries)
+	r.identity.Hollow = !r.remembers()
 	if !saved.Proven {
 		r.identity.Replica, r.identity.Lineage, r.identity.Vote, r.identity.Kept = r.randomID(), r.randomID(), 0, 0
 		r.append(LogWrite{}, nil)
@@ -130,6 +131,7 @@ func (r *Replica) Found(voters []string, commands [][]byte, done func()) {
 	write := StateWrite{Generation: r.identity.Generation + 1, Clear: true, Changes: r.table.take(), Checkpoint: checkpoint}
 	r.Disk.Save(write, func() {
 		r.identity.Generation++
+		r.identity.Hollow = false
 		r.append(LogWrite{Clear: true}, func() {
 			r.snapshots.fetch = nil
 			must(r.load())
@@ -269,6 +271,13 @@ func (r *Replica) send(to string, path Path, envelope *wire.Envelope) {
 }
 
 func (r *Replica) hasState() bool { return r.applied > 0 }
+
+// remembers reports whether the disk counts in a ballot as one with state. One that started empty
+// does so only once it has caught up, which a snapshot alone does not show: it must have applied the
+// entry that added it, or have reached the term of the ballot that seated it.
+func (r *Replica) remembers() bool {
+	return r.hasState() && (!r.identity.Hollow || r.membership.site(r.identity.Replica) != "" && (!r.bound() || r.identity.Kept != 0))
+}
 
 func (r *Replica) stalled() bool {
 	return len(r.appends) > 0 && r.now-r.appends[0].since > stallAfter

@@ -34,7 +34,7 @@ func (r *Replica) swapVoters(called uint64) {
 	}
 	switch {
 	case !r.prudent(next):
-	case !r.membership.sameSites(next.voters, r.membership.Voters) && r.yieldsToExpiry():
+	case !reseats && r.yieldsToExpiry():
 	case !slices.Contains(next.voters, r.identity.Replica) && r.handOver(0, r.membership.wished):
 	case !reseats && !r.callVoters(next.voters, called):
 	default:
@@ -54,10 +54,7 @@ func (r *Replica) planReseat() swap {
 	for _, learner := range m.Learners {
 		if seat := m.seat(m.site(learner)); seat != 0 && r.promotable(learner) {
 			next.remove(seat)
-			// Among four voters even one would, so there the site leaves first, and joins as a newcomer.
-			if len(m.Voters)%2 == 1 {
-				next.add(learner)
-			}
+			next.add(learner)
 			break
 		}
 	}

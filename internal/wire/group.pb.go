@@ -720,7 +720,7 @@ type Pulse struct {
 	Led bool `protobuf:"varint,8,opt,name=led,proto3" json:"led,omitempty"`
 	// Whether the sender hears the receiver.
 	HearsYou bool `protobuf:"varint,9,opt,name=hears_you,json=hearsYou,proto3" json:"hears_you,omitempty"`
-	// Whether the sender's disk holds any state of the group.
+	// Whether the sender's disk counts in a ballot as one that remembers.
 	HasState bool `protobuf:"varint,10,opt,name=has_state,json=hasState,proto3" json:"has_state,omitempty"`
 	// Whether the sender's membership names the receiver.
 	NamesYou bool `protobuf:"varint,11,opt,name=names_you,json=namesYou,proto3" json:"names_you,omitempty"`
@@ -1390,7 +1390,9 @@ type Identity struct {
 	Lineage uint64 `protobuf:"fixed64,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The nonce of that ballot, if the replica could vote when it pledged and has the same identity
 	// still. It may then vote for a candidate that quotes the nonce.
-	Kept          uint64 `protobuf:"fixed64,9,opt,name=kept,proto3" json:"kept,omitempty"`
+	Kept uint64 `protobuf:"fixed64,9,opt,name=kept,proto3" json:"kept,omitempty"`
+	// The disk started empty, and may still lack what an earlier disk of the site acknowledged.
+	Hollow        bool `protobuf:"varint,10,opt,name=hollow,proto3" json:"hollow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1486,6 +1488,13 @@ func (x *Identity) GetKept() uint64 {
 		return x.Kept
 	}
 	return 0
+}
+
+func (x *Identity) GetHollow() bool {
+	if x != nil {
+		return x.Hollow
+	}
+	return false
 }
 
 // Proposal is the data of a normal log entry.
@@ -2041,7 +2050,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x128\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x18.kestrel.wire.MembershipR\n" +
-	"membership\"\xe0\x01\n" +
+	"membership\"\xf8\x01\n" +
 	"\bIdentity\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -2053,7 +2062,9 @@ const file_wire_group_proto_rawDesc = "" +
 	"generation\x18\a \x01(\x04R\n" +
 	"generation\x12\x18\n" +
 	"\alineage\x18\b \x01(\x06R\alineage\x12\x12\n" +
-	"\x04kept\x18\t \x01(\x06R\x04kept\"\xaa\x01\n" +
+	"\x04kept\x18\t \x01(\x06R\x04kept\x12\x16\n" +
+	"\x06hollow\x18\n" +
+	" \x01(\bR\x06hollow\"\xaa\x01\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +

@@ -11,7 +11,7 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// Shrinking from five voters to three takes four steps, and each would restart the owner's timer.
+// Each step of shrinking from five voters to three would restart the owner's timer.
 func TestChangeOfVotersWaitsForAnExpiry(t *testing.T) {
 	script(t, func(s scene) {
 		owner, _ := s.owner("B2", 3*time.Second)
@@ -71,49 +71,19 @@ func TestAbandonedMoveDoesNotPutOffAnExpiry(t *testing.T) {
 	})
 }
 
-// lagBehind leaves sites so far behind that their snapshot takes many seconds.
-func (s scene) lagBehind(sites ...*site) {
-	owner, h := s.owner("A2", 0)
-	s.hoard(owner, 1500)
-	s.network.split(sites, s.sites)
-	for range 200 {
-		s.write(owner, h)
-	}
-	s.network.heal()
-}
-
-func TestBallotOutlastsALongSnapshot(t *testing.T) {
-	scriptIn(t, threeVoters(), 1, func(s scene) {
-		s.lagBehind(s.byName["B1"])
-		s.byName["C1"].crash()
-		s.byName["C1"].damageDisk(wiped)
-		s.powerCut(s.at("A1", "B1", "C1")...)
-		s.healAll()
-	})
-}
-
-// A1 and B1 commit nothing until D1 has caught up, so each in turn gives way to the other.
-func TestSnapshotOutlastsChangesOfLeader(t *testing.T) {
+// The waiter inherits the record when the owner expires, and must not have been given grace by then.
+func TestArrivingHomeGivesAWaiterNoGrace(t *testing.T) {
 	script(t, func(s scene) {
-		s.lagBehind(s.byName["D1"])
-		s.network.split(s.at("C1", "E1"), s.sites)
-		s.addOperator(s.byName["A2"]).put(&wire.Mutation{Key: key}, identity)
-		last := s.cell.last()
-		s.await(time.Minute, "a commit", func() bool { return s.cell.last() > last })
-		require.Positive(t, s.counts.Snapshots)
-	})
-}
-
-// Each new round voids the reports of silence, and lengthens the log that the voter is chasing.
-func TestVoterAsksForNoRoundsWhileItCopiesTheState(t *testing.T) {
-	script(t, func(s scene) {
-		lagging := s.byName["D1"]
-		s.lagBehind(lagging)
-		lagging.crash()
-		lagging.start()
-		last := s.cell.last()
-		s.await(time.Minute, "the snapshot", func() bool { return s.counts.Snapshots > 0 })
-		require.LessOrEqual(t, s.cell.last(), last+2)
-		s.healAll()
+		owner, _ := s.owner("B2", 3*time.Second)
+		waiter := s.addController(s.byName["C2"], &wire.Controller{Name: "waiter", TtlMs: 3000}, 0)
+		waiter.acquire(key, true, "")
+		waiter.acquire("n/1", false, "")
+		s.await(5*time.Second, "its other lease", func() bool { return waiter.holds("n/1") && waiter.claim(key).queued })
+		next := s.waiter("D2")
+		s.operator.freeze("n")
+		owner.die()
+		waiter.die()
+		s.await(2500*time.Millisecond, "the move", func() bool { return s.counts.Moves > 0 })
+		s.await(4500*time.Millisecond, "the next waiter's turn", func() bool { return next.holds(key) })
 	})
 }

@@ -67,6 +67,7 @@ type disk struct {
 
 type diskQueue struct {
 	waiting, syncing []diskWrite
+	since            time.Duration
 }
 
 type diskWrite struct {
@@ -169,6 +170,7 @@ func (d *disk) sync(q *diskQueue) {
 	if q.syncing, q.waiting = q.waiting, nil; q.syncing == nil {
 		return
 	}
+	q.since = s.w.now
 	var finish func()
 	finish = func() {
 		switch {

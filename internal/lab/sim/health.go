@@ -32,13 +32,13 @@ func (w *world) blameless(c *controller, cell int) bool {
 		return false
 	}
 	voters := l.voters()
-	reaches := func(from *site) bool {
-		return l.majority(func(s *site) bool { return s.working(cell) && n.linked(from, s) })
+	reaches := func(from *site, counts func(*site, int) bool) bool {
+		return l.majority(func(s *site) bool { return counts(s, cell) && n.linked(from, s) })
 	}
 	// A pulse that straggles in from before a split tells a voter that it is still in touch.
 	haunted := n.ghostAt != 0 && w.now-n.ghostAt < replica.HeardFor
-	headless := !haunted && !slices.ContainsFunc(voters, func(s *site) bool { return s.running() && reaches(s) })
-	return headless || reaches(c.site) || !slices.ContainsFunc(voters, func(s *site) bool { return s.running() && !n.linked(c.site, s) })
+	headless := !haunted && !slices.ContainsFunc(voters, func(s *site) bool { return s.running() && reaches(s, (*site).present) })
+	return headless || reaches(c.site, (*site).working) || !slices.ContainsFunc(voters, func(s *site) bool { return s.running() && !n.linked(c.site, s) })
 }
 
 // checkExpiry fails if a session has been blameless since before its last confirmed renewal.

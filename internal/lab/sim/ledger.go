@@ -30,10 +30,10 @@ type ledger struct {
 	membership *wire.Membership
 	// everMembers is the set of sites that any membership has named.
 	everMembers uint64
-	// calls holds when each empty entry was first sent. A leader calls the new voters with one
-	// before it moves a vote, and changeCalledAt is that time for the last change of voters.
-	calls                    map[position]time.Duration
-	calledAt, changeCalledAt time.Duration
+	// sentAt holds when each empty entry and each change was first sent. A leader calls the new voters
+	// with an empty entry before it moves a vote, so that is when such a change begins.
+	sentAt                  map[position]time.Duration
+	calledAt, changeBeganAt time.Duration
 }
 
 type position struct{ term, index uint64 }
@@ -74,7 +74,7 @@ func (t *ledgerTable) Delete(key string) {
 
 func (w *world) newLedger(cell int) *ledger {
 	l := &ledger{w: w, cell: cell, holders: map[position]uint64{}, state: lease.New(), membership: &wire.Membership{}, calledAt: liveness.Never}
-	l.table.values, l.calls = map[string][]byte{}, map[position]time.Duration{}
+	l.table.values, l.sentAt = map[string][]byte{}, map[position]time.Duration{}
 	must(l.state.Load(&l.table, func(string, func(string, []byte) error) error { return nil }))
 	for _, command := range foundingCommands(cell) {
 		l.state.Apply(1, command, false)
@@ -90,11 +90,11 @@ func (l *ledger) synced(s *site, entry *raftpb.Entry) {
 	l.holders[position{entry.GetTerm(), entry.GetIndex()}] |= 1 << s.number
 }
 
-func (l *ledger) noteCalls(envelope *wire.Envelope) {
+func (l *ledger) noteSent(envelope *wire.Envelope) {
 	for _, message := range envelope.Raft {
 		for _, entry := range message.Entries {
-			if at := (position{entry.Term, entry.Index}); len(entry.Data) == 0 && l.calls[at] == 0 {
-				l.calls[at] = l.w.now
+			if at := (position{entry.Term, entry.Index}); (len(entry.Data) == 0 || entry.Type != int32(raftpb.EntryNormal)) && l.sentAt[at] == 0 {
+				l.sentAt[at] = l.w.now
 			}
 		}
 	}
@@ -133,7 +133,7 @@ func (l *ledger) commit(entry *raftpb.Entry) {
 	if entry.GetType() != raftpb.EntryNormal {
 		l.applyChange(entry)
 	} else if len(entry.Data) == 0 && entry.GetTerm() == l.pages[l.last()].entry.GetTerm() {
-		l.calledAt = l.calls[position{entry.GetTerm(), entry.GetIndex()}]
+		l.calledAt = l.sentAt[position{entry.GetTerm(), entry.GetIndex()}]
 	} else if proposal := decode[wire.Proposal](entry.Data); proposal.Term == entry.GetTerm() && proposal.Wish == nil {
 		w.model.apply(l, entry.GetIndex(), proposal.Command)
 	}
@@ -149,7 +149,7 @@ func (l *ledger) applyChange(entry *raftpb.Entry) {
 	l.w.tell("cell %d #%d changes members: %v", l.cell, entry.GetIndex(), change.Changes)
 	if _, joint := change.EnterJoint(); joint || change.LeaveJoint() {
 		if joint {
-			l.changeCalledAt, l.calledAt = l.calledAt, liveness.Never
+			l.changeBeganAt, l.calledAt = min(l.calledAt, l.sentAt[position{entry.GetTerm(), entry.GetIndex()}]), liveness.Never
 		}
 		l.w.counts.VoterChanges++
 		l.state.VotersChanged(entry.GetIndex())

@@ -13,6 +13,9 @@ import (
 // A core that asks this many times in a row to be run again at once would spin a real processor.
 const maxImpatience = 100
 
+// A disk that has been syncing for longer than this has stalled, and its voter must withdraw.
+const slowDisk = 2 * time.Second
+
 // member is one run of one site's replica of a cell.
 type member struct {
 	site    *site
@@ -43,7 +46,7 @@ func (s *site) startMember(number int) {
 	core, err := cell.New(replica.Config{
 		Group: cellID(number), Site: s.name, Network: s, Disk: m.disk, Geography: &w.network,
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Logger: w.logger(m),
-		CheckpointBytes: w.checkpointBytes, ChunkBytes: w.chunkBytes, Tombstone: s.tombstones[number],
+		CheckpointBytes: w.checkpointBytes, ChunkBytes: w.chunkBytes, HeldLogBytes: w.heldLogBytes, Tombstone: s.tombstones[number],
 	}, s, s.clock())
 	if err != nil {
 		w.fail(diskLoads, "%v: %v", m, err)
@@ -126,6 +129,12 @@ func (m *member) discard() {
 	}
 	m.ledger().checkDismissal(m)
 	m.stopped, s.members[m.cell], s.images[m.cell], s.marks[m.cell] = true, nil, nil, mark{}
+}
+
+// present reports whether the site's replica is a voter that runs, and whose disk is at worst slow.
+func (s *site) present(cell int) bool {
+	m := s.members[cell]
+	return m != nil && s.running() && m.core.Seated() && (m.disk.appends.syncing == nil || s.w.now-m.disk.appends.since < slowDisk)
 }
 
 // working reports whether the site's replica could play its part as a voter now.

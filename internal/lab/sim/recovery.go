@@ -72,7 +72,8 @@ func (l *ledger) fewestSufficient() []*site {
 			}
 		}
 	}
-	if count(voters, informed) == len(voters) && len(voters) > 3 && len(l.halves()) == 1 {
+	original := func(s *site) bool { return informed(s) && !s.images[l.cell].identity.Hollow }
+	if count(voters, original) == len(voters) && len(voters) > 3 && len(l.halves()) == 1 {
 		return voters[1:]
 	}
 	return l.w.sites
@@ -82,7 +83,7 @@ func (l *ledger) fewestSufficient() []*site {
 // other controllers die, or run on where they cannot both send and hear.
 func (w *world) healMajority(slowCopies bool) {
 	l := pick(w, w.ledgers[:]...)
-	healed := l.fewestSufficient()
+	healed, voters := l.fewestSufficient(), l.membership.VotersIndex
 	healed = append(slices.Clone(healed), pick(w, w.sites...))
 	rest := w.except(healed...)
 	w.tell("HEALING only %v, for cell %d", healed, l.cell)
@@ -100,7 +101,7 @@ func (w *world) healMajority(slowCopies bool) {
 		}
 	}
 	newcomer := w.addController(healed[len(healed)-1], &wire.Controller{Name: "newcomer"}, 0)
-	key, began, voters := homes[l.cell]+"/1", w.now, l.membership.VotersIndex
+	key, began := homes[l.cell]+"/1", w.now
 	granted := func() bool {
 		newcomer.acquire(key, true, "")
 		return newcomer.holds(key)
@@ -113,11 +114,13 @@ func (w *world) healMajority(slowCopies bool) {
 	}
 	waited, inTime := w.timeGrant(granted, waitsForCopy)
 	if !inTime {
-		// Only a change that had called its new voters before the split can take the majority away.
-		seated := count(w.sites, func(s *site) bool {
-			return slices.Contains(healed, s) && slices.Contains(l.membership.Voters, s.vote(l.cell))
-		})
-		if len(rest) == 0 || seated > len(l.membership.Voters)/2 || voters == l.membership.VotersIndex || l.changeCalledAt > began {
+		// Only a change of voters that had left its leader before the split can take the majority away.
+		outvoted := func(half []uint64) bool {
+			votes := count(w.sites, func(s *site) bool { return slices.Contains(healed, s) && slices.Contains(half, s.vote(l.cell)) })
+			return len(half) > 0 && votes <= len(half)/2
+		}
+		lost := len(rest) > 0 && (outvoted(l.membership.Voters) || outvoted(l.membership.Outgoing))
+		if !lost || voters == l.membership.VotersIndex || l.changeBeganAt > began {
 			w.fail(majorityGrants, "%v has no grant for %s; healed %v; %s", newcomer, key, healed, l.describe())
 		}
 		w.counts.MajoritiesLost++

@@ -42,10 +42,10 @@ type shape struct {
 	loss, duplication, stragglers float64
 	jitter                        time.Duration
 	// lag is how long a replica may take to look at its inbox, and syncTime a disk to sync.
-	lag, syncTime               time.Duration
-	maxDrift                    int64
-	checkpointBytes, chunkBytes int
-	ttls                        []time.Duration
+	lag, syncTime                             time.Duration
+	maxDrift                                  int64
+	checkpointBytes, chunkBytes, heldLogBytes int
+	ttls                                      []time.Duration
 }
 
 // plainShape is a healthy fleet, for scripted scenarios.

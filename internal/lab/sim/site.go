@@ -161,7 +161,7 @@ func (s *site) advanceRenewals() {
 
 // Send implements replica.Network.
 func (s *site) Send(to string, path replica.Path, envelope *wire.Envelope) {
-	s.w.ledgers[cellOf(envelope.Group)].noteCalls(envelope)
+	s.w.ledgers[cellOf(envelope.Group)].noteSent(envelope)
 	s.w.tellMessage(s, to, envelope)
 	s.w.network.send(s, to, path, transport.KindGroup, encode(envelope))
 }

@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/kestrel/internal/wire"
+)
+
+func (s scene) identity(site string) *wire.Identity { return s.byName[site].images[0].identity }
+
+func (s scene) newcomer(site string) *controller {
+	return s.addController(s.byName[site], &wire.Controller{Name: "newcomer"}, 0)
+}
+
+func (s scene) awaitLeader(limit time.Duration) {
+	s.t.Helper()
+	s.await(limit, "a leader", func() bool { return s.cell.leader() != nil })
+}
+
+// failBallot has A1 and B1, which have proof, pledge to a ballot that D1 and E1 then desert. C1, the
+// third with proof, is cut off.
+func (s scene) failBallot() {
+	floor := s.identity("A1").Floor
+	s.network.split(s.at("C1"), s.sites)
+	s.byName["A1"].crash()
+	s.powerCut(s.at("D1", "E1")...)
+	s.byName["A1"].start()
+	s.await(5*time.Second, "a ballot", func() bool { return s.identity("A1").Floor > floor })
+	s.network.split(s.at("D1", "E1"), s.sites)
+	s.await(time.Second, "a pledge", func() bool { return s.identity("B1").Floor > floor })
+}
+
+func TestSplitDuringABallotLeavesTheMajority(t *testing.T) {
+	script(t, func(s scene) {
+		s.runFor(2 * time.Second)
+		s.failBallot()
+		s.network.heal()
+		s.network.split(s.at("D1", "E1"), s.sites)
+		s.awaitLeader(3 * time.Second)
+		s.take(s.newcomer("C2"))
+	})
+}
+
+// A candidate from before the pledge may hold a vote that a disk in the ballot has forgotten.
+func TestPledgedVoterVotesOnlyForALaterCandidate(t *testing.T) {
+	script(t, func(s scene) {
+		s.runFor(2 * time.Second)
+		s.failBallot()
+		pledged := s.identity("B1")
+		vote := func(term, quoted uint64) uint64 {
+			request := &wire.RaftMessage{Type: int32(raftpb.MsgVote), From: 3, To: 2, Term: term, LogTerm: pledged.Floor - 1, Index: 1000}
+			if quoted != 0 {
+				request.Context = binary.BigEndian.AppendUint64(nil, quoted)
+			}
+			s.byName["B1"].members[0].receive("C1", &wire.Envelope{Raft: []*wire.RaftMessage{request}})
+			s.runFor(50 * time.Millisecond)
+			return s.identity("B1").Vote
+		}
+		require.Zero(t, vote(pledged.Floor+1, 0))
+		require.Zero(t, vote(pledged.Floor+1, pledged.Kept+1))
+		require.Zero(t, vote(pledged.Floor, pledged.Kept), "the pledge was its vote in that term")
+		require.EqualValues(t, 3, vote(pledged.Floor+1, pledged.Kept))
+	})
+}
+
+// A disk that goes back during a ballot may have voted since the other pledges were made.
+func TestBallotCountsOnlyIdentitiesOlderThanItself(t *testing.T) {
+	for _, reborn := range []uint64{0, 1} {
+		script(t, func(s scene) {
+			s.runFor(2 * time.Second)
+			s.failBallot()
+			s.runFor(150 * time.Millisecond)
+			for site, change := range []uint64{0, reborn} {
+				name := []string{"D1", "E1"}[site]
+				pledge := &wire.Pledge{Nonce: s.identity("A1").Kept, Replica: s.identity(name).Replica + change, HasState: true}
+				s.byName["A1"].members[0].receive(name, &wire.Envelope{Pledge: pledge})
+			}
+			require.Equal(t, reborn == 0, s.runUntil(2*time.Second, s.byName["A1"].members[0].core.Leading))
+		})
+	}
+}
+
+// Only A1, B1 and C1 have the write. C1 is emptied and copies an older checkpoint, A1 goes back, and
+// B1 stays away. C1 must not pass for a fourth disk that remembers.
+func TestHalfFilledDiskCountsAsEmpty(t *testing.T) {
+	fleet := plainShape()
+	fleet.checkpointBytes = 1 << 20
+	scriptIn(t, fleet, 1, func(s scene) {
+		owner, h := s.owner("A2", 0)
+		restored, emptied := s.byName["A1"], s.byName["C1"]
+		restored.takeBackup()
+		s.network.split(s.at("D1", "E1"), s.sites)
+		s.write(owner, h)
+		emptied.crash()
+		emptied.damageDisk(wiped)
+		s.network.heal()
+		s.clog(s.byName["D1"], time.Minute)
+		s.clog(s.byName["E1"], time.Minute)
+		s.powerCut(s.sites...)
+		s.await(10*time.Second, "a snapshot", func() bool { return emptied.images[0] != nil && emptied.images[0].checkpoint() != nil })
+		s.byName["B1"].crash()
+		restored.crash()
+		restored.damageDisk(rolledBack)
+		s.powerCut(s.at("A1", "C1", "D1", "E1")...)
+		s.network.breakStreams(restored)
+		s.repair(s.except(s.byName["B1"]))
+		s.runFor(10 * time.Second)
+		require.Nil(t, s.cell.leader())
+		s.healAll()
+		require.EqualValues(t, 1, s.model.records[key].version)
+	})
+}
+
+// B1 stands in the same term as A1, and C1 pledges to B1, so neither can win that term.
+func TestRivalBallotsAreSettledAtOnce(t *testing.T) {
+	script(t, func(s scene) {
+		s.runFor(2 * time.Second)
+		floor := s.identity("A1").Floor
+		s.powerCut(s.sites...)
+		s.await(5*time.Second, "a ballot", func() bool { return s.identity("A1").Floor > floor })
+		require.Equal(t, floor, s.identity("C1").Floor)
+		status := s.byName["A1"].members[0].core.Status()
+		rival := &wire.Ballot{Nonce: 1, Term: status.Term, LastTerm: status.LastTerm, LastIndex: status.LastIndex}
+		for _, site := range s.at("A1", "C1", "D1") {
+			site.members[0].receive("B1", &wire.Envelope{Ballot: rival})
+		}
+		s.awaitLeader(600 * time.Millisecond)
+		require.Equal(t, rival.Term+1, s.cell.leader().members[0].core.Term())
+	})
+}
+
+// The voters' timers take up to 9 s after a power cut, on the slowest clocks, so the ballot must be brief.
+func TestBallotIsBriefDespiteLossAndWildClocks(t *testing.T) {
+	for seed := range uint64(60) {
+		scriptIn(t, plainShape(), seed, func(s scene) {
+			s.runFor(2 * time.Second)
+			for _, site := range s.sites {
+				site.reboot()
+				site.drift = s.random.Int64N(2*wildDrift) - wildDrift
+			}
+			s.loss = 0.1
+			s.repair(s.except(s.byName["E1"]))
+			s.awaitLeader(4 * time.Second)
+		})
+	}
+}
+
+// With three voters of five left, two candidates in one term both lose.
+func TestRivalCandidatesDoNotSplitTheVotes(t *testing.T) {
+	for leap := range 20 {
+		t.Run(fmt.Sprint(leap), func(t *testing.T) {
+			script(t, func(s scene) {
+				s.runFor(2 * time.Second)
+				term := s.identity("B1").Term
+				s.byName["A1"].crash()
+				s.byName["E1"].crash()
+				// The second in line comes to its turn early.
+				for range 4 {
+					s.runFor(150 * time.Millisecond)
+					s.byName["C1"].offset += time.Duration(leap) * 20 * time.Millisecond
+				}
+				s.awaitLeader(3 * time.Second)
+				require.Equal(t, term+1, s.cell.leader().members[0].core.Term())
+			})
+		})
+	}
+}

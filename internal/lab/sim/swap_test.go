@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// B2 wakes deaf, reads the pulses that had waited for it, and says that it hears the leader.
+func TestNoVoteMovesToASiteThatOnlySeemsToHear(t *testing.T) {
+	scriptIn(t, threeVoters(), 1, func(s scene) {
+		// The change waits for this owner's expiry.
+		owner, _ := s.owner("A2", 5*time.Second)
+		owner.die()
+		s.operator.wish(0, []string{"A1", "B2", "C1"})
+		s.runFor(3 * time.Second)
+		require.Len(t, s.cell.membership.Learners, 1)
+		s.byName["B2"].pause(time.Minute)
+		s.runFor(500 * time.Millisecond)
+		s.network.cut(s.sites, s.at("B2"))
+		s.network.split(s.at("C1"), s.sites)
+		s.await(5*time.Second, "the expiry", func() bool { return s.counts.Expiries > 0 })
+		s.byName["B2"].resume()
+		s.runFor(3 * time.Second)
+		s.take(s.newcomer("A2"))
+		s.healAll()
+	})
+}
+
+func TestNoStepOfAChangeLetsOneRegionOutvoteTheRest(t *testing.T) {
+	scriptIn(t, threeVoters(), 1, func(s scene) {
+		spread := func(wish []string) func() bool {
+			return func() bool {
+				for _, half := range s.cell.halves() {
+					for region := range s.regions {
+						require.Less(t, 2*count(half, func(site *site) bool { return site.region == region }), len(half), "%v", half)
+					}
+				}
+				return slices.Equal(s.cell.voters(), s.at(wish...)) && s.unsettled() == ""
+			}
+		}
+		for _, wish := range [][]string{{"A1", "A2", "B1", "B2", "C1"}, {"A1", "B2", "C2"}, {"A1", "A2", "B1", "C1", "C2"}, {"A2", "B1", "C1"}} {
+			// Some newcomers are ready before the others.
+			late := slices.DeleteFunc(s.at(wish...), func(site *site) bool { return slices.Contains(s.cell.voters(), site) })
+			repair := s.network.split(late[:min(1, len(late))], s.sites)
+			s.operator.wish(0, wish)
+			s.runUntil(5*time.Second, spread(wish))
+			repair()
+			s.operator.wish(0, wish)
+			s.await(20*time.Second, "the wished voters", spread(wish))
+		}
+	})
+}
+
+func TestReseatingPutsOffNoExpiry(t *testing.T) {
+	script(t, func(s scene) {
+		owner, _ := s.owner("B2", 6*time.Second)
+		waiter := s.waiter("C2")
+		owner.die()
+		s.powerCut(s.byName["D1"])
+		s.await(4*time.Second, "D1 to vote", func() bool { return s.byName["D1"].working(0) && len(s.cell.halves()) == 1 })
+		require.Zero(t, s.counts.Expiries)
+		s.await(4*time.Second, "the waiter's turn", func() bool { return waiter.holds(key) })
+	})
+}
+
+// D1 and E1 have not heard the owner for long, and become a majority. It believes on the word of the others.
+func TestNewMajorityOutwaitsWhatTheOldAcknowledged(t *testing.T) {
+	script(t, func(s scene) {
+		owner, _ := s.owner("B2", 6*time.Second)
+		waiter := s.waiter("C2")
+		s.network.split(s.region(owner.site.region), s.at("D1", "E1"))
+		s.runFor(8 * time.Second)
+		require.True(t, owner.holds(key))
+		s.operator.wish(0, []string{"A1", "D1", "E1"})
+		s.take(waiter)
+	})
+}
