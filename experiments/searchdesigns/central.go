@@ -42,7 +42,7 @@ func (c *central) Report(reports []gossip.Report, given clock.Epoch, born, now c
 		size = 1
 	}
 	for part := range slices.Chunk(rows, size) {
-		offer := &searchwire.Offer{Batches: []*searchwire.Batch{{Rows: table.Encode(part, now)}}}
+		offer := &searchwire.Offer{Batch: &searchwire.Batch{Rows: table.Encode(part, now)}}
 		c.Send(collector, c.stamp(collector, &searchwire.Message{Offer: offer}, now))
 	}
 	return nil
@@ -59,7 +59,7 @@ func (c *central) Deliver(from string, payload []byte, now clock.Time) {
 	switch m := c.open(from, payload, now); {
 	case m.Offer != nil:
 		if m.YourEpoch == epoch {
-			c.store(from, must(table.Decode(m.Offer.Batches[0].Rows, clock.FromMicroseconds(m.YourReading))))
+			c.store(from, must(table.Decode(m.Offer.Batch.Rows, clock.FromMicroseconds(m.YourReading))))
 		}
 		// A reading now and then keeps the site's ages tight.
 		if !c.perHost || m.YourEpoch != epoch || c.Random.IntN(50) == 0 {

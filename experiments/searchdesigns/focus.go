@@ -111,7 +111,7 @@ func (f *focus) spread(a *asked, regions []string, now clock.Time) {
 	request := &searchwire.Request{Id: a.id, Search: a.query.Request, Regions: []string{f.Self}}
 	message := f.stamp("", &searchwire.Message{Request: request}, now)
 	for _, region := range regions {
-		for _, group := range f.layout.Plan(a.query, make([]int, len(f.layout.Groups)), f.Random).Cover {
+		for _, group := range f.layout.Plan(a.query, make([]int, len(f.layout.Groups))).Cover {
 			members := f.members[region][group.Index]
 			for _, member := range members {
 				if a.query.MayMatchSite(member, region) {

@@ -25,8 +25,8 @@ const (
 	MaxQueriesPerSecond = 2000
 	MaxReportsPerSecond = 5 * gossip.MaxSiteHosts
 	// rationsPerSecond takes the place of MaxQueriesPerSecond on a machine that is short of CPU.
-	rationsPerSecond = 4
-	rationWait       = 3 * time.Second
+	rationsPerSecond = 16
+	rationWait       = 250 * time.Millisecond
 	maxStreamedRows  = 2 * query.MaxLimit
 )
 
@@ -160,6 +160,10 @@ func (s *Service) search(ctx context.Context, request *kestrelv1.SearchRequest) 
 // ration leaves a strained machine's CPU to renewals and writes. A caller who asks one query at a
 // time is slowed, and a flood is refused.
 func (s *Service) ration(ctx context.Context) error {
+	if s.rations.Allow() {
+		return nil
+	}
+	s.pressed.Store(true)
 	if rand.Float64() >= math.Float64frombits(s.strain.Load()) {
 		return nil
 	}

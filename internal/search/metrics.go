@@ -48,7 +48,7 @@ func describe(name, help string, labels ...string) *prometheus.Desc {
 var (
 	hostsMetric   = describe("hosts", "Hosts that report to this site.")
 	groupsMetric  = describe("groups", "Gossip groups that this node holds.")
-	pullsMetric   = describe("pulls_total", "Pulls served as a member.", "group")
+	pullsMetric   = describe("pulls_total", "Groups pulled from this node as a member.", "group")
 	reportsMetric = describe("reports_total", "Reports taken from hosts.")
 	offeredMetric = describe("batches_offered_total", "Batches handed to members, retries included.")
 	adoptedMetric = describe("batches_adopted_total", "Batches taken as a member.")

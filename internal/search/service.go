@@ -48,9 +48,10 @@ type Service struct {
 
 	queryRate, reportRate *rate.Limiter
 	// strain has the bits of [gossip.Node.Strain]. That share of queries must wait for a ration.
-	strain         atomic.Uint64
-	rations        *rate.Limiter
-	refusedReports atomic.Bool
+	strain  atomic.Uint64
+	rations *rate.Limiter
+	// pressed says that queries have outrun the rations.
+	pressed, refusedReports atomic.Bool
 	// streamedRows counts the rows of answers that clients have yet to read.
 	streamedRows atomic.Int64
 
@@ -119,12 +120,13 @@ func (s *Service) Run(ctx context.Context) error {
 				s.step(<-s.upkeep)
 			}
 			now = clock.Now()
-			if s.refusedReports.Swap(false) {
-				s.node.MarkPartial(now)
-			}
+			s.noteRefusals(now)
 			s.node.Tick(now)
-			s.strain.Store(math.Float64bits(s.node.Strain()))
 		}
+		if s.pressed.Swap(false) {
+			s.node.Watch(now)
+		}
+		s.strain.Store(math.Float64bits(s.node.Strain()))
 		if due := s.node.Due(); due != armed {
 			armed = due
 			timer.Reset(due.Sub(now))
@@ -141,9 +143,17 @@ func (s *Service) adopt(fleet *topology.Topology, now clock.Time) {
 	}
 }
 
+// noteRefusals comes before anything that may make a batch.
+func (s *Service) noteRefusals(now clock.Time) {
+	if s.refusedReports.Swap(false) {
+		s.node.MarkPartial(now)
+	}
+}
+
 func (s *Service) step(e event) {
 	switch now := clock.Now(); {
 	case e.work != nil:
+		s.noteRefusals(now)
 		e.work(now)
 	case e.message.Request != nil && now.Sub(e.arrived) > maxQueueDelay:
 		s.metrics.shed.Inc()

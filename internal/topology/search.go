@@ -13,6 +13,8 @@ import (
 const (
 	defaultSearchMembers = 3
 	maxSearchMembers     = 9
+	defaultSitesPerShard = 100
+	maxSitesPerShard     = 1000
 	maxSearchGroups      = 64
 )
 
@@ -20,8 +22,10 @@ const (
 type Search struct {
 	// Attributes are the ones that have gossip groups. Any other can still be filtered on.
 	Attributes []SearchAttribute `yaml:"attributes,omitempty"`
-	// Members is how many nodes of a region hold each group while it is lightly loaded.
+	// Members is how many nodes hold the groups of each shard while it is lightly loaded.
 	Members int `yaml:"members,omitempty"`
+	// SitesPerShard is the most sites whose hosts one member holds.
+	SitesPerShard int `yaml:"sites_per_shard,omitempty"`
 }
 
 // SearchAttribute divides an attribute's values into ranges, each of which is a gossip group.
@@ -34,6 +38,7 @@ type SearchAttribute struct {
 // WithDefaults fills in the settings that are unset.
 func (s Search) WithDefaults() Search {
 	s.Members = cmp.Or(s.Members, defaultSearchMembers)
+	s.SitesPerShard = cmp.Or(s.SitesPerShard, defaultSitesPerShard)
 	if len(s.Attributes) == 0 {
 		s.Attributes = []SearchAttribute{
 			{Name: "cpu", Edges: []string{"25%", "50%", "75%"}},
@@ -65,6 +70,9 @@ func (a SearchAttribute) Values() (edges []float64, unit quantity.Unit, err erro
 func (s Search) validate() error {
 	if s.Members < 0 || s.Members > maxSearchMembers {
 		return fmt.Errorf("members is %d: it must be from 1 to %d", s.Members, maxSearchMembers)
+	}
+	if s.SitesPerShard < 0 || s.SitesPerShard > maxSitesPerShard {
+		return fmt.Errorf("sites_per_shard is %d: it must be from 1 to %d", s.SitesPerShard, maxSitesPerShard)
 	}
 	groups := 0
 	for i, attribute := range s.Attributes {

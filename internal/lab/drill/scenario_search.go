@@ -47,20 +47,20 @@ var searchScenarios = []Scenario{
 		d.setWeather(d.all(), searchload.Weather{})
 		fault.end()
 	}),
-	searchScenario("search-members-die", "Every member of the fullest gossip group dies, and comes back empty", func(d *Drill) {
+	searchScenario("search-members-die", "Every member of a shard dies, and comes back empty", func(d *Drill) {
 		search := d.searchLayout()
-		victims := d.numbers(search.Groups[0].Candidates[:min(search.Members, len(search.Roster))]...)
-		fault := d.begin(check.Fault{Name: "the members of " + search.Groups[0].Name + " in r0 die", Excused: victims})
+		victims := d.numbers(search.Own.Candidates[:min(search.Members, len(search.Own.Sites))]...)
+		fault := d.begin(check.Fault{Name: "the members of a shard of r0 die", Excused: victims})
 		d.killNodes(victims)
 		fault.last(longPause)
 		d.startNodes(victims)
 		d.sleep(shortFault)
 		fault.end()
 	}),
-	searchScenario("search-pauses", "A member, a porter and a relay, then hosts and askers, freeze for 10 s", func(d *Drill) {
+	searchScenario("search-pauses", "Two members and a relay, then hosts and askers, freeze for 10 s", func(d *Drill) {
 		search := d.searchLayout()
-		victims := d.numbers(search.Groups[0].Candidates[0], search.Porters[0], search.Relays[0])
-		fault := d.begin(check.Fault{Name: "a member, a porter and a relay of r0 freeze", Excused: victims})
+		victims := d.numbers(search.Own.Candidates[0], search.Own.Candidates[min(1, len(search.Own.Sites)-1)], search.Relays[0])
+		fault := d.begin(check.Fault{Name: "two members and a relay of r0 freeze", Excused: victims})
 		d.pauseNodes(victims)
 		fault.last(longPause)
 		d.resumeNodes(victims)

@@ -37,3 +37,19 @@ func TestAPausedNodeDoesNotGiveUpOnItsHosts(t *testing.T) {
 	s.Run(35 * time.Second)
 	require.Empty(t, s.Check(0, 0).Examples)
 }
+
+func TestARestartedNodeWaitsForTheHostsThatItHad(t *testing.T) {
+	for victim := range 5 {
+		s := warm(1, 5, 60, 100)
+		s.Kill(s.Sites[victim])
+		s.Run(20 * time.Second)
+		s.HoldReports(s.Sites[victim], 10*time.Second)
+		s.Restart(s.Sites[victim])
+		s.Run(16 * time.Second)
+		healed := s.Now()
+		s.Run(time.Second)
+		summary := s.Check(healed, s.Now())
+		require.Empty(t, summary.Examples)
+		require.Zero(t, summary.Calm.Incomplete)
+	}
+}

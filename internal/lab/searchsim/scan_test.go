@@ -75,9 +75,10 @@ func TestSearchAgreesWithAPlainScan(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		fleet := topologytest.Fleet([]int{3, 2}, func(int, int) time.Duration { return 20 * time.Millisecond })
 		fleet.Search.Attributes = []topology.SearchAttribute{{Name: "a", Edges: []string{"1", "2.5"}}, {Name: "b", Edges: []string{"0", "3"}}}
+		fleet.Search.SitesPerShard = rapid.IntRange(1, 3).Draw(t, "sites per shard")
 		s := New(Config{Seed: rapid.Uint64().Draw(t, "seed"), Fleet: fleet})
 		hosts := make([]plainHost, rapid.IntRange(0, 60).Draw(t, "hosts"))
-		// The hosts move before they settle, so they linger in other groups too.
+		// The hosts move between groups before they settle.
 		for second := range 7 {
 			for i := range hosts {
 				if second == 0 || second == 3 {

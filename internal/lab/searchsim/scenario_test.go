@@ -106,11 +106,11 @@ func TestASiteWhoseHostsAllFallSilentIsFlaggedForAWhile(t *testing.T) {
 	require.Empty(t, s.await(t, "r0-s0", &kestrelv1.SearchRequest{}).Missing)
 }
 
-func TestAGroupOutlivesAllItsMembersAndARegionItsRelays(t *testing.T) {
+func TestAShardOutlivesAllItsMembersAndARegionItsRelays(t *testing.T) {
 	s := warm(2, 20, 400, 0)
 	layout := groups.NewLayout(s.Fleet, "r1-s0")
 	var want []string
-	for _, name := range slices.Concat(layout.Groups[0].Candidates[:layout.Members], layout.Relays) {
+	for _, name := range slices.Concat(layout.Own.Candidates[:layout.Members], layout.Relays) {
 		s.Kill(s.Site(name))
 		want = append(want, "r1/"+name+" SILENT")
 	}
@@ -202,7 +202,7 @@ func TestAFleetWithoutHostsIsNearlySilent(t *testing.T) {
 	require.Empty(t, answer.Missing)
 }
 
-func TestAGroupGrowsUnderLoadAndShrinksAfter(t *testing.T) {
+func TestAShardGrowsUnderLoadAndShrinksAfter(t *testing.T) {
 	s := warm(1, 40, 4000, 0)
 	first := groups.NewLayout(s.Fleet, "r0-s0").Groups[0]
 	serving := func(queries int) (members int) {
@@ -220,7 +220,7 @@ func TestAGroupGrowsUnderLoadAndShrinksAfter(t *testing.T) {
 		}
 		return members
 	}
-	require.Greater(t, serving(8000), 3)
+	require.Greater(t, serving(16000), 3)
 	s.Run(20 * time.Second)
 	require.Equal(t, 3, serving(200))
 }

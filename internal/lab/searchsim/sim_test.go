@@ -27,6 +27,7 @@ const warmUp = 6 * time.Second
 func small(seed uint64) Config {
 	sizes := [][]int{{8, 5, 2}, {16, 1}, {6}, {4, 4, 4, 4}}[seed%4]
 	fleet := topologytest.Fleet(sizes, func(a, b int) time.Duration { return time.Duration(60*(a+b)) * time.Millisecond })
+	fleet.Search.SitesPerShard = []int{100, 4, 8, 100, 3}[seed%5]
 	// With few hosts some sites are vacant.
 	return Config{Seed: seed, Fleet: fleet, Hosts: []int{200, 200, 10}[seed%3], Queries: 25}
 }
@@ -62,23 +63,18 @@ func TestASeedReplays(t *testing.T) {
 }
 
 func batchesOf(message *searchwire.Message) []*searchwire.Batch {
-	return slices.Concat(message.Offer.GetBatches(), message.Gossip.GetBatches())
+	if message.Offer != nil {
+		return []*searchwire.Batch{message.Offer.Batch}
+	}
+	return message.Gossip.GetBatches()
 }
 
-// dropLingering takes the hosts that have left a group's range out of its batches.
-func dropLingering(node *gossip.Node, message *searchwire.Message, now clock.Time) {
-	layout := node.Layout()
-	for _, batch := range message.Offer.GetBatches() {
+// dropHosts takes the hosts of one range out of the batches.
+func dropHosts(node *gossip.Node, message *searchwire.Message, now clock.Time) {
+	for _, batch := range batchesOf(message) {
 		rows, err := table.Decode(batch.Rows, now)
 		must(err)
-		batch.Rows = table.Encode(slices.DeleteFunc(rows, func(row table.Row) bool {
-			for attribute := range layout.Attributes {
-				if uint32(layout.GroupOf(attribute, &row).ID) == batch.Group {
-					return false
-				}
-			}
-			return true
-		}), now)
+		batch.Rows = table.Encode(slices.DeleteFunc(rows, func(row table.Row) bool { return node.Layout().GroupOf(0, &row).Index == 2 }), now)
 	}
 }
 
@@ -91,15 +87,17 @@ func TestTheCheckerNoticesPlantedBugs(t *testing.T) {
 		"stamping on arrival": {rule: searchcheck.Stale, tamper: func(_ *gossip.Node, m *searchwire.Message, now clock.Time) {
 			m.YourReading = now.Microseconds()
 		}},
-		"no last cut":  {rule: searchcheck.Stale, skipCut: true},
-		"no lingering": {rule: searchcheck.Hidden, tamper: dropLingering},
+		"no last cut":     {rule: searchcheck.Stale, skipCut: true},
+		"a range is lost": {rule: searchcheck.Hidden, tamper: dropHosts},
 		"never partial": {rule: searchcheck.Hidden, tamper: func(_ *gossip.Node, m *searchwire.Message, _ clock.Time) {
 			for _, batch := range batchesOf(m) {
 				batch.Partial = false
 			}
 		}},
 		"silent sites count as covered": {rule: searchcheck.Hidden, tamper: func(_ *gossip.Node, m *searchwire.Message, _ clock.Time) {
-			clear(m.Answer.GetCuts())
+			if m.Answer != nil {
+				m.Answer.Coverage = nil
+			}
 		}},
 		"members ignore the query": {rule: searchcheck.Mismatch, tamper: func(_ *gossip.Node, m *searchwire.Message, _ clock.Time) {
 			if m.Request != nil {

@@ -36,10 +36,10 @@ func (s *Sim) crash(site *Site) {
 	s.awhile(func() { s.Restart(site) })
 }
 
-// killMembers kills some or all of the members of one of a site's groups.
+// killMembers kills some or all of the members of a site's shard.
 func (s *Sim) killMembers(site *Site) {
 	layout := groups.NewLayout(s.Fleet, site.Name)
-	candidates := layout.Groups[s.random.IntN(len(layout.Groups))].Candidates
+	candidates := layout.Own.Candidates
 	for _, name := range candidates[:min(len(candidates), 1+s.random.IntN(layout.Members))] {
 		s.crash(s.byName[name])
 	}
@@ -78,11 +78,12 @@ func (s *Sim) changeWeather(*Site) {
 	s.awhile(func() { s.Lost, s.Doubled, s.Late = 0, 0, 0 })
 }
 
-// changeGroups moves an edge, as an operator might.
+// changeGroups moves an edge and resizes the shards, as an operator might.
 func (s *Sim) changeGroups(*Site) {
 	fleet := topology.New(s.Fleet.Regions)
 	fleet.Search = topology.Search{}.WithDefaults()
 	fleet.Search.Attributes[0].Edges[1] = []string{"40%", "50%", "60%"}[s.random.IntN(3)]
+	fleet.Search.SitesPerShard = []int{3, 5, 100}[s.random.IntN(3)]
 	s.spread(fleet)
 }
 

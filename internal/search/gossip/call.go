@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/search/clock"
 	"example.com/kestrel/internal/search/groups"
 	"example.com/kestrel/internal/search/handover"
@@ -14,25 +15,25 @@ import (
 
 const (
 	// callAttempts bounds the nodes that one call tries.
-	callAttempts = 4
+	callAttempts = 5
 	// refusals is how many overloaded nodes end a call, so that retries cannot feed an overload.
 	refusals = 2
 	// widthMemory is how long an asker follows a member's advice to use more members.
 	widthMemory = 10 * time.Second
 )
 
-// width is the number of members that a group's load called for.
+// width is the number of members that a shard's load called for.
 type width struct {
 	members int
 	until   clock.Time
 }
 
-// call is a job's request for one group, or for some regions. If the node that it tries is slow
+// call is a job's request for one shard, or through a relay for some regions. If the node that it tries is slow
 // it tries another as well, and takes the first answer.
 type call struct {
 	id      uint64
 	job     *job
-	group   *groups.Group
+	shard   *groups.Shard
 	regions []string
 
 	tried   []string
@@ -40,14 +41,22 @@ type call struct {
 	hedgeAt clock.Time
 	ended   bool
 
-	// cuts has the best cut of each site that any member has shown for the group.
-	cuts    []clock.Time
-	settled bool
+	// covers are the best that any answer has given. They hold for the rows of all answers together.
+	covers   []handover.Cover
+	answered bool
 }
 
 func (c *call) waiting() bool { return !c.ended }
 
-func (c *call) end() { c.ended, c.hedgeAt = true, clock.Forever }
+// end gives the job the call's covers, or names its regions as missing.
+func (c *call) end() {
+	c.ended, c.hedgeAt = true, clock.Forever
+	if c.answered {
+		c.job.Covers = append(c.job.Covers, c.covers...)
+	} else {
+		c.job.miss(c.regions)
+	}
+}
 
 func (n *Node) open(c *call) {
 	n.asker.lastID++
@@ -55,61 +64,75 @@ func (n *Node) open(c *call) {
 	n.asker.calls[c.id] = c
 	c.job.calls = append(c.job.calls, c)
 	if !n.attempt(c) {
-		c.fail()
+		c.end()
 	}
 }
 
-func (c *call) fail() {
-	c.end()
-	c.job.miss(c.regions)
+// width is over how many members the node spreads its pulls of a shard.
+func (n *Node) width(shard *groups.Shard) int {
+	if advice, ok := n.asker.widths[shard.Hash]; ok && n.now < advice.until {
+		return max(n.layout.Members, advice.members)
+	}
+	return n.layout.Members
 }
 
 // attempt sends a call to one more node, if there is one to try.
 func (n *Node) attempt(c *call) bool {
-	c.hedgeAt = clock.Forever
-	if len(c.tried) == callAttempts {
-		return false
-	}
-	request := &searchwire.Request{Id: c.id, Search: c.job.query.Request, Regions: c.regions}
-	var to string
-	switch {
-	case c.group != nil:
-		members := n.layout.Members
-		if advice := n.asker.widths[c.group.Index]; n.now < advice.until {
-			members = max(members, advice.members)
-		}
-		to = n.choose(c.group.Candidates, members, c.tried)
-		request.Group, request.Width = uint32(c.group.ID), uint32(members)
-	case c.job.done != nil:
-		to = n.choose(n.layout.Relays, len(n.layout.Relays), c.tried)
-	default:
-		to = n.counterpart(c.regions[0], c.tried)
-	}
+	to := n.next(c)
 	if to == "" {
 		return false
 	}
-	if c.group == nil {
-		budget := max(c.job.deadline.Sub(n.now)-n.layout.RoundTrip(to)-hopMargin, minBudget)
-		request.BudgetMs = uint32(budget.Milliseconds())
+	request := &searchwire.Request{Id: c.id, Search: c.job.query.Request}
+	if c.shard != nil {
+		request.Shard, request.Width = shardName(c.shard), uint32(n.width(c.shard))
+	} else {
+		request.Regions = c.regions
+		request.BudgetMs = uint32(max(c.job.deadline.Sub(n.now)-hopMargin, minBudget).Milliseconds())
 	}
-	c.tried, c.ended = append(c.tried, to), false
+	c.tried = append(c.tried, to)
 	c.hedgeAt = n.ask(to, &searchwire.Message{Request: request})
 	return true
 }
 
-// counterpart picks a node of another region. If all are silent it still tries the usual one, which
-// may be back.
-func (n *Node) counterpart(region string, tried []string) string {
-	candidates := n.layout.Counterparts(region)
-	for _, name := range n.responsive(candidates, len(tried)+1) {
-		if !slices.Contains(tried, name) {
-			return name
-		}
+// next picks the node for a call's next attempt, or none.
+func (n *Node) next(c *call) string {
+	candidates, width := n.layout.Relays, len(n.layout.Relays)
+	if c.shard != nil {
+		candidates, width = c.shard.Candidates, n.width(c.shard)
 	}
-	if len(tried) == 0 && len(candidates) > 0 {
-		return candidates[0]
+	if c.answered {
+		// Only the usual members can know more than the one that has answered.
+		usual := n.team(candidates, n.layout.Members, nil)
+		candidates, width = usual, len(usual)
+	}
+	if len(c.tried) == callAttempts {
+		return ""
+	}
+	to := n.favourite(n.team(candidates, width, c.tried))
+	switch {
+	case to != "" || c.answered:
+		return to
+	case c.shard == nil || c.shard == n.layout.Own:
+		// A node that reaches no candidate is its own relay, and holds its own batch.
+		if !slices.Contains(c.tried, n.layout.Self) {
+			return n.layout.Self
+		}
+	case len(c.tried) == 0:
+		// The usual member may be back.
+		return n.favourite(candidates[:min(width, len(candidates))])
 	}
 	return ""
+}
+
+// hedge tries another node. A far shard has time for few rounds, so two of its members are tried.
+func (n *Node) hedge(c *call) {
+	n.Counters.Hedges++
+	c.hedgeAt = clock.Forever
+	if !n.attempt(c) && c.answered {
+		c.end()
+	} else if c.shard != nil && c.shard.Region != n.layout.Region {
+		n.attempt(c)
+	}
 }
 
 func (n *Node) onAnswer(at arrival, answer *searchwire.Answer) {
@@ -130,10 +153,12 @@ func (n *Node) onAnswer(at arrival, answer *searchwire.Answer) {
 			}
 		}
 	default:
-		if answer.Status == searchwire.Answer_DONE && n.absorb(c, at.base, answer) {
+		if answer.Status != searchwire.Answer_DONE || !n.absorb(c, at.base, answer) {
+			if c.refused++; c.refused == refusals || !n.attempt(c) {
+				c.end()
+			}
+		} else if !answer.Unsettled || !n.attempt(c) {
 			c.end()
-		} else if c.refused++; c.refused == refusals || !n.attempt(c) {
-			c.fail()
 		}
 		n.advance(j)
 	}
@@ -149,24 +174,27 @@ func (n *Node) absorb(c *call, base clock.Time, answer *searchwire.Answer) bool 
 	n.merge(j, rows)
 	j.Truncated = j.Truncated || answer.Truncated
 	j.Unknown &^= query.NameSet(answer.Known)
-	j.Covers = append(j.Covers, handover.DecodeCovers(answer.Coverage, base)...)
 	j.Pulls = append(j.Pulls, answer.Pulls...)
-	if c.group == nil {
+	if covers := handover.DecodeCovers(answer.Coverage, base); !c.answered || gaps(covers) <= gaps(c.covers) {
+		c.covers, c.answered = covers, true
+	}
+	if c.shard == nil {
 		return true
 	}
-	n.strain.hear(time.Duration(answer.LatenessMs)*time.Millisecond, n.now)
-	index := c.group.Index
-	if advice := &n.asker.widths[index]; int(answer.Width) >= advice.members || n.now >= advice.until {
-		*advice = width{int(answer.Width), n.now.Add(widthMemory)}
+	if c.shard.Region == n.layout.Region {
+		n.strain.hear(time.Duration(answer.LatenessMs)*time.Millisecond, n.now)
 	}
-	// The places in another roster mean nothing here, so such an answer covers no site.
-	if answer.Roster == n.layout.RosterHash && len(answer.Cuts) == len(c.cuts) {
-		for position, age := range answer.Cuts {
-			c.cuts[position] = max(c.cuts[position], decodeCut(age, base))
-		}
-		if c.settled = answer.Settled; c.settled {
-			n.asker.sizes[index] = int(answer.Size)
-		}
+	if int(answer.Width) >= n.width(c.shard) {
+		n.asker.widths[c.shard.Hash] = width{int(answer.Width), n.now.Add(widthMemory)}
 	}
 	return true
+}
+
+func gaps(covers []handover.Cover) (count int) {
+	for _, cover := range covers {
+		if cover.Gap != kestrelv1.Coverage_NONE {
+			count++
+		}
+	}
+	return count
 }

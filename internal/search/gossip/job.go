@@ -6,6 +6,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/search/clock"
+	"example.com/kestrel/internal/search/groups"
 	"example.com/kestrel/internal/search/handover"
 	"example.com/kestrel/internal/search/query"
 	"example.com/kestrel/internal/search/searchwire"
@@ -51,9 +52,8 @@ type asker struct {
 	calls    map[uint64]*call
 	lastID   uint64
 	heldRows int
-	// sizes and widths are what members last said of each group.
-	sizes  []int
-	widths []width
+	// widths are what members last said of each shard, by its hash.
+	widths map[uint64]width
 }
 
 // job is one query at one node.
@@ -64,10 +64,9 @@ type job struct {
 	positions map[string]int
 
 	started, deadline clock.Time
-	// local is the search of the node's own region until it ends.
-	local *regional
-	// unasked are the other regions that the job has yet to ask.
-	unasked []string
+	// shards are those that the job has yet to pull, and regions those that it has yet to ask a relay for.
+	shards  []*groups.Shard
+	regions []string
 	calls   []*call
 
 	// A job answers either the node's own caller or another node.
@@ -81,20 +80,16 @@ type job struct {
 func (n *Node) Search(q *query.Query, now clock.Time, done func(Result)) bool {
 	n.begin(now)
 	defer n.end()
-	n.strain.sampleAt = min(n.strain.sampleAt, now.Add(sampleDelay))
 	return n.start(&job{query: q, done: done}, n.layout.Scope(q), Deadline)
 }
 
-// serveRegions takes a query as a relay, from the node's own region, or as a relay's counterpart.
-func (n *Node) serveRegions(from string, request *searchwire.Request, q *query.Query, inRegion bool) {
-	misplaced := slices.ContainsFunc(request.Regions, func(region string) bool {
-		return (region == n.layout.Region) == inRegion
-	})
+// serveRegions takes a query as a relay.
+func (n *Node) serveRegions(from string, request *searchwire.Request, q *query.Query) {
 	budget := min(time.Duration(request.BudgetMs)*time.Millisecond, Deadline)
-	if misplaced || !n.start(&job{query: q, parent: from, parentID: request.Id}, request.Regions, budget) {
-		n.refuse(from, request.Id)
-	} else if inRegion {
+	if n.start(&job{query: q, parent: from, parentID: request.Id}, request.Regions, budget) {
 		n.signal(from, request.Id, searchwire.Answer_WORKING)
+	} else {
+		n.refuse(from, request.Id)
 	}
 }
 
@@ -111,11 +106,25 @@ func (n *Node) start(j *job, regions []string, budget time.Duration) bool {
 		j.Unknown = 0
 	}
 	for _, region := range regions {
-		if region == n.layout.Region {
-			j.local = n.newRegional(j)
-		} else {
-			j.unasked = append(j.unasked, region)
+		if j.done != nil && region != n.layout.Region {
+			j.regions = append(j.regions, region)
+			continue
 		}
+		shards := n.layout.Shards(region)
+		if len(shards) == 0 {
+			j.miss([]string{region})
+		}
+		for _, shard := range shards {
+			if shard.InScope(j.query) {
+				j.shards = append(j.shards, shard)
+			}
+		}
+	}
+	// Any one shard of the node's own region may meet the limit.
+	if j.done != nil && j.stopsAtLimit() && len(j.shards) > 1 {
+		first := n.random.IntN(len(j.shards))
+		n.pull(j, j.shards[first])
+		j.shards = slices.Delete(j.shards, first, first+1)
 	}
 	n.advance(j)
 	return true
@@ -124,47 +133,50 @@ func (n *Node) start(j *job, regions []string, budget time.Duration) bool {
 // stopsAtLimit reports whether any matches will do, so that the search can end before all answer.
 func (j *job) stopsAtLimit() bool { return j.query.Request.Limit > 0 && j.query.Order() == "" }
 
-// meetsLimit reports whether enough rows pass a test and will outlive the way to the client.
-func (j *job) meetsLimit(now clock.Time, test func(*table.Row) bool) bool {
+// meetsLimit reports whether enough rows will outlive the way to the client.
+func (j *job) meetsLimit(now clock.Time) bool {
 	if len(j.Rows) < j.query.Limit {
 		return false
 	}
 	count, maxAge := 0, min(j.query.MaxAge, handover.Oldest)-freshMargin
 	for i := range j.Rows {
-		if now.TrueAge(j.Rows[i].Born) <= maxAge && (test == nil || test(&j.Rows[i])) {
+		if now.TrueAge(j.Rows[i].Born) <= maxAge {
 			count++
 		}
 	}
 	return count >= j.query.Limit
 }
 
-// advance does whatever a job can do now.
+// advance does whatever a job can do now. One that may stop at its limit asks further only when
+// the nearer places have answered, or are slow.
 func (n *Node) advance(j *job) {
-	if j.local != nil && n.advanceRegional(j) {
-		n.closeRegional(j)
-	}
-	if j.local == nil && j.stopsAtLimit() && j.meetsLimit(n.now, nil) {
-		j.Truncated = j.Truncated || len(j.unasked) > 0 || slices.ContainsFunc(j.calls, (*call).waiting)
+	if j.stopsAtLimit() && j.meetsLimit(n.now) {
+		j.Truncated = j.Truncated || j.unasked() || j.waiting()
 		n.finish(j)
 		return
 	}
-	if len(j.unasked) > 0 && (j.local == nil || !j.stopsAtLimit() || n.now.Sub(j.started) >= headStart) {
-		n.askRegions(j)
+	eager := !j.stopsAtLimit() || n.now.Sub(j.started) >= headStart
+	if eager || !j.waiting() {
+		for _, shard := range j.shards {
+			n.pull(j, shard)
+		}
+		j.shards = nil
 	}
-	if j.local == nil && !slices.ContainsFunc(j.calls, (*call).waiting) {
+	if len(j.regions) > 0 && (eager || !j.waiting()) {
+		n.open(&call{job: j, regions: j.regions})
+		j.regions = nil
+	}
+	if !j.waiting() {
 		n.finish(j)
 	}
 }
 
-func (n *Node) askRegions(j *job) {
-	if j.done != nil {
-		n.open(&call{job: j, regions: j.unasked})
-	} else {
-		for _, region := range j.unasked {
-			n.open(&call{job: j, regions: []string{region}})
-		}
-	}
-	j.unasked = nil
+func (j *job) unasked() bool { return len(j.shards)+len(j.regions) > 0 }
+
+func (j *job) waiting() bool { return slices.ContainsFunc(j.calls, (*call).waiting) }
+
+func (n *Node) pull(j *job, shard *groups.Shard) {
+	n.open(&call{job: j, shard: shard, regions: []string{shard.Region}})
 }
 
 // merge adds rows to a job. Of two reports of a host it keeps the younger.
@@ -189,13 +201,13 @@ func (n *Node) merge(j *job, rows []table.Row) {
 
 // expire ends a job with what it has, and names the rest as missing.
 func (n *Node) expire(j *job) {
-	if j.local != nil {
-		n.closeRegional(j)
+	j.miss(j.regions)
+	for _, shard := range j.shards {
+		j.miss([]string{shard.Region})
 	}
-	j.miss(j.unasked)
 	for _, c := range j.calls {
 		if c.waiting() {
-			j.miss(c.regions)
+			c.end()
 		}
 	}
 	n.finish(j)
@@ -247,16 +259,9 @@ func (n *Node) arrange(j *job) {
 	}
 }
 
-// abandonJobs ends every job, because its calls belong to a layout that is about to change.
-func (n *Node) abandonJobs() {
-	for len(n.asker.jobs) > 0 {
-		n.expire(n.asker.jobs[0])
-	}
-}
-
 func (j *job) due() clock.Time {
 	due := j.deadline
-	if len(j.unasked) > 0 {
+	if j.unasked() {
 		due = min(due, j.started.Add(headStart))
 	}
 	for _, c := range j.calls {
@@ -281,8 +286,7 @@ func (n *Node) tickJobs() {
 		case n.now >= j.due():
 			for _, c := range j.calls {
 				if n.now >= c.hedgeAt {
-					n.Counters.Hedges++
-					n.attempt(c)
+					n.hedge(c)
 				}
 			}
 			n.advance(j)

@@ -13,41 +13,49 @@ import (
 const (
 	// gossipInterval is the time between the exchanges that one member opens.
 	gossipInterval = 200 * time.Millisecond
-	// tenure is how long a node serves a group after it was last needed.
+	// tenure is how long a node serves a shard after it was last needed.
 	tenure = 15 * time.Second
 	// settleTime is how long a new member takes to learn what the others know.
-	settleTime = Interval + forwardInterval + gossipInterval
+	settleTime = Interval + gossipInterval
 	// maxBatchBytes bounds the batches of one message. The rest wait for the next.
 	maxBatchBytes = 4 << 20
 )
 
-// member is a node's copy of one group.
+// member is a node's copy of one shard.
 type member struct {
-	group *groups.Group
-	// batches has the youngest batch of each site of the roster, or nil.
+	shard *groups.Shard
+	// batches has the youngest batch of each site of the shard, or nil, and sizes their rows in each group.
 	batches []*batch
-	size    int
+	sizes   []int
+	// rolls outlast the batches, for a site that restarts.
+	rolls map[string]uint64
 
 	joined, lastExchange clock.Time
 	// A member opens exchanges only while sites or askers use it, and keeps its batches while
-	// anyone does. Otherwise members would keep each other in the group for ever.
+	// anyone does. Otherwise members would keep each other in the shard for ever.
 	activeUntil, keepUntil clock.Time
 	nextRound              clock.Time
 	round                  int
 	load                   load
 }
 
-func (n *Node) group(id uint32) *groups.Group { return n.layout.Group(groups.ID(id)) }
+func shardName(shard *groups.Shard) *searchwire.Shard {
+	return &searchwire.Shard{Index: uint32(shard.Index), Hash: shard.Hash}
+}
 
-// join returns the node's copy of a group, which starts empty.
-func (n *Node) join(group *groups.Group, active bool) *member {
-	m := n.members[group.Index]
+// named returns the shard in the place that another node names. Their sites may differ.
+func (n *Node) named(shard *searchwire.Shard) *groups.Shard {
+	shards := n.layout.Shards(n.layout.Region)
+	return shards[shard.GetIndex()%uint32(len(shards))]
+}
+
+// join returns the node's copy of a shard, which starts empty.
+func (n *Node) join(shard *groups.Shard, active bool) *member {
+	m := n.members[shard.Index]
 	if m == nil {
-		m = &member{
-			group: group, batches: make([]*batch, len(n.layout.Roster)),
-			joined: n.now, lastExchange: clock.Never, activeUntil: clock.Never, nextRound: n.now,
-		}
-		n.members[group.Index] = m
+		m = &member{joined: n.now, lastExchange: clock.Never, activeUntil: clock.Never, nextRound: n.now, rolls: map[string]uint64{}}
+		m.relayout(n.layout, shard)
+		n.members[shard.Index] = m
 	}
 	m.keepUntil = n.now.Add(tenure)
 	if active {
@@ -61,15 +69,15 @@ func (n *Node) Memberships() int {
 	count := 0
 	for _, m := range n.members {
 		if m != nil {
-			count++
+			count += len(m.sizes)
 		}
 	}
 	return count
 }
 
-func (m *member) relayout(layout *groups.Layout) {
+func (m *member) relayout(layout *groups.Layout, shard *groups.Shard) {
 	held := m.batches
-	m.group, m.batches, m.size = layout.Groups[m.group.Index], make([]*batch, len(layout.Roster)), 0
+	m.shard, m.batches, m.sizes = shard, make([]*batch, len(shard.Sites)), make([]int, len(layout.Groups))
 	for _, b := range held {
 		if b != nil {
 			m.adopt(layout, b)
@@ -80,20 +88,28 @@ func (m *member) relayout(layout *groups.Layout) {
 // adopt keeps a batch if it is younger than the one held. Counters would not do: a site's starts
 // again when its node does.
 func (m *member) adopt(layout *groups.Layout, b *batch) bool {
-	position, ok := layout.Position(b.site)
+	position, ok := m.shard.Position(b.site)
 	if !ok || m.batches[position] != nil && b.made <= m.batches[position].made {
 		return false
 	}
-	m.put(position, b)
+	b.file(layout)
+	if m.put(position, b); b.roll != nil {
+		m.rolls[b.site] = *b.roll
+	}
 	return true
 }
 
 func (m *member) put(position int, b *batch) {
-	if old := m.batches[position]; old != nil {
-		m.size -= old.count
-	}
-	if m.batches[position] = b; b != nil {
-		m.size += b.count
+	m.count(m.batches[position], -1)
+	m.batches[position] = b
+	m.count(b, +1)
+}
+
+func (m *member) count(b *batch, sign int) {
+	if b != nil {
+		for group, places := range b.filed {
+			m.sizes[group] += sign * len(places)
+		}
 	}
 }
 
@@ -101,11 +117,23 @@ func (m *member) settled(now clock.Time) bool {
 	return now.Sub(m.joined) > settleTime && now.Sub(m.lastExchange) < 3*gossipInterval
 }
 
-func (n *Node) adoptAll(m *member, at arrival, batches []*searchwire.Batch) {
+func (n *Node) adoptAll(m *member, at arrival, batches ...*searchwire.Batch) {
 	for _, coded := range batches {
 		if b := decodeBatch(coded, at.base); n.now.Sub(b.made) < handover.Window && m.adopt(n.layout, b) {
 			n.Counters.BatchesAdopted++
 		}
+	}
+}
+
+func (n *Node) onOffer(at arrival, offer *searchwire.Offer) {
+	shard := n.layout.ShardOf(at.from)
+	if offer.Batch.GetSite() != at.from {
+		return
+	}
+	m := n.join(shard, true)
+	n.adoptAll(m, at, offer.Batch)
+	if accepted := at.base != clock.Never; offer.WantsReceipt || !accepted {
+		n.reply(at.from, &searchwire.Message{YourRoll: m.rolls[at.from], Receipt: &searchwire.Receipt{Tag: offer.Batch.Tag, Accepted: accepted}})
 	}
 }
 
@@ -114,6 +142,8 @@ func (n *Node) membersDue() clock.Time {
 	for _, m := range n.members {
 		if m != nil && m.activeUntil > n.now {
 			due = min(due, m.nextRound)
+		} else if m != nil {
+			due = min(due, max(m.nextRound, m.keepUntil))
 		}
 	}
 	return due
@@ -140,10 +170,10 @@ func (n *Node) tickMembers() {
 	}
 }
 
-// openExchange gossips with the group's first responsive candidates in turn. Members beyond them,
+// openExchange gossips with the shard's usual members in turn. Members beyond them,
 // which load or suspicion has drawn in, so stay one exchange behind however many they are.
 func (n *Node) openExchange(m *member) {
-	others := slices.DeleteFunc(n.responsive(m.group.Candidates, n.layout.Members), func(name string) bool {
+	others := slices.DeleteFunc(n.team(m.shard.Candidates, n.layout.Members, nil), func(name string) bool {
 		return name == n.layout.Self
 	})
 	if len(others) == 0 {
@@ -160,37 +190,33 @@ func (n *Node) digest(m *member) *searchwire.Gossip {
 		if b == nil {
 			digest = append(digest, 0, ageNoneHeld)
 		} else {
-			digest = append(digest, b.tag, encodeCut(b.made, n.now))
+			digest = append(digest, b.tag, encodeAge(b.made, n.now))
 		}
 	}
-	return &searchwire.Gossip{Group: uint32(m.group.ID), Roster: n.layout.RosterHash, Digest: digest}
+	return &searchwire.Gossip{Shard: shardName(m.shard), Digest: digest}
 }
 
 func (n *Node) onGossip(at arrival, gossip *searchwire.Gossip, isReply bool) {
-	group := n.group(gossip.Group)
-	if group == nil {
-		return
-	}
-	m := n.join(group, false)
-	n.adoptAll(m, at, gossip.Batches)
+	m := n.join(n.named(gossip.Shard), false)
+	n.adoptAll(m, at, gossip.Batches...)
 	if len(gossip.Digest) == 0 {
 		return
 	}
-	next := &searchwire.Gossip{Group: gossip.Group}
+	next := &searchwire.Gossip{Shard: gossip.Shard}
 	if isReply {
 		m.lastExchange = n.now
 	} else {
 		next = n.digest(m)
 	}
 	if next.Batches = n.lacking(m, gossip); !isReply || len(next.Batches) > 0 {
-		n.reply(at.from, &searchwire.Message{Gossip: next})
+		n.reply(at.from, &searchwire.Message{YourRoll: m.rolls[at.from], Gossip: next})
 	}
 }
 
 // lacking returns the batches that are younger than those in a digest. A digest of another roster
 // says nothing, so its sender is given them all.
 func (n *Node) lacking(m *member, gossip *searchwire.Gossip) []*searchwire.Batch {
-	sameRoster := gossip.Roster == n.layout.RosterHash && len(gossip.Digest) == 2*len(m.batches)
+	sameRoster := gossip.Shard.GetHash() == m.shard.Hash && len(gossip.Digest) == 2*len(m.batches)
 	var batches []*searchwire.Batch
 	start, bytes := n.random.IntN(len(m.batches)), 0
 	for i := 0; i < len(m.batches) && bytes < maxBatchBytes; i++ {
@@ -201,7 +227,7 @@ func (n *Node) lacking(m *member, gossip *searchwire.Gossip) []*searchwire.Batch
 		}
 		if sameRoster {
 			tag, age := gossip.Digest[2*position], gossip.Digest[2*position+1]
-			if age != ageNoneHeld && (tag == b.tag || age <= encodeCut(b.made, n.now)) {
+			if age != ageNoneHeld && (tag == b.tag || age <= encodeAge(b.made, n.now)) {
 				continue
 			}
 		}

@@ -1,15 +1,15 @@
 // Package gossip is one node's part in search, as a state machine without goroutines, clocks or I/O.
 //
-// A node plays up to five roles. As a site it takes its hosts' reports and makes a batch for each
-// group every interval. As a porter it gathers sites' batches and hands them to one member of each
-// group. As a member it spreads a group's batches by push-pull gossip and answers pulls. As an asker
-// it plans a query and pulls the groups. As a relay it carries queries to other regions.
+// A node plays up to four roles. As a site it takes its hosts' reports and hands one member a batch
+// of them every interval. As a member it spreads a shard's batches by push-pull gossip, files their
+// hosts in groups, and answers pulls. As an asker it pulls one member of each shard of its region.
+// As a relay it does that in other regions.
 //
 // Guarantees: every time that the package returns is a lower bound, so no report looks younger than
-// it is; and a result's covers name every site for which some needed batch is missing. Both hold
-// under any loss, delay, duplication, pause, restart or split, because neither depends on who is a
-// member. Membership is only a preference: any node that is offered a batch or pulled serves the
-// group, starting with no coverage. Nothing is saved to disk.
+// it is; and a result's covers name every site whose batch was missing. Both hold under any loss,
+// delay, duplication, pause, restart or split, because neither depends on who is a member.
+// Membership is only a preference: any node that is offered a batch or pulled serves the shard,
+// starting with no coverage. Nothing is saved to disk.
 package gossip
 
 import (
@@ -22,7 +22,7 @@ import (
 	"example.com/kestrel/internal/topology"
 )
 
-const wireVersion = 1
+const wireVersion = 2
 
 // pauseThreshold is how overdue a timer must be for the node to conclude that it was paused. A
 // pause that goes unnoticed and one interval between reports add up to less than MaxReportGap.
@@ -51,9 +51,7 @@ type Node struct {
 	strain strain
 	peers  map[string]*peer
 	site   site
-	// forwarding has, for each group, the batches that the node holds as a porter.
-	forwarding []outbox
-	// members has an entry for each group, nil unless the node serves it.
+	// members has an entry for each shard of the region, nil unless the node serves it.
 	members []*member
 	asker   asker
 }
@@ -76,7 +74,8 @@ func NewNode(fleet *topology.Topology, self string, random *rand.Rand, output Ou
 	}
 	n.strain.sampleAt = clock.Forever
 	n.asker = asker{calls: map[uint64]*call{}, lastID: uint64(random.Uint32())}
-	n.reset(groups.NewLayout(fleet, self))
+	n.site = newSite(now, random)
+	n.relayout(groups.NewLayout(fleet, self))
 	n.end()
 	return n
 }
@@ -94,39 +93,21 @@ func (n *Node) Due() clock.Time { return n.due }
 func (n *Node) SetTopology(fleet *topology.Topology, now clock.Time) {
 	n.begin(now)
 	defer n.end()
-	old, layout := n.layout, groups.NewLayout(fleet, n.layout.Self)
-	sameGroups := layout.SameGroups(old) && layout.Region == old.Region
-	if !sameGroups || layout.RosterHash != old.RosterHash {
-		n.abandonJobs()
-	}
+	n.relayout(groups.NewLayout(fleet, n.layout.Self))
 	for name := range n.peers {
-		if !layout.HasSite(name) {
+		if !n.layout.HasSite(name) {
 			delete(n.peers, name)
-		}
-	}
-	if !sameGroups {
-		n.reset(layout)
-		return
-	}
-	n.layout = layout
-	for _, m := range n.members {
-		if m != nil {
-			m.relayout(layout)
 		}
 	}
 }
 
-func (n *Node) reset(layout *groups.Layout) {
-	n.layout = layout
-	n.members = make([]*member, len(layout.Groups))
-	n.forwarding = make([]outbox, len(layout.Groups))
-	n.asker.sizes = make([]int, len(layout.Groups))
-	n.asker.widths = make([]width, len(layout.Groups))
-	known := n.site.hosts
-	n.site = newSite(n.now, n.random)
-	for _, h := range known {
-		if h.expectedUntil != clock.Never {
-			n.site.host(h.row.ID, clock.Never).expectedUntil = h.expectedUntil
+func (n *Node) relayout(layout *groups.Layout) {
+	old, shards := n.members, layout.Shards(layout.Region)
+	n.layout, n.members, n.asker.widths = layout, make([]*member, len(shards)), map[uint64]width{}
+	for i, m := range old[:min(len(old), len(shards))] {
+		if m != nil {
+			n.members[i] = m
+			m.relayout(layout, shards[i])
 		}
 	}
 }
@@ -136,7 +117,6 @@ func (n *Node) Tick(now clock.Time) {
 	n.begin(now)
 	defer n.end()
 	n.tickSite()
-	n.tickForwarding()
 	n.tickMembers()
 	n.tickJobs()
 }
@@ -179,7 +159,7 @@ func (n *Node) end() {
 			n.receive(n.layout.Self, message, false)
 		}
 	}
-	n.due = max(n.now, min(n.site.due(), n.forwardingDue(), n.membersDue(), n.jobsDue(), n.strain.sampleAt))
+	n.due = max(n.now, min(n.site.due(), n.membersDue(), n.jobsDue(), n.strain.sampleAt))
 }
 
 // arrival is a message's sender and the time that its ages count back from.
@@ -196,13 +176,14 @@ func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 	p := n.peer(from)
 	p.clock.Observe(clock.Epoch(message.Epoch), clock.FromMicroseconds(message.Reading), n.now)
 	if message.Reply {
-		p.overdue = clock.Forever
+		p.overdue, p.replied = clock.Forever, n.now
 	}
+	n.site.recall(message.YourRoll)
 	at := arrival{from, clock.FromMicroseconds(message.YourReading)}
 	if clock.Epoch(message.YourEpoch) != n.epoch || at.base > n.now {
 		at.base = clock.Never
 	}
-	_, inRegion := n.layout.Position(from)
+	inRegion := n.layout.Fleet.RegionOf(from) == n.layout.Region
 	switch {
 	case (message.Offer != nil || message.Gossip != nil) && !inRegion:
 		n.Counters.ForeignBatches++

@@ -16,19 +16,19 @@ const (
 	probeInterval = 2 * time.Second
 )
 
-// peer is what a node knows of another. Suspicion is private and only steers traffic: another's
-// word prompts a probe and no more, and it never decides what an answer covers.
+// peer is what a node knows of another. Suspicion is private and only steers traffic: it never
+// decides what an answer covers.
 type peer struct {
 	clock clock.Peer
 	// overdue is when the oldest unanswered message makes the peer suspect.
-	overdue   clock.Time
-	nextProbe clock.Time
+	overdue            clock.Time
+	nextProbe, replied clock.Time
 }
 
 func (n *Node) peer(name string) *peer {
 	p := n.peers[name]
 	if p == nil {
-		p = &peer{overdue: clock.Forever, nextProbe: clock.Never}
+		p = &peer{overdue: clock.Forever, nextProbe: clock.Never, replied: clock.Never}
 		n.peers[name] = p
 	}
 	return p
@@ -43,62 +43,44 @@ func (n *Node) ask(to string, message *searchwire.Message) clock.Time {
 	return deadline
 }
 
-// responsive returns the first count candidates that are not suspect, and probes those it skips.
-func (n *Node) responsive(candidates []string, count int) []string {
+// responsive reports whether a node is not suspect, and otherwise probes it now and then.
+func (n *Node) responsive(name string) bool {
+	p := n.peers[name]
+	if p == nil || n.now < p.overdue {
+		return true
+	}
+	// Probes go only with traffic, so a suspicion from before a lull says nothing of the present.
+	if n.now.Sub(max(p.overdue, p.nextProbe)) > probeInterval {
+		p.overdue = clock.Forever
+		return true
+	}
+	if n.now >= p.nextProbe {
+		p.nextProbe = n.now.Add(probeInterval)
+		n.send(name, &searchwire.Message{})
+	}
+	return false
+}
+
+// team returns those of the first width candidates that are responsive and untried. Only if there
+// are none does it look at the next few, so one slow member draws in no stand-in that holds nothing.
+func (n *Node) team(candidates []string, width int, tried []string) []string {
 	var found []string
-	for _, name := range candidates {
-		if len(found) == count {
+	for i, name := range candidates {
+		if len(found) > 0 && i >= width && (i-width)%n.layout.Members == 0 {
 			break
 		}
-		p := n.peers[name]
-		if p == nil || n.now < p.overdue {
+		if n.responsive(name) && !slices.Contains(tried, name) {
 			found = append(found, name)
-		} else if n.now >= p.nextProbe {
-			p.nextProbe = n.now.Add(probeInterval)
-			n.send(name, &searchwire.Message{})
 		}
 	}
 	return found
 }
 
-// appendSilent adds the candidates that would be members of a group if they answered.
-func (n *Node) appendSilent(silent []string, group *groups.Group) []string {
-	members := n.responsive(group.Candidates, n.layout.Members)
-	for _, name := range group.Candidates {
-		if len(members) == n.layout.Members && name == members[len(members)-1] {
-			break
-		}
-		if !slices.Contains(members, name) && !slices.Contains(silent, name) {
-			silent = append(silent, name)
-		}
-	}
-	return silent
-}
-
-// verifySilent probes nodes that another has found silent, so that a query need not wait for them.
-func (n *Node) verifySilent(names []string) {
+// favourite picks one of some nodes, or none. A node keeps to the same one, so it needs few
+// connections and they stay warm.
+func (n *Node) favourite(names []string) (best string) {
 	for _, name := range names {
-		if _, inRegion := n.layout.Position(name); !inRegion {
-			continue
-		}
-		if p := n.peer(name); n.now >= p.nextProbe && p.overdue == clock.Forever {
-			p.nextProbe = n.now.Add(probeInterval)
-			n.ask(name, &searchwire.Message{})
-		}
-	}
-}
-
-// choose picks one of the first width responsive candidates that has not been tried. A node keeps
-// to the same one, so it needs few connections and they stay warm. A
-// node that reaches none of them serves itself. The result is empty if all have been tried.
-func (n *Node) choose(candidates []string, width int, tried []string) string {
-	self, best := n.layout.Self, ""
-	responsive := n.responsive(candidates, width)
-	if len(responsive) == 0 {
-		responsive = []string{self}
-	}
-	for _, name := range responsive {
-		if !slices.Contains(tried, name) && (best == "" || groups.Affinity(self, name) > groups.Affinity(self, best)) {
+		if best == "" || groups.Affinity(n.layout.Self, name) > groups.Affinity(n.layout.Self, best) {
 			best = name
 		}
 	}

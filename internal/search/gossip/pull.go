@@ -1,7 +1,6 @@
 package gossip
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -16,11 +15,15 @@ import (
 )
 
 const (
-	// memberCapacity is the work a second, in rows scanned, past which a group grows: about a
-	// tenth of a core. A pull and a returned row cost as much as so many rows scanned.
-	memberCapacity = 3_000_000
+	// memberCapacity is the work a second, in rows scanned, past which a shard gains a member: about
+	// a quarter of a core. A pull and a returned row cost as much as so many rows scanned.
+	memberCapacity = 8_000_000
 	pullWork       = 2000
 	returnWork     = 10
+
+	// doubtful is the age from which a site's batch may expire before the hand-over, so that an
+	// answer lists the site by name.
+	doubtful = 2200 * time.Millisecond
 
 	// longAnswerBytes is the size from which an answer is announced, so that its asker waits longer.
 	longAnswerBytes = 64 << 10
@@ -28,14 +31,14 @@ const (
 	maxAnswerBytes = 12 << 20
 )
 
-// load estimates the work of a whole group from one member's share of it.
+// load estimates the work of a whole shard from one member's share of it.
 type load struct {
 	since          clock.Time
 	current, total int
 }
 
 // add counts a pull by an asker that spreads its pulls over width members, and returns the
-// number of members that the group needs.
+// number of members that the shard needs.
 func (l *load) add(work, width int, now clock.Time) int {
 	if elapsed := now.Sub(l.since); elapsed >= time.Second {
 		*l = load{since: now, total: int(float64(l.current) / elapsed.Seconds())}
@@ -46,15 +49,15 @@ func (l *load) add(work, width int, now clock.Time) int {
 
 func (n *Node) onRequest(from string, request *searchwire.Request, inRegion bool) {
 	q, err := query.Compile(request.Search)
-	switch group := n.group(request.Group); {
+	switch {
 	case err != nil || request.Search == nil:
 		n.refuse(from, request.Id)
-	case len(request.Regions) > 0:
-		n.serveRegions(from, request, q, inRegion)
-	case group == nil || !inRegion:
-		n.refuse(from, request.Id)
+	case request.Shard != nil:
+		n.servePull(from, request, q, n.join(n.named(request.Shard), true))
+	case inRegion:
+		n.serveRegions(from, request, q)
 	default:
-		n.servePull(from, request, q, n.join(group, true))
+		n.refuse(from, request.Id)
 	}
 }
 
@@ -76,28 +79,72 @@ func (n *Node) answer(to string, answer *searchwire.Answer, rows []table.Row) {
 }
 
 func (n *Node) servePull(from string, request *searchwire.Request, q *query.Query, m *member) {
-	found := n.scan(m, q)
+	plan := n.layout.Plan(q, m.sizes)
+	found := n.search(m, q, plan)
 	answer := &searchwire.Answer{
-		Id: request.Id, Truncated: found.truncated, Known: uint64(n.known(m, q)),
-		Roster: n.layout.RosterHash, Cuts: make([]byte, len(m.batches)), Settled: m.settled(n.now), Size: uint32(m.size),
-		LatenessMs: uint32(n.strain.lateness.Milliseconds()),
-		Width:      uint32(m.load.add(pullWork+found.scanned+returnWork*len(found.rows), int(request.Width), n.now)),
+		Id: request.Id, Truncated: found.truncated, Known: uint64(q.Custom(n.layout)),
+		LatenessMs: uint32(n.lateness().Milliseconds()),
 	}
-	for position, b := range m.batches {
-		answer.Cuts[position] = encodeCut(b.cut(), n.now)
+	var covers []handover.Cover
+	// A query that no host can match needs no site, and has no name that could be misspelt.
+	if len(plan.Cover) > 0 {
+		covers, answer.Known = n.covers(m, q), uint64(n.known(m, q))
+		answer.Unsettled = !m.settled(n.now) && slices.ContainsFunc(covers, func(c handover.Cover) bool { return c.Site != "" })
+	}
+	if request.Shard.Hash != m.shard.Hash {
+		covers = append(covers, handover.Cover{Region: n.layout.Region, Gap: kestrelv1.Coverage_SILENT})
 	}
 	if found.tooOld {
-		answer.Coverage = []*kestrelv1.Coverage{{Region: n.layout.Region, Gap: kestrelv1.Coverage_TOO_OLD}}
+		covers = append(covers, handover.Cover{Region: n.layout.Region, Gap: kestrelv1.Coverage_TOO_OLD})
 	}
-	if q.Request.Explain {
-		answer.Pulls = []*kestrelv1.GroupPull{{
-			Region: n.layout.Region, Group: m.group.Name, Member: n.layout.Self,
-			Scanned: uint32(found.scanned), Returned: uint32(len(found.rows)),
-		}}
+	answer.Coverage = handover.EncodeCovers(covers, n.now)
+	scanned := 0
+	for _, pull := range found.pulls {
+		scanned += pull.scanned
+		n.Counters.PullsServed[pull.group.Name]++
+		if q.Request.Explain {
+			answer.Pulls = append(answer.Pulls, &kestrelv1.GroupPull{
+				Region: n.layout.Region, Group: pull.group.Name, Member: n.layout.Self,
+				Scanned: uint32(pull.scanned), Returned: uint32(found.returnedFrom(n.layout, pull.group)),
+			})
+		}
 	}
-	n.Counters.PullsServed[m.group.Name]++
-	n.Counters.RowsScanned += uint64(found.scanned)
+	n.Counters.RowsScanned += uint64(scanned)
+	answer.Width = uint32(m.load.add(pullWork+scanned+returnWork*len(found.rows), int(request.Width), n.now))
+	if q.Request.Count {
+		for i := range found.rows {
+			found.rows[i].Fields = nil
+		}
+	}
 	n.answer(from, answer, found.rows)
+}
+
+// covers judges a member's batches against the sites of its shard that can hold a match.
+func (n *Node) covers(m *member, q *query.Query) []handover.Cover {
+	var covers []handover.Cover
+	rest := handover.Cover{Region: n.layout.Region, Cut: clock.Forever}
+	everySite := !q.NamesSites()
+	for position, b := range m.batches {
+		cover := handover.Cover{Region: n.layout.Region, Site: m.shard.Sites[position]}
+		switch {
+		case !everySite && !q.MayMatchSite(cover.Site, cover.Region):
+			continue
+		case b == nil || n.now.Sub(b.made) > handover.Covered:
+			cover.Gap = kestrelv1.Coverage_SILENT
+		case b.partial:
+			cover.Gap = kestrelv1.Coverage_PARTIAL
+		default:
+			if cover.Cut = b.made.Back(b.behindMs); n.now.Sub(cover.Cut) <= doubtful {
+				rest.Cut = min(rest.Cut, cover.Cut)
+				continue
+			}
+		}
+		covers = append(covers, cover)
+	}
+	if rest.Cut != clock.Forever {
+		covers = append(covers, rest)
+	}
+	return covers
 }
 
 func (n *Node) known(m *member, q *query.Query) query.NameSet {
@@ -119,95 +166,4 @@ func knownIn(q *query.Query, terms query.NameSet, names query.Vocabulary) query.
 		return terms
 	}
 	return q.Known(terms, names)
-}
-
-type matches struct {
-	rows              []table.Row
-	scanned           int
-	truncated, tooOld bool
-}
-
-// scan filters a group on exact values. It takes the sites in a random order and each from a random
-// row, so that an answer that stops at its limit is a different sample every time.
-func (n *Node) scan(m *member, q *query.Query) matches {
-	var found matches
-	wanted, ordered := q.Wanted(), q.Order() != ""
-	best := shortlist{query: q}
-	for _, position := range n.random.Perm(len(m.batches)) {
-		b := m.batches[position]
-		if b == nil || b.count == 0 || !q.MayMatchSite(b.site, n.layout.Region) {
-			continue
-		}
-		rows := b.decoded()
-		next := n.random.IntN(len(rows) + 1)
-		for range rows {
-			if next++; next >= len(rows) {
-				next = 0
-			}
-			row := &rows[next]
-			found.scanned++
-			if !q.Matches(row, n.layout.Region) {
-				continue
-			}
-			switch age := n.now.TrueAge(row.Born); {
-			case age > handover.Oldest:
-			case age > q.MaxAge:
-				found.tooOld = true
-			case ordered:
-				best.add(row)
-			case len(found.rows) == wanted:
-				found.truncated = true
-				return found
-			case q.Request.Count:
-				found.rows = append(found.rows, table.Row{ID: row.ID, Site: row.Site, Born: row.Born})
-			default:
-				if found.rows == nil {
-					found.rows = make([]table.Row, 0, min(wanted, 128))
-				}
-				found.rows = append(found.rows, *row)
-			}
-		}
-	}
-	if ordered {
-		found.rows, found.truncated = best.rows(), best.truncated
-	}
-	return found
-}
-
-// shortlist keeps the rows that come first in a query's order.
-type shortlist struct {
-	query     *query.Query
-	entries   []ranked
-	truncated bool
-}
-
-type ranked struct {
-	rank float64
-	row  *table.Row
-}
-
-func (s *shortlist) add(row *table.Row) {
-	wanted, rank := s.query.Wanted(), s.query.Rank(row)
-	if s.truncated && rank >= s.entries[wanted-1].rank {
-		return
-	}
-	if s.entries = append(s.entries, ranked{rank, row}); len(s.entries) == 2*wanted {
-		s.trim()
-	}
-}
-
-func (s *shortlist) trim() {
-	slices.SortFunc(s.entries, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) })
-	if wanted := s.query.Wanted(); len(s.entries) > wanted {
-		s.entries, s.truncated = s.entries[:wanted], true
-	}
-}
-
-func (s *shortlist) rows() []table.Row {
-	s.trim()
-	rows := make([]table.Row, len(s.entries))
-	for i, entry := range s.entries {
-		rows[i] = *entry.row
-	}
-	return rows
 }

@@ -25,10 +25,9 @@ const (
 	// its reports may be on their way, so the site is partial.
 	SilenceLimit = 15 * time.Second
 
-	// linger is how long a host stays in a group after it has left the range. It exceeds
-	// handover.Covered, so of any two batches that cover the site, the later holds a host that
-	// left the earlier one's range in between.
-	linger = handover.Window + time.Second
+	// A batch is made as soon as every host has reported since the last, so most need no timer and
+	// their reports are new. These bound the time between two.
+	shortestInterval, longestInterval = Interval * 3 / 4, Interval * 11 / 10
 	// earlyBatchDelay gathers the reports that make a site send its batches ahead of time.
 	earlyBatchDelay = 50 * time.Millisecond
 	// nameMemory is how long a name that no host reports is still not taken for a misspelling.
@@ -56,14 +55,8 @@ type host struct {
 	row table.Row
 	// expectedUntil is when the node stops waiting for another report, and Never after the last.
 	expectedUntil clock.Time
-	// stays has the groups that hold the host.
-	stays []stay
-}
-
-type stay struct {
-	group int
-	// until is Forever while the host is in the group's range.
-	until clock.Time
+	// batched is the number of the last batch before the row came.
+	batched uint64
 }
 
 type site struct {
@@ -71,20 +64,27 @@ type site struct {
 	byID  map[string]*host
 	// names says when each name without groups was last seen to come or go.
 	names map[table.Entry]clock.Time
-	// partialUntil ends the time in which some live hosts may not have been heard. After a restart
-	// it also outlasts the batches from before, whose hosts no longer linger anywhere.
+	// partialUntil ends the time in which some live hosts may not have been heard.
 	partialUntil clock.Time
-	nextBatch    clock.Time
-	// vacant says that the last batch held no host.
-	vacant bool
-	tag    uint8
-	outbox outbox
+	// A restarted site is partial until it expects the hosts that it did before, which a member
+	// remembers by their roll, or until recallUntil.
+	recalled    uint64
+	recallUntil clock.Time
+
+	// last is the newest of so many batches, and heard counts the hosts that have reported since.
+	last      *batch
+	batches   uint64
+	heard     int
+	nextBatch clock.Time
+	// offerAt is when to offer the last batch again, unless a receipt comes.
+	offerAt clock.Time
 }
 
 func newSite(now clock.Time, random *rand.Rand) site {
 	return site{
 		byID: map[string]*host{}, names: map[table.Entry]clock.Time{},
-		partialUntil: now.Add(handover.Covered), tag: uint8(random.Uint32()), vacant: true,
+		partialUntil: now.Add(handover.Covered), recallUntil: now.Add(SilenceLimit),
+		last: &batch{made: now}, batches: uint64(random.Uint32()) + 1, offerAt: clock.Forever,
 		// A random phase keeps a region's sites from sending at once.
 		nextBatch: now.Add(time.Duration(random.Int64N(int64(Interval)))),
 	}
@@ -120,17 +120,21 @@ func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time)
 		n.MarkPartial(now)
 	}
 	if !dated || now.Sub(born) > handover.Window {
-		n.expect(reports, epoch != 0 || now < s.partialUntil)
+		n.expect(reports, epoch != 0 || now < s.partialUntil || s.recallUntil != clock.Never)
 		return ErrStaleClock
 	}
-	wasVacant, names := s.vacant, len(s.names)
+	names := len(s.names)
 	for _, report := range reports {
 		report.Site, report.Born = n.layout.Self, born
 		n.store(report)
 	}
-	if wasVacant && len(reports) > 0 || len(s.names) > names {
+	if s.heard >= len(s.hosts) && len(reports) > 0 {
+		s.nextBatch = min(s.nextBatch, max(now, s.last.made.Add(shortestInterval)))
+	}
+	if len(s.last.encoded) == 0 && len(reports) > 0 || len(s.names) > names {
 		s.nextBatch = min(s.nextBatch, now.Add(earlyBatchDelay))
 	}
+	n.tickSite()
 	n.Counters.Reports += uint64(len(reports))
 	return nil
 }
@@ -164,6 +168,9 @@ func (s *site) host(id string, since clock.Time) *host {
 
 // discount takes a time in which the node did not run out of every host's silence.
 func (s *site) discount(pause time.Duration) {
+	if s.recallUntil != clock.Never {
+		s.recallUntil = s.recallUntil.Add(pause)
+	}
 	for _, h := range s.hosts {
 		if h.expectedUntil != clock.Never {
 			h.expectedUntil = h.expectedUntil.Add(pause)
@@ -190,14 +197,9 @@ func (n *Node) store(report Report) {
 		n.noteNames(&row)
 	}
 	h.row = row
-	for i := range h.stays {
-		h.stays[i].until = min(h.stays[i].until, n.now.Add(linger))
-	}
-	for attribute := range n.layout.Attributes {
-		if group := n.layout.GroupOf(attribute, &row); group != nil {
-			h.stays = slices.DeleteFunc(h.stays, func(s stay) bool { return s.group == group.Index })
-			h.stays = append(h.stays, stay{group.Index, clock.Forever})
-		}
+	if h.batched != n.site.batches {
+		h.batched = n.site.batches
+		n.site.heard++
 	}
 }
 
@@ -232,65 +234,6 @@ func (n *Node) forgetNames() {
 	if maps.DeleteFunc(n.site.names, old); len(n.site.names) < count {
 		for _, h := range n.site.hosts {
 			n.noteNames(&h.row)
-		}
-	}
-}
-
-func (s *site) due() clock.Time { return min(s.nextBatch, s.outbox.due()) }
-
-func (n *Node) tickSite() {
-	s := &n.site
-	if n.now >= s.nextBatch {
-		s.nextBatch = s.nextBatch.Add((n.now.Sub(s.nextBatch)/Interval + 1) * Interval)
-		n.cutBatches()
-	}
-	n.flush(&s.outbox, 0, n.layout.Porters, n.layout.PorterCount)
-}
-
-// cutBatches queues a batch for every group, empty ones too, or if the site has no hosts, for the
-// vacant group alone.
-func (n *Node) cutBatches() {
-	s := &n.site
-	s.hosts = slices.DeleteFunc(s.hosts, func(h *host) bool {
-		// On a machine short of CPU, silence says little about the host.
-		awaited := n.now < h.expectedUntil || h.expectedUntil != clock.Never && n.Strain() == 1
-		if awaited || n.now.Sub(h.row.Born) <= handover.Window {
-			return false
-		}
-		n.noteNames(&h.row)
-		delete(s.byID, h.row.ID)
-		return true
-	})
-	n.forgetNames()
-	rows := make([][]table.Row, len(n.layout.Groups))
-	var behind time.Duration
-	partial := n.now < s.partialUntil
-	s.vacant = true
-	for _, h := range s.hosts {
-		// A host that is late may be alive, and its report would expire before the batch does.
-		lag := n.now.Sub(h.row.Born)
-		if lag <= MaxReportGap {
-			behind = max(behind, lag-handover.LiveLag)
-		} else if h.expectedUntil != clock.Never {
-			partial = true
-		}
-		if lag > handover.Window {
-			continue
-		}
-		h.stays = slices.DeleteFunc(h.stays, func(s stay) bool { return s.until <= n.now })
-		for _, stay := range h.stays {
-			rows[stay.group], s.vacant = append(rows[stay.group], h.row), false
-		}
-	}
-	s.tag++
-	names := n.vocabulary()
-	s.outbox.parcels, s.outbox.next = nil, n.now
-	for i, group := range n.layout.Groups {
-		if s.vacant == (group == n.layout.Vacant) {
-			s.outbox.parcels = append(s.outbox.parcels, parcel{batch: &batch{
-				site: n.layout.Self, group: group.ID, tag: s.tag, made: n.now, behindMs: n.now.AgeMs(n.now.Add(-behind)),
-				partial: partial, names: names, encoded: table.Encode(rows[i], n.now), count: len(rows[i]),
-			}})
 		}
 	}
 }

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// sampleDelay spaces the timers that a node sets, while it has queries, only to see how late they are.
+	// sampleDelay spaces the timers that a node sets, when it is watched, only to see how late they are.
 	sampleDelay = 200 * time.Millisecond
 	// longestSample keeps one pause from passing for a lasting shortage.
 	longestSample = 80 * time.Millisecond
@@ -21,8 +21,8 @@ const (
 // strain measures how short of CPU the node's machine is, by how late the node's timers run.
 // Queues and connections of its own keep search from delaying a renewal only while there is CPU for both.
 type strain struct {
-	lateness           time.Duration
-	lastStep, sampleAt clock.Time
+	lateness                    time.Duration
+	lastStep, sampled, sampleAt clock.Time
 	// heard is the worst lateness that a member has lately told of. A scheduler favours a node that
 	// mostly sleeps, so an asker may run on time while the members that it loads do not.
 	heard   time.Duration
@@ -32,6 +32,10 @@ type strain struct {
 func (s *strain) sample(due, now clock.Time) {
 	// A timer that the last step left due at once involved no wait for a processor.
 	if now >= due && due > s.lastStep {
+		if due.Sub(s.sampled) > hearsayLife {
+			s.lateness = 0
+		}
+		s.sampled = now
 		s.lateness += (min(now.Sub(due), longestSample) - s.lateness) / 4
 	}
 	s.lastStep = now
@@ -46,9 +50,24 @@ func (s *strain) hear(lateness time.Duration, now clock.Time) {
 	}
 }
 
+// Watch has the node measure its strain soon. Otherwise it may have no timer to tell by.
+func (n *Node) Watch(now clock.Time) {
+	n.begin(now)
+	defer n.end()
+	n.strain.sampleAt = min(n.strain.sampleAt, now.Add(sampleDelay))
+}
+
+// lateness is how late the node's timers have lately run.
+func (n *Node) lateness() time.Duration {
+	if n.now.Sub(n.strain.sampled) > hearsayLife {
+		return 0
+	}
+	return n.strain.lateness
+}
+
 // excess is by how much the node or its members are later than is harmless.
 func (n *Node) excess() time.Duration {
-	lateness := n.strain.lateness
+	lateness := n.lateness()
 	if n.now.Sub(n.strain.heardAt) <= hearsayLife {
 		lateness = max(lateness, n.strain.heard)
 	}

@@ -1,34 +1,24 @@
-// Package groups derives from the topology, with no agreement between nodes, a region's gossip
-// groups, the nodes that should serve each, and which groups a query must pull.
+// Package groups derives from the topology, with no agreement between nodes, the gossip groups, the
+// shards of each region and the nodes that should serve them, and which groups a query must pull.
 package groups
 
 import (
-	"fmt"
 	"math"
 	"slices"
-	"strings"
+	"sync"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"example.com/kestrel/internal/search/quantity"
 	"example.com/kestrel/internal/search/table"
 	"example.com/kestrel/internal/topology"
 )
 
-// ID names a group on the wire. It follows from the group's bounds, so nodes with different
-// configurations never mistake each other's groups. It is never zero.
-type ID uint32
-
-// Group holds a region's hosts with Low <= attribute < High.
+// Group holds a shard's hosts with Low <= attribute < High.
 type Group struct {
-	ID ID
 	// Index is the group's place in [Layout.Groups].
 	Index     int
 	Name      string
 	Low, High float64
-	// Candidates are the nodes to use as members, best first.
-	Candidates []string
 }
 
 // Attribute is an attribute that has groups, which are in rising order.
@@ -43,56 +33,44 @@ type Attribute struct {
 type Layout struct {
 	Fleet        *topology.Topology
 	Self, Region string
-	// Roster has the sites of the region by name, and RosterHash tells it from any other.
-	Roster     []string
-	RosterHash uint64
 	// Attributes is never empty. The lowest group of the first also holds the hosts that lack it,
 	// so that its groups together hold every host.
 	Attributes []Attribute
 	Groups     []*Group
-	// Vacant is the last group. It holds the empty batches of sites without hosts, which spares
-	// them one for every other group.
-	Vacant  *Group
-	Members int
+	Members    int
+	// Own is the shard of the node's site.
+	Own *Shard
 	// Relays are the region's nodes that carry queries to other regions.
 	Relays []string
-	// Porters are the nodes to hand batches to, best first. PorterCount of them are in use.
-	Porters     []string
-	PorterCount int
 
-	positions    map[string]int
-	byID         map[ID]*Group
-	counterparts map[string][]string
+	shards map[string]func() []*Shard
 }
 
-// NewLayout lays out the region of a site. The topology must be valid and hold the site.
+// NewLayout lays out the fleet for a site. The topology must be valid and hold the site.
 func NewLayout(fleet *topology.Topology, self string) *Layout {
 	config := fleet.Search.WithDefaults()
 	l := &Layout{
 		Fleet: fleet, Self: self, Region: fleet.RegionOf(self), Members: config.Members,
-		positions: map[string]int{}, byID: map[ID]*Group{}, counterparts: map[string][]string{},
-	}
-	l.Roster = siteNames(fleet, l.Region)
-	l.RosterHash = xxhash.Sum64String(strings.Join(l.Roster, " "))
-	for i, site := range l.Roster {
-		l.positions[site] = i
+		shards: map[string]func() []*Shard{},
 	}
 	for _, attribute := range config.Attributes {
 		l.addAttribute(attribute)
 	}
-	l.Vacant = l.addGroup("vacant sites", "vacant sites", 0, 0)
-	l.rankCandidates()
+	for _, region := range fleet.Regions {
+		l.shards[region.Name] = sync.OnceValue(func() []*Shard { return divide(region, config.SitesPerShard) })
+	}
+	l.Own, l.Relays = l.ShardOf(self), chooseRelays(l.Shards(l.Region))
 	return l
 }
 
-func siteNames(fleet *topology.Topology, name string) []string {
-	region, _ := fleet.Region(name)
-	names := make([]string, len(region.Sites))
-	for i, site := range region.Sites {
-		names[i] = site.Name
+// ShardOf returns the shard of a site of the node's region, or nil.
+func (l *Layout) ShardOf(site string) *Shard {
+	for _, shard := range l.Shards(l.Region) {
+		if _, ok := shard.Position(site); ok {
+			return shard
+		}
 	}
-	slices.Sort(names)
-	return names
+	return nil
 }
 
 func (l *Layout) addAttribute(config topology.SearchAttribute) {
@@ -103,8 +81,8 @@ func (l *Layout) addAttribute(config topology.SearchAttribute) {
 	attribute := Attribute{Name: config.Name, Word: table.Attribute(config.Name), Unit: unit}
 	bounds := slices.Concat([]float64{math.Inf(-1)}, edges, []float64{math.Inf(1)})
 	for i := range len(edges) + 1 {
-		identity := fmt.Sprint(config.Name, " ", bounds[i], bounds[i+1], len(l.Groups) == 0)
-		attribute.Groups = append(attribute.Groups, l.addGroup(rangeName(config, i), identity, bounds[i], bounds[i+1]))
+		group := &Group{Index: len(l.Groups), Name: rangeName(config, i), Low: bounds[i], High: bounds[i+1]}
+		l.Groups, attribute.Groups = append(l.Groups, group), append(attribute.Groups, group)
 	}
 	l.Attributes = append(l.Attributes, attribute)
 }
@@ -121,27 +99,6 @@ func rangeName(config topology.SearchAttribute, i int) string {
 	return config.Name + " " + config.Edges[i-1] + "-" + config.Edges[i]
 }
 
-func (l *Layout) addGroup(name, identity string, low, high float64) *Group {
-	group := &Group{ID: ID(xxhash.Sum64String(identity)) | 1, Index: len(l.Groups), Name: name, Low: low, High: high}
-	l.Groups = append(l.Groups, group)
-	l.byID[group.ID] = group
-	return group
-}
-
-// Group returns the group with an ID, or nil.
-func (l *Layout) Group(id ID) *Group { return l.byID[id] }
-
-// SameGroups reports whether another layout has the same groups in the same order.
-func (l *Layout) SameGroups(other *Layout) bool {
-	return slices.EqualFunc(l.Groups, other.Groups, func(a, b *Group) bool { return a.ID == b.ID })
-}
-
-// Position returns a site's place in the roster.
-func (l *Layout) Position(site string) (int, bool) {
-	position, ok := l.positions[site]
-	return position, ok
-}
-
 // GroupOf returns the group of an attribute that holds a row, or nil.
 func (l *Layout) GroupOf(attribute int, row *table.Row) *Group {
 	value, ok := row.Number(l.Attributes[attribute].Word)
@@ -154,6 +111,27 @@ func (l *Layout) GroupOf(attribute int, row *table.Row) *Group {
 		}
 	}
 	return nil
+}
+
+// File returns, for each group, the places of the rows that it holds.
+func (l *Layout) File(rows []table.Row) [][]uint16 {
+	filed := make([][]uint16, len(l.Groups))
+	places, homes := make([]uint16, 0, len(rows)*len(l.Attributes)), make([]*Group, len(rows))
+	for index, attribute := range l.Attributes {
+		for i := range rows {
+			homes[i] = l.GroupOf(index, &rows[i])
+		}
+		for _, group := range attribute.Groups {
+			first := len(places)
+			for i, home := range homes {
+				if home == group {
+					places = append(places, uint16(i))
+				}
+			}
+			filed[group.Index] = places[first:]
+		}
+	}
+	return filed
 }
 
 // RoundTrip is the expected round trip to a site, and zero inside the region.

@@ -1,28 +1,23 @@
 package groups
 
 import (
-	"math/rand/v2"
 	"slices"
 
 	"example.com/kestrel/internal/search/query"
 	"example.com/kestrel/internal/topology"
 )
 
-// Plan says which groups of a region a query pulls.
+// Plan says which groups a query pulls.
 type Plan struct {
 	// Cover is the fewest rows' worth of groups that together hold every match.
 	Cover []*Group
-	// Probe, unless nil, is worth pulling alone first, because it may meet the limit.
-	Probe *Group
+	// Best, unless nil, holds the hosts that come first in the query's order, and may meet its limit alone.
+	Best *Group
 }
 
-// pullCost is the cost of a pull in rows scanned. It decides between attributes of unknown size.
-const pullCost = 500
-
-// Plan picks the most selective attribute. sizes estimates the rows in each of the groups.
-func (l *Layout) Plan(q *query.Query, sizes []int, random *rand.Rand) Plan {
+// Plan picks the most selective attribute. sizes has the rows in each of the groups.
+func (l *Layout) Plan(q *query.Query, sizes []int) Plan {
 	var plan Plan
-	var ordered []*Group
 	cheapest := -1
 	for i, attribute := range l.Attributes {
 		lacking := q.MayMatchWithout(attribute.Name)
@@ -31,51 +26,27 @@ func (l *Layout) Plan(q *query.Query, sizes []int, random *rand.Rand) Plan {
 		for _, group := range attribute.Groups {
 			if q.MayMatchRange(attribute.Name, group.Low, group.High) || lacking && group.Index == 0 {
 				cover = append(cover, group)
-				cost += pullCost + sizes[group.Index]
+				cost += 1 + sizes[group.Index]
 			}
 		}
-		if attribute.Name == q.Order() {
-			ordered = cover
+		if attribute.Name == q.Order() && len(cover) > 0 {
+			if plan.Best = cover[0]; q.Request.Descending {
+				plan.Best = cover[len(cover)-1]
+			}
 		}
 		if (i == 0 || !lacking) && (cheapest < 0 || cost < cheapest) {
 			plan.Cover, cheapest = cover, cost
 		}
 	}
-	if len(plan.Cover) > 1 {
-		plan.Probe = probe(q, plan.Cover, ordered, sizes, random)
+	if plan.Best != nil && (sizes[plan.Best.Index] < q.Wanted() || sizes[plan.Best.Index]+1 >= cheapest) {
+		plan.Best = nil
 	}
 	return plan
 }
 
-func probe(q *query.Query, cover, ordered []*Group, sizes []int, random *rand.Rand) *Group {
-	if q.Order() != "" {
-		if len(ordered) == 0 {
-			return nil
-		}
-		best := ordered[0]
-		if q.Request.Descending {
-			best = ordered[len(ordered)-1]
-		}
-		if sizes[best.Index] < q.Limit {
-			return nil
-		}
-		return best
-	}
-	// Drawing a group by its size gives every host about the same chance.
-	total := 0
-	for _, group := range cover {
-		total += sizes[group.Index]
-	}
-	draw := random.IntN(total + 1)
-	for _, group := range cover {
-		if draw -= sizes[group.Index]; draw < 0 {
-			if sizes[group.Index] < 2*q.Limit {
-				return nil
-			}
-			return group
-		}
-	}
-	return nil
+// InScope reports whether a shard can hold a match.
+func (s *Shard) InScope(q *query.Query) bool {
+	return !q.NamesSites() || slices.ContainsFunc(s.Sites, func(site string) bool { return q.MayMatchSite(site, s.Region) })
 }
 
 // Scope returns the regions that can hold a match.

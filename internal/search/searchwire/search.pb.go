@@ -32,7 +32,7 @@ const (
 	Answer_WORKING Answer_Status = 1
 	// A long answer follows.
 	Answer_LONG Answer_Status = 2
-	// The node is overloaded, or does not know the group or a region.
+	// The node is overloaded, or does not know the shard or a region.
 	Answer_REFUSED Answer_Status = 3
 )
 
@@ -76,7 +76,7 @@ func (x Answer_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Status.Descriptor instead.
 func (Answer_Status) EnumDescriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{6, 0}
+	return file_wire_search_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // Message has at most one body. One without a body asks for a reply, or is one.
@@ -91,7 +91,9 @@ type Message struct {
 	YourEpoch   uint32 `protobuf:"fixed32,4,opt,name=your_epoch,json=yourEpoch,proto3" json:"your_epoch,omitempty"`
 	YourReading int64  `protobuf:"varint,5,opt,name=your_reading,json=yourReading,proto3" json:"your_reading,omitempty"`
 	// The message shows that its sender hears the receiver.
-	Reply         bool     `protobuf:"varint,6,opt,name=reply,proto3" json:"reply,omitempty"`
+	Reply bool `protobuf:"varint,6,opt,name=reply,proto3" json:"reply,omitempty"`
+	// The roll of the last batch that the sender, as a member, had from the receiver's site.
+	YourRoll      uint64   `protobuf:"fixed64,12,opt,name=your_roll,json=yourRoll,proto3" json:"your_roll,omitempty"`
 	Offer         *Offer   `protobuf:"bytes,7,opt,name=offer,proto3" json:"offer,omitempty"`
 	Receipt       *Receipt `protobuf:"bytes,8,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Gossip        *Gossip  `protobuf:"bytes,9,opt,name=gossip,proto3" json:"gossip,omitempty"`
@@ -173,6 +175,13 @@ func (x *Message) GetReply() bool {
 	return false
 }
 
+func (x *Message) GetYourRoll() uint64 {
+	if x != nil {
+		return x.YourRoll
+	}
+	return 0
+}
+
 func (x *Message) GetOffer() *Offer {
 	if x != nil {
 		return x.Offer
@@ -208,7 +217,7 @@ func (x *Message) GetAnswer() *Answer {
 	return nil
 }
 
-// Batch is the full set of one site's hosts in one group.
+// Batch is the full set of one site's hosts.
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -218,12 +227,12 @@ type Batch struct {
 	// The site vouches for the batch as of so long before it was made.
 	BehindMs uint32 `protobuf:"varint,4,opt,name=behind_ms,json=behindMs,proto3" json:"behind_ms,omitempty"`
 	Partial  bool   `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
-	// The names of attributes and labels that the site has seen lately, in any group.
+	// The names of attributes and labels that the site has seen lately.
 	Names string `protobuf:"bytes,6,opt,name=names,proto3" json:"names,omitempty"`
 	// A table whose ages count back from when the batch was made.
-	Rows          []byte `protobuf:"bytes,7,opt,name=rows,proto3" json:"rows,omitempty"`
-	RowCount      uint32 `protobuf:"varint,8,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	Group         uint32 `protobuf:"fixed32,9,opt,name=group,proto3" json:"group,omitempty"`
+	Rows []byte `protobuf:"bytes,7,opt,name=rows,proto3" json:"rows,omitempty"`
+	// A hash of the hosts that the site expects. It is absent while a restarted site waits for them.
+	Roll          *uint64 `protobuf:"fixed64,8,opt,name=roll,proto3,oneof" json:"roll,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,27 +316,19 @@ func (x *Batch) GetRows() []byte {
 	return nil
 }
 
-func (x *Batch) GetRowCount() uint32 {
-	if x != nil {
-		return x.RowCount
+func (x *Batch) GetRoll() uint64 {
+	if x != nil && x.Roll != nil {
+		return *x.Roll
 	}
 	return 0
 }
 
-func (x *Batch) GetGroup() uint32 {
-	if x != nil {
-		return x.Group
-	}
-	return 0
-}
-
-// Offer hands a porter a site's batches, or a member one group's batches.
+// Offer hands a member its sender's batch.
 type Offer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Zero for a porter.
-	Group         uint32   `protobuf:"fixed32,1,opt,name=group,proto3" json:"group,omitempty"`
-	Serial        uint32   `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
-	Batches       []*Batch `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
+	Batch *Batch                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	// Otherwise only a refusal is answered.
+	WantsReceipt  bool `protobuf:"varint,2,opt,name=wants_receipt,json=wantsReceipt,proto3" json:"wants_receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,36 +363,24 @@ func (*Offer) Descriptor() ([]byte, []int) {
 	return file_wire_search_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Offer) GetGroup() uint32 {
+func (x *Offer) GetBatch() *Batch {
 	if x != nil {
-		return x.Group
-	}
-	return 0
-}
-
-func (x *Offer) GetSerial() uint32 {
-	if x != nil {
-		return x.Serial
-	}
-	return 0
-}
-
-func (x *Offer) GetBatches() []*Batch {
-	if x != nil {
-		return x.Batches
+		return x.Batch
 	}
 	return nil
 }
 
+func (x *Offer) GetWantsReceipt() bool {
+	if x != nil {
+		return x.WantsReceipt
+	}
+	return false
+}
+
 type Receipt struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Group    uint32                 `protobuf:"fixed32,1,opt,name=group,proto3" json:"group,omitempty"`
-	Serial   uint32                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
-	Accepted bool                   `protobuf:"varint,3,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	// The rows in the member's group, or in every group as far as the porter knows.
-	Sizes []uint32 `protobuf:"varint,4,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
-	// Members of those groups that do not answer the sender. The receiver finds out for itself.
-	Silent        []string `protobuf:"bytes,5,rep,name=silent,proto3" json:"silent,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tag           uint32                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Accepted      bool                   `protobuf:"varint,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,16 +415,9 @@ func (*Receipt) Descriptor() ([]byte, []int) {
 	return file_wire_search_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Receipt) GetGroup() uint32 {
+func (x *Receipt) GetTag() uint32 {
 	if x != nil {
-		return x.Group
-	}
-	return 0
-}
-
-func (x *Receipt) GetSerial() uint32 {
-	if x != nil {
-		return x.Serial
+		return x.Tag
 	}
 	return 0
 }
@@ -447,35 +429,73 @@ func (x *Receipt) GetAccepted() bool {
 	return false
 }
 
-func (x *Receipt) GetSizes() []uint32 {
-	if x != nil {
-		return x.Sizes
-	}
-	return nil
+// Shard names a part of a region's sites by its place, and by a hash of their names.
+type Shard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Receipt) GetSilent() []string {
+func (x *Shard) Reset() {
+	*x = Shard{}
+	mi := &file_wire_search_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shard) ProtoMessage() {}
+
+func (x *Shard) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_search_proto_msgTypes[4]
 	if x != nil {
-		return x.Silent
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
 	}
-	return nil
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shard.ProtoReflect.Descriptor instead.
+func (*Shard) Descriptor() ([]byte, []int) {
+	return file_wire_search_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Shard) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Shard) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
 }
 
 // Gossip is one of the three steps of an exchange: a digest, batches and a digest, batches.
 type Gossip struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Group  uint32                 `protobuf:"fixed32,1,opt,name=group,proto3" json:"group,omitempty"`
-	Roster uint64                 `protobuf:"fixed64,2,opt,name=roster,proto3" json:"roster,omitempty"`
-	// The tag and the age of the batch held for each site of the roster, a byte each.
-	Digest        []byte   `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	Batches       []*Batch `protobuf:"bytes,4,rep,name=batches,proto3" json:"batches,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard *Shard                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The tag and the age of the batch held for each site of the shard, a byte each.
+	Digest        []byte   `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Batches       []*Batch `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_wire_search_proto_msgTypes[4]
+	mi := &file_wire_search_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +507,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[4]
+	mi := &file_wire_search_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,21 +520,14 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{4}
+	return file_wire_search_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Gossip) GetGroup() uint32 {
+func (x *Gossip) GetShard() *Shard {
 	if x != nil {
-		return x.Group
+		return x.Shard
 	}
-	return 0
-}
-
-func (x *Gossip) GetRoster() uint64 {
-	if x != nil {
-		return x.Roster
-	}
-	return 0
+	return nil
 }
 
 func (x *Gossip) GetDigest() []byte {
@@ -531,12 +544,12 @@ func (x *Gossip) GetBatches() []*Batch {
 	return nil
 }
 
-// Request pulls one group from a member or, if it names regions, has them searched.
+// Request pulls a shard's matching groups from a member, or has a relay search other regions.
 type Request struct {
 	state  protoimpl.MessageState   `protogen:"open.v1"`
 	Id     uint64                   `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Search *kestrelv1.SearchRequest `protobuf:"bytes,2,opt,name=search,proto3" json:"search,omitempty"`
-	Group  uint32                   `protobuf:"fixed32,3,opt,name=group,proto3" json:"group,omitempty"`
+	Shard  *Shard                   `protobuf:"bytes,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Over how many members the sender spreads its pulls.
 	Width         uint32   `protobuf:"varint,4,opt,name=width,proto3" json:"width,omitempty"`
 	Regions       []string `protobuf:"bytes,5,rep,name=regions,proto3" json:"regions,omitempty"`
@@ -547,7 +560,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_wire_search_proto_msgTypes[5]
+	mi := &file_wire_search_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +572,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[5]
+	mi := &file_wire_search_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +585,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{5}
+	return file_wire_search_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Request) GetId() uint64 {
@@ -589,11 +602,11 @@ func (x *Request) GetSearch() *kestrelv1.SearchRequest {
 	return nil
 }
 
-func (x *Request) GetGroup() uint32 {
+func (x *Request) GetShard() *Shard {
 	if x != nil {
-		return x.Group
+		return x.Shard
 	}
-	return 0
+	return nil
 }
 
 func (x *Request) GetWidth() uint32 {
@@ -627,24 +640,19 @@ type Answer struct {
 	Known    uint64                 `protobuf:"varint,5,opt,name=known,proto3" json:"known,omitempty"`
 	Coverage []*kestrelv1.Coverage  `protobuf:"bytes,6,rep,name=coverage,proto3" json:"coverage,omitempty"`
 	Pulls    []*kestrelv1.GroupPull `protobuf:"bytes,7,rep,name=pulls,proto3" json:"pulls,omitempty"`
-	// Only members fill in the rest.
-	Roster uint64 `protobuf:"fixed64,8,opt,name=roster,proto3" json:"roster,omitempty"`
-	// The age of the batch held for each site of the roster, a byte each.
-	Cuts []byte `protobuf:"bytes,9,opt,name=cuts,proto3" json:"cuts,omitempty"`
-	// The member is up to date with the others, so they would know no more.
-	Settled bool `protobuf:"varint,10,opt,name=settled,proto3" json:"settled,omitempty"`
-	// How many members the group's load calls for.
-	Width uint32 `protobuf:"varint,11,opt,name=width,proto3" json:"width,omitempty"`
-	Size  uint32 `protobuf:"varint,12,opt,name=size,proto3" json:"size,omitempty"`
+	// The member lacks some sites that another member may have.
+	Unsettled bool `protobuf:"varint,8,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	// How many members the shard's load calls for.
+	Width uint32 `protobuf:"varint,9,opt,name=width,proto3" json:"width,omitempty"`
 	// How late the member's timers run.
-	LatenessMs    uint32 `protobuf:"varint,13,opt,name=lateness_ms,json=latenessMs,proto3" json:"lateness_ms,omitempty"`
+	LatenessMs    uint32 `protobuf:"varint,10,opt,name=lateness_ms,json=latenessMs,proto3" json:"lateness_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_wire_search_proto_msgTypes[6]
+	mi := &file_wire_search_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +664,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[6]
+	mi := &file_wire_search_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +677,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{6}
+	return file_wire_search_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -721,23 +729,9 @@ func (x *Answer) GetPulls() []*kestrelv1.GroupPull {
 	return nil
 }
 
-func (x *Answer) GetRoster() uint64 {
+func (x *Answer) GetUnsettled() bool {
 	if x != nil {
-		return x.Roster
-	}
-	return 0
-}
-
-func (x *Answer) GetCuts() []byte {
-	if x != nil {
-		return x.Cuts
-	}
-	return nil
-}
-
-func (x *Answer) GetSettled() bool {
-	if x != nil {
-		return x.Settled
+		return x.Unsettled
 	}
 	return false
 }
@@ -745,13 +739,6 @@ func (x *Answer) GetSettled() bool {
 func (x *Answer) GetWidth() uint32 {
 	if x != nil {
 		return x.Width
-	}
-	return 0
-}
-
-func (x *Answer) GetSize() uint32 {
-	if x != nil {
-		return x.Size
 	}
 	return 0
 }
@@ -767,7 +754,7 @@ var File_wire_search_proto protoreflect.FileDescriptor
 
 const file_wire_search_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\xb7\x03\n" +
+	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\xd4\x03\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\aR\x05epoch\x12\x18\n" +
@@ -775,13 +762,14 @@ const file_wire_search_proto_rawDesc = "" +
 	"\n" +
 	"your_epoch\x18\x04 \x01(\aR\tyourEpoch\x12!\n" +
 	"\fyour_reading\x18\x05 \x01(\x03R\vyourReading\x12\x14\n" +
-	"\x05reply\x18\x06 \x01(\bR\x05reply\x120\n" +
+	"\x05reply\x18\x06 \x01(\bR\x05reply\x12\x1b\n" +
+	"\tyour_roll\x18\f \x01(\x06R\byourRoll\x120\n" +
 	"\x05offer\x18\a \x01(\v2\x1a.kestrel.wire.search.OfferR\x05offer\x126\n" +
 	"\areceipt\x18\b \x01(\v2\x1c.kestrel.wire.search.ReceiptR\areceipt\x123\n" +
 	"\x06gossip\x18\t \x01(\v2\x1b.kestrel.wire.search.GossipR\x06gossip\x126\n" +
 	"\arequest\x18\n" +
 	" \x01(\v2\x1c.kestrel.wire.search.RequestR\arequest\x123\n" +
-	"\x06answer\x18\v \x01(\v2\x1b.kestrel.wire.search.AnswerR\x06answer\"\xd8\x01\n" +
+	"\x06answer\x18\v \x01(\v2\x1b.kestrel.wire.search.AnswerR\x06answer\"\xc7\x01\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\rR\x03tag\x12\x15\n" +
@@ -789,31 +777,29 @@ const file_wire_search_proto_rawDesc = "" +
 	"\tbehind_ms\x18\x04 \x01(\rR\bbehindMs\x12\x18\n" +
 	"\apartial\x18\x05 \x01(\bR\apartial\x12\x14\n" +
 	"\x05names\x18\x06 \x01(\tR\x05names\x12\x12\n" +
-	"\x04rows\x18\a \x01(\fR\x04rows\x12\x1b\n" +
-	"\trow_count\x18\b \x01(\rR\browCount\x12\x14\n" +
-	"\x05group\x18\t \x01(\aR\x05group\"k\n" +
-	"\x05Offer\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\aR\x05group\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\rR\x06serial\x124\n" +
-	"\abatches\x18\x03 \x03(\v2\x1a.kestrel.wire.search.BatchR\abatches\"\x81\x01\n" +
-	"\aReceipt\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\aR\x05group\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\rR\x06serial\x12\x1a\n" +
-	"\baccepted\x18\x03 \x01(\bR\baccepted\x12\x14\n" +
-	"\x05sizes\x18\x04 \x03(\rR\x05sizes\x12\x16\n" +
-	"\x06silent\x18\x05 \x03(\tR\x06silent\"\x84\x01\n" +
-	"\x06Gossip\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\aR\x05group\x12\x16\n" +
-	"\x06roster\x18\x02 \x01(\x06R\x06roster\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\x124\n" +
-	"\abatches\x18\x04 \x03(\v2\x1a.kestrel.wire.search.BatchR\abatches\"\xaf\x01\n" +
+	"\x04rows\x18\a \x01(\fR\x04rows\x12\x17\n" +
+	"\x04roll\x18\b \x01(\x06H\x00R\x04roll\x88\x01\x01B\a\n" +
+	"\x05_roll\"^\n" +
+	"\x05Offer\x120\n" +
+	"\x05batch\x18\x01 \x01(\v2\x1a.kestrel.wire.search.BatchR\x05batch\x12#\n" +
+	"\rwants_receipt\x18\x02 \x01(\bR\fwantsReceipt\"7\n" +
+	"\aReceipt\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\rR\x03tag\x12\x1a\n" +
+	"\baccepted\x18\x02 \x01(\bR\baccepted\"1\n" +
+	"\x05Shard\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\x88\x01\n" +
+	"\x06Gossip\x120\n" +
+	"\x05shard\x18\x01 \x01(\v2\x1a.kestrel.wire.search.ShardR\x05shard\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x124\n" +
+	"\abatches\x18\x03 \x03(\v2\x1a.kestrel.wire.search.BatchR\abatches\"\xcb\x01\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
-	"\x06search\x18\x02 \x01(\v2\x19.kestrel.v1.SearchRequestR\x06search\x12\x14\n" +
-	"\x05group\x18\x03 \x01(\aR\x05group\x12\x14\n" +
+	"\x06search\x18\x02 \x01(\v2\x19.kestrel.v1.SearchRequestR\x06search\x120\n" +
+	"\x05shard\x18\x03 \x01(\v2\x1a.kestrel.wire.search.ShardR\x05shard\x12\x14\n" +
 	"\x05width\x18\x04 \x01(\rR\x05width\x12\x18\n" +
 	"\aregions\x18\x05 \x03(\tR\aregions\x12\x1b\n" +
-	"\tbudget_ms\x18\x06 \x01(\rR\bbudgetMs\"\xc4\x03\n" +
+	"\tbudget_ms\x18\x06 \x01(\rR\bbudgetMs\"\x88\x03\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\x06status\x18\x02 \x01(\x0e2\".kestrel.wire.search.Answer.StatusR\x06status\x12\x12\n" +
@@ -821,14 +807,11 @@ const file_wire_search_proto_rawDesc = "" +
 	"\ttruncated\x18\x04 \x01(\bR\ttruncated\x12\x14\n" +
 	"\x05known\x18\x05 \x01(\x04R\x05known\x120\n" +
 	"\bcoverage\x18\x06 \x03(\v2\x14.kestrel.v1.CoverageR\bcoverage\x12+\n" +
-	"\x05pulls\x18\a \x03(\v2\x15.kestrel.v1.GroupPullR\x05pulls\x12\x16\n" +
-	"\x06roster\x18\b \x01(\x06R\x06roster\x12\x12\n" +
-	"\x04cuts\x18\t \x01(\fR\x04cuts\x12\x18\n" +
-	"\asettled\x18\n" +
-	" \x01(\bR\asettled\x12\x14\n" +
-	"\x05width\x18\v \x01(\rR\x05width\x12\x12\n" +
-	"\x04size\x18\f \x01(\rR\x04size\x12\x1f\n" +
-	"\vlateness_ms\x18\r \x01(\rR\n" +
+	"\x05pulls\x18\a \x03(\v2\x15.kestrel.v1.GroupPullR\x05pulls\x12\x1c\n" +
+	"\tunsettled\x18\b \x01(\bR\tunsettled\x12\x14\n" +
+	"\x05width\x18\t \x01(\rR\x05width\x12\x1f\n" +
+	"\vlateness_ms\x18\n" +
+	" \x01(\rR\n" +
 	"latenessMs\"6\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\v\n" +
@@ -849,37 +832,40 @@ func file_wire_search_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_search_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_search_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_wire_search_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_wire_search_proto_goTypes = []any{
 	(Answer_Status)(0),              // 0: kestrel.wire.search.Answer.Status
 	(*Message)(nil),                 // 1: kestrel.wire.search.Message
 	(*Batch)(nil),                   // 2: kestrel.wire.search.Batch
 	(*Offer)(nil),                   // 3: kestrel.wire.search.Offer
 	(*Receipt)(nil),                 // 4: kestrel.wire.search.Receipt
-	(*Gossip)(nil),                  // 5: kestrel.wire.search.Gossip
-	(*Request)(nil),                 // 6: kestrel.wire.search.Request
-	(*Answer)(nil),                  // 7: kestrel.wire.search.Answer
-	(*kestrelv1.SearchRequest)(nil), // 8: kestrel.v1.SearchRequest
-	(*kestrelv1.Coverage)(nil),      // 9: kestrel.v1.Coverage
-	(*kestrelv1.GroupPull)(nil),     // 10: kestrel.v1.GroupPull
+	(*Shard)(nil),                   // 5: kestrel.wire.search.Shard
+	(*Gossip)(nil),                  // 6: kestrel.wire.search.Gossip
+	(*Request)(nil),                 // 7: kestrel.wire.search.Request
+	(*Answer)(nil),                  // 8: kestrel.wire.search.Answer
+	(*kestrelv1.SearchRequest)(nil), // 9: kestrel.v1.SearchRequest
+	(*kestrelv1.Coverage)(nil),      // 10: kestrel.v1.Coverage
+	(*kestrelv1.GroupPull)(nil),     // 11: kestrel.v1.GroupPull
 }
 var file_wire_search_proto_depIdxs = []int32{
 	3,  // 0: kestrel.wire.search.Message.offer:type_name -> kestrel.wire.search.Offer
 	4,  // 1: kestrel.wire.search.Message.receipt:type_name -> kestrel.wire.search.Receipt
-	5,  // 2: kestrel.wire.search.Message.gossip:type_name -> kestrel.wire.search.Gossip
-	6,  // 3: kestrel.wire.search.Message.request:type_name -> kestrel.wire.search.Request
-	7,  // 4: kestrel.wire.search.Message.answer:type_name -> kestrel.wire.search.Answer
-	2,  // 5: kestrel.wire.search.Offer.batches:type_name -> kestrel.wire.search.Batch
-	2,  // 6: kestrel.wire.search.Gossip.batches:type_name -> kestrel.wire.search.Batch
-	8,  // 7: kestrel.wire.search.Request.search:type_name -> kestrel.v1.SearchRequest
-	0,  // 8: kestrel.wire.search.Answer.status:type_name -> kestrel.wire.search.Answer.Status
-	9,  // 9: kestrel.wire.search.Answer.coverage:type_name -> kestrel.v1.Coverage
-	10, // 10: kestrel.wire.search.Answer.pulls:type_name -> kestrel.v1.GroupPull
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 2: kestrel.wire.search.Message.gossip:type_name -> kestrel.wire.search.Gossip
+	7,  // 3: kestrel.wire.search.Message.request:type_name -> kestrel.wire.search.Request
+	8,  // 4: kestrel.wire.search.Message.answer:type_name -> kestrel.wire.search.Answer
+	2,  // 5: kestrel.wire.search.Offer.batch:type_name -> kestrel.wire.search.Batch
+	5,  // 6: kestrel.wire.search.Gossip.shard:type_name -> kestrel.wire.search.Shard
+	2,  // 7: kestrel.wire.search.Gossip.batches:type_name -> kestrel.wire.search.Batch
+	9,  // 8: kestrel.wire.search.Request.search:type_name -> kestrel.v1.SearchRequest
+	5,  // 9: kestrel.wire.search.Request.shard:type_name -> kestrel.wire.search.Shard
+	0,  // 10: kestrel.wire.search.Answer.status:type_name -> kestrel.wire.search.Answer.Status
+	10, // 11: kestrel.wire.search.Answer.coverage:type_name -> kestrel.v1.Coverage
+	11, // 12: kestrel.wire.search.Answer.pulls:type_name -> kestrel.v1.GroupPull
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_wire_search_proto_init() }
@@ -887,13 +873,14 @@ func file_wire_search_proto_init() {
 	if File_wire_search_proto != nil {
 		return
 	}
+	file_wire_search_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_search_proto_rawDesc), len(file_wire_search_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,162 @@
+package gossip
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"example.com/kestrel/internal/search/clock"
+	"example.com/kestrel/internal/search/groups"
+	"example.com/kestrel/internal/search/handover"
+	"example.com/kestrel/internal/search/query"
+	"example.com/kestrel/internal/search/table"
+)
+
+// matches is what a member finds for one query.
+type matches struct {
+	rows              []table.Row
+	pulls             []pull
+	truncated, tooOld bool
+}
+
+type pull struct {
+	group   *groups.Group
+	scanned int
+}
+
+// search pulls the groups of a plan.
+func (n *Node) search(m *member, q *query.Query, plan groups.Plan) matches {
+	var tried []pull
+	if plan.Best != nil {
+		found := n.scan(m, q, []*groups.Group{plan.Best})
+		// The first group also holds hosts without its attribute, which come after all others.
+		if len(found.rows) == q.Wanted() && !math.IsInf(q.Rank(&found.rows[len(found.rows)-1]), 1) {
+			found.truncated = true
+			return found
+		}
+		tried = found.pulls
+	}
+	found := n.scan(m, q, plan.Cover)
+	found.pulls = append(tried, found.pulls...)
+	return found
+}
+
+// returnedFrom counts the rows that belong to a group.
+func (f *matches) returnedFrom(layout *groups.Layout, group *groups.Group) (count int) {
+	for i := range f.rows {
+		for attribute := range layout.Attributes {
+			if layout.GroupOf(attribute, &f.rows[i]) == group {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// scan filters some groups of one attribute on exact values. It takes the sites in a random order
+// and each from a random row, so that an answer that stops at its limit is a different sample every time.
+func (n *Node) scan(m *member, q *query.Query, cover []*groups.Group) matches {
+	s := scanner{query: q, now: n.now, region: n.layout.Region, wanted: q.Wanted(), best: shortlist{query: q}}
+	for _, group := range cover {
+		s.pulls = append(s.pulls, pull{group: group})
+	}
+	everySite := !q.NamesSites()
+	for _, position := range n.random.Perm(len(m.batches)) {
+		if b := m.batches[position]; b != nil && (everySite || q.MayMatchSite(b.site, s.region)) && !s.scanBatch(b, n.random.Int()) {
+			break
+		}
+	}
+	if q.Order() != "" {
+		s.rows, s.truncated = s.best.rows(), s.best.truncated
+	}
+	return s.matches
+}
+
+type scanner struct {
+	matches
+	query  *query.Query
+	now    clock.Time
+	region string
+	wanted int
+	best   shortlist
+}
+
+// scanBatch goes round a batch's rows in the pulled groups, and reports whether more are wanted.
+func (s *scanner) scanBatch(b *batch, draw int) bool {
+	total := 0
+	for _, pull := range s.pulls {
+		total += len(b.filed[pull.group.Index])
+	}
+	start := draw % max(total, 1)
+	for _, span := range [][2]int{{start, total}, {0, start}} {
+		for i := range s.pulls {
+			places := b.filed[s.pulls[i].group.Index]
+			for _, place := range places[min(max(span[0], 0), len(places)):min(max(span[1], 0), len(places))] {
+				s.pulls[i].scanned++
+				if row := &b.rows[place]; s.query.Matches(row, s.region) && !s.take(row) {
+					return false
+				}
+			}
+			span[0], span[1] = span[0]-len(places), span[1]-len(places)
+		}
+	}
+	return true
+}
+
+// take reports whether more rows are wanted after a match.
+func (s *scanner) take(row *table.Row) bool {
+	switch age := s.now.TrueAge(row.Born); {
+	case age > handover.Oldest:
+	case age > s.query.MaxAge:
+		s.tooOld = true
+	case s.query.Order() != "":
+		s.best.add(row)
+	case len(s.rows) == s.wanted:
+		s.truncated = true
+		return false
+	default:
+		if s.rows == nil {
+			s.rows = make([]table.Row, 0, min(s.wanted, 128))
+		}
+		s.rows = append(s.rows, *row)
+	}
+	return true
+}
+
+// shortlist keeps the rows that come first in a query's order.
+type shortlist struct {
+	query     *query.Query
+	entries   []ranked
+	truncated bool
+}
+
+type ranked struct {
+	rank float64
+	row  *table.Row
+}
+
+func (s *shortlist) add(row *table.Row) {
+	wanted, rank := s.query.Wanted(), s.query.Rank(row)
+	if s.truncated && rank >= s.entries[wanted-1].rank {
+		return
+	}
+	if s.entries = append(s.entries, ranked{rank, row}); len(s.entries) == 2*wanted {
+		s.trim()
+	}
+}
+
+func (s *shortlist) trim() {
+	slices.SortFunc(s.entries, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) })
+	if wanted := s.query.Wanted(); len(s.entries) > wanted {
+		s.entries, s.truncated = s.entries[:wanted], true
+	}
+}
+
+func (s *shortlist) rows() []table.Row {
+	s.trim()
+	rows := make([]table.Row, len(s.entries))
+	for i, entry := range s.entries {
+		rows[i] = *entry.row
+	}
+	return rows
+}
