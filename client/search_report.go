@@ -39,8 +39,9 @@ type HostReport struct {
 // nodeClock is what the client knows of the clock of the node that it reports to.
 type nodeClock struct {
 	sync.Mutex
-	peer  clock.Peer
-	heard clock.Time
+	peer         clock.Peer
+	heard        clock.Time
+	takesCompact bool
 }
 
 // Report tells the client's node about hosts of its site. Nothing is saved: report again every
@@ -48,16 +49,14 @@ type nodeClock struct {
 func (c *Client) Report(ctx context.Context, hosts ...HostReport) error {
 	called := clock.Now()
 	born := called
-	reports := make([]*kestrelv1.HostReport, len(hosts))
-	for i, host := range hosts {
-		reports[i] = &kestrelv1.HostReport{Id: host.ID, Attrs: host.Attrs, Labels: host.Labels, Last: host.Last}
+	for _, host := range hosts {
 		if !host.Measured.IsZero() {
 			born = min(born, called.Add(-time.Since(host.Measured)))
 		}
 	}
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	for part := range slices.Chunk(reports, table.MaxReportsPerCall) {
+	for part := range slices.Chunk(hosts, table.MaxReportsPerCall) {
 		if err := c.report(ctx, part, born); err != nil {
 			return err
 		}
@@ -65,9 +64,9 @@ func (c *Client) Report(ctx context.Context, hosts ...HostReport) error {
 	return nil
 }
 
-func (c *Client) report(ctx context.Context, hosts []*kestrelv1.HostReport, born clock.Time) error {
+func (c *Client) report(ctx context.Context, hosts []HostReport, born clock.Time) error {
 	for range reportAttempts {
-		if accepted, err := c.offer(ctx, hosts, c.nodeClock.at(born)); accepted || err != nil {
+		if accepted, err := c.offer(ctx, hosts, born); accepted || err != nil {
 			return err
 		}
 	}
@@ -85,43 +84,58 @@ func (c *Client) Announce(ctx context.Context, ids ...string) error {
 func (c *Client) Retire(ctx context.Context, ids ...string) error { return c.announce(ctx, ids, true) }
 
 func (c *Client) announce(ctx context.Context, ids []string, last bool) error {
-	hosts := make([]*kestrelv1.HostReport, len(ids))
+	hosts := make([]HostReport, len(ids))
 	for i, id := range ids {
-		hosts[i] = &kestrelv1.HostReport{Id: id, Last: last}
+		hosts[i] = HostReport{ID: id, Last: last}
 	}
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	for part := range slices.Chunk(hosts, table.MaxReportsPerCall) {
-		if _, err := c.offer(ctx, part, nil); err != nil {
+		if _, err := c.offer(ctx, part, clock.Forever); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// offer sends hosts to the node. Without a reading it announces them, and fetches one.
-func (c *Client) offer(ctx context.Context, hosts []*kestrelv1.HostReport, born *kestrelv1.NodeClock) (accepted bool, err error) {
-	response, err := kestrelv1.NewHostSearchClient(c.Conn()).Report(ctx, &kestrelv1.ReportRequest{Clock: born, Hosts: hosts}, generatedCodec)
+// offer sends hosts to the node. If no reading dates them it announces them, and fetches one.
+func (c *Client) offer(ctx context.Context, hosts []HostReport, born clock.Time) (accepted bool, err error) {
+	reading, compact := c.nodeClock.at(born)
+	request := &kestrelv1.ReportRequest{Clock: reading}
+	if compact && !slices.ContainsFunc(hosts, func(host HostReport) bool { return host.Last }) {
+		var builder table.Builder
+		rows := make([]table.Row, len(hosts))
+		for i, host := range hosts {
+			rows[i] = builder.Row(host.ID, host.Attrs, host.Labels)
+		}
+		request.Compact = table.Encode(rows, 0)
+	} else {
+		for _, host := range hosts {
+			request.Hosts = append(request.Hosts, &kestrelv1.HostReport{Id: host.ID, Attrs: host.Attrs, Labels: host.Labels, Last: host.Last})
+		}
+	}
+	response, err := kestrelv1.NewHostSearchClient(c.Conn()).Report(ctx, request, generatedCodec)
 	if err != nil {
 		return false, ReadError(err)
 	}
-	c.nodeClock.observe(response.Clock)
+	c.nodeClock.observe(response)
 	return response.Accepted, nil
 }
 
-func (n *nodeClock) observe(reading *kestrelv1.NodeClock) {
+func (n *nodeClock) observe(response *kestrelv1.ReportResponse) {
 	n.Lock()
 	defer n.Unlock()
-	n.heard = clock.Now()
+	reading := response.Clock
+	n.heard, n.takesCompact = clock.Now(), response.TakesCompact
 	n.peer.Observe(clock.Epoch(reading.GetEpoch()), clock.FromMicroseconds(reading.GetMicroseconds()), n.heard)
 }
 
 // at returns a reading that the node's clock had passed at a local time, or nil if it knows none.
-func (n *nodeClock) at(local clock.Time) *kestrelv1.NodeClock {
+func (n *nodeClock) at(local clock.Time) (reading *kestrelv1.NodeClock, takesCompact bool) {
 	n.Lock()
 	defer n.Unlock()
 	if n.peer.Epoch == 0 || local.Sub(n.heard) > readingLife {
-		return nil
+		return nil, false
 	}
-	return &kestrelv1.NodeClock{Epoch: uint32(n.peer.Epoch), Microseconds: n.peer.At(local).Microseconds()}
+	return &kestrelv1.NodeClock{Epoch: uint32(n.peer.Epoch), Microseconds: n.peer.At(local).Microseconds()}, n.takesCompact
 }

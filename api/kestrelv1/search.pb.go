@@ -217,8 +217,10 @@ type ReportRequest struct {
 	// A reading that the node issued before the hosts were measured: the reports count as that old.
 	// A caller without one takes it from the response. Hosts sent without one are only announced:
 	// the node expects their reports from then on.
-	Clock         *NodeClock    `protobuf:"bytes,1,opt,name=clock,proto3" json:"clock,omitempty"`
-	Hosts         []*HostReport `protobuf:"bytes,2,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	Clock *NodeClock    `protobuf:"bytes,1,opt,name=clock,proto3" json:"clock,omitempty"`
+	Hosts []*HostReport `protobuf:"bytes,2,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// The hosts as a versioned table, in place of hosts, as the Go library sends them.
+	Compact       []byte `protobuf:"bytes,3,opt,name=compact,proto3" json:"compact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,12 +269,21 @@ func (x *ReportRequest) GetHosts() []*HostReport {
 	return nil
 }
 
+func (x *ReportRequest) GetCompact() []byte {
+	if x != nil {
+		return x.Compact
+	}
+	return nil
+}
+
 type ReportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False if the request's clock was missing, from before a restart, or over five seconds old.
 	// Measure again and resend with the new reading.
-	Accepted      bool       `protobuf:"varint,1,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	Clock         *NodeClock `protobuf:"bytes,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	Accepted bool       `protobuf:"varint,1,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Clock    *NodeClock `protobuf:"bytes,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	// The node reads ReportRequest.compact, for as long as its clock has this epoch.
+	TakesCompact  bool `protobuf:"varint,3,opt,name=takes_compact,json=takesCompact,proto3" json:"takes_compact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +330,13 @@ func (x *ReportResponse) GetClock() *NodeClock {
 		return x.Clock
 	}
 	return nil
+}
+
+func (x *ReportResponse) GetTakesCompact() bool {
+	if x != nil {
+		return x.TakesCompact
+	}
+	return false
 }
 
 type SearchRequest struct {
@@ -868,13 +886,15 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"j\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x84\x01\n" +
 	"\rReportRequest\x12+\n" +
 	"\x05clock\x18\x01 \x01(\v2\x15.kestrel.v1.NodeClockR\x05clock\x12,\n" +
-	"\x05hosts\x18\x02 \x03(\v2\x16.kestrel.v1.HostReportR\x05hosts\"Y\n" +
+	"\x05hosts\x18\x02 \x03(\v2\x16.kestrel.v1.HostReportR\x05hosts\x12\x18\n" +
+	"\acompact\x18\x03 \x01(\fR\acompact\"~\n" +
 	"\x0eReportResponse\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12+\n" +
-	"\x05clock\x18\x02 \x01(\v2\x15.kestrel.v1.NodeClockR\x05clock\"\x8e\x02\n" +
+	"\x05clock\x18\x02 \x01(\v2\x15.kestrel.v1.NodeClockR\x05clock\x12#\n" +
+	"\rtakes_compact\x18\x03 \x01(\bR\ftakesCompact\"\x8e\x02\n" +
 	"\rSearchRequest\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x19\n" +

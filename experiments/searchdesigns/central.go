@@ -24,11 +24,16 @@ type central struct {
 	sites   []string
 	reports map[string][]table.Row
 	places  map[string]int
+	// blocks has the reports of the sites that have sent none since they were last scanned.
+	blocks map[string][]table.Block
 }
 
 func startCentral(perHost bool) func(searchsim.Boot) searchsim.Node {
 	return func(boot searchsim.Boot) searchsim.Node {
-		return &central{peer: newPeer(boot), perHost: perHost, reports: map[string][]table.Row{}, places: map[string]int{}}
+		return &central{
+			peer: newPeer(boot), perHost: perHost,
+			reports: map[string][]table.Row{}, places: map[string]int{}, blocks: map[string][]table.Block{},
+		}
 	}
 }
 
@@ -75,7 +80,7 @@ func (c *central) Deliver(from string, payload []byte, now clock.Time) {
 }
 
 func (c *central) store(site string, rows []table.Row) {
-	if c.reports[site] == nil {
+	if delete(c.blocks, site); c.reports[site] == nil {
 		c.sites = append(c.sites, site)
 	}
 	for _, row := range rows {
@@ -98,7 +103,10 @@ func (c *central) scan(request *searchwire.Request, now clock.Time) *searchwire.
 	for i, start := 0, c.Random.Int(); i < len(c.sites) && !enough(q, found); i++ {
 		rows := c.reports[c.sites[(start%len(c.sites)+i)%len(c.sites)]]
 		if oldest.Cut = min(oldest.Cut, rows[0].Born); now.Sub(rows[0].Born) < handover.Covered {
-			found = c.filter(found, q, rows)
+			if c.blocks[rows[0].Site] == nil {
+				c.blocks[rows[0].Site] = toBlocks(rows, now)
+			}
+			found = c.filter(found, q, c.blocks[rows[0].Site])
 		}
 	}
 	return &searchwire.Answer{
@@ -109,7 +117,8 @@ func (c *central) scan(request *searchwire.Request, now clock.Time) *searchwire.
 func dated(reports []gossip.Report, site string, born clock.Time) []table.Row {
 	rows := make([]table.Row, len(reports))
 	for i, report := range reports {
-		rows[i] = table.Row{ID: report.ID, Site: site, Born: born, Fields: report.Fields}
+		rows[i] = report.Row
+		rows[i].Site, rows[i].Born = site, born
 	}
 	return rows
 }

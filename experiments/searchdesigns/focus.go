@@ -34,7 +34,7 @@ type focus struct {
 	peer
 	layout  *groups.Layout
 	members membership
-	rows    []table.Row
+	rows    []table.Block
 
 	nextRound clock.Time
 	rumours   [][]rumour
@@ -64,7 +64,7 @@ func startFocus() func(searchsim.Boot) searchsim.Node {
 	}
 }
 
-func (f *focus) Report(reports []gossip.Report, given clock.Epoch, born, _ clock.Time) error {
+func (f *focus) Report(reports []gossip.Report, given clock.Epoch, born, now clock.Time) error {
 	if given != epoch {
 		return gossip.ErrStaleClock
 	}
@@ -75,7 +75,7 @@ func (f *focus) Report(reports []gossip.Report, given clock.Epoch, born, _ clock
 			holds[f.layout.GroupOf(attribute, &rows[i]).Index] = true
 		}
 	}
-	f.rows = rows
+	f.rows = toBlocks(rows, now)
 	for group, members := range f.members[f.layout.Region] {
 		if members = slices.DeleteFunc(members, func(site string) bool { return site == f.Self }); holds[group] {
 			members = append(members, f.Self)

@@ -44,9 +44,11 @@ func rangeOf(bounds []float64, row *table.Row, attribute table.Word) int {
 
 func (g gridNode) Report(rows []gossip.Report, epoch clock.Epoch, born, now clock.Time) error {
 	rows = slices.Clone(rows)
+	var builder table.Builder
 	for i := range rows {
-		number := side*rangeOf(cpuBounds, &rows[i].Row, cpu) + rangeOf(ramBounds, &rows[i].Row, ram)
-		rows[i].Fields = append(slices.Clip(rows[i].Fields), table.Field{Word: square, Value: float64(number)})
+		attrs := rows[i].Attrs()
+		attrs[square.Value().Name] = float64(side*rangeOf(cpuBounds, &rows[i].Row, cpu) + rangeOf(ramBounds, &rows[i].Row, ram))
+		rows[i].Row = builder.Row(rows[i].ID, attrs, rows[i].Labels())
 	}
 	return g.Node.Report(rows, epoch, born, now)
 }

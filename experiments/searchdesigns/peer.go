@@ -99,20 +99,19 @@ func best(q *query.Query, rows []table.Row) []table.Row {
 	return rows[:min(len(rows), q.Wanted())]
 }
 
+func toBlocks(rows []table.Row, now clock.Time) []table.Block {
+	return must(table.DecodeBlocks(table.Encode(rows, now), now))
+}
+
 // filter appends a site's matches.
-func (p *peer) filter(found []table.Row, q *query.Query, rows []table.Row) []table.Row {
-	if len(rows) == 0 {
-		return found
-	}
-	region := p.Fleet.RegionOf(rows[0].Site)
-	if !q.MayMatchSite(rows[0].Site, region) {
-		return found
-	}
-	for i := range rows {
-		if q.Matches(&rows[i], region) {
-			if found = append(found, rows[i]); q.Request.Count {
-				found[len(found)-1].Fields = nil
+func (p *peer) filter(found []table.Row, q *query.Query, blocks []table.Block) []table.Row {
+	for _, block := range blocks {
+		for place := range q.Filter(&block, block.All, p.Fleet.RegionOf(block.Row(0).Site)).Places {
+			row := block.Row(place)
+			if q.Request.Count {
+				row = row.Bare()
 			}
+			found = append(found, row)
 		}
 	}
 	if q.Order() != "" && len(found) > 4*q.Wanted() {

@@ -3,6 +3,7 @@ package search
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -44,18 +45,13 @@ func invalid(err error) error { return status.Error(codes.InvalidArgument, err.E
 
 // Report takes all of a request's reports or none.
 func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) (*kestrelv1.ReportResponse, error) {
-	if count := len(request.Hosts); count > table.MaxReportsPerCall {
-		return nil, status.Errorf(codes.InvalidArgument, "%d reports in one call are more than the limit of %d", count, table.MaxReportsPerCall)
+	rows, err := readReports(request)
+	if err != nil {
+		return nil, invalid(err)
 	}
 	caller := auth.From(ctx)
-	rows := make([]gossip.Report, len(request.Hosts))
-	for i, host := range request.Hosts {
-		var err error
-		rows[i].Last = host.Last
-		if rows[i].Row, err = table.NewRow(host.Id, host.Attrs, host.Labels); err != nil {
-			return nil, invalid(err)
-		}
-		if err := caller.MayReport(host.Id); err != nil {
+	for i := range rows {
+		if err := caller.MayReport(rows[i].ID); err != nil {
 			return nil, err
 		}
 	}
@@ -77,9 +73,29 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 		return nil, invalid(refusal)
 	}
 	return &kestrelv1.ReportResponse{
-		Accepted: refusal == nil,
-		Clock:    &kestrelv1.NodeClock{Epoch: uint32(s.epoch), Microseconds: clock.Now().Microseconds()},
+		Accepted: refusal == nil, TakesCompact: true,
+		Clock: &kestrelv1.NodeClock{Epoch: uint32(s.epoch), Microseconds: clock.Now().Microseconds()},
 	}, nil
+}
+
+func readReports(request *kestrelv1.ReportRequest) ([]gossip.Report, error) {
+	if count := len(request.Hosts) + table.Len(request.Compact); count > table.MaxReportsPerCall {
+		return nil, fmt.Errorf("%d reports in one call are more than the limit of %d", count, table.MaxReportsPerCall)
+	}
+	rows, err := table.Decode(request.Compact, 0)
+	if err != nil {
+		return nil, err
+	}
+	compact := len(rows)
+	var builder table.Builder
+	for _, host := range request.Hosts {
+		rows = append(rows, builder.Row(host.GetId(), host.GetAttrs(), host.GetLabels()))
+	}
+	reports := make([]gossip.Report, len(rows))
+	for i, row := range rows {
+		reports[i] = gossip.Report{Row: row, Last: i >= compact && request.Hosts[i-compact].GetLast()}
+	}
+	return reports, table.Check(rows)
 }
 
 // Search answers a query.

@@ -166,7 +166,7 @@ func (s *Service) step(e event) {
 func (s *Service) receive(from string, payload []byte) {
 	s.metrics.received.Add(float64(len(payload)))
 	e, queue := event{from: from, message: &searchwire.Message{}}, s.upkeep
-	if e.message.UnmarshalVT(payload) != nil {
+	if e.message.UnmarshalVTUnsafe(payload) != nil {
 		s.metrics.dropped.Inc()
 		return
 	}

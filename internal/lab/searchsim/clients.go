@@ -19,13 +19,12 @@ func (s *Sim) report(site *Site, number uint32) {
 	round := searchcheck.Round{Site: site.index, Number: number, Mood: site.Mood, Made: s.Now()}
 	s.History.Rounds = append(s.History.Rounds, round)
 	var rows []gossip.Report
+	var builder table.Builder
 	attrs, labels := map[string]float64{}, map[string]string{}
 	for host := site.index; host < s.Hosts; host += len(s.Sites) {
 		report := s.World.Report(host, round)
 		report.Fill(attrs, labels)
-		row, err := table.NewRow(searchcheck.HostID(host), attrs, labels)
-		must(err)
-		rows = append(rows, gossip.Report{Row: row})
+		rows = append(rows, gossip.Report{Row: builder.Row(searchcheck.HostID(host), attrs, labels)})
 	}
 	s.sendReports(site, rows, s.read(&site.client), reportAttempts)
 	s.after(950*time.Millisecond+s.upTo(100*time.Millisecond), &site.client, func() { s.report(site, number+1) })

@@ -23,9 +23,9 @@ type batch struct {
 	// roll is nil while the site waits for the hosts of its last run.
 	roll *uint64
 
-	// A member decodes the rows, and files their places by group.
-	rows  []table.Row
-	filed [][]uint16
+	// A member decodes the rows, and files those of each block by group.
+	blocks []table.Block
+	filed  []table.Set
 }
 
 func decodeBatch(coded *searchwire.Batch, base clock.Time) *batch {
@@ -45,10 +45,13 @@ func (b *batch) encode(now clock.Time) *searchwire.Batch {
 // file makes a batch ready for pulls. One that cannot be read becomes partial.
 func (b *batch) file(layout *groups.Layout) {
 	var err error
-	if b.rows, err = table.Decode(b.encoded, b.made); err != nil || len(b.rows) > MaxSiteHosts {
-		b.partial, b.encoded, b.rows = true, nil, nil
+	if b.blocks, err = table.DecodeBlocks(b.encoded, b.made); err != nil {
+		b.partial, b.encoded = true, nil
 	}
-	b.filed = layout.File(b.rows)
+	b.filed = make([]table.Set, 0, len(b.blocks)*len(layout.Groups))
+	for i := range b.blocks {
+		b.filed = layout.File(b.filed, &b.blocks[i])
+	}
 }
 
 // An age travels in digests as one byte: a count of steps, or a mark.

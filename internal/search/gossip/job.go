@@ -186,6 +186,8 @@ func (n *Node) merge(j *job, rows []table.Row) {
 	}
 	if j.positions == nil {
 		j.positions = make(map[string]int, len(rows))
+		// Most jobs have one answer, whose rows can stay where they are.
+		j.Rows = rows[:0]
 	}
 	j.Rows = slices.Grow(j.Rows, len(rows))
 	for _, row := range rows {
@@ -243,7 +245,7 @@ func (n *Node) arrange(j *job) {
 	if j.query.Order() != "" {
 		best := shortlist{query: j.query}
 		for i := range j.Rows {
-			best.add(&j.Rows[i])
+			best.add(j.Rows[i], j.query.Rank(&j.Rows[i]))
 		}
 		j.Rows = best.rows()
 		j.Truncated = j.Truncated || best.truncated

@@ -27,6 +27,8 @@ type member struct {
 	// batches has the youngest batch of each site of the shard, or nil, and sizes their rows in each group.
 	batches []*batch
 	sizes   []int
+	// order has the places of the batches, as the last scan left them shuffled.
+	order []int
 	// rolls outlast the batches, for a site that restarts.
 	rolls map[string]uint64
 
@@ -78,6 +80,10 @@ func (n *Node) Memberships() int {
 func (m *member) relayout(layout *groups.Layout, shard *groups.Shard) {
 	held := m.batches
 	m.shard, m.batches, m.sizes = shard, make([]*batch, len(shard.Sites)), make([]int, len(layout.Groups))
+	m.order = make([]int, len(shard.Sites))
+	for i := range m.order {
+		m.order[i] = i
+	}
 	for _, b := range held {
 		if b != nil {
 			m.adopt(layout, b)
@@ -92,6 +98,8 @@ func (m *member) adopt(layout *groups.Layout, b *batch) bool {
 	if !ok || m.batches[position] != nil && b.made <= m.batches[position].made {
 		return false
 	}
+	// The name that came with the batch would keep its whole message in memory.
+	b.site = m.shard.Sites[position]
 	b.file(layout)
 	if m.put(position, b); b.roll != nil {
 		m.rolls[b.site] = *b.roll
@@ -107,8 +115,8 @@ func (m *member) put(position int, b *batch) {
 
 func (m *member) count(b *batch, sign int) {
 	if b != nil {
-		for group, places := range b.filed {
-			m.sizes[group] += sign * len(places)
+		for i, rows := range b.filed {
+			m.sizes[i%len(m.sizes)] += sign * rows.Len()
 		}
 	}
 }

@@ -75,8 +75,7 @@ func (n *Node) dropHosts() {
 		if awaited || n.now.Sub(h.row.Born) <= handover.Window {
 			return false
 		}
-		n.noteNames(&h.row)
-		delete(s.byID, h.row.ID)
+		delete(s.byID, h.id)
 		return true
 	})
 	n.forgetNames()
@@ -92,7 +91,7 @@ func (n *Node) makeBatch() *batch {
 	for _, h := range s.hosts {
 		expected := h.expectedUntil != clock.Never
 		if expected {
-			roll ^= xxhash.Sum64String(h.row.ID)
+			roll ^= xxhash.Sum64String(h.id)
 		}
 		// A host that is late may be alive, and its report would expire before the batch does.
 		lag := n.now.Sub(h.row.Born)

@@ -113,7 +113,7 @@ func (n *Node) servePull(from string, request *searchwire.Request, q *query.Quer
 	answer.Width = uint32(m.load.add(pullWork+scanned+returnWork*len(found.rows), int(request.Width), n.now))
 	if q.Request.Count {
 		for i := range found.rows {
-			found.rows[i].Fields = nil
+			found.rows[i] = found.rows[i].Bare()
 		}
 	}
 	n.answer(from, answer, found.rows)

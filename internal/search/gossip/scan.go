@@ -61,8 +61,11 @@ func (n *Node) scan(m *member, q *query.Query, cover []*groups.Group) matches {
 		s.pulls = append(s.pulls, pull{group: group})
 	}
 	everySite := !q.NamesSites()
-	for _, position := range n.random.Perm(len(m.batches)) {
-		if b := m.batches[position]; b != nil && (everySite || q.MayMatchSite(b.site, s.region)) && !s.scanBatch(b, n.random.Int()) {
+	for i := range m.order {
+		drawn := i + n.random.IntN(len(m.order)-i)
+		m.order[i], m.order[drawn] = m.order[drawn], m.order[i]
+		b := m.batches[m.order[i]]
+		if b != nil && len(b.blocks) > 0 && (everySite || q.MayMatchSite(b.site, s.region)) && !s.scanBatch(b, n.random.Int()) {
 			break
 		}
 	}
@@ -83,42 +86,49 @@ type scanner struct {
 
 // scanBatch goes round a batch's rows in the pulled groups, and reports whether more are wanted.
 func (s *scanner) scanBatch(b *batch, draw int) bool {
-	total := 0
-	for _, pull := range s.pulls {
-		total += len(b.filed[pull.group.Index])
-	}
-	start := draw % max(total, 1)
-	for _, span := range [][2]int{{start, total}, {0, start}} {
+	groups, first := len(b.filed)/len(b.blocks), draw%len(b.blocks)
+	for turn := range b.blocks {
+		index := (first + turn) % len(b.blocks)
+		var rows table.Set
 		for i := range s.pulls {
-			places := b.filed[s.pulls[i].group.Index]
-			for _, place := range places[min(max(span[0], 0), len(places)):min(max(span[1], 0), len(places))] {
-				s.pulls[i].scanned++
-				if row := &b.rows[place]; s.query.Matches(row, s.region) && !s.take(row) {
-					return false
-				}
-			}
-			span[0], span[1] = span[0]-len(places), span[1]-len(places)
+			filed := b.filed[index*groups+s.pulls[i].group.Index]
+			rows |= filed
+			s.pulls[i].scanned += filed.Len()
+		}
+		block := &b.blocks[index]
+		if rows = s.query.Filter(block, rows, s.region); rows == 0 {
+			continue
+		}
+		skipped := table.Set(1)<<(draw/len(b.blocks)%block.All.Len()) - 1
+		if !s.take(block, rows&^skipped) || !s.take(block, rows&skipped) {
+			return false
 		}
 	}
 	return true
 }
 
-// take reports whether more rows are wanted after a match.
-func (s *scanner) take(row *table.Row) bool {
-	switch age := s.now.TrueAge(row.Born); {
-	case age > handover.Oldest:
-	case age > s.query.MaxAge:
-		s.tooOld = true
-	case s.query.Order() != "":
-		s.best.add(row)
-	case len(s.rows) == s.wanted:
-		s.truncated = true
-		return false
-	default:
-		if s.rows == nil {
-			s.rows = make([]table.Row, 0, min(s.wanted, 128))
+// take reports whether more rows are wanted after some matches.
+func (s *scanner) take(block *table.Block, rows table.Set) bool {
+	ordered := s.query.Order() != ""
+	for place := range rows.Places {
+		if ordered && !s.best.admits(s.query.RankIn(block, place)) {
+			continue
 		}
-		s.rows = append(s.rows, *row)
+		switch age := s.now.TrueAge(block.Born(place)); {
+		case age > handover.Oldest:
+		case age > s.query.MaxAge:
+			s.tooOld = true
+		case ordered:
+			s.best.add(block.Row(place), s.query.RankIn(block, place))
+		case len(s.rows) == s.wanted:
+			s.truncated = true
+			return false
+		default:
+			if s.rows == nil {
+				s.rows = make([]table.Row, 0, min(s.wanted, 128))
+			}
+			s.rows = append(s.rows, block.Row(place))
+		}
 	}
 	return true
 }
@@ -132,15 +142,16 @@ type shortlist struct {
 
 type ranked struct {
 	rank float64
-	row  *table.Row
+	row  table.Row
 }
 
-func (s *shortlist) add(row *table.Row) {
-	wanted, rank := s.query.Wanted(), s.query.Rank(row)
-	if s.truncated && rank >= s.entries[wanted-1].rank {
-		return
-	}
-	if s.entries = append(s.entries, ranked{rank, row}); len(s.entries) == 2*wanted {
+// admits reports whether a row of some rank may be among the first.
+func (s *shortlist) admits(rank float64) bool {
+	return !s.truncated || rank < s.entries[s.query.Wanted()-1].rank
+}
+
+func (s *shortlist) add(row table.Row, rank float64) {
+	if s.entries = append(s.entries, ranked{rank, row}); len(s.entries) == 2*s.query.Wanted() {
 		s.trim()
 	}
 }
@@ -156,7 +167,7 @@ func (s *shortlist) rows() []table.Row {
 	s.trim()
 	rows := make([]table.Row, len(s.entries))
 	for i, entry := range s.entries {
-		rows[i] = *entry.row
+		rows[i] = entry.row
 	}
 	return rows
 }

@@ -3,14 +3,12 @@ package gossip
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
-	"slices"
+	"strings"
 	"time"
 
 	"example.com/kestrel/internal/search/clock"
 	"example.com/kestrel/internal/search/handover"
-	"example.com/kestrel/internal/search/query"
 	"example.com/kestrel/internal/search/table"
 )
 
@@ -30,11 +28,6 @@ const (
 	shortestInterval, longestInterval = Interval * 3 / 4, Interval * 11 / 10
 	// earlyBatchDelay gathers the reports that make a site send its batches ahead of time.
 	earlyBatchDelay = 50 * time.Millisecond
-	// nameMemory is how long a name that no host reports is still not taken for a misspelling.
-	nameMemory = 10 * time.Minute
-	// maxNames bounds a site's vocabulary. Past it the site's batches vouch for every name.
-	maxNames = 128
-	anyName  = "*"
 )
 
 // The errors of [Node.Report].
@@ -51,6 +44,7 @@ type Report struct {
 }
 
 type host struct {
+	id string
 	// row has no site while the host is only announced. Its first report is then made after Born.
 	row table.Row
 	// expectedUntil is when the node stops waiting for another report, and Never after the last.
@@ -62,7 +56,7 @@ type host struct {
 type site struct {
 	hosts []*host
 	byID  map[string]*host
-	// names says when each name without groups was last seen to come or go.
+	// names says when each name without groups was last reported.
 	names map[table.Entry]clock.Time
 	// partialUntil ends the time in which some live hosts may not have been heard.
 	partialUntil clock.Time
@@ -100,13 +94,11 @@ func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time)
 	n.begin(now)
 	defer n.end()
 	s := &n.site
+	if err := n.checkNumbers(reports); err != nil {
+		return err
+	}
 	newcomers := 0
 	for i := range reports {
-		for _, attribute := range n.layout.Attributes {
-			if field, ok := reports[i].Find(attribute.Name); ok && field.Word != attribute.Word {
-				return fmt.Errorf("host %q: %s must be a number", reports[i].ID, attribute.Name)
-			}
-		}
 		if s.byID[reports[i].ID] == nil {
 			newcomers++
 		}
@@ -124,6 +116,7 @@ func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time)
 		return ErrStaleClock
 	}
 	names := len(s.names)
+	n.noteNames(reports)
 	for _, report := range reports {
 		report.Site, report.Born = n.layout.Self, born
 		n.store(report)
@@ -159,8 +152,10 @@ func (n *Node) expect(reports []Report, unheard bool) {
 func (s *site) host(id string, since clock.Time) *host {
 	h := s.byID[id]
 	if h == nil {
-		h = &host{row: table.Row{ID: id, Born: since}}
-		s.byID[id] = h
+		// The key must not keep a whole request in memory.
+		h = &host{row: table.Row{ID: strings.Clone(id), Born: since}}
+		h.id = h.row.ID
+		s.byID[h.id] = h
 		s.hosts = append(s.hosts, h)
 	}
 	return h
@@ -191,49 +186,9 @@ func (n *Node) store(report Report) {
 	if h.expectedUntil = n.now.Add(SilenceLimit); report.Last {
 		h.expectedUntil = clock.Never
 	}
-	sameWords := slices.EqualFunc(row.Fields, h.row.Fields, func(a, b table.Field) bool { return a.Word == b.Word })
-	if !sameWords {
-		n.noteNames(&h.row)
-		n.noteNames(&row)
-	}
 	h.row = row
 	if h.batched != n.site.batches {
 		h.batched = n.site.batches
 		n.site.heard++
-	}
-}
-
-func (n *Node) noteNames(row *table.Row) {
-	for _, field := range row.Fields {
-		name := field.Word.Value()
-		if _, grouped := n.layout.Unit(name.Name); grouped {
-			continue
-		}
-		name.Text = ""
-		if _, known := n.site.names[name]; !known && len(n.site.names) >= maxNames {
-			name = table.Entry{Name: anyName}
-		}
-		n.site.names[name] = n.now
-	}
-}
-
-// vocabulary lists the names without groups that the site's hosts have reported lately.
-func (n *Node) vocabulary() query.Vocabulary {
-	var names []string
-	for name := range n.site.names {
-		names = append(names, query.Spell(name))
-	}
-	slices.Sort(names)
-	return query.NewVocabulary(names)
-}
-
-// forgetNames drops the names that have not been reported for a long time.
-func (n *Node) forgetNames() {
-	old := func(_ table.Entry, seen clock.Time) bool { return n.now.Sub(seen) > nameMemory }
-	count := len(n.site.names)
-	if maps.DeleteFunc(n.site.names, old); len(n.site.names) < count {
-		for _, h := range n.site.hosts {
-			n.noteNames(&h.row)
-		}
 	}
 }

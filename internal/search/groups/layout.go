@@ -113,22 +113,17 @@ func (l *Layout) GroupOf(attribute int, row *table.Row) *Group {
 	return nil
 }
 
-// File returns, for each group, the places of the rows that it holds.
-func (l *Layout) File(rows []table.Row) [][]uint16 {
-	filed := make([][]uint16, len(l.Groups))
-	places, homes := make([]uint16, 0, len(rows)*len(l.Attributes)), make([]*Group, len(rows))
-	for index, attribute := range l.Attributes {
-		for i := range rows {
-			homes[i] = l.GroupOf(index, &rows[i])
-		}
+// File appends, for each group, the rows of a block that it holds.
+func (l *Layout) File(filed []table.Set, block *table.Block) []table.Set {
+	for _, attribute := range l.Attributes {
+		column := block.Attribute(attribute.Word)
+		rest := column.Rows
 		for _, group := range attribute.Groups {
-			first := len(places)
-			for i, home := range homes {
-				if home == group {
-					places = append(places, uint16(i))
-				}
+			rows := column.Between(rest, group.Low, math.Nextafter(group.High, math.Inf(-1)))
+			if rest &^= rows; group.Index == 0 {
+				rows |= block.All &^ column.Rows
 			}
-			filed[group.Index] = places[first:]
+			filed = append(filed, rows)
 		}
 	}
 	return filed

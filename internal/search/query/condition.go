@@ -2,7 +2,6 @@ package query
 
 import (
 	"math"
-	"slices"
 
 	"example.com/kestrel/internal/search/quantity"
 	"example.com/kestrel/internal/search/table"
@@ -69,32 +68,58 @@ func (c *condition) hasText(text string) bool {
 	return c.texts[text]
 }
 
-func (c *condition) matches(row *table.Row, region string) bool {
+// filter returns those of some rows of a block for which the condition holds.
+func (c *condition) filter(block *table.Block, rows table.Set, region string) (found table.Set) {
+	if rows == 0 {
+		return 0
+	}
 	switch c.op {
-	case opAnd, opOr:
+	case opAnd:
 		for _, child := range c.children {
-			if child.matches(row, region) == (c.op == opOr) {
-				return c.op == opOr
-			}
+			rows = child.filter(block, rows, region)
 		}
-		return c.op == opAnd
+		return rows
+	case opOr:
+		for _, child := range c.children {
+			found |= child.filter(block, rows&^found, region)
+		}
+		return found
 	case opNot:
-		return !c.children[0].matches(row, region)
+		return rows &^ c.children[0].filter(block, rows, region)
 	case opRange:
-		number, ok := row.Number(c.attribute)
-		return ok && c.low <= number && number <= c.high
+		return block.Attribute(c.attribute).Between(rows, c.low, c.high)
 	}
 	if c.builtIn {
-		return c.op == opExists || c.hasText(builtIn(c.name, row, region))
+		return c.filterBuiltIn(block, rows, region)
 	}
-	field, ok := row.Find(c.name)
-	if !ok || c.op == opExists {
-		return ok
+	for i := range block.Columns {
+		column := &block.Columns[i]
+		switch entry := column.Word.Value(); {
+		case entry.Name != c.name:
+		case c.op == opExists || entry.IsLabel && c.hasText(entry.Text):
+			found |= column.Rows & rows
+		case !entry.IsLabel:
+			for _, number := range c.numbers {
+				found |= column.Between(rows, number, number)
+			}
+		}
 	}
-	if entry := field.Word.Value(); entry.IsLabel {
-		return c.hasText(entry.Text)
+	return found
+}
+
+func (c *condition) filterBuiltIn(block *table.Block, rows table.Set, region string) (found table.Set) {
+	switch {
+	case c.op == opExists || c.name == "region" && c.hasText(region):
+		return rows
+	case c.name == "region":
+		return 0
 	}
-	return slices.Contains(c.numbers, field.Value)
+	for place := range rows.Places {
+		if row := block.Row(place); c.hasText(builtIn(c.name, &row, region)) {
+			found |= 1 << place
+		}
+	}
+	return found
 }
 
 func builtIn(name string, row *table.Row, region string) string {

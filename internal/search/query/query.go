@@ -88,8 +88,10 @@ func (q *Query) restrict(name string, allowed []string) {
 	q.root = &condition{op: opAnd, children: []*condition{term, q.root}}
 }
 
-// Matches reports whether a report from a region satisfies the query.
-func (q *Query) Matches(row *table.Row, region string) bool { return q.root.matches(row, region) }
+// Filter returns those of some rows of a block from a region that satisfy the query.
+func (q *Query) Filter(block *table.Block, rows table.Set, region string) table.Set {
+	return q.root.filter(block, rows, region)
+}
 
 // Order names the attribute that the answer is sorted by, if any.
 func (q *Query) Order() string {
@@ -100,8 +102,14 @@ func (q *Query) Order() string {
 }
 
 // Rank is a row's place in an ordered answer: the lowest comes first.
-func (q *Query) Rank(row *table.Row) float64 {
-	number, ok := row.Number(q.order.attribute)
+func (q *Query) Rank(row *table.Row) float64 { return q.rank(row.Number(q.order.attribute)) }
+
+// RankIn is [Query.Rank] for the row at a place of a block.
+func (q *Query) RankIn(block *table.Block, place int) float64 {
+	return q.rank(block.Attribute(q.order.attribute).Number(place))
+}
+
+func (q *Query) rank(number float64, ok bool) float64 {
 	switch {
 	case !ok:
 		return math.Inf(1)

@@ -32,12 +32,14 @@ func compile(text string) (*Query, error) {
 	return q, q.Check(schema{})
 }
 
-func host(t testing.TB) *table.Row {
-	row, err := table.NewRow("h1", map[string]float64{"cpu": 50, "ram_free": 4 << 30, "temp": -3},
+// matches reports whether a query holds for a host of site s1 in region r1.
+func matches(t testing.TB, q *Query, cpu float64) bool {
+	row := new(table.Builder).Row("h1", map[string]float64{"cpu": cpu, "ram_free": 4 << 30, "temp": -3},
 		map[string]string{"arch": "arm64", "rack": "12", "note": `it's "on"`})
-	require.NoError(t, err)
 	row.Site = "s1"
-	return &row
+	blocks, err := table.DecodeBlocks(table.Encode([]table.Row{row}, 0), 0)
+	require.NoError(t, err)
+	return q.Filter(&blocks[0], blocks[0].All, "r1") != 0
 }
 
 var verdicts = map[string]bool{
@@ -56,7 +58,7 @@ func TestMatching(t *testing.T) {
 	for text, want := range verdicts {
 		q, err := compile(text)
 		require.NoError(t, err, text)
-		require.Equal(t, want, q.Matches(host(t), "r1"), text)
+		require.Equal(t, want, matches(t, q, 50), text)
 	}
 }
 
@@ -114,10 +116,7 @@ func FuzzCompile(f *testing.F) {
 			require.True(t, len(text) > MaxBytes || !utf8.ValidString(text), "%v", err)
 			return
 		}
-		row := host(t)
-		row.Fields[1].Value = cpu
-		require.Equal(t, table.Attribute("cpu"), row.Fields[1].Word)
-		if q.Matches(row, "r1") && math.Abs(cpu) < math.MaxFloat64 {
+		if matches(t, q, cpu) && math.Abs(cpu) < math.MaxFloat64 {
 			require.True(t, q.MayMatchRange("cpu", cpu, math.Inf(1)))
 			require.True(t, q.MayMatchRange("cpu", math.Inf(-1), math.Nextafter(cpu, math.Inf(1))))
 			require.True(t, q.MayMatchWithout("gpus"))

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"unique"
 
 	"example.com/kestrel/internal/search/clock"
 )
@@ -35,30 +34,32 @@ func Encode(rows []Row, now clock.Time) []byte {
 	}
 	fields := 0
 	for i := range rows {
-		fields += len(rows[i].Fields)
+		fields += int(rows[i].cursor().left)
 	}
-	data := append(make([]byte, 0, 96+24*len(rows)+4*fields), version)
+	data := append(make([]byte, 0, 128+20*len(rows)+4*fields), version)
 	data = binary.AppendUvarint(data, uint64(len(rows)))
 	data = binary.AppendUvarint(data, uint64(fields))
 	var sites dictionary[string]
 	var words dictionary[Word]
+	var site uint64
 	for i := range rows {
-		row := &rows[i]
+		row, isNew := &rows[i], false
 		data = appendString(data, row.ID)
-		index, isNew := sites.index(row.Site)
-		if data = binary.AppendUvarint(data, index); isNew {
+		if i == 0 || row.Site != rows[i-1].Site {
+			site, isNew = sites.index(row.Site)
+		}
+		if data = binary.AppendUvarint(data, site); isNew {
 			data = appendString(data, row.Site)
 		}
 		data = binary.AppendUvarint(data, uint64(now.AgeMs(row.Born)))
-		data = binary.AppendUvarint(data, uint64(len(row.Fields)))
-		for _, field := range row.Fields {
-			index, isNew := words.index(field.Word)
+		c := row.cursor()
+		for data = binary.AppendUvarint(data, c.left); c.left > 0; {
+			word, number := c.next()
+			index, isNew := words.index(word)
 			if data = binary.AppendUvarint(data, index); isNew {
-				data = appendEntry(data, field.Word.Value())
+				data = appendEntry(data, word.Value())
 			}
-			if !field.Word.Value().IsLabel {
-				data = appendNumber(data, field.Value)
-			}
+			data = append(data, number...)
 		}
 	}
 	return data
@@ -117,92 +118,8 @@ func appendNumber(data []byte, value float64) []byte {
 	return binary.LittleEndian.AppendUint64(append(data, formFloat), math.Float64bits(value))
 }
 
-// Decode reads a table. base is a lower bound on when it was encoded.
-func Decode(data []byte, base clock.Time) ([]Row, error) {
-	if len(data) == 0 {
-		return nil, nil
-	}
-	r := reader{data: data, text: string(data)}
-	if r.uvarint() != version {
-		return nil, ErrMalformed
-	}
-	rows := make([]Row, r.count())
-	fields := make([]Field, r.count())
-	sites, words := make([]string, 0, 16), make([]Word, 0, 32)
-	for i := range rows {
-		id, site := r.string(), r.uvarint()
-		if site == uint64(len(sites)) {
-			sites = append(sites, r.string())
-		}
-		age, count := r.uvarint(), r.count()
-		if r.failed || site >= uint64(len(sites)) || age > math.MaxUint32 || count > len(fields) {
-			return nil, ErrMalformed
-		}
-		rows[i] = Row{ID: id, Site: sites[site], Born: base.Back(uint32(age)), Fields: fields[:count:count]}
-		for j := range count {
-			word := r.uvarint()
-			if word == uint64(len(words)) {
-				words = append(words, r.word())
-			}
-			if word >= uint64(len(words)) {
-				return nil, ErrMalformed
-			}
-			if fields[j].Word = words[word]; !words[word].Value().IsLabel {
-				fields[j].Value = r.number()
-			}
-		}
-		fields = fields[count:]
-	}
-	if r.failed || r.offset != len(data) {
-		return nil, ErrMalformed
-	}
-	return rows, nil
-}
-
-// reader returns zeros once it has failed. Its strings share one copy of the data.
-type reader struct {
-	data   []byte
-	text   string
-	offset int
-	failed bool
-}
-
-func (r *reader) uvarint() uint64 {
-	value, size := binary.Uvarint(r.data[r.offset:])
-	if size <= 0 {
-		r.failed = true
-		return 0
-	}
-	r.offset += size
-	return value
-}
-
-// count reads a number of things that each take at least one of the remaining bytes.
-func (r *reader) count() int {
-	count := r.uvarint()
-	if count > uint64(len(r.data)-r.offset) {
-		r.failed = true
-		return 0
-	}
-	return int(count)
-}
-
-func (r *reader) string() string {
-	size := r.count()
-	r.offset += size
-	return r.text[r.offset-size : r.offset]
-}
-
-func (r *reader) word() Word {
-	entry := Entry{Name: r.string(), IsLabel: r.uvarint() != 0}
-	if entry.IsLabel {
-		entry.Text = r.string()
-	}
-	return unique.Make(entry)
-}
-
-func (r *reader) number() float64 {
-	coded := r.uvarint()
+func decodeNumber(number []byte) float64 {
+	coded, size := binary.Uvarint(number)
 	switch value := float64(coded >> 2); coded & 3 {
 	case formInteger:
 		return value
@@ -211,10 +128,5 @@ func (r *reader) number() float64 {
 	case formPages:
 		return value * pageBytes
 	}
-	if len(r.data)-r.offset < 8 {
-		r.failed = true
-		return 0
-	}
-	r.offset += 8
-	return math.Float64frombits(binary.LittleEndian.Uint64(r.data[r.offset-8:]))
+	return math.Float64frombits(binary.LittleEndian.Uint64(number[size:]))
 }

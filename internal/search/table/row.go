@@ -1,30 +1,12 @@
-// Package table holds host reports in memory and encodes sets of them compactly.
+// Package table holds host reports in memory and encodes sets of them compactly. A row stays in the
+// bytes that it arrived in, so passing one on copies them and allocates nothing.
 package table
 
 import (
-	"cmp"
-	"errors"
-	"fmt"
-	"math"
-	"slices"
-	"strings"
-	"unicode"
-	"unicode/utf8"
 	"unique"
 
 	"example.com/kestrel/internal/search/clock"
 )
-
-// The limits of one report.
-const (
-	MaxIDBytes     = 128
-	MaxNameBytes   = 64
-	MaxFields      = 32
-	MaxReportBytes = 1024
-)
-
-// MaxReportsPerCall bounds the hosts of one request.
-const MaxReportsPerCall = 1000
 
 // Entry is the name of an attribute, or a label with its text.
 type Entry struct {
@@ -51,15 +33,78 @@ type Field struct {
 type Row struct {
 	ID, Site string
 	// Born is a lower bound on when the report was made.
-	Born   clock.Time
-	Fields []Field
+	Born clock.Time
+
+	// source is nil for a row without fields.
+	source *source
+	at     place
+}
+
+// source is a table that has been checked, or the fields that a [Builder] has written.
+type source struct {
+	data  []byte
+	words []Word
+}
+
+// place is where a row's fields start, and how many words the table has spelt out before them.
+type place struct{ offset, spelt uint32 }
+
+// cursor reads a row's fields.
+type cursor struct {
+	reader
+	words       []Word
+	spelt, left uint64
+}
+
+func (r *Row) cursor() cursor {
+	if r.source == nil {
+		return cursor{}
+	}
+	c := cursor{reader: reader{data: r.source.data, offset: int(r.at.offset)}, words: r.source.words, spelt: uint64(r.at.spelt)}
+	c.left = c.uvarint()
+	return c
+}
+
+// next returns a field's word, and the bytes of its number unless it is a label.
+func (c *cursor) next() (word Word, number []byte) {
+	c.left--
+	index := c.uvarint()
+	if index == c.spelt {
+		c.spelt++
+		c.entry()
+	}
+	if word = c.words[index]; !word.Value().IsLabel {
+		number = c.number()
+	}
+	return word, number
+}
+
+// Fields yields the row's attributes and labels.
+func (r *Row) Fields(yield func(Field) bool) {
+	for c := r.cursor(); c.left > 0; {
+		if word, number := c.next(); !yield(Field{word, decodeNumber(number)}) {
+			return
+		}
+	}
+}
+
+// Bare returns the row without its fields.
+func (r *Row) Bare() Row { return Row{ID: r.ID, Site: r.Site, Born: r.Born} }
+
+// NewWords returns the words of the row's table, which include the row's own. If an earlier row,
+// which may be nil, is of the same table it returns none.
+func (r *Row) NewWords(earlier *Row) []Word {
+	if r.source == nil || earlier != nil && earlier.source == r.source {
+		return nil
+	}
+	return r.source.words
 }
 
 // Number returns the value of an attribute.
 func (r *Row) Number(attribute Word) (float64, bool) {
-	for _, field := range r.Fields {
-		if field.Word == attribute {
-			return field.Value, true
+	for c := r.cursor(); c.left > 0; {
+		if word, number := c.next(); word == attribute {
+			return decodeNumber(number), true
 		}
 	}
 	return 0, false
@@ -67,9 +112,9 @@ func (r *Row) Number(attribute Word) (float64, bool) {
 
 // Find returns the attribute or label of a name.
 func (r *Row) Find(name string) (Field, bool) {
-	for _, field := range r.Fields {
-		if field.Word.Value().Name == name {
-			return field, true
+	for c := r.cursor(); c.left > 0; {
+		if word, number := c.next(); word.Value().Name == name {
+			return Field{word, decodeNumber(number)}, true
 		}
 	}
 	return Field{}, false
@@ -78,7 +123,7 @@ func (r *Row) Find(name string) (Field, bool) {
 // Attrs returns the row's attributes in a new map.
 func (r *Row) Attrs() map[string]float64 {
 	attrs := map[string]float64{}
-	for _, field := range r.Fields {
+	for field := range r.Fields {
 		if entry := field.Word.Value(); !entry.IsLabel {
 			attrs[entry.Name] = field.Value
 		}
@@ -89,93 +134,10 @@ func (r *Row) Attrs() map[string]float64 {
 // Labels returns the row's labels in a new map.
 func (r *Row) Labels() map[string]string {
 	labels := map[string]string{}
-	for _, field := range r.Fields {
+	for field := range r.Fields {
 		if entry := field.Word.Value(); entry.IsLabel {
 			labels[entry.Name] = entry.Text
 		}
 	}
 	return labels
-}
-
-// NewRow checks a report and returns it without a site or a time.
-func NewRow(id string, attrs map[string]float64, labels map[string]string) (Row, error) {
-	if id == "" || len(id) > MaxIDBytes || !printable(id) {
-		return Row{}, fmt.Errorf("host ID %.140q must be 1 to %d bytes of printable text", id, MaxIDBytes)
-	}
-	fields, err := newFields(attrs, labels, MaxReportBytes-len(id))
-	if err != nil {
-		return Row{}, fmt.Errorf("host %q: %w", id, err)
-	}
-	return Row{ID: id, Fields: fields}, nil
-}
-
-func newFields(attrs map[string]float64, labels map[string]string, room int) ([]Field, error) {
-	if count := len(attrs) + len(labels); count > MaxFields {
-		return nil, fmt.Errorf("%d attributes and labels are more than the limit of %d", count, MaxFields)
-	}
-	fields := make([]Field, 0, len(attrs)+len(labels))
-	for name, value := range attrs {
-		if err := CheckName(name); err != nil {
-			return nil, err
-		}
-		if math.IsNaN(value) || math.IsInf(value, 0) {
-			return nil, fmt.Errorf("%s is %v, not a finite number", name, value)
-		}
-		room -= len(name) + 8
-		fields = append(fields, Field{Attribute(name), value})
-	}
-	for name, text := range labels {
-		if err := CheckName(name); err != nil {
-			return nil, err
-		}
-		if _, both := attrs[name]; both {
-			return nil, fmt.Errorf("%s is both an attribute and a label", name)
-		}
-		if !printable(text) {
-			return nil, fmt.Errorf("label %s is not printable text", name)
-		}
-		room -= len(name) + len(text)
-		fields = append(fields, Field{Word: Label(name, text)})
-	}
-	if room < 0 {
-		return nil, fmt.Errorf("the report is %d bytes over the limit of %d", -room, MaxReportBytes)
-	}
-	slices.SortFunc(fields, func(a, b Field) int { return cmp.Compare(a.Word.Value().Name, b.Word.Value().Name) })
-	return fields, nil
-}
-
-func printable(text string) bool {
-	return utf8.ValidString(text) && !strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsGraphic(r) })
-}
-
-var keywords = []string{"and", "or", "not", "in", "exists", "between"}
-
-// IsKeyword reports whether a word, in any case, belongs to the query language.
-func IsKeyword(word string) bool {
-	return slices.ContainsFunc(keywords, func(keyword string) bool {
-		return len(keyword) == len(word) && strings.EqualFold(keyword, word)
-	})
-}
-
-// IsBuiltIn reports whether every host has the name without reporting it.
-func IsBuiltIn(name string) bool { return name == "id" || name == "site" || name == "region" }
-
-// CheckName says why a name cannot be that of an attribute or a label.
-func CheckName(name string) error {
-	if name == "" {
-		return errors.New("a name is empty")
-	}
-	if len(name) > MaxNameBytes {
-		return fmt.Errorf("name %.70q is longer than %d bytes", name, MaxNameBytes)
-	}
-	for i, r := range name {
-		letter := r == '_' || 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z'
-		if !letter && (i == 0 || !strings.ContainsRune("0123456789./-", r)) {
-			return fmt.Errorf("name %q must start with a letter and hold only ASCII letters, digits and _ . / -", name)
-		}
-	}
-	if IsKeyword(name) || IsBuiltIn(name) {
-		return fmt.Errorf("name %q is reserved", name)
-	}
-	return nil
 }

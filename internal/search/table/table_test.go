@@ -3,6 +3,7 @@ package table
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,28 +19,33 @@ func TestATableKeepsExactValuesAndNeverMakesARowYounger(t *testing.T) {
 	name := rapid.StringMatching(`[a-c][a-z]`)
 	number := rapid.OneOf(rapid.Float64(), rapid.Map(rapid.Int64(), func(n int64) float64 { return float64(n) / 100 }),
 		rapid.Map(rapid.Int64(), func(n int64) float64 { return float64(n) * pageBytes }), rapid.Just(math.Copysign(0, -1)))
-	field := rapid.Custom(func(t *rapid.T) Field {
-		if rapid.Bool().Draw(t, "label") {
-			return Field{Word: Label(name.Draw(t, "name"), rapid.String().Draw(t, "text"))}
-		}
-		return Field{Attribute(name.Draw(t, "name")), number.Draw(t, "value")}
-	})
 	row := rapid.Custom(func(t *rapid.T) Row {
-		return Row{
-			ID: rapid.String().Draw(t, "id"), Site: name.Draw(t, "site"), Fields: rapid.SliceOf(field).Draw(t, "fields"),
-			Born: now - clock.Time(rapid.Int64Range(0, 5e9).Draw(t, "age")),
-		}
+		attrs, labels := rapid.MapOf(name, number).Draw(t, "attrs"), rapid.MapOf(name, rapid.String()).Draw(t, "labels")
+		row := new(Builder).Row(rapid.String().Draw(t, "id"), attrs, labels)
+		require.Equal(t, fmt.Sprint(attrs, labels), fmt.Sprint(row.Attrs(), row.Labels()))
+		row.Site, row.Born = name.Draw(t, "site"), now-clock.Time(rapid.Int64Range(0, 5e9).Draw(t, "age"))
+		return row
 	})
+	describe := func(row Row) string { return fmt.Sprint(row.ID, row.Site, row.Attrs(), row.Labels()) }
 	rapid.Check(t, func(t *rapid.T) {
-		rows := rapid.SliceOfN(row, 0, 40).Draw(t, "rows")
+		rows := rapid.SliceOfN(row, 0, 2*BlockRows).Draw(t, "rows")
 		decoded, err := Decode(Encode(rows, now), now)
 		require.NoError(t, err)
 		require.Len(t, decoded, len(rows))
-		for i, got := range decoded {
-			require.LessOrEqual(t, got.Born, rows[i].Born)
-			require.Less(t, rows[i].Born.Sub(got.Born), 60*time.Millisecond)
-			got.Born = rows[i].Born
-			require.Equal(t, fmt.Sprint(rows[i]), fmt.Sprint(got))
+		// Rows that are passed on in another order no longer follow the spelling of their words.
+		slices.Reverse(decoded)
+		blocks, err := DecodeBlocks(Encode(decoded, now), now)
+		require.NoError(t, err)
+		for i, want := range rows {
+			got := decoded[len(rows)-1-i]
+			require.LessOrEqual(t, got.Born, want.Born)
+			require.Less(t, want.Born.Sub(got.Born), 60*time.Millisecond)
+			require.Equal(t, describe(want), describe(got))
+			block, place := &blocks[(len(rows)-1-i)/BlockRows], (len(rows)-1-i)%BlockRows
+			require.Equal(t, describe(want), describe(block.Row(place)))
+			for name, value := range want.Attrs() {
+				require.Equal(t, Set(1)<<place, block.Attribute(Attribute(name)).Between(1<<place, value, value))
+			}
 		}
 	})
 }
@@ -52,7 +58,10 @@ func FuzzDecode(f *testing.F) {
 		f.Add(whole[:size])
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if rows, err := Decode(data, 0); err == nil {
+		rows, err := Decode(data, 0)
+		_, blocksErr := DecodeBlocks(data, 0)
+		if require.Equal(t, err, blocksErr); err == nil {
+			_ = Check(rows)
 			again, err := Decode(Encode(rows, 0), 0)
 			require.NoError(t, err)
 			require.Len(t, again, len(rows))
