@@ -68,7 +68,9 @@ func TestReseatingPutsOffNoExpiry(t *testing.T) {
 
 // D1 and E1 have not heard the owner for long, and become a majority. It believes on the word of the others.
 func TestNewMajorityOutwaitsWhatTheOldAcknowledged(t *testing.T) {
-	script(t, func(s scene) {
+	fleet := plainShape()
+	fleet.resizes = true
+	scriptIn(t, fleet, 1, func(s scene) {
 		owner, _ := s.owner("B2", 6*time.Second)
 		waiter := s.waiter("C2")
 		s.network.split(s.region(owner.site.region), s.at("D1", "E1"))
