@@ -108,18 +108,27 @@ func (c *Client) reach(ctx context.Context) (*node, error) {
 			return nil, errClientClosed
 		}
 		if ctx.Err() != nil || !reached && tried >= len(c.listed) && time.Since(started) > firstContact {
-			cause := connectionError(n.data)
-			// A node closes a connection that does not start with TLS, and cannot say why.
-			if c.tls == nil && strings.Contains(cause, "server preface") {
-				cause += "; every cluster but a development one needs an identity"
-			}
-			return nil, failf(ErrRefused, "cannot reach the node at %s: %s", n.addr, cause)
+			return nil, failf(ErrRefused, "cannot reach the node at %s: %s", n.addr, c.explain(connectionError(n.data)))
 		}
 		c.leave(n)
 		if tried%len(c.listed) == 0 {
 			pause(ctx, redialPause)
 		}
 	}
+}
+
+// explain adds the likely mistake to the cause of a failed connection.
+func (c *Client) explain(cause string) string {
+	switch {
+	case strings.Contains(cause, "HTTP/1.1"):
+		return "that is an HTTP port; name the node's gRPC address"
+	case strings.Contains(cause, "does not look like a TLS handshake"):
+		return "the port has no TLS; a development cluster takes no identity"
+	case c.tls == nil && strings.Contains(cause, "server preface"):
+		// A node closes a connection that does not start with TLS, and cannot say why.
+		return cause + "; every cluster but a development one needs an identity"
+	}
+	return cause
 }
 
 // leave makes the listed node after n the current one, unless another call has moved on already.

@@ -66,6 +66,7 @@ class ClusterTest(unittest.TestCase):
         self.assertRaises(kestrel.NotFound, self.client.get, self.key)
         self.assertRaises(kestrel.Invalid, self.client.get, "no-such-home/key")
         self.assertRaises(kestrel.Invalid, self.client.put, self.key, bytes((1 << 20) + 1), 1)
+        self.assertRaises(kestrel.Invalid, self.client.put, self.key, bytes(20 << 20), 1)
         self.assertRaises(kestrel.Invalid, self.client.search, "cpu <")
 
     def test_search(self) -> None:

@@ -17,6 +17,7 @@ var commandTests = map[string]func(user){
 	"paused-owner":     pausedOwnerIsFenced,
 	"values":           valuesOfEveryKind,
 	"bad-commands":     badCommandsChangeNothing,
+	"wrong-port":       wrongPortsAreExplained,
 	"list-watch":       listWatchDelete,
 	"handoff-drain":    handoffDrainRevoke,
 	"program-exits":    programEndsItsLease,
@@ -49,7 +50,8 @@ func holdPutGet(u user) {
 	first, fence := u.hold(0, "--name", "first")
 	u.kestrel(1, "hold", u.key).exits(3)
 	version := u.kestrel(2, "put", u.key, "héllo <b>", "--fence", fence).exits(0).next()["version"]
-	u.kestrel(2, "put", u.key, "never granted", "--fence", fence+1000).exits(3)
+	fenced := u.kestrel(2, "put", u.key, "never granted", "--fence", fence+1000).exits(3)
+	require.Equal(u, 1, strings.Count(fenced.stderr.String(), u.key))
 	u.kestrel(2, "put", u.key, "stale", "--fence", fence, "--if-version", 99).exits(4)
 	record := u.kestrel(3, "get", u.key).exits(0).next()
 	require.Equal(u, []any{u.key, "héllo <b>", version, "first@" + u.Sites[0].Name}, []any{record["key"], record["value"], record["version"], record["owner"]})
@@ -111,6 +113,13 @@ func badCommandsChangeNothing(u user) {
 	require.Empty(u, receive(u, u.kestrel(0, "list", u.key).exits(0).lines))
 }
 
+func wrongPortsAreExplained(u user) {
+	web := u.kestrel(0, "get", u.key, "--addr", u.Sites[0].HTTPAddr)
+	secure := u.kestrel(0, "get", u.key, "--identity", u.Files.Operator())
+	require.Contains(u, web.exits(4).stderr.String(), "HTTP port")
+	require.Contains(u, secure.exits(4).stderr.String(), "takes no identity")
+}
+
 func listWatchDelete(u user) {
 	watcher := u.kestrel(2, "watch", u.key)
 	watcher.event("started")
@@ -149,7 +158,8 @@ func handoffDrainRevoke(u user) {
 	holder.exits(3).event("lost")
 	one.event("granted")
 
-	u.kestrel(4, "drain", "--controller", "one").exits(0)
+	require.Contains(u, u.kestrel(4, "drain", "--controller", "won").exits(0).stderr.String(), "holds no record")
+	require.Empty(u, u.kestrel(4, "drain", "--controller", "one").exits(0).stderr.String())
 	one.event("recalled")
 	one.event("released")
 	other.event("granted")

@@ -103,6 +103,7 @@ func badJSONChangesNothing(u user) {
 	} {
 		failure := call("Ownership/Put", body)[0]
 		require.EqualValues(u, 3, failure["code"], complaint)
+		require.Equal(u, "INVALID", reason([]object{failure}), complaint)
 		require.Contains(u, failure["message"], complaint)
 	}
 	require.Empty(u, u.record(u.dial(0), u.key).Value)

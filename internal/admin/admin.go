@@ -6,10 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/auth"
@@ -66,17 +64,17 @@ func serve[T any](ctx context.Context, call func(context.Context) (*T, error)) (
 
 // failure gives an error the gRPC code and the Failure of its kind.
 func failure(err error) error {
-	code, reason := codes.Unknown, kestrelv1.Failure_UNKNOWN
+	reason := kestrelv1.Failure_UNKNOWN
 	switch {
 	case errors.Is(err, errNotFound):
-		code, reason = codes.NotFound, kestrelv1.Failure_NOT_FOUND
+		reason = kestrelv1.Failure_NOT_FOUND
 	case errors.Is(err, route.ErrInvalid), errors.Is(err, route.ErrUnknownHome):
-		code, reason = codes.InvalidArgument, kestrelv1.Failure_INVALID
+		reason = kestrelv1.Failure_INVALID
 	case errors.Is(err, route.ErrRefused):
-		code, reason = codes.ResourceExhausted, kestrelv1.Failure_REFUSED
+		reason = kestrelv1.Failure_REFUSED
 	}
-	detailed, _ := status.New(code, err.Error()).WithDetails(&kestrelv1.Failure{Reason: reason, Message: err.Error()})
-	return detailed.Err()
+	// The reason says as much.
+	return reason.Status(strings.TrimPrefix(err.Error(), route.ErrInvalid.Error()+": ")).Err()
 }
 
 // kindError is an error of one of the kinds that serve knows, with a message of its own.

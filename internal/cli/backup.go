@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,6 +41,9 @@ func backupCommand() *cobra.Command {
 }
 
 func saveBackup(ctx context.Context, c *connection, path string, request *kestrelv1.ReadBackupRequest) (summary *kestrelv1.BackupSummary, err error) {
+	if _, err := os.Stat(filepath.Dir(path)); err != nil {
+		return nil, usagef("%w", err)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := kestrelv1.NewBackupClient(c.Conn()).ReadBackup(ctx, request)

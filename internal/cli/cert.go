@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -23,6 +25,17 @@ func certCommand() *cobra.Command {
 	command := &cobra.Command{Use: "cert", Short: "Issue, list and revoke certificates, and replace their authority"}
 	command.AddCommand(certIssueCommand(), certListCommand(), certRevokeCommand(), certAuthorityCommand())
 	return command
+}
+
+// authorityFlag names the fleet's directory for a command that needs its authority.
+func authorityFlag(command *cobra.Command, dir *provision.Dir) {
+	fleetDirFlag(command, dir)
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if _, err := os.Stat(dir.Authority()); errors.Is(err, fs.ErrNotExist) {
+			return usagef("%s holds no authority: name the directory that kestrel init wrote with --dir", *dir)
+		}
+		return nil
+	}
 }
 
 func certIssueCommand() *cobra.Command {
@@ -58,7 +71,9 @@ func certIssueCommand() *cobra.Command {
 				return err
 			}
 			cert, err := dir.Issue(out, id, hosts, lifetime)
-			if err != nil {
+			if errors.Is(err, pki.ErrCannotIssue) {
+				return codedError{exitUsage, err}
+			} else if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Issued %s to %s in %s, until %s.\n",
@@ -66,12 +81,12 @@ func certIssueCommand() *cobra.Command {
 			return nil
 		},
 	}
-	fleetDirFlag(command, &dir)
+	authorityFlag(command, &dir)
 	flags := command.Flags()
 	flags.StringVar(&out, "out", "", "the `directory` for the identity; for a node, its site's by default")
 	flags.StringArrayVar(&id.Prefixes, "prefix", nil, "a key prefix that the controller may use; repeat it for more")
 	flags.StringArrayVar(&hosts, "host", nil, "a further name or address at which clients reach the node")
-	flags.DurationVar(&lifetime, "lifetime", pki.DefaultLifetime, "how long the certificate lasts")
+	flags.DurationVar(&lifetime, "lifetime", pki.DefaultLifetime, "how long the certificate lasts, such as 2160h")
 	return command
 }
 
@@ -92,7 +107,10 @@ func checkReplaceable(dir string, id auth.Identity) error {
 }
 
 func certListCommand() *cobra.Command {
-	var dir provision.Dir
+	var (
+		dir    provision.Dir
+		asJSON bool
+	)
 	command := &cobra.Command{
 		Use:   "list",
 		Short: "List the certificates issued, the first to expire first",
@@ -106,6 +124,9 @@ func certListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if asJSON {
+				return printCertificates(command.OutOrStdout(), issued)
+			}
 			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 			fmt.Fprintln(table, "SERIAL\tIDENTITY\tEXPIRES\tREVOKED\tPREFIXES")
 			for _, cert := range issued {
@@ -116,8 +137,22 @@ func certListCommand() *cobra.Command {
 			return table.Flush()
 		},
 	}
-	fleetDirFlag(command, &dir)
+	authorityFlag(command, &dir)
+	command.Flags().BoolVar(&asJSON, "json", false, "print one JSON object on each line")
 	return command
+}
+
+func printCertificates(out io.Writer, issued []pki.Issued) error {
+	for _, cert := range issued {
+		id, _ := pki.IdentityOf(cert.Certificate)
+		if err := json.NewEncoder(out).Encode(map[string]any{
+			"serial": pki.Serial(cert.Certificate), "identity": id.String(), "expires": cert.NotAfter, "revoked": cert.Revoked,
+			"prefixes": append([]string{}, id.Prefixes...),
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func certRevokeCommand() *cobra.Command {
@@ -141,6 +176,6 @@ func certRevokeCommand() *cobra.Command {
 			return nil
 		},
 	}
-	fleetDirFlag(command, &dir)
+	authorityFlag(command, &dir)
 	return command
 }

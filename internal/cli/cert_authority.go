@@ -41,7 +41,7 @@ func authorityStep(name, summary string, take func(provision.Dir) (next string, 
 			return err
 		},
 	}
-	fleetDirFlag(command, &dir)
+	authorityFlag(command, &dir)
 	return command
 }
 

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -44,9 +46,22 @@ func drainCommand() *cobra.Command {
 		if *undo {
 			call, done = c.Undrain, "undrained"
 		}
+		if which.Name != "" && !*undo && holdsNothing(ctx, c, which.Name) {
+			fmt.Fprintf(command.ErrOrStderr(), "kestrel: %q holds no record: is that its name?\n", which.Name)
+		}
 		if err := call(ctx, which); err != nil {
 			return err
 		}
 		return c.print(map[string]any{done: which.Name + which.Site}, "%s %s", done, which.Name+which.Site)
 	})
+}
+
+// holdsNothing is false if the cells do not say so at once. A mistyped name would pass for a finished drain.
+func holdsNothing(ctx context.Context, c *connection, controller string) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	for range c.List(ctx, client.Filter{Owner: controller}) {
+		return false
+	}
+	return true
 }

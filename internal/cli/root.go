@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 // The exit codes that scripts rely on.
@@ -54,11 +56,12 @@ func Main(args []string) int {
 		parsed = err == nil
 		return err
 	}
+	root.SetFlagErrorFunc(explainFlagError)
 	root.SetArgs(args)
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	err := root.ExecuteContext(ctx)
+	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0
 	}
@@ -68,6 +71,7 @@ func Main(args []string) int {
 	case errors.As(err, &coded):
 		return coded.code
 	case !parsed:
+		fmt.Fprintf(os.Stderr, "Usage: %s\nSee '%s --help'.\n", command.UseLine(), command.CommandPath())
 		return exitUsage
 	}
 	return exitError
@@ -82,4 +86,26 @@ func refuseUnknownSubcommands(parent *cobra.Command) {
 		}
 		refuseUnknownSubcommands(family)
 	}
+}
+
+// flagForms says what a flag takes, by its type.
+var flagForms = map[string]string{
+	"int":      "a whole number",
+	"uint":     "a whole number of 0 or more",
+	"float":    "a number",
+	"duration": "a time such as 500ms, 10s or 24h",
+}
+
+// explainFlagError replaces the messages of Go's parsers.
+func explainFlagError(_ *cobra.Command, err error) error {
+	if invalid, is := errors.AsType[*pflag.InvalidValueError](err); is {
+		flag := invalid.GetFlag()
+		if form := flagForms[strings.TrimRight(flag.Value.Type(), "0123456789")]; form != "" {
+			return fmt.Errorf("--%s takes %s, not %q", flag.Name, form, invalid.GetValue())
+		}
+	}
+	if unknown, is := errors.AsType[*pflag.NotExistError](err); is && unknown.GetSpecifiedShortnames() != "" {
+		return fmt.Errorf("%w (an argument that starts with a dash goes after --, and the flags before it)", err)
+	}
+	return err
 }

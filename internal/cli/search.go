@@ -153,10 +153,7 @@ func describeHost(host client.Host) string {
 		}
 	}
 	for name, value := range host.Attrs() {
-		values[name] = strconv.FormatFloat(value, 'f', -1, 64)
-		if strings.HasPrefix(name, "ram_") || strings.HasPrefix(name, "disk_") {
-			values[name] = quantity.FormatBytes(value)
-		}
+		values[name] = quantity.FormatAttribute(name, value)
 	}
 	var pairs []string
 	for _, name := range slices.Sorted(maps.Keys(values)) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -19,19 +20,6 @@ import (
 // answerMargin is how long before its deadline a call is answered, so that a refusal arrives as one.
 const answerMargin = 300 * time.Millisecond
 
-var statusCodes = map[kestrelv1.Failure_Reason]codes.Code{
-	kestrelv1.Failure_UNKNOWN:          codes.Unknown,
-	kestrelv1.Failure_FENCED:           codes.FailedPrecondition,
-	kestrelv1.Failure_HELD:             codes.AlreadyExists,
-	kestrelv1.Failure_REFUSED:          codes.ResourceExhausted,
-	kestrelv1.Failure_NOT_FOUND:        codes.NotFound,
-	kestrelv1.Failure_INVALID:          codes.InvalidArgument,
-	kestrelv1.Failure_VERSION_MISMATCH: codes.Aborted,
-	kestrelv1.Failure_DENIED:           codes.PermissionDenied,
-	kestrelv1.Failure_NO_SESSION:       codes.Unauthenticated,
-	kestrelv1.Failure_COMPACTED:        codes.OutOfRange,
-}
-
 // failure is an error as the API reports it. A handler can return it as it is.
 type failure struct{ detail *kestrelv1.Failure }
 
@@ -46,13 +34,7 @@ func invalidf(format string, args ...any) failure {
 func (f failure) Error() string { return f.detail.Message }
 
 // GRPCStatus gives the failure its status code and details.
-func (f failure) GRPCStatus() *status.Status {
-	plain := status.New(statusCodes[f.detail.Reason], f.detail.Message)
-	if detailed, err := plain.WithDetails(f.detail); err == nil {
-		return detailed
-	}
-	return plain
-}
+func (f failure) GRPCStatus() *status.Status { return f.detail.Status() }
 
 // asFailure classifies an error of this package, the router or authorisation. Anything else is unknown.
 func asFailure(err error) failure {
@@ -63,7 +45,7 @@ func asFailure(err error) failure {
 	case errors.Is(err, route.ErrRefused):
 		return failf(kestrelv1.Failure_REFUSED, "%s", cause(err, route.ErrRefused))
 	case errors.Is(err, route.ErrInvalid), errors.Is(err, route.ErrUnknownHome):
-		return invalidf("%v", err)
+		return invalidf("%s", cause(err, route.ErrInvalid))
 	case status.Code(err) == codes.PermissionDenied:
 		return failf(kestrelv1.Failure_DENIED, "%s", status.Convert(err).Message())
 	}
@@ -86,6 +68,9 @@ func codeError(code wire.Code, detail, key string) error {
 	explain := func(reason kestrelv1.Failure_Reason, text string) failure {
 		if detail != "" {
 			text = detail
+		}
+		if strings.Contains(text, strconv.Quote(key)) {
+			return failf(reason, "%s", text)
 		}
 		return failf(reason, "%s: %s", key, text)
 	}

@@ -3,7 +3,6 @@ package inflow
 import (
 	"fmt"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -18,8 +17,7 @@ import (
 const MaxFields = 1 << 18
 
 // ErrTooManyFields refuses a request past [MaxFields].
-var ErrTooManyFields = failure(codes.InvalidArgument, kestrelv1.Failure_INVALID,
-	fmt.Sprintf("the request is over the limit of %d fields", MaxFields)).Err()
+var ErrTooManyFields = kestrelv1.Failure_INVALID.Status(fmt.Sprintf("the request is over the limit of %d fields", MaxFields)).Err()
 
 // countingCodec does not decode a message that has too many fields.
 type countingCodec struct{ encoding.CodecV2 }

@@ -13,7 +13,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -28,16 +27,10 @@ const (
 	smallBytes = 64 << 10
 )
 
-var refusal = failure(codes.ResourceExhausted, kestrelv1.Failure_REFUSED, "this node is receiving too many large requests at once")
+var refusal = kestrelv1.Failure_REFUSED.Status("this node is receiving too many large requests at once")
 
 // ErrFull refuses a request that came while the node held [MaxArrivingBytes].
 var ErrFull = refusal.Err()
-
-func failure(code codes.Code, reason kestrelv1.Failure_Reason, message string) *status.Status {
-	// WithDetails fails only for codes.OK.
-	detailed, _ := status.New(code, message).WithDetails(&kestrelv1.Failure{Reason: reason, Message: message})
-	return detailed
-}
 
 // Meter counts the requests that are arriving on all of a node's ports. The zero value is ready.
 type Meter struct{ arriving atomic.Int64 }

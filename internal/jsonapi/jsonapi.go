@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -16,12 +17,12 @@ import (
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/inflow"
 	"example.com/kestrel/internal/limits"
 )
@@ -147,16 +148,20 @@ func (c *call) RecvMsg(message any) error {
 	case errors.Is(err, inflow.ErrFull):
 		return err
 	case errors.As(err, new(*http.MaxBytesError)):
-		return status.Errorf(codes.InvalidArgument, "the request is over the limit of %d bytes", maxBodyBytes)
+		return invalidf("the request is over the limit of %d bytes", maxBodyBytes)
 	case bytes.Count(body, []byte(",")) > inflow.MaxFields:
 		return inflow.ErrTooManyFields
 	case err == nil && len(body) > 0:
 		err = protojson.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), message.(proto.Message))
 	}
 	if err != nil {
-		return status.Errorf(codes.InvalidArgument, "malformed request: %v", err)
+		return invalidf("malformed request: %v", err)
 	}
 	return nil
+}
+
+func invalidf(format string, args ...any) error {
+	return kestrelv1.Failure_INVALID.Status(fmt.Sprintf(format, args...)).Err()
 }
 
 // SendMsg copies the message, because a handler may reuse it as soon as the call returns.

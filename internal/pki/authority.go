@@ -30,6 +30,9 @@ const (
 	issuedDir         = "issued"
 )
 
+// ErrCannotIssue says that the request for a certificate is wrong.
+var ErrCannotIssue = errors.New("cannot issue the certificate")
+
 // validFrom lies before any clock, so that a machine that boots with its clock reset still joins.
 var validFrom = time.Unix(0, 0)
 
@@ -113,6 +116,12 @@ func (a *Authority) ClusterID() string { return a.pair.Leaf.Subject.SerialNumber
 func (a *Authority) Issue(dir string, id auth.Identity, hosts []string, lifetime time.Duration) (*x509.Certificate, error) {
 	if err := id.Validate(); err != nil {
 		return nil, err
+	}
+	if end := a.pair.Leaf.NotAfter; time.Now().Add(lifetime).After(end) {
+		return nil, fmt.Errorf("%w: it would outlast the authority, which expires on %s", ErrCannotIssue, end.Format(time.DateOnly))
+	}
+	if _, err := os.Stat(filepath.Join(dir, authorityKeyFile)); err == nil {
+		return nil, fmt.Errorf("%w: %s is an authority's own directory", ErrCannotIssue, dir)
 	}
 	cert, key, err := sign(a.pair, leafTemplate(id, hosts, lifetime))
 	if err != nil {

@@ -237,7 +237,7 @@ func (d Dir) Issue(out string, id auth.Identity, hosts []string, lifetime time.D
 		}
 		site, ok := fleet.Site(id.Name)
 		if !ok {
-			return nil, fmt.Errorf("site %q is not in %s", id.Name, d.Topology())
+			return nil, fmt.Errorf("%w: site %q is not in %s", pki.ErrCannotIssue, id.Name, d.Topology())
 		}
 		hosts = append(clientHosts(site), hosts...)
 	}

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/search/quantity"
 )
 
 const (
@@ -69,7 +69,7 @@ func (h *hosts) Send(page *kestrelv1.SearchPage) error {
 	for _, host := range page.Hosts {
 		row := hostRow{FoundHost: host}
 		for _, name := range slices.Sorted(maps.Keys(host.Attrs)) {
-			row.Fields = append(row.Fields, name+"="+strconv.FormatFloat(host.Attrs[name], 'f', -1, 64))
+			row.Fields = append(row.Fields, name+"="+quantity.FormatAttribute(name, host.Attrs[name]))
 		}
 		for _, name := range slices.Sorted(maps.Keys(host.Labels)) {
 			row.Fields = append(row.Fields, fmt.Sprintf("%s=%q", name, host.Labels[name]))

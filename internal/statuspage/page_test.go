@@ -79,7 +79,7 @@ func (*fleet) Get(_ context.Context, request *kestrelv1.GetRequest) (*kestrelv1.
 
 func (*fleet) Search(_ *kestrelv1.SearchRequest, stream grpc.ServerStreamingServer[kestrelv1.SearchPage]) error {
 	return stream.Send(&kestrelv1.SearchPage{
-		Hosts:   []*kestrelv1.FoundHost{{Id: "host-1", Site: "r1-s1", Attrs: map[string]float64{"cpu": 12.5}, Labels: map[string]string{"rack": markup}}},
+		Hosts:   []*kestrelv1.FoundHost{{Id: "host-1", Site: "r1-s1", Attrs: map[string]float64{"cpu": 12.5, "ram_free": 8 << 30}, Labels: map[string]string{"rack": markup}}},
 		Summary: &kestrelv1.SearchSummary{Incomplete: true, Missing: []*kestrelv1.Coverage{{Region: "r0"}}},
 	})
 }
@@ -131,7 +131,7 @@ var lookups = "/?" + url.Values{"key": {"r0-s0/" + markup}, "query": {"cpu < 50"
 
 func TestThePageShowsOwnersAndHostsButNoValuesOrMarkup(t *testing.T) {
 	_, page := get(t, serve(t, auth.Anyone, 1)+lookups)
-	requireText(t, page, true, "4711", "6 bytes", "&lt;img", "cpu=12.5", "nothing recent from r0", "286 more groups")
+	requireText(t, page, true, "4711", "6 bytes", "&lt;img", "cpu=12.5", "ram_free=8GiB", "nothing recent from r0", "286 more groups")
 	requireText(t, page, false, "secret", "<img")
 	if len(page) > 200<<10 {
 		t.Errorf("the page has %d bytes", len(page))

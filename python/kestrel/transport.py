@@ -18,6 +18,8 @@ from .errors import Invalid, Refused, Unknown, from_status
 Message = dict[str, Any]
 
 _FRESH_SECONDS = 1.0
+# A node hangs up on a larger request, which would leave its outcome unknown.
+_MAX_BODY_BYTES = 8 << 20
 
 # Each connection with the process that used it last, and when: a forked child must not share it.
 _Idle = deque[tuple[int, float, http.client.HTTPConnection]]
@@ -108,8 +110,11 @@ def stream_on(connection: http.client.HTTPConnection, method: str, request: Mess
 
 
 def _lines(connection: http.client.HTTPConnection, method: str, request: Message) -> Iterator[Message]:
+    body = json.dumps(request)
+    if len(body) > _MAX_BODY_BYTES:
+        raise Invalid(f"the request is over the limit of {_MAX_BODY_BYTES} bytes")
     try:
-        connection.request("POST", f"/v1/{method}", json.dumps(request), {"Content-Type": "application/json"})
+        connection.request("POST", f"/v1/{method}", body, {"Content-Type": "application/json"})
         with connection.getresponse() as response:
             if response.status != http.HTTPStatus.OK:
                 if response.headers.get_content_type() != "application/json":

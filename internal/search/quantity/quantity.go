@@ -62,6 +62,14 @@ func IsUnit(word string) bool {
 	return known && word != ""
 }
 
+// FormatAttribute writes a host's value for people. Those of memory and disks are sizes.
+func FormatAttribute(name string, value float64) string {
+	if strings.HasPrefix(name, "ram_") || strings.HasPrefix(name, "disk_") {
+		return FormatBytes(value)
+	}
+	return strconv.FormatFloat(value, 'f', -1, 64)
+}
+
 // FormatBytes writes a size for people, to two decimal places of its largest unit.
 func FormatBytes(bytes float64) string {
 	for _, unit := range []string{"PiB", "TiB", "GiB", "MiB", "KiB"} {
