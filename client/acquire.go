@@ -8,6 +8,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/sleep"
 )
 
 // TryAcquire takes a record's lease, creating the record if need be, or fails with [ErrHeld]. If the
@@ -85,7 +86,7 @@ func (s *Session) acquire(ctx context.Context, key string, queue bool, options [
 		default:
 			return nil, err
 		}
-		pause(ctx, retryPause)
+		sleep.For(ctx, retryPause)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/sleep"
 )
 
 const (
@@ -161,7 +162,7 @@ func (s *Session) serve(l *link) (moveTo []string) {
 		case <-l.life.Done():
 			// A node that fails every link at once must not make the session spin.
 			if first {
-				pause(s.life, redialPause)
+				sleep.For(s.life, redialPause)
 			}
 			return nil
 		}
@@ -173,7 +174,7 @@ func (s *Session) serve(l *link) (moveTo []string) {
 // yet be cut off, so the proof is a read of one of the session's records through it.
 func (s *Session) awaitFirstNode(ctx context.Context, recovered chan<- *node) {
 	n, err := s.client.node(s.client.listed[0])
-	for proofs := 0; err == nil && pause(ctx, returnPeriod); {
+	for proofs := 0; err == nil && sleep.For(ctx, returnPeriod); {
 		if proofs++; !s.servedBy(ctx, n) {
 			proofs = 0
 		} else if proofs == returnProofs {
@@ -225,7 +226,7 @@ func (s *Session) reconnect(moveTo []string) *link {
 			}
 			s.client.leave(n)
 		}
-		if !pause(s.life, redialPause) {
+		if !sleep.For(s.life, redialPause) {
 			return nil
 		}
 	}

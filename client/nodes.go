@@ -16,6 +16,7 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
+	"example.com/kestrel/internal/sleep"
 	"example.com/kestrel/internal/socket"
 )
 
@@ -112,7 +113,7 @@ func (c *Client) reach(ctx context.Context) (*node, error) {
 		}
 		c.leave(n)
 		if tried%len(c.listed) == 0 {
-			pause(ctx, redialPause)
+			sleep.For(ctx, redialPause)
 		}
 	}
 }
@@ -171,14 +172,4 @@ func connectionError(conn *grpc.ClientConn) string {
 		}
 	}
 	return "no answer"
-}
-
-// pause waits for the duration, and reports whether ctx outlasted it.
-func pause(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

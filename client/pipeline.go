@@ -10,6 +10,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/sleep"
 )
 
 const (
@@ -148,7 +149,7 @@ func (s *Session) insist(encode encoder) {
 	for {
 		err := s.do(encode)
 		again := errors.Is(err, ErrRefused) || errors.Is(err, ErrUnknown) && !errors.Is(err, errNowFenced)
-		if !again || !pause(s.life, limits.RenewalPeriod) {
+		if !again || !sleep.For(s.life, limits.RenewalPeriod) {
 			return
 		}
 	}
@@ -294,7 +295,7 @@ func (s *Session) rest(o *operation) {
 
 // expireOperations gives up the operations that the node has not answered by their deadlines.
 func (s *Session) expireOperations() {
-	for pause(s.life, limits.RenewalPeriod) {
+	for sleep.For(s.life, limits.RenewalPeriod) {
 		s.mu.Lock()
 		now := time.Now()
 		overdue := slices.DeleteFunc(s.pipeline.all(), func(o *operation) bool { return o.deadline.After(now) })

@@ -10,6 +10,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/sleep"
 )
 
 // repeat makes a call that is safe to repeat, on one node after another, until one answers. An
@@ -25,7 +26,7 @@ func (c *Client) repeat(ctx context.Context, fallback error, call func(context.C
 		}
 		err = call(ctx, kestrelv1.NewOwnershipClient(n.data))
 		last = callError(err, fallback)
-		if !transient(err) || !pause(ctx, retryPause) {
+		if !transient(err) || !sleep.For(ctx, retryPause) {
 			return last
 		}
 	}
@@ -206,7 +207,7 @@ func (c *Client) drain(ctx context.Context, request *kestrelv1.DrainRequest) err
 		if remaining < fewest {
 			fewest, progressed = remaining, time.Now()
 		}
-		if time.Since(progressed) > c.timeout || !pause(ctx, limits.RenewalPeriod) {
+		if time.Since(progressed) > c.timeout || !sleep.For(ctx, limits.RenewalPeriod) {
 			return failf(ErrUnknown, "the drain goes on: %d records remain, perhaps because nobody has room for them", remaining)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/sleep"
 )
 
 // closeGrace is how long Close waits for the controller's work and writes.
@@ -81,7 +82,7 @@ func (c *Client) Open(ctx context.Context, controller Controller) (*Session, err
 			}
 			c.leave(n)
 		}
-		if n == nil || !transient(err) || !pause(ctx, redialPause) {
+		if n == nil || !transient(err) || !sleep.For(ctx, redialPause) {
 			s.stop()
 			return nil, ReadError(err)
 		}
@@ -175,7 +176,7 @@ func (s *Session) Close(ctx context.Context) error {
 	defer cancel()
 	deadline, _ := ctx.Deadline()
 	graceEnds := time.Now().Add(min(closeGrace, time.Until(deadline)/2))
-	for !s.quiet() && time.Now().Before(graceEnds) && pause(ctx, 5*time.Millisecond) {
+	for !s.quiet() && time.Now().Before(graceEnds) && sleep.For(ctx, 5*time.Millisecond) {
 		continue
 	}
 	s.mu.Lock()

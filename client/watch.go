@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/sleep"
 )
 
 var changeKinds = map[kestrelv1.Change_Kind]ChangeKind{
@@ -44,7 +45,7 @@ func (c *Client) Watch(ctx context.Context, prefix string, after uint64) iter.Se
 				yield(Change{}, final)
 				return
 			}
-			pause(ctx, retryPause)
+			sleep.For(ctx, retryPause)
 		}
 	}
 }

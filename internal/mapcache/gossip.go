@@ -9,6 +9,7 @@ import (
 
 	"example.com/kestrel/internal/directory"
 	"example.com/kestrel/internal/group"
+	"example.com/kestrel/internal/sleep"
 	"example.com/kestrel/internal/topology"
 	"example.com/kestrel/internal/transport"
 	"example.com/kestrel/internal/wire"
@@ -61,10 +62,7 @@ func (g *Gossip) Run(ctx context.Context, log *slog.Logger) {
 			for _, site := range sites {
 				g.sendVersions(site, false)
 			}
-			select {
-			case <-ctx.Done():
-			case <-time.After(announceGap):
-			}
+			sleep.For(ctx, announceGap)
 		}
 		select {
 		case <-ctx.Done():

@@ -14,6 +14,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/tally"
+	"example.com/kestrel/internal/sleep"
 )
 
 // CostShape is the load of Cost.
@@ -106,18 +107,18 @@ func (c *costRun) saturate(ctx context.Context, name string, writers, batch int,
 }
 
 func (c *costRun) observe(ctx context.Context, name string, period time.Duration) (Result, error) {
-	settleErr := sleep(ctx, c.Settle)
+	sleep.For(ctx, c.Settle)
 	c.takeLatency()
 	began, writesBefore := time.Now(), c.writes.Load()
 	before, _, beforeErr := c.usage()
-	sleepErr := sleep(ctx, period)
+	sleep.For(ctx, period)
 	after, resident, afterErr := c.usage()
 	writes := float64(c.writes.Load() - writesBefore)
 	result := Result{
 		Name: name + " writes", Ms: c.takeLatency(), ResidentMB: resident,
 		PerSecond: int(writes / time.Since(began).Seconds()), PerCoreSecond: int(writes / (after - before).Seconds()),
 	}
-	return result, errors.Join(settleErr, beforeErr, sleepErr, afterErr, c.profile(ctx, name, "profile?seconds=4"))
+	return result, errors.Join(beforeErr, ctx.Err(), afterErr, c.profile(ctx, name, "profile?seconds=4"))
 }
 
 func (c *costRun) takeLatency() tally.Spread {
@@ -142,12 +143,4 @@ func (c *costRun) verify(ctx context.Context) error {
 		i, versions = i+1, versions+record.Version
 	}
 	return errors.Join(expect("the number of records", i, share*c.Controllers), expect("the sum of versions", int64(versions), c.writes.Load()))
-}
-
-func sleep(ctx context.Context, period time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(period):
-	}
-	return ctx.Err()
 }

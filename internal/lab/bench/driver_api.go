@@ -18,6 +18,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/sleep"
 )
 
 // api drives the schema's unary and server-streaming methods, over gRPC or as JSON.
@@ -41,7 +42,7 @@ func newAPI(ctx context.Context, conn grpc.ClientConnInterface, name string) (*a
 		for sequence := uint64(1); ctx.Err() == nil; sequence++ {
 			// If renewals fail, so do the writes that are checked.
 			_, _ = a.records.Renew(ctx, &kestrelv1.RenewRequest{Session: a.session, Sequence: sequence})
-			_ = sleep(ctx, limits.RenewalPeriod)
+			sleep.For(ctx, limits.RenewalPeriod)
 		}
 	}()
 	return a, nil

@@ -17,6 +17,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/launch"
+	"example.com/kestrel/internal/sleep"
 )
 
 const (
@@ -100,7 +101,7 @@ func (g *growth) forbidLoss(event client.Event) {
 }
 
 func (g *growth) keepWriting(ctx context.Context) {
-	for sleep(ctx, 10*time.Millisecond) == nil {
+	for sleep.For(ctx, 10*time.Millisecond) {
 		began := time.Now()
 		if _, err := g.bystander.Put(ctx, []byte("x")); err != nil {
 			g.fail(fmt.Errorf("the bystander's write: %w", err))
@@ -221,15 +222,15 @@ func (g *growth) move(ctx context.Context) error {
 	}
 	// A large home takes longer than a request may, and moves all the same.
 	for moved := err == nil; !moved; {
-		if failure := sleep(ctx, 100*time.Millisecond); failure != nil {
-			return errors.Join(err, failure)
+		if !sleep.For(ctx, 100*time.Millisecond) {
+			return errors.Join(err, ctx.Err())
 		}
 		location, failure := g.operator.Locate(ctx, home+"/x")
 		moved = failure == nil && location.Cell != g.location.Cell
 	}
 	for _, lease := range g.heirs {
 		for lease.Err() != nil {
-			if err := sleep(ctx, 10*time.Millisecond); err != nil {
+			if !sleep.For(ctx, 10*time.Millisecond) {
 				return fmt.Errorf("%s: %w", lease.Key(), lease.Err())
 			}
 		}

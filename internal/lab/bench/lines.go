@@ -12,6 +12,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/sleep"
 )
 
 func (t *trial) expectOwned(ctx context.Context, key string, fence uint64, owned bool) error {
@@ -208,7 +209,7 @@ func (o *operations) report(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	for sleep(ctx, client.ReportInterval) == nil {
+	for sleep.For(ctx, client.ReportInterval) {
 		if hosts, _ := o.witness.search(ctx, "", 0); len(hosts) == o.Records/10 {
 			return nil
 		}

@@ -23,6 +23,7 @@ import (
 	"example.com/kestrel/internal/lab/load"
 	"example.com/kestrel/internal/lab/testdisk"
 	"example.com/kestrel/internal/lab/testnet"
+	"example.com/kestrel/internal/sleep"
 )
 
 const (
@@ -273,14 +274,7 @@ func (d *Drill) expect(err error) {
 }
 
 // sleep reports whether the drill goes on.
-func (d *Drill) sleep(duration time.Duration) bool {
-	select {
-	case <-d.ctx.Done():
-		return false
-	case <-time.After(duration):
-		return d.ctx.Err() == nil
-	}
-}
+func (d *Drill) sleep(duration time.Duration) bool { return sleep.For(d.ctx, duration) }
 
 // await reports whether done came true in time.
 func (d *Drill) await(limit time.Duration, done func() bool) bool {

@@ -12,6 +12,7 @@ import (
 	"example.com/kestrel/internal/lab/load"
 	"example.com/kestrel/internal/lab/searchcheck"
 	"example.com/kestrel/internal/lab/searchload"
+	"example.com/kestrel/internal/sleep"
 )
 
 const (
@@ -26,10 +27,7 @@ func (m Machine) runSearch(ctx context.Context, own sites, times load.Timetable)
 	}
 	ctx, cancel := context.WithDeadline(ctx, times.Stop)
 	defer cancel()
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(times.Start) - 2*searchWarmup):
-	}
+	sleep.For(ctx, time.Until(times.Start)-2*searchWarmup)
 	assignment := searchAssignment{Config: m.searchConfig(m.Workload.Hosts, m.Workload.Queries, own), Log: filepath.Join(m.Dir, searchFile)}
 	return assignment.run(ctx, func(*searchload.Load) {})
 }

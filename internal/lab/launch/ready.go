@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"os"
 	"time"
+
+	"example.com/kestrel/internal/sleep"
 )
 
 const (
@@ -45,10 +47,8 @@ func (s *Site) waitReady(ctx context.Context) error {
 		case problem == nil || ctx.Err() == nil:
 			problem = err
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, readyInterval) {
 			return fmt.Errorf("node %s is not ready (%w): %w", s.Name, problem, context.Cause(ctx))
-		case <-time.After(readyInterval):
 		}
 	}
 }

@@ -20,6 +20,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/history"
+	"example.com/kestrel/internal/sleep"
 )
 
 const (
@@ -218,7 +219,7 @@ func (l *Load) end(op history.Op, err error) {
 func retry(ctx context.Context, attempt func() error) error {
 	for {
 		err := attempt()
-		if err == nil || !sleep(ctx, retryPause) {
+		if err == nil || !sleep.For(ctx, retryPause) {
 			return err
 		}
 	}
@@ -226,19 +227,9 @@ func retry(ctx context.Context, attempt func() error) error {
 
 func await(ctx context.Context, what string, done func() bool) error {
 	for !done() {
-		if !sleep(ctx, pollPeriod) {
+		if !sleep.For(ctx, pollPeriod) {
 			return fmt.Errorf("waiting for %s: %w", what, context.Cause(ctx))
 		}
 	}
 	return nil
-}
-
-// sleep reports whether ctx outlasted the time.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"example.com/kestrel/internal/sleep"
 )
 
 // Step is one stage of a load. A drill takes all its load processes through each stage together.
@@ -129,7 +131,7 @@ func (l *Load) Keep(ctx context.Context, times Timetable, done func(Step)) error
 		{ReadBack, times.ReadBack, times.End},
 		{Finish, times.ReadBack, times.End},
 	} {
-		sleep(ctx, time.Until(stage.from))
+		sleep.For(ctx, time.Until(stage.from))
 		limit := l.stepLimit()
 		if stage.step == SetUp {
 			limit = time.Until(stage.by).Round(time.Millisecond)
@@ -143,6 +145,6 @@ func (l *Load) Keep(ctx context.Context, times Timetable, done func(Step)) error
 		}
 		done(stage.step)
 	}
-	sleep(ctx, time.Until(times.End))
+	sleep.For(ctx, time.Until(times.End))
 	return problems
 }

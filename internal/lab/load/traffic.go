@@ -11,6 +11,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/history"
+	"example.com/kestrel/internal/sleep"
 )
 
 const (
@@ -126,7 +127,7 @@ func (l *Load) repeat(ctx context.Context, rate float64, operate func(due histor
 	l.traffic.Go(func() {
 		for next := time.Now(); ; {
 			next = next.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second)))
-			if !sleep(ctx, time.Until(next)) {
+			if !sleep.For(ctx, time.Until(next)) {
 				return
 			}
 			due := history.At(next)
