@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -56,7 +57,7 @@ func (s *Session) granted(a *attachment, grant *kestrelv1.Grant) {
 		s.discard(grant.GetKey(), fence)
 		return
 	}
-	l := &Lease{session: s, key: grant.Key, bundle: grant.Bundle, fence: fence, pushed: pushed, value: grant.Value, version: grant.Version}
+	l := &Lease{session: s, key: strings.Clone(grant.Key), bundle: strings.Clone(grant.Bundle), fence: fence, pushed: pushed, value: slices.Clip(grant.Value), version: grant.Version}
 	s.leases[l.key] = l
 	if asked {
 		c.leaveQueue()

@@ -14,7 +14,11 @@ type generated interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
 	UnmarshalVT([]byte) error
+	UnmarshalVTUnsafe([]byte) error
 }
+
+// gRPC's own pool has no size between 32 KiB and 1 MiB, and clears all of a buffer that it hands out.
+var pool = mem.NewTieredBufferPool(2<<10, 4<<10, 16<<10, 32<<10, 64<<10, 128<<10, 272<<10, 512<<10, 1<<20, 2<<20)
 
 func fast(message any) (generated, bool) {
 	switch message.(type) {
@@ -40,7 +44,6 @@ func (Codec) Marshal(message any) (mem.BufferSlice, error) {
 		_, err := m.MarshalToSizedBufferVT(buffer)
 		return mem.BufferSlice{mem.SliceBuffer(buffer)}, err
 	}
-	pool := mem.DefaultBufferPool()
 	buffer := pool.Get(size)
 	_, err := m.MarshalToSizedBufferVT(*buffer)
 	return mem.BufferSlice{mem.NewBuffer(buffer, pool)}, err
@@ -52,7 +55,12 @@ func (Codec) Unmarshal(data mem.BufferSlice, message any) error {
 	if !ok {
 		return encoding.GetCodecV2(proto.Name).Unmarshal(data, message)
 	}
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	switch message.(type) {
+	case *OperateRequest, *EventsResponse:
+		// These are mostly values, so their fields share one copy. Whoever keeps a key must clone it.
+		return m.UnmarshalVTUnsafe(data.Materialize())
+	}
+	buffer := data.MaterializeToBuffer(pool)
 	defer buffer.Free()
 	return m.UnmarshalVT(buffer.ReadOnlyData())
 }

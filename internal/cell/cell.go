@@ -19,8 +19,6 @@ const (
 	// Sessions that fall silent this close together are reported together.
 	reportGrain         = 5 * time.Millisecond
 	sessionsPerDatagram = 64
-	// A burst is announced this long before an owner would be reported.
-	burstWarning = 2 * replica.TickPeriod
 )
 
 // Acknowledger carries a voter's answers to digests.
@@ -45,7 +43,7 @@ type Cell struct {
 	// reportedTo is the leader that last got this voter's report.
 	reportedTo       string
 	scanAt, repeatAt time.Duration
-	burstNear        bool
+	burst            burst
 	warden
 }
 
@@ -129,11 +127,11 @@ func (c *Cell) advance() time.Duration {
 	if busy {
 		next = c.Replica.Advance()
 	}
+	if c.prepareBurst() {
+		return c.now
+	}
 	return min(next, c.scanAt)
 }
-
-// BurstNear reports whether an owner's records are likely to move in a moment.
-func (c *Cell) BurstNear() bool { return c.burstNear }
 
 func (c *Cell) propose(command *wire.Command, done func(applied bool)) {
 	encoded, err := command.MarshalVT()
@@ -155,7 +153,7 @@ func (c *Cell) report() {
 		return
 	}
 	report, isNew, wait := c.voter.Report()
-	c.burstNear = wait < burstWarning && c.expiryNear()
+	c.expectBurst(wait)
 	c.scanAt = c.now + min(max(wait, reportGrain), replica.TickPeriod)
 	if len(report.Silent)+len(report.Heard) > 0 {
 		if isNew || leader != c.reportedTo || c.now >= c.repeatAt {

@@ -111,3 +111,20 @@ func TestRecordsFailBackGradually(t *testing.T) {
 	require.Equal(t, 3, c.obey(2, 4))
 	require.Equal(t, []int{0, 10}, []int{c.held(2), c.held(27)})
 }
+
+func TestPreloadedValuesAreGrantedWithoutTheTable(t *testing.T) {
+	c := newCell(t)
+	for _, key := range []string{"h/a", "h/b", "h/c"} {
+		c.ok(write(&wire.Mutation{Key: key, Fence: c.take(1, key), Value: []byte(key)}))
+	}
+	heir := c.ok(standBy(2, 3))
+	c.restart()
+	require.Equal(t, []int{2, 1, 0}, []int{c.Preload(1, 2), c.Preload(1, 2), c.Preload(1, 2)})
+	clear(c.memory)
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(2)})
+	answer, _ := c.streamed(2, heir.Attachment, 0)
+	require.Len(t, answer.Grants, 3)
+	for _, grant := range answer.Grants {
+		require.Equal(t, grant.Key, string(grant.Value))
+	}
+}

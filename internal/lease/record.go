@@ -94,6 +94,9 @@ func (s *State) value(r *record) []byte {
 	if r.written != nil {
 		return r.written
 	}
+	if value, found := s.preloaded.values[r]; found {
+		return value
+	}
 	value, found := s.table.Get(r.valueKey)
 	if !found {
 		panic("lease: a written record has no value")
@@ -103,6 +106,7 @@ func (s *State) value(r *record) []byte {
 
 // setValue keeps a value out of the table until the next checkpoint, which a later one may overtake.
 func (s *State) setValue(r *record, value []byte) {
+	delete(s.preloaded.values, r)
 	if r.written = value; value == nil {
 		r.written = []byte{}
 	}
@@ -179,6 +183,9 @@ func (s *State) unlink(r *record) {
 		if p.records--; p.records == 0 {
 			delete(s.pools, r.pool)
 		}
+	}
+	if r.origin == "" {
+		return
 	}
 	if displaced := s.displaced[r.origin]; displaced != nil {
 		if displaced.Delete(r); displaced.Len() == 0 {

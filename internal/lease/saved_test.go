@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -26,7 +27,7 @@ func drawCommand(t *rapid.T, c *testCell) *wire.Command {
 	bundled.GetAcquire().Bundle = "bundle"
 	operations := []*wire.Operation{
 		acquire(session, key), acquire(session, key), bundled, standBy(session, 2), cancel(session, key, acquired), revoke(key, flag),
-		write(&wire.Mutation{Key: key, Fence: fence, Value: []byte(key), Sequence: c.last}),
+		write(&wire.Mutation{Key: key, Fence: fence, Value: fmt.Append(nil, key, c.last), Sequence: c.last}),
 		write(&wire.Mutation{Key: key, Fence: fence, Delete: flag}),
 		release(session, &wire.Release{Key: key, Fence: fence, ToPool: flag}),
 		release(session, &wire.Release{Key: key, Fence: fence, To: "c"}),
@@ -48,7 +49,7 @@ func drawCommand(t *rapid.T, c *testCell) *wire.Command {
 	return commands[rapid.IntRange(0, len(commands)-1).Draw(t, "command")]
 }
 
-func TestRestartsChangeNoAnswer(t *testing.T) {
+func TestRestartsAndPreloadsChangeNoAnswer(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		steady, restarted := newCell(t), newCell(t)
 		for range 150 {
@@ -58,6 +59,9 @@ func TestRestartsChangeNoAnswer(t *testing.T) {
 			require.Equal(t, steady.Apply(steady.last, marshal(command), true), restarted.Apply(steady.last, marshal(command), true))
 			if rapid.Bool().Draw(t, "restart") {
 				restarted.restart()
+			} else {
+				restarted.Save()
+				restarted.Preload(SessionID(rapid.IntRange(1, 3).Draw(t, "preloaded")), 2)
 			}
 			queries := []*wire.Query{{Kind: &wire.Query_Stats{}}, {Kind: &wire.Query_List{List: &wire.ListQuery{Values: true}}}}
 			steady.Sessions(func(s Session) bool {

@@ -24,14 +24,16 @@ type SessionID uint64
 type session struct {
 	*wire.SavedSession
 	id SessionID
-	// name is name@site.
-	name  string
-	ended bool
+	// name is name@site, and topic what its stream's readers wait for.
+	name, topic string
+	// described holds the fields of a Session that never change, since every renewal asks for them.
+	described Session
+	ended     bool
 	// records is ordered by position.
 	records *recordTree
 	waits   map[*record]struct{}
 
-	inherited, recalled int
+	held, inherited, recalled int
 	// adoptedAt is the log index at which the session last gained leases from a moving home, and
 	// arrivedAt the last at which it did so while it held and awaited none here. Neither is saved.
 	adoptedAt, arrivedAt uint64
@@ -39,7 +41,11 @@ type session struct {
 
 func newSession(id SessionID, saved *wire.SavedSession) *session {
 	return &session{
-		SavedSession: saved, id: id, name: fullName(saved.Controller),
+		SavedSession: saved, id: id, name: fullName(saved.Controller), topic: sessionTopic(id),
+		described: Session{
+			ID: id, Attachment: saved.Attachment, TTL: time.Duration(saved.Controller.GetTtlMs()) * time.Millisecond,
+			Site: saved.Controller.GetSite(), Pool: saved.Controller.GetPool(),
+		},
 		records: btree.NewG(treeDegree, func(a, b *record) bool { return a.position < b.position }),
 		waits:   map[*record]struct{}{},
 	}
@@ -73,13 +79,14 @@ func (c *session) waitingIn(home string) []uint64 {
 
 // room is how many more records the session may inherit.
 func (c *session) room() int {
-	if c.Draining || c.Controller.Pool == "" {
+	if c.Draining || c.described.Pool == "" {
 		return 0
 	}
 	return max(0, int(c.Capacity)-c.inherited)
 }
 
 func (c *session) count(r *record, delta int) {
+	c.held += delta
 	if r.inherited {
 		c.inherited += delta
 	}
@@ -122,7 +129,7 @@ func (s *State) admit(id SessionID, controller *wire.Controller, identity string
 	c := newSession(id, detached(&wire.SavedSession{Controller: controller, Identity: identity, Attachment: s.index, Round: s.index}))
 	s.register(c)
 	s.unsaved.session(id)
-	s.changed[sessionTopic(id)] = struct{}{}
+	s.changed[c.topic] = struct{}{}
 	return c
 }
 
@@ -168,7 +175,7 @@ func (s *State) end(c *session) {
 		s.addEnded(c)
 	}
 	s.unsaved.session(c.id)
-	s.changed[sessionTopic(c.id)] = struct{}{}
+	s.changed[c.topic] = struct{}{}
 }
 
 func (s *State) addEnded(c *session) {
@@ -186,7 +193,7 @@ func (s *State) nextPosition(c *session, push bool) uint64 {
 	if push {
 		c.Newest, s.pushed = s.saved.Position, true
 		s.unsaved.session(c.id)
-		s.changed[sessionTopic(c.id)] = struct{}{}
+		s.changed[c.topic] = struct{}{}
 	}
 	return s.saved.Position
 }
@@ -213,11 +220,10 @@ type Session struct {
 }
 
 func (s *State) describeSession(c *session) Session {
-	return Session{
-		ID: c.id, TTL: time.Duration(c.Controller.TtlMs) * time.Millisecond, Site: c.Controller.Site, Pool: c.Controller.Pool,
-		Attachment: c.Attachment, Round: s.round(c), AdoptedAt: c.adoptedAt, ArrivedAt: c.arrivedAt, Newest: c.Newest, Barrier: c.Barrier,
-		Held: c.records.Len(), Room: c.room(),
-	}
+	d := c.described
+	d.Round, d.AdoptedAt, d.ArrivedAt, d.Newest, d.Barrier = s.round(c), c.adoptedAt, c.arrivedAt, c.Newest, c.Barrier
+	d.Held, d.Room = c.held, c.room()
+	return d
 }
 
 // Session finds an attached session.

@@ -46,10 +46,11 @@ type State struct {
 	// displaced holds, by the controller that they return to, the records that another one holds.
 	displaced map[string]*recordTree
 
-	receipts receipts
-	events   eventLog
-	unsaved  unsaved
-	changed  map[string]struct{}
+	receipts  receipts
+	events    eventLog
+	unsaved   unsaved
+	preloaded preloaded
+	changed   map[string]struct{}
 	// pushed is set when a session's stream has grown.
 	pushed bool
 }

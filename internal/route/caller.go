@@ -3,6 +3,7 @@ package route
 import (
 	"context"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -151,8 +152,13 @@ func (c *Caller) sweepLocked(now time.Time) {
 
 func (c *Caller) handleReply(from string, payload []byte) {
 	reply := &wire.Reply{}
-	if reply.UnmarshalVT(payload) != nil {
+	if reply.UnmarshalVTUnsafe(payload) != nil {
 		return
+	}
+	// The names are kept, and must not keep a large body alive with them.
+	reply.Leader = strings.Clone(reply.Leader)
+	for i, site := range reply.Voters {
+		reply.Voters[i] = strings.Clone(site)
 	}
 	c.mu.Lock()
 	defer c.unlock()

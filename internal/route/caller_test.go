@@ -64,6 +64,20 @@ func TestSilentLeaderIsGoneRoundAndReturnedTo(t *testing.T) {
 	})
 }
 
+func TestALeaderThatSlowsDownGetsNoCopies(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		const writes = 10
+		for i := range writes {
+			f.change(func() { f.delay = time.Millisecond + time.Duration(i)*300*time.Millisecond })
+			require.NoError(t, f.write(uint64(i+1)).err)
+		}
+		require.Equal(t, writes, f.commands)
+
+		f.hub.Drop(func(m transporttest.Message) bool { return m.From == self && m.To == oldLeader })
+		require.NoError(t, f.write(writes+1).err, "a slow leader that falls silent is still gone round")
+	})
+}
+
 func TestRequestGoesThroughANeighbourWhenNoVoterIsReachable(t *testing.T) {
 	withFleet(t, func(f *fleet) {
 		f.hub.Drop(func(m transporttest.Message) bool { return m.From == self && slices.Contains(voters, m.To) })

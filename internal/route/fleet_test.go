@@ -53,6 +53,8 @@ type fleet struct {
 	result  func(delivery) *wire.Result
 	// query says whether a site answers a query.
 	query func(site string) bool
+	// delay is how late the old leader's replies leave.
+	delay time.Duration
 }
 
 func withFleet(t *testing.T, test func(*fleet)) {
@@ -108,7 +110,12 @@ func (f *fleet) serve(network transport.Network, site, from string, payload []by
 		reply.Body, _ = results.MarshalVT()
 	}
 	encoded, _ := reply.MarshalVT()
-	network.Send(from, transport.LaneRequest, transport.KindReply, encoded)
+	send := func() { network.Send(from, transport.LaneRequest, transport.KindReply, encoded) }
+	if f.delay > 0 && site == oldLeader {
+		time.AfterFunc(f.delay, send)
+	} else {
+		send()
+	}
 }
 
 func (f *fleet) change(change func()) {

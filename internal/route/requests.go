@@ -123,10 +123,10 @@ func (q CellQuery) Request(cell group.ID) Request {
 	return Request{Group: cell, Body: body, Bulk: q.GetExport() != nil}
 }
 
-// Answer decodes a cell's response to a query.
+// Answer decodes a cell's response to a query. Its fields share the response's memory.
 func (r Response) Answer() (*wire.Answer, error) {
 	answer := &wire.Answer{}
-	if err := answer.UnmarshalVT(r.Body); err != nil {
+	if err := answer.UnmarshalVTUnsafe(r.Body); err != nil {
 		return nil, failure(false, "%s sent a malformed answer: %v", r.Site, err)
 	}
 	return answer, nil
