@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -75,15 +76,25 @@ func (h *Host) setAside(id group.ID, suffix string) error {
 	return errors.Join(os.RemoveAll(h.markFile(id)), os.RemoveAll(dir+suffix), os.Rename(dir, dir+suffix), wal.Sync(filepath.Dir(dir)))
 }
 
-// readTombstone returns nil if the group has never dismissed this site.
+func tombstoneChecksum(tombstone *wire.Tombstone) uint32 {
+	encoded, _ := (&wire.Tombstone{Term: tombstone.Term, Index: tombstone.Index}).MarshalVT() // It never fails.
+	return crc32.ChecksumIEEE(encoded)
+}
+
+// readTombstone returns nil if the group has never dismissed this site. A damaged tombstone is a
+// lost one, as on an emptied disk: a wrong position would pass for committed.
 func (h *Host) readTombstone(id group.ID) (*wire.Tombstone, error) {
 	path, tombstone := h.replicaDir(id)+tombstoneSuffix, &wire.Tombstone{}
 	encoded, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	if err := errors.Join(err, tombstone.UnmarshalVT(encoded)); err != nil {
-		return nil, fmt.Errorf("read %s: %w", path, err)
+	if tombstone.UnmarshalVT(encoded) != nil || len(tombstone.ProtoReflect().GetUnknown()) > 0 ||
+		tombstone.Checksum != 0 && tombstone.Checksum != tombstoneChecksum(tombstone) {
+		h.Logger.Error("ignoring a corrupt tombstone", "file", path)
+		return nil, nil
 	}
 	return tombstone, nil
 }
@@ -96,7 +107,7 @@ func (h *Host) Ended(id group.ID) bool {
 
 func (h *Host) discard(id group.ID, tombstone *wire.Tombstone) error {
 	if tombstone != nil {
-		encoded, err := tombstone.MarshalVT()
+		encoded, err := (&wire.Tombstone{Term: tombstone.Term, Index: tombstone.Index, Checksum: tombstoneChecksum(tombstone)}).MarshalVT()
 		// renameio syncs the file but not its name, which must be durable before the replica goes.
 		path := h.replicaDir(id) + tombstoneSuffix
 		if err := errors.Join(err, renameio.WriteFile(path, encoded, 0o600), wal.Sync(filepath.Dir(path))); err != nil {

@@ -121,7 +121,7 @@ func (c *caller) requestAt(target string, cell int, request *wire.Request, done 
 				fate.refused++
 				w.model.checkFate(fate)
 			case !slices.Contains(fate.answers, xxhash.Sum64(reply.Body)):
-				w.fail(answersAreTrue, "%s answered %v with %v", target, decode[wire.Command](request.Command), decode[wire.Results](reply.Body))
+				w.fail(answersAreTrue, "%s answered %q with %q", target, request.Command, reply.Body)
 			}
 			c.run(func() { finish(reply) })
 		}

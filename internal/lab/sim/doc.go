@@ -1,5 +1,6 @@
 // Package sim runs the production cores of two cells and of every site's renewals on one thread,
-// from one seed, over a simulated network, simulated disks and simulated clocks.
+// from one seed, over a simulated network, simulated disks and simulated clocks. In every tenth seed
+// the two groups are directories instead (editor.go).
 //
 // A run has three acts. First faults strike at random while model controllers work and model
 // operators move homes and voters. Then, in most runs, only a majority of one cell is healed, and a

@@ -11,8 +11,10 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/kestrel/internal/directory"
 	"example.com/kestrel/internal/lease"
 	"example.com/kestrel/internal/liveness"
+	"example.com/kestrel/internal/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -24,8 +26,11 @@ type ledger struct {
 	// pages holds a page for each index, from the founding checkpoint at index 1 on.
 	pages []page
 	// holders is the set of sites that have ever synced each entry.
-	holders    map[position]uint64
+	holders map[position]uint64
+	// machine is the state of a cell, or a directory beside its model.
+	machine    replica.Machine
 	state      *lease.State
+	atlas      *atlas
 	table      ledgerTable
 	membership *wire.Membership
 	// everMembers is the set of sites that any membership has named.
@@ -73,13 +78,19 @@ func (t *ledgerTable) Delete(key string) {
 }
 
 func (w *world) newLedger(cell int) *ledger {
-	l := &ledger{w: w, cell: cell, holders: map[position]uint64{}, state: lease.New(), membership: &wire.Membership{}, calledAt: liveness.Never}
+	l := &ledger{w: w, cell: cell, holders: map[position]uint64{}, membership: &wire.Membership{}, calledAt: liveness.Never}
 	l.table.values, l.sentAt = map[string][]byte{}, map[position]time.Duration{}
-	must(l.state.Load(&l.table, func(string, func(string, []byte) error) error { return nil }))
-	for _, command := range foundingCommands(cell) {
-		l.state.Apply(1, command, false)
+	if w.directories {
+		l.machine, l.atlas = directory.NewMachine(cellID(cell)), newAtlas(cell)
+	} else {
+		l.state = lease.New()
+		l.machine = l.state
 	}
-	l.state.Save()
+	must(l.machine.Load(&l.table, func(string, func(string, []byte) error) error { return nil }))
+	for _, command := range w.founding(cell) {
+		l.machine.Apply(1, command, false)
+	}
+	l.machine.Save()
 	l.pages = []page{{}, {saved: l.table.digest}}
 	return l
 }
@@ -135,9 +146,13 @@ func (l *ledger) commit(entry *raftpb.Entry) {
 	} else if len(entry.Data) == 0 && entry.GetTerm() == l.pages[l.last()].entry.GetTerm() {
 		l.calledAt = l.sentAt[position{entry.GetTerm(), entry.GetIndex()}]
 	} else if proposal := decode[wire.Proposal](entry.Data); proposal.Term == entry.GetTerm() && proposal.Wish == nil {
-		w.model.apply(l, entry.GetIndex(), proposal.Command)
+		if w.directories {
+			l.applyEdit(entry.GetIndex(), proposal.Command)
+		} else {
+			w.model.apply(l, entry.GetIndex(), proposal.Command)
+		}
 	}
-	l.state.Save()
+	l.machine.Save()
 	l.pages = append(l.pages, page{entry, l.table.digest})
 }
 
@@ -152,7 +167,9 @@ func (l *ledger) applyChange(entry *raftpb.Entry) {
 			l.changeBeganAt, l.calledAt = min(l.calledAt, l.sentAt[position{entry.GetTerm(), entry.GetIndex()}]), liveness.Never
 		}
 		l.w.counts.VoterChanges++
-		l.state.VotersChanged(entry.GetIndex())
+		if leased, ok := l.machine.(replica.Leased); ok {
+			leased.VotersChanged(entry.GetIndex())
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/cell"
+	"example.com/kestrel/internal/directory"
 	"example.com/kestrel/internal/replica"
 	"example.com/kestrel/internal/wire"
 )
@@ -16,11 +17,19 @@ const maxImpatience = 100
 // A disk that has been syncing for longer than this has stalled, and its voter must withdraw.
 const slowDisk = 2 * time.Second
 
+// driver is a directory's replica, or the cell around a cell's.
+type driver interface {
+	SetTime(now time.Duration)
+	Receive(from string, envelope *wire.Envelope)
+	Advance() time.Duration
+}
+
 // member is one run of one site's replica of a cell.
 type member struct {
 	site    *site
 	cell    int
-	core    *cell.Cell
+	core    *replica.Replica
+	driver  driver
 	disk    *disk
 	stopped bool
 
@@ -43,19 +52,39 @@ func (s *site) startMember(number int) {
 	}
 	m := &member{site: s, cell: number}
 	m.disk = &disk{image: s.images[number], member: m}
-	core, err := cell.New(replica.Config{
+	err := m.open(replica.Config{
 		Group: cellID(number), Site: s.name, Network: s, Disk: m.disk, Geography: &w.network,
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Logger: w.logger(m),
 		CheckpointBytes: w.checkpointBytes, ChunkBytes: w.chunkBytes, HeldLogBytes: w.heldLogBytes, Tombstone: s.tombstones[number],
-	}, s, s.clock())
+	})
 	if err != nil {
 		w.fail(diskLoads, "%v: %v", m, err)
 	}
-	m.core, s.members[number] = core, m
+	s.members[number] = m
 	if voters := s.founds[number]; voters != nil {
-		m.do(func() { core.Found(voters, foundingCommands(number), func() { s.founds[number] = nil }) })
+		m.do(func() { m.core.Found(voters, w.founding(number), func() { s.founds[number] = nil }) })
 	}
 	m.rouse()
+}
+
+func (m *member) open(config replica.Config) (err error) {
+	if m.site.w.directories {
+		m.core, err = replica.New(config, directory.NewMachine(config.Group), m.site.clock())
+		m.driver = m.core
+		return err
+	}
+	core, err := cell.New(config, m.site, m.site.clock())
+	if err == nil {
+		m.core, m.driver = core.Replica, core
+	}
+	return err
+}
+
+func (w *world) founding(cell int) [][]byte {
+	if w.directories {
+		return directory.ParentCharter(nil, firstMap(cell)).Commands
+	}
+	return foundingCommands(cell)
 }
 
 func foundingCommands(cell int) [][]byte {
@@ -73,7 +102,7 @@ func (m *member) do(call func()) {
 }
 
 func (m *member) receive(from string, envelope *wire.Envelope) {
-	m.messages = append(m.messages, func() { m.core.Receive(from, envelope) })
+	m.messages = append(m.messages, func() { m.driver.Receive(from, envelope) })
 	m.rouse()
 }
 
@@ -92,11 +121,11 @@ func (m *member) step() {
 	s, calls, messages := m.site, m.calls, m.messages
 	m.roused, m.calls, m.messages = false, nil, nil
 	now := s.clock()
-	m.core.SetTime(now)
+	m.driver.SetTime(now)
 	for _, call := range append(calls, messages...) {
 		call()
 	}
-	next := m.core.Advance()
+	next := m.driver.Advance()
 	m.ledger().catchUp(m)
 	voters, index := m.core.Voters()
 	s.roster.Learn(cellID(m.cell), voters, index)

@@ -22,6 +22,7 @@ const (
 	refusedIsFinal  rule = "what is refused never applies"
 	readsAreCurrent rule = "reads are linearizable"
 	oneCellServes   rule = "one cell serves a home"
+	editsSwap       rule = "a map changes only by compare-and-swap"
 	oneBeliever     rule = "nobody believes in a lease that has ended"
 	healthyOwners   rule = "a healthy owner does not expire"
 	savedByMajority rule = "acknowledged means saved"
@@ -105,10 +106,7 @@ func (m *model) apply(l *ledger, index uint64, encoded []byte) {
 	if len(results) < floodOperations {
 		w.tell("cell %d #%d %v => %v", l.cell, index, command, results)
 	}
-	if fate := m.commands[xxhash.Sum64(encoded)]; fate != nil {
-		fate.answers = append(fate.answers, xxhash.Sum64(answer))
-		m.checkFate(fate)
-	}
+	m.noteAnswer(encoded, answer)
 	for i, sent := range command.Operations {
 		if op := m.issued[sent.Id]; op != nil && !op.applied && results[i].Code == wire.Code_OK {
 			m.takeEffect(op, results[i])
@@ -125,6 +123,13 @@ func (m *model) apply(l *ledger, index uint64, encoded []byte) {
 	}
 	for _, c := range w.controllers {
 		m.checkBeliefs(c)
+	}
+}
+
+func (m *model) noteAnswer(command, answer []byte) {
+	if fate := m.commands[xxhash.Sum64(command)]; fate != nil {
+		fate.answers = append(fate.answers, xxhash.Sum64(answer))
+		m.checkFate(fate)
 	}
 }
 

@@ -47,6 +47,9 @@ func (o *operator) work() {
 			o.submit(&operation{cell: w.random.IntN(cellCount), body: &wire.Operation{Kind: &wire.Operation_RaiseFences{RaiseFences: raise}}})
 		}},
 	}
+	if w.directories {
+		choices = []weighted{{12, func() {}}, {some(2), func() { o.changeWish(w.random.IntN(cellCount)) }}}
+	}
 	var next func()
 	next = func() {
 		if !w.quiet {
@@ -128,11 +131,13 @@ func (o *operator) freeze(name string) {
 	}
 }
 
-// tend drives the frozen homes, and stands in for the directory, from which sites learn the voters.
+// tend drives the frozen homes, and stands in for the gossip of maps, from which sites learn the voters.
 func (o *operator) tend() {
 	o.after(o.w.between(time.Second, 2*time.Second), o.tend)
 	for cell, l := range o.w.ledgers {
-		o.homeStates(cell, func(home *wire.HomeState) { o.drive(cell, home) })
+		if !o.w.directories {
+			o.homeStates(cell, func(home *wire.HomeState) { o.drive(cell, home) })
+		}
 		var names []string
 		for _, s := range l.voters() {
 			names = append(names, s.name)

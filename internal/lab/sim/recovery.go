@@ -100,12 +100,8 @@ func (w *world) healMajority(slowCopies bool) {
 			c.die()
 		}
 	}
-	newcomer := w.addController(healed[len(healed)-1], &wire.Controller{Name: "newcomer"}, 0)
-	key, began := homes[l.cell]+"/1", w.now
-	granted := func() bool {
-		newcomer.acquire(key, true, "")
-		return newcomer.holds(key)
-	}
+	began := w.now
+	newcomer, granted := l.addNewcomer(healed[len(healed)-1])
 	// A replica that is catching up does not count as reachable. Elsewhere that earns no time.
 	copies := func(s *site) bool { return s.members[l.cell] != nil && s.members[l.cell].core.Fetching() }
 	waitsForCopy := func() bool {
@@ -121,7 +117,7 @@ func (w *world) healMajority(slowCopies bool) {
 		}
 		lost := len(rest) > 0 && (outvoted(l.membership.Voters) || outvoted(l.membership.Outgoing))
 		if !lost || voters == l.membership.VotersIndex || l.changeBeganAt > began {
-			w.fail(majorityGrants, "%v has no grant for %s; healed %v; %s", newcomer, key, healed, l.describe())
+			w.fail(majorityGrants, "the newcomer has no grant; healed %v; %s", healed, l.describe())
 		}
 		w.counts.MajoritiesLost++
 		w.tell("HEALING the other sites too")
@@ -133,10 +129,22 @@ func (w *world) healMajority(slowCopies bool) {
 		w.repair(w.sites)
 		healed = w.sites
 		if waited, inTime = w.timeGrant(granted, waitsForCopy); !inTime {
-			w.fail(majorityGrants, "%v has no grant for %s with all sites back; %s", newcomer, key, l.describe())
+			w.fail(majorityGrants, "the newcomer has no grant with all sites back; %s", l.describe())
 		}
 	}
 	w.counts.SlowestGrant = waited
+}
+
+// addNewcomer starts a controller that asks for a record, or an editor that asks for a change.
+func (l *ledger) addNewcomer(at *site) (c *controller, granted func() bool) {
+	if l.w.directories {
+		return nil, l.w.addEditor(at).insistOnEdit(l.cell)
+	}
+	c, key := l.w.addController(at, &wire.Controller{Name: "newcomer"}, 0), homes[l.cell]+"/1"
+	return c, func() bool {
+		c.acquire(key, true, "")
+		return c.holds(key)
+	}
 }
 
 // timeGrant waits for a grant on a clock that stands still while excused holds, for at most settleWithin.
@@ -160,7 +168,9 @@ func (w *world) healAll() {
 	for _, c := range w.controllers {
 		c.resume()
 	}
-	w.addController(pick(w, w.sites...), &wire.Controller{Name: "heir", Pool: "pool"}, 100)
+	if !w.directories {
+		w.addController(pick(w, w.sites...), &wire.Controller{Name: "heir", Pool: "pool"}, 100)
+	}
 	w.runFor(time.Second)
 	if !w.runUntil(settleWithin, func() bool { return w.unsettled() == "" }) {
 		w.fail(fleetSettles, "%s%s%s", w.unsettled(), w.ledgers[0].describe(), w.ledgers[1].describe())
@@ -179,6 +189,9 @@ func (w *world) unsettled() string {
 				return fmt.Sprintf("%s is not a working voter of cell %d", name, l.cell)
 			}
 		}
+	}
+	if w.directories {
+		return w.laggingEditor()
 	}
 	if len(w.model.servedBy) != len(homes) {
 		return "a home is not served"

@@ -10,12 +10,15 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
+// One seed in this many runs directories.
+const directoryEvery = 10
+
 // Counts says how much happened in a run.
 type Counts struct {
 	Messages, Entries, Faults, DamagedDisks                   int
 	Elections, VoterChanges, Snapshots, Dismissals            int
 	Sessions, Grants, Writes, Reads, Expiries, Recalls, Moves int
-	TooOld                                                    int
+	TooOld, Edits                                             int
 	Simulated                                                 time.Duration
 	// MajoritiesLost counts the runs in which the healed sites stopped being a majority.
 	MajoritiesLost int
@@ -29,7 +32,7 @@ func (c *Counts) Add(other Counts) {
 		c.Messages + other.Messages, c.Entries + other.Entries, c.Faults + other.Faults, c.DamagedDisks + other.DamagedDisks,
 		c.Elections + other.Elections, c.VoterChanges + other.VoterChanges, c.Snapshots + other.Snapshots, c.Dismissals + other.Dismissals,
 		c.Sessions + other.Sessions, c.Grants + other.Grants, c.Writes + other.Writes, c.Reads + other.Reads,
-		c.Expiries + other.Expiries, c.Recalls + other.Recalls, c.Moves + other.Moves, c.TooOld + other.TooOld,
+		c.Expiries + other.Expiries, c.Recalls + other.Recalls, c.Moves + other.Moves, c.TooOld + other.TooOld, c.Edits + other.Edits,
 		c.Simulated + other.Simulated, c.MajoritiesLost + other.MajoritiesLost, max(c.SlowestGrant, other.SlowestGrant),
 	}
 }
@@ -49,15 +52,20 @@ func Run(seed uint64, trace io.Writer) Outcome { return runWith(seed, trace, "")
 func runWith(seed uint64, trace io.Writer, planted bug) Outcome {
 	w := newWorld(seed, trace)
 	w.shape, w.bug = w.drawShape(), planted
+	w.directories = seed%directoryEvery == 0 && planted == ""
 	return w.play(func() {
 		w.found()
 		for i := range w.controllerN {
-			w.hire(fmt.Sprintf("c%d", i), pick(w, w.sites...))
+			if at := pick(w, w.sites...); w.directories {
+				w.addEditor(at).work()
+			} else {
+				w.hire(fmt.Sprintf("c%d", i), at)
+			}
 		}
 		for range 2 {
 			w.addOperator(pick(w, w.sites...)).work()
 		}
-		floods := w.chance(0.015)
+		floods := w.chance(0.015) && !w.directories
 		if floods {
 			w.after(w.between(3*time.Second, 10*time.Second), func() { w.operators[0].flood(w.random.IntN(cellCount)) })
 		}

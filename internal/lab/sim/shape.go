@@ -33,6 +33,8 @@ func homeOf(key string) string { return key[:1] }
 // shape is what stays the same throughout a run.
 type shape struct {
 	regions, sitesPerRegion, voters int
+	// directories makes both groups directories, not cells.
+	directories bool
 	// resizes lets wishes change the number of voters between three and five.
 	resizes     bool
 	controllerN int

@@ -28,6 +28,7 @@ type world struct {
 	model       model
 	controllers []*controller
 	operators   []*operator
+	editors     []*editor
 	// quiet stops controllers and operators from starting anything new.
 	quiet bool
 	// era ends the faults of an earlier act, whose repairs must not disturb a later one.
