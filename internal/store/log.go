@@ -61,12 +61,18 @@ func (s *Store) truncateLog(checkpoint uint64) {
 func (s *Store) openLog() (err error) {
 	var identity *wire.Identity
 	var entries []*raftpb.Entry
+	var previous wal.Segment
 	s.log, err = wal.Open(s.Dir, func(segment wal.Segment, encoded []byte) error {
 		write, err := decodeRecord(encoded)
 		// Each record counts one write, so a damaged record in the middle of the log leaves a gap.
 		if err != nil || identity != nil && write.Identity.Writes != identity.Writes+1 {
+			if segment == previous {
+				// Damage ends a segment, so a gap shows only at the next one's start.
+				return wal.ErrStale
+			}
 			return fmt.Errorf("%w: log segment %d", ErrCorrupt, segment)
 		}
+		previous = segment
 		if identity = write.Identity; write.Clear {
 			entries = nil
 		}

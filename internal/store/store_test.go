@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -404,4 +405,29 @@ func TestLeftoverOfACheckpointIsNotOverwritten(t *testing.T) {
 	d.save(replica.StateWrite{Live: true}, 2, "second")
 	d.reopen()
 	require.Equal(t, []string{"first", "second"}, keysOf(d.View(0)))
+}
+
+// A segment's file is used again, and a power cut may tear off the zeros that end an append.
+func TestAnOldRecordBehindATornAppendIsIgnored(t *testing.T) {
+	d := newDisk(t)
+	endOfRecords := func(data []byte) (end int) {
+		for length := 1; length > 0; end += 8 + length {
+			length = int(binary.LittleEndian.Uint32(data[end:]))
+		}
+		return end - 8
+	}
+	d.append(1, 1, 2)
+	path := d.segments()[0]
+	old, err := os.ReadFile(path)
+	require.NoError(t, err)
+	d.append(2, 2, 3)
+	d.close()
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	copy(data[endOfRecords(data):], old[:endOfRecords(old)])
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+
+	require.NoError(t, d.open())
+	d.append(2, 4, 4)
+	require.Equal(t, []string{"1.1", "2.2", "2.3", "2.4"}, logOf(t, d.reopen()))
 }

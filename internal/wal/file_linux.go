@@ -6,10 +6,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// create opens a segment whose every write is synced, and bypasses the page cache where the file
+// openSynced opens a segment whose every write is synced, and bypasses the page cache where the file
 // system can.
-func create(path string) (*os.File, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL|unix.O_DSYNC, 0o600)
+func openSynced(path string, flags int) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|flags|unix.O_DSYNC, 0o600)
 	if err == nil {
 		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
 	}

@@ -4,8 +4,8 @@ package wal
 
 import "os"
 
-func create(path string) (*os.File, error) {
-	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+func openSynced(path string, flags int) (*os.File, error) {
+	return os.OpenFile(path, os.O_WRONLY|flags, 0o600)
 }
 
 // writeSynced calls Sync because on macOS only that reaches past the drive's cache.

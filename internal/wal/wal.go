@@ -5,6 +5,10 @@
 // append overwrites blocks that the file system has already mapped and commits no metadata. A
 // segment is never written again after a restart, so a torn record can only be a segment's last.
 //
+// The file of a removed segment serves again for a later one, which spares the disk those zeros.
+// Every append ends with a header of zeros. If a crash tears that off, old bytes follow the last
+// record and may look like one, so the caller must be able to tell its next record from any other.
+//
 //	record: length (4) | CRC-32C of the payload (4) | payload
 package wal
 
@@ -24,16 +28,22 @@ import (
 const (
 	headerBytes  = 8
 	blockBytes   = 4 << 10
-	segmentBytes = 8 << 20
+	segmentBytes = 4 << 20
 	// A segment grows by as much as it holds, within these bounds.
 	minGrowthBytes = 64 << 10
 	maxGrowthBytes = 1 << 20
 	// A buffer larger than this is freed after the first small append.
 	maxSpareBytes = 2 * maxGrowthBytes
 	suffix        = ".log"
+	// Up to this many removed segments wait to be used again.
+	maxRetired    = 4
+	retiredSuffix = ".retired"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// ErrStale, returned by a visitor, ends a segment before the record that was visited.
+var ErrStale = errors.New("the record is left over from an earlier segment")
 
 // Segment numbers a file of the log.
 type Segment uint64
@@ -47,13 +57,20 @@ type Log struct {
 	buffer []byte
 	offset int64
 	size   int64
+	// retired holds the paths of files that are free, and start with zeros.
+	retired chan string
 }
 
 // Open calls visit with every whole record, oldest first, and returns a log that appends after them.
 func Open(dir string, visit func(Segment, []byte) error) (*Log, error) {
-	l := &Log{dir: dir}
-	segments, err := l.segments()
-	if err != nil {
+	l := &Log{dir: dir, retired: make(chan string, maxRetired)}
+	segments, err := l.numbered(suffix)
+	leftovers, listErr := l.numbered(retiredSuffix)
+	for _, segment := range leftovers {
+		// A crash may have come before its start was cleared.
+		err = errors.Join(err, os.Remove(l.retiredPath(segment)))
+	}
+	if err = errors.Join(err, listErr); err != nil {
 		return nil, err
 	}
 	for _, l.segment = range segments {
@@ -66,7 +83,9 @@ func Open(dir string, visit func(Segment, []byte) error) (*Log, error) {
 			return nil, err
 		}
 		for record, rest := next(data); record != nil; record, rest = next(rest) {
-			if err := visit(l.segment, record); err != nil {
+			if err := visit(l.segment, record); errors.Is(err, ErrStale) {
+				break
+			} else if err != nil {
 				return nil, err
 			}
 		}
@@ -90,7 +109,12 @@ func (l *Log) path(segment Segment) string {
 	return filepath.Join(l.dir, fmt.Sprintf("%016d%s", segment, suffix))
 }
 
-func (l *Log) segments() ([]Segment, error) {
+func (l *Log) retiredPath(segment Segment) string {
+	return strings.TrimSuffix(l.path(segment), suffix) + retiredSuffix
+}
+
+// numbered lists the files with a suffix, in order.
+func (l *Log) numbered(suffix string) ([]Segment, error) {
 	entries, err := os.ReadDir(l.dir)
 	var segments []Segment
 	for _, entry := range entries {
@@ -121,7 +145,7 @@ func (l *Log) Append(records []Record) (Segment, error) {
 	for _, record := range records {
 		end += headerBytes + record.SizeVT()
 	}
-	length := wholeBlocks(end)
+	length := wholeBlocks(end + headerBytes)
 	// A large append pays for its own metadata, and zeros behind it would only slow it.
 	if grown := l.offset + int64(length); grown > l.size {
 		if growth := int(min(max(l.size, minGrowthBytes), maxGrowthBytes)); length < maxGrowthBytes/16 {
@@ -162,21 +186,52 @@ func (l *Log) startSegment() (err error) {
 	}
 	l.segment++
 	l.buffer, l.offset, l.size = l.buffer[:0], 0, 0
-	if l.file, err = create(l.path(l.segment)); err != nil {
+	path, flags := l.path(l.segment), os.O_CREATE|os.O_EXCL
+	select {
+	case retired := <-l.retired:
+		info, err := os.Stat(retired)
+		if err = errors.Join(err, os.Rename(retired, path)); err != nil {
+			return err
+		}
+		l.size, flags = info.Size(), 0
+	default:
+	}
+	if l.file, err = openSynced(path, flags); err != nil {
 		return err
 	}
 	return Sync(l.dir)
 }
 
-// Remove deletes the segments before one, oldest first, so that a crash leaves no hole.
+// Remove drops the segments before one, oldest first, so that a crash leaves no hole. It must not
+// run beside itself.
 func (l *Log) Remove(before Segment) error {
-	segments, err := l.segments()
+	segments, err := l.numbered(suffix)
 	for _, segment := range segments {
-		if err == nil && segment < before {
+		switch {
+		case err != nil || segment >= before:
+		case len(l.retired) < maxRetired:
+			err = l.retire(segment)
+		default:
 			err = errors.Join(os.Remove(l.path(segment)), Sync(l.dir))
 		}
 	}
 	return err
+}
+
+func (l *Log) retire(segment Segment) error {
+	path := l.retiredPath(segment)
+	if err := errors.Join(os.Rename(l.path(segment), path), Sync(l.dir)); err != nil {
+		return err
+	}
+	file, err := openSynced(path, 0)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(writeSynced(file, aligned(blockBytes)[:blockBytes], 0), file.Close()); err != nil {
+		return err
+	}
+	l.retired <- path
+	return nil
 }
 
 // Close releases the open segment.

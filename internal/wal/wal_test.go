@@ -122,6 +122,36 @@ func TestRemoveKeepsLaterSegments(t *testing.T) {
 	require.Greater(t, add(t, log, text("d")), second, "a segment is not written again after a restart")
 }
 
+func TestAReusedFileShowsNoneOfItsOldRecords(t *testing.T) {
+	dir := t.TempDir()
+	log, _ := reopen(t, dir)
+	// Every block of the old segment starts with a whole record.
+	block := filled('a', blockBytes-headerBytes)
+	old, err := os.Stat(log.path(add(t, log, slices.Repeat([]text{block}, segmentBytes/blockBytes)...)))
+	require.NoError(t, err)
+	full := filled('b', segmentBytes)
+	require.NoError(t, log.Remove(add(t, log, full)))
+
+	afterCrash := func() []text {
+		image := t.TempDir()
+		require.NoError(t, os.CopyFS(image, os.DirFS(dir)))
+		_, got := reopen(t, image)
+		leftovers, err := (&Log{dir: image}).numbered(retiredSuffix)
+		require.NoError(t, err)
+		require.Empty(t, leftovers)
+		return got
+	}
+	requireRecords(t, []text{full}, afterCrash(), "retired")
+	require.NoError(t, log.startSegment())
+	requireRecords(t, []text{full}, afterCrash(), "before the first append")
+	fresh := filled('c', blockBytes-headerBytes)
+	reused, err := os.Stat(log.path(add(t, log, fresh)))
+	require.NoError(t, err)
+	require.True(t, os.SameFile(old, reused))
+	require.Equal(t, old.Size(), reused.Size())
+	requireRecords(t, []text{full, fresh}, afterCrash(), "after an append that ends with its block")
+}
+
 func FuzzSegment(f *testing.F) {
 	log, _ := reopen(f, f.TempDir())
 	seed, err := os.ReadFile(log.path(add(f, log, text("one"), text("two"))))
