@@ -22,7 +22,7 @@ notices() {
 rm -rf dist
 stage=dist/kestrel
 mkdir -p "$stage/completions"
-cp -R LICENSE ./*.md docs packaging/system examples/topology/three-regions.yaml "$stage"
+cp -R LICENSE ./*.md docs packaging/system packaging/alerts.yaml examples/topology/three-regions.yaml "$stage"
 for shell in bash zsh fish; do
 	go run ./cmd/kestrel completion "$shell" >"$stage/completions/kestrel.$shell"
 done

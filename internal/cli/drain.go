@@ -60,8 +60,10 @@ func drainCommand() *cobra.Command {
 func holdsNothing(ctx context.Context, c *connection, controller string) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	for range c.List(ctx, client.Filter{Owner: controller}) {
-		return false
+	for record, err := range c.List(ctx, client.Filter{Owner: controller}) {
+		if err != nil || record.Owner != "" {
+			return false
+		}
 	}
 	return true
 }

@@ -107,7 +107,12 @@ class Client:
         self.transport.call("Ownership/Delete", {"key": key, "fence": fence, "expected_version": if_version})
 
     def report(
-        self, host: str, attrs: Mapping[str, float], labels: Mapping[str, str] | None = None, *, last: bool = False
+        self,
+        host: str,
+        attrs: Mapping[str, float],
+        labels: Mapping[str, str] | None = None,
+        *,
+        last: bool = False,
     ) -> None:
         """Report what has just been measured of one host of this node's site.
 

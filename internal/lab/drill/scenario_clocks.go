@@ -38,7 +38,7 @@ func (d *Drill) separateClocks() error {
 	probe := exec.Command("readlink", "/proc/self/ns/time")
 	offsetClocks(probe, 1)
 	if other, err := probe.Output(); err != nil || string(other) == own+"\n" {
-		return errors.Join(ErrNeedsClocks, err)
+		return ErrNeedsClocks
 	}
 	d.clocksApart = true
 	return nil

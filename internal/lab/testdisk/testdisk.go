@@ -56,7 +56,8 @@ func Mount(dir string, bytes int64) (*Disk, error) {
 		return nil, err
 	}
 	if d.await() != nil {
-		return nil, errors.Join(ErrUnavailable, d.Close())
+		_ = d.Close() // The keeper has said why it failed.
+		return nil, ErrUnavailable
 	}
 	return d, nil
 }
