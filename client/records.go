@@ -87,27 +87,47 @@ func (c *Client) List(ctx context.Context, filter Filter) iter.Seq2[Record, erro
 			yield(Record{}, err)
 			return
 		}
-		request := &kestrelv1.ListRequest{Prefix: filter.Prefix, Owner: filter.Owner, Values: filter.Values}
-		for {
-			var page *kestrelv1.ListResponse
-			err := c.repeat(ctx, ErrRefused, func(ctx context.Context, api kestrelv1.OwnershipClient) (err error) {
-				page, err = api.List(ctx, request)
-				return err
-			})
-			if err != nil {
-				yield(Record{}, err)
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		for coming := c.readPage(ctx, filter, nil); coming != nil; {
+			page := <-coming
+			if page.err != nil {
+				yield(Record{}, page.err)
 				return
+			}
+			// The next page travels while the caller works on this one.
+			if coming = nil; page.Next != "" {
+				coming = c.readPage(ctx, filter, page.ListResponse)
 			}
 			for _, record := range page.Records {
 				if !yield(recordOf(record), nil) {
 					return
 				}
 			}
-			if request.After, request.ReadAt = page.Next, page.ReadAt; request.After == "" {
-				return
-			}
 		}
 	}
+}
+
+type listPage struct {
+	*kestrelv1.ListResponse
+	err error
+}
+
+// readPage starts to read the page after one, or with nil the first.
+func (c *Client) readPage(ctx context.Context, filter Filter, previous *kestrelv1.ListResponse) <-chan listPage {
+	request := &kestrelv1.ListRequest{
+		Prefix: filter.Prefix, Owner: filter.Owner, Values: filter.Values, After: previous.GetNext(), ReadAt: previous.GetReadAt(),
+	}
+	read := make(chan listPage, 1)
+	go func() {
+		var page listPage
+		page.err = c.repeat(ctx, ErrRefused, func(ctx context.Context, api kestrelv1.OwnershipClient) (err error) {
+			page.ListResponse, err = api.List(ctx, request, generatedCodec)
+			return err
+		})
+		read <- page
+	}()
+	return read
 }
 
 // checkText turns away what the protocol cannot carry. The node checks the rest.

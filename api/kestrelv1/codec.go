@@ -22,7 +22,7 @@ var pool = mem.NewTieredBufferPool(2<<10, 4<<10, 16<<10, 32<<10, 64<<10, 128<<10
 
 func fast(message any) (generated, bool) {
 	switch message.(type) {
-	case *OperateRequest, *OperateResponse, *RenewRequest, *RenewResponse, *EventsResponse,
+	case *OperateRequest, *OperateResponse, *RenewRequest, *RenewResponse, *EventsResponse, *ListResponse,
 		*ReportRequest, *ReportResponse, *SearchRequest, *SearchPage:
 		return message.(generated), true
 	}
