@@ -125,16 +125,32 @@ func (a Atlas) Groups() []Placed {
 			}
 			if !placed.ID.IsCell() {
 				placed.Region = Region(m, placed.ID).GetName()
-			} else if region := Region(a.Root(), placed.Parent); !m.Sealed || Quorum(a.Map(group.ID(region.GetSuccessor())), placed.ID) == nil {
-				placed.Region = region.GetName()
-			} else {
-				continue // The successor has adopted the cell.
+			} else if region, adopted := a.regionOf(placed.ID, m); adopted {
+				continue
+			} else if region != nil {
+				placed.Parent, placed.Region = group.ID(region.Group), region.Name
 			}
 			groups = append(groups, placed)
 		}
 	}
 	slices.SortStableFunc(groups, func(a, b Placed) int { return cmp.Compare(a.ID, b.ID) })
 	return groups
+}
+
+// regionOf finds the region that serves a cell of a map, unless a successor's map lists the cell
+// too. A region is retired only once its cells are adopted, but the root's map may come before the
+// two that show it.
+func (a Atlas) regionOf(cell group.ID, m *wire.Map) (region *wire.RegionEntry, adopted bool) {
+	for region = Region(a.Root(), group.ID(m.Group)); ; {
+		retired, successor := region.GetState() == wire.RegionEntry_RETIRED, a.Map(group.ID(region.GetSuccessor()))
+		if (retired || m.Sealed) && Quorum(successor, cell) != nil {
+			return nil, true
+		}
+		if !retired || successor == nil {
+			return region, false
+		}
+		region, m = Region(a.Root(), group.ID(successor.Group)), successor
+	}
 }
 
 // Topology is the fleet that a complete atlas describes. What maps do not hold comes from base.
