@@ -38,6 +38,8 @@ func (s *Session) granted(a *attachment, grant *kestrelv1.Grant) {
 	fence := Fence(grant.GetFence())
 	if l := s.leases[grant.GetKey()]; l != nil && l.fence >= fence {
 		if l.fence == fence {
+			home, _, _ := strings.Cut(l.key, "/")
+			l.disputed = l.disputed || l.line != a.lifeline && l.line != s.moving[home]
 			l.join(a.lifeline)
 			if grant.Recalled {
 				l.recall()

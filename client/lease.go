@@ -17,6 +17,8 @@ type Lease struct {
 
 	// line is nil once the cell is known to have ended the lease.
 	line *lifeline
+	// disputed says that two cells have pushed the lease, in an order that need not be that of its moves.
+	disputed bool
 	// claim is the acquire that waits for the lease, which until then is hidden from the controller.
 	claim *claim
 	// ended is ErrLost or ErrReleased once the controller may no longer write.

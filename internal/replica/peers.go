@@ -94,6 +94,18 @@ func (r *Replica) onPulse(from string, pulse *wire.Pulse) {
 	}
 }
 
+// namedAt is the index of the latest membership that may name this site: its own, or a live peer's.
+// A voter that lags would otherwise dismiss an emptied replica as often as the others start it.
+func (r *Replica) namedAt() uint64 {
+	index := r.membership.Index
+	for _, p := range r.peers {
+		if r.hears(p) && p.pulse.NamesYou {
+			index = max(index, p.pulse.MembersIndex)
+		}
+	}
+	return index
+}
+
 // learnCommit applies as much of the log as a peer's checkpoint shows to be committed. With no
 // leader to tell them, replicas would otherwise disagree for ever on who votes, and each would wait
 // for an election or a ballot that the others do not see.

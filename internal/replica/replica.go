@@ -213,7 +213,7 @@ func (r *Replica) Receive(from string, envelope *wire.Envelope) {
 		}
 	case envelope.SnapshotChunk != nil:
 		r.onChunk(from, envelope.SnapshotChunk)
-	case envelope.DismissedAt != 0 && envelope.DismissedAt >= r.membership.Index:
+	case envelope.DismissedAt != 0 && envelope.DismissedAt >= r.namedAt():
 		r.dismissed = true
 		if envelope.Tombstone.GetIndex() > r.Tombstone.GetIndex() {
 			r.Tombstone = envelope.Tombstone

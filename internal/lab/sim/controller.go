@@ -160,7 +160,11 @@ func (c *controller) end(cell int, goneAt uint64) {
 	c.w.tell("%v learns that attachment %d in cell %d has ended", c, k.attachment, cell)
 	*k = link{attachment: k.attachment, goneAt: k.goneAt, attaching: k.attaching, holds: k.attaching > 0, troubledAt: c.w.now}
 	for _, h := range slices.Clone(c.holdings) {
-		if h.cell == cell && !h.moving {
+		switch {
+		case h.cell != cell || h.moving:
+		case h.disputed:
+			c.release(h, &wire.Release{ToPool: true})
+		default:
 			c.drop(h)
 		}
 	}

@@ -15,6 +15,8 @@ type holding struct {
 	// While its home moves, a lease keeps the deadline that it had.
 	moving   bool
 	deadline time.Duration
+	// disputed says that two cells have pushed it, in an order that need not be that of its moves.
+	disputed bool
 	// sequence numbers its writes, and unfinished is the last one if that is still under way.
 	sequence, unfinished uint64
 }
@@ -137,7 +139,7 @@ func (c *controller) granted(cell int, grant *wire.Grant) {
 		if h != nil {
 			c.drop(h)
 		}
-		h = &holding{key: grant.Key, fence: grant.Fence, version: grant.Version}
+		h = &holding{key: grant.Key, fence: grant.Fence, version: grant.Version, cell: cell}
 		asked := waiting != nil && waiting.id == grant.Acquire
 		if pushed := grant.Acquire == 0 && !grant.Recalled && !grant.Repeated; !asked && !pushed || c.gaveUp(h) {
 			c.release(h, &wire.Release{ToPool: true})
@@ -149,7 +151,7 @@ func (c *controller) granted(cell int, grant *wire.Grant) {
 			c.cancel(waiting)
 		}
 	}
-	h.cell, h.moving = cell, false
+	h.cell, h.moving, h.disputed = cell, false, h.disputed || h.cell != cell && !h.moving
 	c.w.model.checkBeliefs(c)
 	if grant.Recalled {
 		c.w.counts.Recalls++

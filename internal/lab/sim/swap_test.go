@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/wire"
 )
 
 // B2 wakes deaf, reads the pulses that had waited for it, and says that it hears the leader.
@@ -78,5 +80,25 @@ func TestNewMajorityOutwaitsWhatTheOldAcknowledged(t *testing.T) {
 		require.True(t, owner.holds(key))
 		s.operator.wish(0, []string{"A1", "D1", "E1"})
 		s.take(waiter)
+	})
+}
+
+// C1 has not heard that B2 is a voter, and takes its emptied replica for a stray.
+func TestLaggingVoterDismissesNobodyThatALaterMembershipNames(t *testing.T) {
+	scriptIn(t, threeVoters(), 1, func(s scene) {
+		s.network.split(s.at("C1"), s.sites)
+		s.operator = s.addOperator(s.byName["A2"])
+		s.operator.wish(0, []string{"A1", "B2", "C1"})
+		emptied := s.byName["B2"]
+		s.await(10*time.Second, "the change", func() bool { return s.byName["B1"].tombstones[0] != nil })
+		emptied.crash()
+		emptied.damageDisk(wiped)
+		emptied.start()
+		s.await(time.Second, "its replica", func() bool { return emptied.members[0] != nil })
+		stale := s.byName["C1"].images[0].checkpoint()
+		emptied.members[0].receive("C1", &wire.Envelope{DismissedAt: stale.Membership.Index, Tombstone: &wire.Tombstone{Term: stale.Term, Index: stale.Index}})
+		s.runFor(time.Second)
+		require.Nil(t, emptied.tombstones[0])
+		s.healAll()
 	})
 }
