@@ -81,18 +81,6 @@ func (m membership) count(half []uint64, counts func(replica uint64, site string
 	return n
 }
 
-// sameSites reports whether two sets of voters differ in nothing but identities.
-func (m membership) sameSites(a, b []uint64) bool {
-	return len(a) == len(b) && m.count(a, func(_ uint64, site string) bool {
-		return slices.ContainsFunc(b, func(other uint64) bool { return m.site(other) == site })
-	}) == len(a)
-}
-
-// reseatsAnother reports whether the membership is joint only to give another site a new identity.
-func (m membership) reseatsAnother(self uint64) bool {
-	return m.sameSites(m.Voters, m.Outgoing) && slices.Contains(m.Voters, self) && slices.Contains(m.Outgoing, self)
-}
-
 func (m membership) wished(site string) bool { return slices.Contains(m.GetWish().GetSites(), site) }
 
 // names reports whether the site is, or is meant to become, a member.
@@ -164,7 +152,7 @@ func (r *Replica) applyChange(entry *raftpb.Entry) {
 	}
 	if !slices.Equal(old.Voters, next.Voters) || !slices.Equal(old.Outgoing, next.Outgoing) {
 		next.VotersIndex = r.applied
-		if self := r.identity.Replica; !old.reseatsAnother(self) && !(membership{Membership: next}).reseatsAnother(self) {
+		if len(next.Outgoing) > 0 && (!slices.Contains(next.Outgoing, r.identity.Replica) || len(next.Voters)/2 < len(next.Outgoing)/2) {
 			r.shiftedAt = r.applied
 		}
 		if leased, ok := r.machine.(Leased); ok {

@@ -75,9 +75,9 @@ func (r *Replica) LastIndex() uint64 {
 	return index
 }
 
-// Shifted is the index of the last change of the voters after which this one must outwait what
-// others acknowledged before it. When a site only takes a new identity, a majority without that
-// site still meets every earlier majority, so only the site itself must.
+// Shifted is the index of the last change of the voters after which this one must outwait what was
+// acknowledged before it: the one that added it, or one that made the quorum smaller. Otherwise a
+// majority without a newcomer meets every earlier majority.
 func (r *Replica) Shifted() uint64 { return r.shiftedAt }
 
 // NextTick is a time at which the replica will run in any case.

@@ -15,7 +15,7 @@ import (
 const (
 	// Renewals go unacknowledged while a change is being committed, so changes are spaced out.
 	changePause = 2 * TickPeriod
-	// Moving a vote restarts every session's timer, so it waits for an expiry that is near, but no longer than this.
+	// A new voter times every session afresh, so moving a vote waits for an expiry that is near, but no longer than this.
 	maxYield = 8 * time.Second
 	// Leadership is reconsidered after each such period of counting where commands come from.
 	countPeriod = 5 * time.Second

@@ -102,3 +102,16 @@ func TestLaggingVoterDismissesNobodyThatALaterMembershipNames(t *testing.T) {
 		s.healAll()
 	})
 }
+
+// The owner believes on the word of A1, B1 and C1. Without C1, only E2 stands between it and an expiry.
+func TestNewVoterOutwaitsWhatItsPredecessorAcknowledged(t *testing.T) {
+	script(t, func(s scene) {
+		owner, _ := s.owner("B2", 6*time.Second)
+		waiter := s.waiter("C2")
+		s.network.split(s.region(owner.site.region), s.at("D1", "E1", "E2"))
+		s.runFor(8 * time.Second)
+		require.True(t, owner.holds(key))
+		s.addOperator(s.byName["A2"]).wish(0, []string{"A1", "B1", "D1", "E1", "E2"})
+		s.take(waiter)
+	})
+}
