@@ -47,7 +47,7 @@ func stateOptions(config Config) *pebble.Options {
 		},
 	}
 	// Pebble starts a compaction at half its threshold.
-	options.L0CompactionThreshold, options.L0StopWritesThreshold = 2*checkpointsPerCompaction, 4*checkpointsPerCompaction
+	options.L0CompactionThreshold, options.L0StopWritesThreshold = 2*checkpointsPerCompaction, compactionsBehind*checkpointsPerCompaction
 	options.TargetFileSizes[0], options.FlushSplitBytes, options.LBaseMaxBytes = tableBytes, 4*tableBytes, baseLevelBytes
 	options.Levels[0].BlockSize, options.Levels[0].FilterPolicy = blockBytes, bloom.FilterPolicy(filterBitsPerKey)
 	options.L0CompactionFileThreshold = tablesPerCompaction

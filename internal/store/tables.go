@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -15,10 +16,16 @@ import (
 	"example.com/kestrel/internal/replica"
 )
 
+const (
+	compactionsBehind = 4
+	compactionPoll    = 20 * time.Millisecond
+)
+
 // writeState hands Pebble each write as finished tables, which it adopts atomically and durably. A
 // batch would copy every value twice more on its way into the same tables.
 func (s *Store) writeState(writes []replica.StateWrite) {
 	for _, write := range writes {
+		s.awaitCompaction()
 		// The replica still reads its own list.
 		changes := slices.Clone(write.Changes)
 		slices.SortFunc(changes, func(a, b replica.Change) int { return strings.Compare(a.Key, b.Key) })
@@ -40,6 +47,18 @@ func (s *Store) writeState(writes []replica.StateWrite) {
 		if write.Live {
 			s.truncateLog(write.Checkpoint.Index)
 		}
+	}
+}
+
+// awaitCompaction holds a write back while compactions are far behind, as Pebble does for batches
+// but not for adopted tables. The replica in turn holds back its writers.
+func (s *Store) awaitCompaction() {
+	for {
+		newest := s.db.Metrics().Levels[0]
+		if newest.Sublevels < compactionsBehind*checkpointsPerCompaction && newest.TablesCount < compactionsBehind*tablesPerCompaction {
+			return
+		}
+		time.Sleep(compactionPoll)
 	}
 }
 
