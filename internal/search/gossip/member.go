@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// gossipInterval is the time between the exchanges that one member opens.
+	// gossipInterval is the mean time between the exchanges that one member opens.
 	gossipInterval = 200 * time.Millisecond
 	// tenure is how long a node serves a shard after it was last needed.
 	tenure = 15 * time.Second
@@ -166,7 +166,8 @@ func (n *Node) tickMembers() {
 			n.members[index] = nil
 			continue
 		}
-		m.nextRound = n.now.Add(gossipInterval)
+		// Exchanges that overlap carry the same batches twice, so members must not keep in step.
+		m.nextRound = n.now.Add(gossipInterval*3/4 + time.Duration(n.random.Int64N(int64(gossipInterval/2))))
 		for position, b := range m.batches {
 			if b != nil && n.now.Sub(b.made) > handover.Window {
 				m.put(position, nil)
