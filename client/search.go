@@ -61,6 +61,22 @@ func (h Host) Label(name string) (text string, ok bool) {
 	return "", false
 }
 
+// Value is an attribute with its number, or a label with its text.
+type Value struct {
+	Name, Text string
+	Number     float64
+	IsLabel    bool
+}
+
+// Values yields the host's attributes and labels by name. It is the cheapest way to read several.
+func (h Host) Values(yield func(Value) bool) {
+	for field := range h.row.Fields {
+		if entry := field.Word.Value(); !yield(Value{entry.Name, entry.Text, field.Value, entry.IsLabel}) {
+			return
+		}
+	}
+}
+
 // Attrs returns all the host's attributes in a new map.
 func (h Host) Attrs() map[string]float64 { return h.row.Attrs() }
 

@@ -15,6 +15,7 @@ import (
 
 	"example.com/kestrel/internal/lab/searchcheck"
 	"example.com/kestrel/internal/lab/searchload"
+	"example.com/kestrel/internal/threads"
 )
 
 const (
@@ -75,6 +76,7 @@ func WorkOnSearch(ctx context.Context, in io.Reader) error {
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	go threads.Govern(ctx)
 	return assignment.run(ctx, func(l *searchload.Load) {
 		go func() {
 			defer stop()

@@ -40,10 +40,15 @@ type Answer struct {
 	AgesMs       []uint16
 }
 
+// Reserve makes room for so many hosts.
+func (a *Answer) Reserve(hosts int) {
+	a.Hosts, a.Fingerprints, a.AgesMs = make([]int32, 0, hosts), make([]uint32, 0, hosts), make([]uint16, 0, hosts)
+}
+
 // Add notes a returned host.
-func (a *Answer) Add(id, site string, age time.Duration, values Values) {
+func (a *Answer) Add(id, site string, age time.Duration, report *Report) {
 	a.Hosts = append(a.Hosts, int32(ParseHostID(id)))
-	a.Fingerprints = append(a.Fingerprints, Fingerprint(site, values))
+	a.Fingerprints = append(a.Fingerprints, report.fingerprint(site))
 	a.AgesMs = append(a.AgesMs, uint16(min((age+time.Millisecond-1)/time.Millisecond, 60_000)))
 }
 

@@ -121,25 +121,27 @@ func (r *Report) Fill(attrs map[string]float64, labels map[string]string) {
 	}
 }
 
-// Values is a host as an answer gives it.
-type Values interface {
-	Attr(name string) (float64, bool)
-	Label(name string) (string, bool)
+// Set notes one value of a returned host: the number of an attribute, or the text of a label.
+func (r *Report) Set(name string, number float64, text string) {
+	switch name {
+	case "cpu":
+		r.CPU = number
+	case "ram_free":
+		r.RAMFree = number
+	case "disk_free":
+		r.DiskFree = number
+	case "gpus":
+		r.GPUs = number
+	case "arch":
+		r.Arch = text
+	case "tier":
+		r.Tier = text
+	case "gpu":
+		r.GPU = text
+	}
 }
 
-// Fingerprint sums up a returned host, so that the checker can find the report it came from.
-func Fingerprint(site string, values Values) uint32 {
-	var r Report
-	r.CPU, _ = values.Attr("cpu")
-	r.RAMFree, _ = values.Attr("ram_free")
-	r.DiskFree, _ = values.Attr("disk_free")
-	r.GPUs, _ = values.Attr("gpus")
-	r.Arch, _ = values.Label("arch")
-	r.Tier, _ = values.Label("tier")
-	r.GPU, _ = values.Label("gpu")
-	return r.fingerprint(site)
-}
-
+// fingerprint sums up a returned host, so that the checker can find the report it came from.
 func (r *Report) fingerprint(site string) uint32 {
 	var sum uint64
 	for _, number := range [...]float64{r.CPU, r.RAMFree, r.DiskFree, r.GPUs} {

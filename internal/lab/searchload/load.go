@@ -216,8 +216,13 @@ func (l *Load) search(s *site, logged *searchcheck.Answer) {
 	for _, pull := range answer.Pulls {
 		logged.Pulled = append(logged.Pulled, pull.Group)
 	}
+	logged.Reserve(len(answer.Hosts))
 	for i := range answer.Hosts {
 		host := &answer.Hosts[i]
-		logged.Add(host.ID, host.Site, host.Age, host)
+		var report searchcheck.Report
+		for value := range host.Values {
+			report.Set(value.Name, value.Number, value.Text)
+		}
+		logged.Add(host.ID, host.Site, host.Age, &report)
 	}
 }

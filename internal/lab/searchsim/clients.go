@@ -74,7 +74,7 @@ func (s *Sim) askMix(site *Site, index int) {
 		logged.Incomplete, logged.LimitReached = len(answer.Missing) > 0, answer.LimitReached
 		for i := range answer.Rows {
 			if row := &answer.Rows[i]; !q.Count {
-				logged.Add(row.ID, row.Site, answer.Ages[i], values{row})
+				logged.Add(row.ID, row.Site, answer.Ages[i], values(row))
 			}
 		}
 		s.History.Answers = append(s.History.Answers, logged)
@@ -126,16 +126,10 @@ func cut(request *kestrelv1.SearchRequest, result gossip.Result, now clock.Time)
 	return answer
 }
 
-type values struct{ *table.Row }
-
-func (v values) Attr(name string) (float64, bool) {
-	field, ok := v.Find(name)
-	return field.Value, ok
-}
-
-func (v values) Label(name string) (string, bool) {
-	if field, ok := v.Find(name); ok {
-		return field.Word.Value().Text, true
+func values(row *table.Row) *searchcheck.Report {
+	var report searchcheck.Report
+	for field := range row.Fields {
+		report.Set(field.Word.Value().Name, field.Value, field.Word.Value().Text)
 	}
-	return "", false
+	return &report
 }

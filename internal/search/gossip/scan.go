@@ -96,6 +96,9 @@ func (s *scanner) scanBatch(b *batch, draw int) bool {
 			s.pulls[i].scanned += filed.Len()
 		}
 		block := &b.blocks[index]
+		if s.best.truncated {
+			rows = s.query.RankedUpTo(block, rows, s.best.entries[s.wanted-1].rank)
+		}
 		if rows = s.query.Filter(block, rows, s.region); rows == 0 {
 			continue
 		}
@@ -111,9 +114,6 @@ func (s *scanner) scanBatch(b *batch, draw int) bool {
 func (s *scanner) take(block *table.Block, rows table.Set) bool {
 	ordered := s.query.Order() != ""
 	for place := range rows.Places {
-		if ordered && !s.best.admits(s.query.RankIn(block, place)) {
-			continue
-		}
 		switch age := s.now.TrueAge(block.Born(place)); {
 		case age > handover.Oldest:
 		case age > s.query.MaxAge:
@@ -145,12 +145,10 @@ type ranked struct {
 	row  table.Row
 }
 
-// admits reports whether a row of some rank may be among the first.
-func (s *shortlist) admits(rank float64) bool {
-	return !s.truncated || rank < s.entries[s.query.Wanted()-1].rank
-}
-
 func (s *shortlist) add(row table.Row, rank float64) {
+	if s.truncated && rank >= s.entries[s.query.Wanted()-1].rank {
+		return
+	}
 	if s.entries = append(s.entries, ranked{rank, row}); len(s.entries) == 2*s.query.Wanted() {
 		s.trim()
 	}

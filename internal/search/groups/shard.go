@@ -14,9 +14,9 @@ const (
 	// MaxMembers bounds a shard's candidates, and so its width under load.
 	MaxMembers = 12
 
-	sitesPerRelay = 24
+	sitesPerRelay = 16
 	minRelays     = 2
-	maxRelays     = 8
+	maxRelays     = 12
 	// keptMembers of each far shard have a relay's connections held open: the one in use and its stand-in.
 	keptMembers = 2
 )

@@ -4,7 +4,6 @@ package quantity
 import (
 	"math"
 	"math/big"
-	"regexp"
 	"strconv"
 	"strings"
 )
@@ -32,16 +31,18 @@ var suffixes = map[string]Quantity{
 	"tib": {1 << 40, Bytes}, "pib": {1 << 50, Bytes},
 }
 
-var number = regexp.MustCompile(`^[+-]?(?:\d+\.?\d*|\.\d+)(?:[eE][+-]?\d{1,2})?`)
-
-const maxLength = 64
+const (
+	maxLength         = 64
+	maxExponentDigits = 2
+)
 
 // Parse reads a decimal number and an optional unit in any case.
 func Parse(text string) (Quantity, bool) {
-	if len(text) > maxLength {
+	digits := text[:len(text)-len(strings.TrimLeft(text, "0123456789+-.eE"))]
+	_, exponent, _ := strings.Cut(strings.ToLower(digits), "e")
+	if digits == "" || len(text) > maxLength || len(strings.TrimLeft(exponent, "+-")) > maxExponentDigits {
 		return Quantity{}, false
 	}
-	digits := number.FindString(text)
 	scale, known := suffixes[strings.ToLower(strings.TrimSpace(text[len(digits):]))]
 	value, err := strconv.ParseFloat(digits, 64)
 	if !known || err != nil {

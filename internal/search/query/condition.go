@@ -68,6 +68,17 @@ func (c *condition) hasText(text string) bool {
 	return c.texts[text]
 }
 
+// cost counts the terms that must look at each row.
+func (c *condition) cost() (terms int) {
+	if c.op == opRange || c.builtIn {
+		return 1
+	}
+	for _, child := range c.children {
+		terms += child.cost()
+	}
+	return terms
+}
+
 // filter returns those of some rows of a block for which the condition holds.
 func (c *condition) filter(block *table.Block, rows table.Set, region string) (found table.Set) {
 	if rows == 0 {

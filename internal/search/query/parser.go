@@ -2,6 +2,7 @@ package query
 
 import (
 	"math"
+	"slices"
 
 	"example.com/kestrel/internal/search/quantity"
 	"example.com/kestrel/internal/search/table"
@@ -84,6 +85,8 @@ func (p *parser) list(op operator, item func() (*condition, error), separators .
 	if len(items) == 1 {
 		return items[0], nil
 	}
+	// A label is tested for a whole block at once, and spares the later terms the rows that it settles.
+	slices.SortStableFunc(items, func(a, b *condition) int { return a.cost() - b.cost() })
 	return &condition{op: op, children: items}, nil
 }
 

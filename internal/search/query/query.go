@@ -109,6 +109,14 @@ func (q *Query) RankIn(block *table.Block, place int) float64 {
 	return q.rank(block.Attribute(q.order.attribute).Number(place))
 }
 
+// RankedUpTo returns those of some rows of a block whose rank is finite and at most some rank.
+func (q *Query) RankedUpTo(block *table.Block, rows table.Set, rank float64) table.Set {
+	if q.Request.Descending {
+		return block.Attribute(q.order.attribute).Between(rows, -rank, math.Inf(1))
+	}
+	return block.Attribute(q.order.attribute).Between(rows, math.Inf(-1), rank)
+}
+
 func (q *Query) rank(number float64, ok bool) float64 {
 	switch {
 	case !ok:

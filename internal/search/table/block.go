@@ -66,7 +66,8 @@ func (b *Block) fill() {
 	for i, e := range b.entries {
 		b.All |= 1 << i
 		row := Row{source: b.table.source, at: e.at}
-		for c := row.cursor(); c.left > 0; {
+		c := row.cursor()
+		for c.left > 0 {
 			word, number := c.next()
 			index, isNew := words.index(word)
 			if isNew {

@@ -53,7 +53,7 @@ func Encode(rows []Row, now clock.Time) []byte {
 		}
 		data = binary.AppendUvarint(data, uint64(now.AgeMs(row.Born)))
 		c := row.cursor()
-		for data = binary.AppendUvarint(data, c.left); c.left > 0; {
+		for data = binary.AppendUvarint(data, uint64(c.left)); c.left > 0; {
 			word, number := c.next()
 			index, isNew := words.index(word)
 			if data = binary.AppendUvarint(data, index); isNew {
@@ -118,8 +118,21 @@ func appendNumber(data []byte, value float64) []byte {
 	return binary.LittleEndian.AppendUint64(append(data, formFloat), math.Float64bits(value))
 }
 
+// numberBytes is the length of the number at the start of some bytes. It exceeds theirs if the
+// number is cut short.
+func numberBytes(data []byte) int {
+	size := 0
+	for size < len(data) && data[size] >= 0x80 {
+		size++
+	}
+	if size < len(data) && data[0]&3 == formFloat {
+		size += 8
+	}
+	return size + 1
+}
+
 func decodeNumber(number []byte) float64 {
-	coded, size := binary.Uvarint(number)
+	coded, _ := binary.Uvarint(number)
 	switch value := float64(coded >> 2); coded & 3 {
 	case formInteger:
 		return value
@@ -128,5 +141,5 @@ func decodeNumber(number []byte) float64 {
 	case formPages:
 		return value * pageBytes
 	}
-	return math.Float64frombits(binary.LittleEndian.Uint64(number[size:]))
+	return math.Float64frombits(binary.LittleEndian.Uint64(number[len(number)-8:]))
 }

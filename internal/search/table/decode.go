@@ -88,14 +88,21 @@ func (p *parser) next() entry {
 	p.failed = p.failed || site >= uint64(len(p.sites)) || age > math.MaxUint32
 	e.site, e.ageMs, e.at = uint32(site), uint32(age), place{uint32(p.offset), uint32(len(p.words))}
 	for left := p.count(); left > 0 && !p.failed; left-- {
-		word := p.uvarint()
+		// Nearly every word's number is one byte, which is worth reading without a call.
+		var word uint64
+		if p.offset < len(p.data) && p.data[p.offset] < 0x80 {
+			word = uint64(p.data[p.offset])
+			p.offset++
+		} else {
+			word = p.uvarint()
+		}
 		if word == uint64(len(p.words)) {
 			p.words = append(p.words, unique.Make(p.entry()))
 		}
 		if word >= uint64(len(p.words)) {
 			p.failed = true
 		} else if !p.words[word].Value().IsLabel {
-			p.number()
+			p.skip(numberBytes(p.data[p.offset:]))
 		}
 	}
 	return e
@@ -111,10 +118,6 @@ type reader struct {
 }
 
 func (r *reader) uvarint() uint64 {
-	if r.offset < len(r.data) && r.data[r.offset] < 0x80 {
-		r.offset++
-		return uint64(r.data[r.offset-1])
-	}
 	value, size := binary.Uvarint(r.data[r.offset:])
 	if size <= 0 {
 		r.failed = true
@@ -134,6 +137,12 @@ func (r *reader) count() int {
 	return int(count)
 }
 
+func (r *reader) skip(size int) {
+	if r.offset += size; r.offset > len(r.data) {
+		r.offset, r.failed = len(r.data), true
+	}
+}
+
 func (r *reader) bytes() []byte {
 	size := r.count()
 	r.offset += size
@@ -146,17 +155,4 @@ func (r *reader) entry() Entry {
 		entry.Text = text(r.bytes())
 	}
 	return entry
-}
-
-// number returns the bytes of a number.
-func (r *reader) number() []byte {
-	start := r.offset
-	if r.uvarint()&3 == formFloat {
-		if len(r.data)-r.offset < 8 {
-			r.failed = true
-			return nil
-		}
-		r.offset += 8
-	}
-	return r.data[start:r.offset]
 }

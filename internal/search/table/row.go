@@ -49,20 +49,29 @@ type source struct {
 // place is where a row's fields start, and how many words the table has spelt out before them.
 type place struct{ offset, spelt uint32 }
 
-// cursor reads a row's fields.
+// cursor reads a row's fields. They are known to be well formed, so it checks nothing.
 type cursor struct {
-	reader
-	words       []Word
-	spelt, left uint64
+	*source
+	place
+	left uint32
 }
 
 func (r *Row) cursor() cursor {
-	if r.source == nil {
-		return cursor{}
+	c := cursor{source: r.source, place: r.at}
+	if r.source != nil {
+		c.left = c.uvarint()
 	}
-	c := cursor{reader: reader{data: r.source.data, offset: int(r.at.offset)}, words: r.source.words, spelt: uint64(r.at.spelt)}
-	c.left = c.uvarint()
 	return c
+}
+
+func (c *cursor) uvarint() (value uint32) {
+	for shift := 0; ; shift += 7 {
+		next := c.data[c.offset]
+		c.offset++
+		if value |= uint32(next&0x7f) << shift; next < 0x80 {
+			return value
+		}
+	}
 }
 
 // next returns a field's word, and the bytes of its number unless it is a label.
@@ -70,18 +79,23 @@ func (c *cursor) next() (word Word, number []byte) {
 	c.left--
 	index := c.uvarint()
 	if index == c.spelt {
-		c.spelt++
-		c.entry()
+		spelling := reader{data: c.data, offset: int(c.offset)}
+		spelling.entry()
+		c.offset, c.spelt = uint32(spelling.offset), c.spelt+1
 	}
-	if word = c.words[index]; !word.Value().IsLabel {
-		number = c.number()
+	if word = c.words[index]; word.Value().IsLabel {
+		return word, nil
 	}
-	return word, number
+	number = c.data[c.offset:]
+	size := numberBytes(number)
+	c.offset += uint32(size)
+	return word, number[:size]
 }
 
 // Fields yields the row's attributes and labels.
 func (r *Row) Fields(yield func(Field) bool) {
-	for c := r.cursor(); c.left > 0; {
+	c := r.cursor()
+	for c.left > 0 {
 		if word, number := c.next(); !yield(Field{word, decodeNumber(number)}) {
 			return
 		}
@@ -102,7 +116,8 @@ func (r *Row) NewWords(earlier *Row) []Word {
 
 // Number returns the value of an attribute.
 func (r *Row) Number(attribute Word) (float64, bool) {
-	for c := r.cursor(); c.left > 0; {
+	c := r.cursor()
+	for c.left > 0 {
 		if word, number := c.next(); word == attribute {
 			return decodeNumber(number), true
 		}
@@ -112,7 +127,8 @@ func (r *Row) Number(attribute Word) (float64, bool) {
 
 // Find returns the attribute or label of a name.
 func (r *Row) Find(name string) (Field, bool) {
-	for c := r.cursor(); c.left > 0; {
+	c := r.cursor()
+	for c.left > 0 {
 		if word, number := c.next(); word.Value().Name == name {
 			return Field{word, decodeNumber(number)}, true
 		}
