@@ -42,7 +42,8 @@ type lifeline struct {
 	timer  *time.Timer
 	leases map[*Lease]struct{}
 	// queued holds the claims whose places in a queue last as long as the leases do.
-	queued map[*claim]struct{}
+	queued   map[*claim]struct{}
+	quickest quickest
 }
 
 func newLifeline(s *Session) *lifeline {

@@ -30,6 +30,8 @@ type link struct {
 	operate   grpc.BidiStreamingClient[kestrelv1.OperateRequest, kestrelv1.OperateResponse]
 	// wake tells the sender that there are operations, or that the link is no longer current.
 	wake chan struct{}
+	// later wakes the sender for operations that it has held back.
+	later *time.Timer
 	// moveTo carries the addresses that a stopping node names.
 	moveTo chan []string
 
@@ -42,6 +44,7 @@ type link struct {
 // this call.
 func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 	l := &link{node: n, wake: make(chan struct{}, 1), moveTo: make(chan []string, 1)}
+	l.later = time.AfterFunc(0, l.signal)
 	l.life, l.stop = context.WithCancel(s.life)
 	ctx, cancel := context.WithTimeout(ctx, 2*connectPatience)
 	defer cancel()

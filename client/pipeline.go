@@ -43,9 +43,10 @@ type operation struct {
 	id uint64
 	// order is the operation's place among all that the session has made.
 	order uint64
-	// link and tag name the attempt in flight, if there is one.
-	link *link
-	tag  uint64
+	// link, tag and sentAt describe the attempt in flight, if there is one.
+	link   *link
+	tag    uint64
+	sentAt time.Time
 	// uncertain is set once an attempt has ended without a definite answer.
 	uncertain bool
 	finished  bool
@@ -60,6 +61,7 @@ type pipeline struct {
 	resting []*operation
 	sent    map[uint64]*operation
 	counter uint64
+	pace    pace
 
 	unfinished, unfinishedBytes int
 }
@@ -187,6 +189,10 @@ func (s *Session) takeOperations(l *link) (operations []*kestrelv1.Operation, cu
 		return nil, false
 	}
 	now, size, taken := time.Now(), 0, 0
+	if wait := p.hold(now); wait > 0 {
+		l.later.Reset(wait)
+		return nil, true
+	}
 	for _, o := range p.waiting {
 		if len(p.sent) >= maxSent || size > 0 && size+o.bytes > messageBytes {
 			break
@@ -197,7 +203,7 @@ func (s *Session) takeOperations(l *link) (operations []*kestrelv1.Operation, cu
 			continue
 		}
 		p.counter++
-		o.link, o.tag = l, p.counter
+		o.link, o.tag, o.sentAt, p.pace.sentAt = l, p.counter, now, now
 		p.sent[o.tag] = o
 		message := o.encode(o.id, o.uncertain)
 		message.Tag = o.tag

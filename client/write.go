@@ -201,6 +201,10 @@ func (w *write) finished(result *kestrelv1.OperationResult, err error) {
 	if err == nil && len(versions) != len(w.mutations) {
 		err = failf(ErrUnknown, "the node answered %d mutations with %d versions", len(w.mutations), len(versions))
 	}
+	if line := w.mutations[0].Lease.line; err == nil && line != nil {
+		now := time.Now()
+		s.pipeline.pace.observe(w.sentAt, line.quickest.delay(now.Sub(w.sentAt), now))
+	}
 	fenced := errors.Is(err, ErrFenced) || errors.Is(err, errNowFenced)
 	for i, m := range w.mutations {
 		l := m.Lease

@@ -24,6 +24,8 @@ const (
 	dealRetry = 500 * time.Millisecond
 	// A session has at most this many leases recalled at once, which makes planned moves gradual.
 	openRecalls = 128
+	// The log names this many of the sites whose owners expire together.
+	loggedSites = 4
 )
 
 // warden is the leader's part: it proposes expiries, keeps, deals and recalls.
@@ -149,8 +151,8 @@ func (c *Cell) verdicts() (command *wire.Command, held int) {
 func (c *Cell) submit(command *wire.Command) {
 	_, orphansBefore := c.state.Backlog()
 	failovers := c.state.Failovers()
-	if held := c.held(command.Expire); held > 0 {
-		c.Logger.Info("sessions silent", "sessions", len(command.Expire), "leases", held)
+	if held, sites := c.owners(command.Expire); held > 0 {
+		c.Logger.Info("sessions silent", "sessions", len(command.Expire), "leases", held, "at", sites[:min(len(sites), loggedSites)])
 	}
 	if command.Deal != nil {
 		c.deals++
@@ -176,13 +178,14 @@ func (c *Cell) submit(command *wire.Command) {
 	})
 }
 
-func (c *Cell) held(sessions []*wire.SessionRound) int {
-	held := 0
+// owners returns how many leases the sessions hold, and the sites of those that hold any.
+func (c *Cell) owners(sessions []*wire.SessionRound) (held int, sites []string) {
 	for _, named := range sessions {
-		session, _ := c.state.Session(lease.SessionID(named.Session))
-		held += session.Held
+		if session, _ := c.state.Session(lease.SessionID(named.Session)); session.Held > 0 {
+			held, sites = held+session.Held, append(sites, session.Site)
+		}
 	}
-	return held
+	return held, sites
 }
 
 func (c *Cell) alive(session lease.Session) bool {
