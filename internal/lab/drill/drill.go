@@ -140,7 +140,6 @@ func (d *Drill) setUp(scenario Scenario) error {
 	if err := d.awaitReady(d.all()); err != nil {
 		return err
 	}
-	d.shareMachine()
 	d.Progress("acquiring and writing %d records", d.Workload.Records)
 	var victims sites
 	if scenario.Victims != nil {
