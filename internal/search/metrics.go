@@ -54,7 +54,7 @@ var (
 	adoptedMetric = describe("batches_adopted_total", "Batches taken as a member.")
 	foreignMetric = describe("foreign_batches_total", "Messages with batches from another region, which were dropped.")
 	scannedMetric = describe("rows_scanned_total", "Rows filtered as a member.")
-	hedgesMetric  = describe("hedges_total", "Requests for which a node was too slow.")
+	hedgesMetric  = describe("hedges_total", "Requests sent to a second node, because the first was slow, refused or lacked sites.")
 	pausesMetric  = describe("pauses_total", "Times that the node found it had been paused.")
 )
 

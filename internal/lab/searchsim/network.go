@@ -20,12 +20,15 @@ const (
 type Weather struct {
 	// Lost messages never arrive, Doubled ones arrive twice, and Late ones up to ten seconds late.
 	Lost, Doubled, Late float64
+	// Lag is the most that a node waits for a processor, for each message and timer.
+	Lag time.Duration
 	// OneWay lets a split's higher side be heard by the lower.
 	OneWay bool
 }
 
 func (s *Sim) send(from *Site, to string, payload []byte) {
 	target := s.byName[to]
+	s.Links[[2]string{min(from.Name, to), max(from.Name, to)}] = true
 	if from.Side != target.Side && (!s.OneWay || from.Side < target.Side) || s.random.Float64() < s.Lost {
 		return
 	}
@@ -34,7 +37,7 @@ func (s *Sim) send(from *Site, to string, payload []byte) {
 		if s.random.Float64() < s.Late {
 			delay += s.upTo(longestDelay)
 		}
-		s.after(delay, &target.server, func() {
+		s.after(delay+s.lag(), &target.server, func() {
 			s.step(target, func(now clock.Time) {
 				target.Received += int64(len(payload))
 				target.Messages++
@@ -43,6 +46,13 @@ func (s *Sim) send(from *Site, to string, payload []byte) {
 			})
 		})
 	}
+}
+
+func (s *Sim) lag() time.Duration {
+	if s.Lag == 0 {
+		return 0
+	}
+	return s.upTo(s.Lag)
 }
 
 // Restart starts a site's node afresh, with a new clock.

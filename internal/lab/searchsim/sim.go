@@ -57,6 +57,8 @@ type Sim struct {
 	World   searchcheck.World
 	History searchcheck.History
 	Sites   []*Site
+	// Links has the pairs of nodes that have needed a connection.
+	Links map[[2]string]bool
 
 	now    time.Duration
 	events agenda
@@ -105,6 +107,7 @@ func (s *Sim) read(p *process) clock.Time {
 // New starts every node, and its hosts and askers.
 func New(config Config) *Sim {
 	s := &Sim{Config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), byName: map[string]*Site{}, trace: xxhash.New()}
+	s.Links = map[[2]string]bool{}
 	if s.Start == nil {
 		s.Start = Kestrel(nil)
 	}
@@ -169,7 +172,7 @@ func (s *Sim) step(site *Site, act func(now clock.Time)) {
 	act(now)
 	if due := node.Due(); due < site.wakeAt {
 		site.wakeAt = due
-		s.after(time.Duration(float64(max(due.Sub(now), 0))/site.server.rate)+time.Microsecond, &site.server, func() {
+		s.after(time.Duration(float64(max(due.Sub(now), 0))/site.server.rate)+time.Microsecond+s.lag(), &site.server, func() {
 			if site.Node == node && site.wakeAt == due {
 				site.wakeAt = clock.Forever
 				s.step(site, node.Tick)

@@ -26,6 +26,9 @@ type batch struct {
 	// A member decodes the rows, and files those of each block by group.
 	blocks []table.Block
 	filed  []table.Set
+	// shared has the members that are not sent the batch again before sharedUntil.
+	shared      []string
+	sharedUntil clock.Time
 }
 
 func decodeBatch(coded *searchwire.Batch, base clock.Time) *batch {

@@ -59,6 +59,7 @@ func (c *call) end() {
 }
 
 func (n *Node) open(c *call) {
+	n.asker.retries.earn(retriesPerCall)
 	n.asker.lastID++
 	c.id = n.asker.lastID
 	n.asker.calls[c.id] = c
@@ -79,7 +80,7 @@ func (n *Node) width(shard *groups.Shard) int {
 // attempt sends a call to one more node, if there is one to try.
 func (n *Node) attempt(c *call) bool {
 	to := n.next(c)
-	if to == "" {
+	if to == "" || len(c.tried) > 0 && !n.mayRetry() {
 		return false
 	}
 	request := &searchwire.Request{Id: c.id, Search: c.job.query.Request}
@@ -89,14 +90,16 @@ func (n *Node) attempt(c *call) bool {
 		request.Regions = c.regions
 		request.BudgetMs = uint32(max(c.job.deadline.Sub(n.now)-hopMargin, minBudget).Milliseconds())
 	}
-	c.tried = append(c.tried, to)
+	if c.tried = append(c.tried, to); len(c.tried) > 1 {
+		n.Counters.Hedges++
+	}
 	c.hedgeAt = n.ask(to, &searchwire.Message{Request: request})
 	return true
 }
 
 // next picks the node for a call's next attempt, or none.
 func (n *Node) next(c *call) string {
-	candidates, width := n.layout.Relays, len(n.layout.Relays)
+	candidates, width := n.layout.Relays, 1
 	if c.shard != nil {
 		candidates, width = c.shard.Candidates, n.width(c.shard)
 	}
@@ -114,7 +117,7 @@ func (n *Node) next(c *call) string {
 		return to
 	case c.shard == nil || c.shard == n.layout.Own:
 		// A node that reaches no candidate is its own relay, and holds its own batch.
-		if !slices.Contains(c.tried, n.layout.Self) {
+		if !slices.Contains(c.tried, n.layout.Self) && len(n.team(candidates, width, nil)) == 0 {
 			return n.layout.Self
 		}
 	case len(c.tried) == 0:
@@ -126,7 +129,6 @@ func (n *Node) next(c *call) string {
 
 // hedge tries another node. A far shard has time for few rounds, so two of its members are tried.
 func (n *Node) hedge(c *call) {
-	n.Counters.Hedges++
 	c.hedgeAt = clock.Forever
 	if !n.attempt(c) && c.answered {
 		c.end()
@@ -136,6 +138,10 @@ func (n *Node) hedge(c *call) {
 }
 
 func (n *Node) onAnswer(at arrival, answer *searchwire.Answer) {
+	// An answer that comes too late for its call has the most to say of lateness.
+	if answer.LatenessMs > 0 && n.layout.Fleet.RegionOf(at.from) == n.layout.Region {
+		n.strain.hear(time.Duration(answer.LatenessMs)*time.Millisecond, n.now)
+	}
 	c := n.asker.calls[answer.Id]
 	if c == nil || c.ended || at.base == clock.Never || !slices.Contains(c.tried, at.from) {
 		return
@@ -180,9 +186,6 @@ func (n *Node) absorb(c *call, base clock.Time, answer *searchwire.Answer) bool 
 	}
 	if c.shard == nil {
 		return true
-	}
-	if c.shard.Region == n.layout.Region {
-		n.strain.hear(time.Duration(answer.LatenessMs)*time.Millisecond, n.now)
 	}
 	if int(answer.Width) >= n.width(c.shard) {
 		n.asker.widths[c.shard.Hash] = width{int(answer.Width), n.now.Add(widthMemory)}

@@ -52,6 +52,7 @@ type asker struct {
 	calls    map[uint64]*call
 	lastID   uint64
 	heldRows int
+	retries  retries
 	// widths are what members last said of each shard, by its hash.
 	widths map[uint64]width
 }
@@ -63,7 +64,7 @@ type job struct {
 	// positions finds a host in Rows.
 	positions map[string]int
 
-	started, deadline clock.Time
+	started, widenAt, deadline clock.Time
 	// shards are those that the job has yet to pull, and regions those that it has yet to ask a relay for.
 	shards  []*groups.Shard
 	regions []string
@@ -98,7 +99,7 @@ func (n *Node) start(j *job, regions []string, budget time.Duration) bool {
 		return false
 	}
 	n.asker.jobs = append(n.asker.jobs, j)
-	j.started, j.deadline = n.now, n.now.Add(budget)
+	j.started, j.widenAt, j.deadline = n.now, n.now.Add(headStart), n.now.Add(budget)
 	if j.Unknown = j.query.Custom(n.layout); j.Unknown != 0 {
 		j.Unknown &^= knownIn(j.query, j.Unknown, n.vocabulary())
 	}
@@ -155,7 +156,11 @@ func (n *Node) advance(j *job) {
 		n.finish(j)
 		return
 	}
-	eager := !j.stopsAtLimit() || n.now.Sub(j.started) >= headStart
+	eager := !j.stopsAtLimit()
+	// Asking every region costs many times what a near query does, so it is rationed as retries are.
+	if j.unasked() && n.now >= j.widenAt {
+		j.widenAt, eager = clock.Forever, eager || n.excess() == 0 && n.mayRetry()
+	}
 	if eager || !j.waiting() {
 		for _, shard := range j.shards {
 			n.pull(j, shard)
@@ -163,7 +168,12 @@ func (n *Node) advance(j *job) {
 		j.shards = nil
 	}
 	if len(j.regions) > 0 && (eager || !j.waiting()) {
-		n.open(&call{job: j, regions: j.regions})
+		// A starved region that falls short for its own gaps must not pass its queries on to all others.
+		if !eager && n.Strain() == 1 && gaps(j.Covers) > 0 {
+			j.miss(j.regions)
+		} else {
+			n.open(&call{job: j, regions: j.regions})
+		}
 		j.regions = nil
 	}
 	if !j.waiting() {
@@ -264,7 +274,7 @@ func (n *Node) arrange(j *job) {
 func (j *job) due() clock.Time {
 	due := j.deadline
 	if j.unasked() {
-		due = min(due, j.started.Add(headStart))
+		due = min(due, j.widenAt)
 	}
 	for _, c := range j.calls {
 		due = min(due, c.hedgeAt)

@@ -128,8 +128,18 @@ func (m *member) settled(now clock.Time) bool {
 func (n *Node) adoptAll(m *member, at arrival, batches ...*searchwire.Batch) {
 	for _, coded := range batches {
 		if b := decodeBatch(coded, at.base); n.now.Sub(b.made) < handover.Window && m.adopt(n.layout, b) {
+			if b.site != at.from {
+				n.share(b, at.from)
+			}
 			n.Counters.BatchesAdopted++
 		}
+	}
+}
+
+// share notes that another node has a batch, or soon will.
+func (n *Node) share(b *batch, with string) {
+	if b.sharedUntil = n.now.Add(gossipInterval/2 + n.forbearance()); !slices.Contains(b.shared, with) {
+		b.shared = append(b.shared, with)
 	}
 }
 
@@ -167,7 +177,7 @@ func (n *Node) tickMembers() {
 			continue
 		}
 		// Exchanges that overlap carry the same batches twice, so members must not keep in step.
-		m.nextRound = n.now.Add(gossipInterval*3/4 + time.Duration(n.random.Int64N(int64(gossipInterval/2))))
+		m.nextRound = n.now.Add(gossipInterval*3/4 + gossipWaits*n.excess() + time.Duration(n.random.Int64N(int64(gossipInterval/2))))
 		for position, b := range m.batches {
 			if b != nil && n.now.Sub(b.made) > handover.Window {
 				m.put(position, nil)
@@ -217,21 +227,23 @@ func (n *Node) onGossip(at arrival, gossip *searchwire.Gossip, isReply bool) {
 	} else {
 		next = n.digest(m)
 	}
-	if next.Batches = n.lacking(m, gossip); !isReply || len(next.Batches) > 0 {
+	next.Batches = n.lacking(m, at.from, gossip)
+	if !isReply || len(next.Batches) > 0 {
 		n.reply(at.from, &searchwire.Message{YourRoll: m.rolls[at.from], Gossip: next})
 	}
 }
 
 // lacking returns the batches that are younger than those in a digest. A digest of another roster
 // says nothing, so its sender is given them all.
-func (n *Node) lacking(m *member, gossip *searchwire.Gossip) []*searchwire.Batch {
+func (n *Node) lacking(m *member, to string, gossip *searchwire.Gossip) []*searchwire.Batch {
 	sameRoster := gossip.Shard.GetHash() == m.shard.Hash && len(gossip.Digest) == 2*len(m.batches)
 	var batches []*searchwire.Batch
 	start, bytes := n.random.IntN(len(m.batches)), 0
 	for i := 0; i < len(m.batches) && bytes < maxBatchBytes; i++ {
 		position := (start + i) % len(m.batches)
 		b := m.batches[position]
-		if b == nil {
+		// A digest that has waited does not show the batches that are on their way to its sender.
+		if b == nil || n.now < b.sharedUntil && slices.Contains(b.shared, to) {
 			continue
 		}
 		if sameRoster {
@@ -240,6 +252,7 @@ func (n *Node) lacking(m *member, gossip *searchwire.Gossip) []*searchwire.Batch
 				continue
 			}
 		}
+		n.share(b, to)
 		batches = append(batches, b.encode(n.now))
 		bytes += len(b.encoded)
 	}

@@ -73,7 +73,7 @@ func NewNode(fleet *topology.Topology, self string, random *rand.Rand, output Ou
 		peers: map[string]*peer{}, Counters: Counters{PullsServed: map[string]uint64{}},
 	}
 	n.strain.sampleAt = clock.Forever
-	n.asker = asker{calls: map[uint64]*call{}, lastID: uint64(random.Uint32())}
+	n.asker = asker{calls: map[uint64]*call{}, lastID: uint64(random.Uint32()), retries: retries{asOf: now}}
 	n.site = newSite(now, random)
 	n.relayout(groups.NewLayout(fleet, self))
 	n.end()
@@ -169,13 +169,18 @@ type arrival struct {
 	base clock.Time
 }
 
+// stale reports whether a message is so old that its sender has stopped waiting for the reply.
+func (a arrival) stale(now clock.Time) bool {
+	return a.base != clock.Never && now.Sub(a.base) > LongDeadline
+}
+
 func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 	if message.Version != wireVersion || !n.layout.HasSite(from) {
 		return
 	}
 	p := n.peer(from)
 	p.clock.Observe(clock.Epoch(message.Epoch), clock.FromMicroseconds(message.Reading), n.now)
-	if message.Reply {
+	if p.heard = n.now; message.Reply {
 		p.overdue, p.replied = clock.Forever, n.now
 	}
 	n.site.recall(message.YourRoll)
@@ -193,7 +198,7 @@ func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 		n.onGossip(at, message.Gossip, message.Reply)
 	case message.Receipt != nil:
 		n.onReceipt(message.Receipt)
-	case message.Request != nil && shed:
+	case message.Request != nil && (shed || at.stale(n.now)):
 		n.refuse(from, message.Request.Id)
 	case message.Request != nil:
 		n.onRequest(from, message.Request, inRegion)

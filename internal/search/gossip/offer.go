@@ -29,6 +29,7 @@ func (n *Node) tickSite() {
 		n.dropHosts()
 		s.last = n.makeBatch()
 		s.heard, s.nextBatch = 0, n.now.Add(longestInterval)
+		s.offeredTo = ""
 		n.offer(false)
 	} else if n.now >= s.offerAt {
 		n.offer(true)
@@ -39,6 +40,12 @@ func (n *Node) tickSite() {
 func (n *Node) offer(again bool) {
 	s := &n.site
 	to := cmp.Or(n.favourite(n.team(n.layout.Own.Candidates, n.layout.Members, nil)), n.layout.Self)
+	// A member that is only slow has the batch on its way.
+	if to == s.offeredTo {
+		s.offerAt = clock.Forever
+		return
+	}
+	s.offeredTo = to
 	offer := &searchwire.Offer{Batch: s.last.encode(n.now)}
 	offer.WantsReceipt = again || s.last.roll == nil || n.now.Sub(n.peer(to).replied) > trustTime
 	if s.offerAt = clock.Forever; offer.WantsReceipt {
@@ -56,7 +63,7 @@ func (n *Node) onReceipt(receipt *searchwire.Receipt) {
 		s.offerAt = clock.Forever
 	default:
 		// The offer had no reading of the member's clock, which the receipt has brought.
-		s.offerAt = n.now.Add(resendDelay)
+		s.offerAt, s.offeredTo = n.now.Add(resendDelay), ""
 	}
 }
 

@@ -64,7 +64,7 @@ func (n *Node) onRequest(from string, request *searchwire.Request, inRegion bool
 func (n *Node) refuse(to string, id uint64) { n.signal(to, id, searchwire.Answer_REFUSED) }
 
 func (n *Node) signal(to string, id uint64, status searchwire.Answer_Status) {
-	n.reply(to, &searchwire.Message{Answer: &searchwire.Answer{Id: id, Status: status}})
+	n.reply(to, &searchwire.Message{Answer: &searchwire.Answer{Id: id, Status: status, LatenessMs: uint32(n.lateness().Milliseconds())}})
 }
 
 // answer sends an answer with its rows.
@@ -111,6 +111,10 @@ func (n *Node) servePull(from string, request *searchwire.Request, q *query.Quer
 	}
 	n.Counters.RowsScanned += uint64(scanned)
 	answer.Width = uint32(m.load.add(pullWork+scanned+returnWork*len(found.rows), int(request.Width), n.now))
+	// On a machine that is short of CPU, more members would only be more work.
+	if n.excess() > 0 {
+		answer.Width = min(answer.Width, request.Width)
+	}
 	if q.Request.Count {
 		for i := range found.rows {
 			found.rows[i] = found.rows[i].Bare()

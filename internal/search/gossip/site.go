@@ -71,7 +71,8 @@ type site struct {
 	heard     int
 	nextBatch clock.Time
 	// offerAt is when to offer the last batch again, unless a receipt comes.
-	offerAt clock.Time
+	offerAt   clock.Time
+	offeredTo string
 }
 
 func newSite(now clock.Time, random *rand.Rand) site {

@@ -14,8 +14,12 @@ const (
 	// Between these two degrees of lateness a node goes from taking every query to rationing them all.
 	strained, starved = 8 * time.Millisecond, 25 * time.Millisecond
 	hearsayLife       = 2 * time.Second
-	// strainedWaits is how often a message and its reply wait for a processor.
-	strainedWaits = 6
+	// A node whose timers run late waits so many times the excess before it suspects a peer, and
+	// between its exchanges of gossip.
+	forbearingWaits, gossipWaits = 100, 6
+
+	// Each call earns a node a share of a retry, and each second some more, up to a limit.
+	retriesPerCall, retriesPerSecond, mostRetries = 0.1, 2, 10
 )
 
 // strain measures how short of CPU the node's machine is, by how late the node's timers run.
@@ -79,7 +83,25 @@ func (n *Node) Strain() float64 {
 	return min(float64(n.excess())/float64(starved-strained), 1)
 }
 
-// patience grows with strain, or a slow machine would suspect everyone and dial their stand-ins.
-func (n *Node) patience() time.Duration {
-	return patience + strainedWaits*n.excess()
+// forbearance is added to a strained node's patience, or a slow machine would suspect everyone and
+// dial their stand-ins.
+func (n *Node) forbearance() time.Duration { return forbearingWaits * n.excess() }
+
+// retries rations second attempts, so that slow answers cannot multiply the requests.
+type retries struct {
+	spent float64
+	asOf  clock.Time
+}
+
+func (r *retries) earn(count float64) { r.spent = max(r.spent-count, 0) }
+
+// mayRetry spends a retry, unless the node is strained or has none.
+func (n *Node) mayRetry() bool {
+	r := &n.asker.retries
+	r.earn(retriesPerSecond * n.now.Sub(r.asOf).Seconds())
+	if r.asOf = n.now; n.Strain() == 1 || r.spent+1 > mostRetries {
+		return false
+	}
+	r.spent++
+	return true
 }

@@ -40,7 +40,7 @@ type Layout struct {
 	Members    int
 	// Own is the shard of the node's site.
 	Own *Shard
-	// Relays are the region's nodes that carry queries to other regions.
+	// Relays are the region's nodes that carry queries to other regions, this node's favourite first.
 	Relays []string
 
 	shards map[string]func() []*Shard
@@ -59,7 +59,7 @@ func NewLayout(fleet *topology.Topology, self string) *Layout {
 	for _, region := range fleet.Regions {
 		l.shards[region.Name] = sync.OnceValue(func() []*Shard { return divide(region, config.SitesPerShard) })
 	}
-	l.Own, l.Relays = l.ShardOf(self), chooseRelays(l.Shards(l.Region))
+	l.Own, l.Relays = l.ShardOf(self), Ranked(self, chooseRelays(l.Shards(l.Region)))
 	return l
 }
 

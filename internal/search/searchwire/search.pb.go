@@ -644,7 +644,7 @@ type Answer struct {
 	Unsettled bool `protobuf:"varint,8,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	// How many members the shard's load calls for.
 	Width uint32 `protobuf:"varint,9,opt,name=width,proto3" json:"width,omitempty"`
-	// How late the member's timers run.
+	// How late the sender's timers run.
 	LatenessMs    uint32 `protobuf:"varint,10,opt,name=lateness_ms,json=latenessMs,proto3" json:"lateness_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
