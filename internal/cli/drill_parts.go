@@ -112,6 +112,7 @@ func drillCheckCommand() *cobra.Command {
 	silenced := flags.StringSlice("silenced", nil, "`regions`, machines or sites whose records had to move")
 	excused := flags.StringSlice("excused", nil, "`regions`, machines or sites, or all, whose controllers were allowed to lose leases")
 	clockError := flags.Duration("clock-error", 50*time.Millisecond, "the most that any two machines' clocks differed")
+	among := flags.StringSlice("among", nil, "the only `hosts` that check; each other machine's histories must be in DIR/from/HOST on one of them")
 	timeout := flags.Duration("timeout", 5*time.Minute, "how long to wait for the other machines")
 	command.MarkFlagsRequiredTogether("fault-at", "healed-at")
 	return machineCommand(command, func(ctx context.Context, machine drill.Machine) error {
@@ -133,7 +134,7 @@ func drillCheckCommand() *cobra.Command {
 		}
 		ctx, cancel := context.WithTimeoutCause(ctx, *timeout, fmt.Errorf("not every machine took part within %v", *timeout))
 		defer cancel()
-		share, err := machine.Check(ctx, run)
+		share, err := machine.Check(ctx, run, *among)
 		if err != nil {
 			return err
 		}

@@ -83,11 +83,12 @@ func TestDrillAcrossMachines(t *testing.T) {
 		t.Skip("needs -drills.all")
 	}
 	t.Parallel()
-	t.Run("load frozen", func(t *testing.T) { drillAcrossMachines(t, true) })
-	t.Run("load running", func(t *testing.T) { drillAcrossMachines(t, false) })
+	t.Run("load frozen", func(t *testing.T) { drillAcrossMachines(t, true, 3) })
+	t.Run("load running", func(t *testing.T) { drillAcrossMachines(t, false, 3) })
+	t.Run("two machines check", func(t *testing.T) { drillAcrossMachines(t, true, 2) })
 }
 
-func drillAcrossMachines(t *testing.T, frozen bool) {
+func drillAcrossMachines(t *testing.T, frozen bool, checkers int) {
 	dir := t.TempDir()
 	plan := filepath.Join(dir, "plan")
 	kestrel := func(args ...string) *exec.Cmd {
@@ -134,8 +135,15 @@ func drillAcrossMachines(t *testing.T, frozen bool) {
 
 	var checks []*exec.Cmd
 	var shares []*strings.Builder
-	for i, host := range hosts {
-		require.NoError(t, loads[i].Wait())
+	for _, load := range loads {
+		require.NoError(t, load.Wait())
+	}
+	for _, host := range hosts[checkers:] {
+		require.NoError(t, os.MkdirAll(filepath.Join(dir, hosts[0], copiesDir), 0o700))
+		require.NoError(t, os.Symlink(filepath.Join(dir, host), filepath.Join(dir, hosts[0], copiesDir, host)))
+		fault = append(fault, "--among", strings.Join(hosts[:checkers], ","))
+	}
+	for _, host := range hosts[:checkers] {
 		check, share := start("check", host, slices.Concat(times, fault)...)
 		checks, shares = append(checks, check), append(shares, share)
 	}

@@ -4,16 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
 
-	"example.com/kestrel/internal/lab/check"
-	"example.com/kestrel/internal/lab/history"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/load"
-	"example.com/kestrel/internal/lab/searchcheck"
 	"example.com/kestrel/internal/topology"
 )
 
@@ -22,8 +18,6 @@ const (
 	historyFile  = "load.history"
 	problemsFile = "load.problems"
 )
-
-const wanExternal = "external"
 
 // Machine is one machine's part in a plan.
 type Machine struct {
@@ -93,85 +87,4 @@ func (m Machine) RunLoad(ctx context.Context, times load.Timetable) error {
 		return errors.Join(err, os.WriteFile(filepath.Join(m.Dir, problemsFile), []byte(err.Error()), 0o600))
 	}
 	return nil
-}
-
-// Share is one machine's verdict on its share of the records.
-type Share struct {
-	Machine  string               `json:"machine"`
-	Problems string               `json:"problems,omitempty"`
-	Summary  *check.Summary       `json:"summary"`
-	Search   *searchcheck.Summary `json:"search,omitempty"`
-}
-
-// Check exchanges histories with all other machines, which must be doing the same, and checks
-// this machine's share of the records.
-func (m Machine) Check(ctx context.Context, run check.Run) (*Share, error) {
-	var peers []string
-	for _, host := range m.loaders() {
-		peers = append(peers, m.checkerAddr(host))
-	}
-	searched, rounds, err := m.readSearch()
-	if err != nil {
-		return nil, err
-	}
-	listener, err := net.Listen("tcp", m.checkerAddr(m.Host))
-	if err != nil {
-		return nil, err
-	}
-	ops, err := history.Exchange(ctx, listener, peers, append(rounds, filepath.Join(m.Dir, historyFile)))
-	if err != nil {
-		return nil, err
-	}
-	ops = takeRounds(searched, ops)
-	m.Progress("checking %d operations", len(ops))
-	problems, err := os.ReadFile(filepath.Join(m.Dir, problemsFile))
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, err
-	}
-	run.QuorumRoundTrips = m.quorumRoundTrips()
-	share := &Share{Machine: m.Host, Problems: string(problems), Summary: check.Check(run, ops)}
-	if m.Workload.Searches() {
-		share.Search = m.checkSearch(searched, run, m.Workload.Hosts)
-	}
-	return share, nil
-}
-
-// Merge gives the verdict from the files that hold each machine's share.
-func (p *Plan) Merge(paths []string) (*Result, error) {
-	result := &Result{Drill: "fleet", WAN: wanExternal}
-	missing := p.loaders()
-	var total *check.Summary
-	var searched searchcheck.Summary
-	for _, path := range paths {
-		var share Share
-		if err := readJSON(path, &share); err != nil {
-			return nil, err
-		}
-		place := slices.Index(missing, share.Machine)
-		if place < 0 || share.Summary == nil {
-			return nil, fmt.Errorf("%s is not a share of this plan, or repeats one", path)
-		}
-		missing = slices.Delete(missing, place, place+1)
-		if total == nil {
-			total = check.Check(share.Summary.Run, nil)
-		}
-		if fmt.Sprint(share.Summary.Run) != fmt.Sprint(total.Run) {
-			return nil, fmt.Errorf("%s was checked against other times or faults than %s", path, paths[0])
-		}
-		total.Merge(share.Summary)
-		if share.Search != nil {
-			searched.Merge(share.Search)
-		}
-		if share.Problems != "" {
-			result.Problems = append(result.Problems, share.Machine+": "+share.Problems)
-		}
-	}
-	if len(missing) > 0 {
-		return nil, fmt.Errorf("no verdict without the shares of %v", missing)
-	}
-	if searched.Violations != nil {
-		result.addSearch(&searched)
-	}
-	result.fill(total, p.layout, p.Workload)
-	return result, nil
 }

@@ -32,22 +32,24 @@ func (m Machine) runSearch(ctx context.Context, own sites, times load.Timetable)
 	return assignment.run(ctx, func(*searchload.Load) {})
 }
 
-// readSearch returns the machine's answers, and the histories to exchange. Answers are checked where
-// they were given, so every machine needs every round of reports: each is addressed to them all.
-func (m Machine) readSearch() (h *searchcheck.History, paths []string, err error) {
+// readSearch returns the answers in some directories, and the histories to exchange. Answers are not
+// exchanged, so every checker needs every round of reports: each is addressed to them all.
+func (m Machine) readSearch(dirs []string, checkers int) (h *searchcheck.History, paths []string, err error) {
 	if h = new(searchcheck.History); !m.Workload.Searches() {
 		return h, nil, nil
 	}
-	if err := h.Read(filepath.Join(m.Dir, searchFile)); err != nil {
-		return nil, nil, err
+	for _, dir := range dirs {
+		if err := h.Read(filepath.Join(dir, searchFile)); err != nil {
+			return nil, nil, err
+		}
 	}
 	file, err := os.Create(filepath.Join(m.Dir, roundsFile))
 	if err != nil {
 		return nil, nil, err
 	}
-	rounds, machines := history.NewWriter(file), len(m.loaders())
+	rounds := history.NewWriter(file)
 	for _, round := range h.Rounds {
-		for machine := range machines {
+		for machine := range checkers {
 			rounds.Add(history.Op{
 				Kind: history.Round, Record: uint32(machine), Controller: int32(round.Site), Sequence: round.Number,
 				Value: uint64(round.Mood), Due: round.Made, Start: round.Made, End: round.Made,
