@@ -36,18 +36,69 @@ These were compared by argument, not built.
 | **A ballot** | Chosen |
 
 A ballot is an election with three differences. It needs all five voters, or four that have state,
-so one intact copy of every committed entry takes part. A pledge bars a replica from ordinary votes
-until its log reaches the ballot's term, which starves the stale candidate above. And replicas take
+so one intact copy of every committed entry takes part. Until its log reaches the ballot's term,
+a replica that pledged gives no vote to a candidate from before the pledge, which starves the stale one above. And replicas take
 back their old identities only after the ballot is won: in a first draft they did so on pledging,
 and a leader that still remembered their lost acknowledgements could then reach them.
 
 Founding a group is the same case: every founder has the same one-entry log and no proof. So there
 is no bootstrap code to get wrong, and an emptied disk, which has no such log, cannot found anything.
 
+## A ballot must not cost the majority
+
+At first a pledge barred a replica from every ordinary vote. If three voters with proof pledged and the other two
+then vanished, the cell waited for a fourth although the promise's condition held.
+
+The danger is only a candidate that holds a vote which a rolled-back member of the ballot has forgotten.
+
+| Option | Verdict |
+|---|---|
+| Vote for any candidate that pledged too | Unsafe: it can stand after its pledge, and get the vote of a disk that only then goes back and pledges |
+| A second round that confirms all pledges | Safe, by argument. It costs a round trip, and the second round has the same window |
+| **Count only identities heard before the ballot began, and vote only for a candidate that quotes the ballot's nonce** | Chosen. The pulses serve as the first round. Every rollback that the ballot covers is then older than the candidate |
+
+A replica that took back a seat still may not vote until it has caught up. Spin rejects either half of the rule alone, but
+only with five sites and three terms; the two-term model never reaches the new vote. It first rejected the whole rule too:
+the model let a site that had pledged and rebooted be seated, which the code does not.
+
+## Rivals
+
+Two candidates in one term split the pledges, and a random pause did not always part them: one ballot took 10 s.
+Now the better of two stands again at once, and the other pledges to it. With rivalry that cheap, turns are half as long,
+and a missing voter is awaited for 0.5 s and only once. Ordinary elections had the same fault with three voters left,
+since a pre-vote binds nobody. A voter now waits for a candidate that it has supported.
+
+## An empty disk that is half refilled
+
+One seed in about 500,000 lost committed entries. An emptied replica had copied an old checkpoint but not the log after
+it, and so counted as a disk that remembers. A second disk was rolled back and a third voter away. That is three faults
+of five, but an empty disk is meant to give itself away. A disk that starts empty now counts as empty until it has applied
+the entry that added it, or reached the term of the ballot that seated it. The model copies a log in one step, and could not see this.
+
+## Founding
+
+A disk that is formatted again gets the founding state, which is an old image. The node used to ask the other founders for
+a second and then go ahead. With four formatted and the fifth down, a test read "no such record" from an empty twin.
+
+| Option | Verdict |
+|---|---|
+| All founders but one must say that the group is new | Safe while a minority is faulty, but it founds that twin |
+| Count the founding state as empty in ballots | A power cut just after the first election then leaves one disk with state, and a deadlock |
+| **All must say so, and most must be formatted; no time limit** | Chosen. A tombstone counts as use. A new group now needs all five to start |
+
+If all five founders lose their disks and most are formatted, nothing that they can ask tells them from a new cluster.
+
+## Catching up under writes
+
+The leader was meant to keep eight checkpoints of log for a follower. It kept about one: it announced the snapshot again
+each second, which moved Raft's pending index forward. It now goes by the view that the follower reads, and keeps up
+to 1 GiB while the follower makes progress. Sending only the keys changed since the snapshot would need no such memory, but
+converges only if chunks, pulled one a round trip, outrun the writes; the log is streamed. Throttling writes would let one
+slow disk stall a cell. Neither was built.
+
 ## The cost
 
-A reboot while a group is at three of five stalls it until a fourth voter returns. A pledge also
-costs a voter that had proof its vote until the ballot's leader reaches it. Two disks rolled back
+A reboot while a group is at three of five stalls it until a fourth voter returns. Two disks rolled back
 while a third voter is away are beyond what any rule can detect.
 
 [simulator.md](simulator.md) says what the simulator and the exhaustive model found.

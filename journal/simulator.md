@@ -67,7 +67,11 @@ has not passed. The client now remembers for a TTL what it gave back. `TestALeas
 | Just before `f6f65d1` | 1 to 100,000: 700 simulated hours, 1.6 million faults | 2 | 7 | 529 |
 | `0a24c47`, with stricter checks | 4,000 from 300,001 | 0 | 1 | 13 |
 | `537e016` | 30,000 from 1,000,001 | 0 | 1, and 2 that a new check misjudged | 141 |
-| `6f76cf6`, with every fix below | 58,000 from 3,000,001 | 0 | 4, all **open** | 313 |
+| `6f76cf6` | 58,000 from 3,000,001 | 0 | 4 | 313 |
+| Just after `bc0904b`: no excuse for ballots, and floods timed | 100,000 from 4,000,001 | 0 | 7, and 1 false failover that was none | 313 |
+| `1ce5e16` | 100,000 from 4,100,001 | 1 | 0, once the checks were right | 332 |
+| `452bfc3` | 200,000 from 4,300,001 | 0 | 2 | 666 |
+| `8051a9c` | 200,000 from 5,000,001 | 0 | 0 | 670 |
 
 The first slow seeds were all put down to one cause, a ballot followed by changes of voters. Read one by
 one, the failures had many. A seed shifts with the code, so one that passes after a fix proves little; each
@@ -82,21 +86,27 @@ fix has a scripted test.
 | 22904 | For 8 s, replicas with worse logs took the terms that the best one wanted | Nobody holds a ballot that it cannot win without a peer whose log is better |
 | 45330 | An abandoned move gave a dead owner a new TTL and 3 s of grace | A thaw keeps the timer of a session that stayed attached: it never believed on another cell's word |
 | 69371 | A second home arrived and gave the same | The TTL must restart. Grace goes only to a session with no lease in the cell |
-| 84043 | A ballot of 4 s at 10% loss, a TTL of 3 s and the grace on a clock 30% slow, then a read sent to a voter that was cut off | **Open** |
+| 84043 | A ballot of 4 s at 10% loss, a TTL of 3 s and the grace on a clock 30% slow, then a read sent to a voter that was cut off | [Shorter ballots](coming-back.md#rivals) |
 | 303405 | A ballot's winner had no majority until a snapshot ended. After 2 s it held another ballot, which restarted the snapshot, for ever. A script showed the same with ordinary leaders, which give way after 5 s | A snapshot goes on through a change of leader, and a pledged replica that is fetching holds off ballots |
-| 1025938 | A restarted voter asked for a new round each second of its snapshot, which pushed the log past it | It asks once it has the state. That the leader keeps only eight checkpoints of log is **open** |
+| 1025938 | A restarted voter asked for a new round each second of its snapshot, which pushed the log past it | It asks once it has the state. The leader now [keeps the log](coming-back.md#catching-up-under-writes) too |
 
-The last run's four failures are not fixed.
+The failures from `6f76cf6` on:
 
-| Seed | Cause |
-|---|---|
-| 3017887 | Two replicas with equal logs stood within 42 ms of each other three times running, despite the random pause. The ballot took 10 s, with no loss and true clocks |
-| 3046816 | The ballot took 7 s at 10% loss, with clocks up to 30% off. The owner expired at 12.9 s, too late for the newcomer to hear of it and believe |
-| 3027018 | A ballot began at the instant of the split, and the three healed voters pledged to it. The check does not excuse this, and was left so |
-| 3050616 | The leader removed a healed voter 2 s after the split, which left two of four. It should by then have known the others to be cut off; why it did not is unknown. The wider excuse would have hidden this |
+| Seed | Cause | Fix |
+|---|---|---|
+| 3017887, 3046816 | Rival ballots in one term, then seconds of waiting for a turn. The first two ranked each other by different memberships | [Rivals](coming-back.md#rivals) |
+| 3027018 | Three voters with proof pledged at the instant of the split | [They keep their votes](coming-back.md#a-ballot-must-not-cost-the-majority) |
+| 3050616 | The leader removed a healed voter on the word of a site that had woken deaf | [It calls the new voters](changing-voters.md) |
+| 4163516 | **Committed entries were lost** when a half-refilled disk counted as one that remembers | [It counts as empty](coming-back.md#an-empty-disk-that-is-half-refilled) |
+| 4068343 | A replica became leader while its own fetch had stalled, and served no snapshot for 16 s | It serves them |
+| 4030980 | Leadership moved by choice during a snapshot, and the new leader lacked the log after it | It stays |
+| 4446847 | A voter with an old membership dismissed an emptied replica five times a second, so no ballot could finish | A dismissal must be as new as any membership that names the site |
+| 4319752 | A home moved there and back. The middle cell's push came last and took the lease with it when its attachment ended, so the serving cell held it for nobody. The Go client did the same | The client gives back a lost lease that two cells pushed |
 
-For the changes of voters, the other option was to restart timers only when a new majority can avoid an old
-one. It was not built: it would have changed the safety argument, and waiting does not.
+Grants that were merely slow showed more than the failures did. They led to the rival elections, to
+[the timers at a change of voters](changing-voters.md#timers), and to a dead waiter that got 3 s of grace from an arriving home and then
+inherited the record. One cause is left: the model controller can wait 2 s each at two voters that are cut off, where the gateway
+asks another as soon as a confirmation shows news.
 
 Reading this code showed one more hole, which no seed had hit. The arrival of a home is not saved, so a voter
 that learnt of it from a snapshot kept its old timer. A snapshot now restarts every timer.
@@ -105,19 +115,17 @@ that learnt of it from a snapshot kept its old timer. A snapshot now restarts ev
 
 - "A majority" was first counted in sites. A site whose replica has a new identity is not a vote, and a
   change of voters is not over until one of the healed sites knows it.
-- A change of voters or a ballot that is under way when the split comes can leave the healed sites
-  without a majority. The ballot is the harsher case: three voters with proof pledge, the other two
-  vanish, and the cell waits for a fourth. Letting a pledged voter vote again needs proof that the
-  candidate holds no forgotten vote, which the messages do not carry. Such runs are counted as
-  `MajoritiesLost`, not failed, and the batch fails if they reach 2%.
-  At first any loss of the majority was excused. Now the ballot or change must have begun within 1.4 s of
-  the split, and the grant is due within 15 s of the other sites' return. The wait itself is **open**.
+- A change of voters that is under way when the split comes can leave the healed sites without a majority.
+  At first any such loss was excused, then any ballot or change begun within 1.4 s of the split. Now no ballot is, and
+  only a change that had been sent before the split. Such runs count as `MajoritiesLost`, and the batch fails at 2%.
+- "No voter has a majority" counted a disk that had been slow for a second as gone, and so called it a false failover
+  when an owner that was cut off from two voters of three expired.
 - An owner that was cut off counted as healthy if no voter had a majority either. A pulse that arrives
   seconds late makes a voter think otherwise. Dropping the clause from every run with such pulses was too
   much; it now lapses only for 0.7 s after a late message from a site that is cut off or down.
 - With 300-byte chunks a full table of receipts takes 64 round trips to copy, longer than the 15 s.
   Giving such runs large chunks hid two livelocks, seeds 303405 and 1025938. They keep their small chunks
-  again, and skip only the 15 s check. Production's chunks are 2 MiB.
+  again, and their 15 s stand still only while a needed replica copies. Production's chunks are 2 MiB.
 
 ## Faults drawn one by one are too kind
 
@@ -143,7 +151,7 @@ of `lease` and `liveness` cover the first two.
 
 ## The models
 
-Spin found nothing in the three protocols, and rejects all eleven broken variants. Its one complaint was
+Spin found nothing in the three protocols, and rejects all thirteen broken variants. Its one complaint was
 about the model, which demanded an inherited entry of every later leader, when Raft promises that only
 from the term in which the entry commits. The ballot's model leaves out changes of membership, and the
 one safety bug in the ballot lay exactly there.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -114,4 +115,23 @@ func TestNewVoterOutwaitsWhatItsPredecessorAcknowledged(t *testing.T) {
 		s.addOperator(s.byName["A2"]).wish(0, []string{"A1", "B1", "D1", "E1", "E2"})
 		s.take(waiter)
 	})
+}
+
+// A split can fall on the one moment when neither side has a majority. The loss of a region cannot.
+func TestRegionLostAtAnyMomentOfAChange(t *testing.T) {
+	fleet := plainShape()
+	fleet.regions = 4
+	for moment := range 12 {
+		for region := range fleet.regions {
+			t.Run(fmt.Sprint(moment, region), func(t *testing.T) {
+				scriptIn(t, fleet, 1, func(s scene) {
+					s.operator.wish(0, []string{"B2", "B1", "C1", "C2", "D2"})
+					s.runFor(time.Duration(moment) * 400 * time.Millisecond)
+					s.network.split(s.region(region), s.sites)
+					s.runFor(2 * time.Second)
+					s.take(s.newcomer(s.region((region + 1) % s.regions)[0].name))
+				})
+			})
+		}
+	}
 }
