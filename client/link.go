@@ -67,7 +67,7 @@ func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 	if l.keepAlive, err = kestrelv1.NewOwnershipClient(n.control).KeepAlive(l.life, grpc.WaitForReady(true), codec); err != nil {
 		return nil, err
 	}
-	if l.events, err = data.Events(l.life, &kestrelv1.EventsRequest{Session: s.token}, codec); err != nil {
+	if l.events, err = data.Events(l.life, &kestrelv1.EventsRequest{Session: s.token, BriefRepeats: true}, codec); err != nil {
 		return nil, err
 	}
 	if l.operate, err = data.Operate(l.life, codec); err != nil {

@@ -780,8 +780,11 @@ func (x *Confirmation) GetEnded() bool {
 }
 
 type EventsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	// A repeated grant then has only its key, fence and flags, unless it may be the first that the
+	// client hears of an acquire. Without this a home's move sends its owners all their values again.
+	BriefRepeats  bool `protobuf:"varint,2,opt,name=brief_repeats,json=briefRepeats,proto3" json:"brief_repeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -821,6 +824,13 @@ func (x *EventsRequest) GetSession() string {
 		return x.Session
 	}
 	return ""
+}
+
+func (x *EventsRequest) GetBriefRepeats() bool {
+	if x != nil {
+		return x.BriefRepeats
+	}
+	return false
 }
 
 // EventsResponse is the next events from one cell. Apply them in order, then move the cursor.
@@ -3310,9 +3320,10 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"attachment\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x18\n" +
 	"\abarrier\x18\x04 \x01(\x04R\abarrier\x12\x14\n" +
-	"\x05ended\x18\x05 \x01(\bR\x05ended\")\n" +
+	"\x05ended\x18\x05 \x01(\bR\x05ended\"N\n" +
 	"\rEventsRequest\x12\x18\n" +
-	"\asession\x18\x01 \x01(\tR\asession\"\x93\x01\n" +
+	"\asession\x18\x01 \x01(\tR\asession\x12#\n" +
+	"\rbrief_repeats\x18\x02 \x01(\bR\fbriefRepeats\"\x93\x01\n" +
 	"\x0eEventsResponse\x12*\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x12.kestrel.v1.CursorR\x06cursor\x120\n" +
 	"\x06events\x18\x02 \x03(\v2\x18.kestrel.v1.SessionEventR\x06events\x12\x19\n" +

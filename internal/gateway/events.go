@@ -44,6 +44,7 @@ func (g *Server) Events(request *kestrelv1.EventsRequest, stream kestrelv1.Owner
 	}
 	wake := newSignal()
 	s.mu.Lock()
+	s.briefRepeats = request.BriefRepeats
 	s.replaceEvents(wake)
 	s.unlock()
 	defer func() {
@@ -130,7 +131,7 @@ func (s *session) read(l *link) {
 	}
 	r := &reading{}
 	l.reading = r
-	stream := &wire.StreamQuery{Session: s.who.session, Attachment: l.attachment, After: l.delivered}
+	stream := &wire.StreamQuery{Session: s.who.session, Attachment: l.attachment, After: l.delivered, BriefRepeats: s.briefRepeats}
 	query := route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Stream{Stream: stream}}, Stale: true, Wait: parkFor}
 	s.after = append(s.after, func() {
 		pending := s.server.config.Caller.Start(query.Request(l.cell), time.Now().Add(2*parkFor), func(response route.Response, err error) {

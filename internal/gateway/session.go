@@ -60,6 +60,7 @@ type session struct {
 	moves     map[string]*move
 	// keepAlive and events wake the current streams. A stream ends once its own is replaced.
 	keepAlive, events signal
+	briefRepeats      bool
 	// pages is the events that wait to be sent, at most one answer for each link.
 	pages []page
 

@@ -163,6 +163,8 @@ func TestLeasesAndQueuesFollowAMovingHome(t *testing.T) {
 	})
 	moved := lease.Deadline()
 	require.Eventually(t, func() bool { return lease.Deadline().After(moved) }, patience, 10*time.Millisecond)
+	value, _ := lease.Value()
+	require.Equal(t, "value", string(value))
 	location, err := waiter.client.Locate(c.ctx, "east/a")
 	require.NoError(t, err)
 	require.Equal(t, west.String(), location.Cell)

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -62,4 +63,37 @@ func TestOnlyASessionWithoutLeasesHereMustFindItsWay(t *testing.T) {
 	to.restart()
 	session, _ := to.Session(1)
 	require.Equal(t, to.last, session.AdoptedAt)
+}
+
+func TestOnlyARepeatThatMayAnswerAnAcquireCarriesItsValue(t *testing.T) {
+	from, to := newCell(t), emptyCell(t)
+	to.ids = 1000
+	from.ok(standBy(1, 1))
+	for _, key := range []string{"h/acquired", "h/handed", "h/written"} {
+		fence := from.take(2, key)
+		from.ok(write(&wire.Mutation{Key: key, Fence: fence, Value: []byte("value")}))
+		how := &wire.Release{Key: key, Fence: fence}
+		if key == "h/handed" {
+			how.To = controller(1).Name
+		}
+		from.ok(release(2, how))
+	}
+	from.take(1, "h/acquired")
+	from.ok(write(&wire.Mutation{Key: "h/written", Fence: from.take(1, "h/written"), Sequence: 1, Value: []byte("value")}))
+	from.moveTo(to, 1)
+
+	session, _ := to.Session(1)
+	for brief, want := range map[bool][]string{
+		false: {"h/acquired value true", "h/handed value false", "h/written value true"},
+		true:  {"h/acquired value true", "h/handed  false", "h/written  false"},
+	} {
+		answer, _ := to.ask(&wire.Query{Kind: &wire.Query_Stream{Stream: &wire.StreamQuery{Session: 1, Attachment: session.Attachment, BriefRepeats: brief}}})
+		var got []string
+		for _, grant := range answer.Grants {
+			require.True(t, grant.Repeated)
+			require.Equal(t, to.read(grant.Key).Fence, grant.Fence)
+			got = append(got, fmt.Sprintf("%s %s %v", grant.Key, grant.Value, grant.Acquire != 0))
+		}
+		require.Equal(t, want, got)
+	}
 }

@@ -160,7 +160,7 @@ func (s *State) stream(query *wire.StreamQuery) (*wire.Answer, bool) {
 			return false
 		}
 		noticesBefore(r.position)
-		grant := s.describeGrant(r)
+		grant := s.streamedGrant(r, query.BriefRepeats)
 		answer.Grants, answer.Position = append(answer.Grants, grant), r.position
 		size += grant.SizeVT()
 		return true
@@ -170,6 +170,15 @@ func (s *State) stream(query *wire.StreamQuery) (*wire.Answer, bool) {
 		answer.Position = c.Newest
 	}
 	return answer, true
+}
+
+// streamedGrant can be brief about a repeat. A session takes a lease from one only if it is the
+// answer to an acquire, and has had that answer if it has written since.
+func (s *State) streamedGrant(r *record, brief bool) *wire.Grant {
+	if brief && r.repeated && (r.owner.acquire == 0 || r.sequence > 0) {
+		return &wire.Grant{Key: r.key, Fence: uint64(r.fence), Recalled: r.recalled, Repeated: true}
+	}
+	return s.describeGrant(r)
 }
 
 func (s *State) stats() *wire.Stats {

@@ -2064,10 +2064,12 @@ func (x *ListQuery) GetValues() bool {
 
 // StreamQuery reads a session's grants after a position. Any replica can continue the stream.
 type StreamQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
-	Attachment    uint64                 `protobuf:"varint,2,opt,name=attachment,proto3" json:"attachment,omitempty"`
-	After         uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Session    uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	Attachment uint64                 `protobuf:"varint,2,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	After      uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	// A repeated grant that cannot start a lease then has only its key, fence and flags.
+	BriefRepeats  bool `protobuf:"varint,4,opt,name=brief_repeats,json=briefRepeats,proto3" json:"brief_repeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2121,6 +2123,13 @@ func (x *StreamQuery) GetAfter() uint64 {
 		return x.After
 	}
 	return 0
+}
+
+func (x *StreamQuery) GetBriefRepeats() bool {
+	if x != nil {
+		return x.BriefRepeats
+	}
+	return false
 }
 
 // WatchQuery reads the events of one home after a revision.
@@ -3996,13 +4005,14 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06values\x18\x05 \x01(\bR\x06values\"]\n" +
+	"\x06values\x18\x05 \x01(\bR\x06values\"\x82\x01\n" +
 	"\vStreamQuery\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x02 \x01(\x04R\n" +
 	"attachment\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x04R\x05after\":\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\x12#\n" +
+	"\rbrief_repeats\x18\x04 \x01(\bR\fbriefRepeats\":\n" +
 	"\n" +
 	"WatchQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +

@@ -17,6 +17,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/launch"
+	"example.com/kestrel/internal/limits"
 	"example.com/kestrel/internal/sleep"
 )
 
@@ -214,7 +215,7 @@ func (g *growth) failOver(ctx context.Context) error {
 	return nil
 }
 
-// move ends when the home is in another region's cell and every lease is believed there.
+// move ends when the home is in another region's cell and every lease has been confirmed there.
 func (g *growth) move(ctx context.Context) error {
 	_, err := kestrelv1.NewAdminClient(g.operator.Conn()).MoveHome(ctx, &kestrelv1.MoveHomeRequest{Home: home, To: launch.RegionName(1)})
 	if status.Code(err) == codes.ResourceExhausted {
@@ -228,8 +229,10 @@ func (g *growth) move(ctx context.Context) error {
 		location, failure := g.operator.Locate(ctx, home+"/x")
 		moved = failure == nil && location.Cell != g.location.Cell
 	}
+	// Only the new cell can extend a lease past this, however soon the move was over.
+	unaided := time.Now().Add(limits.DefaultTTL)
 	for _, lease := range g.heirs {
-		for lease.Err() != nil {
+		for lease.Err() != nil || lease.Deadline().Before(unaided) {
 			if !sleep.For(ctx, 10*time.Millisecond) {
 				return fmt.Errorf("%s: %w", lease.Key(), lease.Err())
 			}
