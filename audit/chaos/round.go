@@ -117,6 +117,7 @@ func (o *round) derive(claims *record.Claims, faultCount int) {
 			untouched = append(untouched, name)
 		}
 	}
+	claims.Reachable = untouched
 	if o.together && faultCount == 1 {
 		claims.Safe = o.names
 	} else if !o.lossy {

@@ -148,6 +148,8 @@ type Claims struct {
 	From, Until time.Duration
 	// Served homes kept a majority and an heir. Stopped homes had a majority dead or frozen.
 	Served, Stopped []string
+	// Reachable controllers could exchange messages with the majority of each served home.
+	Reachable []string
 	// Safe controllers must keep their leases in the SafeHomes.
 	Safe, SafeHomes []string
 }

@@ -141,12 +141,45 @@ func (t *timeline) checkFailover(round *record.Entry) {
 		believed = believed || (e.Kind == record.Belief && from <= e.Call && e.Call <= to)
 		written = written || (e.Kind == record.Put && e.Outcome == record.OK && e.Call > round.Claims.From && e.Return <= to)
 	}
+	if !believed && t.unwanted(round.Claims, from, to) {
+		t.Counts["records that nobody waited for"]++
+		return
+	}
 	t.Counts["records judged for failover"]++
 	if !believed {
 		t.broken("failover", t.key+" had no working owner 15 s after the faults", round, last)
 	} else if !written {
 		t.broken("keeps-serving", t.key+" was not written in the 15 s after the faults", round, last)
 	}
+}
+
+// unwanted reports whether the record's last owner had released it, and no controller in reach then
+// waited for it. A release passes a record to its queue alone, so nobody is owed a grant.
+func (t *timeline) unwanted(claims *record.Claims, from, to time.Duration) bool {
+	var last uint64
+	for _, s := range t.sightings {
+		if s.Return <= to {
+			last = max(last, s.Fence)
+		}
+	}
+	i := slices.IndexFunc(t.entries, func(e *record.Entry) bool {
+		return e.Kind == record.Release && e.Fence == last && e.Call <= to && !e.Never()
+	})
+	return i >= 0 && !slices.ContainsFunc(t.entries, func(e *record.Entry) bool {
+		return e.Detail == record.Waiting && slices.Contains(claims.Reachable, e.Controller()) && e.Call <= from &&
+			(e.Return > from || (e.Return == 0 && !t.replaced(e.Process, from)))
+	})
+}
+
+// replaced reports whether a later incarnation of the process had started by then.
+func (c *checker) replaced(process string, by time.Duration) bool {
+	name := (&record.Entry{Process: process}).Controller()
+	for _, e := range slices.Backward(c.kinds[record.Report]) {
+		if e.Call <= by && e.Controller() == name {
+			return e.Process != process
+		}
+	}
+	return false
 }
 
 func (t *timeline) checkStopped(round *record.Entry) {

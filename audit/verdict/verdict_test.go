@@ -50,7 +50,7 @@ func legal() story {
 	s.add("grant again", "a#0", record.Event, 23.1, 23.1, entry{Detail: "granted", Fence: 9, Owner: "a"})
 	s.add("final", "runner", record.Get, 25, 25.1, entry{Outcome: ok, Detail: record.Final, Fence: 9, Owner: "a"})
 	s.add("belief again", "a#0", record.Belief, 26, 26, entry{Fence: 9, Until: at(27)})
-	s.add("round", "runner", record.Round, 4, 20, entry{Claims: &record.Claims{From: at(4), Until: at(20), Served: []string{"h"}, Safe: []string{"b"}, SafeHomes: []string{"h"}}})
+	s.add("round", "runner", record.Round, 4, 20, entry{Claims: &record.Claims{From: at(4), Until: at(20), Served: []string{"h"}, Reachable: []string{"b"}, Safe: []string{"b"}, SafeHomes: []string{"h"}}})
 
 	s.add("started", "runner", record.Change, 0.5, 0.5, entry{Watch: "w", Detail: "started", Key: "h/"})
 	for i, change := range []entry{
@@ -87,6 +87,19 @@ func (s story) rules() (rules []string) {
 
 func TestLegalHistoryPasses(t *testing.T) { require.Empty(t, legal().rules()) }
 
+// abandon has b release the record during the round, while a controller waits for it.
+func (s story) abandon(waiter string) {
+	delete(s, "belief b")
+	s.add("release", "b#0", record.Release, 9, 9.1, record.Entry{Outcome: record.OK, Fence: 8})
+	s.add("waiting", waiter, record.Acquire, 8.5, 0, record.Entry{Key: key, Detail: record.Waiting})
+}
+
+func TestNoGrantIsOwedToAWaiterOutOfReach(t *testing.T) {
+	s := legal()
+	s.abandon("a#0")
+	require.NotContains(t, s.rules(), "failover")
+}
+
 func TestPlantedErrorsAreNoticed(t *testing.T) {
 	type entry = record.Entry
 	for _, planted := range []struct {
@@ -116,6 +129,11 @@ func TestPlantedErrorsAreNoticed(t *testing.T) {
 		{"a failed acquire is granted", "failed-acquire", func(s story) { s["again"].Outcome, s["again"].Fence = record.Unknown, 0 }},
 		{"an owner that does not know", "settles", func(s story) { delete(s, "belief again") }},
 		{"no failover", "failover", func(s story) { delete(s, "belief b") }},
+		{"a waiter in reach gets no released record", "failover", func(s story) { s.abandon("b#0") }},
+		{"a released record stays with a dead waiter", "failover", func(s story) {
+			s.abandon("a#0")
+			s.add("dead", "runner", record.Get, 10, 10.1, entry{Outcome: record.OK, Fence: 9, Owner: "a", Value: "z", Version: 4})
+		}},
 		{"no write after it", "keeps-serving", func(s story) { s["put z"].Outcome = record.Unknown }},
 		{"a late refusal", "answers-in-time", func(s story) { s["stale"].Return = at(22.5) }},
 		{"a write without a majority", "needs-majority", func(s story) { s["round"].Claims.Stopped = []string{"h"} }},
