@@ -24,6 +24,15 @@ fixture:
 	go test ./internal/store -count=1 -run '^TestReleasedFolderOpens$$' -rewrite-fixture
 
 # Checks the promises from outside; see audit/README.md. Needs root.
-audit:
+audit: bin/released/kestrel
 	go test ./audit/... -count 1 -shapes 1x1,1x3,2x3,3x1,3x2,3x5
 	go run ./audit -seeds 6
+	go run ./audit -seed 7 -faults stutter,controller,kill,reboot,move-home
+	go run ./audit -seed 8 -seeds 2 -large 20 -from $(CURDIR)/bin/released/kestrel
+
+# Version 0.1.0, from which the audit upgrades.
+bin/released/kestrel:
+	mkdir -p bin/released/_source
+	git archive 7e6adda | tar -x -C bin/released/_source
+	go build -C bin/released/_source -buildvcs=false -o ../kestrel ./cmd/kestrel
+	rm -r bin/released/_source

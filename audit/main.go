@@ -43,7 +43,12 @@ func run() error {
 	flag.DurationVar(&options.Pace, "pace", 50*time.Millisecond, "the mean pause in each client loop; less is more load")
 	flag.BoolVar(&options.Small, "small", false, "five sites on loopback with brief faults, which needs no root")
 	flag.StringVar(&options.Binary, "binary", "", "the kestrel command; by default it is built from this checkout")
+	flag.StringVar(&options.From, "from", "", "the kestrel command of an earlier release: start on it, and upgrade a region before each round")
+	flag.IntVar(&options.Large, "large", 200, "one write in this many has a value of up to 250 kB")
 	flag.Parse()
+	if options.Large < 1 {
+		return errors.New("-large must be at least 1")
+	}
 	if *again != "" {
 		return judge(os.Stdout, *again)
 	}

@@ -21,7 +21,8 @@ import (
 // Variable is the environment variable that holds a Config as JSON, and makes a process an actor.
 const Variable = "KESTREL_AUDIT_ACTOR"
 
-// Config describes one actor. SIGUSR1 stops its traffic, and SIGTERM closes its session.
+// Config describes one actor. SIGUSR1 stops its traffic but for its steady hosts' reports,
+// and SIGTERM closes its session.
 type Config struct {
 	Dir         string
 	Seed        uint64
@@ -34,6 +35,8 @@ type Config struct {
 	Source string
 	// Pace is the mean pause between the steps of each of the actor's loops.
 	Pace time.Duration
+	// One write in Large has a large value.
+	Large int
 }
 
 // Process names the actor's history.
@@ -70,10 +73,14 @@ func Main() {
 	os.Exit(0)
 }
 
-func (a *actor) dial(addrs []string) (*client.Client, error) {
+func (a *actor) dial(addrs []string, way *gate) (*client.Client, error) {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(a.Source)}}
 	return client.Dial(addrs, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
-		return dialer.DialContext(ctx, "tcp", addr)
+		conn, err := dialer.DialContext(ctx, "tcp", addr)
+		if err != nil || way == nil {
+			return conn, err
+		}
+		return gatedConn{conn, way}, nil
 	}))
 }
 
@@ -86,14 +93,20 @@ func (a *actor) run() (err error) {
 	if a.Log, err = record.Create(a.Dir, a.Process()); err != nil {
 		return err
 	}
-	if a.Client, err = a.dial(a.Addrs); err != nil {
+	if a.Client, err = a.dial(a.Addrs, nil); err != nil {
 		return err
 	}
-	local, err := a.dial(a.Addrs[:1])
+	local, err := a.dial(a.Addrs[:1], nil)
 	if err != nil {
 		return err
 	}
-	go a.report(local)
+	way := new(gate)
+	visitors, err := a.dial(a.Addrs[:1], way)
+	if err != nil {
+		return err
+	}
+	go a.report(life, local)
+	go a.repeat(1, func() { a.visit(visitors, way) })
 	go a.repeat(4, a.search)
 	go a.repeat(1, a.meddle)
 	go a.Watch(life, pick(a, a.Sites), client.Now)

@@ -58,6 +58,9 @@ func (a *actor) drive(lease *client.Lease) {
 				a.write(ctx, lease)
 			}
 		})
+		if a.draw(100) == 0 {
+			go a.prepare(context.Background(), lease, pick(a, a.Sites))
+		}
 		a.rest(2)
 	}
 	a.mu.Lock()
@@ -71,7 +74,7 @@ func (a *actor) drive(lease *client.Lease) {
 // value is mostly small, and now and then large enough to fill logs and socket buffers.
 func (a *actor) value(e *record.Entry) []byte {
 	e.Value = a.Log.Unique()
-	if a.draw(200) == 0 {
+	if a.draw(a.Large) == 0 {
 		return encode(e.Value, a.draw(20_000))
 	}
 	return encode(e.Value, a.draw(60))
@@ -168,13 +171,20 @@ func (a *actor) end(ctx context.Context, lease *client.Lease, class string) {
 		a.Log.End(e, lease.Delete(ctx))
 	case choice == 1 && class != record.Once:
 		entry := under(record.Handoff, lease)
-		entry.Owner = pick(a, a.Sites)
+		if entry.Owner = pick(a, a.Sites); a.draw(2) == 0 {
+			a.prepare(ctx, lease, entry.Owner)
+		}
 		e := a.Log.Begin(entry)
 		a.Log.End(e, lease.Handoff(ctx, e.Owner+"@"+e.Owner))
 	default:
 		e := a.Log.Begin(under(record.Release, lease))
 		a.Log.End(e, lease.Release(ctx))
 	}
+}
+
+func (a *actor) prepare(ctx context.Context, lease *client.Lease, to string) {
+	e := a.Log.Begin(under(record.Prepare, lease))
+	a.Log.End(e, lease.PrepareHandoff(ctx, to+"@"+to))
 }
 
 func (a *actor) putBare(ctx context.Context, key string, fence client.Fence, detail string, expected *uint64) {

@@ -25,6 +25,7 @@ import (
 func Names() []string { return slices.Sorted(maps.Keys(faults)) }
 
 var faults = map[string]struct {
+	// A fault without weight is drawn only when it is named.
 	weight int
 	// links says that the fault needs the test network.
 	links bool
@@ -45,6 +46,7 @@ var faults = map[string]struct {
 	"move-home":    {5, false, (*round).moveHomes},
 	"drain":        {1, false, (*round).drainController},
 	"drain-site":   {1, false, (*round).drainSite},
+	"stutter":      {0, false, (*round).stutter},
 	"isolate-site": {2, true, func(o *round) { o.isolate("isolate", o.site()) }},
 	"dark-region":  {3, true, func(o *round) { o.isolate("isolate", o.region(o.site().RegionIndex)...) }},
 	"one-way-site": {2, true, func(o *round) { o.isolate(choose(o.run, []string{"deafen", "mute"}), o.site()) }},
@@ -92,7 +94,11 @@ func (o *round) take(sites ...*launch.Site) (free []*launch.Site) {
 
 func (o *round) stopNodes(manner string, sites ...*launch.Site) {
 	sites = o.take(sites...)
-	o.during(fmt.Sprint(manner, " ", names(sites)), o.each(sites, func(site *launch.Site) error {
+	down := sites
+	if manner == "pause" {
+		down = nil
+	}
+	o.whileDown(down, fmt.Sprint(manner, " ", names(sites)), o.each(sites, func(site *launch.Site) error {
 		if !site.Running() {
 			o.fail("no-crash", "node %s exited: %s", site.Name, site.LogTail())
 		}
@@ -178,7 +184,7 @@ func (o *round) loseDisk(old bool) {
 	if old && recent {
 		o.steps = append(o.steps, step{at: o.start / 2, what: "copy the disk of " + site.Name, do: func() { o.copyDisk(site) }})
 	}
-	o.during(fmt.Sprintf("lose the disk of %s (old copy %t, recent %t, reboot %t)", site.Name, old, recent, rebooted), func() {
+	o.whileDown([]*launch.Site{site}, fmt.Sprintf("lose the disk of %s (old copy %t, recent %t, reboot %t)", site.Name, old, recent, rebooted), func() {
 		if site.Kill(); rebooted {
 			o.check(site.Reboot())
 		}

@@ -15,6 +15,9 @@ import (
 // lostDiskBudget is a minority of five voters. The cluster is healthy again before it is renewed.
 const lostDiskBudget = 2
 
+// namedWeight is that of a fault which is drawn only when it is named.
+const namedWeight = 5
+
 // round is a set of overlapping faults that starts from a healthy cluster.
 type round struct {
 	*run
@@ -47,11 +50,15 @@ type step struct {
 	begins, ends bool
 }
 
+func (r *run) newRound(status *kestrelv1.StatusResponse) *round {
+	return &round{run: r, status: status, taken: map[string]bool{}, down: map[string]bool{},
+		takenActors: map[string]bool{}, impaired: map[string]bool{}, moved: map[string]bool{}}
+}
+
 func (r *run) round(number int, status *kestrelv1.StatusResponse) {
 	// Each round has its own stream, so that what one draws from the live cluster leaves the next alone.
 	r.random = rand.New(rand.NewPCG(r.Seed, uint64(number+1)))
-	o := &round{run: r, status: status, taken: map[string]bool{}, down: map[string]bool{},
-		takenActors: map[string]bool{}, impaired: map[string]bool{}, moved: map[string]bool{}}
+	o := r.newRound(status)
 	r.copyDisk(choose(r, r.cluster.Sites))
 	r.copyDisk(choose(r, r.cluster.Sites))
 
@@ -74,32 +81,39 @@ func (r *run) round(number int, status *kestrelv1.StatusResponse) {
 		}
 		faults[choose(r, menu)].plan(o)
 	}
-	slices.SortStableFunc(o.steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
-
 	r.say("round %d", number)
+	o.play(count)
+}
+
+// play takes the planned steps, and records what the promises demand of them.
+func (o *round) play(faultCount int) {
+	slices.SortStableFunc(o.steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
 	began, claims := record.Now(), &record.Claims{}
 	for _, s := range o.steps {
-		r.sleep(began + s.at - record.Now())
+		o.sleep(began + s.at - record.Now())
 		if s.ends && claims.Until == 0 {
 			claims.Until = record.Now()
 		}
-		r.say("%s", s.what)
+		o.say("%s", s.what)
 		s.do()
 		if s.begins {
 			claims.From = record.Now()
 		}
 	}
-	r.errands.Wait()
+	o.errands.Wait()
 	for _, do := range o.last {
 		do()
 	}
-	o.derive(claims, count)
-	r.log.Add(&record.Entry{Kind: record.Round, Call: began, Return: record.Now() + time.Second, Claims: claims})
+	o.derive(claims, faultCount)
+	o.log.Add(&record.Entry{Kind: record.Round, Call: began, Return: record.Now() + time.Second, Claims: claims})
 }
 
 func (o *round) menu() (names []string) {
 	for _, name := range slices.Sorted(maps.Keys(faults)) {
 		if f := faults[name]; (o.network != nil || !f.links) && (len(o.Faults) == 0 || slices.Contains(o.Faults, name)) {
+			if f.weight == 0 && len(o.Faults) > 0 {
+				f.weight = namedWeight
+			}
 			names = append(names, slices.Repeat([]string{name}, f.weight)...)
 		}
 	}

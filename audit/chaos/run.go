@@ -30,13 +30,22 @@ import (
 type Options struct {
 	Seed        uint64
 	Dir, Binary string
-	Rounds      int
-	Pace        time.Duration
+	// From, unless empty, is an earlier release. The cluster starts on it, and one region is
+	// upgraded before each round.
+	From   string
+	Rounds int
+	Pace   time.Duration
+	// One write in Large has a large value.
+	Large int
 	// Faults, unless empty, names the only faults to draw from.
 	Faults []string
 	// Small runs five sites on loopback, with brief faults only.
 	Small bool
 }
+
+// flagLimit is how long answers may be flagged once all hosts behave: a host is forgotten after
+// 15 s, and the batch before that counts for 3 s and is made up to 1.1 s early.
+const flagLimit = 20 * time.Second
 
 // recoveryLimit is how long a cluster may take to be healthy once every fault is undone.
 const recoveryLimit = 90 * time.Second
@@ -86,6 +95,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	var addrs []string
 	for _, site := range r.cluster.Sites {
 		r.names, addrs = append(r.names, site.Name), append(addrs, site.Addr)
+		if r.From != "" {
+			r.check(r.install(site))
+		}
 		r.copyDisk(site)
 	}
 	if err := errors.Join(r.err, r.cluster.Start()); err != nil {
@@ -133,7 +145,7 @@ func (r *run) exercise() {
 	for i, site := range r.cluster.Sites {
 		watches.Go(func() { r.reader.Watch(watching, site.Name, 0) })
 		p := &process{site: site, config: actor.Config{Dir: History(r.Dir), Seed: r.Seed, Incarnation: -1,
-			Sites: r.names, Index: i, Addrs: []string{site.Addr}, Source: "127.0.0.1", Pace: r.Pace}}
+			Sites: r.names, Index: i, Addrs: []string{site.Addr}, Source: "127.0.0.1", Pace: r.Pace, Large: r.Large}}
 		if r.network != nil {
 			p.config.Source = testnet.SiteAddr(site.RegionIndex, site.Index).String()
 		}
@@ -148,9 +160,25 @@ func (r *run) exercise() {
 	if r.Small {
 		calm = 2 * time.Second
 	}
+	// outdated counts the regions that start on the earlier release.
+	var outdated int
+	var upgrade *record.Entry
+	if r.From != "" {
+		outdated, upgrade = len(r.cluster.Topology.Regions), r.log.Begin(record.Entry{Kind: record.Upgrade})
+		r.sleep(4 * calm)
+	}
 	r.sleep(calm)
 	for round := 0; ; round++ {
 		status := r.awaitHealth()
+		if status != nil && round < outdated {
+			o := r.newRound(status)
+			o.upgrade(round)
+			o.play(1)
+			r.sleep(calm / 2)
+			if status = r.awaitHealth(); round == outdated-1 {
+				r.log.End(upgrade, nil)
+			}
+		}
 		if status == nil {
 			return
 		}
@@ -160,15 +188,29 @@ func (r *run) exercise() {
 		for _, home := range r.names {
 			r.errands.Go(func() { r.reader.List(r.ctx, home, record.Bundled, record.Census) })
 		}
+		if round == max(outdated, r.Rounds/2) && !r.Small {
+			r.errands.Go(r.replaceAuthority)
+		}
 		r.round(round, status)
 		r.sleep(calm / 2)
 	}
 	for _, p := range r.actors {
 		p.signal(syscall.SIGUSR1)
 	}
+	quiet := time.Now()
 	r.sleep(calm)
 	r.readBack()
 	r.sleep(calm / 2)
+	for !r.Small && r.Rounds >= outdated && r.ctx.Err() == nil {
+		overdue := time.Since(quiet) > flagLimit
+		if q := (&record.Query{MaxCPU: 100, MinRAM: -1}); r.reader.Search(r.ctx, q) {
+			break
+		} else if overdue {
+			r.fail("search-settles", "a healthy fleet still flags %v", q.Missing)
+			break
+		}
+		r.sleep(200 * time.Millisecond)
+	}
 }
 
 // readBack reads every record that the history names.
@@ -261,8 +303,9 @@ func (r *run) startActor(p *process) {
 		r.check(cmd.Start())
 	}
 	p.cmd, p.exited = cmd, exited
+	name := p.config.Process()
 	go func() {
-		_ = cmd.Wait()
+		r.say("controller %s ended: %v", name, cmd.Wait())
 		close(exited)
 	}()
 }

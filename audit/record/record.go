@@ -25,6 +25,11 @@ const (
 	Close   Kind = "close"
 	Report  Kind = "report"
 	Search  Kind = "search"
+	// Prepare readies a handoff, which need not follow.
+	Prepare Kind = "prepare"
+	// Announce and Retire name a host that starts or stops reporting.
+	Announce Kind = "announce"
+	Retire   Kind = "retire"
 
 	// Event is a lease's event, named in Detail.
 	Event Kind = "event"
@@ -34,6 +39,12 @@ const (
 	Change Kind = "change"
 	// Pause says that the process named in Detail was frozen from Call to Return.
 	Pause Kind = "pause"
+	// Down says that the node of the site in Detail did not exist for some of that time.
+	Down Kind = "down"
+	// Hold says that nothing from the host in Detail reached its node in that time.
+	Hold Kind = "hold"
+	// Upgrade says that some nodes ran an earlier release in that time.
+	Upgrade Kind = "upgrade"
 	// Stall says that the process did not run from Call to Return. It excuses nothing.
 	Stall Kind = "stall"
 	// Fault describes a step of the schedule in Detail.
@@ -126,6 +137,8 @@ type Host struct {
 	ID, Site         string
 	Serial, CPU, RAM float64
 	Age              time.Duration `json:",omitempty"`
+	// Last says that no report follows for now.
+	Last bool `json:",omitempty"`
 }
 
 // Query is a search for MinCPU <= cpu < MaxCPU and ram_free > MinRAM, with its answer's flags.
@@ -135,6 +148,8 @@ type Query struct {
 	Ordered                  bool
 	Incomplete, LimitReached bool
 	At                       time.Duration
+	// Missing names sites and regions, or is "*" for an answer that was cut short.
+	Missing []string `json:",omitempty"`
 }
 
 // Matches reports whether a report satisfies the query.

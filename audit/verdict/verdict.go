@@ -25,7 +25,7 @@ type Violation struct {
 
 // Timed reports whether a machine too busy to run the processes could have broken the rule.
 func (v Violation) Timed() bool {
-	return slices.Contains([]string{"failover", "keeps-serving", "answers-in-time", "no-eviction", "settles", "watch-catches-up", "search-handover"}, v.Rule)
+	return slices.Contains([]string{"failover", "keeps-serving", "answers-in-time", "no-eviction", "settles", "watch-catches-up", "search-handover", "search-settles"}, v.Rule)
 }
 
 // Result is the verdict. Counts say how much each rule had to judge.
@@ -39,6 +39,7 @@ type checker struct {
 	history []*record.Entry
 	kinds   map[record.Kind][]*record.Entry
 	keys    map[string]*timeline
+	sites   map[string]bool
 	// applied has the writes and deletes that are known to have taken effect, and hidden the
 	// unanswered ones that may have done so unseen.
 	applied, hidden map[*record.Entry]bool
@@ -47,7 +48,7 @@ type checker struct {
 // Check judges a history that is in the order of its calls.
 func Check(history []*record.Entry) Result {
 	c := &checker{Result: Result{Counts: map[string]int{}}, history: history, kinds: map[record.Kind][]*record.Entry{},
-		keys: map[string]*timeline{}, applied: map[*record.Entry]bool{}, hidden: map[*record.Entry]bool{}}
+		keys: map[string]*timeline{}, sites: map[string]bool{}, applied: map[*record.Entry]bool{}, hidden: map[*record.Entry]bool{}}
 	for _, e := range history {
 		c.kinds[e.Kind] = append(c.kinds[e.Kind], e)
 		switch {
@@ -93,9 +94,11 @@ func (c *checker) broken(rule, text string, evidence ...*record.Entry) {
 
 // paused reports whether a process was frozen at some time in an interval.
 func (c *checker) paused(process string, from, to time.Duration) bool {
-	return slices.ContainsFunc(c.kinds[record.Pause], func(p *record.Entry) bool {
-		return p.Detail == process && p.Call <= to && (p.Return == 0 || p.Return >= from)
-	})
+	return slices.ContainsFunc(c.kinds[record.Pause], func(p *record.Entry) bool { return p.Detail == process && overlaps(p, from, to) })
+}
+
+func overlaps(e *record.Entry, from, to time.Duration) bool {
+	return e.Call <= to && (e.Return == 0 || e.Return >= from)
 }
 
 func (c *checker) checkCalls() {
@@ -106,7 +109,8 @@ func (c *checker) checkCalls() {
 		if e.Outcome == record.Invalid && e.Kind != record.Search && e.Kind != record.Handoff && e.Batch == "" {
 			c.broken("error-kinds", "a well-formed request was called invalid", e)
 		}
-		if e.Outcome != "" && e.Kind != record.Pause && e.Detail != record.Waiting && e.Return-e.Call > promised && !c.paused(e.Process, e.Call, e.Return) {
+		span := slices.Contains([]record.Kind{record.Pause, record.Down, record.Hold, record.Upgrade}, e.Kind)
+		if e.Outcome != "" && !span && e.Detail != record.Waiting && e.Return-e.Call > promised && !c.paused(e.Process, e.Call, e.Return) {
 			c.broken("answers-in-time", fmt.Sprint("the call took ", e.Return-e.Call), e)
 		}
 		if e.Detail == record.Final && e.Outcome != record.OK && e.Outcome != record.NotFound {

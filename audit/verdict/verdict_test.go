@@ -100,6 +100,54 @@ func TestNoGrantIsOwedToAWaiterOutOfReach(t *testing.T) {
 	require.NotContains(t, s.rules(), "failover")
 }
 
+// holdUp keeps the host's reports from its node from the third on, and takes it out of the answer.
+func (s story) holdUp() {
+	s.add("hold", "c#0", record.Hold, 2.5, 0, record.Entry{Detail: "host"})
+	for _, e := range s {
+		if e.Kind == record.Report && e.Call > at(2.5) {
+			e.Outcome = record.Unknown
+		}
+	}
+	s["search"].Hosts = nil
+}
+
+// searchLater asks after the host's last report has expired.
+func (s story) searchLater(seconds float64) {
+	s.add("search", "b#0", record.Search, seconds, seconds, record.Entry{Outcome: record.OK, Query: &record.Query{MaxCPU: 50, At: at(seconds)}})
+}
+
+func TestHostsThatAreNotOwed(t *testing.T) {
+	for name, change := range map[string]func(story){
+		"its site is flagged": func(s story) {
+			s.holdUp()
+			s["search"].Query.Incomplete, s["search"].Query.Missing = true, []string{"h"}
+		},
+		"it never joined": func(s story) {
+			s.holdUp()
+			s["report 0"].Outcome, s["report 1"].Outcome = record.Unknown, record.Unknown
+		},
+		"all who knew it restarted": func(s story) {
+			s.holdUp()
+			s.add("down", "runner", record.Down, 3, 4, record.Entry{Detail: "h"})
+		},
+		"it said its last": func(s story) {
+			s.searchLater(16)
+			s["report 7"].Hosts[0].Last = true
+		},
+		"it retired": func(s story) {
+			s.searchLater(16)
+			s.add("retire", "c#0", record.Retire, 9, 9, record.Entry{Outcome: record.OK, Hosts: s["report 7"].Hosts})
+		},
+		"it was silent for 15 s": func(s story) { s.searchLater(23.5) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := legal()
+			change(s)
+			require.Empty(t, s.rules())
+		})
+	}
+}
+
 func TestPlantedErrorsAreNoticed(t *testing.T) {
 	type entry = record.Entry
 	for _, planted := range []struct {
@@ -158,6 +206,16 @@ func TestPlantedErrorsAreNoticed(t *testing.T) {
 		{"a report is too old", "search-fresh", func(s story) { s["search"].Hosts[0].Serial, s["search"].Hosts[0].Age = 1, at(7) }},
 		{"a host does not match", "search-matches", func(s story) { s["search"].Query.MinCPU = 20 }},
 		{"a host comes twice", "search-shape", func(s story) { s["search"].Hosts = slices.Repeat(s["search"].Hosts, 2) }},
+		{"a host whose reports are held up is left out", "search-complete", story.holdUp},
+		{"an announced host is left out", "search-complete", func(s story) {
+			s.holdUp()
+			s["report 0"].Kind, s["report 1"].Outcome = record.Announce, record.Unknown
+		}},
+		{"the flag names another site", "search-complete", func(s story) {
+			s["search"].Hosts, s["search"].Query.Incomplete, s["search"].Query.Missing = nil, true, []string{"g"}
+		}},
+		{"a flag names nothing", "search-shape", func(s story) { s["search"].Query.Incomplete = true }},
+		{"a silent host flags nothing", "search-silence", func(s story) { s.searchLater(16) }},
 		{"a host is left out with no flag", "search-complete", func(s story) { s["search"].Hosts = nil }},
 	} {
 		t.Run(planted.name, func(t *testing.T) {
