@@ -2,7 +2,7 @@
 
 ## The problem
 
-A returned report must be at most 5 s old in true time, after up to seven hops, any of which can be
+A returned report must be at most 5 s old in true time, after up to six hops, any of which can be
 paused for 10 s with the report in its socket buffer. An unflagged answer must hold every host that
 kept matching. Neither may depend on wall clocks.
 
@@ -36,10 +36,8 @@ between two timers never notices, and breaks that.
 
 A longer pause is noticed by a late timer, and marks the site partial.
 
-Three more cases came from working through the sum, not from tests:
+Two more cases came from working through the sum, not from tests:
 
-- A restart forgets which hosts linger. A batch from before it and one from after could both miss a
-  flapping host, so a new node stays partial for the whole 3 s, not just until its hosts have reported.
 - The library may cut a host from an answer that had just met its limit. That answer is then below its limit
   and not whole. Members send a few spare rows, and if those run out the answer is flagged.
 - `--max-age` looks like one more condition, but the promise is about 5 s. A match that it excludes flags the answer.
@@ -72,10 +70,17 @@ The price is that a host that dies without a word flags its site for 15 s. At on
 death per host and year, 150,000 hosts would flag 7% of the answers that need the whole fleet, each naming one site.
 Orderly stops cost nothing, because the agent retires. We took honest flags over rare ones.
 
+A restart forgets whom to expect. Once storms held reports too, 2 seeds of 400 hid hosts behind a node that had just
+restarted. Each batch now carries a hash of the hosts that its site expects, and members keep it. A restarted node
+stays partial until its own hash matches theirs. Our first version took "no member remembers" for "no hosts", which
+those two seeds refuted; now only a new cluster is spared the wait. We did not write the hash to disk, since an
+emptied disk needs the members anyway. One gap is left: a host that joined in the second before the crash is in no
+hash, and has only the 3 s that every starting node gives.
+
 ## Counting
 
-Members could count for themselves, but a flapping host is in two groups whose batches differ in age,
-so it would be counted twice or not at all. A count therefore moves IDs, and the library counts them.
+Members could count for themselves, but a host that has moved is at two sites for a while, and reports expire
+on the way to the caller. A count therefore moves IDs, and the library counts them.
 
 ## Misspelt names
 

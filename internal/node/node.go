@@ -80,7 +80,9 @@ type Node struct {
 	codec     gateway.Codec
 	checks    []readinessCheck
 	founding  []*wire.Map
-	topology  atomic.Pointer[topology.Topology]
+	// firstRun says that the data directory was formatted for this start.
+	firstRun bool
+	topology atomic.Pointer[topology.Topology]
 }
 
 // Run serves a site until ctx ends or a part fails.

@@ -7,6 +7,9 @@ import (
 
 func (n *Node) startSearch() error {
 	service := search.New(n.Site.Name, n.Topology, n.Network, n.Metrics)
+	if n.firstRun {
+		service.FirstRun()
+	}
 	kestrelv1.RegisterHostSearchServer(n.GRPC, service)
 	n.Search = service
 	n.Go("search", service.Run)

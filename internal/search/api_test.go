@@ -3,6 +3,7 @@ package search
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -79,4 +80,30 @@ func TestCallsPastALimitAreRefused(t *testing.T) {
 	require.Equal(t, codes.ResourceExhausted, report(ctx, reports(0, 1)))
 	_, _, err = s.search(ctx, &kestrelv1.SearchRequest{})
 	require.Equal(t, codes.ResourceExhausted, status.Code(err))
+}
+
+func TestACompactReportIsCheckedLikeAnyOther(t *testing.T) {
+	s, ctx := start(t)
+	encode := func(count int, id string, labels map[string]string) []byte {
+		return table.Encode(slices.Repeat([]table.Row{new(table.Builder).Row(id, nil, labels)}, count), 0)
+	}
+	report := func(ctx context.Context, compact []byte) error {
+		_, err := s.Report(ctx, &kestrelv1.ReportRequest{Clock: reading(ctx, t, s), Compact: compact})
+		return err
+	}
+	whole := encode(1, "h", map[string]string{"arch": "arm"})
+	require.NoError(t, report(ctx, whole))
+	for want, compact := range map[string][]byte{
+		"malformed":            whole[:len(whole)-1],
+		"more than the limit":  encode(table.MaxReportsPerCall+1, "h", nil),
+		"printable text":       encode(1, "\x1b", nil),
+		"is reserved":          encode(1, "h", map[string]string{"site": "x"}),
+		"cpu must be a number": encode(1, "h", map[string]string{"cpu": "high"}),
+	} {
+		err := report(ctx, compact)
+		require.Equal(t, codes.InvalidArgument, status.Code(err), want)
+		require.ErrorContains(t, err, want)
+	}
+	agent := auth.With(ctx, auth.Identity{Role: auth.RoleAgent, Name: "other"})
+	require.Equal(t, codes.PermissionDenied, status.Code(report(agent, whole)))
 }

@@ -85,6 +85,9 @@ func New(self string, fleet func() *topology.Topology, network transport.Network
 	return s
 }
 
+// FirstRun says, before Run, that the site has never had a node. It need then not wait for earlier hosts.
+func (s *Service) FirstRun() { s.node.FirstRun() }
+
 func (s *Service) publishLayout() {
 	s.layout.Store(s.node.Layout())
 	s.network.Keep("search", transport.LaneSearch, s.node.Layout().Kept())

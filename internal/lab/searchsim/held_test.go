@@ -53,3 +53,17 @@ func TestARestartedNodeWaitsForTheHostsThatItHad(t *testing.T) {
 		require.Zero(t, summary.Calm.Incomplete)
 	}
 }
+
+func TestARestartedNodeThatNobodyRemembersWaitsForItsHosts(t *testing.T) {
+	s := warm(1, 3, 60, 100)
+	s.HoldReports(s.Sites[1], 10*time.Second)
+	for _, site := range s.Sites {
+		s.Restart(site)
+	}
+	s.Run(17 * time.Second)
+	healed := s.Now()
+	s.Run(time.Second)
+	summary := s.Check(healed, s.Now())
+	require.Empty(t, summary.Examples)
+	require.Zero(t, summary.Calm.Incomplete)
+}

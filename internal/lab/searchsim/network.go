@@ -60,7 +60,7 @@ func (s *Sim) Restart(site *Site) {
 	site.server, site.wakeAt = s.newProcess(), clock.Forever
 	site.Node = s.Start(Boot{
 		Fleet: s.Fleet, Self: site.Name, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Now: s.read(&site.server),
-		Send: func(to string, payload []byte) { s.send(site, to, payload) },
+		FirstRun: s.now == 0, Send: func(to string, payload []byte) { s.send(site, to, payload) },
 	})
 	s.step(site, func(clock.Time) {})
 }
@@ -88,7 +88,11 @@ type Tamper func(node *gossip.Node, message *searchwire.Message, now clock.Time)
 // Kestrel makes the nodes of the product. tamper may be nil.
 func Kestrel(tamper Tamper) func(Boot) Node {
 	return func(boot Boot) Node {
-		return &KestrelNode{gossip.NewNode(boot.Fleet, boot.Self, boot.Random, output(boot.Send), boot.Now), tamper}
+		node := gossip.NewNode(boot.Fleet, boot.Self, boot.Random, output(boot.Send), boot.Now)
+		if boot.FirstRun {
+			node.FirstRun()
+		}
+		return &KestrelNode{node, tamper}
 	}
 }
 

@@ -31,11 +31,12 @@ type Node interface {
 
 // Boot is what a starting node is given.
 type Boot struct {
-	Fleet  *topology.Topology
-	Self   string
-	Random *rand.Rand
-	Now    clock.Time
-	Send   func(to string, payload []byte)
+	Fleet    *topology.Topology
+	Self     string
+	Random   *rand.Rand
+	Now      clock.Time
+	FirstRun bool
+	Send     func(to string, payload []byte)
 }
 
 // Config describes a run.

@@ -18,6 +18,7 @@ func (s *Sim) Storm(duration time.Duration) {
 		func(site *Site) { s.Pause(site, longestDelay) },
 		func(site *Site) { s.PauseClient(site, s.upTo(longestDelay)) },
 		s.Restart, s.crash, s.killMembers, s.split, s.darken, s.changeMood, s.changeWeather, s.changeGroups,
+		s.starve, s.holdAwhile,
 	}
 	calm := s.Fleet
 	for end := s.now + duration; s.now < end; s.Run(s.upTo(3 * time.Second)) {
@@ -76,6 +77,18 @@ func (s *Sim) changeMood(site *Site) {
 func (s *Sim) changeWeather(*Site) {
 	s.Lost, s.Doubled, s.Late = .2*s.random.Float64(), .1*s.random.Float64(), .2*s.random.Float64()
 	s.awhile(func() { s.Lost, s.Doubled, s.Late = 0, 0, 0 })
+}
+
+func (s *Sim) starve(*Site) {
+	s.Lag = s.upTo(time.Second)
+	s.awhile(func() { s.Lag = 0 })
+}
+
+// holdAwhile never extends a hold, because after a longer silence a host counts as off.
+func (s *Sim) holdAwhile(site *Site) {
+	if s.now > site.inlet.pausedUntil+2*time.Second {
+		s.HoldReports(site, s.upTo(longestDelay))
+	}
 }
 
 // changeGroups moves an edge and resizes the shards, as an operator might.

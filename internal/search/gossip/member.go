@@ -30,7 +30,7 @@ type member struct {
 	// order has the places of the batches, as the last scan left them shuffled.
 	order []int
 	// rolls outlast the batches, for a site that restarts.
-	rolls map[string]uint64
+	rolls map[string]*uint64
 
 	joined, lastExchange clock.Time
 	// A member opens exchanges only while sites or askers use it, and keeps its batches while
@@ -55,7 +55,7 @@ func (n *Node) named(shard *searchwire.Shard) *groups.Shard {
 func (n *Node) join(shard *groups.Shard, active bool) *member {
 	m := n.members[shard.Index]
 	if m == nil {
-		m = &member{joined: n.now, lastExchange: clock.Never, activeUntil: clock.Never, nextRound: n.now, rolls: map[string]uint64{}}
+		m = &member{joined: n.now, lastExchange: clock.Never, activeUntil: clock.Never, nextRound: n.now, rolls: map[string]*uint64{}}
 		m.relayout(n.layout, shard)
 		n.members[shard.Index] = m
 	}
@@ -102,7 +102,7 @@ func (m *member) adopt(layout *groups.Layout, b *batch) bool {
 	b.site = m.shard.Sites[position]
 	b.file(layout)
 	if m.put(position, b); b.roll != nil {
-		m.rolls[b.site] = *b.roll
+		m.rolls[b.site] = b.roll
 	}
 	return true
 }

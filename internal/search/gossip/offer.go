@@ -67,10 +67,14 @@ func (n *Node) onReceipt(receipt *searchwire.Receipt) {
 	}
 }
 
-// recall takes a member's word on the hosts that the site had.
-func (s *site) recall(roll uint64) {
-	if s.recallUntil != clock.Never {
-		s.recalled = cmp.Or(s.recalled, roll)
+// FirstRun says that the site has never had a node, so it has no earlier hosts to wait for.
+func (n *Node) FirstRun() { n.site.firstRun = true }
+
+// recall takes a member's word on the hosts that the site had. Members that disagree leave it
+// waiting for the whole time.
+func (s *site) recall(roll *uint64) {
+	if s.recallUntil != clock.Never && roll != nil && len(s.recalled) < 2 && !slices.Contains(s.recalled, *roll) {
+		s.recalled = append(s.recalled, *roll)
 	}
 }
 
@@ -111,7 +115,7 @@ func (n *Node) makeBatch() *batch {
 			rows = append(rows, h.row)
 		}
 	}
-	if n.now >= s.recallUntil || !b.partial && (s.recalled == 0 || s.recalled == roll) {
+	if n.now >= s.recallUntil || !b.partial && (s.firstRun || slices.Equal(s.recalled, []uint64{roll})) {
 		s.recallUntil, b.roll = clock.Never, &roll
 	} else {
 		b.partial = true

@@ -62,7 +62,8 @@ type site struct {
 	partialUntil clock.Time
 	// A restarted site is partial until it expects the hosts that it did before, which a member
 	// remembers by their roll, or until recallUntil.
-	recalled    uint64
+	firstRun    bool
+	recalled    []uint64
 	recallUntil clock.Time
 
 	// last is the newest of so many batches, and heard counts the hosts that have reported since.

@@ -20,6 +20,7 @@ type lone struct{ *Node }
 
 func newLone() lone {
 	n := lone{NewNode(topologytest.Reference(1, 1), "r0-s0", rand.New(rand.NewPCG(1, 1)), nil, 0)}
+	n.FirstRun()
 	n.run(5 * time.Second)
 	return n
 }

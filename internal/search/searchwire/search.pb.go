@@ -93,7 +93,7 @@ type Message struct {
 	// The message shows that its sender hears the receiver.
 	Reply bool `protobuf:"varint,6,opt,name=reply,proto3" json:"reply,omitempty"`
 	// The roll of the last batch that the sender, as a member, had from the receiver's site.
-	YourRoll      uint64   `protobuf:"fixed64,12,opt,name=your_roll,json=yourRoll,proto3" json:"your_roll,omitempty"`
+	YourRoll      *uint64  `protobuf:"fixed64,12,opt,name=your_roll,json=yourRoll,proto3,oneof" json:"your_roll,omitempty"`
 	Offer         *Offer   `protobuf:"bytes,7,opt,name=offer,proto3" json:"offer,omitempty"`
 	Receipt       *Receipt `protobuf:"bytes,8,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Gossip        *Gossip  `protobuf:"bytes,9,opt,name=gossip,proto3" json:"gossip,omitempty"`
@@ -176,8 +176,8 @@ func (x *Message) GetReply() bool {
 }
 
 func (x *Message) GetYourRoll() uint64 {
-	if x != nil {
-		return x.YourRoll
+	if x != nil && x.YourRoll != nil {
+		return *x.YourRoll
 	}
 	return 0
 }
@@ -754,7 +754,7 @@ var File_wire_search_proto protoreflect.FileDescriptor
 
 const file_wire_search_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\xd4\x03\n" +
+	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\xe7\x03\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\aR\x05epoch\x12\x18\n" +
@@ -762,14 +762,16 @@ const file_wire_search_proto_rawDesc = "" +
 	"\n" +
 	"your_epoch\x18\x04 \x01(\aR\tyourEpoch\x12!\n" +
 	"\fyour_reading\x18\x05 \x01(\x03R\vyourReading\x12\x14\n" +
-	"\x05reply\x18\x06 \x01(\bR\x05reply\x12\x1b\n" +
-	"\tyour_roll\x18\f \x01(\x06R\byourRoll\x120\n" +
+	"\x05reply\x18\x06 \x01(\bR\x05reply\x12 \n" +
+	"\tyour_roll\x18\f \x01(\x06H\x00R\byourRoll\x88\x01\x01\x120\n" +
 	"\x05offer\x18\a \x01(\v2\x1a.kestrel.wire.search.OfferR\x05offer\x126\n" +
 	"\areceipt\x18\b \x01(\v2\x1c.kestrel.wire.search.ReceiptR\areceipt\x123\n" +
 	"\x06gossip\x18\t \x01(\v2\x1b.kestrel.wire.search.GossipR\x06gossip\x126\n" +
 	"\arequest\x18\n" +
 	" \x01(\v2\x1c.kestrel.wire.search.RequestR\arequest\x123\n" +
-	"\x06answer\x18\v \x01(\v2\x1b.kestrel.wire.search.AnswerR\x06answer\"\xc7\x01\n" +
+	"\x06answer\x18\v \x01(\v2\x1b.kestrel.wire.search.AnswerR\x06answerB\f\n" +
+	"\n" +
+	"_your_roll\"\xc7\x01\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\rR\x03tag\x12\x15\n" +
@@ -873,6 +875,7 @@ func file_wire_search_proto_init() {
 	if File_wire_search_proto != nil {
 		return
 	}
+	file_wire_search_proto_msgTypes[0].OneofWrappers = []any{}
 	file_wire_search_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
