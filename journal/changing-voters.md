@@ -22,7 +22,7 @@ the old voters abort a joint membership would only make it the next entry.
 | No step passes through voters that one region could outvote, unless the start or the end does | Three voters used to become five by way of four, two of them in one region. Newcomers now wait for each other, and a surplus leaves at once |
 | A site that only takes a new identity does so alone, and at once | Its old identity is dead, so every working majority stays one. Joined with a move, it stranded four sites of five after a ballot |
 
-The simulator now excuses a run only if the change had been sent before the split: 670 of 200,000, where it excused
+The simulator now excuses a run only if the change had been sent before the split: 1,330 of 400,000 (0.33%), where it excused
 0.54% before. Its faults are drawn to changes, and it heals a bare majority of its own choice. `TestRegionLostAtAnyMomentOfAChange`
 has no excuse.
 
@@ -34,7 +34,7 @@ the site leave and join again was built (`1ce5e16`) and taken out: on the way, t
 ## Timers
 
 Every change used to restart every timer, at both its ends. Waiting up to 8 s for a near expiry hid most of that, but a
-change at the end of the wait still took grants to 14.7 s. Waiting 10 s would only have moved the edge.
+change at the end of the wait still took grants to 14.7 s. Waiting 10 s was tried, and broke the bound on how long a change may wait.
 
 An expiry needs a majority of reports, and must meet a voter of each majority that acknowledged the session. A newcomer
 acknowledged nothing, so it waits a TTL. Among the others, a new majority meets every old one unless the quorum has shrunk.

@@ -70,7 +70,7 @@ since a pre-vote binds nobody. A voter now waits for a candidate that it has sup
 
 ## An empty disk that is half refilled
 
-One seed in about 500,000 lost committed entries. An emptied replica had copied an old checkpoint but not the log after
+One seed in 200,000 lost committed entries. An emptied replica had copied an old checkpoint but not the log after
 it, and so counted as a disk that remembers. A second disk was rolled back and a third voter away. That is three faults
 of five, but an empty disk is meant to give itself away. A disk that starts empty now counts as empty until it has applied
 the entry that added it, or reached the term of the ballot that seated it. The model copies a log in one step, and could not see this.

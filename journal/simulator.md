@@ -68,10 +68,10 @@ has not passed. The client now remembers for a TTL what it gave back. `TestALeas
 | `0a24c47`, with stricter checks | 4,000 from 300,001 | 0 | 1 | 13 |
 | `537e016` | 30,000 from 1,000,001 | 0 | 1, and 2 that a new check misjudged | 141 |
 | `6f76cf6` | 58,000 from 3,000,001 | 0 | 4 | 313 |
-| Just after `bc0904b`: no excuse for ballots, and floods timed | 100,000 from 4,000,001 | 0 | 7, and 1 false failover that was none | 313 |
+| Just after `bc0904b`: no excuse for ballots, and floods timed | 100,000 from 4,000,001 | 0 | 8, and 1 false failover that was none | 313 |
 | `1ce5e16` | 100,000 from 4,100,001 | 1 | 0, once the checks were right | 332 |
 | `452bfc3` | 200,000 from 4,300,001 | 0 | 2 | 666 |
-| `8051a9c` | 200,000 from 5,000,001 | 0 | 0 | 670 |
+| `8051a9c` | 400,000 from 5,000,001 | 0 | 0 | 1,330 |
 
 The first slow seeds were all put down to one cause, a ballot followed by changes of voters. Read one by
 one, the failures had many. A seed shifts with the code, so one that passes after a fix proves little; each
@@ -105,8 +105,12 @@ The failures from `6f76cf6` on:
 
 Grants that were merely slow showed more than the failures did. They led to the rival elections, to
 [the timers at a change of voters](changing-voters.md#timers), and to a dead waiter that got 3 s of grace from an arriving home and then
-inherited the record. One cause is left: the model controller can wait 2 s each at two voters that are cut off, where the gateway
-asks another as soon as a confirmation shows news.
+inherited the record. Three causes are left, none of which has cost a miss:
+
+- A quorum that shrinks at the end of the leader's 8 s wait restarts every timer (seed 5328453, 14.6 s).
+- A ballot during a change of voters can take three attempts (5372857, 14.4 s).
+- The model controller can wait 2 s each at two voters that are cut off, where the gateway asks another as soon as a
+  confirmation shows news.
 
 Reading this code showed one more hole, which no seed had hit. The arrival of a home is not saved, so a voter
 that learnt of it from a snapshot kept its old timer. A snapshot now restarts every timer.
