@@ -65,7 +65,9 @@ type run struct {
 	images map[*launch.Site][]string
 	// errands are the operator's calls in progress.
 	errands sync.WaitGroup
-	err     error
+	// identities keeps a node from starting while its certificate and key are being replaced.
+	identities sync.RWMutex
+	err        error
 }
 
 // History is where a run in dir keeps its history.
