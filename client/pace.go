@@ -1,13 +1,12 @@
 package client
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 const (
 	// Writes that take this much longer than the quickest are ordinary: a leader gathers them for a while.
 	ordinaryDelay = 10 * time.Millisecond
+	// A delay counts once every write has had it for this long.
+	queueStands = 250 * time.Millisecond
 	// The gap between messages is this many times any further delay, up to maxGap.
 	gapPerDelay = 10
 	maxGap      = 400 * time.Millisecond
@@ -18,46 +17,41 @@ const (
 	quickestLasts = 10 * time.Second
 )
 
-// quickest is the least time that a write to one cell has recently taken.
-type quickest struct {
+// least is the least of the durations that were seen in the last one or two periods.
+type least struct {
 	latest, earlier time.Duration
 	renewAt         time.Time
 }
 
-// delay takes a write's time, and returns how much of it was spent in queues.
-func (q *quickest) delay(took time.Duration, now time.Time) time.Duration {
-	if q.renewAt.IsZero() {
-		q.latest = took
+func (l *least) observe(seen, period time.Duration, now time.Time) time.Duration {
+	if l.renewAt.IsZero() {
+		l.latest = seen
 	}
-	if now.After(q.renewAt) {
-		q.earlier, q.latest, q.renewAt = q.latest, took, now.Add(quickestLasts)
+	if now.After(l.renewAt) {
+		l.earlier, l.latest, l.renewAt = l.latest, seen, now.Add(period)
 	}
-	q.latest = min(q.latest, took)
-	return took - min(q.latest, q.earlier)
+	l.latest = min(l.latest, seen)
+	return min(l.latest, l.earlier)
 }
 
 // pace gathers operations into fewer messages while the service is slow. A message costs every
 // process on its way far more than an operation does, so this lets an overloaded one catch up.
-// It goes by the least delay of the last few messages: a lost packet or one slow cell is no queue.
+// It goes by the least recent delay, because a lost packet or one slow cell is no standing queue.
 type pace struct {
-	delays [3]time.Duration
-	// answered is when the message of the first delay was sent, and sentAt when the latest was.
-	answered, sentAt time.Time
+	delay  least
+	gap    time.Duration
+	sentAt time.Time
 }
 
-func (p *pace) observe(sentAt time.Time, delay time.Duration) {
-	if sentAt.Equal(p.answered) {
-		p.delays[0] = min(p.delays[0], delay)
-		return
-	}
-	copy(p.delays[1:], p.delays[:])
-	p.delays[0], p.answered = delay, sentAt
+// observe takes a write's time, and the quickest that its cell has been.
+func (p *pace) observe(took time.Duration, quickest *least, now time.Time) {
+	delay := p.delay.observe(took-quickest.observe(took, quickestLasts, now), queueStands, now)
+	p.gap = min(gapPerDelay*(delay-ordinaryDelay), maxGap)
 }
 
 // hold is how much longer the waiting operations should wait. With nothing in flight they never do.
 func (p *pipeline) hold(now time.Time) time.Duration {
-	gap := min(gapPerDelay*(slices.Min(p.pace.delays[:])-ordinaryDelay), maxGap)
-	if gap <= 0 || len(p.sent) == 0 || len(p.waiting) == 0 || len(p.waiting) >= fullOperations {
+	if p.pace.gap <= 0 || len(p.sent) == 0 || len(p.waiting) == 0 || len(p.waiting) >= fullOperations {
 		return 0
 	}
 	size := 0
@@ -67,5 +61,5 @@ func (p *pipeline) hold(now time.Time) time.Duration {
 	if size >= fullBytes {
 		return 0
 	}
-	return p.pace.sentAt.Add(gap).Sub(now)
+	return p.pace.sentAt.Add(p.pace.gap).Sub(now)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,25 +9,31 @@ import (
 )
 
 func TestOnlyAStandingQueueHoldsOperationsBack(t *testing.T) {
-	const quick, slow = 80 * time.Millisecond, 100 * time.Millisecond
+	const quick, slow, period = 80 * time.Millisecond, 100 * time.Millisecond, 50 * time.Millisecond
+	// after is one quick write, and then one that took so long in each period of a span.
+	after := func(span, took time.Duration) []time.Duration {
+		return append([]time.Duration{quick}, slices.Repeat([]time.Duration{took}, int(span/period))...)
+	}
+	queue := after(time.Second, slow)
 	for name, test := range map[string]struct {
 		took              []time.Duration
 		inFlight, waiting int
 		want              time.Duration
 	}{
-		"a far cell":         {[]time.Duration{slow, slow, slow, slow}, 1, 1, 0},
-		"lost packets":       {[]time.Duration{quick, time.Second, time.Second}, 1, 1, 0},
-		"a queue":            {[]time.Duration{quick, slow, slow, slow}, 1, 1, gapPerDelay * (slow - quick - ordinaryDelay)},
-		"a long queue":       {[]time.Duration{quick, time.Second, time.Second, time.Second}, 1, 1, maxGap},
-		"a queue that ended": {[]time.Duration{quick, slow, slow, slow, quick}, 1, 1, 0},
-		"nothing in flight":  {[]time.Duration{quick, slow, slow, slow}, 0, 1, 0},
-		"a full message":     {[]time.Duration{quick, slow, slow, slow}, 1, fullOperations, 0},
+		"a far cell":               {queue[1:], 1, 1, 0},
+		"a lost packet":            {after(queueStands, time.Second), 1, 1, 0},
+		"a queue":                  {queue, 1, 1, gapPerDelay * (slow - quick - ordinaryDelay)},
+		"a long queue":             {after(time.Second, time.Second), 1, 1, maxGap},
+		"a queue that ended":       {append(slices.Clone(queue), quick), 1, 1, 0},
+		"a leader that moved away": {after(2*quickestLasts+time.Second, time.Second), 1, 1, 0},
+		"nothing in flight":        {queue, 0, 1, 0},
+		"a full message":           {queue, 1, fullOperations, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			p, now, cell := pipeline{sent: map[uint64]*operation{}}, time.Now(), quickest{}
+			p, now, quickest := pipeline{sent: map[uint64]*operation{}}, time.Now(), least{}
 			for _, took := range test.took {
-				now = now.Add(took)
-				p.pace.observe(now.Add(-took), cell.delay(took, now))
+				now = now.Add(period)
+				p.pace.observe(took, &quickest, now)
 			}
 			for tag := range test.inFlight {
 				p.sent[uint64(tag)] = &operation{}
@@ -38,11 +45,4 @@ func TestOnlyAStandingQueueHoldsOperationsBack(t *testing.T) {
 			require.Equal(t, test.want, p.hold(now))
 		})
 	}
-}
-
-func TestALeaderThatMovesAwayIsNoQueueForLong(t *testing.T) {
-	cell, now := quickest{}, time.Now()
-	cell.delay(time.Millisecond, now)
-	require.Positive(t, cell.delay(time.Second, now.Add(quickestLasts+1)))
-	require.Zero(t, cell.delay(time.Second, now.Add(2*quickestLasts+2)))
 }

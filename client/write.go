@@ -203,7 +203,7 @@ func (w *write) finished(result *kestrelv1.OperationResult, err error) {
 	}
 	if line := w.mutations[0].Lease.line; err == nil && line != nil {
 		now := time.Now()
-		s.pipeline.pace.observe(w.sentAt, line.quickest.delay(now.Sub(w.sentAt), now))
+		s.pipeline.pace.observe(now.Sub(w.sentAt), &line.quickest, now)
 	}
 	fenced := errors.Is(err, ErrFenced) || errors.Is(err, errNowFenced)
 	for i, m := range w.mutations {
