@@ -3,6 +3,7 @@ package host
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/internal/group"
@@ -26,6 +27,9 @@ type Renewals struct {
 	listeners map[uint64]func([]*wire.Confirmation)
 	timer     *time.Timer
 	armed     time.Duration
+	// relaying wakes the relay's goroutine, and is nil while there is none.
+	relaying chan struct{}
+	received atomic.Uint64
 }
 
 func newRenewals(h *Host) *Renewals {
@@ -50,9 +54,12 @@ func (r *Renewals) with(change func()) {
 	defer r.mu.Unlock()
 	change()
 	now := r.host.now()
-	if next := r.node.Advance(now); next < r.armed {
+	if next := r.node.Renewer.Advance(now); next < r.armed {
 		r.armed = next
 		r.timer.Reset(next - now)
+	}
+	if r.node.Relay.Owes() {
+		r.rouseRelay()
 	}
 }
 
@@ -92,6 +99,7 @@ func (r *Renewals) receive(from string, payload []byte) {
 	if message.UnmarshalVT(payload) != nil {
 		return
 	}
+	r.received.Add(1)
 	var calls []func()
 	r.with(func() {
 		news := r.node.Receive(r.host.now(), from, message)

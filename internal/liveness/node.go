@@ -10,7 +10,7 @@ import (
 // Node is a site's renewer together with the relay that every site is ready to be.
 type Node struct {
 	*Renewer
-	relay *Relay
+	Relay *Relay
 }
 
 // NewNode returns a node that picks its relays from the candidates, best first.
@@ -23,11 +23,11 @@ func (n *Node) Receive(now time.Duration, from string, message *wire.RenewalMess
 	if message.FromRelay || message.Ack != nil && !message.Ack.Relayed {
 		return n.Renewer.Receive(now, from, message)
 	}
-	n.relay.Receive(now, from, message)
+	n.Relay.Receive(now, from, message)
 	return nil
 }
 
 // Advance sends what is due, and returns when to call it next.
 func (n *Node) Advance(now time.Duration) time.Duration {
-	return min(n.Renewer.Advance(now), n.relay.Advance(now))
+	return min(n.Renewer.Advance(now), n.Relay.Advance(now))
 }

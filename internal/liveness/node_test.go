@@ -187,7 +187,18 @@ func TestEveryMessageFitsADatagram(t *testing.T) {
 	})
 	require.Greater(t, len(relay.messages["relay"]), 1)
 	relay.Receive(0, "site", site.messages["r1"][0])
+	relay.Advance(0)
 	require.LessOrEqual(t, max(site.largest, relay.largest), transport.MaxDatagram)
+}
+
+func TestARelayThatIsBehindAnswersEachSiteOnce(t *testing.T) {
+	n := following(true)
+	for _, sequence := range []uint64{3, 5, 4} {
+		n.Receive(0, "site", &wire.RenewalMessage{Renewals: []*wire.Renewal{{Session: 7, Sequence: sequence, Block: uint64(cell) / blockCells, Cells: bitOf(cell)}}})
+	}
+	n.Advance(0)
+	require.Len(t, n.messages["site"], 1)
+	require.Equal(t, []uint64{5}, n.digests[0].Sequences)
 }
 
 func FuzzRenewalMessage(f *testing.F) {

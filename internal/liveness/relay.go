@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,6 +27,9 @@ type Relay struct {
 	cells   map[group.ID]*relayedCell
 	order   []*relayedCell
 	flushAt time.Duration
+	// owed holds each site's renewals that the next Advance answers, and owedTo those sites in order.
+	owed   map[string][]*wire.Renewal
+	owedTo []string
 }
 
 type relayedCell struct {
@@ -50,7 +54,7 @@ func (e *relayed) due(now time.Duration) bool { return now-e.seenAt <= repeatFor
 
 // NewRelay returns a relay, which costs nothing until a site uses it.
 func NewRelay(network Network, roster group.Roster) *Relay {
-	return &Relay{network: network, roster: roster, cells: map[group.ID]*relayedCell{}}
+	return &Relay{network: network, roster: roster, cells: map[group.ID]*relayedCell{}, owed: map[string][]*wire.Renewal{}}
 }
 
 // Receive takes a site's renewals or a voter's answer.
@@ -72,10 +76,31 @@ func (r *Relay) Receive(now time.Duration, from string, message *wire.RenewalMes
 			}
 		}
 	}
-	if len(message.Renewals) > 0 {
-		r.renew(now, from, message.Renewals)
+	for _, renewal := range message.Renewals {
+		r.owe(from, renewal)
 	}
 }
+
+// owe keeps only the newest renewal of a session and block, so that a relay that has fallen behind
+// has less to do for each datagram, and catches up.
+func (r *Relay) owe(site string, renewal *wire.Renewal) {
+	owed := r.owed[site]
+	if len(owed) == 0 {
+		r.owedTo = append(r.owedTo, site)
+	}
+	// A site sends its renewals in this order, so they are mostly appended.
+	i, found := slices.BinarySearchFunc(owed, renewal, func(a, b *wire.Renewal) int {
+		return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.Block, b.Block))
+	})
+	if !found {
+		r.owed[site] = slices.Insert(owed, i, renewal)
+	} else if renewal.Sequence >= owed[i].Sequence {
+		owed[i] = renewal
+	}
+}
+
+// Owes reports whether a site waits for Advance to answer it.
+func (r *Relay) Owes() bool { return len(r.owedTo) > 0 }
 
 // renew notes a site's renewals, and answers with what the voters said of the earlier ones.
 func (r *Relay) renew(now time.Duration, site string, renewals []*wire.Renewal) {
@@ -144,8 +169,13 @@ func (c *relayedCell) entry(session uint64) *relayed {
 	return entry
 }
 
-// Advance sends the digests when they are due, and returns when to call it next.
+// Advance answers the sites, sends the digests when they are due, and returns when to call it next.
 func (r *Relay) Advance(now time.Duration) time.Duration {
+	for _, site := range r.owedTo {
+		r.renew(now, site, r.owed[site])
+		delete(r.owed, site)
+	}
+	r.owedTo = r.owedTo[:0]
 	if len(r.order) == 0 {
 		return Never
 	}
