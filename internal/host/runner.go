@@ -225,7 +225,7 @@ func (r *runner) loop() {
 			timer.Reset(next - r.host.now())
 		}
 		if c, isCell := r.core.(*cell.Cell); isCell && c.BurstNear() {
-			threads.Hurry()
+			threads.Widen()
 		}
 
 		if tombstone, dismissed := r.core.Dismissed(); dismissed {

@@ -8,7 +8,6 @@ package threads
 
 import (
 	"context"
-	"os"
 	"runtime"
 	"syscall"
 	"time"
@@ -22,14 +21,7 @@ const (
 	wideFor   = 3 * time.Second
 )
 
-var widen, hurry = make(chan struct{}, 1), make(chan struct{}, 1)
-
-func Hurry() {
-	select {
-	case hurry <- struct{}{}:
-	default:
-	}
-}
+var widen = make(chan struct{}, 1)
 
 // Govern sets the number of threads until ctx ends. The number at the call is the most that it uses.
 // A process calls it once.
@@ -39,7 +31,6 @@ func Govern(ctx context.Context) {
 	ticker := time.NewTicker(period)
 	defer ticker.Stop()
 	used, usedAt, wideUntil := processorTime(), time.Now(), time.Time{}
-	var hurriedUntil time.Time
 	for most > 1 {
 		select {
 		case <-ctx.Done():
@@ -47,17 +38,7 @@ func Govern(ctx context.Context) {
 		case <-widen:
 			wideUntil = time.Now().Add(wideFor)
 			runtime.GOMAXPROCS(most)
-		case <-hurry:
-			if hurriedUntil.IsZero() {
-				SetNiceness(os.Getpid(), -10)
-			}
-			hurriedUntil = time.Now().Add(wideFor)
-			Widen()
 		case <-ticker.C:
-			if !hurriedUntil.IsZero() && time.Now().After(hurriedUntil) {
-				hurriedUntil = time.Time{}
-				SetNiceness(os.Getpid(), 0)
-			}
 			before, beforeAt := used, usedAt
 			used, usedAt = processorTime(), time.Now()
 			if float64(used-before) > busyShare*float64(usedAt.Sub(beforeAt)) {
