@@ -26,12 +26,33 @@ We had expected blob files to win, since that is what they are for. They only dr
 the disk, and would have changed the format. Compression stays, as real values compress. The price is
 a slower read of a cold value, and up to 16 checkpoints of extra disk for each replica.
 
-Under heavy writes a checkpoint now also waits for 2 s or four times its usual size. That took
-compaction from 16% of a batched write to under 3%, in a profile of four seconds.
+## Saving less, and copying it less
 
-What remains of a batched write is spread thin: checkpoints about a third, the collector 17%, applying 15%,
-the network 11%. Each write changes two keys, the record's and the value's. Joining them is the next
-thing to try, and is a change of format.
+That left batched writes level with etcd's. Checkpoints were still 44% of their profile: a batch copied each value, Pebble
+sorted the batch and copied each value again into a table, and a compaction read it once more. Nearly all of it
+was soon overwritten.
+
+| Change | Effect |
+|---|---|
+| A checkpoint is written as finished tables, which Pebble ingests | No batch, and no flush |
+| Under heavy writes a checkpoint waits 5 s, or for about 250 MB of log, instead of 2 s or 40 MB | By arithmetic, 45% of the benchmark's writes reach a table instead of 87% |
+| A value stays with its record until the checkpoint | One lookup in a map less for each write |
+| The three together | 16,600 to 22,800 writes per core-second, one run each |
+| Blocks of 32 KiB, not 8 | `BenchmarkCheckpoints`, two runs each: a write 8.0 to 5.9 µs with 130,000 records. With 13,000, a read in key order 6.6 to 3.9 µs, and a lone read 11.2 to 12.4 µs |
+| One iterator kept open between reads | **Dropped.** Reads in key order were twice as fast with 130,000 records. With 13,000 they were twice as slow, and scattered ones seven times: an iterator seeks in every table that has the key, where a plain read stops at the newest |
+
+The costs:
+
+- A saturated leader peaks at 1.5 to 2.1 GB instead of 1.1, and a restart replays up to 300 MB of log. Below
+  1.6 MB a second, which is over twice a reference cell's load, checkpoints come as often as before.
+- Waiting helps only if records are written again. With a state much larger than 250 MB, or while loading, it just uses memory.
+- Pebble does not stall ingestion when compactions fall behind, so the store does that itself.
+
+We thought of leaving values in the log and saving only pointers, which would remove the second write altogether. The log is
+written past the page cache, so a failover would then read each value from the disk. It was not built.
+
+What remains of a batched write: checkpoints and compactions 26%, applying 15%, the network between nodes 13%, the collector 10%,
+the log 6%. Much of it is cache misses.
 
 ## Steps that grew with the cell
 

@@ -27,12 +27,7 @@ own disk and its neighbour have 80 ms to spare, and the other two are not needed
 gets a message every 7 ms and the rest one every 40 to 50 ms. A cell's syncs fall from about 470 to
 about 200 a second by count, and a write is still within 7 ms of the round trip at the median.
 
-**The log.** In Pebble a sync passed through three goroutines, and each byte was written to its log,
-flushed and compacted before being deleted. A segment file takes one direct, synced write. On this
-disk `fio` gives 20,000 buffered syncs a second against 34,000 direct ones, and 500 replicas share
-it. In the profile the log's share fell only from 12% to 10%; what we gained for certain is the disk's
-headroom, and 16 MB of memtable for each replica. The version with the log in Pebble is `6c3bee4`.
-We did not time the two alone, side by side, on a quiet machine.
+**The log** moved out of Pebble into segment files; [raft-log.md](raft-log.md) times the two alone.
 
 **Sockets.** Every ordinary system call wakes the runtime's monitor, which then polls every 20 µs
 until the process is idle. A non-blocking socket cannot block, so `internal/socket` calls the kernel

@@ -5,50 +5,45 @@
 After a region goes dark, 130 MB of values must reach the heirs before they can write. If each heir
 already held a current copy, a grant would need to carry only a fence and a version.
 
-**We did not build this.** We bounded its gain by a measurement, and counted its cost on paper.
+## Both sides
 
-## The most that it could gain
+    sudo go run ./experiments/warmcopies -sites 20 -rounds 7
 
-With values of 16 bytes there is next to nothing to deliver, as with perfect copies.
+The experiment darkens a region of 20 sites, which is one cell of the reference's size: 13,000 records of 1 KiB and 660
+writes a second, on the test network. With copies, each heir watches one home through the public client, and the nodes
+are built so that grants carry no value. The heir writes from its copy if that has the grant's version, and otherwise reads
+first. Each value holds its version, so a stale one fails the run. In both designs a home has one named heir, which is the best
+case for copies.
 
-    kestrel drill region-dark --regions 5 --sites 20 --records 65000 --writes 3300 --value-bytes 16
+Seven runs of each, in turn, of `9853134`, on eight cores that other work shared. Medians, with ranges:
 
-That is one cell of the reference's size in each region. There were three rounds, with three drills side
-by side on a 32-core virtual machine (`18a30a5`). Its host withheld 13%, 0% and 4% of the processors'
-time. The 1 KiB drill ran twice in each round, before and after the other. All passed.
-
-| Values | Grant gap p99, s | Write gap p99, s |
+| | Pushed with the grant | Warm copies |
 |---|---|---|
-| 1 KiB, before | 2.33, 1.99, 2.24 | 2.99, 2.44, 2.54 |
-| 1 KiB, after | 2.70, 2.03, 1.98 | 4.03, 2.47, 2.52 |
-| 16 bytes | 2.12, 1.79, 1.95 | 2.30, 1.91, 2.11 |
+| Grant gap p99, s | 2.18 (2.05 to 2.35) | 2.12 (1.92 to 2.42) |
+| Write gap p99, s | 2.50 (2.28 to 3.17) | 2.42 (2.28 to 2.89) |
+| Cores of all 44 nodes, before the fault | 0.71 (0.67 to 0.82) | 0.88 (0.79 to 0.95) |
+| Cores of the controllers and the router | 0.22 | 0.27 |
+| Values sent to heirs before the fault | none | 676 kB/s |
+| Values held by heirs | none | 13 MB |
+| Copies found stale | | 0 of 91,000 |
 
-In the two calmer rounds the write gap fell by 0.4 to 0.6 s. That overstates the gain, because small
-values also shrink the first writes, and copies would not. The grant gap, which is the part that copies
-shorten, fell by 0.3 s at most.
+Copies gained 0.06 to 0.08 s at the median, which is within the noise; they won four of the seven pairs on the write gap.
+They cost a quarter more processor time at all times. Every 20 s they move as many bytes as one failover.
 
-We did not repeat this with a whole region of 200 sites. There, delivery ends 0.9 to 1.2 s after the expiry
-commits, and over 3 s after in the two slow runs of [etcd.md](etcd.md). Those times bound the gain at that size.
+The gain is small because the values were never far away. The nearest replica pushes them, and it is in the heirs'
+own region. The burst that crosses regions is the heirs' first writes, and copies do not shrink that.
 
-## What it would cost, on paper
+## Wrong guesses
 
-At the reference's 33,000 writes a second to 650,000 records of 1 KiB:
+- We first bounded the gain by running the drill with values of 16 bytes: 0.3 s of the grant gap at most, and 0.4 to 0.6 s of the
+  write gap. Most of the latter was the smaller first writes. Replicas now also read an unheard owner's values ahead of its expiry.
+- We expected many copies to be stale. None was: a region is dark for a TTL before its records move, and the watch catches up meanwhile.
 
-| | Without | With one copy |
-|---|---|---|
-| Copies sent of each write | 4, to the followers | 5 |
-| Extra traffic | | 34 MB/s, or 2.9 TB a day |
-| Extra memory in controllers | | 670 MB |
-| Values sent in a failover | 133 MB | Those not yet copied, and all whose heir changed |
-
-Every four seconds the copies would move as many bytes as one failover does. Copying only now and then
-would cost less, but leave stale just the records that are written most.
-
-Copies also need each record's heir to be named in advance. Today the cell picks heirs at the expiry, among
-those it has just heard from and that have room. An heir named earlier may be dark or full by then, so the
-present path would have to stay as well.
+We did not run a region of 200 sites. Where ten cells share the processors, delivery takes longer and copies could gain more.
 
 ## The choice
 
-Values travel with the grant. If the gap must shrink, smaller cells gave 0.1 to 0.4 s with no new mechanism
-([cell-size.md](cell-size.md)).
+Values travel with the grant. Copies also need each record's heir to be named in advance. The cell picks heirs at the expiry,
+among those that it has just heard from and that have room. One named earlier may be dark or full by then, so the
+present path would have to stay as well. A controller that must prepare slowly for a record can keep copies itself, with `Watch`, as
+the experiment does.
