@@ -17,6 +17,8 @@ all of this in sequence, after the owner had stopped:
 
 A handshake is two round trips. At 250 ms that is well over 2 s, and only the last row is needed.
 
+We read this off the code and confirmed it only by its cure; no single handoff was traced.
+
 ## Options
 
 | Option | Verdict |

@@ -36,9 +36,34 @@ Three moves of 2,000 records of 1 KiB between regions 90 to 170 ms apart, during
 | Freeze at once, export by linearizable reads (commit `fcf7200`) | 2.84 s | 6,000 of 6,000 | 0 |
 | Pad both connections with 4 MB first, export from the local replica | 1.09 s | 1,011 | 0 |
 
-The command takes up to 3 s longer, while the home is still served. Copying before the freeze and
-sending only the changes after it would make the pause independent of the home's size; it was not
-built, and the balancer leaves homes of over 20,000 records alone instead.
+The command takes up to 3 s longer, while the home is still served.
+
+## Large homes
+
+`kestrel bench growth` moved 650,000 records in 17 times as long as 65,000. We looked for a quadratic step, and there was
+none. The benchmark ends when every lease is believed. The small move was over before any lease came into doubt, so it
+never timed the second half of the work: the new cell repeats each lease to its owner, and sent the value along.
+
+On an otherwise idle virtual machine, on loopback:
+
+| 650,000 records of 1 KiB | Frozen | Until every lease is believed |
+|---|---|---|
+| One page of 2 MB at a time (`7e6adda`, one run) | 23.5 s | 50 s |
+| Up to four pages in flight, cheaper reads and installs (`563a384`, two runs) | 12.8, 13.8 s | 27, 27 s |
+
+65,000 records were then frozen for 1.2 s, so the copy is close to linear. The window narrows while a page takes over a second,
+so that a thin link still meets each page's timeout. The protocol is unchanged, and the model already let pages arrive in any order.
+
+**Repeats without values.** A session never starts a lease from a repeat, unless that is the answer to its own acquire. So the
+cell leaves the value out if the lease was inherited, handed over or has been written. It drops the acquire's ID with it, so that a
+client that is wrong about this gives the record back instead of believing in an empty value. Clients must ask for this, since
+an older one may store whatever a grant carries. The benchmark now always waits for the new cell's confirmation.
+With 200,000 records on a crowded machine, that came 1.3 s after a copy of 14 s.
+
+**Copying before the freeze was not built.** Sending only the changes afterwards needs a new saved phase for the leader to resume, a
+record of what changed or was deleted since each page, and a target that overwrites. Freezing and serving would still visit
+every record, and the repeats would remain. That is a second protocol, for homes a hundred times the reference's size and more; the
+balancer leaves homes of over 20,000 records alone instead.
 
 ## Balancing
 
