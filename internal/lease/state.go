@@ -2,6 +2,7 @@ package lease
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"example.com/kestrel/internal/replica"
@@ -112,6 +113,19 @@ func (s *State) IsBarrier(encoded []byte) bool {
 		}
 	}
 	return false
+}
+
+// OnlyAttaches reports whether a command does no more than attach or detach sessions.
+func (s *State) OnlyAttaches(encoded []byte) bool {
+	// Larger commands are nearly all writes, and not worth decoding for this.
+	const largest = 512
+	var command wire.Command
+	if len(encoded) > largest || command.UnmarshalVTUnsafe(encoded) != nil {
+		return false
+	}
+	return len(command.Operations) > 0 && !slices.ContainsFunc(command.Operations, func(operation *wire.Operation) bool {
+		return operation.GetAttach() == nil && operation.GetDetach() == nil
+	})
 }
 
 // VotersChanged voids all reports of silence, since they were counted against other voters.

@@ -290,7 +290,11 @@ func (r *Replica) onRaft(from string, message *raftpb.Message) {
 		if len(message.Entries) == 0 || changes {
 			return
 		}
-		r.steering.count(r.Geography.RegionOf(from), len(message.Entries))
+		for _, entry := range message.Entries {
+			if proposal := new(wire.Proposal); proposal.UnmarshalVTUnsafe(entry.Data) == nil {
+				r.countWriter(from, proposal.Command)
+			}
+		}
 		sender.waitsUntil = r.now + time.Second
 	}
 	r.step(message)

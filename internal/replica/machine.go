@@ -39,6 +39,13 @@ type Topical interface {
 	Changed() []string
 }
 
+// Attended is a Machine whose sessions attach from where they may write one day, and not only from
+// where they write now. Leadership does not follow such commands.
+type Attended interface {
+	// OnlyAttaches reports whether a command does no more than attach or detach sessions.
+	OnlyAttaches(command []byte) bool
+}
+
 // Leased is a Machine whose replicas vouch for sessions outside the log.
 type Leased interface {
 	// IsBarrier reports whether a replica that holds the command unapplied must vouch for nobody.

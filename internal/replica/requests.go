@@ -46,7 +46,7 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 	case r.tooBusyFor(request.Command):
 		r.reply(c, wire.Reply_BUSY, nil)
 	default:
-		r.steering.count(r.Geography.RegionOf(from), 1)
+		r.countWriter(from, request.Command)
 		r.submit(&wire.Proposal{Command: request.Command, Wish: request.Wish}, func(outcome wire.Reply_Outcome, answer []byte) {
 			r.reply(c, outcome, answer)
 		})

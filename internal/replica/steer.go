@@ -44,11 +44,15 @@ type steering struct {
 	caughtUpAt                 time.Duration
 }
 
-func (s *steering) count(region string, commands int) {
-	if s.commands == nil {
-		s.commands = map[string]int{}
+// countWriter notes where a command came from.
+func (r *Replica) countWriter(site string, command []byte) {
+	if attended, ok := r.machine.(Attended); ok && attended.OnlyAttaches(command) {
+		return
 	}
-	s.commands[region] += commands
+	if r.steering.commands == nil {
+		r.steering.commands = map[string]int{}
+	}
+	r.steering.commands[r.Geography.RegionOf(site)]++
 }
 
 // Resign hands the leadership to another voter, before a graceful stop.
