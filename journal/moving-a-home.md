@@ -40,9 +40,8 @@ The command takes up to 3 s longer, while the home is still served.
 
 ## Large homes
 
-`kestrel bench growth` moved 650,000 records in 17 times as long as 65,000. We looked for a quadratic step, and there was
-none. The benchmark ends when every lease is believed. The small move was over before any lease came into doubt, so it
-never timed the second half of the work: the new cell repeats each lease to its owner, and sent the value along.
+`kestrel bench growth` moved 650,000 records in 17 times as long as 65,000. Its profile showed no quadratic step. There were
+two costs: the copy went one page at a time, and afterwards the new cell repeated each lease to its owner with the value.
 
 On an otherwise idle virtual machine, on loopback:
 
@@ -51,7 +50,9 @@ On an otherwise idle virtual machine, on loopback:
 | One page of 2 MB at a time (`7e6adda`, one run) | 23.5 s | 50 s |
 | Up to four pages in flight, cheaper reads and installs (`563a384`, two runs) | 12.8, 13.8 s | 27, 27 s |
 
-65,000 records were then frozen for 1.2 s, so the copy is close to linear. The window narrows while a page takes over a second,
+65,000 records were then frozen for 1.2 s, so the copy is close to linear. The whole move still seemed to take 19 times
+as long, but the small one was now over before any lease came into doubt, and the benchmark never waited for its repeats.
+The window narrows while a page takes over a second,
 so that a thin link still meets each page's timeout. The protocol is unchanged, and the model already let pages arrive in any order.
 
 **Repeats without values.** A session never starts a lease from a repeat, unless that is the answer to its own acquire. So the

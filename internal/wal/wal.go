@@ -42,7 +42,7 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// ErrStale, returned by a visitor, ends a segment before the record that was visited.
+// ErrStale is what a visitor returns to end a segment before the record that it was given.
 var ErrStale = errors.New("the record is left over from an earlier segment")
 
 // Segment numbers a file of the log.
