@@ -1,42 +1,83 @@
-# What search costs, and porters
+# What search costs
 
 ## The problem
 
-Search shares its nodes with ownership. The first version had each site hand every group's batch straight to a
-member, as simple as the design can be. We expected scanning to be its cost. On 210 node processes with 10,500
-hosts and 357 queries a second, a fifth of the reference, it took 2.5 cores beyond the same cluster without
-search. The profile of all nodes put scanning at 3% of their CPU and the search goroutine at 17%. Most was
-system calls and waking processes, on a virtual machine.
+Search shares its nodes with ownership. On these virtual machines the unit of cost is the message: it wakes a
+process whose caches are cold. We have had three layouts. Messages a second in the simulator, for 1,000 sites,
+50,000 hosts and 1,700 queries a second:
 
-So the unit of cost is the message, and two thirds of them were batches of about a dozen rows and their receipts.
+| Layout | Messages/s | MB/s | Age p99 | Busiest node | Code |
+|---|---|---|---|---|---|
+| Three members for each range; sites send to each | 32,100 | 29 | 2.12 s | 324 kB/s | Before "Send batches through porters" |
+| The same through porters, which regroup batches by range | 16,600 | 35 | 2.26 s | 346 kB/s | 80a1cf0 |
+| Three members for each shard of 100 sites, holding all ranges (chosen) | 10,600 | 12 | 1.24 s | 191 kB/s | 37af9cf onwards |
 
-## Options
+With porters, 500 nodes could not serve 150,000 hosts and 5,000 queries a second on 32 cores. A profile of the whole
+machine (`perf record -a`) had no peak: of 20.6 cores, 6.0 were system calls, 2.7 the runtime's monitor thread, 1.5 the
+collector, 1.1 scanning and 0.9 TLS handshakes. The same cluster without search took 6.0. Tuning would not close that.
 
-Messages a second in the simulator, for 1,000 sites, 50,000 hosts and 1,700 queries a second:
+## Shards
 
-| Option | Messages/s | MB/s | Age p99 | Busiest node |
+A member for each range spreads the load badly. Every host travels once for each attribute. The fullest range holds
+most of a region anyway, since real hosts are mostly idle. And a query needs a connection to a member of every range.
+
+We also weighed dealing the ranges out to a few teams. A host is in three ranges, so each of two teams would get some 85% of
+the hosts; we did not build it. Cutting by *site* divides evenly, and a report travels once. The ranges remain, as the
+member's index, and a query still reads only those that match.
+
+More went away than we had hoped. A batch now has all of a site's hosts, so a host changes range in one step. Lingering,
+the group of vacant sites, the porters and the asker's merging of coverage by range all existed to hide that it did not.
+The price is that a member's memory follows its shard's hosts whatever the ranges, and a query for a rare host asks every shard.
+
+Two timers went too. A site sends when the last of its hosts has reported, which also takes a second off the ages when
+they report together, as ours do. And it asks for no receipt from a member that has just answered a query.
+
+## The wrong guess: scanning is cheap
+
+It had been 3% of an earlier profile, so we first kept rows as decoded structures. The drill, one run each:
+
+| Step | Node cores | Scanning | Near query p99 | Result |
 |---|---|---|---|---|
-| Sites send to members | 32,100 | 29 | 2.12 s | 324 kB/s |
-| Through porters, gossip every 300 ms | 15,700 | 35 | 2.34 s | 314 kB/s |
-| Through porters, gossip every 200 ms (chosen) | 16,600 | 35 | 2.26 s | 346 kB/s |
+| Porters (80a1cf0) | 19.4 | 1.1 | 3.9 s | Failed; 4,834 false failovers |
+| Shards, rows as structures (37af9cf) | 20.9 | 4.5 | 1.2 s | Failed; 78 queries refused |
+| Blocks of 64 rows by column; rows passed on as bytes; reports as tables (e6f1d16) | 12.3 | 1.4 | 15 ms | Passed |
 
-A porter takes a site's ten batches in one message, and passes a group's batches from many sites on in another.
-The first row's code is the parent of the commit "Send batches through porters".
+The first profile was low because over a third of the queries were being refused. With 500 processes on one machine no row is ever in the
+cache, and a row took several misses. A column of 64 values is one short read in sequence, and holds no pointer for the collector.
+Encoding a row took 125 ns in a benchmark and about 400 ns in the drill, so benchmarks of this code mislead.
 
-Gossip every 300 ms was our first choice. One simulated seed in 600 then showed a healthy fleet handing a far
-asker a report just over 3 s old, which flags a query that asks for 3 s. It was not worth 900 messages.
+We did not cache compiled queries or answers. The drill repeats twelve queries, so a cache would have measured the drill.
 
-## What porters broke
+Old and new alternately on one idle machine, three runs each:
 
-Sending batches to members had told every site which members were dead. Without that, the first query
-after a group's three members died spent 600 ms finding out, and came back flagged. A porter's receipt now
-names the members that it finds silent. The site does not believe it, but probes them itself, so one sick
-porter cannot have healthy members shunned.
+| | Passed | Node cores | Near query p99 | Refused in the calm | False failovers |
+|---|---|---|---|---|---|
+| 7e6adda | 0 of 3 | 19.4, 20.9, 21.0 | 3,990, 2,840, 2,970 ms | 16,953, 689, 1,529 | 4,315, 0, 0 |
+| 2929190 | 3 of 3 | 11.1, 12.3, 11.8 | 8.9, 10.4, 9.1 ms | 0 | 0 |
 
-## When the CPU runs out
+Ownership became cheaper between those commits too, so not all of the difference is search's.
+
+## Overload that feeds itself
+
+Beside the full ownership load on 24 cores, the first sharded version collapsed: 68,000 messages a second for 1,400
+queries, and 60,000 new connections. Each remedy for *one* slow node is poison when all are slow. We gave the
+simulator late nodes (`TestLatenessDoesNotFeedItself`), and took the remedies out one after another. Over 6 s with waits of up to 400 ms:
+
+| | Messages | Bytes | Pairs of nodes connected |
+|---|---|---|---|
+| No lateness | 7,200 | 4.7 MB | 640 to 670 |
+| At first | 18,400 | 17.9 MB | 1,032 |
+| Retries rationed, none when late; no stand-in for a member that is only slow; one relay for each site | 11,200 | 9.9 MB | 704 |
+| A slow near query is not widened to all regions | 6,900 | 5.4 MB | 702 |
+| A batch is not sent twice to one member | 7,000 | 5.0 MB | 701 |
+
+We had blamed the hedges. As large a part was the query that its own region had not met within 250 ms: it went to
+every region, at many times the cost, and 70% of the queries are of that kind.
+
+## Rationing
 
 We assumed that queues and connections of its own would keep search from delaying a renewal. That holds only
-while there is CPU for both. Every run below shared its cores with other work, so they show how things
+while there is CPU for both. The runs below had porters. Most shared their cores with other work, so they show how things
 fail, not where the limit is.
 
 | Run | Rationing | Outcome |
@@ -52,9 +93,9 @@ fail, not where the limit is.
 | The same at equal priority, 32 cores shared with a background job | Chosen | No failover; 4,896 queries/s answered and 454 refused |
 | The same | From 20 to 45 ms | No failover; 59 refused. Not kept: it still fails, and higher thresholds lost leases above |
 
-A node measures how late its timers run, and rations a share of queries to four a second. Askers mostly sleep and
-may run on time, so members tell them of their own lateness. The floor keeps the reference workload, under two
-queries per node and second, from being refused on a busy machine. Reports cannot be rationed without hiding hosts.
+A node measures how late its timers run, and rations a share of queries to 16 a second. Askers mostly sleep and
+may run on time, so members tell them of their own lateness. The floor was four, under the ten a second that the drill asks of
+each node, so any hiccup refused queries. A node below the floor now sets no timer to measure itself. Reports cannot be rationed without hiding hosts.
 
 The unflagged answer was a real hole. That site's reports were being made but had not reached its node for over
 2.5 s, so it took its hosts for dead and vouched for an empty batch. [search-ages.md](search-ages.md) has the fix.
