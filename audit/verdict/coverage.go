@@ -19,8 +19,6 @@ const (
 	// A silence has reached every answer after noticed: the host is late after 2.5 s, the next batch
 	// leaves within 1.1 s, and the one before counts for 3 s. The node may drop the host after forgotten.
 	noticed, forgotten = 7 * time.Second, 14900 * time.Millisecond
-	// shardMembers is how many of a region's nodes remember a site's hosts.
-	shardMembers = 3
 )
 
 // host is all that was done in one host's name, each list in the order of the calls.
@@ -46,7 +44,6 @@ func (c *checker) gatherHosts() map[string]*host {
 			if h.calls = append(h.calls, e); e.Kind == record.Report {
 				h.reports = append(h.reports, report{named, e})
 			}
-			c.sites[h.site] = true
 		}
 	}
 	for _, e := range c.kinds[record.Hold] {
@@ -124,7 +121,7 @@ func matchedThroughout(q *record.Query, made []report, gap time.Duration) bool {
 }
 
 // expected reports whether the node must still know of a host whose reports were held up. The host
-// must have joined, and not have been forgotten by its silence, or by the restart of all who knew it.
+// must have joined, and not have been forgotten by its silence, or by a restart before others knew it.
 func (c *checker) expected(h *host, at time.Duration) bool {
 	heard := h.heard(at - freshness)
 	if heard == nil || at-heard.Call > forgotten {
@@ -133,17 +130,9 @@ func (c *checker) expected(h *host, at time.Duration) bool {
 	if !c.restarted(h.site, heard.Call, at) {
 		return true
 	}
-	var nodes, restarted int
-	for site := range c.sites {
-		if region(site) == region(h.site) {
-			if nodes++; c.restarted(site, heard.Call-freshness, at) {
-				restarted++
-			}
-		}
-	}
 	// The members know a host once a batch has had the time to name it.
 	older := h.heard(heard.Call - freshness)
-	return older != nil && !c.restarted(h.site, older.Call, heard.Call) && restarted < min(shardMembers, nodes)
+	return older != nil && !c.restarted(h.site, older.Call, heard.Call)
 }
 
 // heard is the host's last call that its node had answered by then.

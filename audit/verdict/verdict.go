@@ -39,7 +39,6 @@ type checker struct {
 	history []*record.Entry
 	kinds   map[record.Kind][]*record.Entry
 	keys    map[string]*timeline
-	sites   map[string]bool
 	// applied has the writes and deletes that are known to have taken effect, and hidden the
 	// unanswered ones that may have done so unseen.
 	applied, hidden map[*record.Entry]bool
@@ -48,7 +47,7 @@ type checker struct {
 // Check judges a history that is in the order of its calls.
 func Check(history []*record.Entry) Result {
 	c := &checker{Result: Result{Counts: map[string]int{}}, history: history, kinds: map[record.Kind][]*record.Entry{},
-		keys: map[string]*timeline{}, sites: map[string]bool{}, applied: map[*record.Entry]bool{}, hidden: map[*record.Entry]bool{}}
+		keys: map[string]*timeline{}, applied: map[*record.Entry]bool{}, hidden: map[*record.Entry]bool{}}
 	for _, e := range history {
 		c.kinds[e.Kind] = append(c.kinds[e.Kind], e)
 		switch {

@@ -126,7 +126,7 @@ func TestHostsThatAreNotOwed(t *testing.T) {
 			s.holdUp()
 			s["report 0"].Outcome, s["report 1"].Outcome = record.Unknown, record.Unknown
 		},
-		"all who knew it restarted": func(s story) {
+		"its node restarted before others knew it": func(s story) {
 			s.holdUp()
 			s.add("down", "runner", record.Down, 3, 4, record.Entry{Detail: "h"})
 		},
@@ -210,6 +210,11 @@ func TestPlantedErrorsAreNoticed(t *testing.T) {
 		{"an announced host is left out", "search-complete", func(s story) {
 			s.holdUp()
 			s["report 0"].Kind, s["report 1"].Outcome = record.Announce, record.Unknown
+		}},
+		{"a restarted node forgets a host of long standing", "search-complete", func(s story) {
+			s.holdUp()
+			s.add("announce", "c#0", record.Announce, -4, -4, entry{Outcome: record.OK, Hosts: s["report 0"].Hosts})
+			s.add("down", "runner", record.Down, 3, 4, entry{Detail: "h"})
 		}},
 		{"the flag names another site", "search-complete", func(s story) {
 			s["search"].Hosts, s["search"].Query.Incomplete, s["search"].Query.Missing = nil, true, []string{"g"}
