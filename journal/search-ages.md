@@ -77,6 +77,10 @@ those two seeds refuted; now only a new cluster is spared the wait. We did not w
 emptied disk needs the members anyway. One gap is left: a host that joined in the second before the crash is in no
 hash, and has only the 3 s that every starting node gives.
 
+Two drills of 40 real nodes, starved with 300,000 hosts and 8,000 queries a second on 8 and on 4 shared cores, then gave no
+violation. They flagged 70% and 99.9% of their answers, and 1,570 others were checked for completeness. 600 seeds of storms pass.
+We did not repeat the run on 15 cores, and never learnt the kind of the 34 violations of another run.
+
 ## Counting
 
 Members could count for themselves, but a host that has moved is at two sites for a while, and reports expire
