@@ -10,6 +10,9 @@ import (
 // DealRecords bounds one deal: it settles, and gives out, about this many records.
 const DealRecords = 2048
 
+// Dealing a record takes about as long as applying this many bytes of writes.
+const dealtRecordEffort = 1 << 10
+
 type heir struct {
 	*session
 	tier uint32
@@ -38,6 +41,14 @@ func (s *State) deal(named []*wire.Deal_Heir) {
 			budget -= s.dealPool(p, heirs[name], budget)
 		}
 	}
+	s.effort += (DealRecords - budget) * dealtRecordEffort
+}
+
+// TakeEffort implements replica.Gradual.
+func (s *State) TakeEffort() int {
+	effort := s.effort
+	s.effort = 0
+	return effort
 }
 
 // dealPool returns how many records it gave out.

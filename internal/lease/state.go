@@ -54,6 +54,7 @@ type State struct {
 	changed   map[string]struct{}
 	// pushed is set when a session's stream has grown.
 	pushed bool
+	effort int
 }
 
 // New returns a state that is ready for Load.

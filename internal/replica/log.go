@@ -121,8 +121,8 @@ func (r *Replica) afterAppends(then func()) {
 	last.after = append(last.after, then)
 }
 
-// drain carries out what Raft asks for until it is at rest.
-func (r *Replica) drain() {
+// takeReady carries out what Raft asks for, but only queues the entries that it has committed.
+func (r *Replica) takeReady() {
 	for r.node.HasReady() {
 		ready := r.node.Ready()
 		if ready.HardState != nil && ready.GetTerm() > r.identity.Term {
@@ -144,10 +144,7 @@ func (r *Replica) drain() {
 					r.Hurry()
 					r.flush()
 				}
-				for _, entry := range message.Entries {
-					r.apply(entry)
-				}
-				r.deliver(message.Responses)
+				r.applying.batches = append(r.applying.batches, message)
 			default:
 				r.enqueue(message)
 			}

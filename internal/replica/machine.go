@@ -25,10 +25,13 @@ type Machine interface {
 	Save()
 }
 
-// Gradual is a Machine that may have put off more than one step should do.
+// Gradual is a Machine with more work, at times, than one step should do.
 type Gradual interface {
 	// SaveSome does a bounded part of Save and returns true, unless Save has no more than that to do.
 	SaveSome() bool
+	// TakeEffort returns the work since the last call that the commands' sizes do not show, in bytes
+	// of ordinary commands.
+	TakeEffort() int
 }
 
 // Topical is a Machine that can say which waiting queries a command concerns, so that the others

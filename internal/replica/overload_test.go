@@ -94,6 +94,19 @@ func TestLargeAnswersTakeTurns(t *testing.T) {
 	}
 }
 
+func TestABurstOfCommandsIsAppliedInTurns(t *testing.T) {
+	l := newLoner(t)
+	for range 20 {
+		l.ask(&wire.Request{Command: mebibyte[:l.core.turnBytes()/2]})
+	}
+	for turn := 0; l.outcomes[wire.Reply_OK] < 20; turn++ {
+		before := l.outcomes[wire.Reply_OK]
+		l.run(1, time.Millisecond)
+		require.LessOrEqual(t, l.outcomes[wire.Reply_OK]-before, 2)
+		require.Less(t, turn, 40)
+	}
+}
+
 func TestLargeCommandsWaitForASlowCheckpoint(t *testing.T) {
 	l := newLoner(t)
 	write := func(command []byte) {

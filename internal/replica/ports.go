@@ -24,7 +24,7 @@ type Config struct {
 	Tombstone *wire.Tombstone
 	// ExpiryNear, if set, reports whether a change of voters would now put off a session's expiry.
 	ExpiryNear func() bool
-	// CheckpointBytes is how much log builds up between checkpoints, ChunkBytes the size of one
+	// CheckpointBytes is how much log builds up between checkpoints, ChunkBytes the size of a step and of one
 	// piece of a snapshot, and HeldLogBytes how much log a leader keeps for a follower that is
 	// catching up. Zero chooses the default; none changes any answer.
 	CheckpointBytes, ChunkBytes, HeldLogBytes int

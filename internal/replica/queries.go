@@ -145,7 +145,8 @@ func (r *Replica) answerQueries() {
 		}
 		return true
 	})
-	if q.checked == r.applied && !q.recheckAll {
+	// An answer from the middle of a batch would only be followed by another.
+	if q.checked == r.applied && !q.recheckAll || r.applying.done > 0 {
 		return
 	}
 	topics := []string{""}

@@ -72,6 +72,7 @@ type Replica struct {
 	proposals proposals
 	queries   queries
 	turns     turns
+	applying  applying
 	snapshots snapshots
 
 	resigned, dismissed bool
@@ -225,17 +226,20 @@ func (r *Replica) Receive(from string, envelope *wire.Envelope) {
 func (r *Replica) Advance() time.Duration {
 	if r.now >= r.lastTick+TickPeriod {
 		// A leader that has just been deposed must know it before it steers.
-		r.drain()
+		r.drainWithin(r.turnBytes())
 		r.tick()
 	}
 	next := r.driveElection()
-	r.drain()
+	r.drainWithin(r.turnBytes())
 	next = min(next, r.propose())
 	r.issueReads()
-	r.drain()
+	r.drainWithin(r.turnBytes())
 	r.answerQueries()
 	next = min(next, r.takeTurns())
 	next = min(next, r.maybeCheckpoint())
+	if r.applying.spent = 0; len(r.applying.batches) > 0 {
+		next = r.now
+	}
 	return min(next, r.flush(), r.lastTick+TickPeriod)
 }
 

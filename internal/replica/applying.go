@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"math"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// applying spreads committed entries over calls of Advance. A replica that applied a failover's
+// burst in one would, on a busy machine, miss its pulses and be voted out in the middle of it.
+type applying struct {
+	// batches holds Raft's MsgStorageApply messages, and done counts the first one's applied entries.
+	batches []*raftpb.Message
+	done    int
+	// spent is this turn's work, in bytes of commands or their equivalent.
+	spent int
+}
+
+// turnBytes is about how much work one call of Advance does.
+func (r *Replica) turnBytes() int { return r.ChunkBytes / 2 }
+
+// drain carries out all that Raft asks for, until it is at rest.
+func (r *Replica) drain() { r.drainWithin(math.MaxInt) }
+
+// drainWithin leaves committed entries for later once the turn has done so much work.
+func (r *Replica) drainWithin(budget int) {
+	a := &r.applying
+	for r.takeReady(); len(a.batches) > 0 && a.spent < budget; r.takeReady() {
+		batch, resumed := a.batches[0], a.done > 0
+		for ; a.done < len(batch.Entries) && a.spent < budget; a.done++ {
+			r.apply(batch.Entries[a.done])
+			a.spent += len(batch.Entries[a.done].Data)
+			if gradual, ok := r.machine.(Gradual); ok {
+				a.spent += gradual.TakeEffort()
+			}
+		}
+		if a.done < len(batch.Entries) {
+			return
+		}
+		a.batches[0], a.batches, a.done = nil, a.batches[1:], 0
+		r.deliver(batch.Responses)
+		if resumed {
+			// The queries that waited for this batch must not wait for the next as well.
+			a.spent = max(a.spent, r.turnBytes())
+		}
+	}
+}
