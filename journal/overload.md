@@ -16,35 +16,61 @@ lateness creates work. Counting messages by kind found them; profiles, which wer
 | Pings queue behind a page of grants or a large command, so a busy replica seemed dead and the burst was repeated up to five times | By reading, after a failover on separate machines did not drain. The fix has not been run there | Large requests are repeated early only if the other replicas also miss that one |
 | Nothing made callers slow down | Latency grew to the 14 s deadline | Commands are spaced by two thirds of how overdue the oldest is, so a slow cell gets fewer and fuller ones |
 
-## What failed
+## What failed first
 
 Giving a silent leader 1.5 s rather than 0.3 s before going round it also cut the copies, but a fault
 test requires a broken link to the leader to be passed within a second. We took the change back.
 
-## What is the drill's doing and not the system's
+## That was not enough
 
-Two changes make the drill gentler, and the reference figures depend on them.
+With those fixes, and with the drill lowering the priority of the nodes that held no replica, the reference run
+still passed only once in two on our own machine, and never on a fresh one. We had blamed the fresh machines'
+untouched memory. It does cost 3 core-seconds a gigabyte, but later runs on the same machines failed too. They
+were simply an older processor, about a third slower.
 
-- Its set-up starts three controllers at a time in each load process. A start costs a node about 40
-  handshakes, which is nothing on its own machine and ten seconds of this one for a thousand at once.
-  The drill therefore no longer tests a start-up stampede.
-- The kernel gives each process the same share, so a voter that does ten times the work starves
-  first. The drill raises the priority of its load processes and, on a crowded machine, lowers that of
-  nodes without a replica.
+So we made our own machine as slow on purpose, by giving the run fewer of its 32 cores. Unhurried, it uses about 29.
 
-The fixes for timeouts and for spacing and the priorities went in together. Before them the reference run collapsed
-when the dark region returned, three times out of three; we have not shown that the fixes alone are
-enough, and together they are not reliably enough either. With both, the run passed once on our own
-machine (gap p99 6.1 s) and failed once (8,278 false failovers). On fresh virtual machines it gave no
-verdict in six runs of six. In the three of `501c0ef` whose output we kept, healthy owners were evicted
-during the set-up or the calm, and the evictions then fed themselves: each moves 650 records with their
-values, and one run had moved 1.7 million. That is the next loop to break.
+    taskset -c 0-17 kestrel drill region-dark --regions 5 --sites 200 --records 650000 --writes 33000
 
-## What remains
+Each row is one run, with other work on the remaining cores, and includes the rows above it.
 
-Renewals share a process, and on a crowded machine one thread, with data. A voter or relay that gets a
-few percent of a core is late whatever it does first, and after 1.7 s that is an eviction.
+| Change | Cores | What happened |
+|---|---|---|
+| None (`7e6adda`) | 14 | 52,000 records moved wrongly, and writes fell to 660 a second |
+| A voter that keeps running late waits longer (`bd7f746`), at equal priorities | 14 | 2,000 moved wrongly. Writes still fell to none: 65 MB/s of requests for 4 MB/s of writes, and a sixth of the voters' time in handshakes |
+| A caller's timeouts grow with its group's lag (`da512bc`) | 18 | Writes held at 33,000 a second, and 7,900 records moved wrongly. With the small nodes' priority lowered, 34,000 did |
+| The client gathers writes while they queue (`61413b3`) | 18 | Passed, with a gap of 7.0 s and 540,000 doubts |
+| The same, needing a queue that has stood for 250 ms | 18 | Two owners evicted, and doubts that never ended. Both were the controllers at relays |
+| A relay reads its backlog before it sends (`b7243ac`) | 18 | No eviction, and almost no doubts. The gap was 12 s |
+| The same | 20 | Gaps of 6.6 to 9.4 s in four runs. In the one that we read, five of the ten new leaders were voted out in mid-burst |
+| Committed entries are applied a megabyte or one deal at a time (`fdcaa20`) | 20 | 5.2 s, and one such election |
 
-Two ideas are untried. Half of a region's cells could name the *second* backup as successor, which
-would halve the burst on each at no cost in write latency. And a voter that knows that it is running
-late could stop counting silence, as one with a stalled disk does.
+**Why the client had to take part.** More than half of the calm's cost is at the edge: each write wakes the controller
+twice and its node twice. Those processes are small, so the kernel always runs them at once and they never feel the
+overload. Only voters and relays starve. Spacing commands at the node could not free the cores that the edge was using.
+
+**Why a relay fell behind for ever.** It answered every renewal and sent every digest on time, however old the datagram
+in its hand. At a twentieth of a core that leaves nothing for reading, so its socket filled, and its own site's answers
+waited in the same queue. Now a late relay answers each site once for all that it has read, and its cycle simply stretches.
+
+## What failed later
+
+- **Lower priority for small nodes was a mistake.** It moved the starvation from voters to the sites, whose renewals
+  nobody can excuse. On fresh machines, alternating, the run with it (`61413b3`) had 35,000 and 91,000 false failovers
+  and once no verdict. The run without (`a473c80`) had 650, 5,226 and none. The drill no longer does it.
+- **A voter that raises its own priority for a failover** (`084ccc0`) cut the gap on 18 cores from 12 s to 5.1 s, and starved
+  other nodes into at least ten evictions. An unheard owner raises more priorities, so it feeds itself.
+- **Pacing on the last three messages** reacted sooner, but one lost packet delays three in a row. At 1% loss it raised a
+  write's time beyond the round trip from 21 to 28 ms at the median, and from 114 to 170 ms at p99. Waiting for a queue that has
+  stood for 250 ms gives 21 and 129 ms.
+- **Holding writes back with nothing in flight** gained nothing (7.6 s against 7.9 s), and would slow a lone writer.
+- **`SCHED_BATCH` for every process** gave 3.39 s against 3.08 s on 24 cores.
+- We planned to split a region's cells between two successors. The voter that decides commits always has the longest log,
+  so it would win the election and then have to hand over, which costs 2.5 round trips. With a machine for every fifty sites
+  the one successor had room ([scaling-out.md](scaling-out.md)), and we did not build it.
+
+## What is still the drill's doing
+
+Its set-up starts three controllers at a time in each load process. A start costs a node about 40 handshakes, which is
+nothing on its own machine and ten seconds of this one for a thousand at once. So the drill does not test a start-up
+stampede. Its load processes run at a higher priority, and on up to four threads, since each stands for fifty controllers.

@@ -17,7 +17,7 @@ variants running at the same moment, three times. The machine was overloaded by 
 
 ## What we chose
 
-- **One thread for each node on a crowded machine.** It saves 17 to 19%. With two, every hand-over between
+- **One thread for each quiet node** ([threads.md](threads.md)). It saves 17 to 19%. With two, every hand-over between
   goroutines wakes a second thread that finds nothing to do: `futex` alone was 14% of a profile.
 - **Go's default collector setting.** We had guessed that `GOGC=200` would be worth its memory. It saves 1 to 2% of
   the CPU and costs 4 MB a node. Without it, lab nodes also behave as installed ones do.
