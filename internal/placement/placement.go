@@ -92,9 +92,6 @@ func (p *Planner) count(voters []string, step int) {
 	}
 }
 
-// Replicas is how many of the counted groups the site votes in.
-func (p *Planner) Replicas(site string) int { return p.replicas[site] }
-
 // Rank is the function Rank, remembered.
 func (p *Planner) Rank(home string) []string {
 	if p.ranks[home] == nil {

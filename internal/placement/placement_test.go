@@ -149,14 +149,16 @@ func TestBackupsAreNearEachOther(t *testing.T) {
 
 func TestReplicasAreEvenAndSpareTheRelays(t *testing.T) {
 	fleet := topologytest.Reference(5, 200)
-	planner := placement.NewPlanner(fleet)
+	replicas := map[string]int{}
 	for _, g := range placement.Genesis(fleet) {
-		planner.Add(g.Voters)
+		for _, voter := range g.Voters {
+			replicas[voter]++
+		}
 	}
 	for _, region := range fleet.Regions {
 		var loads []int
 		for _, site := range region.Sites {
-			loads = append(loads, planner.Replicas(site.Name))
+			loads = append(loads, replicas[site.Name])
 		}
 		if others, relays := loads[:198], loads[198:]; slices.Max(others)-slices.Min(others) > 1 || slices.Max(relays) > 0 {
 			t.Errorf("%s has loads %v", region.Name, loads)

@@ -20,9 +20,6 @@ type Word = unique.Handle[Entry]
 // Attribute returns the word for a numeric attribute.
 func Attribute(name string) Word { return unique.Make(Entry{Name: name}) }
 
-// Label returns the word for a label.
-func Label(name, text string) Word { return unique.Make(Entry{Name: name, Text: text, IsLabel: true}) }
-
 // Field is an attribute and its value, or a label.
 type Field struct {
 	Word  Word
