@@ -5,7 +5,6 @@ package groups
 import (
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/kestrel/internal/search/quantity"
@@ -29,7 +28,8 @@ type Attribute struct {
 	Groups []*Group
 }
 
-// Layout is one node's immutable view of search.
+// Layout is one node's view of search. Its exported fields never change. [Layout.Shards] and the
+// methods that return shards or their members belong to one goroutine; any may call the others.
 type Layout struct {
 	Fleet        *topology.Topology
 	Self, Region string
@@ -43,7 +43,8 @@ type Layout struct {
 	// Relays are the region's nodes that carry queries to other regions, this node's favourite first.
 	Relays []string
 
-	shards map[string]func() []*Shard
+	sitesPerShard int
+	shards        map[string][]*Shard
 }
 
 // NewLayout lays out the fleet for a site. The topology must be valid and hold the site.
@@ -51,13 +52,10 @@ func NewLayout(fleet *topology.Topology, self string) *Layout {
 	config := fleet.Search.WithDefaults()
 	l := &Layout{
 		Fleet: fleet, Self: self, Region: fleet.RegionOf(self), Members: config.Members,
-		shards: map[string]func() []*Shard{},
+		sitesPerShard: config.SitesPerShard, shards: map[string][]*Shard{},
 	}
 	for _, attribute := range config.Attributes {
 		l.addAttribute(attribute)
-	}
-	for _, region := range fleet.Regions {
-		l.shards[region.Name] = sync.OnceValue(func() []*Shard { return divide(region, config.SitesPerShard) })
 	}
 	l.Own, l.Relays = l.ShardOf(self), Ranked(self, chooseRelays(l.Shards(l.Region)))
 	return l

@@ -90,10 +90,14 @@ func chooseRelays(shards []*Shard) []string {
 // Shards returns the shards of a region, or nil. Those of other regions are worked out on first
 // use, because few nodes need them.
 func (l *Layout) Shards(region string) []*Shard {
-	if shards := l.shards[region]; shards != nil {
-		return shards()
+	shards, known := l.shards[region]
+	if !known {
+		if sites, ok := l.Fleet.Region(region); ok {
+			shards = divide(sites, l.sitesPerShard)
+			l.shards[region] = shards
+		}
 	}
-	return nil
+	return shards
 }
 
 // Kept returns the nodes of other regions that this one should stay connected to. Few connections
