@@ -97,7 +97,7 @@ func (k *Keeper) plan(ctx context.Context, name string) (*survey, *kestrelv1.Rec
 		}
 	}
 	plan.Warnings = append(plan.Warnings, "every lease and queue of these homes ends")
-	digest := sha256.Sum256(append([]byte(k.ClusterID+name), directory.Encode(plan)...))
+	digest := sha256.Sum256(append([]byte(k.ClusterID+name), wire.Encode(plan)...))
 	plan.Token = fmt.Sprintf("%x", digest[:5])
 	return s, plan, nil
 }

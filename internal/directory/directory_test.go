@@ -67,7 +67,7 @@ func foundedRegion(t testing.TB, saved table) replica.Machine {
 func TestAChangeAppliesOnceAndIsSaved(t *testing.T) {
 	saved := table{}
 	machine := foundedRegion(t, saved)
-	move := directory.Encode(&wire.Change{Version: 1, Homes: []*wire.HomeEntry{{Name: "r0-s0", Group: uint64(group.Cell(1, 2)), Epoch: 1}}})
+	move := wire.Encode(&wire.Change{Version: 1, Homes: []*wire.HomeEntry{{Name: "r0-s0", Group: uint64(group.Cell(1, 2)), Epoch: 1}}})
 	if first, again := apply(t, machine, move), apply(t, machine, move); first.Code != wire.ChangeResult_APPLIED || again.Code != wire.ChangeResult_STALE {
 		t.Fatal(first, again)
 	}
@@ -76,7 +76,7 @@ func TestAChangeAppliesOnceAndIsSaved(t *testing.T) {
 	if m.Version != 2 || directory.Home(m, "r0-s0").Epoch != 1 || !proto.Equal(m, read(t, machine)) {
 		t.Fatal(m)
 	}
-	if answer, _ := machine.Query(directory.Encode(&wire.Map{Version: 2})); answer != nil {
+	if answer, _ := machine.Query(wire.Encode(&wire.Map{Version: 2})); answer != nil {
 		t.Fatal("a caller that is current was sent the map")
 	}
 }
@@ -94,14 +94,14 @@ func TestBadChangesChangeNothing(t *testing.T) {
 		machine := foundedRegion(t, table{})
 		before := read(t, machine)
 		change.Version = 1
-		if result := apply(t, machine, directory.Encode(change)); !strings.Contains(result.Detail, reason) || !proto.Equal(before, read(t, machine)) {
+		if result := apply(t, machine, wire.Encode(change)); !strings.Contains(result.Detail, reason) || !proto.Equal(before, read(t, machine)) {
 			t.Errorf("%s: got %v", reason, result)
 		}
 	}
 }
 
 func FuzzApply(f *testing.F) {
-	f.Add(directory.Encode(&wire.Change{Version: 1, Seal: true, RemoveSites: []string{"r0-s1"}, Homes: []*wire.HomeEntry{{Name: "r0-s0"}}}))
+	f.Add(wire.Encode(&wire.Change{Version: 1, Seal: true, RemoveSites: []string{"r0-s1"}, Homes: []*wire.HomeEntry{{Name: "r0-s0"}}}))
 	f.Fuzz(func(t *testing.T, command []byte) {
 		machine := foundedRegion(t, table{})
 		before := read(t, machine)
@@ -152,7 +152,7 @@ func TestDamagedAndNewerFilesAreToldApart(t *testing.T) {
 	}
 	flipped := slices.Clone(good)
 	flipped[len(good)/2] ^= 1
-	for name, data := range map[string][]byte{"empty": nil, "short": good[:len(good)-9], "flipped": flipped, "newer": directory.Encode(&wire.SavedMaps{Format: 2})} {
+	for name, data := range map[string][]byte{"empty": nil, "short": good[:len(good)-9], "flipped": flipped, "newer": wire.Encode(&wire.SavedMaps{Format: 2})} {
 		if err := os.WriteFile(path, data, 0o600); err != nil {
 			t.Fatal(err)
 		}

@@ -20,10 +20,10 @@ var ErrDamaged = errors.New("the file is damaged")
 func WriteMaps(path string, maps ...*wire.Map) error {
 	saved := &wire.SavedMaps{Format: fileFormat}
 	for _, m := range maps {
-		saved.Maps = append(saved.Maps, Encode(m))
+		saved.Maps = append(saved.Maps, wire.Encode(m))
 	}
 	saved.Checksum = checksum(saved)
-	return renameio.WriteFile(path, Encode(saved), 0o644)
+	return renameio.WriteFile(path, wire.Encode(saved), 0o644)
 }
 
 // ReadMaps reads the founding file or a node's cache.

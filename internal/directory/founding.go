@@ -82,7 +82,7 @@ type Charter struct {
 
 // ParentCharter founds the root or a region quorum with its first map.
 func ParentCharter(voters []string, first *wire.Map) Charter {
-	return Charter{group.ID(first.Group), voters, [][]byte{Encode(&wire.Change{Found: first})}}
+	return Charter{group.ID(first.Group), voters, [][]byte{wire.Encode(&wire.Change{Found: first})}}
 }
 
 // Charters lists the groups of a new cluster, given its founding maps.
@@ -115,5 +115,5 @@ func AddHomes(homes []string, since, floor uint64) []byte {
 			Id: id.Sum64(), Since: since, Kind: &wire.Operation_AddHome{AddHome: &wire.AddHome{Home: home, Floor: floor}},
 		})
 	}
-	return Encode(command)
+	return wire.Encode(command)
 }

@@ -54,12 +54,12 @@ func (m *Machine) Apply(_ uint64, command []byte, _ bool) []byte {
 	}
 	switch {
 	case errors.Is(err, ErrStale):
-		return Encode(&wire.ChangeResult{Code: wire.ChangeResult_STALE})
+		return wire.Encode(&wire.ChangeResult{Code: wire.ChangeResult_STALE})
 	case err != nil:
-		return Encode(&wire.ChangeResult{Code: wire.ChangeResult_INVALID, Detail: err.Error()})
+		return wire.Encode(&wire.ChangeResult{Code: wire.ChangeResult_INVALID, Detail: err.Error()})
 	}
-	m.current, m.encoded, m.unsaved = next, Encode(next), true
-	return Encode(&wire.ChangeResult{})
+	m.current, m.encoded, m.unsaved = next, wire.Encode(next), true
+	return wire.Encode(&wire.ChangeResult{})
 }
 
 // Query takes a wire.Map that holds only the version that the caller has, and answers with the
@@ -78,13 +78,4 @@ func (m *Machine) Save() {
 		m.table.Set(mapKey, m.encoded)
 		m.unsaved = false
 	}
-}
-
-// Encode marshals a message, which cannot fail.
-func Encode(message interface{ MarshalVT() ([]byte, error) }) []byte {
-	data, err := message.MarshalVT()
-	if err != nil {
-		panic(err)
-	}
-	return data
 }

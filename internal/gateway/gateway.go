@@ -156,9 +156,7 @@ func (g *Server) handleMessage(from string, payload []byte) {
 }
 
 func sendMessage(network transport.Network, to string, message *wire.StandbyMessage) {
-	if payload, err := message.MarshalVT(); err == nil {
-		network.Send(to, transport.LaneRequest, transport.KindStandby, payload)
-	}
+	network.Send(to, transport.LaneRequest, transport.KindStandby, wire.Encode(message))
 }
 
 // signal wakes one goroutine, and remembers one wake-up that nobody was waiting for.

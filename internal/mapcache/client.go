@@ -71,7 +71,7 @@ func (c *Client) Route() {
 // Read returns a directory's map, as of some time after the call.
 func (c *Client) Read(ctx context.Context, id group.ID) (*wire.Map, error) {
 	known := &wire.Map{Group: uint64(id), Version: c.Atlas().Map(id).GetVersion()}
-	answer, err := c.caller.Query(ctx, id, directory.Encode(known))
+	answer, err := c.caller.Query(ctx, id, wire.Encode(known))
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +95,7 @@ func (c *Client) Commit(ctx context.Context, old *wire.Map, change *wire.Change)
 	if err != nil {
 		return fmt.Errorf("%w: %w", route.ErrInvalid, err)
 	}
-	answer, err := c.caller.Command(ctx, group.ID(old.Group), directory.Encode(change))
+	answer, err := c.caller.Command(ctx, group.ID(old.Group), wire.Encode(change))
 	if err != nil {
 		return err
 	}

@@ -90,7 +90,7 @@ func (g *Gossip) sendVersions(to string, answer bool) {
 	}
 	// Naming the root makes the message count as versions even if the atlas is empty.
 	message.Versions[uint64(group.Root)] += 0
-	g.network.Send(to, transport.LaneDatagram, transport.KindDirectory, directory.Encode(message))
+	g.network.Send(to, transport.LaneDatagram, transport.KindDirectory, wire.Encode(message))
 }
 
 // Receive handles the versions, wants and maps in a message.
@@ -111,13 +111,13 @@ func (g *Gossip) Receive(from string, message *wire.DirectoryMessage) {
 				answer.Maps = append(answer.Maps, m)
 			}
 		}
-		g.network.Send(from, transport.LaneBulk, transport.KindDirectory, directory.Encode(answer))
+		g.network.Send(from, transport.LaneBulk, transport.KindDirectory, wire.Encode(answer))
 	}
 	if len(message.Versions) == 0 {
 		return
 	}
 	if want := g.missing(atlas, message.Versions); len(want) > 0 {
-		g.network.Send(from, transport.LaneDatagram, transport.KindDirectory, directory.Encode(&wire.DirectoryMessage{Want: want}))
+		g.network.Send(from, transport.LaneDatagram, transport.KindDirectory, wire.Encode(&wire.DirectoryMessage{Want: want}))
 	}
 	for _, m := range atlas {
 		if m.Version > message.Versions[m.Group] && !message.Answer {

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"example.com/kestrel/internal/directory"
 	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/transport"
 	"example.com/kestrel/internal/wire"
@@ -57,7 +56,7 @@ func (p *Prober) Receive(from string, message *wire.DirectoryMessage) {
 		if probe.Past {
 			echo.Past = p.Past(group.ID(probe.Group))
 		}
-		p.network.Send(from, transport.LaneRequest, transport.KindDirectory, directory.Encode(&wire.DirectoryMessage{Echo: echo}))
+		p.network.Send(from, transport.LaneRequest, transport.KindDirectory, wire.Encode(&wire.DirectoryMessage{Echo: echo}))
 	}
 	if echo := message.Echo; echo != nil {
 		p.mu.Lock()
@@ -90,7 +89,7 @@ func (p *Prober) ask(ctx context.Context, site string, probe *wire.Probe) *wire.
 		delete(p.waiting, probe.Id)
 		p.mu.Unlock()
 	}()
-	if !p.network.Send(site, transport.LaneRequest, transport.KindDirectory, directory.Encode(&wire.DirectoryMessage{Probe: probe})) {
+	if !p.network.Send(site, transport.LaneRequest, transport.KindDirectory, wire.Encode(&wire.DirectoryMessage{Probe: probe})) {
 		return nil
 	}
 	select {

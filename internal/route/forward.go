@@ -21,23 +21,15 @@ type relayed struct {
 }
 
 // marshal encodes a generated message, which cannot fail.
-func marshal(message interface{ MarshalVT() ([]byte, error) }) []byte {
-	encoded, err := message.MarshalVT()
-	if err != nil {
-		panic(err)
-	}
-	return encoded
-}
-
 // send reports whether the request may have left, directly or through the neighbour via.
 func (c *Caller) send(g *groupState, site, via string, lane transport.Lane, request *wire.Request) bool {
 	request.MembersIndex = g.known.index
-	envelope := marshal(&wire.Envelope{Group: uint64(g.id), Request: request})
+	envelope := wire.Encode(&wire.Envelope{Group: uint64(g.id), Request: request})
 	if via == "" {
 		return c.config.Network.Send(site, lane, transport.KindGroup, envelope)
 	}
 	forward := &wire.Forward{Site: site, Envelope: envelope, Bulk: lane == transport.LaneBulk}
-	return c.config.Network.Send(via, lane, transport.KindForward, marshal(forward))
+	return c.config.Network.Send(via, lane, transport.KindForward, wire.Encode(forward))
 }
 
 // neighbour picks a node of this region to go through, another one for each second of silence. All
@@ -83,7 +75,7 @@ func (c *Caller) handleForward(from string, payload []byte) {
 	}
 	request.Id = c.newID()
 	// Only the request is passed on, so that nobody can vote in this node's name.
-	if c.config.Network.Send(r.site, r.lane, transport.KindGroup, marshal(&wire.Envelope{Group: envelope.Group, Request: request})) {
+	if c.config.Network.Send(r.site, r.lane, transport.KindGroup, wire.Encode(&wire.Envelope{Group: envelope.Group, Request: request})) {
 		c.relayed[request.Id] = r
 	}
 }
@@ -96,6 +88,6 @@ func (c *Caller) relayReply(from string, reply *wire.Reply) bool {
 	}
 	delete(c.relayed, reply.Id)
 	reply.Id = r.id
-	c.config.Network.Send(r.origin, r.lane, transport.KindForward, marshal(&wire.Forward{Site: from, Reply: marshal(reply)}))
+	c.config.Network.Send(r.origin, r.lane, transport.KindForward, wire.Encode(&wire.Forward{Site: from, Reply: wire.Encode(reply)}))
 	return true
 }

@@ -109,7 +109,7 @@ func (c *Caller) sendCommand(g *groupState, now time.Time) {
 		}
 	}
 	g.sentAt, g.bytes = append(g.sentAt, now), g.bytes+size
-	k := &call{group: g, request: &wire.Request{Command: marshal(command)}, lane: transport.LaneRequest, deadline: deadline}
+	k := &call{group: g, request: &wire.Request{Command: wire.Encode(command)}, lane: transport.LaneRequest, deadline: deadline}
 	k.finish = func(k *call, _ string, reply *wire.Reply, err error) {
 		i := slices.Index(g.sentAt, now)
 		g.sentAt, g.bytes = slices.Delete(g.sentAt, i, i+1), g.bytes-size

@@ -119,7 +119,7 @@ type CellQuery struct {
 
 // Request encodes the query for a cell.
 func (q CellQuery) Request(cell group.ID) Request {
-	body := &wire.Request{Query: marshal(q.Query), Stale: q.Stale, WaitMs: uint32(q.Wait.Milliseconds()), Eager: q.GetWatch() != nil}
+	body := &wire.Request{Query: wire.Encode(q.Query), Stale: q.Stale, WaitMs: uint32(q.Wait.Milliseconds()), Eager: q.GetWatch() != nil}
 	return Request{Group: cell, Body: body, Bulk: q.GetExport() != nil}
 }
 

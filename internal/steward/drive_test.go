@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/kestrel/internal/directory"
 	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/lease"
 	"example.com/kestrel/internal/route"
@@ -63,7 +62,7 @@ func serveCell(t *testing.T, network transport.Network, site string) *lossyCell 
 			reply.Body = c.state.Apply(c.index, envelope.Request.Command, true)
 		}
 		if reply.Applied = c.index; !loseRequest && !loseReply {
-			network.Send(from, transport.LaneRequest, transport.KindReply, directory.Encode(reply))
+			network.Send(from, transport.LaneRequest, transport.KindReply, wire.Encode(reply))
 		}
 	})
 	return c

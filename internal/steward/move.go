@@ -100,7 +100,7 @@ func (s *Steward) awaitSlack(ctx context.Context, cell *wire.Quorum) *wire.Repli
 // old cell's leader look out for it. It reports whether ctx is still live.
 func (s *Steward) prepare(ctx context.Context, from group.ID, target *wire.ReplicaStatus) bool {
 	tell := func(site string, message *wire.DirectoryMessage) {
-		s.Network.Send(site, transport.LaneRequest, transport.KindDirectory, directory.Encode(message))
+		s.Network.Send(site, transport.LaneRequest, transport.KindDirectory, wire.Encode(message))
 	}
 	fleet, source := s.Topology(), s.Caller.Leader(from)
 	var farthest time.Duration

@@ -113,7 +113,7 @@ func TestNewerFormatIsRefusedUntouched(t *testing.T) {
 		},
 		"replicas-v3, a format that this release cannot read": func(dir string) error { return os.Mkdir(filepath.Join(dir, "replicas-v3"), 0o700) },
 		"the format is 2": func(dir string) error {
-			return os.WriteFile(filepath.Join(dir, "maps"), directory.Encode(&wire.SavedMaps{Format: 2}), 0o600)
+			return os.WriteFile(filepath.Join(dir, "maps"), wire.Encode(&wire.SavedMaps{Format: 2}), 0o600)
 		},
 	} {
 		_, site := withFixture(t)
