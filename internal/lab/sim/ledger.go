@@ -37,8 +37,8 @@ type ledger struct {
 	everMembers uint64
 	// sentAt holds when each empty entry and each change was first sent. A leader calls the new voters
 	// with an empty entry before it moves a vote, so that is when such a change begins.
-	sentAt                  map[position]time.Duration
-	calledAt, changeBeganAt time.Duration
+	sentAt                                map[position]time.Duration
+	calledAt, changeBeganAt, changeSentAt time.Duration
 }
 
 type position struct{ term, index uint64 }
@@ -139,6 +139,7 @@ func (l *ledger) commit(entry *raftpb.Entry) {
 	}
 	if entry.GetTerm() > l.pages[l.last()].entry.GetTerm() {
 		w.counts.Elections++
+		l.calledAt = liveness.Never
 		w.delicate()
 	}
 	if entry.GetType() != raftpb.EntryNormal {
@@ -164,13 +165,29 @@ func (l *ledger) applyChange(entry *raftpb.Entry) {
 	l.w.tell("cell %d #%d changes members: %v", l.cell, entry.GetIndex(), change.Changes)
 	if _, joint := change.EnterJoint(); joint || change.LeaveJoint() {
 		if joint {
-			l.changeBeganAt, l.calledAt = min(l.calledAt, l.sentAt[position{entry.GetTerm(), entry.GetIndex()}]), liveness.Never
+			l.changeSentAt = l.sentAt[position{entry.GetTerm(), entry.GetIndex()}]
+			if l.changeBeganAt = l.changeSentAt; !l.reseats(change) {
+				l.changeBeganAt = min(l.calledAt, l.changeSentAt)
+			}
 		}
 		l.w.counts.VoterChanges++
 		if leased, ok := l.machine.(replica.Leased); ok {
 			leased.VotersChanged(entry.GetIndex())
 		}
 	}
+	l.calledAt = liveness.Never
+}
+
+// reseats reports whether a change concerns only one site's identities. Such a change has no call,
+// so any call before it was abandoned.
+func (l *ledger) reseats(change *raftpb.ConfChangeV2) bool {
+	var sites []string
+	for _, member := range l.membership.Members {
+		if slices.ContainsFunc(change.Changes, func(c *raftpb.ConfChangeSingle) bool { return c.GetNodeId() == member.Replica }) {
+			sites = append(sites, member.Site)
+		}
+	}
+	return len(sites) == 2 && sites[0] == sites[1]
 }
 
 func (l *ledger) noteMembership(membership *wire.Membership) {

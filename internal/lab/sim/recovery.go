@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -56,7 +57,7 @@ func (s *site) proven(cell int) bool {
 }
 
 // fewestSufficient picks a bare majority of voters with proof. If there is none, the cell may hold
-// out for all voters but one, if they have state, or else for all.
+// out for all voters but one, if those have their original disks, or else for all.
 func (l *ledger) fewestSufficient() []*site {
 	var chosen []*site
 	voters := shuffled(l.w, l.voters())
@@ -72,9 +73,11 @@ func (l *ledger) fewestSufficient() []*site {
 			}
 		}
 	}
-	original := func(s *site) bool { return informed(s) && !s.images[l.cell].identity.Hollow }
-	if count(voters, original) == len(voters) && len(voters) > 3 && len(l.halves()) == 1 {
-		return voters[1:]
+	if count(voters, informed) == len(voters) && len(voters) > 3 && len(l.halves()) == 1 {
+		originals := slices.DeleteFunc(slices.Clone(voters), func(s *site) bool { return s.images[l.cell].identity.Hollow })
+		if spare := len(originals) - (len(voters) - 1); spare >= 0 {
+			return originals[spare:]
+		}
 	}
 	return l.w.sites
 }
@@ -110,13 +113,14 @@ func (w *world) healMajority(slowCopies bool) {
 	}
 	waited, inTime := w.timeGrant(granted, waitsForCopy)
 	if !inTime {
-		// Only a change of voters that had left its leader before the split can take the majority away.
+		// Only a change of voters that had left its leader before the split can take the majority away,
+		// and the leader must send it before it can know of the split.
 		outvoted := func(half []uint64) bool {
 			votes := count(w.sites, func(s *site) bool { return slices.Contains(healed, s) && slices.Contains(half, s.vote(l.cell)) })
 			return len(half) > 0 && votes <= len(half)/2
 		}
 		lost := len(rest) > 0 && (outvoted(l.membership.Voters) || outvoted(l.membership.Outgoing))
-		if !lost || voters == l.membership.VotersIndex || l.changeBeganAt > began {
+		if !lost || voters == l.membership.VotersIndex || l.changeBeganAt > began || l.changeSentAt > began+2*replica.HeardFor {
 			w.fail(majorityGrants, "the newcomer has no grant; healed %v; %s", healed, l.describe())
 		}
 		w.counts.MajoritiesLost++

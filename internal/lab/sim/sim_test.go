@@ -18,7 +18,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
-	seedCount = flag.Uint64("seeds", 120, "how many seeds to run")
+	seedCount = flag.Uint64("seeds", 133, "how many seeds to run")
 	slowGrant = flag.Duration("slow", grantWithin, "name the seeds whose grant takes longer than this")
 	tracing   = flag.Bool("story", false, "print everything that happens")
 )
