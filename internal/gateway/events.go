@@ -27,15 +27,6 @@ type page struct {
 	response *kestrelv1.EventsResponse
 }
 
-// move is a home that the session has been told is moving.
-type move struct {
-	asking bool
-	// link is the cell that serves the home now, whose events up to position repeat its leases.
-	link     *link
-	position uint64
-	waiting  []uint64
-}
-
 // Events implements kestrelv1.OwnershipServer.
 func (g *Server) Events(request *kestrelv1.EventsRequest, stream kestrelv1.Ownership_EventsServer) error {
 	s, err := g.session(newCaller(stream.Context(), request.Session))
@@ -255,33 +246,4 @@ func (c caller) grant(grant *wire.Grant) *kestrelv1.Grant {
 		public.RequestId = grant.Acquire ^ c.mask
 	}
 	return public
-}
-
-// startMove begins to look for a home's new cell, and supersedes an earlier search.
-func (s *session) startMove(home string) {
-	m := &move{}
-	s.moves[home] = m
-	s.pursue(home, m)
-}
-
-// pursue attaches the session to whichever cell serves a moving home.
-func (s *session) pursue(home string, m *move) {
-	if m.asking || m.link != nil || !s.live(time.Now()) {
-		return
-	}
-	m.asking = true
-	s.attach(&route.Operation{Home: home}, &wire.Attach{}, func(l *link, result *wire.Result, err error) {
-		m.asking = false
-		if errors.Is(err, route.ErrUnknownHome) && s.moves[home] == m {
-			delete(s.moves, home)
-		}
-		if err == nil && result.Code == wire.Code_OK && l.attached() && result.Attachment == l.attachment {
-			m.link, m.position = l, result.Newest
-			for _, acquire := range result.Waiting {
-				m.waiting = append(m.waiting, acquire^s.who.mask)
-			}
-			s.expect(l, result.Newest)
-			s.events.notify()
-		}
-	})
 }
