@@ -51,6 +51,8 @@ func stateOptions(config Config) *pebble.Options {
 	options.TargetFileSizes[0], options.FlushSplitBytes, options.LBaseMaxBytes = tableBytes, 4*tableBytes, baseLevelBytes
 	options.Levels[0].BlockSize, options.Levels[0].FilterPolicy = blockBytes, bloom.FilterPolicy(filterBitsPerKey)
 	options.L0CompactionFileThreshold = tablesPerCompaction
+	// Pebble would put off adopting tables that overlap its memtable, and trust its own log to remember them.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.EnsureDefaults()
 	return options
 }
