@@ -12,9 +12,26 @@ type applying struct {
 	// batches holds Raft's MsgStorageApply messages, and done counts the first one's applied entries.
 	batches []*raftpb.Message
 	done    int
+	// bytes is the size of all the batches' entries.
+	bytes int
 	// spent is this turn's work, in bytes of commands or their equivalent.
 	spent int
 }
+
+func batchBytes(batch *raftpb.Message) (bytes int) {
+	for _, entry := range batch.Entries {
+		bytes += len(entry.Data) + entryOverheadBytes
+	}
+	return bytes
+}
+
+func (a *applying) queue(batch *raftpb.Message) {
+	a.batches, a.bytes = append(a.batches, batch), a.bytes+batchBytes(batch)
+}
+
+// goesOn reports whether the turn has work left to do. A long queue ignores the budget: only a
+// follower's slowness holds its leader back, and its log would otherwise grow without bound.
+func (a *applying) goesOn(budget int) bool { return a.spent < budget || a.bytes > maxInflightBytes }
 
 // turnBytes is about how much work one call of Advance does.
 func (r *Replica) turnBytes() int { return r.ChunkBytes / 2 }
@@ -25,9 +42,9 @@ func (r *Replica) drain() { r.drainWithin(math.MaxInt) }
 // drainWithin leaves committed entries for later once the turn has done so much work.
 func (r *Replica) drainWithin(budget int) {
 	a := &r.applying
-	for r.takeReady(); len(a.batches) > 0 && a.spent < budget; r.takeReady() {
+	for r.takeReady(); len(a.batches) > 0 && a.goesOn(budget); r.takeReady() {
 		batch, resumed := a.batches[0], a.done > 0
-		for ; a.done < len(batch.Entries) && a.spent < budget; a.done++ {
+		for ; a.done < len(batch.Entries) && a.goesOn(budget); a.done++ {
 			r.apply(batch.Entries[a.done])
 			a.spent += len(batch.Entries[a.done].Data)
 			if gradual, ok := r.machine.(Gradual); ok {
@@ -37,7 +54,7 @@ func (r *Replica) drainWithin(budget int) {
 		if a.done < len(batch.Entries) {
 			return
 		}
-		a.batches[0], a.batches, a.done = nil, a.batches[1:], 0
+		a.batches[0], a.batches, a.done, a.bytes = nil, a.batches[1:], 0, a.bytes-batchBytes(batch)
 		r.deliver(batch.Responses)
 		if resumed {
 			// The queries that waited for this batch must not wait for the next as well.

@@ -111,7 +111,8 @@ func (r *Replica) scanner(view View) Scanner {
 
 func (r *Replica) checkpointDue() bool {
 	t := &r.table
-	if t.saving != nil || r.snapshots.fetch != nil && r.snapshots.fetch.staged {
+	// Raft may still read a batch that is half applied, so no checkpoint may let the log drop part of it.
+	if t.saving != nil || r.applying.done > 0 || r.snapshots.fetch != nil && r.snapshots.fetch.staged {
 		return false
 	}
 	if len(t.waiting) > 0 || t.saved.Membership.Index < r.membership.Index {

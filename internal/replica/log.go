@@ -144,7 +144,7 @@ func (r *Replica) takeReady() {
 					r.Hurry()
 					r.flush()
 				}
-				r.applying.batches = append(r.applying.batches, message)
+				r.applying.queue(message)
 			default:
 				r.enqueue(message)
 			}
