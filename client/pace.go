@@ -13,6 +13,8 @@ const (
 	// This many operations, or bytes, are worth a message of their own.
 	fullOperations = 32
 	fullBytes      = 64 << 10
+	// An operation with less time left than this is never held.
+	urgentWithin = 2 * time.Second
 	// The quickest write is forgotten after one or two of these, in case the cell's leader has moved.
 	quickestLasts = 10 * time.Second
 )
@@ -56,10 +58,9 @@ func (p *pipeline) hold(now time.Time) time.Duration {
 	}
 	size := 0
 	for _, o := range p.waiting {
-		size += o.bytes
-	}
-	if size >= fullBytes {
-		return 0
+		if size += o.bytes; size >= fullBytes || o.deadline.Sub(now) < urgentWithin {
+			return 0
+		}
 	}
 	return p.pace.sentAt.Add(p.pace.gap).Sub(now)
 }

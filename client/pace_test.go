@@ -39,10 +39,19 @@ func TestOnlyAStandingQueueHoldsOperationsBack(t *testing.T) {
 				p.sent[uint64(tag)] = &operation{}
 			}
 			for range test.waiting {
-				p.enqueue(&operation{})
+				p.enqueue(&operation{deadline: now.Add(time.Minute)})
 			}
 			p.pace.sentAt = now
 			require.Equal(t, test.want, p.hold(now))
 		})
 	}
+}
+
+func TestAnOperationIsNotHeldTowardsItsDeadline(t *testing.T) {
+	now := time.Now()
+	p := pipeline{sent: map[uint64]*operation{1: {}}, pace: pace{gap: maxGap, sentAt: now}}
+	p.enqueue(&operation{deadline: now.Add(time.Minute)})
+	require.Equal(t, maxGap, p.hold(now))
+	p.enqueue(&operation{deadline: now.Add(maxGap)})
+	require.Zero(t, p.hold(now))
 }
