@@ -45,13 +45,7 @@ func (r *run) replaceAuthority() {
 	fleet := string(r.cluster.Files)
 	for _, step := range []string{"add", "switch", "retire"} {
 		r.say("authority %s", step)
-		if step == "switch" {
-			r.identities.Lock()
-		}
 		err := r.command(r.Binary, "cert", "authority", step, "--dir", fleet)
-		if step == "switch" {
-			r.identities.Unlock()
-		}
 		for _, site := range r.cluster.Sites {
 			err = errors.Join(err, copyFile(filepath.Join(fleet, "ca", "ca.crt"), filepath.Join(fleet, "sites", site.Name, "ca.crt")))
 		}
@@ -61,14 +55,6 @@ func (r *run) replaceAuthority() {
 		}
 		r.sleep(noticed)
 	}
-}
-
-// startNode gives the node a second to read its identity. One that starts on a certificate and a
-// key that do not match refuses them, and here no service manager would start it again.
-func (r *run) startNode(site *launch.Site) error {
-	r.identities.RLock()
-	time.AfterFunc(time.Second, r.identities.RUnlock)
-	return site.Start()
 }
 
 func copyFile(from, to string) error {

@@ -115,7 +115,7 @@ func (o *round) stopNodes(manner string, sites ...*launch.Site) {
 		return nil
 	}), o.each(sites, func(site *launch.Site) error {
 		if manner != "pause" {
-			return o.startNode(site)
+			return site.Start()
 		}
 		site.Resume()
 		return nil
@@ -196,7 +196,7 @@ func (o *round) loseDisk(old bool) {
 			o.say("restore image %d of %s", age%len(images), site.Name)
 			o.check(os.CopyFS(site.DataDir, os.DirFS(images[age%len(images)])))
 		}
-	}, func() { o.check(o.startNode(site)) })
+	}, func() { o.check(site.Start()) })
 }
 
 func (o *round) stopActor(p *process) {

@@ -65,9 +65,7 @@ type run struct {
 	images map[*launch.Site][]string
 	// errands are the operator's calls in progress.
 	errands sync.WaitGroup
-	// identities keeps a node from starting while its certificate and key are being replaced.
-	identities sync.RWMutex
-	err        error
+	err     error
 }
 
 // History is where a run in dir keeps its history.

@@ -54,13 +54,21 @@ type Proof struct {
 	serial, authority string
 }
 
+// A certificate and its key are replaced one after the other, and a start waits this long for the second.
+const pairPatience, pairPoll = 2 * time.Second, 50 * time.Millisecond
+
 // OpenKeyring loads the identity of a site's node.
 func OpenKeyring(files Files, site string) (*Keyring, error) {
 	k := &Keyring{files: files, site: site}
-	if _, err := k.Reload(); err != nil {
-		return nil, err
+	for began := time.Now(); ; time.Sleep(pairPoll) {
+		_, err := k.Reload()
+		if err == nil {
+			return k, nil
+		}
+		if !errors.Is(err, errNoPair) || time.Since(began) >= pairPatience {
+			return nil, err
+		}
 	}
-	return k, nil
 }
 
 // Reload reads the files again if any changed, and reports whether one did. What cannot be loaded

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -59,6 +60,22 @@ func TestOpenKeyring(t *testing.T) {
 	require.NoError(t, os.Chmod(files.Key, 0o644))
 	_, err = OpenKeyring(files, "nyc")
 	require.ErrorContains(t, err, "open to other users")
+}
+
+func TestAStartWaitsForTheOtherHalfOfANewPair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authority, files := newNode(t)
+		next := t.TempDir()
+		_, err := authority.Issue(next, node, nil, time.Hour)
+		require.NoError(t, err)
+		require.NoError(t, os.Rename(FilesIn(next).Key, files.Key))
+		_, err = OpenKeyring(files, "nyc")
+		require.ErrorContains(t, err, "private key does not match public key")
+
+		time.AfterFunc(pairPatience/2, func() { _ = os.Rename(FilesIn(next).Cert, files.Cert) })
+		_, err = OpenKeyring(files, "nyc")
+		require.NoError(t, err)
+	})
 }
 
 func TestRevocationSurvivesABrokenKeyAndAnOldList(t *testing.T) {

@@ -3,6 +3,7 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"runtime"
 	"sync"
@@ -87,6 +88,8 @@ func readPool(path string) (*x509.CertPool, error) {
 	return pool, err
 }
 
+var errNoPair = errors.New("are not a pair")
+
 func loadPair(certPath, keyPath string) (*tls.Certificate, error) {
 	cert, err := readPEM(certPath)
 	if err != nil {
@@ -98,7 +101,7 @@ func loadPair(certPath, keyPath string) (*tls.Certificate, error) {
 	}
 	pair, err := tls.X509KeyPair(cert, key)
 	if err != nil {
-		return nil, fmt.Errorf("%s and %s: %w", certPath, keyPath, err)
+		return nil, fmt.Errorf("%s and %s %w: %w", certPath, keyPath, errNoPair, err)
 	}
 	return &pair, nil
 }
