@@ -40,6 +40,12 @@ check ballot 3 N=5 TERMS=2 STANDS=12 ROLLED=1 WIPED=0
 check ballot 4 N=5 TERMS=2 STANDS=4 ROLLED=1 WIPED=16
 for broken in 5 6; do check ballot $broken N=5 TERMS=3 STANDS=12 ROLLED=1 WIPED=0 REBOOTS=0; done
 
+# A set of voters has one bit for each site.
+check voters 0 N=5 FIRST=7 SECOND=13 THIRD=25
+check voters 0 N=5 FIRST=7 SECOND=31 THIRD=28
+for broken in 1 3; do check voters $broken N=5 FIRST=7 SECOND=13 THIRD=25; done
+check voters 2 N=5 FIRST=7 SECOND=31 THIRD=28
+
 check move 0 N=3 EPOCHS=4
 for broken in 1 2 3 4; do check move $broken N=3 EPOCHS=4; done
 
