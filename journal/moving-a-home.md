@@ -59,7 +59,8 @@ so that a thin link still meets each page's timeout. The protocol is unchanged, 
 cell leaves the value out if the lease was inherited, handed over or has been written. It drops the acquire's ID with it, so that a
 client that is wrong about this gives the record back instead of believing in an empty value. Clients must ask for this, since
 an older one may store whatever a grant carries. The benchmark now always waits for the new cell's confirmation.
-With 200,000 records on a crowded machine, that came 1.3 s after a copy of 14 s.
+With 650,000 records the time beyond the copy fell from 14 s to 4 s (`e6f9b74`, one run). The host withheld processor time in that
+run, and the copy itself took 20 s, against 1.4 s for 65,000.
 
 **Copying before the freeze was not built.** Sending only the changes afterwards needs a new saved phase for the leader to resume, a
 record of what changed or was deleted since each page, and a target that overwrites. Freezing and serving would still visit
