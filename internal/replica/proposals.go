@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/kestrel/internal/standing"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -21,6 +22,11 @@ const (
 	// round trip of its quorum if that is more often. Each round costs a message and a sync.
 	maxBatchWindow     = 7 * time.Millisecond
 	roundsPerRoundTrip = 12
+	// While commits queue for longer than ordinaryDelay, rounds are further apart by so many times
+	// the rest, down to fewestRounds in a round trip.
+	ordinaryDelay  = 3 * time.Millisecond
+	windowPerDelay = 3
+	fewestRounds   = 3
 )
 
 // proposals follows this replica's commands from arrival to the answer.
@@ -33,13 +39,17 @@ type proposals struct {
 	// own counts the open proposals that the replica made for itself.
 	own         int
 	nextRoundAt time.Duration
+	// delay is how long commits have been queueing on their path.
+	path  standing.Path
+	queue standing.Queue
+	delay time.Duration
 }
 
 type proposal struct {
 	*wire.Proposal
-	size  int
-	since time.Duration
-	done  func(outcome wire.Reply_Outcome, answer []byte)
+	size              int
+	since, proposedAt time.Duration
+	done              func(outcome wire.Reply_Outcome, answer []byte)
 }
 
 // Propose commits a command of the replica's own, ahead of any batching. done says whether the
@@ -103,13 +113,15 @@ func (r *Replica) propose() time.Duration {
 			return never
 		}
 		for _, p := range s.queued[:len(entries)] {
-			p.Command = nil
+			p.Command, p.proposedAt = nil, r.now
 			s.pending = append(s.pending, p)
 		}
 		s.queued, s.queuedBytes = slices.Delete(s.queued, 0, len(entries)), s.queuedBytes-size
 	}
 	if r.role == raft.StateLeader {
-		s.nextRoundAt = r.now + min(maxBatchWindow, r.steering.quorumRoundTrip/roundsPerRoundTrip)
+		roundTrip := r.steering.quorumRoundTrip
+		window := min(maxBatchWindow, roundTrip/roundsPerRoundTrip) + windowPerDelay*max(s.delay-ordinaryDelay, 0)
+		s.nextRoundAt = r.now + min(window, roundTrip/fewestRounds)
 	}
 	return never
 }
@@ -127,6 +139,7 @@ func (r *Replica) applyProposal(entry *raftpb.Entry) {
 			// The proposal is nearly always the first, so closing the gap from the front is cheap.
 			copy(s.pending[1:], s.pending[:i])
 			s.pending = s.pending[1:]
+			s.delay = s.queue.Observe(s.path.Delay(r.now-own.proposedAt, r.now), r.now)
 		}
 	}
 	var answer []byte
