@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"example.com/kestrel/internal/standing"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -22,11 +21,6 @@ const (
 	// round trip of its quorum if that is more often. Each round costs a message and a sync.
 	maxBatchWindow     = 7 * time.Millisecond
 	roundsPerRoundTrip = 12
-	// While commits queue for longer than ordinaryDelay, rounds are further apart by so many times
-	// the rest, down to fewestRounds in a round trip.
-	ordinaryDelay  = 3 * time.Millisecond
-	windowPerDelay = 3
-	fewestRounds   = 3
 )
 
 // proposals follows this replica's commands from arrival to the answer.
@@ -39,17 +33,13 @@ type proposals struct {
 	// own counts the open proposals that the replica made for itself.
 	own         int
 	nextRoundAt time.Duration
-	// delay is how long commits have been queueing on their path.
-	path  standing.Path
-	queue standing.Queue
-	delay time.Duration
 }
 
 type proposal struct {
 	*wire.Proposal
-	size              int
-	since, proposedAt time.Duration
-	done              func(outcome wire.Reply_Outcome, answer []byte)
+	size  int
+	since time.Duration
+	done  func(outcome wire.Reply_Outcome, answer []byte)
 }
 
 // Propose commits a command of the replica's own, ahead of any batching. done says whether the
@@ -113,15 +103,13 @@ func (r *Replica) propose() time.Duration {
 			return never
 		}
 		for _, p := range s.queued[:len(entries)] {
-			p.Command, p.proposedAt = nil, r.now
+			p.Command = nil
 			s.pending = append(s.pending, p)
 		}
 		s.queued, s.queuedBytes = slices.Delete(s.queued, 0, len(entries)), s.queuedBytes-size
 	}
 	if r.role == raft.StateLeader {
-		roundTrip := r.steering.quorumRoundTrip
-		window := min(maxBatchWindow, roundTrip/roundsPerRoundTrip) + windowPerDelay*max(s.delay-ordinaryDelay, 0)
-		s.nextRoundAt = r.now + min(window, roundTrip/fewestRounds)
+		s.nextRoundAt = r.now + min(maxBatchWindow, r.steering.quorumRoundTrip/roundsPerRoundTrip)
 	}
 	return never
 }
@@ -139,7 +127,6 @@ func (r *Replica) applyProposal(entry *raftpb.Entry) {
 			// The proposal is nearly always the first, so closing the gap from the front is cheap.
 			copy(s.pending[1:], s.pending[:i])
 			s.pending = s.pending[1:]
-			s.delay = s.queue.Observe(s.path.Delay(r.now-own.proposedAt, r.now), r.now)
 		}
 	}
 	var answer []byte
