@@ -15,6 +15,8 @@ library promises, but in what the code took it to bound.
 | 12 MiB of watch events cost 12 MiB | `UnmarshalVTUnsafe` makes a value part of its entry, which may be mostly refused writes | Events also end after 48 MiB of log. `TestEventsDoNotPinRefusedWrites` |
 | renameio makes a file durable | It syncs the file, not the directory, so a replica's deletion could outlast its tombstone | The directory is synced. No test: that needs a file system that reorders |
 | A salvage may skip changes of membership | They void reports of silence, so a void expiry could fence the writes after it | They are replayed. `TestSalvageReplaysChangesOfVoters` |
+| Pebble's `Ingest` is durable when it returns | Not if a table overlaps the memtable. Pebble then queues it and relies on its own log, which is off. The memtable looked empty, but each start leaves a range deletion there, and the first checkpoint after a snapshot overlaps that. The log behind it was already being cut | `DisableIngestAsFlushable`. `TestACheckpointOverUnflushedDeletionsSurvivesAPowerCut` |
+| The log may be dropped up to any checkpoint | Only up to what *Raft* knows to be applied, and it learns that a batch at a time. Once batches were applied in steps, a checkpoint could lie inside one. Raft scans its unapplied entries before it stands, and panics if they are gone | No checkpoint inside a batch. `TestAReplicaCanStandInTheMiddleOfABurst` |
 
 Peak resident memory, from one run each on six cores of a busy machine:
 
@@ -36,8 +38,9 @@ The first fix was in the ballot: once a peer has shown that the group is in use,
 none. Three or more of 1,500 simulator seeds then stalled, one of them for ever, because an honest founder that
 has pledged and not yet got an entry looks just the same. So the node now asks the other founders before it
 founds, as it already asked the parent for later groups, and stays empty if one has applied anything
-(`TestFormattingReplacedDisksLosesNothing`). That costs a new cluster up to a second. If no founder with data
-answers in that second, a formatted disk is still as dangerous as one that was rolled back.
+(`TestFormattingReplacedDisksLosesNothing`). At first it waited a second for their answers. That still trusted silence: if no founder with data
+answered in that second, the group was founded anew. So a group now starts only when every founder says that it is new
+(`TestFormattedFoundersWaitForTheLast`).
 
 ## Assumptions that hold
 
@@ -46,12 +49,16 @@ answers in that second, a formatted disk is still as dangerous as one that was r
   membership rely on. Reads are confirmed by a counter that each term resets, so duplicated and reordered
   heartbeats are harmless. A lone voter answers reads at once, and `issueReads` waits for its term's first entry.
   A refused change becomes an empty entry, which names no term and is skipped. The leader copies proposals.
-- **Pebble.** `Flush` waits for the newest memtable, and so for a large batch queued before it. `Open` syncs the
-  directories that it creates.
+- **Pebble.** `Open` syncs the directories that it creates. `Ingest` links the tables and syncs their directory before it
+  records them, and unlinks the first names afterwards. It refuses tables that overlap each other. Only the first of a
+  write's tables has range deletions, and no checkpoint of an old generation starts once a snapshot is staged, so they
+  never do. A write with nothing in it is accepted.
 - **gRPC.** The codec copies out of the pooled buffer before freeing it. Each stream has one sender and one
-  receiver. Only a status with the API's own details, or a code that shows a refusal, counts as one. The client
-  pings less often than the server allows. The generated decoder does not check UTF-8, but keys, names, hosts and
+  receiver. Only a status with the API's own details, or a code that shows a refusal, counts as one. The generated decoder does not check UTF-8, but keys, names, hosts and
   queries are checked after it.
+- **gRPC under `inflow`.** The tap runs on the connection's reader, and its context becomes the call's. `WriteStatus` only
+  queues a frame, so that reader may call it; it cancels the call's receive, and a later status is ignored. No
+  compressor is linked in, so a request is no larger than the bytes that were metered.
 - **Sockets.** Pointers become integers inside the call expression, and the descriptors never block.
 - **Restore.** `RESTORE` names the epoch after the surveyed one, so a move that began meanwhile refuses it, and it
   checks for records in the step that closes the home. Floors come from the root and stay inside a generation.
