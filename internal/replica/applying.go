@@ -6,6 +6,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+// At most this many turns' worth of committed entries wait to be applied.
+const maxTurnsQueued = 32
+
 // applying spreads committed entries over calls of Advance. A replica that applied a failover's
 // burst in one would, on a busy machine, miss its pulses and be voted out in the middle of it.
 type applying struct {
@@ -31,7 +34,9 @@ func (a *applying) queue(batch *raftpb.Message) {
 
 // goesOn reports whether the turn has work left to do. A long queue ignores the budget: only a
 // follower's slowness holds its leader back, and its log would otherwise grow without bound.
-func (a *applying) goesOn(budget int) bool { return a.spent < budget || a.bytes > maxInflightBytes }
+func (r *Replica) goesOn(budget int) bool {
+	return r.applying.spent < budget || r.applying.bytes > maxTurnsQueued*r.turnBytes()
+}
 
 // turnBytes is about how much work one call of Advance does.
 func (r *Replica) turnBytes() int { return r.ChunkBytes / 2 }
@@ -42,9 +47,9 @@ func (r *Replica) drain() { r.drainWithin(math.MaxInt) }
 // drainWithin leaves committed entries for later once the turn has done so much work.
 func (r *Replica) drainWithin(budget int) {
 	a := &r.applying
-	for r.takeReady(); len(a.batches) > 0 && a.goesOn(budget); r.takeReady() {
+	for r.takeReady(); len(a.batches) > 0 && r.goesOn(budget); r.takeReady() {
 		batch, resumed := a.batches[0], a.done > 0
-		for ; a.done < len(batch.Entries) && a.goesOn(budget); a.done++ {
+		for ; a.done < len(batch.Entries) && r.goesOn(budget); a.done++ {
 			r.apply(batch.Entries[a.done])
 			a.spent += len(batch.Entries[a.done].Data)
 			if gradual, ok := r.machine.(Gradual); ok {
