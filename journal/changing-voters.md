@@ -31,6 +31,10 @@ replaces it is in the log. And among four voters, a site with two seats leaves a
 need a reboot during a change, and then a split. One replica could answer for both seats; that was not built. Having
 the site leave and join again was built (`1ce5e16`) and taken out: on the way, two sites of four acknowledged writes.
 
+Among four voters a site's new identity therefore gets a call too, of the old voters. Without it a leader began the change
+on the pulses of a site that had just died, after the split (seed 9200154). A voter that dies between its answer and the
+end of the change still leaves the other three stalled until it returns.
+
 ## Timers
 
 Every change used to restart every timer, at both its ends. Waiting up to 8 s for a near expiry hid most of that, but a
@@ -40,3 +44,4 @@ An expiry needs a majority of reports, and must meet a voter of each majority th
 acknowledged nothing, so it waits a TTL. Among the others, a new majority meets every old one unless the quorum has shrunk.
 So only a newcomer restarts its timers, or everyone when the quorum shrinks. Judging each step by whether the two majorities
 overlap would be wrong: five to four and four to three each pass, and five to three does not.
+`models/voters.pml` checks the rule.

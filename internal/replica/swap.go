@@ -25,7 +25,8 @@ func (s *swap) remove(voter uint64) {
 }
 
 // swapVoters promotes learners that have caught up. A site that takes its own place keeps every
-// working majority whole, so that goes first, alone and without a call.
+// working majority whole, so that goes first and alone. Only among an even number of voters
+// does it call them: a ballot of all but one could commit the change and then have no majority.
 func (r *Replica) swapVoters(called uint64) {
 	next := r.planReseat()
 	reseats := r.prudent(next)
@@ -37,6 +38,7 @@ func (r *Replica) swapVoters(called uint64) {
 	case !reseats && r.yieldsToExpiry():
 	case !slices.Contains(next.voters, r.identity.Replica) && r.handOver(0, r.membership.wished):
 	case !reseats && !r.callVoters(next.voters, called):
+	case reseats && len(next.voters)%2 == 0 && !r.callVoters(r.membership.Voters, called):
 	default:
 		r.proposeChange(raftpb.ConfChangeTransitionJointExplicit, next.changes, nil)
 	}

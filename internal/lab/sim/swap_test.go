@@ -57,6 +57,26 @@ func TestNoStepOfAChangeLetsOneRegionOutvoteTheRest(t *testing.T) {
 	})
 }
 
+// D1's last pulses are still fresh when A1 is ready for its seat. A ballot of the other three could
+// commit that change, and then nothing more: it would need A1 under both its identities.
+func TestFourVotersReseatNobodyWithoutAMajority(t *testing.T) {
+	fleet := plainShape()
+	fleet.resizes = true
+	for seed := range uint64(8) {
+		scriptIn(t, fleet, seed, func(s scene) {
+			s.operator.wish(0, []string{"B1", "C1", "D1", "A1"})
+			s.await(10*time.Second, "four voters", func() bool { return len(s.cell.voters()) == 4 && s.unsettled() == "" })
+			s.runFor(2 * time.Second)
+			s.powerCut(s.byName["A1"])
+			s.await(10*time.Second, "a learner", func() bool { return len(s.cell.membership.Learners) > 0 })
+			s.runFor(200 * time.Millisecond)
+			s.byName["D1"].crash()
+			s.runFor(time.Second)
+			s.take(s.newcomer("B2"))
+		})
+	}
+}
+
 func TestReseatingPutsOffNoExpiry(t *testing.T) {
 	script(t, func(s scene) {
 		owner, _ := s.owner("B2", 6*time.Second)
