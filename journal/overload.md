@@ -64,6 +64,7 @@ waited in the same queue. Now a late relay answers each site once for all that i
   write's time beyond the round trip from 21 to 28 ms at the median, and from 114 to 170 ms at p99. Waiting for a queue that has
   stood for 250 ms gives 21 and 129 ms.
 - **Holding writes back with nothing in flight** gained nothing (7.6 s against 7.9 s), and would slow a lone writer.
+- **Spacing a leader's rounds while its commits queue** (`48d521d`) gave 5.4 and 3.7 s on 20 cores, against 4.0 and 4.1 s without.
 - **`SCHED_BATCH` for every process** gave 3.39 s against 3.08 s on 24 cores.
 - We planned to split a region's cells between two successors. The voter that decides commits always has the longest log,
   so it would win the election and then have to hand over, which costs 2.5 round trips. With a machine for every fifty sites
