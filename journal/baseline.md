@@ -25,7 +25,16 @@ gain about 0.1 s from letting followers apply a deal while the leader does; it d
 baseline's first run was the first on a fresh virtual machine, whose memory is slow when first touched;
 we take that for the cause but did not test it.
 
-## Where the time goes
+After [failover-burst.md](failover-burst.md), alternating again, on a machine of the processor generation before:
+
+| Commit | Grant gap p99 | Write gap p99 | Writes per core-second |
+|---|---|---|---|
+| `baseline` | 3.40, 2.55, 2.47 | 5.02, 2.67, 2.69 | 427, 467, 458 |
+| `289291f` | 2.20, 2.27, 2.29 | 2.54, 2.53, 2.56 | 560, 585, 588 |
+
+From the expiry's commit to the last first write is now 0.64 to 0.73 s, and was 0.91 s in the baseline's two good runs.
+
+## Where the time went at `444f767`
 
 | Step | Ends at (p99) | Floor |
 |---|---|---|

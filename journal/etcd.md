@@ -81,6 +81,16 @@ and the values were late. We blamed the first on the host, which withheld 5% of 
 that round, but it withheld almost none in the second. Each was the first drill on a fresh machine, so
 we suspect the cost of touching a virtual machine's memory for the first time. We have not shown that.
 
+After the work of [failover-burst.md](failover-burst.md) we ran the three in turn again, on 24 cores (`fdcaa20`):
+
+| p99, s | Write gap | Beyond detection |
+|---|---|---|
+| Lease recipe | 6.02, 6.61, 6.58 | 0.82, 0.80, 1.09 |
+| Hand-made | 3.99, 3.78, 3.32 | 2.27, 2.07, 1.58 |
+| Kestrel | 2.37, 2.44, 2.33 | 0.69, 0.70, 0.69 |
+
+Two earlier runs of the same Kestrel, whose etcd halves we failed to record, gave 2.45 and 2.55 s.
+
 ## Cost
 
 Fenced writes per core-second at saturation, with the rate reached.
