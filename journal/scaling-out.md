@@ -3,10 +3,11 @@
 ## The problem
 
 On one machine every node competes for the same cores, so a collapse says little about the design. We wanted the fleet's
-3,000 sites on about 480 cores, and then 1,000 machines. We got 59 two-core machines, and ran what fitted.
-[The figures](../docs/fleet-performance.md) are in the manual; this is what broke.
+3,000 sites on about 480 cores, and then on 1,000 machines. [The figures](../docs/fleet-performance.md) are in the manual; this is what broke.
 
-## What broke at each size
+## On 59 two-core machines
+
+These runs are of `d9613fe` and earlier, with one thread for each node.
 
 **30 sites.** After a real power cut no node started: the drill had copied the topology without syncing it, and the file
 was empty. Killing processes never shows that. The copy is now synced. In that same run the load's set-up had not
@@ -16,7 +17,7 @@ ended after about 30 s, against 6 s in the next build, whose set-up was rewritte
 gRPC's client counts a read only if its wall-clock time is above the last one's, so after a step back of 30 s a busy
 connection looks dead. [api-connections.md](api-connections.md) has the fix.
 
-**250 sites.** No verdict failed: dark, cut off alive, or with 1% loss. Releases had a p99 of 2 s even in the calm; we
+**250 sites.** No verdict failed: dark (write gap 2.59 s at p99), cut off alive (2.82 s), or with 1% loss (3.04 s). Releases had a p99 of 2 s even in the calm; we
 suspect handoffs to a far controller that has never used the cell.
 
 **500 sites.** The promises held, but the gap was 10 s. Of the successor's six machines one stayed at 99% for 7 s, and one
@@ -45,16 +46,59 @@ the fault's first seconds their handshakes rose from 129 to 948 a second, reques
 doubled. Sessions of the healthy region expired from about 5 s on. The check gave no verdict, because our own script stopped
 other machines' nodes while three loads were still running late.
 
-## What follows
+## On 64 eight-core machines
 
-One amplifier has since been removed: heirs asked again for pages of grants, and resent large commands, when a replica
-was only slow. We had no machines to test that on, so the 750-site failure stands. It is the fault of [overload.md](overload.md) again: lateness makes work,
-and renewals wait behind it. In the order that we would try them:
+By then heirs no longer asked again for what was only slow ([overload.md](overload.md)), search had shards, and we gave the
+successor 96 cores. 750 sites met the gap, but with 33,000 records to move and not 60,000, so the two runs do not show how much
+is the code's doing.
 
-1. Spread a region's cells over several successors. The dark region had three neighbours at 80 ms, and one led everything.
-2. Pace the grants and first writes by how late the node is running, so that a burst is slow rather than fatal.
-3. Find the calm's handshakes, 1,500 a second at 750 sites against 94 at 250. We suspect remote reads: a site connects to any
-   cell that it reads from, so pairs grow as sites times cells. A longer calm would show whether they die down.
+**Leaders wandered.** One machine's set-up took longer than we had allowed, twice. Its logs showed all fifteen cells of a region
+handing their leadership to the successor region within half a second, and taking it back five seconds later. Leadership follows the
+region that sends most commands, and in a cell with no writes yet those were the standbys' attachments. `4df2963` does not count
+them. Changes of leader in a start of 161 groups fell from 130 and 194 to between 14 and 21. We expected that to cure the slow set-up, and it
+gave only 52 s to 49: that machine simply had 114,000 records, because seven machines took turns at sites whose weights repeat every seven.
+A drain's repeated commands may still draw the leader of an empty cell.
+
+**Clocks drifted.** One run had 269 findings that search had invented reports or understated their age. All six that the summary
+printed were between the same two machines, in opposite directions. A minute later we measured those clocks 68 ms apart, where the
+check was told 50. They drift 7 ms apart in three minutes, and had never been set. We did not examine the other findings. With the
+clocks set and the same 50 ms, the run had none.
+
+**The burst is bound by one leader's link.** A lost cell's 17 MB go out to the heirs, come back as first writes, and go out
+twice more to followers. The tunnels dropped packets at 300 to 700 Mbit/s, with half the cores idle. Smaller cells or a second
+successor would divide that; neither has been tried here.
+
+**Handshakes never stop.** There are 10,000 a second at 3,000 sites, and half as many after 30 s more of warm-up. That fits our guess that
+they are remote reads meeting each cell for the first time.
+
+## On 1,000 one-core machines
+
+We expected this to be the easy run, with twice the cores. But cores are pooled on a large machine and not on a small one: the mean
+was 38% busy and 19 machines were over 97% in the calm. Machines with a relay averaged 96%, those with a leader 73%, and most others 30%. Their time
+went mostly to things other than Kestrel. We suspect that tunnels to hundreds of peers are dear for each packet, and that other sites
+near the end of a region's list, where most of the first evictions were, take over a late relay's work; we have no profile.
+Evictions went on after the region returned, and some loads never settled.
+A second run would need more relays, or two cores for the busy sites.
+
+The check's exchange joins every machine to every other, so we first taught it to run on a few (`--among`). That was not enough:
+a load that fails its set-up leaves no whole history, and one such machine costs the verdict of all.
+
+## Every run
+
+All have 3,000 sites but the first.
+
+| Build | Fault | Result |
+|---|---|---|
+| `02f65b7` | Dark, 750 sites | Passed; write gap 2.60 s at p99 |
+| `02f65b7` | Dark, twice | No verdict: one machine's set-up outlasted the 37 and 51 s that it had |
+| `02f65b7` | Dark | Passed; 3.73 s |
+| `4df2963`, before a rebase | Cut off alive | Passed; 4.61 s |
+| `4df2963` | Dark, 1% loss | No verdict: we started the loads late, leaving 35 s for the set-up |
+| `4df2963` | Dark, 50,000 queries/s | Failed: 1,543 calm queries were refused. No violation or false failover; 7.07 s |
+| `855516b` | Dark, 1% loss | Failed: 269 findings in search, with clocks up to 70 ms apart; 5.56 s |
+| `fdcaa20` | Dark, 1% loss | No verdict: late again, leaving 43 s |
+| `fdcaa20` | Dark, 1% loss, clocks set | Passed; 4.42 s |
+| `a4d5645` | Dark, 1,000 machines | False failovers, and no verdict |
 
 ## 30,000 sites, on paper
 
@@ -67,9 +111,10 @@ Take 15 regions of 2,000 sites, with each site's load unchanged: 1,500 cells.
 | Maps on each node | Sites: the founding maps have 85 B for each | 2.5 MB |
 | A failover | The lost region over its successor | The same burst for each site, if the two are of a size |
 | A leader's connections | Sites that read from afar | Up to 30,000, if reads are spread evenly |
+| A fleet-wide query | Shards: one for each 100 sites | 300 pulls, where 3,000 sites need about 30 |
 | A relay | The region's sites and cells: two relays, whatever its size | 10,000 renewals in and 10,000 answers out a second, and at least 5,000 datagrams with voters |
 
-The topology refuses more than 20,000 sites, which is only a constant. **The first thing to break is the relay.** At an
-assumed 40 µs for each datagram, 25,000 a second is a whole core in one state machine, and sites that find their relays late renew
+The topology refuses more than 20,000 sites, which is only a constant. **The first thing to break is the relay.** One used
+25% of a core in a region of 450 sites, so at 2,000 it needs more than the one core that its state machine can use, and sites that find their relays late renew
 directly, which is the stampede that relays exist to prevent. Relays must grow with the region, say a pair for every 200 sites.
 Until then, more regions help: at the limit of 64, each has about 470 sites.
