@@ -134,11 +134,7 @@ func (c *Cell) advance() time.Duration {
 }
 
 func (c *Cell) propose(command *wire.Command, done func(applied bool)) {
-	encoded, err := command.MarshalVT()
-	if err != nil {
-		panic(err)
-	}
-	c.Propose(encoded, done)
+	c.Propose(wire.Encode(command), done)
 }
 
 // report sends this voter's report to the leader or, while there is none, to every voter, so that

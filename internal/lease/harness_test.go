@@ -61,7 +61,7 @@ func (c *testCell) restart() {
 func (c *testCell) command(command *wire.Command) []*wire.Result {
 	c.last++
 	var results wire.Results
-	require.NoError(c.t, results.UnmarshalVT(c.Apply(c.last, marshal(command), true)))
+	require.NoError(c.t, results.UnmarshalVT(c.Apply(c.last, wire.Encode(command), true)))
 	return results.Results
 }
 
@@ -89,7 +89,7 @@ func (c *testCell) ok(operation *wire.Operation) *wire.Result {
 }
 
 func (c *testCell) ask(query *wire.Query) (*wire.Answer, bool) {
-	encoded, news := c.Query(marshal(query))
+	encoded, news := c.Query(wire.Encode(query))
 	answer := &wire.Answer{}
 	require.NoError(c.t, answer.UnmarshalVT(encoded))
 	return answer, news

@@ -32,7 +32,7 @@ func (s *State) Query(encoded []byte) ([]byte, bool) {
 	case *wire.Query_Export:
 		answer = s.export(kind.Export)
 	}
-	return marshal(answer), news
+	return wire.Encode(answer), news
 }
 
 // Topic names the session or home that a waiting query follows.

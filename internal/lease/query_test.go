@@ -58,7 +58,7 @@ func TestWatch(t *testing.T) {
 	c.take(1, "h/other")
 	c.ok(write(&wire.Mutation{Key: "h/1", Fence: fence, Value: []byte("v")}))
 	c.ok(write(&wire.Mutation{Key: "h/1", Fence: fence, Delete: true}))
-	require.Contains(t, c.Changed(), c.Topic(marshal(&wire.Query{Kind: &wire.Query_Watch{Watch: &wire.WatchQuery{Prefix: "h/1"}}})))
+	require.Contains(t, c.Changed(), c.Topic(wire.Encode(&wire.Query{Kind: &wire.Query_Watch{Watch: &wire.WatchQuery{Prefix: "h/1"}}})))
 
 	answer, _ := c.watched("h/1", 0)
 	var seen []string

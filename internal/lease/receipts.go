@@ -41,7 +41,7 @@ func cancelledIn(h *home) *wire.Result {
 // matching lists the operations with the given result, oldest first.
 func (r *receipts) matching(result *wire.Result) []uint64 {
 	var ids []uint64
-	wanted := marshal(result)
+	wanted := wire.Encode(result)
 	for _, block := range r.blocks {
 		for i, encoded := range block.Results {
 			if bytes.Equal(encoded, wanted) {
@@ -60,7 +60,7 @@ func (s *State) keepReceipt(id uint64, result *wire.Result) {
 	if n := len(r.blocks); n == 0 || len(r.blocks[n-1].Ids) == receiptsPerBlock {
 		r.blocks = append(r.blocks, &wire.SavedReceipts{})
 	}
-	block, encoded := r.blocks[len(r.blocks)-1], marshal(result)
+	block, encoded := r.blocks[len(r.blocks)-1], wire.Encode(result)
 	block.Ids, block.Results, block.LastIndex = append(block.Ids, id), append(block.Results, encoded), s.index
 	r.results[id] = encoded
 	r.unsaved = min(r.unsaved, r.first+uint64(len(r.blocks))-1)

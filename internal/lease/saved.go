@@ -40,7 +40,7 @@ func detached[M any, P interface {
 	UnmarshalVT([]byte) error
 }](message P) P {
 	copied := P(new(M))
-	if err := copied.UnmarshalVT(marshal(message)); err != nil {
+	if err := copied.UnmarshalVT(wire.Encode(message)); err != nil {
 		panic(fmt.Errorf("lease: copy: %w", err))
 	}
 	return copied
@@ -73,7 +73,7 @@ func (s *State) SaveSome() bool {
 func (s *State) saveRecords(records []*record) {
 	for _, r := range records {
 		if !r.removed {
-			s.table.Set(recordPrefix+r.key, marshal(r.save()))
+			s.table.Set(recordPrefix+r.key, wire.Encode(r.save()))
 			if r.written != nil {
 				s.table.Set(r.valueKey, r.written)
 			}
@@ -87,23 +87,23 @@ func (s *State) Save() {
 	s.saveRecords(s.unsaved.records)
 	for id := range s.unsaved.sessions {
 		if c := s.sessions[id]; c != nil {
-			s.table.Set(numberedKey(sessionPrefix, uint64(id)), marshal(c.SavedSession))
+			s.table.Set(numberedKey(sessionPrefix, uint64(id)), wire.Encode(c.SavedSession))
 		} else {
 			s.table.Delete(numberedKey(sessionPrefix, uint64(id)))
 		}
 	}
 	s.unsaved = unsaved{sessions: map[SessionID]struct{}{}}
 	for name, h := range s.homes {
-		s.table.Set(homePrefix+name, marshal(h.HomeState))
+		s.table.Set(homePrefix+name, wire.Encode(h.HomeState))
 	}
 	for i, block := range s.receipts.blocks {
 		if number := s.receipts.first + uint64(i); number >= s.receipts.unsaved {
-			s.table.Set(numberedKey(receiptPrefix, number), marshal(block))
+			s.table.Set(numberedKey(receiptPrefix, number), wire.Encode(block))
 		}
 	}
 	s.receipts.unsaved = math.MaxUint64
 	s.saved.Index = s.index
-	s.table.Set(cellKey, marshal(s.saved))
+	s.table.Set(cellKey, wire.Encode(s.saved))
 }
 
 func (r *record) save() *wire.SavedRecord {

@@ -56,7 +56,7 @@ func TestRestartsAndPreloadsChangeNoAnswer(t *testing.T) {
 			command := drawCommand(t, steady)
 			steady.last++
 			restarted.last++
-			require.Equal(t, steady.Apply(steady.last, marshal(command), true), restarted.Apply(steady.last, marshal(command), true))
+			require.Equal(t, steady.Apply(steady.last, wire.Encode(command), true), restarted.Apply(steady.last, wire.Encode(command), true))
 			if rapid.Bool().Draw(t, "restart") {
 				restarted.restart()
 			} else {
@@ -69,8 +69,8 @@ func TestRestartsAndPreloadsChangeNoAnswer(t *testing.T) {
 				return true
 			})
 			for _, query := range queries {
-				want, _ := steady.Query(marshal(query))
-				got, _ := restarted.Query(marshal(query))
+				want, _ := steady.Query(wire.Encode(query))
+				got, _ := restarted.Query(wire.Encode(query))
 				require.Equal(t, want, got, query)
 			}
 		}
@@ -118,9 +118,9 @@ func FuzzCommands(f *testing.F) {
 		{Kind: &wire.Operation_Drain{Drain: &wire.Drain{Site: "site"}}},
 	} {
 		operation.Id = uint64(100 + i)
-		command := marshal(&wire.Command{Operations: []*wire.Operation{operation}})
-		f.Add(command, marshal(&wire.Command{Expire: c.expiry(2), Deal: deal(4), Recalls: []*wire.Recall{{Key: "h/1", Fence: 4}}}))
-		f.Add(marshal(freeze), command)
+		command := wire.Encode(&wire.Command{Operations: []*wire.Operation{operation}})
+		f.Add(command, wire.Encode(&wire.Command{Expire: c.expiry(2), Deal: deal(4), Recalls: []*wire.Recall{{Key: "h/1", Fence: 4}}}))
+		f.Add(wire.Encode(freeze), command)
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		c := busyCell(t)
@@ -142,7 +142,7 @@ func FuzzQueries(f *testing.F) {
 		{Kind: &wire.Query_Watch{Watch: &wire.WatchQuery{Prefix: "h/", After: 1}}},
 		{Kind: &wire.Query_Export{Export: &wire.ExportQuery{Home: "h", After: "h/1"}}},
 	} {
-		f.Add(marshal(query))
+		f.Add(wire.Encode(query))
 	}
 	c := busyCell(f)
 	c.Save()

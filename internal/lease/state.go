@@ -98,7 +98,7 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 	if !wantAnswer {
 		return nil
 	}
-	return marshal(&results)
+	return wire.Encode(&results)
 }
 
 // IsBarrier reports whether the command freezes a home. From the moment that a voter has it, the
@@ -149,12 +149,4 @@ func (s *State) nextFence() Fence {
 
 func failure(code wire.Code, format string, arguments ...any) *wire.Result {
 	return &wire.Result{Code: code, Detail: strings.ToValidUTF8(fmt.Sprintf(format, arguments...), "?")}
-}
-
-func marshal(message interface{ MarshalVT() ([]byte, error) }) []byte {
-	encoded, err := message.MarshalVT()
-	if err != nil {
-		panic(fmt.Errorf("lease: encode: %w", err))
-	}
-	return encoded
 }

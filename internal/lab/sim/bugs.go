@@ -31,7 +31,7 @@ func (w *world) tamper(p packet, envelope *wire.Envelope) {
 				mutation.Fence = w.model.records[mutation.Key].fence
 			}
 		}
-		envelope.Request.Command = encode(command)
+		envelope.Request.Command = wire.Encode(command)
 	case w.bug == countsStaleSilence && envelope.Silence != nil:
 		if w.chance(0.5) {
 			w.after(w.between(0, 5*time.Second), func() { p.to.deliver(p) })

@@ -132,7 +132,7 @@ func (c *caller) requestAt(target string, cell int, request *wire.Request, done 
 
 // query makes one attempt. done gets nil if it fails.
 func (c *caller) query(cell int, query *wire.Query, done func(*wire.Answer)) {
-	c.request(cell, &wire.Request{Query: encode(query)}, func(reply *wire.Reply) { done(answerIn(reply)) })
+	c.request(cell, &wire.Request{Query: wire.Encode(query)}, func(reply *wire.Reply) { done(answerIn(reply)) })
 }
 
 func answerIn(reply *wire.Reply) *wire.Answer {
@@ -150,7 +150,7 @@ func (c *caller) read(key string) {
 
 func (c *caller) readAt(target string, cell int, key string, done func(*wire.Answer)) {
 	began := c.w.now
-	c.requestAt(target, cell, &wire.Request{Query: encode(&wire.Query{Kind: &wire.Query_Get{Get: key}})}, func(reply *wire.Reply) {
+	c.requestAt(target, cell, &wire.Request{Query: wire.Encode(&wire.Query{Kind: &wire.Query_Get{Get: key}})}, func(reply *wire.Reply) {
 		answer := answerIn(reply)
 		if answer.GetCode() == wire.Code_WRONG_CELL {
 			c.lead[homeOf(key)] = 1 - cell
@@ -213,7 +213,7 @@ func (c *caller) flush(cell int) {
 		}
 		command.Operations = append(command.Operations, op.body)
 	}
-	c.request(cell, &wire.Request{Command: encode(command)}, func(reply *wire.Reply) {
+	c.request(cell, &wire.Request{Command: wire.Encode(command)}, func(reply *wire.Reply) {
 		var results []*wire.Result
 		if reply != nil && reply.Outcome == wire.Reply_OK {
 			results = decode[wire.Results](reply.Body).Results

@@ -216,7 +216,7 @@ func (c *controller) readStream(cell int) {
 	k.reading = true
 	attachment := k.attachment
 	query := &wire.Query{Kind: &wire.Query_Stream{Stream: &wire.StreamQuery{Session: c.session, Attachment: attachment, After: k.position}}}
-	c.request(cell, &wire.Request{Query: encode(query), Stale: true, WaitMs: uint32(streamWait.Milliseconds())}, func(reply *wire.Reply) {
+	c.request(cell, &wire.Request{Query: wire.Encode(query), Stale: true, WaitMs: uint32(streamWait.Milliseconds())}, func(reply *wire.Reply) {
 		if k.attachment != attachment || !k.attached() {
 			return
 		}
@@ -243,7 +243,7 @@ func (c *controller) close() {
 		if k.attached() {
 			detach := &wire.Operation{Id: c.w.random.Uint64(), Session: c.session, Since: c.cells[cell].applied}
 			detach.Kind = &wire.Operation_Detach{Detach: &wire.Detach{Attachment: k.attachment}}
-			c.request(cell, &wire.Request{Command: encode(&wire.Command{Operations: []*wire.Operation{detach}})}, func(*wire.Reply) {})
+			c.request(cell, &wire.Request{Command: wire.Encode(&wire.Command{Operations: []*wire.Operation{detach}})}, func(*wire.Reply) {})
 		}
 	}
 	c.die()

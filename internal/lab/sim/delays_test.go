@@ -65,7 +65,7 @@ func TestAbandonedMoveDoesNotPutOffAnExpiry(t *testing.T) {
 			steps.Operations = append(steps.Operations, &wire.Operation{Id: s.random.Uint64(), Kind: &wire.Operation_Move{Move: move}})
 		}
 		s.runFor(time.Second)
-		s.operator.request(0, &wire.Request{Command: encode(&steps)}, func(*wire.Reply) {})
+		s.operator.request(0, &wire.Request{Command: wire.Encode(&steps)}, func(*wire.Reply) {})
 		s.await(3*time.Second, "the waiter's turn", func() bool { return waiter.holds(key) })
 		require.EqualValues(t, 1, s.cell.stats().Homes[0].Epoch)
 	})

@@ -23,7 +23,7 @@ func (a *atlas) version() uint64 { return uint64(len(a.maps) - 1) }
 func firstMap(cell int) *wire.Map { return &wire.Map{Group: uint64(cellID(cell)), Version: 1} }
 
 func newAtlas(cell int) *atlas {
-	return &atlas{epochs: map[string]uint64{}, maps: [][]byte{nil, encode(firstMap(cell))}}
+	return &atlas{epochs: map[string]uint64{}, maps: [][]byte{nil, wire.Encode(firstMap(cell))}}
 }
 
 // applyEdit judges a change at the moment when the first replica applies it.
@@ -91,7 +91,7 @@ func (e *editor) learn(cell int, reply *wire.Reply, least uint64) {
 // follow waits at any replica for a newer map.
 func (e *editor) follow(cell int) {
 	version := e.known[cell].Version
-	request := &wire.Request{Query: encode(&wire.Map{Version: version}), Stale: true, WaitMs: uint32(streamWait.Milliseconds())}
+	request := &wire.Request{Query: wire.Encode(&wire.Map{Version: version}), Stale: true, WaitMs: uint32(streamWait.Milliseconds())}
 	e.request(cell, request, func(reply *wire.Reply) {
 		e.learn(cell, reply, version+1)
 		e.after(attemptPause, func() { e.follow(cell) })
@@ -101,7 +101,7 @@ func (e *editor) follow(cell int) {
 // edit reads the map, and then raises a home's epoch or, in vain, lowers it.
 func (e *editor) edit(cell int, done func()) {
 	w, least := e.w, e.w.ledgers[cell].atlas.version()
-	e.request(cell, &wire.Request{Query: encode(&wire.Map{Group: 1})}, func(reply *wire.Reply) {
+	e.request(cell, &wire.Request{Query: wire.Encode(&wire.Map{Group: 1})}, func(reply *wire.Reply) {
 		if e.learn(cell, reply, least); reply.GetBody() == nil {
 			done()
 			return
@@ -112,7 +112,7 @@ func (e *editor) edit(cell int, done func()) {
 			home.Epoch -= 2
 		}
 		change := &wire.Change{Version: e.known[cell].Version, Homes: []*wire.HomeEntry{home}}
-		e.request(cell, &wire.Request{Command: encode(change)}, func(reply *wire.Reply) {
+		e.request(cell, &wire.Request{Command: wire.Encode(change)}, func(reply *wire.Reply) {
 			if reply != nil && reply.Outcome == wire.Reply_OK && decode[wire.ChangeResult](reply.Body).Code == wire.ChangeResult_APPLIED {
 				e.applied[cell]++
 			}

@@ -19,7 +19,7 @@ func FuzzEnvelope(f *testing.F) {
 		{Raft: []*wire.RaftMessage{{Type: 3, Term: 2, Index: 1}}},
 		{Pulse: &wire.Pulse{Replica: 3, Term: 2, Standing: true, HearsYou: true, MembersIndex: 9, SavedTerm: 2, SavedIndex: 4, PledgedReplica: 2, Seat: 1}},
 		{Request: &wire.Request{Id: 1, Command: foundingCommands(1)[0]}},
-		{Request: &wire.Request{Query: encode(&wire.Query{Kind: &wire.Query_Get{Get: key}}), Stale: true, WaitMs: 100}},
+		{Request: &wire.Request{Query: wire.Encode(&wire.Query{Kind: &wire.Query_Get{Get: key}}), Stale: true, WaitMs: 100}},
 		{Request: &wire.Request{Wish: &wire.Wish{Epoch: 1, Sites: []string{"A2", "B1", "nowhere"}}}},
 		{Request: &wire.Request{Snapshot: &wire.SnapshotRequest{}}},
 		{Ballot: &wire.Ballot{Nonce: 1, Term: 5, LastTerm: 4, LastIndex: 9}},
@@ -30,7 +30,7 @@ func FuzzEnvelope(f *testing.F) {
 		{Digest: &wire.Digest{Sessions: []uint64{1, 2}, Sequences: []uint64{3}}},
 		{Silence: &wire.Silence{Silent: []uint64{1}, SilentRounds: []uint64{6}, Heard: []uint64{1}, HeardRounds: []uint64{6}}},
 	} {
-		f.Add(encode(envelope), true)
+		f.Add(wire.Encode(envelope), true)
 	}
 	f.Fuzz(func(t *testing.T, payload []byte, fromVoter bool) {
 		envelope := &wire.Envelope{}
@@ -48,7 +48,7 @@ func FuzzEnvelope(f *testing.F) {
 			w.addController(w.sites[0], &wire.Controller{Name: "owner"}, 0).acquire(key, false, "")
 			w.runFor(2 * time.Second)
 			for _, to := range []string{"A1", "B1"} {
-				w.byName[to].members[0].receive(map[bool]string{true: "C1", false: "C2"}[fromVoter], decode[wire.Envelope](encode(envelope)))
+				w.byName[to].members[0].receive(map[bool]string{true: "C1", false: "C2"}[fromVoter], decode[wire.Envelope](wire.Encode(envelope)))
 			}
 			w.runFor(time.Second)
 		}).Err

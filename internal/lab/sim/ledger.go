@@ -266,7 +266,7 @@ func (l *ledger) leader() *site {
 }
 
 func (l *ledger) query(query *wire.Query) *wire.Answer {
-	answer, _ := l.state.Query(encode(query))
+	answer, _ := l.state.Query(wire.Encode(query))
 	return decode[wire.Answer](answer)
 }
 

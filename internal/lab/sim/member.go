@@ -91,7 +91,7 @@ func foundingCommands(cell int) [][]byte {
 	var commands [][]byte
 	for i := cell; i < len(homes); i += cellCount {
 		add := &wire.Operation{Id: uint64(i + 1), Kind: &wire.Operation_AddHome{AddHome: &wire.AddHome{Home: homes[i]}}}
-		commands = append(commands, encode(&wire.Command{Operations: []*wire.Operation{add}}))
+		commands = append(commands, wire.Encode(&wire.Command{Operations: []*wire.Operation{add}}))
 	}
 	return commands
 }

@@ -78,7 +78,7 @@ func (o *operator) flood(cell int) {
 	for range floodOperations {
 		command.Operations = append(command.Operations, &wire.Operation{Id: o.w.random.Uint64(), Since: o.cells[cell].applied, Kind: kind})
 	}
-	o.request(cell, &wire.Request{Command: encode(command)}, func(*wire.Reply) {})
+	o.request(cell, &wire.Request{Command: wire.Encode(command)}, func(*wire.Reply) {})
 }
 
 // changeWish replaces up to two of a cell's voters, and may change their order or number.
@@ -112,7 +112,7 @@ func (o *operator) step(cell int, step *wire.MoveStep, done func(*wire.Result)) 
 
 // homeStates asks any replica, which may be out of date.
 func (o *operator) homeStates(cell int, visit func(*wire.HomeState)) {
-	o.request(cell, &wire.Request{Query: encode(&wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{}}}), Stale: true}, func(reply *wire.Reply) {
+	o.request(cell, &wire.Request{Query: wire.Encode(&wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{}}}), Stale: true}, func(reply *wire.Reply) {
 		for _, home := range answerIn(reply).GetStats().GetHomes() {
 			visit(home)
 		}

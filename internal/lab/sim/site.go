@@ -163,12 +163,12 @@ func (s *site) advanceRenewals() {
 func (s *site) Send(to string, path replica.Path, envelope *wire.Envelope) {
 	s.w.ledgers[cellOf(envelope.Group)].noteSent(envelope)
 	s.w.tellMessage(s, to, envelope)
-	s.w.network.send(s, to, path, transport.KindGroup, encode(envelope))
+	s.w.network.send(s, to, path, transport.KindGroup, wire.Encode(envelope))
 }
 
 // Reply implements replica.Network.
 func (s *site) Reply(to string, path replica.Path, reply *wire.Reply) {
-	s.w.network.send(s, to, path, transport.KindReply, encode(reply))
+	s.w.network.send(s, to, path, transport.KindReply, wire.Encode(reply))
 }
 
 // Warm implements replica.Network. Simulated links have no congestion window.
@@ -182,5 +182,5 @@ func (s *site) ToVoter(to string, envelope *wire.Envelope) {
 // ToNode implements liveness.Network.
 func (s *site) ToNode(to string, message *wire.RenewalMessage) {
 	s.w.tellMessage(s, to, message)
-	s.w.network.send(s, to, replica.PathDatagram, transport.KindRenewal, encode(message))
+	s.w.network.send(s, to, replica.PathDatagram, transport.KindRenewal, wire.Encode(message))
 }

@@ -161,12 +161,6 @@ func must(err error) {
 	}
 }
 
-func encode(message interface{ MarshalVT() ([]byte, error) }) []byte {
-	encoded, err := message.MarshalVT()
-	must(err)
-	return encoded
-}
-
 func decode[M any, P interface {
 	*M
 	UnmarshalVT([]byte) error
