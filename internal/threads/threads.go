@@ -19,6 +19,8 @@ const (
 	// A process that uses more than this share of one core is busy, and stays wide for this long.
 	busyShare = 0.4
 	wideFor   = 3 * time.Second
+	// So is one whose goroutines wait this long for their turn. On a busy machine it cannot get that share.
+	starvedAfter = 100 * time.Millisecond
 )
 
 var widen = make(chan struct{}, 1)
@@ -38,10 +40,10 @@ func Govern(ctx context.Context) {
 		case <-widen:
 			wideUntil = time.Now().Add(wideFor)
 			runtime.GOMAXPROCS(most)
-		case <-ticker.C:
+		case due := <-ticker.C:
 			before, beforeAt := used, usedAt
 			used, usedAt = processorTime(), time.Now()
-			if float64(used-before) > busyShare*float64(usedAt.Sub(beforeAt)) {
+			if float64(used-before) > busyShare*float64(usedAt.Sub(beforeAt)) || usedAt.Sub(due) > starvedAfter {
 				Widen()
 			} else if usedAt.After(wideUntil) {
 				runtime.GOMAXPROCS(1)
