@@ -53,6 +53,22 @@ overload. Only voters and relays starve. Spacing commands at the node could not 
 in its hand. At a twentieth of a core that leaves nothing for reading, so its socket filled, and its own site's answers
 waited in the same queue. Now a late relay answers each site once for all that it has read, and its cycle simply stretches.
 
+## With search, on the slower machine
+
+Without search the slower machine now passed three runs of three (`8f7372f`: 5.6, 3.9 and 5.8 s). With it, `7e6adda` fell to
+no writes at all three times, and `3c09fda` kept writing but had 6,278, 55,098 and 21,848 false failovers. A starved node
+never uses enough of a core to look busy, so it stayed on one thread, where its renewals wait their turn behind search. It now
+takes its other threads when its own timer is served 100 ms late. Alternating, with the host withholding time in most runs:
+
+| | Records wrongly moved | Doubts | Write gap p99, s |
+|---|---|---|---|
+| Before (`af88922`) | About 60,000; 1,300; about 50,000 | No verdict; 865,000; no verdict | 6.3 in the one that ended |
+| After (`58fc133`) | 1,300; none; 1,944 | 226,000; 273,000; 294,000 | 6.5; 7.9; 9.9 |
+
+We kept it for the evictions, though the gap may be worse. It is not a cure. Search's members are chosen by a hash that
+knows nothing of voters or relays, so one node can have two heavy roles. We suspect that of the evictions that remain, and
+did not confirm it. Renewals in a process of their own would be the real fix.
+
 ## What failed later
 
 - **Lower priority for small nodes was a mistake.** It moved the starvation from voters to the sites, whose renewals
