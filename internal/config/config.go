@@ -136,3 +136,7 @@ func (c *Config) LoadTopology() (*topology.Topology, topology.Site, error) {
 	}
 	return fleet, site, nil
 }
+
+// NewSiteVariable is set by a launcher, for one start, to say that the site has never had a node.
+// Nothing on a disk can say that: it may be an old image, or have been formatted again.
+const NewSiteVariable = "KESTREL_NEW_SITE"

@@ -4,13 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"time"
 
-	"example.com/kestrel/internal/datadir"
 	"example.com/kestrel/internal/directory"
 	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/mapcache"
@@ -77,8 +74,6 @@ func (n *Node) startDirectory() error {
 			n.Steward.Receive(from, message)
 		}
 	})
-	_, err := os.Stat(filepath.Join(n.Config.DataDir, datadir.Genesis))
-	n.firstRun = err == nil
 	n.Go("genesis", func(ctx context.Context) error {
 		founding := n.founding
 		n.founding = nil

@@ -80,9 +80,7 @@ type Node struct {
 	codec     gateway.Codec
 	checks    []readinessCheck
 	founding  []*wire.Map
-	// firstRun says that the data directory was formatted for this start.
-	firstRun bool
-	topology atomic.Pointer[topology.Topology]
+	topology  atomic.Pointer[topology.Topology]
 }
 
 // Run serves a site until ctx ends or a part fails.

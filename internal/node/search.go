@@ -1,13 +1,16 @@
 package node
 
 import (
+	"os"
+
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/search"
 )
 
 func (n *Node) startSearch() error {
 	service := search.New(n.Site.Name, n.Topology, n.Network, n.Metrics)
-	if n.firstRun {
+	if os.Getenv(config.NewSiteVariable) != "" {
 		service.FirstRun()
 	}
 	kestrelv1.RegisterHostSearchServer(n.GRPC, service)

@@ -149,7 +149,10 @@ func (c *Cluster) format() error {
 	if err := c.loadSites(); err != nil {
 		return err
 	}
-	return each(c.Sites, func(site *Site) error { return datadir.Format(site.DataDir) })
+	return each(c.Sites, func(site *Site) error {
+		site.unused = true
+		return datadir.Format(site.DataDir)
+	})
 }
 
 func (c *Cluster) reopen() (err error) {

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/topology"
 )
 
@@ -29,6 +30,8 @@ type Site struct {
 	cluster *Cluster
 	mu      sync.Mutex
 	current *process
+	// unused is set from the cluster's creation until the site's first start.
+	unused bool
 }
 
 type process struct {
@@ -79,6 +82,9 @@ func (s *Site) Start() error {
 	defer log.Close()
 	cmd := exec.Command(s.Argv[0], s.Argv[1:]...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = slices.Clone(s.cluster.env), log, log
+	if s.unused {
+		s.unused, cmd.Env = false, append(cmd.Env, config.NewSiteVariable+"=1")
+	}
 	// In a group of its own, a node does not see the terminal's Ctrl-C before its launcher does.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	s.cluster.lifeline.Attach(cmd)
