@@ -77,6 +77,11 @@ those two seeds refuted; now only a new cluster is spared the wait. We did not w
 emptied disk needs the members anyway. One gap is left: a host that joined in the second before the crash is in no
 hash, and has only the 3 s that every starting node gives.
 
+At first a node took a freshly formatted disk to mean a new cluster. The audit (seed 403) restarted a node on an image
+of such a disk, and found ten unflagged answers that lacked a host. It is the lesson of [coming-back.md](coming-back.md)
+again: a disk cannot say how old it is. Now only the launcher that has just created a cluster says so, for one start, and an
+installed node's first start may be flagged for 15 s.
+
 Two drills of 40 real nodes, starved with 300,000 hosts and 8,000 queries a second on 8 and on 4 shared cores, then gave no
 violation. They flagged 70% and 99.9% of their answers, and 1,570 others were checked for completeness. 600 seeds of storms pass.
 We did not repeat the run on 15 cores, and never learnt the kind of the 34 violations of another run.

@@ -72,6 +72,7 @@ has not passed. The client now remembers for a TTL what it gave back. `TestALeas
 | `1ce5e16` | 100,000 from 4,100,001 | 1 | 0, once the checks were right | 332 |
 | `452bfc3` | 200,000 from 4,300,001 | 0 | 2 | 666 |
 | `8051a9c` | 400,000 from 5,000,001 | 0 | 0 | 1,330 |
+| `3c09fda` | 100,000 from 11,000,001 | 0 | 0 | 342 |
 
 The first slow seeds were all put down to one cause, a ballot followed by changes of voters. Read one by
 one, the failures had many. A seed shifts with the code, so one that passes after a fix proves little; each
