@@ -65,6 +65,9 @@ takes its other threads when its own timer is served 100 ms late. Alternating, w
 | Before (`af88922`) | About 60,000; 1,300; about 50,000 | No verdict; 865,000; no verdict | 6.3 in the one that ended |
 | After (`58fc133`) | 1,300; none; 1,944 | 226,000; 273,000; 294,000 | 6.5; 7.9; 9.9 |
 
+On our own machine the same workload took 2.60, 2.59 and 2.85 s before it, and 3.10, 2.81 and 2.88 s after, in runs that did
+not alternate and had a small drill beside them.
+
 We kept it for the evictions, though the gap may be worse. It is not a cure. Search's members are chosen by a hash that
 knows nothing of voters or relays, so one node can have two heavy roles. We suspect that of the evictions that remain, and
 did not confirm it. Renewals in a process of their own would be the real fix.
