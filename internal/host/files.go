@@ -77,8 +77,7 @@ func (h *Host) setAside(id group.ID, suffix string) error {
 }
 
 func tombstoneChecksum(tombstone *wire.Tombstone) uint32 {
-	encoded, _ := (&wire.Tombstone{Term: tombstone.Term, Index: tombstone.Index}).MarshalVT() // It never fails.
-	return crc32.ChecksumIEEE(encoded)
+	return crc32.ChecksumIEEE(wire.Encode(&wire.Tombstone{Term: tombstone.Term, Index: tombstone.Index}))
 }
 
 // readTombstone returns nil if the group has never dismissed this site. A damaged tombstone is a

@@ -20,10 +20,7 @@ var lanes = [...]transport.Lane{
 type sender struct{ host *Host }
 
 func (s sender) send(to string, lane transport.Lane, kind transport.Kind, message interface{ MarshalVT() ([]byte, error) }) int {
-	payload, err := message.MarshalVT()
-	if err != nil {
-		panic(err)
-	}
+	payload := wire.Encode(message)
 	s.host.Network.Send(to, lane, kind, payload)
 	return len(payload)
 }

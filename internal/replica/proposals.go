@@ -93,8 +93,7 @@ func (r *Replica) propose() time.Duration {
 			}
 			s.number++
 			p.Origin, p.Number, p.Term = r.origin, s.number, r.identity.Term
-			data, err := p.MarshalVT()
-			must(err)
+			data := wire.Encode(p)
 			entries = append(entries, &raftpb.Entry{Data: data})
 			size += p.size
 		}

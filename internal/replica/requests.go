@@ -67,8 +67,7 @@ func (r *Replica) onSnapshotRequest(c caller, request *wire.SnapshotRequest, sal
 			r.reply(c, wire.Reply_UNAVAILABLE, nil)
 			return
 		}
-		body, err := chunk.MarshalVT()
-		must(err)
+		body := wire.Encode(chunk)
 		r.reply(c, wire.Reply_OK, body)
 	}
 	afterCheckpoint := func() { r.table.waiting = append(r.table.waiting, answer) }

@@ -139,8 +139,7 @@ func change(kind raftpb.ConfChangeType, replica uint64) []*raftpb.ConfChangeSing
 }
 
 func (r *Replica) proposeChange(transition raftpb.ConfChangeTransition, changes []*raftpb.ConfChangeSingle, added *wire.Membership) {
-	context, err := added.MarshalVT()
-	must(err)
+	context := wire.Encode(added)
 	// A change dropped during a leadership transfer is proposed again by the next leader.
 	_ = r.node.ProposeConfChange(&raftpb.ConfChangeV2{Transition: &transition, Changes: changes, Context: context})
 }

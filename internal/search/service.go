@@ -20,6 +20,7 @@ import (
 	"example.com/kestrel/internal/search/searchwire"
 	"example.com/kestrel/internal/topology"
 	"example.com/kestrel/internal/transport"
+	"example.com/kestrel/internal/wire"
 )
 
 const (
@@ -186,10 +187,7 @@ func (s *Service) receive(from string, payload []byte) {
 type sender struct{ *Service }
 
 func (s sender) Send(to string, message *searchwire.Message) {
-	payload, err := message.MarshalVT()
-	if err != nil {
-		panic(err)
-	}
+	payload := wire.Encode(message)
 	s.metrics.sent.Add(float64(len(payload)))
 	s.network.Send(to, transport.LaneSearch, transport.KindSearch, payload)
 }

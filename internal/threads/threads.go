@@ -2,7 +2,7 @@
 // that it is allowed when it is busy or about to be.
 //
 // With a thread to spare, the Go scheduler wakes it for every goroutine that becomes ready. For a
-// process that handles one small message at a time that nearly doubles the cost of each, and gains
+// process that handles one small message at a time that adds about a fifth to its cost, and gains
 // nothing. A failover, on the other hand, is a few hundred milliseconds of work that splits well.
 package threads
 

@@ -7,6 +7,7 @@ import (
 	"example.com/kestrel/internal/search/clock"
 	"example.com/kestrel/internal/search/gossip"
 	"example.com/kestrel/internal/search/searchwire"
+	"example.com/kestrel/internal/wire"
 )
 
 const (
@@ -115,8 +116,7 @@ func (k *KestrelNode) Deliver(from string, payload []byte, now clock.Time) {
 type output func(to string, payload []byte)
 
 func (o output) Send(to string, message *searchwire.Message) {
-	payload, err := message.MarshalVT()
-	must(err)
+	payload := wire.Encode(message)
 	o(to, payload)
 }
 

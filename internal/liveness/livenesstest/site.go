@@ -100,8 +100,7 @@ func (s *Site) ToNode(site string, message *wire.RenewalMessage) {
 
 func (s *Site) send(site string, message interface{ MarshalVT() ([]byte, error) }, deliver func(*Site, []byte)) {
 	f, to := s.fleet, s.fleet.byName[site]
-	payload, err := message.MarshalVT()
-	must(err)
+	payload := wire.Encode(message)
 	size, far := headerBytes+len(s.name)+len(payload), to.region != s.region
 	if to != s {
 		f.Datagrams, f.Bytes, f.Largest = f.Datagrams+1, f.Bytes+size, max(f.Largest, len(payload))
