@@ -76,6 +76,7 @@ func scenarioCommand(scenario drill.Scenario) *cobra.Command {
 	workloadFlags(flags, &o.Workload)
 	flags.Float64Var(&o.Loss, "loss", o.Loss, "the `fraction` of packets lost between regions, such as 0.01")
 	flags.DurationVar(&o.Jitter, "jitter", o.Jitter, "the most that is added at random to a round trip")
+	flags.Var(&o.SiteBandwidth, "site-bandwidth", "the most that each node sends to all others, such as 400Mbit (default: no limit)")
 	flags.BoolVar(&o.Loopback, "loopback", false, "do without the test network, and so without delay")
 	flags.BoolVar(&o.ClientTLS, "client-tls", false, "make controllers use TLS, as nodes always do")
 	flags.DurationVar(&o.Warmup, "warmup", o.Warmup, "how long traffic runs before it is measured")

@@ -67,7 +67,7 @@ func Run(ctx context.Context, scenario Scenario, options Options) (result *Resul
 	d.ctx, d.abort = context.WithCancelCause(ctx)
 	defer d.abort(nil)
 	d.Loopback = d.Loopback || !testnet.Available()
-	if d.Loopback && (scenario.NeedsNetwork || d.Loss > 0 || d.Jitter > 0) {
+	if d.Loopback && (scenario.NeedsNetwork || d.Loss > 0 || d.Jitter > 0 || d.SiteBandwidth > 0) {
 		return nil, ErrNeedsNetwork
 	}
 	if d.Dir == "" {
@@ -165,7 +165,7 @@ func (d *Drill) createCluster() (err error) {
 	spec := launch.Spec{
 		Dir: d.Dir, Binary: d.Binary, Sites: d.siteCounts(), Customize: d.customize, ClientTLS: d.ClientTLS,
 		RoundTrips: d.roundTrips(),
-		Start:      func(site *launch.Site, cmd *exec.Cmd) error { return d.startIn(site.RegionIndex, cmd) },
+		Start:      d.startNode,
 	}
 	if d.Loopback {
 		d.Progress("running on loopback: there is no delay between regions, so the times below flatter")
@@ -187,6 +187,15 @@ func (d *Drill) createCluster() (err error) {
 		d.run.QuorumRoundTrips = d.quorumRoundTrips()
 	}
 	return nil
+}
+
+func (d *Drill) startNode(site *launch.Site, cmd *exec.Cmd) error {
+	if d.SiteBandwidth > 0 {
+		if err := d.network.LimitSite(testnet.SiteAddr(site.RegionIndex, site.Index), d.SiteBandwidth); err != nil {
+			return err
+		}
+	}
+	return d.startIn(site.RegionIndex, cmd)
 }
 
 func (d *Drill) startIn(region int, cmd *exec.Cmd) error {

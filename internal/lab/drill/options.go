@@ -33,6 +33,8 @@ type Options struct {
 	// Loss is the share of packets dropped between regions.
 	Loss   float64
 	Jitter time.Duration
+	// SiteBandwidth, unless zero, limits what each node sends to all the others.
+	SiteBandwidth testnet.Bandwidth
 	// Loopback does without the test network even where it is to be had.
 	Loopback  bool
 	ClientTLS bool

@@ -138,6 +138,7 @@ func (r *Result) Rows() (rows []Row) {
 	if n := r.Network; n != nil {
 		add(n.Overflow+n.Late > 0, "Test network", "%d of %d packets late, by up to %v; %d overflowed",
 			n.Late, n.TCP.Packets+n.UDP.Packets, tally.ToMillis(n.MaxLate.Microseconds()), n.Overflow)
+		add(n.UplinkDrops > 0, "Uplinks", "%d packets or runs of them dropped", n.UplinkDrops)
 	}
 	for _, problem := range r.Problems {
 		add(true, "Problem", "%s", problem)

@@ -2,9 +2,9 @@
 // region, joined by a router that delays, drops and partitions IP packets. The kernel's own TCP
 // runs over it, so slow start, loss recovery and silent peers cost what they cost in the field.
 //
-// Links between regions have an MTU of 1500 and no limit on bandwidth, and their delay is good to
-// a millisecond each way. Inside a region there is no delay or loss. Faults are silent: nobody gets
-// a reset, an ICMP message or a failed send. TCP settings are those of the host.
+// Links between regions have an MTU of 1500, and their delay is good to a millisecond each way.
+// Inside a region there is no delay or loss. Only [Network.LimitSite] limits bandwidth. Faults are silent:
+// nobody gets a reset, an ICMP message or a failed send. TCP settings are those of the host.
 //
 // The router is a child process, so that the caller's scheduler and garbage collector cannot make
 // packets late. It is the calling program started again, and this package's init takes it over.

@@ -39,6 +39,8 @@ type namespace struct {
 	netlink *netlink.Handle
 	queues  []*os.File
 	rules   []*netlink.Rule
+	// uplinks is nil until a site is limited.
+	uplinks *uplinks
 }
 
 func newNamespace(region, queues int) (*namespace, error) {

@@ -144,10 +144,12 @@ func (n *Network) Stats() (Stats, error) {
 	}
 	for _, region := range n.regions {
 		dropped, err := region.dropped()
-		if err != nil {
+		congested, uplinkErr := region.congested()
+		if err := errors.Join(err, uplinkErr); err != nil {
 			return Stats{}, err
 		}
 		stats.Overflow += dropped
+		stats.UplinkDrops += congested
 	}
 	return stats, nil
 }

@@ -19,6 +19,9 @@ type Stats struct {
 	// Lost counts packets dropped by SetLoss, and Cut those dropped by a partition.
 	Lost uint64 `json:"lost"`
 	Cut  uint64 `json:"cut"`
+	// UplinkDrops counts what the queues of LimitSite dropped, inside regions too. A run of up to 45
+	// segments that TCP sent as one counts once.
+	UplinkDrops uint64 `json:"uplink_drops"`
 
 	// The rest shows the test network's own failings. A run in which they are more than a trace
 	// of the traffic measured the machine and not the program.
