@@ -3,8 +3,9 @@ PROTOS := $(shell find proto -name '*.proto' | sort)
 
 .PHONY: audit build fixture generate release
 
+# gRPC's debug pages use templates, for which the linker keeps every exported method.
 build:
-	CGO_ENABLED=0 go build -o bin/kestrel ./cmd/kestrel
+	CGO_ENABLED=0 go build -tags grpcnotrace -o bin/kestrel ./cmd/kestrel
 
 # Static archives and Debian packages, in dist/.
 release:

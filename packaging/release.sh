@@ -12,7 +12,7 @@ export CGO_ENABLED=0
 
 # The licences of the modules in the binary travel with it.
 notices() {
-	GOOS=$1 go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/kestrel |
+	GOOS=$1 go list -tags grpcnotrace -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/kestrel |
 		sort -u | while read -r module dir; do
 		printf '\n===== %s =====\n\n' "$module"
 		find "$dir" -maxdepth 1 -type f \( -iname 'licen[cs]e*' -o -iname 'notice*' -o -iname 'copying*' \) -exec cat {} +
@@ -29,7 +29,7 @@ done
 
 for platform in "${platforms[@]}"; do
 	os=${platform%/*} arch=${platform#*/}
-	GOOS=$os GOARCH=$arch go build -trimpath -o "$stage/kestrel" \
+	GOOS=$os GOARCH=$arch go build -tags grpcnotrace -trimpath -o "$stage/kestrel" \
 		-ldflags "-s -w -X $(go list -m)/internal/cli.release=$version" ./cmd/kestrel
 	notices "$os" >"$stage/THIRD-PARTY"
 	tar -C dist -czf "dist/kestrel_${version}_${os}_$arch.tar.gz" kestrel

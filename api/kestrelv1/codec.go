@@ -14,7 +14,6 @@ type generated interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
 	UnmarshalVT([]byte) error
-	UnmarshalVTUnsafe([]byte) error
 }
 
 // gRPC's own pool has no size between 32 KiB and 1 MiB, and clears all of a buffer that it hands out.
@@ -55,9 +54,12 @@ func (Codec) Unmarshal(data mem.BufferSlice, message any) error {
 	if !ok {
 		return encoding.GetCodecV2(proto.Name).Unmarshal(data, message)
 	}
-	switch message.(type) {
-	case *OperateRequest, *EventsResponse:
-		// These are mostly values, so their fields share one copy. Whoever keeps a key must clone it.
+	// These are mostly values, so their fields share one copy. Whoever keeps a key must clone it.
+	// A call through an interface would link in this second decoder for every message.
+	switch m := message.(type) {
+	case *OperateRequest:
+		return m.UnmarshalVTUnsafe(data.Materialize())
+	case *EventsResponse:
 		return m.UnmarshalVTUnsafe(data.Materialize())
 	}
 	buffer := data.MaterializeToBuffer(pool)

@@ -44,6 +44,12 @@ var rules = []struct {
 		except:    `internal/lab/.*`,
 	},
 	{
+		name:      "the program has no templates, for which the linker would keep every exported method",
+		packages:  `cmd/.*|client|internal/.*`,
+		direct:    true,
+		forbidden: `(text|html)/template`,
+	},
+	{
 		name:      "nothing depends on an experiment",
 		packages:  `cmd/.*`,
 		forbidden: `experiments/.*`,

@@ -3,37 +3,22 @@
 package statuspage
 
 import (
-	"bytes"
 	"context"
 	"embed"
-	"fmt"
-	"html/template"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 
 	"google.golang.org/grpc/status"
+	"maragu.dev/gomponents"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/auth"
 	"example.com/kestrel/internal/overview"
 )
 
-//go:embed assets page.html
+//go:embed assets
 var files embed.FS
-
-// The template is parsed on first use, because most nodes never show the page.
-var pageTemplate = sync.OnceValue(func() *template.Template {
-	return template.Must(template.New("page.html").Funcs(template.FuncMap{
-		"lower":  func(value fmt.Stringer) string { return strings.ToLower(value.String()) },
-		"has":    slices.Contains[[]string],
-		"join":   strings.Join,
-		"count":  overview.Count,
-		"whole":  func(value float64) int64 { return int64(value) },
-		"silent": func(r *kestrelv1.RegionStatus) int { return overview.CountSites(r, kestrelv1.SiteStatus_SILENT) },
-	}).ParseFS(files, "page.html"))
-})
 
 // Page is what the page is made from.
 type Page struct {
@@ -44,12 +29,12 @@ type Page struct {
 
 // Register adds the page and its assets to a mux whose requests carry an identity.
 func (p *Page) Register(mux *http.ServeMux) {
-	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { p.serve(w, r, "page.html") })
-	mux.HandleFunc("GET /live", func(w http.ResponseWriter, r *http.Request) { p.serve(w, r, "live") })
+	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { p.serve(w, r, (*view).page) })
+	mux.HandleFunc("GET /live", func(w http.ResponseWriter, r *http.Request) { p.serve(w, r, (*view).live) })
 	mux.Handle("GET /assets/", http.FileServerFS(files))
 }
 
-// view is the data of the template.
+// view is what the page shows.
 type view struct {
 	*kestrelv1.StatusResponse
 	// Region, Key and Query are what the reader asked for.
@@ -63,7 +48,7 @@ type view struct {
 
 type totals struct{ Sites, Cells, Records, Orphans, Failovers, FailoverRecords int }
 
-func (p *Page) serve(w http.ResponseWriter, r *http.Request, name string) {
+func (p *Page) serve(w http.ResponseWriter, r *http.Request, part func(*view) gomponents.Node) {
 	ctx := r.Context()
 	if err := auth.From(ctx).MayAdminister(); err != nil {
 		http.Error(w, status.Convert(err).Message(), http.StatusForbidden)
@@ -75,15 +60,10 @@ func (p *Page) serve(w http.ResponseWriter, r *http.Request, name string) {
 		http.Error(w, status.Convert(err).Message(), http.StatusNotFound)
 		return
 	}
-	var body bytes.Buffer
-	if err := pageTemplate().ExecuteTemplate(&body, name, v); err != nil {
-		http.Error(w, err.Error(), http.StatusInternalServerError)
-		return
-	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
 	w.Header().Set("Cache-Control", "no-store")
-	_, _ = body.WriteTo(w) // The reader has left.
+	_ = part(v).Render(w) // The reader has left.
 }
 
 func (p *Page) gather(ctx context.Context, v *view) (_ *view, err error) {

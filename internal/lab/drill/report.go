@@ -3,19 +3,22 @@ package drill
 import (
 	_ "embed"
 	"fmt"
-	"html/template"
 	"io"
 	"math"
+	"slices"
 	"strings"
+
+	"maragu.dev/gomponents"
+	"maragu.dev/gomponents/html"
 
 	"example.com/kestrel/internal/lab/check"
 	"example.com/kestrel/internal/lab/history"
 )
 
-//go:embed report.html
-var reportTemplate string
+//go:embed report.css
+var reportStyle string
 
-// The plotting area of a chart, in the units of report.html.
+// The plotting area of a chart, in the units of its view box.
 const plotWidth, plotHeight = 800, 220
 
 type chart struct {
@@ -46,10 +49,6 @@ type series struct {
 
 // WriteReport writes the result as one HTML page with no outside parts.
 func (r *Result) WriteReport(out io.Writer) error {
-	page, err := template.New("report").Parse(reportTemplate)
-	if err != nil {
-		return err
-	}
 	granted, recovered := series{name: "granted"}, series{name: "written by the heir"}
 	median, tail := series{name: "p50"}, series{name: "p99"}
 	var grants, writes float64
@@ -70,10 +69,47 @@ func (r *Result) WriteReport(out io.Writer) error {
 		charts = append(charts, newChart("Records recovered", run, granted, recovered))
 	}
 	charts = append(charts, newChart("Write latency of healthy controllers, ms", run, median, tail))
-	return page.Execute(out, struct {
-		*Result
-		Charts []chart
-	}{r, charts})
+	return html.Doctype(html.HTML(html.Lang("en"),
+		html.Meta(html.Charset("utf-8")),
+		html.Meta(html.Name("viewport"), html.Content("width=device-width, initial-scale=1")),
+		html.TitleEl(gomponents.Text("Kestrel drill: "+r.Drill)),
+		html.StyleEl(gomponents.Raw(reportStyle)),
+		html.H1(gomponents.If(!r.Passed, html.Class("failed")), gomponents.Text(r.Verdict())),
+		gomponents.Map(charts, chart.draw),
+		html.Table(gomponents.Map(r.Rows(), func(row Row) gomponents.Node {
+			return html.Tr(html.Th(gomponents.Text(row.Label)), html.Td(gomponents.Text(row.Text)))
+		})),
+	)).Render(out)
+}
+
+func (c chart) draw() gomponents.Node {
+	heading := gomponents.Group{gomponents.Text(c.Title)}
+	plot := gomponents.Group{gomponents.Attr("viewBox", "-65 -25 890 275"), html.Role("img"), html.Aria("label", c.Title+" against time")}
+	add := func(shape, text string, attributes ...any) {
+		parts := []gomponents.Node{gomponents.Text(text)}
+		for pair := range slices.Chunk(attributes, 2) {
+			parts = append(parts, gomponents.Attr(fmt.Sprint(pair[0]), fmt.Sprint(pair[1])))
+		}
+		plot = append(plot, gomponents.El(shape, parts...))
+	}
+	for _, fault := range c.Faults {
+		add("rect", "", "x", fault.X, "width", fault.Width, "height", plotHeight)
+		add("text", fault.Name, "x", fault.X, "y", -8)
+	}
+	for _, t := range c.YTicks {
+		add("line", "", "x2", plotWidth, "y1", t.At, "y2", t.At)
+		add("text", t.Label, "x", -8, "y", t.At, "dy", 4, "text-anchor", "end")
+	}
+	for _, t := range c.XTicks {
+		add("line", "", "y2", plotHeight+4, "x1", t.At, "x2", t.At)
+		add("text", t.Label, "x", t.At, "y", plotHeight+20, "text-anchor", "middle")
+	}
+	for i, l := range c.Lines {
+		class := fmt.Sprint("line", i)
+		heading = append(heading, html.Span(html.Class(class), gomponents.Text("— "+l.Name)))
+		add("polyline", "", "class", class, "points", l.Points)
+	}
+	return gomponents.Group{html.H2(heading), html.SVG(plot)}
 }
 
 // newChart plots series against the seconds from the end of the calm.
