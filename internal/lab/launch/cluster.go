@@ -61,7 +61,8 @@ func Create(spec Spec) (*Cluster, error) { return open(spec, (*Cluster).create) 
 // Open takes up the cluster in spec.Dir again, with the topology that it was created with.
 func Open(spec Spec) (*Cluster, error) { return open(spec, (*Cluster).reopen) }
 
-// Join writes and formats this machine's sites of the cluster that was created in origin.
+// Join writes and formats this machine's sites of the cluster that was created in origin. It cannot
+// tell a new machine from a wiped one, so their nodes are not told that their sites are new.
 func Join(spec Spec, origin string) (*Cluster, error) {
 	return open(spec, func(c *Cluster) (err error) {
 		if err := copyPrivately(string(c.Files), string(FilesIn(origin))); err != nil {
@@ -133,7 +134,11 @@ func (c *Cluster) create() (err error) {
 	if err := c.Files.Init(c.Topology, c.options()); err != nil {
 		return err
 	}
-	return c.format()
+	err = c.format()
+	for _, site := range c.Sites {
+		site.unused = true
+	}
+	return err
 }
 
 func (c *Cluster) options() provision.Options {
@@ -149,10 +154,7 @@ func (c *Cluster) format() error {
 	if err := c.loadSites(); err != nil {
 		return err
 	}
-	return each(c.Sites, func(site *Site) error {
-		site.unused = true
-		return datadir.Format(site.DataDir)
-	})
+	return each(c.Sites, func(site *Site) error { return datadir.Format(site.DataDir) })
 }
 
 func (c *Cluster) reopen() (err error) {

@@ -9,9 +9,12 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
+	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/topology"
 )
 
@@ -51,6 +54,13 @@ func RegionName(region int) string { return "r" + strconv.Itoa(region) }
 
 // SiteName names a site of a generated topology.
 func SiteName(region, site int) string { return fmt.Sprintf("r%d-s%d", region, site) }
+
+// Topology is that of a cluster created from the spec, but for ports that are left to be claimed.
+func (s Spec) Topology() (*topology.Topology, error) {
+	var ports portRange
+	defer ports.release()
+	return s.topology(&ports)
+}
 
 func (s Spec) topology(ports *portRange) (*topology.Topology, error) {
 	regions := make([]topology.Region, len(s.Sites))
@@ -109,5 +119,8 @@ func (s Spec) environment(nodes int) []string {
 	const oversubscription, fewest, most = 4, 3, 8
 	threads := min(max(oversubscription*runtime.GOMAXPROCS(0)/max(nodes, 1), fewest), most)
 	env := []string{"GOMAXPROCS=" + strconv.Itoa(threads)}
-	return append(append(env, os.Environ()...), s.Env...)
+	// Only Site.Start may say that a site is new.
+	return slices.DeleteFunc(slices.Concat(env, os.Environ(), s.Env), func(setting string) bool {
+		return strings.HasPrefix(setting, config.NewSiteVariable+"=")
+	})
 }
