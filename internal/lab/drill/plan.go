@@ -26,7 +26,7 @@ const (
 type Plan struct {
 	Version  int           `json:"version"`
 	Workload load.Workload `json:"workload"`
-	// Machines lists the hosts of each region, among which its sites are dealt in turn.
+	// Machines lists the hosts of each region, among which its sites are dealt.
 	Machines [][]string `json:"machines"`
 	// Loaders, if any, run the load and the check in place of the machines, which may then lose
 	// their power. Each takes an equal run of the machines, in order.
@@ -56,12 +56,22 @@ func WritePlan(dir string, shape Shape, plan Plan) error {
 	if len(plan.Loaders) > len(plan.hosts()) {
 		return errors.New("there are more loaders than machines with nodes")
 	}
-	cluster, err := launch.Create(launch.Spec{
+	// Roles depend on names and weights alone, so any addresses do for working them out.
+	spec := launch.Spec{
 		Dir: dir, Sites: counts, RoundTrips: shape.roundTrips(), Customize: shape.customize,
-		Host: func(region, site int) string { return plan.Machines[region][site%len(plan.Machines[region])] },
-		Port: func(region, site int) int { return plan.Port + 1 + site/len(plan.Machines[region])*portsPerSite },
+		Host: launch.SiteName, Port: func(int, int) int { return plan.Port },
 		Only: func(topology.Site) bool { return false },
-	})
+	}
+	draft, err := spec.Topology()
+	if err != nil {
+		return err
+	}
+	seats := deal(draft, plan.Machines)
+	spec.Host = func(region, site int) string { return seats[launch.SiteName(region, site)].host }
+	spec.Port = func(region, site int) int {
+		return plan.Port + 1 + seats[launch.SiteName(region, site)].index*portsPerSite
+	}
+	cluster, err := launch.Create(spec)
 	if err != nil {
 		return err
 	}
