@@ -81,30 +81,44 @@ func drillNodesCommand() *cobra.Command {
 func trafficFlags(command *cobra.Command) (start, stop *float64) {
 	start = command.Flags().Float64("start", 0, "when the traffic starts, in `seconds` since 1970; the set-up must be done by then")
 	stop = command.Flags().Float64("stop", 0, "when the traffic stops, in `seconds` since 1970; faults must be over by then")
-	require(command, "start", "stop")
 	return start, stop
 }
-
-func unixTime(seconds float64) time.Time { return history.Time(seconds * 1e6).Instant() }
 
 func drillLoadCommand() *cobra.Command {
 	command := &cobra.Command{Use: "load PLAN", Short: "Run the controllers of this machine's sites, and record their history"}
 	start, stop := trafficFlags(command)
-	settle := command.Flags().Duration("settle", 16*time.Second, "the time from --stop until records are read back")
-	readBack := command.Flags().Duration("read-back", 30*time.Second, "the time that all machines have for reading back")
+	flags := command.Flags()
+	settle := flags.Duration("settle", 16*time.Second, "the time from --stop until records are read back")
+	readBack := flags.Duration("read-back", 30*time.Second, "the time that all machines have for reading back")
+	ask := flags.Bool("ask", false, "print start, stop, read-back and end when ready for each, and read its time from standard input")
+	stepLimit := flags.Duration("step-limit", 0, "give up the set-up, or any other step, after so long (default: a minute, and 0.2 ms for each record)")
+	command.MarkFlagsRequiredTogether("start", "stop")
+	command.MarkFlagsOneRequired("start", "ask")
+	for _, fixed := range []string{"start", "settle", "read-back"} {
+		command.MarkFlagsMutuallyExclusive("ask", fixed)
+	}
 	return machineCommand(command, func(ctx context.Context, machine drill.Machine) error {
-		times := load.Timetable{Start: unixTime(*start), Stop: unixTime(*stop)}
-		times.ReadBack, times.End = times.Stop.Add(*settle), times.Stop.Add(*settle+*readBack)
-		if time.Until(times.Start) <= 0 || !times.Stop.After(times.Start) {
+		switch {
+		case *stepLimit < 0:
+			return usagef("--step-limit cannot be negative")
+		case *ask:
+			return machine.RunLoad(ctx, drill.AskTimes(command.InOrStdin(), command.OutOrStdout()), *stepLimit)
+		case time.Until(drill.UnixTime(*start)) <= 0 || *stop <= *start:
 			return usagef("--start must be in the future, and --stop after it")
 		}
-		return machine.RunLoad(ctx, times)
+		stopped := drill.UnixTime(*stop)
+		times := map[load.Moment]time.Time{
+			load.MomentStart: drill.UnixTime(*start), load.MomentStop: stopped,
+			load.MomentReadBack: stopped.Add(*settle), load.MomentEnd: stopped.Add(*settle + *readBack),
+		}
+		return machine.RunLoad(ctx, func(_ context.Context, moment load.Moment) (time.Time, error) { return times[moment], nil }, *stepLimit)
 	})
 }
 
 func drillCheckCommand() *cobra.Command {
 	command := &cobra.Command{Use: "check PLAN", Short: "With all other machines at once, check a share of the history and print it as JSON"}
 	start, stop := trafficFlags(command)
+	require(command, "start", "stop")
 	flags := command.Flags()
 	warmup := flags.Duration("warmup", 2*time.Second, "how much of the traffic is not measured")
 	at := flags.Float64("fault-at", 0, "when the fault began, in `seconds` since 1970")
@@ -116,8 +130,8 @@ func drillCheckCommand() *cobra.Command {
 	timeout := flags.Duration("timeout", 5*time.Minute, "how long to wait for the other machines")
 	command.MarkFlagsRequiredTogether("fault-at", "healed-at")
 	return machineCommand(command, func(ctx context.Context, machine drill.Machine) error {
-		run := check.Run{Start: history.At(unixTime(*start).Add(*warmup)), Stop: history.At(unixTime(*stop)), ClockError: *clockError}
-		fault := check.Fault{Name: "fault", At: history.At(unixTime(*at)), Healed: history.At(unixTime(*healed))}
+		run := check.Run{Start: history.At(drill.UnixTime(*start).Add(*warmup)), Stop: history.At(drill.UnixTime(*stop)), ClockError: *clockError}
+		fault := check.Fault{Name: "fault", At: history.At(drill.UnixTime(*at)), Healed: history.At(drill.UnixTime(*healed))}
 		var silencedErr, excusedErr error
 		fault.Silenced, silencedErr = machine.Controllers(*silenced)
 		fault.Excused, excusedErr = machine.Controllers(*excused)

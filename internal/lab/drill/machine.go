@@ -7,6 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/load"
@@ -62,8 +65,8 @@ func (m Machine) RunNodes(ctx context.Context) (err error) {
 	return nil
 }
 
-// RunLoad runs the machine's controllers.
-func (m Machine) RunLoad(ctx context.Context, times load.Timetable) error {
+// RunLoad runs the machine's controllers. The arguments are those of a [load.Timetable].
+func (m Machine) RunLoad(ctx context.Context, when func(context.Context, load.Moment) (time.Time, error), stepLimit time.Duration) error {
 	controllers := m.loadedFrom(m.Host)
 	if len(controllers) == 0 {
 		return fmt.Errorf("the plan runs no load on %s", m.Host)
@@ -78,12 +81,31 @@ func (m Machine) RunLoad(ctx context.Context, times load.Timetable) error {
 	if _, err := os.Stat(assignment.History); err == nil {
 		return fmt.Errorf("%s exists: each run needs a new cluster and new directories", assignment.History)
 	}
-	searched := make(chan error, 1)
-	go func() { searched <- m.runSearch(ctx, controllers, times) }()
+	var (
+		searching errgroup.Group
+		start     time.Time
+	)
+	times := load.Timetable{StepLimit: stepLimit, When: func(ctx context.Context, moment load.Moment) (time.Time, error) {
+		at, err := when(ctx, moment)
+		switch moment {
+		case load.MomentStart:
+			start = at
+		case load.MomentStop:
+			searching.Go(func() error { return m.runSearch(ctx, controllers, start, at) })
+		default:
+		}
+		return at, err
+	}}
 	err := assignment.run(func(l *load.Load) error {
-		return l.Keep(ctx, times, func(step load.Step) { m.Progress("%s: done; %+v", step, l.Status()) })
+		times.Done = func(step load.Step, err error) {
+			if err != nil {
+				m.Progress("problem: %v", err)
+			}
+			m.Progress("%s: done; %+v", step, l.Status())
+		}
+		return l.Keep(ctx, times)
 	})
-	if err = errors.Join(err, <-searched); err != nil {
+	if err = errors.Join(err, searching.Wait()); err != nil {
 		return errors.Join(err, os.WriteFile(filepath.Join(m.Dir, problemsFile), []byte(err.Error()), 0o600))
 	}
 	return nil

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/lab/history"
-	"example.com/kestrel/internal/lab/load"
 	"example.com/kestrel/internal/lab/searchcheck"
 	"example.com/kestrel/internal/lab/searchload"
 	"example.com/kestrel/internal/sleep"
@@ -21,13 +20,13 @@ const (
 )
 
 // runSearch runs the hosts and askers of some sites from a little before the traffic until it stops.
-func (m Machine) runSearch(ctx context.Context, own sites, times load.Timetable) error {
+func (m Machine) runSearch(ctx context.Context, own sites, start, stop time.Time) error {
 	if !m.Workload.Searches() {
 		return nil
 	}
-	ctx, cancel := context.WithDeadline(ctx, times.Stop)
+	ctx, cancel := context.WithDeadline(ctx, stop)
 	defer cancel()
-	sleep.For(ctx, time.Until(times.Start)-2*searchWarmup)
+	sleep.For(ctx, time.Until(start)-2*searchWarmup)
 	assignment := searchAssignment{Config: m.searchConfig(m.Workload.Hosts, m.Workload.Queries, own), Log: filepath.Join(m.Dir, searchFile)}
 	return assignment.run(ctx, func(*searchload.Load) {})
 }

@@ -111,9 +111,11 @@ func (l *Load) Status() Status {
 	return Status{l.written.Load(), l.doubted.Load(), l.inherited.Load(), l.acked.Load(), l.fails.Load()}
 }
 
-// SetUp returns once each controller holds its site's records, has written them and stands by.
+// SetUp returns once each controller holds its site's records, has written them and stands by. A
+// record that went to another owner meanwhile, as after a false failover, fails it only at the end.
 func (l *Load) SetUp(ctx context.Context) error {
 	turns := make(chan struct{}, startingAtOnce)
+	var taken atomic.Int64
 	err := l.each(ctx, func(ctx context.Context, c *controller) error {
 		turns <- struct{}{}
 		defer func() { <-turns }()
@@ -126,6 +128,9 @@ func (l *Load) SetUp(ctx context.Context) error {
 				held, err := c.acquire(ctx, first+uint32(i), 0)
 				if err == nil {
 					err = held.awaitFirstWrite(ctx)
+				} else if errors.Is(err, client.ErrHeld) {
+					taken.Add(1)
+					return nil
 				}
 				return err
 			})
@@ -134,9 +139,13 @@ func (l *Load) SetUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return l.each(ctx, func(ctx context.Context, c *controller) error {
+	err = l.each(ctx, func(ctx context.Context, c *controller) error {
 		return retry(ctx, func() error { return c.session.WaitStandby(ctx) })
 	})
+	if taken.Load() > 0 {
+		err = errors.Join(err, fmt.Errorf("other owners had %d of the records", taken.Load()))
+	}
+	return err
 }
 
 // Settle returns once no lease is in doubt.
@@ -145,6 +154,9 @@ func (l *Load) Settle(ctx context.Context) error {
 		sure := l.doubted.Load() == 0
 		// Asking makes a library that has just been woken look at the clock.
 		for _, c := range l.controllers {
+			if c.session == nil {
+				continue // Its set-up failed.
+			}
 			sure = sure && !slices.ContainsFunc(c.session.Leases(), func(held *client.Lease) bool { return errors.Is(held.Err(), client.ErrDoubt) })
 		}
 		return sure

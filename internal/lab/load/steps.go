@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io"
 	"time"
-
-	"example.com/kestrel/internal/sleep"
 )
 
 // Step is one stage of a load. A drill takes all its load processes through each stage together.
@@ -104,47 +102,4 @@ func (l *Load) Follow(ctx context.Context, steps *json.Decoder, updates *json.En
 			return err
 		}
 	}
-}
-
-// Timetable takes the place of a drill's steps for load processes on many machines.
-type Timetable struct {
-	// Start and Stop bound the traffic. The load must be set up by Start, and faults over by Stop.
-	Start, Stop time.Time
-	// Records are read back from ReadBack on. All sessions stay open until End, so that no record
-	// moves while another process still reads.
-	ReadBack, End time.Time
-}
-
-// Keep runs the whole load by the wall clock, and calls done after each step. A step that fails
-// after the set-up does not stop the rest, so that the history is whole.
-func (l *Load) Keep(ctx context.Context, times Timetable, done func(Step)) error {
-	var problems error
-	for _, stage := range []struct {
-		step     Step
-		from, by time.Time
-	}{
-		{SetUp, time.Time{}, times.Start},
-		{StartTraffic, times.Start, times.Stop},
-		{StopTraffic, times.Stop, times.ReadBack},
-		{Settle, times.Stop, times.ReadBack},
-		{TryOldFences, times.Stop, times.End},
-		{ReadBack, times.ReadBack, times.End},
-		{Finish, times.ReadBack, times.End},
-	} {
-		sleep.For(ctx, time.Until(stage.from))
-		limit := l.stepLimit()
-		if stage.step == SetUp {
-			limit = time.Until(stage.by).Round(time.Millisecond)
-		}
-		err := l.doWithin(ctx, stage.step, limit)
-		if late := time.Since(stage.by); err == nil && late > 0 {
-			err = fmt.Errorf("%s ended %v behind the timetable", stage.step, late.Round(time.Millisecond))
-		}
-		if problems = errors.Join(problems, err); ctx.Err() != nil || stage.step == SetUp && err != nil {
-			return problems
-		}
-		done(stage.step)
-	}
-	sleep.For(ctx, time.Until(times.End))
-	return problems
 }
