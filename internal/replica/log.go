@@ -203,7 +203,12 @@ func (r *Replica) deliver(messages []*raftpb.Message) {
 
 // step gives Raft a message. Its errors mean a dropped proposal or a sender that is no longer a
 // member, and both senders cope with silence.
-func (r *Replica) step(message *raftpb.Message) { _ = r.node.Step(message) }
+func (r *Replica) step(message *raftpb.Message) {
+	_ = r.node.Step(message)
+	if echo := r.membership.twins.echo(message); echo != nil {
+		_ = r.node.Step(echo)
+	}
+}
 
 func (r *Replica) noteBarriers(entries []*raftpb.Entry) {
 	if len(entries) > 0 {

@@ -15,6 +15,7 @@ type membership struct {
 	*wire.Membership
 	// voterSites lists the sites with a vote, in rank order.
 	voterSites []string
+	twins      twins
 }
 
 func confState(m *wire.Membership) *raftpb.ConfState {
@@ -74,7 +75,7 @@ func (m membership) majority(counts func(replica uint64, site string) bool) bool
 func (m membership) count(half []uint64, counts func(replica uint64, site string) bool) int {
 	n := 0
 	for _, replica := range half {
-		if counts(replica, m.site(replica)) {
+		if site, twin := m.site(replica), m.twins.other(replica); counts(replica, site) || twin != 0 && counts(twin, site) {
 			n++
 		}
 	}
@@ -108,7 +109,7 @@ func (r *Replica) setMembership(next *wire.Membership) {
 		r.addPeer(site)
 	}
 	slices.SortFunc(m.voterSites, func(a, b string) int { return cmp.Or(m.rank(a)-m.rank(b), cmp.Compare(a, b)) })
-	m.voterSites = slices.Compact(m.voterSites)
+	m.voterSites, m.twins = slices.Compact(m.voterSites), m.findTwins()
 	r.membership = m
 }
 

@@ -50,10 +50,20 @@ func (s *site) vote(cell int) uint64 {
 	return im.identity.Replica
 }
 
+// votesIn reports whether the site could vote at once in one half of the membership. While an even
+// number of voters only gives a site a new identity, either of its two will do.
+func (s *site) votesIn(cell int, half []uint64) bool {
+	l := s.w.ledgers[cell]
+	if len(half)%2 == 0 && len(l.voters()) == len(half) && len(l.membership.Voters) == len(l.membership.Outgoing) {
+		half = slices.Concat(l.membership.Voters, l.membership.Outgoing)
+	}
+	return slices.Contains(half, s.vote(cell))
+}
+
 // proven reports whether the site could vote at once in each half of the membership.
 func (s *site) proven(cell int) bool {
-	membership, id := s.w.ledgers[cell].membership, s.vote(cell)
-	return slices.Contains(membership.Voters, id) && (len(membership.Outgoing) == 0 || slices.Contains(membership.Outgoing, id))
+	membership := s.w.ledgers[cell].membership
+	return s.votesIn(cell, membership.Voters) && (len(membership.Outgoing) == 0 || s.votesIn(cell, membership.Outgoing))
 }
 
 // fewestSufficient picks a bare majority of voters with proof. If there is none, the cell may hold
@@ -116,7 +126,7 @@ func (w *world) healMajority(slowCopies bool) {
 		// Only a change of voters that had left its leader before the split can take the majority away,
 		// and the leader must send it before it can know of the split.
 		outvoted := func(half []uint64) bool {
-			votes := count(w.sites, func(s *site) bool { return slices.Contains(healed, s) && slices.Contains(half, s.vote(l.cell)) })
+			votes := count(w.sites, func(s *site) bool { return slices.Contains(healed, s) && s.votesIn(l.cell, half) })
 			return len(half) > 0 && votes <= len(half)/2
 		}
 		lost := len(rest) > 0 && (outvoted(l.membership.Voters) || outvoted(l.membership.Outgoing))

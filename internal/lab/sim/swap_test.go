@@ -77,6 +77,30 @@ func TestFourVotersReseatNobodyWithoutAMajority(t *testing.T) {
 	}
 }
 
+// Whichever of its identities A1 is left with, the other one's seat needs its answer too.
+func TestFourVotersLoseOneAtAnyMomentOfAReseat(t *testing.T) {
+	fleet := plainShape()
+	fleet.resizes = true
+	for moment := range 30 {
+		for _, lost := range []string{"B1", "D1"} {
+			t.Run(fmt.Sprint(moment, lost), func(t *testing.T) {
+				scriptIn(t, fleet, uint64(moment), func(s scene) {
+					s.operator.wish(0, []string{"B1", "C1", "D1", "A1"})
+					s.await(10*time.Second, "four voters", func() bool { return len(s.cell.voters()) == 4 && s.unsettled() == "" })
+					s.runFor(2 * time.Second)
+					s.powerCut(s.byName["A1"])
+					s.await(10*time.Second, "a learner", func() bool { return len(s.cell.membership.Learners) > 0 })
+					s.runFor(time.Duration(moment) * 60 * time.Millisecond)
+					s.byName[lost].crash()
+					s.runFor(time.Second)
+					s.take(s.newcomer("B2"))
+					s.healAll()
+				})
+			})
+		}
+	}
+}
+
 func TestReseatingPutsOffNoExpiry(t *testing.T) {
 	script(t, func(s scene) {
 		owner, _ := s.owner("B2", 6*time.Second)
