@@ -92,7 +92,7 @@ func (r *Replica) onRole(role raft.StateType, leader uint64) {
 		r.election.endsAt = 0
 		r.Logger.Info("became leader", "term", r.node.BasicStatus().GetTerm())
 		for _, p := range r.peers {
-			p.pulseDue, p.hold = true, 0
+			p.pulseDue, p.hold, p.carriage = true, 0, carriage{}
 		}
 	} else if site := r.siteOf(leader); role != raft.StateLeader && leader != r.election.greeted && site != "" {
 		r.election.greeted = leader

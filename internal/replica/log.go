@@ -283,6 +283,8 @@ func (r *Replica) onRaft(from string, message *raftpb.Message) {
 		if r.role == raft.StatePreCandidate && r.now < r.election.endsAt && message.GetTerm() == r.identity.Term {
 			return
 		}
+	case raftpb.MsgAppResp:
+		sender.answered(r.now, message)
 	case raftpb.MsgSnap:
 		r.startFetch(from, message)
 		return

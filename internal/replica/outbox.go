@@ -168,6 +168,7 @@ func (r *Replica) planHolds() {
 		}
 	}
 	slices.SortStableFunc(voters, func(a, b *peer) int { return cmp.Compare(r.distance(a.site), r.distance(b.site)) })
+	r.planCarriage(voters)
 	needed := len(r.membership.voterSites) / 2
 	r.steering.quorumRoundTrip = 0
 	if needed > 0 && len(voters) >= needed && len(r.membership.Outgoing) == 0 {
@@ -187,7 +188,9 @@ func (r *Replica) slack(distance time.Duration) time.Duration {
 }
 
 func (r *Replica) sendStream(p *peer) {
-	r.send(p.site, PathLog, &wire.Envelope{Raft: messagesToWire(p.stream)})
+	if !r.consign(p) {
+		r.send(p.site, PathLog, &wire.Envelope{Raft: messagesToWire(p.stream), Unordered: p.consigned != 0})
+	}
 	clear(p.stream)
 	p.stream, p.streamBytes, p.urgent = p.stream[:0], 0, false
 }

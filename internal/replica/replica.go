@@ -73,6 +73,7 @@ type Replica struct {
 	queries   queries
 	turns     turns
 	applying  applying
+	carrying  carrying
 	snapshots snapshots
 
 	resigned, dismissed bool
@@ -199,7 +200,14 @@ func (r *Replica) Receive(from string, envelope *wire.Envelope) {
 		r.onPulse(from, envelope.Pulse)
 	}
 	for _, message := range envelope.Raft {
-		r.onRaft(from, MessageFromWire(message))
+		if envelope.Unordered && message.Type == int32(raftpb.MsgApp) {
+			r.onUnordered(from, MessageFromWire(message))
+		} else {
+			r.onRaft(from, MessageFromWire(message))
+		}
+	}
+	for _, order := range envelope.Consignments {
+		r.onConsignment(from, order)
 	}
 	switch {
 	case envelope.Request != nil:
@@ -224,6 +232,8 @@ func (r *Replica) Receive(from string, envelope *wire.Envelope) {
 
 // Advance does all the work that is due, and returns the time at which it must next be called.
 func (r *Replica) Advance() time.Duration {
+	r.carry()
+	r.takeEarly()
 	if r.now >= r.lastTick+TickPeriod {
 		// A leader that has just been deposed must know it before it steers.
 		r.drainWithin(r.turnBytes())

@@ -13,7 +13,7 @@ const (
 )
 
 // keepWarm prepares the links that would carry the first writes after the loss of the leader's
-// region. Only the likeliest successor does so in advance; any other waits for its suspicion.
+// region. Only the likeliest successor and its carrier do so in advance; any other waits for its suspicion.
 func (r *Replica) keepWarm() {
 	e := &r.election
 	if r.now < e.warmAt || r.now-e.ledAt > HeardFor {
@@ -21,7 +21,7 @@ func (r *Replica) keepWarm() {
 	}
 	e.warmAt = r.now + warmEvery/2 + time.Duration(r.Random.Int64N(int64(warmEvery)))
 	sites := r.membership.voterSites
-	if i := slices.IndexFunc(sites, func(site string) bool { return !r.sameRegion(site, e.leaderSite) }); i >= 0 && sites[i] == r.Site {
+	if i := slices.IndexFunc(sites, func(site string) bool { return !r.sameRegion(site, e.leaderSite) }); i >= 0 && r.sameRegion(sites[i], r.Site) {
 		r.warm(e.leaderSite)
 	}
 }

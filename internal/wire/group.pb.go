@@ -84,7 +84,7 @@ func (x Reply_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Outcome.Descriptor instead.
 func (Reply_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{3, 0}
+	return file_wire_group_proto_rawDescGZIP(), []int{4, 0}
 }
 
 // Envelope is the payload of every message for a replica. Its group is encoded first.
@@ -103,7 +103,10 @@ type Envelope struct {
 	Digest      *Digest  `protobuf:"bytes,10,opt,name=digest,proto3" json:"digest,omitempty"`
 	Silence     *Silence `protobuf:"bytes,11,opt,name=silence,proto3" json:"silence,omitempty"`
 	// With dismissed_at: how far the sender has applied the log.
-	Tombstone     *Tombstone `protobuf:"bytes,12,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	Tombstone    *Tombstone     `protobuf:"bytes,12,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	Consignments []*Consignment `protobuf:"bytes,13,rep,name=consignments,proto3" json:"consignments,omitempty"`
+	// The appends may have overtaken others that a carrier has.
+	Unordered     bool `protobuf:"varint,14,opt,name=unordered,proto3" json:"unordered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +225,91 @@ func (x *Envelope) GetTombstone() *Tombstone {
 	return nil
 }
 
+func (x *Envelope) GetConsignments() []*Consignment {
+	if x != nil {
+		return x.Consignments
+	}
+	return nil
+}
+
+func (x *Envelope) GetUnordered() bool {
+	if x != nil {
+		return x.Unordered
+	}
+	return false
+}
+
+// Consignment asks a follower to send another one an append of the leader's, with the entries from
+// its own log.
+type Consignment struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Site   string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Append *RaftMessage           `protobuf:"bytes,2,opt,name=append,proto3" json:"append,omitempty"`
+	// The position at which the append ends.
+	LastTerm      uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Consignment) Reset() {
+	*x = Consignment{}
+	mi := &file_wire_group_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Consignment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Consignment) ProtoMessage() {}
+
+func (x *Consignment) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_group_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Consignment.ProtoReflect.Descriptor instead.
+func (*Consignment) Descriptor() ([]byte, []int) {
+	return file_wire_group_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Consignment) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *Consignment) GetAppend() *RaftMessage {
+	if x != nil {
+		return x.Append
+	}
+	return nil
+}
+
+func (x *Consignment) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *Consignment) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 // Tombstone is all that a site keeps of a group that has dismissed it: a committed log position at
 // which it was no member.
 type Tombstone struct {
@@ -236,7 +324,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_wire_group_proto_msgTypes[1]
+	mi := &file_wire_group_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +336,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[1]
+	mi := &file_wire_group_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +349,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{1}
+	return file_wire_group_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Tombstone) GetTerm() uint64 {
@@ -314,7 +402,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_wire_group_proto_msgTypes[2]
+	mi := &file_wire_group_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +414,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[2]
+	mi := &file_wire_group_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +427,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{2}
+	return file_wire_group_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Request) GetId() uint64 {
@@ -426,7 +514,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_wire_group_proto_msgTypes[3]
+	mi := &file_wire_group_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +526,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[3]
+	mi := &file_wire_group_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +539,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{3}
+	return file_wire_group_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -536,7 +624,7 @@ type Wish struct {
 
 func (x *Wish) Reset() {
 	*x = Wish{}
-	mi := &file_wire_group_proto_msgTypes[4]
+	mi := &file_wire_group_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +636,7 @@ func (x *Wish) String() string {
 func (*Wish) ProtoMessage() {}
 
 func (x *Wish) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[4]
+	mi := &file_wire_group_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +649,7 @@ func (x *Wish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wish.ProtoReflect.Descriptor instead.
 func (*Wish) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{4}
+	return file_wire_group_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Wish) GetEpoch() uint64 {
@@ -603,7 +691,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_wire_group_proto_msgTypes[5]
+	mi := &file_wire_group_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +703,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[5]
+	mi := &file_wire_group_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +716,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{5}
+	return file_wire_group_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaStatus) GetGroup() uint64 {
@@ -743,6 +831,8 @@ type Pulse struct {
 	SavedIndex uint64 `protobuf:"varint,16,opt,name=saved_index,json=savedIndex,proto3" json:"saved_index,omitempty"`
 	// Whether the sender serves eager queries.
 	Eager bool `protobuf:"varint,17,opt,name=eager,proto3" json:"eager,omitempty"`
+	// Whether the sender takes consignments and unordered appends.
+	Carries bool `protobuf:"varint,18,opt,name=carries,proto3" json:"carries,omitempty"`
 	// The sender's Identity.kept, while its log is below its floor.
 	Kept          uint64 `protobuf:"fixed64,30,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -751,7 +841,7 @@ type Pulse struct {
 
 func (x *Pulse) Reset() {
 	*x = Pulse{}
-	mi := &file_wire_group_proto_msgTypes[6]
+	mi := &file_wire_group_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +853,7 @@ func (x *Pulse) String() string {
 func (*Pulse) ProtoMessage() {}
 
 func (x *Pulse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[6]
+	mi := &file_wire_group_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +866,7 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
 func (*Pulse) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{6}
+	return file_wire_group_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Pulse) GetReplica() uint64 {
@@ -898,6 +988,13 @@ func (x *Pulse) GetEager() bool {
 	return false
 }
 
+func (x *Pulse) GetCarries() bool {
+	if x != nil {
+		return x.Carries
+	}
+	return false
+}
+
 func (x *Pulse) GetKept() uint64 {
 	if x != nil {
 		return x.Kept
@@ -918,7 +1015,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_wire_group_proto_msgTypes[7]
+	mi := &file_wire_group_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1027,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[7]
+	mi := &file_wire_group_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1040,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{7}
+	return file_wire_group_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Ballot) GetNonce() uint64 {
@@ -986,7 +1083,7 @@ type Pledge struct {
 
 func (x *Pledge) Reset() {
 	*x = Pledge{}
-	mi := &file_wire_group_proto_msgTypes[8]
+	mi := &file_wire_group_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1095,7 @@ func (x *Pledge) String() string {
 func (*Pledge) ProtoMessage() {}
 
 func (x *Pledge) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[8]
+	mi := &file_wire_group_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1108,7 @@ func (x *Pledge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
 func (*Pledge) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{8}
+	return file_wire_group_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Pledge) GetNonce() uint64 {
@@ -1047,7 +1144,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_wire_group_proto_msgTypes[9]
+	mi := &file_wire_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1156,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[9]
+	mi := &file_wire_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1169,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{9}
+	return file_wire_group_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotRequest) GetView() uint64 {
@@ -1104,7 +1201,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_wire_group_proto_msgTypes[10]
+	mi := &file_wire_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1213,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[10]
+	mi := &file_wire_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1226,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{10}
+	return file_wire_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotChunk) GetView() uint64 {
@@ -1184,7 +1281,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_wire_group_proto_msgTypes[11]
+	mi := &file_wire_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1293,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[11]
+	mi := &file_wire_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1306,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{11}
+	return file_wire_group_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Member) GetReplica() uint64 {
@@ -1244,7 +1341,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_group_proto_msgTypes[12]
+	mi := &file_wire_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1353,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[12]
+	mi := &file_wire_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1366,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{12}
+	return file_wire_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -1333,7 +1430,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_wire_group_proto_msgTypes[13]
+	mi := &file_wire_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1442,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[13]
+	mi := &file_wire_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1455,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{13}
+	return file_wire_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Checkpoint) GetIndex() uint64 {
@@ -1408,7 +1505,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_group_proto_msgTypes[14]
+	mi := &file_wire_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1517,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[14]
+	mi := &file_wire_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1530,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{14}
+	return file_wire_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Identity) GetReplica() uint64 {
@@ -1525,7 +1622,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_wire_group_proto_msgTypes[15]
+	mi := &file_wire_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1634,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[15]
+	mi := &file_wire_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1647,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{15}
+	return file_wire_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Proposal) GetOrigin() uint64 {
@@ -1615,7 +1712,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_wire_group_proto_msgTypes[16]
+	mi := &file_wire_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1724,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[16]
+	mi := &file_wire_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1737,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{16}
+	return file_wire_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -1733,7 +1830,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wire_group_proto_msgTypes[17]
+	mi := &file_wire_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1842,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[17]
+	mi := &file_wire_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1855,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{17}
+	return file_wire_group_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Entry) GetType() int32 {
@@ -1803,7 +1900,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_wire_group_proto_msgTypes[18]
+	mi := &file_wire_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1912,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[18]
+	mi := &file_wire_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1925,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{18}
+	return file_wire_group_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogRecord) GetIdentity() *Identity {
@@ -1866,7 +1963,7 @@ type ReplicaStatus_Peer struct {
 
 func (x *ReplicaStatus_Peer) Reset() {
 	*x = ReplicaStatus_Peer{}
-	mi := &file_wire_group_proto_msgTypes[19]
+	mi := &file_wire_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1975,7 @@ func (x *ReplicaStatus_Peer) String() string {
 func (*ReplicaStatus_Peer) ProtoMessage() {}
 
 func (x *ReplicaStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[19]
+	mi := &file_wire_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1988,7 @@ func (x *ReplicaStatus_Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus_Peer.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus_Peer) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{5, 0}
+	return file_wire_group_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *ReplicaStatus_Peer) GetSite() string {
@@ -1926,7 +2023,7 @@ var File_wire_group_proto protoreflect.FileDescriptor
 
 const file_wire_group_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x13wire/liveness.proto\"\xce\x04\n" +
+	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x13wire/liveness.proto\"\xab\x05\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12-\n" +
 	"\x04raft\x18\x02 \x03(\v2\x19.kestrel.wire.RaftMessageR\x04raft\x12)\n" +
@@ -1940,7 +2037,15 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06digest\x18\n" +
 	" \x01(\v2\x14.kestrel.wire.DigestR\x06digest\x12/\n" +
 	"\asilence\x18\v \x01(\v2\x15.kestrel.wire.SilenceR\asilence\x125\n" +
-	"\ttombstone\x18\f \x01(\v2\x17.kestrel.wire.TombstoneR\ttombstone\"Q\n" +
+	"\ttombstone\x18\f \x01(\v2\x17.kestrel.wire.TombstoneR\ttombstone\x12=\n" +
+	"\fconsignments\x18\r \x03(\v2\x19.kestrel.wire.ConsignmentR\fconsignments\x12\x1c\n" +
+	"\tunordered\x18\x0e \x01(\bR\tunordered\"\x90\x01\n" +
+	"\vConsignment\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x121\n" +
+	"\x06append\x18\x02 \x01(\v2\x19.kestrel.wire.RaftMessageR\x06append\x12\x1b\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\"Q\n" +
 	"\tTombstone\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
@@ -1996,7 +2101,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
 	"\bstanding\x18\x03 \x01(\bR\bstanding\x12\x1b\n" +
-	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\"\xf7\x03\n" +
+	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\"\x91\x04\n" +
 	"\x05Pulse\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2018,7 +2123,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"saved_term\x18\x0f \x01(\x04R\tsavedTerm\x12\x1f\n" +
 	"\vsaved_index\x18\x10 \x01(\x04R\n" +
 	"savedIndex\x12\x14\n" +
-	"\x05eager\x18\x11 \x01(\bR\x05eager\x12\x12\n" +
+	"\x05eager\x18\x11 \x01(\bR\x05eager\x12\x18\n" +
+	"\acarries\x18\x12 \x01(\bR\acarries\x12\x12\n" +
 	"\x04kept\x18\x1e \x01(\x06R\x04kept\"n\n" +
 	"\x06Ballot\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
@@ -2119,62 +2225,65 @@ func file_wire_group_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_group_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_wire_group_proto_goTypes = []any{
 	(Reply_Outcome)(0),         // 0: kestrel.wire.Reply.Outcome
 	(*Envelope)(nil),           // 1: kestrel.wire.Envelope
-	(*Tombstone)(nil),          // 2: kestrel.wire.Tombstone
-	(*Request)(nil),            // 3: kestrel.wire.Request
-	(*Reply)(nil),              // 4: kestrel.wire.Reply
-	(*Wish)(nil),               // 5: kestrel.wire.Wish
-	(*ReplicaStatus)(nil),      // 6: kestrel.wire.ReplicaStatus
-	(*Pulse)(nil),              // 7: kestrel.wire.Pulse
-	(*Ballot)(nil),             // 8: kestrel.wire.Ballot
-	(*Pledge)(nil),             // 9: kestrel.wire.Pledge
-	(*SnapshotRequest)(nil),    // 10: kestrel.wire.SnapshotRequest
-	(*SnapshotChunk)(nil),      // 11: kestrel.wire.SnapshotChunk
-	(*Member)(nil),             // 12: kestrel.wire.Member
-	(*Membership)(nil),         // 13: kestrel.wire.Membership
-	(*Checkpoint)(nil),         // 14: kestrel.wire.Checkpoint
-	(*Identity)(nil),           // 15: kestrel.wire.Identity
-	(*Proposal)(nil),           // 16: kestrel.wire.Proposal
-	(*RaftMessage)(nil),        // 17: kestrel.wire.RaftMessage
-	(*Entry)(nil),              // 18: kestrel.wire.Entry
-	(*LogRecord)(nil),          // 19: kestrel.wire.LogRecord
-	(*ReplicaStatus_Peer)(nil), // 20: kestrel.wire.ReplicaStatus.Peer
-	(*Digest)(nil),             // 21: kestrel.wire.Digest
-	(*Silence)(nil),            // 22: kestrel.wire.Silence
+	(*Consignment)(nil),        // 2: kestrel.wire.Consignment
+	(*Tombstone)(nil),          // 3: kestrel.wire.Tombstone
+	(*Request)(nil),            // 4: kestrel.wire.Request
+	(*Reply)(nil),              // 5: kestrel.wire.Reply
+	(*Wish)(nil),               // 6: kestrel.wire.Wish
+	(*ReplicaStatus)(nil),      // 7: kestrel.wire.ReplicaStatus
+	(*Pulse)(nil),              // 8: kestrel.wire.Pulse
+	(*Ballot)(nil),             // 9: kestrel.wire.Ballot
+	(*Pledge)(nil),             // 10: kestrel.wire.Pledge
+	(*SnapshotRequest)(nil),    // 11: kestrel.wire.SnapshotRequest
+	(*SnapshotChunk)(nil),      // 12: kestrel.wire.SnapshotChunk
+	(*Member)(nil),             // 13: kestrel.wire.Member
+	(*Membership)(nil),         // 14: kestrel.wire.Membership
+	(*Checkpoint)(nil),         // 15: kestrel.wire.Checkpoint
+	(*Identity)(nil),           // 16: kestrel.wire.Identity
+	(*Proposal)(nil),           // 17: kestrel.wire.Proposal
+	(*RaftMessage)(nil),        // 18: kestrel.wire.RaftMessage
+	(*Entry)(nil),              // 19: kestrel.wire.Entry
+	(*LogRecord)(nil),          // 20: kestrel.wire.LogRecord
+	(*ReplicaStatus_Peer)(nil), // 21: kestrel.wire.ReplicaStatus.Peer
+	(*Digest)(nil),             // 22: kestrel.wire.Digest
+	(*Silence)(nil),            // 23: kestrel.wire.Silence
 }
 var file_wire_group_proto_depIdxs = []int32{
-	17, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
-	7,  // 1: kestrel.wire.Envelope.pulse:type_name -> kestrel.wire.Pulse
-	3,  // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
-	8,  // 3: kestrel.wire.Envelope.ballot:type_name -> kestrel.wire.Ballot
-	9,  // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
-	10, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
-	11, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
-	21, // 7: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
-	22, // 8: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
-	2,  // 9: kestrel.wire.Envelope.tombstone:type_name -> kestrel.wire.Tombstone
-	5,  // 10: kestrel.wire.Request.wish:type_name -> kestrel.wire.Wish
-	10, // 11: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
-	0,  // 12: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
-	6,  // 13: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
-	5,  // 14: kestrel.wire.ReplicaStatus.wish:type_name -> kestrel.wire.Wish
-	20, // 15: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
-	14, // 16: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
-	12, // 17: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
-	5,  // 18: kestrel.wire.Membership.wish:type_name -> kestrel.wire.Wish
-	13, // 19: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
-	5,  // 20: kestrel.wire.Proposal.wish:type_name -> kestrel.wire.Wish
-	18, // 21: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
-	15, // 22: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
-	18, // 23: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	18, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
+	8,  // 1: kestrel.wire.Envelope.pulse:type_name -> kestrel.wire.Pulse
+	4,  // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
+	9,  // 3: kestrel.wire.Envelope.ballot:type_name -> kestrel.wire.Ballot
+	10, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
+	11, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
+	12, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
+	22, // 7: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
+	23, // 8: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
+	3,  // 9: kestrel.wire.Envelope.tombstone:type_name -> kestrel.wire.Tombstone
+	2,  // 10: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
+	18, // 11: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
+	6,  // 12: kestrel.wire.Request.wish:type_name -> kestrel.wire.Wish
+	11, // 13: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
+	0,  // 14: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
+	7,  // 15: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
+	6,  // 16: kestrel.wire.ReplicaStatus.wish:type_name -> kestrel.wire.Wish
+	21, // 17: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
+	15, // 18: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
+	13, // 19: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
+	6,  // 20: kestrel.wire.Membership.wish:type_name -> kestrel.wire.Wish
+	14, // 21: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
+	6,  // 22: kestrel.wire.Proposal.wish:type_name -> kestrel.wire.Wish
+	19, // 23: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
+	16, // 24: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
+	19, // 25: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_wire_group_proto_init() }
@@ -2189,7 +2298,7 @@ func file_wire_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_group_proto_rawDesc), len(file_wire_group_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// A consignment waits this long for its entries, and an early append for those before it.
+	carryWait = time.Second
+	// A follower that has missed an append gets the next ones from the leader for this long.
+	directFor = 30 * time.Second
+	// Appends are carried from this share of a chunk up. Smaller ones are not worth the extra hop.
+	carriedShare = 64
+)
+
+// carrying shares a leader's bulk with a follower in its region, the carrier, which sends the
+// farthest voter its large appends. After a failover the leader would otherwise put every first
+// write on its own link twice. An append is the same whoever sends it, so only speed depends on this.
+type carrying struct {
+	// orders are the consignments that wait for this replica's log.
+	orders []waiting[*wire.Consignment]
+	// early are the appends that have overtaken one on the other path, by index.
+	early []waiting[*raftpb.Message]
+}
+
+type waiting[T any] struct {
+	item  T
+	from  string
+	since time.Duration
+}
+
+// carriage is how a leader's large appends reach one follower.
+type carriage struct {
+	carrier *peer
+	// consigned is the last index given to the carrier, until the follower has answered for it.
+	consigned   uint64
+	directUntil time.Duration
+}
+
+// planCarriage takes the followers that keep up, nearest first.
+func (r *Replica) planCarriage(voters []*peer) {
+	for _, p := range r.peers {
+		p.carrier = nil
+	}
+	if len(voters) < 2 {
+		return
+	}
+	near, far := voters[0], voters[len(voters)-1]
+	if r.sameRegion(near.site, r.Site) && !r.sameRegion(far.site, r.Site) && near.pulse.Carries && far.pulse.Carries && r.now >= far.directUntil {
+		far.carrier = near
+	}
+}
+
+// consign gives a follower's stream to its carrier, if that is worthwhile.
+func (r *Replica) consign(p *peer) bool {
+	if p.carrier == nil || r.role != raft.StateLeader || p.streamBytes < r.ChunkBytes/carriedShare ||
+		slices.ContainsFunc(p.stream, func(message *raftpb.Message) bool { return message.GetType() != raftpb.MsgApp }) {
+		return false
+	}
+	envelope := &wire.Envelope{}
+	for _, message := range messagesToWire(p.stream) {
+		order := &wire.Consignment{Site: p.site, Append: message, LastTerm: message.LogTerm, LastIndex: message.Index}
+		if n := len(message.Entries); n > 0 {
+			order.LastTerm, order.LastIndex = message.Entries[n-1].Term, message.Entries[n-1].Index
+		}
+		message.Entries, p.consigned = nil, max(p.consigned, order.LastIndex)
+		envelope.Consignments = append(envelope.Consignments, order)
+	}
+	r.send(p.carrier.site, PathLog, envelope)
+	p.carrier.urgent = true
+	return true
+}
+
+// answered takes the follower's answer to an append.
+func (c *carriage) answered(now time.Duration, answer *raftpb.Message) {
+	switch {
+	case c.consigned == 0:
+	case answer.GetReject():
+		*c = carriage{directUntil: now + directFor}
+	case answer.GetIndex() >= c.consigned:
+		c.consigned = 0
+	}
+}
+
+func (r *Replica) onConsignment(from string, order *wire.Consignment) {
+	if c := &r.carrying; order.Append != nil && len(c.orders) < maxInflightAppends {
+		c.orders = append(c.orders, waiting[*wire.Consignment]{order, from, r.now})
+	}
+}
+
+// carry sends on the consignments whose entries are in the log. A log that has the last of them
+// has the leader's very entries up to there.
+func (r *Replica) carry() {
+	r.carrying.orders = slices.DeleteFunc(r.carrying.orders, func(w waiting[*wire.Consignment]) bool {
+		order := w.item
+		if term, err := r.log.Term(order.LastIndex); err != nil || term != order.LastTerm || order.Append.Index > order.LastIndex {
+			return r.now-w.since > carryWait
+		}
+		if order.Append.Index < order.LastIndex {
+			entries, err := r.log.Entries(order.Append.Index+1, order.LastIndex+1, math.MaxUint64)
+			if err != nil {
+				return true
+			}
+			order.Append.Entries = EntriesToWire(entries)
+		}
+		r.send(order.Site, PathLog, &wire.Envelope{Raft: []*wire.RaftMessage{order.Append}, Unordered: true})
+		return true
+	})
+}
+
+// onUnordered keeps an append that may have overtaken another. Raft would reject it, and the leader
+// would send all that is in flight again.
+func (r *Replica) onUnordered(from string, message *raftpb.Message) {
+	c := &r.carrying
+	i, _ := slices.BinarySearchFunc(c.early, message.GetIndex(), func(w waiting[*raftpb.Message], index uint64) int {
+		return cmp.Compare(w.item.GetIndex(), index+1)
+	})
+	c.early = slices.Insert(c.early, i, waiting[*raftpb.Message]{message, from, r.now})
+	r.takeEarly()
+}
+
+// takeEarly gives Raft the appends whose turn has come, or all of them once one has waited in vain.
+func (r *Replica) takeEarly() {
+	c := &r.carrying
+	overdue := len(c.early) > maxInflightAppends ||
+		slices.ContainsFunc(c.early, func(w waiting[*raftpb.Message]) bool { return r.now-w.since > carryWait })
+	for len(c.early) > 0 {
+		r.takeReady()
+		next := c.early[0]
+		if !overdue && next.item.GetIndex() > max(r.appended, r.LastIndex()) {
+			return
+		}
+		c.early = slices.Delete(c.early, 0, 1)
+		r.onRaft(next.from, next.item)
+	}
+}
