@@ -22,8 +22,9 @@ const (
 )
 
 // carrying shares a leader's bulk with a follower in its region, the carrier, which sends the
-// farthest voter its large appends. After a failover the leader would otherwise put every first
-// write on its own link twice. An append is the same whoever sends it, so only speed depends on this.
+// farthest voter half of its large appends. After a failover the leader would otherwise put every
+// first write on its own link twice, and through one congestion window. An append is the same
+// whoever sends it, so only speed depends on this.
 type carrying struct {
 	// orders are the consignments that wait for this replica's log.
 	orders []waiting[*wire.Consignment]
@@ -43,6 +44,8 @@ type carriage struct {
 	// consigned is the last index given to the carrier, until the follower has answered for it.
 	consigned   uint64
 	directUntil time.Duration
+	// carriedMore is how many more bytes the carrier has sent than the leader.
+	carriedMore int
 }
 
 // planCarriage takes the followers that keep up, nearest first.
@@ -65,6 +68,11 @@ func (r *Replica) consign(p *peer) bool {
 		slices.ContainsFunc(p.stream, func(message *raftpb.Message) bool { return message.GetType() != raftpb.MsgApp }) {
 		return false
 	}
+	if p.carriedMore > 0 {
+		p.carriedMore -= p.streamBytes
+		return false
+	}
+	p.carriedMore += p.streamBytes
 	envelope := &wire.Envelope{}
 	for _, message := range messagesToWire(p.stream) {
 		order := &wire.Consignment{Site: p.site, Append: message, LastTerm: message.LogTerm, LastIndex: message.Index}
