@@ -35,9 +35,9 @@ func (c *Cell) expectBurst(wait time.Duration) {
 }
 
 // prepareBurst reads ahead some values of unheard owners, and reports whether there are more. Heirs
-// are chosen near the leader, so a replica elsewhere will not be asked for them.
+// are chosen near the leader, so only a replica there, at which they wait, will be asked for them.
 func (c *Cell) prepareBurst() bool {
-	if !c.burst.near {
+	if !c.burst.near || !c.Serves() {
 		return false
 	}
 	if leader := c.Leader(); leader != "" && c.Geography.RegionOf(leader) != c.Geography.RegionOf(c.Site) {

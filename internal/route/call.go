@@ -46,7 +46,8 @@ type call struct {
 	lane     transport.Lane
 	deadline time.Time
 	// only, if set, is the one site that may answer.
-	only string
+	only         string
+	sparesLeader bool
 	// finish runs once, under the caller's lock.
 	finish func(k *call, site string, reply *wire.Reply, err error)
 

@@ -21,6 +21,8 @@ type Request struct {
 	Bulk bool
 	// Site, if set, is the only voter to ask.
 	Site string
+	// SparesLeader takes a stale query to a follower, if one is as near.
+	SparesLeader bool
 }
 
 // Response is a reply whose outcome is OK, and the site that gave it.
@@ -37,7 +39,7 @@ type Pending struct {
 
 // Start sends a request, and calls done once, by the deadline, perhaps before it returns.
 func (c *Caller) Start(request Request, deadline time.Time, done func(Response, error)) Pending {
-	k := &call{request: request.Body, lane: transport.LaneRequest, deadline: deadline, only: request.Site}
+	k := &call{request: request.Body, lane: transport.LaneRequest, deadline: deadline, only: request.Site, sparesLeader: request.SparesLeader}
 	if request.Bulk {
 		k.lane = transport.LaneBulk
 	}
@@ -120,7 +122,7 @@ type CellQuery struct {
 // Request encodes the query for a cell.
 func (q CellQuery) Request(cell group.ID) Request {
 	body := &wire.Request{Query: wire.Encode(q.Query), Stale: q.Stale, WaitMs: uint32(q.Wait.Milliseconds()), Eager: q.GetWatch() != nil}
-	return Request{Group: cell, Body: body, Bulk: q.GetExport() != nil}
+	return Request{Group: cell, Body: body, Bulk: q.GetExport() != nil, SparesLeader: q.GetStream() != nil}
 }
 
 // Answer decodes a cell's response to a query. Its fields share the response's memory.

@@ -193,5 +193,22 @@ func (c *Caller) pick(k *call, now time.Time) *voter {
 			best = v
 		}
 	}
+	if k.sparesLeader && best != nil && best.site != c.config.Site && g.mayLead(best) {
+		for _, v := range g.voters {
+			if v.usable(now) && v.roundTrip == best.roundTrip && k.penalty(v) == k.penalty(best) && !g.mayLead(v) {
+				return v
+			}
+		}
+	}
 	return best
+}
+
+// mayLead reports whether a voter leads, or would be the first at its distance to take over. After a
+// failover its link and processor are needed for the first writes, so another should send the values.
+func (g *groupState) mayLead(v *voter) bool {
+	if leader := g.voter(g.leader); leader != nil && leader.roundTrip == v.roundTrip {
+		return v == leader
+	}
+	first := slices.IndexFunc(g.known.voters, func(site string) bool { return g.voter(site).roundTrip == v.roundTrip })
+	return first < 0 || g.known.voters[first] == v.site
 }
