@@ -1,5 +1,7 @@
 MODULE := example.com/kestrel
 PROTOS := $(shell find proto -name '*.proto' | sort)
+# A pooled message keeps its byte fields' memory, so none of these may have one.
+POOLED := Command Operation Write
 
 .PHONY: audit build fixture generate release
 
@@ -18,7 +20,8 @@ generate:
 		--plugin=protoc-gen-go-grpc=$$(go tool -n protoc-gen-go-grpc) \
 		--plugin=protoc-gen-go-vtproto=$$(go tool -n protoc-gen-go-vtproto) \
 		--go_out=module=$(MODULE):. --go-grpc_out=module=$(MODULE):. \
-		--go-vtproto_out=module=$(MODULE),features=marshal+unmarshal+unmarshal_unsafe+size:. $(PROTOS)
+		--go-vtproto_out=module=$(MODULE),features=marshal+unmarshal+unmarshal_unsafe+size+pool:. \
+		$(POOLED:%=--go-vtproto_opt=pool=$(MODULE)/internal/wire.%) $(PROTOS)
 
 # Rewrites the data folder and the backup that tests open. Only for a format that is not released yet.
 fixture:

@@ -108,16 +108,15 @@ func (s *State) orphanedMates(r *record) (lot []*record, keeper *session) {
 func choose(heirs []heir, lot []*record, keeper *session) *session {
 	var best heir
 	for _, h := range heirs {
-		if h.room() < len(lot) || slices.ContainsFunc(lot, func(r *record) bool { return !h.mayHold(r.key) }) {
+		better := h.session == keeper || best.session == nil || h.tier < best.tier ||
+			h.tier == best.tier && uint64(h.inherited)*uint64(best.Capacity) < uint64(best.inherited)*uint64(h.Capacity)
+		if !better || h.room() < len(lot) || slices.ContainsFunc(lot, func(r *record) bool { return !h.mayHold(r.key) }) {
 			continue
 		}
 		if h.session == keeper {
 			return keeper
 		}
-		if best.session == nil || h.tier < best.tier ||
-			h.tier == best.tier && uint64(h.inherited)*uint64(best.Capacity) < uint64(best.inherited)*uint64(h.Capacity) {
-			best = h
-		}
+		best = h
 	}
 	return best.session
 }

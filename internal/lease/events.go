@@ -3,6 +3,8 @@ package lease
 import (
 	"strings"
 
+	"github.com/gammazero/deque"
+
 	"example.com/kestrel/internal/wire"
 )
 
@@ -23,12 +25,12 @@ type event struct {
 	fence      Fence
 }
 
-func (e *event) size() int { return len(e.value) + eventOverheadBytes }
+func (e event) size() int { return len(e.value) + eventOverheadBytes }
 
 // eventLog bounds the events of all homes together. Each home holds its own, the last of which
 // has the home's revision.
 type eventLog struct {
-	order []eventPlace
+	order deque.Deque[eventPlace]
 	bytes int
 	// volume is how many bytes of commands have been applied.
 	volume int
@@ -43,22 +45,21 @@ func (s *State) emit(kind wire.Event_Kind, r *record, value []byte) {
 	h, log := r.home, &s.events
 	e := event{kind: kind, key: r.key, owner: r.ownerName(), value: value, version: r.version, fence: r.fence}
 	h.Revision++
-	h.events, log.order, log.bytes = append(h.events, e), append(log.order, eventPlace{h, log.volume}), log.bytes+e.size()
+	h.events.PushBack(e)
+	log.order.PushBack(eventPlace{h, log.volume})
+	log.bytes += e.size()
 	s.changed[homeTopic(h.Name)] = struct{}{}
-	for log.bytes > maxEventBytes || log.volume-log.order[0].volume >= maxPinnedBytes {
-		oldest := log.order[0].home
-		if log.order = log.order[1:]; len(oldest.events) > 0 {
-			log.bytes -= oldest.events[0].size()
-			oldest.events[0], oldest.events = event{}, oldest.events[1:]
+	for log.bytes > maxEventBytes || log.volume-log.order.Front().volume >= maxPinnedBytes {
+		if oldest := log.order.PopFront().home; oldest.events.Len() > 0 {
+			log.bytes -= oldest.events.PopFront().size()
 		}
 	}
 }
 
 func (log *eventLog) forget(h *home) {
-	for i := range h.events {
-		log.bytes -= h.events[i].size()
+	for e := range h.events.IterPopFront() {
+		log.bytes -= e.size()
 	}
-	h.events = nil
 }
 
 func (s *State) watch(query *wire.WatchQuery) (*wire.Answer, bool) {
@@ -71,13 +72,14 @@ func (s *State) watch(query *wire.WatchQuery) (*wire.Answer, bool) {
 	if query.After >= h.Revision {
 		return &wire.Answer{Position: query.After}, false
 	}
-	before := h.Revision - uint64(len(h.events))
+	before := h.Revision - uint64(h.events.Len())
 	if query.After < before {
 		return &wire.Answer{Code: wire.Code_COMPACTED, Position: before}, true
 	}
 	answer := &wire.Answer{Position: query.After}
 	size := 0
-	for _, e := range h.events[query.After-before:] {
+	for i := int(query.After - before); i < h.events.Len(); i++ {
+		e := h.events.At(i)
 		if answer.More = size >= pageBytes; answer.More {
 			break
 		}
@@ -89,5 +91,5 @@ func (s *State) watch(query *wire.WatchQuery) (*wire.Answer, bool) {
 		}
 	}
 	// A watcher of a quiet prefix in a busy home is moved on before its place is forgotten.
-	return answer, len(answer.Events) > 0 || answer.Position-query.After >= uint64(min(256, len(h.events)/4))
+	return answer, len(answer.Events) > 0 || answer.Position-query.After >= uint64(min(256, h.events.Len()/4))
 }

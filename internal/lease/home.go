@@ -3,6 +3,7 @@ package lease
 import (
 	"strings"
 
+	"github.com/gammazero/deque"
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/internal/limits"
@@ -14,7 +15,7 @@ type home struct {
 	*wire.HomeState
 	// bundles holds the records of each bundle in key order.
 	bundles map[string][]*record
-	events  []event
+	events  deque.Deque[event]
 }
 
 func (h *home) serving() bool { return h.Phase == wire.HomeState_SERVING }

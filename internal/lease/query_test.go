@@ -133,6 +133,6 @@ func TestEventsDoNotPinRefusedWrites(t *testing.T) {
 	for range 2 * maxPinnedBytes / limits.ValueBytes {
 		c.all(write(refused), write(&wire.Mutation{Key: "h/1", Fence: fence, Value: []byte("v")}))
 	}
-	require.LessOrEqual(t, len(c.homes["h"].events), maxPinnedBytes/limits.ValueBytes)
-	require.NotEmpty(t, c.homes["h"].events)
+	require.LessOrEqual(t, c.homes["h"].events.Len(), maxPinnedBytes/limits.ValueBytes)
+	require.NotZero(t, c.homes["h"].events.Len())
 }

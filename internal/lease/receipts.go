@@ -58,7 +58,7 @@ func (s *State) keepReceipt(id uint64, result *wire.Result) {
 		return
 	}
 	if n := len(r.blocks); n == 0 || len(r.blocks[n-1].Ids) == receiptsPerBlock {
-		r.blocks = append(r.blocks, &wire.SavedReceipts{})
+		r.blocks = append(r.blocks, &wire.SavedReceipts{Ids: make([]uint64, 0, receiptsPerBlock), Results: make([][]byte, 0, receiptsPerBlock)})
 	}
 	block, encoded := r.blocks[len(r.blocks)-1], wire.Encode(result)
 	block.Ids, block.Results, block.LastIndex = append(block.Ids, id), append(block.Results, encoded), s.index

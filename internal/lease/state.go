@@ -65,8 +65,9 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 	s.index, s.endedNow = index, s.endedNow[:0]
 	s.events.volume += len(encoded)
 	// Values share the log entry's memory. Whatever else outlives the entry is copied, or one short
-	// string would keep the whole entry alive.
-	var command wire.Command
+	// string would keep the whole entry alive. The decoded command is used again.
+	command := wire.CommandFromVTPool()
+	defer command.ReturnToVTPool()
 	if command.UnmarshalVTUnsafe(encoded) != nil {
 		return nil
 	}
@@ -104,7 +105,8 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 // IsBarrier reports whether the command freezes a home. From the moment that a voter has it, the
 // home's leases may pass to another cell, so the voter must not extend them.
 func (s *State) IsBarrier(encoded []byte) bool {
-	var command wire.Command
+	command := wire.CommandFromVTPool()
+	defer command.ReturnToVTPool()
 	if command.UnmarshalVTUnsafe(encoded) != nil {
 		return false
 	}
@@ -120,7 +122,8 @@ func (s *State) IsBarrier(encoded []byte) bool {
 func (s *State) OnlyAttaches(encoded []byte) bool {
 	// Larger commands are nearly all writes, and not worth decoding for this.
 	const largest = 512
-	var command wire.Command
+	command := wire.CommandFromVTPool()
+	defer command.ReturnToVTPool()
 	if len(encoded) > largest || command.UnmarshalVTUnsafe(encoded) != nil {
 		return false
 	}

@@ -10,6 +10,7 @@ import (
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 	unsafe "unsafe"
 )
 
@@ -3277,6 +3278,96 @@ func (m *SavedReceipts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_Command = sync.Pool{
+	New: func() interface{} {
+		return &Command{}
+	},
+}
+
+func (m *Command) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Operations {
+			mm.ResetVT()
+		}
+		f0 := m.Operations[:0]
+		for _, mm := range m.Expire {
+			mm.Reset()
+		}
+		f1 := m.Expire[:0]
+		for _, mm := range m.Keep {
+			mm.Reset()
+		}
+		f2 := m.Keep[:0]
+		for _, mm := range m.Recalls {
+			mm.Reset()
+		}
+		f3 := m.Recalls[:0]
+		m.Reset()
+		m.Operations = f0
+		m.Expire = f1
+		m.Keep = f2
+		m.Recalls = f3
+	}
+}
+func (m *Command) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Command.Put(m)
+	}
+}
+func CommandFromVTPool() *Command {
+	return vtprotoPool_Command.Get().(*Command)
+}
+
+var vtprotoPool_Operation = sync.Pool{
+	New: func() interface{} {
+		return &Operation{}
+	},
+}
+
+func (m *Operation) ResetVT() {
+	if m != nil {
+		if oneof, ok := m.Kind.(*Operation_Write); ok {
+			oneof.Write.ReturnToVTPool()
+		}
+		m.Reset()
+	}
+}
+func (m *Operation) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Operation.Put(m)
+	}
+}
+func OperationFromVTPool() *Operation {
+	return vtprotoPool_Operation.Get().(*Operation)
+}
+
+var vtprotoPool_Write = sync.Pool{
+	New: func() interface{} {
+		return &Write{}
+	},
+}
+
+func (m *Write) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Mutations {
+			mm.Reset()
+		}
+		f0 := m.Mutations[:0]
+		m.Reset()
+		m.Mutations = f0
+	}
+}
+func (m *Write) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Write.Put(m)
+	}
+}
+func WriteFromVTPool() *Write {
+	return vtprotoPool_Write.Get().(*Write)
+}
 func (m *Command) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4727,7 +4818,14 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Operations = append(m.Operations, &Operation{})
+			if len(m.Operations) == cap(m.Operations) {
+				m.Operations = append(m.Operations, &Operation{})
+			} else {
+				m.Operations = m.Operations[:len(m.Operations)+1]
+				if m.Operations[len(m.Operations)-1] == nil {
+					m.Operations[len(m.Operations)-1] = &Operation{}
+				}
+			}
 			if err := m.Operations[len(m.Operations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4761,7 +4859,14 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Expire = append(m.Expire, &SessionRound{})
+			if len(m.Expire) == cap(m.Expire) {
+				m.Expire = append(m.Expire, &SessionRound{})
+			} else {
+				m.Expire = m.Expire[:len(m.Expire)+1]
+				if m.Expire[len(m.Expire)-1] == nil {
+					m.Expire[len(m.Expire)-1] = &SessionRound{}
+				}
+			}
 			if err := m.Expire[len(m.Expire)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4795,7 +4900,14 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Keep = append(m.Keep, &SessionRound{})
+			if len(m.Keep) == cap(m.Keep) {
+				m.Keep = append(m.Keep, &SessionRound{})
+			} else {
+				m.Keep = m.Keep[:len(m.Keep)+1]
+				if m.Keep[len(m.Keep)-1] == nil {
+					m.Keep[len(m.Keep)-1] = &SessionRound{}
+				}
+			}
 			if err := m.Keep[len(m.Keep)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4885,7 +4997,14 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Recalls = append(m.Recalls, &Recall{})
+			if len(m.Recalls) == cap(m.Recalls) {
+				m.Recalls = append(m.Recalls, &Recall{})
+			} else {
+				m.Recalls = m.Recalls[:len(m.Recalls)+1]
+				if m.Recalls[len(m.Recalls)-1] == nil {
+					m.Recalls[len(m.Recalls)-1] = &Recall{}
+				}
+			}
 			if err := m.Recalls[len(m.Recalls)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5066,7 +5185,7 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Write{}
+				v := WriteFromVTPool()
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -5563,7 +5682,14 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Mutations = append(m.Mutations, &Mutation{})
+			if len(m.Mutations) == cap(m.Mutations) {
+				m.Mutations = append(m.Mutations, &Mutation{})
+			} else {
+				m.Mutations = m.Mutations[:len(m.Mutations)+1]
+				if m.Mutations[len(m.Mutations)-1] == nil {
+					m.Mutations[len(m.Mutations)-1] = &Mutation{}
+				}
+			}
 			if err := m.Mutations[len(m.Mutations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -12601,7 +12727,14 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Operations = append(m.Operations, &Operation{})
+			if len(m.Operations) == cap(m.Operations) {
+				m.Operations = append(m.Operations, &Operation{})
+			} else {
+				m.Operations = m.Operations[:len(m.Operations)+1]
+				if m.Operations[len(m.Operations)-1] == nil {
+					m.Operations[len(m.Operations)-1] = &Operation{}
+				}
+			}
 			if err := m.Operations[len(m.Operations)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -12635,7 +12768,14 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Expire = append(m.Expire, &SessionRound{})
+			if len(m.Expire) == cap(m.Expire) {
+				m.Expire = append(m.Expire, &SessionRound{})
+			} else {
+				m.Expire = m.Expire[:len(m.Expire)+1]
+				if m.Expire[len(m.Expire)-1] == nil {
+					m.Expire[len(m.Expire)-1] = &SessionRound{}
+				}
+			}
 			if err := m.Expire[len(m.Expire)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -12669,7 +12809,14 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Keep = append(m.Keep, &SessionRound{})
+			if len(m.Keep) == cap(m.Keep) {
+				m.Keep = append(m.Keep, &SessionRound{})
+			} else {
+				m.Keep = m.Keep[:len(m.Keep)+1]
+				if m.Keep[len(m.Keep)-1] == nil {
+					m.Keep[len(m.Keep)-1] = &SessionRound{}
+				}
+			}
 			if err := m.Keep[len(m.Keep)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -12759,7 +12906,14 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Recalls = append(m.Recalls, &Recall{})
+			if len(m.Recalls) == cap(m.Recalls) {
+				m.Recalls = append(m.Recalls, &Recall{})
+			} else {
+				m.Recalls = m.Recalls[:len(m.Recalls)+1]
+				if m.Recalls[len(m.Recalls)-1] == nil {
+					m.Recalls[len(m.Recalls)-1] = &Recall{}
+				}
+			}
 			if err := m.Recalls[len(m.Recalls)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -12944,7 +13098,7 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Write{}
+				v := WriteFromVTPool()
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -13441,7 +13595,14 @@ func (m *Write) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Mutations = append(m.Mutations, &Mutation{})
+			if len(m.Mutations) == cap(m.Mutations) {
+				m.Mutations = append(m.Mutations, &Mutation{})
+			} else {
+				m.Mutations = m.Mutations[:len(m.Mutations)+1]
+				if m.Mutations[len(m.Mutations)-1] == nil {
+					m.Mutations[len(m.Mutations)-1] = &Mutation{}
+				}
+			}
 			if err := m.Mutations[len(m.Mutations)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
