@@ -250,6 +250,22 @@ func TestNudgeMovesAParkedQueryOffALaggingReplica(t *testing.T) {
 	})
 }
 
+func TestGrantsComeFromTheVoterThatWouldNotLead(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.query = func(string) bool { return true }
+		query := route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Stream{Stream: &wire.StreamQuery{}}}, Stale: true}
+		server := func() string {
+			response, err := f.Call(f.t.Context(), query.Request(cell))
+			require.NoError(t, err)
+			return response.Site
+		}
+		require.Equal(t, "r1-s1", server())
+		f.change(func() { f.leader, f.term = "r1-s1", 2 })
+		server()
+		require.Equal(t, "r1-s0", server())
+	})
+}
+
 func TestLostCommandsHoldUpNoLaterOne(t *testing.T) {
 	withFleet(t, func(f *fleet) {
 		const takes, lost = time.Millisecond, 7

@@ -102,6 +102,7 @@ func (l *ledger) synced(s *site, entry *raftpb.Entry) {
 }
 
 func (l *ledger) noteSent(envelope *wire.Envelope) {
+	l.w.counts.Consignments += len(envelope.Consignments)
 	for _, message := range envelope.Raft {
 		for _, entry := range message.Entries {
 			if at := (position{entry.Term, entry.Index}); (len(entry.Data) == 0 || entry.Type != int32(raftpb.EntryNormal)) && l.sentAt[at] == 0 {
