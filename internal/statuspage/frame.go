@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"strings"
 
-	. "maragu.dev/gomponents"      //nolint:staticcheck // The markup reads best without prefixes.
-	. "maragu.dev/gomponents/html" //nolint:staticcheck // The same.
+	. "maragu.dev/gomponents"      //nolint:revive,staticcheck // The markup reads best without prefixes.
+	. "maragu.dev/gomponents/html" //nolint:revive,staticcheck // The same.
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/overview"

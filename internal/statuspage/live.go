@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	. "maragu.dev/gomponents"      //nolint:staticcheck // The markup reads best without prefixes.
-	. "maragu.dev/gomponents/html" //nolint:staticcheck // The same.
+	. "maragu.dev/gomponents"      //nolint:revive,staticcheck // The markup reads best without prefixes.
+	. "maragu.dev/gomponents/html" //nolint:revive,staticcheck // The same.
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/overview"
