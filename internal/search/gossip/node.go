@@ -18,6 +18,7 @@ import (
 
 	"example.com/kestrel/internal/search/clock"
 	"example.com/kestrel/internal/search/groups"
+	"example.com/kestrel/internal/search/query"
 	"example.com/kestrel/internal/search/searchwire"
 	"example.com/kestrel/internal/topology"
 )
@@ -54,6 +55,7 @@ type Node struct {
 	// members has an entry for each shard of the region, nil unless the node serves it.
 	members []*member
 	asker   asker
+	queries query.Cache
 }
 
 // Counters count what a node has done.

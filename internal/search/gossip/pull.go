@@ -48,7 +48,7 @@ func (l *load) add(work, width int, now clock.Time) int {
 }
 
 func (n *Node) onRequest(from string, request *searchwire.Request, inRegion bool) {
-	q, err := query.Compile(request.Search)
+	q, err := n.queries.Compile(request.Search)
 	switch {
 	case err != nil || request.Search == nil:
 		n.refuse(from, request.Id)

@@ -40,7 +40,9 @@ type Query struct {
 }
 
 // Compile checks a request. A fault in its text is an [*Error].
-func Compile(request *kestrelv1.SearchRequest) (*Query, error) {
+func Compile(request *kestrelv1.SearchRequest) (*Query, error) { return compileWith(request, parse) }
+
+func compileWith(request *kestrelv1.SearchRequest, parse func(string) (*condition, []*condition, error)) (*Query, error) {
 	q := &Query{Request: request, Limit: int(cmp.Or(request.GetLimit(), MaxLimit)), MaxAge: handover.MaxAge(request)}
 	switch {
 	case len(request.GetQuery()) > MaxBytes:
