@@ -32,6 +32,9 @@ type lease struct {
 	tried bool
 }
 
+// scratchValues holds the memory for values, which the library copies.
+var scratchValues = sync.Pool{New: func() any { return new([]byte) }}
+
 // The states of a lease, in order.
 const (
 	unwritten = iota
@@ -74,7 +77,10 @@ func (l *lease) write(due history.Time) {
 	if l.yielding || l.state.Load() == ended {
 		return
 	}
-	value := load.Workload.newValue()
+	scratch := scratchValues.Get().(*[]byte)
+	defer scratchValues.Put(scratch)
+	value := load.Workload.newValue(*scratch)
+	*scratch = value
 	op := l.next(history.Write, due)
 	op.Value = hash(value)
 	l.PutAsync(value, func(version uint64, err error) {

@@ -45,7 +45,7 @@ func (c *controller) oldFences() (tries []fenced) {
 
 // try fails only if the cluster gave no verdict on the fence.
 func (c *controller) try(ctx context.Context, old fenced) error {
-	value := randomBytes(smallestValue)
+	value := randomBytes(nil, smallestValue)
 	op := c.load.begin(history.Op{
 		Kind: history.Write, Record: old.record, Controller: c.id, Fence: uint64(old.fence),
 		Sequence: math.MaxUint32, Value: hash(value), Flags: history.Probe,

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sort"
 	"strconv"
 	"strings"
@@ -75,18 +76,19 @@ func (w Workload) Validate() error {
 // Searches reports whether the workload has hosts or queries.
 func (w Workload) Searches() bool { return w.Hosts > 0 || w.Queries > 0 }
 
-func (w Workload) newValue() []byte {
+// newValue makes a value in the memory of an old one, if that has room.
+func (w Workload) newValue(old []byte) []byte {
 	size := w.ValueBytes
 	if w.MaxValueBytes > size {
 		size = int(float64(size) * math.Pow(float64(w.MaxValueBytes)/float64(size), rand.Float64()))
 	}
-	return randomBytes(size)
+	return randomBytes(old, size)
 }
 
-func randomBytes(size int) []byte {
-	value := make([]byte, 0, (size+7)&^7)
+func randomBytes(old []byte, size int) []byte {
+	value, random := slices.Grow(old[:0], size+7), rand.NewPCG(rand.Uint64(), rand.Uint64())
 	for len(value) < size {
-		value = binary.LittleEndian.AppendUint64(value, rand.Uint64())
+		value = binary.LittleEndian.AppendUint64(value, random.Uint64())
 	}
 	return value[:size]
 }
