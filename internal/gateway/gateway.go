@@ -21,6 +21,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/route"
+	"example.com/kestrel/internal/sleep"
 	"example.com/kestrel/internal/topology"
 	"example.com/kestrel/internal/transport"
 	"example.com/kestrel/internal/wire"
@@ -103,7 +104,7 @@ func (g *Server) Run(ctx context.Context) error {
 		var again <-chan time.Time
 		now, sessions := time.Now(), g.allSessions()
 		if len(sessions) > 0 {
-			again = time.After(upkeepPeriod)
+			again = time.After(sleep.ToBeat(upkeepPeriod))
 		}
 		for _, s := range sessions {
 			if s.abandoned(now) {

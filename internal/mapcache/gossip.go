@@ -71,7 +71,7 @@ func (g *Gossip) Run(ctx context.Context, log *slog.Logger) {
 			announce = true
 		case <-timer.C:
 			announce = false
-			timer.Reset(comparePeriod)
+			timer.Reset(sleep.ToBeat(comparePeriod))
 			if len(sites) > 0 {
 				g.sendVersions(sites[turn%len(sites)], false)
 			}

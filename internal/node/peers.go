@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/kestrel/internal/pki"
+	"example.com/kestrel/internal/sleep"
 	"example.com/kestrel/internal/transport"
 )
 
@@ -47,15 +48,8 @@ func (n *Node) openPeers() error {
 }
 
 func (n *Node) watchCertificates(ctx context.Context, keyring *pki.Keyring) {
-	ticker := time.NewTicker(certificateInterval)
-	defer ticker.Stop()
 	var reported string
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for sleep.For(ctx, sleep.ToBeat(certificateInterval)) {
 		changed, err := keyring.Reload()
 		if changed {
 			n.transport.Recheck()

@@ -14,3 +14,11 @@ func For(ctx context.Context, duration time.Duration) bool {
 	}
 	return ctx.Err() == nil
 }
+
+var origin = time.Now()
+
+// ToBeat is the time until the process's age is next a multiple of period. Chores that wait for
+// beats wake the process together, and a wake-up costs a quiet process more than a chore does.
+func ToBeat(period time.Duration) time.Duration {
+	return period - (time.Since(origin)%period+period)%period
+}

@@ -21,6 +21,7 @@ import (
 	"example.com/kestrel/internal/mapcache"
 	"example.com/kestrel/internal/probe"
 	"example.com/kestrel/internal/route"
+	"example.com/kestrel/internal/sleep"
 	"example.com/kestrel/internal/topology"
 	"example.com/kestrel/internal/transport"
 	"example.com/kestrel/internal/wire"
@@ -102,8 +103,8 @@ func (s *Steward) Run(ctx context.Context) {
 	defer running.Wait()
 	founder := task{wake: make(chan struct{}, 1)}
 	running.Go(func() { s.found(ctx, founder.wake) })
-	ticker := time.NewTicker(roundPeriod)
-	defer ticker.Stop()
+	round := time.NewTimer(sleep.ToBeat(roundPeriod))
+	defer round.Stop()
 
 	tasks := map[group.ID]task{}
 	for {
@@ -112,7 +113,8 @@ func (s *Steward) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-round.C:
+			round.Reset(sleep.ToBeat(roundPeriod))
 		case moving = <-s.moving:
 		case <-s.news:
 			news = true

@@ -11,6 +11,8 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"example.com/kestrel/internal/sleep"
 )
 
 const (
@@ -30,8 +32,8 @@ var widen = make(chan struct{}, 1)
 func Govern(ctx context.Context) {
 	most := runtime.GOMAXPROCS(1)
 	defer runtime.GOMAXPROCS(most)
-	ticker := time.NewTicker(period)
-	defer ticker.Stop()
+	timer := time.NewTimer(sleep.ToBeat(period))
+	defer timer.Stop()
 	used, usedAt, wideUntil := processorTime(), time.Now(), time.Time{}
 	for most > 1 {
 		select {
@@ -40,7 +42,8 @@ func Govern(ctx context.Context) {
 		case <-widen:
 			wideUntil = time.Now().Add(wideFor)
 			runtime.GOMAXPROCS(most)
-		case due := <-ticker.C:
+		case due := <-timer.C:
+			timer.Reset(sleep.ToBeat(period))
 			before, beforeAt := used, usedAt
 			used, usedAt = processorTime(), time.Now()
 			if float64(used-before) > busyShare*float64(usedAt.Sub(beforeAt)) || usedAt.Sub(due) > starvedAfter {
