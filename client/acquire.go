@@ -168,10 +168,12 @@ func (w *waiter) send(key, bundle string) *claim {
 	s.submit(&operation{
 		once:     true,
 		deadline: earlier(w.ctx, deadline),
-		encode: func(uint64, bool) *kestrelv1.Operation {
-			return &kestrelv1.Operation{Kind: &kestrelv1.Operation_Acquire{Acquire: request}}
+		request: functions{
+			encoder: func(uint64, bool) *kestrelv1.Operation {
+				return &kestrelv1.Operation{Kind: &kestrelv1.Operation_Acquire{Acquire: request}}
+			},
+			finisher: func(result *kestrelv1.OperationResult, err error) { c.answered(result.GetAcquire(), err, sent) },
 		},
-		finish: func(result *kestrelv1.OperationResult, err error) { c.answered(result.GetAcquire(), err, sent) },
 	})
 	return c
 }

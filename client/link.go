@@ -34,6 +34,8 @@ type link struct {
 	later *time.Timer
 	// moveTo carries the addresses that a stopping node names.
 	moveTo chan []string
+	// drafts belongs to the sender, and holds the writes of its next message.
+	drafts []draft
 
 	// The renewals sent since the node last said anything, and since it last confirmed one. They
 	// are guarded by the session's lock.
@@ -106,7 +108,6 @@ func (s *Session) openRequest() *kestrelv1.OpenSessionRequest {
 // run keeps the session linked to a node for as long as it lives.
 func (s *Session) run(l *link) {
 	defer s.shutDown()
-	go s.expireOperations()
 	for l != nil {
 		l = s.reconnect(s.serve(l))
 	}

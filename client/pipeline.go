@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/buffers"
 	"example.com/kestrel/internal/limits"
 	"example.com/kestrel/internal/sleep"
 )
@@ -29,12 +30,27 @@ const (
 // encoder makes the message for one attempt at an operation.
 type encoder func(id uint64, retry bool) *kestrelv1.Operation
 
+// request is what an operation does. Its methods are called under the session's lock.
+type request interface {
+	// encode makes the message for one attempt, which lasts until the sender takes more operations.
+	encode(id uint64, retry bool) *kestrelv1.Operation
+	// finish is called once.
+	finish(*kestrelv1.OperationResult, error)
+}
+
+// functions is a request of any kind but a write.
+type functions struct {
+	encoder  encoder
+	finisher func(*kestrelv1.OperationResult, error)
+}
+
+func (f functions) encode(id uint64, retry bool) *kestrelv1.Operation   { return f.encoder(id, retry) }
+func (f functions) finish(result *kestrelv1.OperationResult, err error) { f.finisher(result, err) }
+
 // operation is a request on the session's stream. It is repeated under one ID, on whichever node
 // the session has, until it has a definite outcome or its deadline passes.
 type operation struct {
-	encode encoder
-	// finish is called once, under the session's lock.
-	finish   func(*kestrelv1.OperationResult, error)
+	request
 	deadline time.Time
 	bytes    int
 	// once forbids a second attempt.
@@ -62,6 +78,9 @@ type pipeline struct {
 	sent    map[uint64]*operation
 	counter uint64
 	pace    pace
+	// expiry looks for overdue operations at expiryAt, unless that is zero.
+	expiry   *time.Timer
+	expiryAt time.Time
 
 	unfinished, unfinishedBytes int
 }
@@ -111,6 +130,7 @@ func (s *Session) submit(o *operation) {
 		s.giveUp(o, errSessionClosed)
 		return
 	}
+	s.expireBy(o.deadline)
 	p.enqueue(o)
 }
 
@@ -126,7 +146,10 @@ func (s *Session) giveUp(o *operation, refusal error) {
 	if o.finished {
 		return
 	}
-	s.pipeline.withdraw(o)
+	if !s.pipeline.withdraw(o) {
+		// The queue still holds it, and its values.
+		s.expireBy(time.Now())
+	}
 	if o.uncertain {
 		refusal = failf(ErrUnknown, "an attempt got no definite answer; then %v", refusal)
 	}
@@ -138,9 +161,8 @@ func (s *Session) do(encode encoder) error {
 	outcome := make(chan error, 1)
 	s.mu.Lock()
 	s.submit(&operation{
-		encode:   encode,
+		request:  functions{encode, func(_ *kestrelv1.OperationResult, err error) { outcome <- err }},
 		deadline: time.Now().Add(s.client.timeout),
-		finish:   func(_ *kestrelv1.OperationResult, err error) { outcome <- err },
 	})
 	s.unlock()
 	return <-outcome
@@ -159,39 +181,42 @@ func (s *Session) insist(encode encoder) {
 
 // sendOperations sends whatever has gathered while the previous message was on its way.
 func (s *Session) sendOperations(l *link) {
-	for first := true; ; {
-		operations, current := s.takeOperations(l)
+	request := &kestrelv1.OperateRequest{Session: s.token}
+	for {
+		current := s.takeOperations(l, request)
 		switch {
 		case !current:
 			_ = l.operate.CloseSend()
 			return
-		case len(operations) == 0:
+		case len(request.Operations) == 0:
 			<-l.wake
 		default:
-			request := &kestrelv1.OperateRequest{Operations: operations}
-			if first {
-				request.Session, first = s.token, false
-			}
 			if l.operate.Send(request) != nil {
 				l.stop()
 				return
 			}
+			// Send has encoded the messages.
+			request.Session, request.Operations = "", buffers.Emptied(request.Operations)
+			l.drafts = buffers.Emptied(l.drafts)
 		}
 	}
 }
 
-func (s *Session) takeOperations(l *link) (operations []*kestrelv1.Operation, current bool) {
+func (s *Session) takeOperations(l *link, request *kestrelv1.OperateRequest) (current bool) {
 	s.mu.Lock()
 	defer s.unlock()
 	p := &s.pipeline
 	// An operation must not be marked as sent on a link whose reader has already cleaned up.
 	if p.link != l || l.life.Err() != nil {
-		return nil, false
+		return false
+	}
+	if len(p.waiting) == 0 {
+		return true
 	}
 	now, size, taken := time.Now(), 0, 0
 	if wait := p.hold(now); wait > 0 {
 		l.later.Reset(wait)
-		return nil, true
+		return true
 	}
 	for _, o := range p.waiting {
 		if len(p.sent) >= maxSent || size > 0 && size+o.bytes > messageBytes {
@@ -208,21 +233,17 @@ func (s *Session) takeOperations(l *link) (operations []*kestrelv1.Operation, cu
 		message := o.encode(o.id, o.uncertain)
 		message.Tag = o.tag
 		message.TimeoutMs = uint32(max(1, min(max(left-answerTime, left/2), limits.RequestTimeout).Milliseconds()))
-		operations = append(operations, message)
+		request.Operations = append(request.Operations, message)
 		size += o.bytes + limits.NameBytes
 	}
 	p.waiting = slices.Delete(p.waiting, 0, taken)
-	return operations, true
+	return true
 }
 
 // readResults finishes operations until the link fails, and then passes the rest to the next link.
 func (s *Session) readResults(l *link) {
 	p := &s.pipeline
-	for {
-		response, err := l.operate.Recv()
-		if err != nil {
-			break
-		}
+	for response := new(kestrelv1.OperateResponse); l.operate.RecvMsg(response) == nil; {
 		s.mu.Lock()
 		for _, result := range response.Results {
 			if o := p.sent[result.Tag]; o != nil {
@@ -233,6 +254,7 @@ func (s *Session) readResults(l *link) {
 			p.enqueue()
 		}
 		s.unlock()
+		*response = kestrelv1.OperateResponse{Results: buffers.Emptied(response.Results)}
 	}
 	l.stop()
 
@@ -296,21 +318,5 @@ func (s *Session) rest(o *operation) {
 			p.enqueue(p.resting...)
 			p.resting = nil
 		})
-	}
-}
-
-// expireOperations gives up the operations that the node has not answered by their deadlines.
-func (s *Session) expireOperations() {
-	for sleep.For(s.life, limits.RenewalPeriod) {
-		s.mu.Lock()
-		now := time.Now()
-		overdue := slices.DeleteFunc(s.pipeline.all(), func(o *operation) bool { return o.deadline.After(now) })
-		// Giving up the later writes first spares them a useless new attempt.
-		slices.SortFunc(overdue, func(a, b *operation) int { return cmp.Compare(b.order, a.order) })
-		for _, o := range overdue {
-			s.giveUp(o, failf(ErrRefused, "the node did not take the request in time"))
-		}
-		s.pipeline.waiting = slices.DeleteFunc(s.pipeline.waiting, func(o *operation) bool { return o.finished })
-		s.unlock()
 	}
 }

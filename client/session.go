@@ -32,12 +32,12 @@ type Session struct {
 
 	// mu guards the rest, and the state of the session's leases, claims and operations.
 	mu sync.Mutex
-	// callbacks holds the user's functions that must run once mu is free.
-	callbacks   []func()
-	site        string
-	leases      map[string]*Lease
-	claims      map[string]*claim
-	attachments map[uint64]*attachment
+	// ended lists the writes whose callers are told once mu is free.
+	ended, lastEnded *write
+	site             string
+	leases           map[string]*Lease
+	claims           map[string]*claim
+	attachments      map[uint64]*attachment
 	// moving holds what the session has in each home that is between cells.
 	moving map[string]*lifeline
 	// discarded holds the highest fence under which each key was lately given back.
@@ -103,11 +103,13 @@ func (c Controller) validate() error {
 
 // unlock frees the session, and then runs what must not run under its lock.
 func (s *Session) unlock() {
-	callbacks := s.callbacks
-	s.callbacks = nil
+	ended := s.ended
+	s.ended, s.lastEnded = nil, nil
 	s.mu.Unlock()
-	for _, callback := range callbacks {
-		callback()
+	for ended != nil {
+		w := ended
+		ended, w.next = w.next, nil
+		w.done(only(w.versions, w.err))
 	}
 }
 
@@ -213,6 +215,9 @@ func (s *Session) shutDown() {
 	}
 	for _, o := range s.pipeline.all() {
 		s.giveUp(o, errSessionClosed)
+	}
+	if s.pipeline.expiry != nil {
+		s.pipeline.expiry.Stop()
 	}
 }
 

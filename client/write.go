@@ -26,9 +26,9 @@ func (l *Lease) Put(ctx context.Context, value []byte, options ...WriteOption) (
 // PutAsync is like [Lease.Put], but returns at once. It calls done from another goroutine, which
 // done must not block.
 func (l *Lease) PutAsync(value []byte, done func(version uint64, err error), options ...WriteOption) {
-	batch := []Mutation{mutation(Mutation{Lease: l, Value: value}, options)}
-	_, err := l.session.startWrite(context.Background(), batch, func(versions []uint64, err error) { done(only(versions, err)) })
-	if err != nil {
+	w := &write{done: done}
+	w.mutations = append(w.firstMutation[:0], mutation(Mutation{Lease: l, Value: value}, options))
+	if err := l.session.startWrite(context.Background(), w); err != nil {
 		go done(0, err)
 	}
 }
@@ -45,18 +45,15 @@ func (s *Session) Write(ctx context.Context, batch ...Mutation) (versions []uint
 	if ctx.Err() != nil && (!endedByLease(ctx) || errors.Is(context.Cause(ctx), ErrDoubt)) {
 		return nil, failf(ErrRefused, "the write was not sent: %v", context.Cause(ctx))
 	}
-	type result struct {
-		versions []uint64
-		err      error
-	}
-	outcome := make(chan result, 1)
-	w, err := s.startWrite(ctx, slices.Clone(batch), func(versions []uint64, err error) { outcome <- result{versions, err} })
-	if err != nil {
+	ended := make(chan struct{})
+	w := &write{done: func(uint64, error) { close(ended) }}
+	w.mutations = append(w.firstMutation[:0], batch...)
+	if err := s.startWrite(ctx, w); err != nil {
 		return nil, err
 	}
 	select {
-	case r := <-outcome:
-		return r.versions, r.err
+	case <-ended:
+		return w.versions, w.err
 	case <-ctx.Done():
 	}
 	switch cause := context.Cause(ctx); {
@@ -69,8 +66,8 @@ func (s *Session) Write(ctx context.Context, batch ...Mutation) (versions []uint
 		s.giveUp(&w.operation, failf(ErrRefused, "the caller gave up: %v", cause))
 		s.unlock()
 	}
-	r := <-outcome
-	return r.versions, r.err
+	<-ended
+	return w.versions, w.err
 }
 
 func mutation(m Mutation, options []WriteOption) Mutation {
@@ -98,17 +95,26 @@ type write struct {
 	session   *Session
 	mutations []Mutation
 	sequences []uint64
-	done      func([]uint64, error)
+	// done runs once versions and err are set and the session's lock is free. next is the write after it.
+	done     func(firstVersion uint64, err error)
+	versions []uint64
+	err      error
+	next     *write
+
+	// A batch of one record needs no other memory.
+	firstMutation [1]Mutation
+	firstSequence [1]uint64
 }
 
-// startWrite takes ownership of the batch, but copies its values.
-func (s *Session) startWrite(ctx context.Context, batch []Mutation, done func([]uint64, error)) (*write, error) {
+// startWrite takes a write that has its mutations and done, and copies its values.
+func (s *Session) startWrite(ctx context.Context, w *write) error {
+	batch := w.mutations
 	size, err := s.checkBatch(batch)
 	if err != nil {
-		return nil, failf(ErrInvalid, "%v", err)
+		return failf(ErrInvalid, "%v", err)
 	}
-	w := &write{session: s, mutations: batch, sequences: make([]uint64, len(batch)), done: done}
-	w.operation = operation{encode: w.encodeAttempt, finish: w.finished, bytes: size, deadline: earlier(ctx, time.Now().Add(s.client.timeout))}
+	w.session, w.sequences = s, w.firstSequence[:0]
+	w.operation = operation{request: w, bytes: size, deadline: earlier(ctx, time.Now().Add(s.client.timeout))}
 	for i := range batch {
 		batch[i].Value = bytes.Clone(batch[i].Value)
 		if expected := batch[i].IfVersion; expected != nil {
@@ -120,25 +126,25 @@ func (s *Session) startWrite(ctx context.Context, batch []Mutation, done func([]
 	defer s.unlock()
 	for _, m := range batch {
 		if m.Lease.ended != nil {
-			return nil, m.Lease.over()
+			return m.Lease.over()
 		}
 	}
 	if s.life.Err() != nil {
-		return nil, errSessionClosed
+		return errSessionClosed
 	}
 	if p := &s.pipeline; p.unfinished >= maxUnfinished || p.unfinishedBytes+size > maxUnfinishedBytes {
-		return nil, failf(ErrRefused, "the session has %d operations of %d bytes unfinished", p.unfinished, p.unfinishedBytes)
+		return failf(ErrRefused, "the session has %d operations of %d bytes unfinished", p.unfinished, p.unfinishedBytes)
 	}
-	for i, m := range batch {
+	for _, m := range batch {
 		m.Lease.sequence++
-		w.sequences[i] = m.Lease.sequence
+		w.sequences = append(w.sequences, m.Lease.sequence)
 		m.Lease.writes = append(m.Lease.writes, w)
 		if m.Delete {
 			m.Lease.end(ErrReleased)
 		}
 	}
 	s.submit(&w.operation)
-	return w, nil
+	return nil
 }
 
 func (s *Session) checkBatch(batch []Mutation) (size int, err error) {
@@ -181,21 +187,47 @@ func (w *write) placeIn(l *Lease) int {
 	return place
 }
 
-func (w *write) encodeAttempt(id uint64, retry bool) *kestrelv1.Operation {
-	request := &kestrelv1.BatchRequest{RequestId: id, Retry: retry, Mutations: make([]*kestrelv1.Mutation, len(w.mutations))}
+// draft is the message for an attempt at a write, with room for one mutation.
+type draft struct {
+	message   kestrelv1.Operation
+	variant   kestrelv1.Operation_Batch
+	batch     kestrelv1.BatchRequest
+	mutations [1]*kestrelv1.Mutation
+	first     kestrelv1.Mutation
+}
+
+// draftsAtOnce is the most drafts in one allocation.
+const draftsAtOnce = 32
+
+func (l *link) newDraft() *draft {
+	if len(l.drafts) == cap(l.drafts) {
+		l.drafts = make([]draft, 0, min(2*cap(l.drafts)+1, draftsAtOnce))
+	}
+	l.drafts = l.drafts[:len(l.drafts)+1]
+	return &l.drafts[len(l.drafts)-1]
+}
+
+func (w *write) encode(id uint64, retry bool) *kestrelv1.Operation {
+	d := w.link.newDraft()
+	d.message.Kind, d.variant.Batch = &d.variant, &d.batch
+	d.batch.RequestId, d.batch.Retry, d.batch.Mutations = id, retry, d.mutations[:0]
 	for i, m := range w.mutations {
-		l := m.Lease
-		request.Mutations[i] = &kestrelv1.Mutation{
+		l, mutation := m.Lease, &d.first
+		if i > 0 {
+			mutation = &kestrelv1.Mutation{}
+		}
+		*mutation = kestrelv1.Mutation{
 			Key: l.key, Fence: uint64(l.fence), Value: m.Value, Delete: m.Delete, ExpectedVersion: m.IfVersion, Sequence: w.sequences[i],
 		}
 		if place := w.placeIn(l); place > 0 {
-			request.Mutations[i].After = l.writes[place-1].sequenceFor(l)
+			mutation.After = l.writes[place-1].sequenceFor(l)
 		}
+		d.batch.Mutations = append(d.batch.Mutations, mutation)
 	}
-	return &kestrelv1.Operation{Kind: &kestrelv1.Operation_Batch{Batch: request}}
+	return &d.message
 }
 
-func (w *write) finished(result *kestrelv1.OperationResult, err error) {
+func (w *write) finish(result *kestrelv1.OperationResult, err error) {
 	s := w.session
 	versions := result.GetVersions()
 	if err == nil && len(versions) != len(w.mutations) {
@@ -209,7 +241,7 @@ func (w *write) finished(result *kestrelv1.OperationResult, err error) {
 	for i, m := range w.mutations {
 		l := m.Lease
 		place := w.placeIn(l)
-		if place == 0 {
+		if place == 0 && len(l.writes) > 1 {
 			l.writes[0], l.writes = nil, l.writes[1:]
 		} else {
 			l.writes = slices.Delete(l.writes, place, place+1)
@@ -234,5 +266,10 @@ func (w *write) finished(result *kestrelv1.OperationResult, err error) {
 		}
 		l.review()
 	}
-	s.callbacks = append(s.callbacks, func() { w.done(versions, err) })
+	if w.versions, w.err = versions, err; s.lastEnded == nil {
+		s.ended = w
+	} else {
+		s.lastEnded.next = w
+	}
+	s.lastEnded = w
 }

@@ -4,6 +4,8 @@ import (
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+
+	"example.com/kestrel/internal/buffers"
 )
 
 // Codec is gRPC's protobuf codec with generated code for a session's streams and search. The
@@ -16,8 +18,7 @@ type generated interface {
 	UnmarshalVT([]byte) error
 }
 
-// gRPC's own pool has no size between 32 KiB and 1 MiB, and clears all of a buffer that it hands out.
-var pool = mem.NewTieredBufferPool(2<<10, 4<<10, 16<<10, 32<<10, 64<<10, 128<<10, 272<<10, 512<<10, 1<<20, 2<<20)
+var pool buffers.Pool
 
 func fast(message any) (generated, bool) {
 	switch message.(type) {

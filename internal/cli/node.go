@@ -42,6 +42,8 @@ func nodeCommand() *cobra.Command {
 		slog.SetDefault(log)
 		ctx, cancel := lifeline.Follow(command.Context())
 		defer cancel()
+		// The other commands and their flags are a tenth of a small node's heap.
+		command.Root().ResetCommands()
 		go threads.Govern(ctx)
 		return node.Run(ctx, cfg, log)
 	})

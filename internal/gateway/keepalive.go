@@ -126,13 +126,18 @@ func (s *session) renew(sequence uint64) error {
 func (s *session) status(everything bool) *kestrelv1.RenewResponse {
 	s.standing = s.standbyStatus()
 	response := &kestrelv1.RenewResponse{StandbyCells: s.standing.cells, StandingBy: s.standing.complete}
+	told := make([]*link, 0, 64)
 	for _, l := range s.links {
 		if l.attachment != 0 && (l.news || everything) {
-			response.Confirmations = append(response.Confirmations, &kestrelv1.Confirmation{
-				Cell: uint64(l.cell), Attachment: l.attachment, Sequence: l.sequence, Barrier: l.barrier, Ended: !l.attached(),
-			})
+			told = append(told, l)
 		}
 		l.news = false
+	}
+	confirmations := make([]kestrelv1.Confirmation, len(told))
+	response.Confirmations = make([]*kestrelv1.Confirmation, len(told))
+	for i, l := range told {
+		confirmations[i] = kestrelv1.Confirmation{Cell: uint64(l.cell), Attachment: l.attachment, Sequence: l.sequence, Barrier: l.barrier, Ended: !l.attached()}
+		response.Confirmations[i] = &confirmations[i]
 	}
 	if s.server.leaving.Err() != nil {
 		response.MoveTo, s.dismissed = s.server.alternatives(), true

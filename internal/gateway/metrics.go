@@ -13,6 +13,9 @@ type metrics struct {
 	durations  *prometheus.HistogramVec
 	grants     prometheus.Counter
 	expiries   prometheus.Counter
+	// These spare a write that succeeds the search for its labels.
+	written    prometheus.Counter
+	writeTimes prometheus.Observer
 }
 
 func newMetrics(registry prometheus.Registerer, sessions func() int) *metrics {
@@ -20,7 +23,7 @@ func newMetrics(registry prometheus.Registerer, sessions func() int) *metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "kestrel_sessions", Help: "Sessions open on this node.",
 	}, func() float64 { return float64(sessions()) })
-	return &metrics{
+	m := &metrics{
 		operations: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "kestrel_operations_total", Help: "Operations of this node's clients, by kind and outcome.",
 		}, []string{"kind", "outcome"}),
@@ -35,9 +38,16 @@ func newMetrics(registry prometheus.Registerer, sessions func() int) *metrics {
 			Name: "kestrel_attachments_lost_total", Help: "Times that a cell ended a session of this node unasked.",
 		}),
 	}
+	m.written, m.writeTimes = m.operations.WithLabelValues(writeKind, "ok"), m.durations.WithLabelValues(writeKind)
+	return m
 }
 
 func (m *metrics) observe(kind string, started time.Time, err error) {
+	if err == nil && kind == writeKind {
+		m.written.Inc()
+		m.writeTimes.Observe(time.Since(started).Seconds())
+		return
+	}
 	outcome := "ok"
 	if err != nil {
 		outcome = strings.ToLower(asFailure(err).detail.Reason.String())

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/buffers"
 	"example.com/kestrel/internal/route"
 )
 
@@ -46,17 +47,19 @@ func (g *Server) Operate(stream kestrelv1.Ownership_OperateServer) error {
 		p.ended = &err
 		p.ready.notify()
 	}()
+	var results []costedResult
+	response, closed := &kestrelv1.OperateResponse{}, stream.Context().Done()
 	for {
 		select {
 		case <-p.ready:
-		case <-stream.Context().Done():
+		case <-closed:
 			return stream.Context().Err()
 		}
 		p.mu.Lock()
-		results := p.results
-		p.results = nil
+		results, p.results = p.results, results
 		p.mu.Unlock()
-		freed, err := sendResults(stream, results)
+		freed, err := sendResults(stream, response, results)
+		results = buffers.Emptied(results)
 		if err != nil {
 			return err
 		}
@@ -71,8 +74,9 @@ func (g *Server) Operate(stream kestrelv1.Ownership_OperateServer) error {
 	}
 }
 
-func sendResults(stream kestrelv1.Ownership_OperateServer, results []costedResult) (freed int, err error) {
-	response, size := &kestrelv1.OperateResponse{}, 0
+// sendResults uses response for each message, which gRPC encodes before Send returns.
+func sendResults(stream kestrelv1.Ownership_OperateServer, response *kestrelv1.OperateResponse, results []costedResult) (freed int, err error) {
+	size := 0
 	for i, result := range results {
 		response.Results = append(response.Results, result.OperationResult)
 		freed += result.cost
@@ -80,7 +84,7 @@ func sendResults(stream kestrelv1.Ownership_OperateServer, results []costedResul
 			if err := stream.Send(response); err != nil {
 				return 0, err
 			}
-			response, size = &kestrelv1.OperateResponse{}, 0
+			response.Results, size = buffers.Emptied(response.Results), 0
 		}
 	}
 	return freed, nil
@@ -89,20 +93,21 @@ func sendResults(stream kestrelv1.Ownership_OperateServer, results []costedResul
 // receive starts operations as they come, until the stream ends.
 func (g *Server) receive(stream kestrelv1.Ownership_OperateServer, p *pipeline) error {
 	who := newCaller(stream.Context(), "")
+	request := &kestrelv1.OperateRequest{}
+	var batch []*route.Operation
+	flush := func() {
+		g.config.Caller.Submit(batch...)
+		batch = buffers.Emptied(batch)
+	}
 	for {
-		request, err := stream.Recv()
-		if err != nil {
+		*request = kestrelv1.OperateRequest{Operations: buffers.Emptied(request.Operations)}
+		if err := stream.RecvMsg(request); err != nil {
 			return err
 		}
 		if request.Session != "" && request.Session != who.token {
 			who = newCaller(stream.Context(), request.Session)
 		}
 		now := time.Now()
-		batch := make([]*route.Operation, 0, len(request.Operations))
-		flush := func() {
-			g.config.Caller.Submit(batch...)
-			batch = batch[:0]
-		}
 		for _, op := range request.Operations {
 			cost := operationCost + op.SizeVT()
 			if op.GetGet() != nil || op.GetAcquire() != nil {
@@ -112,7 +117,7 @@ func (g *Server) receive(stream kestrelv1.Ownership_OperateServer, p *pipeline) 
 				return err
 			}
 			deadline := answerBy(now, time.Duration(op.TimeoutMs)*time.Millisecond)
-			if routed := g.begin(who, op, deadline, func(result *kestrelv1.OperationResult) { p.finish(result, cost) }); routed != nil {
+			if routed := g.begin(who, op, deadline, p, cost); routed != nil {
 				batch = append(batch, routed)
 			}
 		}

@@ -16,39 +16,58 @@ import (
 // finisher receives an operation's result, or its error. It must not block.
 type finisher func(*kestrelv1.OperationResult, error)
 
-// begin checks an operation and returns what to submit for it, or nil if nothing is left to do.
-// Either way done runs once, by the deadline.
-func (g *Server) begin(who caller, op *kestrelv1.Operation, deadline time.Time, done func(*kestrelv1.OperationResult)) *route.Operation {
-	kind, started := "invalid", time.Now()
-	g.busy.Add(1)
-	finish := func(result *kestrelv1.OperationResult, err error) {
-		if err != nil {
-			result = &kestrelv1.OperationResult{Failure: asFailure(err).detail}
-		}
-		result.Tag = op.Tag
-		g.metrics.observe(kind, started, err)
-		done(result)
-		g.busy.Add(-1)
+// recipient takes the results of operations, each with the cost that it was begun with. It must not block.
+type recipient interface {
+	finish(result *kestrelv1.OperationResult, cost int)
+}
+
+// task is an operation in progress.
+type task struct {
+	server  *Server
+	to      recipient
+	cost    int
+	tag     uint64
+	kind    string
+	started time.Time
+}
+
+func (t *task) finish(result *kestrelv1.OperationResult, err error) {
+	if err != nil {
+		result = &kestrelv1.OperationResult{Failure: asFailure(err).detail}
 	}
+	result.Tag = t.tag
+	t.server.metrics.observe(t.kind, t.started, err)
+	t.to.finish(result, t.cost)
+	t.server.busy.Add(-1)
+}
+
+// begin checks an operation and returns what to submit for it, or nil if nothing is left to do.
+// Either way the recipient has one result by the deadline.
+func (g *Server) begin(who caller, op *kestrelv1.Operation, deadline time.Time, to recipient, cost int) *route.Operation {
+	g.busy.Add(1)
+	begun := task{server: g, to: to, cost: cost, tag: op.Tag, started: time.Now()}
+	if request, isWrite := op.Kind.(*kestrelv1.Operation_Batch); isWrite {
+		return beginWrite(begun, who, request.Batch, deadline)
+	}
+	t := new(begun)
+	finish := t.finish
 	var routed *route.Operation
 	var err error
 	switch request := op.Kind.(type) {
-	case *kestrelv1.Operation_Batch:
-		kind = "write"
-		routed, err = write(who, request.Batch, finish)
 	case *kestrelv1.Operation_Acquire:
-		kind = "acquire"
+		t.kind = "acquire"
 		routed, err = g.acquire(who, request.Acquire, finish)
 	case *kestrelv1.Operation_Cancel:
-		kind = "cancel"
+		t.kind = "cancel"
 		routed, err = cancel(who, request.Cancel, finish)
 	case *kestrelv1.Operation_Release:
-		kind = "release"
+		t.kind = "release"
 		routed, err = g.release(who, request.Release, deadline, finish)
 	case *kestrelv1.Operation_Get:
-		kind = "get"
+		t.kind = "get"
 		err = g.get(who, request.Get.GetKey(), deadline, finish)
 	default:
+		t.kind = "invalid"
 		err = invalidf("the operation is empty, or of a kind that this node does not know")
 	}
 	if err != nil {
@@ -73,58 +92,6 @@ func simple(body *wire.Operation, home, key string, finish finisher) *route.Oper
 	return &route.Operation{Body: body, Home: home, Done: func(_ group.ID, result *wire.Result, err error) {
 		finish(&kestrelv1.OperationResult{Versions: result.GetVersions()}, resultError(result, err, key))
 	}}
-}
-
-func write(who caller, request *kestrelv1.BatchRequest, finish finisher) (*route.Operation, error) {
-	count := len(request.GetMutations())
-	if count == 0 || count > limits.BatchRecords {
-		return nil, invalidf("batch has %d records; it must have 1 to %d", count, limits.BatchRecords)
-	}
-	mutations := make([]*wire.Mutation, count)
-	home, size := "", 0
-	for i, m := range request.Mutations {
-		its, err := who.home(m.Key)
-		if err == nil {
-			err = checkMutation(who, request, i)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if home = cmp.Or(home, its); its != home {
-			return nil, invalidf("a batch changes one home, and this one names %q and %q", home, its)
-		}
-		size += len(m.Value)
-		mutations[i] = &wire.Mutation{
-			Key: m.Key, Fence: m.Fence, Value: m.Value, Delete: m.Delete,
-			ExpectedVersion: m.ExpectedVersion, Sequence: m.Sequence, After: m.After,
-		}
-	}
-	if size > limits.BatchBytes {
-		return nil, invalidf("batch is %d bytes; the limit is %d", size, limits.BatchBytes)
-	}
-	body := who.operation(request.RequestId)
-	body.Retry, body.Kind = request.Retry, &wire.Operation_Write{Write: &wire.Write{Mutations: mutations}}
-	return simple(body, home, mutations[0].Key, finish), nil
-}
-
-func checkMutation(who caller, request *kestrelv1.BatchRequest, i int) error {
-	m := request.Mutations[i]
-	switch {
-	case m.Sequence != 0 && who.session == 0:
-		return invalidf("%s: a sequence needs a session", m.Key)
-	case m.After != 0 && m.After >= m.Sequence:
-		return invalidf("%s: a write can come only after a lower sequence", m.Key)
-	case request.Retry && (m.Sequence == 0 || request.RequestId == 0):
-		return invalidf("%s: only a write with a sequence and a request ID can be retried", m.Key)
-	case m.Delete && len(m.Value) > 0:
-		return invalidf("%s: a delete carries no value", m.Key)
-	}
-	for _, earlier := range request.Mutations[:i] {
-		if earlier.Key == m.Key {
-			return invalidf("%s is in the batch twice", m.Key)
-		}
-	}
-	return checkInput(limits.Value(m.Value))
 }
 
 func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish finisher) (*route.Operation, error) {
@@ -179,14 +146,19 @@ func cancel(who caller, request *kestrelv1.CancelRequest, finish finisher) (*rou
 	return simple(cancellation(who, request.Key, request.RequestId), home, request.Key, finish), nil
 }
 
+// awaited is the recipient of one result.
+type awaited chan *kestrelv1.OperationResult
+
+func (a awaited) finish(result *kestrelv1.OperationResult, _ int) { a <- result }
+
 // run does one operation for a unary call.
 func (g *Server) run(ctx context.Context, token string, op *kestrelv1.Operation) (*kestrelv1.OperationResult, error) {
 	bounded, cancel := bound(ctx)
 	defer cancel()
 	deadline, _ := bounded.Deadline()
 	who := newCaller(ctx, token)
-	results := make(chan *kestrelv1.OperationResult, 1)
-	if routed := g.begin(who, op, deadline, func(result *kestrelv1.OperationResult) { results <- result }); routed != nil {
+	results := make(awaited, 1)
+	if routed := g.begin(who, op, deadline, results, 0); routed != nil {
 		g.config.Caller.Submit(routed)
 	}
 	result := <-results

@@ -32,7 +32,7 @@ type link struct {
 	// sequence and barrier are the confirmation that the client may see, and withheld a later one
 	// whose barrier has not been delivered. news says that the client has yet to be told.
 	sequence, barrier uint64
-	withheld          *wire.Confirmation
+	withheld          confirmed
 	news              bool
 
 	// delivered is how far the client has been sent the cell's events, and newest how far they go.
@@ -41,6 +41,9 @@ type link struct {
 
 	offer
 }
+
+// confirmed is a renewal that a cell has acknowledged, or zero.
+type confirmed struct{ sequence, barrier uint64 }
 
 func (l *link) attached() bool { return l.attachment > l.goneAt }
 
@@ -208,7 +211,7 @@ func (s *session) end(l *link, goneAt uint64) {
 		s.server.metrics.expiries.Inc()
 	}
 	s.stopReading(l)
-	l.sequence, l.barrier, l.withheld, l.delivered, l.newest = 0, 0, nil, 0, 0
+	l.sequence, l.barrier, l.withheld, l.delivered, l.newest = 0, 0, confirmed{}, 0, 0
 	l.offered, l.inherited = 0, 0
 	s.tell(l)
 	for home, m := range s.moves {
@@ -227,6 +230,7 @@ func (s *session) tell(l *link) {
 func (s *session) confirmed(confirmations []*wire.Confirmation) {
 	s.mu.Lock()
 	defer s.unlock()
+	now := time.Now()
 	for _, c := range confirmations {
 		l := s.links[group.ID(c.Cell)]
 		if l == nil || s.closed {
@@ -239,8 +243,8 @@ func (s *session) confirmed(confirmations []*wire.Confirmation) {
 			continue
 		}
 		s.expect(l, c.Newest)
-		if c.Sequence > l.sequence && c.Sequence >= l.withheld.GetSequence() {
-			l.withheld, l.heardAt = &wire.Confirmation{Sequence: c.Sequence, Barrier: c.Barrier}, time.Now()
+		if c.Sequence > l.sequence && c.Sequence >= l.withheld.sequence {
+			l.withheld.sequence, l.withheld.barrier, l.heardAt = c.Sequence, c.Barrier, now
 			s.passBarrier(l)
 		}
 	}
@@ -248,8 +252,8 @@ func (s *session) confirmed(confirmations []*wire.Confirmation) {
 
 // passBarrier lets the client see a confirmation once it has been sent the events before it.
 func (s *session) passBarrier(l *link) {
-	if c := l.withheld; c != nil && c.Barrier <= l.delivered {
-		l.sequence, l.barrier, l.withheld = c.Sequence, c.Barrier, nil
+	if c := l.withheld; c.sequence != 0 && c.barrier <= l.delivered {
+		l.sequence, l.barrier, l.withheld = c.sequence, c.barrier, confirmed{}
 		s.tell(l)
 	}
 }

@@ -55,11 +55,16 @@ func newCaller(ctx context.Context, token string) caller {
 
 // operation starts an operation of the caller. Without a request ID the router draws its ID.
 func (c caller) operation(requestID uint64) *wire.Operation {
-	op := &wire.Operation{Identity: c.name, Session: c.session}
+	op := &wire.Operation{}
+	c.sign(op, requestID)
+	return op
+}
+
+func (c caller) sign(op *wire.Operation, requestID uint64) {
+	op.Identity, op.Session = c.name, c.session
 	if c.session != 0 && requestID != 0 {
 		op.Id = requestID ^ c.mask
 	}
-	return op
 }
 
 func noSession(why string) failure { return failf(kestrelv1.Failure_NO_SESSION, "%s", why) }

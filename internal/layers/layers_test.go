@@ -24,7 +24,7 @@ var rules = []struct {
 		name:      "the client compiles no part of the server",
 		packages:  `client|fence|api/.*`,
 		forbidden: `internal/.*|go\.etcd\.io/.*|github\.com/(cockroachdb|prometheus|spf13)/.*`,
-		except:    `internal/(auth|limits|pki|sleep|socket|search/(clock|handover|table))`,
+		except:    `internal/(auth|buffers|limits|pki|sleep|socket|search/(clock|handover|table))`,
 	},
 	{
 		name:      "a protocol core has no sockets, files or locks",

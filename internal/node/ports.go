@@ -13,9 +13,11 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
 
 	"example.com/kestrel/internal/auth"
+	"example.com/kestrel/internal/buffers"
 	"example.com/kestrel/internal/inflow"
 	"example.com/kestrel/internal/jsonapi"
 	"example.com/kestrel/internal/socket"
@@ -56,6 +58,7 @@ func (n *Node) openPorts() (err error) {
 	n.GRPC = jsonapi.Wrap(n.HTTP, n.codec.Hold, inflow.NewServer(
 		&n.codec,
 		grpc.Creds(credentials),
+		experimental.BufferPool(buffers.Pool{}),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.MaxConcurrentStreams(maxStreams),
 		grpc.StaticStreamWindowSize(streamWindowBytes),

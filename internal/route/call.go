@@ -58,6 +58,11 @@ type call struct {
 	undecided            bool
 	busySince, notBefore time.Time
 	finished             bool
+
+	// The first attempt needs no memory but this. For room, see [encodeEnvelope].
+	first     attempt
+	firstOpen [1]*attempt
+	room      []byte
 }
 
 // ambiguous reports whether an attempt other than those answered OK may take effect.
@@ -186,9 +191,15 @@ func (c *Caller) dispatch(k *call, now time.Time) bool {
 	if k.request.Stale && v.roundTrip > g.voters[0].roundTrip {
 		k.request.WaitMs = min(k.request.WaitMs, uint32(farWait.Milliseconds()))
 	}
-	a := &attempt{id: c.newID(), call: k, voter: v, sentAt: now}
+	a, room := &k.first, k.room
+	if a.call == nil {
+		k.open, k.room = k.firstOpen[:0], nil
+	} else {
+		a = &attempt{}
+	}
+	*a = attempt{id: c.newID(), call: k, voter: v, sentAt: now}
 	k.request.Id = a.id
-	if !c.send(g, v.site, v.via, k.lane, k.request) {
+	if !c.send(g, v.site, v.via, k.lane, k.request, room) {
 		v.restUntil = now.Add(restTime)
 		return false
 	}

@@ -98,9 +98,14 @@ func (c *Caller) unlock() {
 		c.unblocked = false
 		c.releaseDelayed(time.Now())
 	}
-	callbacks := c.after
-	c.after = nil
+	callbacks, ended := c.after, c.ended
+	c.after, c.ended, c.lastEnded = nil, nil, nil
 	c.mu.Unlock()
+	for ended != nil {
+		op := ended
+		ended, op.next = op.next, nil
+		op.Done(op.cell, op.result, op.err)
+	}
 	for _, callback := range callbacks {
 		callback()
 	}

@@ -22,9 +22,9 @@ type relayed struct {
 
 // marshal encodes a generated message, which cannot fail.
 // send reports whether the request may have left, directly or through the neighbour via.
-func (c *Caller) send(g *groupState, site, via string, lane transport.Lane, request *wire.Request) bool {
+func (c *Caller) send(g *groupState, site, via string, lane transport.Lane, request *wire.Request, room []byte) bool {
 	request.MembersIndex = g.known.index
-	envelope := wire.Encode(&wire.Envelope{Group: uint64(g.id), Request: request})
+	envelope := encodeEnvelope(g.id, request, room)
 	if via == "" {
 		return c.config.Network.Send(site, lane, transport.KindGroup, envelope)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/buffers"
 	"example.com/kestrel/internal/transport"
 	"example.com/kestrel/internal/wire"
 )
@@ -55,8 +56,8 @@ func (o *outbox) enqueue(op *Operation) {
 	o.queue = slices.Insert(o.queue, at, op)
 }
 
-// take removes the next command's worth of operations.
-func (o *outbox) take() (batch []*Operation, size int) {
+// take moves the next command's worth of operations to the end of batch.
+func (o *outbox) take(batch []*Operation) (_ []*Operation, size int) {
 	count, acquires := 0, 0
 	for _, op := range o.queue {
 		if op.Body.GetAcquire() != nil {
@@ -68,9 +69,13 @@ func (o *outbox) take() (batch []*Operation, size int) {
 		count++
 		size += op.size
 	}
-	batch = slices.Clone(o.queue[:count])
-	clear(o.queue[:count])
-	o.queue = o.queue[count:]
+	batch = append(batch, o.queue[:count]...)
+	if count == len(o.queue) {
+		o.queue = buffers.Emptied(o.queue)
+	} else {
+		clear(o.queue[:count])
+		o.queue = o.queue[count:]
+	}
 	return batch, size
 }
 
@@ -95,21 +100,30 @@ func (c *Caller) flush(g *groupState, now time.Time) {
 	}
 }
 
+// command is a call that carries operations, with room for all that a single one needs.
+type command struct {
+	call
+	body  wire.Request
+	batch [1]*Operation
+}
+
 func (c *Caller) sendCommand(g *groupState, now time.Time) {
-	batch, size := g.take()
-	command := &wire.Command{Operations: make([]*wire.Operation, len(batch))}
+	k := &command{}
+	batch, size := g.take(k.batch[:0])
+	operations := wire.Command{Operations: make([]*wire.Operation, len(batch))}
 	deadline := batch[0].Deadline
 	for i, op := range batch {
 		if !op.ambiguous {
 			op.Body.Since = g.applied
 		}
-		command.Operations[i] = op.Body
+		operations.Operations[i] = op.Body
 		if op.Deadline.Before(deadline) {
 			deadline = op.Deadline
 		}
 	}
 	g.sentAt, g.bytes = append(g.sentAt, now), g.bytes+size
-	k := &call{group: g, request: &wire.Request{Command: wire.Encode(command)}, lane: transport.LaneRequest, deadline: deadline}
+	k.group, k.request, k.lane, k.deadline = g, &k.body, transport.LaneRequest, deadline
+	k.body.Command, k.room = encodeCommand(&operations)
 	k.finish = func(k *call, _ string, reply *wire.Reply, err error) {
 		i := slices.Index(g.sentAt, now)
 		g.sentAt, g.bytes = slices.Delete(g.sentAt, i, i+1), g.bytes-size
@@ -121,7 +135,7 @@ func (c *Caller) sendCommand(g *groupState, now time.Time) {
 		}
 		c.settle(k, batch, reply, err)
 	}
-	c.start(k, now)
+	c.start(&k.call, now)
 }
 
 // settle ends each operation of a command, or arranges its next attempt.

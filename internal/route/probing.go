@@ -75,9 +75,9 @@ func (c *Caller) ping(g *groupState, v *voter, detour bool, now time.Time) {
 			via = c.neighbour(v.site, silence)
 		}
 	}
-	c.send(g, v.site, "", transport.LaneRequest, request)
+	c.send(g, v.site, "", transport.LaneRequest, request, nil)
 	if via != "" {
-		c.send(g, v.site, via, transport.LaneRequest, request)
+		c.send(g, v.site, via, transport.LaneRequest, request, nil)
 	}
 	v.probedAt = now
 	if v.askedAt.IsZero() {

@@ -47,6 +47,11 @@ type Operation struct {
 	search     homeSearch
 	earlySince time.Time
 	notBefore  time.Time
+
+	// These are set when the operation has ended, until Done runs.
+	result *wire.Result
+	err    error
+	next   *Operation
 }
 
 type lease struct {
@@ -72,6 +77,8 @@ type backlog struct {
 	// unblocked says that a straggler has ended since the lock was taken.
 	unblocked bool
 	resolving map[string][]*Operation
+	// ended lists the operations whose Done runs once the lock is released.
+	ended, lastEnded *Operation
 }
 
 // Submit starts operations. Those for one cell are sent in order, in as few commands as fit.
@@ -79,7 +86,7 @@ func (c *Caller) Submit(operations ...*Operation) {
 	c.mu.Lock()
 	defer c.unlock()
 	now := time.Now()
-	var admitted []*Operation
+	admitted := make([]*Operation, 0, 8)
 	for _, op := range operations {
 		if op.Body.Id == 0 {
 			op.Body.Id = rand.Uint64()
@@ -259,7 +266,13 @@ func (c *Caller) complete(op *Operation, result *wire.Result, err error) {
 			c.unblocked = true
 		}
 	}
-	c.after = append(c.after, func() { op.Done(op.cell, result, err) })
+	op.result, op.err = result, err
+	if c.lastEnded == nil {
+		c.ended = op
+	} else {
+		c.lastEnded.next = op
+	}
+	c.lastEnded = op
 }
 
 // uncertain reports whether any attempt, here or elsewhere, may apply.
