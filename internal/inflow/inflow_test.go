@@ -3,7 +3,10 @@ package inflow
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
@@ -152,6 +156,55 @@ func TestStalledSendersLeaveRoomForSmallRequests(t *testing.T) {
 		_, err = api.Put(t.Context(), &kestrelv1.PutRequest{Value: make([]byte, 32<<10)})
 		require.NoError(t, err)
 		release()
+	})
+}
+
+func operate(t *testing.T, api kestrelv1.OwnershipClient, request *kestrelv1.OperateRequest) error {
+	stream, err := api.Operate(t.Context())
+	if err == nil {
+		_ = stream.Send(request)
+		_, err = stream.Recv()
+	}
+	return err
+}
+
+func TestStalledStreamsAreBoundedAndLeaveRoomForOrdinaryMessages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sent, senders = 8 << 20, 24
+		message := func(size int) *kestrelv1.OperateRequest {
+			return &kestrelv1.OperateRequest{Session: strings.Repeat("s", size)}
+		}
+		f, resume, outcomes := serve(t), make(chan struct{}), make(chan error, senders)
+		for range senders {
+			api := f.dial(t, func(total int) {
+				if total > sent {
+					<-resume
+				}
+			})
+			go func() { outcomes <- operate(t, api, message(sent+256<<10)) }()
+			synctest.Wait()
+			assert.LessOrEqual(t, f.streaming.Load(), int64(MaxArrivingBytes))
+		}
+		// Others' streams fill what room is left.
+		f.streaming.Add(sent)
+		api := f.dial(t, func(int) {})
+		assert.ErrorIs(t, operate(t, api, message(300<<10)), io.EOF)
+		assert.Equal(t, codes.ResourceExhausted, status.Code(operate(t, api, message(1<<20))))
+		f.streaming.Add(-sent)
+
+		close(resume)
+		served := 0
+		for range senders {
+			if err := <-outcomes; errors.Is(err, io.EOF) {
+				served++
+			} else {
+				assert.Equal(t, codes.ResourceExhausted, status.Code(err), err)
+			}
+		}
+		require.Equal(t, MaxArrivingBytes/sent-1, served)
+		require.Equal(t, codes.ResourceExhausted, status.Code(operate(t, api, message(MaxRequestBytes))))
+		require.ErrorIs(t, operate(t, api, &kestrelv1.OperateRequest{}), io.EOF)
+		require.Zero(t, f.streaming.Load())
 	})
 }
 

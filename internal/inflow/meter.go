@@ -4,6 +4,7 @@
 // each call. So a meter counts what each connection has read since its oldest unfinished request
 // began, which is no less than those requests hold. The connection that takes the sum past the
 // limit has its newest requests refused. Their handlers never run, so they have no effect.
+// A call with many requests is charged with each as it reads it, and is ended at the limit.
 package inflow
 
 import (
@@ -65,6 +66,8 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 type conn struct {
 	net.Conn
 	meter *Meter
+	// streaming is the connection's part of its server's.
+	streaming atomic.Int64
 
 	mu sync.Mutex
 	// read is all that the connection has read, and held the part of it that the meter counts.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
@@ -11,16 +12,20 @@ import (
 	"google.golang.org/grpc/tap"
 )
 
-// Server is a gRPC server that meters every call with a single request.
+// Server is a gRPC server that meters the requests of every call.
 type Server struct {
 	*grpc.Server
 	Meter
+	codec countingCodec
+	// streaming is what calls with many requests hold. It has a limit of its own, so that a flood of
+	// single requests ends no session's stream.
+	streaming atomic.Int64
 }
 
 // NewServer returns a server that accepts messages of up to [MaxRequestBytes].
 func NewServer(codec encoding.CodecV2, options ...grpc.ServerOption) *Server {
 	own := []grpc.ServerOption{grpc.MaxRecvMsgSize(MaxRequestBytes), grpc.ForceServerCodecV2(countingCodec{codec}), grpc.InTapHandle(begin)}
-	return &Server{Server: grpc.NewServer(append(own, options...)...)}
+	return &Server{Server: grpc.NewServer(append(own, options...)...), codec: countingCodec{codec}}
 }
 
 // Listener meters a port. The server must serve no connection that did not come through one.
@@ -38,10 +43,11 @@ func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
 		}
 	}
 	for i, method := range description.Streams {
-		if !method.ClientStreams {
-			metered.Streams[i].Handler = func(service any, stream grpc.ServerStream) error {
-				return method.Handler(service, meteredStream{stream})
+		metered.Streams[i].Handler = func(service any, stream grpc.ServerStream) error {
+			if method.ClientStreams {
+				return method.Handler(service, s.clientStream(stream))
 			}
+			return method.Handler(service, meteredStream{stream})
 		}
 	}
 	s.Server.RegisterService(&metered, service)
