@@ -118,7 +118,7 @@ func (s *State) IsBarrier(encoded []byte) bool {
 	return false
 }
 
-// OnlyAttaches reports whether a command does no more than attach or detach sessions.
+// OnlyAttaches reports whether a command does no more than attach, drain or detach sessions.
 func (s *State) OnlyAttaches(encoded []byte) bool {
 	// Larger commands are nearly all writes, and not worth decoding for this.
 	const largest = 512
@@ -128,7 +128,7 @@ func (s *State) OnlyAttaches(encoded []byte) bool {
 		return false
 	}
 	return len(command.Operations) > 0 && !slices.ContainsFunc(command.Operations, func(operation *wire.Operation) bool {
-		return operation.GetAttach() == nil && operation.GetDetach() == nil
+		return operation.GetAttach() == nil && operation.GetDetach() == nil && operation.GetDrain() == nil
 	})
 }
 

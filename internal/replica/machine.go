@@ -45,7 +45,7 @@ type Topical interface {
 // Attended is a Machine whose sessions attach from where they may write one day, and not only from
 // where they write now. Leadership does not follow such commands.
 type Attended interface {
-	// OnlyAttaches reports whether a command does no more than attach or detach sessions.
+	// OnlyAttaches reports whether a command does no more than attach, drain or detach sessions.
 	OnlyAttaches(command []byte) bool
 }
 
