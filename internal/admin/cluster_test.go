@@ -44,6 +44,7 @@ func TestTheHierarchyGrowsAndShrinksUnderLoad(t *testing.T) {
 		t.Fatal(err)
 	}
 	launchtest.WaitReady(t, o.Cluster, added...)
+	checkNewSite, checkNewRegion := o.write("r0-s2"), o.write("r3-s0")
 
 	o.Expect(0, "region r0 has 2 cells", "admin", "grow", "r0", "2")
 	o.Expect(0, "home billing is in cell-1-2", "admin", "add-home", "billing", "r0")
@@ -60,6 +61,24 @@ func TestTheHierarchyGrowsAndShrinksUnderLoad(t *testing.T) {
 	}
 	check()
 	checkBilling()
+	checkNewSite()
+	checkNewRegion()
+}
+
+// The writers are elsewhere, since a retired region's controllers must leave it.
+func TestALiveRegionIsRetiredUnderLoad(t *testing.T) {
+	o := start(t, "r3-s1", 2, 2, 2, 2)
+	own, neighbours := o.write("r0-s0"), o.write("r1-s0")
+	o.Expect(0, "region r0 is retired", "admin", "retire-region", "r0", "--to", "r2")
+	o.Site("r0-s0").Kill()
+	o.Site("r0-s1").Kill()
+	status := o.await("a healthy cluster", healthy)
+	if cell := groupNamed(status, "cell-1-1"); cell.GetRegion() != "r2" || len(status.Regions) != 3 {
+		t.Fatalf("of %d regions, the cell of r0 is %v", len(status.Regions), cell)
+	}
+	o.Expect(0, "from cell-1-1 to cell-2-1", "admin", "move-home", "r0-s0", "r1")
+	own()
+	neighbours()
 }
 
 func TestBadRequestsChangeNothing(t *testing.T) {
