@@ -3,8 +3,10 @@ package steward
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/internal/directory"
@@ -20,6 +22,8 @@ const (
 	statsPeriod = 10 * time.Second
 	// stepTimeout bounds each call of a round, so that one sick group delays the others little.
 	stepTimeout = 3 * time.Second
+	// moveTimeout is how long the balancer waits for one move.
+	moveTimeout = time.Minute
 	// homesPerCommand bounds how many homes one command creates.
 	homesPerCommand = 100
 )
@@ -30,8 +34,10 @@ type parent struct {
 	id       group.ID
 	repairer *repairer
 	balancer balancer
-	stats    map[group.ID]*wire.Stats
-	statsAt  time.Time
+	// balancing is set while the balancer's moves run, and halted when they must end.
+	balancing, halted atomic.Bool
+	stats             map[group.ID]*wire.Stats
+	statsAt           time.Time
 	// background holds probes and moves, which outlast a round.
 	background sync.WaitGroup
 	probed     chan probeOutcome
@@ -113,31 +119,59 @@ func (p *parent) readStats(ctx context.Context, v *view) {
 		}
 	}
 	reads.Wait()
-	healthy := true
+	healthy, calm := true, true
 	for i, quorum := range v.own.Quorums {
 		id := group.ID(quorum.Group)
+		healthy = healthy && fresh[i] != nil && sameSites(probe.Able(v.leaders[id]), quorum.Wish)
+		calm = calm && fresh[i].GetFailovers() == p.stats[id].GetFailovers()
 		if fresh[i] != nil {
 			p.stats[id] = fresh[i]
 		}
-		healthy = healthy && fresh[i] != nil && fresh[i].Orphans == 0 && sameSites(probe.Able(v.leaders[id]), quorum.Wish)
 	}
-	if !due {
+	if due {
+		p.statsAt = v.now
+		p.balance(ctx, v, healthy, calm)
+	}
+}
+
+// balance starts the balancer's moves, one after another, unless there has just been a failover.
+// A missing voter or a failed move ends them, and the loads are then measured afresh.
+func (p *parent) balance(ctx context.Context, v *view, healthy, calm bool) {
+	if p.halted.Load() || !healthy {
+		p.balancer.reset()
+		p.halted.Store(p.balancing.Load())
 		return
 	}
-	p.statsAt = v.now
-	if !healthy {
-		p.balancer.plan(v.now, nil)
-	} else if home, to := p.balancer.plan(v.now, p.stats); home != "" {
-		p.background.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, balanceWindow/2)
-			defer cancel()
-			from, err := p.Find(ctx, home)
-			if err == nil {
-				err = p.Move(ctx, home, from, to)
-			}
-			p.Log.Info("tried to even the load by moving a home", "home", home, "to", to, "error", err)
-		})
+	stats := map[group.ID]*wire.Stats{}
+	for _, quorum := range v.own.Quorums {
+		stats[group.ID(quorum.Group)] = p.stats[group.ID(quorum.Group)]
 	}
+	p.balancer.observe(v.now, stats)
+	if p.balancing.Load() || !calm {
+		return
+	}
+	moves := p.balancer.plan(slices.Sorted(maps.Keys(stats)))
+	if len(moves) == 0 {
+		return
+	}
+	p.balancing.Store(true)
+	p.background.Go(func() {
+		defer p.balancing.Store(false)
+		for _, move := range moves {
+			if p.halted.Load() {
+				return
+			}
+			ctx, cancel := context.WithTimeout(ctx, moveTimeout)
+			err := p.Move(ctx, move.home, move.from, move.to)
+			cancel()
+			if err != nil {
+				p.Log.Warn("could not even the load by moving a home", "home", move.home, "to", move.to, "error", err)
+				p.halted.Store(true)
+				return
+			}
+			p.Log.Info("moved a home to even the load", "home", move.home, "from", move.from, "to", move.to)
+		}
+	})
 }
 
 // instruct sends each group what its parent's map asks of it and it does not have yet.

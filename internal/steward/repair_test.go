@@ -174,35 +174,3 @@ func TestNewCellsGetNewHomes(t *testing.T) {
 		t.Fatal(got)
 	}
 }
-
-func TestBalancerMovesTheHomeThatEvensTheLoad(t *testing.T) {
-	for _, test := range []struct {
-		name       string
-		busy, idle []uint64 // Writes a second, by home.
-		want       string
-	}{
-		{"uneven", []uint64{900, 500, 100}, []uint64{200}, "busy-1"},
-		{"even", []uint64{900, 500}, []uint64{1000}, ""},
-		{"light", []uint64{200, 200}, []uint64{0}, ""},
-		{"one hot home", []uint64{5000, 10}, []uint64{100}, ""},
-	} {
-		stats := func(seconds uint64) map[group.ID]*wire.Stats {
-			cell := func(prefix string, rates []uint64) *wire.Stats {
-				s := &wire.Stats{}
-				for i, rate := range rates {
-					s.Homes = append(s.Homes, &wire.HomeState{Name: fmt.Sprint(prefix, i), Revision: rate * seconds})
-				}
-				return s
-			}
-			return map[group.ID]*wire.Stats{firstCell: cell("busy-", test.busy), firstCell + 1: cell("idle-", test.idle)}
-		}
-		var b balancer
-		b.plan(time.Unix(0, 0), stats(0))
-		if home, _ := b.plan(time.Unix(60, 0), stats(60)); home != "" {
-			t.Errorf("%s: %s moves before the window ends", test.name, home)
-		}
-		if home, to := b.plan(time.Unix(120, 0), stats(120)); home != test.want || home != "" && to != firstCell+1 {
-			t.Errorf("%s: %q moves to %v", test.name, home, to)
-		}
-	}
-}

@@ -21,6 +21,12 @@ const (
 
 // administer makes one call to the admin API of the last site, which no scenario harms.
 func (d *Drill) administer(call func(context.Context, kestrelv1.AdminClient) error) error {
+	return d.operate(func(ctx context.Context, operator *client.Client) error {
+		return call(ctx, kestrelv1.NewAdminClient(operator.Conn()))
+	})
+}
+
+func (d *Drill) operate(call func(context.Context, *client.Client) error) error {
 	options := []client.Option{client.WithTLS(d.cluster.TLS)}
 	if !d.Loopback {
 		options = append(options, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
@@ -34,7 +40,7 @@ func (d *Drill) administer(call func(context.Context, kestrelv1.AdminClient) err
 	defer operator.Close()
 	ctx, cancel := context.WithTimeout(d.ctx, limits.RequestTimeout)
 	defer cancel()
-	return call(ctx, kestrelv1.NewAdminClient(operator.Conn()))
+	return call(ctx, operator)
 }
 
 // awaitRepair lets the fault last until every group has five voters that are heard and current.

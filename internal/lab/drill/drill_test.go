@@ -35,7 +35,9 @@ func TestDrills(t *testing.T) {
 			t.Parallel()
 			o := scenario.Defaults()
 			o.Binary, o.Progress, o.Calm = launchtest.Binary(t), t.Logf, time.Second
-			o.Workload.Records, o.Workload.Writes, o.Workload.Reads, o.Workload.Deletes = 600, 150, 50, 5
+			if o.Workload.Reads, o.Workload.Deletes = 50, 5; !scenario.NeedsItsLoad {
+				o.Workload.Records, o.Workload.Writes = 600, 150
+			}
 			o.Workload.Creates = max(o.Workload.Creates, 5)
 			result, err := Run(t.Context(), scenario, o)
 			if errors.Is(err, ErrNeedsNetwork) || errors.Is(err, ErrNeedsClocks) || errors.Is(err, testdisk.ErrUnavailable) {

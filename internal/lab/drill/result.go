@@ -60,6 +60,7 @@ type Result struct {
 
 	SetUpSeconds      float64        `json:"set_up_s,omitempty"`
 	FiveVotersSeconds float64        `json:"five_voters_s,omitempty"`
+	Balance           *Balance       `json:"balance,omitempty"`
 	Usage             *Usage         `json:"usage,omitempty"`
 	Network           *testnet.Stats `json:"network,omitempty"`
 
@@ -119,6 +120,7 @@ func (r *Result) Rows() (rows []Row) {
 	spread("Handoff gap", r.HandoffGap)
 	spread("Acquires refused after", r.AcquiresRefused)
 	add(r.FiveVotersSeconds > 0, "Five voters again", "%v s", r.FiveVotersSeconds)
+	rows = append(rows, r.Balance.rows()...)
 	add(true, "Writes", "%.0f a second; %v", r.WritesPerSecond, r.Write)
 	spread("  beyond the quorum's round trip", r.OverQuorum)
 	for _, kind := range slices.Sorted(maps.Keys(r.Others)) {

@@ -13,6 +13,8 @@ type Scenario struct {
 	Name, Summary string
 	// NeedsNetwork says that its faults cannot be made on loopback.
 	NeedsNetwork bool
+	// NeedsItsLoad says that it shows nothing with fewer writes than its default.
+	NeedsItsLoad bool
 	// Tune changes the default options.
 	Tune func(*Options)
 	// Prepare changes the machine before any node starts.
@@ -27,7 +29,7 @@ type Scenario struct {
 
 // Scenarios lists every drill.
 func Scenarios() []Scenario {
-	return slices.Concat(regionScenarios, linkScenarios, siteScenarios, diskScenarios, failingDiskScenarios, clockScenarios, plannedScenarios, searchScenarios)
+	return slices.Concat(regionScenarios, linkScenarios, siteScenarios, diskScenarios, failingDiskScenarios, clockScenarios, plannedScenarios, balanceScenarios, searchScenarios)
 }
 
 // Defaults are the scenario's options where no flag says otherwise.
