@@ -39,8 +39,9 @@ func (s *Session) granted(a *attachment, grant *kestrelv1.Grant) {
 	if l := s.leases[grant.GetKey()]; l != nil && l.fence >= fence {
 		if l.fence == fence {
 			home, _, _ := strings.Cut(l.key, "/")
-			l.disputed = l.disputed || l.line != a.lifeline && l.line != s.moving[home]
-			l.join(a.lifeline)
+			moved := l.line == s.moving[home]
+			l.disputed = l.disputed || l.line != a.lifeline && l.line != a.arrivals && !moved
+			a.receive(l, moved)
 			if grant.Recalled {
 				l.recall()
 			}
@@ -94,10 +95,8 @@ func (s *Session) homeMoving(a *attachment, home string) {
 		line = newLifeline(s)
 		s.moving[home] = line
 	}
-	if len(line.leases) == 0 {
-		line.deadline = a.deadline
-	}
-	line.shorten(a.deadline)
+	a.settleArrivals()
+	line.admit(a.deadline)
 	prefix := home + "/"
 	for l := range a.leases {
 		if strings.HasPrefix(l.key, prefix) {

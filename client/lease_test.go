@@ -213,6 +213,46 @@ func TestALeaseFollowsItsHome(t *testing.T) {
 	})
 }
 
+func TestAMovedLeaseKeepsItsDeadlineUntilTheNewCellConfirms(t *testing.T) {
+	arrive := func(s *scene) *client.Lease {
+		lease := s.inherit()
+		s.a.push(at(1, 10, 2), &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_MOVING, Home: "home"})
+		deadline := lease.Deadline()
+		s.a.push(at(2, 20, 1), &kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: key, Fence: 7, Repeated: true}},
+			&kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_MOVED, Home: "home"})
+		s.told()
+		s.holds(lease.Deadline().Equal(deadline), "the deadline went from %v to %v", deadline, lease.Deadline())
+		return lease
+	}
+	playAlone(t, func(s *scene) {
+		lease := arrive(s)
+		s.a.confirm(&kestrelv1.Confirmation{Cell: 2, Attachment: 20})
+		time.Sleep(time.Minute)
+		s.told()
+		s.is(lease.Err(), nil)
+	})
+	playAlone(t, func(s *scene) {
+		// The old cell's confirmations go on, and count for nothing.
+		time.Sleep(time.Until(arrive(s).Deadline()))
+		s.told(client.Doubt)
+		s.a.confirm(&kestrelv1.Confirmation{Cell: 2, Attachment: 20})
+		time.Sleep(limits.RenewalPeriod)
+		s.told(client.Resumed)
+	})
+	playAlone(t, func(s *scene) {
+		arrive(s)
+		s.a.say(&kestrelv1.RenewResponse{Confirmations: []*kestrelv1.Confirmation{{Cell: 2, Attachment: 20, Ended: true}}})
+		s.told(client.Lost)
+	})
+	playAlone(t, func(s *scene) {
+		lease := arrive(s)
+		s.a.push(at(2, 20, 2), &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_MOVING, Home: "home"})
+		s.a.confirm(&kestrelv1.Confirmation{Cell: 2, Attachment: 20})
+		time.Sleep(limits.DefaultTTL)
+		s.is(lease.Err(), client.ErrDoubt)
+	})
+}
+
 func TestCloseWaitsForWritesAndThenEndsBelief(t *testing.T) {
 	playAlone(t, func(s *scene) {
 		lease := s.inherit()

@@ -81,6 +81,14 @@ func (line *lifeline) shorten(deadline time.Time) {
 	}
 }
 
+// admit readies a lifeline that nothing extends for leases with the given deadline.
+func (line *lifeline) admit(deadline time.Time) {
+	if len(line.leases) == 0 {
+		line.deadline = deadline
+	}
+	line.shorten(deadline)
+}
+
 // extend counts a sign of life that was sent at the given time and reached a majority.
 func (line *lifeline) extend(sent time.Time) {
 	ttl := line.session.controller.TTL
@@ -114,6 +122,30 @@ type attachment struct {
 	confirmed uint64
 	// held holds the confirmations that wait for events, oldest first.
 	held []*kestrelv1.Confirmation
+	// arrivals holds the leases that have moved here before the cell's first confirmation. They keep
+	// the deadline that their old cell gave them, as they would have if the news had come later.
+	arrivals *lifeline
+}
+
+// receive takes a lease that the cell has repeated, which was on a moving home's lifeline or not.
+func (a *attachment) receive(l *Lease, moved bool) {
+	if !a.deadline.IsZero() || !moved && l.line != a.arrivals {
+		l.join(a.lifeline)
+		return
+	}
+	a.arrivals.admit(l.line.deadline)
+	l.join(a.arrivals)
+}
+
+func (a *attachment) settleArrivals() {
+	for l := range a.arrivals.leases {
+		l.join(a.lifeline)
+	}
+}
+
+func (a *attachment) cut() {
+	a.arrivals.cut()
+	a.lifeline.cut()
 }
 
 // attachment returns the attachment that a message names, or nil if it has ended.
@@ -123,7 +155,7 @@ func (s *Session) attachment(cell, id uint64) *attachment {
 		if a != nil {
 			a.cut()
 		}
-		a = &attachment{lifeline: newLifeline(s), id: id}
+		a = &attachment{lifeline: newLifeline(s), arrivals: newLifeline(s), id: id}
 		s.attachments[cell] = a
 	}
 	if a == nil || a.id != id || a.ended {
@@ -164,6 +196,7 @@ func (a *attachment) advance(position uint64) {
 			waiting = append(waiting, c)
 		} else if sent, known := a.session.renewals.sentAt(c.Sequence); known {
 			a.extend(sent)
+			a.settleArrivals()
 		}
 	}
 	a.held = waiting
