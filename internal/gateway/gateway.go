@@ -75,7 +75,7 @@ type Server struct {
 
 	mu          sync.Mutex
 	sessions    map[uint64]*session
-	invitations map[uint64]chan bool
+	invitations map[uint64]chan *wire.InvitationAnswer
 }
 
 // New returns a server, which handles the node's KindStandby messages. Run must run beside it.
@@ -85,7 +85,7 @@ func New(config Config) *Server {
 		reads:       make(chan struct{}, maxReads),
 		changed:     newSignal(),
 		sessions:    map[uint64]*session{},
-		invitations: map[uint64]chan bool{},
+		invitations: map[uint64]chan *wire.InvitationAnswer{},
 	}
 	g.leaving, g.leave = context.WithCancel(context.Background())
 	g.metrics = newMetrics(config.Metrics, func() int { return len(g.allSessions()) })
@@ -113,6 +113,7 @@ func (g *Server) Run(ctx context.Context) error {
 		}
 		g.report(sessions, now)
 		kept = g.keepConnections(sessions, kept)
+		g.config.Caller.KeepDoors(len(sessions) > 0)
 		select {
 		case <-ctx.Done():
 			for _, s := range g.allSessions() {
@@ -145,8 +146,10 @@ func (g *Server) handleMessage(from string, payload []byte) {
 	message := &wire.StandbyMessage{}
 	switch {
 	case message.UnmarshalVT(payload) != nil:
+	case message.To != "":
+		g.passOn(from, message)
 	case message.Invitation != nil:
-		g.invited(from, message.Invitation)
+		g.invited(from, message.Origin, message.Invitation)
 	case message.InvitationAnswer != nil:
 		g.invitationAnswered(message.InvitationAnswer)
 	case message.FromSurveyor:

@@ -199,7 +199,7 @@ func (c *Caller) dispatch(k *call, now time.Time) bool {
 	}
 	*a = attempt{id: c.newID(), call: k, voter: v, sentAt: now}
 	k.request.Id = a.id
-	if !c.send(g, v.site, v.via, k.lane, k.request, room) {
+	if !c.send(g, v.site, c.way(k, v), k.lane, k.request, room) {
 		v.restUntil = now.Add(restTime)
 		return false
 	}

@@ -31,6 +31,10 @@ type voter struct {
 	rank time.Duration
 	// via is the neighbour through which the site answers, or empty if it answers directly.
 	via string
+	// door is the site through which first attempts go while the connection to this one is made,
+	// and knocked says that this has begun.
+	door    string
+	knocked bool
 	// askedAt is when the oldest unanswered ping left, and probedAt the newest.
 	askedAt, probedAt time.Time
 	// patience is the group's when that oldest ping left.
@@ -161,7 +165,9 @@ func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *
 		return news
 	}
 	wasUsable := v.usable(now)
-	v.heardAt = now
+	if v.heardAt = now; via == "" {
+		v.door = ""
+	}
 	if via == "" || v.silent(now) || v.via != "" {
 		v.via, v.askedAt = via, time.Time{}
 	}

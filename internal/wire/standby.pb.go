@@ -33,8 +33,11 @@ type StandbyMessage struct {
 	Plans            []*StandbyPlan    `protobuf:"bytes,3,rep,name=plans,proto3" json:"plans,omitempty"`
 	Invitation       *Invitation       `protobuf:"bytes,4,opt,name=invitation,proto3" json:"invitation,omitempty"`
 	InvitationAnswer *InvitationAnswer `protobuf:"bytes,5,opt,name=invitation_answer,json=invitationAnswer,proto3" json:"invitation_answer,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If set, the receiver passes the message on to this site, and names the sender as its origin.
+	To            string `protobuf:"bytes,6,opt,name=to,proto3" json:"to,omitempty"`
+	Origin        string `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StandbyMessage) Reset() {
@@ -100,6 +103,20 @@ func (x *StandbyMessage) GetInvitationAnswer() *InvitationAnswer {
 		return x.InvitationAnswer
 	}
 	return nil
+}
+
+func (x *StandbyMessage) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *StandbyMessage) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
 }
 
 type PoolMember struct {
@@ -250,7 +267,13 @@ type Invitation struct {
 	Controller string `protobuf:"bytes,2,opt,name=controller,proto3" json:"controller,omitempty"`
 	Key        string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	// Who leads the key's cell, as far as the sender knows.
-	Leader        string `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader string `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	// That cell, and its term and log index if the sender has heard them lately.
+	Cell    uint64 `protobuf:"varint,5,opt,name=cell,proto3" json:"cell,omitempty"`
+	Term    uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	Applied uint64 `protobuf:"varint,7,opt,name=applied,proto3" json:"applied,omitempty"`
+	// Asks for an answer at once, with the operation that the node has begun, if it had to.
+	Early         bool `protobuf:"varint,8,opt,name=early,proto3" json:"early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,10 +336,40 @@ func (x *Invitation) GetLeader() string {
 	return ""
 }
 
+func (x *Invitation) GetCell() uint64 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *Invitation) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Invitation) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *Invitation) GetEarly() bool {
+	if x != nil {
+		return x.Early
+	}
+	return false
+}
+
 type InvitationAnswer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Attached      bool                   `protobuf:"varint,2,opt,name=attached,proto3" json:"attached,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Attached bool                   `protobuf:"varint,2,opt,name=attached,proto3" json:"attached,omitempty"`
+	// The sender may submit this too. It applies once.
+	Attach        *Operation `protobuf:"bytes,3,opt,name=attach,proto3" json:"attach,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,11 +418,18 @@ func (x *InvitationAnswer) GetAttached() bool {
 	return false
 }
 
+func (x *InvitationAnswer) GetAttach() *Operation {
+	if x != nil {
+		return x.Attach
+	}
+	return nil
+}
+
 var File_wire_standby_proto protoreflect.FileDescriptor
 
 const file_wire_standby_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/standby.proto\x12\fkestrel.wire\"\xa1\x02\n" +
+	"\x12wire/standby.proto\x12\fkestrel.wire\x1a\x0fwire/cell.proto\"\xc9\x02\n" +
 	"\x0eStandbyMessage\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.kestrel.wire.PoolMemberR\amembers\x12#\n" +
 	"\rfrom_surveyor\x18\x02 \x01(\bR\ffromSurveyor\x12/\n" +
@@ -377,7 +437,9 @@ const file_wire_standby_proto_rawDesc = "" +
 	"\n" +
 	"invitation\x18\x04 \x01(\v2\x18.kestrel.wire.InvitationR\n" +
 	"invitation\x12K\n" +
-	"\x11invitation_answer\x18\x05 \x01(\v2\x1e.kestrel.wire.InvitationAnswerR\x10invitationAnswer\"\xa2\x01\n" +
+	"\x11invitation_answer\x18\x05 \x01(\v2\x1e.kestrel.wire.InvitationAnswerR\x10invitationAnswer\x12\x0e\n" +
+	"\x02to\x18\x06 \x01(\tR\x02to\x12\x16\n" +
+	"\x06origin\x18\a \x01(\tR\x06origin\"\xa2\x01\n" +
 	"\n" +
 	"PoolMember\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x1a\n" +
@@ -390,7 +452,7 @@ const file_wire_standby_proto_rawDesc = "" +
 	"\x05cells\x18\x02 \x03(\x04R\x05cells\x12\x1e\n" +
 	"\n" +
 	"capacities\x18\x03 \x03(\rR\n" +
-	"capacities\"f\n" +
+	"capacities\"\xbe\x01\n" +
 	"\n" +
 	"Invitation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1e\n" +
@@ -398,10 +460,15 @@ const file_wire_standby_proto_rawDesc = "" +
 	"controller\x18\x02 \x01(\tR\n" +
 	"controller\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\tR\x06leader\">\n" +
+	"\x06leader\x18\x04 \x01(\tR\x06leader\x12\x12\n" +
+	"\x04cell\x18\x05 \x01(\x04R\x04cell\x12\x12\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x18\n" +
+	"\aapplied\x18\a \x01(\x04R\aapplied\x12\x14\n" +
+	"\x05early\x18\b \x01(\bR\x05early\"o\n" +
 	"\x10InvitationAnswer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
-	"\battached\x18\x02 \x01(\bR\battachedB#Z!example.com/kestrel/internal/wireb\x06proto3"
+	"\battached\x18\x02 \x01(\bR\battached\x12/\n" +
+	"\x06attach\x18\x03 \x01(\v2\x17.kestrel.wire.OperationR\x06attachB#Z!example.com/kestrel/internal/wireb\x06proto3"
 
 var (
 	file_wire_standby_proto_rawDescOnce sync.Once
@@ -422,6 +489,7 @@ var file_wire_standby_proto_goTypes = []any{
 	(*StandbyPlan)(nil),      // 2: kestrel.wire.StandbyPlan
 	(*Invitation)(nil),       // 3: kestrel.wire.Invitation
 	(*InvitationAnswer)(nil), // 4: kestrel.wire.InvitationAnswer
+	(*Operation)(nil),        // 5: kestrel.wire.Operation
 }
 var file_wire_standby_proto_depIdxs = []int32{
 	1, // 0: kestrel.wire.StandbyMessage.members:type_name -> kestrel.wire.PoolMember
@@ -429,11 +497,12 @@ var file_wire_standby_proto_depIdxs = []int32{
 	3, // 2: kestrel.wire.StandbyMessage.invitation:type_name -> kestrel.wire.Invitation
 	4, // 3: kestrel.wire.StandbyMessage.invitation_answer:type_name -> kestrel.wire.InvitationAnswer
 	2, // 4: kestrel.wire.PoolMember.plan:type_name -> kestrel.wire.StandbyPlan
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 5: kestrel.wire.InvitationAnswer.attach:type_name -> kestrel.wire.Operation
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_wire_standby_proto_init() }
@@ -441,6 +510,7 @@ func file_wire_standby_proto_init() {
 	if File_wire_standby_proto != nil {
 		return
 	}
+	file_wire_cell_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
