@@ -19,6 +19,8 @@ type reading struct {
 	// pending is nil until the question has left, and again once it is answered.
 	pending  *route.Pending
 	answered bool
+	// early says that it was asked before the session knew its attachment.
+	early bool
 }
 
 // page is an answer on its way to the client.
@@ -117,12 +119,20 @@ func cursor(cell group.ID, attachment, position uint64) *kestrelv1.Cursor {
 
 // read parks a question about a link's next events at the nearest replica, unless one is under way.
 func (s *session) read(l *link) {
-	if l.reading != nil || !l.attached() || s.events == nil || s.closed {
+	if l.attached() {
+		s.ask(l, l.attachment)
+	}
+}
+
+// ask is read for a given attachment. With zero it waits for one that is being made, and saves its
+// first grant a round trip.
+func (s *session) ask(l *link, attachment uint64) {
+	if l.reading != nil || s.events == nil || s.closed {
 		return
 	}
-	r := &reading{}
+	r := &reading{early: attachment == 0}
 	l.reading = r
-	stream := &wire.StreamQuery{Session: s.who.session, Attachment: l.attachment, After: l.delivered, BriefRepeats: s.briefRepeats}
+	stream := &wire.StreamQuery{Session: s.who.session, Attachment: attachment, After: l.delivered, BriefRepeats: s.briefRepeats}
 	query := route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Stream{Stream: stream}}, Stale: true, Wait: parkFor}
 	s.after = append(s.after, func() {
 		pending := s.server.config.Caller.Start(query.Request(l.cell), time.Now().Add(2*parkFor), func(response route.Response, err error) {
@@ -162,12 +172,18 @@ func (s *session) streamed(l *link, r *reading, response route.Response, err err
 	}
 	s.mu.Lock()
 	defer s.unlock()
+	if l.reading == r && r.early {
+		s.adopt(l, answer.GetIndex())
+	}
 	if l.reading != r {
 		return
 	}
 	r.pending, r.answered, l.reading = nil, true, nil
 	switch {
 	case err != nil:
+	case r.early && (!l.attached() || answer.Index != l.attachment):
+		// The replica lags, or is of a release that knows no such question.
+		s.read(l)
 	case answer.Code == wire.Code_NOT_FOUND && response.Applied >= l.attachment:
 		s.end(l, l.attachment)
 		s.unfollowIfOver(l)

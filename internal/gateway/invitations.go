@@ -182,6 +182,9 @@ func (s *session) accept(invitation *wire.Invitation, answer func(*wire.Invitati
 		// With one ID for both copies, a late one cannot bring back an attachment that has ended.
 		op.Body.Id = rand.Uint64() | 1
 		answer(&wire.InvitationAnswer{Attach: op.Body})
+		if cell.IsCell() {
+			s.ask(s.link(cell), 0)
+		}
 	}
 	return true
 }

@@ -131,8 +131,15 @@ func (s *State) list(query *wire.ListQuery) *wire.Answer {
 func (s *State) stream(query *wire.StreamQuery) (*wire.Answer, bool) {
 	c := s.sessions[SessionID(query.GetSession())]
 	answer := &wire.Answer{Position: query.GetAfter()}
+	// A reader that is still attaching names no attachment, and waits for whichever comes.
+	attachment := query.GetAttachment()
+	if attachment == 0 && c == nil {
+		return answer, false
+	} else if attachment == 0 {
+		attachment, answer.Index = c.Attachment, c.Attachment
+	}
 	switch {
-	case c == nil || c.Attachment != query.Attachment:
+	case c == nil || c.Attachment != attachment:
 		// A replica that lags has not seen the attachment begin. Its answer would be a guess.
 		if s.index < query.GetAttachment() {
 			return answer, false

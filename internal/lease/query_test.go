@@ -125,6 +125,19 @@ func TestStream(t *testing.T) {
 	require.Equal(t, wire.Code_NOT_FOUND, answer.Code)
 }
 
+func TestStreamWaitsForAnAttachmentThatItDoesNotName(t *testing.T) {
+	c := newCell(t)
+	_, news := c.streamed(2, 0, 0)
+	require.False(t, news)
+	attachment := c.ok(standBy(2, 0)).Attachment
+	_, news = c.streamed(2, 0, 0)
+	require.False(t, news)
+	c.ok(release(1, &wire.Release{Key: "h/1", Fence: c.take(1, "h/1"), To: "c"}))
+	answer, news := c.streamed(2, 0, 0)
+	require.True(t, news)
+	require.Equal(t, attachment, answer.Index)
+}
+
 // An event's value is part of its log entry, and keeps all of that in memory.
 func TestEventsDoNotPinRefusedWrites(t *testing.T) {
 	c := newCell(t)

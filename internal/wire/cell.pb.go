@@ -2064,10 +2064,11 @@ func (x *ListQuery) GetValues() bool {
 
 // StreamQuery reads a session's grants after a position. Any replica can continue the stream.
 type StreamQuery struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Session    uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
-	Attachment uint64                 `protobuf:"varint,2,opt,name=attachment,proto3" json:"attachment,omitempty"`
-	After      uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	// Zero waits for whichever attachment the session has or gets. Older replicas answer NOT_FOUND.
+	Attachment uint64 `protobuf:"varint,2,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	After      uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	// A repeated grant that cannot start a lease then has only its key, fence and flags.
 	BriefRepeats  bool `protobuf:"varint,4,opt,name=brief_repeats,json=briefRepeats,proto3" json:"brief_repeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2290,7 +2291,8 @@ type Answer struct {
 	Stats    *Stats      `protobuf:"bytes,9,opt,name=stats,proto3" json:"stats,omitempty"`
 	Page     *ExportPage `protobuf:"bytes,10,opt,name=page,proto3" json:"page,omitempty"`
 	Homes    []string    `protobuf:"bytes,11,rep,name=homes,proto3" json:"homes,omitempty"`
-	// Of a list: the log index of the last command applied.
+	// Of a list: the log index of the last command applied. Of a stream that named no attachment:
+	// the session's, if it has one.
 	Index         uint64 `protobuf:"varint,12,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
