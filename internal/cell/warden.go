@@ -193,14 +193,15 @@ func (c *Cell) alive(session lease.Session) bool {
 	return c.voter.HeardWithin(session, heirHeardWithin) && (found == nil || found.round != session.Round || !found.proposed)
 }
 
-// expiryNear reports whether an owner has gone unheard.
-func (c *Cell) expiryNear() bool {
-	near := false
+// unheardLeases counts the leases of the owners that have gone unheard.
+func (c *Cell) unheardLeases() (leases int) {
 	c.state.Sessions(func(session lease.Session) bool {
-		near = session.Held > 0 && !c.alive(session)
-		return !near
+		if session.Held > 0 && !c.alive(session) {
+			leases += session.Held
+		}
+		return true
 	})
-	return near
+	return leases
 }
 
 // heirs lists live sessions with room, nearest to this leader first, so that their first writes
