@@ -8,7 +8,7 @@ import (
 	"example.com/kestrel/internal/liveness"
 )
 
-// rouseRelay has the relay answer its sites. The caller holds the lock.
+// rouseRelay has the relay or collector do what it owes. The caller holds the lock.
 func (r *Renewals) rouseRelay() {
 	if r.relaying == nil {
 		r.relaying = make(chan struct{}, 1)
@@ -20,7 +20,7 @@ func (r *Renewals) rouseRelay() {
 	}
 }
 
-// relay sends a relay's answers and digests for as long as any site uses it.
+// relay sends what the node passes on for other sites, for as long as any uses it.
 func (r *Renewals) relay(wake <-chan struct{}) {
 	timer, armed := time.NewTimer(liveness.Never), liveness.Never
 	defer timer.Stop()
@@ -32,7 +32,7 @@ func (r *Renewals) relay(wake <-chan struct{}) {
 		r.awaitBacklog()
 		r.mu.Lock()
 		now := r.host.now()
-		next := r.node.Relay.Advance(now)
+		next := r.node.Serve(now)
 		if next == liveness.Never {
 			r.relaying = nil
 			r.mu.Unlock()

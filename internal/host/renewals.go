@@ -1,20 +1,15 @@
 package host
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/liveness"
+	"example.com/kestrel/internal/liveness/relays"
+	"example.com/kestrel/internal/topology"
 	"example.com/kestrel/internal/wire"
-)
-
-const (
-	// So many of a region's sites, from its last one back, are candidates for relay. Placement
-	// keeps replicas off the last two.
-	relayCandidates = 6
 )
 
 // Renewals renews the sessions of a node's controllers, and relays for its region when asked. It
@@ -27,6 +22,9 @@ type Renewals struct {
 	listeners map[uint64]func([]*wire.Confirmation)
 	timer     *time.Timer
 	armed     time.Duration
+	// roles were derived from fleet.
+	roles *relays.Layout
+	fleet *topology.Topology
 	// relaying wakes the relay's goroutine, and is nil while there is none.
 	relaying chan struct{}
 	received atomic.Uint64
@@ -34,18 +32,17 @@ type Renewals struct {
 
 func newRenewals(h *Host) *Renewals {
 	r := &Renewals{host: h, listeners: map[uint64]func([]*wire.Confirmation){}, armed: liveness.Never}
-	r.node = liveness.NewNode(sender{h}, h.Roster, r.candidates)
+	r.node = liveness.NewNode(sender{h}, h.Roster, h.Site, r.layout)
 	r.timer = time.AfterFunc(liveness.Never, func() { r.with(func() { r.armed = liveness.Never }) })
 	return r
 }
 
-func (r *Renewals) candidates() []string {
-	region, _ := r.host.Topology().Region(r.host.RegionOf(r.host.Site))
-	names := make([]string, 0, relayCandidates)
-	for _, site := range slices.Backward(region.Sites[max(0, len(region.Sites)-relayCandidates):]) {
-		names = append(names, site.Name)
+// layout follows the node's topology. The caller holds the lock.
+func (r *Renewals) layout() *relays.Layout {
+	if fleet := r.host.Topology(); fleet != r.fleet {
+		r.fleet, r.roles = fleet, relays.Of(fleet, fleet.RegionOf(r.host.Site))
 	}
-	return names
+	return r.roles
 }
 
 // with makes a change, and then sends whatever it has made due.
@@ -58,7 +55,7 @@ func (r *Renewals) with(change func()) {
 		r.armed = next
 		r.timer.Reset(next - now)
 	}
-	if r.node.Relay.Owes() {
+	if r.node.Owes() {
 		r.rouseRelay()
 	}
 }

@@ -9,11 +9,12 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"example.com/kestrel/internal/group"
+	"example.com/kestrel/internal/liveness/relays"
 	"example.com/kestrel/internal/wire"
 )
 
 // A region's cells have consecutive IDs, so a site and a relay name them by bits in blocks.
-const blockCells = 64
+const blockCells = relays.BlockCells
 
 func bitOf(cell group.ID) uint64 { return 1 << (cell % blockCells) }
 

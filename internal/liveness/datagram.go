@@ -1,6 +1,9 @@
 package liveness
 
 import (
+	"cmp"
+	"slices"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.com/kestrel/internal/group"
@@ -64,6 +67,41 @@ func inDatagrams[T interface{ SizeVT() int }](items []T, send func([]T)) {
 		run = append(run, item)
 	}
 	out.flush()
+}
+
+// renewals holds only the newest renewal of each session and block, so that a node that has fallen
+// behind has less to do for each datagram, and catches up.
+type renewals []*wire.Renewal
+
+func (r *renewals) add(renewal *wire.Renewal) {
+	// A site sends its renewals in this order, so they are mostly appended.
+	i, found := slices.BinarySearchFunc(*r, renewal, func(a, b *wire.Renewal) int {
+		return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.Block, b.Block))
+	})
+	if !found {
+		*r = slices.Insert(*r, i, renewal)
+	} else if held := (*r)[i]; renewal.Sequence >= held.Sequence {
+		(*r)[i], renewal.Quiet = renewal, renewal.Quiet && held.Quiet
+	}
+}
+
+// sendAnswer sends an answer to renewals, in as many datagrams as it takes. One goes even when there
+// is nothing to say, since a site leaves a silent relay.
+func sendAnswer(network Network, site string, whole *wire.RenewalMessage) {
+	part := &wire.RenewalMessage{FromRelay: true, Collected: whole.Collected, UnknownCells: whole.UnknownCells}
+	out := datagram{size: part.SizeVT(), send: func() {
+		network.ToNode(site, part)
+		part = &wire.RenewalMessage{FromRelay: true, Collected: whole.Collected}
+	}}
+	for _, brief := range whole.Briefs {
+		out.reserve(brief.SizeVT() + framingBytes)
+		part.Briefs = append(part.Briefs, brief)
+	}
+	for _, confirmation := range whole.Confirmations {
+		out.reserve(confirmation.SizeVT() + framingBytes)
+		part.Confirmations = append(part.Confirmations, confirmation)
+	}
+	out.send()
 }
 
 // sendDigest sends renewals and calls to one voter, under the header that digest holds.

@@ -1,6 +1,8 @@
 package liveness
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/liveness/relays"
 	"example.com/kestrel/internal/transport"
 	"example.com/kestrel/internal/wire"
 )
@@ -20,6 +23,7 @@ var voters = []string{"v1", "v2", "v3"}
 // testNode records what a node sends. Every cell has the same three voters.
 type testNode struct {
 	*Node
+	layout   *relays.Layout
 	now      time.Duration
 	sequence uint64
 	digests  []*wire.Digest
@@ -29,7 +33,8 @@ type testNode struct {
 
 func newTestNode() *testNode {
 	n := &testNode{messages: map[string][]*wire.RenewalMessage{}}
-	n.Node = NewNode(n, n, func() []string { return []string{"r1", "r2", "r3"} })
+	n.layout = &relays.Layout{Ring: []string{"r1", "r2", "r3"}, RelayPairs: 1}
+	n.Node = NewNode(n, n, "self", func() *relays.Layout { return n.layout })
 	return n
 }
 
@@ -41,7 +46,7 @@ func (n *testNode) ToVoter(_ string, envelope *wire.Envelope) {
 }
 
 func (n *testNode) ToNode(site string, message *wire.RenewalMessage) {
-	n.messages[site], n.largest = append(n.messages[site], message), max(n.largest, message.SizeVT())
+	n.messages[site], n.largest = append(n.messages[site], proto.CloneOf(message)), max(n.largest, message.SizeVT())
 }
 
 // renew sends session 1's next renewals, and keeps only what the last one caused.
@@ -101,7 +106,7 @@ func TestUnconfirmedOwnerGoesDirectAndThenOnlyProbes(t *testing.T) {
 	n := following(true)
 	n.renew(directAfter)
 	require.Empty(t, n.digests)
-	require.Len(t, n.messages, relaysUsed)
+	require.Len(t, n.messages, relays.Lanes)
 	n.renew(1)
 	require.Len(t, n.digests, len(voters))
 	require.Equal(t, []uint64{n.sequence}, n.digests[0].Sequences)
@@ -201,6 +206,100 @@ func TestARelayThatIsBehindAnswersEachSiteOnce(t *testing.T) {
 	require.Equal(t, []uint64{5}, n.digests[0].Sequences)
 }
 
+// answerAll has every node that was asked answer, and one of them with news.
+func (n *testNode) answerAll(fresh string) (asked []string) {
+	for _, site := range n.layout.Ring {
+		if sent := n.messages[site]; len(sent) > 0 && !sent[0].Renewals[0].Quiet {
+			answer := &wire.RenewalMessage{FromRelay: true}
+			if asked = append(asked, site); site == fresh {
+				answer.Confirmations = []*wire.Confirmation{{Session: 1, Cell: uint64(cell), Attachment: 5, Sequence: n.sequence}}
+			}
+			n.Receive(n.now, site, answer)
+		}
+	}
+	return asked
+}
+
+func TestOnlyTheFresherRelayIsAskedWhileAllIsWell(t *testing.T) {
+	n := following(true)
+	for _, step := range []struct {
+		fresh string
+		asked []string
+	}{
+		{"r2", []string{"r1", "r2"}}, {"r2", []string{"r2"}}, {"", []string{"r2"}},
+		{"r1", []string{"r1", "r2"}}, {"r1", []string{"r1", "r2"}}, {"r1", []string{"r1"}},
+	} {
+		n.renew(1)
+		require.Len(t, n.messages, relays.Lanes)
+		require.Equal(t, step.asked, n.answerAll(step.fresh), "renewal %d", n.sequence)
+	}
+}
+
+func TestNewRelaysDisplaceTheOldOnlyOnceTheyAnswer(t *testing.T) {
+	n := following(true)
+	n.renew(1)
+	n.answerAll("r1")
+	n.layout = &relays.Layout{Ring: []string{"new1", "new2", "r1", "r2"}, RelayPairs: 1}
+	n.renew(1)
+	require.ElementsMatch(t, n.layout.Ring, slices.Collect(maps.Keys(n.messages)))
+	for _, site := range n.layout.Relays() {
+		n.Receive(n.now, site, &wire.RenewalMessage{FromRelay: true})
+	}
+	n.renew(1)
+	require.ElementsMatch(t, n.layout.Relays(), slices.Collect(maps.Keys(n.messages)))
+}
+
+func TestSecondRelaySendsHalfwayBetweenTheFirstsDigests(t *testing.T) {
+	const period = limits.RenewalPeriod
+	for _, beatAt := range []time.Duration{period / 20, period / 4, period / 2, period * 9 / 10} {
+		n := newTestNode()
+		var sentAt []time.Duration
+		for now := time.Duration(0); now < 5*period; now += time.Millisecond {
+			n.digests = nil
+			n.Receive(now, "site", &wire.RenewalMessage{Renewals: []*wire.Renewal{renewal(1, 1)}, Beat: now%period == beatAt})
+			if n.Advance(now); len(n.digests) > 0 {
+				require.True(t, now == 0 || now-sentAt[len(sentAt)-1] <= period, "a digest was put off")
+				sentAt = append(sentAt, now)
+			}
+		}
+		require.Equal(t, (beatAt+period/2)%period, sentAt[len(sentAt)-1]%period)
+		require.LessOrEqual(t, len(sentAt), 6)
+	}
+}
+
+func renewal(session, sequence uint64) *wire.Renewal {
+	return &wire.Renewal{Session: session, Sequence: sequence, Block: uint64(cell) / blockCells, Cells: bitOf(cell)}
+}
+
+func TestCollectorAnswersASiteOnceForAllItsRelays(t *testing.T) {
+	n := newTestNode()
+	n.layout = &relays.Layout{Ring: []string{"r1", "r2", "r3", "r4"}, RelayPairs: 2}
+	near, far := renewal(7, 3), renewal(7, 3)
+	far.Block++
+	n.Receive(0, "site", &wire.RenewalMessage{Lane: 2, Renewals: []*wire.Renewal{near, far}})
+	n.Receive(0, "other", &wire.RenewalMessage{Lane: 2, Renewals: []*wire.Renewal{renewal(8, 1)}})
+	n.Advance(0)
+	require.Len(t, n.messages, 2)
+	require.Len(t, n.messages["r2"][0].Renewals, 2)
+	require.True(t, proto.Equal(far, n.messages["r4"][0].Renewals[0]))
+
+	n.Receive(0, "r2", &wire.RenewalMessage{FromRelay: true, Briefs: []*wire.Brief{{Session: 7, Block: near.Block}, {Session: 9}}})
+	n.Advance(0)
+	require.Empty(t, n.messages["site"])
+	n.Receive(0, "r4", &wire.RenewalMessage{FromRelay: true, Briefs: []*wire.Brief{{Session: 7, Block: far.Block}}})
+	require.True(t, n.Owes())
+	n.Advance(0)
+	require.Len(t, n.messages["site"][0].Briefs, 2)
+
+	// Two collectors that both carry a session, which has moved, must not pass its answers to and fro.
+	n.Receive(0, "site", n.messages["site"][0])
+	for now := time.Duration(0); now != Never; now = n.Advance(now) {
+		require.Less(t, now, 3*forgetAfter)
+	}
+	require.Len(t, n.messages["site"], 1)
+	require.Len(t, n.messages["other"], 1, "a site hears from its collector even if no relay has anything for it")
+}
+
 func FuzzRenewalMessage(f *testing.F) {
 	relayed := answer{"v1", 1, 5, 9}.message()
 	relayed.Ack.Relayed = true
@@ -209,6 +308,8 @@ func FuzzRenewalMessage(f *testing.F) {
 		{Renewals: []*wire.Renewal{{Session: 1, Sequence: 2, Block: uint64(cell) / blockCells, Cells: 9, Probed: 8}}},
 		{FromRelay: true, Briefs: []*wire.Brief{{Session: 1, Block: uint64(cell) / blockCells, Sequences: []uint64{4}, Cells: []uint64{1}}}},
 		{FromRelay: true, UnknownCells: []uint64{1}, Confirmations: []*wire.Confirmation{{Session: 1, Cell: uint64(cell), Reachable: true}}},
+		{Lane: 2, Beat: true, Renewals: []*wire.Renewal{{Session: 1, Sequence: 2, Block: 1 << 60, Cells: 9, Quiet: true}}},
+		{Beat: true},
 		{Voters: []*wire.CellVoters{{Cell: 1, Voters: voters}}},
 	} {
 		encoded, err := message.MarshalVT()

@@ -1,7 +1,6 @@
 package liveness
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +16,11 @@ const (
 	forgetAfter = 3 * time.Second
 	// A relay asks a site for the voters of at most this many cells at once.
 	maxUnknownCells = 64
+	// The second relay of a pair sends its digests halfway between the first's, give or take beatSlack,
+	// so that voters hear each renewal sooner. Getting there costs one early digest, so it is done at
+	// most once in beatRest.
+	beatSlack = limits.RenewalPeriod / 10
+	beatRest  = 2 * time.Second
 )
 
 // Relay gathers the renewals of a region's sites into one digest for each interested voter, and
@@ -27,9 +31,15 @@ type Relay struct {
 	cells   map[group.ID]*relayedCell
 	order   []*relayedCell
 	flushAt time.Duration
+	// second names the relay that keeps time with this one. earlyAt is when to flush ahead of flushAt,
+	// if ever, and steadyUntil when that may next be decided.
+	second               func() string
+	earlyAt, steadyUntil time.Duration
 	// owed holds each site's renewals that the next Advance answers, and owedTo those sites in order.
-	owed   map[string][]*wire.Renewal
+	owed   map[string]renewals
 	owedTo []string
+	// urgent is set while the next Advance must not wait for the digests' time.
+	urgent bool
 }
 
 type relayedCell struct {
@@ -53,8 +63,11 @@ type relayed struct {
 func (e *relayed) due(now time.Duration) bool { return now-e.seenAt <= repeatFor }
 
 // NewRelay returns a relay, which costs nothing until a site uses it.
-func NewRelay(network Network, roster group.Roster) *Relay {
-	return &Relay{network: network, roster: roster, cells: map[group.ID]*relayedCell{}, owed: map[string][]*wire.Renewal{}}
+func NewRelay(network Network, roster group.Roster, second func() string) *Relay {
+	return &Relay{
+		network: network, roster: roster, second: second, earlyAt: Never,
+		cells: map[group.ID]*relayedCell{}, owed: map[string]renewals{},
+	}
 }
 
 // Receive takes a site's renewals or a voter's answer.
@@ -76,37 +89,30 @@ func (r *Relay) Receive(now time.Duration, from string, message *wire.RenewalMes
 			}
 		}
 	}
-	for _, renewal := range message.Renewals {
-		r.owe(from, renewal)
+	if owed := r.owed[from]; len(message.Renewals) > 0 {
+		if len(owed) == 0 {
+			r.owedTo = append(r.owedTo, from)
+		}
+		for _, renewal := range message.Renewals {
+			owed.add(renewal)
+			r.urgent = r.urgent || !renewal.Quiet || len(r.order) == 0
+		}
+		r.owed[from] = owed
+	}
+	if message.Beat && len(r.order) > 0 && now >= r.steadyUntil {
+		if halfway := now + limits.RenewalPeriod/2; (r.flushAt - halfway).Abs() > beatSlack {
+			r.earlyAt, r.steadyUntil, r.urgent = halfway, now+beatRest, true
+		}
 	}
 }
 
-// owe keeps only the newest renewal of a session and block, so that a relay that has fallen behind
-// has less to do for each datagram, and catches up.
-func (r *Relay) owe(site string, renewal *wire.Renewal) {
-	owed := r.owed[site]
-	if len(owed) == 0 {
-		r.owedTo = append(r.owedTo, site)
-	}
-	// A site sends its renewals in this order, so they are mostly appended.
-	i, found := slices.BinarySearchFunc(owed, renewal, func(a, b *wire.Renewal) int {
-		return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.Block, b.Block))
-	})
-	if !found {
-		r.owed[site] = slices.Insert(owed, i, renewal)
-	} else if renewal.Sequence >= owed[i].Sequence {
-		owed[i] = renewal
-	}
-}
-
-// Owes reports whether a site waits for Advance to answer it.
-func (r *Relay) Owes() bool { return len(r.owedTo) > 0 }
+// Owes reports whether Advance has work before the time that it last returned.
+func (r *Relay) Owes() bool { return r.urgent }
 
 // renew notes a site's renewals, and answers with what the voters said of the earlier ones.
-func (r *Relay) renew(now time.Duration, site string, renewals []*wire.Renewal) {
-	var confirmations []*wire.Confirmation
-	var briefs []*wire.Brief
-	var unknown []uint64
+func (r *Relay) renew(now time.Duration, site string, renewals renewals) {
+	var answer wire.RenewalMessage
+	asked := false
 	for _, renewal := range renewals {
 		var entries [blockCells]*relayed
 		var known standings
@@ -116,39 +122,31 @@ func (r *Relay) renew(now time.Duration, site string, renewals []*wire.Renewal) 
 			if renewal.Sequence >= entry.renewal {
 				entry.renewal, entry.probe, entry.seenAt = renewal.Sequence, renewal.Probed&bitOf(id) != 0, now
 			}
-			if cell.unknown && len(entry.votes) == 0 && len(unknown) < maxUnknownCells {
-				unknown = append(unknown, uint64(id))
+			if cell.unknown && len(entry.votes) == 0 && len(answer.UnknownCells) < maxUnknownCells && !slices.Contains(answer.UnknownCells, uint64(id)) {
+				answer.UnknownCells = append(answer.UnknownCells, uint64(id))
 			}
 			entries[id%blockCells] = entry
 			known.add(id, entry.standing)
 		}
+		if renewal.Quiet {
+			continue
+		}
+		asked = true
 		brief := &wire.Brief{Session: renewal.Session, Block: renewal.Block, Known: known.hash()}
 		for id := range cellsOf(renewal) {
 			if entry := entries[id%blockCells]; brief.Known == renewal.Known && entry.routine(now) {
 				confirmBriefly(brief, id, entry.sequence)
 			} else if confirmation := entry.confirmation(now, renewal.Session, id); confirmation != nil {
-				confirmations = append(confirmations, confirmation)
+				answer.Confirmations = append(answer.Confirmations, confirmation)
 			}
 		}
 		if len(brief.Cells) > 0 {
-			briefs = append(briefs, brief)
+			answer.Briefs = append(answer.Briefs, brief)
 		}
 	}
-	// Something goes back even when there is nothing to say, since a site leaves a silent relay.
-	reply := &wire.RenewalMessage{FromRelay: true, UnknownCells: unknown}
-	out := datagram{size: reply.SizeVT(), send: func() {
-		r.network.ToNode(site, reply)
-		reply = &wire.RenewalMessage{FromRelay: true}
-	}}
-	for _, brief := range briefs {
-		out.reserve(brief.SizeVT() + framingBytes)
-		reply.Briefs = append(reply.Briefs, brief)
+	if asked || len(answer.UnknownCells) > 0 {
+		sendAnswer(r.network, site, &answer)
 	}
-	for _, confirmation := range confirmations {
-		out.reserve(confirmation.SizeVT() + framingBytes)
-		reply.Confirmations = append(reply.Confirmations, confirmation)
-	}
-	out.send()
 }
 
 func (r *Relay) cell(id group.ID) *relayedCell {
@@ -175,14 +173,24 @@ func (r *Relay) Advance(now time.Duration) time.Duration {
 		r.renew(now, site, r.owed[site])
 		delete(r.owed, site)
 	}
-	r.owedTo = r.owedTo[:0]
+	r.owedTo, r.urgent = r.owedTo[:0], false
+	if len(r.order) > 0 && now >= min(r.flushAt, r.earlyAt) {
+		r.flush(now)
+	}
 	if len(r.order) == 0 {
 		return Never
 	}
-	if now < r.flushAt {
-		return r.flushAt
+	return min(r.flushAt, r.earlyAt)
+}
+
+// flush sends the digests, and forgets the sessions that have gone silent.
+func (r *Relay) flush(now time.Duration) {
+	if r.flushAt = now + limits.RenewalPeriod; now >= r.earlyAt {
+		r.earlyAt = Never
 	}
-	r.flushAt = now + limits.RenewalPeriod
+	if second := r.second(); second != "" {
+		r.network.ToNode(second, &wire.RenewalMessage{Beat: true})
+	}
 	r.order = slices.DeleteFunc(r.order, func(cell *relayedCell) bool {
 		cell.order = slices.DeleteFunc(cell.order, func(entry *relayed) bool {
 			if now-entry.seenAt > forgetAfter {
@@ -201,5 +209,4 @@ func (r *Relay) Advance(now time.Duration) time.Duration {
 		}
 		return len(cell.order) == 0
 	})
-	return r.flushAt
 }

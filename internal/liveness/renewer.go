@@ -8,6 +8,7 @@ import (
 
 	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/liveness/relays"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -18,28 +19,26 @@ const (
 	// with a cell that holds its leases, and after so many it sends that cell only probes.
 	directAfter = 3
 	probeAfter  = 18
-	// A site uses this many relays at once. One that has ignored so many sends in a row is passed
-	// over for relayRest.
-	relaysUsed    = 2
-	relayPatience = 10
-	relayRest     = 30 * time.Second
+	// While all is well only one lane answers. The other is asked once in so many sends.
+	askBothEvery = 5
 )
 
 // Renewer renews the sessions of one site's controllers with their cells.
 type Renewer struct {
 	network Network
 	roster  group.Roster
-	// candidates lists the region's possible relays, best first.
-	candidates func() []string
-	relays     map[string]*relayHealth
-	sessions   map[uint64]*renewed
-	due        bool
-	sendAt     time.Duration
-}
-
-type relayHealth struct {
-	unanswered int
-	restsUntil time.Duration
+	site    string
+	layout  func() *relays.Layout
+	// candidates lists where renewals may go under the layout laidOut, best first.
+	candidates []string
+	laidOut    *relays.Layout
+	relays     choice
+	// freshest is the relay or collector that last brought news, and sends counts the sends.
+	freshest string
+	sends    int
+	sessions map[uint64]*renewed
+	due      bool
+	sendAt   time.Duration
 }
 
 type renewed struct {
@@ -81,10 +80,10 @@ type followed struct {
 }
 
 // NewRenewer returns a renewer with no sessions.
-func NewRenewer(network Network, roster group.Roster, candidates func() []string) *Renewer {
+func NewRenewer(network Network, roster group.Roster, site string, layout func() *relays.Layout) *Renewer {
 	return &Renewer{
-		network: network, roster: roster, candidates: candidates,
-		relays: map[string]*relayHealth{}, sessions: map[uint64]*renewed{},
+		network: network, roster: roster, site: site, layout: layout,
+		relays: choice{}, sessions: map[uint64]*renewed{},
 	}
 }
 
@@ -142,17 +141,16 @@ func (r *Renewer) Advance(now time.Duration) time.Duration {
 	}
 	r.due, r.sendAt = false, now+minSendGap
 	var renewals []*wire.Renewal
-	direct := map[group.ID][]row{}
+	direct, calm := map[group.ID][]row{}, true
 	for _, id := range slices.Sorted(maps.Keys(r.sessions)) {
 		if s := r.sessions[id]; s.due {
 			s.due = false
+			calm = calm && !slices.ContainsFunc(s.cells, func(f *followed) bool { return f.unconfirmed > 0 })
 			renewals = append(renewals, s.renewals(id, direct)...)
 		}
 	}
 	if len(renewals) > 0 {
-		for _, relay := range r.chooseRelays(now) {
-			inDatagrams(renewals, func(some []*wire.Renewal) { r.network.ToNode(relay, &wire.RenewalMessage{Renewals: some}) })
-		}
+		r.send(now, renewals, calm)
 	}
 	for _, cell := range slices.Sorted(maps.Keys(direct)) {
 		voters, index := r.roster.Voters(cell)
@@ -186,37 +184,39 @@ func (s *renewed) renewals(id uint64, direct map[group.ID][]row) []*wire.Renewal
 	return renewals
 }
 
-func (r *Renewer) chooseRelays(now time.Duration) []string {
-	candidates := r.candidates()
-	var chosen []string
-	for _, site := range candidates {
-		health := r.relays[site]
-		if health == nil {
-			health = &relayHealth{}
-			r.relays[site] = health
+// send puts renewals on both lanes. calm says that every cell has confirmed since the last ones.
+func (r *Renewer) send(now time.Duration, renewals []*wire.Renewal, calm bool) {
+	if layout := r.layout(); layout != r.laidOut {
+		if r.candidates = layout.ForSite(r.site); r.laidOut != nil {
+			r.relays.doubtNew(r.candidates[:min(relays.Lanes, len(r.candidates))])
 		}
-		if health.unanswered >= relayPatience {
-			*health = relayHealth{restsUntil: now + relayRest}
-		}
-		if now >= health.restsUntil {
-			health.unanswered++
-			if chosen = append(chosen, site); len(chosen) == relaysUsed {
-				return chosen
-			}
-		}
+		r.laidOut = layout
 	}
-	if len(chosen) == 0 {
-		// With every candidate silent the fault is likely here, so none is held against them.
-		clear(r.relays)
-		return candidates[:min(relaysUsed, len(candidates))]
+	targets := r.relays.pick(now, r.candidates, relays.Lanes)
+	r.sends++
+	oneAnswer := calm && r.sends%askBothEvery != 0 && slices.ContainsFunc(targets, func(to target) bool { return to.site == r.freshest })
+	for _, to := range targets {
+		quiet := oneAnswer && to.site != r.freshest && r.relays[to.site].unanswered == 0
+		if !quiet {
+			r.relays.asked(now, to.site)
+		}
+		for _, renewal := range renewals {
+			renewal.Quiet = quiet
+		}
+		var lane uint32
+		if r.laidOut.CollectorPairs > 0 {
+			lane = uint32(to.lane) + 1
+		}
+		inDatagrams(renewals, func(some []*wire.Renewal) {
+			r.network.ToNode(to.site, &wire.RenewalMessage{Renewals: some, Lane: lane})
+		})
 	}
-	return chosen
 }
 
 // Receive takes a relay's or a voter's answer, and returns the confirmations that hold news.
 func (r *Renewer) Receive(now time.Duration, from string, message *wire.RenewalMessage) []*wire.Confirmation {
-	if health := r.relays[from]; health != nil && message.FromRelay {
-		health.unanswered = 0
+	if message.FromRelay {
+		r.relays.heard(from)
 	}
 	var asked []*wire.CellVoters
 	for _, cell := range message.UnknownCells {
@@ -238,10 +238,14 @@ func (r *Renewer) Receive(now time.Duration, from string, message *wire.RenewalM
 			}
 		}
 	}
-	return slices.DeleteFunc(confirmations, func(confirmation *wire.Confirmation) bool {
+	news := slices.DeleteFunc(confirmations, func(confirmation *wire.Confirmation) bool {
 		f := r.followed(confirmation.Session, confirmation.Cell)
 		return f == nil || !r.isNews(f, confirmation)
 	})
+	if len(news) > 0 && message.FromRelay {
+		r.freshest = from
+	}
+	return news
 }
 
 // expand appends those of a brief's confirmations that are news. If the standings have changed

@@ -24,7 +24,7 @@ func Genesis(fleet *topology.Topology) []Group {
 	groups := []Group{{ID: group.Root, Region: Central(fleet)}}
 	for i, region := range fleet.Regions {
 		groups = append(groups, Group{ID: group.Region(i + 1), Region: region.Name})
-		for j, homes := range shareHomes(region.Sites, Cells(fleet.Settings, len(region.Sites))) {
+		for j, homes := range shareHomes(region.Sites, fleet.Settings.Cells(len(region.Sites))) {
 			groups = append(groups, Group{ID: group.Cell(i+1, j+1), Region: region.Name, Homes: homes})
 		}
 	}
@@ -39,11 +39,6 @@ func Genesis(fleet *topology.Topology) []Group {
 		}
 	}
 	return groups
-}
-
-// Cells is how many cells a region with so many sites should have.
-func Cells(settings topology.Settings, sites int) int {
-	return max(1, (sites+settings.SitesPerCell-1)/settings.SitesPerCell)
 }
 
 // shareHomes gives each site's home, heaviest first, to the cell that is lightest so far.

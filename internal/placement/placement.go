@@ -18,10 +18,14 @@ import (
 )
 
 const (
-	// The last sites of a region relay its renewals. They hold replicas only when no other site
-	// can, provided that the region has roomyRegion sites.
-	relays      = 2
+	// Sites that carry renewals hold replicas only when no other site can, provided that the region
+	// has roomyRegion sites.
 	roomyRegion = 5
+	renewalDuty = math.MaxInt32 / 2
+	// From largeRegion sites on, a role in search counts as so many replicas: just enough that a
+	// voter leaves such a site for an empty one.
+	largeRegion = 20
+	searchDuty  = unevenBy - 1
 
 	// A voter moves to a site that holds so many replicas fewer. Smaller differences are not worth
 	// copying a cell for.
@@ -35,7 +39,8 @@ type Planner struct {
 	size, perRegion int
 	spread          []int
 	ranks           map[string][]string
-	relay           map[string]bool
+	// duties has the other work of each site, counted in replicas, for the regions looked at so far.
+	duties          map[string]map[string]int
 	replicas, leads map[string]int
 }
 
@@ -43,16 +48,11 @@ type Planner struct {
 func NewPlanner(fleet *topology.Topology) *Planner {
 	p := &Planner{
 		fleet: fleet, ranks: map[string][]string{},
-		relay: map[string]bool{}, replicas: map[string]int{}, leads: map[string]int{},
+		duties: map[string]map[string]int{}, replicas: map[string]int{}, leads: map[string]int{},
 	}
 	seats := 0
 	for _, region := range fleet.Regions {
 		seats += min(len(region.Sites), 2)
-		if len(region.Sites) >= roomyRegion {
-			for _, site := range region.Sites[len(region.Sites)-relays:] {
-				p.relay[site.Name] = true
-			}
-		}
 	}
 	switch {
 	case len(fleet.Regions) < 3:
@@ -109,9 +109,9 @@ func (p *Planner) Candidates(id group.ID, region string) []string {
 		tie  uint64
 	}
 	found, _ := p.fleet.Region(region)
-	all := make([]candidate, len(found.Sites))
+	all, duties := make([]candidate, len(found.Sites)), p.dutiesIn(region)
 	for i, site := range found.Sites {
-		all[i] = candidate{site.Name, p.load(site.Name), tieBreak(id, site.Name)}
+		all[i] = candidate{site.Name, p.replicas[site.Name] + duties[site.Name], tieBreak(id, site.Name)}
 	}
 	slices.SortFunc(all, func(a, b candidate) int {
 		return cmp.Or(cmp.Compare(a.load, b.load), cmp.Compare(a.tie, b.tie))
@@ -124,10 +124,30 @@ func (p *Planner) Candidates(id group.ID, region string) []string {
 }
 
 func (p *Planner) load(site string) int {
-	if p.relay[site] {
-		return p.replicas[site] + math.MaxInt32/2
+	return p.replicas[site] + p.dutiesIn(p.fleet.RegionOf(site))[site]
+}
+
+func (p *Planner) dutiesIn(region string) map[string]int {
+	duties := p.duties[region]
+	if duties != nil {
+		return duties
 	}
-	return p.replicas[site]
+	duties = map[string]int{}
+	p.duties[region] = duties
+	found, _ := p.fleet.Region(region)
+	if len(found.Sites) < roomyRegion {
+		return duties
+	}
+	roles := RolesOf(p.fleet, region)
+	if len(found.Sites) >= largeRegion {
+		for _, site := range slices.Concat(roles.SearchMembers, roles.SearchRelays) {
+			duties[site] = searchDuty
+		}
+	}
+	for _, site := range slices.Concat(roles.Relays, roles.Collectors) {
+		duties[site] = renewalDuty
+	}
+	return duties
 }
 
 // Evened returns the voters of a counted group with at most one of them swapped for a usable site

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"example.com/kestrel/internal/group"
@@ -147,23 +148,53 @@ func TestBackupsAreNearEachOther(t *testing.T) {
 	}
 }
 
-func TestReplicasAreEvenAndSpareTheRelays(t *testing.T) {
-	fleet := topologytest.Reference(5, 200)
-	replicas := map[string]int{}
-	for _, g := range placement.Genesis(fleet) {
-		for _, voter := range g.Voters {
-			replicas[voter]++
+func TestNoSiteOfALargeRegionHasTwoHeavyRoles(t *testing.T) {
+	for _, sites := range []int{30, 100, 101, 200, 450, 2000} {
+		fleet := topologytest.Reference(5, sites)
+		duties := map[string]int{}
+		for _, g := range placement.Genesis(fleet) {
+			for _, voter := range g.Voters {
+				duties[voter]++
+			}
+		}
+		for _, region := range fleet.Regions {
+			roles := placement.RolesOf(fleet, region.Name)
+			require.Equal(t, sites > 100, len(roles.Collectors) > 0)
+			for _, site := range roles.All() {
+				require.Zero(t, duties[site], "%s of %d sites", site, sites)
+				duties[site]++
+			}
+		}
+		if sites >= 100 {
+			require.Equal(t, 1, slices.Max(slices.Collect(maps.Values(duties))), "%d sites", sites)
 		}
 	}
-	for _, region := range fleet.Regions {
-		var loads []int
-		for _, site := range region.Sites {
-			loads = append(loads, replicas[site.Name])
-		}
-		if others, relays := loads[:198], loads[198:]; slices.Max(others)-slices.Min(others) > 1 || slices.Max(relays) > 0 {
-			t.Errorf("%s has loads %v", region.Name, loads)
-		}
+}
+
+func TestAVoterLeavesASiteThatHasAnotherRole(t *testing.T) {
+	fleet := topologytest.Reference(3, 200)
+	cell := placement.Genesis(fleet)[2]
+	for _, site := range placement.RolesOf(fleet, "r0").All() {
+		voters := slices.Replace(slices.Clone(cell.Voters), 1, 2, site)
+		planner := placement.NewPlanner(fleet)
+		planner.Add(voters)
+		require.NotContains(t, planner.Evened(cell.ID, voters, func(string) bool { return true }), site)
 	}
+}
+
+func TestNewSitesSeldomChangeRoles(t *testing.T) {
+	const from, to = 201, 300
+	changes, before := 0, placement.RolesOf(topologytest.Reference(3, from), "r0").All()
+	for sites := from + 1; sites <= to; sites++ {
+		after := placement.RolesOf(topologytest.Reference(3, sites), "r0").All()
+		for _, site := range after {
+			if !slices.Contains(before, site) {
+				changes++
+			}
+		}
+		before = after
+	}
+	require.Less(t, changes, (to-from)/2)
 }
 
 func TestHeavySitesGetLighterCompany(t *testing.T) {

@@ -37,7 +37,7 @@ func (c *Caller) send(g *groupState, site, via string, lane transport.Lane, requ
 func (c *Caller) neighbour(site string, silence time.Duration) string {
 	fleet := c.config.Topology()
 	region, _ := fleet.Region(fleet.RegionOf(c.config.Site))
-	// The very last sites relay renewals, and are busy enough.
+	// In a small region the very last sites relay renewals, and are busy enough.
 	end := max(min(len(region.Sites), detourSites), len(region.Sites)-detourSites)
 	candidates := region.Sites[max(0, end-detourSites):end]
 	first := int((silence - detourAfter) / maxProbePeriod)

@@ -5,7 +5,6 @@ import (
 
 	"example.com/kestrel/internal/directory"
 	"example.com/kestrel/internal/group"
-	"example.com/kestrel/internal/placement"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -90,7 +89,7 @@ func (r *repairer) addCells(v *view, change *wire.Change) bool {
 			serial = max(serial, id.Serial())
 		}
 	}
-	lacking := max(int(v.own.LeastCells), placement.Cells(v.staying.Settings, len(v.own.Sites))) - len(v.own.Quorums)
+	lacking := max(int(v.own.LeastCells), v.staying.Settings.Cells(len(v.own.Sites))) - len(v.own.Quorums)
 	for i := range min(lacking, repairsAtOnce) {
 		id := group.Cell(number, serial+1+i)
 		r.scout.explore(v, id)

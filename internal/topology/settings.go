@@ -31,6 +31,9 @@ func (s Settings) WithDefaults() Settings {
 	return s
 }
 
+// Cells is how many cells a region with so many sites should have.
+func (s Settings) Cells(sites int) int { return max(1, (sites+s.SitesPerCell-1)/s.SitesPerCell) }
+
 // Spread is VoterSpread as numbers, or nil if it is not five voters with at most two in a region.
 func (s Settings) Spread() []int {
 	var spread []int

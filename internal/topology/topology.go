@@ -24,6 +24,15 @@ type Region struct {
 	RoundTrips map[string]time.Duration
 }
 
+// SiteNames lists the region's sites in their order.
+func (r Region) SiteNames() []string {
+	names := make([]string, len(r.Sites))
+	for i, site := range r.Sites {
+		names[i] = site.Name
+	}
+	return names
+}
+
 // Topology is an immutable description of a fleet.
 type Topology struct {
 	// Cluster is the fleet's name, for people to read.

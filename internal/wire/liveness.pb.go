@@ -23,20 +23,26 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// RenewalMessage is the payload of every datagram for a renewer or a relay.
+// RenewalMessage is the payload of every datagram for a renewer, a collector or a relay.
 type RenewalMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// From a site to a relay.
+	// From a site or a collector to a relay, or with a lane from a site to a collector.
 	Renewals []*Renewal `protobuf:"bytes,1,rep,name=renewals,proto3" json:"renewals,omitempty"`
+	// 1 or 2: which relay of each pair the renewals are for. A node that does not know this field
+	// relays them itself.
+	Lane uint32 `protobuf:"varint,8,opt,name=lane,proto3" json:"lane,omitempty"`
 	// From a site to a relay that asked, or from a voter whose digest named an old membership.
 	Voters []*CellVoters `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
-	// From a relay to a site.
+	// An answer to renewals. A collector marks its own, which are not passed on again.
 	FromRelay     bool            `protobuf:"varint,3,opt,name=from_relay,json=fromRelay,proto3" json:"from_relay,omitempty"`
+	Collected     bool            `protobuf:"varint,9,opt,name=collected,proto3" json:"collected,omitempty"`
 	Confirmations []*Confirmation `protobuf:"bytes,4,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
 	UnknownCells  []uint64        `protobuf:"varint,5,rep,packed,name=unknown_cells,json=unknownCells,proto3" json:"unknown_cells,omitempty"`
 	Briefs        []*Brief        `protobuf:"bytes,7,rep,name=briefs,proto3" json:"briefs,omitempty"`
 	// From a voter to whoever sent it a digest.
-	Ack           *DigestAck `protobuf:"bytes,6,opt,name=ack,proto3" json:"ack,omitempty"`
+	Ack *DigestAck `protobuf:"bytes,6,opt,name=ack,proto3" json:"ack,omitempty"`
+	// From the first relay of a pair to the second: it has just sent its digests.
+	Beat          bool `protobuf:"varint,10,opt,name=beat,proto3" json:"beat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -78,6 +84,13 @@ func (x *RenewalMessage) GetRenewals() []*Renewal {
 	return nil
 }
 
+func (x *RenewalMessage) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
+}
+
 func (x *RenewalMessage) GetVoters() []*CellVoters {
 	if x != nil {
 		return x.Voters
@@ -88,6 +101,13 @@ func (x *RenewalMessage) GetVoters() []*CellVoters {
 func (x *RenewalMessage) GetFromRelay() bool {
 	if x != nil {
 		return x.FromRelay
+	}
+	return false
+}
+
+func (x *RenewalMessage) GetCollected() bool {
+	if x != nil {
+		return x.Collected
 	}
 	return false
 }
@@ -120,6 +140,13 @@ func (x *RenewalMessage) GetAck() *DigestAck {
 	return nil
 }
 
+func (x *RenewalMessage) GetBeat() bool {
+	if x != nil {
+		return x.Beat
+	}
+	return false
+}
+
 // Renewal renews a session with some cells of one block, which is 64 consecutive cell IDs.
 type Renewal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -131,7 +158,9 @@ type Renewal struct {
 	// Those of the cells that get a probe instead, which resets no timer.
 	Probed uint64 `protobuf:"varint,7,opt,name=probed,proto3" json:"probed,omitempty"`
 	// The hash of the session's standings in the cells, as the site knows them.
-	Known         uint64 `protobuf:"fixed64,8,opt,name=known,proto3" json:"known,omitempty"`
+	Known uint64 `protobuf:"fixed64,8,opt,name=known,proto3" json:"known,omitempty"`
+	// The site needs no answer, since it gets them on its other lane.
+	Quiet         bool `protobuf:"varint,9,opt,name=quiet,proto3" json:"quiet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +235,13 @@ func (x *Renewal) GetKnown() uint64 {
 		return x.Known
 	}
 	return 0
+}
+
+func (x *Renewal) GetQuiet() bool {
+	if x != nil {
+		return x.Quiet
+	}
+	return false
 }
 
 // Brief stands for confirmations whose standings the site knew already. Its lists run in parallel.
@@ -946,23 +982,28 @@ var File_wire_liveness_proto protoreflect.FileDescriptor
 
 const file_wire_liveness_proto_rawDesc = "" +
 	"\n" +
-	"\x13wire/liveness.proto\x12\fkestrel.wire\"\xd3\x02\n" +
+	"\x13wire/liveness.proto\x12\fkestrel.wire\"\x99\x03\n" +
 	"\x0eRenewalMessage\x121\n" +
-	"\brenewals\x18\x01 \x03(\v2\x15.kestrel.wire.RenewalR\brenewals\x120\n" +
+	"\brenewals\x18\x01 \x03(\v2\x15.kestrel.wire.RenewalR\brenewals\x12\x12\n" +
+	"\x04lane\x18\b \x01(\rR\x04lane\x120\n" +
 	"\x06voters\x18\x02 \x03(\v2\x18.kestrel.wire.CellVotersR\x06voters\x12\x1d\n" +
 	"\n" +
-	"from_relay\x18\x03 \x01(\bR\tfromRelay\x12@\n" +
+	"from_relay\x18\x03 \x01(\bR\tfromRelay\x12\x1c\n" +
+	"\tcollected\x18\t \x01(\bR\tcollected\x12@\n" +
 	"\rconfirmations\x18\x04 \x03(\v2\x1a.kestrel.wire.ConfirmationR\rconfirmations\x12#\n" +
 	"\runknown_cells\x18\x05 \x03(\x04R\funknownCells\x12+\n" +
 	"\x06briefs\x18\a \x03(\v2\x13.kestrel.wire.BriefR\x06briefs\x12)\n" +
-	"\x03ack\x18\x06 \x01(\v2\x17.kestrel.wire.DigestAckR\x03ack\"\xa5\x01\n" +
+	"\x03ack\x18\x06 \x01(\v2\x17.kestrel.wire.DigestAckR\x03ack\x12\x12\n" +
+	"\x04beat\x18\n" +
+	" \x01(\bR\x04beat\"\xbb\x01\n" +
 	"\aRenewal\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05block\x18\x05 \x01(\x04R\x05block\x12\x14\n" +
 	"\x05cells\x18\x06 \x01(\x04R\x05cells\x12\x16\n" +
 	"\x06probed\x18\a \x01(\x04R\x06probed\x12\x14\n" +
-	"\x05known\x18\b \x01(\x06R\x05knownJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x81\x01\n" +
+	"\x05known\x18\b \x01(\x06R\x05known\x12\x14\n" +
+	"\x05quiet\x18\t \x01(\bR\x05quietJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x81\x01\n" +
 	"\x05Brief\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\x04R\x05block\x12\x14\n" +

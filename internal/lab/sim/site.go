@@ -7,6 +7,7 @@ import (
 
 	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/liveness"
+	"example.com/kestrel/internal/liveness/relays"
 	"example.com/kestrel/internal/replica"
 	"example.com/kestrel/internal/transport"
 	"example.com/kestrel/internal/wire"
@@ -78,11 +79,12 @@ func (s *site) start() {
 	// A node's clock starts at zero with its process.
 	s.up, s.replies, s.armed = true, map[uint64]func(*wire.Reply){}, liveness.Never
 	s.offset -= s.clock()
-	var relays []string
+	// Every other region has collectors, as if it were large.
+	layout := &relays.Layout{RelayPairs: 1, CollectorPairs: s.region % 2}
 	for _, candidate := range slices.Backward(s.w.region(s.region)) {
-		relays = append(relays, candidate.name)
+		layout.Ring = append(layout.Ring, candidate.name)
 	}
-	s.renewals = liveness.NewNode(s, &s.roster, func() []string { return relays })
+	s.renewals = liveness.NewNode(s, &s.roster, s.name, func() *relays.Layout { return layout })
 	for cell := range cellCount {
 		if s.images[cell] != nil || s.founds[cell] != nil {
 			s.startMember(cell)

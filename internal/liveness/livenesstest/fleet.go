@@ -4,14 +4,16 @@ package livenesstest
 
 import (
 	"container/heap"
-	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/lease"
 	"example.com/kestrel/internal/limits"
 	"example.com/kestrel/internal/liveness"
+	"example.com/kestrel/internal/liveness/relays"
+	"example.com/kestrel/internal/topology/topologytest"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -31,10 +33,17 @@ type Shape struct {
 	Scattered bool
 	// Direct has each site send to the voters itself.
 	Direct bool
+	// Sharded has collectors talk to the voters themselves.
+	Sharded bool
+	// Old is the share of nodes that behave as in 0.2.0: a region has one pair of relays, which
+	// answer every renewal and keep no time with each other.
+	Old float64
 	// Pushes is how many grants each cell pushes in a second.
 	Pushes int
 	// Loss and Duplication are shares of the datagrams between regions, Late a share of all.
 	Loss, Duplication, Late float64
+	// NearLoss is a share of the datagrams within a region.
+	NearLoss float64
 	// Age is added to every sequence number, log index and stream position.
 	Age uint64
 }
@@ -43,15 +52,22 @@ type Shape struct {
 type Fleet struct {
 	Shape
 	Now time.Duration
+	// Split drops all datagrams between regions.
+	Split bool
+	// Renewed, if set, is told each renewal that a controller makes.
+	Renewed func(session, sequence uint64)
 	// Confirmed, if set, is told each confirmation that a site passes on to its controller.
 	Confirmed func(*wire.Confirmation)
 	// Heard, if set, is called when a voter has taken a digest.
 	Heard func(*Site, group.ID, *liveness.Voter)
 	Counts
 
-	random *rand.Rand
-	events events
-	sites  []*Site
+	random  *rand.Rand
+	events  events
+	sites   []*Site
+	layouts []*relays.Layout
+	// seats has each region's sites that carry no renewals.
+	seats  [regions][]*Site
 	byName map[string]*Site
 	cells  map[group.ID]*Cell
 	order  []*Cell
@@ -86,10 +102,18 @@ func (c *Cell) Sessions(visit func(lease.Session) bool) {
 // New starts a fleet.
 func New(shape Shape) *Fleet {
 	f := &Fleet{Shape: shape, random: rand.New(rand.NewPCG(shape.Seed, 0)), byName: map[string]*Site{}, cells: map[group.ID]*Cell{}}
-	for i := range regions * shape.Sites {
-		s := &Site{fleet: f, region: i / shape.Sites, session: f.random.Uint64(), sequence: f.Age + f.random.Uint64N(1000)}
-		s.name = fmt.Sprintf("r%d-s%d", s.region, i%shape.Sites)
-		f.sites, f.byName[s.name] = append(f.sites, s), s
+	layout := topologytest.Reference(regions, shape.Sites)
+	layout.Settings.SitesPerCell = max(1, shape.Sites/shape.Cells)
+	for i, region := range layout.Regions {
+		f.layouts = append(f.layouts, relays.Of(layout, region.Name))
+		busy := f.layouts[i].Busy()
+		for j, name := range region.SiteNames() {
+			s := &Site{Name: name, fleet: f, region: i, Session: f.random.Uint64(), sequence: f.Age + f.random.Uint64N(1000)}
+			s.old = f.random.Float64() < f.Old
+			if f.sites, f.byName[name] = append(f.sites, s), s; j < shape.Sites-relays.Lanes && !slices.Contains(busy, name) {
+				f.seats[i] = append(f.seats[i], s)
+			}
+		}
 	}
 	for i := range regions * shape.Cells {
 		f.addCell(i/shape.Cells, i%shape.Cells)
@@ -111,7 +135,8 @@ func New(shape Shape) *Fleet {
 func (f *Fleet) addCell(region, serial int) {
 	cell := &Cell{id: group.Cell(region+1, serial+1), sessions: map[lease.SessionID]*lease.Session{}, position: f.Age}
 	for seat := range 5 {
-		cell.voters = append(cell.voters, f.Site((region+seat/2)%regions, (5*serial+seat)%(f.Sites-2)).name)
+		seats := f.seats[(region+seat/2)%regions]
+		cell.voters = append(cell.voters, seats[(5*serial+seat)%len(seats)].Name)
 	}
 	f.cells[cell.id], f.order = cell, append(f.order, cell)
 	if f.Pushes > 0 {
@@ -128,12 +153,21 @@ func (f *Fleet) addCell(region, serial int) {
 func (f *Fleet) attach(s *Site, cell *Cell) {
 	cell.position++
 	session := &lease.Session{
-		ID: lease.SessionID(s.session), TTL: limits.DefaultTTL, Attachment: cell.position, Round: cell.position, Newest: cell.position,
+		ID: lease.SessionID(s.Session), TTL: limits.DefaultTTL, Attachment: cell.position, Round: cell.position, Newest: cell.position,
 	}
 	cell.sessions[session.ID], cell.order, s.follows = session, append(cell.order, session), append(s.follows, cell.id)
 }
 
-// Site returns a site. The last two of a region are its relays.
+// Layout returns a region's roles.
+func (f *Fleet) Layout(region int) *relays.Layout { return f.layouts[region] }
+
+// Named returns a site.
+func (f *Fleet) Named(name string) *Site { return f.byName[name] }
+
+// All returns every site.
+func (f *Fleet) All() []*Site { return f.sites }
+
+// Site returns a site. The last two of a small region are its relays.
 func (f *Fleet) Site(region, index int) *Site { return f.sites[region*f.Sites+index] }
 
 // Cell returns a cell's state.
@@ -156,6 +190,9 @@ func (f *Fleet) Learn(group.ID, []string, uint64) {}
 // Run moves the clock on, and counts afresh.
 func (f *Fleet) Run(period time.Duration) {
 	f.Counts = Counts{}
+	for _, s := range f.sites {
+		s.Load = Load{}
+	}
 	for end := f.Now + period; f.events[0].at <= end; {
 		next := heap.Pop(&f.events).(event)
 		f.Now = next.at

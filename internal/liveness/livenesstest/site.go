@@ -5,6 +5,7 @@ import (
 
 	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/liveness"
+	"example.com/kestrel/internal/liveness/relays"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -16,42 +17,59 @@ type Counts struct {
 	Datagrams, Bytes, WideAreaBytes int
 	// Largest is the largest payload.
 	Largest int
-	// Busy is the real time spent in the cores and their codecs, and RelayBusy the relays' part.
-	Busy, RelayBusy time.Duration
+	// Busy is the real time spent in the cores and their codecs.
+	Busy time.Duration
+}
+
+// Load is what one site has done.
+type Load struct {
+	Sent, Received int
+	Busy           time.Duration
 }
 
 // Site is a node with one controller.
 type Site struct {
-	fleet             *Fleet
-	name              string
-	region            int
-	session, sequence uint64
-	follows           []group.ID
+	Name    string
+	Session uint64
+	Load
 	// Cut drops all that the site sends and is sent.
 	Cut bool
 
-	node   *liveness.Node
-	voters map[group.ID]*liveness.Voter
-	armed  time.Duration
+	fleet    *Fleet
+	region   int
+	old      bool
+	sequence uint64
+	follows  []group.ID
+	node     *liveness.Node
+	voters   map[group.ID]*liveness.Voter
+	armed    time.Duration
 }
 
 // Restart makes the node forget all but its controller.
 func (s *Site) Restart() {
 	f := s.fleet
-	relays := []string{f.Site(s.region, f.Sites-1).name, f.Site(s.region, f.Sites-2).name}
+	layout := f.layouts[s.region]
 	if f.Direct {
-		relays = []string{s.name}
+		layout = &relays.Layout{Ring: []string{s.Name}, RelayPairs: 1}
+	} else if s.old {
+		layout = &relays.Layout{Ring: []string{f.Site(s.region, f.Sites-1).Name, f.Site(s.region, f.Sites-2).Name}, RelayPairs: 1}
 	}
-	s.node, s.voters, s.armed = liveness.NewNode(s, f, func() []string { return relays }), map[group.ID]*liveness.Voter{}, liveness.Never
-	s.node.Open(s.session)
+	s.node = liveness.NewNode(s, f, s.Name, func() *relays.Layout { return layout })
+	s.voters, s.armed = map[group.ID]*liveness.Voter{}, liveness.Never
+	s.node.Open(s.Session)
 	for _, cell := range s.follows {
-		s.node.Follow(s.session, cell, false)
+		s.node.Follow(s.Session, cell, false)
 	}
 }
 
+// Votes reports whether the site has heard a digest as a voter.
+func (s *Site) Votes() bool { return len(s.voters) > 0 }
+
 func (s *Site) renew() {
-	s.sequence++
-	s.step(func() { s.node.Renew(s.session, s.sequence) })
+	if s.sequence++; s.fleet.Renewed != nil {
+		s.fleet.Renewed(s.Session, s.sequence)
+	}
+	s.step(func() { s.node.Renew(s.Session, s.sequence) })
 }
 
 func (s *Site) step(do func()) {
@@ -59,12 +77,14 @@ func (s *Site) step(do func()) {
 	do()
 	if next := s.node.Advance(f.Now); next < s.armed {
 		s.armed = next
-		f.after(next-f.Now+f.upTo(time.Millisecond), func() { s.step(func() { s.armed = liveness.Never }) })
+		f.after(next-f.Now+f.upTo(time.Millisecond), func() {
+			if s.armed == next {
+				s.step(func() { s.armed = liveness.Never })
+			}
+		})
 	}
 	took := time.Since(began)
-	if f.Busy += took; s == f.Site(s.region, f.Sites-1) || s == f.Site(s.region, f.Sites-2) {
-		f.RelayBusy += took
-	}
+	f.Busy, s.Busy = f.Busy+took, s.Busy+took
 }
 
 // ToVoter implements liveness.Network.
@@ -78,7 +98,7 @@ func (s *Site) ToVoter(site string, envelope *wire.Envelope) {
 		}
 		to.voters[id].SetTime(s.fleet.Now, true)
 		ack := &wire.DigestAck{Cell: envelope.Group, View: s.fleet.Age, Quorum: quorum, Applied: s.fleet.cells[id].position, Relayed: true}
-		to.voters[id].Hear(envelope.Digest, true, ack, func(part *wire.DigestAck) { to.ToNode(s.name, &wire.RenewalMessage{Ack: part}) })
+		to.voters[id].Hear(envelope.Digest, true, ack, func(part *wire.DigestAck) { to.ToNode(s.Name, &wire.RenewalMessage{Ack: part}) })
 		if s.fleet.Heard != nil {
 			s.fleet.Heard(to, id, to.voters[id])
 		}
@@ -87,10 +107,22 @@ func (s *Site) ToVoter(site string, envelope *wire.Envelope) {
 
 // ToNode implements liveness.Network.
 func (s *Site) ToNode(site string, message *wire.RenewalMessage) {
+	if s.old && message.Beat {
+		return
+	}
 	s.send(site, message, func(to *Site, payload []byte) {
 		message := &wire.RenewalMessage{}
 		must(message.UnmarshalVT(payload))
-		for _, confirmation := range to.node.Receive(s.fleet.Now, s.name, message) {
+		if to.old || s.fleet.Sharded {
+			message.Lane = 0
+		}
+		if to.old || s.old {
+			message.Beat = false
+			for _, renewal := range message.Renewals {
+				renewal.Quiet = false
+			}
+		}
+		for _, confirmation := range to.node.Receive(s.fleet.Now, s.Name, message) {
 			if s.fleet.Confirmed != nil {
 				s.fleet.Confirmed(confirmation)
 			}
@@ -101,15 +133,17 @@ func (s *Site) ToNode(site string, message *wire.RenewalMessage) {
 func (s *Site) send(site string, message interface{ MarshalVT() ([]byte, error) }, deliver func(*Site, []byte)) {
 	f, to := s.fleet, s.fleet.byName[site]
 	payload := wire.Encode(message)
-	size, far := headerBytes+len(s.name)+len(payload), to.region != s.region
+	size, far := headerBytes+len(s.Name)+len(payload), to.region != s.region
 	if to != s {
+		s.Sent++
+		to.Received++
 		f.Datagrams, f.Bytes, f.Largest = f.Datagrams+1, f.Bytes+size, max(f.Largest, len(payload))
 	}
 	delay := 100 * time.Microsecond
 	if far {
 		f.WideAreaBytes, delay = f.WideAreaBytes+size, 45*time.Millisecond
 	}
-	if s.Cut || to.Cut || far && f.random.Float64() < f.Loss {
+	if s.Cut || to.Cut || far && (f.Split || f.random.Float64() < f.Loss) || !far && to != s && f.random.Float64() < f.NearLoss {
 		return
 	}
 	for again := true; again; again = far && f.random.Float64() < f.Duplication {

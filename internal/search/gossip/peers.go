@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/rendezvous"
 	"example.com/kestrel/internal/search/clock"
-	"example.com/kestrel/internal/search/groups"
 	"example.com/kestrel/internal/search/searchwire"
 )
 
@@ -91,7 +91,7 @@ func (n *Node) team(candidates []string, width int, tried []string) []string {
 // connections and they stay warm.
 func (n *Node) favourite(names []string) (best string) {
 	for _, name := range names {
-		if best == "" || groups.Affinity(n.layout.Self, name) > groups.Affinity(n.layout.Self, best) {
+		if best == "" || rendezvous.Affinity(n.layout.Self, name) > rendezvous.Affinity(n.layout.Self, best) {
 			best = name
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/rendezvous"
 	"example.com/kestrel/internal/search/quantity"
 	"example.com/kestrel/internal/search/table"
 	"example.com/kestrel/internal/topology"
@@ -43,8 +44,7 @@ type Layout struct {
 	// Relays are the region's nodes that carry queries to other regions, this node's favourite first.
 	Relays []string
 
-	sitesPerShard int
-	shards        map[string][]*Shard
+	shards map[string][]*Shard
 }
 
 // NewLayout lays out the fleet for a site. The topology must be valid and hold the site.
@@ -52,12 +52,12 @@ func NewLayout(fleet *topology.Topology, self string) *Layout {
 	config := fleet.Search.WithDefaults()
 	l := &Layout{
 		Fleet: fleet, Self: self, Region: fleet.RegionOf(self), Members: config.Members,
-		sitesPerShard: config.SitesPerShard, shards: map[string][]*Shard{},
+		shards: map[string][]*Shard{},
 	}
 	for _, attribute := range config.Attributes {
 		l.addAttribute(attribute)
 	}
-	l.Own, l.Relays = l.ShardOf(self), Ranked(self, chooseRelays(l.Shards(l.Region)))
+	l.Own, l.Relays = l.ShardOf(self), rendezvous.Ranked(self, chooseRelays(l.Shards(l.Region)))
 	return l
 }
 

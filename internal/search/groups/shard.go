@@ -2,11 +2,14 @@ package groups
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
+	"example.com/kestrel/internal/liveness/relays"
+	"example.com/kestrel/internal/rendezvous"
 	"example.com/kestrel/internal/topology"
 )
 
@@ -19,6 +22,10 @@ const (
 	maxRelays     = 12
 	// keptMembers of each far shard have a relay's connections held open: the one in use and its stand-in.
 	keptMembers = 2
+
+	// In a region of roomyRegion sites, those that carry renewals are the last choice for any role.
+	roomyRegion = 7
+	renewalDuty = MaxMembers + 1
 )
 
 // Shard is a part of a region's sites. Its members hold every group of those sites.
@@ -31,42 +38,40 @@ type Shard struct {
 	Hash  uint64
 	// Candidates are the nodes to use as members, best first.
 	Candidates []string
+
+	// renewing has the duty of the region's sites that carry renewals.
+	renewing map[string]int
 }
 
 // Position returns a site's place in the shard.
 func (s *Shard) Position(site string) (int, bool) { return slices.BinarySearch(s.Sites, site) }
 
-// Affinity is a rendezvous hash: ranking nodes by it changes little when nodes come and go.
-func Affinity(key, node string) uint64 {
-	mixed := (xxhash.Sum64String(key) ^ xxhash.Sum64String(node)>>1) * 0x9e3779b97f4a7c15
-	return (mixed ^ mixed>>32) * 0xd6e8feb86659fd93
-}
-
-// Ranked sorts a copy of some nodes by falling affinity to a key.
-func Ranked(key string, nodes []string) []string {
-	affinities := make(map[string]uint64, len(nodes))
-	for _, node := range nodes {
-		affinities[node] = Affinity(key, node)
+// Servers returns the usual members of a region's shards, and its relays.
+func Servers(fleet *topology.Topology, region string) (members, relays []string) {
+	shards := divide(fleet, region)
+	for _, shard := range shards {
+		members = append(members, shard.Candidates[:min(fleet.Search.WithDefaults().Members, len(shard.Candidates))]...)
 	}
-	return slices.SortedStableFunc(slices.Values(nodes), func(a, b string) int {
-		return cmp.Compare(affinities[b], affinities[a])
-	})
+	return members, chooseRelays(shards)
 }
 
 // divide cuts a ranking of a region's sites into equal runs, so a new site moves few others.
-func divide(region topology.Region, most int) []*Shard {
-	names := make([]string, len(region.Sites))
-	for i, site := range region.Sites {
-		names[i] = site.Name
+func divide(fleet *topology.Topology, region string) []*Shard {
+	found, _ := fleet.Region(region)
+	names, most := rendezvous.Ranked("shard", found.SiteNames()), fleet.Search.WithDefaults().SitesPerShard
+	renewing := map[string]int{}
+	if len(names) >= roomyRegion {
+		for _, site := range relays.Of(fleet, region).Busy() {
+			renewing[site] = renewalDuty
+		}
 	}
-	names = Ranked("shard", names)
 	shards := make([]*Shard, (len(names)+most-1)/most)
 	for i := range shards {
 		sites := names[i*len(names)/len(shards) : (i+1)*len(names)/len(shards)]
 		slices.Sort(sites)
 		shards[i] = &Shard{
-			Region: region.Name, Index: i, Sites: sites, Hash: xxhash.Sum64String(strings.Join(sites, " ")),
-			Candidates: slices.Clone(Ranked("member", sites)[:min(MaxMembers, len(sites))]),
+			Region: region, Index: i, Sites: sites, Hash: xxhash.Sum64String(strings.Join(sites, " ")),
+			Candidates: idlest("member", sites, renewing, MaxMembers), renewing: renewing,
 		}
 	}
 	return shards
@@ -81,10 +86,16 @@ func chooseRelays(shards []*Shard) []string {
 		for rank, name := range shard.Candidates {
 			duty[name] = MaxMembers - rank
 		}
+		maps.Copy(duty, shard.renewing)
 	}
-	ranking := Ranked("relay", roster)
+	return idlest("relay", roster, duty, min(max(len(roster)/sitesPerRelay, minRelays), maxRelays))
+}
+
+// idlest returns up to so many sites, the least duty first and then by their affinity to a role.
+func idlest(role string, sites []string, duty map[string]int, most int) []string {
+	ranking := rendezvous.Ranked(role, sites)
 	slices.SortStableFunc(ranking, func(a, b string) int { return cmp.Compare(duty[a], duty[b]) })
-	return slices.Clone(ranking[:min(max(len(roster)/sitesPerRelay, minRelays), maxRelays, len(roster))])
+	return slices.Clone(ranking[:min(most, len(ranking))])
 }
 
 // Shards returns the shards of a region, or nil. Those of other regions are worked out on first
@@ -92,8 +103,8 @@ func chooseRelays(shards []*Shard) []string {
 func (l *Layout) Shards(region string) []*Shard {
 	shards, known := l.shards[region]
 	if !known {
-		if sites, ok := l.Fleet.Region(region); ok {
-			shards = divide(sites, l.sitesPerShard)
+		if l.HasRegion(region) {
+			shards = divide(l.Fleet, region)
 			l.shards[region] = shards
 		}
 	}
@@ -110,7 +121,7 @@ func (l *Layout) Kept() []string {
 	for _, region := range l.Fleet.Regions {
 		for _, shard := range l.Shards(region.Name) {
 			if region.Name != l.Region {
-				members := Ranked(l.Self, shard.Candidates[:min(l.Members, len(shard.Candidates))])
+				members := rendezvous.Ranked(l.Self, shard.Candidates[:min(l.Members, len(shard.Candidates))])
 				kept = append(kept, members[:min(keptMembers, len(members))]...)
 			}
 		}
