@@ -3,10 +3,12 @@ package drill
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"example.com/kestrel/internal/lab/check"
+	"example.com/kestrel/internal/liveness/relays"
 	"example.com/kestrel/internal/placement"
 )
 
@@ -41,6 +43,24 @@ var siteScenarios = []Scenario{
 			fault.last(shortFault)
 			d.startNodes(victim)
 			fault.end()
+		},
+	},
+	{
+		Name:    "relays-die",
+		Summary: "A relay of renewals crashes, with a collector if there are any, and then their partners do: nothing may move",
+		Tune:    func(o *Options) { o.Sites, o.Workload.SpareNode = []int{6}, true },
+		Demand:  noWriteFails,
+		Play: func(d *Drill) {
+			roles := relays.Of(d.topology, d.regionName(0))
+			for lane := range min(relays.Lanes, len(roles.Ring)) {
+				victims := d.numbers(slices.Compact([]string{roles.Relays()[lane], roles.ForSite(d.fleet[0].Name)[lane]})...)
+				fault := d.begin(check.Fault{Name: fmt.Sprintf("lane %d of r0's renewals crashes", lane+1)})
+				d.killNodes(victims)
+				fault.last(shortFault)
+				d.startNodes(victims)
+				d.sleep(shortFault)
+				fault.end()
+			}
 		},
 	},
 	pause("pause-owner", "A controller freezes for 10 s, and is fenced when it wakes", false, true),
