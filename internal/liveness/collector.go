@@ -94,8 +94,8 @@ func (c *Collector) Distribute(now time.Duration, from string, message *wire.Ren
 	for _, cell := range message.UnknownCells {
 		if voters, _ := c.roster.Voters(group.ID(cell)); len(voters) == 0 {
 			for _, site := range c.owed {
-				if unknown := site.answer.UnknownCells; len(unknown) < maxUnknownCells && !slices.Contains(unknown, cell) {
-					site.answer.UnknownCells = append(unknown, cell)
+				if answer := site.answer; len(answer.UnknownCells) < maxUnknownCells && !slices.Contains(answer.UnknownCells, cell) {
+					answer.UnknownCells = append(answer.UnknownCells, cell)
 				}
 			}
 		}

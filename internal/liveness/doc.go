@@ -1,5 +1,6 @@
-// Package liveness decides which sessions are alive, with pure state machines for the three roles:
-// a site's Renewer, a region's Relay and a cell's Voter.
+// Package liveness decides which sessions are alive, with pure state machines for the four roles:
+// a site's Renewer, a large region's Collector, a region's Relay and a cell's Voter.
+// Collectors and relays pass on sequence numbers and acknowledgements, and originate neither.
 //
 // # Guarantees
 //

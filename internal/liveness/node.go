@@ -15,7 +15,7 @@ type Node struct {
 	relay     *Relay
 }
 
-// NewNode returns the node of a site. layout must return the same pointer until the roles change.
+// NewNode returns the node of a site. layout must return the same pointer until the topology changes.
 func NewNode(network Network, roster group.Roster, site string, layout func() *relays.Layout) *Node {
 	return &Node{
 		NewRenewer(network, roster, site, layout), NewCollector(network, roster, layout),
