@@ -26,14 +26,29 @@ The simulator now excuses a run only if the change had been sent before the spli
 0.54% before. Its faults are drawn to changes, and it heals a bare majority of its own choice. `TestRegionLostAtAnyMomentOfAChange`
 has no excuse.
 
-Two of the excused kinds are not covered by the proof. A ballot can give a site back its old identity while the entry that
-replaces it is in the log. And among four voters, a site with two seats leaves a ballot of three without a majority. Both
-need a reboot during a change, and then a split. One replica could answer for both seats; that was not built. Having
-the site leave and join again was built (`1ce5e16`) and taken out: on the way, two sites of four acknowledged writes.
+One excused kind is not covered by the proof. A ballot can give a site back its old identity while the entry that
+replaces it is in the log. The site then has to be seated again, and counts as catching up meanwhile. It takes a power cut
+during a change, and then a split.
 
-Among four voters a site's new identity therefore gets a call too, of the old voters. Without it a leader began the change
-on the pulses of a site that had just died, after the split (seed 9200154). A voter that dies between its answer and the
-end of the change still leaves the other three stalled until it returns.
+## Four voters, one of them rebooted
+
+While a site's seat passes from its old identity to its new one, each half of the joint membership has one seat that nobody
+answers for. Among five voters that leaves one to spare. Among four it leaves none, so the death of any other voter stalled three
+healthy sites until it returned.
+
+| Option | Result |
+|---|---|
+| The site leaves and joins again (`1ce5e16`) | Taken out: on the way, two sites of four acknowledged writes |
+| Call the old voters before the change | Kept. It shrank the window to the change itself (seed 9200154), and we shipped the rest as a known miss |
+| Skip the joint membership | Safe, for the reason below. But it changes what an entry means, and a released node would apply it differently |
+| **Whichever identity runs answers for both seats** (`5c9627d`) | No stall, and no change to the log or to any message |
+
+We had put the last one off as dangerous, since the new identity has forgotten the old one's votes. But nothing rests on that
+site's memory. Any three of four hold two of the *other* three, so two majorities meet without it. That is true of every even
+number and of no odd one, and odd groups do not need it. The leader or candidate simply counts each assent twice.
+
+`TestFourVotersLoseOneAtAnyMomentOfAReseat` kills a voter at 60 moments; 31 of them stalled before. The simulator no longer
+excuses the case.
 
 ## Timers
 
