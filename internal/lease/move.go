@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -249,6 +250,11 @@ func (s *State) export(query *wire.ExportQuery) *wire.Answer {
 		return s.wrongCell(query.GetHome())
 	}
 	page := &wire.ExportPage{After: query.After, Fence: s.saved.Fence, Revision: h.Revision, Source: h.Source}
+	// To get a value costs more with each table on disk, and so the more records there are.
+	var ahead map[string][]byte
+	if table, ok := s.table.(replica.Ordered); ok {
+		ahead = table.ReadAhead(valuePrefix+h.Name+"/", valuePrefix+query.After+"\x00", exportPageBytes)
+	}
 	size := 0
 	s.ascend(h.Name+"/", query.After, func(r *record) bool {
 		if size >= exportPageBytes {
@@ -256,7 +262,9 @@ func (s *State) export(query *wire.ExportQuery) *wire.Answer {
 			return false
 		}
 		saved := r.save()
-		saved.Key, saved.Value = r.key, s.value(r)
+		if saved.Key, saved.Value = r.key, ahead[r.valueKey]; saved.Value == nil || r.written != nil || r.version == 0 {
+			saved.Value = s.value(r)
+		}
 		page.Records = append(page.Records, saved)
 		size += saved.SizeVT()
 		return true

@@ -97,3 +97,18 @@ func TestOnlyARepeatThatMayAnswerAnAcquireCarriesItsValue(t *testing.T) {
 		require.Equal(t, want, got)
 	}
 }
+
+func TestExportHasTheValuesWrittenSinceTheLastCheckpoint(t *testing.T) {
+	c, target := newCell(t), emptyCell(t)
+	fences := map[string]uint64{}
+	for _, key := range []string{"h/1", "h/2", "h/3", "h/5"} {
+		fences[key] = c.take(1, key)
+		c.ok(write(&wire.Mutation{Key: key, Fence: fences[key], Value: []byte("saved")}))
+	}
+	c.Save()
+	c.ok(write(&wire.Mutation{Key: "h/3", Fence: fences["h/3"], Value: []byte("newer")}, &wire.Mutation{Key: "h/5", Fence: fences["h/5"]}))
+	c.moveTo(target, 1)
+	for key, want := range map[string]string{"h/1": "saved", "h/2": "saved", "h/3": "newer", "h/5": ""} {
+		require.Equal(t, want, string(target.read(key).Value), key)
+	}
+}

@@ -68,15 +68,40 @@ func (c *changeSet) set(key string, value []byte) {
 }
 
 func (t *table) Get(key string) ([]byte, bool) {
+	if value, changed := t.change(key); changed {
+		return value, value != nil
+	}
+	return t.disk.Get(t.generation, key)
+}
+
+// change finds what the disk may not know yet of a key. A nil value is a deletion.
+func (t *table) change(key string) (value []byte, changed bool) {
 	for _, set := range [...]*changeSet{&t.changes, t.saving} {
 		if set == nil {
 			continue
 		}
 		if i, changed := set.place[key]; changed {
-			return set.list[i].Value, set.list[i].Value != nil
+			return set.list[i].Value, true
 		}
 	}
-	return t.disk.Get(t.generation, key)
+	return nil, false
+}
+
+// ReadAhead implements Ordered.
+func (t *table) ReadAhead(prefix, from string, bytes int) map[string][]byte {
+	view, values := t.disk.View(t.generation), map[string][]byte{}
+	defer view.Close()
+	view.Scan(max(prefix, from), func(key string, value []byte) bool {
+		if !strings.HasPrefix(key, prefix) {
+			return false
+		}
+		if _, changed := t.change(key); !changed {
+			values[key] = append([]byte{}, value...)
+		}
+		bytes -= len(key) + len(value)
+		return bytes > 0
+	})
+	return values
 }
 
 func (t *table) Set(key string, value []byte) {

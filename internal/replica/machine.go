@@ -9,6 +9,13 @@ type Table interface {
 	Delete(key string)
 }
 
+// Ordered is a Table that reads a run of keys for much less than it takes to get each.
+type Ordered interface {
+	// ReadAhead returns what Get would for some keys with the prefix: those from a key on that are
+	// on disk, up to about so many bytes.
+	ReadAhead(prefix, from string, bytes int) map[string][]byte
+}
+
 // Scanner calls visit, in key order, for each saved key with the prefix. The value is valid
 // only during the call.
 type Scanner func(prefix string, visit func(key string, value []byte) error) error
