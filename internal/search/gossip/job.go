@@ -257,7 +257,7 @@ func (n *Node) arrange(j *job) {
 		for i := range j.Rows {
 			best.add(j.Rows[i], j.query.Rank(&j.Rows[i]))
 		}
-		j.Rows = best.rows()
+		j.Rows = best.appendRows(j.Rows[:0])
 		j.Truncated = j.Truncated || best.truncated
 		return
 	}

@@ -20,6 +20,7 @@ import (
 	"example.com/kestrel/internal/search/groups"
 	"example.com/kestrel/internal/search/query"
 	"example.com/kestrel/internal/search/searchwire"
+	"example.com/kestrel/internal/search/table"
 	"example.com/kestrel/internal/topology"
 )
 
@@ -53,9 +54,10 @@ type Node struct {
 	peers  map[string]*peer
 	site   site
 	// members has an entry for each shard of the region, nil unless the node serves it.
-	members []*member
-	asker   asker
-	queries query.Cache
+	members   []*member
+	asker     asker
+	queries   query.Cache
+	spareRows []table.Row
 }
 
 // Counters count what a node has done.

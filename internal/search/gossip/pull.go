@@ -121,6 +121,7 @@ func (n *Node) servePull(from string, request *searchwire.Request, q *query.Quer
 		}
 	}
 	n.answer(from, answer, found.rows)
+	n.recycle(found.rows)
 }
 
 // covers judges a member's batches against the sites of its shard that can hold a match.

@@ -24,7 +24,10 @@ type pull struct {
 	scanned int
 }
 
-// search pulls the groups of a plan.
+// keptRows bounds the array that a node reuses for its matches.
+const keptRows = 512
+
+// search pulls the groups of a plan. Its rows must be recycled before the next search.
 func (n *Node) search(m *member, q *query.Query, plan groups.Plan) matches {
 	var tried []pull
 	if plan.Best != nil {
@@ -35,10 +38,20 @@ func (n *Node) search(m *member, q *query.Query, plan groups.Plan) matches {
 			return found
 		}
 		tried = found.pulls
+		n.recycle(found.rows)
 	}
 	found := n.scan(m, q, plan.Cover)
 	found.pulls = append(tried, found.pulls...)
 	return found
+}
+
+// recycle takes back the rows of a search, which must not keep old batches alive.
+func (n *Node) recycle(rows []table.Row) {
+	if clear(rows); cap(rows) <= keptRows {
+		n.spareRows = rows[:0]
+	} else {
+		n.spareRows = nil
+	}
 }
 
 // returnedFrom counts the rows that belong to a group.
@@ -57,6 +70,7 @@ func (f *matches) returnedFrom(layout *groups.Layout, group *groups.Group) (coun
 // and each from a random row, so that an answer that stops at its limit is a different sample every time.
 func (n *Node) scan(m *member, q *query.Query, cover []*groups.Group) matches {
 	s := scanner{query: q, now: n.now, region: n.layout.Region, wanted: q.Wanted(), best: shortlist{query: q}}
+	s.rows = n.spareRows
 	for _, group := range cover {
 		s.pulls = append(s.pulls, pull{group: group})
 	}
@@ -70,7 +84,7 @@ func (n *Node) scan(m *member, q *query.Query, cover []*groups.Group) matches {
 		}
 	}
 	if q.Order() != "" {
-		s.rows, s.truncated = s.best.rows(), s.best.truncated
+		s.rows, s.truncated = s.best.appendRows(s.rows), s.best.truncated
 	}
 	return s.matches
 }
@@ -124,9 +138,6 @@ func (s *scanner) take(block *table.Block, rows table.Set) bool {
 			s.truncated = true
 			return false
 		default:
-			if s.rows == nil {
-				s.rows = make([]table.Row, 0, min(s.wanted, 128))
-			}
 			s.rows = append(s.rows, block.Row(place))
 		}
 	}
@@ -161,11 +172,10 @@ func (s *shortlist) trim() {
 	}
 }
 
-func (s *shortlist) rows() []table.Row {
+func (s *shortlist) appendRows(rows []table.Row) []table.Row {
 	s.trim()
-	rows := make([]table.Row, len(s.entries))
-	for i, entry := range s.entries {
-		rows[i] = entry.row
+	for _, entry := range s.entries {
+		rows = append(rows, entry.row)
 	}
 	return rows
 }
