@@ -20,11 +20,29 @@ type generated interface {
 
 var pool buffers.Pool
 
+// fast has a case for each type, because an assertion to an interface searches a table at run time.
 func fast(message any) (generated, bool) {
-	switch message.(type) {
-	case *OperateRequest, *OperateResponse, *RenewRequest, *RenewResponse, *EventsResponse, *ListResponse,
-		*ReportRequest, *ReportResponse, *SearchRequest, *SearchPage:
-		return message.(generated), true
+	switch m := message.(type) {
+	case *OperateRequest:
+		return m, true
+	case *OperateResponse:
+		return m, true
+	case *RenewRequest:
+		return m, true
+	case *RenewResponse:
+		return m, true
+	case *EventsResponse:
+		return m, true
+	case *ListResponse:
+		return m, true
+	case *ReportRequest:
+		return m, true
+	case *ReportResponse:
+		return m, true
+	case *SearchRequest:
+		return m, true
+	case *SearchPage:
+		return m, true
 	}
 	return nil, false
 }
