@@ -48,4 +48,8 @@ then a batch of seven million empty mutations.
 The cost is in the last column. The meter does not know which request holds what, so it keeps only as many as could not
 hold half the charge. Writes through a session use `Operate`, which slows the sender instead.
 
+A stream with many requests cannot be charged that way: it may wait for hours while its connection carries other calls. So the
+meter reads its messages itself, in pieces of 64 KiB, through two more methods of gRPC's stream. Streams have a limit of their
+own, or a flood of puts would end the sessions' streams.
+
 Unread JSON answers now count in the same 256 MiB as gRPC's, for as long as the write blocks.

@@ -26,9 +26,25 @@ variants running at the same moment, three times. The machine was overloaded by 
 
 ## Where the memory is
 
-We expected buffers and tables built at start-up. But package initialisation allocates 1.3 MB, and about 30 MB of the
-resident size is the program file, nearly all of which this kernel maps. Those pages are shared by all nodes on a
+We expected buffers and tables built at start-up. But package initialisation allocates 1.3 MB, and most of the
+resident size is the program file, four fifths of which this kernel maps. Those pages are shared by all nodes on a
 machine and can be reclaimed. Unmapping them after start-up would lower the figure and free nothing, so we did not.
+
+The file was larger than its code needs. A template calls methods by name, so one reachable template makes the linker keep
+every exported method of every type. `-ldflags=-dumpdep` showed three: the status page, the drill's report and gRPC's debug pages.
+
+| Build | Loaded part of the file, MB |
+|---|---|
+| `34b8e35` | 35.1 |
+| Without our two templates | 35.1 |
+| And without gRPC's, by the tag `grpcnotrace` | 29.5 |
+| The pages in `gomponents`, and one decoder fewer for most messages (`e0d08db`) | 29.3 |
+
+The file's resident part fell from 28.4 to about 24 MB. The price is a build tag: a plain `go build` works, and is as large as before.
+
+The rest is 8 MB, of which 2.4 MB is live heap. Dropping the other commands' flags at start-up and
+[allocating less](cpu-per-write.md#the-edge) took 0.7 MB off it. Search's members have 12 MB in a region of 110 sites, with
+twice the goroutines and twice the live heap. The largest node without a replica there had 36.8 MB, in one run.
 
 Parsing a topology of 3,000 sites takes about 60 ms and 9 MB of garbage (`BenchmarkParse3000Sites`), which
 the node returns to the system once it has started.
