@@ -169,3 +169,12 @@ func TestAPairThatStaysDownInterruptsNothingAgain(t *testing.T) {
 	fleet.Run(4 * time.Second)
 	require.Less(t, longestWait(fleet, time.Minute), 3*limits.RenewalPeriod)
 }
+
+// BenchmarkScatteredFleet is one second of a fleet's renewals.
+func BenchmarkScatteredFleet(b *testing.B) {
+	fleet := livenesstest.New(livenesstest.Shape{Sites: 200, Cells: 10, Scattered: true})
+	fleet.Run(3 * time.Second)
+	for b.Loop() {
+		fleet.Run(time.Second)
+	}
+}

@@ -52,14 +52,19 @@ func listed(ack *wire.DigestAck, i int) row {
 
 // add takes one item of a voter's acknowledgement.
 func (t *tally) add(now time.Duration, site string, ack *wire.DigestAck, item row) {
+	attachment, sequence := item.attachment, item.sequence
+	if t.merge(item.standing) {
+		t.sequence = 0
+	}
+	if attachment == t.attachment && 0 < sequence && sequence <= t.sequence {
+		// A majority has said as much already, so this is as good as lost.
+		return
+	}
 	at := slices.IndexFunc(t.votes, func(v vote) bool { return v.site == site })
 	if at < 0 {
 		at, t.votes = len(t.votes), append(t.votes, vote{site: site})
 	}
-	own, attachment, sequence := &t.votes[at], item.attachment, item.sequence
-	if t.merge(item.standing) {
-		t.sequence = 0
-	}
+	own := &t.votes[at]
 	if attachment == 0 {
 		t.goneAt = max(t.goneAt, ack.Applied)
 	}

@@ -29,6 +29,8 @@ type Voter struct {
 	sessions Sessions
 	timers   map[lease.SessionID]*timer
 	rolls    map[uint64]*heldRoll
+	// scanned has the timers in the order of the last report.
+	scanned []*timer
 	// clock runs only while silence counts, and so never faster than real time.
 	clock, now time.Duration
 	// counted is how long the clock has been running without a break.
@@ -41,7 +43,9 @@ type Voter struct {
 }
 
 type heldRoll struct {
-	rows     []row
+	rows []row
+	// timers has the timer that each row had when it was last called.
+	timers   []*timer
 	calledAt time.Duration
 }
 
@@ -51,6 +55,9 @@ type timer struct {
 	deadline, heardAt time.Duration
 	// reported is the last round in which the voter reported the session.
 	reported uint64
+	// session is whose timer this is, until it is dropped.
+	session lease.SessionID
+	dropped bool
 }
 
 // NewVoter starts a voter. Sessions attached up to the log index known predate it.
@@ -87,10 +94,16 @@ func (v *Voter) Restart() {
 	}
 }
 
-func (v *Voter) timer(session lease.Session) *timer {
-	t := v.timers[session.ID]
+// timer returns a session's timer, brought up to date. If that is the likely one, which may be nil,
+// it need not be looked up.
+func (v *Voter) timer(session lease.Session, likely *timer) *timer {
+	t := likely
+	if t == nil || t.dropped || t.session != session.ID {
+		t = v.timers[session.ID]
+	}
 	if t == nil || t.attachment != session.Attachment {
-		t = &timer{attachment: session.Attachment, deadline: v.clock + session.TTL, heardAt: v.now}
+		v.drop(session.ID)
+		t = &timer{session: session.ID, attachment: session.Attachment, deadline: v.clock + session.TTL, heardAt: v.now}
 		if session.Attachment <= v.known {
 			t.deadline, t.heardAt = t.deadline+grace, -Never/2
 		}
@@ -105,12 +118,19 @@ func (v *Voter) timer(session lease.Session) *timer {
 	return t
 }
 
+func (v *Voter) drop(id lease.SessionID) {
+	if t := v.timers[id]; t != nil {
+		t.dropped = true
+		delete(v.timers, id)
+	}
+}
+
 // Hear takes a digest and sends its answers under the given header. Unless the voter is vouching,
 // it answers only probes.
 func (v *Voter) Hear(digest *wire.Digest, vouching bool, header *wire.DigestAck, send func(*wire.DigestAck)) {
 	acks := newAcknowledger(header, send)
 	for i, id := range digest.Sessions[:min(len(digest.Sessions), len(digest.Sequences))] {
-		if item, answered := v.hear(id, digest.Sequences[i], vouching); answered {
+		if item, answered := v.hear(id, digest.Sequences[i], vouching, new(*timer)); answered {
 			acks.list(item)
 		}
 	}
@@ -120,15 +140,16 @@ func (v *Voter) Hear(digest *wire.Digest, vouching bool, header *wire.DigestAck,
 	acks.flush()
 }
 
-// hear takes one renewal or probe, and returns the answer if there is to be one.
-func (v *Voter) hear(id, sequence uint64, vouching bool) (row, bool) {
+// hear takes one renewal or probe, and returns the answer if there is to be one. It keeps the
+// session's timer in kept.
+func (v *Voter) hear(id, sequence uint64, vouching bool, kept **timer) (row, bool) {
 	session, attached := v.sessions.Session(lease.SessionID(id))
 	item := row{session: id, standing: standing{session.Attachment, session.Newest, session.Barrier}}
 	if !attached || sequence == 0 {
 		return item, true
 	}
-	t := v.timer(session)
-	if sequence > t.sequence {
+	t := v.timer(session, *kept)
+	if *kept = t; sequence > t.sequence {
 		t.sequence, t.deadline, t.heardAt = sequence, v.clock+session.TTL, v.now
 	}
 	item.sequence = sequence
@@ -140,7 +161,7 @@ func (v *Voter) hearCall(call *wire.RollCall, vouching bool, acks *acknowledger)
 	answer := &wire.RollAnswer{Call: hashCall(call)}
 	if rows := rowsOf(call.Roll); rows != nil && v.rolls[call.Name] == nil {
 		maps.DeleteFunc(v.rolls, func(_ uint64, held *heldRoll) bool { return v.now-held.calledAt > forgetAfter })
-		v.rolls[call.Name] = &heldRoll{rows: rows}
+		v.rolls[call.Name] = &heldRoll{rows: rows, timers: make([]*timer, len(rows))}
 	}
 	held := v.rolls[call.Name]
 	if answer.Unknown = held == nil; answer.Unknown {
@@ -148,7 +169,7 @@ func (v *Voter) hearCall(call *wire.RollCall, vouching bool, acks *acknowledger)
 	}
 	held.calledAt = v.now
 	for i, called := range calledRows(held.rows, call) {
-		item, answered := v.hear(called.session, called.sequence, vouching)
+		item, answered := v.hear(called.session, called.sequence, vouching, &held.timers[i])
 		if answered && item == called {
 			continue
 		}
@@ -166,8 +187,12 @@ func (v *Voter) Report() (report *wire.Silence, isNew bool, next time.Duration) 
 	report, next = &wire.Silence{}, Never
 	attached := 0
 	v.sessions.Sessions(func(session lease.Session) bool {
+		if attached == len(v.scanned) {
+			v.scanned = append(v.scanned, nil)
+		}
+		t := v.timer(session, v.scanned[attached])
+		v.scanned[attached] = t
 		attached++
-		t := v.timer(session)
 		left := t.deadline + v.lateness.allowance(session.TTL) - v.clock
 		switch {
 		case left <= 0 || t.reported == session.Round && v.clock >= t.deadline:
@@ -183,7 +208,7 @@ func (v *Voter) Report() (report *wire.Silence, isNew bool, next time.Duration) 
 	if len(v.timers) > attached {
 		for id := range v.timers {
 			if _, found := v.sessions.Session(id); !found {
-				delete(v.timers, id)
+				v.drop(id)
 			}
 		}
 	}
@@ -192,5 +217,5 @@ func (v *Voter) Report() (report *wire.Silence, isNew bool, next time.Duration) 
 
 // HeardWithin reports whether the session attached or renewed that recently.
 func (v *Voter) HeardWithin(session lease.Session, period time.Duration) bool {
-	return v.now-v.timer(session).heardAt <= period
+	return v.now-v.timer(session, nil).heardAt <= period
 }

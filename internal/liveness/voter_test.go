@@ -128,6 +128,26 @@ func TestCallIsAnsweredAsItsRenewalWouldBe(t *testing.T) {
 	}
 }
 
+func TestCallRenewsTheTimerThatIsReported(t *testing.T) {
+	for name, replace := range map[string]func(*testVoter){
+		"a new attachment": func(v *testVoter) { v.session.Attachment++ },
+		"gone and back":    func(v *testVoter) { v.session.ID++; v.Report(); v.session.ID-- },
+	} {
+		v := startVoter(0)
+		call := func(age uint64) {
+			roll := encodeRoll([]row{{1, 10, standing{attachment: 5}}})
+			digest := &wire.Digest{Calls: []*wire.RollCall{{Name: 7, Age: age, Codes: []byte{onTime}, Roll: roll}}}
+			v.Hear(digest, true, &wire.DigestAck{}, func(*wire.DigestAck) {})
+		}
+		call(1)
+		replace(v)
+		v.Report()
+		v.pass(time.Second, true)
+		call(2)
+		require.Equal(t, ttl, v.untilReport(), name)
+	}
+}
+
 // Heard is the highest sequence that the voter has heard of a session.
 func (v *Voter) Heard(id lease.SessionID) uint64 {
 	if t := v.timers[id]; t != nil {
