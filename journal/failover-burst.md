@@ -36,6 +36,21 @@ The load processes got threads in the same change. Four of them stand for the su
 thread each they needed 0.8 s for the burst, which no fleet would. So part of the gain over earlier commits is the
 drill's and not the system's. etcd's benchmark always had eight threads for its clients.
 
+## Garbage and fresh memory
+
+A sixth of the replicas' time in the burst was the kernel backing new heap. Decoded commands are now used again and events wait in
+ring buffers (`bee93c8`), which takes a cell's deals and first writes from 29 to 18 MB of garbage at each replica (`BenchmarkBurst`).
+
+We also had each replica touch 50 MB and collect it while it waited for the expiry (`b02dc4b`). That halved the faults in the burst, and
+we took it out again. Three alternating runs each:
+
+| Write gap at p99 less the commit, s | Without | With |
+|---|---|---|
+| The command above, on 24 cores | 0.58, 0.60, 0.66 | 0.53, 0.57, 0.52 |
+| The reference without search, on a machine that it fills | 1.93, 1.83, and 9.9 in the first run, from which the host withheld time | 2.09, 1.78, 2.23 |
+
+On the full machine grants came 0.4 s sooner and first writes did not, and elections were 0.1 s later. Every long blip would have paid for it too.
+
 ## What is left
 
 About 130 µs for each record: 85 at the three replicas, and the rest at the heir and its node. That is 17 core-seconds

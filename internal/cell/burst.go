@@ -18,19 +18,16 @@ const (
 
 // burst is a voter's use of the end of a TTL, in which it would otherwise only wait.
 type burst struct {
-	leases int
+	near   bool
 	overAt time.Duration
 }
 
-// Burst is how many leases are likely to move in a moment.
-func (c *Cell) Burst() int { return c.burst.leases }
+// BurstNear reports whether an owner's records are likely to move in a moment.
+func (c *Cell) BurstNear() bool { return c.burst.near }
 
 // expectBurst takes the time until the voter's next report may be due.
 func (c *Cell) expectBurst(wait time.Duration) {
-	if c.burst.leases = 0; wait < burstWarning {
-		c.burst.leases = c.unheardLeases()
-	}
-	if c.burst.leases > 0 {
+	if c.burst.near = wait < burstWarning && c.expiryNear(); c.burst.near {
 		c.burst.overAt = c.now + burstLasts
 	} else if c.now > c.burst.overAt {
 		c.state.DropPreloaded()
@@ -40,7 +37,7 @@ func (c *Cell) expectBurst(wait time.Duration) {
 // prepareBurst reads ahead some values of unheard owners, and reports whether there are more. Heirs
 // are chosen near the leader, so only a replica there, at which they wait, will be asked for them.
 func (c *Cell) prepareBurst() bool {
-	if c.burst.leases == 0 || !c.Serves() {
+	if !c.burst.near || !c.Serves() {
 		return false
 	}
 	if leader := c.Leader(); leader != "" && c.Geography.RegionOf(leader) != c.Geography.RegionOf(c.Site) {

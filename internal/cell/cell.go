@@ -59,7 +59,7 @@ func New(config replica.Config, acks Acknowledger, now time.Duration) (*Cell, er
 		voter:  liveness.NewVoter(state, member.LastIndex(), replica.HeardFor, now),
 		warden: warden{cases: map[lease.SessionID]*silenceCase{}},
 	}
-	member.ExpiryNear = func() bool { return c.unheardLeases() > 0 }
+	member.ExpiryNear = c.expiryNear
 	return c, nil
 }
 

@@ -193,15 +193,14 @@ func (c *Cell) alive(session lease.Session) bool {
 	return c.voter.HeardWithin(session, heirHeardWithin) && (found == nil || found.round != session.Round || !found.proposed)
 }
 
-// unheardLeases counts the leases of the owners that have gone unheard.
-func (c *Cell) unheardLeases() (leases int) {
+// expiryNear reports whether an owner has gone unheard.
+func (c *Cell) expiryNear() bool {
+	near := false
 	c.state.Sessions(func(session lease.Session) bool {
-		if session.Held > 0 && !c.alive(session) {
-			leases += session.Held
-		}
-		return true
+		near = session.Held > 0 && !c.alive(session)
+		return !near
 	})
-	return leases
+	return near
 }
 
 // heirs lists live sessions with room, nearest to this leader first, so that their first writes

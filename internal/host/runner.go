@@ -15,6 +15,7 @@ import (
 	"example.com/kestrel/internal/group"
 	"example.com/kestrel/internal/replica"
 	"example.com/kestrel/internal/store"
+	"example.com/kestrel/internal/threads"
 	"example.com/kestrel/internal/transport"
 	"example.com/kestrel/internal/wire"
 )
@@ -55,11 +56,11 @@ type runner struct {
 	gathering atomic.Bool
 
 	// The rest belongs to the goroutine.
-	core                core
-	stop, discard       bool
-	tombstone           *wire.Tombstone
-	membersIndex        uint64
-	statusAt, reserveAt time.Duration
+	core          core
+	stop, discard bool
+	tombstone     *wire.Tombstone
+	membersIndex  uint64
+	statusAt      time.Duration
 }
 
 type inbox struct {
@@ -223,8 +224,8 @@ func (r *runner) loop() {
 			armed = next
 			timer.Reset(next - r.host.now())
 		}
-		if c, isCell := r.core.(*cell.Cell); isCell && c.Burst() > 0 {
-			r.expectBurst(now, c.Burst())
+		if c, isCell := r.core.(*cell.Cell); isCell && c.BurstNear() {
+			threads.Widen()
 		}
 
 		if tombstone, dismissed := r.core.Dismissed(); dismissed {
