@@ -170,7 +170,8 @@ func operate(t *testing.T, api kestrelv1.OwnershipClient, request *kestrelv1.Ope
 
 func TestStalledStreamsAreBoundedAndLeaveRoomForOrdinaryMessages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const sent, senders = 8 << 20, 24
+		// The streams that fit leave room for the ends of their messages.
+		const sent, senders = 10 << 20, 16
 		message := func(size int) *kestrelv1.OperateRequest {
 			return &kestrelv1.OperateRequest{Session: strings.Repeat("s", size)}
 		}
@@ -201,7 +202,7 @@ func TestStalledStreamsAreBoundedAndLeaveRoomForOrdinaryMessages(t *testing.T) {
 				assert.Equal(t, codes.ResourceExhausted, status.Code(err), err)
 			}
 		}
-		require.Equal(t, MaxArrivingBytes/sent-1, served)
+		require.Equal(t, MaxArrivingBytes/sent, served)
 		require.Equal(t, codes.ResourceExhausted, status.Code(operate(t, api, message(MaxRequestBytes))))
 		require.ErrorIs(t, operate(t, api, &kestrelv1.OperateRequest{}), io.EOF)
 		require.Zero(t, f.streaming.Load())
