@@ -24,21 +24,23 @@ func farApart(t *testing.T) (f *fleet, network *testnet.Network, a, b *site) {
 	require.NoError(t, err)
 	t.Cleanup(network.Close)
 	f = newFleet(t)
-	start := func(name string, region int) *site {
-		return f.startWith(name, func(options Options) (transport *Transport, err error) {
-			options.Addr = testnet.SiteAddr(region, 0).String() + ":7401"
-			if err := network.Do(region, func() error { transport, err = Listen(options); return err }); err != nil {
-				return nil, err
-			}
-			dial := transport.dial
-			transport.dial = func(ctx context.Context, protocol, addr string) (conn net.Conn, err error) {
-				err = network.Do(region, func() error { conn, err = dial(ctx, protocol, addr); return err })
-				return conn, err
-			}
-			return transport, nil
-		})
-	}
-	return f, network, start("a", 0), start("b", 1)
+	return f, network, f.startOn(network, "a", 0, 0), f.startOn(network, "b", 1, 0)
+}
+
+// startOn runs a site at an address of the test network.
+func (f *fleet) startOn(network *testnet.Network, name string, region, index int) *site {
+	return f.startWith(name, func(options Options) (transport *Transport, err error) {
+		options.Addr = testnet.SiteAddr(region, index).String() + ":7401"
+		if err := network.Do(region, func() error { transport, err = Listen(options); return err }); err != nil {
+			return nil, err
+		}
+		dial := transport.dial
+		transport.dial = func(ctx context.Context, protocol, addr string) (conn net.Conn, err error) {
+			err = network.Do(region, func() error { conn, err = dial(ctx, protocol, addr); return err })
+			return conn, err
+		}
+		return transport, nil
+	})
 }
 
 // cut parts two sites for a time, in which one goes on sending numbered messages. It returns how many.

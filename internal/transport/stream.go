@@ -36,9 +36,9 @@ type stream struct {
 	// active is set by traffic in either direction, and cleared by each sweep.
 	active atomic.Bool
 
-	// These belong to the writer.
-	writingPadding bool
-	restarted      time.Time
+	// These belong to the writer. While it is sparing, the kernel takes little more than it can send.
+	sparing   bool
+	restarted time.Time
 
 	// The link's lock guards the rest.
 	confirmed bool // The peer's greeting has arrived, with its stamp.
@@ -159,9 +159,10 @@ func (s *stream) writeLoop() error {
 
 func (s *stream) write(batch []message, padding bool) error {
 	s.active.Store(true)
-	if padding != s.writingPadding {
+	inTurn := s.needsTurn(batch)
+	if sparing := padding || inTurn; sparing != s.sparing {
 		limit := unsentBytes
-		if s.writingPadding = padding; padding {
+		if s.sparing = sparing; sparing {
 			limit = paddingChunk
 		}
 		setUnsentLimit(s.socket.TCPConn, limit)
@@ -169,6 +170,9 @@ func (s *stream) write(batch []message, padding bool) error {
 	// Bulk transfers care for throughput alone, and should let BBR measure their path.
 	if s.link.lane != LaneBulk && time.Since(s.restarted) > restartInterval && restartBBR(s.socket.TCPConn) {
 		s.restarted = time.Now()
+	}
+	if inTurn {
+		return s.writeInTurn(batch)
 	}
 	return writeFrames(s.conn, s.socket, batch)
 }

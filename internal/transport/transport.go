@@ -57,6 +57,7 @@ type Transport struct {
 	local    [laneCount]queue
 	// queued is the bytes that wait in all of a lane's queues.
 	queued [laneCount]atomic.Int64
+	turns  turns
 	// rekeys limits the handshakes that unauthenticated packets can cause.
 	rekeys   *rate.Limiter
 	warnings *rate.Limiter

@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -79,6 +80,26 @@ func control(conn *net.TCPConn, use func(fd int)) {
 
 func setUnsentLimit(conn *net.TCPConn, bytes int) {
 	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
+}
+
+// measure reads what the kernel knows of a connection's path.
+func measure(conn *net.TCPConn) (p path) {
+	control(conn, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			p = path{time.Duration(info.Min_rtt) * time.Microsecond, time.Duration(info.Rtt) * time.Microsecond, info.Total_retrans}
+		}
+	})
+	return p
+}
+
+// awaitSent returns once the kernel holds less unsent data than its limit, or the connection has failed.
+func awaitSent(conn *net.TCPConn) {
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Write(func(fd uintptr) bool {
+			ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
+			return ready > 0 || err != nil
+		})
+	}
 }
 
 // restartBBR returns BBR to its start-up phase with its window intact, which puts off the probe

@@ -11,4 +11,8 @@ func tuneStream(int) {}
 
 func setUnsentLimit(*net.TCPConn, int) {}
 
+func measure(*net.TCPConn) path { return path{} }
+
+func awaitSent(*net.TCPConn) {}
+
 func restartBBR(*net.TCPConn) (done bool) { return true }
