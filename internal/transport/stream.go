@@ -159,8 +159,8 @@ func (s *stream) writeLoop() error {
 
 func (s *stream) write(batch []message, padding bool) error {
 	s.active.Store(true)
-	inTurn := s.needsTurn(batch)
-	if sparing := padding || inTurn; sparing != s.sparing {
+	turn := s.turnWeight(batch)
+	if sparing := padding || turn > 0; sparing != s.sparing {
 		limit := unsentBytes
 		if s.sparing = sparing; sparing {
 			limit = paddingChunk
@@ -171,8 +171,8 @@ func (s *stream) write(batch []message, padding bool) error {
 	if s.link.lane != LaneBulk && time.Since(s.restarted) > restartInterval && restartBBR(s.socket.TCPConn) {
 		s.restarted = time.Now()
 	}
-	if inTurn {
-		return s.writeInTurn(batch)
+	if turn > 0 {
+		return s.writeInTurn(batch, turn)
 	}
 	return writeFrames(s.conn, s.socket, batch)
 }

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"example.com/kestrel/internal/pki"
@@ -57,7 +58,7 @@ type Transport struct {
 	local    [laneCount]queue
 	// queued is the bytes that wait in all of a lane's queues.
 	queued [laneCount]atomic.Int64
-	turns  turns
+	turns  *semaphore.Weighted
 	// rekeys limits the handshakes that unauthenticated packets can cause.
 	rekeys   *rate.Limiter
 	warnings *rate.Limiter
@@ -90,6 +91,7 @@ func Listen(options Options) (*Transport, error) {
 	t := &Transport{
 		options:  options,
 		kept:     map[keeper][]*link{},
+		turns:    semaphore.NewWeighted(allTurns),
 		rekeys:   rate.NewLimiter(rekeysPerSecond, rekeysPerSecond),
 		warnings: rate.NewLimiter(rate.Every(warningInterval), warningBurst),
 	}

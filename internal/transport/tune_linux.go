@@ -82,14 +82,14 @@ func setUnsentLimit(conn *net.TCPConn, bytes int) {
 	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
 }
 
-// measure reads what the kernel knows of a connection's path.
-func measure(conn *net.TCPConn) (p path) {
+// shortestRoundTrip is the least that the kernel has lately measured on a connection.
+func shortestRoundTrip(conn *net.TCPConn) (roundTrip time.Duration, known bool) {
 	control(conn, func(fd int) {
 		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			p = path{time.Duration(info.Min_rtt) * time.Microsecond, time.Duration(info.Rtt) * time.Microsecond, info.Total_retrans}
+			roundTrip, known = time.Duration(info.Min_rtt)*time.Microsecond, true
 		}
 	})
-	return p
+	return roundTrip, known
 }
 
 // awaitSent returns once the kernel holds less unsent data than its limit, or the connection has failed.

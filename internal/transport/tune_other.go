@@ -2,7 +2,10 @@
 
 package transport
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // HasBBR is false on other systems, which serve for development and keep their defaults.
 func HasBBR() bool { return false }
@@ -11,7 +14,7 @@ func tuneStream(int) {}
 
 func setUnsentLimit(*net.TCPConn, int) {}
 
-func measure(*net.TCPConn) path { return path{} }
+func shortestRoundTrip(*net.TCPConn) (roundTrip time.Duration, known bool) { return 0, false }
 
 func awaitSent(*net.TCPConn) {}
 

@@ -1,96 +1,58 @@
 package transport
 
 import (
+	"context"
 	"sync"
 	"time"
 )
 
+// Only a few connections at a time send large batches of requests or answers to nearby sites. Sixty
+// heirs' values at once overflow a narrow uplink: the unlucky connections then stall for seconds, and
+// replication over the same link loses its window.
 const (
-	// A smaller batch fits a new connection's first window, and needs no turn.
+	// A smaller batch about fits a new connection's first window, and needs no turn.
 	turnBytes = 16 << 10
-	// On a longer path a connection spends most of its turn waiting for acknowledgements.
-	turnRoundTrip                        = 3 * time.Millisecond
-	leastTurns, turnTime, tolerableQueue = 2, 30 * time.Millisecond, 2 * time.Millisecond
+	// On a longer path a new connection spends its turn waiting for acknowledgements. So leastTurns
+	// connections send at once, and one more for each turnStep of their round trip, up to nearRoundTrip.
+	leastTurns    = 2
+	turnStep      = 500 * time.Microsecond
+	nearRoundTrip = 10 * time.Millisecond
+	// A connection that is stuck, or whose peer has died, sends on outside its turn after turnTime.
+	turnTime = 100 * time.Millisecond
+	// allTurns is the weight of the semaphore that the turns share.
+	allTurns = 1 << 20
 )
 
-// path is what the kernel has measured of a connection, or zero where it does not say.
-type path struct {
-	shortest, roundTrip time.Duration
-	retransmitted       uint32
-}
-
-// turns lets only a few connections at a time send large batches of requests or answers to nearby
-// sites. Sixty heirs' values at once overflow a narrow uplink, where the unlucky connections then
-// stall for seconds and replication loses its window. While the path shows no queue, each turn that
-// ends makes room for one more, so a wide link soon carries them all.
-type turns struct {
-	mu sync.Mutex
-	// held may reach leastTurns plus extra.
-	held, extra int
-	waiting     []chan struct{}
-}
-
-// take waits for a turn. Turns are given in order.
-func (t *turns) take() {
-	granted := make(chan struct{})
-	t.change(func() { t.waiting = append(t.waiting, granted) })
-	<-granted
-}
-
-func (t *turns) release() { t.change(func() { t.held-- }) }
-
-// learn takes the finding of a batch that has been sent.
-func (t *turns) learn(congested bool) {
-	t.change(func() {
-		if congested {
-			t.extra /= 2
-		} else if len(t.waiting) > 0 {
-			t.extra++
-		}
-	})
-}
-
-func (t *turns) change(edit func()) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	edit()
-	for len(t.waiting) > 0 && t.held < leastTurns+t.extra {
-		close(t.waiting[0])
-		t.held, t.waiting = t.held+1, t.waiting[1:]
-	}
-	if t.held == 0 {
-		t.extra = 0
-	}
-}
-
-func (s *stream) needsTurn(batch []message) bool {
+// turnWeight is the share of all turns that a batch must hold, or zero if it needs none.
+func (s *stream) turnWeight(batch []message) int64 {
 	if s.link.lane != LaneRequest {
-		return false
+		return 0
 	}
 	bytes := 0
 	for _, m := range batch {
 		bytes += len(m.payload)
 	}
 	if bytes < turnBytes {
-		return false
+		return 0
 	}
-	shortest := measure(s.socket.TCPConn).shortest
-	return shortest > 0 && shortest < turnRoundTrip
+	roundTrip, known := shortestRoundTrip(s.socket.TCPConn)
+	if !known || roundTrip > nearRoundTrip {
+		return 0
+	}
+	return allTurns / int64(leastTurns+roundTrip/turnStep)
 }
 
-func (s *stream) writeInTurn(batch []message) error {
-	turns := &s.link.transport.turns
-	turns.take()
-	release := sync.OnceFunc(turns.release)
+// writeInTurn holds a turn until the batch has left the machine, or for turnTime.
+func (s *stream) writeInTurn(batch []message, weight int64) error {
+	turns := s.link.transport.turns
+	// Turns are given in order and each soon ends, so this needs no deadline.
+	_ = turns.Acquire(context.Background(), weight)
+	release := sync.OnceFunc(func() { turns.Release(weight) })
 	defer release()
 	defer time.AfterFunc(turnTime, release).Stop()
-
-	before := measure(s.socket.TCPConn)
 	if err := writeFrames(s.conn, s.socket, batch); err != nil {
 		return err
 	}
 	awaitSent(s.socket.TCPConn)
-	after := measure(s.socket.TCPConn)
-	turns.learn(after.retransmitted != before.retransmitted || after.roundTrip > after.shortest+tolerableQueue)
 	return nil
 }
