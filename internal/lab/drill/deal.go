@@ -13,6 +13,7 @@ const (
 	siteCost, costPerWeight = 3, 1
 	followerCost            = 5
 	leaderCost              = 16
+	roleCost                = 10
 	// After the loss of a region, its cells' likeliest successors and their other voters take a burst.
 	successorCost, survivorCost = 60, 30
 	// Voters of one group that shared a machine would replicate over no network.
@@ -36,6 +37,11 @@ func burdens(fleet *topology.Topology) map[string]burden {
 	bySite := map[string]burden{}
 	for site := range fleet.Sites() {
 		bySite[site.Name] = burden{calm: siteCost + costPerWeight*max(int(site.Weight), 1)}
+	}
+	for _, region := range fleet.Regions {
+		for _, site := range placement.RolesOf(fleet, region.Name).All() {
+			bySite[site][calm] += roleCost
+		}
 	}
 	for _, group := range placement.Genesis(fleet) {
 		burst := successorCost

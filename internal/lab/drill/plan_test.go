@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/internal/lab/load"
+	"example.com/kestrel/internal/placement"
 )
 
 // Dealt in turn, seven machines each got sites of one weight, and some got several successors.
@@ -35,6 +36,14 @@ func TestAPlanSpreadsRecordsAndVoters(t *testing.T) {
 	require.Len(t, weights, 3*machines)
 	shares := slices.Sorted(maps.Values(weights))
 	require.Less(t, shares[len(shares)-1], 2*shares[0], weights)
+
+	for region := range 3 {
+		roles, busy := placement.RolesOf(plan.topology, plan.regionName(region)).All(), map[string]int{}
+		for _, site := range roles {
+			busy[hostOfSite(site)]++
+		}
+		require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(busy))), len(roles)/machines+2, busy)
+	}
 
 	successors := map[string]int{}
 	for _, cell := range plan.cells {
