@@ -47,6 +47,23 @@ voters where they fit. A stored list of preferred sites would have needed its ow
 change of topology. The price is that a returning region gets its seats back on its least loaded
 sites, not on the same ones.
 
+## Keeping heavy roles apart
+
+Search's members were chosen by a hash that knew nothing of voters or relays. With a quarter of all sites voting, about as many
+members also voted, and we suspected those of the last evictions on a full machine ([overload.md](overload.md)).
+
+Voters move, and other regions' nodes must find a shard's members without asking. So search cannot avoid voters, and the order is the
+reverse: renewals choose first, search's members avoid them, search's relays avoid both, and the planner avoids all three.
+
+| Option | Why not |
+|---|---|
+| Give out all roles from the end of the region's list | One appended site shifts every role, and the newest sites may not be running. Small regions keep their last two relays, as old nodes expect. A newly named relay displaces none until it answers |
+| One ranking by hash, cut into roles | A new site that ranks high shifts all behind it. A draw for each seat changes about one |
+| Choose search's members afresh | Old and new nodes would share no member. As it is, a shard keeps its sites and skips only members that carry renewals. With half of 120 nodes on 0.2.0, no answer was flagged |
+| Forbid voters on search's sites | A small or crowded region would stack replicas instead. A role counts as two replicas, so a voter moves only to an empty site |
+
+The price is that an upgraded fleet moves the voters that sit on such sites, once. We have not measured the gain on a full machine.
+
 ## Founding from a file
 
 Founders must agree on the first voters. Computing them on each node ties that agreement to an

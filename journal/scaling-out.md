@@ -112,9 +112,7 @@ Take 15 regions of 2,000 sites, with each site's load unchanged: 1,500 cells.
 | A failover | The lost region over its successor | The same burst for each site, if the two are of a size |
 | A leader's connections | Sites that read from afar | Up to 30,000, if reads are spread evenly |
 | A fleet-wide query | Shards: one for each 100 sites | 300 pulls, where 3,000 sites need about 30 |
-| A relay | The region's sites and cells: two relays, whatever its size | 10,000 renewals in and 10,000 answers out a second, and at least 5,000 datagrams with voters |
+| A relay | Its cells, up to 64, and the region's collectors | About 4,600 datagrams a second |
 
-The topology refuses more than 20,000 sites, which is only a constant. **The first thing to break is the relay.** One used
-25% of a core in a region of 450 sites, so at 2,000 it needs more than the one core that its state machine can use, and sites that find their relays late renew
-directly, which is the stampede that relays exist to prevent. Relays must grow with the region, say a pair for every 200 sites.
-Until then, more regions help: at the limit of 64, each has about 470 sites.
+The topology refuses more than 20,000 sites, which is only a constant. The first thing to break was the relay: with two for a region of any size, one used
+25% of a core at 450 sites. They now [grow with the region](renewal-traffic.md#relays-that-grow-with-the-region).
