@@ -27,16 +27,27 @@ generate:
 fixture:
 	go test ./internal/store -count=1 -run '^TestReleasedFolderOpens$$' -rewrite-fixture
 
+# The audit upgrades from each of these.
+RELEASES := 0.1.0 0.2.0
+COMMIT_0.1.0 := 7e6adda
+AUDIT_0.1.0 := -excuse-silent-hosts
+COMMIT_0.2.0 := 34b8e35
+
 # Checks the promises from outside; see audit/README.md. Needs root.
-audit: bin/released/kestrel
+audit: $(RELEASES:%=audit-from-%)
 	go test ./audit/... -count 1 -shapes 1x1,1x3,2x3,3x1,3x2,3x5
 	go run ./audit -seeds 6
 	go run ./audit -seed 7 -faults stutter,controller,kill,reboot,move-home
-	go run ./audit -seed 8 -seeds 2 -large 20 -from $(CURDIR)/bin/released/kestrel
+	go run ./audit -seed 10 -bulk 8 -faults neighbour,follower-link,failover-link,reboot-and-kill,move-home
+	go run ./audit -seed 11 -bulk 8 -crowd -guests
+	go run ./audit -seed 12 -bystanders 104 -guests -faults bystanders,controller,kill,pause,reboot-and-kill,dark-region
 
-# Version 0.1.0, from which the audit upgrades.
-bin/released/kestrel:
-	mkdir -p bin/released/_source
-	git archive 7e6adda | tar -x -C bin/released/_source
-	go build -C bin/released/_source -buildvcs=false -o ../kestrel ./cmd/kestrel
-	rm -r bin/released/_source
+audit-from-%: bin/released/%/kestrel
+	go run ./audit -seed 8 -seeds 2 -large 20 -from $(CURDIR)/$< $(AUDIT_$*)
+
+.PRECIOUS: bin/released/%/kestrel
+bin/released/%/kestrel:
+	mkdir -p $(@D)/_source
+	git archive $(COMMIT_$*) | tar -x -C $(@D)/_source
+	go build -C $(@D)/_source -buildvcs=false -o ../kestrel ./cmd/kestrel
+	rm -r $(@D)/_source

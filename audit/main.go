@@ -44,8 +44,19 @@ func run() error {
 	flag.BoolVar(&options.Small, "small", false, "five sites on loopback with brief faults, which needs no root")
 	flag.StringVar(&options.Binary, "binary", "", "the kestrel command; by default it is built from this checkout")
 	flag.StringVar(&options.From, "from", "", "the kestrel command of an earlier release: start on it, and upgrade a region before each round")
+	flag.BoolVar(&options.ExcuseSilentHosts, "excuse-silent-hosts", false, "while a node runs the -from release; 0.1.0 made no promise about them")
 	flag.IntVar(&options.Large, "large", 200, "one write in this many has a value of up to 250 kB")
+	flag.IntVar(&options.Bulk, "bulk", 0, "more records for each site, to which every write is of up to 16 kB")
+	flag.IntVar(&options.Bystanders, "bystanders", 0, "more sites in the first region, with a node and no actor")
+	flag.BoolVar(&options.Guests, "guests", false, "hand records to short-lived controllers that have used no cell")
+	flag.BoolVar(&options.Crowd, "crowd", false, "start each region's homes in one cell, and the faults once they move by themselves; needs -bulk")
 	flag.Parse()
+	if options.Crowd && options.Bulk == 0 {
+		return errors.New("-crowd needs -bulk")
+	}
+	if options.Small && options.Bystanders > 0 {
+		return errors.New("-small has no room for -bystanders")
+	}
 	if options.Large < 1 {
 		return errors.New("-large must be at least 1")
 	}

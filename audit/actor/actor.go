@@ -21,6 +21,9 @@ import (
 // Variable is the environment variable that holds a Config as JSON, and makes a process an actor.
 const Variable = "KESTREL_AUDIT_ACTOR"
 
+// bulky is in the keys of the records that Config.Bulk adds.
+const bulky = "/" + record.Kept + "-bulk-"
+
 // Config describes one actor. SIGUSR1 stops its traffic but for its steady hosts' reports,
 // and SIGTERM closes its session.
 type Config struct {
@@ -37,6 +40,10 @@ type Config struct {
 	Pace time.Duration
 	// One write in Large has a large value.
 	Large int
+	// Bulk is how many more records the actor keeps, all with large values.
+	Bulk int
+	// Inns are the nodes at which the actor starts guests. With none it hands nothing to a guest.
+	Inns []Inn
 }
 
 // Process names the actor's history.
@@ -45,6 +52,8 @@ func (c Config) Process() string { return fmt.Sprintf("%s#%d", c.Sites[c.Index],
 type actor struct {
 	Config
 	Reader
+	// name is the session's.
+	name    string
 	session *client.Session
 	// traffic ends when the actor is to start no more calls.
 	traffic context.Context
@@ -111,7 +120,12 @@ func (a *actor) run() (err error) {
 	go a.repeat(1, a.meddle)
 	go a.Watch(life, pick(a, a.Sites), client.Now)
 
-	controller := client.Controller{Name: a.Sites[a.Index], Pool: "audit", Capacity: 5000, Failback: true, Notify: a.notice}
+	if len(a.Inns) > 0 {
+		go a.repeat(1, a.lodge)
+	}
+
+	a.name = a.Sites[a.Index]
+	controller := client.Controller{Name: a.name, Pool: "audit", Capacity: 5000, Failback: true, Notify: a.notice}
 	for {
 		if a.session, err = a.Client.Open(life, controller); err == nil {
 			break
@@ -132,14 +146,22 @@ func (a *actor) run() (err error) {
 		go a.repeat(2, func() { _ = a.acquire(key, true, 0) })
 	}
 	<-life.Done()
+	a.close()
+	return nil
+}
+
+func (a *actor) close() {
 	e := a.Log.Begin(record.Entry{Kind: record.Close})
 	a.Log.End(e, a.session.Close(context.Background()))
-	return nil
 }
 
 // found takes the site's records that only ever move by inheritance.
 func (a *actor) found() {
-	for _, key := range Keys(a.Sites[a.Index]) {
+	keys := Keys(a.name)
+	for i := range a.Bulk {
+		keys = append(keys, fmt.Sprint(a.name, bulky, i))
+	}
+	for _, key := range keys {
 		if _, class := record.Split(key); class == record.Kept || class == record.Bundled {
 			for a.acquire(key, false, time.Minute) != nil && sleep(a.traffic, a.Pace) {
 				continue
@@ -194,7 +216,7 @@ func (a *actor) notice(event client.Event) {
 	e := record.Entry{Kind: record.Event, Detail: string(event.Kind), Key: lease.Key(), Fence: uint64(lease.Fence()), Pushed: lease.Pushed()}
 	if event.Kind == client.Granted {
 		value, version := lease.Value()
-		e.Value, e.Version, e.Owner = decode(value), version, a.Sites[a.Index]
+		e.Value, e.Version, e.Owner = decode(value), version, a.name
 		a.mu.Lock()
 		a.driven[lease] = false
 		a.mu.Unlock()

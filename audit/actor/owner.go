@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -76,6 +77,9 @@ func (a *actor) value(e *record.Entry) []byte {
 	e.Value = a.Log.Unique()
 	if a.draw(a.Large) == 0 {
 		return encode(e.Value, a.draw(20_000))
+	}
+	if strings.Contains(e.Key, bulky) {
+		return encode(e.Value, a.draw(16_000/len(e.Value)))
 	}
 	return encode(e.Value, a.draw(60))
 }
@@ -169,6 +173,8 @@ func (a *actor) end(ctx context.Context, lease *client.Lease, class string) {
 	case choice == 0 && (class == record.Hot || class == record.Wild):
 		e := a.Log.Begin(under(record.Delete, lease))
 		a.Log.End(e, lease.Delete(ctx))
+	case choice == 1 && (class == record.Hot || class == record.Wild) && len(a.Inns) > 0 && a.draw(2) == 0:
+		a.handToGuest(ctx, lease)
 	case choice == 1 && class != record.Once:
 		entry := under(record.Handoff, lease)
 		if entry.Owner = pick(a, a.Sites); a.draw(2) == 0 {

@@ -31,25 +31,30 @@ var faults = map[string]struct {
 	links bool
 	plan  func(*round)
 }{
-	"kill":         {3, false, func(o *round) { o.stopNodes("kill", o.site()) }},
-	"pause":        {3, false, func(o *round) { o.stopNodes("pause", o.site()) }},
-	"restart":      {2, false, func(o *round) { o.stopNodes("stop", o.site()) }},
-	"reboot":       {2, false, func(o *round) { o.stopNodes("reboot", o.site()) }},
-	"empty-disk":   {2, false, func(o *round) { o.loseDisk(false) }},
-	"old-disk":     {3, false, func(o *round) { o.loseDisk(true) }},
-	"region":       {2, false, func(o *round) { o.stopNodes(o.manner(), o.region(o.site().RegionIndex)...) }},
-	"power-cut":    {1, false, func(o *round) { o.stopAll("reboot") }},
-	"all":          {1, false, func(o *round) { o.stopAll(choose(o.run, []string{"kill", "pause"})) }},
-	"majority":     {1, false, func(o *round) { o.stopMajority(choose(o.run, o.status.Groups)) }},
-	"parents":      {1, false, (*round).stopParents},
-	"controller":   {5, false, func(o *round) { o.stopActor(choose(o.run, o.actors)) }},
-	"move-home":    {5, false, (*round).moveHomes},
-	"drain":        {1, false, (*round).drainController},
-	"drain-site":   {1, false, (*round).drainSite},
-	"stutter":      {0, false, (*round).stutter},
-	"isolate-site": {2, true, func(o *round) { o.isolate("isolate", o.site()) }},
-	"dark-region":  {3, true, func(o *round) { o.isolate("isolate", o.region(o.site().RegionIndex)...) }},
-	"one-way-site": {2, true, func(o *round) { o.isolate(choose(o.run, []string{"deafen", "mute"}), o.site()) }},
+	"kill":            {3, false, func(o *round) { o.stopNodes("kill", o.site()) }},
+	"pause":           {3, false, func(o *round) { o.stopNodes("pause", o.site()) }},
+	"restart":         {2, false, func(o *round) { o.stopNodes("stop", o.site()) }},
+	"reboot":          {2, false, func(o *round) { o.stopNodes("reboot", o.site()) }},
+	"empty-disk":      {2, false, func(o *round) { o.loseDisk(false) }},
+	"old-disk":        {3, false, func(o *round) { o.loseDisk(true) }},
+	"region":          {2, false, func(o *round) { o.stopNodes(o.manner(), o.region(o.site().RegionIndex)...) }},
+	"power-cut":       {1, false, func(o *round) { o.stopAll("reboot") }},
+	"all":             {1, false, func(o *round) { o.stopAll(choose(o.run, []string{"kill", "pause"})) }},
+	"majority":        {1, false, func(o *round) { o.stopMajority(choose(o.run, o.status.Groups)) }},
+	"parents":         {1, false, (*round).stopParents},
+	"controller":      {5, false, func(o *round) { o.stopActor(choose(o.run, o.actors)) }},
+	"move-home":       {5, false, (*round).moveHomes},
+	"drain":           {1, false, (*round).drainController},
+	"drain-site":      {1, false, (*round).drainSite},
+	"stutter":         {0, false, (*round).stutter},
+	"neighbour":       {0, true, (*round).stopNeighbour},
+	"follower-link":   {0, true, func(o *round) { o.cutFollowers(o.inLine(o.cell())) }},
+	"failover-link":   {0, true, (*round).cutSurvivors},
+	"reboot-and-kill": {0, false, (*round).rebootAndKill},
+	"bystanders":      {0, false, (*round).stopBystanders},
+	"isolate-site":    {2, true, func(o *round) { o.isolate("isolate", o.site()) }},
+	"dark-region":     {3, true, func(o *round) { o.isolate("isolate", o.region(o.site().RegionIndex)...) }},
+	"one-way-site":    {2, true, func(o *round) { o.isolate(choose(o.run, []string{"deafen", "mute"}), o.site()) }},
 	"one-way-region": {2, true, func(o *round) {
 		o.isolate(choose(o.run, []string{"deafen", "mute"}), o.region(o.site().RegionIndex)...)
 	}},
@@ -138,8 +143,7 @@ func (o *round) stopMajority(group *kestrelv1.GroupStatus) {
 // stopParents takes the majority from the root and from the quorum of a cell's region, with as few
 // of that cell's voters as it can.
 func (o *round) stopParents() {
-	cells := slices.DeleteFunc(slices.Clone(o.status.Groups), func(g *kestrelv1.GroupStatus) bool { return len(g.Homes) == 0 })
-	cell, dead := choose(o.run, cells), map[string]bool{}
+	cell, dead := o.cell(), map[string]bool{}
 	var sites []*launch.Site
 	for _, parent := range o.status.Groups {
 		if parent.Kind == kestrelv1.GroupStatus_CELL || (parent.Kind == kestrelv1.GroupStatus_REGION && parent.Region != cell.Region) {
@@ -155,7 +159,7 @@ func (o *round) stopParents() {
 	}
 	o.say("the parents of %s are to go down", cell.Name)
 	o.stopNodes("kill", sites...)
-	o.stopActor(o.actors[slices.Index(o.names, cell.Homes[0])])
+	o.stopActor(o.actors[slices.Index(o.names, o.used(cell)[0])])
 }
 
 // copyDisk saves an image such as a snapshot of the volume would give.
@@ -285,9 +289,16 @@ func (o *round) isolate(manner string, sites ...*launch.Site) {
 	o.sever(manner, sites, o.cluster.Sites)
 }
 
-// sever cuts the sites from the others, both ways or one. The network can only heal as a whole, so
-// the cuts that remain are made again.
+// sever cuts the sites from the others, both ways or one.
 func (o *round) sever(manner string, sites, others []*launch.Site) {
+	for _, site := range sites {
+		o.impaired[site.Name] = true
+	}
+	o.cutLinks(manner, sites, others)
+}
+
+// cutLinks makes the cuts that remain again when it is undone, since the network can only heal as a whole.
+func (o *round) cutLinks(manner string, sites, others []*launch.Site) {
 	o.cut = true
 	others = slices.DeleteFunc(slices.Clone(others), func(s *launch.Site) bool { return slices.Contains(sites, s) })
 	cut := func() {
@@ -301,9 +312,6 @@ func (o *round) sever(manner string, sites, others []*launch.Site) {
 				}
 			}
 		}
-	}
-	for _, site := range sites {
-		o.impaired[site.Name] = true
 	}
 	o.during(fmt.Sprint(manner, " ", names(sites), " from ", names(others)), func() {
 		o.cuts = append(o.cuts, &cut)

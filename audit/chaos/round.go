@@ -32,8 +32,10 @@ type round struct {
 	// taken nodes and actors already have a fault. Down nodes are dead or frozen throughout.
 	taken, down, takenActors map[string]bool
 	// impaired sites may be unable to reach the others, which all reach each other.
-	impaired  map[string]bool
-	moved     map[string]bool
+	impaired map[string]bool
+	moved    map[string]bool
+	// linkEnds are two sites that reach all others, but not each other.
+	linkEnds  []string
 	lostDisks int
 	// cut says that links are cut, lossy that they drop packets, and unsteady that the faults or
 	// the voters change during the round.
@@ -104,8 +106,14 @@ func (o *round) play(faultCount int) {
 	for _, do := range o.last {
 		do()
 	}
+	ended := record.Now() + time.Second
+	if o.Bulk > 0 {
+		for _, home := range o.movedSince(o.status, o.awaitHealth()) {
+			o.moved[home] = true
+		}
+	}
 	o.derive(claims, faultCount)
-	o.log.Add(&record.Entry{Kind: record.Round, Call: began, Return: record.Now() + time.Second, Claims: claims})
+	o.log.Add(&record.Entry{Kind: record.Round, Call: began, Return: ended, Claims: claims})
 }
 
 func (o *round) menu() (names []string) {
@@ -127,7 +135,7 @@ func (o *round) derive(claims *record.Claims, faultCount int) {
 	}
 	var untouched []string
 	for _, name := range o.names {
-		if !o.impaired[name] && !o.takenActors[name] {
+		if !o.impaired[name] && !o.takenActors[name] && !slices.Contains(o.linkEnds, name) {
 			untouched = append(untouched, name)
 		}
 	}
@@ -137,12 +145,16 @@ func (o *round) derive(claims *record.Claims, faultCount int) {
 	} else if !o.lossy {
 		claims.Safe = untouched
 	}
+	// A home that moves is owed what every group could give it.
+	served, safe := len(untouched) > 0, true
 	for _, group := range o.status.Groups {
 		if len(group.Joining) > 0 {
+			served, safe = false, false
 			continue
 		}
 		homes := slices.DeleteFunc(slices.Clone(group.Homes), func(home string) bool { return o.moved[home] })
 		majority := 2*count(group.Voters, o.impaired) < len(group.Voters)
+		served, safe = served && majority, safe && (majority || !o.cut)
 		if majority && len(untouched) > 0 {
 			claims.Served = append(claims.Served, homes...)
 		}
@@ -152,6 +164,12 @@ func (o *round) derive(claims *record.Claims, faultCount int) {
 		if 2*count(group.Voters, o.down) > len(group.Voters) {
 			claims.Stopped = append(claims.Stopped, homes...)
 		}
+	}
+	if served {
+		claims.Served = slices.AppendSeq(claims.Served, maps.Keys(o.moved))
+	}
+	if safe {
+		claims.SafeHomes = slices.AppendSeq(claims.SafeHomes, maps.Keys(o.moved))
 	}
 }
 

@@ -32,11 +32,21 @@ type Options struct {
 	Dir, Binary string
 	// From, unless empty, is an earlier release. The cluster starts on it, and one region is
 	// upgraded before each round.
-	From   string
-	Rounds int
-	Pace   time.Duration
+	From string
+	// ExcuseSilentHosts says that From makes no promise about hosts that fall silent.
+	ExcuseSilentHosts bool
+	Rounds            int
+	Pace              time.Duration
 	// One write in Large has a large value.
 	Large int
+	// Bulk is how many more records each site has, all with large values.
+	Bulk int
+	// Bystanders is how many more sites the first region has, with a node and no actor.
+	Bystanders int
+	// Guests has records handed to short-lived controllers.
+	Guests bool
+	// Crowd starts each region's homes in one cell, and the faults once they move by themselves.
+	Crowd bool
 	// Faults, unless empty, names the only faults to draw from.
 	Faults []string
 	// Small runs five sites on loopback, with brief faults only.
@@ -57,10 +67,12 @@ type run struct {
 	log     *record.Log
 	network *testnet.Network
 	cluster *launch.Cluster
-	names   []string
-	actors  []*process
-	reader  actor.Reader
-	admin   kestrelv1.AdminClient
+	// names are those of the sites that have an actor.
+	names      []string
+	bystanders []*launch.Site
+	actors     []*process
+	reader     actor.Reader
+	admin      kestrelv1.AdminClient
 	// images are old copies of each site's disk.
 	images map[*launch.Site][]string
 	// errands are the operator's calls in progress.
@@ -94,7 +106,13 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer r.cluster.Close()
 	var addrs []string
 	for _, site := range r.cluster.Sites {
-		r.names, addrs = append(r.names, site.Name), append(addrs, site.Addr)
+		// The first region's actors are spread evenly among its bystanders.
+		if stride := spec.Sites[0] / (spec.Sites[0] - r.Bystanders); site.RegionIndex == 0 &&
+			(site.Index%stride != 0 || len(r.names) == spec.Sites[0]-r.Bystanders) {
+			r.bystanders = append(r.bystanders, site)
+		} else {
+			r.names, addrs = append(r.names, site.Name), append(addrs, site.Addr)
+		}
 		if r.From != "" {
 			r.check(r.install(site))
 		}
@@ -124,7 +142,12 @@ func (r *run) fleet() (spec launch.Spec, err error) {
 	}
 	spec.Sites = choose(r, [][]int{{3, 3, 3}, {2, 2, 2}, {3, 3, 3, 3}, {5, 3, 2}, {2, 2, 2, 2, 2}, {6, 4, 4}})
 	spread := choose(r, []string{"2-2-1", "2-2-1", "1-2-2"})
-	spec.Customize = func(t *topology.Topology) { t.Settings.SitesPerCell, t.Settings.VoterSpread = 2, spread }
+	spec.Sites[0] += r.Bystanders
+	perCell := 2
+	if r.Crowd || r.Bystanders > 0 {
+		perCell = 20
+	}
+	spec.Customize = func(t *topology.Topology) { t.Settings.SitesPerCell, t.Settings.VoterSpread = perCell, spread }
 	trips := choose(r, []testnet.Matrix{testnet.Reference(len(spec.Sites)), testnet.Uniform(len(spec.Sites), 20*time.Millisecond)})
 	r.say("fleet %v, spread %s, round trips %v", spec.Sites, spread, trips[0])
 	if r.network, err = testnet.New(trips); err != nil {
@@ -142,10 +165,11 @@ func (r *run) exercise() {
 	var watches sync.WaitGroup
 	defer watches.Wait()
 	defer stop()
-	for i, site := range r.cluster.Sites {
+	for i, name := range r.names {
+		site := r.cluster.Site(name)
 		watches.Go(func() { r.reader.Watch(watching, site.Name, 0) })
 		p := &process{site: site, config: actor.Config{Dir: History(r.Dir), Seed: r.Seed, Incarnation: -1,
-			Sites: r.names, Index: i, Addrs: []string{site.Addr}, Source: "127.0.0.1", Pace: r.Pace, Large: r.Large}}
+			Sites: r.names, Index: i, Addrs: []string{site.Addr}, Source: "127.0.0.1", Pace: r.Pace, Large: r.Large, Bulk: r.Bulk, Inns: r.inns(site)}}
 		if r.network != nil {
 			p.config.Source = testnet.SiteAddr(site.RegionIndex, site.Index).String()
 		}
@@ -164,10 +188,15 @@ func (r *run) exercise() {
 	var outdated int
 	var upgrade *record.Entry
 	if r.From != "" {
-		outdated, upgrade = len(r.cluster.Topology.Regions), r.log.Begin(record.Entry{Kind: record.Upgrade})
+		if outdated = len(r.cluster.Topology.Regions); r.ExcuseSilentHosts {
+			upgrade = r.log.Begin(record.Entry{Kind: record.Upgrade})
+		}
 		r.sleep(4 * calm)
 	}
 	r.sleep(calm)
+	if r.Crowd {
+		r.awaitBalancing()
+	}
 	for round := 0; ; round++ {
 		status := r.awaitHealth()
 		if status != nil && round < outdated {
@@ -175,7 +204,7 @@ func (r *run) exercise() {
 			o.upgrade(round)
 			o.play(1)
 			r.sleep(calm / 2)
-			if status = r.awaitHealth(); round == outdated-1 {
+			if status = r.awaitHealth(); round == outdated-1 && upgrade != nil {
 				r.log.End(upgrade, nil)
 			}
 		}
@@ -211,6 +240,16 @@ func (r *run) exercise() {
 		}
 		r.sleep(200 * time.Millisecond)
 	}
+}
+
+// inns are the nodes at which a site's actor starts guests: its own, and its region's bystanders.
+func (r *run) inns(site *launch.Site) (inns []actor.Inn) {
+	for _, other := range append([]*launch.Site{site}, r.bystanders...) {
+		if r.Guests && other.RegionIndex == site.RegionIndex {
+			inns = append(inns, actor.Inn{Site: other.Name, Addr: other.Addr})
+		}
+	}
+	return inns
 }
 
 // readBack reads every record that the history names.

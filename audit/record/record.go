@@ -43,7 +43,7 @@ const (
 	Down Kind = "down"
 	// Hold says that nothing from the host in Detail reached its node in that time.
 	Hold Kind = "hold"
-	// Upgrade says that some nodes ran an earlier release in that time.
+	// Upgrade says that some nodes ran a release that makes no promise about silent hosts.
 	Upgrade Kind = "upgrade"
 	// Stall says that the process did not run from Call to Return. It excuses nothing.
 	Stall Kind = "stall"
@@ -79,6 +79,9 @@ const (
 	Forged = "forged"
 	// Waiting marks an acquire with no time limit.
 	Waiting = "waiting"
+	// Guest starts the name of a guest's process, which ends with that of the actor that runs it.
+	// It also marks a handoff to one.
+	Guest = "guest"
 	// Census marks a read of a healthy cluster, and Final one after all traffic has stopped.
 	Census = "census"
 	Final  = "final"

@@ -75,8 +75,11 @@ func (t *timeline) checkLeases() {
 			continue
 		}
 		t.Counts["beliefs judged"]++
-		closed := slices.ContainsFunc(t.kinds[record.Close], func(e *record.Entry) bool { return e.Process == l.belief.Process })
-		if end := ended[i]; l.belief.Call > end.Return {
+		end := ended[i]
+		closed := slices.ContainsFunc(t.kinds[record.Close], func(e *record.Entry) bool {
+			return e.Process == l.belief.Process && e.Call <= end.Return
+		})
+		if l.belief.Call > end.Return {
 			t.broken("one-believer", fmt.Sprintf("a controller could still act %v after its lease was seen to be over", l.belief.Call-end.Return), l.belief, end.Entry, l.grant)
 		} else if !l.given && !closed && l.belief.Until > end.Return {
 			t.broken("one-believer", fmt.Sprintf("a lease was seen to be over %v before its deadline", l.belief.Until-end.Return), l.belief, end.Entry, l.grant, l.lost)

@@ -6,6 +6,7 @@ package verdict
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/kestrel/audit/record"
@@ -56,6 +57,9 @@ func Check(history []*record.Entry) Result {
 		case e.Outcome != "":
 			c.Counts[string(e.Kind)+" "+string(e.Outcome)]++
 		}
+		if e.Detail == record.Guest && e.Outcome == record.OK {
+			c.Counts["handoffs to guests"]++
+		}
 		if e.Key != "" {
 			if c.keys[e.Key] == nil {
 				c.keys[e.Key] = &timeline{checker: c, key: e.Key}
@@ -93,7 +97,9 @@ func (c *checker) broken(rule, text string, evidence ...*record.Entry) {
 
 // paused reports whether a process was frozen at some time in an interval.
 func (c *checker) paused(process string, from, to time.Duration) bool {
-	return slices.ContainsFunc(c.kinds[record.Pause], func(p *record.Entry) bool { return p.Detail == process && overlaps(p, from, to) })
+	return slices.ContainsFunc(c.kinds[record.Pause], func(p *record.Entry) bool {
+		return (p.Detail == process || strings.HasSuffix(process, "#"+p.Detail)) && overlaps(p, from, to)
+	})
 }
 
 func overlaps(e *record.Entry, from, to time.Duration) bool {

@@ -1,0 +1,110 @@
+package chaos
+
+// The faults in this file aim at a site for its part in a write or a renewal.
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/audit/record"
+	"example.com/kestrel/internal/lab/launch"
+)
+
+// used lists a group's homes that have records.
+func (r *run) used(group *kestrelv1.GroupStatus) []string {
+	return slices.DeleteFunc(slices.Clone(group.Homes), func(home string) bool { return !slices.Contains(r.names, home) })
+}
+
+// cell draws a cell that has records.
+func (o *round) cell() *kestrelv1.GroupStatus {
+	return choose(o.run, slices.DeleteFunc(slices.Clone(o.status.Groups), func(g *kestrelv1.GroupStatus) bool { return len(o.used(g)) == 0 }))
+}
+
+// inLine lists a group's leader, then its neighbour if it has one, then the other voters in the order
+// in which they should lead.
+func (o *round) inLine(group *kestrelv1.GroupStatus) []*launch.Site {
+	leader := o.cluster.Site(group.Leader)
+	line := []*launch.Site{leader}
+	for _, near := range []bool{true, false} {
+		for _, name := range group.Voters {
+			if site := o.cluster.Site(name); site != leader && (site.RegionIndex == leader.RegionIndex) == near {
+				line = append(line, site)
+			}
+		}
+	}
+	return line
+}
+
+// disable stops the sites or cuts them off, in any manner.
+func (o *round) disable(sites ...*launch.Site) {
+	if o.random.IntN(3) != 0 || o.network == nil {
+		o.stopNodes(choose(o.run, []string{"kill", "pause"}), sites...)
+	} else {
+		o.isolate(choose(o.run, []string{"isolate", "deafen", "mute"}), sites...)
+	}
+}
+
+// failOver disables the region of a cell's leader, and returns the voters that are left. The next
+// fault to be planned starts before, in or after the heirs' burst of writes.
+func (o *round) failOver() (survivors []*launch.Site) {
+	line := o.inLine(o.cell())
+	region := line[0].RegionIndex
+	o.disable(o.region(region)...)
+	o.start += o.upTo(3500 * time.Millisecond)
+	o.stop = max(o.stop, o.start+2*time.Second)
+	return slices.DeleteFunc(line, func(s *launch.Site) bool { return s.RegionIndex == region })
+}
+
+// stopNeighbour strikes the follower that carries a leader's appends: the present leader's, or the next one's.
+func (o *round) stopNeighbour() {
+	line := o.inLine(o.cell())
+	if o.random.IntN(3) == 0 {
+		line = o.failOver()
+	}
+	o.disable(line[1])
+}
+
+// cutSurvivors leaves a cell a majority only through one of its voters.
+func (o *round) cutSurvivors() { o.cutFollowers(o.failOver()) }
+
+// cutFollowers cuts one link, between the second in line and a later one. Both still count towards a
+// majority, since each reaches the rest. A second such cut in a round has no such claim.
+func (o *round) cutFollowers(line []*launch.Site) {
+	from, to := line[1:2], []*launch.Site{choose(o.run, line[2:])}
+	manner := choose(o.run, []string{"isolate", "deafen", "mute"})
+	if o.linkEnds != nil {
+		o.sever(manner, from, to)
+		return
+	}
+	o.linkEnds = []string{from[0].Name, to[0].Name}
+	o.cutLinks(manner, from, to)
+}
+
+// rebootAndKill kills a voter just before or after another comes back without proof of its disk.
+func (o *round) rebootAndKill() {
+	line := o.inLine(o.cell())
+	order := o.random.Perm(len(line))
+	site, at := line[order[0]], max(0, o.start-1500*time.Millisecond+o.upTo(2*time.Second))
+	if len(o.take(site)) > 0 {
+		delete(o.down, site.Name)
+		o.steps = append(o.steps, step{at: at, what: fmt.Sprint("reboot and start ", site.Name), begins: true, do: func() {
+			down := o.log.Begin(record.Entry{Kind: record.Down, Detail: site.Name})
+			o.check(site.Reboot())
+			o.check(site.Start())
+			o.log.End(down, nil)
+		}})
+	}
+	o.stopNodes("kill", line[order[1]])
+}
+
+// stopBystanders disables a quarter, half or all of the sites that have neither an actor nor a vote.
+// That takes in one or both of any pair that passes renewals on, whichever sites they are.
+func (o *round) stopBystanders() {
+	share := choose(o.run, []float64{0.25, 0.5, 1})
+	o.disable(slices.DeleteFunc(slices.Clone(o.bystanders), func(site *launch.Site) bool {
+		return o.random.Float64() >= share ||
+			slices.ContainsFunc(o.status.Groups, func(g *kestrelv1.GroupStatus) bool { return slices.Contains(g.Voters, site.Name) })
+	})...)
+}
