@@ -49,7 +49,7 @@ func run() error {
 	flag.IntVar(&options.Bulk, "bulk", 0, "more records for each site, to which every write is of up to 16 kB")
 	flag.IntVar(&options.Bystanders, "bystanders", 0, "more sites in the first region, with a node and no actor")
 	flag.BoolVar(&options.Guests, "guests", false, "hand records to short-lived controllers that have used no cell")
-	flag.BoolVar(&options.Crowd, "crowd", false, "start each region's homes in one cell, and the faults once they move by themselves; needs -bulk")
+	flag.BoolVar(&options.Crowd, "crowd", false, "put the -bulk in one cell, and start the faults once its homes move by themselves")
 	flag.Parse()
 	if options.Crowd && options.Bulk == 0 {
 		return errors.New("-crowd needs -bulk")

@@ -67,12 +67,12 @@ func (o *round) stopNeighbour() {
 }
 
 // cutSurvivors leaves a cell a majority only through one of its voters.
-func (o *round) cutSurvivors() { o.cutFollowers(o.failOver()) }
+func (o *round) cutSurvivors() { o.cutLink(o.failOver()[1:]) }
 
-// cutFollowers cuts one link, between the second in line and a later one. Both still count towards a
+// cutLink cuts the link between the first site and one of the others. Both still count towards a
 // majority, since each reaches the rest. A second such cut in a round has no such claim.
-func (o *round) cutFollowers(line []*launch.Site) {
-	from, to := line[1:2], []*launch.Site{choose(o.run, line[2:])}
+func (o *round) cutLink(line []*launch.Site) {
+	from, to := line[:1], []*launch.Site{choose(o.run, line[1:])}
 	manner := choose(o.run, []string{"isolate", "deafen", "mute"})
 	if o.linkEnds != nil {
 		o.sever(manner, from, to)
@@ -99,11 +99,11 @@ func (o *round) rebootAndKill() {
 	o.stopNodes("kill", line[order[1]])
 }
 
-// stopBystanders disables a quarter, half or all of the sites that have neither an actor nor a vote.
+// stopBystanders kills or freezes a quarter, half or all of the sites that have neither an actor nor a vote.
 // That takes in one or both of any pair that passes renewals on, whichever sites they are.
 func (o *round) stopBystanders() {
 	share := choose(o.run, []float64{0.25, 0.5, 1})
-	o.disable(slices.DeleteFunc(slices.Clone(o.bystanders), func(site *launch.Site) bool {
+	o.stopNodes(choose(o.run, []string{"kill", "pause"}), slices.DeleteFunc(slices.Clone(o.bystanders), func(site *launch.Site) bool {
 		return o.random.Float64() >= share ||
 			slices.ContainsFunc(o.status.Groups, func(g *kestrelv1.GroupStatus) bool { return slices.Contains(g.Voters, site.Name) })
 	})...)

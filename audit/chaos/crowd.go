@@ -11,16 +11,17 @@ import (
 // balancingLimit is how long a crowded cell may keep all its homes. They should move after a minute.
 const balancingLimit = 150 * time.Second
 
-// awaitBalancing gives each region empty cells, and returns once a home has moved to one by itself.
+// awaitBalancing gives the first region empty cells, and returns once a home has moved to one by itself.
 func (r *run) awaitBalancing() {
 	before := r.awaitHealth()
-	for _, region := range before.GetRegions() {
-		_, err := r.admin.GrowRegion(r.ctx, &kestrelv1.GrowRegionRequest{Region: region.Name, Cells: 3})
-		r.check(err)
+	if before == nil {
+		return
 	}
+	_, err := r.admin.GrowRegion(r.ctx, &kestrelv1.GrowRegionRequest{Region: before.Regions[0].Name, Cells: 3})
+	r.check(err)
 	for start := time.Now(); ; r.sleep(200 * time.Millisecond) {
 		status, err := r.admin.Status(r.ctx, &kestrelv1.StatusRequest{})
-		if r.check(err); r.err != nil || before == nil || len(r.movedSince(before, status)) > 0 {
+		if r.check(err); r.err != nil || len(r.movedSince(before, status)) > 0 {
 			return
 		}
 		if time.Since(start) > balancingLimit {

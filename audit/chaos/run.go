@@ -45,7 +45,7 @@ type Options struct {
 	Bystanders int
 	// Guests has records handed to short-lived controllers.
 	Guests bool
-	// Crowd starts each region's homes in one cell, and the faults once they move by themselves.
+	// Crowd gives bulk to the first region alone, whose homes start in one cell. The faults start once they move by themselves.
 	Crowd bool
 	// Faults, unless empty, names the only faults to draw from.
 	Faults []string
@@ -170,6 +170,9 @@ func (r *run) exercise() {
 		watches.Go(func() { r.reader.Watch(watching, site.Name, 0) })
 		p := &process{site: site, config: actor.Config{Dir: History(r.Dir), Seed: r.Seed, Incarnation: -1,
 			Sites: r.names, Index: i, Addrs: []string{site.Addr}, Source: "127.0.0.1", Pace: r.Pace, Large: r.Large, Bulk: r.Bulk, Inns: r.inns(site)}}
+		if r.Crowd && site.RegionIndex != 0 {
+			p.config.Bulk = 0
+		}
 		if r.network != nil {
 			p.config.Source = testnet.SiteAddr(site.RegionIndex, site.Index).String()
 		}
