@@ -147,6 +147,5 @@ Restart, 4 MB of padding once, and fixed buffers, together. A 3 MB burst on an i
 
 ## Not measured
 
-The test network has no bottleneck. Through a real one a warm window sends megabytes at once, and a
-restarted BBR overshoots as a new connection would, so a narrow link will queue or lose packets
-until BBR has measured it. Only BBR version 1 was tried, and no link was older than 60 s.
+These links had no bottleneck. Through one a warm window can send megabytes at once, and a restarted
+BBR overshoots as a new connection would; [narrow links](narrow-links.md) has what that costs. Only BBR version 1 was tried, and no link was older than 60 s.
