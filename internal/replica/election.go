@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -62,6 +63,17 @@ func (r *Replica) led() bool { return r.Leading() || r.now-r.election.ledAt < He
 // heedsLeader reports whether a candidate should be ignored, so that one with a bad link cannot
 // unseat a working leader.
 func (r *Replica) heedsLeader() bool { return r.Leading() || r.now-r.election.ledAt < heedFor }
+
+// cutFromLeader reports whether the group has a leader that this replica cannot exchange messages with.
+func (r *Replica) cutFromLeader() bool {
+	if leader := r.Leader(); leader != "" {
+		p := r.peer(leader)
+		return p != nil && r.hears(p) && p.pulse.Leading && !p.pulse.HearsYou
+	}
+	return r.role != raft.StateLeader && slices.ContainsFunc(r.peers, func(p *peer) bool {
+		return r.hears(p) && p.pulse.Led && p.pulse.Term == r.identity.Term && p.heardAt > r.election.lostAt
+	})
+}
 
 // Leader is the site of the leader if one is heard, or else empty.
 func (r *Replica) Leader() string {

@@ -165,7 +165,9 @@ func (r *Replica) abandonProposals() {
 }
 
 func (r *Replica) expireProposals() {
-	r.failPending(wire.Reply_UNKNOWN, func(p *proposal) bool { return r.now-p.since > proposalTimeout })
+	// What was passed to a leader that cannot be reached is better sent again through another voter.
+	lost := r.cutFromLeader()
+	r.failPending(wire.Reply_UNKNOWN, func(p *proposal) bool { return lost || r.now-p.since > proposalTimeout })
 	for s := &r.proposals; len(s.queued) > 0 && r.now-s.queued[0].since > leaderWait; {
 		p := s.queued[0]
 		s.queued, s.queuedBytes = s.queued[1:], s.queuedBytes-p.size

@@ -34,6 +34,8 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 		r.onSnapshotRequest(c, request.Snapshot, true)
 	case !r.seated() || r.stalled() || r.resigned && r.role != raft.StateLeader && r.hasLeader():
 		r.reply(c, wire.Reply_UNAVAILABLE, nil)
+	case !request.Stale && r.cutFromLeader():
+		r.reply(c, wire.Reply_UNAVAILABLE, nil)
 	case len(request.Command) > MaxCommandBytes:
 		r.reply(c, wire.Reply_INVALID, fmt.Appendf(nil, "command is %d bytes; the limit is %d", len(request.Command), MaxCommandBytes))
 	case request.Wish != nil && !validWish(request.Wish.Sites):
