@@ -27,6 +27,8 @@ func TestFollowerCutFromItsLeaderSendsCallersElsewhere(t *testing.T) {
 				if bothWays {
 					s.network.cut(s.at("A1"), s.at("B1"))
 				}
+				// B1 has not noticed yet, and passes the first command on.
+				s.runFor(400 * time.Millisecond)
 				require.Equal(t, wire.Reply_UNKNOWN, outcomeAt("B1"))
 				began := s.now
 				require.Equal(t, wire.Reply_UNAVAILABLE, outcomeAt("B1"))
