@@ -77,7 +77,7 @@ func (c choice) pick(now time.Duration, candidates []string, lanes int) []target
 
 // asked notes a send that calls for an answer. Sends in quick succession count as one.
 func (c choice) asked(now time.Duration, site string) {
-	if h := c[site]; now-h.askedAt >= minSendGap {
+	if h := c.of(site); now-h.askedAt >= minSendGap {
 		h.unanswered, h.askedAt = h.unanswered+1, now
 	}
 }

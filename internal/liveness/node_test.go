@@ -300,6 +300,26 @@ func TestCollectorAnswersASiteOnceForAllItsRelays(t *testing.T) {
 	require.Len(t, n.messages["other"], 1, "a site hears from its collector even if no relay has anything for it")
 }
 
+// Two blocks share their relays, so giving up on the last one for one block forgets it for the other too.
+func TestCollectorThatHearsNoRelayKeepsTryingThemAll(t *testing.T) {
+	n := newTestNode()
+	n.layout = &relays.Layout{Ring: []string{"r1", "r2", "r3", "r4", "r5", "r6"}, RelayPairs: 1}
+	var tried []string
+	for sequence := range uint64(4 * relayPatience) {
+		far := renewal(7, sequence+1)
+		far.Block++
+		clear(n.messages)
+		n.Receive(n.now, "site", &wire.RenewalMessage{Lane: 1, Renewals: []*wire.Renewal{renewal(7, sequence+1), far, renewal(8, sequence+1)}})
+		n.Advance(n.now)
+		n.now += limits.RenewalPeriod
+		delete(n.messages, "site")
+		require.NotEmpty(t, n.messages)
+		tried = slices.AppendSeq(tried, maps.Keys(n.messages))
+	}
+	require.Equal(t, "r1", tried[len(tried)-1])
+	require.Subset(t, tried, []string{"r1", "r3", "r5"})
+}
+
 func FuzzRenewalMessage(f *testing.F) {
 	relayed := answer{"v1", 1, 5, 9}.message()
 	relayed.Ack.Relayed = true
