@@ -314,10 +314,11 @@ func TestCollectorThatHearsNoRelayKeepsTryingThemAll(t *testing.T) {
 		n.now += limits.RenewalPeriod
 		delete(n.messages, "site")
 		require.NotEmpty(t, n.messages)
-		tried = slices.AppendSeq(tried, maps.Keys(n.messages))
+		if len(n.messages) == 1 {
+			tried = slices.AppendSeq(tried, maps.Keys(n.messages))
+		}
 	}
-	require.Equal(t, "r1", tried[len(tried)-1])
-	require.Subset(t, tried, []string{"r1", "r3", "r5"})
+	require.Equal(t, []string{"r1", "r3", "r5", "r1", "r3"}, slices.Compact(tried))
 }
 
 func FuzzRenewalMessage(f *testing.F) {
