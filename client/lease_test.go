@@ -253,6 +253,23 @@ func TestAMovedLeaseKeepsItsDeadlineUntilTheNewCellConfirms(t *testing.T) {
 	})
 }
 
+func TestAnArrivalIsDoubtedOnTimeAfterOneWithALaterDeadline(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		const other = "other/key"
+		s.inherit()
+		s.a.push(at(1, 10, 2), &kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: other, Fence: 8}},
+			&kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_MOVING, Home: "other"})
+		time.Sleep(time.Second)
+		s.a.push(at(1, 10, 3), &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_MOVING, Home: "home"})
+		s.a.push(at(2, 20, 1), &kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: key, Fence: 7, Repeated: true}},
+			&kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_REVOKED, Grant: &kestrelv1.Grant{Key: key, Fence: 7}},
+			&kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: other, Fence: 8, Repeated: true}})
+		s.told(client.Granted, client.Lost)
+		time.Sleep(time.Until(s.session.Leases()[0].Deadline()))
+		s.told(client.Doubt)
+	})
+}
+
 func TestCloseWaitsForWritesAndThenEndsBelief(t *testing.T) {
 	playAlone(t, func(s *scene) {
 		lease := s.inherit()

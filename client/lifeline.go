@@ -70,23 +70,15 @@ func (line *lifeline) check() {
 	}
 }
 
-// shorten lowers the deadline.
-func (line *lifeline) shorten(deadline time.Time) {
-	if deadline.Before(line.deadline) {
+// admit readies a lifeline that nothing extends for leases with the given deadline.
+func (line *lifeline) admit(deadline time.Time) {
+	if len(line.leases) == 0 || deadline.Before(line.deadline) {
 		line.deadline = deadline
 		if line.timer != nil && line.timer.Stop() {
 			line.timer = nil
 		}
 		line.check()
 	}
-}
-
-// admit readies a lifeline that nothing extends for leases with the given deadline.
-func (line *lifeline) admit(deadline time.Time) {
-	if len(line.leases) == 0 {
-		line.deadline = deadline
-	}
-	line.shorten(deadline)
 }
 
 // extend counts a sign of life that was sent at the given time and reached a majority.
