@@ -68,15 +68,19 @@ func (g *Server) inviteEarly(controller, home, key string) *invitation {
 
 // awaitAttach returns the operation by which the controller's node is attaching it, or nil.
 func (i *invitation) awaitAttach() *wire.Operation {
-	var answer *wire.InvitationAnswer
+	// After a slow commit the time is up as well, and an answer that has come must still count.
+	var late <-chan time.Time
+	if len(i.answers) == 0 {
+		late = time.After(time.Until(i.lateAt))
+	}
 	select {
-	case answer = <-i.answers:
-	case <-time.After(time.Until(i.lateAt)):
+	case answer := <-i.answers:
+		if answer.Attach.GetAttach() != nil {
+			return answer.Attach
+		}
+	case <-late:
 	}
-	if answer.GetAttach().GetAttach() == nil {
-		return nil
-	}
-	return answer.Attach
+	return nil
 }
 
 // whereabouts lists the sites whose nodes may serve a controller that is to get a record of a home.
