@@ -171,7 +171,7 @@ func operate(t *testing.T, api kestrelv1.OwnershipClient, request *kestrelv1.Ope
 func TestStalledStreamsAreBoundedAndLeaveRoomForOrdinaryMessages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// The streams that fit leave room for the ends of their messages.
-		const sent, senders = 10 << 20, 16
+		const sent, senders = 10 << 20, 24
 		message := func(size int) *kestrelv1.OperateRequest {
 			return &kestrelv1.OperateRequest{Session: strings.Repeat("s", size)}
 		}

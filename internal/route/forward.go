@@ -20,7 +20,6 @@ type relayed struct {
 	expires      time.Time
 }
 
-// marshal encodes a generated message, which cannot fail.
 // send reports whether the request may have left, directly or through the neighbour via.
 func (c *Caller) send(g *groupState, site, via string, lane transport.Lane, request *wire.Request, room []byte) bool {
 	request.MembersIndex = g.known.index
