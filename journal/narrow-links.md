@@ -51,7 +51,8 @@ At 400 Mbit/s the drops fell from 346 to none. With the far follower 250 ms away
 
 A batch of 16 KiB or more on the request lane, to a peer within 10 ms, waits for a turn. The price is that on a wide link the last heir
 gets its values later (128 against 84 ms, and 204 against 102 at 2 ms), though its first writes are replicated no later. A peer that
-stops reading holds a turn for 100 ms.
+stops reading holds a turn for 100 ms. Those times add up: 28 such peers kept a live one's batch waiting for 1.4 s, in one run on
+loopback. So a batch waits for 3 s at most.
 
 On the tunnels, with the one full cell and the region only frozen, three alternating runs each gave these write gaps at p99:
 

@@ -19,6 +19,9 @@ const (
 	nearRoundTrip = 10 * time.Millisecond
 	// A connection that is stuck, or whose peer has died, sends on outside its turn after turnTime.
 	turnTime = 100 * time.Millisecond
+	// A batch that has waited for turnPatience goes without one, or each stuck peer would add to the
+	// wait. That is twice what a full cell's values take at 100 Mbit/s.
+	turnPatience = 3 * time.Second
 	// allTurns is the weight of the semaphore that the turns share.
 	allTurns = 1 << 20
 )
@@ -45,8 +48,11 @@ func (s *stream) turnWeight(batch []message) int64 {
 // writeInTurn holds a turn until the batch has left the machine, or for turnTime.
 func (s *stream) writeInTurn(batch []message, weight int64) error {
 	turns := s.link.transport.turns
-	// Turns are given in order and each soon ends, so this needs no deadline.
-	_ = turns.Acquire(context.Background(), weight)
+	ctx, cancel := context.WithTimeout(context.Background(), turnPatience)
+	defer cancel()
+	if turns.Acquire(ctx, weight) != nil {
+		return writeFrames(s.conn, s.socket, batch)
+	}
 	release := sync.OnceFunc(func() { turns.Release(weight) })
 	defer release()
 	defer time.AfterFunc(turnTime, release).Stop()

@@ -37,3 +37,11 @@ func TestPeersThatStopReadingGiveUpTheirTurns(t *testing.T) {
 	f.pass(a, live, LaneRequest, strings.Repeat("x", 1<<20))
 	require.EqualValues(t, 1+2*leastTurns, a.connections.Load(), "the turns were freed only by the end of their connections")
 }
+
+func TestABatchGoesWithoutATurnThatDoesNotCome(t *testing.T) {
+	f := newFleet(t)
+	a, b := f.start("a"), f.start("b")
+	require.NoError(t, a.turns.Acquire(t.Context(), allTurns))
+	defer a.turns.Release(allTurns)
+	f.pass(a, b, LaneRequest, strings.Repeat("x", turnBytes))
+}
