@@ -24,7 +24,7 @@ We read this off the code and confirmed it only by its cure; no single handoff w
 | Option | Verdict |
 |---|---|
 | Keep connections to every voter of the fleet | Not built: sites times cells |
-| The invitation names the leader, so two of the handshakes overlap | Kept. It helps every handoff to a stranger |
+| The invitation names the leader, so two of the handshakes overlap | Kept until [doors](#doors) replaced it |
 | `Handoff` prepares first, while the lease lives | Not built. It is documented to end the lease at once, a write that races the end would fail, and a handoff to a known controller would pay a commit more |
 | A call of its own, `PrepareHandoff`, made while the owner still writes | Kept |
 
@@ -36,3 +36,28 @@ handoff quicker: the handshakes still happen, and one to a known controller take
 
 What remains is distance. A controller 250 ms from the leader needs 330 ms for any write, so no handoff to it
 fits in four of the quorum's round trips of 80 ms. It does fit in four of its own.
+
+## Doors
+
+`PrepareHandoff` helps only a caller that uses it. `7e908b5` and `0eafd8b` take the same steps out of a plain `Handoff`:
+
+| Step | Now |
+|---|---|
+| The invitation | Leaves with the release, before the cell has said that it is needed. A node whose session is attached already only answers |
+| Its handshake | It goes through a *door*: the one site of each other region to which a node with sessions keeps a connection. What remains is a handshake inside a region |
+| Asking who leads | The invitation carries the leader, term and log index that the owner's node has heard |
+| The attach's handshake | The stranger's first attempts go through its own doors, while one ping opens the direct connection |
+| Waiting for the attach | The stranger's node answers at once with the operation itself. The owner's node submits a copy in front of its second try, and the cell applies the two in order |
+| Asking for the grant | The question is parked at the nearest replica before the attachment is known |
+
+Both copies of the attach have one ID, so a late one cannot bring back an attachment that has ended.
+
+Doors cost a connection for each site and region, not for each site and cell. Sites are paired by their places in their
+regions, so most connections serve both ends. A small region would be door to all of a large one, so a door serves eight
+sites of each region and the rest have none there.
+
+Nothing depends on a door. It gets only a request's first attempt, and an early invitation that is not answered within a
+round trip and 300 ms is followed by the direct ones. A door of 0.2.0 takes the invitation for its own and declines it, and a
+replica of 0.2.0 turns the early question down, so a mixed fleet falls back in the same way.
+
+The commits record no timings for this design.
