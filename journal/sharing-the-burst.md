@@ -37,6 +37,10 @@ Two paths overtake each other, and Raft takes a gap for a loss. So the far voter
 has marked it: a new leader's probes must be rejected at once. Without that wait, the simulator's test gave up carrying within a few appends.
 After any rejection the leader sends everything itself for 30 s, or a broken link between the two followers would stall each append in turn.
 
+The cost shows when a cell that already lacks one voter loses its carrier under large writes. The far voter is then needed, and waits
+its second for the appends that were lost. In the simulator the slowest commit took 1.5 to 1.7 s, against 0.2 to 0.3 s without carrying.
+With all five voters it took at most 0.4 s.
+
 ## Who sends the values
 
 Heirs used to wait for grants at either of the two near voters. On separate machines we then saw a leader send no append for 0.4 s
