@@ -39,6 +39,7 @@ func run() error {
 	seeds := flag.Uint64("seeds", 1, "how many seeds to run, one after another")
 	only := flag.String("faults", "", "draw only from these, separated by commas: "+strings.Join(chaos.Names(), ", "))
 	again := flag.String("check", "", "judge the history in this run's `directory` again, and run nothing")
+	keep := flag.Bool("keep", false, "keep the history, disks and logs of seeds that pass, too")
 	flag.IntVar(&options.Rounds, "rounds", 8, "rounds of overlapping faults for each seed")
 	flag.DurationVar(&options.Pace, "pace", 50*time.Millisecond, "the mean pause in each client loop; less is more load")
 	flag.BoolVar(&options.Small, "small", false, "five sites on loopback with brief faults, which needs no root")
@@ -84,14 +85,19 @@ func run() error {
 		fmt.Printf("seed %d in %s\n", seed, options.Dir)
 		if err := errors.Join(chaos.Run(ctx, options), judge(os.Stdout, options.Dir)); err != nil {
 			failures = errors.Join(failures, fmt.Errorf("seed %d, kept in %s: %w", seed, options.Dir, err))
-		} else if err := os.RemoveAll(options.Dir); err != nil {
-			return err
+		} else if !*keep {
+			if err := os.RemoveAll(options.Dir); err != nil {
+				return err
+			}
 		}
 	}
 	if failures != nil {
 		return failures
 	}
 	fmt.Println("every promise held")
+	if *keep {
+		return nil
+	}
 	return os.RemoveAll(root)
 }
 
