@@ -23,7 +23,7 @@ func TestMain(m *testing.M) {
 func TestShortAudit(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	require.NoError(t, chaos.Run(t.Context(), chaos.Options{Seed: 1, Dir: dir, Binary: launchtest.Binary(t), Rounds: 2, Pace: 100 * time.Millisecond, Large: 200, Small: true}))
+	require.NoError(t, chaos.Run(t.Context(), chaos.Options{Seed: 1, Dir: dir, Binary: launchtest.Binary(t), Rounds: 2, Overlap: 6, Pace: 100 * time.Millisecond, Large: 200, Small: true}))
 	history, err := record.Load(chaos.History(dir))
 	require.NoError(t, err)
 	result := verdict.Check(history)

@@ -15,6 +15,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -41,6 +42,17 @@ func run() error {
 	again := flag.String("check", "", "judge the history in this run's `directory` again, and run nothing")
 	keep := flag.Bool("keep", false, "keep the history, disks and logs of seeds that pass, too")
 	flag.IntVar(&options.Rounds, "rounds", 8, "rounds of overlapping faults for each seed")
+	flag.IntVar(&options.Overlap, "overlap", 6, "the most faults in a round")
+	flag.Func("fleet", "the sites of each region, such as 2,2,1; by default the seed draws them", func(text string) error {
+		for field := range strings.SplitSeq(text, ",") {
+			sites, err := strconv.Atoi(field)
+			if err != nil || sites < 1 {
+				return fmt.Errorf("%q is no number of sites", field)
+			}
+			options.Fleet = append(options.Fleet, sites)
+		}
+		return nil
+	})
 	flag.DurationVar(&options.Pace, "pace", 50*time.Millisecond, "the mean pause in each client loop; less is more load")
 	flag.BoolVar(&options.Small, "small", false, "five sites on loopback with brief faults, which needs no root")
 	flag.StringVar(&options.Binary, "binary", "", "the kestrel command; by default it is built from this checkout")
@@ -58,8 +70,11 @@ func run() error {
 	if options.Small && options.Bystanders > 0 {
 		return errors.New("-small has no room for -bystanders")
 	}
-	if options.Large < 1 {
-		return errors.New("-large must be at least 1")
+	if options.Fleet != nil && (options.Small || len(options.Fleet) < 3) {
+		return errors.New("-fleet needs three regions or more, and no -small")
+	}
+	if options.Large < 1 || options.Overlap < 1 {
+		return errors.New("-large and -overlap must be at least 1")
 	}
 	if *again != "" {
 		return judge(os.Stdout, *again)

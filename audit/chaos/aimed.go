@@ -3,6 +3,7 @@ package chaos
 // The faults in this file aim at a site for its part in a write or a renewal.
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -72,6 +73,9 @@ func (o *round) cutSurvivors() { o.cutLink(o.failOver()[1:]) }
 // cutLink cuts the link between the first site and one of the others. Both still count towards a
 // majority, since each reaches the rest. A second such cut in a round has no such claim.
 func (o *round) cutLink(line []*launch.Site) {
+	if len(line) < 2 {
+		return
+	}
 	from, to := line[:1], []*launch.Site{choose(o.run, line[1:])}
 	manner := choose(o.run, []string{"isolate", "deafen", "mute"})
 	if o.linkEnds != nil {
@@ -82,20 +86,75 @@ func (o *round) cutLink(line []*launch.Site) {
 	o.cutLinks(manner, from, to)
 }
 
+func (o *round) cutOneLink(line []*launch.Site) {
+	o.oneLink = true
+	o.cutLink(line)
+}
+
+// cutRegionLink cuts the region of a cell's leader from that of another voter.
+func (o *round) cutRegionLink() {
+	line := o.inLine(o.cell())
+	home := line[0].RegionIndex
+	other := choose(o.run, slices.DeleteFunc(line, func(s *launch.Site) bool { return s.RegionIndex == home }))
+	o.oneLink = true
+	o.sever(choose(o.run, []string{"isolate", "deafen", "mute"}), o.region(home), o.region(other.RegionIndex))
+}
+
+// reboot plans a reboot from which the site starts again at once.
+func (o *round) reboot(site *launch.Site, at time.Duration) bool {
+	if len(o.take(site)) == 0 {
+		return false
+	}
+	delete(o.down, site.Name)
+	o.steps = append(o.steps, step{at: at, what: fmt.Sprint("reboot and start ", site.Name), begins: true, do: func() {
+		down := o.log.Begin(record.Entry{Kind: record.Down, Detail: site.Name})
+		o.check(site.Reboot())
+		o.check(site.Start())
+		o.log.End(down, nil)
+	}})
+	return true
+}
+
+// rebootAtFour reboots a voter while another is dead, and then kills a third. The rebooted one counts
+// towards the majority if the status has shown by then that it votes again, and no other fault touches it.
+func (o *round) rebootAtFour() {
+	line, alone := o.inLine(o.cell()), len(o.steps) == 0
+	order := o.random.Perm(len(line))
+	site, at := line[order[1]], o.start+o.upTo(2*time.Second)
+	last := at + o.upTo(8*time.Second)
+	o.stop += last - o.start
+	o.stopNodes("kill", line[order[0]])
+	if !o.reboot(site, at) {
+		return
+	}
+	var planned int
+	o.steps = append(o.steps, step{at: last, what: "ask whether " + site.Name + " votes", do: func() {
+		if alone && len(o.steps) == planned && o.votes(site) {
+			o.say("%s votes again", site.Name)
+			o.impaired[site.Name], o.takenActors[site.Name] = false, true
+		}
+	}})
+	o.start = last
+	o.stopNodes("kill", line[order[2]])
+	planned = len(o.steps)
+}
+
+// votes reports whether every group has a leader and the voters that it began the round with, and none lacks the site.
+func (o *round) votes(site *launch.Site) bool {
+	ctx, cancel := context.WithTimeout(o.ctx, 5*time.Second)
+	defer cancel()
+	status, err := o.admin.Status(ctx, &kestrelv1.StatusRequest{})
+	return err == nil && slices.EqualFunc(status.Groups, o.status.Groups, func(is, was *kestrelv1.GroupStatus) bool {
+		return is.Leader != "" && !slices.Contains(is.Absent, site.Name) && len(is.Joining) == 0 &&
+			slices.Equal(slices.Sorted(slices.Values(is.Voters)), slices.Sorted(slices.Values(was.Voters)))
+	})
+}
+
 // rebootAndKill kills a voter just before or after another comes back without proof of its disk.
 func (o *round) rebootAndKill() {
 	line := o.inLine(o.cell())
 	order := o.random.Perm(len(line))
-	site, at := line[order[0]], max(0, o.start-1500*time.Millisecond+o.upTo(2*time.Second))
-	if len(o.take(site)) > 0 {
-		delete(o.down, site.Name)
-		o.steps = append(o.steps, step{at: at, what: fmt.Sprint("reboot and start ", site.Name), begins: true, do: func() {
-			down := o.log.Begin(record.Entry{Kind: record.Down, Detail: site.Name})
-			o.check(site.Reboot())
-			o.check(site.Start())
-			o.log.End(down, nil)
-		}})
-	}
+	o.reboot(line[order[0]], max(0, o.start-1500*time.Millisecond+o.upTo(2*time.Second)))
 	o.stopNodes("kill", line[order[1]])
 }
 

@@ -48,8 +48,10 @@ var faults = map[string]struct {
 	"drain-site":      {1, false, (*round).drainSite},
 	"stutter":         {0, false, (*round).stutter},
 	"neighbour":       {0, true, (*round).stopNeighbour},
-	"follower-link":   {0, true, func(o *round) { o.cutLink(o.inLine(o.cell())[1:]) }},
-	"leader-link":     {0, true, func(o *round) { o.cutLink(o.inLine(o.cell())) }},
+	"follower-link":   {0, true, func(o *round) { o.cutOneLink(o.inLine(o.cell())[1:]) }},
+	"leader-link":     {0, true, func(o *round) { o.cutOneLink(o.inLine(o.cell())) }},
+	"region-link":     {0, true, (*round).cutRegionLink},
+	"reboot-at-four":  {0, false, (*round).rebootAtFour},
 	"failover-link":   {0, true, (*round).cutSurvivors},
 	"reboot-and-kill": {0, false, (*round).rebootAndKill},
 	"bystanders":      {0, false, (*round).stopBystanders},
@@ -182,7 +184,7 @@ func (r *run) copyDisk(site *launch.Site) {
 func (o *round) loseDisk(old bool) {
 	site, rebooted, recent := o.site(), o.random.IntN(2) == 0, o.random.IntN(2) == 0
 	age := o.random.Int()
-	if o.lostDisks == lostDiskBudget || len(o.take(site)) == 0 {
+	if o.lostDisks == o.lostDiskBudget() || len(o.take(site)) == 0 {
 		return
 	}
 	o.lostDisks++

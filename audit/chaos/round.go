@@ -12,9 +12,6 @@ import (
 	"example.com/kestrel/internal/lab/launch"
 )
 
-// lostDiskBudget is a minority of five voters. The cluster is healthy again before it is renewed.
-const lostDiskBudget = 2
-
 // namedWeight is that of a fault which is drawn only when it is named.
 const namedWeight = 5
 
@@ -42,6 +39,17 @@ type round struct {
 	cut, lossy, unsteady bool
 	// together says that all nodes stop and start at once.
 	together bool
+	// oneLink says that a fault breaks one link, between two sites or two regions, and nothing else.
+	oneLink bool
+}
+
+// lostDiskBudget is a minority of the smallest group. The cluster is healthy again before it is renewed.
+func (o *round) lostDiskBudget() int {
+	budget := 2
+	for _, group := range o.status.Groups {
+		budget = min(budget, (len(group.Voters)-1)/2)
+	}
+	return budget
 }
 
 type step struct {
@@ -75,6 +83,7 @@ func (r *run) round(number int, status *kestrelv1.StatusResponse) {
 	if hold == 0 {
 		count += r.random.IntN(4)
 	}
+	count = min(count, r.Overlap)
 	menu := o.menu()
 	for range count {
 		o.start = o.upTo(spread)
@@ -132,6 +141,9 @@ func (o *round) menu() (names []string) {
 func (o *round) derive(claims *record.Claims, faultCount int) {
 	if o.unsteady {
 		return
+	}
+	if claims.Detour = o.oneLink && faultCount == 1; claims.Detour {
+		o.impaired, o.linkEnds = nil, nil
 	}
 	var untouched []string
 	for _, name := range o.names {

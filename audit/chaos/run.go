@@ -37,6 +37,10 @@ type Options struct {
 	ExcuseSilentHosts bool
 	Rounds            int
 	Pace              time.Duration
+	// Overlap is the most faults in a round.
+	Overlap int
+	// Fleet, unless empty, has the sites of each region.
+	Fleet []int
 	// One write in Large has a large value.
 	Large int
 	// Bulk is how many more records each site has, all with large values.
@@ -141,6 +145,9 @@ func (r *run) fleet() (spec launch.Spec, err error) {
 		return spec, nil
 	}
 	spec.Sites = choose(r, [][]int{{3, 3, 3}, {2, 2, 2}, {3, 3, 3, 3}, {5, 3, 2}, {2, 2, 2, 2, 2}, {6, 4, 4}})
+	if r.Fleet != nil {
+		spec.Sites = slices.Clone(r.Fleet)
+	}
 	spread := choose(r, []string{"2-2-1", "2-2-1", "1-2-2"})
 	spec.Sites[0] += r.Bystanders
 	perCell := 2
@@ -293,7 +300,11 @@ func (r *run) awaitHealth() *kestrelv1.StatusResponse {
 		cancel()
 		if err == nil && status.Health == kestrelv1.StatusResponse_HEALTHY &&
 			!slices.ContainsFunc(status.Groups, func(g *kestrelv1.GroupStatus) bool { return len(g.MovingHomes) > 0 }) {
-			r.say("healthy after %v", time.Since(start).Round(time.Millisecond))
+			sizes := map[int]int{}
+			for _, group := range status.Groups {
+				sizes[len(group.Voters)]++
+			}
+			r.say("healthy after %v, with groups by number of voters %v", time.Since(start).Round(time.Millisecond), sizes)
 			return status
 		}
 		if last = fmt.Sprint(status, err); time.Since(start) > recoveryLimit {

@@ -170,6 +170,8 @@ type Claims struct {
 	Reachable []string
 	// Safe controllers must keep their leases in the SafeHomes.
 	Safe, SafeHomes []string
+	// Detour says that the only fault is one broken link, which every write must go round.
+	Detour bool `json:",omitempty"`
 }
 
 // Never reports whether the caller was told that the call does not apply.

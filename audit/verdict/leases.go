@@ -124,6 +124,9 @@ func (c *checker) checkRounds() {
 			if slices.Contains(claims.SafeHomes, home) && class != record.Wild {
 				t.checkEvictions(round)
 			}
+			if claims.Detour {
+				t.checkDetour(round)
+			}
 		}
 	}
 }
@@ -195,6 +198,24 @@ func (t *timeline) checkStopped(round *record.Entry) {
 		t.Counts["calls without a majority"]++
 		if e.Outcome == record.OK && (e.Kind == record.Put || e.Kind == record.Get || (e.Kind == record.Acquire && !e.Pushed && !t.heldAt(e))) {
 			t.broken("needs-majority", "a call succeeded while a majority of its cell was down", e, round)
+		}
+	}
+}
+
+// checkDetour demands that no lease's write runs out of the library's time, and notes the longest wait.
+func (t *timeline) checkDetour(round *record.Entry) {
+	// An actor that sets a limit of its own gives up well before this.
+	const impatience = 5 * time.Second
+	for _, e := range t.entries {
+		if e.Kind != record.Put || e.Detail != "" || e.Outcome == "" || e.Call < round.Call-time.Second ||
+			!overlaps(e, round.Claims.From, round.Claims.Until) || !slices.Contains(round.Claims.Safe, e.Controller()) {
+			continue
+		}
+		t.Counts["writes judged past a broken link"]++
+		wait := e.Return - e.Call
+		t.Counts[longestDetour] = max(t.Counts[longestDetour], int(wait.Milliseconds()))
+		if wait > impatience && (e.Outcome == record.Unknown || e.Outcome == record.Refused) {
+			t.broken("goes-round", fmt.Sprint("one broken link failed a write after ", wait), e, round)
 		}
 	}
 }

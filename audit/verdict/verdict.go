@@ -18,6 +18,8 @@ const promised = 15 * time.Second
 // LongestStall is the count that shows how busy the machine was.
 const LongestStall = "longest unplanned stall in ms"
 
+const longestDetour = "longest write past a broken link in ms"
+
 // Violation is a broken rule and the entries that show it.
 type Violation struct {
 	Rule, Text string
@@ -26,7 +28,7 @@ type Violation struct {
 
 // Timed reports whether a machine too busy to run the processes could have broken the rule.
 func (v Violation) Timed() bool {
-	return slices.Contains([]string{"failover", "keeps-serving", "answers-in-time", "no-eviction", "settles", "watch-catches-up", "search-handover", "search-settles"}, v.Rule)
+	return slices.Contains([]string{"failover", "keeps-serving", "goes-round", "answers-in-time", "no-eviction", "settles", "watch-catches-up", "search-handover", "search-settles"}, v.Rule)
 }
 
 // Result is the verdict. Counts say how much each rule had to judge.

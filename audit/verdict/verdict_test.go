@@ -183,6 +183,10 @@ func TestPlantedErrorsAreNoticed(t *testing.T) {
 			s.add("dead", "runner", record.Get, 10, 10.1, entry{Outcome: record.OK, Fence: 9, Owner: "a", Value: "z", Version: 4})
 		}},
 		{"no write after it", "keeps-serving", func(s story) { s["put z"].Outcome = record.Unknown }},
+		{"a broken link fails a write", "goes-round", func(s story) {
+			s["round"].Claims.Detour = true
+			s.add("stuck", "b#0", record.Put, 9, 20, entry{Outcome: record.Unknown, Fence: 8, Value: "k"})
+		}},
 		{"a late refusal", "answers-in-time", func(s story) { s["stale"].Return = at(22.5) }},
 		{"a write without a majority", "needs-majority", func(s story) { s["round"].Claims.Stopped = []string{"h"} }},
 		{"a healthy owner is evicted", "no-eviction", func(s story) { s.add("lost", "b#0", record.Event, 18, 18, entry{Detail: "lost", Fence: 8}) }},
