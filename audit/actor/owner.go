@@ -73,7 +73,8 @@ func (a *actor) drive(lease *client.Lease) {
 }
 
 // value is mostly small, and now and then large enough to fill logs and socket buffers.
-func (a *actor) value(e *record.Entry) []byte {
+func (a *actor) value(e *record.Entry) (value []byte) {
+	defer func() { e.Size = len(value) }()
 	e.Value = a.Log.Unique()
 	if a.draw(a.Large) == 0 {
 		return encode(e.Value, a.draw(20_000))

@@ -158,12 +158,22 @@ func (o *round) rebootAndKill() {
 	o.stopNodes("kill", line[order[1]])
 }
 
-// stopBystanders kills or freezes a quarter, half or all of the sites that have neither an actor nor a vote.
-// That takes in one or both of any pair that passes renewals on, whichever sites they are.
-func (o *round) stopBystanders() {
-	share := choose(o.run, []float64{0.25, 0.5, 1})
-	o.stopNodes(choose(o.run, []string{"kill", "pause"}), slices.DeleteFunc(slices.Clone(o.bystanders), func(site *launch.Site) bool {
+// idlers draws a share of the sites that have neither an actor nor a vote. A quarter, half or all of
+// them take in one or both of any pair that passes renewals on, whichever sites they are.
+func (o *round) idlers(share float64) []*launch.Site {
+	return slices.DeleteFunc(slices.Clone(o.bystanders), func(site *launch.Site) bool {
 		return o.random.Float64() >= share ||
 			slices.ContainsFunc(o.status.Groups, func(g *kestrelv1.GroupStatus) bool { return slices.Contains(g.Voters, site.Name) })
-	})...)
+	})
+}
+
+func (o *round) stopBystanders() {
+	share := choose(o.run, []float64{0.25, 0.5, 1})
+	o.stopNodes(choose(o.run, []string{"kill", "pause"}), o.idlers(share)...)
+}
+
+// splitBystanders parts collectors from their relays, while both still hear the sites that renew.
+func (o *round) splitBystanders() {
+	half := o.idlers(0.5)
+	o.sever(choose(o.run, []string{"isolate", "deafen", "mute"}), half, o.idlers(1))
 }

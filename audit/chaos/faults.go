@@ -55,6 +55,7 @@ var faults = map[string]struct {
 	"failover-link":   {0, true, (*round).cutSurvivors},
 	"reboot-and-kill": {0, false, (*round).rebootAndKill},
 	"bystanders":      {0, false, (*round).stopBystanders},
+	"bystander-links": {0, true, (*round).splitBystanders},
 	"isolate-site":    {2, true, func(o *round) { o.isolate("isolate", o.site()) }},
 	"dark-region":     {3, true, func(o *round) { o.isolate("isolate", o.region(o.site().RegionIndex)...) }},
 	"one-way-site":    {2, true, func(o *round) { o.isolate(choose(o.run, []string{"deafen", "mute"}), o.site()) }},

@@ -118,6 +118,7 @@ type Entry struct {
 	Fence    uint64  `json:",omitempty"`
 	Version  uint64  `json:",omitempty"`
 	Value    string  `json:",omitempty"`
+	Size     int     `json:",omitempty"`
 	Owner    string  `json:",omitempty"`
 	Expected *uint64 `json:",omitempty"`
 	Pushed   bool    `json:",omitempty"`
