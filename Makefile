@@ -35,12 +35,15 @@ COMMIT_0.2.0 := 34b8e35
 
 # Checks the promises from outside; see audit/README.md. Needs root.
 audit: $(RELEASES:%=audit-from-%)
-	go test ./audit/... -count 1 -shapes 1x1,1x3,2x3,3x1,3x2,3x5
+	go test ./audit/verdict
+	go test ./audit -count 1 -shapes 1x1,1x3,2x3,3x1,3x2,3x5
 	go run ./audit -seeds 6
 	go run ./audit -seed 7 -faults stutter,controller,kill,reboot,move-home
 	go run ./audit -seed 10 -bulk 8 -faults neighbour,follower-link,leader-link,failover-link,reboot-and-kill,move-home
 	go run ./audit -seed 11 -bulk 24 -crowd -guests
 	go run ./audit -seed 12 -bystanders 104 -guests -faults bystanders,controller,kill,pause,reboot-and-kill,isolate-site
+	go run ./audit -seed 600 -rounds 10 -overlap 1 -bulk 4 -large 20 -faults leader-link
+	go run ./audit -seed 602 -rounds 10 -overlap 1 -fleet 2,2,1 -faults reboot-at-four
 
 audit-from-%: bin/released/%/kestrel
 	go run ./audit -seed 8 -seeds 2 -large 20 -from $(CURDIR)/$< $(AUDIT_$*)
