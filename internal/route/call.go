@@ -48,6 +48,8 @@ type call struct {
 	// only, if set, is the one site that may answer.
 	only         string
 	sparesLeader bool
+	// command is set if the call carries operations.
+	command *command
 	// finish runs once, under the caller's lock.
 	finish func(k *call, site string, reply *wire.Reply, err error)
 
@@ -116,6 +118,9 @@ func (c *Caller) review(g *groupState, now time.Time) {
 
 // advance does what is due for a call, and sets the timer for what comes next.
 func (c *Caller) advance(k *call, now time.Time) {
+	if k.command != nil && !k.finished && !now.Before(k.deadline) && k.ambiguous() {
+		c.lapse(k.command, now)
+	}
 	switch {
 	case k.finished:
 		return

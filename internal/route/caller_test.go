@@ -284,3 +284,38 @@ func TestLostCommandsHoldUpNoLaterOne(t *testing.T) {
 		}
 	})
 }
+
+func TestAnImpatientWriteCostsTheOthersInItsCommandNoCopy(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		require.NoError(t, f.write(1).err)
+		const takes = 200 * time.Millisecond
+		f.change(func() { f.delay, f.commands = takes, 0 })
+		impatient, impatientDone := write(2, 0, nil)
+		patient, patientDone := write(3, 2, nil)
+		began := time.Now()
+		impatient.Deadline = began.Add(takes / 2)
+		f.Submit(impatient, patient)
+		require.ErrorIs(t, (<-impatientDone).err, route.ErrUnknown)
+		require.Less(t, time.Since(began), takes)
+		require.NoError(t, (<-patientDone).err)
+		require.Equal(t, takes, time.Since(began))
+		require.Equal(t, 1, f.commands)
+	})
+}
+
+func TestAWriteIsNotHeldBackUntilItsTimeIsUp(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.change(func() { f.delay = time.Millisecond })
+		require.NoError(t, f.write(1).err)
+		f.change(func() { f.delay = 290 * time.Millisecond })
+		overdue := f.start(2, 0)
+		time.Sleep(20 * time.Millisecond)
+		f.change(func() { f.delay = time.Millisecond })
+		time.Sleep(30 * time.Millisecond)
+		impatient, done := write(3, 0, nil)
+		impatient.Deadline = time.Now().Add(100 * time.Millisecond)
+		f.Submit(impatient)
+		require.NoError(t, (<-done).err)
+		require.NoError(t, (<-overdue).err)
+	})
+}

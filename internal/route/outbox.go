@@ -21,8 +21,6 @@ const (
 	commandAcquires   = 12
 	// maxCommandGap is the longest that a command waits because earlier ones are overdue.
 	maxCommandGap = 4 * time.Second
-	// lastChance is how much time an operation must have left to be worth sending again.
-	lastChance = time.Second
 	// earlyFor is how long a write waits for an earlier one that has not reached the cell.
 	earlyFor = 3 * time.Second
 )
@@ -31,6 +29,9 @@ const (
 type outbox struct {
 	queue []*Operation // In order of submission.
 	bytes int
+	// sendBy is when an operation will have spent half of its time in the queue. One that ran out there
+	// would never reach the cell, and all that its leases have written since would have to go twice.
+	sendBy time.Time
 	// sentAt lists when the commands in flight left, oldest first, and quickest is the least time
 	// that one has taken under this leader.
 	sentAt   []time.Time
@@ -48,10 +49,16 @@ func (o *outbox) nextCommandAt(now time.Time) time.Time {
 		return now
 	}
 	overdue := now.Sub(o.sentAt[oldest]) - o.quickest*3/2 - sweepGrain
-	return o.sentAt[len(o.sentAt)-1].Add(min(overdue*2/3, maxCommandGap))
+	if spaced := o.sentAt[len(o.sentAt)-1].Add(min(overdue*2/3, maxCommandGap)); spaced.Before(o.sendBy) {
+		return spaced
+	}
+	return o.sendBy
 }
 
-func (o *outbox) enqueue(op *Operation) {
+func (o *outbox) enqueue(op *Operation, now time.Time) {
+	if halfway := now.Add(op.Deadline.Sub(now) / 2); len(o.queue) == 0 || halfway.Before(o.sendBy) {
+		o.sendBy = halfway
+	}
 	at, _ := slices.BinarySearchFunc(o.queue, op, bySubmission)
 	o.queue = slices.Insert(o.queue, at, op)
 }
@@ -103,13 +110,29 @@ func (c *Caller) flush(g *groupState, now time.Time) {
 // command is a call that carries operations, with room for all that a single one needs.
 type command struct {
 	call
-	body  wire.Request
-	batch [1]*Operation
+	body wire.Request
+	// batch has nil in place of an operation whose time is up.
+	batch []*Operation
+	one   [1]*Operation
+}
+
+// lapse ends the operations whose time is up while an attempt is open, and lets the call go on for the rest.
+func (c *Caller) lapse(k *command, now time.Time) {
+	for i, op := range k.batch {
+		switch {
+		case op == nil:
+		case !now.Before(op.Deadline):
+			op.ambiguous, k.batch[i] = true, nil
+			c.expire(op, now)
+		case !now.Before(k.deadline), op.Deadline.Before(k.deadline):
+			k.deadline = op.Deadline
+		}
+	}
 }
 
 func (c *Caller) sendCommand(g *groupState, now time.Time) {
 	k := &command{}
-	batch, size := g.take(k.batch[:0])
+	batch, size := g.take(k.one[:0])
 	operations := wire.Command{Operations: make([]*wire.Operation, len(batch))}
 	deadline := batch[0].Deadline
 	for i, op := range batch {
@@ -123,6 +146,7 @@ func (c *Caller) sendCommand(g *groupState, now time.Time) {
 	}
 	g.sentAt, g.bytes = append(g.sentAt, now), g.bytes+size
 	k.group, k.request, k.lane, k.deadline = g, &k.body, transport.LaneRequest, deadline
+	k.batch, k.command = batch, k
 	k.body.Command, k.room = encodeCommand(&operations)
 	k.finish = func(k *call, _ string, reply *wire.Reply, err error) {
 		i := slices.Index(g.sentAt, now)
@@ -147,6 +171,9 @@ func (c *Caller) settle(k *call, batch []*Operation, reply *wire.Reply, err erro
 	}
 	var again []*Operation
 	for i, op := range batch {
+		if op == nil {
+			continue
+		}
 		op.ambiguous = op.ambiguous || ambiguous
 		switch {
 		case err == nil:
@@ -154,11 +181,7 @@ func (c *Caller) settle(k *call, batch []*Operation, reply *wire.Reply, err erro
 				again = append(again, op)
 			}
 		case !now.Before(k.deadline):
-			// The command ended at the earliest deadline of its operations. Those that are due just
-			// after it end too, or the rest would be sent again once for each of them.
-			if op.ambiguous && op.Deadline.Sub(now) < lastChance {
-				op.Deadline = now
-			}
+			// With no attempt open, a command ends at the earliest deadline of its operations.
 			again = append(again, op)
 		case op.uncertain() && !errors.Is(err, ErrUnknown):
 			c.fail(op, "an earlier attempt was not answered, and the last was "+err.Error())

@@ -148,7 +148,7 @@ func (c *Caller) place(op *Operation, now time.Time) *groupState {
 		}
 	}
 	g := c.group(op.cell)
-	g.enqueue(op)
+	g.enqueue(op, now)
 	return g
 }
 
