@@ -183,7 +183,7 @@ type scene struct {
 	events []client.EventKind
 }
 
-func play(t *testing.T, controller client.Controller, addrs []string, script func(*scene)) {
+func play(t *testing.T, controller client.Controller, addrs []string, script func(*scene), options ...client.Option) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &scene{T: t}
 		for _, n := range []**scriptedNode{&s.a, &s.b} {
@@ -197,12 +197,12 @@ func play(t *testing.T, controller client.Controller, addrs []string, script fun
 			(*n).confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 10})
 			defer func() { (*n).server.Stop() }()
 		}
-		c, err := client.Dial(addrs, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		c, err := client.Dial(addrs, append(options, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 			n := map[string]*scriptedNode{"a:1": s.a, "b:1": s.b}[addr]
 			var listener *bufconn.Listener
 			n.locked(func() { listener = n.listener })
 			return listener.DialContext(ctx)
-		}))
+		}))...)
 		s.is(err, nil)
 		defer c.Close()
 		controller.Name = "controller"

@@ -211,6 +211,7 @@ func (w *write) encode(id uint64, retry bool) *kestrelv1.Operation {
 	d := w.link.newDraft()
 	d.message.Kind, d.variant.Batch = &d.variant, &d.batch
 	d.batch.RequestId, d.batch.Retry, d.batch.Mutations = id, retry, d.mutations[:0]
+	d.batch.LastAttempt = w.deadline.Sub(w.sentAt) <= limits.RequestTimeout
 	for i, m := range w.mutations {
 		l, mutation := m.Lease, &d.first
 		if i > 0 {

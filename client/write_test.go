@@ -74,6 +74,20 @@ func TestAWriteThatIsGivenUpBlocksNoLaterOne(t *testing.T) {
 	})
 }
 
+func TestOnlyAnAttemptThatUsesUpAWritesTimeIsItsLast(t *testing.T) {
+	play(t, client.Controller{}, []string{"a:1"}, func(s *scene) {
+		outcome := putAsync(s.inherit(), "value")
+		first := s.a.next()
+		s.holds(!first.GetBatch().LastAttempt, "got %v", first.Operation)
+		time.Sleep(time.Second)
+		first.fail(kestrelv1.Failure_UNKNOWN)
+		second := s.a.next()
+		s.holds(second.GetBatch().LastAttempt, "got %v", second.Operation)
+		second.succeed(4)
+		s.is(<-outcome, nil)
+	}, client.WithTimeout(limits.RequestTimeout+time.Second))
+}
+
 func TestAFencedWriteEndsTheLease(t *testing.T) {
 	playAlone(t, func(s *scene) {
 		outcome := putAsync(s.inherit(), "value")

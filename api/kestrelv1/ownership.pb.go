@@ -1939,7 +1939,10 @@ type BatchRequest struct {
 	RequestId uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Set when sending again, to any node, after an unknown outcome. It needs a session, a request
 	// ID and a sequence in every mutation. The operation still applies at most once.
-	Retry         bool `protobuf:"varint,4,opt,name=retry,proto3" json:"retry,omitempty"`
+	Retry bool `protobuf:"varint,4,opt,name=retry,proto3" json:"retry,omitempty"`
+	// The batch will not be sent again if its time runs out. The node may then let the writes that come
+	// after it go on without it, where they would have been refused.
+	LastAttempt   bool `protobuf:"varint,5,opt,name=last_attempt,json=lastAttempt,proto3" json:"last_attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1998,6 +2001,13 @@ func (x *BatchRequest) GetRequestId() uint64 {
 func (x *BatchRequest) GetRetry() bool {
 	if x != nil {
 		return x.Retry
+	}
+	return false
+}
+
+func (x *BatchRequest) GetLastAttempt() bool {
+	if x != nil {
+		return x.LastAttempt
 	}
 	return false
 }
@@ -3409,13 +3419,14 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x10expected_version\x18\x05 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05after\x18\a \x01(\x04R\x05afterB\x13\n" +
-	"\x11_expected_version\"\x91\x01\n" +
+	"\x11_expected_version\"\xb4\x01\n" +
 	"\fBatchRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x122\n" +
 	"\tmutations\x18\x02 \x03(\v2\x14.kestrel.v1.MutationR\tmutations\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x06R\trequestId\x12\x14\n" +
-	"\x05retry\x18\x04 \x01(\bR\x05retry\"+\n" +
+	"\x05retry\x18\x04 \x01(\bR\x05retry\x12!\n" +
+	"\flast_attempt\x18\x05 \x01(\bR\vlastAttempt\"+\n" +
 	"\rBatchResponse\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x04R\bversions\"a\n" +
 	"\x0eOperateRequest\x12\x18\n" +

@@ -48,7 +48,7 @@ func beginWrite(t task, who caller, request *kestrelv1.BatchRequest, deadline ti
 	}
 	who.sign(&w.body, request.RequestId)
 	w.body.Retry, w.body.Kind, w.variant.Write = request.Retry, &w.variant, &w.batch
-	w.routed = route.Operation{Body: &w.body, Home: home, Deadline: deadline, Done: w.done}
+	w.routed = route.Operation{Body: &w.body, Home: home, Deadline: deadline, LastAttempt: request.LastAttempt, Done: w.done}
 	return &w.routed
 }
 

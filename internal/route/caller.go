@@ -59,7 +59,10 @@ func NewCaller(config Config) *Caller {
 		groups:   map[group.ID]*groupState{},
 		attempts: map[uint64]*attempt{},
 		relayed:  map[uint64]relayed{},
-		backlog:  backlog{stragglers: map[lease]straggler{}, resolving: map[string][]*Operation{}},
+		backlog: backlog{
+			ordering:  ordering{stragglers: map[lease]straggler{}, gaps: map[gap]bridge{}},
+			resolving: map[string][]*Operation{},
+		},
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	config.Network.Handle(transport.KindReply, c.handleReply)

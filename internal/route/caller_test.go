@@ -303,19 +303,34 @@ func TestAnImpatientWriteCostsTheOthersInItsCommandNoCopy(t *testing.T) {
 	})
 }
 
-func TestAWriteIsNotHeldBackUntilItsTimeIsUp(t *testing.T) {
-	withFleet(t, func(f *fleet) {
-		f.change(func() { f.delay = time.Millisecond })
-		require.NoError(t, f.write(1).err)
-		f.change(func() { f.delay = 290 * time.Millisecond })
-		overdue := f.start(2, 0)
-		time.Sleep(20 * time.Millisecond)
-		f.change(func() { f.delay = time.Millisecond })
-		time.Sleep(30 * time.Millisecond)
-		impatient, done := write(3, 0, nil)
-		impatient.Deadline = time.Now().Add(100 * time.Millisecond)
-		f.Submit(impatient)
-		require.NoError(t, (<-done).err)
-		require.NoError(t, (<-overdue).err)
-	})
+func TestWritesGoOnPastOneThatRanOutOfTimeOnlyIfThatWasItsLastAttempt(t *testing.T) {
+	for _, last := range []bool{true, false} {
+		withFleet(t, func(f *fleet) {
+			f.result = func(d delivery) *wire.Result {
+				if d.GetWrite().Mutations[0].After != 0 {
+					return &wire.Result{Code: wire.Code_EARLY}
+				}
+				return &wire.Result{}
+			}
+			f.leader = ""
+			var impatient []<-chan outcome
+			for sequence, limit := range []time.Duration{200 * time.Millisecond, 100 * time.Millisecond} {
+				op, done := write(uint64(sequence+1), uint64(sequence), nil)
+				op.Deadline, op.LastAttempt = time.Now().Add(limit), last
+				f.Submit(op)
+				impatient = append(impatient, done)
+			}
+			patient := f.start(3, 2)
+			for _, done := range impatient {
+				require.ErrorIs(t, (<-done).err, route.ErrRefused)
+			}
+			f.change(func() { f.leader = oldLeader })
+			if err := (<-patient).err; last {
+				require.NoError(t, err)
+				require.Len(t, f.seen, 1)
+			} else {
+				require.ErrorIs(t, err, route.ErrRefused)
+			}
+		})
+	}
 }

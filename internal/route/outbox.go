@@ -29,9 +29,6 @@ const (
 type outbox struct {
 	queue []*Operation // In order of submission.
 	bytes int
-	// sendBy is when an operation will have spent half of its time in the queue. One that ran out there
-	// would never reach the cell, and all that its leases have written since would have to go twice.
-	sendBy time.Time
 	// sentAt lists when the commands in flight left, oldest first, and quickest is the least time
 	// that one has taken under this leader.
 	sentAt   []time.Time
@@ -49,16 +46,10 @@ func (o *outbox) nextCommandAt(now time.Time) time.Time {
 		return now
 	}
 	overdue := now.Sub(o.sentAt[oldest]) - o.quickest*3/2 - sweepGrain
-	if spaced := o.sentAt[len(o.sentAt)-1].Add(min(overdue*2/3, maxCommandGap)); spaced.Before(o.sendBy) {
-		return spaced
-	}
-	return o.sendBy
+	return o.sentAt[len(o.sentAt)-1].Add(min(overdue*2/3, maxCommandGap))
 }
 
-func (o *outbox) enqueue(op *Operation, now time.Time) {
-	if halfway := now.Add(op.Deadline.Sub(now) / 2); len(o.queue) == 0 || halfway.Before(o.sendBy) {
-		o.sendBy = halfway
-	}
+func (o *outbox) enqueue(op *Operation) {
 	at, _ := slices.BinarySearchFunc(o.queue, op, bySubmission)
 	o.queue = slices.Insert(o.queue, at, op)
 }
@@ -139,6 +130,7 @@ func (c *Caller) sendCommand(g *groupState, now time.Time) {
 		if !op.ambiguous {
 			op.Body.Since = g.applied
 		}
+		c.bridge(op)
 		operations.Operations[i] = op.Body
 		if op.Deadline.Before(deadline) {
 			deadline = op.Deadline

@@ -31,6 +31,9 @@ type Operation struct {
 	Cell group.ID
 	// Deadline is when the caller gives up.
 	Deadline time.Time
+	// LastAttempt says that a write is not sent again once the deadline has passed, so that its
+	// leases' later writes need not wait for it.
+	LastAttempt bool
 	// Sending, if set, runs before the operation is first sent to each cell. It must not block or
 	// use the Caller.
 	Sending func(cell group.ID)
@@ -54,28 +57,13 @@ type Operation struct {
 	next   *Operation
 }
 
-type lease struct {
-	key   string
-	fence uint64
-}
-
-type straggler struct {
-	op       *Operation
-	sequence uint64
-}
-
 // backlog is the operations in progress that are not in any cell's outbox.
 type backlog struct {
 	submitted    uint64
 	count, bytes int
 	// delayed waits for a moving home, or for an earlier write.
 	delayed []*Operation
-	// stragglers holds, for each lease, its first write that has to be sent again. Later writes
-	// wait until that one has ended and then go in order, or each could overtake the one before it
-	// and come back EARLY for ever.
-	stragglers map[lease]straggler
-	// unblocked says that a straggler has ended since the lock was taken.
-	unblocked bool
+	ordering
 	resolving map[string][]*Operation
 	// ended lists the operations whose Done runs once the lock is released.
 	ended, lastEnded *Operation
@@ -123,7 +111,7 @@ func (c *Caller) place(op *Operation, now time.Time) *groupState {
 	if c.expire(op, now) {
 		return nil
 	}
-	if c.held(op) {
+	if c.bridge(op); c.held(op) {
 		// The write that it waits for finds the way.
 		op.search, op.earlySince, op.notBefore = homeSearch{home: op.Home}, time.Time{}, time.Time{}
 		c.delay(op, now)
@@ -148,24 +136,8 @@ func (c *Caller) place(op *Operation, now time.Time) *groupState {
 		}
 	}
 	g := c.group(op.cell)
-	g.enqueue(op, now)
+	g.enqueue(op)
 	return g
-}
-
-func (c *Caller) held(op *Operation) bool {
-	return len(c.stragglers) > 0 && slices.ContainsFunc(op.Body.GetWrite().GetMutations(), func(m *wire.Mutation) bool {
-		first, found := c.stragglers[lease{m.Key, m.Fence}]
-		return found && first.sequence <= m.After
-	})
-}
-
-// straggle notes that a write has to be sent again.
-func (c *Caller) straggle(op *Operation) {
-	for _, m := range op.Body.GetWrite().GetMutations() {
-		if first, found := c.stragglers[lease{m.Key, m.Fence}]; m.Sequence != 0 && (!found || m.Sequence < first.sequence) {
-			c.stragglers[lease{m.Key, m.Fence}] = straggler{op, m.Sequence}
-		}
-	}
 }
 
 func (c *Caller) delay(op *Operation, now time.Time) {
@@ -234,6 +206,7 @@ func (c *Caller) sweepOperations(now time.Time) {
 		c.flush(g, now)
 	}
 	c.releaseDelayed(now)
+	c.forgetGaps(now)
 }
 
 // expire fails an operation whose time is up.
@@ -250,6 +223,7 @@ func (c *Caller) expire(op *Operation, now time.Time) bool {
 	default:
 		c.fail(op, op.cell.String()+" has no reachable majority, or did not answer in time")
 	}
+	c.leaveGap(op, now)
 	return true
 }
 
@@ -260,12 +234,7 @@ func (c *Caller) fail(op *Operation, reason string) {
 func (c *Caller) complete(op *Operation, result *wire.Result, err error) {
 	c.count--
 	c.bytes -= op.size
-	for _, m := range op.Body.GetWrite().GetMutations() {
-		if c.stragglers[lease{m.Key, m.Fence}].op == op {
-			delete(c.stragglers, lease{m.Key, m.Fence})
-			c.unblocked = true
-		}
-	}
+	c.unblock(op)
 	op.result, op.err = result, err
 	if c.lastEnded == nil {
 		c.ended = op
