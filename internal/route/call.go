@@ -14,7 +14,7 @@ const (
 	// who is alive. It covers a quorum's round trip.
 	lateAfter = 300 * time.Millisecond
 	// resendAfter is when a request is taken for lost though its replica answers pings, as happens
-	// when a connection breaks. It doubles with each attempt that is still open.
+	// when a queue on its way overflows. It doubles with each attempt that is still open.
 	resendAfter     = 1500 * time.Millisecond
 	resendBulkAfter = 10 * time.Second
 	// A large request, or one with a large answer, gets largePatience more unless its replica is dead.
@@ -37,6 +37,8 @@ type attempt struct {
 	// term is the group's as known when the attempt left, or zero if it was not known.
 	term                     uint64
 	sentAt, lateAt, resendAt time.Time
+	// lost says that the connection to the replica broke while the attempt was open.
+	lost bool
 }
 
 // call is a request that is repeated until one of its attempts is answered.
@@ -152,6 +154,9 @@ func (c *Caller) advance(k *call, now time.Time) {
 // hopeless reports whether an attempt is no longer worth waiting for.
 func (c *Caller) hopeless(a *attempt, now time.Time) bool {
 	k, g := a.call, a.call.group
+	if a.lost {
+		return true
+	}
 	if k.only != "" {
 		return !now.Before(a.resendAt)
 	}

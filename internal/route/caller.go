@@ -50,7 +50,7 @@ type Caller struct {
 	after []func()
 }
 
-// NewCaller starts to handle the node's KindReply and KindForward messages.
+// NewCaller starts to handle the node's KindReply, KindForward and KindBreak messages.
 func NewCaller(config Config) *Caller {
 	c := &Caller{
 		config: config,
@@ -67,6 +67,7 @@ func NewCaller(config Config) *Caller {
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	config.Network.Handle(transport.KindReply, c.handleReply)
 	config.Network.Handle(transport.KindForward, c.handleForward)
+	config.Network.Handle(transport.KindBreak, c.handleBreak)
 	return c
 }
 
@@ -172,6 +173,19 @@ func (c *Caller) handleReply(from string, payload []byte) {
 	defer c.unlock()
 	if !c.relayReply(from, reply) {
 		c.receive(from, "", reply, time.Now())
+	}
+}
+
+// handleBreak repeats what was on its way to a site. A parked query is there, and is answered on the next connection.
+func (c *Caller) handleBreak(site string, _ []byte) {
+	c.mu.Lock()
+	defer c.unlock()
+	now := time.Now()
+	for _, a := range c.attempts {
+		if k := a.call; a.voter.site == site && k.lane == transport.LaneRequest && k.request.WaitMs == 0 {
+			a.lost = true
+			c.wake(now, now)
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/internal/route"
+	"example.com/kestrel/internal/transport"
 	"example.com/kestrel/internal/transport/transporttest"
 	"example.com/kestrel/internal/wire"
 )
@@ -333,4 +334,24 @@ func TestWritesGoOnPastOneThatRanOutOfTimeOnlyIfThatWasItsLastAttempt(t *testing
 			}
 		})
 	}
+}
+
+func TestABrokenConnectionsCommandsAreSentAgainAtOnceAndInOrder(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.answerWith(nil, nil, &wire.Result{})
+		var outcomes []<-chan outcome
+		for sequence := range uint64(2) {
+			op, done := write(sequence+1, sequence, make([]byte, 100<<10))
+			f.Submit(op)
+			outcomes = append(outcomes, done)
+			synctest.Wait()
+		}
+		broke := time.Now()
+		f.networks[oldLeader].Send(self, transport.LaneRequest, transport.KindBreak, nil)
+		for _, done := range outcomes {
+			require.NoError(t, (<-done).err)
+		}
+		require.Less(t, time.Since(broke), 100*time.Millisecond)
+		require.Equal(t, []uint64{f.seen[0].Id, f.seen[1].Id}, []uint64{f.seen[2].Id, f.seen[3].Id})
+	})
 }

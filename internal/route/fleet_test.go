@@ -40,6 +40,8 @@ type fleet struct {
 	*route.Caller
 	t   *testing.T
 	hub *transporttest.Hub
+	// networks has each site's end of the hub.
+	networks map[string]transport.Network
 
 	mu       sync.Mutex
 	leader   string
@@ -59,7 +61,7 @@ type fleet struct {
 
 func withFleet(t *testing.T, test func(*fleet)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fleet{t: t, hub: transporttest.NewHub(), leader: oldLeader, term: 1, applied: 100}
+		f := &fleet{t: t, hub: transporttest.NewHub(), networks: map[string]transport.Network{}, leader: oldLeader, term: 1, applied: 100}
 		f.result = func(delivery) *wire.Result { return &wire.Result{} }
 		defer f.hub.Close()
 		layout := topologytest.Reference(3, 4)
@@ -67,6 +69,7 @@ func withFleet(t *testing.T, test func(*fleet)) {
 			network, table := f.hub.Join(site.Name), route.NewTable()
 			caller := route.NewCaller(route.Config{Site: site.Name, Network: network, Topology: func() *topology.Topology { return layout }, Table: table})
 			defer caller.Close()
+			f.networks[site.Name] = network
 			network.Handle(transport.KindGroup, func(from string, payload []byte) { f.serve(network, site.Name, from, payload) })
 			if site.Name == self {
 				f.Caller = caller

@@ -14,7 +14,7 @@ var (
 	laneNames = [laneCount]string{"datagram", "log", "request", "bulk", "search"}
 	kindNames = map[Kind]string{
 		KindGroup: "group", KindReply: "reply", KindForward: "forward", KindRenewal: "renewal",
-		KindDirectory: "directory", KindSearch: "search", KindStandby: "standby",
+		KindDirectory: "directory", KindSearch: "search", KindStandby: "standby", KindBreak: "break",
 	}
 	verdictNames = [verdictCount]string{"accepted", "malformed", "unknown_key", "forged", "replayed"}
 

@@ -14,6 +14,9 @@ const (
 	KindDirectory Kind = 5
 	KindSearch    Kind = 6
 	KindStandby   Kind = 7
+	// KindBreak is not sent. It comes, empty, in the name of a site whose connection on LaneRequest
+	// has ended without a goodbye, so that requests or answers may be lost.
+	KindBreak Kind = 8
 )
 
 // Lane chooses how a message travels. Each stream lane has its own connection and queue, so a

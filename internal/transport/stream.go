@@ -80,7 +80,8 @@ func (s *stream) serve() {
 		}
 	}()
 	err := s.readLoop()
-	if !errors.Is(err, io.EOF) {
+	broken := !errors.Is(err, io.EOF)
+	if broken {
 		s.abort()
 	}
 	s.link.mu.Lock()
@@ -89,6 +90,9 @@ func (s *stream) serve() {
 	s.link.mu.Unlock()
 	if refused && t.ctx.Err() == nil {
 		t.logDialFailure(s.link, err)
+	}
+	if broken && !refused && s.link.lane == LaneRequest {
+		t.deliver(s.link.peer.name, LaneRequest, message{kind: KindBreak})
 	}
 	<-written
 	s.socket.Close()

@@ -225,6 +225,28 @@ func TestRevokedNodeIsCutOff(t *testing.T) {
 	require.Empty(t, a.inbox)
 }
 
+func TestBothEndsAreToldOfABrokenConnectionButNotOfAnIdleOne(t *testing.T) {
+	f := newFleet(t)
+	a, b := f.start("a"), f.start("b")
+	breaks := make(chan string, 8)
+	for _, s := range []*site{a, b} {
+		s.Handle(KindBreak, func(from string, _ []byte) { breaks <- from })
+	}
+	closed := func() bool { return a.connections.Load()+b.connections.Load() == 0 }
+	f.pass(a, b, LaneRequest, "idle")
+	for range idleSweeps + 1 {
+		a.eachLink((*link).sweep)
+	}
+	f.eventually(closed)
+	require.Empty(t, breaks)
+
+	f.pass(a, b, LaneRequest, "there")
+	f.pass(b, a, LaneRequest, "back")
+	a.eachLink(func(l *link) { l.abortIf(func(*stream) bool { return true }) })
+	f.eventually(closed)
+	require.ElementsMatch(t, []string{"a", "b"}, []string{<-breaks, <-breaks})
+}
+
 func TestOnlyTheNamedNodeIsAPeer(t *testing.T) {
 	f := newFleet(t)
 	a, _ := f.start("a"), f.start("c")
