@@ -33,6 +33,23 @@ The API says that a write is refused if the one before it never applies, and a c
 a write that its client has marked as the last attempt. Order is still the cell's to enforce: a write that was skipped and arrives late
 has too low a sequence.
 
+## After heavy loss
+
+With `-rounds 6` the same seed still failed, in a round of 1% loss that follows one of 30% and also retires the cluster's authority.
+
+- Retiring closes every connection, and a large command that was in flight then waited up to 6 s to be repeated. The transport now
+  tells the caller of a break (`c6793eb`). The seed failed again, with waits of 14 s that had begun before the retirement.
+- Heavy loss leaves BBR with an estimate of about 1 Mbit/s, which it raises by a quarter every eight round trips. Our restarts would cure
+  that, but came only between writes, and one write took the whole backlog. A write now takes 256 KiB.
+
+| Eight runs each of four rounds, four at a time | Failed | Least throughput of a region in 3 s | Worst p99 |
+|---|---|---|---|
+| The whole backlog | 2 | 0.3 MB/s | 10.5 s |
+| **256 KiB at a time** | 0 | 1.2 MB/s | 8.5 s; otherwise 5.3 s |
+
+So few runs suggest a gain and do not prove one.
+
 ## Not solved
 
-In that run the p99 was 0.6 to 1.2 s, but 3.2 s in one earlier stretch of 3 s, which we did not trace.
+This workload nearly fills a long link that loses 1% each way. The audit's rule wants one acknowledged write of every record, from writers
+that mostly give up or expect a stale version. One of the two failures above had no collapse in that round, so it may fail by chance.

@@ -54,6 +54,19 @@ func (q *queue) take(spare []message) []message {
 	return batch
 }
 
+// takeSome is like take, but stops at the message that brings the batch to a size.
+func (q *queue) takeSome(spare []message, size int) []message {
+	for i, m := range q.waiting {
+		if size -= len(m.payload); size <= 0 && i+1 < len(q.waiting) {
+			spare = append(spare, q.waiting[:i+1]...)
+			clear(q.waiting[:i+1])
+			q.waiting = q.waiting[i+1:]
+			return spare
+		}
+	}
+	return q.take(spare)
+}
+
 // release ends the count of a batch, and returns it empty for reuse.
 func (q *queue) release(batch []message) []message {
 	cost := 0

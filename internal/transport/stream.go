@@ -16,6 +16,9 @@ const (
 	// unsentBytes is how much else may wait in the kernel. The rest stays in the queue, where it
 	// is counted and survives the connection.
 	unsentBytes = 128 << 10
+	// A backlog is written batchBytes at a time. Heavy loss leaves BBR with a low estimate, which only
+	// a restart between two writes corrects quickly.
+	batchBytes = 256 << 10
 	// restartInterval is well within the ten seconds after which BBR would probe.
 	restartInterval = 4 * time.Second
 	// lingerTimeout is how long a stream that has said goodbye waits for the peer's last messages.
@@ -130,7 +133,7 @@ func (s *stream) writeLoop() error {
 		batch = l.release(batch)
 		padding := 0
 		if s == l.current && err == nil {
-			if batch = l.take(batch); len(batch) == 0 {
+			if batch = l.takeSome(batch, batchBytes); len(batch) == 0 {
 				padding = min(l.padding, paddingChunk)
 				l.padding -= padding
 				if l.padding == 0 {

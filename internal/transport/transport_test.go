@@ -8,6 +8,7 @@ import (
 	"net"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -138,6 +139,23 @@ func TestFullLaneRefusesAndSparesTheOthers(t *testing.T) {
 	}
 	f.pass(a, b, LaneLog, "log")
 	f.pass(a, b, LaneDatagram, "datagram")
+}
+
+func TestABacklogIsTakenInOrderAndInPieces(t *testing.T) {
+	q := queue{total: new(atomic.Int64)}
+	for _, size := range []int{4, 5, 6, 20, 1, 2} {
+		require.True(t, q.push(message{payload: make([]byte, size)}))
+	}
+	var batch []message
+	for _, want := range [][]int{{4, 5, 6}, {20}, {1, 2}, nil} {
+		var sizes []int
+		batch = q.takeSome(q.release(batch), 10)
+		for _, m := range batch {
+			sizes = append(sizes, len(m.payload))
+		}
+		require.Equal(t, want, sizes)
+	}
+	require.Zero(t, q.bytes)
 }
 
 func TestPaddingIsSentButNeverDelivered(t *testing.T) {
