@@ -22,9 +22,7 @@ const (
 	busyShare = 0.4
 	wideFor   = 3 * time.Second
 	// So is one whose goroutines wait this long for their turn. On a busy machine it cannot get that share.
-	// Few readings catch it waiting, so one that does counts for longer.
 	starvedAfter = 100 * time.Millisecond
-	starvedFor   = 30 * time.Second
 )
 
 var widen = make(chan struct{}, 1)
@@ -36,8 +34,7 @@ func Govern(ctx context.Context) {
 	defer runtime.GOMAXPROCS(most)
 	timer := time.NewTimer(sleep.ToBeat(period))
 	defer timer.Stop()
-	used, usedAt := processorTime(), time.Now()
-	var wideUntil, starvedUntil time.Time
+	used, usedAt, wideUntil := processorTime(), time.Now(), time.Time{}
 	for most > 1 {
 		select {
 		case <-ctx.Done():
@@ -49,10 +46,7 @@ func Govern(ctx context.Context) {
 			timer.Reset(sleep.ToBeat(period))
 			before, beforeAt := used, usedAt
 			used, usedAt = processorTime(), time.Now()
-			if usedAt.Sub(due) > starvedAfter {
-				starvedUntil = usedAt.Add(starvedFor)
-			}
-			if float64(used-before) > busyShare*float64(usedAt.Sub(beforeAt)) || usedAt.Before(starvedUntil) {
+			if float64(used-before) > busyShare*float64(usedAt.Sub(beforeAt)) || usedAt.Sub(due) > starvedAfter {
 				Widen()
 			} else if usedAt.After(wideUntil) {
 				runtime.GOMAXPROCS(1)
