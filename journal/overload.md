@@ -72,6 +72,24 @@ We kept it for the evictions, though the gap may be worse. It is not a cure. Sea
 knows nothing of voters or relays, so one node can have two heavy roles. We suspect that of the evictions that remain, and
 did not confirm it. Renewals in a process of their own would be the real fix.
 
+## Who is evicted now
+
+With roles on different sites, we logged every gap between two renewals on a machine that was too small. The late step was always the node's
+reading of its own controller's renewal. In a gap of a second the whole process had run for 9 to 24 ms, mostly on one thread. Nothing in it was stuck.
+
+So we kept a node that had once been starved on all its threads for 30 s, not 3 (`3754fcb`). Alternating on the slower machine:
+
+| | Records wrongly moved | Write gap p99, s |
+|---|---|---|
+| 3 s (`c6793eb`) | 2,370; 650; 0; 1,755; 650 | 4.5; 3.9; 4.1; 4.7; 5.5 |
+| 30 s | 0; 208; 0; 650; 1,300 | 7.1; 5.8; 4.5; 6.7; 6.0 |
+
+It cured nothing and lengthened the gap, so it went. A node with 2% of a core is as good as hung, and its controller should know a second one.
+
+Those runs also showed calm writes that took 8 to 15 s, which we blamed on carried appends and looked for at length. Where we listed the slowest writes,
+no healthy region's was from the calm. The checker counts a write as calm if it was due 0.5 s before the fault, so they must be the dark region's own,
+slow enough to be caught by it.
+
 ## What failed later
 
 - **Lower priority for small nodes was a mistake.** It moved the starvation from voters to the sites, whose renewals

@@ -83,9 +83,27 @@ A second run would need more relays, or two cores for the busy sites.
 The check's exchange joins every machine to every other, so we first taught it to run on a few (`--among`). That was not enough:
 a load that fails its set-up leaves no whole history, and one such machine costs the verdict of all.
 
+## On 128 four-core machines
+
+Four things changed at once, so the fall from 3.73 s to 2.53 s cannot be divided among them: [the burst is shared](sharing-the-burst.md),
+[large batches take turns](narrow-links.md), the plan keeps busy sites apart, and the same 512 cores have twice the links. The last two are the
+laboratory's gain and not the product's. The successor has 80 cores where it had 96. Its tunnels dropped nothing, where they had dropped 30,000 packets.
+The set-up fell from 53 s to 10.
+
+We expected 1% loss to cost half a second, as it had. It cost 0.07 s, which is less than the phase of a renewal moves a run.
+
+## On 250 one-core machines
+
+This had the density of the run on 1,000, and a successor of 400 sites. Collectors did their job: no machine passed 88% in the calm, and nobody
+was evicted. But some of the successor's single cores were full for the whole burst, with up to 30% of their time withheld, and the gap was 11 s.
+
+The verdict was a failure, by our own doing. All machines set their clocks from one at the same moment, and its queue made the answers late.
+The corrections ran from -17 to 94 ms, and more. In each of the 121 kept examples of an understated age the asker's clock had been put further ahead than
+the host's, and in each of the 45 of an unknown report, behind. The worst was 81 ms. The histories were gone by then, so we could not check again.
+
 ## Every run
 
-All have 3,000 sites but the first.
+All have 3,000 sites unless they say otherwise.
 
 | Build | Fault | Result |
 |---|---|---|
@@ -99,6 +117,8 @@ All have 3,000 sites but the first.
 | `fdcaa20` | Dark, 1% loss | No verdict: late again, leaving 43 s |
 | `fdcaa20` | Dark, 1% loss, clocks set | Passed; 4.42 s |
 | `a4d5645` | Dark, 1,000 machines | False failovers, and no verdict |
+| `609b8bc` | Dark; cut off alive; dark with 1% loss | All passed; 2.53, 3.27 and 2.60 s |
+| `d275aa2` | Dark, 750 sites on 250 machines | Failed: 4,176 findings in search, with clocks set wrongly; 11.2 s |
 
 ## 30,000 sites, on paper
 
