@@ -18,7 +18,7 @@ func (l *Lease) Release(ctx context.Context) error {
 
 // Handoff is like [Lease.Release], but grants the record to a running controller: "name@site", or
 // "name" if it is at this site or the record's. If the cell refuses, the lease resumes. If the
-// outcome is unknown, the record goes to that controller or else to its pool. For a short pause
+// outcome is unknown, the record goes to that controller or else to its pool. For the shortest pause
 // in the record's writes, call [Lease.PrepareHandoff] first.
 func (l *Lease) Handoff(ctx context.Context, to string) error {
 	if err := checkSuccessor(to); err != nil {
@@ -29,7 +29,7 @@ func (l *Lease) Handoff(ctx context.Context, to string) error {
 
 // PrepareHandoff connects a controller to the record's cell, which across regions can take two
 // seconds. Call it while still writing: a [Lease.Handoff] in the next 5 s then leaves the record
-// without a writer for only a few round trips. It does nothing to the lease, whatever its error.
+// without a writer for about a round trip less. It does nothing to the lease, whatever its error.
 func (l *Lease) PrepareHandoff(ctx context.Context, to string) error {
 	if err := checkSuccessor(to); err != nil {
 		return err
