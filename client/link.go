@@ -109,7 +109,15 @@ func (s *Session) openRequest() *kestrelv1.OpenSessionRequest {
 func (s *Session) run(l *link) {
 	defer s.shutDown()
 	for l != nil {
-		l = s.reconnect(s.serve(l))
+		moveTo := s.serve(l)
+		s.mu.Lock()
+		dismissed := s.dismissed
+		s.unlock()
+		// Opened again, it would be granted records that nobody takes up, for as long as Close waits.
+		if dismissed {
+			return
+		}
+		l = s.reconnect(moveTo)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/test/bufconn"
@@ -33,6 +34,8 @@ type scriptedNode struct {
 	// confirming is what each renewal is answered with, apart from its sequence.
 	confirming []*kestrelv1.Confirmation
 	hung       bool
+	// closeTakes is how long the cells take to let the session go.
+	closeTakes time.Duration
 	// readable says that the node reaches its cells.
 	readable bool
 }
@@ -107,7 +110,9 @@ func (n *scriptedNode) OpenSession(_ context.Context, r *kestrelv1.OpenSessionRe
 }
 
 func (n *scriptedNode) CloseSession(context.Context, *kestrelv1.CloseSessionRequest) (*kestrelv1.CloseSessionResponse, error) {
-	n.locked(func() { n.closed = true })
+	var takes time.Duration
+	n.locked(func() { n.closed, takes = true, n.closeTakes })
+	time.Sleep(takes)
 	return &kestrelv1.CloseSessionResponse{}, nil
 }
 

@@ -47,6 +47,8 @@ type Session struct {
 	events            []Event
 	notifying         bool
 	draining, closing bool
+	// dismissed is set once Close has begun to tell the node.
+	dismissed bool
 }
 
 var errSessionClosed = failf(ErrClosed, "the session is closed")
@@ -185,6 +187,7 @@ func (s *Session) Close(ctx context.Context) error {
 	for _, l := range s.leases {
 		l.end(ErrReleased)
 	}
+	s.dismissed = true
 	s.unlock()
 
 	return s.client.repeat(ctx, ErrUnknown, func(ctx context.Context, api kestrelv1.OwnershipClient) error {

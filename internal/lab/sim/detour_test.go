@@ -12,8 +12,11 @@ import (
 
 // B1's own node would otherwise keep giving it commands, as its nearest voter, and they would be lost on the way to A1.
 func TestFollowerCutFromItsLeaderSendsCallersElsewhere(t *testing.T) {
-	const noticedWithin = 1600 * time.Millisecond
 	for name, bothWays := range map[string]bool{"unheard": false, "deaf too": true} {
+		noticedWithin := 1200 * time.Millisecond
+		if bothWays {
+			noticedWithin = 1400 * time.Millisecond
+		}
 		// B1 has not noticed the cut by then, and passes the first command on.
 		for _, sentAfter := range []time.Duration{0, 400 * time.Millisecond} {
 			t.Run(fmt.Sprint(name, " ", sentAfter), func(t *testing.T) {
