@@ -287,18 +287,3 @@ func TestCloseWaitsForWritesAndThenEndsBelief(t *testing.T) {
 		s.is(err, client.ErrClosed)
 	})
 }
-
-// A session that came back would be given records, by failback or handoff, that nobody takes up.
-func TestASessionIsNotOpenedAgainWhileItsCloseWaitsForACell(t *testing.T) {
-	playAlone(t, func(s *scene) {
-		s.inherit()
-		s.a.locked(func() { s.a.closeTakes, s.a.opened = 10*time.Second, nil })
-		outcome := start(func() error { return s.session.Close(s.Context()) })
-		time.Sleep(time.Second)
-		s.a.locked(func() { s.holds(s.a.closed, "the node was not told") })
-		// A real node ends the streams. A gap in the events ends the link as well.
-		s.a.events <- &kestrelv1.EventsResponse{Cursor: at(1, 10, 99), After: new(uint64(98))}
-		s.is(<-outcome, nil)
-		s.a.locked(func() { s.holds(s.a.opened == nil, "the session was opened again") })
-	})
-}

@@ -59,7 +59,11 @@ func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 
 	n.control.Connect()
 	data, codec := kestrelv1.NewOwnershipClient(n.data), grpc.ForceCodecV2(kestrelv1.Codec{})
-	opened, err := data.OpenSession(ctx, s.openRequest())
+	var opened *kestrelv1.OpenSessionResponse
+	err = s.tell(ctx, func() (err error) {
+		opened, err = data.OpenSession(ctx, s.openRequest())
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -109,15 +113,7 @@ func (s *Session) openRequest() *kestrelv1.OpenSessionRequest {
 func (s *Session) run(l *link) {
 	defer s.shutDown()
 	for l != nil {
-		moveTo := s.serve(l)
-		s.mu.Lock()
-		dismissed := s.dismissed
-		s.unlock()
-		// Opened again, it would be granted records that nobody takes up, for as long as Close waits.
-		if dismissed {
-			return
-		}
-		l = s.reconnect(moveTo)
+		l = s.reconnect(s.serve(l))
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -34,8 +36,10 @@ type scriptedNode struct {
 	// confirming is what each renewal is answered with, apart from its sequence.
 	confirming []*kestrelv1.Confirmation
 	hung       bool
-	// closeTakes is how long the cells take to let the session go.
-	closeTakes time.Duration
+	// A close reaches the node after closeDelay, and the cells then take closeTakes to let the session go.
+	openTakes, closeDelay, closeTakes time.Duration
+	// strict makes the node forget a session that closes, and refuse to close one that it does not know.
+	strict bool
 	// readable says that the node reaches its cells.
 	readable bool
 }
@@ -105,12 +109,31 @@ func (n *scriptedNode) expectNothing() {
 }
 
 func (n *scriptedNode) OpenSession(_ context.Context, r *kestrelv1.OpenSessionRequest) (*kestrelv1.OpenSessionResponse, error) {
+	var d time.Duration
+	n.locked(func() { d = n.openTakes })
+	time.Sleep(d)
 	n.locked(func() { n.opened = r })
 	return &kestrelv1.OpenSessionResponse{Session: r.Session, Site: "site"}, nil
 }
 
-func (n *scriptedNode) CloseSession(context.Context, *kestrelv1.CloseSessionRequest) (*kestrelv1.CloseSessionResponse, error) {
+func (n *scriptedNode) CloseSession(ctx context.Context, _ *kestrelv1.CloseSessionRequest) (*kestrelv1.CloseSessionResponse, error) {
 	var takes time.Duration
+	unknown := false
+	n.locked(func() { takes = n.closeDelay })
+	time.Sleep(takes)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	n.locked(func() {
+		if n.strict {
+			unknown = n.opened == nil
+			n.opened = nil
+		}
+	})
+	if unknown {
+		st, _ := status.New(codes.FailedPrecondition, "the session is not open on this node").WithDetails(&kestrelv1.Failure{Reason: kestrelv1.Failure_NO_SESSION, Message: "the session is not open on this node"})
+		return nil, st.Err()
+	}
 	n.locked(func() { n.closed, takes = true, n.closeTakes })
 	time.Sleep(takes)
 	return &kestrelv1.CloseSessionResponse{}, nil

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/status"
+
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/limits"
 	"example.com/kestrel/internal/sleep"
@@ -47,8 +49,9 @@ type Session struct {
 	events            []Event
 	notifying         bool
 	draining, closing bool
-	// dismissed is set once Close has begun to tell the node.
-	dismissed bool
+
+	// telling is full while a node is asked to open or close the session; see [Session.tell].
+	telling chan struct{}
 }
 
 var errSessionClosed = failf(ErrClosed, "the session is closed")
@@ -64,6 +67,7 @@ func (c *Client) Open(ctx context.Context, controller Controller) (*Session, err
 		controller:  controller,
 		token:       rand.Text(),
 		standingBy:  make(chan struct{}),
+		telling:     make(chan struct{}, 1),
 		leases:      map[string]*Lease{},
 		claims:      map[string]*claim{},
 		attachments: map[uint64]*attachment{},
@@ -187,13 +191,29 @@ func (s *Session) Close(ctx context.Context) error {
 	for _, l := range s.leases {
 		l.end(ErrReleased)
 	}
-	s.dismissed = true
 	s.unlock()
 
 	return s.client.repeat(ctx, ErrUnknown, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
-		_, err := api.CloseSession(ctx, &kestrelv1.CloseSessionRequest{Session: s.token})
-		return err
+		return s.tell(ctx, func() error {
+			_, err := api.CloseSession(ctx, &kestrelv1.CloseSessionRequest{Session: s.token})
+			if err == nil {
+				s.stop()
+			}
+			return err
+		})
 	})
+}
+
+// tell makes a call that opens or closes the session, one at a time. A node ends the streams as it
+// begins to close. Opened again while that waits for a cell, the session would get records that nobody takes up.
+func (s *Session) tell(ctx context.Context, call func() error) error {
+	select {
+	case s.telling <- struct{}{}:
+		defer func() { <-s.telling }()
+		return call()
+	case <-ctx.Done():
+		return status.FromContextError(ctx.Err()).Err()
+	}
 }
 
 // quiet reports whether the controller has finished with every lease.

@@ -1,0 +1,50 @@
+package client_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+)
+
+// A session that came back would be given records, by failback or handoff, that nobody takes up.
+func TestASessionIsNotOpenedAgainWhileItsCloseWaitsForACell(t *testing.T) {
+	for _, alreadyOpening := range []bool{false, true} {
+		t.Run(fmt.Sprint(alreadyOpening), func(t *testing.T) {
+			playAlone(t, func(s *scene) {
+				// A real node ends the streams. A gap in the events ends the link as well.
+				endLink := func() {
+					s.a.events <- &kestrelv1.EventsResponse{Cursor: at(1, 10, 99), After: new(uint64(98))}
+					synctest.Wait()
+				}
+				s.inherit()
+				time.Sleep(time.Second)
+				s.a.locked(func() { s.a.strict, s.a.closeTakes, s.a.openTakes = true, 10*time.Second, 50*time.Millisecond })
+				if alreadyOpening {
+					endLink()
+				}
+				outcome := start(func() error { return s.session.Close(s.Context()) })
+				time.Sleep(time.Second)
+				endLink()
+				s.is(<-outcome, nil)
+				time.Sleep(time.Second)
+				s.a.locked(func() { s.holds(s.a.closed && s.a.opened == nil, "the session is open") })
+			})
+		})
+	}
+}
+
+func TestCloseOutlastsARestartOfTheNode(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		s.inherit()
+		time.Sleep(time.Second)
+		s.a.locked(func() { s.a.strict, s.a.closeDelay = true, 20*time.Millisecond })
+		outcome := start(func() error { return s.session.Close(s.Context()) })
+		time.Sleep(15 * time.Millisecond)
+		s.a.locked(func() { s.a.opened, s.a.closeDelay = nil, 0 })
+		s.a.restart()
+		s.is(<-outcome, nil)
+	})
+}
