@@ -90,6 +90,23 @@ Those runs also showed calm writes that took 8 to 15 s, which we blamed on carri
 no healthy region's was from the calm. The checker counts a write as calm if it was due 0.5 s before the fault, so they must be the dark region's own,
 slow enough to be caught by it.
 
+## One machine, two speeds
+
+The reference workload gave very different answers on one machine within three hours. We first suspected our own changes, so we ran the first
+build again: it had become as bad.
+
+| Minute | Build | Beside it | Write gap p99, s | Records wrongly moved |
+|---|---|---|---|---|
+| 0 | `f448489` | Nothing | 2.8 | 0 |
+| 72 to 82 | `d275aa2` | A soak test, on about two cores | 3.6; 3.8 | 0; 43,080 |
+| | The same without search | The same | 3.3; 4.6 | 0; 17,550 |
+| 85 | `d275aa2` | Nothing | 15.1 | 41,302 |
+| 88 | `f448489` | Nothing | 11.6 | 57,421 |
+| 147 | `de6a5af` | Nothing | 5.3; 6.3 | 0; 0 |
+
+A fifth run beside the soak was interrupted. So was that soak, after ten minutes, in which it had lost one healthy session; on cores of its own it
+then passed. We take the change for the host's other tenants, who withheld 8 to 69 core-seconds of the last four runs, but cannot see them.
+
 ## What failed later
 
 - **Lower priority for small nodes was a mistake.** It moved the starvation from voters to the sites, whose renewals
