@@ -43,7 +43,7 @@ func (o *round) disable(sites ...*launch.Site) {
 	if o.random.IntN(3) != 0 || o.network == nil {
 		o.stopNodes(choose(o.run, []string{"kill", "pause"}), sites...)
 	} else {
-		o.isolate(choose(o.run, []string{"isolate", "deafen", "mute"}), sites...)
+		o.isolate(o.cutManner(), sites...)
 	}
 }
 
@@ -77,7 +77,7 @@ func (o *round) cutLink(line []*launch.Site) {
 		return
 	}
 	from, to := line[:1], []*launch.Site{choose(o.run, line[1:])}
-	manner := choose(o.run, []string{"isolate", "deafen", "mute"})
+	manner := o.cutManner()
 	if o.linkEnds != nil {
 		o.sever(manner, from, to)
 		return
@@ -85,6 +85,9 @@ func (o *round) cutLink(line []*launch.Site) {
 	o.linkEnds = []string{from[0].Name, to[0].Name}
 	o.cutLinks(manner, from, to)
 }
+
+// cutManner draws whether a cut is both ways, or which one.
+func (o *round) cutManner() string { return choose(o.run, []string{"isolate", "deafen", "mute"}) }
 
 func (o *round) cutOneLink(line []*launch.Site) {
 	o.oneLink = true
@@ -97,7 +100,7 @@ func (o *round) cutRegionLink() {
 	home := line[0].RegionIndex
 	other := choose(o.run, slices.DeleteFunc(line, func(s *launch.Site) bool { return s.RegionIndex == home }))
 	o.oneLink = true
-	o.sever(choose(o.run, []string{"isolate", "deafen", "mute"}), o.region(home), o.region(other.RegionIndex))
+	o.sever(o.cutManner(), o.region(home), o.region(other.RegionIndex))
 }
 
 // reboot plans a reboot from which the site starts again at once.
@@ -175,5 +178,5 @@ func (o *round) stopBystanders() {
 // splitBystanders parts collectors from their relays, while both still hear the sites that renew.
 func (o *round) splitBystanders() {
 	half := o.idlers(0.5)
-	o.sever(choose(o.run, []string{"isolate", "deafen", "mute"}), half, o.idlers(1))
+	o.sever(o.cutManner(), half, o.idlers(1))
 }
