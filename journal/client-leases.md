@@ -74,3 +74,17 @@ for its tenth in bursts; removing the two `ForceCodec` options gives the other r
 message. In a profile of single writes, system calls took 44% and the library's own code about 15%. One run
 on a saturated machine took 55 µs for each single write, so most of the 234 is probably waking idle
 cores. The sender therefore takes everything that has gathered, and never waits to fill a message.
+
+## Closing a session
+
+A node forgets a session as it begins to close it, which ends its streams, and then waits for the cells. The client took that for a
+broken link and opened the session again. In the audit's seed 700 one cell had no majority, so `Close` took 13.7 s, and failback gave the
+closing session three records. One had no writer for 8.7 s, until 15.4 s after the last fault.
+
+| Option | Result, on the scripted node |
+|---|---|
+| Never reconnect once `Close` has begun (`920a6f6`) | It missed a reconnection that was under way, which then renewed for all of `Close`. A restart of the node made `Close` fail after 14 s, where it had taken 65 ms |
+| Open it again as draining | Not built: that flag stays in the node, so the cell would still fail back |
+| **Open and close one call at a time** (`de6a5af`) | Both cases pass |
+
+While `Close` waits up to 5 s for work, the session can still be granted records that it does not use.

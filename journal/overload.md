@@ -12,7 +12,7 @@ lateness creates work. Counting messages by kind found them; profiles, which wer
 | A late answer made each caller ping all five voters, and try each through a *random* neighbour: two new handshakes a time | 300 nodes made 4,600 handshakes a second and 2,000 writes | Ping the slow voter first, then one follower. Detours wait a second and use the same six sites |
 | Relays, the busiest small nodes, starved first; every site then renewed directly | 73,000 renewal datagrams a second, 50,000 of them digests split to fit | One datagram for each voter ([renewal-traffic.md](renewal-traffic.md)); keys to the site's own cell agreed in advance |
 | Every late command was sent again, and each copy is a log entry | 154 MB/s of requests for 33 MB/s of writes | Only a cell's oldest command is repeated, until a repeat is seen to help |
-| When a command's earliest operation timed out, the rest were sent again, once for each | 60 MB/s of requests for 10 MB/s of writes | Operations due within a second of each other end together |
+| When a command's earliest operation timed out, the rest were sent again, once for each | 60 MB/s of requests for 10 MB/s of writes | Operations due within a second of each other end together. Since replaced: [the command goes on](impatient-writers.md) |
 | Pings queue behind a page of grants or a large command, so a busy replica seemed dead and the burst was repeated up to five times | By reading, after a failover on separate machines did not drain. The fix has not been run there | Large requests are repeated early only if the other replicas also miss that one |
 | Nothing made callers slow down | Latency grew to the 14 s deadline | Commands are spaced by two thirds of how overdue the oldest is, so a slow cell gets fewer and fuller ones |
 
