@@ -25,7 +25,7 @@ generate:
 
 # Rewrites the data folder and the backup that tests open. Only for a format that is not released yet.
 fixture:
-	go test ./internal/store -count=1 -run '^TestReleasedFolderOpens$$' -rewrite-fixture
+	go test ./internal/disk/store -count=1 -run '^TestReleasedFolderOpens$$' -rewrite-fixture
 
 # The audit upgrades from each of these.
 RELEASES := 0.1.0 0.2.0

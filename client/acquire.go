@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/limits"
-	"example.com/kestrel/internal/sleep"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 // TryAcquire takes a record's lease, creating the record if need be, or fails with [ErrHeld]. If the

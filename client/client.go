@@ -18,7 +18,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/shared/limits"
 )
 
 // Client is a connection to one node at a time.

@@ -7,8 +7,8 @@ import (
 	"google.golang.org/grpc"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/limits"
-	"example.com/kestrel/internal/sleep"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 const (

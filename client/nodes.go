@@ -17,9 +17,9 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
-	"example.com/kestrel/internal/buffers"
-	"example.com/kestrel/internal/sleep"
-	"example.com/kestrel/internal/socket"
+	"example.com/kestrel/internal/net/socket"
+	"example.com/kestrel/internal/shared/buffers"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"unicode/utf8"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/limits"
-	"example.com/kestrel/internal/sleep"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 // repeat makes a call that is safe to repeat, on one node after another, until one answers. An

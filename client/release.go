@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/shared/limits"
 )
 
 // Release ends the lease at once for the controller, lets its writes in flight finish, and then

@@ -11,9 +11,9 @@ import (
 	"google.golang.org/grpc"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/search/clock"
-	"example.com/kestrel/internal/search/handover"
-	"example.com/kestrel/internal/search/table"
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/handover"
+	"example.com/kestrel/internal/shared/table"
 )
 
 var generatedCodec = grpc.ForceCodecV2(kestrelv1.Codec{})

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/search/clock"
-	"example.com/kestrel/internal/search/table"
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/table"
 )
 
 // ReportInterval is how often a host should report. One that is silent for more than 2.5 seconds

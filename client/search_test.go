@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/search/clock"
-	"example.com/kestrel/internal/search/table"
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/table"
 )
 
 // agedNode answers with hosts and coverage of given ages, and calls the answer complete.

@@ -13,8 +13,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/limits"
-	"example.com/kestrel/internal/sleep"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 // closeGrace is how long Close waits for the controller's work and writes.

@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/grpc/credentials"
 
-	"example.com/kestrel/internal/pki"
+	"example.com/kestrel/internal/net/pki"
 )
 
 // LoadIdentity returns the configuration for [WithTLS] from a folder with ca.crt, tls.crt and

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/shared/limits"
 )
 
 // Put saves a value and returns the record's new version. The lease's writes apply in the order in

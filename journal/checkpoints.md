@@ -7,7 +7,7 @@ five nodes in Pebble's flushes and compactions, and those were falling behind. A
 random keys, so it overlaps the whole state, and by default Pebble rewrote all 135 MB for every
 second checkpoint of 8 MB. A small cell hides this, which is why the drills had not shown it.
 
-`BenchmarkCheckpoints` in `internal/store` isolates it. Processor time of one replica, in one run of
+`BenchmarkCheckpoints` in `internal/disk/store` isolates it. Processor time of one replica, in one run of
 each on a busy machine:
 
 | Pebble's settings | µs a write | µs a read | MB on disk |

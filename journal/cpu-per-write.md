@@ -30,7 +30,7 @@ about 200 a second by count, and a write is still within 7 ms of the round trip 
 **The log** moved out of Pebble into segment files; [raft-log.md](raft-log.md) times the two alone.
 
 **Sockets.** Every ordinary system call wakes the runtime's monitor, which then polls every 20 µs
-until the process is idle. A non-blocking socket cannot block, so `internal/socket` calls the kernel
+until the process is idle. A non-blocking socket cannot block, so `internal/net/socket` calls the kernel
 without telling the scheduler. The monitor's share fell from 13% to 7%; timers and the disk still wake it.
 
 **Cells of 20 sites**, not 10, halve the rounds of replication for the same writes;

@@ -16,7 +16,7 @@ These were judged from their documentation and source, not measured.
 | vanguard in front of the gRPC server | It keeps the request's context, but serves message streams only with Connect's binary length prefixes, which curl cannot write or read plainly |
 | grpc-gateway's runtime over the services' own descriptors | About 130 lines of ours |
 
-We took the last. `internal/jsonapi` sees each service as it is registered and calls its handlers in
+We took the last. `internal/node/jsonapi` sees each service as it is registered and calls its handlers in
 the HTTP request's context, so a new method needs no second step and there is one set of access
 checks. The library supplies the formats of errors and streams, and the status codes. gRPC
 interceptors would not run on this path; the node has none.

@@ -30,7 +30,7 @@ of links for the cause of its drops, but did not run that layout again. `drill p
 serves the values opens 60 windows at once, and the queue overflows. Some of those connections stall, at 100 Mbit/s for up to
 8 s. Replication to the far follower shares the queue, loses packets, and resumes at a lower rate.
 
-    sudo go test ./internal/transport -run '^$' -bench Burst -benchtime 1x -count 6
+    sudo go test ./internal/net/transport -run '^$' -bench Burst -benchtime 1x -count 6
 
 The benchmark sends a cell's values from a follower to 60 heirs, back to the leader, and on to both followers. Cells are the median and
 worst of six bursts in ms, until the far follower, 90 ms away, has it all. Each column ran on its own idle four-core machine, with the rows

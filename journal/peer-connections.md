@@ -9,7 +9,7 @@ blip of a second, and come back quickly after a partition. TCP's defaults give o
 ## Recovery after a partition
 
 Two transports on the test network, 250 ms apart, with a message every 20 ms (the set-up of
-`internal/transport/partition_test.go`). We cut the link for 21 lengths from 1 to 14 s and timed the
+`internal/net/transport/partition_test.go`). We cut the link for 21 lengths from 1 to 14 s and timed the
 first arrival after it healed, once each, on a shared machine with Linux 7.3.
 
 | Socket options | Least | Median | Most |

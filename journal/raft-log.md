@@ -4,7 +4,7 @@
 
 The Raft log was first kept in Pebble (`6c3bee4`). A sync passed through three goroutines, and each byte was written
 to Pebble's own log and a memtable, and often flushed, before being deleted. Pebble's log writer was 12% of the machine's
-profile ([cpu-per-write.md](cpu-per-write.md)). `internal/wal` takes one direct, synced write for each append.
+profile ([cpu-per-write.md](cpu-per-write.md)). `internal/disk/wal` takes one direct, synced write for each append.
 
 ## The two alone
 

@@ -21,7 +21,7 @@ variants running at the same moment, three times. The machine was overloaded by 
   goroutines wakes a second thread that finds nothing to do: `futex` alone was 14% of a profile.
 - **Go's default collector setting.** We had guessed that `GOGC=200` would be worth its memory. It saves 1 to 2% of
   the CPU and costs 4 MB a node. Without it, lab nodes also behave as installed ones do.
-- **Socket calls that bypass the scheduler** (`internal/socket`). For the peer sockets alone, four paired runs
+- **Socket calls that bypass the scheduler** (`internal/net/socket`). For the peer sockets alone, four paired runs
   of 60 nodes used 2, 5, 6 and 10% less CPU. An ordinary call wakes the runtime's monitor thread.
 
 ## Where the memory is

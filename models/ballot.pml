@@ -1,5 +1,5 @@
 /*
- * Coming back: internal/replica/replica.go (New) and internal/replica/ballot.go.
+ * Coming back: internal/core/replica/replica.go (New) and internal/core/replica/ballot.go.
  *
  * N sites, and terms up to TERMS. Each leader appends one entry, so a log is the set of terms whose
  * entries it holds. Site 1 starts as the leader of term 1, with its entry not yet replicated. A vote,

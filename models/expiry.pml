@@ -1,5 +1,5 @@
 /*
- * Expiry and keep: internal/liveness/voter.go, internal/cell/warden.go, internal/lease/session.go.
+ * Expiry and keep: internal/core/liveness/voter.go, internal/core/cell/warden.go, internal/core/lease/session.go.
  *
  * One session, N voters, and time in ticks. The controller sends a renewal at every tick, and a
  * renewal is known by its age. Any message may be lost, repeated or late, so what has ever been

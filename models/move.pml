@@ -1,5 +1,5 @@
 /*
- * Moving a home: internal/lease/move.go and internal/steward/drive.go.
+ * Moving a home: internal/core/lease/move.go and internal/control/steward/drive.go.
  *
  * N cells, one home of two pages, and EPOCHS attempts to move it. Each cell is one atomic state
  * machine. Any number of drivers are at work, and their commands may be repeated or arrive however

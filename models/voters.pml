@@ -1,6 +1,6 @@
 /*
- * Expiry across changes of the voters: applyChange and Vouching in internal/replica, report in
- * internal/cell/cell.go.
+ * Expiry across changes of the voters: applyChange and Vouching in internal/core/replica, report in
+ * internal/core/cell/cell.go.
  *
  * The voters change from the set FIRST to SECOND and then to THIRD, each time through a joint
  * membership. That makes five views, and each starts a new round. The model follows one renewal,

@@ -5,7 +5,7 @@ import (
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
 
-	"example.com/kestrel/internal/buffers"
+	"example.com/kestrel/internal/shared/buffers"
 )
 
 // Codec is gRPC's protobuf codec with generated code for a session's streams and search. The

@@ -21,9 +21,9 @@ import (
 	"example.com/kestrel/audit/actor"
 	"example.com/kestrel/audit/record"
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/testnet"
-	"example.com/kestrel/internal/topology"
 )
 
 // Options describe one run. The seed fixes the fleet and the schedule, but not the interleaving.

@@ -20,8 +20,8 @@ import (
 	"strconv"
 	"time"
 
-	"example.com/kestrel/internal/placement"
-	"example.com/kestrel/internal/topology"
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/core/placement"
 )
 
 type roundTrips map[string]map[string]time.Duration

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"example.com/kestrel/internal/wal"
+	"example.com/kestrel/internal/disk/wal"
 	"example.com/kestrel/internal/wire"
 )
 

@@ -1,6 +1,6 @@
 //go:build linux
 
-// Command logs times a Raft log in Pebble against internal/wal, with nothing else running:
+// Command logs times a Raft log in Pebble against internal/disk/wal, with nothing else running:
 //
 //	go run ./experiments/logs -replicas 50 -rate 40 -bytes 17000
 //

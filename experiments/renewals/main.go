@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/kestrel/internal/liveness/livenesstest"
+	"example.com/kestrel/internal/core/liveness/livenesstest"
 )
 
 func main() {

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"example.com/kestrel/internal/group"
-	"example.com/kestrel/internal/lease"
-	"example.com/kestrel/internal/limits"
-	"example.com/kestrel/internal/liveness"
-	"example.com/kestrel/internal/liveness/livenesstest"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/core/liveness"
+	"example.com/kestrel/internal/core/liveness/livenesstest"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 

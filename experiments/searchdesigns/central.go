@@ -3,13 +3,13 @@ package main
 import (
 	"slices"
 
+	"example.com/kestrel/internal/core/search/gossip"
+	"example.com/kestrel/internal/core/search/query"
 	"example.com/kestrel/internal/lab/searchsim"
-	"example.com/kestrel/internal/search/clock"
-	"example.com/kestrel/internal/search/gossip"
-	"example.com/kestrel/internal/search/handover"
-	"example.com/kestrel/internal/search/query"
-	"example.com/kestrel/internal/search/searchwire"
-	"example.com/kestrel/internal/search/table"
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/handover"
+	"example.com/kestrel/internal/shared/table"
+	"example.com/kestrel/internal/wire/searchwire"
 )
 
 // collector is in the reference's most central region.

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/core/search/gossip"
+	"example.com/kestrel/internal/core/search/groups"
+	"example.com/kestrel/internal/core/search/query"
 	"example.com/kestrel/internal/lab/searchsim"
-	"example.com/kestrel/internal/search/clock"
-	"example.com/kestrel/internal/search/gossip"
-	"example.com/kestrel/internal/search/groups"
-	"example.com/kestrel/internal/search/query"
-	"example.com/kestrel/internal/search/searchwire"
-	"example.com/kestrel/internal/search/table"
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/table"
+	"example.com/kestrel/internal/wire/searchwire"
 )
 
 // A member passes a query to three others in each of three rounds. With fewer, most queries miss

@@ -7,12 +7,12 @@ import (
 	"strconv"
 	"strings"
 
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/core/search/gossip"
+	"example.com/kestrel/internal/core/search/query"
 	"example.com/kestrel/internal/lab/searchsim"
-	"example.com/kestrel/internal/search/clock"
-	"example.com/kestrel/internal/search/gossip"
-	"example.com/kestrel/internal/search/query"
-	"example.com/kestrel/internal/search/table"
-	"example.com/kestrel/internal/topology"
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/table"
 )
 
 // The grid has one group for each pair of a CPU range and a memory range, and no others. It runs on

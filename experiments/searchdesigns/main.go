@@ -12,10 +12,10 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/lab/searchcheck"
 	"example.com/kestrel/internal/lab/searchsim"
 	"example.com/kestrel/internal/lab/testnet"
-	"example.com/kestrel/internal/topology/topologytest"
 )
 
 var designs = map[string]func(*searchsim.Config){

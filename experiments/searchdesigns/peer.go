@@ -5,14 +5,14 @@ import (
 	"slices"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/core/search/gossip"
+	"example.com/kestrel/internal/core/search/query"
 	"example.com/kestrel/internal/lab/searchsim"
-	"example.com/kestrel/internal/search/clock"
-	"example.com/kestrel/internal/search/gossip"
-	"example.com/kestrel/internal/search/handover"
-	"example.com/kestrel/internal/search/query"
-	"example.com/kestrel/internal/search/searchwire"
-	"example.com/kestrel/internal/search/table"
-	"example.com/kestrel/internal/topology"
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/handover"
+	"example.com/kestrel/internal/shared/table"
+	"example.com/kestrel/internal/wire/searchwire"
 )
 
 // peer is what the collector and FOCUS have in common. Both use the product's messages, tables and

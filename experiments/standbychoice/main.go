@@ -8,8 +8,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"example.com/kestrel/internal/group"
-	"example.com/kestrel/internal/standby"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/standby"
 )
 
 const (

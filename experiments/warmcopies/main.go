@@ -75,7 +75,7 @@ func run(ctx context.Context, s shape, rounds int) error {
 
 // withoutValues writes a build overlay under which a cell neither reads nor sends a grant's value.
 func withoutValues(dir string) (string, error) {
-	const file, with, without = "internal/lease/record.go", "Value: s.value(r), Version:", "Version:"
+	const file, with, without = "internal/core/lease/record.go", "Value: s.value(r), Version:", "Version:"
 	source, err := os.ReadFile(file)
 	if err != nil {
 		return "", err

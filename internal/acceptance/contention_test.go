@@ -19,7 +19,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/launch/launchtest"
-	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/shared/limits"
 )
 
 var contentionRounds = flag.Int("contention-rounds", 1, "how often TestContention repeats its faults")

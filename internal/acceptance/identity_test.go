@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/kestrel/internal/auth"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/launch/launchtest"
-	"example.com/kestrel/internal/pki"
+	"example.com/kestrel/internal/net/auth"
+	"example.com/kestrel/internal/net/pki"
 )
 
 func TestEveryClientObeysIdentities(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/shared/limits"
 )
 
 var libraryTests = map[string]func(user){

@@ -12,8 +12,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/overview"
-	"example.com/kestrel/internal/yamlfile"
+	"example.com/kestrel/internal/config/yamlfile"
+	"example.com/kestrel/internal/control/overview"
 )
 
 const (

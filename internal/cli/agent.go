@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/search/agent"
-	"example.com/kestrel/internal/yamlfile"
+	"example.com/kestrel/internal/cli/agent"
+	"example.com/kestrel/internal/config/yamlfile"
 )
 
 func init() { commands = append(commands, agentCommand) }

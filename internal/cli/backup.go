@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/backup"
-	"example.com/kestrel/internal/backupfile"
-	"example.com/kestrel/internal/overview"
+	"example.com/kestrel/internal/control/backup"
+	"example.com/kestrel/internal/control/backupfile"
+	"example.com/kestrel/internal/control/overview"
 )
 
 // backupSilence is how long, beyond the timeout, a node may look for homes without sending any.

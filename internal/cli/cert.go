@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/kestrel/internal/auth"
-	"example.com/kestrel/internal/pki"
-	"example.com/kestrel/internal/provision"
+	"example.com/kestrel/internal/config/provision"
+	"example.com/kestrel/internal/net/auth"
+	"example.com/kestrel/internal/net/pki"
 )
 
 func init() { commands = append(commands, certCommand) }

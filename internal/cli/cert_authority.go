@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/kestrel/internal/pki"
-	"example.com/kestrel/internal/provision"
+	"example.com/kestrel/internal/config/provision"
+	"example.com/kestrel/internal/net/pki"
 )
 
 func certAuthorityCommand() *cobra.Command {

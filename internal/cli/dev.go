@@ -14,8 +14,8 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
+	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/lab/launch"
-	"example.com/kestrel/internal/topology"
 )
 
 func init() { commands = append(commands, devCommand) }

@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/kestrel/internal/datadir"
+	"example.com/kestrel/internal/disk/datadir"
 	"example.com/kestrel/internal/lab/launch/launchtest"
 )
 

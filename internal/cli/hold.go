@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/leased"
-	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/cli/supervise"
+	"example.com/kestrel/internal/shared/limits"
 )
 
 func init() { commands = append(commands, holdCommand) }
@@ -77,11 +77,11 @@ func holdCommand() *cobra.Command {
 		h := &holder{connection: c, record: args[0], events: make(chan client.Event, eventBuffer), closeTime: controller.TTL}
 		controller.Notify = h.notify
 		if len(args) > 1 {
-			if h.program, err = leased.New(args[1:], "KESTREL_ADDR="+c.addrs); err != nil {
+			if h.program, err = supervise.New(args[1:], "KESTREL_ADDR="+c.addrs); err != nil {
 				return usagef("%w", err)
 			}
 			controller.Work = h.work
-			h.closeTime += 2 * leased.StopTime
+			h.closeTime += 2 * supervise.StopTime
 			if !c.json {
 				command.SetOut(command.ErrOrStderr())
 			}
@@ -94,7 +94,7 @@ func holdCommand() *cobra.Command {
 type holder struct {
 	*connection
 	record  string
-	program *leased.Program
+	program *supervise.Program
 	events  chan client.Event
 	// closeTime bounds the release; after a TTL the lease is gone anyway.
 	closeTime time.Duration

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/kestrel/internal/provision"
-	"example.com/kestrel/internal/topology"
+	"example.com/kestrel/internal/config/provision"
+	"example.com/kestrel/internal/config/topology"
 )
 
 func init() { commands = append(commands, initCommand) }

@@ -7,12 +7,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/kestrel/internal/cli/tether"
 	"example.com/kestrel/internal/config"
-	"example.com/kestrel/internal/datadir"
-	"example.com/kestrel/internal/lifeline"
+	"example.com/kestrel/internal/disk/datadir"
+	"example.com/kestrel/internal/net/pki"
 	"example.com/kestrel/internal/node"
-	"example.com/kestrel/internal/pki"
-	"example.com/kestrel/internal/threads"
+	"example.com/kestrel/internal/node/threads"
 )
 
 func init() { commands = append(commands, nodeCommand, formatCommand, configCommand) }
@@ -40,7 +40,7 @@ func nodeCommand() *cobra.Command {
 	}, func(command *cobra.Command, cfg *config.Config) error {
 		log := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: cfg.LogLevel}))
 		slog.SetDefault(log)
-		ctx, cancel := lifeline.Follow(command.Context())
+		ctx, cancel := tether.Follow(command.Context())
 		defer cancel()
 		// The other commands and their flags are a tenth of a small node's heap.
 		command.Root().ResetCommands()

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/shared/limits"
 )
 
 func init() { commands = append(commands, putCommand, deleteCommand, handoffCommand) }

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/overview"
+	"example.com/kestrel/internal/control/overview"
 )
 
 type recoverOptions struct{ confirm, save, to string }

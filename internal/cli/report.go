@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/search/quantity"
-	"example.com/kestrel/internal/search/table"
+	"example.com/kestrel/internal/shared/quantity"
+	"example.com/kestrel/internal/shared/table"
 )
 
 func init() { commands = append(commands, reportCommand) }

@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/backupfile"
-	"example.com/kestrel/internal/overview"
+	"example.com/kestrel/internal/control/backupfile"
+	"example.com/kestrel/internal/control/overview"
 )
 
 // homesAtOnce bounds the homes whose pages are on their way, and with them the memory used.

@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/search/quantity"
+	"example.com/kestrel/internal/shared/quantity"
 )
 
 func init() { commands = append(commands, searchCommand) }

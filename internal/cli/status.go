@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/overview"
+	"example.com/kestrel/internal/control/overview"
 )
 
 func init() { commands = append(commands, statusCommand) }

@@ -12,9 +12,9 @@ import (
 	"path/filepath"
 	"runtime"
 
-	"example.com/kestrel/internal/pki"
-	"example.com/kestrel/internal/topology"
-	"example.com/kestrel/internal/yamlfile"
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/config/yamlfile"
+	"example.com/kestrel/internal/net/pki"
 )
 
 // Version is the format of the file.

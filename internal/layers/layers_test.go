@@ -24,13 +24,13 @@ var rules = []struct {
 		name:      "the client compiles no part of the server",
 		packages:  `client|fence|api/.*`,
 		forbidden: `internal/.*|go\.etcd\.io/.*|github\.com/(cockroachdb|prometheus|spf13)/.*`,
-		except:    `internal/(auth|buffers|limits|pki|sleep|socket|search/(clock|handover|table))`,
+		except:    `internal/(shared/.*|net/(auth|pki|socket))`,
 	},
 	{
 		name:      "a protocol core has no sockets, files or locks",
-		packages:  `internal/(lease|liveness|replica|placement|search/(gossip|groups|query))`,
+		packages:  `internal/core/.*`,
 		direct:    true,
-		forbidden: `net(/.*)?|os(/.*)?|syscall|sync(/.*)?|crypto/rand|google\.golang\.org/grpc.*|github\.com/cockroachdb/pebble.*`,
+		forbidden: `net(/.*)?|os(/.*)?|syscall|sync(/.*)?|crypto/rand|google\.golang\.org/grpc.*|github\.com/cockroachdb/pebble.*|internal/(node|control|net|disk|cli|lab)(/.*)?`,
 	},
 	{
 		name:      "the node holds no test code and no client",

@@ -2,9 +2,9 @@ package node
 
 import (
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/admin"
-	"example.com/kestrel/internal/backup"
-	"example.com/kestrel/internal/overview"
+	"example.com/kestrel/internal/control/admin"
+	"example.com/kestrel/internal/control/backup"
+	"example.com/kestrel/internal/control/overview"
 )
 
 func (n *Node) startAdmin() error {

@@ -16,7 +16,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/launch/launchtest"
-	"example.com/kestrel/internal/pki"
+	"example.com/kestrel/internal/net/pki"
 )
 
 // reloads counts the times that each node has read its changed files.

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"example.com/kestrel/internal/directory"
-	"example.com/kestrel/internal/group"
-	"example.com/kestrel/internal/mapcache"
-	"example.com/kestrel/internal/probe"
-	"example.com/kestrel/internal/steward"
-	"example.com/kestrel/internal/transport"
+	"example.com/kestrel/internal/control/probe"
+	"example.com/kestrel/internal/control/steward"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/node/mapcache"
 	"example.com/kestrel/internal/wire"
 )
 

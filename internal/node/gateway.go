@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/gateway"
+	"example.com/kestrel/internal/node/gateway"
 )
 
 // leaveTimeout is how long a stopping node waits for its controllers to move to other nodes.

@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/inflow"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/launch/launchtest"
-	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/node/inflow"
+	"example.com/kestrel/internal/shared/limits"
 )
 
 // post reads only the header of its answer, on a connection that buffers little of the rest.

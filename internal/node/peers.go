@@ -6,9 +6,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"example.com/kestrel/internal/pki"
-	"example.com/kestrel/internal/sleep"
-	"example.com/kestrel/internal/transport"
+	"example.com/kestrel/internal/net/pki"
+	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 // certificateInterval is how often the node looks for rotated and revoked certificates.

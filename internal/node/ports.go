@@ -16,11 +16,11 @@ import (
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
 
-	"example.com/kestrel/internal/auth"
-	"example.com/kestrel/internal/buffers"
-	"example.com/kestrel/internal/inflow"
-	"example.com/kestrel/internal/jsonapi"
-	"example.com/kestrel/internal/socket"
+	"example.com/kestrel/internal/net/auth"
+	"example.com/kestrel/internal/net/socket"
+	"example.com/kestrel/internal/node/inflow"
+	"example.com/kestrel/internal/node/jsonapi"
+	"example.com/kestrel/internal/shared/buffers"
 )
 
 const (

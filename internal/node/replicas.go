@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"example.com/kestrel/internal/directory"
-	"example.com/kestrel/internal/host"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/node/host"
 )
 
 // resignTimeout bounds the wait for other voters to take over a stopping node's leaderships.

@@ -1,6 +1,6 @@
 package node
 
-import "example.com/kestrel/internal/route"
+import "example.com/kestrel/internal/node/route"
 
 func (n *Node) startRoutes() error {
 	n.Routes = route.NewTable()

@@ -5,7 +5,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config"
-	"example.com/kestrel/internal/search"
+	"example.com/kestrel/internal/node/search"
 )
 
 func (n *Node) startSearch() error {

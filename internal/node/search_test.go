@@ -7,11 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/client"
-	"example.com/kestrel/internal/datadir"
+	"example.com/kestrel/internal/core/search/gossip"
+	"example.com/kestrel/internal/disk/datadir"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/launch/launchtest"
-	"example.com/kestrel/internal/search/gossip"
-	"example.com/kestrel/internal/sleep"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 func TestANodeOnAFormattedDiskWaitsForItsEarlierHosts(t *testing.T) {

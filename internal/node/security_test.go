@@ -19,7 +19,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/launch/launchtest"
-	"example.com/kestrel/internal/pki"
+	"example.com/kestrel/internal/net/pki"
 )
 
 const (

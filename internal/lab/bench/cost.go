@@ -14,7 +14,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/tally"
-	"example.com/kestrel/internal/sleep"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 // CostShape is the load of Cost.

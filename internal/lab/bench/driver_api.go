@@ -17,8 +17,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/limits"
-	"example.com/kestrel/internal/sleep"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 // api drives the schema's unary and server-streaming methods, over gRPC or as JSON.

@@ -17,8 +17,8 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/launch"
-	"example.com/kestrel/internal/limits"
-	"example.com/kestrel/internal/sleep"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 const (

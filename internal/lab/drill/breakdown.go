@@ -9,7 +9,7 @@ import (
 	"example.com/kestrel/internal/lab/check"
 	"example.com/kestrel/internal/lab/history"
 	"example.com/kestrel/internal/lab/tally"
-	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/shared/limits"
 )
 
 // Stage is one milestone of a failover, timed from the fault. Stages overlap, so the time that one

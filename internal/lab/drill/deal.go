@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/kestrel/internal/placement"
-	"example.com/kestrel/internal/topology"
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/core/placement"
 )
 
 // Rough costs in percent of a core, under the fleet workload. Only their proportions matter.

@@ -23,7 +23,7 @@ import (
 	"example.com/kestrel/internal/lab/load"
 	"example.com/kestrel/internal/lab/testdisk"
 	"example.com/kestrel/internal/lab/testnet"
-	"example.com/kestrel/internal/sleep"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/lab/load"
-	"example.com/kestrel/internal/placement"
-	"example.com/kestrel/internal/topology"
 )
 
 // majority is that of five voters.

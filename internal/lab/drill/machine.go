@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/load"
-	"example.com/kestrel/internal/topology"
 )
 
 // The files that a machine's load leaves for its checker.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/lab/load"
 	"example.com/kestrel/internal/lab/testnet"
-	"example.com/kestrel/internal/topology"
 )
 
 const mostSites = 10_000

@@ -10,9 +10,9 @@ import (
 	"slices"
 	"strconv"
 
+	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/load"
-	"example.com/kestrel/internal/topology"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/lab/load"
-	"example.com/kestrel/internal/placement"
 )
 
 // Dealt in turn, seven machines each got sites of one weight, and some got several successors.

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/kestrel/internal/datadir"
+	"example.com/kestrel/internal/disk/datadir"
 	"example.com/kestrel/internal/lab/check"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/testdisk"

@@ -6,10 +6,10 @@ import (
 	"math"
 	"syscall"
 
+	"example.com/kestrel/internal/core/search/groups"
 	"example.com/kestrel/internal/lab/check"
 	"example.com/kestrel/internal/lab/searchcheck"
 	"example.com/kestrel/internal/lab/searchload"
-	"example.com/kestrel/internal/search/groups"
 )
 
 const floodFactor = 10

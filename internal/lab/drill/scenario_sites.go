@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/core/liveness/relays"
+	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/lab/check"
-	"example.com/kestrel/internal/liveness/relays"
-	"example.com/kestrel/internal/placement"
 )
 
 const longPause = 10 * time.Second

@@ -15,7 +15,7 @@ import (
 
 	"example.com/kestrel/internal/lab/searchcheck"
 	"example.com/kestrel/internal/lab/searchload"
-	"example.com/kestrel/internal/threads"
+	"example.com/kestrel/internal/node/threads"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"example.com/kestrel/internal/lab/history"
 	"example.com/kestrel/internal/lab/searchcheck"
 	"example.com/kestrel/internal/lab/searchload"
-	"example.com/kestrel/internal/sleep"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 const (

@@ -15,8 +15,8 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/load"
-	"example.com/kestrel/internal/pki"
-	"example.com/kestrel/internal/threads"
+	"example.com/kestrel/internal/net/pki"
+	"example.com/kestrel/internal/node/threads"
 )
 
 // sitesPerWorker keeps each load process's pauses and queues short.

@@ -17,12 +17,12 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
+	"example.com/kestrel/internal/cli/tether"
 	"example.com/kestrel/internal/config"
-	"example.com/kestrel/internal/datadir"
-	"example.com/kestrel/internal/lifeline"
-	"example.com/kestrel/internal/pki"
-	"example.com/kestrel/internal/provision"
-	"example.com/kestrel/internal/topology"
+	"example.com/kestrel/internal/config/provision"
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/disk/datadir"
+	"example.com/kestrel/internal/net/pki"
 )
 
 // Cluster is a set of nodes that this process starts and stops.
@@ -43,7 +43,7 @@ type Cluster struct {
 	markRoot string
 	ports    portRange
 	lock     io.Closer
-	lifeline *lifeline.Line
+	tether   *tether.Line
 }
 
 // Exists reports whether dir holds a cluster.
@@ -221,7 +221,7 @@ func (c *Cluster) equip() (err error) {
 		DialContext: c.spec.Dial, TLSClientConfig: c.TLS, DisableKeepAlives: true,
 	}}
 	c.env = c.spec.environment(len(c.Sites))
-	c.lifeline, err = lifeline.New()
+	c.tether, err = tether.New()
 	return err
 }
 
@@ -247,7 +247,7 @@ func (c *Cluster) Close() error {
 	}
 	stopping.Wait()
 	c.ports.release()
-	c.lifeline.Close()
+	c.tether.Close()
 	c.lock.Close()
 	return os.RemoveAll(c.markRoot)
 }

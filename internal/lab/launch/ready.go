@@ -9,7 +9,7 @@ import (
 	"os"
 	"time"
 
-	"example.com/kestrel/internal/sleep"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/config"
-	"example.com/kestrel/internal/topology"
+	"example.com/kestrel/internal/config/topology"
 )
 
 // stopTimeout is how long a node has to shut down before it is killed.
@@ -87,7 +87,7 @@ func (s *Site) Start() error {
 	}
 	// In a group of its own, a node does not see the terminal's Ctrl-C before its launcher does.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	s.cluster.lifeline.Attach(cmd)
+	s.cluster.tether.Attach(cmd)
 	if start := s.cluster.spec.Start; start != nil {
 		err = start(s, cmd)
 	} else {

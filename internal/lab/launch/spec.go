@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/config"
-	"example.com/kestrel/internal/topology"
+	"example.com/kestrel/internal/config/topology"
 )
 
 const loopback = "127.0.0.1"

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/internal/config"
-	"example.com/kestrel/internal/topology"
+	"example.com/kestrel/internal/config/topology"
 )
 
 func TestOnlyTheFirstStartOfACreatedSiteIsNew(t *testing.T) {

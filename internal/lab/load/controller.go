@@ -11,7 +11,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/history"
-	"example.com/kestrel/internal/threads"
+	"example.com/kestrel/internal/node/threads"
 )
 
 // name is that of every controller, and of their pool.

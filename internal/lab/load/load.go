@@ -20,7 +20,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/history"
-	"example.com/kestrel/internal/sleep"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 const (

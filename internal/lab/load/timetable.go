@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/kestrel/internal/sleep"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 // Moment is a point in a drill that the load processes of all machines pass together.

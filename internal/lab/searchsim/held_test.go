@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/kestrel/internal/topology/topologytest"
+	"example.com/kestrel/internal/config/topology/topologytest"
 )
 
 func TestHeldReportsHideNoHost(t *testing.T) {

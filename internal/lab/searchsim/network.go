@@ -4,10 +4,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"example.com/kestrel/internal/search/clock"
-	"example.com/kestrel/internal/search/gossip"
-	"example.com/kestrel/internal/search/searchwire"
+	"example.com/kestrel/internal/core/search/gossip"
+	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/wire"
+	"example.com/kestrel/internal/wire/searchwire"
 )
 
 const (

@@ -12,10 +12,10 @@ import (
 	"pgregory.net/rapid"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/search/gossip"
-	"example.com/kestrel/internal/search/table"
-	"example.com/kestrel/internal/topology"
-	"example.com/kestrel/internal/topology/topologytest"
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/core/search/gossip"
+	"example.com/kestrel/internal/shared/table"
 )
 
 type plainHost struct {

@@ -8,12 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/core/search/gossip"
+	"example.com/kestrel/internal/core/search/groups"
 	"example.com/kestrel/internal/lab/searchcheck"
-	"example.com/kestrel/internal/search/clock"
-	"example.com/kestrel/internal/search/gossip"
-	"example.com/kestrel/internal/search/groups"
-	"example.com/kestrel/internal/topology"
-	"example.com/kestrel/internal/topology/topologytest"
+	"example.com/kestrel/internal/shared/clock"
 )
 
 func warm(regions, sites, hosts int, queries float64) *Sim {

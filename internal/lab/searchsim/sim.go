@@ -10,12 +10,12 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/core/search/gossip"
+	"example.com/kestrel/internal/core/search/query"
 	"example.com/kestrel/internal/lab/history"
 	"example.com/kestrel/internal/lab/searchcheck"
-	"example.com/kestrel/internal/search/clock"
-	"example.com/kestrel/internal/search/gossip"
-	"example.com/kestrel/internal/search/query"
-	"example.com/kestrel/internal/topology"
+	"example.com/kestrel/internal/shared/clock"
 )
 
 // Node is a design of search as the simulator drives it. The methods are those of [gossip.Node].

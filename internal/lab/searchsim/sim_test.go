@@ -9,12 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/lab/searchcheck"
-	"example.com/kestrel/internal/search/clock"
-	"example.com/kestrel/internal/search/gossip"
-	"example.com/kestrel/internal/search/searchwire"
-	"example.com/kestrel/internal/search/table"
-	"example.com/kestrel/internal/topology/topologytest"
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/table"
+	"example.com/kestrel/internal/wire/searchwire"
 )
 
 var (

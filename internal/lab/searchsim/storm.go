@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/core/search/groups"
 	"example.com/kestrel/internal/lab/searchcheck"
-	"example.com/kestrel/internal/search/clock"
-	"example.com/kestrel/internal/search/groups"
-	"example.com/kestrel/internal/topology"
+	"example.com/kestrel/internal/shared/clock"
 )
 
 // Storm injects a random fault every second or two for a while. The faults overlap. Then it heals

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"example.com/kestrel/internal/lease"
+	"example.com/kestrel/internal/core/lease"
 	"example.com/kestrel/internal/wire"
 )
 

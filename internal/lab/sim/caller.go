@@ -6,8 +6,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"example.com/kestrel/internal/limits"
-	"example.com/kestrel/internal/replica"
+	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 

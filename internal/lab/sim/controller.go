@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 

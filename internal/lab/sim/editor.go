@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
-	"example.com/kestrel/internal/directory"
+	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/wire"
 )
 

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/kestrel/internal/lease"
-	"example.com/kestrel/internal/limits"
-	"example.com/kestrel/internal/replica"
+	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/shared/limits"
 )
 
 // troubleLingers is how long after its trouble a controller may take to be heard again.

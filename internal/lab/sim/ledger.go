@@ -11,10 +11,10 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"example.com/kestrel/internal/directory"
-	"example.com/kestrel/internal/lease"
-	"example.com/kestrel/internal/liveness"
-	"example.com/kestrel/internal/replica"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/core/liveness"
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
 

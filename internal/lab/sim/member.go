@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"example.com/kestrel/internal/cell"
-	"example.com/kestrel/internal/directory"
-	"example.com/kestrel/internal/replica"
+	"example.com/kestrel/internal/core/cell"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
 

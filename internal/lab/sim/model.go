@@ -6,7 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"example.com/kestrel/internal/lease"
+	"example.com/kestrel/internal/core/lease"
 	"example.com/kestrel/internal/wire"
 )
 

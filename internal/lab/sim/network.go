@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"time"
 
-	"example.com/kestrel/internal/replica"
-	"example.com/kestrel/internal/transport"
+	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/net/transport"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/kestrel/internal/lease"
-	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/kestrel/internal/replica"
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
 

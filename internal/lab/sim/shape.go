@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"example.com/kestrel/internal/group"
-	"example.com/kestrel/internal/limits"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/shared/limits"
 )
 
 const (

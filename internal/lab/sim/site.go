@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"example.com/kestrel/internal/group"
-	"example.com/kestrel/internal/liveness"
-	"example.com/kestrel/internal/liveness/relays"
-	"example.com/kestrel/internal/replica"
-	"example.com/kestrel/internal/transport"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/liveness"
+	"example.com/kestrel/internal/core/liveness/relays"
+	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/wire"
 )
 

@@ -1,0 +1,78 @@
+package provision
+
+import (
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/disk/datadir"
+	"example.com/kestrel/internal/net/auth"
+	"example.com/kestrel/internal/net/pki"
+)
+
+func (d Dir) lockAuthority() (*pki.Authority, io.Closer, error) {
+	authority, err := pki.OpenAuthority(d.Authority())
+	if err != nil {
+		return nil, nil, err
+	}
+	lock, err := datadir.Lock(d.Authority())
+	return authority, lock, err
+}
+
+// Issue writes a new identity into out. A node's also covers its addresses in the topology.
+func (d Dir) Issue(out string, id auth.Identity, hosts []string, lifetime time.Duration) (*x509.Certificate, error) {
+	authority, err := pki.OpenAuthority(d.Authority())
+	if err != nil {
+		return nil, err
+	}
+	if id.Role == auth.RoleNode {
+		fleet, err := topology.Load(d.Topology())
+		if err != nil {
+			return nil, err
+		}
+		site, ok := fleet.Site(id.Name)
+		if !ok {
+			return nil, fmt.Errorf("%w: site %q is not in %s", pki.ErrCannotIssue, id.Name, d.Topology())
+		}
+		hosts = append(clientHosts(site), hosts...)
+	}
+	return authority.Issue(out, id, hosts, lifetime)
+}
+
+// ErrNoMatch means that the authority never issued the certificate to revoke.
+var ErrNoMatch = errors.New("no such certificate was issued")
+
+// Revoke revokes the certificate with a serial number, or all those of a role/name, and gives
+// every site the new list. It returns the certificates that match.
+func (d Dir) Revoke(serialOrIdentity string) ([]*x509.Certificate, error) {
+	authority, lock, err := d.lockAuthority()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	issued, err := authority.List()
+	if err != nil {
+		return nil, err
+	}
+	var matching, fresh []*x509.Certificate
+	for _, cert := range issued {
+		id, _ := pki.IdentityOf(cert.Certificate)
+		if id.String() == serialOrIdentity || pki.Serial(cert.Certificate) == strings.TrimLeft(strings.ToLower(serialOrIdentity), "0") {
+			matching = append(matching, cert.Certificate)
+			if !cert.Revoked {
+				fresh = append(fresh, cert.Certificate)
+			}
+		}
+	}
+	if len(matching) == 0 {
+		return nil, fmt.Errorf("%q: %w", serialOrIdentity, ErrNoMatch)
+	}
+	if err := authority.Revoke(fresh...); err != nil {
+		return nil, err
+	}
+	return matching, d.share(pki.FilesIn(d.Authority()).Revoked)
+}

@@ -1,0 +1,212 @@
+// Package provision turns a topology into the files that a fleet runs on, and keeps them up to date:
+//
+//	ca/            the authority; it stays with the operator
+//	operator/      the first operator's identity
+//	topology.yaml
+//	founding.maps  the first groups and their voters
+//	sites/NAME/    all that one node needs: node.yaml, its identity and the topology
+package provision
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/kestrel/internal/config"
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/config/yamlfile"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/net/auth"
+	"example.com/kestrel/internal/net/pki"
+)
+
+const (
+	topologyFile = "topology.yaml"
+	foundingFile = "founding.maps"
+	configFile   = "node.yaml"
+	// parallelSites overlaps the syncs of many small files.
+	parallelSites = 32
+)
+
+// Dir is the directory that holds a fleet's files.
+type Dir string
+
+// Authority is the certificate authority's directory.
+func (d Dir) Authority() string { return filepath.Join(string(d), "ca") }
+
+// Operator is the directory of the first operator's identity.
+func (d Dir) Operator() string { return filepath.Join(string(d), "operator") }
+
+// Topology is the topology file.
+func (d Dir) Topology() string { return filepath.Join(string(d), topologyFile) }
+
+// Site is the directory to copy to a site's machine.
+func (d Dir) Site(name string) string { return filepath.Join(string(d), "sites", name) }
+
+// Config is a site's configuration file.
+func (d Dir) Config(site string) string { return filepath.Join(d.Site(site), configFile) }
+
+// Options are the choices that go into each new node's configuration.
+type Options struct {
+	// DataRoot is the parent of the data directories, which are named after their sites.
+	DataRoot string
+	Lab      config.Lab
+	// founding is set only for the sites that a cluster begins with.
+	founding string
+	// Only, if set, picks the sites to provision.
+	Only func(topology.Site) bool
+}
+
+// Init creates a new cluster's files. It refuses a directory that already has an authority or sites.
+func (d Dir) Init(fleet *topology.Topology, options Options) error {
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return err
+	}
+	// Sites that are left from another authority would pass for this cluster's.
+	if err := os.Mkdir(d.Site(""), 0o700); err != nil {
+		return err
+	}
+	clusterID := strings.ToLower(rand.Text()[:16])
+	authority, err := pki.NewAuthority(d.Authority(), fleet.Cluster, clusterID)
+	if err != nil {
+		return err
+	}
+	operator := auth.Identity{Role: auth.RoleOperator, Name: "admin"}
+	if _, err := authority.Issue(d.Operator(), operator, nil, pki.DefaultLifetime); err != nil {
+		return err
+	}
+	options.founding = foundingFile
+	if _, err := d.update(fleet, options); err != nil {
+		return err
+	}
+	// The founding maps come last, and so show that Init finished.
+	if err := directory.WriteFounding(d.founding(), fleet); err != nil {
+		return err
+	}
+	return d.share(d.founding())
+}
+
+func (d Dir) founding() string { return filepath.Join(string(d), foundingFile) }
+
+// Update gives every site the topology, and provisions the sites that are new, which it names.
+func (d Dir) Update(fleet *topology.Topology, options Options) (added []string, err error) {
+	if _, err := os.Stat(d.founding()); err != nil {
+		return nil, fmt.Errorf("%s holds no cluster, or its creation was cut short: %w", d, err)
+	}
+	return d.update(fleet, options)
+}
+
+// AddFounders provisions sites that the cluster begins with and that Options.Only kept from Init.
+func (d Dir) AddFounders(fleet *topology.Topology, options Options) error {
+	options.founding = foundingFile
+	if _, err := d.Update(fleet, options); err != nil {
+		return err
+	}
+	return d.share(d.founding())
+}
+
+func (d Dir) update(fleet *topology.Topology, options Options) (added []string, err error) {
+	authority, lock, err := d.lockAuthority()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	if err := errors.Join(d.writeTopology(fleet), os.MkdirAll(d.Site(""), 0o700)); err != nil {
+		return nil, err
+	}
+	var group errgroup.Group
+	group.SetLimit(parallelSites)
+	for site := range fleet.Sites() {
+		if _, err := os.Stat(d.Config(site.Name)); errors.Is(err, fs.ErrNotExist) && (options.Only == nil || options.Only(site)) {
+			added = append(added, site.Name)
+			group.Go(func() error { return d.addSite(authority, site, options) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return added, errors.Join(d.share(d.Topology()), d.share(pki.FilesIn(d.Authority()).Revoked))
+}
+
+// writeTopology leaves alone a file that already says the same, which may be the operator's own
+// copy, with its comments.
+func (d Dir) writeTopology(fleet *topology.Topology) error {
+	data, err := fleet.Marshal()
+	if err != nil {
+		return err
+	}
+	if present, err := topology.Load(d.Topology()); err == nil {
+		if same, err := present.Marshal(); err == nil && string(same) == string(data) {
+			return nil
+		}
+	}
+	return renameio.WriteFile(d.Topology(), data, 0o644)
+}
+
+func (d Dir) addSite(authority *pki.Authority, site topology.Site, options Options) error {
+	id := auth.Identity{Role: auth.RoleNode, Name: site.Name}
+	if _, err := authority.Issue(d.Site(site.Name), id, clientHosts(site), pki.DefaultLifetime); err != nil {
+		return err
+	}
+	data, err := yamlfile.Encode(config.Config{
+		Version:   config.Version,
+		ClusterID: authority.ClusterID(),
+		Site:      site.Name,
+		Topology:  topologyFile,
+		Founding:  options.founding,
+		DataDir:   filepath.Join(options.DataRoot, site.Name),
+		TLS:       pki.FilesIn(""),
+		Lab:       options.Lab,
+	})
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(d.Config(site.Name), data, 0o644)
+}
+
+func clientHosts(site topology.Site) []string {
+	host, _, _ := net.SplitHostPort(site.Addr)
+	httpHost, _, _ := net.SplitHostPort(site.HTTPAddr)
+	return []string{host, httpHost}
+}
+
+// share puts a file into every site's directory as a hard link: thousands of copies of a large
+// topology would fill a disk, and a symbolic link would not survive being copied to the site.
+func (d Dir) share(path string) error {
+	sites, err := os.ReadDir(d.Site(""))
+	if err != nil {
+		return err
+	}
+	if path, err = filepath.Abs(path); err != nil {
+		return err
+	}
+	source, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	for _, site := range sites {
+		if !site.IsDir() {
+			continue
+		}
+		target := filepath.Join(d.Site(site.Name()), filepath.Base(path))
+		temporary := target + "." + rand.Text()
+		if err := os.Link(source, temporary); err != nil {
+			return err
+		}
+		err := os.Rename(temporary, target)
+		// Renaming onto another link to the same file leaves both names.
+		os.Remove(temporary)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

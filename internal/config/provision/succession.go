@@ -1,0 +1,141 @@
+package provision
+
+import (
+	"crypto/x509"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/kestrel/internal/net/pki"
+)
+
+// AddAuthority creates the next authority, and has the sites and the operator trust both.
+func (d Dir) AddAuthority() error { return d.changeAuthority((*pki.Authority).AddSuccessor) }
+
+// SwitchAuthority makes the new authority sign, and gives the sites and the operator certificates
+// from it. It returns the identities that are kept elsewhere and still need one.
+func (d Dir) SwitchAuthority() (waiting []string, err error) {
+	err = d.changeAuthority(func(authority *pki.Authority) error {
+		if err := authority.Switch(); err != nil {
+			return err
+		}
+		if err := d.reissue(authority); err != nil {
+			return err
+		}
+		waiting, err = leftBehind(authority)
+		return err
+	})
+	return waiting, err
+}
+
+// RetireAuthority ends the trust in the old authority. It changes nothing if that would lock out
+// identities, which it then returns.
+func (d Dir) RetireAuthority() (waiting []string, err error) {
+	err = d.changeAuthority(func(authority *pki.Authority) error {
+		if waiting, err = leftBehind(authority); err != nil || len(waiting) > 0 {
+			return err
+		}
+		return authority.RetirePredecessor()
+	})
+	return waiting, err
+}
+
+// changeAuthority takes a step, and passes on whom to trust. The list goes first: a node accepts
+// none that is signed by an authority that it has dropped.
+func (d Dir) changeAuthority(step func(*pki.Authority) error) error {
+	authority, lock, err := d.lockAuthority()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := step(authority); err != nil {
+		return err
+	}
+	files := pki.FilesIn(d.Authority())
+	trusted, err := os.ReadFile(files.CA)
+	if err := errors.Join(err, d.share(files.Revoked)); err != nil {
+		return err
+	}
+	if err := d.share(files.CA); err != nil {
+		return err
+	}
+	// The operator may have moved that identity away.
+	if err := renameio.WriteFile(pki.FilesIn(d.Operator()).CA, trusted, 0o644); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func inForce(cert pki.Issued) bool { return !cert.Revoked && time.Now().Before(cert.NotAfter) }
+
+// reissue replaces each certificate in the directory that is in force and from the old authority.
+func (d Dir) reissue(authority *pki.Authority) error {
+	issued, err := authority.List()
+	if err != nil {
+		return err
+	}
+	outdated := map[string]bool{}
+	for _, cert := range issued {
+		outdated[pki.Serial(cert.Certificate)] = inForce(cert) && !authority.Signed(cert.Certificate)
+	}
+	sites, err := os.ReadDir(d.Site(""))
+	if err != nil {
+		return err
+	}
+	dirs := []string{d.Operator()}
+	for _, site := range sites {
+		if site.IsDir() {
+			dirs = append(dirs, d.Site(site.Name()))
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(parallelSites)
+	for _, dir := range dirs {
+		group.Go(func() error {
+			certs, err := pki.ReadCertificates(filepath.Join(dir, pki.CertFile))
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil
+			} else if err != nil || !outdated[pki.Serial(certs[0])] {
+				return err
+			}
+			id, err := pki.IdentityOf(certs[0])
+			if err == nil {
+				_, err = authority.Issue(dir, id, hostsOf(certs[0]), pki.DefaultLifetime)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func hostsOf(cert *x509.Certificate) []string {
+	hosts := slices.Clone(cert.DNSNames)
+	for _, ip := range cert.IPAddresses {
+		hosts = append(hosts, ip.String())
+	}
+	return hosts
+}
+
+// leftBehind names the identities whose certificates in force are all from the old authority.
+func leftBehind(authority *pki.Authority) (waiting []string, err error) {
+	issued, err := authority.List()
+	renewed := map[string]bool{}
+	for _, cert := range issued {
+		if id, _ := pki.IdentityOf(cert.Certificate); inForce(cert) {
+			renewed[id.String()] = renewed[id.String()] || authority.Signed(cert.Certificate)
+		}
+	}
+	for id, done := range renewed {
+		if !done {
+			waiting = append(waiting, id)
+		}
+	}
+	slices.Sort(waiting)
+	return waiting, err
+}

@@ -1,0 +1,116 @@
+// Package admin serves the operator's API. A change is one or two commits to the directory, which
+// the stewards then carry out, so a call that is cut short can simply be repeated.
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/control/overview"
+	"example.com/kestrel/internal/control/steward"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/net/auth"
+	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// answerMargin is how long before its caller's deadline a call gives up, so that it can say why.
+const answerMargin = 300 * time.Millisecond
+
+var errNotFound = errors.New("not found")
+
+// Server implements kestrelv1.AdminServer.
+type Server struct {
+	kestrelv1.UnimplementedAdminServer
+	Steward  *steward.Steward
+	Observer *overview.Observer
+}
+
+// Status implements kestrelv1.AdminServer.
+func (s *Server) Status(ctx context.Context, request *kestrelv1.StatusRequest) (*kestrelv1.StatusResponse, error) {
+	return serve(ctx, func(context.Context) (*kestrelv1.StatusResponse, error) {
+		if request.Region != "" {
+			if _, err := s.region(request.Region); err != nil {
+				return nil, err
+			}
+		}
+		return s.Observer.Status(request.Region), nil
+	})
+}
+
+// serve checks the caller, bounds the call and gives its error a Failure.
+func serve[T any](ctx context.Context, call func(context.Context) (*T, error)) (*T, error) {
+	if err := auth.From(ctx).MayAdminister(); err != nil {
+		return nil, err
+	}
+	deadline, set := ctx.Deadline()
+	if !set {
+		deadline = time.Now().Add(limits.RequestTimeout)
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline.Add(-answerMargin))
+	defer cancel()
+	response, err := call(ctx)
+	if err == nil {
+		return response, nil
+	}
+	return nil, failure(err)
+}
+
+// failure gives an error the gRPC code and the Failure of its kind.
+func failure(err error) error {
+	reason := kestrelv1.Failure_UNKNOWN
+	switch {
+	case errors.Is(err, errNotFound):
+		reason = kestrelv1.Failure_NOT_FOUND
+	case errors.Is(err, route.ErrInvalid), errors.Is(err, route.ErrUnknownHome):
+		reason = kestrelv1.Failure_INVALID
+	case errors.Is(err, route.ErrRefused):
+		reason = kestrelv1.Failure_REFUSED
+	}
+	// The reason says as much.
+	return reason.Status(strings.TrimPrefix(err.Error(), route.ErrInvalid.Error()+": ")).Err()
+}
+
+// kindError is an error of one of the kinds that serve knows, with a message of its own.
+type kindError struct {
+	kind    error
+	message string
+}
+
+func (e kindError) Error() string { return e.message }
+func (e kindError) Unwrap() error { return e.kind }
+
+func failf(kind error, format string, args ...any) error {
+	return kindError{kind, fmt.Sprintf(format, args...)}
+}
+
+func done(format string, args ...any) (*kestrelv1.Progress, error) {
+	return &kestrelv1.Progress{Done: true, Detail: fmt.Sprintf(format, args...)}, nil
+}
+
+func waiting(format string, args ...any) (*kestrelv1.Progress, error) {
+	return &kestrelv1.Progress{Detail: fmt.Sprintf(format, args...)}, nil
+}
+
+func (s *Server) atlas() directory.Atlas { return s.Steward.Maps.Atlas() }
+
+func (s *Server) region(name string) (*wire.RegionEntry, error) {
+	if region := s.atlas().Region(name); region != nil {
+		return region, nil
+	}
+	return nil, failf(errNotFound, "there is no region %q", name)
+}
+
+func (s *Server) activeRegion(name string) (group.ID, error) {
+	region, err := s.region(name)
+	if err == nil && region.State != wire.RegionEntry_ACTIVE {
+		err = failf(route.ErrRefused, "region %s is being retired", name)
+	}
+	return group.ID(region.GetGroup()), err
+}

@@ -1,0 +1,74 @@
+package admin
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/core/directory"
+)
+
+func fleetOf(roundTrip time.Duration, sizes ...int) *topology.Topology {
+	return topologytest.Fleet(sizes, func(a, b int) time.Duration { return roundTrip + time.Duration(a+b) })
+}
+
+func foundedAtlas() directory.Atlas {
+	atlas, _ := directory.Atlas{}.With(directory.Founding(fleetOf(0, 3, 3, 3))...)
+	return atlas
+}
+
+func TestApplyingAFileMakesTheMapsDescribeIt(t *testing.T) {
+	file := fleetOf(time.Millisecond, 4, 3, 3, 2, 1)
+	file.Regions[1].Sites[0].PeerAddr = "elsewhere.test:1"
+	file.Settings.VoterSpread = "1-2-2"
+	atlas := foundedAtlas()
+	plan, err := planApply(atlas, file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, id := range plan.order {
+		next, err := directory.Changed(atlas.Map(id), plan.changes[id])
+		if err != nil {
+			t.Fatal(err)
+		}
+		atlas, _ = atlas.With(next)
+	}
+	if got := atlas.Topology(file); !reflect.DeepEqual(got.Regions, file.Regions) || got.Settings != file.Settings {
+		t.Fatalf("the maps describe %+v", got.Regions)
+	}
+	for site := range file.Sites() {
+		if home := directory.Home(atlas.Root(), site.Name); home.GetGroup() != atlas.Region(site.Region).Group {
+			t.Errorf("the home of %s is %v", site.Name, home)
+		}
+	}
+	if again, err := planApply(atlas, file); err != nil || len(again.order) > 0 {
+		t.Fatalf("applying it again would %v (%v)", again.response.Changes, err)
+	}
+}
+
+func TestApplyRemovesNothing(t *testing.T) {
+	plan, err := planApply(foundedAtlas(), fleetOf(0, 3, 2))
+	if got := fmt.Sprint(plan.response.Kept); err != nil || len(plan.order) > 0 || got != "[site r1-s2 region r2]" {
+		t.Fatal(got, plan.response.Changes, err)
+	}
+}
+
+func TestApplyRefusesAFileThatDoesNotFit(t *testing.T) {
+	for reason, edit := range map[string]func([]topology.Region){
+		"retire it before it joins": func(r []topology.Region) { r[0].Sites[0].Name = "r2-s0" },
+		"already used by site":      func(r []topology.Region) { r[0].Sites[0].Addr = "r2-s0.test:7400" },
+		"round_trips lacks region": func(r []topology.Region) {
+			r[1].Name, r[1].Sites = "new", []topology.Site{{Name: "n", Region: "new", Addr: "n:1", PeerAddr: "n:2", HTTPAddr: "n:3"}}
+		},
+	} {
+		regions := fleetOf(0, 3, 3).Regions
+		edit(regions)
+		if _, err := planApply(foundedAtlas(), topology.New(regions)); err == nil || !strings.Contains(err.Error(), reason) {
+			t.Errorf("%s: got %v", reason, err)
+		}
+	}
+}

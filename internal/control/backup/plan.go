@@ -1,0 +1,140 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/control/probe"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// goneAfter is the least silence of a voter that is to count as gone. It outlasts every lease.
+const goneAfter = limits.MaximumTTL + 2*time.Second
+
+// PlanRecovery says what the recovery of a cell would save and lose.
+func (k *Keeper) PlanRecovery(ctx context.Context, request *kestrelv1.PlanRecoveryRequest) (*kestrelv1.RecoveryPlan, error) {
+	root, err := k.readRoot(ctx)
+	if err != nil || retiredCell(root, request.Cell) != nil {
+		return &kestrelv1.RecoveryPlan{Retired: true}, err
+	}
+	_, plan, err := k.plan(ctx, request.Cell)
+	return plan, err
+}
+
+func (k *Keeper) readRoot(ctx context.Context) (*wire.Map, error) {
+	ctx, cancel := context.WithTimeout(ctx, cellPatience)
+	defer cancel()
+	root, err := k.Maps.Read(ctx, group.Root)
+	if err != nil {
+		return nil, fmt.Errorf("%w; without the root, salvage a backup and restore it into a new cluster", err)
+	}
+	return root, nil
+}
+
+func retiredCell(root *wire.Map, name string) *wire.RetiredCell {
+	for _, retired := range root.Retired {
+		if group.ID(retired.Group).String() == name {
+			return retired
+		}
+	}
+	return nil
+}
+
+func namedCell(atlas directory.Atlas, name string) (directory.Placed, error) {
+	for _, placed := range atlas.Groups() {
+		if placed.ID.IsCell() && placed.ID.String() == name {
+			if placed.Creating {
+				return placed, refusef("%s is still being created, and holds nothing", name)
+			}
+			return placed, nil
+		}
+	}
+	return directory.Placed{}, invalidf("there is no cell %q", name)
+}
+
+func (k *Keeper) plan(ctx context.Context, name string) (*survey, *kestrelv1.RecoveryPlan, error) {
+	placed, err := namedCell(k.Maps.Atlas(), name)
+	if err != nil {
+		return nil, nil, err
+	}
+	s, err := k.survey(ctx, true)
+	if err != nil {
+		return nil, nil, err
+	}
+	a := s.accounts[placed.ID]
+	if a == nil || a.silence == nil {
+		return nil, nil, refusef("%s has a majority, and needs no recovery", name)
+	}
+	plan := &kestrelv1.RecoveryPlan{Survivor: a.survivor, LastIndex: a.echoes[a.survivor].GetStatus().GetLastIndex()}
+	if plan.SilentSites, err = checkGone(a); err != nil {
+		return nil, nil, err
+	}
+	if a.survivor != "" {
+		plan.Warnings = append(plan.Warnings, salvaged(a))
+	}
+	for _, home := range s.homes(func(_ string, h holder) bool { return h.cell == a.ID || group.ID(h.state.GetTarget()) == a.ID }) {
+		h := s.holders[home]
+		planned := &kestrelv1.BackupHome{Name: home, Region: a.Region}
+		if h.state == nil || h.state.Restoring {
+			plan.Warnings = append(plan.Warnings, lostHome(home, a.ID))
+		} else {
+			planned.Records = h.state.Records
+		}
+		plan.Homes = append(plan.Homes, planned)
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.accounts)) {
+		if id != a.ID && !s.answers(id) {
+			plan.Warnings = append(plan.Warnings, fmt.Sprintf("%v has no majority either: if a home moved there unseen, it will be served twice should %v return", id, id))
+		}
+	}
+	plan.Warnings = append(plan.Warnings, "every lease and queue of these homes ends")
+	digest := sha256.Sum256(append([]byte(k.ClusterID+name), wire.Encode(plan)...))
+	plan.Token = fmt.Sprintf("%x", digest[:5])
+	return s, plan, nil
+}
+
+// checkGone refuses a cell whose sites could still elect a leader, and lists those that are silent.
+func checkGone(a *account) (silent []string, err error) {
+	voters, index := a.Voters, a.MembersIndex
+	for _, echo := range a.echoes {
+		if status := echo.Status; status.GetApplied() > 0 && status.MembersIndex >= index {
+			voters, index = probe.Voters(status), status.MembersIndex
+		}
+	}
+	standing, withState := 0, 0
+	for _, site := range voters {
+		echo := a.echoes[site]
+		if echo == nil {
+			silent = append(silent, site)
+		}
+		if echo.GetStatus().GetStanding() {
+			standing++
+		}
+		if echo.GetStatus().GetApplied() > 0 {
+			withState++
+		}
+	}
+	// The last two are the cases in which replicas without proof hold a ballot.
+	if n := len(voters); standing > n/2 || n >= 4 && withState >= n-1 || len(silent) == 0 && withState > n/2 {
+		return nil, refusef("%d of the %d voters of %v answer with their disks, so it can elect a leader", withState, n, a.ID)
+	}
+	slices.Sort(silent)
+	for _, echo := range a.echoes {
+		for _, peer := range echo.GetStatus().GetPeers() {
+			if quiet := time.Duration(peer.SilentMs) * time.Millisecond; quiet < goneAfter && slices.Contains(silent, peer.Site) {
+				return nil, refusef("a majority of %v could still answer: of the silent sites (%s), %s may have been heard %v ago",
+					a.ID, strings.Join(silent, " "), peer.Site, quiet.Round(time.Second))
+			}
+		}
+	}
+	return silent, nil
+}

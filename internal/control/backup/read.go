@@ -1,0 +1,213 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// A page ends after about this many bytes, so that with one more record it fits in a command.
+	pageBytes = 2 << 20
+	// A backup is refused once no home could be saved for this long.
+	stuckAfter = 30 * time.Second
+	roundPause = 100 * time.Millisecond
+)
+
+// reading is one backup under way.
+type reading struct {
+	*Keeper
+	send    func(*kestrelv1.BackupFrame) error
+	summary *kestrelv1.BackupSummary
+	saved   map[string]bool
+}
+
+// Read sends a backup. Each round finds the cell of every home that is still lacking, and copies
+// the home from a view of that cell unless it has left by then.
+func (k *Keeper) Read(ctx context.Context, request *kestrelv1.ReadBackupRequest, send func(*kestrelv1.BackupFrame) error) error {
+	r := &reading{Keeper: k, send: send, saved: map[string]bool{}, summary: &kestrelv1.BackupSummary{
+		Cluster: k.Topology().Cluster, ClusterId: k.ClusterID, TakenAt: time.Now().UTC().Format(time.RFC3339),
+	}}
+	var err error
+	if request.Cell != "" {
+		err = r.salvageCell(ctx, request.Cell)
+	} else {
+		err = r.readAll(ctx, request.Salvage)
+	}
+	if err != nil {
+		return err
+	}
+	return send(&kestrelv1.BackupFrame{Kind: &kestrelv1.BackupFrame_Summary{Summary: r.summary}})
+}
+
+func (r *reading) readAll(ctx context.Context, salvage bool) error {
+	// The cells say where homes are, so the cached maps will do.
+	_ = r.refreshMaps(ctx)
+	for progressAt := time.Now(); ; time.Sleep(roundPause) {
+		s, err := r.survey(ctx, salvage)
+		if err != nil && !salvage {
+			return fmt.Errorf("%w; salvage reads what is left of a cell", err)
+		} else if err != nil {
+			return err
+		}
+		saved := len(r.saved)
+		lacking := func(name string, _ holder) bool { return !r.saved[name] }
+		err = r.round(ctx, s, s.homes(lacking), salvage)
+		left := s.homes(lacking)
+		switch {
+		case err != nil && !errors.Is(err, route.ErrRefused):
+			return err
+		case len(left) == 0:
+			return nil
+		case len(r.saved) > saved:
+			progressAt = time.Now()
+		case time.Since(progressAt) > stuckAfter:
+			return errors.Join(refusef("home %s cannot be read: it is on its way to %v", left[0], s.holders[left[0]].cell), err)
+		}
+	}
+}
+
+func (r *reading) salvageCell(ctx context.Context, name string) error {
+	s, plan, err := r.plan(ctx, name)
+	if err != nil {
+		return err
+	}
+	var homes []string
+	for _, home := range plan.Homes {
+		homes = append(homes, home.Name)
+	}
+	if err := r.round(ctx, s, homes, true); err != nil {
+		return err
+	}
+	if len(r.saved) < len(homes) {
+		return refusef("the homes of %s changed while they were read", name)
+	}
+	r.summary.RecoveryToken, r.summary.Warnings = plan.Token, plan.Warnings
+	return nil
+}
+
+// round saves those of the homes that it can.
+func (r *reading) round(ctx context.Context, s *survey, homes []string, salvage bool) (failure error) {
+	r.summary.Fence = max(r.summary.Fence, s.fence())
+	byCell, empty := map[group.ID][]string{}, &kestrelv1.BackupSummary{}
+	for _, name := range homes {
+		switch h := s.holders[name]; {
+		case h.state.GetRestoring():
+			if !salvage {
+				return invalidf("home %s is half restored: finish that first", name)
+			}
+			empty.Warnings = append(empty.Warnings, fmt.Sprintf("home %s is saved empty: it was half restored", name))
+		case h.state != nil:
+			byCell[h.cell] = append(byCell[h.cell], name)
+			continue
+		case s.answers(h.cell) && h.epoch == directory.FirstEpoch && s.accounts[h.cell].home(name) == nil:
+			// The cell has yet to create it.
+		case s.answers(h.cell) || !salvage:
+			continue
+		default:
+			empty.Warnings = append(empty.Warnings, lostHome(name, h.cell))
+		}
+		empty.Homes = append(empty.Homes, &kestrelv1.BackupHome{Name: name, Region: s.region(name)})
+		if err := r.sendPage(&kestrelv1.BackupPage{Home: name}); err != nil {
+			return err
+		}
+	}
+	if err := r.commit(empty); err != nil {
+		return err
+	}
+	for _, cell := range slices.Sorted(maps.Keys(byCell)) {
+		if err := r.copyCell(ctx, s, s.accounts[cell], byCell[cell]); err != nil {
+			failure = err
+			if err := r.send(&kestrelv1.BackupFrame{Kind: &kestrelv1.BackupFrame_Rewind{Rewind: true}}); err != nil {
+				return err
+			}
+		}
+	}
+	return failure
+}
+
+func lostHome(name string, cell group.ID) string {
+	return fmt.Sprintf("home %s loses ALL its records: no surviving replica of %v has it", name, cell)
+}
+
+func salvaged(a *account) string {
+	return fmt.Sprintf("%v is read from %s as of log entry %d: any later write or delete is lost, even if it was acknowledged",
+		a.ID, a.survivor, a.echoes[a.survivor].Status.LastIndex)
+}
+
+func (r *reading) copyCell(ctx context.Context, s *survey, a *account, homes []string) error {
+	v, err := r.openView(ctx, a.ID, a.survivor)
+	if err != nil {
+		return err
+	}
+	records, values := v.cursor(ctx), v.cursor(ctx)
+	stats, err := lease.ReadHomes(records)
+	if err != nil {
+		return err
+	}
+	copied, inView := &kestrelv1.BackupSummary{Fence: stats.Fence}, &account{stats: stats}
+	if v.salvage {
+		copied.Warnings = append(copied.Warnings, salvaged(a))
+	}
+	for _, name := range homes {
+		// The survey found the home current here, so any whole copy that the cell has now is too.
+		state := inView.home(name)
+		if state == nil || state.Phase != wire.HomeState_SERVING && state.Phase != wire.HomeState_FROZEN {
+			continue
+		}
+		home := &kestrelv1.BackupHome{Name: name, Region: s.region(name), Revision: state.Revision}
+		if home.Records, err = r.copyHome(records, values, name); err != nil {
+			return err
+		}
+		if home.Records != state.Records {
+			return fmt.Errorf("%s has %d records of home %s, and counts %d", v.site, home.Records, name, state.Records)
+		}
+		copied.Homes = append(copied.Homes, home)
+	}
+	return r.commit(copied)
+}
+
+func (r *reading) copyHome(records, values lease.Cursor, home string) (count uint64, err error) {
+	page, size := &kestrelv1.BackupPage{Home: home}, 0
+	err = lease.ReadRecords(records, values, home, func(saved *wire.SavedRecord) error {
+		if size >= pageBytes {
+			page.Next = page.Records[len(page.Records)-1].Key
+			if err := r.sendPage(page); err != nil {
+				return err
+			}
+			page, size = &kestrelv1.BackupPage{Home: home, After: page.Next}, 0
+		}
+		record := &kestrelv1.BackupRecord{
+			Key: saved.Key, Value: saved.Value, Version: saved.Version, Fence: saved.Fence, Bundle: saved.Bundle, Pool: saved.Pool, Origin: saved.Origin,
+		}
+		page.Records, size, count = append(page.Records, record), size+record.SizeVT(), count+1
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	return count, r.sendPage(page)
+}
+
+func (r *reading) sendPage(page *kestrelv1.BackupPage) error {
+	return r.send(&kestrelv1.BackupFrame{Kind: &kestrelv1.BackupFrame_Page{Page: page}})
+}
+
+func (r *reading) commit(part *kestrelv1.BackupSummary) error {
+	for _, home := range part.Homes {
+		r.saved[home.Name] = true
+	}
+	all := r.summary
+	all.Fence, all.Homes, all.Warnings = max(all.Fence, part.Fence), append(all.Homes, part.Homes...), append(all.Warnings, part.Warnings...)
+	return r.send(&kestrelv1.BackupFrame{Kind: &kestrelv1.BackupFrame_Commit{Commit: part}})
+}

@@ -1,0 +1,207 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/wire"
+)
+
+// cellPatience is how long a cell has to answer before it is taken to lack a majority. It outlasts
+// an election.
+const cellPatience = 4 * time.Second
+
+// account is what one cell says of its homes.
+type account struct {
+	directory.Placed
+	// stats is nil if the cell has neither a majority nor a survivor.
+	stats *wire.Stats
+	// silence is why the cell did not answer. The rest then says what its sites did.
+	silence  error
+	echoes   map[string]*wire.Echo
+	survivor string
+}
+
+func (a *account) home(name string) *wire.HomeState {
+	if a != nil {
+		for _, home := range a.stats.GetHomes() {
+			if home.Name == name {
+				return home
+			}
+		}
+	}
+	return nil
+}
+
+// opening names a site whose replica looks empty only because it is still being read, if there is one.
+func (a *account) opening() string {
+	for site, echo := range a.echoes {
+		if echo.Status.GetOpening() {
+			return site
+		}
+	}
+	return ""
+}
+
+// holder is where the newest copy of a home is.
+type holder struct {
+	cell  group.ID
+	epoch uint64
+	// state is nil if the home has gone to the cell, by the word of others, and the cell shows no copy.
+	state *wire.HomeState
+}
+
+// rank orders claims under one epoch: the new cell's, the old cell's frozen copy, hearsay.
+func (h holder) rank() int {
+	switch {
+	case h.state == nil:
+		return 0
+	case h.state.Phase == wire.HomeState_FROZEN:
+		return 1
+	}
+	return 2
+}
+
+// survey is the accounts of all cells. They are not of one moment, but all are from after it began.
+type survey struct {
+	atlas    directory.Atlas
+	accounts map[group.ID]*account
+	holders  map[string]holder
+}
+
+// survey asks every cell. With salvage, the best replica answers for a cell without a majority.
+func (k *Keeper) survey(ctx context.Context, salvage bool) (*survey, error) {
+	s := &survey{atlas: k.Maps.Atlas(), accounts: map[group.ID]*account{}}
+	if !s.atlas.Complete() {
+		return nil, refusef("this node has no map of the cluster yet")
+	}
+	for unasked := cells(s.atlas); len(unasked) > 0; unasked = s.unmapped() {
+		for _, placed := range unasked {
+			s.accounts[placed.ID] = &account{Placed: placed}
+		}
+		if err := each(unasked, func(_ int, placed directory.Placed) error { return k.ask(ctx, s.accounts[placed.ID], salvage) }); err != nil {
+			return nil, err
+		}
+	}
+	s.findHolders()
+	return s, ctx.Err()
+}
+
+// unmapped lists the cells that homes have moved to and that the cached maps lack.
+func (s *survey) unmapped() []directory.Placed {
+	found := map[group.ID]directory.Placed{}
+	for _, a := range s.accounts {
+		for _, home := range a.stats.GetHomes() {
+			if id := group.ID(home.Target); len(home.TargetVoters) > 0 && s.accounts[id] == nil && !s.atlas.Retired(id) {
+				found[id] = directory.Placed{ID: id, Region: a.Region, Quorum: &wire.Quorum{Group: home.Target, Voters: home.TargetVoters}}
+			}
+		}
+	}
+	return slices.Collect(maps.Values(found))
+}
+
+func (k *Keeper) ask(ctx context.Context, a *account, salvage bool) error {
+	if voters, _ := k.Caller.Table().Voters(a.ID); len(voters) == 0 {
+		k.Caller.Table().Suggest(a.ID, a.Voters)
+	}
+	for salvage {
+		sighting := k.Prober.Inspect(ctx, a.Quorum)
+		if a.echoes, salvage = sighting.Echoes, !sighting.Status.GetLeading(); a.opening() == "" {
+			break
+		}
+		if time.Sleep(roundPause); ctx.Err() != nil {
+			return refusef("%s is still opening its replica of %v", a.opening(), a.ID)
+		}
+	}
+	if _, err := checkGone(a); salvage && err == nil {
+		a.silence = refusef("%v has no majority", a.ID)
+	} else {
+		patience, cancel := context.WithTimeout(ctx, cellPatience)
+		defer cancel()
+		if a.stats, a.silence = k.Caller.Stats(patience, a.ID, ""); a.silence == nil || !salvage {
+			return a.silence
+		}
+	}
+	// As in an election, the most up-to-date log has every committed entry that the others have.
+	for _, site := range slices.Sorted(maps.Keys(a.echoes)) {
+		status, best := a.echoes[site].Status, a.echoes[a.survivor].GetStatus()
+		if status.GetApplied() > 0 && cmp.Or(cmp.Compare(status.LastTerm, best.GetLastTerm()), cmp.Compare(status.LastIndex, best.GetLastIndex())) > 0 {
+			a.survivor = site
+		}
+	}
+	if a.survivor == "" {
+		return nil
+	}
+	v, err := k.openView(ctx, a.ID, a.survivor)
+	if err == nil {
+		a.stats, err = lease.ReadHomes(v.cursor(ctx))
+	}
+	return err
+}
+
+// findHolders gives each home to the claim with the highest epoch.
+func (s *survey) findHolders() {
+	s.holders = map[string]holder{}
+	claim := func(name string, h holder) {
+		if best, claimed := s.holders[name]; !claimed || cmp.Or(cmp.Compare(h.epoch, best.epoch), h.rank()-best.rank()) > 0 {
+			s.holders[name] = h
+		}
+	}
+	for name, entry := range s.atlas.Homes() {
+		claim(name, holder{cell: group.ID(entry.Group), epoch: entry.Epoch})
+	}
+	for id, a := range s.accounts {
+		for _, home := range a.stats.GetHomes() {
+			target := group.ID(home.Target)
+			switch {
+			case home.Phase == wire.HomeState_SERVING || home.Restoring:
+				claim(home.Name, holder{id, home.Epoch, home})
+			// A frozen copy is current unless its target has served the home since.
+			case home.Phase == wire.HomeState_FROZEN && s.accounts[target].home(home.Name).GetEpoch() <= home.Epoch:
+				claim(home.Name, holder{id, home.Epoch, home})
+			case home.Phase == wire.HomeState_FROZEN || home.Phase == wire.HomeState_MOVED:
+				claim(home.Name, holder{cell: target, epoch: home.Epoch})
+			}
+		}
+	}
+}
+
+// answers reports whether the cell has a majority.
+func (s *survey) answers(cell group.ID) bool {
+	return s.accounts[cell] != nil && s.accounts[cell].silence == nil
+}
+
+// fence is the highest that the root and the cells know of.
+func (s *survey) fence() uint64 {
+	fence := s.atlas.Root().FenceFloor
+	for _, a := range s.accounts {
+		fence = max(fence, a.stats.GetFence())
+	}
+	return fence
+}
+
+// region names the region of a home's cell or, if that is unknown, the one that the root gave it to.
+func (s *survey) region(home string) string {
+	if a := s.accounts[s.holders[home].cell]; a != nil {
+		return a.Region
+	}
+	root := s.atlas.Root()
+	return directory.Region(root, group.ID(directory.Home(root, home).GetGroup())).GetName()
+}
+
+// homes lists, in the order of their keys, the homes whose holders match.
+func (s *survey) homes(match func(name string, h holder) bool) (names []string) {
+	for name, h := range s.holders {
+		if match(name, h) {
+			names = append(names, name)
+		}
+	}
+	slices.SortFunc(names, func(a, b string) int { return cmp.Compare(a+"/", b+"/") })
+	return names
+}

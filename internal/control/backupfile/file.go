@@ -1,0 +1,216 @@
+// Package backupfile writes and reads the file of a backup, and keeps the ledger of generations.
+//
+//	"kestrel-backup 1\n" | BackupFrame, each after its length as a varint ... | SHA-256 of all before
+//
+// The frames are the pages of each home in turn, and last the summary.
+package backupfile
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/renameio/v2"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/disk/wal"
+	"example.com/kestrel/internal/shared/limits"
+)
+
+const (
+	magic  = "kestrel-backup "
+	header = magic + "1\n"
+	// maxFrameBytes fits a page, and the summary of as many homes as a fleet may have.
+	maxFrameBytes = 32 << 20
+)
+
+// ErrDamaged says that a file is not a whole backup that this release can read.
+var ErrDamaged = errors.New("not a usable backup")
+
+// Write saves a backup's stream. The file appears only once it is whole and synced, and never
+// replaces another. It holds every value, so only its owner may read it.
+func Write(path string, receive func() (*kestrelv1.BackupFrame, error)) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s: %w", path, fs.ErrExist)
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup() //nolint:errcheck // At worst a temporary name stays.
+	if err := copyFrames(file.File, receive); err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	if _, err := verify(file.File); err != nil {
+		return fmt.Errorf("read the backup back: %w", err)
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return wal.Sync(filepath.Dir(path))
+}
+
+func copyFrames(file *os.File, receive func() (*kestrelv1.BackupFrame, error)) error {
+	sum := sha256.New().(hash.Cloner)
+	if _, err := io.WriteString(io.MultiWriter(file, sum), header); err != nil {
+		return err
+	}
+	committed := int64(len(header))
+	committedSum, err := sum.Clone()
+	for err == nil {
+		var frame *kestrelv1.BackupFrame
+		if frame, err = receive(); err != nil {
+			break
+		}
+		switch frame.Kind.(type) {
+		case *kestrelv1.BackupFrame_Commit:
+			if committed, err = file.Seek(0, io.SeekCurrent); err == nil {
+				committedSum, err = sum.Clone()
+			}
+		case *kestrelv1.BackupFrame_Rewind:
+			if _, err = file.Seek(committed, io.SeekStart); err == nil {
+				sum, err = committedSum.Clone()
+			}
+			err = errors.Join(err, file.Truncate(committed))
+		default:
+			if _, err = protodelim.MarshalTo(io.MultiWriter(file, sum), frame); err == nil && frame.GetSummary() != nil {
+				_, err = file.Write(sum.Sum(nil))
+				return err
+			}
+		}
+	}
+	return err
+}
+
+// File is a backup that has been checked from its first byte to its last.
+type File struct {
+	Summary *kestrelv1.BackupSummary
+	// Source names the backup by its contents. It is never zero.
+	Source uint64
+	file   *os.File
+	// length leaves out the checksum.
+	length int64
+}
+
+// Open checks a backup. Its error wraps ErrDamaged unless the file could not be read at all.
+func Open(path string) (*File, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	f, err := verify(file)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+	}
+	return f, nil
+}
+
+// Close releases the file.
+func (f *File) Close() error { return f.file.Close() }
+
+func damagedf(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
+}
+
+func verify(file *os.File) (*File, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	f := &File{file: file, length: info.Size() - sha256.Size}
+	start := make([]byte, len(header))
+	switch _, err := file.ReadAt(start, 0); {
+	case err != nil && !errors.Is(err, io.EOF):
+		return nil, err
+	case !strings.HasPrefix(string(start), magic):
+		return nil, damagedf("it does not start like one")
+	case f.length < int64(len(header)):
+		return nil, damagedf("it is cut short")
+	case string(start) != header:
+		return nil, damagedf("this release reads only the format %q", strings.TrimSpace(header))
+	}
+	sum, recorded := sha256.New(), make([]byte, sha256.Size)
+	_, sumErr := io.Copy(sum, io.NewSectionReader(file, 0, f.length))
+	if _, err := file.ReadAt(recorded, f.length); err != nil || sumErr != nil {
+		return nil, errors.Join(sumErr, err)
+	}
+	if !bytes.Equal(recorded, sum.Sum(nil)) {
+		return nil, damagedf("its checksum is wrong, so it is damaged or cut short")
+	}
+	f.Source = binary.BigEndian.Uint64(recorded) | 1
+	return f, f.checkPages()
+}
+
+// checkPages makes sure that the cells will take every page, and that the pages are the summary's.
+func (f *File) checkPages() (err error) {
+	counts, last, fence := map[string]uint64{}, &kestrelv1.BackupPage{}, uint64(0)
+	f.Summary, err = f.read(func(page *kestrelv1.BackupPage) error {
+		if _, seen := counts[page.Home]; page.After != last.Next || seen != (page.After != "") || seen && page.Home != last.Home {
+			return damagedf("a page of home %q is out of order", page.Home)
+		}
+		key := page.After
+		for _, record := range page.Records {
+			if home, err := limits.Home(record.Key); err != nil || home != page.Home || record.Key <= key || limits.Value(record.Value) != nil {
+				return damagedf("record %q is malformed or out of place", record.Key)
+			}
+			key, fence = record.Key, max(fence, record.Fence)
+		}
+		if page.Next != "" && (page.Next != key || len(page.Records) == 0) {
+			return damagedf("a page of home %q ends wrongly", page.Home)
+		}
+		counts[page.Home], last = counts[page.Home]+uint64(len(page.Records)), page
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, home := range f.Summary.Homes {
+		if count, found := counts[home.Name]; !found || count != home.Records {
+			return damagedf("home %q is not as the summary says", home.Name)
+		}
+		delete(counts, home.Name)
+	}
+	if len(counts) > 0 || last.Next != "" || fence > f.Summary.Fence {
+		return damagedf("the pages are not as the summary says")
+	}
+	return nil
+}
+
+// Pages visits every page in order.
+func (f *File) Pages(visit func(*kestrelv1.BackupPage) error) error {
+	_, err := f.read(visit)
+	return err
+}
+
+func (f *File) read(visit func(*kestrelv1.BackupPage) error) (*kestrelv1.BackupSummary, error) {
+	frames := bufio.NewReader(io.NewSectionReader(f.file, int64(len(header)), f.length-int64(len(header))))
+	for {
+		frame := &kestrelv1.BackupFrame{}
+		if err := (protodelim.UnmarshalOptions{MaxSize: maxFrameBytes}).UnmarshalFrom(frames, frame); err != nil {
+			return nil, damagedf("%v", err)
+		}
+		if page := frame.GetPage(); page != nil {
+			if err := visit(page); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		if _, err := frames.Peek(1); frame.GetSummary() == nil || !errors.Is(err, io.EOF) {
+			return nil, damagedf("it does not end with its summary")
+		}
+		return frame.GetSummary(), nil
+	}
+}

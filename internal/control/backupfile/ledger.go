@@ -1,0 +1,81 @@
+package backupfile
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"example.com/kestrel/internal/config/yamlfile"
+	"example.com/kestrel/internal/disk/datadir"
+	"example.com/kestrel/internal/disk/wal"
+)
+
+// LedgerName is the ledger's file, by default beside the backups.
+const LedgerName = "kestrel-generations.yaml"
+
+const ledgerVersion = 1
+
+// ErrSpent says that a generation is not above one that an earlier restore entered.
+var ErrSpent = errors.New("the generation is spent")
+
+// A backup cannot know of restores that came after it, and neither can a new cluster. The ledger does.
+type ledger struct {
+	Version  int       `yaml:"version"`
+	Restores []Restore `yaml:"restores"`
+}
+
+// Restore is a line of the ledger.
+type Restore struct {
+	Generation uint32 `yaml:"generation"`
+	ClusterID  string `yaml:"cluster_id"`
+}
+
+// Claim records that a cluster is about to enter a generation, or with dryRun only checks that it
+// may. Only the cluster that claimed the highest generation may claim that again.
+func Claim(path string, restore Restore, dryRun bool) error {
+	dir := filepath.Dir(path)
+	if _, err := os.Stat(dir); err != nil {
+		return err
+	}
+	lock, err := datadir.Lock(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	l := ledger{Version: ledgerVersion}
+	data, err := yamlfile.Read(path)
+	if err == nil {
+		err = yamlfile.Decode(data, &l)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if l.Version != ledgerVersion {
+		return fmt.Errorf("%s has version %d; this release reads %d", path, l.Version, ledgerVersion)
+	}
+	var highest Restore
+	for _, earlier := range l.Restores {
+		if earlier.Generation >= highest.Generation {
+			highest = earlier
+		}
+	}
+	switch {
+	case restore != highest && restore.Generation <= highest.Generation:
+		return fmt.Errorf("%w: by %s, cluster %s was restored into generation %d, so the new one must be higher",
+			ErrSpent, path, highest.ClusterID, highest.Generation)
+	case restore == highest || dryRun:
+		return nil
+	}
+	l.Restores = append(l.Restores, restore)
+	if data, err = yamlfile.Encode(l); err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(path, data, 0o644); err != nil {
+		return err
+	}
+	return wal.Sync(dir)
+}

@@ -1,0 +1,121 @@
+package overview
+
+import (
+	"slices"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/control/probe"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
+)
+
+// silentMs is the silence after which a voter is shown as silent rather than as catching up.
+const silentMs = 1000
+
+func describe(s *survey) *kestrelv1.StatusResponse {
+	status := &kestrelv1.StatusResponse{Cluster: s.fleet.Cluster}
+	homes := map[uint64][]string{}
+	for _, home := range s.atlas.Homes() {
+		homes[home.Group] = append(homes[home.Group], home.Name)
+	}
+	for _, g := range s.groups {
+		status.Groups = append(status.Groups, describeGroup(g, homes[g.Group]))
+	}
+	status.Regions = describeRegions(s, status.Groups)
+	judge(status, s.fleet)
+	return status
+}
+
+func describeGroup(g surveyed, homes []string) *kestrelv1.GroupStatus {
+	out := &kestrelv1.GroupStatus{
+		Name: g.ID.String(), Kind: kestrelv1.GroupStatus_REGION, Region: g.Region, Voters: g.Voters, Creating: g.Creating, Homes: homes,
+	}
+	if g.ID == group.Root {
+		out.Kind = kestrelv1.GroupStatus_ROOT
+	} else if g.ID.IsCell() {
+		out.Kind = kestrelv1.GroupStatus_CELL
+	}
+	if voters := probe.Voters(g.Status); len(voters) > 0 && g.Status.MembersIndex >= g.MembersIndex {
+		out.Voters = voters
+	}
+	able := func(site string) bool { return g.Echoes[site].GetStatus().GetStanding() }
+	if g.Status.GetLeading() {
+		out.Leader = g.Status.Leader
+		able = func(site string) bool { return slices.Contains(probe.Able(g.Status), site) }
+	}
+	out.Absent = slices.DeleteFunc(slices.Clone(out.Voters), able)
+	out.Joining = slices.DeleteFunc(slices.Clone(g.Wish), func(site string) bool { return slices.Contains(out.Voters, site) })
+	out.Slack = int32(len(out.Voters) - len(out.Absent) - majority(out))
+
+	if stats := g.stats; stats != nil {
+		out.HasCounts, out.Homes = true, nil
+		out.Records, out.Sessions, out.Orphans = uint32(stats.Records), uint32(stats.Sessions), uint32(stats.Orphans)
+		out.Failovers, out.FailoverRecords = float64(stats.Failovers), float64(stats.FailoverRecords)
+		for _, home := range stats.Homes {
+			if home.Phase == wire.HomeState_FROZEN {
+				out.MovingHomes = append(out.MovingHomes, home.Name)
+			}
+			if home.Phase == wire.HomeState_FROZEN || home.Phase == wire.HomeState_SERVING {
+				out.Homes = append(out.Homes, home.Name)
+			}
+		}
+	}
+	slices.Sort(out.Homes)
+	return out
+}
+
+func majority(g *kestrelv1.GroupStatus) int { return len(g.Voters)/2 + 1 }
+
+func describeRegions(s *survey, groups []*kestrelv1.GroupStatus) (regions []*kestrelv1.RegionStatus) {
+	sites := map[string]*kestrelv1.SiteStatus{}
+	for _, entry := range s.atlas.Regions() {
+		region := &kestrelv1.RegionStatus{Name: entry.Name, Quorum: group.ID(entry.Group).String(), Retiring: entry.State != wire.RegionEntry_ACTIVE}
+		for _, site := range s.atlas.Map(group.ID(entry.Group)).GetSites() {
+			sites[site.Name] = &kestrelv1.SiteStatus{Name: site.Name, Duty: kestrelv1.SiteStatus_Duty(site.State)}
+			region.Sites = append(region.Sites, sites[site.Name])
+		}
+		regions = append(regions, region)
+	}
+	// A site is up if anyone hears it.
+	heard := func(name string, up bool, echo *wire.Echo) {
+		switch site := sites[name]; {
+		case site == nil:
+		case echo != nil:
+			site.Reach, site.Bbr = kestrelv1.SiteStatus_UP, &echo.Bbr
+		case up:
+			site.Reach = kestrelv1.SiteStatus_UP
+		case site.Reach == kestrelv1.SiteStatus_UNASKED:
+			site.Reach = kestrelv1.SiteStatus_SILENT
+		}
+	}
+	for name, echo := range s.echoes {
+		heard(name, false, echo)
+	}
+	for i, g := range s.groups {
+		for _, name := range groups[i].Voters {
+			heard(name, slices.ContainsFunc(g.Status.GetPeers(), func(p *wire.ReplicaStatus_Peer) bool {
+				return p.Site == name && p.SilentMs < silentMs
+			}), g.Echoes[name])
+			if site := sites[name]; site != nil {
+				site.Replicas++
+			}
+		}
+		if site := sites[groups[i].Leader]; site != nil {
+			site.Leads++
+		}
+	}
+	for _, region := range regions {
+		region.Dark = CountSites(region, kestrelv1.SiteStatus_UP) == 0
+	}
+	return regions
+}
+
+// CountSites counts a region's sites with this reach.
+func CountSites(region *kestrelv1.RegionStatus, reach kestrelv1.SiteStatus_Reach) (count int) {
+	for _, site := range region.Sites {
+		if site.Reach == reach {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,119 @@
+// Package overview works out the state of the whole hierarchy from any one node, and what it can
+// survive. It asks sites directly and needs no quorum.
+package overview
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/control/probe"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// In a fleet of more than probeAllBelow sites, only sampledSites of each region are probed.
+	probeAllBelow = 100
+	sampledSites  = 4
+	// How long the groups have to answer: at first, and again once connections are open.
+	firstLook  = 2500 * time.Millisecond
+	secondLook = 1200 * time.Millisecond
+)
+
+// Observer looks at the fleet when asked, and does nothing in between. It is safe for concurrent use.
+type Observer struct {
+	Site     string
+	Topology func() *topology.Topology
+	Atlas    func() directory.Atlas
+	Prober   *probe.Prober
+	Caller   *route.Caller
+
+	looks singleflight.Group
+	mu    sync.Mutex
+	diary diary
+}
+
+// survey is everything that one look found.
+type survey struct {
+	atlas  directory.Atlas
+	fleet  *topology.Topology
+	groups []surveyed
+	// echoes has a nil for each probed site that did not answer.
+	echoes map[string]*wire.Echo
+}
+
+type surveyed struct {
+	directory.Placed
+	probe.Sighting
+	stats *wire.Stats
+}
+
+// Status looks at the fleet, probing every site of the region if one is named. Calls that overlap
+// share one look and its result, which must not be modified.
+func (o *Observer) Status(region string) *kestrelv1.StatusResponse {
+	status, _, _ := o.looks.Do(region, func() (any, error) {
+		started := time.Now()
+		status := describe(o.look(region))
+		status.Site = o.Site
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		status.Incidents = o.diary.note(started, status.Groups)
+		return status, nil
+	})
+	return status.(*kestrelv1.StatusResponse)
+}
+
+func (o *Observer) look(region string) *survey {
+	s := &survey{atlas: o.Atlas(), fleet: o.Topology(), echoes: map[string]*wire.Echo{}}
+	started := time.Now()
+	var first sync.WaitGroup
+	first.Go(func() { s.groups = o.inspect(s.atlas, firstLook) })
+	sites := sample(s.fleet, region)
+	for i, echo := range o.Prober.ProbeAll(context.Background(), sites) {
+		s.echoes[sites[i]] = echo
+	}
+	first.Wait()
+	// Waiting for silent sites takes longer than an election, so what the groups said may be old by now.
+	if time.Since(started) > secondLook {
+		s.groups = o.inspect(s.atlas, secondLook)
+	}
+	return s
+}
+
+func (o *Observer) inspect(atlas directory.Atlas, timeout time.Duration) []surveyed {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	placed := atlas.Groups()
+	groups := make([]surveyed, len(placed))
+	var all sync.WaitGroup
+	for i, p := range placed {
+		all.Go(func() {
+			g := surveyed{Placed: p, Sighting: o.Prober.Inspect(ctx, p.Quorum)}
+			if p.ID.IsCell() && g.Status.GetLeading() {
+				g.stats, _ = o.Caller.Stats(ctx, p.ID, g.Status.Leader)
+			}
+			groups[i] = g
+		})
+	}
+	all.Wait()
+	return groups
+}
+
+func sample(fleet *topology.Topology, whole string) (sites []string) {
+	for _, region := range fleet.Regions {
+		stride := 1
+		if region.Name != whole && fleet.SiteCount() > probeAllBelow {
+			stride = max(1, len(region.Sites)/sampledSites)
+		}
+		for i := 0; i < len(region.Sites); i += stride {
+			sites = append(sites, region.Sites[i].Name)
+		}
+	}
+	return sites
+}

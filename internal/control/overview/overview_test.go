@@ -1,0 +1,84 @@
+package overview
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/control/probe"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/wire"
+)
+
+// surveyOf is what a look finds in a new cluster whose sites with these prefixes are down.
+func surveyOf(fleet *topology.Topology, prefixes ...string) *survey {
+	down := func(site string) bool {
+		return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(site, prefix) })
+	}
+	s := &survey{fleet: fleet, echoes: map[string]*wire.Echo{}}
+	s.atlas, _ = s.atlas.With(directory.Founding(fleet)...)
+	for _, site := range sample(fleet, "") {
+		if s.echoes[site] = nil; !down(site) {
+			s.echoes[site] = &wire.Echo{Bbr: site != "r2-s4"}
+		}
+	}
+	for _, placed := range s.atlas.Groups() {
+		status, echoes := &wire.ReplicaStatus{Standing: true}, map[string]*wire.Echo{}
+		for _, site := range placed.Voters {
+			peer := &wire.ReplicaStatus_Peer{Site: site, Voter: true, Standing: !down(site), SilentMs: 9000}
+			if status.Peers = append(status.Peers, peer); !down(site) {
+				peer.SilentMs, status.Leader, echoes[site] = 0, site, &wire.Echo{Status: status, Bbr: true}
+			}
+		}
+		status.Leading = probe.Slack(status) >= 0
+		s.groups = append(s.groups, surveyed{Placed: placed, Sighting: probe.Sighting{Status: status, Echoes: echoes}})
+	}
+	return s
+}
+
+func TestTheVerdictSaysWhatRecordsCanSurvive(t *testing.T) {
+	for _, test := range []struct {
+		regions, sites int
+		down           []string
+		health         kestrelv1.StatusResponse_Health
+		says           []string
+	}{
+		{3, 5, nil, kestrelv1.StatusResponse_HEALTHY, []string{"any one region or of any 2 sites", "1 site without BBR in the kernel: r2-s4"}},
+		{3, 1, nil, kestrelv1.StatusResponse_HEALTHY, []string{"any one region or of any 1 site"}},
+		{1, 5, nil, kestrelv1.StatusResponse_HEALTHY, []string{"any 2 sites", "not survive the loss of region r0", "three regions"}},
+		{1, 1, nil, kestrelv1.StatusResponse_HEALTHY, []string{"no voter to spare"}},
+		{3, 2, []string{"r0-s0"}, kestrelv1.StatusResponse_DEGRADED, []string{"any 1 site", "loss of region r1 or r2", "1 site silent: r0-s0"}},
+		{5, 200, []string{"r0"}, kestrelv1.StatusResponse_DEGRADED, []string{"no voter to spare", "Region r0 is dark"}},
+		{3, 5, []string{"r0", "r1"}, kestrelv1.StatusResponse_UNAVAILABLE, []string{"in 3 of 3 cells", "root quorum has no leader"}},
+	} {
+		status := describe(surveyOf(topologytest.Reference(test.regions, test.sites), test.down...))
+		text := status.Verdict + strings.Join(status.Warnings, " ")
+		if status.Health != test.health || slices.ContainsFunc(test.says, func(part string) bool { return !strings.Contains(text, part) }) {
+			t.Errorf("%+v: %v %s", test, status.Health, text)
+		}
+	}
+}
+
+func TestTheDiaryReportsEachFailoverOnce(t *testing.T) {
+	var d diary
+	var incidents []*kestrelv1.Incident
+	for second, g := range []*kestrelv1.GroupStatus{
+		{Leader: "a", HasCounts: true, Failovers: 5, FailoverRecords: 50},
+		{},
+		{Leader: "b", HasCounts: true, Failovers: 7, FailoverRecords: 51},
+		{Leader: "b", HasCounts: true, Failovers: 7, FailoverRecords: 51},
+	} {
+		incidents = d.note(time.Unix(int64(second), 0), []*kestrelv1.GroupStatus{g})
+	}
+	var got []string
+	for _, incident := range incidents {
+		got = append(got, incident.What)
+	}
+	if want := []string{"failover of 2 sessions with 1 record", "now led by b", "lost its leader a"}; !slices.Equal(got, want) {
+		t.Fatal(got)
+	}
+}

@@ -1,0 +1,139 @@
+package overview
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/config/topology"
+)
+
+// judge fills in the health, the verdict and the warnings. The verdict is about cells alone,
+// because records need no other group.
+func judge(status *kestrelv1.StatusResponse, fleet *topology.Topology) {
+	status.Health, status.SurvivesSites = kestrelv1.StatusResponse_HEALTHY, math.MaxInt32
+	var down []string
+	cells := 0
+	for _, g := range status.Groups {
+		if g.Creating {
+			continue
+		}
+		if len(g.Absent) > 0 || g.Leader == "" {
+			status.Health = kestrelv1.StatusResponse_DEGRADED
+		}
+		if g.Kind != kestrelv1.GroupStatus_CELL {
+			continue
+		}
+		cells++
+		if g.Leader == "" {
+			down = append(down, g.Name)
+			continue
+		}
+		status.SurvivesSites = min(status.SurvivesSites, g.Slack)
+		votes := map[string]int32{}
+		for _, site := range g.Voters {
+			if !slices.Contains(g.Absent, site) {
+				votes[fleet.RegionOf(site)]++
+			}
+		}
+		for region, count := range votes {
+			if count > g.Slack && !slices.Contains(status.CriticalRegions, region) {
+				status.CriticalRegions = append(status.CriticalRegions, region)
+			}
+		}
+	}
+	slices.Sort(status.CriticalRegions)
+
+	switch sites, critical := int(status.SurvivesSites), status.CriticalRegions; {
+	case cells == 0:
+		status.Verdict = "This site has no map of the cells yet."
+	case len(down) > 0:
+		status.Verdict = fmt.Sprintf("No leader with a majority answers in %d of %s (%s): their records can be neither granted nor written.",
+			len(down), Count(cells, "cell"), list(down))
+	case sites == 0:
+		status.Verdict = "Every cell serves, but some have no voter to spare: the loss of one more site can stop them."
+	case len(critical) > 0:
+		status.Verdict = fmt.Sprintf("Every cell serves, and survives the loss of any %s. Some would not survive the loss of region %s.",
+			Count(sites, "site"), strings.Join(critical, " or "))
+	default:
+		status.Verdict = fmt.Sprintf("Every cell serves, and survives the loss of any one region or of any %s.", Count(sites, "site"))
+	}
+	if cells == 0 || len(down) > 0 {
+		status.Health, status.SurvivesSites = kestrelv1.StatusResponse_UNAVAILABLE, -1
+	}
+	status.Warnings = slices.Concat(siteWarnings(status.Regions), groupWarnings(status.Groups))
+}
+
+func siteWarnings(regions []*kestrelv1.RegionStatus) (warnings []string) {
+	var silent, withoutBBR []string
+	for _, region := range regions {
+		if region.Dark {
+			warnings = append(warnings, fmt.Sprintf("Region %s is dark.", region.Name))
+			continue
+		}
+		for _, site := range region.Sites {
+			if site.Reach == kestrelv1.SiteStatus_SILENT {
+				silent = append(silent, site.Name)
+			}
+			if site.Bbr != nil && !*site.Bbr {
+				withoutBBR = append(withoutBBR, site.Name)
+			}
+		}
+	}
+	if len(silent) > 0 {
+		warnings = append(warnings, fmt.Sprintf("%s silent: %s.", Count(len(silent), "site"), list(silent)))
+	}
+	if len(withoutBBR) > 0 {
+		warnings = append(warnings, fmt.Sprintf("%s without BBR in the kernel: %s. Packet loss will slow their failovers.",
+			Count(len(withoutBBR), "site"), list(withoutBBR)))
+	}
+	if len(regions) > 0 && len(regions) < 3 {
+		warnings = append(warnings, "It takes three regions to survive the loss of any one.")
+	}
+	return warnings
+}
+
+func groupWarnings(groups []*kestrelv1.GroupStatus) (warnings []string) {
+	var moving, stopped []string
+	orphans := 0
+	for _, g := range groups {
+		moving = append(moving, g.MovingHomes...)
+		orphans += int(g.Orphans)
+		switch {
+		case g.Leader != "" || g.Creating:
+		case g.Kind == kestrelv1.GroupStatus_ROOT:
+			warnings = append(warnings, "The root quorum has no leader. Records do not need it, but no region quorum is repaired and no site or home can be added.")
+		case g.Kind == kestrelv1.GroupStatus_REGION:
+			stopped = append(stopped, g.Region)
+		}
+	}
+	if len(stopped) > 0 {
+		warnings = append(warnings, fmt.Sprintf("No leader in the region quorum of %s. Records do not need one, but the cells there are not repaired.", list(stopped)))
+	}
+	if orphans > 0 {
+		warnings = append(warnings, fmt.Sprintf("%s without an owner or an heir: add capacity to the pool.", Count(orphans, "record")))
+	}
+	if len(moving) > 0 {
+		warnings = append(warnings, fmt.Sprintf("%s frozen for a move: %s.", Count(len(moving), "home"), list(moving)))
+	}
+	return warnings
+}
+
+// Count is a number with its noun.
+func Count(number int, noun string) string {
+	if number == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", number, noun)
+}
+
+// list names the first few of many.
+func list(names []string) string {
+	const shown = 5
+	if len(names) > shown {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:shown], ", "), len(names)-shown)
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,196 @@
+// Package probe asks sites directly how they and their replicas are. It needs no group to have a
+// majority, so it works when it is needed most.
+package probe
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// probeTimeout leaves time for a TLS handshake with the far side of the world.
+	probeTimeout = 2 * time.Second
+	// leaderPatience is how long a group's last leader has to answer before its other sites are asked.
+	leaderPatience = 400 * time.Millisecond
+)
+
+// Prober sends probes and answers them. It is safe for concurrent use.
+type Prober struct {
+	// Past answers AskPast. It is set before the first call of Receive.
+	Past func(group.ID) wire.Echo_Past
+
+	network  transport.Network
+	roster   group.Roster
+	replicas func() []*wire.ReplicaStatus
+	bbr      bool
+
+	mu      sync.Mutex
+	waiting map[uint64]chan *wire.Echo
+	leaders map[group.ID]string
+}
+
+// New returns a prober that is fed by Receive, and tells others of these local replicas.
+func New(network transport.Network, roster group.Roster, replicas func() []*wire.ReplicaStatus, bbr bool) *Prober {
+	return &Prober{
+		network: network, roster: roster, replicas: replicas, bbr: bbr,
+		waiting: map[uint64]chan *wire.Echo{}, leaders: map[group.ID]string{},
+	}
+}
+
+// Receive handles the probe or echo in a message.
+func (p *Prober) Receive(from string, message *wire.DirectoryMessage) {
+	if probe := message.Probe; probe != nil {
+		echo := &wire.Echo{Id: probe.Id, Bbr: p.bbr}
+		for _, status := range p.replicas() {
+			if status.Group == probe.Group {
+				echo.Status = status
+			}
+		}
+		if probe.Past {
+			echo.Past = p.Past(group.ID(probe.Group))
+		}
+		p.network.Send(from, transport.LaneRequest, transport.KindDirectory, wire.Encode(&wire.DirectoryMessage{Echo: echo}))
+	}
+	if echo := message.Echo; echo != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if answer := p.waiting[echo.Id]; answer != nil {
+			answer <- echo
+			delete(p.waiting, echo.Id)
+		}
+	}
+}
+
+// Probe returns a site's echo, or nil if it does not answer in time.
+func (p *Prober) Probe(ctx context.Context, site string, id group.ID) *wire.Echo {
+	return p.ask(ctx, site, &wire.Probe{Group: uint64(id)})
+}
+
+// AskPast returns what a site remembers of a group, which is unknown if it does not answer in time.
+func (p *Prober) AskPast(ctx context.Context, site string, id group.ID) wire.Echo_Past {
+	return p.ask(ctx, site, &wire.Probe{Group: uint64(id), Past: true}).GetPast()
+}
+
+func (p *Prober) ask(ctx context.Context, site string, probe *wire.Probe) *wire.Echo {
+	answer := make(chan *wire.Echo, 1)
+	probe.Id = rand.Uint64()
+	p.mu.Lock()
+	p.waiting[probe.Id] = answer
+	p.mu.Unlock()
+	defer func() {
+		p.mu.Lock()
+		delete(p.waiting, probe.Id)
+		p.mu.Unlock()
+	}()
+	if !p.network.Send(site, transport.LaneRequest, transport.KindDirectory, wire.Encode(&wire.DirectoryMessage{Probe: probe})) {
+		return nil
+	}
+	select {
+	case echo := <-answer:
+		return echo
+	case <-ctx.Done():
+	case <-time.After(probeTimeout):
+	}
+	return nil
+}
+
+// Sighting is what a group's sites said about it.
+type Sighting struct {
+	// Status is the leader's, or else that of the replica with the latest membership. It is nil
+	// if no replica answered.
+	Status *wire.ReplicaStatus
+	// Echoes holds the answers by site. If there is a leader, other sites may not have been asked.
+	Echoes map[string]*wire.Echo
+}
+
+// Inspect looks for a group's leader among the sites that the directory and the roster name.
+func (p *Prober) Inspect(ctx context.Context, quorum *wire.Quorum) Sighting {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		site string
+		echo *wire.Echo
+	}
+	id, answers, asked := group.ID(quorum.Group), make(chan answer), map[string]bool{"": true}
+	pending := 0
+	ask := func(sites ...string) {
+		for _, site := range sites {
+			if !asked[site] {
+				asked[site] = true
+				pending++
+				go func() {
+					select {
+					case answers <- answer{site, p.Probe(ctx, site, id)}:
+					case <-ctx.Done():
+					}
+				}()
+			}
+		}
+	}
+	known, _ := p.roster.Voters(id)
+	sites := slices.Concat(quorum.Wish, quorum.Voters, known)
+	p.mu.Lock()
+	leader, seen := p.leaders[id]
+	p.mu.Unlock()
+	if !seen {
+		leader = sites[0]
+	}
+	ask(leader)
+
+	sighting := Sighting{Echoes: map[string]*wire.Echo{}}
+	for patience := time.After(leaderPatience); pending > 0; {
+		select {
+		case <-ctx.Done():
+			return sighting
+		case <-patience:
+		case got := <-answers:
+			pending--
+			status := got.echo.GetStatus()
+			if got.echo != nil {
+				sighting.Echoes[got.site] = got.echo
+			}
+			if status.GetLeading() {
+				p.mu.Lock()
+				p.leaders[id] = got.site
+				p.mu.Unlock()
+				sighting.Status = status
+				return sighting
+			}
+			if status != nil && status.MembersIndex >= sighting.Status.GetMembersIndex() {
+				sighting.Status = status
+			}
+			ask(status.GetLeader())
+		}
+		ask(sites...)
+	}
+	return sighting
+}
+
+// InspectAll inspects groups at the same time, and returns their sightings in order.
+func (p *Prober) InspectAll(ctx context.Context, quorums []*wire.Quorum) []Sighting {
+	sightings := make([]Sighting, len(quorums))
+	var all sync.WaitGroup
+	for i, quorum := range quorums {
+		all.Go(func() { sightings[i] = p.Inspect(ctx, quorum) })
+	}
+	all.Wait()
+	return sightings
+}
+
+// ProbeAll probes sites at the same time, and returns their echoes in order.
+func (p *Prober) ProbeAll(ctx context.Context, sites []string) []*wire.Echo {
+	echoes := make([]*wire.Echo, len(sites))
+	var all sync.WaitGroup
+	for i, site := range sites {
+		all.Go(func() { echoes[i] = p.Probe(ctx, site, 0) })
+	}
+	all.Wait()
+	return echoes
+}

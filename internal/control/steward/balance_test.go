@@ -1,0 +1,127 @@
+package steward
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
+)
+
+// loadedRegion plays a region's cells to a balancer, and makes its moves at once.
+type loadedRegion struct {
+	balancer
+	now   time.Time
+	cells []group.ID
+	homes map[string]*loadedHome
+}
+
+type loadedHome struct {
+	cell                     group.ID
+	rate                     float64
+	revision, epoch, records uint64
+}
+
+// newLoadedRegion takes each cell's homes by their events a second.
+func newLoadedRegion(cells ...[]float64) *loadedRegion {
+	r := &loadedRegion{now: time.Unix(0, 0), homes: map[string]*loadedHome{}}
+	for c, rates := range cells {
+		r.cells = append(r.cells, firstCell+group.ID(c))
+		for h, rate := range rates {
+			r.homes[fmt.Sprintf("%d-%d", c, h)] = &loadedHome{cell: r.cells[c], rate: rate}
+		}
+	}
+	return r
+}
+
+// run returns the homes that move in so much time. Rates vary by up to the share noise.
+func (r *loadedRegion) run(duration time.Duration, noise float64) (moved []string) {
+	random := rand.New(rand.NewPCG(1, uint64(r.now.Unix())))
+	for range duration / statsPeriod {
+		r.now = r.now.Add(statsPeriod)
+		stats := map[group.ID]*wire.Stats{}
+		for _, cell := range r.cells {
+			stats[cell] = &wire.Stats{}
+		}
+		for _, name := range slices.Sorted(maps.Keys(r.homes)) {
+			h := r.homes[name]
+			h.revision += uint64(h.rate * statsPeriod.Seconds() * (1 + noise*(2*random.Float64()-1)))
+			stats[h.cell].Homes = append(stats[h.cell].Homes, &wire.HomeState{Name: name, Revision: h.revision, Epoch: h.epoch, Records: h.records})
+		}
+		r.observe(r.now, stats)
+		for _, move := range r.plan(r.cells) {
+			h := r.homes[move.home]
+			h.cell, h.epoch, moved = move.to, h.epoch+1, append(moved, move.home)
+		}
+	}
+	return moved
+}
+
+func (r *loadedRegion) loads() []float64 {
+	loads := make([]float64, len(r.cells))
+	for _, h := range r.homes {
+		loads[h.cell-firstCell] += h.rate
+	}
+	return loads
+}
+
+func times(count int, rate float64) []float64 { return slices.Repeat([]float64{rate}, count) }
+
+func TestBalancerMovesTheHomesThatEvenTheLoad(t *testing.T) {
+	for name, test := range map[string]struct {
+		cells [][]float64
+		want  []float64
+	}{
+		"uneven":                        {[][]float64{{900, 500, 100}, {200}}, []float64{900, 800}},
+		"even":                          {[][]float64{{900, 500}, {1000}}, []float64{1400, 1000}},
+		"light":                         {[][]float64{{200, 200}, {0}}, []float64{400, 0}},
+		"one hot home":                  {[][]float64{{5000, 10}, {100}}, []float64{5010, 100}},
+		"many small homes":              {[][]float64{times(20, 50), nil}, []float64{500, 500}},
+		"behind a cell of one hot home": {[][]float64{{9000}, {600, 600}, nil}, []float64{9000, 600, 600}},
+	} {
+		r := newLoadedRegion(test.cells...)
+		require.Empty(t, r.run(time.Minute, 0), name)
+		r.run(statsPeriod, 0)
+		require.Equal(t, test.want, r.loads(), name)
+		require.Empty(t, r.run(time.Hour, 0), name)
+	}
+}
+
+func TestBalancerFillsNewCellsAndComesToRest(t *testing.T) {
+	random, cells := rand.New(rand.NewPCG(1, 2)), make([][]float64, 15)
+	for home := range 200 {
+		cells[home%10] = append(cells[home%10], 100*random.ExpFloat64())
+	}
+	r := newLoadedRegion(cells...)
+	moved := r.run(2*time.Minute, 0.5)
+	require.Less(t, len(moved), 50)
+	require.Less(t, slices.Max(r.loads()), skew*slices.Min(r.loads()))
+	require.Empty(t, r.run(6*time.Hour, 0.25))
+	// Wilder loads now and then look skewed for a whole minute by chance.
+	require.LessOrEqual(t, len(r.run(24*time.Hour, 0.5)), 24)
+}
+
+func TestBalancerIgnoresBursts(t *testing.T) {
+	r := newLoadedRegion(times(4, 200), times(4, 200))
+	for range 10 {
+		r.homes["0-0"].rate = 5000
+		require.Empty(t, r.run(50*time.Second, 0))
+		r.homes["0-0"].rate = 0
+		require.Empty(t, r.run(statsPeriod, 0))
+	}
+}
+
+func TestBalancerLeavesLargeAndLatelyMovedHomes(t *testing.T) {
+	r := newLoadedRegion([]float64{600}, []float64{600})
+	r.homes["0-0"].records = largestMove + 1
+	r.run(statsPeriod, 0)
+	r.homes["1-0"].cell, r.homes["1-0"].epoch = firstCell, 1
+	require.Empty(t, r.run(restAfterMove, 0))
+	require.Equal(t, []string{"1-0"}, r.run(time.Hour, 0))
+}

@@ -1,0 +1,185 @@
+package steward
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
+)
+
+// catchUpTime is how long a model group takes to seat a new voter.
+const catchUpTime = 6 * time.Second
+
+// fleet is a model of a cluster on a fake clock: real maps and planning, and groups that follow
+// their wishes while they have a majority.
+type fleet struct {
+	t         *testing.T
+	base      *topology.Topology
+	now       time.Time
+	atlas     directory.Atlas
+	groups    map[group.ID]*modelGroup
+	repairers map[group.ID]*repairer
+	downSince map[string]time.Time
+	// commits counts the changes to maps, and mostChanging the most groups of one parent that were
+	// ever changing voters at once.
+	commits, mostChanging int
+}
+
+type modelGroup struct {
+	voters, wish []string
+	wishedAt     time.Time
+	index        uint64
+}
+
+func newFleet(t *testing.T, base *topology.Topology) *fleet {
+	f := &fleet{
+		t: t, base: base, now: time.Unix(1e9, 0),
+		groups: map[group.ID]*modelGroup{}, repairers: map[group.ID]*repairer{}, downSince: map[string]time.Time{},
+	}
+	f.atlas, _ = f.atlas.With(directory.Founding(base)...)
+	f.run(roundPeriod)
+	return f
+}
+
+func (f *fleet) stop(sites ...string) {
+	for _, site := range sites {
+		f.downSince[site] = f.now
+	}
+}
+
+func (f *fleet) stopRegion(name string) {
+	region, _ := f.base.Region(name)
+	for _, site := range region.Sites {
+		f.stop(site.Name)
+	}
+}
+
+func (f *fleet) up(site string) bool { return f.downSince[site].IsZero() }
+
+func (f *fleet) able(id group.ID) []string {
+	return slices.DeleteFunc(slices.Clone(f.groups[id].voters), func(site string) bool { return !f.up(site) })
+}
+
+func (f *fleet) hasMajority(id group.ID) bool { return 2*len(f.able(id)) > len(f.groups[id].voters) }
+
+func (f *fleet) commit(id group.ID, change *wire.Change) {
+	f.t.Helper()
+	change.Version = f.atlas.Map(id).Version
+	next, err := directory.Changed(f.atlas.Map(id), change)
+	if err != nil {
+		f.t.Fatalf("%v refuses %v: %v", id, change, err)
+	}
+	f.atlas, _ = f.atlas.With(next)
+	f.commits++
+}
+
+func (f *fleet) run(duration time.Duration) {
+	for end := f.now.Add(duration); f.now.Before(end); f.now = f.now.Add(roundPeriod) {
+		for _, placed := range f.atlas.Groups() {
+			if f.groups[placed.ID] == nil {
+				f.groups[placed.ID] = &modelGroup{voters: placed.Voters, wish: placed.Wish}
+			}
+			f.follow(placed.ID)
+		}
+		for _, m := range f.atlas {
+			if id := group.ID(m.Group); f.hasMajority(id) && directory.Quorum(f.atlas.Root(), id) != nil {
+				f.round(id)
+			}
+		}
+	}
+}
+
+func (f *fleet) follow(id group.ID) {
+	g := f.groups[id]
+	joining := func(site string) bool { return !slices.Contains(g.voters, site) && !f.up(site) }
+	if f.hasMajority(id) && f.now.Sub(g.wishedAt) >= catchUpTime && !sameSites(g.voters, g.wish) && !slices.ContainsFunc(g.wish, joining) {
+		g.voters = g.wish
+		g.index++
+	}
+}
+
+func (f *fleet) status(id group.ID) *wire.ReplicaStatus {
+	g := f.groups[id]
+	status := &wire.ReplicaStatus{Group: uint64(id), Leading: true, MembersIndex: g.index, Wish: &wire.Wish{Sites: g.wish}}
+	for _, site := range g.voters {
+		peer := &wire.ReplicaStatus_Peer{Site: site, Voter: true, Standing: f.up(site)}
+		if !f.up(site) {
+			peer.SilentMs = uint64(f.now.Sub(f.downSince[site]).Milliseconds())
+		}
+		status.Peers = append(status.Peers, peer)
+	}
+	return status
+}
+
+func (f *fleet) round(id group.ID) {
+	if f.repairers[id] == nil {
+		f.repairers[id] = newRepairer()
+	}
+	r, own, leaders := f.repairers[id], f.atlas.Map(id), map[group.ID]*wire.ReplicaStatus{}
+	for _, quorum := range own.Quorums {
+		if child := group.ID(quorum.Group); f.groups[child] != nil && f.hasMajority(child) {
+			leaders[child] = f.status(child)
+		}
+	}
+	change := r.planChange(newView(f.now, f.atlas, own, f.base, leaders), nil)
+	for _, site := range r.scout.due() {
+		r.scout.record(f.now, site, f.base.RegionOf(site), f.up(site))
+	}
+	if !directory.Empty(change) {
+		f.commit(id, change)
+	}
+	changing := 0
+	for _, quorum := range f.atlas.Map(id).Quorums {
+		if g := f.groups[group.ID(quorum.Group)]; leaders[group.ID(quorum.Group)] != nil && !own.Sealed {
+			if !slices.Equal(g.wish, quorum.Wish) {
+				g.wish, g.wishedAt = quorum.Wish, f.now
+			}
+			if !sameSites(g.voters, g.wish) {
+				changing++
+			}
+			f.checkSpread(group.ID(quorum.Group))
+		}
+	}
+	f.mostChanging = max(f.mostChanging, changing)
+}
+
+func (f *fleet) regions(id group.ID) (regions []string) {
+	for _, site := range f.groups[id].wish {
+		_, region := f.atlas.Site(site)
+		regions = append(regions, region.GetName())
+	}
+	return regions
+}
+
+func (f *fleet) checkSpread(id group.ID) {
+	counts := map[string]int{}
+	for _, site := range f.groups[id].wish {
+		region := f.base.RegionOf(site)
+		if counts[region]++; region != "" && 2*counts[region] > len(f.groups[id].wish) {
+			f.t.Fatalf("%v is wished a majority in %s: %v", id, region, f.groups[id].wish)
+		}
+	}
+}
+
+// requireVoters fails unless every group has so many voters up, and its parent knows them.
+func (f *fleet) requireVoters(least int) {
+	f.t.Helper()
+	for _, placed := range f.atlas.Groups() {
+		if g := f.groups[placed.ID]; len(f.able(placed.ID)) < least || !sameSites(g.voters, placed.Voters) {
+			f.t.Fatalf("%v has voters %v, of which %v are up; its parent has %v", placed.ID, g.voters, f.able(placed.ID), placed.Voters)
+		}
+	}
+}
+
+// requireRest fails if the stewards still change anything.
+func (f *fleet) requireRest() {
+	f.t.Helper()
+	before := f.commits
+	if f.run(time.Minute); f.commits != before {
+		f.t.Fatalf("%d more changes", f.commits-before)
+	}
+}

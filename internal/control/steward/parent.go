@@ -1,0 +1,222 @@
+package steward
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/internal/control/probe"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// roundGap is the least pause between two rounds, however fast maps change.
+	roundGap = 250 * time.Millisecond
+	// statsPeriod is how often a region reads its cells' statistics when it has no home to create.
+	statsPeriod = 10 * time.Second
+	// stepTimeout bounds each call of a round, so that one sick group delays the others little.
+	stepTimeout = 3 * time.Second
+	// moveTimeout is how long the balancer waits for one move.
+	moveTimeout = time.Minute
+	// homesPerCommand bounds how many homes one command creates.
+	homesPerCommand = 100
+)
+
+// parent is the work of the leader of the root or of a region quorum.
+type parent struct {
+	*Steward
+	id       group.ID
+	repairer *repairer
+	balancer balancer
+	// balancing is set while the balancer's moves run, and halted when they must end.
+	balancing, halted atomic.Bool
+	stats             map[group.ID]*wire.Stats
+	statsAt           time.Time
+	// background holds probes and moves, which outlast a round.
+	background sync.WaitGroup
+	probed     chan probeOutcome
+}
+
+type probeOutcome struct {
+	sites  []string
+	echoes []*wire.Echo
+}
+
+func (s *Steward) tendParent(ctx context.Context, id group.ID, wake <-chan struct{}) {
+	p := &parent{Steward: s, id: id, repairer: newRepairer(), stats: map[group.ID]*wire.Stats{}, probed: make(chan probeOutcome, 16)}
+	defer p.background.Wait()
+	for live := true; live; _, live = pause(ctx, roundPeriod-roundGap, wake) {
+		if err := p.round(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, directory.ErrStale) {
+			s.Log.Warn("the steward's round failed", "group", id, "error", err)
+		}
+		pause(ctx, roundGap, nil)
+	}
+}
+
+func (p *parent) round(ctx context.Context) error {
+	own, err := p.Maps.Read(ctx, p.id)
+	if err != nil || own.Sealed || !p.Maps.Atlas().Complete() {
+		return err
+	}
+	leaders := map[group.ID]*wire.ReplicaStatus{}
+	for _, sighting := range p.Prober.InspectAll(ctx, own.Quorums) {
+		if status := sighting.Status; status.GetLeading() {
+			leaders[group.ID(status.Group)] = status
+		}
+	}
+	p.findings.Store(p.id, leaderless(len(own.Quorums)-len(leaders)))
+	for len(p.probed) > 0 {
+		outcome := <-p.probed
+		for i, site := range outcome.sites {
+			p.repairer.scout.record(time.Now(), site, p.Topology().RegionOf(site), outcome.echoes[i] != nil)
+		}
+	}
+
+	v := newView(time.Now(), p.Maps.Atlas(), own, p.Topology(), leaders)
+	if !v.isRoot() {
+		p.readStats(ctx, v)
+	}
+	change := p.repairer.planChange(v, p.stats)
+	if sites := p.repairer.scout.due(); len(sites) > 0 {
+		p.background.Go(func() {
+			select {
+			case p.probed <- probeOutcome{sites, p.Prober.ProbeAll(ctx, sites)}:
+			default:
+			}
+		})
+	}
+	if !directory.Empty(change) {
+		if err := p.Maps.Commit(ctx, own, change); err != nil {
+			return err
+		}
+		p.logChange(own, change)
+		own = p.Maps.Atlas().Map(p.id)
+	}
+	if !own.Sealed {
+		p.instruct(ctx, own, leaders)
+	}
+	return nil
+}
+
+// readStats refreshes the cells' statistics when they are due, and lets the balancer see them.
+func (p *parent) readStats(ctx context.Context, v *view) {
+	due := v.now.Sub(p.statsAt) >= statsPeriod
+	fresh := make([]*wire.Stats, len(v.own.Quorums))
+	var reads sync.WaitGroup
+	for i, quorum := range v.own.Quorums {
+		if id := group.ID(quorum.Group); v.leaders[id] != nil && (due || len(uncreated(v.own, id, p.stats[id])) > 0) {
+			reads.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+				defer cancel()
+				fresh[i], _ = p.Caller.Stats(ctx, id, "")
+			})
+		}
+	}
+	reads.Wait()
+	healthy, calm := true, true
+	for i, quorum := range v.own.Quorums {
+		id := group.ID(quorum.Group)
+		healthy = healthy && fresh[i] != nil && sameSites(probe.Able(v.leaders[id]), quorum.Wish)
+		calm = calm && fresh[i].GetFailovers() == p.stats[id].GetFailovers()
+		if fresh[i] != nil {
+			p.stats[id] = fresh[i]
+		}
+	}
+	if due {
+		p.statsAt = v.now
+		p.balance(ctx, v, healthy, calm)
+	}
+}
+
+// balance starts the balancer's moves, one after another, unless there has just been a failover.
+// A missing voter or a failed move ends them, and the loads are then measured afresh.
+func (p *parent) balance(ctx context.Context, v *view, healthy, calm bool) {
+	if p.halted.Load() || !healthy {
+		p.balancer.reset()
+		p.halted.Store(p.balancing.Load())
+		return
+	}
+	stats := map[group.ID]*wire.Stats{}
+	for _, quorum := range v.own.Quorums {
+		stats[group.ID(quorum.Group)] = p.stats[group.ID(quorum.Group)]
+	}
+	p.balancer.observe(v.now, stats)
+	if p.balancing.Load() || !calm {
+		return
+	}
+	moves := p.balancer.plan(slices.Sorted(maps.Keys(stats)))
+	if len(moves) == 0 {
+		return
+	}
+	p.balancing.Store(true)
+	p.background.Go(func() {
+		defer p.balancing.Store(false)
+		for _, move := range moves {
+			if p.halted.Load() {
+				return
+			}
+			ctx, cancel := context.WithTimeout(ctx, moveTimeout)
+			err := p.Move(ctx, move.home, move.from, move.to)
+			cancel()
+			if err != nil {
+				p.Log.Warn("could not even the load by moving a home", "home", move.home, "to", move.to, "error", err)
+				p.halted.Store(true)
+				return
+			}
+			p.Log.Info("moved a home to even the load", "home", move.home, "from", move.from, "to", move.to)
+		}
+	})
+}
+
+// instruct sends each group what its parent's map asks of it and it does not have yet.
+func (p *parent) instruct(ctx context.Context, own *wire.Map, leaders map[group.ID]*wire.ReplicaStatus) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, quorum := range own.Quorums {
+		id := group.ID(quorum.Group)
+		status := leaders[id]
+		if status == nil {
+			continue
+		}
+		calls.Go(func() {
+			var err error
+			if !slices.Equal(status.Wish.GetSites(), quorum.Wish) {
+				err = p.Caller.Wish(ctx, id, &wire.Wish{Epoch: status.Wish.GetEpoch() + 1, Sites: quorum.Wish})
+			}
+			if homes := uncreated(own, id, p.stats[id]); err == nil && id.IsCell() && p.stats[id] != nil && len(homes) > 0 {
+				_, err = p.Caller.Command(ctx, id, directory.AddHomes(homes[:min(len(homes), homesPerCommand)], status.Applied, own.FenceFloor))
+			}
+			if err != nil {
+				p.Log.Debug("a group will be instructed again", "group", id, "error", err)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func (p *parent) logChange(before *wire.Map, change *wire.Change) {
+	for _, quorum := range change.Quorums {
+		id := group.ID(quorum.Group)
+		if old := directory.Quorum(before, id); !slices.Equal(old.GetWish(), quorum.Wish) {
+			p.Log.Info("asking for voters", "group", id, "were", old.GetWish(), "voters", quorum.Wish)
+		} else {
+			p.Log.Info("group has its voters", "group", id, "voters", quorum.Voters)
+		}
+	}
+	if len(change.Homes) > 0 {
+		p.Log.Info("recorded the places of homes", "group", p.id, "homes", len(change.Homes))
+	}
+	for _, site := range change.RemoveSites {
+		p.Log.Info("site retired", "retired", site)
+	}
+	for _, region := range change.Regions {
+		p.Log.Info("region retired", "retired", region.Name)
+	}
+}

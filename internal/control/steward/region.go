@@ -1,0 +1,163 @@
+package steward
+
+import (
+	"slices"
+
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
+)
+
+// planRegion works out a region quorum's next change from its view and its cells' latest statistics.
+func (r *repairer) planRegion(v *view, stats map[group.ID]*wire.Stats) *wire.Change {
+	change := &wire.Change{Version: v.own.Version}
+	entry := directory.Region(v.atlas.Root(), group.ID(v.own.Group))
+	switch {
+	case v.own.Sealed || entry == nil:
+		return change
+	case entry.State != wire.RegionEntry_ACTIVE:
+		change.Seal = true
+		return change
+	}
+	// An adoption stands alone, because the other steps would take the adopted homes for new ones.
+	if adopt(v, change); len(change.Quorums)+len(change.Homes) > 0 {
+		return change
+	}
+	if dropRetired(v, change); len(change.Retired) > 0 {
+		return change
+	}
+	change.Quorums = r.plan(v)
+	complete := r.addCells(v, change)
+	recordMoves(v, stats, change)
+	// A new region waits for all its cells, or the first would get every home.
+	if complete || len(v.own.Homes) > 0 {
+		assignHomes(v, change)
+	}
+	for _, site := range v.own.Sites {
+		if site.State == wire.SiteEntry_RETIRING && len(v.atlas.GroupsAt(site.Name)) == 0 {
+			change.RemoveSites = append(change.RemoveSites, site.Name)
+		}
+	}
+	return change
+}
+
+// adopt takes over the cells and homes of a retiring region. No data moves but by repair.
+func adopt(v *view, change *wire.Change) {
+	for _, region := range v.atlas.Regions() {
+		if sealed := v.atlas.Map(group.ID(region.Group)); region.Successor == v.own.Group && sealed.GetSealed() {
+			change.Quorums, change.Homes = notAdopted(sealed, v.own)
+			return
+		}
+	}
+}
+
+// dropRetired lets go of the cells that a recovery has ended, so that new ones take their places.
+func dropRetired(v *view, change *wire.Change) {
+	for _, retired := range v.atlas.Root().GetRetired() {
+		if directory.Quorum(v.own, group.ID(retired.Group)) != nil {
+			change.Retired, change.RemoveQuorums = append(change.Retired, retired), append(change.RemoveQuorums, retired.Group)
+		}
+	}
+}
+
+// notAdopted lists the entries of a sealed map that its successor's lacks.
+func notAdopted(sealed, successor *wire.Map) (quorums []*wire.Quorum, homes []*wire.HomeEntry) {
+	for _, quorum := range sealed.Quorums {
+		if id := group.ID(quorum.Group); directory.Quorum(successor, id) == nil && directory.Retired(successor, id) == nil {
+			quorums = append(quorums, quorum)
+		}
+	}
+	known := homesByName(successor)
+	for _, home := range sealed.Homes {
+		if newer(home.Epoch, known[home.Name]) {
+			homes = append(homes, home)
+		}
+	}
+	return quorums, homes
+}
+
+// addCells starts the cells that the region lacks, and reports whether it has them all running.
+func (r *repairer) addCells(v *view, change *wire.Change) bool {
+	number, serial := group.ID(v.own.Group).RegionNumber(), 0
+	for _, quorum := range v.own.Quorums {
+		if id := group.ID(quorum.Group); id.RegionNumber() == number {
+			serial = max(serial, id.Serial())
+		}
+	}
+	for _, retired := range v.own.Retired {
+		if id := group.ID(retired.Group); id.RegionNumber() == number {
+			serial = max(serial, id.Serial())
+		}
+	}
+	lacking := max(int(v.own.LeastCells), v.staying.Settings.Cells(len(v.own.Sites))) - len(v.own.Quorums)
+	for i := range min(lacking, repairsAtOnce) {
+		id := group.Cell(number, serial+1+i)
+		r.scout.explore(v, id)
+		voters := v.planner.Voters(id, v.home(id), nil, func(site string) bool { return v.open[site] && r.scout.answers(v.now, site) })
+		if voters == nil {
+			break
+		}
+		v.planner.Add(voters)
+		change.Quorums = append(change.Quorums, &wire.Quorum{Group: uint64(id), Voters: voters, Wish: voters, Creating: true})
+	}
+	return lacking <= 0 && !slices.ContainsFunc(v.own.Quorums, (*wire.Quorum).GetCreating)
+}
+
+// recordMoves enters the homes that the region's cells serve under a newer epoch.
+func recordMoves(v *view, stats map[group.ID]*wire.Stats, change *wire.Change) {
+	known := homesByName(v.own)
+	for _, quorum := range v.own.Quorums {
+		for _, home := range stats[group.ID(quorum.Group)].GetHomes() {
+			if home.Phase == wire.HomeState_SERVING && newer(home.Epoch, known[home.Name]) {
+				known[home.Name] = &wire.HomeEntry{Name: home.Name, Group: quorum.Group, Epoch: home.Epoch}
+				change.Homes = append(change.Homes, known[home.Name])
+			}
+		}
+	}
+}
+
+// assignHomes gives each home that the root has newly delegated to the cell with the fewest.
+func assignHomes(v *view, change *wire.Change) {
+	known, counts := homesByName(v.own), map[uint64]int{}
+	for _, home := range v.own.Homes {
+		counts[home.Group]++
+	}
+	for _, home := range change.Homes {
+		known[home.Name] = home
+	}
+	cells := slices.DeleteFunc(slices.Clone(v.own.Quorums), func(q *wire.Quorum) bool {
+		return q.Creating || v.leaders[group.ID(q.Group)] == nil
+	})
+	for _, home := range v.atlas.Root().Homes {
+		if home.Group == v.own.Group && home.Epoch == directory.FirstEpoch && known[home.Name] == nil && len(cells) > 0 {
+			cell := slices.MinFunc(cells, func(a, b *wire.Quorum) int { return counts[a.Group] - counts[b.Group] }).Group
+			counts[cell]++
+			change.FenceFloor = v.atlas.Root().FenceFloor
+			change.Homes = append(change.Homes, &wire.HomeEntry{Name: home.Name, Group: cell, Epoch: directory.FirstEpoch})
+		}
+	}
+}
+
+// uncreated lists the homes that the region has assigned to a cell that has never known them.
+func uncreated(own *wire.Map, cell group.ID, stats *wire.Stats) (homes []string) {
+	known := map[string]bool{}
+	for _, home := range stats.GetHomes() {
+		known[home.Name] = true
+	}
+	for _, home := range own.Homes {
+		if home.Group == uint64(cell) && home.Epoch == directory.FirstEpoch && !known[home.Name] {
+			homes = append(homes, home.Name)
+		}
+	}
+	return homes
+}
+
+func homesByName(m *wire.Map) map[string]*wire.HomeEntry {
+	homes := make(map[string]*wire.HomeEntry, len(m.GetHomes()))
+	for _, home := range m.GetHomes() {
+		homes[home.Name] = home
+	}
+	return homes
+}
+
+func newer(epoch uint64, than *wire.HomeEntry) bool { return than == nil || epoch > than.Epoch }

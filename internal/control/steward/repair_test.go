@@ -1,0 +1,176 @@
+package steward
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
+)
+
+var firstCell = group.Cell(1, 1)
+
+func TestPausesAndRestartsChangeNothing(t *testing.T) {
+	f := newFleet(t, topologytest.Reference(5, 12))
+	for range 5 {
+		f.stopRegion("r0")
+		f.run(18 * time.Second)
+		clear(f.downSince)
+		f.run(4 * time.Second)
+	}
+	if f.commits != 0 {
+		t.Fatalf("%d changes", f.commits)
+	}
+}
+
+func TestFiveVotersSoonAfterALostRegionAndBackWhenItReturns(t *testing.T) {
+	f := newFleet(t, topologytest.Reference(5, 200))
+	f.stopRegion("r0")
+	f.run(90 * time.Second)
+	f.requireVoters(5)
+	if got := fmt.Sprint(f.regions(firstCell)); got != "[r1 r1 r2 r2 r3]" || f.mostChanging > repairsAtOnce {
+		t.Fatalf("voters in %s; %d groups changed at once", got, f.mostChanging)
+	}
+
+	clear(f.downSince)
+	f.mostChanging = 0
+	f.run(steadyAfter - roundPeriod)
+	for id := range f.groups {
+		if slices.Contains(f.regions(id), "r0") {
+			t.Fatalf("%v went back to a region that had only just returned", id)
+		}
+	}
+	f.run(4 * time.Minute)
+	for _, quorum := range f.atlas.Map(group.Region(1)).Quorums {
+		if got := fmt.Sprint(f.regions(group.ID(quorum.Group))); got != "[r0 r0 r1 r1 r2]" {
+			t.Fatalf("%v has voters in %s", group.ID(quorum.Group), got)
+		}
+	}
+	if f.mostChanging > improvementsAtOnce {
+		t.Fatalf("%d groups changed at once", f.mostChanging)
+	}
+	f.requireRest()
+}
+
+func TestTwoRegionsLeftHoldFourVoters(t *testing.T) {
+	f := newFleet(t, topologytest.Reference(3, 5))
+	f.stopRegion("r0")
+	f.run(time.Minute)
+	f.requireVoters(4)
+	f.requireRest()
+	clear(f.downSince)
+	f.run(6 * time.Minute)
+	f.requireVoters(5)
+	f.requireRest()
+	if got := fmt.Sprint(f.regions(firstCell)); got != "[r0 r0 r1 r1 r2]" {
+		t.Fatal(got)
+	}
+}
+
+func TestAGroupWithoutAMajorityIsLeftAlone(t *testing.T) {
+	f := newFleet(t, topologytest.Reference(5, 40))
+	voters := f.groups[firstCell].voters
+	f.stop(voters[:3]...)
+	f.run(15 * time.Minute)
+	if wish := directory.Quorum(f.atlas.Map(group.Region(1)), firstCell).Wish; !slices.Equal(wish, voters) {
+		t.Fatalf("the wish went from %v to %v", voters, wish)
+	}
+	// Two voters that return a moment after the third have not stayed away from a working group.
+	delete(f.downSince, voters[0])
+	f.run(roundPeriod)
+	clear(f.downSince)
+	f.run(10 * time.Second)
+	if !slices.Equal(f.groups[firstCell].wish, voters) {
+		t.Fatalf("the wish went from %v to %v", voters, f.groups[firstCell].wish)
+	}
+}
+
+func TestAReplacementThatDiesIsReplaced(t *testing.T) {
+	f := newFleet(t, topologytest.Reference(5, 40))
+	g := f.groups[firstCell]
+	f.stop(g.voters[0])
+	for sameSites(g.wish, g.voters) {
+		f.run(roundPeriod)
+	}
+	f.stop(slices.DeleteFunc(slices.Clone(g.wish), func(site string) bool { return slices.Contains(g.voters, site) })...)
+	f.run(time.Minute)
+	f.requireVoters(5)
+}
+
+func TestRepairFindsTheFewLiveSitesOfARegion(t *testing.T) {
+	f := newFleet(t, topologytest.Reference(3, 60))
+	f.stopRegion("r0")
+	delete(f.downSince, "r0-s58")
+	f.run(90 * time.Second)
+	f.requireVoters(5)
+}
+
+func TestARetiredSiteLeavesOnlyOnceItHoldsNothing(t *testing.T) {
+	f := newFleet(t, topologytest.Reference(3, 5))
+	site, _ := f.atlas.Site("r0-s0")
+	site = proto.CloneOf(site)
+	site.State = wire.SiteEntry_RETIRING
+	f.commit(group.Region(1), &wire.Change{Sites: []*wire.SiteEntry{site}})
+	for range 30 {
+		f.run(roundPeriod)
+		for id, g := range f.groups {
+			if listed, _ := f.atlas.Site(site.Name); listed == nil && slices.Contains(g.voters, site.Name) {
+				t.Fatalf("the site left while it votes in %v", id)
+			}
+		}
+	}
+	if listed, _ := f.atlas.Site(site.Name); listed != nil || f.atlas.Homes()[site.Name] == nil {
+		t.Fatal("the site should be gone, and its home should stay")
+	}
+	f.requireVoters(5)
+}
+
+func TestARetiredRegionsCellsAndHomesPassToItsSuccessor(t *testing.T) {
+	for _, dark := range []bool{false, true} {
+		f := newFleet(t, topologytest.Reference(4, 12))
+		if dark {
+			f.stopRegion("r0")
+		}
+		region := proto.CloneOf(f.atlas.Region("r0"))
+		region.State, region.Successor = wire.RegionEntry_RETIRING, uint64(group.Region(3))
+		late := &wire.HomeEntry{Name: "late", Group: region.Group}
+		f.commit(group.Root, &wire.Change{Regions: []*wire.RegionEntry{region}, Homes: []*wire.HomeEntry{late}})
+		before := f.atlas.Homes()
+		f.run(3 * time.Minute)
+
+		if f.atlas.Region("r0") != nil || f.regions(firstCell)[0] != "r2" {
+			t.Fatalf("r0 is %v, and its cell has voters in %v", f.atlas.Region("r0"), f.regions(firstCell))
+		}
+		after := f.atlas.Homes()
+		for name, home := range before {
+			if !proto.Equal(home, after[name]) {
+				t.Fatalf("home %v became %v", home, after[name])
+			}
+		}
+		if after["late"] == nil || directory.Home(f.atlas.Root(), "r0-s0").Group != region.Successor {
+			t.Fatal("the successor lacks a home")
+		}
+		f.requireVoters(5)
+		f.requireRest()
+	}
+}
+
+func TestNewCellsGetNewHomes(t *testing.T) {
+	f := newFleet(t, topologytest.Reference(3, 5))
+	f.commit(group.Region(1), &wire.Change{LeastCells: 3})
+	f.run(10 * time.Second)
+	f.commit(group.Root, &wire.Change{Homes: []*wire.HomeEntry{
+		{Name: "a", Group: uint64(group.Region(1))}, {Name: "b", Group: uint64(group.Region(1))},
+	}})
+	f.run(roundPeriod)
+	homes := f.atlas.Homes()
+	if got := fmt.Sprint(group.ID(homes["a"].GetGroup()), group.ID(homes["b"].GetGroup())); got != "cell-1-2 cell-1-3" {
+		t.Fatal(got)
+	}
+}

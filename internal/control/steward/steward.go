@@ -1,0 +1,159 @@
+// Package steward looks after the hierarchy, on whichever node leads a group.
+//
+// The leader of the root or of a region quorum compares its map with what its groups say, and
+// takes one step towards it in each round: it replaces voters that stay away, returns to the
+// preferred placement, creates cells and homes, records moves and evens out load. It only
+// requests: a wish for voters is committed to the parent's map first and then sent to the group,
+// whose own log decides, so a group without a majority is never touched. The leader of a cell
+// drives the moves of its frozen homes to their end, with no parent.
+//
+// A steward saves nothing. Two that overlap, as after a split, can waste work but do no harm:
+// maps change by compare-and-swap, and wishes and moves carry epochs.
+package steward
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/control/probe"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/node/mapcache"
+	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/shared/sleep"
+	"example.com/kestrel/internal/wire"
+)
+
+// roundPeriod is how often a node looks at what it leads, and a leader at its groups.
+const roundPeriod = 2 * time.Second
+
+// Host runs the node's replicas.
+type Host interface {
+	Found(id group.ID, voters []string, commands [][]byte) error
+	Replicas() []*wire.ReplicaStatus
+	Drop(id group.ID)
+	Ended(id group.ID) bool
+}
+
+// Config is what a steward needs from its node.
+type Config struct {
+	Site     string
+	Topology func() *topology.Topology
+	Network  transport.Network
+	Host     Host
+	Maps     *mapcache.Client
+	Caller   *route.Caller
+	Prober   *probe.Prober
+	Log      *slog.Logger
+}
+
+// Steward runs a task for each group that its node leads.
+type Steward struct {
+	Config
+	news <-chan struct{}
+	// moving carries the cells that are about to freeze a home.
+	moving chan group.ID
+	// findings holds for the metrics what each task saw last: a cell's *wire.Stats, a parent's leaderless.
+	findings sync.Map
+	// founding holds the groups that Genesis has yet to found.
+	founding sync.Map
+}
+
+// New returns a steward that starts with Run and is fed by Receive.
+func New(config Config) *Steward {
+	s := &Steward{Config: config, news: config.Maps.Watch(), moving: make(chan group.ID, 16)}
+	s.Prober.Past = s.past
+	return s
+}
+
+// Receive handles the notices of a move in a message. A dropped one only makes the move slower.
+func (s *Steward) Receive(_ string, message *wire.DirectoryMessage) {
+	for _, site := range message.WarmRequests {
+		s.Network.Warm(site, transport.LaneRequest, warmBytes)
+	}
+	for _, site := range message.WarmLogs {
+		s.Network.Warm(site, transport.LaneLog, warmBytes)
+	}
+	if message.Moving != 0 {
+		select {
+		case s.moving <- group.ID(message.Moving):
+		default:
+		}
+	}
+}
+
+type task struct {
+	stop context.CancelFunc
+	wake chan struct{}
+}
+
+func (t task) nudge() {
+	select {
+	case t.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Run starts and stops the tasks until ctx ends.
+func (s *Steward) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	founder := task{wake: make(chan struct{}, 1)}
+	running.Go(func() { s.found(ctx, founder.wake) })
+	round := time.NewTimer(sleep.ToBeat(roundPeriod))
+	defer round.Stop()
+
+	tasks := map[group.ID]task{}
+	for {
+		var moving group.ID
+		news := false
+		select {
+		case <-ctx.Done():
+			return
+		case <-round.C:
+			round.Reset(sleep.ToBeat(roundPeriod))
+		case moving = <-s.moving:
+		case <-s.news:
+			news = true
+			founder.nudge()
+		}
+		leading := map[group.ID]bool{}
+		for _, status := range s.Host.Replicas() {
+			id := group.ID(status.Group)
+			leading[id] = status.Leading
+			if _, started := tasks[id]; status.Leading && !started {
+				taskCtx, stop := context.WithCancel(ctx)
+				t := task{stop, make(chan struct{}, 1)}
+				tasks[id] = t
+				if id.IsCell() {
+					running.Go(func() { s.tendCell(taskCtx, id, t.wake) })
+				} else {
+					running.Go(func() { s.tendParent(taskCtx, id, t.wake) })
+				}
+			}
+		}
+		for id, t := range tasks {
+			if !leading[id] {
+				t.stop()
+				delete(tasks, id)
+				s.findings.Delete(id)
+			} else if id == moving || news && !id.IsCell() {
+				t.nudge()
+			}
+		}
+	}
+}
+
+// pause waits for so long, or until woken, and reports whether ctx is still live.
+func pause(ctx context.Context, period time.Duration, wake <-chan struct{}) (woken, live bool) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(period):
+	case <-wake:
+		woken = true
+	}
+	return woken, ctx.Err() == nil
+}

@@ -1,0 +1,54 @@
+package cell
+
+import (
+	"time"
+
+	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/core/replica"
+)
+
+const (
+	// A burst of grants is expected from this long before an owner would be reported, and is taken
+	// to be over this long after the last such warning.
+	burstWarning = 5 * replica.TickPeriod / 2
+	burstLasts   = 2 * time.Second
+	// One step reads ahead this many values.
+	preloadStep = 256
+)
+
+// burst is a voter's use of the end of a TTL, in which it would otherwise only wait.
+type burst struct {
+	near   bool
+	overAt time.Duration
+}
+
+// BurstNear reports whether an owner's records are likely to move in a moment.
+func (c *Cell) BurstNear() bool { return c.burst.near }
+
+// expectBurst takes the time until the voter's next report may be due.
+func (c *Cell) expectBurst(wait time.Duration) {
+	if c.burst.near = wait < burstWarning && c.expiryNear(); c.burst.near {
+		c.burst.overAt = c.now + burstLasts
+	} else if c.now > c.burst.overAt {
+		c.state.DropPreloaded()
+	}
+}
+
+// prepareBurst reads ahead some values of unheard owners, and reports whether there are more. Heirs
+// are chosen near the leader, so only a replica there, at which they wait, will be asked for them.
+func (c *Cell) prepareBurst() bool {
+	if !c.burst.near || !c.Serves() {
+		return false
+	}
+	if leader := c.Leader(); leader != "" && c.Geography.RegionOf(leader) != c.Geography.RegionOf(c.Site) {
+		return false
+	}
+	left := preloadStep
+	c.state.Sessions(func(session lease.Session) bool {
+		if session.Held > 0 && !c.alive(session) {
+			left -= c.state.Preload(session.ID, left)
+		}
+		return left > 0
+	})
+	return left == 0
+}

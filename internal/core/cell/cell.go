@@ -1,0 +1,184 @@
+// Package cell joins a replica, the lease state machine and the timing of sessions into one pure
+// core. Every voter reports silence; whichever leads turns a majority of reports into an expiry.
+package cell
+
+import (
+	"time"
+
+	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/core/liveness"
+	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// A report is repeated this often for as long as it stands.
+	reportRetry = 100 * time.Millisecond
+	// A voter asks again this soon for a new round, since a request can be lost on its way to the leader.
+	clearRetry = time.Second
+	// Sessions that fall silent this close together are reported together.
+	reportGrain         = 5 * time.Millisecond
+	sessionsPerDatagram = 64
+)
+
+// Acknowledger carries a voter's answers to digests.
+type Acknowledger interface {
+	ToNode(site string, message *wire.RenewalMessage)
+}
+
+// Cell is one replica of a cell. It is driven just as a replica.Replica is.
+type Cell struct {
+	*replica.Replica
+	state *lease.State
+	voter *liveness.Voter
+	acks  Acknowledger
+	now   time.Duration
+	// dueAt is when the cell last asked to be advanced.
+	dueAt time.Duration
+
+	// cleared is set once the log has voided whatever an earlier run of this voter reported.
+	cleared bool
+	clearAt time.Duration
+	view    uint64
+	// reportedTo is the leader that last got this voter's report.
+	reportedTo       string
+	scanAt, repeatAt time.Duration
+	burst            burst
+	warden
+}
+
+// New starts a cell's replica from whatever its disk holds.
+func New(config replica.Config, acks Acknowledger, now time.Duration) (*Cell, error) {
+	state := lease.New()
+	member, err := replica.New(config, state, now)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cell{
+		Replica: member, state: state, acks: acks, now: now, dueAt: now,
+		voter:  liveness.NewVoter(state, member.LastIndex(), replica.HeardFor, now),
+		warden: warden{cases: map[lease.SessionID]*silenceCase{}},
+	}
+	member.ExpiryNear = c.expiryNear
+	return c, nil
+}
+
+// SetTime tells the cell the time of the calls and disk completions that follow.
+func (c *Cell) SetTime(now time.Duration) {
+	c.now = now
+	c.Replica.SetTime(now)
+	c.voter.SetTime(now, c.InTouch())
+	c.voter.Overdue(now - c.dueAt)
+	c.dueAt = max(c.dueAt, now)
+}
+
+// Receive takes a message from an authenticated site.
+func (c *Cell) Receive(from string, envelope *wire.Envelope) {
+	switch {
+	case envelope.Digest != nil:
+		c.onDigest(from, envelope.Digest)
+	case envelope.Silence != nil:
+		c.onSilence(from, envelope.Silence)
+	default:
+		c.Replica.Receive(from, envelope)
+	}
+}
+
+func (c *Cell) onDigest(from string, digest *wire.Digest) {
+	voters, index := c.Voters()
+	view, quorum := c.Vouching()
+	ack := &wire.DigestAck{Cell: uint64(c.Group), Applied: c.Applied(), Relayed: digest.Relayed, View: view, Quorum: uint32(quorum)}
+	if quorum == 0 {
+		ack.Quorum = uint32(len(voters)/2 + 1)
+	}
+	if c.Seated() {
+		c.voter.Hear(digest, quorum > 0 && c.cleared, ack, func(part *wire.DigestAck) { c.acks.ToNode(from, &wire.RenewalMessage{Ack: part}) })
+	}
+	if digest.MembersIndex < index {
+		c.acks.ToNode(from, &wire.RenewalMessage{Voters: []*wire.CellVoters{{Cell: ack.Cell, MembersIndex: index, Voters: voters}}})
+	}
+}
+
+// Advance does all the work that is due, and returns the time at which it must next be called.
+func (c *Cell) Advance() time.Duration {
+	c.dueAt = max(c.advance(), c.now)
+	return c.dueAt
+}
+
+func (c *Cell) advance() time.Duration {
+	next := c.Replica.Advance()
+	if !c.Seated() {
+		return next
+	}
+	// A follower that serves a session's stream learns of new grants only with the commit index.
+	busy := c.state.TakePushed() && c.Leading()
+	if busy {
+		c.Hurry()
+	}
+	// A voter that is copying the state would not see its request applied.
+	if !c.cleared && c.now >= c.clearAt && c.Leader() != "" && !c.Fetching() {
+		c.clearAt, busy = c.now+clearRetry, true
+		c.propose(&wire.Command{KeepAll: true}, func(applied bool) { c.cleared = c.cleared || applied })
+	}
+	c.report()
+	if c.Leading() && c.judge() {
+		busy = true
+	}
+	if busy {
+		next = c.Replica.Advance()
+	}
+	if c.prepareBurst() {
+		return c.now
+	}
+	return min(next, c.scanAt)
+}
+
+func (c *Cell) propose(command *wire.Command, done func(applied bool)) {
+	c.Propose(wire.Encode(command), done)
+}
+
+// report sends this voter's report to the leader or, while there is none, to every voter, so that
+// the next leader starts with them in hand.
+func (c *Cell) report() {
+	if view := c.Shifted(); view != c.view {
+		c.view = view
+		c.voter.Restart()
+	}
+	leader := c.Leader()
+	if c.now < c.scanAt && leader == c.reportedTo {
+		return
+	}
+	report, isNew, wait := c.voter.Report()
+	c.expectBurst(wait)
+	c.scanAt = c.now + min(max(wait, reportGrain), replica.TickPeriod)
+	if len(report.Silent)+len(report.Heard) > 0 {
+		if isNew || leader != c.reportedTo || c.now >= c.repeatAt {
+			c.repeatAt = c.now + reportRetry
+			c.sendReport(leader, report)
+		}
+		c.scanAt = min(c.scanAt, c.repeatAt)
+	} else if wait > replica.TickPeriod {
+		// The replica's own tick comes soon enough, and saves a wake-up.
+		c.scanAt = c.NextTick()
+	}
+	c.reportedTo = leader
+}
+
+func (c *Cell) sendReport(leader string, report *wire.Silence) {
+	c.onSilence(c.Site, report)
+	voters, _ := c.Voters()
+	for start := 0; start < max(len(report.Silent), len(report.Heard)); start += sessionsPerDatagram / 2 {
+		part := func(all []uint64) []uint64 {
+			return all[min(start, len(all)):min(start+sessionsPerDatagram/2, len(all))]
+		}
+		envelope := &wire.Envelope{Group: uint64(c.Group), Silence: &wire.Silence{
+			Silent: part(report.Silent), SilentRounds: part(report.SilentRounds),
+			Heard: part(report.Heard), HeardRounds: part(report.HeardRounds),
+		}}
+		for _, site := range voters {
+			if site != c.Site && (site == leader || leader == "") {
+				c.Network.Send(site, replica.PathDatagram, envelope)
+			}
+		}
+	}
+}

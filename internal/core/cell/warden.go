@@ -1,0 +1,234 @@
+package cell
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// An heir must have been heard this recently: a standby in a dark region has not expired yet.
+	heirHeardWithin = 3*limits.RenewalPeriod + limits.RenewalPeriod/2
+	// Heirs whose distances from the leader differ by less than this share a tier.
+	tierWidth = 10 * time.Millisecond
+	// A deal names at least this many heirs of a pool, if it has them, and more if they lack room.
+	heirsPerPool = 64
+	// At most this many deals are on their way through the log.
+	maxDeals = 16
+	// A deal that could place nothing is not tried again for this long.
+	dealRetry = 500 * time.Millisecond
+	// A session has at most this many leases recalled at once, which makes planned moves gradual.
+	openRecalls = 128
+	// The log names this many of the sites whose owners expire together.
+	loggedSites = 4
+)
+
+// warden is the leader's part: it proposes expiries, keeps, deals and recalls.
+type warden struct {
+	cases map[lease.SessionID]*silenceCase
+	// reopened is set when a case has changed since the last look.
+	reopened         bool
+	deals            int
+	recalling        bool
+	dealAt, recallAt time.Duration
+}
+
+// silenceCase is what the voters have reported of one session in one round.
+type silenceCase struct {
+	round    uint64
+	silentAt []string
+	// heardAgain is set when a voter that reported wants to acknowledge the session again.
+	heardAgain bool
+	proposed   bool
+}
+
+func (c *Cell) onSilence(from string, report *wire.Silence) {
+	if len(report.Silent) != len(report.SilentRounds) || len(report.Heard) != len(report.HeardRounds) {
+		return
+	}
+	for i, id := range report.Silent {
+		if found := c.caseOf(id, report.SilentRounds[i]); found != nil && !slices.Contains(found.silentAt, from) {
+			found.silentAt = append(found.silentAt, from)
+		}
+	}
+	for i, id := range report.Heard {
+		if found := c.caseOf(id, report.HeardRounds[i]); found != nil {
+			found.heardAgain = true
+			found.silentAt = slices.DeleteFunc(found.silentAt, func(site string) bool { return site == from })
+		}
+	}
+}
+
+// caseOf is nil unless the session is in that round.
+func (c *Cell) caseOf(id, round uint64) *silenceCase {
+	session, attached := c.state.Session(lease.SessionID(id))
+	if !attached || session.Round != round {
+		return nil
+	}
+	if len(c.cases) > 2*limits.CellSessions {
+		// Only a leader closes cases. Reports are repeated, so forgetting them all costs little.
+		clear(c.cases)
+	}
+	if found := c.cases[session.ID]; found == nil || found.round != round {
+		c.cases[session.ID] = &silenceCase{round: round}
+	}
+	c.reopened = true
+	return c.cases[session.ID]
+}
+
+// judge proposes whatever is due, and reports whether anything was.
+func (c *Cell) judge() bool {
+	command, held := c.verdicts()
+	unsettled, orphans := c.state.Backlog()
+	due := 0
+	if len(command.Expire) > 0 {
+		due = held
+	}
+	if c.deals == 0 && (unsettled > 0 || orphans > 0 && c.now >= c.dealAt) {
+		due += unsettled + orphans
+	}
+	if due > 0 {
+		c.dealAt = c.now + dealRetry
+		// With nothing to settle and nobody to take an orphan, a deal would only grow the log.
+		if heirs := c.heirs(due, held+unsettled > 0); len(heirs) > 0 || held+unsettled > 0 {
+			command.Deal = &wire.Deal{Heirs: heirs}
+		} else {
+			c.dealAt = c.now + replica.TickPeriod/2
+		}
+	}
+	if !c.recalling && c.now >= c.recallAt {
+		c.recallAt = c.now + replica.TickPeriod/2
+		command.Recalls = c.state.PlanRecalls(openRecalls, func(id lease.SessionID) bool {
+			session, _ := c.state.Session(id)
+			return c.alive(session)
+		})
+	}
+	if command.Deal == nil && len(command.Expire)+len(command.Keep)+len(command.Recalls) == 0 {
+		return false
+	}
+	c.submit(command)
+	if command.Deal != nil {
+		for due -= lease.DealRecords; due > 0 && c.deals < maxDeals; due -= lease.DealRecords {
+			c.submit(&wire.Command{Deal: command.Deal})
+		}
+	}
+	return true
+}
+
+// verdicts returns the expiries and keeps that are due, and how many leases the expiries end.
+func (c *Cell) verdicts() (command *wire.Command, held int) {
+	command = &wire.Command{}
+	if !c.reopened {
+		return command, 0
+	}
+	c.reopened = false
+	open := map[lease.SessionID]*silenceCase{}
+	c.state.Sessions(func(session lease.Session) bool {
+		found := c.cases[session.ID]
+		if found == nil || found.round != session.Round {
+			return true
+		}
+		open[session.ID] = found
+		named := &wire.SessionRound{Session: uint64(session.ID), Round: found.round}
+		switch {
+		case found.proposed:
+		case c.Majority(func(site string) bool { return slices.Contains(found.silentAt, site) }):
+			found.proposed, command.Expire, held = true, append(command.Expire, named), held+session.Held
+		case found.heardAgain:
+			found.proposed, command.Keep = true, append(command.Keep, named)
+		}
+		return true
+	})
+	c.cases = open
+	return command, held
+}
+
+func (c *Cell) submit(command *wire.Command) {
+	_, orphansBefore := c.state.Backlog()
+	failovers := c.state.Failovers()
+	if held, sites := c.owners(command.Expire); held > 0 {
+		c.Logger.Info("sessions silent", "sessions", len(command.Expire), "leases", held, "at", sites[:min(len(sites), loggedSites)])
+	}
+	if command.Deal != nil {
+		c.deals++
+	}
+	c.recalling = c.recalling || len(command.Recalls) > 0
+	c.propose(command, func(bool) {
+		// If the command was lost, the repeated reports open its cases again.
+		for _, named := range slices.Concat(command.Expire, command.Keep) {
+			if found := c.cases[lease.SessionID(named.Session)]; found != nil {
+				found.proposed = false
+			}
+		}
+		if command.Deal != nil {
+			c.deals--
+			if _, orphans := c.state.Backlog(); orphans != orphansBefore || orphans == 0 {
+				c.dealAt = 0
+			}
+		}
+		c.recalling = c.recalling && len(command.Recalls) == 0
+		if len(command.Expire) > 0 && c.state.Failovers() > failovers {
+			c.Logger.Info("sessions expired", "sessions", len(command.Expire))
+		}
+	})
+}
+
+// owners returns how many leases the sessions hold, and the sites of those that hold any.
+func (c *Cell) owners(sessions []*wire.SessionRound) (held int, sites []string) {
+	for _, named := range sessions {
+		if session, _ := c.state.Session(lease.SessionID(named.Session)); session.Held > 0 {
+			held, sites = held+session.Held, append(sites, session.Site)
+		}
+	}
+	return held, sites
+}
+
+func (c *Cell) alive(session lease.Session) bool {
+	found := c.cases[session.ID]
+	return c.voter.HeardWithin(session, heirHeardWithin) && (found == nil || found.round != session.Round || !found.proposed)
+}
+
+// expiryNear reports whether an owner has gone unheard.
+func (c *Cell) expiryNear() bool {
+	near := false
+	c.state.Sessions(func(session lease.Session) bool {
+		near = session.Held > 0 && !c.alive(session)
+		return !near
+	})
+	return near
+}
+
+// heirs lists live sessions with room, nearest to this leader first, so that their first writes
+// cross no other wide-area link than the quorum's.
+func (c *Cell) heirs(records int, anyPool bool) []*wire.Deal_Heir {
+	type candidate struct {
+		lease.Session
+		tier uint32
+	}
+	var candidates []candidate
+	here := c.Geography.RegionOf(c.Site)
+	c.state.Sessions(func(session lease.Session) bool {
+		if session.Room > 0 && (anyPool || c.state.Orphans(session.Pool) > 0) && c.alive(session) {
+			distance := c.Geography.RoundTrip(here, c.Geography.RegionOf(session.Site))
+			candidates = append(candidates, candidate{session, uint32(distance / tierWidth)})
+		}
+		return true
+	})
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Or(cmp.Compare(a.tier, b.tier), b.Room-a.Room) })
+	var heirs []*wire.Deal_Heir
+	named, room := map[string]int{}, map[string]int{}
+	for _, heir := range candidates {
+		// Orphans that outlast a deal may need an heir with other key prefixes, so then all are named.
+		if !anyPool || named[heir.Pool] < heirsPerPool || room[heir.Pool] < records {
+			heirs = append(heirs, &wire.Deal_Heir{Session: uint64(heir.ID), Tier: heir.tier})
+			named[heir.Pool]++
+			room[heir.Pool] += heir.Room
+		}
+	}
+	return heirs
+}

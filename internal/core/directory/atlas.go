@@ -1,0 +1,198 @@
+package directory
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
+)
+
+// Atlas is one version of each map, ordered by group. It is never modified.
+type Atlas []*wire.Map
+
+// With returns the atlas with those of the maps that are newer than its own, and lists them.
+func (a Atlas) With(maps ...*wire.Map) (next Atlas, taken []*wire.Map) {
+	next = a
+	for _, m := range maps {
+		if id := group.ID(m.Group); id == 0 || id.IsCell() || m.Version <= next.Map(id).GetVersion() {
+			continue
+		}
+		next = upsert(next, []*wire.Map{m}, (*wire.Map).GetGroup)
+		slices.SortFunc(next, func(a, b *wire.Map) int { return cmp.Compare(a.Group, b.Group) })
+		taken = append(taken, m)
+		// A new region's sites must be known before its quorum can be founded on them.
+		for _, quorum := range m.Quorums {
+			if quorum.Founding != nil {
+				var founding []*wire.Map
+				next, founding = next.With(quorum.Founding)
+				taken = append(taken, founding...)
+			}
+		}
+	}
+	return next, taken
+}
+
+// Map is a directory's map, or nil.
+func (a Atlas) Map(id group.ID) *wire.Map { return Find(a, id) }
+
+// Root is the root's map, or nil.
+func (a Atlas) Root() *wire.Map { return a.Map(group.Root) }
+
+// Complete reports whether there is a map of the root and of each of its regions.
+func (a Atlas) Complete() bool {
+	return a.Root() != nil && !slices.ContainsFunc(a.Regions(), func(r *wire.RegionEntry) bool { return a.Map(group.ID(r.Group)) == nil })
+}
+
+// Regions lists the regions that have not been retired.
+func (a Atlas) Regions() []*wire.RegionEntry {
+	return slices.DeleteFunc(slices.Clone(a.Root().GetRegions()), func(r *wire.RegionEntry) bool { return r.State == wire.RegionEntry_RETIRED })
+}
+
+// Region finds one of Regions by name, or returns nil.
+func (a Atlas) Region(name string) *wire.RegionEntry {
+	return first(a.Regions(), func(r *wire.RegionEntry) bool { return r.Name == name })
+}
+
+// Site finds a site and its region, or returns nils.
+func (a Atlas) Site(name string) (*wire.SiteEntry, *wire.RegionEntry) {
+	for _, region := range a.Regions() {
+		if site := Site(a.Map(group.ID(region.Group)), name); site != nil {
+			return site, region
+		}
+	}
+	return nil, nil
+}
+
+// Retired reports whether a recovery has ended the cell.
+func (a Atlas) Retired(id group.ID) bool { return Retired(a.Root(), id) != nil }
+
+// OpenSites holds the sites that may be given replicas.
+func (a Atlas) OpenSites() map[string]bool {
+	open := map[string]bool{}
+	for _, region := range a.Regions() {
+		for _, site := range a.Map(group.ID(region.Group)).GetSites() {
+			open[site.Name] = site.State == wire.SiteEntry_ACTIVE && region.State == wire.RegionEntry_ACTIVE
+		}
+	}
+	return open
+}
+
+// Homes gives each home's newest entry in any region's map.
+func (a Atlas) Homes() map[string]*wire.HomeEntry {
+	homes := map[string]*wire.HomeEntry{}
+	for _, m := range a {
+		if group.ID(m.Group) == group.Root {
+			continue
+		}
+		for _, home := range m.Homes {
+			if known := homes[home.Name]; known == nil || home.Epoch > known.Epoch {
+				homes[home.Name] = home
+			}
+		}
+	}
+	return homes
+}
+
+// Placed is a group with its place in the hierarchy.
+type Placed struct {
+	*wire.Quorum
+	ID, Parent group.ID
+	// Region is the region that a cell or region quorum serves. It is empty for the root.
+	Region string
+}
+
+// Names reports whether the site votes in the group or is wished to.
+func (p Placed) Names(site string) bool {
+	return slices.Contains(p.Voters, site) || slices.Contains(p.Wish, site)
+}
+
+// GroupsAt lists the groups that name a site.
+func (a Atlas) GroupsAt(site string) []Placed {
+	return slices.DeleteFunc(a.Groups(), func(p Placed) bool { return !p.Names(site) })
+}
+
+// Groups lists every group, ordered by ID.
+func (a Atlas) Groups() []Placed {
+	var groups []Placed
+	for _, m := range a {
+		for _, quorum := range m.Quorums {
+			placed := Placed{Quorum: quorum, ID: group.ID(quorum.Group), Parent: group.ID(m.Group)}
+			if a.Retired(placed.ID) {
+				continue
+			}
+			if !placed.ID.IsCell() {
+				placed.Region = Region(m, placed.ID).GetName()
+			} else if region, adopted := a.regionOf(placed.ID, m); adopted {
+				continue
+			} else if region != nil {
+				placed.Parent, placed.Region = group.ID(region.Group), region.Name
+			}
+			groups = append(groups, placed)
+		}
+	}
+	slices.SortStableFunc(groups, func(a, b Placed) int { return cmp.Compare(a.ID, b.ID) })
+	return groups
+}
+
+// regionOf finds the region that serves a cell of a map, unless a successor's map lists the cell
+// too. A region is retired only once its cells are adopted, but the root's map may come before the
+// two that show it.
+func (a Atlas) regionOf(cell group.ID, m *wire.Map) (region *wire.RegionEntry, adopted bool) {
+	for region = Region(a.Root(), group.ID(m.Group)); ; {
+		retired, successor := region.GetState() == wire.RegionEntry_RETIRED, a.Map(group.ID(region.GetSuccessor()))
+		if (retired || m.Sealed) && Quorum(successor, cell) != nil {
+			return nil, true
+		}
+		if !retired || successor == nil {
+			return region, false
+		}
+		region, m = Region(a.Root(), group.ID(successor.Group)), successor
+	}
+}
+
+// Topology is the fleet that a complete atlas describes. What maps do not hold comes from base.
+func (a Atlas) Topology(base *topology.Topology) *topology.Topology {
+	return a.topology(base, func(*wire.RegionEntry, *wire.SiteEntry) bool { return true })
+}
+
+// Staying is Topology without the sites and regions that are being retired.
+func (a Atlas) Staying(base *topology.Topology) *topology.Topology {
+	return a.topology(base, func(region *wire.RegionEntry, site *wire.SiteEntry) bool {
+		return region.State == wire.RegionEntry_ACTIVE && site.State != wire.SiteEntry_RETIRING
+	})
+}
+
+func (a Atlas) topology(base *topology.Topology, include func(*wire.RegionEntry, *wire.SiteEntry) bool) *topology.Topology {
+	var regions []topology.Region
+	roundTrips := map[string]map[string]time.Duration{}
+	for _, entry := range a.Regions() {
+		region := topology.Region{Name: entry.Name, RoundTrips: map[string]time.Duration{}}
+		for _, site := range a.Map(group.ID(entry.Group)).GetSites() {
+			if include(entry, site) {
+				region.Sites = append(region.Sites, topology.Site{
+					Name: site.Name, Region: entry.Name, Addr: site.Addr, PeerAddr: site.PeerAddr, HTTPAddr: site.HttpAddr, Weight: site.Weight,
+				})
+			}
+		}
+		if len(region.Sites) == 0 {
+			continue
+		}
+		for _, trip := range entry.RoundTrips {
+			if earlier, listed := roundTrips[trip.Region]; listed {
+				region.RoundTrips[trip.Region] = time.Duration(trip.Nanoseconds)
+				earlier[entry.Name] = time.Duration(trip.Nanoseconds)
+			}
+		}
+		roundTrips[entry.Name] = region.RoundTrips
+		regions = append(regions, region)
+	}
+	fleet := topology.New(regions)
+	fleet.Cluster, fleet.Settings, fleet.Search = base.Cluster, base.Settings, base.Search
+	fleet.Settings.SitesPerCell = int(a.Root().GetSettings().GetSitesPerCell())
+	fleet.Settings.VoterSpread = a.Root().GetSettings().GetVoterSpread()
+	fleet.Settings = fleet.Settings.WithDefaults()
+	return fleet
+}

@@ -1,0 +1,183 @@
+package directory_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/wire"
+)
+
+type table map[string][]byte
+
+func (t table) Get(key string) ([]byte, bool) { value, found := t[key]; return value, found }
+func (t table) Set(key string, value []byte)  { t[key] = value }
+func (t table) Delete(key string)             { delete(t, key) }
+
+func load(t testing.TB, saved table) replica.Machine {
+	machine := directory.NewMachine(group.Root)
+	err := machine.Load(saved, func(_ string, visit func(string, []byte) error) (err error) {
+		for key, value := range saved {
+			err = errors.Join(err, visit(key, value))
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return machine
+}
+
+func apply(t testing.TB, machine replica.Machine, command []byte) *wire.ChangeResult {
+	result := &wire.ChangeResult{}
+	if err := result.UnmarshalVT(machine.Apply(1, command, true)); err != nil {
+		t.Fatal(err)
+	}
+	return result
+}
+
+func read(t testing.TB, machine replica.Machine) *wire.Map {
+	answer, _ := machine.Query(nil)
+	m := &wire.Map{}
+	if err := m.UnmarshalVT(answer); err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+func foundedRegion(t testing.TB, saved table) replica.Machine {
+	machine := load(t, saved)
+	first := directory.Founding(topologytest.Reference(3, 12))[1]
+	apply(t, machine, directory.ParentCharter(nil, first).Commands[0])
+	return machine
+}
+
+func TestAChangeAppliesOnceAndIsSaved(t *testing.T) {
+	saved := table{}
+	machine := foundedRegion(t, saved)
+	move := wire.Encode(&wire.Change{Version: 1, Homes: []*wire.HomeEntry{{Name: "r0-s0", Group: uint64(group.Cell(1, 2)), Epoch: 1}}})
+	if first, again := apply(t, machine, move), apply(t, machine, move); first.Code != wire.ChangeResult_APPLIED || again.Code != wire.ChangeResult_STALE {
+		t.Fatal(first, again)
+	}
+	machine.Save()
+	m := read(t, load(t, saved))
+	if m.Version != 2 || directory.Home(m, "r0-s0").Epoch != 1 || !proto.Equal(m, read(t, machine)) {
+		t.Fatal(m)
+	}
+	if answer, _ := machine.Query(wire.Encode(&wire.Map{Version: 2})); answer != nil {
+		t.Fatal("a caller that is current was sent the map")
+	}
+}
+
+func TestBadChangesChangeNothing(t *testing.T) {
+	cell, other, sites := uint64(group.Cell(1, 1)), uint64(group.Cell(1, 2)), []string{"r0-s0"}
+	for reason, change := range map[string]*wire.Change{
+		"founded once":     {Found: &wire.Map{Version: 9}},
+		"under epoch 0":    {Homes: []*wire.HomeEntry{{Name: "r0-s0", Group: other}}},
+		"founded twice":    {Quorums: []*wire.Quorum{{Group: cell, Voters: sites, Wish: sites, Creating: true}}},
+		"no voters":        {Quorums: []*wire.Quorum{{Group: cell}}},
+		"the parent of":    {Quorums: []*wire.Quorum{{Group: uint64(group.Root), Voters: sites, Wish: sites}}},
+		"a retired region": {RemoveQuorums: []uint64{cell}},
+	} {
+		machine := foundedRegion(t, table{})
+		before := read(t, machine)
+		change.Version = 1
+		if result := apply(t, machine, wire.Encode(change)); !strings.Contains(result.Detail, reason) || !proto.Equal(before, read(t, machine)) {
+			t.Errorf("%s: got %v", reason, result)
+		}
+	}
+}
+
+func FuzzApply(f *testing.F) {
+	f.Add(wire.Encode(&wire.Change{Version: 1, Seal: true, RemoveSites: []string{"r0-s1"}, Homes: []*wire.HomeEntry{{Name: "r0-s0"}}}))
+	f.Fuzz(func(t *testing.T, command []byte) {
+		machine := foundedRegion(t, table{})
+		before := read(t, machine)
+		apply(t, machine, command)
+		after := read(t, machine)
+		if len(after.Homes) < len(before.Homes) || len(after.Quorums) < len(before.Quorums) {
+			t.Fatal("a home or a cell was lost")
+		}
+	})
+}
+
+func TestFoundingMapsDescribeTheTopology(t *testing.T) {
+	small := topologytest.Reference(5, 12)
+	small.Settings.SitesPerCell = 10
+	checkFounding(t, small)
+	// The default size of a cell must give each of these regions two cells too.
+	checkFounding(t, topologytest.Reference(5, 24))
+}
+
+func checkFounding(t *testing.T, fleet *topology.Topology) {
+	t.Helper()
+	fleet.Settings.VoterSpread = "1-2-2"
+	path := filepath.Join(t.TempDir(), "founding")
+	if err := directory.WriteFounding(path, fleet); err != nil {
+		t.Fatal(err)
+	}
+	maps, err := directory.ReadMaps(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	atlas, _ := directory.Atlas{}.With(maps...)
+	if got := atlas.Topology(topologytest.Reference(1, 1)); !reflect.DeepEqual(got.Regions, fleet.Regions) || got.Settings != fleet.Settings {
+		t.Fatalf("got %+v", got)
+	}
+	if charters := directory.Charters(maps); len(charters) != 16 || !reflect.DeepEqual(charters, directory.Charters(directory.Founding(fleet))) {
+		t.Fatal("founders would disagree")
+	}
+}
+
+func TestDamagedAndNewerFilesAreToldApart(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "maps")
+	if err := directory.WriteFounding(path, topologytest.Reference(1, 1)); err != nil {
+		t.Fatal(err)
+	}
+	good, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	flipped := slices.Clone(good)
+	flipped[len(good)/2] ^= 1
+	for name, data := range map[string][]byte{"empty": nil, "short": good[:len(good)-9], "flipped": flipped, "newer": wire.Encode(&wire.SavedMaps{Format: 2})} {
+		if err := os.WriteFile(path, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := directory.ReadMaps(path); err == nil || errors.Is(err, directory.ErrDamaged) == (name == "newer") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// BenchmarkStart is what a node of a fleet of 3,000 sites does with its maps when it starts.
+func BenchmarkStart(b *testing.B) {
+	fleet := topologytest.Fleet(slices.Repeat([]int{200}, 15), func(a, b int) time.Duration { return time.Duration(b - a) })
+	path := filepath.Join(b.TempDir(), "founding")
+	if err := directory.WriteFounding(path, fleet); err != nil {
+		b.Fatal(err)
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		maps, err := directory.ReadMaps(path)
+		if err != nil {
+			b.Fatal(err)
+		}
+		atlas, _ := directory.Atlas{}.With(maps...)
+		atlas.Topology(fleet)
+		b.ReportMetric(float64(atlas[1].SizeVT()), "region-map-bytes")
+		b.ReportMetric(float64(atlas.Root().SizeVT()), "root-map-bytes")
+	}
+}

@@ -1,0 +1,119 @@
+package directory
+
+import (
+	"hash/fnv"
+	"maps"
+	"slices"
+
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/placement"
+	"example.com/kestrel/internal/wire"
+)
+
+// FirstEpoch is the epoch of a home that has never moved.
+const FirstEpoch = 0
+
+// Founding lays out a new cluster and returns its first maps, the root's first.
+func Founding(fleet *topology.Topology) []*wire.Map {
+	root := &wire.Map{Group: uint64(group.Root), Version: 1, Settings: SettingsEntry(fleet.Settings)}
+	all := []*wire.Map{root}
+	for _, g := range placement.Genesis(fleet) {
+		quorum := &wire.Quorum{Group: uint64(g.ID), Voters: g.Voters, Wish: g.Voters}
+		if g.ID.IsCell() {
+			parent := all[len(all)-1]
+			parent.Quorums = append(parent.Quorums, quorum)
+			for _, home := range g.Homes {
+				parent.Homes = append(parent.Homes, &wire.HomeEntry{Name: home, Group: quorum.Group, Epoch: FirstEpoch})
+				root.Homes = append(root.Homes, &wire.HomeEntry{Name: home, Group: parent.Group, Epoch: FirstEpoch})
+			}
+			continue
+		}
+		root.Quorums = append(root.Quorums, quorum)
+		if g.ID != group.Root {
+			region, _ := fleet.Region(g.Region)
+			root.Regions = append(root.Regions, RegionEntry(g.ID, region))
+			all = append(all, FirstMap(g.ID, region))
+		}
+	}
+	return all
+}
+
+// WriteFounding saves a new cluster's first maps. Founders read their groups from this file, so they
+// agree although the topology file or the placement rules change later.
+func WriteFounding(path string, fleet *topology.Topology) error {
+	return WriteMaps(path, Founding(fleet)...)
+}
+
+// FirstMap is the map of a region that has no cells yet.
+func FirstMap(id group.ID, region topology.Region) *wire.Map {
+	m := &wire.Map{Group: uint64(id), Version: 1}
+	for _, site := range region.Sites {
+		m.Sites = append(m.Sites, SiteEntry(site))
+	}
+	return m
+}
+
+// SiteEntry is an active site as a map holds it.
+func SiteEntry(site topology.Site) *wire.SiteEntry {
+	return &wire.SiteEntry{Name: site.Name, Addr: site.Addr, PeerAddr: site.PeerAddr, HttpAddr: site.HTTPAddr, Weight: site.Weight}
+}
+
+// RegionEntry is an active region as the root's map holds it.
+func RegionEntry(id group.ID, region topology.Region) *wire.RegionEntry {
+	entry := &wire.RegionEntry{Group: uint64(id), Name: region.Name}
+	for _, name := range slices.Sorted(maps.Keys(region.RoundTrips)) {
+		entry.RoundTrips = append(entry.RoundTrips, &wire.RegionEntry_RoundTrip{Region: name, Nanoseconds: int64(region.RoundTrips[name])})
+	}
+	return entry
+}
+
+// SettingsEntry is the settings as the root's map holds them.
+func SettingsEntry(settings topology.Settings) *wire.PlacementSettings {
+	return &wire.PlacementSettings{SitesPerCell: uint32(settings.SitesPerCell), VoterSpread: settings.VoterSpread}
+}
+
+// Charter is what each founder of a group starts from.
+type Charter struct {
+	ID       group.ID
+	Voters   []string
+	Commands [][]byte
+}
+
+// ParentCharter founds the root or a region quorum with its first map.
+func ParentCharter(voters []string, first *wire.Map) Charter {
+	return Charter{group.ID(first.Group), voters, [][]byte{wire.Encode(&wire.Change{Found: first})}}
+}
+
+// Charters lists the groups of a new cluster, given its founding maps.
+func Charters(founding []*wire.Map) []Charter {
+	var charters []Charter
+	for _, parent := range founding {
+		homes := map[uint64][]string{}
+		for _, home := range parent.Homes {
+			homes[home.Group] = append(homes[home.Group], home.Name)
+		}
+		for _, quorum := range parent.Quorums {
+			if id := group.ID(quorum.Group); id.IsCell() {
+				charters = append(charters, Charter{id, quorum.Voters, [][]byte{AddHomes(homes[quorum.Group], 0, 0)}})
+			} else if first := Find(founding, id); first != nil {
+				charters = append(charters, ParentCharter(quorum.Voters, first))
+			}
+		}
+	}
+	return charters
+}
+
+// AddHomes is the cell command that creates homes. It may be repeated.
+func AddHomes(homes []string, since, floor uint64) []byte {
+	command := &wire.Command{}
+	for _, home := range homes {
+		// Every founder must build the same command, so the ID cannot be random.
+		id := fnv.New64a()
+		id.Write([]byte(home))
+		command.Operations = append(command.Operations, &wire.Operation{
+			Id: id.Sum64(), Since: since, Kind: &wire.Operation_AddHome{AddHome: &wire.AddHome{Home: home, Floor: floor}},
+		})
+	}
+	return wire.Encode(command)
+}

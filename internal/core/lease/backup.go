@@ -1,0 +1,89 @@
+package lease
+
+import (
+	"fmt"
+	"strings"
+
+	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/wire"
+)
+
+// Blank implements replica.Salvageable.
+func (s *State) Blank() replica.Machine { return New() }
+
+// Cursor finds the first key of a saved state at or after a key, or "" if there is none. It is
+// called with rising keys.
+type Cursor func(from string) (key string, value []byte, err error)
+
+func (c Cursor) scan(prefix string, visit func(key string, value []byte) error) error {
+	for from := prefix; ; {
+		key, value, err := c(from)
+		if err != nil || !strings.HasPrefix(key, prefix) {
+			return err
+		}
+		if err := visit(key, value); err != nil {
+			return err
+		}
+		from = key + "\x00"
+	}
+}
+
+// ReadHomes reads the fence counter and the homes of a saved state.
+func ReadHomes(cursor Cursor) (*wire.Stats, error) {
+	saved, stats := &wire.SavedCell{}, &wire.Stats{}
+	if err := cursor.scan(cellKey, func(_ string, value []byte) error { return saved.UnmarshalVT(value) }); err != nil {
+		return nil, err
+	}
+	stats.Fence = saved.Fence
+	return stats, cursor.scan(homePrefix, func(_ string, value []byte) error {
+		home := &wire.HomeState{}
+		stats.Homes = append(stats.Homes, home)
+		return home.UnmarshalVT(value)
+	})
+}
+
+// ReadRecords visits a home's records in a saved state, in key order and with their values. The
+// values lie apart from the rest, so they need a cursor of their own.
+func ReadRecords(records, values Cursor, home string, visit func(*wire.SavedRecord) error) error {
+	return records.scan(recordPrefix+home+"/", func(key string, encoded []byte) error {
+		saved := &wire.SavedRecord{}
+		if err := saved.UnmarshalVT(encoded); err != nil {
+			return err
+		}
+		if saved.Key = key[len(recordPrefix):]; saved.Version > 0 {
+			found, value, err := values(valuePrefix + saved.Key)
+			if err != nil {
+				return err
+			}
+			if found != valuePrefix+saved.Key {
+				return fmt.Errorf("record %q has no value", saved.Key)
+			}
+			saved.Value = value
+		}
+		return visit(saved)
+	})
+}
+
+// beginRestore closes a home until the last page of a backup is installed. The check that it is
+// empty and the closing are one step, so no record can be created in between and overwritten.
+func (s *State) beginRestore(h *home, step *wire.MoveStep) *wire.Result {
+	page := step.Page
+	switch {
+	case page.GetSource() == 0 || Fence(page.Fence) > MaxFence:
+		return failure(wire.Code_INVALID, "the step has no valid page")
+	case h == nil:
+	case h.Source == page.Source:
+		return &wire.Result{}
+	case h.serving() && h.Records > 0:
+		return failure(wire.Code_HELD, "home %q has records", step.Home)
+	case step.Epoch <= h.Epoch:
+		return failure(wire.Code_WRONG_CELL, "home %q has moved", step.Home)
+	default:
+		h.Phase = wire.HomeState_INSTALLING
+	}
+	h = s.begin(h, step)
+	h.Source, h.Restoring, h.Revision = page.Source, true, max(h.Revision, page.Revision)
+	s.saved.Fence = max(s.saved.Fence, page.Fence)
+	s.changed[homeTopic(h.Name)] = struct{}{}
+	return &wire.Result{}
+}

@@ -1,0 +1,276 @@
+package lease
+
+import (
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// An export page ends after about this many bytes, which leaves room for one more full record in
+// a command.
+const exportPageBytes = 2 << 20
+
+// move applies one step of a move. Epochs make the steps safe to repeat and to delay: each attempt
+// to move a home has its own, and the new cell decides it once, by the last page or by a refusal.
+func (s *State) move(step *wire.MoveStep) *wire.Result {
+	if refusal := checkHomeName(step.GetHome()); refusal != nil {
+		return refusal
+	}
+	h := s.homes[step.Home]
+	frozen := h != nil && h.Phase == wire.HomeState_FROZEN && h.Epoch == step.Epoch
+	result := &wire.Result{}
+	switch step.Step {
+	case wire.MoveStep_FREEZE:
+		if h != nil && h.serving() && step.Epoch == h.Epoch+1 && step.Target != 0 {
+			s.freeze(h, detached(step))
+		} else if h == nil || h.Epoch != step.Epoch || h.Target != step.Target {
+			result = failure(wire.Code_WRONG_CELL, "the cell does not serve home %q at epoch %d", step.Home, step.Epoch-1)
+		}
+	case wire.MoveStep_INSTALL:
+		result = s.install(h, step)
+	case wire.MoveStep_RESTORE:
+		result = s.beginRestore(h, step)
+	case wire.MoveStep_REFUSE:
+		result = s.refuse(h, step)
+	case wire.MoveStep_FINISH:
+		// The step is repeated until the home has no records. Those that are left are never served.
+		if frozen || h != nil && h.Phase == wire.HomeState_MOVED && h.Epoch == step.Epoch {
+			s.purge(h, stepRecords)
+			h.Phase = wire.HomeState_MOVED
+		}
+	case wire.MoveStep_THAW:
+		if frozen {
+			s.serve(h)
+		}
+	default:
+		return failure(wire.Code_INVALID, "unknown step")
+	}
+	if h = s.homes[step.Home]; h != nil {
+		result.Home = proto.CloneOf(h.HomeState)
+	}
+	return result
+}
+
+// freeze parks every claim on the home's records, so that nothing changes them until it is served
+// again, and tells their sessions.
+func (s *State) freeze(h *home, step *wire.MoveStep) {
+	told := map[*session]bool{}
+	park := func(c claim) *wire.Claim {
+		if c.session == nil {
+			return nil
+		}
+		if !told[c.session] {
+			told[c.session] = true
+			s.notify(c.session, &wire.Grant{Kind: wire.Grant_MOVING, Key: h.Name})
+		}
+		return &wire.Claim{Session: uint64(c.id), Acquire: c.acquire, Controller: c.Controller, Identity: c.Identity}
+	}
+	for _, r := range s.recordsOf(h, maxRecords) {
+		s.settle(r)
+		s.reindex(r, func() {
+			parked := &parkedClaims{owner: park(r.owner)}
+			for _, waiter := range r.queue {
+				parked.queue = append(parked.queue, park(waiter))
+			}
+			r.owner, r.queue, r.parked = claim{}, nil, parked
+		})
+	}
+	h.Phase, h.Epoch, h.Target, h.TargetVoters = wire.HomeState_FROZEN, step.Epoch, step.Target, step.TargetVoters
+	s.changed[homeTopic(h.Name)] = struct{}{}
+}
+
+// serve brings parked claims to life. Their sessions start a new round and a new timer here: a
+// controller may still believe in a lease on the word of the cell that froze it. After a thaw that
+// cell is this one, so a session that stayed attached keeps its timer.
+func (s *State) serve(h *home) {
+	thawing := h.Phase == wire.HomeState_FROZEN
+	adopt := func(parked *wire.Claim) claim {
+		if parked == nil || checkController(SessionID(parked.Session), parked.Controller) != nil {
+			return claim{}
+		}
+		c := s.sessions[SessionID(parked.Session)]
+		stayed := thawing && c != nil
+		if c == nil {
+			c = s.admit(SessionID(parked.Session), parked.Controller, parked.Identity)
+		}
+		if !stayed {
+			c.Round, c.adoptedAt = s.index, s.index
+			// A session that holds or awaits a lease here has no need to find the way.
+			if c.records.Len()+len(c.waits) == 0 {
+				c.arrivedAt = s.index
+			}
+		}
+		s.unsaved.session(c.id)
+		return claim{c, parked.Acquire}
+	}
+	for _, r := range s.recordsOf(h, maxRecords) {
+		s.reindex(r, func() {
+			parked := r.parked
+			r.parked, r.owner = nil, adopt(parked.owner)
+			for _, waiter := range parked.queue {
+				if adopted := adopt(waiter); adopted.session != nil {
+					r.queue = append(r.queue, adopted)
+				}
+			}
+			if r.orphan = r.owner.session == nil && r.pool != ""; r.owner.session != nil {
+				r.position, r.quiet, r.repeated = s.nextPosition(r.owner.session, true), false, true
+			}
+		})
+		if !r.held() && len(r.queue) > 0 {
+			s.vacate(r, true)
+		}
+	}
+	h.Phase, h.Target, h.TargetVoters, h.Installed, h.Horizon = wire.HomeState_SERVING, 0, nil, "", s.index
+	h.Restoring = false
+}
+
+func (s *State) purge(h *home, most int) {
+	for _, r := range s.recordsOf(h, most) {
+		s.remove(r)
+	}
+	s.events.forget(h)
+	h.Installed = ""
+}
+
+// begin readies a home for an epoch that the cell has not heard of, or returns nil if it serves
+// the home. A frozen home may be dropped: a later epoch exists only if that move succeeded.
+func (s *State) begin(h *home, step *wire.MoveStep) *home {
+	if h == nil {
+		h = s.newHome(&wire.HomeState{Name: strings.Clone(step.Home)})
+	} else if h.serving() {
+		return nil
+	}
+	s.purge(h, maxRecords)
+	h.Phase, h.Epoch, h.Target, h.TargetVoters, h.Restoring = wire.HomeState_INSTALLING, step.Epoch, 0, nil, false
+	return h
+}
+
+func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
+	page := step.Page
+	if page == nil || Fence(page.Fence) > MaxFence {
+		return failure(wire.Code_INVALID, "the step has no valid page")
+	}
+	for i, saved := range page.Records {
+		name, err := limits.Home(saved.Key)
+		if err != nil || name != step.Home || saved.Key <= page.After || i > 0 && saved.Key <= page.Records[i-1].Key ||
+			saved.Fence > page.Fence || page.Next != "" && saved.Key > page.Next {
+			return failure(wire.Code_INVALID, "record %q does not belong in this page", saved.Key)
+		}
+	}
+	if page.Restore && (h == nil || h.Source != page.Source || step.Epoch > h.Epoch) {
+		return failure(wire.Code_INVALID, "the home is not being restored from this backup")
+	}
+	if (h == nil || step.Epoch > h.Epoch) && page.After == "" {
+		if h = s.begin(h, step); h == nil {
+			return failure(wire.Code_INVALID, "the cell already serves home %q", step.Home)
+		}
+	}
+	switch {
+	case h == nil || step.Epoch > h.Epoch || step.Epoch == h.Epoch && h.Phase == wire.HomeState_INSTALLING && page.After > h.Installed:
+		return &wire.Result{Code: wire.Code_EARLY}
+	case page.Restore != h.Restoring || step.Epoch != h.Epoch || h.Phase != wire.HomeState_INSTALLING || page.After != h.Installed:
+		return &wire.Result{}
+	}
+	copies := pageCopies{names: map[string]string{}, sessions: map[uint64]*wire.Claim{}}
+	for _, saved := range page.Records {
+		r := s.create(h, saved.Key)
+		if s.unsaved.record(r); saved.Version > 0 {
+			s.setValue(r, saved.Value)
+		}
+		saved.Pool, saved.Origin, saved.Owner = copies.name(saved.Pool), copies.name(saved.Origin), copies.claim(saved.Owner)
+		for i, waiter := range saved.Queue {
+			saved.Queue[i] = copies.claim(waiter)
+		}
+		s.restore(r, saved)
+	}
+	for _, id := range page.Cancelled {
+		s.keepReceipt(id, cancelledIn(h))
+	}
+	s.saved.Fence, h.Installed = max(s.saved.Fence, page.Fence), strings.Clone(page.Next)
+	if !page.Restore {
+		h.Revision, h.Source = page.Revision, page.Source
+	}
+	if page.Next == "" {
+		s.serve(h)
+	}
+	return &wire.Result{}
+}
+
+// pageCopies detaches from a page's log entry what its records have in common, once for all of them.
+type pageCopies struct {
+	names    map[string]string
+	sessions map[uint64]*wire.Claim
+}
+
+func (p pageCopies) name(name string) string {
+	copied, known := p.names[name]
+	if !known {
+		copied = strings.Clone(name)
+		p.names[copied] = copied
+	}
+	return copied
+}
+
+// claim relies on a frozen home's claims of one session all describing it alike.
+func (p pageCopies) claim(c *wire.Claim) *wire.Claim {
+	if c == nil {
+		return nil
+	}
+	first := p.sessions[c.Session]
+	if first == nil {
+		first = detached(c)
+		p.sessions[c.Session] = first
+	}
+	return &wire.Claim{Session: c.Session, Acquire: c.Acquire, Attachment: c.Attachment, Controller: first.Controller, Identity: first.Identity}
+}
+
+func (s *State) refuse(h *home, step *wire.MoveStep) *wire.Result {
+	undecided := h == nil || step.Epoch > h.Epoch || step.Epoch == h.Epoch && h.Phase == wire.HomeState_INSTALLING
+	switch {
+	case undecided:
+		// A cell that serves the home at an earlier epoch can never install this one.
+		if h = s.begin(h, step); h != nil {
+			h.Phase = wire.HomeState_REFUSED
+		}
+	case step.Epoch < h.Epoch || h.Phase != wire.HomeState_REFUSED:
+		// A later epoch exists only if this one was served, or if the old cell has already thawed
+		// and will not act on the answer.
+		return &wire.Result{Code: wire.Code_HELD}
+	}
+	return &wire.Result{}
+}
+
+func (s *State) export(query *wire.ExportQuery) *wire.Answer {
+	h := s.homes[query.GetHome()]
+	if h == nil || !h.serving() && h.Phase != wire.HomeState_FROZEN {
+		return s.wrongCell(query.GetHome())
+	}
+	page := &wire.ExportPage{After: query.After, Fence: s.saved.Fence, Revision: h.Revision, Source: h.Source}
+	// To get a value costs more with each table on disk, and so the more records there are.
+	var ahead map[string][]byte
+	if table, ok := s.table.(replica.Ordered); ok {
+		ahead = table.ReadAhead(valuePrefix+h.Name+"/", valuePrefix+query.After+"\x00", exportPageBytes)
+	}
+	size := 0
+	s.ascend(h.Name+"/", query.After, func(r *record) bool {
+		if size >= exportPageBytes {
+			page.Next = page.Records[len(page.Records)-1].Key
+			return false
+		}
+		saved := r.save()
+		if saved.Key, saved.Value = r.key, ahead[r.valueKey]; saved.Value == nil || r.written != nil || r.version == 0 {
+			saved.Value = s.value(r)
+		}
+		page.Records = append(page.Records, saved)
+		size += saved.SizeVT()
+		return true
+	})
+	if page.Next == "" && !h.serving() {
+		page.Cancelled = s.receipts.matching(cancelledIn(h))
+	}
+	return &wire.Answer{Page: page, Home: h.HomeState}
+}

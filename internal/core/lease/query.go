@@ -1,0 +1,221 @@
+package lease
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// A page of records, grants or events ends after about this many bytes.
+const pageBytes = 1 << 20
+
+// Query answers a wire.Query with a wire.Answer.
+func (s *State) Query(encoded []byte) ([]byte, bool) {
+	var query wire.Query
+	// A query that does not decode has no kind.
+	_ = query.UnmarshalVTUnsafe(encoded)
+	answer, news := &wire.Answer{Code: wire.Code_INVALID, Detail: "unknown query"}, true
+	switch kind := query.Kind.(type) {
+	case *wire.Query_Get:
+		answer = s.get(kind.Get)
+	case *wire.Query_List:
+		answer = s.list(kind.List)
+	case *wire.Query_Stream:
+		answer, news = s.stream(kind.Stream)
+	case *wire.Query_Watch:
+		answer, news = s.watch(kind.Watch)
+	case *wire.Query_Stats:
+		answer = &wire.Answer{Stats: s.stats()}
+	case *wire.Query_Export:
+		answer = s.export(kind.Export)
+	}
+	return wire.Encode(answer), news
+}
+
+// Topic names the session or home that a waiting query follows.
+func (s *State) Topic(encoded []byte) string {
+	var query wire.Query
+	_ = query.UnmarshalVT(encoded)
+	if watch := query.GetWatch(); watch != nil {
+		name, _, _ := strings.Cut(watch.Prefix, "/")
+		return homeTopic(name)
+	}
+	return sessionTopic(SessionID(query.GetStream().GetSession()))
+}
+
+// Changed returns the topics that have had news since the last call.
+func (s *State) Changed() []string {
+	topics := slices.Sorted(maps.Keys(s.changed))
+	clear(s.changed)
+	return topics
+}
+
+// No home's name holds a slash, so the two kinds of topic never meet.
+func homeTopic(name string) string     { return name }
+func sessionTopic(id SessionID) string { return numberedKey("/", uint64(id)) }
+
+func (s *State) wrongCell(name string) *wire.Answer {
+	_, result := s.servedHome(name)
+	return &wire.Answer{Code: wire.Code_WRONG_CELL, Home: result.GetHome()}
+}
+
+func (s *State) describe(r *record, withValue bool) *wire.Record {
+	described := &wire.Record{
+		Key: r.key, Version: r.version, Owner: r.ownerName(), Fence: uint64(r.fence), Bundle: r.bundle, Pool: r.pool,
+	}
+	if withValue {
+		described.Value = s.value(r)
+	}
+	for _, waiter := range r.queue {
+		described.Queue = append(described.Queue, waiter.name)
+	}
+	return described
+}
+
+func (s *State) get(key string) *wire.Answer {
+	name, err := limits.Home(key)
+	if err != nil {
+		return &wire.Answer{Code: wire.Code_INVALID, Detail: err.Error()}
+	}
+	h, _ := s.servedHome(name)
+	if h == nil {
+		return s.wrongCell(name)
+	}
+	r := s.records[key]
+	if r == nil {
+		return &wire.Answer{Code: wire.Code_NOT_FOUND, Position: h.Revision}
+	}
+	return &wire.Answer{Records: []*wire.Record{s.describe(r, true)}, Position: h.Revision}
+}
+
+func (s *State) list(query *wire.ListQuery) *wire.Answer {
+	answer := &wire.Answer{Index: s.index}
+	if name, _, oneHome := strings.Cut(query.GetPrefix(), "/"); oneHome {
+		h, _ := s.servedHome(name)
+		if h == nil {
+			return s.wrongCell(name)
+		}
+		answer.Position = h.Revision
+	} else {
+		for _, other := range slices.Sorted(maps.Keys(s.homes)) {
+			if s.homes[other].serving() && strings.HasPrefix(other, name) {
+				answer.Homes = append(answer.Homes, other)
+			}
+		}
+	}
+	limit := limits.ListRecords
+	if query.GetLimit() > 0 {
+		limit = min(limit, int(query.Limit))
+	}
+	size := 0
+	s.ascend(query.GetPrefix(), query.GetAfter(), func(r *record) bool {
+		if !r.home.serving() || query.GetOwner() != "" && (!r.held() || !r.owner.named(query.Owner)) {
+			return true
+		}
+		if answer.More = len(answer.Records) == limit || size >= pageBytes; answer.More {
+			return false
+		}
+		described := s.describe(r, query.GetValues())
+		answer.Records = append(answer.Records, described)
+		size += described.SizeVT()
+		return true
+	})
+	return answer
+}
+
+// stream returns a session's leases and notices after a position. The stream is not a log but a
+// view of the state: a lease that has since ended is simply no longer in it.
+func (s *State) stream(query *wire.StreamQuery) (*wire.Answer, bool) {
+	c := s.sessions[SessionID(query.GetSession())]
+	answer := &wire.Answer{Position: query.GetAfter()}
+	// A reader that is still attaching names no attachment, and waits for whichever comes.
+	attachment := query.GetAttachment()
+	if attachment == 0 && c == nil {
+		return answer, false
+	} else if attachment == 0 {
+		attachment, answer.Index = c.Attachment, c.Attachment
+	}
+	switch {
+	case c == nil || c.Attachment != attachment:
+		// A replica that lags has not seen the attachment begin. Its answer would be a guess.
+		if s.index < query.GetAttachment() {
+			return answer, false
+		}
+		return &wire.Answer{Code: wire.Code_NOT_FOUND}, true
+	case query.After < c.Dropped:
+		return &wire.Answer{Code: wire.Code_COMPACTED}, true
+	case query.After >= c.Newest:
+		return answer, false
+	}
+	notices := c.Notices
+	noticesBefore := func(position uint64) {
+		for ; len(notices) > 0 && notices[0].Position < position; notices = notices[1:] {
+			if notices[0].Position > query.After {
+				answer.Grants = append(answer.Grants, notices[0].Grant)
+			}
+		}
+	}
+	size := 0
+	c.records.AscendGreaterOrEqual(&record{position: query.After + 1}, func(r *record) bool {
+		if r.quiet {
+			return r.position < c.Newest
+		}
+		if answer.More = size >= pageBytes; answer.More {
+			return false
+		}
+		noticesBefore(r.position)
+		grant := s.streamedGrant(r, query.BriefRepeats)
+		answer.Grants, answer.Position = append(answer.Grants, grant), r.position
+		size += grant.SizeVT()
+		return true
+	})
+	if !answer.More {
+		noticesBefore(c.Newest + 1)
+		answer.Position = c.Newest
+	}
+	return answer, true
+}
+
+// streamedGrant can be brief about a repeat. A session takes a lease from one only if it is the
+// answer to an acquire, and has had that answer if it has written since.
+func (s *State) streamedGrant(r *record, brief bool) *wire.Grant {
+	if brief && r.repeated && (r.owner.acquire == 0 || r.sequence > 0) {
+		return &wire.Grant{Key: r.key, Fence: uint64(r.fence), Recalled: r.recalled, Repeated: true}
+	}
+	return s.describeGrant(r)
+}
+
+func (s *State) stats() *wire.Stats {
+	unsettled, orphans := s.Backlog()
+	stats := &wire.Stats{
+		Sessions: uint64(len(s.sessions)), Records: uint64(len(s.records)), Orphans: uint64(unsettled + orphans),
+		Fence: s.saved.Fence, Failovers: s.saved.Failovers, FailoverRecords: s.saved.FailoverRecords,
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.homes)) {
+		stats.Homes = append(stats.Homes, s.homes[name].HomeState)
+	}
+	pools := map[string]*wire.Stats_Pool{}
+	for name, p := range s.pools {
+		pools[name] = &wire.Stats_Pool{Name: name, Records: uint64(p.records), Orphans: uint64(p.orphans.Len())}
+	}
+	for _, c := range s.attached {
+		name := c.Controller.Pool
+		if name == "" {
+			continue
+		}
+		if pools[name] == nil {
+			pools[name] = &wire.Stats_Pool{Name: name}
+		}
+		pools[name].Rooms = append(pools[name].Rooms, &wire.Stats_Pool_Room{
+			Site: c.Controller.Site, Capacity: uint32(c.inherited + c.room()), Inherited: uint32(c.inherited), Held: uint32(c.records.Len()),
+			Session: uint64(c.id), Draining: c.Draining,
+		})
+	}
+	for _, name := range slices.Sorted(maps.Keys(pools)) {
+		stats.Pools = append(stats.Pools, pools[name])
+	}
+	return stats
+}

@@ -1,0 +1,245 @@
+package lease
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/wire"
+)
+
+// The keys of the table.
+const (
+	cellKey       = "c"
+	homePrefix    = "h/"
+	recordPrefix  = "r/"
+	sessionPrefix = "s/"
+	valuePrefix   = "v/"
+	receiptPrefix = "x/"
+)
+
+func numberedKey(prefix string, number uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(prefix), number))
+}
+
+func keyNumber(prefix, key string) (uint64, error) {
+	if len(key) != len(prefix)+8 {
+		return 0, fmt.Errorf("malformed key %q", key)
+	}
+	return binary.BigEndian.Uint64([]byte(key[len(prefix):])), nil
+}
+
+// detached copies a message so that it shares no memory with the log entry that it came in.
+func detached[M any, P interface {
+	*M
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}](message P) P {
+	copied := P(new(M))
+	if err := copied.UnmarshalVT(wire.Encode(message)); err != nil {
+		panic(fmt.Errorf("lease: copy: %w", err))
+	}
+	return copied
+}
+
+// unsaved lists what has changed since the last checkpoint.
+type unsaved struct {
+	records  []*record
+	sessions map[SessionID]struct{}
+}
+
+func (u *unsaved) record(r *record) {
+	if !r.unsaved {
+		r.unsaved, u.records = true, append(u.records, r)
+	}
+}
+
+func (u *unsaved) session(id SessionID) { u.sessions[id] = struct{}{} }
+
+// SaveSome implements replica.Gradual.
+func (s *State) SaveSome() bool {
+	left := len(s.unsaved.records) - stepRecords
+	if left > 0 {
+		s.saveRecords(s.unsaved.records[left:])
+		s.unsaved.records = s.unsaved.records[:left]
+	}
+	return left > 0
+}
+
+func (s *State) saveRecords(records []*record) {
+	for _, r := range records {
+		if !r.removed {
+			s.table.Set(recordPrefix+r.key, wire.Encode(r.save()))
+			if r.written != nil {
+				s.table.Set(r.valueKey, r.written)
+			}
+		}
+		r.unsaved, r.written = false, nil
+	}
+}
+
+// Save writes what has changed to the table.
+func (s *State) Save() {
+	s.saveRecords(s.unsaved.records)
+	for id := range s.unsaved.sessions {
+		if c := s.sessions[id]; c != nil {
+			s.table.Set(numberedKey(sessionPrefix, uint64(id)), wire.Encode(c.SavedSession))
+		} else {
+			s.table.Delete(numberedKey(sessionPrefix, uint64(id)))
+		}
+	}
+	s.unsaved = unsaved{sessions: map[SessionID]struct{}{}}
+	for name, h := range s.homes {
+		s.table.Set(homePrefix+name, wire.Encode(h.HomeState))
+	}
+	for i, block := range s.receipts.blocks {
+		if number := s.receipts.first + uint64(i); number >= s.receipts.unsaved {
+			s.table.Set(numberedKey(receiptPrefix, number), wire.Encode(block))
+		}
+	}
+	s.receipts.unsaved = math.MaxUint64
+	s.saved.Index = s.index
+	s.table.Set(cellKey, wire.Encode(s.saved))
+}
+
+func (r *record) save() *wire.SavedRecord {
+	saved := &wire.SavedRecord{
+		Version: r.version, Fence: uint64(r.fence), Sequence: r.sequence, Bundle: r.bundle, Pool: r.pool, Origin: r.origin,
+		Position: r.position, Quiet: r.quiet, Repeated: r.repeated, Inherited: r.inherited, Recalled: r.recalled,
+		Successor: uint64(r.successor), Orphan: r.orphan, Owner: r.owner.save(),
+	}
+	for _, waiter := range r.queue {
+		saved.Queue = append(saved.Queue, waiter.save())
+	}
+	if r.parked != nil {
+		saved.Owner, saved.Queue = r.parked.owner, r.parked.queue
+	}
+	return saved
+}
+
+func (c claim) save() *wire.Claim {
+	if c.session == nil {
+		return nil
+	}
+	return &wire.Claim{Session: uint64(c.id), Acquire: c.acquire, Attachment: c.Attachment}
+}
+
+// restore fills a new record, with its claims parked.
+func (s *State) restore(r *record, saved *wire.SavedRecord) {
+	r.version, r.fence, r.sequence, r.pool, r.origin = saved.Version, Fence(saved.Fence), saved.Sequence, saved.Pool, saved.Origin
+	r.position, r.quiet, r.repeated, r.inherited = saved.Position, saved.Quiet, saved.Repeated, saved.Inherited
+	r.recalled, r.successor, r.orphan = saved.Recalled, SessionID(saved.Successor), saved.Orphan
+	r.parked = &parkedClaims{saved.Owner, saved.Queue}
+	s.setBundle(r, saved.Bundle)
+}
+
+// Load replaces the state with what the table holds.
+func (s *State) Load(table replica.Table, scan replica.Scanner) error {
+	*s = State{
+		table: table, saved: &wire.SavedCell{}, ordered: byKey(),
+		homes: map[string]*home{}, records: map[string]*record{}, sessions: map[SessionID]*session{}, pools: map[string]*pool{},
+		displaced: map[string]*recordTree{}, changed: map[string]struct{}{},
+		receipts: receipts{results: map[uint64][]byte{}, unsaved: math.MaxUint64},
+		unsaved:  unsaved{sessions: map[SessionID]struct{}{}},
+	}
+	// The order matters: records refer to the cell's counter, to homes and to sessions.
+	err := errors.Join(
+		scan(cellKey, func(_ string, value []byte) error { return s.saved.UnmarshalVT(value) }),
+		scan(homePrefix, s.loadHome), scan(sessionPrefix, s.loadSession),
+		scan(recordPrefix, s.loadRecord), scan(receiptPrefix, s.loadReceipts),
+	)
+	s.index = s.saved.Index
+	// A snapshot may hide the arrival of a home, which would have restarted some timers.
+	for _, c := range s.attached {
+		c.adoptedAt = s.index
+	}
+	return err
+}
+
+func (s *State) loadHome(_ string, value []byte) error {
+	state := &wire.HomeState{}
+	if err := state.UnmarshalVT(value); err != nil {
+		return err
+	}
+	s.newHome(state).Records = 0
+	return nil
+}
+
+func (s *State) loadSession(key string, value []byte) error {
+	saved := &wire.SavedSession{}
+	id, err := keyNumber(sessionPrefix, key)
+	if err := errors.Join(err, saved.UnmarshalVT(value), checkController(SessionID(id), saved.Controller)); err != nil {
+		return fmt.Errorf("session %x: %w", id, err)
+	}
+	s.register(newSession(SessionID(id), saved))
+	return nil
+}
+
+func (s *State) loadRecord(key string, value []byte) error {
+	key = key[len(recordPrefix):]
+	saved := &wire.SavedRecord{}
+	if err := saved.UnmarshalVT(value); err != nil {
+		return fmt.Errorf("record %q: %w", key, err)
+	}
+	name, _, _ := strings.Cut(key, "/")
+	h := s.homes[name]
+	if h == nil || saved.Fence > s.saved.Fence {
+		return fmt.Errorf("record %q has no home, or a fence above the cell's counter", key)
+	}
+	r := s.create(h, key)
+	if s.restore(r, saved); !h.serving() {
+		return nil
+	}
+	r.parked = nil
+	if saved.Owner != nil {
+		r.owner = claim{s.claimant(saved.Owner), saved.Owner.Acquire}
+	}
+	for _, waiter := range saved.Queue {
+		c := s.sessions[SessionID(waiter.Session)]
+		if c == nil {
+			return fmt.Errorf("record %q is awaited by a session that has ended", key)
+		}
+		r.queue = append(r.queue, claim{c, waiter.Acquire})
+	}
+	s.link(r)
+	return nil
+}
+
+// claimant finds the owner of a saved record, or makes a stand-in for one that has ended.
+func (s *State) claimant(owner *wire.Claim) *session {
+	if c := s.sessions[SessionID(owner.Session)]; c != nil && c.Attachment == owner.Attachment {
+		return c
+	}
+	sought := &session{id: SessionID(owner.Session), SavedSession: &wire.SavedSession{Attachment: owner.Attachment}}
+	if i, found := slices.BinarySearchFunc(s.ended, sought, compareAttachments); found {
+		return s.ended[i]
+	}
+	c := newSession(sought.id, sought.SavedSession)
+	c.ended = true
+	s.addEnded(c)
+	return c
+}
+
+func (s *State) loadReceipts(key string, value []byte) error {
+	block := &wire.SavedReceipts{}
+	number, err := keyNumber(receiptPrefix, key)
+	if err := errors.Join(err, block.UnmarshalVT(value)); err != nil {
+		return err
+	}
+	if len(block.Ids) != len(block.Results) {
+		return fmt.Errorf("receipt block %d is inconsistent", number)
+	}
+	r := &s.receipts
+	if len(r.blocks) == 0 {
+		r.first = number
+	}
+	r.blocks = append(r.blocks, block)
+	for i, id := range block.Ids {
+		r.results[id] = block.Results[i]
+	}
+	return nil
+}

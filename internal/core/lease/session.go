@@ -1,0 +1,244 @@
+package lease
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/google/btree"
+
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// A session keeps this many notices. One whose reader falls further behind must detach.
+const maxNotices = 1024
+
+// SessionID identifies a session across all cells.
+type SessionID uint64
+
+// session is one attachment of a session to this cell.
+type session struct {
+	*wire.SavedSession
+	id SessionID
+	// name is name@site, and topic what its stream's readers wait for.
+	name, topic string
+	// described holds the fields of a Session that never change, since every renewal asks for them.
+	described Session
+	ended     bool
+	// records is ordered by position.
+	records *recordTree
+	waits   map[*record]struct{}
+
+	held, inherited, recalled int
+	// adoptedAt is the log index at which the session last gained leases from a moving home, and
+	// arrivedAt the last at which it did so while it held and awaited none here. Neither is saved.
+	adoptedAt, arrivedAt uint64
+}
+
+func newSession(id SessionID, saved *wire.SavedSession) *session {
+	return &session{
+		SavedSession: saved, id: id, name: fullName(saved.Controller), topic: sessionTopic(id),
+		described: Session{
+			ID: id, Attachment: saved.Attachment, TTL: time.Duration(saved.Controller.GetTtlMs()) * time.Millisecond,
+			Site: saved.Controller.GetSite(), Pool: saved.Controller.GetPool(),
+		},
+		records: btree.NewG(treeDegree, func(a, b *record) bool { return a.position < b.position }),
+		waits:   map[*record]struct{}{},
+	}
+}
+
+func fullName(controller *wire.Controller) string {
+	return controller.GetName() + "@" + controller.GetSite()
+}
+
+// named reports whether the session is meant by "name" or "name@site".
+func (c *session) named(name string) bool { return name == c.name || name == c.Controller.Name }
+
+func (c *session) mayHold(key string) bool {
+	prefixes := c.Controller.Prefixes
+	return len(prefixes) == 0 || slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+}
+
+// waitingIn lists the session's acquires that are queued in a home.
+func (c *session) waitingIn(home string) []uint64 {
+	var acquires []uint64
+	for r := range c.waits {
+		for _, waiter := range r.queue {
+			if waiter.session == c && r.home.Name == home {
+				acquires = append(acquires, waiter.acquire)
+			}
+		}
+	}
+	slices.Sort(acquires)
+	return acquires
+}
+
+// room is how many more records the session may inherit.
+func (c *session) room() int {
+	if c.Draining || c.described.Pool == "" {
+		return 0
+	}
+	return max(0, int(c.Capacity)-c.inherited)
+}
+
+func (c *session) count(r *record, delta int) {
+	c.held += delta
+	if r.inherited {
+		c.inherited += delta
+	}
+	if r.recalled {
+		c.recalled += delta
+	}
+}
+
+func checkController(id SessionID, controller *wire.Controller) error {
+	if id == 0 || controller == nil {
+		return errors.New("the operation names no session")
+	}
+	return errors.Join(limits.Name("controller name", controller.Name), limits.Name("pool", controller.Pool),
+		limits.TTL(time.Duration(controller.TtlMs)*time.Millisecond))
+}
+
+// attach finds or makes the session of an operation, and starts the operation's result.
+func (s *State) attach(operation *wire.Operation, controller *wire.Controller) (*session, *wire.Result) {
+	id := SessionID(operation.Session)
+	if err := checkController(id, controller); err != nil {
+		return nil, failure(wire.Code_INVALID, "%v", err)
+	}
+	c := s.sessions[id]
+	fresh := c == nil
+	switch {
+	case fresh && len(s.sessions) >= limits.CellSessions:
+		return nil, failure(wire.Code_FULL, "the cell has %d sessions, which is the limit", limits.CellSessions)
+	case fresh && slices.Contains(s.endedNow, id):
+		// An attachment is known by its log index, so one entry must not hold two of a session.
+		return nil, &wire.Result{Code: wire.Code_TOO_OLD}
+	case fresh:
+		c = s.admit(id, controller, operation.Identity)
+	case c.Identity != operation.Identity:
+		return nil, failure(wire.Code_INVALID, "the session belongs to another identity")
+	}
+	return c, &wire.Result{Attachment: c.Attachment, Fresh: fresh, Newest: c.Newest}
+}
+
+func (s *State) admit(id SessionID, controller *wire.Controller, identity string) *session {
+	c := newSession(id, detached(&wire.SavedSession{Controller: controller, Identity: identity, Attachment: s.index, Round: s.index}))
+	s.register(c)
+	s.unsaved.session(id)
+	s.changed[c.topic] = struct{}{}
+	return c
+}
+
+func (s *State) register(c *session) {
+	s.sessions[c.id] = c
+	i, _ := slices.BinarySearchFunc(s.attached, c.id, func(other *session, id SessionID) int { return cmp.Compare(other.id, id) })
+	s.attached = slices.Insert(s.attached, i, c)
+}
+
+// round numbers the reports of silence that count against a session.
+func (s *State) round(c *session) uint64 { return max(c.Round, s.saved.Round) }
+
+// inRound returns the session unless it has ended or been kept since the round.
+func (s *State) inRound(named *wire.SessionRound) *session {
+	if c := s.sessions[SessionID(named.Session)]; c != nil && s.round(c) == named.Round {
+		return c
+	}
+	return nil
+}
+
+func (s *State) expire(expired []*wire.SessionRound) {
+	for _, named := range expired {
+		if c := s.inRound(named); c != nil {
+			if held := c.records.Len(); held > 0 {
+				s.saved.Failovers++
+				s.saved.FailoverRecords += uint64(held)
+			}
+			s.end(c)
+		}
+	}
+}
+
+// end fences all of a session's leases at once. Its records are given out by later deals, so that
+// no step does work for each of them.
+func (s *State) end(c *session) {
+	for _, r := range slices.SortedFunc(maps.Keys(c.waits), func(a, b *record) int { return strings.Compare(a.key, b.key) }) {
+		s.reindex(r, func() { r.queue = slices.DeleteFunc(r.queue, func(waiter claim) bool { return waiter.session == c }) })
+	}
+	c.ended, s.endedNow = true, append(s.endedNow, c.id)
+	delete(s.sessions, c.id)
+	s.attached = slices.DeleteFunc(s.attached, func(other *session) bool { return other == c })
+	if c.records.Len() > 0 {
+		s.addEnded(c)
+	}
+	s.unsaved.session(c.id)
+	s.changed[c.topic] = struct{}{}
+}
+
+func (s *State) addEnded(c *session) {
+	i, _ := slices.BinarySearchFunc(s.ended, c, compareAttachments)
+	s.ended = slices.Insert(s.ended, i, c)
+}
+
+func compareAttachments(a, b *session) int {
+	return cmp.Or(cmp.Compare(a.Attachment, b.Attachment), cmp.Compare(a.id, b.id))
+}
+
+// nextPosition numbers an item of the session's stream, and wakes its reader if it is to be pushed.
+func (s *State) nextPosition(c *session, push bool) uint64 {
+	s.saved.Position++
+	if push {
+		c.Newest, s.pushed = s.saved.Position, true
+		s.unsaved.session(c.id)
+		s.changed[c.topic] = struct{}{}
+	}
+	return s.saved.Position
+}
+
+// notify tells a session that this cell has stopped keeping a lease alive. Acknowledged renewals
+// extend none of its leases here until it has read that.
+func (s *State) notify(c *session, notice *wire.Grant) {
+	c.Barrier = s.nextPosition(c, true)
+	if len(c.Notices) == maxNotices {
+		c.Dropped, c.Notices = c.Notices[0].Position, c.Notices[1:]
+	}
+	c.Notices = append(c.Notices, &wire.SavedSession_Notice{Position: c.Barrier, Grant: notice})
+}
+
+// Session is what the timing of sessions needs to know of one.
+type Session struct {
+	ID   SessionID
+	TTL  time.Duration
+	Site string
+	Pool string
+	// Attachment, Round, AdoptedAt and ArrivedAt are log indexes; Newest and Barrier are stream positions.
+	Attachment, Round, AdoptedAt, ArrivedAt, Newest, Barrier uint64
+	Held, Room                                               int
+}
+
+func (s *State) describeSession(c *session) Session {
+	d := c.described
+	d.Round, d.AdoptedAt, d.ArrivedAt, d.Newest, d.Barrier = s.round(c), c.adoptedAt, c.arrivedAt, c.Newest, c.Barrier
+	d.Held, d.Room = c.held, c.room()
+	return d
+}
+
+// Session finds an attached session.
+func (s *State) Session(id SessionID) (Session, bool) {
+	if c := s.sessions[id]; c != nil {
+		return s.describeSession(c), true
+	}
+	return Session{}, false
+}
+
+// Sessions visits the attached sessions in the order of their IDs.
+func (s *State) Sessions(visit func(Session) bool) {
+	for _, c := range s.attached {
+		if !visit(s.describeSession(c)) {
+			return
+		}
+	}
+}

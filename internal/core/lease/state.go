@@ -1,0 +1,155 @@
+package lease
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/wire"
+)
+
+// Fence is the number of a grant. Its upper bits are a generation that a restore raises.
+type Fence uint64
+
+const (
+	// GenerationShift is the position of the generation in a fence.
+	GenerationShift = 44
+	// MaxFence keeps fences exact in JSON.
+	MaxFence Fence = 1<<53 - 1
+	// A cell refuses to create records past this many.
+	maxRecords = 8 << 20
+
+	// One step saves, or drops after a move, at most this many records.
+	stepRecords = 16384
+
+	treeDegree = 16
+)
+
+// State is a cell's state. It implements replica.Machine.
+type State struct {
+	table replica.Table
+	saved *wire.SavedCell
+	// index is the log index being applied.
+	index uint64
+
+	homes    map[string]*home
+	records  map[string]*record
+	ordered  *recordTree
+	sessions map[SessionID]*session
+	// attached lists the sessions in the order of their IDs.
+	attached []*session
+	// ended lists, in the order of their attachment, the ended sessions whose records still name them.
+	ended []*session
+	// endedNow lists the sessions that the current entry has ended.
+	endedNow []SessionID
+	pools    map[string]*pool
+	// displaced holds, by the controller that they return to, the records that another one holds.
+	displaced map[string]*recordTree
+
+	receipts  receipts
+	events    eventLog
+	unsaved   unsaved
+	preloaded preloaded
+	changed   map[string]struct{}
+	// pushed is set when a session's stream has grown.
+	pushed bool
+	effort int
+}
+
+// New returns a state that is ready for Load.
+func New() *State { return &State{} }
+
+// Apply executes a wire.Command, and returns wire.Results if they are wanted.
+func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
+	s.index, s.endedNow = index, s.endedNow[:0]
+	s.events.volume += len(encoded)
+	// Values share the log entry's memory. Whatever else outlives the entry is copied, or one short
+	// string would keep the whole entry alive. The decoded command is used again.
+	command := wire.CommandFromVTPool()
+	defer command.ReturnToVTPool()
+	if command.UnmarshalVTUnsafe(encoded) != nil {
+		return nil
+	}
+	var results wire.Results
+	for _, operation := range command.Operations {
+		result := s.execute(operation)
+		if wantAnswer {
+			results.Results = append(results.Results, s.complete(operation, result))
+		}
+	}
+	if command.KeepAll {
+		s.saved.Round = index
+	}
+	for _, keep := range command.Keep {
+		if session := s.inRound(keep); session != nil {
+			session.Round = index
+			s.unsaved.session(session.id)
+		}
+	}
+	s.expire(command.Expire)
+	if command.Deal != nil {
+		s.deal(command.Deal.Heirs)
+	}
+	for _, recall := range command.Recalls {
+		if r := s.records[recall.Key]; r != nil && r.home.serving() && r.held() && r.fence == Fence(recall.Fence) {
+			s.recall(r, SessionID(recall.Successor))
+		}
+	}
+	if !wantAnswer {
+		return nil
+	}
+	return wire.Encode(&results)
+}
+
+// IsBarrier reports whether the command freezes a home. From the moment that a voter has it, the
+// home's leases may pass to another cell, so the voter must not extend them.
+func (s *State) IsBarrier(encoded []byte) bool {
+	command := wire.CommandFromVTPool()
+	defer command.ReturnToVTPool()
+	if command.UnmarshalVTUnsafe(encoded) != nil {
+		return false
+	}
+	for _, operation := range command.Operations {
+		if operation.GetMove().GetStep() == wire.MoveStep_FREEZE {
+			return true
+		}
+	}
+	return false
+}
+
+// OnlyAttaches reports whether a command does no more than attach, drain or detach sessions.
+func (s *State) OnlyAttaches(encoded []byte) bool {
+	// Larger commands are nearly all writes, and not worth decoding for this.
+	const largest = 512
+	command := wire.CommandFromVTPool()
+	defer command.ReturnToVTPool()
+	if len(encoded) > largest || command.UnmarshalVTUnsafe(encoded) != nil {
+		return false
+	}
+	return len(command.Operations) > 0 && !slices.ContainsFunc(command.Operations, func(operation *wire.Operation) bool {
+		return operation.GetAttach() == nil && operation.GetDetach() == nil && operation.GetDrain() == nil
+	})
+}
+
+// VotersChanged voids all reports of silence, since they were counted against other voters.
+func (s *State) VotersChanged(index uint64) { s.saved.Round = index }
+
+// TakePushed reports whether any session's stream has grown since the last call.
+func (s *State) TakePushed() bool {
+	pushed := s.pushed
+	s.pushed = false
+	return pushed
+}
+
+func (s *State) nextFence() Fence {
+	s.saved.Fence++
+	if Fence(s.saved.Fence) > MaxFence {
+		panic("lease: the cell has run out of fences")
+	}
+	return Fence(s.saved.Fence)
+}
+
+func failure(code wire.Code, format string, arguments ...any) *wire.Result {
+	return &wire.Result{Code: code, Detail: strings.ToValidUTF8(fmt.Sprintf(format, arguments...), "?")}
+}

@@ -1,0 +1,117 @@
+package lease
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// provenNew reports whether the sequence numbers of a write show that it has never been applied,
+// so that it needs no receipt to tell.
+func (s *State) provenNew(operation *wire.Operation) bool {
+	mutations := operation.GetWrite().GetMutations()
+	return len(mutations) > 0 && !slices.ContainsFunc(mutations, func(m *wire.Mutation) bool {
+		r := s.leased(operation, m.Key, m.Fence)
+		return r == nil || m.Sequence <= r.sequence
+	})
+}
+
+func checkMutations(h *home, mutations []*wire.Mutation) error {
+	if len(mutations) > limits.BatchRecords {
+		return fmt.Errorf("the batch has %d records; the limit is %d", len(mutations), limits.BatchRecords)
+	}
+	size, named := 0, make(map[string]struct{}, len(mutations))
+	for i, m := range mutations {
+		name, err := limits.Home(m.Key)
+		if err = errors.Join(err, limits.Value(m.Value)); err != nil {
+			return err
+		}
+		if name != h.Name {
+			return fmt.Errorf("the batch spans the homes %q and %q", h.Name, name)
+		}
+		if named[m.Key] = struct{}{}; len(named) == i {
+			return fmt.Errorf("the batch names %q twice", m.Key)
+		}
+		size += len(m.Value)
+	}
+	if size > limits.BatchBytes {
+		return fmt.Errorf("the batch has %d bytes of values; the limit is %d", size, limits.BatchBytes)
+	}
+	return nil
+}
+
+func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Mutation) *wire.Result {
+	if err := checkMutations(h, mutations); err != nil {
+		return failure(wire.Code_INVALID, "%v", err)
+	}
+	var few [4]*record
+	records := few[:0]
+	var refusal *wire.Result
+	repeat := operation.Retry && !slices.ContainsFunc(mutations, func(m *wire.Mutation) bool { return m.Sequence != 0 })
+	for _, m := range mutations {
+		r := s.leased(operation, m.Key, m.Fence)
+		records = append(records, r)
+		switch {
+		case r == nil && m.Sequence == 0 && !operation.Retry && s.records[m.Key] == nil:
+			refusal = failure(wire.Code_NOT_FOUND, "no record %q", m.Key)
+		case r == nil:
+			refusal = fenced(operation, m.Key, m.Fence)
+		case m.Sequence != 0 && m.Sequence <= r.sequence:
+			repeat = true
+		case m.After > r.sequence:
+			return &wire.Result{Code: wire.Code_EARLY}
+		}
+	}
+	if repeat && refusal.GetCode() != wire.Code_UNKNOWN {
+		refusal = failure(wire.Code_UNKNOWN, "an earlier attempt may have applied")
+	}
+
+	// A write that is refused uses up its sequence numbers too: it can then never apply, and the
+	// writes behind it need not wait.
+	versions := make([]uint64, len(mutations))
+	for i, r := range records {
+		if r == nil {
+			continue
+		}
+		m := mutations[i]
+		r.sequence, versions[i] = max(r.sequence, m.Sequence), r.version
+		s.unsaved.record(r)
+		if refusal == nil && m.ExpectedVersion != nil && *m.ExpectedVersion != r.version {
+			refusal = failure(wire.Code_VERSION_MISMATCH, "%q is at version %d, not %d", m.Key, r.version, *m.ExpectedVersion)
+			refusal.Versions = versions
+		}
+	}
+	if refusal != nil {
+		return refusal
+	}
+
+	for i, r := range records {
+		r.version++
+		versions[i] = r.version
+		if m := mutations[i]; m.Delete {
+			s.delete(r, m.Sequence == 0)
+		} else {
+			s.setValue(r, m.Value)
+			s.emit(wire.Event_PUT, r, m.Value)
+		}
+	}
+	return &wire.Result{Versions: versions}
+}
+
+// delete removes a record. If controllers are queued for it, the first gets it afresh.
+func (s *State) delete(r *record, tellOwner bool) {
+	s.emit(wire.Event_DELETE, r, nil)
+	if tellOwner {
+		s.notify(r.owner.session, &wire.Grant{Kind: wire.Grant_REVOKED, Key: r.key, Fence: uint64(r.fence)})
+	}
+	if len(r.queue) == 0 {
+		s.remove(r)
+		return
+	}
+	s.table.Delete(r.valueKey)
+	r.version, r.written = 0, nil
+	s.vacate(r, false)
+}

@@ -1,0 +1,148 @@
+package liveness
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// datagramBytes bounds the items of a message. The transport has room for any header on top.
+	datagramBytes = 1150
+	// framingBytes is the tag and length of an item that is a message.
+	framingBytes = 3
+)
+
+// Network carries the datagrams of renewers and relays. It encodes a message before it returns.
+type Network interface {
+	ToVoter(site string, envelope *wire.Envelope)
+	ToNode(site string, message *wire.RenewalMessage)
+}
+
+// row is one session's item in a digest, an acknowledgement or a roll.
+type row struct {
+	session, sequence uint64
+	standing
+}
+
+func (r row) size() int {
+	return protowire.SizeFixed64() + protowire.SizeVarint(r.sequence) +
+		protowire.SizeVarint(r.attachment) + protowire.SizeVarint(r.newest) + protowire.SizeVarint(r.barrier)
+}
+
+// datagram counts the items of a message in the making. Its send leaves that message empty.
+type datagram struct {
+	size int
+	send func()
+}
+
+// reserve makes room for an item.
+func (d *datagram) reserve(size int) {
+	if d.size+size > datagramBytes {
+		d.flush()
+	}
+	d.size += size
+}
+
+func (d *datagram) flush() {
+	if d.size > 0 {
+		d.send()
+	}
+	d.size = 0
+}
+
+// inDatagrams calls send for each run of items that fits in one datagram.
+func inDatagrams[T interface{ SizeVT() int }](items []T, send func([]T)) {
+	var run []T
+	out := datagram{send: func() {
+		send(run)
+		run = nil
+	}}
+	for _, item := range items {
+		out.reserve(item.SizeVT() + framingBytes)
+		run = append(run, item)
+	}
+	out.flush()
+}
+
+// renewals holds only the newest renewal of each session and block, so that a node that has fallen
+// behind has less to do for each datagram, and catches up.
+type renewals []*wire.Renewal
+
+func (r *renewals) add(renewal *wire.Renewal) {
+	// A site sends its renewals in this order, so they are mostly appended.
+	i, found := slices.BinarySearchFunc(*r, renewal, func(a, b *wire.Renewal) int {
+		return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.Block, b.Block))
+	})
+	if !found {
+		*r = slices.Insert(*r, i, renewal)
+	} else if held := (*r)[i]; renewal.Sequence >= held.Sequence {
+		(*r)[i], renewal.Quiet = renewal, renewal.Quiet && held.Quiet
+	}
+}
+
+// sendAnswer sends an answer to renewals, in as many datagrams as it takes. One goes even when there
+// is nothing to say, since a site leaves a silent relay.
+func sendAnswer(network Network, site string, whole *wire.RenewalMessage) {
+	part := &wire.RenewalMessage{FromRelay: true, Collected: whole.Collected, UnknownCells: whole.UnknownCells}
+	out := datagram{size: part.SizeVT(), send: func() {
+		network.ToNode(site, part)
+		part = &wire.RenewalMessage{FromRelay: true, Collected: whole.Collected}
+	}}
+	for _, brief := range whole.Briefs {
+		out.reserve(brief.SizeVT() + framingBytes)
+		part.Briefs = append(part.Briefs, brief)
+	}
+	for _, confirmation := range whole.Confirmations {
+		out.reserve(confirmation.SizeVT() + framingBytes)
+		part.Confirmations = append(part.Confirmations, confirmation)
+	}
+	out.send()
+}
+
+// sendDigest sends renewals and calls to one voter, under the header that digest holds.
+func sendDigest(network Network, site string, cell group.ID, digest *wire.Digest, listed []row, calls []*wire.RollCall) {
+	out := datagram{send: func() {
+		network.ToVoter(site, &wire.Envelope{Group: uint64(cell), Digest: digest})
+		digest.Sessions, digest.Sequences, digest.Calls = nil, nil, nil
+	}}
+	for _, call := range calls {
+		out.reserve(call.SizeVT() + framingBytes)
+		digest.Calls = append(digest.Calls, call)
+	}
+	for _, item := range listed {
+		out.reserve(protowire.SizeFixed64() + protowire.SizeVarint(item.sequence))
+		digest.Sessions, digest.Sequences = append(digest.Sessions, item.session), append(digest.Sequences, item.sequence)
+	}
+	out.flush()
+}
+
+// acknowledger puts a voter's answers to one digest into datagrams.
+type acknowledger struct {
+	ack *wire.DigestAck
+	datagram
+}
+
+func newAcknowledger(ack *wire.DigestAck, send func(*wire.DigestAck)) *acknowledger {
+	return &acknowledger{ack, datagram{send: func() {
+		send(ack)
+		ack.Sessions, ack.Sequences, ack.Attachments, ack.Newest, ack.Barriers, ack.Answers = nil, nil, nil, nil, nil, nil
+	}}}
+}
+
+func (a *acknowledger) list(item row) {
+	a.reserve(item.size())
+	ack := a.ack
+	ack.Sessions, ack.Sequences = append(ack.Sessions, item.session), append(ack.Sequences, item.sequence)
+	ack.Attachments, ack.Newest = append(ack.Attachments, item.attachment), append(ack.Newest, item.newest)
+	ack.Barriers = append(ack.Barriers, item.barrier)
+}
+
+func (a *acknowledger) answer(answer *wire.RollAnswer) {
+	a.reserve(answer.SizeVT() + framingBytes)
+	a.ack.Answers = append(a.ack.Answers, answer)
+}

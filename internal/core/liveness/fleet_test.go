@@ -1,0 +1,180 @@
+package liveness_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/core/liveness"
+	"example.com/kestrel/internal/core/liveness/livenesstest"
+	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+type pair struct{ session, cell uint64 }
+
+func TestScatteredFleetSendsAtMostTwiceWhatATidyOneDoes(t *testing.T) {
+	var counts []livenesstest.Counts
+	for _, scattered := range []bool{false, true} {
+		fleet := livenesstest.New(livenesstest.Shape{Sites: 200, Cells: 20, Scattered: scattered, Age: 1_000_000})
+		fleet.Run(1500 * time.Millisecond)
+		confirmed := map[pair]bool{}
+		fleet.Confirmed = func(c *wire.Confirmation) { confirmed[pair{c.Session, c.Cell}] = true }
+		fleet.Run(3 * limits.RenewalPeriod)
+		require.Equal(t, fleet.Attachments(), len(confirmed))
+		counts = append(counts, fleet.Counts)
+	}
+	require.LessOrEqual(t, counts[1].Bytes, 2*counts[0].Bytes)
+	require.LessOrEqual(t, counts[1].Datagrams, 2*counts[0].Datagrams)
+}
+
+// A confirmation must be one that a majority of voters really heard, and must carry every barrier
+// that stood when the first of them did.
+func TestAbbreviationsConfirmOnlyWhatWasHeard(t *testing.T) {
+	for seed := range uint64(9) {
+		shape := livenesstest.Shape{
+			Seed: seed, Sites: 30, Cells: 2, Scattered: true, Pushes: 4, Loss: 0.2, Duplication: 0.1, Late: 0.05, Age: seed % 2 << 63,
+		}
+		// The last fleets have collectors, and one of them old nodes too.
+		if seed >= 6 {
+			shape.Sites, shape.Cells, shape.NearLoss, shape.Old = 101, 1, 0.05, float64(seed/8)/2
+		}
+		fleet, sites := livenesstest.New(shape), shape.Sites
+		heard, barriers := map[pair]map[*livenesstest.Site]uint64{}, map[pair]map[uint64]uint64{}
+		fleet.Heard = func(site *livenesstest.Site, cell group.ID, voter *liveness.Voter) {
+			fleet.Cell(cell).Sessions(func(session lease.Session) bool {
+				key, sequence := pair{uint64(session.ID), uint64(cell)}, voter.Heard(session.ID)
+				if heard[key] == nil {
+					heard[key], barriers[key] = map[*livenesstest.Site]uint64{}, map[uint64]uint64{}
+				}
+				heard[key][site] = max(heard[key][site], sequence)
+				if _, found := barriers[key][sequence]; !found {
+					barriers[key][sequence] = session.Barrier
+				}
+				return true
+			})
+		}
+		confirmed := map[pair]bool{}
+		fleet.Confirmed = func(c *wire.Confirmation) {
+			key, voters := pair{c.Session, c.Cell}, 0
+			for _, sequence := range heard[key] {
+				if sequence >= c.Sequence {
+					voters++
+				}
+			}
+			if c.Sequence > 0 && (voters < 3 || c.Barrier < barriers[key][c.Sequence]) {
+				t.Fatalf("seed %d: %v, heard by %d voters behind barrier %d", seed, c, voters, barriers[key][c.Sequence])
+			}
+			confirmed[key] = true
+		}
+		random := rand.New(rand.NewPCG(seed, 1))
+		for range 20 {
+			// The first ten sites of a region are its voters, and the last two its relays.
+			fleet.Site(random.IntN(3), (random.IntN(12)+sites-2)%sites).Restart()
+			if busy := fleet.Layout(0).Busy(); seed >= 6 {
+				fleet.Named(busy[random.IntN(len(busy))]).Restart()
+			}
+			fleet.Run(time.Duration(random.IntN(1000)) * time.Millisecond)
+			require.LessOrEqual(t, fleet.Largest, transport.MaxDatagram)
+		}
+		clear(confirmed)
+		fleet.Run(2 * time.Second)
+		require.Equal(t, fleet.Attachments(), len(confirmed), "seed %d", seed)
+	}
+}
+
+func TestFirstDigestAfterABlipIsUnderstood(t *testing.T) {
+	fleet := livenesstest.New(livenesstest.Shape{Sites: 30, Cells: 2, Scattered: true})
+	fleet.Run(3 * time.Second)
+	for _, cut := range []bool{true, false} {
+		for site := range 10 {
+			for region := range 3 {
+				fleet.Site(region, site).Cut = cut
+				fleet.Site(region, site).Restart()
+			}
+		}
+		if cut {
+			fleet.Run(time.Second)
+		}
+	}
+	heard := map[pair]bool{}
+	fleet.Heard = func(_ *livenesstest.Site, cell group.ID, voter *liveness.Voter) {
+		fleet.Cell(cell).Sessions(func(session lease.Session) bool {
+			if voter.Heard(session.ID) > 0 {
+				heard[pair{uint64(session.ID), uint64(cell)}] = true
+			}
+			return true
+		})
+	}
+	fleet.Run(limits.RenewalPeriod + 50*time.Millisecond)
+	// The voters' own controllers were cut off too, and may need another period.
+	require.GreaterOrEqual(t, len(heard), fleet.Attachments()*2/3)
+}
+
+func TestBusiestNodeOfALargerRegionHandlesLittleMore(t *testing.T) {
+	busiest := func(sites int) (datagrams int) {
+		fleet := livenesstest.New(livenesstest.Shape{Sites: sites, Cells: sites / 20})
+		fleet.Run(2 * time.Second)
+		fleet.Run(time.Second)
+		for _, site := range fleet.All() {
+			datagrams = max(datagrams, site.Sent+site.Received)
+		}
+		return datagrams
+	}
+	require.Less(t, busiest(400), busiest(100)*5/4)
+}
+
+// longestWait returns the longest time for which a cell confirms nothing to a site that is not cut off.
+func longestWait(fleet *livenesstest.Fleet, period time.Duration) (longest time.Duration) {
+	last := map[pair]time.Duration{}
+	fleet.Confirmed = func(c *wire.Confirmation) { last[pair{c.Session, c.Cell}] = fleet.Now }
+	fleet.Run(3 * limits.RenewalPeriod)
+	cut := map[uint64]bool{}
+	for end := fleet.Now + period; fleet.Now < end; fleet.Run(limits.RenewalPeriod / 4) {
+		for _, site := range fleet.All() {
+			cut[site.Session] = site.Cut
+		}
+		for key, at := range last {
+			if !cut[key.session] {
+				longest = max(longest, fleet.Now-at)
+			}
+		}
+	}
+	return longest
+}
+
+func TestRenewalsOutliveAnyRelayOrCollector(t *testing.T) {
+	for _, sites := range []int{10, 101} {
+		fleet := livenesstest.New(livenesstest.Shape{Sites: sites, Cells: 1})
+		fleet.Run(2 * time.Second)
+		// A pair of relays, and the pair that one site sends to, die one after another.
+		for _, victim := range slices.Concat(fleet.Layout(0).Relays()[:2], fleet.Layout(0).ForSite("r0-s0")[:2]) {
+			fleet.Named(victim).Cut = true
+			require.Less(t, longestWait(fleet, 4*time.Second), 4*limits.RenewalPeriod, "%s of %d sites", victim, sites)
+		}
+	}
+}
+
+func TestAPairThatStaysDownInterruptsNothingAgain(t *testing.T) {
+	fleet := livenesstest.New(livenesstest.Shape{Sites: 10, Cells: 1})
+	for _, relay := range fleet.Layout(0).Relays() {
+		fleet.Named(relay).Cut = true
+	}
+	fleet.Run(4 * time.Second)
+	require.Less(t, longestWait(fleet, time.Minute), 3*limits.RenewalPeriod)
+}
+
+// BenchmarkScatteredFleet is one second of a fleet's renewals.
+func BenchmarkScatteredFleet(b *testing.B) {
+	fleet := livenesstest.New(livenesstest.Shape{Sites: 200, Cells: 10, Scattered: true})
+	fleet.Run(3 * time.Second)
+	for b.Loop() {
+		fleet.Run(time.Second)
+	}
+}

@@ -1,0 +1,235 @@
+// Package livenesstest runs the renewers, relays and voters of a whole fleet on one thread and a
+// virtual clock, and counts what they send.
+package livenesstest
+
+import (
+	"container/heap"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/core/liveness"
+	"example.com/kestrel/internal/core/liveness/relays"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	regions = 3
+	quorum  = 3
+	// A tidy controller holds records in one cell, and stands by with so many of another region.
+	standbyCells = 5
+)
+
+// Shape describes a fleet of three regions, with one controller at each site.
+type Shape struct {
+	Seed uint64
+	// Sites and Cells count those of one region.
+	Sites, Cells int
+	// Scattered attaches every controller to every cell.
+	Scattered bool
+	// Direct has each site send to the voters itself.
+	Direct bool
+	// Sharded has collectors talk to the voters themselves.
+	Sharded bool
+	// Old is the share of nodes that behave as in 0.2.0: a region has one pair of relays, which
+	// answer every renewal and keep no time with each other.
+	Old float64
+	// Pushes is how many grants each cell pushes in a second.
+	Pushes int
+	// Loss and Duplication are shares of the datagrams between regions, Late a share of all.
+	Loss, Duplication, Late float64
+	// NearLoss is a share of the datagrams within a region.
+	NearLoss float64
+	// Age is added to every sequence number, log index and stream position.
+	Age uint64
+}
+
+// Fleet is a running fleet.
+type Fleet struct {
+	Shape
+	Now time.Duration
+	// Split drops all datagrams between regions.
+	Split bool
+	// Renewed, if set, is told each renewal that a controller makes.
+	Renewed func(session, sequence uint64)
+	// Confirmed, if set, is told each confirmation that a site passes on to its controller.
+	Confirmed func(*wire.Confirmation)
+	// Heard, if set, is called when a voter has taken a digest.
+	Heard func(*Site, group.ID, *liveness.Voter)
+	Counts
+
+	random  *rand.Rand
+	events  events
+	sites   []*Site
+	layouts []*relays.Layout
+	// seats has each region's sites that carry no renewals.
+	seats  [regions][]*Site
+	byName map[string]*Site
+	cells  map[group.ID]*Cell
+	order  []*Cell
+}
+
+// Cell is the applied state that a cell's voters share.
+type Cell struct {
+	id       group.ID
+	voters   []string
+	sessions map[lease.SessionID]*lease.Session
+	order    []*lease.Session
+	position uint64
+}
+
+// Session implements liveness.Sessions.
+func (c *Cell) Session(id lease.SessionID) (lease.Session, bool) {
+	if session := c.sessions[id]; session != nil {
+		return *session, true
+	}
+	return lease.Session{}, false
+}
+
+// Sessions implements liveness.Sessions.
+func (c *Cell) Sessions(visit func(lease.Session) bool) {
+	for _, session := range c.order {
+		if !visit(*session) {
+			return
+		}
+	}
+}
+
+// New starts a fleet.
+func New(shape Shape) *Fleet {
+	f := &Fleet{Shape: shape, random: rand.New(rand.NewPCG(shape.Seed, 0)), byName: map[string]*Site{}, cells: map[group.ID]*Cell{}}
+	layout := topologytest.Reference(regions, shape.Sites)
+	layout.Settings.SitesPerCell = max(1, shape.Sites/shape.Cells)
+	for i, region := range layout.Regions {
+		f.layouts = append(f.layouts, relays.Of(layout, region.Name))
+		busy := f.layouts[i].Busy()
+		for j, name := range region.SiteNames() {
+			s := &Site{Name: name, fleet: f, region: i, Session: f.random.Uint64(), sequence: f.Age + f.random.Uint64N(1000)}
+			s.old = f.random.Float64() < f.Old
+			if f.sites, f.byName[name] = append(f.sites, s), s; j < shape.Sites-relays.Lanes && !slices.Contains(busy, name) {
+				f.seats[i] = append(f.seats[i], s)
+			}
+		}
+	}
+	for i := range regions * shape.Cells {
+		f.addCell(i/shape.Cells, i%shape.Cells)
+	}
+	for i, s := range f.sites {
+		for j, cell := range f.order {
+			region, distance := j/shape.Cells, (j+shape.Cells-i%shape.Cells)%shape.Cells
+			if shape.Scattered || region == s.region && distance == 0 || region == (s.region+1)%regions && distance < standbyCells {
+				f.attach(s, cell)
+			}
+		}
+		s.Restart()
+		f.every(limits.RenewalPeriod, s.renew)
+	}
+	return f
+}
+
+// addCell spreads a cell's voters 2-2-1, each on a site of its own while there are enough.
+func (f *Fleet) addCell(region, serial int) {
+	cell := &Cell{id: group.Cell(region+1, serial+1), sessions: map[lease.SessionID]*lease.Session{}, position: f.Age}
+	for seat := range 5 {
+		seats := f.seats[(region+seat/2)%regions]
+		cell.voters = append(cell.voters, seats[(5*serial+seat)%len(seats)].Name)
+	}
+	f.cells[cell.id], f.order = cell, append(f.order, cell)
+	if f.Pushes > 0 {
+		f.every(time.Second/time.Duration(f.Pushes), func() {
+			cell.position++
+			session := cell.order[f.random.IntN(len(cell.order))]
+			if session.Newest = cell.position; cell.position%4 == 0 {
+				session.Barrier = cell.position
+			}
+		})
+	}
+}
+
+func (f *Fleet) attach(s *Site, cell *Cell) {
+	cell.position++
+	session := &lease.Session{
+		ID: lease.SessionID(s.Session), TTL: limits.DefaultTTL, Attachment: cell.position, Round: cell.position, Newest: cell.position,
+	}
+	cell.sessions[session.ID], cell.order, s.follows = session, append(cell.order, session), append(s.follows, cell.id)
+}
+
+// Layout returns a region's roles.
+func (f *Fleet) Layout(region int) *relays.Layout { return f.layouts[region] }
+
+// Named returns a site.
+func (f *Fleet) Named(name string) *Site { return f.byName[name] }
+
+// All returns every site.
+func (f *Fleet) All() []*Site { return f.sites }
+
+// Site returns a site. The last two of a small region are its relays.
+func (f *Fleet) Site(region, index int) *Site { return f.sites[region*f.Sites+index] }
+
+// Cell returns a cell's state.
+func (f *Fleet) Cell(id group.ID) *Cell { return f.cells[id] }
+
+// Attachments counts the pairs of a session and a cell.
+func (f *Fleet) Attachments() (count int) {
+	for _, s := range f.sites {
+		count += len(s.follows)
+	}
+	return count
+}
+
+// Voters implements group.Roster.
+func (f *Fleet) Voters(id group.ID) ([]string, uint64) { return f.cells[id].voters, f.Age }
+
+// Learn implements group.Roster.
+func (f *Fleet) Learn(group.ID, []string, uint64) {}
+
+// Run moves the clock on, and counts afresh.
+func (f *Fleet) Run(period time.Duration) {
+	f.Counts = Counts{}
+	for _, s := range f.sites {
+		s.Load = Load{}
+	}
+	for end := f.Now + period; f.events[0].at <= end; {
+		next := heap.Pop(&f.events).(event)
+		f.Now = next.at
+		next.do()
+	}
+}
+
+func (f *Fleet) after(delay time.Duration, do func()) { heap.Push(&f.events, event{f.Now + delay, do}) }
+
+func (f *Fleet) upTo(most time.Duration) time.Duration {
+	return time.Duration(f.random.Int64N(int64(most)))
+}
+
+// every runs do like a ticker on a busy machine: at a random phase, and up to 10 ms late.
+func (f *Fleet) every(period time.Duration, do func()) {
+	var tick func()
+	tick = func() {
+		f.after(f.upTo(10*time.Millisecond), do)
+		f.after(period, tick)
+	}
+	f.after(f.upTo(period), tick)
+}
+
+type event struct {
+	at time.Duration
+	do func()
+}
+
+type events []event
+
+func (e events) Len() int           { return len(e) }
+func (e events) Less(i, j int) bool { return e[i].at < e[j].at }
+func (e events) Swap(i, j int)      { e[i], e[j] = e[j], e[i] }
+func (e *events) Push(item any)     { *e = append(*e, item.(event)) }
+
+func (e *events) Pop() any {
+	last := (*e)[len(*e)-1]
+	*e = (*e)[:len(*e)-1]
+	return last
+}

@@ -1,0 +1,161 @@
+package livenesstest
+
+import (
+	"time"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/liveness"
+	"example.com/kestrel/internal/core/liveness/relays"
+	"example.com/kestrel/internal/wire"
+)
+
+// headerBytes is what IPv4, UDP and the transport add to a datagram, beside the sender's name.
+const headerBytes = 20 + 8 + 19 + 16
+
+// Counts is what a fleet has sent. Bytes include all headers.
+type Counts struct {
+	Datagrams, Bytes, WideAreaBytes int
+	// Largest is the largest payload.
+	Largest int
+	// Busy is the real time spent in the cores and their codecs.
+	Busy time.Duration
+}
+
+// Load is what one site has done.
+type Load struct {
+	Sent, Received int
+	Busy           time.Duration
+}
+
+// Site is a node with one controller.
+type Site struct {
+	Name    string
+	Session uint64
+	Load
+	// Cut drops all that the site sends and is sent.
+	Cut bool
+
+	fleet    *Fleet
+	region   int
+	old      bool
+	sequence uint64
+	follows  []group.ID
+	node     *liveness.Node
+	voters   map[group.ID]*liveness.Voter
+	armed    time.Duration
+}
+
+// Restart makes the node forget all but its controller.
+func (s *Site) Restart() {
+	f := s.fleet
+	layout := f.layouts[s.region]
+	if f.Direct {
+		layout = &relays.Layout{Ring: []string{s.Name}, RelayPairs: 1}
+	} else if s.old {
+		layout = &relays.Layout{Ring: []string{f.Site(s.region, f.Sites-1).Name, f.Site(s.region, f.Sites-2).Name}, RelayPairs: 1}
+	}
+	s.node = liveness.NewNode(s, f, s.Name, func() *relays.Layout { return layout })
+	s.voters, s.armed = map[group.ID]*liveness.Voter{}, liveness.Never
+	s.node.Open(s.Session)
+	for _, cell := range s.follows {
+		s.node.Follow(s.Session, cell, false)
+	}
+}
+
+// Votes reports whether the site has heard a digest as a voter.
+func (s *Site) Votes() bool { return len(s.voters) > 0 }
+
+func (s *Site) renew() {
+	if s.sequence++; s.fleet.Renewed != nil {
+		s.fleet.Renewed(s.Session, s.sequence)
+	}
+	s.step(func() { s.node.Renew(s.Session, s.sequence) })
+}
+
+func (s *Site) step(do func()) {
+	f, began := s.fleet, time.Now()
+	do()
+	if next := s.node.Advance(f.Now); next < s.armed {
+		s.armed = next
+		f.after(next-f.Now+f.upTo(time.Millisecond), func() {
+			if s.armed == next {
+				s.step(func() { s.armed = liveness.Never })
+			}
+		})
+	}
+	took := time.Since(began)
+	f.Busy, s.Busy = f.Busy+took, s.Busy+took
+}
+
+// ToVoter implements liveness.Network.
+func (s *Site) ToVoter(site string, envelope *wire.Envelope) {
+	s.send(site, envelope, func(to *Site, payload []byte) {
+		envelope := &wire.Envelope{}
+		must(envelope.UnmarshalVTUnsafe(payload))
+		id := group.ID(envelope.Group)
+		if to.voters[id] == nil {
+			to.voters[id] = liveness.NewVoter(s.fleet.cells[id], 0, 0, s.fleet.Now)
+		}
+		to.voters[id].SetTime(s.fleet.Now, true)
+		ack := &wire.DigestAck{Cell: envelope.Group, View: s.fleet.Age, Quorum: quorum, Applied: s.fleet.cells[id].position, Relayed: true}
+		to.voters[id].Hear(envelope.Digest, true, ack, func(part *wire.DigestAck) { to.ToNode(s.Name, &wire.RenewalMessage{Ack: part}) })
+		if s.fleet.Heard != nil {
+			s.fleet.Heard(to, id, to.voters[id])
+		}
+	})
+}
+
+// ToNode implements liveness.Network.
+func (s *Site) ToNode(site string, message *wire.RenewalMessage) {
+	if s.old && message.Beat {
+		return
+	}
+	s.send(site, message, func(to *Site, payload []byte) {
+		message := &wire.RenewalMessage{}
+		must(message.UnmarshalVT(payload))
+		if to.old || s.fleet.Sharded {
+			message.Lane = 0
+		}
+		if to.old || s.old {
+			message.Beat = false
+			for _, renewal := range message.Renewals {
+				renewal.Quiet = false
+			}
+		}
+		for _, confirmation := range to.node.Receive(s.fleet.Now, s.Name, message) {
+			if s.fleet.Confirmed != nil {
+				s.fleet.Confirmed(confirmation)
+			}
+		}
+	})
+}
+
+func (s *Site) send(site string, message interface{ MarshalVT() ([]byte, error) }, deliver func(*Site, []byte)) {
+	f, to := s.fleet, s.fleet.byName[site]
+	payload := wire.Encode(message)
+	size, far := headerBytes+len(s.Name)+len(payload), to.region != s.region
+	if to != s {
+		s.Sent++
+		to.Received++
+		f.Datagrams, f.Bytes, f.Largest = f.Datagrams+1, f.Bytes+size, max(f.Largest, len(payload))
+	}
+	delay := 100 * time.Microsecond
+	if far {
+		f.WideAreaBytes, delay = f.WideAreaBytes+size, 45*time.Millisecond
+	}
+	if s.Cut || to.Cut || far && (f.Split || f.random.Float64() < f.Loss) || !far && to != s && f.random.Float64() < f.NearLoss {
+		return
+	}
+	for again := true; again; again = far && f.random.Float64() < f.Duplication {
+		if f.random.Float64() < f.Late {
+			delay += f.upTo(5 * time.Second)
+		}
+		f.after(delay, func() { to.step(func() { deliver(to, payload) }) })
+	}
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

@@ -1,0 +1,55 @@
+package liveness
+
+import (
+	"time"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/liveness/relays"
+	"example.com/kestrel/internal/wire"
+)
+
+// Node is a site's renewer together with the collector and the relay that every site is ready to be.
+type Node struct {
+	*Renewer
+	collector *Collector
+	relay     *Relay
+}
+
+// NewNode returns the node of a site. layout must return the same pointer until the topology changes.
+func NewNode(network Network, roster group.Roster, site string, layout func() *relays.Layout) *Node {
+	return &Node{
+		NewRenewer(network, roster, site, layout), NewCollector(network, roster, layout),
+		NewRelay(network, roster, func() string { return layout().Second(site) }),
+	}
+}
+
+// Receive takes a datagram, and returns the confirmations that hold news for the site's sessions.
+func (n *Node) Receive(now time.Duration, from string, message *wire.RenewalMessage) []*wire.Confirmation {
+	switch {
+	case message.FromRelay:
+		if !message.Collected {
+			n.collector.Distribute(now, from, message)
+		}
+		return n.Renewer.Receive(now, from, message)
+	case message.Ack != nil && !message.Ack.Relayed:
+		return n.Renewer.Receive(now, from, message)
+	case message.Lane > 0:
+		n.collector.Collect(now, from, int((message.Lane-1)%relays.Lanes), message.Renewals)
+	default:
+		n.relay.Receive(now, from, message)
+	}
+	return nil
+}
+
+// Advance sends what is due, and returns when to call it next.
+func (n *Node) Advance(now time.Duration) time.Duration {
+	return min(n.Renewer.Advance(now), n.Serve(now))
+}
+
+// Serve is the part of Advance that works for other sites.
+func (n *Node) Serve(now time.Duration) time.Duration {
+	return min(n.collector.Advance(now), n.relay.Advance(now))
+}
+
+// Owes reports whether Serve has work before the time that it last returned.
+func (n *Node) Owes() bool { return n.collector.Owes() || n.relay.Owes() }

@@ -1,0 +1,250 @@
+// Package placement chooses the sites that vote in each group, and the cell of each home. It is
+// pure: the same inputs give the same answer on every node.
+//
+// In a fleet of three or more regions a group has five voters with at most two in a region, or,
+// where five do not fit, three voters in three regions. Either way no region holds a majority.
+// A smaller fleet spreads an odd number of voters over its sites.
+package placement
+
+import (
+	"cmp"
+	"encoding/binary"
+	"hash/fnv"
+	"math"
+	"slices"
+
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/core/group"
+)
+
+const (
+	// Sites that carry renewals hold replicas only when no other site can, provided that the region
+	// has roomyRegion sites.
+	roomyRegion = 5
+	renewalDuty = math.MaxInt32 / 2
+	// From largeRegion sites on, a role in search counts as so many replicas: just enough that a
+	// voter leaves such a site for an empty one.
+	largeRegion = 20
+	searchDuty  = unevenBy - 1
+
+	// A voter moves to a site that holds so many replicas fewer. Smaller differences are not worth
+	// copying a cell for.
+	unevenBy = 3
+)
+
+// Planner places groups one after another, counting the replicas that each site holds.
+type Planner struct {
+	fleet *topology.Topology
+	// size is the number of voters in a group, and perRegion the most that one region may have.
+	size, perRegion int
+	spread          []int
+	ranks           map[string][]string
+	// duties has the other work of each site, counted in replicas, for the regions looked at so far.
+	duties          map[string]map[string]int
+	replicas, leads map[string]int
+}
+
+// NewPlanner plans for a fleet, from which sites that are leaving for good have been left out.
+func NewPlanner(fleet *topology.Topology) *Planner {
+	p := &Planner{
+		fleet: fleet, ranks: map[string][]string{},
+		duties: map[string]map[string]int{}, replicas: map[string]int{}, leads: map[string]int{},
+	}
+	seats := 0
+	for _, region := range fleet.Regions {
+		seats += min(len(region.Sites), 2)
+	}
+	switch {
+	case len(fleet.Regions) < 3:
+		p.size = min(5, (fleet.SiteCount()-1)|1)
+		p.perRegion = p.size
+	case seats >= 5:
+		p.size, p.perRegion = 5, 2
+	default:
+		p.size, p.perRegion = 3, 1
+	}
+	if p.spread = fleet.Settings.Spread(); p.size < 5 {
+		p.spread = slices.Repeat([]int{1}, p.size)
+	}
+	return p
+}
+
+// Size is the number of voters that each group should have.
+func (p *Planner) Size() int { return p.size }
+
+// Fits reports whether a group can have all its voters on usable sites.
+func (p *Planner) Fits(usable func(site string) bool) bool {
+	return p.Voters(group.Root, p.fleet.Regions[0].Name, nil, usable) != nil
+}
+
+// Add counts a group's voters, the preferred leader first, towards the load of their sites.
+func (p *Planner) Add(voters []string) { p.count(voters, 1) }
+
+// Remove undoes Add.
+func (p *Planner) Remove(voters []string) { p.count(voters, -1) }
+
+func (p *Planner) count(voters []string, step int) {
+	for i, site := range voters {
+		p.replicas[site] += step
+		if i == 0 {
+			p.leads[site] += step
+		}
+	}
+}
+
+// Rank is the function Rank, remembered.
+func (p *Planner) Rank(home string) []string {
+	if p.ranks[home] == nil {
+		p.ranks[home] = Rank(p.fleet, home)
+	}
+	return p.ranks[home]
+}
+
+// Candidates lists a region's sites, those that should take the group's next replica first. Ties
+// fall differently for each group, so that parents that plan at the same time choose different sites.
+func (p *Planner) Candidates(id group.ID, region string) []string {
+	type candidate struct {
+		name string
+		load int
+		tie  uint64
+	}
+	found, _ := p.fleet.Region(region)
+	all, duties := make([]candidate, len(found.Sites)), p.dutiesIn(region)
+	for i, site := range found.Sites {
+		all[i] = candidate{site.Name, p.replicas[site.Name] + duties[site.Name], tieBreak(id, site.Name)}
+	}
+	slices.SortFunc(all, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(a.load, b.load), cmp.Compare(a.tie, b.tie))
+	})
+	names := make([]string, len(all))
+	for i, c := range all {
+		names[i] = c.name
+	}
+	return names
+}
+
+func (p *Planner) load(site string) int {
+	return p.replicas[site] + p.dutiesIn(p.fleet.RegionOf(site))[site]
+}
+
+func (p *Planner) dutiesIn(region string) map[string]int {
+	duties := p.duties[region]
+	if duties != nil {
+		return duties
+	}
+	duties = map[string]int{}
+	p.duties[region] = duties
+	found, _ := p.fleet.Region(region)
+	if len(found.Sites) < roomyRegion {
+		return duties
+	}
+	roles := RolesOf(p.fleet, region)
+	if len(found.Sites) >= largeRegion {
+		for _, site := range slices.Concat(roles.SearchMembers, roles.SearchRelays) {
+			duties[site] = searchDuty
+		}
+	}
+	for _, site := range slices.Concat(roles.Relays, roles.Collectors) {
+		duties[site] = renewalDuty
+	}
+	return duties
+}
+
+// Evened returns the voters of a counted group with at most one of them swapped for a usable site
+// of the same region, if that makes the load more even.
+func (p *Planner) Evened(id group.ID, voters []string, usable func(site string) bool) []string {
+	for i, voter := range slices.Backward(voters) {
+		if p.load(voter) < unevenBy {
+			continue
+		}
+		for _, site := range p.Candidates(id, p.fleet.RegionOf(voter)) {
+			if p.load(site)+unevenBy <= p.load(voter) && !slices.Contains(voters, site) && usable(site) {
+				return slices.Replace(slices.Clone(voters), i, i+1, site)
+			}
+		}
+	}
+	return voters
+}
+
+func tieBreak(id group.ID, site string) uint64 {
+	hash := fnv.New64a()
+	hash.Write([]byte(site))
+	hash.Write(binary.LittleEndian.AppendUint64(nil, uint64(id)))
+	return hash.Sum64()
+}
+
+// Voters chooses the voters of a group that is led from home, in the order in which they should
+// lead. It takes usable sites and keeps as many current voters as the spread allows. Seats that no
+// usable site can fill stay with their current voters, ranked last. If the rules cannot be met
+// even so, it returns current.
+func (p *Planner) Voters(id group.ID, home string, current []string, usable func(site string) bool) []string {
+	var options [][]string
+	seats := 0
+	for _, region := range p.Rank(home) {
+		if seats >= p.size && len(options) >= min(p.size, len(p.spread)) {
+			break
+		}
+		if sites := p.options(id, region, current, usable); len(sites) > 0 {
+			options, seats = append(options, sites), seats+len(sites)
+		}
+	}
+	var voters []string
+	taken := map[string]int{}
+	for i, count := range p.divide(options) {
+		chosen := options[i][:count]
+		if i == 0 && len(current) == 0 {
+			slices.SortStableFunc(chosen, func(a, b string) int { return cmp.Compare(p.leads[a], p.leads[b]) })
+		}
+		voters = append(voters, chosen...)
+		taken[p.fleet.RegionOf(options[i][0])] = count
+	}
+	for _, site := range current {
+		region := p.fleet.RegionOf(site)
+		if len(voters) < p.size && region != "" && taken[region] < p.perRegion && !slices.Contains(voters, site) {
+			voters = append(voters, site)
+			taken[region]++
+		}
+	}
+	if len(voters) < p.size {
+		return current
+	}
+	return voters
+}
+
+// options lists the usable sites that could vote for a region, current voters first.
+func (p *Planner) options(id group.ID, region string, current []string, usable func(string) bool) []string {
+	var sites []string
+	for _, site := range current {
+		if p.fleet.RegionOf(site) == region && usable(site) {
+			sites = append(sites, site)
+		}
+	}
+	if len(sites) < p.perRegion {
+		for _, site := range p.Candidates(id, region) {
+			if len(sites) < p.perRegion && !slices.Contains(current, site) && usable(site) {
+				sites = append(sites, site)
+			}
+		}
+	}
+	return sites[:min(len(sites), p.perRegion)]
+}
+
+// divide says how many voters each region gets: its share of the spread, and then one at a time,
+// in order, what other regions had no room for.
+func (p *Planner) divide(options [][]string) []int {
+	counts := make([]int, len(options))
+	left := p.size
+	for i := range min(len(options), len(p.spread)) {
+		counts[i] = min(p.spread[i], len(options[i]))
+		left -= counts[i]
+	}
+	for level := range p.perRegion {
+		for i := range options {
+			if left > 0 && counts[i] == level && level < len(options[i]) {
+				counts[i]++
+				left--
+			}
+		}
+	}
+	return counts
+}

@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
+)
+
+// Config is everything that a replica is given.
+type Config struct {
+	Group     group.ID
+	Site      string
+	Network   Network
+	Disk      Disk
+	Geography Geography
+	Random    *rand.Rand
+	Logger    *slog.Logger
+	// Tombstone is what the site's last dismissed replica of the group left, or nil.
+	Tombstone *wire.Tombstone
+	// ExpiryNear, if set, reports whether a change of voters would now put off a session's expiry.
+	ExpiryNear func() bool
+	// CheckpointBytes is how much log builds up between checkpoints, ChunkBytes the size of a step and of one
+	// piece of a snapshot, and HeldLogBytes how much log a leader keeps for a follower that is
+	// catching up. Zero chooses the default; none changes any answer.
+	CheckpointBytes, ChunkBytes, HeldLogBytes int
+}
+
+// Geography tells how far sites are from each other.
+type Geography interface {
+	RegionOf(site string) string
+	RoundTrip(fromRegion, toRegion string) time.Duration
+}
+
+// Path is the way that a message takes. Each has its own queue, and any may lose messages.
+type Path uint8
+
+// The paths.
+const (
+	PathDatagram Path = iota
+	PathLog
+	PathRequest
+	PathBulk
+)
+
+// Network takes a replica's output. It never blocks, and encodes a message before it returns.
+type Network interface {
+	Send(to string, path Path, envelope *wire.Envelope)
+	Reply(to string, path Path, reply *wire.Reply)
+	// Warm says that a burst of log entries for the site is likely soon.
+	Warm(to string)
+}
+
+// Saved is what a disk held when it was opened.
+type Saved struct {
+	// Identity is nil for an empty disk.
+	Identity *wire.Identity
+	// Proven says that the disk holds every write that it ever reported as synced.
+	Proven bool
+	// Entries continue the checkpoint of the identity's generation.
+	Entries []*raftpb.Entry
+}
+
+// LogWrite is an atomic change to the log.
+type LogWrite struct {
+	Identity *wire.Identity
+	// Clear first drops the whole log. Earlier generations of the state may go once done has run.
+	Clear bool
+	// Entries replace the log from the first one's index on.
+	Entries []*raftpb.Entry
+}
+
+// Change sets a key, or deletes it if Value is nil.
+type Change struct {
+	Key   string
+	Value []byte
+}
+
+// StateWrite is an atomic change to one generation of the state.
+type StateWrite struct {
+	Generation uint64
+	// Clear first drops all of the generation.
+	Clear bool
+	// Changes names each key once, in any order.
+	Changes []Change
+	// Checkpoint, if set, describes the generation after the changes.
+	Checkpoint *wire.Checkpoint
+	// Live says that the generation is the identity's, so the log up to the checkpoint may go.
+	Live bool
+}
+
+// Disk is a replica's storage. A failure of any kind stops the process. Writes of one kind finish
+// in order, and done runs on the replica's own thread once the write is synced and its mark made.
+type Disk interface {
+	Open() Saved
+	Append(write LogWrite, done func())
+	Save(write StateWrite, done func())
+	// Get reads the saved state, and returns a value that the caller may keep.
+	Get(generation uint64, key string) ([]byte, bool)
+	View(generation uint64) View
+}
+
+// View is an unchanging copy of one generation of the state.
+type View interface {
+	// Checkpoint is nil if the generation has none.
+	Checkpoint() *wire.Checkpoint
+	// Scan visits the keys from a key on, in order, while visit returns true. The value is valid
+	// only during the call.
+	Scan(from string, visit func(key string, value []byte) bool)
+	Close()
+}

@@ -1,0 +1,203 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/search/groups"
+	"example.com/kestrel/internal/core/search/query"
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/handover"
+	"example.com/kestrel/internal/shared/table"
+	"example.com/kestrel/internal/wire/searchwire"
+)
+
+const (
+	// callAttempts bounds the nodes that one call tries.
+	callAttempts = 5
+	// refusals is how many overloaded nodes end a call, so that retries cannot feed an overload.
+	refusals = 2
+	// widthMemory is how long an asker follows a member's advice to use more members.
+	widthMemory = 10 * time.Second
+)
+
+// width is the number of members that a shard's load called for.
+type width struct {
+	members int
+	until   clock.Time
+}
+
+// call is a job's request for one shard, or through a relay for some regions. If the node that it tries is slow
+// it tries another as well, and takes the first answer.
+type call struct {
+	id      uint64
+	job     *job
+	shard   *groups.Shard
+	regions []string
+
+	tried   []string
+	refused int
+	hedgeAt clock.Time
+	ended   bool
+
+	// covers are the best that any answer has given. They hold for the rows of all answers together.
+	covers   []handover.Cover
+	answered bool
+}
+
+func (c *call) waiting() bool { return !c.ended }
+
+// end gives the job the call's covers, or names its regions as missing.
+func (c *call) end() {
+	c.ended, c.hedgeAt = true, clock.Forever
+	if c.answered {
+		c.job.Covers = append(c.job.Covers, c.covers...)
+	} else {
+		c.job.miss(c.regions)
+	}
+}
+
+func (n *Node) open(c *call) {
+	n.asker.retries.earn(retriesPerCall)
+	n.asker.lastID++
+	c.id = n.asker.lastID
+	n.asker.calls[c.id] = c
+	c.job.calls = append(c.job.calls, c)
+	if !n.attempt(c) {
+		c.end()
+	}
+}
+
+// width is over how many members the node spreads its pulls of a shard.
+func (n *Node) width(shard *groups.Shard) int {
+	if advice, ok := n.asker.widths[shard.Hash]; ok && n.now < advice.until {
+		return max(n.layout.Members, advice.members)
+	}
+	return n.layout.Members
+}
+
+// attempt sends a call to one more node, if there is one to try.
+func (n *Node) attempt(c *call) bool {
+	to := n.next(c)
+	if to == "" || len(c.tried) > 0 && !n.mayRetry() {
+		return false
+	}
+	request := &searchwire.Request{Id: c.id, Search: c.job.query.Request}
+	if c.shard != nil {
+		request.Shard, request.Width = shardName(c.shard), uint32(n.width(c.shard))
+	} else {
+		request.Regions = c.regions
+		request.BudgetMs = uint32(max(c.job.deadline.Sub(n.now)-hopMargin, minBudget).Milliseconds())
+	}
+	if c.tried = append(c.tried, to); len(c.tried) > 1 {
+		n.Counters.Hedges++
+	}
+	c.hedgeAt = n.ask(to, &searchwire.Message{Request: request})
+	return true
+}
+
+// next picks the node for a call's next attempt, or none.
+func (n *Node) next(c *call) string {
+	candidates, width := n.layout.Relays, 1
+	if c.shard != nil {
+		candidates, width = c.shard.Candidates, n.width(c.shard)
+	}
+	if c.answered {
+		// Only the usual members can know more than the one that has answered.
+		usual := n.team(candidates, n.layout.Members, nil)
+		candidates, width = usual, len(usual)
+	}
+	if len(c.tried) == callAttempts {
+		return ""
+	}
+	to := n.favourite(n.team(candidates, width, c.tried))
+	switch {
+	case to != "" || c.answered:
+		return to
+	case c.shard == nil || c.shard == n.layout.Own:
+		// A node that reaches no candidate is its own relay, and holds its own batch.
+		if !slices.Contains(c.tried, n.layout.Self) && len(n.team(candidates, width, nil)) == 0 {
+			return n.layout.Self
+		}
+	case len(c.tried) == 0:
+		// The usual member may be back.
+		return n.favourite(candidates[:min(width, len(candidates))])
+	}
+	return ""
+}
+
+// hedge tries another node. A far shard has time for few rounds, so two of its members are tried.
+func (n *Node) hedge(c *call) {
+	c.hedgeAt = clock.Forever
+	if !n.attempt(c) && c.answered {
+		c.end()
+	} else if c.shard != nil && c.shard.Region != n.layout.Region {
+		n.attempt(c)
+	}
+}
+
+func (n *Node) onAnswer(at arrival, answer *searchwire.Answer) {
+	// An answer that comes too late for its call has the most to say of lateness.
+	if answer.LatenessMs > 0 && n.layout.Fleet.RegionOf(at.from) == n.layout.Region {
+		n.strain.hear(time.Duration(answer.LatenessMs)*time.Millisecond, n.now)
+	}
+	c := n.asker.calls[answer.Id]
+	if c == nil || c.ended || at.base == clock.Never || !slices.Contains(c.tried, at.from) {
+		return
+	}
+	j := c.job
+	switch answer.Status {
+	case searchwire.Answer_WORKING:
+		c.hedgeAt = clock.Forever
+	case searchwire.Answer_LONG:
+		c.hedgeAt = clock.Forever
+		// The announcement shares a connection with the answer, so only a slow link leaves time to use it.
+		if deadline := j.started.Add(LongDeadline); j.deadline < deadline {
+			if j.deadline = deadline; j.done == nil {
+				n.signal(j.parent, j.parentID, searchwire.Answer_LONG)
+			}
+		}
+	default:
+		if answer.Status != searchwire.Answer_DONE || !n.absorb(c, at.base, answer) {
+			if c.refused++; c.refused == refusals || !n.attempt(c) {
+				c.end()
+			}
+		} else if !answer.Unsettled || !n.attempt(c) {
+			c.end()
+		}
+		n.advance(j)
+	}
+}
+
+// absorb adds an answer to its job, and reports whether it could be read.
+func (n *Node) absorb(c *call, base clock.Time, answer *searchwire.Answer) bool {
+	rows, err := table.Decode(answer.Rows, base)
+	if err != nil {
+		return false
+	}
+	j := c.job
+	n.merge(j, rows)
+	j.Truncated = j.Truncated || answer.Truncated
+	j.Unknown &^= query.NameSet(answer.Known)
+	j.Pulls = append(j.Pulls, answer.Pulls...)
+	if covers := handover.DecodeCovers(answer.Coverage, base); !c.answered || gaps(covers) <= gaps(c.covers) {
+		c.covers, c.answered = covers, true
+	}
+	if c.shard == nil {
+		return true
+	}
+	if int(answer.Width) >= n.width(c.shard) {
+		n.asker.widths[c.shard.Hash] = width{int(answer.Width), n.now.Add(widthMemory)}
+	}
+	return true
+}
+
+func gaps(covers []handover.Cover) (count int) {
+	for _, cover := range covers {
+		if cover.Gap != kestrelv1.Coverage_NONE {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,307 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/search/groups"
+	"example.com/kestrel/internal/core/search/query"
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/handover"
+	"example.com/kestrel/internal/shared/table"
+	"example.com/kestrel/internal/wire/searchwire"
+)
+
+const (
+	// Deadline is how long a query waits for the places that have not answered.
+	Deadline = time.Second
+	// LongDeadline takes its place once a long answer is on its way.
+	LongDeadline = 2500 * time.Millisecond
+	// MaxJobs bounds the queries that a node works on, its own and relayed. It refuses more.
+	MaxJobs = 1024
+
+	// hopMargin is the part of a budget that is kept for passing the answer back.
+	hopMargin = 40 * time.Millisecond
+	// minBudget lets a region answer even if the topology overstates its distance.
+	minBudget = 300 * time.Millisecond
+	// headStart is how long the asker's own region has to meet the limit before others are asked.
+	headStart = patience + 50*time.Millisecond
+	// freshMargin is the life that a row must have left to count towards a limit.
+	freshMargin = 100 * time.Millisecond
+	// maxHeldRows bounds the rows of all jobs together. A job that would pass it is truncated.
+	maxHeldRows = 2 * query.MaxLimit
+)
+
+// Result is an answer before its last cut.
+type Result struct {
+	// Rows are distinct and in their final order. Spare ones follow the limit.
+	Rows   []table.Row
+	Covers []handover.Cover
+	// Truncated says that some matches were left out.
+	Truncated bool
+	// Unknown has the terms whose names no site has vouched for.
+	Unknown query.NameSet
+	Pulls   []*kestrelv1.GroupPull
+	// Misspelling is set if the result is empty, complete, and has unknown names.
+	Misspelling error
+}
+
+type asker struct {
+	jobs     []*job
+	calls    map[uint64]*call
+	lastID   uint64
+	heldRows int
+	retries  retries
+	// widths are what members last said of each shard, by its hash.
+	widths map[uint64]width
+}
+
+// job is one query at one node.
+type job struct {
+	Result
+	query *query.Query
+	// positions finds a host in Rows.
+	positions map[string]int
+
+	started, widenAt, deadline clock.Time
+	// shards are those that the job has yet to pull, and regions those that it has yet to ask a relay for.
+	shards  []*groups.Shard
+	regions []string
+	calls   []*call
+
+	// A job answers either the node's own caller or another node.
+	done     func(Result)
+	parent   string
+	parentID uint64
+}
+
+// Search starts a query, and reports false if the node has too many. The node calls done once,
+// from this or a later method, within [LongDeadline] of running time. done must not call the node.
+func (n *Node) Search(q *query.Query, now clock.Time, done func(Result)) bool {
+	n.begin(now)
+	defer n.end()
+	return n.start(&job{query: q, done: done}, n.layout.Scope(q), Deadline)
+}
+
+// serveRegions takes a query as a relay.
+func (n *Node) serveRegions(from string, request *searchwire.Request, q *query.Query) {
+	budget := min(time.Duration(request.BudgetMs)*time.Millisecond, Deadline)
+	if n.start(&job{query: q, parent: from, parentID: request.Id}, request.Regions, budget) {
+		n.signal(from, request.Id, searchwire.Answer_WORKING)
+	} else {
+		n.refuse(from, request.Id)
+	}
+}
+
+func (n *Node) start(j *job, regions []string, budget time.Duration) bool {
+	if len(n.asker.jobs) == MaxJobs {
+		return false
+	}
+	n.asker.jobs = append(n.asker.jobs, j)
+	j.started, j.widenAt, j.deadline = n.now, n.now.Add(headStart), n.now.Add(budget)
+	if j.Unknown = j.query.Custom(n.layout); j.Unknown != 0 {
+		j.Unknown &^= knownIn(j.query, j.Unknown, n.vocabulary())
+	}
+	if len(regions) == 0 {
+		j.Unknown = 0
+	}
+	for _, region := range regions {
+		if j.done != nil && region != n.layout.Region {
+			j.regions = append(j.regions, region)
+			continue
+		}
+		shards := n.layout.Shards(region)
+		if len(shards) == 0 {
+			j.miss([]string{region})
+		}
+		for _, shard := range shards {
+			if shard.InScope(j.query) {
+				j.shards = append(j.shards, shard)
+			}
+		}
+	}
+	// Any one shard of the node's own region may meet the limit.
+	if j.done != nil && j.stopsAtLimit() && len(j.shards) > 1 {
+		first := n.random.IntN(len(j.shards))
+		n.pull(j, j.shards[first])
+		j.shards = slices.Delete(j.shards, first, first+1)
+	}
+	n.advance(j)
+	return true
+}
+
+// stopsAtLimit reports whether any matches will do, so that the search can end before all answer.
+func (j *job) stopsAtLimit() bool { return j.query.Request.Limit > 0 && j.query.Order() == "" }
+
+// meetsLimit reports whether enough rows will outlive the way to the client.
+func (j *job) meetsLimit(now clock.Time) bool {
+	if len(j.Rows) < j.query.Limit {
+		return false
+	}
+	count, maxAge := 0, min(j.query.MaxAge, handover.Oldest)-freshMargin
+	for i := range j.Rows {
+		if now.TrueAge(j.Rows[i].Born) <= maxAge {
+			count++
+		}
+	}
+	return count >= j.query.Limit
+}
+
+// advance does whatever a job can do now. One that may stop at its limit asks further only when
+// the nearer places have answered, or are slow.
+func (n *Node) advance(j *job) {
+	if j.stopsAtLimit() && j.meetsLimit(n.now) {
+		j.Truncated = j.Truncated || j.unasked() || j.waiting()
+		n.finish(j)
+		return
+	}
+	eager := !j.stopsAtLimit()
+	// Asking every region costs many times what a near query does, so it is rationed as retries are.
+	if j.unasked() && n.now >= j.widenAt {
+		j.widenAt, eager = clock.Forever, eager || n.excess() == 0 && n.mayRetry()
+	}
+	if eager || !j.waiting() {
+		for _, shard := range j.shards {
+			n.pull(j, shard)
+		}
+		j.shards = nil
+	}
+	if len(j.regions) > 0 && (eager || !j.waiting()) {
+		// A starved region that falls short for its own gaps must not pass its queries on to all others.
+		if !eager && n.Strain() == 1 && gaps(j.Covers) > 0 {
+			j.miss(j.regions)
+		} else {
+			n.open(&call{job: j, regions: j.regions})
+		}
+		j.regions = nil
+	}
+	if !j.waiting() {
+		n.finish(j)
+	}
+}
+
+func (j *job) unasked() bool { return len(j.shards)+len(j.regions) > 0 }
+
+func (j *job) waiting() bool { return slices.ContainsFunc(j.calls, (*call).waiting) }
+
+func (n *Node) pull(j *job, shard *groups.Shard) {
+	n.open(&call{job: j, shard: shard, regions: []string{shard.Region}})
+}
+
+// merge adds rows to a job. Of two reports of a host it keeps the younger.
+func (n *Node) merge(j *job, rows []table.Row) {
+	if room := maxHeldRows - n.asker.heldRows; len(rows) > room {
+		rows, j.Truncated = rows[:room], true
+	}
+	if j.positions == nil {
+		j.positions = make(map[string]int, len(rows))
+		// Most jobs have one answer, whose rows can stay where they are.
+		j.Rows = rows[:0]
+	}
+	j.Rows = slices.Grow(j.Rows, len(rows))
+	for _, row := range rows {
+		if position, held := j.positions[row.ID]; !held {
+			j.positions[row.ID] = len(j.Rows)
+			j.Rows = append(j.Rows, row)
+			n.asker.heldRows++
+		} else if row.Born > j.Rows[position].Born {
+			j.Rows[position] = row
+		}
+	}
+}
+
+// expire ends a job with what it has, and names the rest as missing.
+func (n *Node) expire(j *job) {
+	j.miss(j.regions)
+	for _, shard := range j.shards {
+		j.miss([]string{shard.Region})
+	}
+	for _, c := range j.calls {
+		if c.waiting() {
+			c.end()
+		}
+	}
+	n.finish(j)
+}
+
+func (j *job) miss(regions []string) {
+	for _, region := range regions {
+		j.Covers = append(j.Covers, handover.Cover{Region: region, Gap: kestrelv1.Coverage_UNREACHABLE})
+	}
+}
+
+func (n *Node) finish(j *job) {
+	n.asker.jobs = slices.DeleteFunc(n.asker.jobs, func(other *job) bool { return other == j })
+	n.asker.heldRows -= len(j.Rows)
+	for _, c := range j.calls {
+		delete(n.asker.calls, c.id)
+	}
+	n.arrange(j)
+	if j.done != nil {
+		j.Misspelling = n.misspelling(j.query, &j.Result)
+		j.done(j.Result)
+		return
+	}
+	n.answer(j.parent, &searchwire.Answer{
+		Id: j.parentID, Truncated: j.Truncated, Known: uint64(j.query.Custom(n.layout) &^ j.Unknown),
+		Coverage: handover.EncodeCovers(j.Covers, n.now), Pulls: j.Pulls,
+	}, j.Rows)
+}
+
+// arrange puts a job's rows in their final order and drops those past the spares.
+func (n *Node) arrange(j *job) {
+	j.Rows = slices.DeleteFunc(j.Rows, func(row table.Row) bool { return n.now.TrueAge(row.Born) > handover.Oldest })
+	if j.query.Order() != "" {
+		best := shortlist{query: j.query}
+		for i := range j.Rows {
+			best.add(j.Rows[i], j.query.Rank(&j.Rows[i]))
+		}
+		j.Rows = best.appendRows(j.Rows[:0])
+		j.Truncated = j.Truncated || best.truncated
+		return
+	}
+	// Rows are in order of arrival, so the nearest regions' are kept. Each member has drawn its own
+	// at random.
+	if wanted := j.query.Wanted(); len(j.Rows) > wanted {
+		j.Rows, j.Truncated = j.Rows[:wanted], true
+	}
+	if j.done != nil {
+		n.random.Shuffle(min(len(j.Rows), j.query.Limit), func(a, b int) { j.Rows[a], j.Rows[b] = j.Rows[b], j.Rows[a] })
+	}
+}
+
+func (j *job) due() clock.Time {
+	due := j.deadline
+	if j.unasked() {
+		due = min(due, j.widenAt)
+	}
+	for _, c := range j.calls {
+		due = min(due, c.hedgeAt)
+	}
+	return due
+}
+
+func (n *Node) jobsDue() clock.Time {
+	due := clock.Forever
+	for _, j := range n.asker.jobs {
+		due = min(due, j.due())
+	}
+	return due
+}
+
+func (n *Node) tickJobs() {
+	for _, j := range slices.Clone(n.asker.jobs) {
+		switch {
+		case n.now >= j.deadline:
+			n.expire(j)
+		case n.now >= j.due():
+			for _, c := range j.calls {
+				if n.now >= c.hedgeAt {
+					n.hedge(c)
+				}
+			}
+			n.advance(j)
+		}
+	}
+}

@@ -1,0 +1,233 @@
+// Package gossip is one node's part in search, as a state machine without goroutines, clocks or I/O.
+//
+// A node plays up to four roles. As a site it takes its hosts' reports and hands one member a batch
+// of them every interval. As a member it spreads a shard's batches by push-pull gossip, files their
+// hosts in groups, and answers pulls. As an asker it pulls one member of each shard of its region.
+// As a relay it does that in other regions.
+//
+// Guarantees: every time that the package returns is a lower bound, so no report looks younger than
+// it is; and a result's covers name every site whose batch was missing. Both hold under any loss,
+// delay, duplication, pause, restart or split, because neither depends on who is a member.
+// Membership is only a preference: any node that is offered a batch or pulled serves the shard,
+// starting with no coverage. Nothing is saved to disk.
+package gossip
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/core/search/groups"
+	"example.com/kestrel/internal/core/search/query"
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/table"
+	"example.com/kestrel/internal/wire/searchwire"
+)
+
+const wireVersion = 2
+
+// pauseThreshold is how overdue a timer must be for the node to conclude that it was paused. A
+// pause that goes unnoticed and one interval between reports add up to less than MaxReportGap.
+const pauseThreshold = 400 * time.Millisecond
+
+// Output receives what a node does. It must not call the node.
+type Output interface {
+	// Send may lose the message, which the node does not change afterwards.
+	Send(to string, message *searchwire.Message)
+}
+
+// Node is the state machine. Each method takes a clock reading made after its input arrived.
+type Node struct {
+	// Counters only grow.
+	Counters Counters
+
+	layout *groups.Layout
+	output Output
+	random *rand.Rand
+	epoch  clock.Epoch
+	now    clock.Time
+	// due is the earliest timer as of the last step.
+	due      clock.Time
+	loopback []*searchwire.Message
+
+	strain strain
+	peers  map[string]*peer
+	site   site
+	// members has an entry for each shard of the region, nil unless the node serves it.
+	members   []*member
+	asker     asker
+	queries   query.Cache
+	spareRows []table.Row
+}
+
+// Counters count what a node has done.
+type Counters struct {
+	Reports, BatchesOffered, BatchesAdopted uint64
+	// ForeignBatches came from another region, which must never happen.
+	ForeignBatches uint64
+	// PullsServed is by group name.
+	PullsServed                 map[string]uint64
+	RowsScanned, Hedges, Pauses uint64
+}
+
+// NewNode starts the node of a site of the fleet. random must differ between runs.
+func NewNode(fleet *topology.Topology, self string, random *rand.Rand, output Output, now clock.Time) *Node {
+	n := &Node{
+		output: output, random: random, epoch: clock.Epoch(random.Uint32() | 1), now: now, due: now,
+		peers: map[string]*peer{}, Counters: Counters{PullsServed: map[string]uint64{}},
+	}
+	n.strain.sampleAt = clock.Forever
+	n.asker = asker{calls: map[uint64]*call{}, lastID: uint64(random.Uint32()), retries: retries{asOf: now}}
+	n.site = newSite(now, random)
+	n.relayout(groups.NewLayout(fleet, self))
+	n.end()
+	return n
+}
+
+// Layout is the node's current view of the fleet.
+func (n *Node) Layout() *groups.Layout { return n.layout }
+
+// Epoch names the clock whose readings the node is given.
+func (n *Node) Epoch() clock.Epoch { return n.epoch }
+
+// Due is when to call [Node.Tick].
+func (n *Node) Due() clock.Time { return n.due }
+
+// SetTopology adopts a new roster or new groups. The fleet must hold the node's site.
+func (n *Node) SetTopology(fleet *topology.Topology, now clock.Time) {
+	n.begin(now)
+	defer n.end()
+	n.relayout(groups.NewLayout(fleet, n.layout.Self))
+	for name := range n.peers {
+		if !n.layout.HasSite(name) {
+			delete(n.peers, name)
+		}
+	}
+}
+
+func (n *Node) relayout(layout *groups.Layout) {
+	old, shards := n.members, layout.Shards(layout.Region)
+	n.layout, n.members, n.asker.widths = layout, make([]*member, len(shards)), map[uint64]width{}
+	for i, m := range old[:min(len(old), len(shards))] {
+		if m != nil {
+			n.members[i] = m
+			m.relayout(layout, shards[i])
+		}
+	}
+}
+
+// Tick runs the timers that are due.
+func (n *Node) Tick(now clock.Time) {
+	n.begin(now)
+	defer n.end()
+	n.tickSite()
+	n.tickMembers()
+	n.tickJobs()
+}
+
+// Receive takes a message from another node.
+func (n *Node) Receive(from string, message *searchwire.Message, now clock.Time) {
+	n.begin(now)
+	defer n.end()
+	n.receive(from, message, false)
+}
+
+// Shed is Receive for a node that is overloaded: it refuses a request instead of serving it.
+func (n *Node) Shed(from string, message *searchwire.Message, now clock.Time) {
+	n.begin(now)
+	defer n.end()
+	n.receive(from, message, true)
+}
+
+func (n *Node) begin(now clock.Time) {
+	last := n.now
+	n.now = now
+	n.strain.sample(n.due, now)
+	if now.Sub(n.due) < pauseThreshold {
+		return
+	}
+	// The hosts' reports and the peers' replies may still be in the socket buffers.
+	n.Counters.Pauses++
+	n.MarkPartial(now)
+	n.site.discount(now.Sub(max(n.due, last)))
+	for _, p := range n.peers {
+		p.overdue = clock.Forever
+	}
+}
+
+func (n *Node) end() {
+	for len(n.loopback) > 0 {
+		messages := n.loopback
+		n.loopback = nil
+		for _, message := range messages {
+			n.receive(n.layout.Self, message, false)
+		}
+	}
+	n.due = max(n.now, min(n.site.due(), n.membersDue(), n.jobsDue(), n.strain.sampleAt))
+}
+
+// arrival is a message's sender and the time that its ages count back from.
+type arrival struct {
+	from string
+	// base is Never if the sender had no reading of this node's clock.
+	base clock.Time
+}
+
+// stale reports whether a message is so old that its sender has stopped waiting for the reply.
+func (a arrival) stale(now clock.Time) bool {
+	return a.base != clock.Never && now.Sub(a.base) > LongDeadline
+}
+
+func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
+	if message.Version != wireVersion || !n.layout.HasSite(from) {
+		return
+	}
+	p := n.peer(from)
+	p.clock.Observe(clock.Epoch(message.Epoch), clock.FromMicroseconds(message.Reading), n.now)
+	if p.heard = n.now; message.Reply {
+		p.overdue, p.replied = clock.Forever, n.now
+	}
+	n.site.recall(message.YourRoll)
+	at := arrival{from, clock.FromMicroseconds(message.YourReading)}
+	if clock.Epoch(message.YourEpoch) != n.epoch || at.base > n.now {
+		at.base = clock.Never
+	}
+	inRegion := n.layout.Fleet.RegionOf(from) == n.layout.Region
+	switch {
+	case (message.Offer != nil || message.Gossip != nil) && !inRegion:
+		n.Counters.ForeignBatches++
+	case message.Offer != nil:
+		n.onOffer(at, message.Offer)
+	case message.Gossip != nil:
+		n.onGossip(at, message.Gossip, message.Reply)
+	case message.Receipt != nil:
+		n.onReceipt(message.Receipt)
+	case message.Request != nil && (shed || at.stale(n.now)):
+		n.refuse(from, message.Request.Id)
+	case message.Request != nil:
+		n.onRequest(from, message.Request, inRegion)
+	case message.Answer != nil:
+		n.onAnswer(at, message.Answer)
+	case !message.Reply:
+		n.reply(from, &searchwire.Message{})
+	}
+}
+
+// send stamps a message with both clocks. The ages in it must be as of n.now.
+func (n *Node) send(to string, message *searchwire.Message) {
+	message.Version, message.Epoch, message.Reading = wireVersion, uint32(n.epoch), n.now.Microseconds()
+	if to == n.layout.Self {
+		message.YourEpoch, message.YourReading = message.Epoch, message.Reading
+		n.loopback = append(n.loopback, message)
+		return
+	}
+	if known := &n.peer(to).clock; known.Epoch != 0 {
+		message.YourEpoch, message.YourReading = uint32(known.Epoch), known.At(n.now).Microseconds()
+	}
+	n.output.Send(to, message)
+}
+
+func (n *Node) reply(to string, message *searchwire.Message) {
+	message.Reply = true
+	n.send(to, message)
+}

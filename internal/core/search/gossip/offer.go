@@ -1,0 +1,125 @@
+package gossip
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/handover"
+	"example.com/kestrel/internal/shared/table"
+	"example.com/kestrel/internal/wire/searchwire"
+)
+
+const (
+	// resendDelay follows a refusal, and the moment at which a member that has not answered is suspect.
+	resendDelay = 10 * time.Millisecond
+	// A member that has answered anything within trustTime is asked for no receipt. It is shorter than
+	// the interval, so a receipt does not excuse the next.
+	trustTime = Interval * 9 / 10
+)
+
+func (s *site) due() clock.Time { return min(s.nextBatch, s.offerAt) }
+
+func (n *Node) tickSite() {
+	s := &n.site
+	if n.now >= s.nextBatch {
+		n.dropHosts()
+		s.last = n.makeBatch()
+		s.heard, s.nextBatch = 0, n.now.Add(longestInterval)
+		s.offeredTo = ""
+		n.offer(false)
+	} else if n.now >= s.offerAt {
+		n.offer(true)
+	}
+}
+
+// offer hands the last batch to a member. A node that reaches none holds it itself.
+func (n *Node) offer(again bool) {
+	s := &n.site
+	to := cmp.Or(n.favourite(n.team(n.layout.Own.Candidates, n.layout.Members, nil)), n.layout.Self)
+	// A member that is only slow has the batch on its way.
+	if to == s.offeredTo {
+		s.offerAt = clock.Forever
+		return
+	}
+	s.offeredTo = to
+	offer := &searchwire.Offer{Batch: s.last.encode(n.now)}
+	offer.WantsReceipt = again || s.last.roll == nil || n.now.Sub(n.peer(to).replied) > trustTime
+	if s.offerAt = clock.Forever; offer.WantsReceipt {
+		s.offerAt = n.ask(to, &searchwire.Message{Offer: offer}).Add(resendDelay)
+	} else {
+		n.send(to, &searchwire.Message{Offer: offer})
+	}
+	n.Counters.BatchesOffered++
+}
+
+func (n *Node) onReceipt(receipt *searchwire.Receipt) {
+	switch s := &n.site; {
+	case uint8(receipt.Tag) != s.last.tag || s.last.site == "":
+	case receipt.Accepted:
+		s.offerAt = clock.Forever
+	default:
+		// The offer had no reading of the member's clock, which the receipt has brought.
+		s.offerAt, s.offeredTo = n.now.Add(resendDelay), ""
+	}
+}
+
+// FirstRun says that the site has never had a node, so it has no earlier hosts to wait for.
+func (n *Node) FirstRun() { n.site.firstRun = true }
+
+// recall takes a member's word on the hosts that the site had. Members that disagree leave it
+// waiting for the whole time.
+func (s *site) recall(roll *uint64) {
+	if s.recallUntil != clock.Never && roll != nil && len(s.recalled) < 2 && !slices.Contains(s.recalled, *roll) {
+		s.recalled = append(s.recalled, *roll)
+	}
+}
+
+func (n *Node) dropHosts() {
+	s := &n.site
+	s.hosts = slices.DeleteFunc(s.hosts, func(h *host) bool {
+		// On a machine short of CPU, silence says little about the host.
+		awaited := n.now < h.expectedUntil || h.expectedUntil != clock.Never && n.Strain() == 1
+		if awaited || n.now.Sub(h.row.Born) <= handover.Window {
+			return false
+		}
+		delete(s.byID, h.id)
+		return true
+	})
+	n.forgetNames()
+}
+
+func (n *Node) makeBatch() *batch {
+	s := &n.site
+	s.batches++
+	b := &batch{site: n.layout.Self, tag: uint8(s.batches), made: n.now, partial: n.now < s.partialUntil, names: n.vocabulary()}
+	rows := make([]table.Row, 0, len(s.hosts))
+	var behind time.Duration
+	var roll uint64
+	for _, h := range s.hosts {
+		expected := h.expectedUntil != clock.Never
+		if expected {
+			roll ^= xxhash.Sum64String(h.id)
+		}
+		// A host that is late may be alive, and its report would expire before the batch does.
+		lag := n.now.Sub(h.row.Born)
+		if lag <= MaxReportGap {
+			behind = max(behind, lag-handover.LiveLag)
+		} else if expected {
+			b.partial = true
+		}
+		if lag <= handover.Window && h.row.Site != "" {
+			rows = append(rows, h.row)
+		}
+	}
+	if n.now >= s.recallUntil || !b.partial && (s.firstRun || slices.Equal(s.recalled, []uint64{roll})) {
+		s.recallUntil, b.roll = clock.Never, &roll
+	} else {
+		b.partial = true
+	}
+	b.behindMs, b.encoded = n.now.AgeMs(n.now.Add(-behind)), table.Encode(rows, n.now)
+	return b
+}

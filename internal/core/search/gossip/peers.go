@@ -1,0 +1,99 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/core/rendezvous"
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/wire/searchwire"
+)
+
+const (
+	// patience is how long past the round trip a node waits before it tries another.
+	patience = 200 * time.Millisecond
+	// A node that has sent anything within aliveTime is at worst slow, and gets no stand-in.
+	aliveTime = 1500 * time.Millisecond
+	// probeInterval spaces the messages that ask whether a silent node is back.
+	probeInterval = 2 * time.Second
+)
+
+// peer is what a node knows of another. Suspicion is private and only steers traffic: it never
+// decides what an answer covers.
+type peer struct {
+	clock clock.Peer
+	// overdue is when the oldest unanswered message makes the peer suspect.
+	overdue                   clock.Time
+	nextProbe, heard, replied clock.Time
+}
+
+func (n *Node) peer(name string) *peer {
+	p := n.peers[name]
+	if p == nil {
+		p = &peer{overdue: clock.Forever, nextProbe: clock.Never, heard: clock.Never, replied: clock.Never}
+		n.peers[name] = p
+	}
+	return p
+}
+
+// ask sends a message that calls for a reply, and returns when to stop waiting for it.
+func (n *Node) ask(to string, message *searchwire.Message) clock.Time {
+	deadline := n.now.Add(patience + n.layout.RoundTrip(to))
+	p := n.peer(to)
+	p.overdue = min(p.overdue, deadline)
+	n.send(to, message)
+	return deadline
+}
+
+// responsive reports whether a node is not suspect, and otherwise probes it now and then.
+func (n *Node) responsive(name string) bool {
+	p := n.peers[name]
+	if p == nil {
+		return true
+	}
+	suspectAt := p.overdue.Add(n.forbearance())
+	if n.now < suspectAt {
+		return true
+	}
+	// Probes go only with traffic, so a suspicion from before a lull says nothing of the present.
+	if n.now.Sub(max(suspectAt, p.nextProbe)) > probeInterval {
+		p.overdue = clock.Forever
+		return true
+	}
+	if n.now >= p.nextProbe {
+		p.nextProbe = n.now.Add(probeInterval)
+		n.send(name, &searchwire.Message{})
+	}
+	return false
+}
+
+// team returns those of the first width candidates that are responsive and untried. Only if all
+// seem to be down does it look at the next few: a stand-in holds nothing, and costs handshakes.
+func (n *Node) team(candidates []string, width int, tried []string) []string {
+	var found, slow []string
+	for i, name := range candidates {
+		if len(found)+len(slow) > 0 && i >= width && (i-width)%n.layout.Members == 0 {
+			break
+		}
+		if n.responsive(name) && !slices.Contains(tried, name) {
+			found = append(found, name)
+		} else if p := n.peers[name]; p != nil && n.now.Sub(p.heard) < aliveTime {
+			slow = append(slow, name)
+		}
+	}
+	if len(found) == 0 {
+		return slices.DeleteFunc(slow, func(name string) bool { return slices.Contains(tried, name) })
+	}
+	return found
+}
+
+// favourite picks one of some nodes, or none. A node keeps to the same one, so it needs few
+// connections and they stay warm.
+func (n *Node) favourite(names []string) (best string) {
+	for _, name := range names {
+		if best == "" || rendezvous.Affinity(n.layout.Self, name) > rendezvous.Affinity(n.layout.Self, best) {
+			best = name
+		}
+	}
+	return best
+}

@@ -1,0 +1,174 @@
+package gossip
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/search/groups"
+	"example.com/kestrel/internal/core/search/query"
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/handover"
+	"example.com/kestrel/internal/shared/table"
+	"example.com/kestrel/internal/wire/searchwire"
+)
+
+const (
+	// memberCapacity is the work a second, in rows scanned, past which a shard gains a member: about
+	// a quarter of a core. A pull and a returned row cost as much as so many rows scanned.
+	memberCapacity = 8_000_000
+	pullWork       = 2000
+	returnWork     = 10
+
+	// doubtful is the age from which a site's batch may expire before the hand-over, so that an
+	// answer lists the site by name.
+	doubtful = 2200 * time.Millisecond
+
+	// longAnswerBytes is the size from which an answer is announced, so that its asker waits longer.
+	longAnswerBytes = 64 << 10
+	// maxAnswerBytes bounds an answer's rows. A longer one is truncated.
+	maxAnswerBytes = 12 << 20
+)
+
+// load estimates the work of a whole shard from one member's share of it.
+type load struct {
+	since          clock.Time
+	current, total int
+}
+
+// add counts a pull by an asker that spreads its pulls over width members, and returns the
+// number of members that the shard needs.
+func (l *load) add(work, width int, now clock.Time) int {
+	if elapsed := now.Sub(l.since); elapsed >= time.Second {
+		*l = load{since: now, total: int(float64(l.current) / elapsed.Seconds())}
+	}
+	l.current += work * min(width, groups.MaxMembers)
+	return min(max(l.current, l.total)/memberCapacity+1, groups.MaxMembers)
+}
+
+func (n *Node) onRequest(from string, request *searchwire.Request, inRegion bool) {
+	q, err := n.queries.Compile(request.Search)
+	switch {
+	case err != nil || request.Search == nil:
+		n.refuse(from, request.Id)
+	case request.Shard != nil:
+		n.servePull(from, request, q, n.join(n.named(request.Shard), true))
+	case inRegion:
+		n.serveRegions(from, request, q)
+	default:
+		n.refuse(from, request.Id)
+	}
+}
+
+func (n *Node) refuse(to string, id uint64) { n.signal(to, id, searchwire.Answer_REFUSED) }
+
+func (n *Node) signal(to string, id uint64, status searchwire.Answer_Status) {
+	n.reply(to, &searchwire.Message{Answer: &searchwire.Answer{Id: id, Status: status, LatenessMs: uint32(n.lateness().Milliseconds())}})
+}
+
+// answer sends an answer with its rows.
+func (n *Node) answer(to string, answer *searchwire.Answer, rows []table.Row) {
+	for answer.Rows = table.Encode(rows, n.now); len(answer.Rows) > maxAnswerBytes; answer.Rows = table.Encode(rows, n.now) {
+		rows, answer.Truncated = rows[:len(rows)/2], true
+	}
+	if len(answer.Rows) > longAnswerBytes {
+		n.signal(to, answer.Id, searchwire.Answer_LONG)
+	}
+	n.reply(to, &searchwire.Message{Answer: answer})
+}
+
+func (n *Node) servePull(from string, request *searchwire.Request, q *query.Query, m *member) {
+	plan := n.layout.Plan(q, m.sizes)
+	found := n.search(m, q, plan)
+	answer := &searchwire.Answer{
+		Id: request.Id, Truncated: found.truncated, Known: uint64(q.Custom(n.layout)),
+		LatenessMs: uint32(n.lateness().Milliseconds()),
+	}
+	var covers []handover.Cover
+	// A query that no host can match needs no site, and has no name that could be misspelt.
+	if len(plan.Cover) > 0 {
+		covers, answer.Known = n.covers(m, q), uint64(n.known(m, q))
+		answer.Unsettled = !m.settled(n.now) && slices.ContainsFunc(covers, func(c handover.Cover) bool { return c.Site != "" })
+	}
+	if request.Shard.Hash != m.shard.Hash {
+		covers = append(covers, handover.Cover{Region: n.layout.Region, Gap: kestrelv1.Coverage_SILENT})
+	}
+	if found.tooOld {
+		covers = append(covers, handover.Cover{Region: n.layout.Region, Gap: kestrelv1.Coverage_TOO_OLD})
+	}
+	answer.Coverage = handover.EncodeCovers(covers, n.now)
+	scanned := 0
+	for _, pull := range found.pulls {
+		scanned += pull.scanned
+		n.Counters.PullsServed[pull.group.Name]++
+		if q.Request.Explain {
+			answer.Pulls = append(answer.Pulls, &kestrelv1.GroupPull{
+				Region: n.layout.Region, Group: pull.group.Name, Member: n.layout.Self,
+				Scanned: uint32(pull.scanned), Returned: uint32(found.returnedFrom(n.layout, pull.group)),
+			})
+		}
+	}
+	n.Counters.RowsScanned += uint64(scanned)
+	answer.Width = uint32(m.load.add(pullWork+scanned+returnWork*len(found.rows), int(request.Width), n.now))
+	// On a machine that is short of CPU, more members would only be more work.
+	if n.excess() > 0 {
+		answer.Width = min(answer.Width, request.Width)
+	}
+	if q.Request.Count {
+		for i := range found.rows {
+			found.rows[i] = found.rows[i].Bare()
+		}
+	}
+	n.answer(from, answer, found.rows)
+	n.recycle(found.rows)
+}
+
+// covers judges a member's batches against the sites of its shard that can hold a match.
+func (n *Node) covers(m *member, q *query.Query) []handover.Cover {
+	var covers []handover.Cover
+	rest := handover.Cover{Region: n.layout.Region, Cut: clock.Forever}
+	everySite := !q.NamesSites()
+	for position, b := range m.batches {
+		cover := handover.Cover{Region: n.layout.Region, Site: m.shard.Sites[position]}
+		switch {
+		case !everySite && !q.MayMatchSite(cover.Site, cover.Region):
+			continue
+		case b == nil || n.now.Sub(b.made) > handover.Covered:
+			cover.Gap = kestrelv1.Coverage_SILENT
+		case b.partial:
+			cover.Gap = kestrelv1.Coverage_PARTIAL
+		default:
+			if cover.Cut = b.made.Back(b.behindMs); n.now.Sub(cover.Cut) <= doubtful {
+				rest.Cut = min(rest.Cut, cover.Cut)
+				continue
+			}
+		}
+		covers = append(covers, cover)
+	}
+	if rest.Cut != clock.Forever {
+		covers = append(covers, rest)
+	}
+	return covers
+}
+
+func (n *Node) known(m *member, q *query.Query) query.NameSet {
+	custom := q.Custom(n.layout)
+	unknown, last := custom, query.Vocabulary("")
+	for _, b := range m.batches {
+		if unknown == 0 {
+			break
+		}
+		if b != nil && b.names != last {
+			unknown, last = unknown&^knownIn(q, unknown, b.names), b.names
+		}
+	}
+	return custom &^ unknown
+}
+
+func knownIn(q *query.Query, terms query.NameSet, names query.Vocabulary) query.NameSet {
+	if strings.Contains(string(names), anyName) {
+		return terms
+	}
+	return q.Known(terms, names)
+}

@@ -1,0 +1,196 @@
+package gossip
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/handover"
+	"example.com/kestrel/internal/shared/table"
+)
+
+const (
+	// Interval is the time between a site's batches.
+	Interval = time.Second
+	// MaxSiteHosts bounds the hosts of one site. Past it new hosts are refused and the site is partial.
+	MaxSiteHosts = 10_000
+	// MaxReportGap is the longest silence of a host that does not flag its site.
+	MaxReportGap = 2500 * time.Millisecond
+	// SilenceLimit is the silence after which a node takes an expected host to be off. Until then
+	// its reports may be on their way, so the site is partial.
+	SilenceLimit = 15 * time.Second
+
+	// A batch is made as soon as every host has reported since the last, so most need no timer and
+	// their reports are new. These bound the time between two.
+	shortestInterval, longestInterval = Interval * 3 / 4, Interval * 11 / 10
+	// earlyBatchDelay gathers the reports that make a site send its batches ahead of time.
+	earlyBatchDelay = 50 * time.Millisecond
+)
+
+// The errors of [Node.Report].
+var (
+	ErrStaleClock = errors.New("the reports' clock reading is unknown or too old")
+	ErrSiteFull   = fmt.Errorf("the site already has %d hosts, which is the limit", MaxSiteHosts)
+)
+
+// Report is what one host says.
+type Report struct {
+	table.Row
+	// Last says that no report follows.
+	Last bool
+}
+
+type host struct {
+	id string
+	// row has no site while the host is only announced. Its first report is then made after Born.
+	row table.Row
+	// expectedUntil is when the node stops waiting for another report, and Never after the last.
+	expectedUntil clock.Time
+	// batched is the number of the last batch before the row came.
+	batched uint64
+}
+
+type site struct {
+	hosts []*host
+	byID  map[string]*host
+	// names says when each name without groups was last reported.
+	names map[table.Entry]clock.Time
+	// partialUntil ends the time in which some live hosts may not have been heard.
+	partialUntil clock.Time
+	// A restarted site is partial until it expects the hosts that it did before, which a member
+	// remembers by their roll, or until recallUntil.
+	firstRun    bool
+	recalled    []uint64
+	recallUntil clock.Time
+
+	// last is the newest of so many batches, and heard counts the hosts that have reported since.
+	last      *batch
+	batches   uint64
+	heard     int
+	nextBatch clock.Time
+	// offerAt is when to offer the last batch again, unless a receipt comes.
+	offerAt   clock.Time
+	offeredTo string
+}
+
+func newSite(now clock.Time, random *rand.Rand) site {
+	return site{
+		byID: map[string]*host{}, names: map[table.Entry]clock.Time{},
+		partialUntil: now.Add(handover.Covered), recallUntil: now.Add(SilenceLimit),
+		last: &batch{made: now}, batches: uint64(random.Uint32()) + 1, offerAt: clock.Forever,
+		// A random phase keeps a region's sites from sending at once.
+		nextBatch: now.Add(time.Duration(random.Int64N(int64(Interval)))),
+	}
+}
+
+// Hosts is the number of hosts that the site has heard from lately or expects.
+func (n *Node) Hosts() int { return len(n.site.hosts) }
+
+// Report takes the reports of hosts of this site, made no earlier than born. It takes all or none,
+// and expects to hear again from hosts that it refuses with ErrStaleClock. The zero epoch only
+// announces them. Any error but that and ErrSiteFull is the fault of the reports.
+func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time) error {
+	n.begin(now)
+	defer n.end()
+	s := &n.site
+	if err := n.checkNumbers(reports); err != nil {
+		return err
+	}
+	newcomers := 0
+	for i := range reports {
+		if s.byID[reports[i].ID] == nil {
+			newcomers++
+		}
+	}
+	if len(s.hosts)+newcomers > MaxSiteHosts {
+		n.MarkPartial(now)
+		return ErrSiteFull
+	}
+	dated := epoch == n.epoch && born <= now
+	if len(reports) > 0 && dated && now.Sub(born) > handover.LiveLag {
+		n.MarkPartial(now)
+	}
+	if !dated || now.Sub(born) > handover.Window {
+		n.expect(reports, epoch != 0 || now < s.partialUntil || s.recallUntil != clock.Never)
+		return ErrStaleClock
+	}
+	names := len(s.names)
+	n.noteNames(reports)
+	for _, report := range reports {
+		report.Site, report.Born = n.layout.Self, born
+		n.store(report)
+	}
+	if s.heard >= len(s.hosts) && len(reports) > 0 {
+		s.nextBatch = min(s.nextBatch, max(now, s.last.made.Add(shortestInterval)))
+	}
+	if len(s.last.encoded) == 0 && len(reports) > 0 || len(s.names) > names {
+		s.nextBatch = min(s.nextBatch, now.Add(earlyBatchDelay))
+	}
+	n.tickSite()
+	n.Counters.Reports += uint64(len(reports))
+	return nil
+}
+
+// expect notes hosts whose reports are to come, or no longer. unheard says that they may have been
+// reporting for any length of time.
+func (n *Node) expect(reports []Report, unheard bool) {
+	since := n.now
+	if unheard {
+		since = clock.Never
+	}
+	for i := range reports {
+		if !reports[i].Last {
+			n.site.host(reports[i].ID, since).expectedUntil = n.now.Add(SilenceLimit)
+		} else if h := n.site.byID[reports[i].ID]; h != nil {
+			h.expectedUntil = clock.Never
+		}
+	}
+}
+
+// host finds a host, or adds one that has made no report before a time.
+func (s *site) host(id string, since clock.Time) *host {
+	h := s.byID[id]
+	if h == nil {
+		// The key must not keep a whole request in memory.
+		h = &host{row: table.Row{ID: strings.Clone(id), Born: since}}
+		h.id = h.row.ID
+		s.byID[h.id] = h
+		s.hosts = append(s.hosts, h)
+	}
+	return h
+}
+
+// discount takes a time in which the node did not run out of every host's silence.
+func (s *site) discount(pause time.Duration) {
+	if s.recallUntil != clock.Never {
+		s.recallUntil = s.recallUntil.Add(pause)
+	}
+	for _, h := range s.hosts {
+		if h.expectedUntil != clock.Never {
+			h.expectedUntil = h.expectedUntil.Add(pause)
+		}
+	}
+}
+
+// MarkPartial notes that some reports were late or refused, so that the site does not vouch for
+// having heard every host.
+func (n *Node) MarkPartial(now clock.Time) { n.site.partialUntil = now.Add(handover.Covered) }
+
+func (n *Node) store(report Report) {
+	row := report.Row
+	h := n.site.host(row.ID, row.Born)
+	if h.row.Site != "" && row.Born < h.row.Born {
+		return
+	}
+	if h.expectedUntil = n.now.Add(SilenceLimit); report.Last {
+		h.expectedUntil = clock.Never
+	}
+	h.row = row
+	if h.batched != n.site.batches {
+		h.batched = n.site.batches
+		n.site.heard++
+	}
+}

@@ -1,0 +1,168 @@
+// Package query compiles a search request, matches reports against it, and tells the planner which
+// ranges and sites can hold a match.
+package query
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/shared/handover"
+	"example.com/kestrel/internal/shared/table"
+)
+
+// The limits of one request.
+const (
+	MaxBytes = 8 << 10
+	// MaxTerms leaves the attribute to order by a bit in a [NameSet].
+	MaxTerms = 63
+	MaxDepth = 32
+	MaxScope = 1000
+	MaxLimit = 1_000_000
+)
+
+// Query is a compiled request. It is immutable.
+type Query struct {
+	Request *kestrelv1.SearchRequest
+	// Limit is MaxLimit if the request has none.
+	Limit  int
+	MaxAge time.Duration
+
+	root *condition
+	// terms has the terms of the text, then the order, then the scope.
+	terms []*condition
+	order *condition
+}
+
+// Compile checks a request. A fault in its text is an [*Error].
+func Compile(request *kestrelv1.SearchRequest) (*Query, error) { return compileWith(request, parse) }
+
+func compileWith(request *kestrelv1.SearchRequest, parse func(string) (*condition, []*condition, error)) (*Query, error) {
+	q := &Query{Request: request, Limit: int(cmp.Or(request.GetLimit(), MaxLimit)), MaxAge: handover.MaxAge(request)}
+	switch {
+	case len(request.GetQuery()) > MaxBytes:
+		return nil, fmt.Errorf("the query is %d bytes long: the limit is %d", len(request.Query), MaxBytes)
+	case !utf8.ValidString(request.GetQuery()):
+		return nil, errors.New("the query is not UTF-8")
+	case request.GetLimit() > MaxLimit:
+		return nil, fmt.Errorf("the limit is %d: it can be at most %d", request.Limit, MaxLimit)
+	case q.MaxAge > handover.Window:
+		return nil, fmt.Errorf("the maximum age is %v: it can be at most %v", q.MaxAge, handover.Window)
+	case len(request.GetSites())+len(request.GetRegions()) > MaxScope:
+		return nil, fmt.Errorf("the scope names more than %d sites and regions", MaxScope)
+	case request.GetDescending() && request.OrderBy == "":
+		return nil, errors.New("a descending order needs an attribute to order by")
+	}
+	var err error
+	if q.root, q.terms, err = parse(request.GetQuery()); err != nil {
+		return nil, err
+	}
+	if name := request.GetOrderBy(); name != "" {
+		if err := table.CheckName(name); err != nil {
+			return nil, fmt.Errorf("order by: %w", err)
+		}
+		term := newTerm(token{text: name})
+		term.op = opRange
+		q.terms = append(q.terms, term)
+		if !request.Count {
+			q.order = term
+		}
+	}
+	q.restrict("site", request.GetSites())
+	q.restrict("region", request.GetRegions())
+	return q, nil
+}
+
+func (q *Query) restrict(name string, allowed []string) {
+	if len(allowed) == 0 {
+		return
+	}
+	term := newTerm(token{text: name})
+	for _, text := range allowed {
+		term.include(value{token: token{text: text}})
+	}
+	q.terms = append(q.terms, term)
+	q.root = &condition{op: opAnd, children: []*condition{term, q.root}}
+}
+
+// Filter returns those of some rows of a block from a region that satisfy the query.
+func (q *Query) Filter(block *table.Block, rows table.Set, region string) table.Set {
+	return q.root.filter(block, rows, region)
+}
+
+// Order names the attribute that the answer is sorted by, if any.
+func (q *Query) Order() string {
+	if q.order == nil {
+		return ""
+	}
+	return q.order.name
+}
+
+// Rank is a row's place in an ordered answer: the lowest comes first.
+func (q *Query) Rank(row *table.Row) float64 { return q.rank(row.Number(q.order.attribute)) }
+
+// RankIn is [Query.Rank] for the row at a place of a block.
+func (q *Query) RankIn(block *table.Block, place int) float64 {
+	return q.rank(block.Attribute(q.order.attribute).Number(place))
+}
+
+// RankedUpTo returns those of some rows of a block whose rank is finite and at most some rank.
+func (q *Query) RankedUpTo(block *table.Block, rows table.Set, rank float64) table.Set {
+	if q.Request.Descending {
+		return block.Attribute(q.order.attribute).Between(rows, -rank, math.Inf(1))
+	}
+	return block.Attribute(q.order.attribute).Between(rows, math.Inf(-1), rank)
+}
+
+func (q *Query) rank(number float64, ok bool) float64 {
+	switch {
+	case !ok:
+		return math.Inf(1)
+	case q.Request.Descending:
+		return -number
+	}
+	return number
+}
+
+// Wanted is how many rows to gather. The spare ones replace those that are duplicates or grow too
+// old on the way.
+func (q *Query) Wanted() int { return q.Limit + q.Limit/32 + 2 }
+
+// MayMatchRange is false only if no host with low <= attribute < high can match.
+func (q *Query) MayMatchRange(attribute string, low, high float64) bool {
+	last := math.Nextafter(high, math.Inf(-1))
+	return q.root.suppose(func(term *condition) verdict {
+		switch {
+		case term.name != attribute:
+			return undecided
+		case term.op == opIn:
+			return verdict{slices.ContainsFunc(term.numbers, func(n float64) bool { return low <= n && n < high }), true}
+		}
+		return verdict{term.low <= last && low <= term.high, low < term.low || term.high < last}
+	}).canHold
+}
+
+// MayMatchWithout is false only if no host that lacks the attribute can match.
+func (q *Query) MayMatchWithout(attribute string) bool {
+	return q.root.suppose(func(term *condition) verdict { return verdict{term.name != attribute, true} }).canHold
+}
+
+// MayMatchSite is false only if no host of the site can match.
+func (q *Query) MayMatchSite(site, region string) bool {
+	return q.root.suppose(func(term *condition) verdict {
+		if term.op != opIn || !term.builtIn || term.name == "id" {
+			return undecided
+		}
+		return decided(term.hasText(builtIn(term.name, &table.Row{Site: site}, region)))
+	}).canHold
+}
+
+// NamesSites is false if [Query.MayMatchSite] is the same for all sites of a region.
+func (q *Query) NamesSites() bool {
+	return slices.ContainsFunc(q.terms, func(term *condition) bool { return term.name == "site" })
+}

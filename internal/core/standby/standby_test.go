@@ -1,0 +1,158 @@
+package standby
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/core/group"
+)
+
+// reference is a region of the reference fleet that leads 20 cells, succeeds two regions' 40, and
+// backs 20 more.
+func reference(members, capacity int) ([]Member, []Demand) {
+	var demands []Demand
+	for r, region := range []Demand{{Region: "own", Role: Leads}, {Region: "a", Role: Succeeds}, {Region: "b", Role: Succeeds}, {Region: "c", SuccessorRoom: 9000}} {
+		for serial := range 20 {
+			region.Cell, region.Records, region.Largest = group.Cell(r+1, serial+1), 6500, 650
+			demands = append(demands, region)
+		}
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	pool := make([]Member, members)
+	for i := range pool {
+		pool[i] = Member{Session: random.Uint64(), Capacity: capacity, Fixed: []group.ID{group.Cell(1, i%20+1)}}
+	}
+	return pool, demands
+}
+
+// follow plans, has the members take up their plans, and returns how many attachments changed.
+func follow(t testing.TB, members []Member, demands []Demand) (changes int) {
+	for i, plan := range Plans(members, demands) {
+		total := 0
+		for cell, capacity := range plan {
+			if old, had := members[i].Current[cell]; !had || old != capacity {
+				changes++
+			}
+			total += capacity
+		}
+		require.LessOrEqual(t, total, members[i].Capacity)
+		members[i].Current = plan
+	}
+	return changes
+}
+
+func room(members []Member, cell group.ID) (heirs, total int) {
+	for _, m := range members {
+		if free := m.Current[cell] - m.Inherited[cell]; free > 0 {
+			heirs, total = heirs+1, total+free
+		}
+	}
+	return heirs, total
+}
+
+// requireEvenTakeover deals region a's records equally among each cell's heirs.
+func requireEvenTakeover(t *testing.T, members []Member, demands []Demand, within float64) {
+	intake := make([]int, len(members))
+	for _, d := range demands {
+		if d.Region != "a" {
+			continue
+		}
+		heirs, total := room(members, d.Cell)
+		require.GreaterOrEqual(t, total, d.Records, "%s lacks room", d.Cell)
+		for i, m := range members {
+			if m.Current[d.Cell] > 0 {
+				intake[i] += d.Records / heirs
+			}
+		}
+	}
+	t.Logf("records for each heir: %d to %d", slices.Min(intake), slices.Max(intake))
+	require.InEpsilon(t, 650, slices.Min(intake), within)
+	require.InEpsilon(t, 650, slices.Max(intake), within)
+}
+
+func TestLostRegionSpreadsEvenlyOverItsSuccessor(t *testing.T) {
+	members, demands := reference(200, 1950)
+	follow(t, members, demands)
+	requireEvenTakeover(t, members, demands, 0.05)
+	for _, m := range members {
+		require.LessOrEqual(t, len(m.Current), 8)
+		require.Contains(t, m.Current, m.Fixed[0])
+	}
+	require.Zero(t, follow(t, members, demands), "a settled plan stays")
+}
+
+func TestPlansSettleAsMembersAndRecordsArrive(t *testing.T) {
+	members, demands := reference(200, 1950)
+	random, changes := rand.New(rand.NewPCG(3, 4)), 0
+	for step := 1; step <= 20; step++ {
+		growing := slices.Clone(demands)
+		for i := range growing {
+			growing[i].Records = min(6500, random.IntN(1000)+step*325)
+		}
+		changes += follow(t, members[:step*10], growing)
+	}
+	changes += follow(t, members, demands)
+	t.Logf("%d changes for each member", changes/len(members))
+	requireEvenTakeover(t, members, demands, 0.35)
+	require.Zero(t, follow(t, members, demands))
+}
+
+func TestOneMemberLeavingMovesFewOthers(t *testing.T) {
+	members, demands := reference(200, 1950)
+	follow(t, members, demands)
+	require.Less(t, follow(t, members[1:], demands), 40)
+}
+
+func TestSmallPoolCoversOnlyCellsWithRecords(t *testing.T) {
+	members, demands := reference(2, 100)
+	for i := range demands {
+		if demands[i].Records = 0; i%10 == 5 {
+			demands[i].Records = 1
+		}
+	}
+	follow(t, members, demands)
+	for _, d := range demands {
+		if heirs, _ := room(members, d.Cell); !slices.Contains([]group.ID{members[0].Fixed[0], members[1].Fixed[0]}, d.Cell) {
+			require.Equal(t, 2*d.Records, heirs, "%s", d.Cell)
+		}
+	}
+}
+
+func TestOrphansComeFirst(t *testing.T) {
+	members, demands := reference(200, 2)
+	follow(t, members, demands)
+	starved := &demands[70]
+	starved.Starved = 300
+	follow(t, members, demands)
+	_, total := room(members, starved.Cell)
+	require.GreaterOrEqual(t, total, 300)
+}
+
+func TestInheritedRecordsUseUpCapacity(t *testing.T) {
+	members, demands := reference(3, 10)
+	members[0].Inherited = map[group.ID]int{demands[30].Cell: 10}
+	demands[31].Starved = 5
+	follow(t, members, demands)
+	require.Equal(t, Plan{members[0].Fixed[0]: 0, demands[30].Cell: 10}, members[0].Current)
+}
+
+func TestBackupRegionMakesUpForItsSuccessor(t *testing.T) {
+	members, demands := reference(200, 1950)
+	for i := range demands {
+		demands[i].SuccessorRoom = 3000
+	}
+	follow(t, members, demands)
+	_, total := room(members, demands[70].Cell)
+	require.GreaterOrEqual(t, total, 3500)
+}
+
+func BenchmarkPlans(b *testing.B) {
+	members, demands := reference(200, 1950)
+	follow(b, members, demands)
+	for b.Loop() {
+		Plans(members, demands)
+	}
+}

@@ -1,0 +1,117 @@
+// Package store keeps one replica on disk: its log in segment files, its state in Pebble, and in
+// shared memory the mark that proves the disk current.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/disk/wal"
+)
+
+// ErrCorrupt says that the files cannot be trusted. The replica must start again from nothing.
+var ErrCorrupt = errors.New("the replica's files are corrupt")
+
+// Config says where a store lives and whom it reports to.
+type Config struct {
+	Dir, MarkFile string
+	Logger        *slog.Logger
+	// Finished is called from another goroutine with the callbacks of writes that are synced.
+	Finished func(done ...func())
+	// Failed is called when the disk fails. It must not return.
+	Failed func(error)
+}
+
+// Store implements replica.Disk.
+type Store struct {
+	Config
+	options *pebble.Options
+	db      *pebble.DB
+	log     *wal.Log
+	mark    *mark
+	saved   replica.Saved
+
+	// obsolete is the generation below which the next save drops the state, or zero.
+	obsolete atomic.Uint64
+
+	spans   spans
+	appends queue[replica.LogWrite]
+	saves   queue[replica.StateWrite]
+	writers sync.WaitGroup
+}
+
+// Open opens or creates a store.
+func Open(config Config) (_ *Store, err error) {
+	s := &Store{Config: config, options: stateOptions(config)}
+	// Pebble creates the directories and syncs their parents.
+	if s.db, err = openState(filepath.Join(config.Dir, "state"), s.options); err != nil {
+		return nil, classify(err)
+	}
+	if s.mark, err = openMark(config.MarkFile); err != nil {
+		return nil, errors.Join(err, s.db.Close())
+	}
+	if err = s.openLog(); err != nil {
+		return nil, errors.Join(err, s.db.Close(), s.mark.close())
+	}
+	if identity := s.saved.Identity; identity != nil {
+		s.dropGenerations(identity.Generation)
+		if s.saved.Proven = s.mark.proves(identity); s.saved.Proven {
+			// The disk may be a write ahead of the mark, and the replica is about to vouch for that write.
+			s.mark.set(identity)
+		}
+	}
+	s.appends.start(&s.writers, s.writeLog, config.Finished)
+	s.saves.start(&s.writers, s.writeState, config.Finished)
+	return s, nil
+}
+
+func classify(err error) error {
+	if pebble.IsCorruptionError(err) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+func (s *Store) check(err error) {
+	if err != nil {
+		s.Failed(classify(err))
+	}
+}
+
+// Open hands over what the disk held, once.
+func (s *Store) Open() replica.Saved {
+	saved := s.saved
+	s.saved = replica.Saved{}
+	return saved
+}
+
+// Append queues a change to the log.
+func (s *Store) Append(write replica.LogWrite, done func()) {
+	if write.Clear {
+		// The replica reads its old generation until it hears of the switch.
+		generation, switched := write.Identity.Generation, done
+		done = func() {
+			s.obsolete.Store(generation)
+			switched()
+		}
+	}
+	s.appends.push(write, done)
+}
+
+// Save queues a change to the state.
+func (s *Store) Save(write replica.StateWrite, done func()) { s.saves.push(write, done) }
+
+// Close finishes the queued writes and releases the files.
+func (s *Store) Close() error {
+	s.appends.close()
+	s.saves.close()
+	s.writers.Wait()
+	return errors.Join(s.log.Close(), s.db.Close(), s.mark.close())
+}

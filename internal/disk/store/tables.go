@@ -1,0 +1,95 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/kestrel/internal/core/replica"
+)
+
+const (
+	compactionsBehind = 4
+	compactionPoll    = 20 * time.Millisecond
+)
+
+// writeState hands Pebble each write as finished tables, which it adopts atomically and durably. A
+// batch would copy every value twice more on its way into the same tables.
+func (s *Store) writeState(writes []replica.StateWrite) {
+	for _, write := range writes {
+		s.awaitCompaction()
+		// The replica still reads its own list.
+		changes := slices.Clone(write.Changes)
+		slices.SortFunc(changes, func(a, b replica.Change) int { return strings.Compare(a.Key, b.Key) })
+		var paths []string
+		for len(paths) == 0 || len(changes) > 0 {
+			// A file that a crash left under this name is unlinked, never overwritten.
+			path := filepath.Join(s.Dir, fmt.Sprintf("incoming-%d.sst", len(paths)))
+			file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+			s.check(err)
+			table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat()))
+			if len(paths) == 0 {
+				s.check(s.writeHead(table, write))
+			}
+			changes, err = writeChanges(table, write, changes)
+			s.check(errors.Join(err, table.Close()))
+			paths = append(paths, path)
+		}
+		s.check(s.db.Ingest(context.Background(), paths))
+		if write.Live {
+			s.truncateLog(write.Checkpoint.Index)
+		}
+	}
+}
+
+// awaitCompaction holds a write back while compactions are far behind, as Pebble does for batches
+// but not for adopted tables. The replica in turn holds back its writers.
+func (s *Store) awaitCompaction() {
+	for {
+		newest := s.db.Metrics().Levels[0]
+		if newest.Sublevels < compactionsBehind*checkpointsPerCompaction && newest.TablesCount < compactionsBehind*tablesPerCompaction {
+			return
+		}
+		time.Sleep(compactionPoll)
+	}
+}
+
+// writeHead writes what sorts before the changes. A table's deletions of ranges spare its own keys.
+func (s *Store) writeHead(table *sstable.Writer, write replica.StateWrite) (err error) {
+	if before := s.obsolete.Swap(0); before > 0 {
+		err = table.DeleteRange(generationKey(0), generationKey(before))
+	}
+	if write.Clear {
+		err = errors.Join(err, table.DeleteRange(generationKey(write.Generation), generationKey(write.Generation+1)))
+	}
+	if write.Checkpoint == nil {
+		return err
+	}
+	encoded, encodeErr := write.Checkpoint.MarshalVT()
+	return errors.Join(err, encodeErr, table.Set(append(generationKey(write.Generation), checkpointTag), encoded))
+}
+
+// writeChanges fills one table, and returns the changes that are left for the next.
+func writeChanges(table *sstable.Writer, write replica.StateWrite, changes []replica.Change) (_ []replica.Change, err error) {
+	key := stateKey(write.Generation, "")
+	prefix := len(key)
+	// Tables that are adopted together must not overlap, and one that clears spans its generation.
+	for size := 0; len(changes) > 0 && err == nil && (size < tableBytes || write.Clear); changes = changes[1:] {
+		change := changes[0]
+		if key = append(key[:prefix], change.Key...); change.Value == nil {
+			err = table.Delete(key)
+		} else {
+			err = table.Set(key, change.Value)
+		}
+		size += len(key) + len(change.Value)
+	}
+	return changes, err
+}

@@ -1,0 +1,72 @@
+package store
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/core/replica"
+)
+
+func TestCheckpointsWaitForCompactions(t *testing.T) {
+	config := newDisk(t).config
+	config.Dir = t.TempDir()
+	s := &Store{Config: config, options: stateOptions(config)}
+	s.options.DisableAutomaticCompactions = true
+	var err error
+	s.db, err = openState(filepath.Join(config.Dir, "state"), s.options)
+	require.NoError(t, err)
+	defer s.db.Close()
+	save := func(value string) {
+		s.writeState([]replica.StateWrite{{Changes: []replica.Change{{Key: "key", Value: []byte(value)}}}})
+	}
+	for s.db.Metrics().Levels[0].Sublevels < compactionsBehind*checkpointsPerCompaction {
+		save("old")
+	}
+	saved := make(chan struct{})
+	go func() {
+		defer close(saved)
+		save("new")
+	}()
+	time.Sleep(10 * compactionPoll)
+	value, _ := s.Get(0, "key")
+	require.Equal(t, "old", string(value))
+
+	require.NoError(t, s.db.Compact(t.Context(), generationKey(0), generationKey(1), false))
+	<-saved
+	value, _ = s.Get(0, "key")
+	require.Equal(t, "new", string(value))
+}
+
+// A start leaves the deletion of old generations in Pebble's memory, and the first checkpoint after
+// a snapshot overlaps it. The log is cut as soon as that checkpoint returns.
+func TestACheckpointOverUnflushedDeletionsSurvivesAPowerCut(t *testing.T) {
+	config, disk := newDisk(t).config, vfs.NewCrashableMem()
+	config.Dir = "/"
+	open := func(fs vfs.FS) *Store {
+		s := &Store{Config: config, options: stateOptions(config)}
+		s.options.FS = fs
+		var err error
+		s.db, err = openState("/state", s.options)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, s.db.Close()) })
+		return s
+	}
+	s := open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasPrefix(op.Path, "/state/") && strings.HasSuffix(op.Path, ".sst") {
+			time.Sleep(50 * time.Millisecond)
+		}
+		return nil
+	})))
+	s.dropGenerations(1)
+	s.obsolete.Store(2)
+	s.writeState([]replica.StateWrite{{Generation: 2, Changes: []replica.Change{{Key: "key", Value: []byte("saved")}}}})
+
+	value, _ := open(disk.CrashClone(vfs.CrashCloneCfg{})).Get(2, "key")
+	require.Equal(t, "saved", string(value))
+}

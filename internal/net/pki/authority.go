@@ -1,0 +1,200 @@
+package pki
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"math/big"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"example.com/kestrel/internal/net/auth"
+)
+
+// DefaultLifetime is how long a certificate lasts unless its issuer chooses otherwise.
+const DefaultLifetime = 2 * 365 * 24 * time.Hour
+
+const (
+	authorityLifetime = 20 * 365 * 24 * time.Hour
+	authorityKeyFile  = "ca.key"
+	issuedDir         = "issued"
+)
+
+// ErrCannotIssue says that the request for a certificate is wrong.
+var ErrCannotIssue = errors.New("cannot issue the certificate")
+
+// validFrom lies before any clock, so that a machine that boots with its clock reset still joins.
+var validFrom = time.Unix(0, 0)
+
+// Authority is a cluster's certificate authority, kept in a directory with a copy of each
+// certificate that it issued. Issue is safe for concurrent use.
+type Authority struct {
+	dir string
+	// pair signs. It is one of trusted, which holds two while the authority is being replaced.
+	pair    *tls.Certificate
+	trusted []*x509.Certificate
+}
+
+// NewAuthority creates an authority in dir, which must not exist.
+func NewAuthority(dir, cluster, clusterID string) (*Authority, error) {
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return nil, err
+	}
+	cert, key, err := sign(nil, authorityTemplate(pkix.Name{Organization: []string{"Kestrel"}, CommonName: cluster, SerialNumber: clusterID}))
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(
+		os.Mkdir(filepath.Join(dir, issuedDir), 0o700),
+		writeKey(filepath.Join(dir, authorityKeyFile), key),
+		writeCertificates(filepath.Join(dir, CAFile), cert),
+	); err != nil {
+		return nil, err
+	}
+	a, err := OpenAuthority(dir)
+	if err != nil {
+		return nil, err
+	}
+	return a, a.writeRevoked(big.NewInt(1), nil)
+}
+
+func authorityTemplate(subject pkix.Name) *x509.Certificate {
+	return &x509.Certificate{
+		Subject:               subject,
+		NotBefore:             validFrom,
+		NotAfter:              time.Now().Add(authorityLifetime),
+		KeyUsage:              x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+		MaxPathLenZero:        true,
+	}
+}
+
+// OpenAuthority loads the authority in dir.
+func OpenAuthority(dir string) (*Authority, error) {
+	a := &Authority{dir: dir}
+	var err error
+	if a.trusted, err = ReadCertificates(filepath.Join(dir, CAFile)); err == nil {
+		a.pair, err = loadSigner(a.trusted, filepath.Join(dir, authorityKeyFile))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("certificate authority: %w", err)
+	}
+	return a, nil
+}
+
+// loadSigner pairs a key with whichever of the certificates is its own.
+func loadSigner(certs []*x509.Certificate, keyPath string) (*tls.Certificate, error) {
+	key, err := readKey(keyPath)
+	if err != nil {
+		return nil, err
+	}
+	for _, cert := range certs {
+		var pair tls.Certificate
+		if pair, err = tls.X509KeyPair(encodeBlock(certificateBlock, cert.Raw), key); err == nil {
+			return &pair, nil
+		}
+	}
+	return nil, fmt.Errorf("%s: %w", keyPath, err)
+}
+
+// ClusterID identifies the cluster that the authority was created for.
+func (a *Authority) ClusterID() string { return a.pair.Leaf.Subject.SerialNumber }
+
+// Issue writes a new key, its certificate and the certificates to trust into dir, replacing
+// any there. Hosts are the names and addresses at which clients reach a node.
+func (a *Authority) Issue(dir string, id auth.Identity, hosts []string, lifetime time.Duration) (*x509.Certificate, error) {
+	if err := id.Validate(); err != nil {
+		return nil, err
+	}
+	if end := a.pair.Leaf.NotAfter; time.Now().Add(lifetime).After(end) {
+		return nil, fmt.Errorf("%w: it would outlast the authority, which expires on %s", ErrCannotIssue, end.Format(time.DateOnly))
+	}
+	if _, err := os.Stat(filepath.Join(dir, authorityKeyFile)); err == nil {
+		return nil, fmt.Errorf("%w: %s is an authority's own directory", ErrCannotIssue, dir)
+	}
+	cert, key, err := sign(a.pair, leafTemplate(id, hosts, lifetime))
+	if err != nil {
+		return nil, err
+	}
+	// The record comes first: a certificate that is in use can always be found and revoked.
+	if err := writeCertificates(filepath.Join(a.dir, issuedDir, Serial(cert)+".crt"), cert); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	return cert, errors.Join(
+		writeCertificates(filepath.Join(dir, CAFile), a.trusted...),
+		writeKey(filepath.Join(dir, KeyFile), key),
+		writeCertificates(filepath.Join(dir, CertFile), cert),
+	)
+}
+
+func leafTemplate(id auth.Identity, hosts []string, lifetime time.Duration) *x509.Certificate {
+	template := &x509.Certificate{
+		Subject:     pkix.Name{OrganizationalUnit: []string{string(id.Role)}, CommonName: id.Name},
+		NotBefore:   validFrom,
+		NotAfter:    time.Now().Add(lifetime),
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	template.URIs = append(template.URIs, identityURI(id))
+	if id.Role != auth.RoleNode {
+		return template
+	}
+	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	hosts = append([]string{nodeName, "localhost", "127.0.0.1", "::1"}, hosts...)
+	slices.Sort(hosts)
+	for _, host := range slices.Compact(hosts) {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return template
+}
+
+// sign makes a key and certifies it. With no issuer, the certificate signs itself.
+func sign(issuer *tls.Certificate, template *x509.Certificate) (*x509.Certificate, *ecdsa.PrivateKey, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, err
+	}
+	if issuer == nil {
+		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
+	if err != nil {
+		return nil, nil, err
+	}
+	cert, err := x509.ParseCertificate(der)
+	return cert, key, err
+}
+
+func writeCertificates(path string, certs ...*x509.Certificate) error {
+	var blocks []byte
+	for _, cert := range certs {
+		blocks = append(blocks, encodeBlock(certificateBlock, cert.Raw)...)
+	}
+	return renameio.WriteFile(path, blocks, 0o644)
+}
+
+func writeKey(path string, key *ecdsa.PrivateKey) error {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, encodeBlock(keyBlock, der), 0o600, renameio.WithStaticPermissions(0o600))
+}

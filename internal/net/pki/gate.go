@@ -1,0 +1,99 @@
+package pki
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/kestrel/internal/net/auth"
+)
+
+// Gate admits clients to a node's ports, and remembers each connection's certificate so that it can
+// cut those that lose their right to be there.
+type Gate struct {
+	keyring *Keyring
+	mu      sync.Mutex
+	open    map[*gatedConn]Proof
+}
+
+// NewGate returns a gate that trusts whom the keyring does.
+func NewGate(keyring *Keyring) *Gate { return &Gate{keyring: keyring, open: map[*gatedConn]Proof{}} }
+
+// Listener wraps a port's TCP listener. Its connections are then served with Config.
+func (g *Gate) Listener(listener net.Listener) net.Listener { return gatedListener{listener, g} }
+
+// Config is the TLS configuration for connections from a Listener.
+func (g *Gate) Config(protocols ...string) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			conn, ok := hello.Conn.(*gatedConn)
+			if !ok {
+				return nil, errors.New("the connection did not come through the gate")
+			}
+			config := g.keyring.AcceptConfig(protocols...)
+			config.VerifyConnection = func(state tls.ConnectionState) error { return g.admit(conn, state) }
+			return config, nil
+		},
+	}
+}
+
+func (g *Gate) admit(conn *gatedConn, state tls.ConnectionState) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	proof, err := g.keyring.Prove(state)
+	if err == nil {
+		g.open[conn] = proof
+	}
+	return err
+}
+
+// Identify names the caller on an admitted connection.
+func (g *Gate) Identify(state tls.ConnectionState) (auth.Identity, error) {
+	proof, err := g.keyring.Prove(state)
+	return proof.Identity, err
+}
+
+// Sweep closes the connections whose certificate has been revoked or has expired, and names their callers.
+func (g *Gate) Sweep(now time.Time) (cut []string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for conn, proof := range g.open {
+		if now.After(proof.Expires) || !g.keyring.Trusts(proof) {
+			delete(g.open, conn)
+			conn.Conn.Close()
+			if name := proof.String(); !slices.Contains(cut, name) {
+				cut = append(cut, name)
+			}
+		}
+	}
+	return cut
+}
+
+type gatedListener struct {
+	net.Listener
+	gate *Gate
+}
+
+func (l gatedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &gatedConn{conn, l.gate}, nil
+}
+
+type gatedConn struct {
+	net.Conn
+	gate *Gate
+}
+
+func (c *gatedConn) Close() error {
+	c.gate.mu.Lock()
+	delete(c.gate.open, c)
+	c.gate.mu.Unlock()
+	return c.Conn.Close()
+}

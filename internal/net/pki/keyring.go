@@ -1,0 +1,175 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/internal/net/auth"
+)
+
+// Files holds the paths of a node's identity.
+type Files struct {
+	CA      string `yaml:"ca"`
+	Cert    string `yaml:"cert"`
+	Key     string `yaml:"key"`
+	Revoked string `yaml:"revoked"`
+}
+
+// FilesIn names the files under their usual names in dir.
+func FilesIn(dir string) Files {
+	return Files{
+		CA: filepath.Join(dir, CAFile), Cert: filepath.Join(dir, CertFile),
+		Key: filepath.Join(dir, KeyFile), Revoked: filepath.Join(dir, RevokedFile),
+	}
+}
+
+// Keyring is a node's own certificate and whom it trusts. Both can change while it runs.
+type Keyring struct {
+	files Files
+	site  string
+	own   atomic.Pointer[tls.Certificate]
+	trust atomic.Pointer[trust]
+	// loaded is the state of the files at the last Reload that succeeded.
+	loaded []os.FileInfo
+}
+
+type trust struct {
+	pool        *x509.CertPool
+	authorities map[string]bool
+	revoked     map[string]bool
+}
+
+// Proof is what a handshake established: enough to ask later whether it still holds.
+type Proof struct {
+	auth.Identity
+	Expires           time.Time
+	serial, authority string
+}
+
+// A certificate and its key are replaced one after the other, and a start waits this long for the second.
+const pairPatience, pairPoll = 2 * time.Second, 50 * time.Millisecond
+
+// OpenKeyring loads the identity of a site's node.
+func OpenKeyring(files Files, site string) (*Keyring, error) {
+	k := &Keyring{files: files, site: site}
+	for began := time.Now(); ; time.Sleep(pairPoll) {
+		_, err := k.Reload()
+		if err == nil {
+			return k, nil
+		}
+		if !errors.Is(err, errNoPair) || time.Since(began) >= pairPatience {
+			return nil, err
+		}
+	}
+}
+
+// Reload reads the files again if any changed, and reports whether one did. What cannot be loaded
+// leaves its predecessor in use. It is not safe to call from two goroutines.
+func (k *Keyring) Reload() (changed bool, err error) {
+	var current []os.FileInfo
+	for _, path := range []string{k.files.CA, k.files.Revoked, k.files.Cert, k.files.Key} {
+		info, _ := os.Stat(path)
+		current = append(current, info)
+	}
+	if slices.EqualFunc(current, k.loaded, unchanged) {
+		return false, nil
+	}
+	// Trust is loaded on its own, so that a broken key file cannot hold up a revocation.
+	if err := k.loadTrust(); err != nil {
+		return true, err
+	}
+	if err := k.loadOwn(); err != nil {
+		return true, err
+	}
+	k.loaded = current
+	return true, nil
+}
+
+func unchanged(a, b os.FileInfo) bool {
+	return os.SameFile(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime())
+}
+
+func (k *Keyring) loadTrust() error {
+	authorities, err := ReadCertificates(k.files.CA)
+	if err != nil {
+		return err
+	}
+	lists, err := readRevocationLists(k.files.Revoked, authorities)
+	if err != nil {
+		return err
+	}
+	next := &trust{pool: x509.NewCertPool(), authorities: map[string]bool{}, revoked: map[string]bool{}}
+	for _, authority := range authorities {
+		next.pool.AddCert(authority)
+		next.authorities[string(authority.SubjectKeyId)] = true
+	}
+	// An older list that is copied over a newer one brings no certificate back.
+	if previous := k.trust.Load(); previous != nil {
+		maps.Copy(next.revoked, previous.revoked)
+	}
+	for _, list := range lists {
+		addSerials(next.revoked, list)
+	}
+	k.trust.Store(next)
+	return nil
+}
+
+func (k *Keyring) loadOwn() error {
+	pair, err := loadPair(k.files.Cert, k.files.Key)
+	if err != nil {
+		return err
+	}
+	if _, err = pair.Leaf.Verify(x509.VerifyOptions{Roots: k.trust.Load().pool, DNSName: nodeName}); err == nil {
+		err = k.expect(pair.Leaf, k.site)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", k.files.Cert, err)
+	}
+	k.own.Store(pair)
+	return nil
+}
+
+// Expires is when the node's own certificate does.
+func (k *Keyring) Expires() time.Time { return k.own.Load().Leaf.NotAfter }
+
+// Prove says who is at the other end of a connection made with one of the keyring's configurations.
+func (k *Keyring) Prove(state tls.ConnectionState) (Proof, error) {
+	if len(state.VerifiedChains) == 0 {
+		return Proof{}, errors.New("no verified certificate")
+	}
+	return k.prove(state.VerifiedChains[0][0])
+}
+
+func (k *Keyring) prove(cert *x509.Certificate) (Proof, error) {
+	id, err := IdentityOf(cert)
+	if err != nil {
+		return Proof{}, err
+	}
+	proof := Proof{Identity: id, Expires: cert.NotAfter, serial: Serial(cert), authority: string(cert.AuthorityKeyId)}
+	if !k.Trusts(proof) {
+		return Proof{}, fmt.Errorf("certificate %s of %s is revoked", proof.serial, id)
+	}
+	return proof, nil
+}
+
+func (k *Keyring) expect(cert *x509.Certificate, site string) error {
+	proof, err := k.prove(cert)
+	if err == nil && (proof.Role != auth.RoleNode || proof.Name != site) {
+		return fmt.Errorf("the certificate names %s, not node/%s", proof.Identity, site)
+	}
+	return err
+}
+
+// Trusts reports whether the certificate behind a proof is still unrevoked, and its authority still trusted.
+func (k *Keyring) Trusts(proof Proof) bool {
+	current := k.trust.Load()
+	return current.authorities[proof.authority] && !current.revoked[proof.serial]
+}

@@ -1,0 +1,145 @@
+package transport
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+
+	"example.com/kestrel/internal/net/socket"
+)
+
+// Each direction of a connection is a greeting and then frames. The TLS handshake agrees on the version.
+//
+//	greeting:  lane (1) | stamp (8)
+//	frame:     payload length (4) | kind (1) | payload
+const (
+	protocol       = "kestrel-peer/1"
+	greetingLen    = 9
+	frameHeaderLen = 5
+	kindPadding    = Kind(0)
+
+	// recordBytes is the largest TLS record, and corkBytes the most ciphertext in one system call.
+	recordBytes = 16 << 10
+	corkBytes   = 64 << 10
+)
+
+func (l Lane) maxPayload() int {
+	if l == LaneDatagram {
+		return MaxDatagram
+	}
+	return MaxMessage
+}
+
+// stamp numbers the connections that a process takes into use, from a random start.
+type stamp uint64
+
+// precedes reports whether one process gave out s and then later.
+func (s stamp) precedes(later stamp) bool { return later-s < 1<<32 }
+
+func writeGreeting(out io.Writer, lane Lane, own stamp) error {
+	_, err := out.Write(binary.BigEndian.AppendUint64([]byte{byte(lane)}, uint64(own)))
+	return err
+}
+
+func readGreeting(in io.Reader) (Lane, stamp, error) {
+	var greeting [greetingLen]byte
+	if _, err := io.ReadFull(in, greeting[:]); err != nil {
+		return 0, 0, err
+	}
+	if int(greeting[0]) >= laneCount {
+		return 0, 0, fmt.Errorf("%w: there is no lane %d", errRefused, greeting[0])
+	}
+	return Lane(greeting[0]), stamp(binary.BigEndian.Uint64(greeting[1:])), nil
+}
+
+type frameReader struct {
+	in     io.Reader
+	limit  int
+	header [frameHeaderLen]byte
+}
+
+// next returns io.EOF only between frames. It discards the payload of padding.
+func (r *frameReader) next() (message, error) {
+	if _, err := io.ReadFull(r.in, r.header[:]); err != nil {
+		return message{}, err
+	}
+	length, m := int64(binary.BigEndian.Uint32(r.header[:])), message{kind: Kind(r.header[4])}
+	var err error
+	switch {
+	case length > int64(r.limit):
+		return message{}, fmt.Errorf("a frame of %d bytes is over the limit of %d", length, r.limit)
+	case m.kind == kindPadding:
+		_, err = io.CopyN(io.Discard, r.in, length)
+	default:
+		m.payload = make([]byte, length)
+		_, err = io.ReadFull(r.in, m.payload)
+	}
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return m, err
+}
+
+// writeBuffers are borrowed for one batch, so that an idle connection holds none.
+type writeBuffers struct{ plain, sealed *bufio.Writer }
+
+var writeBufferPool = sync.Pool{New: func() any {
+	return &writeBuffers{bufio.NewWriterSize(nil, recordBytes), bufio.NewWriterSize(nil, corkBytes)}
+}}
+
+// writeFrames packs a batch into as few records and system calls as it can. Socket lies beneath conn.
+func writeFrames(conn io.Writer, socket *corkedConn, batch []message) error {
+	buffers := writeBufferPool.Get().(*writeBuffers)
+	defer writeBufferPool.Put(buffers)
+	buffers.plain.Reset(conn)
+	socket.cork(buffers.sealed)
+	for _, m := range batch {
+		header := binary.BigEndian.AppendUint32(buffers.plain.AvailableBuffer(), uint32(len(m.payload)))
+		// A bufio.Writer keeps its first error for Flush.
+		_, _ = buffers.plain.Write(append(header, byte(m.kind)))
+		_, _ = buffers.plain.Write(m.payload)
+	}
+	err := buffers.plain.Flush()
+	if flushErr := socket.uncork(); err == nil {
+		err = flushErr
+	}
+	return err
+}
+
+func corkable(conn *net.TCPConn) *corkedConn { return &corkedConn{Conn: socket.Wrap(conn)} }
+
+// corkedConn gathers the records that TLS would write with a system call each.
+type corkedConn struct {
+	*socket.Conn
+	// mu is needed because TLS also writes while reading, to send an alert or answer a key update.
+	mu   sync.Mutex
+	held *bufio.Writer
+}
+
+func (c *corkedConn) cork(buffer *bufio.Writer) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	buffer.Reset(c.Conn)
+	c.held = buffer
+}
+
+func (c *corkedConn) uncork() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	held := c.held
+	c.held = nil
+	return held.Flush()
+}
+
+func (c *corkedConn) Write(data []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.held != nil {
+		return c.held.Write(data)
+	}
+	return c.Conn.Write(data)
+}

@@ -1,0 +1,187 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"example.com/kestrel/internal/net/auth"
+)
+
+const (
+	// connectTimeout spans a blip, and ends a dial before the kernel's retries grow far apart.
+	connectTimeout   = 3 * time.Second
+	handshakeTimeout = 8 * time.Second
+	// hedgeSlack is added to the expected round trip before a second connection is tried.
+	hedgeSlack = 100 * time.Millisecond
+	// maxHandshakes bounds the connections that have yet to authenticate. More wait in the kernel.
+	maxHandshakes = 1024
+	acceptPause   = 50 * time.Millisecond
+)
+
+// errRefused marks the failures that waiting will not mend, such as a wrong certificate.
+var errRefused = errors.New("handshake refused")
+
+// dial makes one attempt to give the link a connection, or on the datagram lane a key.
+func (l *link) dial() error {
+	t := l.transport
+	addr := t.address(l.peer.name)
+	if addr == "" {
+		return errors.New("the site is not in the topology")
+	}
+	fleet := t.options.Topology()
+	roundTrip := fleet.RoundTrip(fleet.RegionOf(t.options.Site), fleet.RegionOf(l.peer.name))
+	raw, err := t.connect(addr, roundTrip*5/4+hedgeSlack)
+	if err != nil {
+		return err
+	}
+	socket := corkable(raw.(*net.TCPConn))
+	conn := tls.Client(socket, peerConfig(t.options.Keyring.DialConfig(l.peer.name, protocol)))
+	return t.handshake(conn, socket, func(s *stream) (bool, error) {
+		s.link, s.dialled = l, true
+		if l.lane == LaneDatagram {
+			return false, l.offerKey(s, addr)
+		}
+		return l.adopt(s), nil
+	})
+}
+
+// connect tries a second connection if the first is overdue: the kernel would take a whole second
+// to repeat a lost SYN.
+func (t *Transport) connect(addr string, overdue time.Duration) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(t.ctx, connectTimeout)
+	defer cancel()
+	second := make(chan net.Conn, 1)
+	hedge := time.AfterFunc(overdue, func() {
+		conn, err := t.dial(ctx, "tcp", addr)
+		if err == nil {
+			cancel()
+		}
+		second <- conn
+	})
+	conn, err := t.dial(ctx, "tcp", addr)
+	cancel()
+	if !hedge.Stop() {
+		if other := <-second; other != nil {
+			if err != nil {
+				return other, nil
+			}
+			other.Close()
+		}
+	}
+	return conn, err
+}
+
+func (t *Transport) acceptLoop() {
+	slots := make(chan struct{}, maxHandshakes)
+	for {
+		slots <- struct{}{}
+		raw, err := t.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			<-slots
+			t.warn("cannot accept a peer", "error", err)
+			time.Sleep(acceptPause)
+			continue
+		}
+		if !t.spawn(func() {
+			defer func() { <-slots }()
+			if err := t.accept(raw.(*net.TCPConn)); errors.Is(err, errRefused) {
+				t.warn("refused a peer", "remote", raw.RemoteAddr().String(), "error", err)
+			}
+		}) {
+			raw.Close()
+			return
+		}
+	}
+}
+
+func (t *Transport) accept(raw *net.TCPConn) error {
+	socket := corkable(raw)
+	conn := tls.Server(socket, peerConfig(t.options.Keyring.AcceptConfig(protocol)))
+	return t.handshake(conn, socket, func(s *stream) (bool, error) {
+		lane, theirs, err := readGreeting(conn)
+		if err != nil {
+			return false, err
+		}
+		s.link, s.theirs, s.confirmed = &t.peer(s.proof.Name).links[lane], theirs, true
+		if lane == LaneDatagram {
+			return false, s.link.acceptKey(s)
+		}
+		return s.link.adopt(s), nil
+	})
+}
+
+func peerConfig(config *tls.Config) *tls.Config {
+	// Each flight of the handshake then fits one packet.
+	config.CurvePreferences = []tls.CurveID{tls.X25519}
+	config.DynamicRecordSizingDisabled = true
+	return config
+}
+
+// handshake authenticates a node and runs finish, all within the timeout. It closes the connection
+// unless finish keeps it.
+func (t *Transport) handshake(conn *tls.Conn, socket *corkedConn, finish func(*stream) (keep bool, err error)) error {
+	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { socket.Close() })()
+	s, err := t.authenticate(conn, socket)
+	keep := false
+	if err == nil {
+		t.handshakes.Add(1)
+		keep, err = finish(s)
+	}
+	if !keep {
+		socket.Close()
+	}
+	return err
+}
+
+func (t *Transport) authenticate(conn *tls.Conn, socket *corkedConn) (*stream, error) {
+	if err := conn.Handshake(); isOutage(err) {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", errRefused, err)
+	}
+	state := conn.ConnectionState()
+	proof, err := t.options.Keyring.Prove(state)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", errRefused, err)
+	case proof.Role != auth.RoleNode || proof.Name == t.options.Site:
+		return nil, fmt.Errorf("%w: %s is not another node", errRefused, proof.Identity)
+	case state.NegotiatedProtocol != protocol:
+		return nil, fmt.Errorf("%w: the peer does not speak %s", errRefused, protocol)
+	}
+	return &stream{conn: conn, socket: socket, proof: proof, signal: make(chan struct{}, 1)}, nil
+}
+
+// isOutage tells a peer that is down or out of reach from one that says no.
+func isOutage(err error) bool {
+	if network, ok := errors.AsType[*net.OpError](err); ok {
+		return network.Op != "remote error" && network.Op != "local error"
+	}
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// logDialFailure is quiet about outages, which in a large fleet never cease and which status shows.
+func (t *Transport) logDialFailure(l *link, err error) {
+	if _, unresolved := errors.AsType[*net.DNSError](err); isOutage(err) && !unresolved {
+		t.options.Log.Debug("cannot reach a peer", "peer", l.peer.name, "lane", l.lane, "error", err)
+		return
+	}
+	t.warn("cannot connect to a peer", "peer", l.peer.name, "error", err)
+}
+
+// warn logs at a limited rate, since strangers can cause what it reports.
+func (t *Transport) warn(text string, args ...any) {
+	if t.warnings.Allow() {
+		t.options.Log.Warn(text, args...)
+	}
+}

@@ -1,0 +1,176 @@
+// Package gateway serves the public ownership API: it turns a controller's calls into operations
+// on cells, renews its session with them, and pushes it their grants.
+//
+// Nothing here is saved or replicated. The cells decide every grant and write, and the client
+// keeps its own deadlines, so a node that dies or lags can delay a controller but not mislead it.
+// A client carries its session to another node by presenting its attachments and cursors.
+//
+// The gateway's one duty to safety is order: it passes on a cell's confirmation of a renewal only
+// after that cell's events up to the confirmation's barrier, so that no confirmation extends a
+// lease that the cell had already ended.
+package gateway
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/shared/sleep"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// upkeepPeriod is how often a node with sessions reports to its surveyor and tidies up.
+	upkeepPeriod = time.Second
+	// leavePoll is how often a stopping node looks whether its clients have left.
+	leavePoll = 20 * time.Millisecond
+)
+
+// Renewals keeps sessions alive with cells. Its methods never block, and it holds no lock while it
+// calls confirmed.
+type Renewals interface {
+	Open(session uint64, confirmed func([]*wire.Confirmation))
+	Follow(session uint64, cell group.ID, holds bool)
+	Unfollow(session uint64, cell group.ID)
+	Renew(session, sequence uint64)
+	Close(session uint64)
+}
+
+// Config is what a Server needs from its node.
+type Config struct {
+	Site     string
+	Network  transport.Network
+	Topology func() *topology.Topology
+	Caller   *route.Caller
+	Renewals Renewals
+	Metrics  prometheus.Registerer
+	// Codec is the one that the gRPC server uses.
+	Codec *Codec
+}
+
+// Server implements kestrelv1.OwnershipServer.
+type Server struct {
+	kestrelv1.UnimplementedOwnershipServer
+	config   Config
+	metrics  *metrics
+	surveyor *surveyor
+	reporter reporter
+	// leaving ends when the node starts to stop.
+	leaving context.Context
+	leave   context.CancelFunc
+	// busy counts the operations and renewal streams that a stopping node waits for.
+	busy atomic.Int64
+	// reads holds a token for each read in progress.
+	reads chan struct{}
+	// changed tells Run that the sessions or their cells have changed.
+	changed signal
+
+	mu          sync.Mutex
+	sessions    map[uint64]*session
+	invitations map[uint64]chan *wire.InvitationAnswer
+}
+
+// New returns a server, which handles the node's KindStandby messages. Run must run beside it.
+func New(config Config) *Server {
+	g := &Server{
+		config:      config,
+		reads:       make(chan struct{}, maxReads),
+		changed:     newSignal(),
+		sessions:    map[uint64]*session{},
+		invitations: map[uint64]chan *wire.InvitationAnswer{},
+	}
+	g.leaving, g.leave = context.WithCancel(context.Background())
+	g.metrics = newMetrics(config.Metrics, func() int { return len(g.allSessions()) })
+	g.surveyor = newSurveyor(config)
+	config.Network.Handle(transport.KindStandby, g.handleMessage)
+	return g
+}
+
+// Run does the server's background work until ctx ends. Without sessions it sets no timer.
+func (g *Server) Run(ctx context.Context) error {
+	var surveying sync.WaitGroup
+	surveying.Go(func() { g.surveyor.run(ctx) })
+	defer surveying.Wait()
+	var kept []string
+	for {
+		var again <-chan time.Time
+		now, sessions := time.Now(), g.allSessions()
+		if len(sessions) > 0 {
+			again = time.After(sleep.ToBeat(upkeepPeriod))
+		}
+		for _, s := range sessions {
+			if s.abandoned(now) {
+				g.forget(s)
+			}
+		}
+		g.report(sessions, now)
+		kept = g.keepConnections(sessions, kept)
+		g.config.Caller.KeepDoors(len(sessions) > 0)
+		select {
+		case <-ctx.Done():
+			for _, s := range g.allSessions() {
+				g.forget(s)
+			}
+			return nil
+		case <-again:
+		case <-g.changed:
+		}
+	}
+}
+
+// Leave asks clients to carry their sessions to other nodes, and waits until they have done so and
+// their operations have ended, or until ctx ends.
+func (g *Server) Leave(ctx context.Context) {
+	g.leave()
+	for ctx.Err() == nil {
+		waiting := g.busy.Load() > 0
+		for _, s := range g.allSessions() {
+			waiting = s.dismiss() || waiting
+		}
+		if !waiting {
+			return
+		}
+		time.Sleep(leavePoll)
+	}
+}
+
+func (g *Server) handleMessage(from string, payload []byte) {
+	message := &wire.StandbyMessage{}
+	switch {
+	case message.UnmarshalVT(payload) != nil:
+	case message.To != "":
+		g.passOn(from, message)
+	case message.Invitation != nil:
+		g.invited(from, message.Origin, message.Invitation)
+	case message.InvitationAnswer != nil:
+		g.invitationAnswered(message.InvitationAnswer)
+	case message.FromSurveyor:
+		g.planned(from, message.Plans)
+	case g.leaving.Err() == nil:
+		g.surveyor.enrol(from, message.Members)
+	}
+}
+
+func sendMessage(network transport.Network, to string, message *wire.StandbyMessage) {
+	network.Send(to, transport.LaneRequest, transport.KindStandby, wire.Encode(message))
+}
+
+// signal wakes one goroutine, and remembers one wake-up that nobody was waiting for.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}

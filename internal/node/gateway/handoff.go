@@ -1,0 +1,94 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"strings"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// secondTry turns the ID of a handoff into that of its second try, the same in every retry.
+const secondTry = 0x9e3779b97f4a7c15
+
+func (g *Server) release(who caller, request *kestrelv1.ReleaseRequest, deadline time.Time, finish finisher) (*route.Operation, error) {
+	home, err := who.home(request.GetKey())
+	if err != nil {
+		return nil, err
+	}
+	if err := checkSuccessor(request.To); err != nil {
+		return nil, err
+	}
+	if request.To != "" && request.ToPool {
+		return nil, invalidf("a record goes to a controller or to its pool, not both")
+	}
+	attempt := func(salt uint64) *route.Operation {
+		body := who.operation(request.RequestId)
+		if body.Id != 0 {
+			body.Id += salt
+		}
+		body.Retry = request.Retry
+		body.Kind = &wire.Operation_Release{Release: &wire.Release{Key: request.Key, Fence: request.Fence, To: request.To, ToPool: request.ToPool}}
+		op := simple(body, home, request.Key, finish)
+		op.Deadline = deadline
+		return op
+	}
+	first := attempt(0)
+	if request.To == "" {
+		return first, nil
+	}
+	// The owner has stopped writing, so the controller is invited before the cell says that it must be.
+	early, report := g.inviteEarly(request.To, home, request.Key), first.Done
+	first.Done = func(cell group.ID, result *wire.Result, err error) {
+		if err != nil || result.Code != wire.Code_NO_TARGET {
+			early.close()
+			report(cell, result, err)
+			return
+		}
+		go func() {
+			defer early.close()
+			if attach := early.awaitAttach(); attach != nil {
+				// The cell applies the two in order, so nobody waits to hear of the first.
+				ignore := func(group.ID, *wire.Result, error) {}
+				g.config.Caller.Submit(&route.Operation{Body: attach, Home: home, Deadline: deadline, Done: ignore}, attempt(secondTry))
+				return
+			}
+			// The second try goes out even if nobody accepted: in a retry it finds the receipt of
+			// a second try that has already applied.
+			g.invite(request.To, home, request.Key, deadline)
+			g.config.Caller.Submit(attempt(secondTry))
+		}()
+	}
+	return first, nil
+}
+
+func checkSuccessor(to string) error {
+	name, site, placed := strings.Cut(to, "@")
+	if placed && (name == "" || site == "") {
+		return invalidf("%q is not of the form name or name@site", to)
+	}
+	return checkInput(limits.Name("controller name", name), limits.Name("site", site))
+}
+
+// PrepareHandoff implements kestrelv1.OwnershipServer.
+func (g *Server) PrepareHandoff(ctx context.Context, request *kestrelv1.PrepareHandoffRequest) (*kestrelv1.PrepareHandoffResponse, error) {
+	who := newCaller(ctx, "")
+	home, err := who.home(request.Key)
+	if err = cmp.Or(who.MayControl(), err, checkSuccessor(request.To)); err != nil {
+		return nil, asFailure(err)
+	}
+	if request.To == "" {
+		return nil, invalidf("a handoff needs a controller's name")
+	}
+	ctx, cancel := bound(ctx)
+	defer cancel()
+	if deadline, _ := ctx.Deadline(); !g.invite(request.To, home, request.Key, deadline) {
+		return nil, failf(kestrelv1.Failure_REFUSED, "no running controller named %q has reached the cell of %q", request.To, request.Key)
+	}
+	return &kestrelv1.PrepareHandoffResponse{}, nil
+}

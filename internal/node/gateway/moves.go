@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"errors"
+	"time"
+
+	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/wire"
+)
+
+// move is a home that the session has been told is moving.
+type move struct {
+	asking bool
+	// link is the cell that serves the home now, whose events up to position repeat its leases.
+	link     *link
+	position uint64
+	waiting  []uint64
+}
+
+// startMove begins to look for a home's new cell, and supersedes an earlier search.
+func (s *session) startMove(home string) {
+	m := &move{}
+	s.moves[home] = m
+	s.pursue(home, m)
+}
+
+// pursue attaches the session to whichever cell serves a moving home.
+func (s *session) pursue(home string, m *move) {
+	if m.asking || m.link != nil || !s.live(time.Now()) {
+		return
+	}
+	m.asking = true
+	s.attach(&route.Operation{Home: home}, &wire.Attach{}, func(l *link, result *wire.Result, err error) {
+		m.asking = false
+		if errors.Is(err, route.ErrUnknownHome) && s.moves[home] == m {
+			delete(s.moves, home)
+		}
+		if err == nil && result.Code == wire.Code_OK && l.attached() && result.Attachment == l.attachment {
+			m.link, m.position = l, result.Newest
+			for _, acquire := range result.Waiting {
+				m.waiting = append(m.waiting, acquire^s.who.mask)
+			}
+			s.expect(l, result.Newest)
+			s.events.notify()
+		}
+	})
+}

@@ -1,0 +1,185 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// finisher receives an operation's result, or its error. It must not block.
+type finisher func(*kestrelv1.OperationResult, error)
+
+// recipient takes the results of operations, each with the cost that it was begun with. It must not block.
+type recipient interface {
+	finish(result *kestrelv1.OperationResult, cost int)
+}
+
+// task is an operation in progress.
+type task struct {
+	server  *Server
+	to      recipient
+	cost    int
+	tag     uint64
+	kind    string
+	started time.Time
+}
+
+func (t *task) finish(result *kestrelv1.OperationResult, err error) {
+	if err != nil {
+		result = &kestrelv1.OperationResult{Failure: asFailure(err).detail}
+	}
+	result.Tag = t.tag
+	t.server.metrics.observe(t.kind, t.started, err)
+	t.to.finish(result, t.cost)
+	t.server.busy.Add(-1)
+}
+
+// begin checks an operation and returns what to submit for it, or nil if nothing is left to do.
+// Either way the recipient has one result by the deadline.
+func (g *Server) begin(who caller, op *kestrelv1.Operation, deadline time.Time, to recipient, cost int) *route.Operation {
+	g.busy.Add(1)
+	begun := task{server: g, to: to, cost: cost, tag: op.Tag, started: time.Now()}
+	if request, isWrite := op.Kind.(*kestrelv1.Operation_Batch); isWrite {
+		return beginWrite(begun, who, request.Batch, deadline)
+	}
+	t := new(begun)
+	finish := t.finish
+	var routed *route.Operation
+	var err error
+	switch request := op.Kind.(type) {
+	case *kestrelv1.Operation_Acquire:
+		t.kind = "acquire"
+		routed, err = g.acquire(who, request.Acquire, finish)
+	case *kestrelv1.Operation_Cancel:
+		t.kind = "cancel"
+		routed, err = cancel(who, request.Cancel, finish)
+	case *kestrelv1.Operation_Release:
+		t.kind = "release"
+		routed, err = g.release(who, request.Release, deadline, finish)
+	case *kestrelv1.Operation_Get:
+		t.kind = "get"
+		err = g.get(who, request.Get.GetKey(), deadline, finish)
+	default:
+		t.kind = "invalid"
+		err = invalidf("the operation is empty, or of a kind that this node does not know")
+	}
+	if err != nil {
+		finish(nil, err)
+	} else if routed != nil {
+		routed.Deadline = deadline
+	}
+	return routed
+}
+
+// home checks that a key is well formed and that the caller may use it.
+func (c caller) home(key string) (string, error) {
+	home, err := limits.Home(key)
+	if err != nil {
+		return "", checkInput(err)
+	}
+	return home, c.MayUseKey(key)
+}
+
+// simple is an operation whose result says only whether it succeeded, and the new versions.
+func simple(body *wire.Operation, home, key string, finish finisher) *route.Operation {
+	return &route.Operation{Body: body, Home: home, Done: func(_ group.ID, result *wire.Result, err error) {
+		finish(&kestrelv1.OperationResult{Versions: result.GetVersions()}, resultError(result, err, key))
+	}}
+}
+
+func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish finisher) (*route.Operation, error) {
+	home, err := who.home(request.GetKey())
+	if err != nil {
+		return nil, err
+	}
+	if err := checkInput(limits.Name("bundle", request.Bundle)); err != nil {
+		return nil, err
+	}
+	if request.Queue && request.RequestId == 0 {
+		// Its grant can come as an event, after which the node may no longer cancel it.
+		return nil, invalidf("an acquire that may queue needs a request ID")
+	}
+	s, err := g.session(who)
+	if err != nil {
+		return nil, err
+	}
+	requestID := cmp.Or(request.RequestId, rand.Uint64()|1)
+	body := who.operation(requestID)
+	body.Kind = &wire.Operation_Acquire{Acquire: &wire.Acquire{Key: request.Key, Queue: request.Queue, Bundle: request.Bundle, Controller: s.controller}}
+	return s.attaching(&route.Operation{Body: body, Home: home}, true, func(l *link, result *wire.Result, err error) {
+		var response *kestrelv1.AcquireResponse
+		if err = resultError(result, err, request.Key); err == nil {
+			response = &kestrelv1.AcquireResponse{RequestId: requestID, Cursor: cursor(l.cell, result.Attachment, result.Newest), Fresh: result.Fresh}
+			if result.Grant != nil {
+				response.Grant = who.grant(result.Grant)
+			}
+		} else if request.RequestId == 0 && asFailure(err).detail.Reason == kestrelv1.Failure_UNKNOWN {
+			// This caller could not cancel the request itself. One that chose the ID must, because it
+			// may have had the grant as an event and believe in the lease.
+			s.insist(cancellation(who, request.Key, requestID), home)
+		}
+		s.after = append(s.after, func() { finish(&kestrelv1.OperationResult{Acquire: response}, err) })
+	}), nil
+}
+
+func cancellation(who caller, key string, requestID uint64) *wire.Operation {
+	body := who.operation(0)
+	body.Kind = &wire.Operation_Cancel{Cancel: &wire.Cancel{Key: key, Acquire: requestID ^ who.mask}}
+	return body
+}
+
+func cancel(who caller, request *kestrelv1.CancelRequest, finish finisher) (*route.Operation, error) {
+	home, err := who.home(request.GetKey())
+	if err != nil {
+		return nil, err
+	}
+	if who.session == 0 || request.RequestId == 0 {
+		return nil, invalidf("a cancel needs the acquire's session and request ID")
+	}
+	return simple(cancellation(who, request.Key, request.RequestId), home, request.Key, finish), nil
+}
+
+// awaited is the recipient of one result.
+type awaited chan *kestrelv1.OperationResult
+
+func (a awaited) finish(result *kestrelv1.OperationResult, _ int) { a <- result }
+
+// run does one operation for a unary call.
+func (g *Server) run(ctx context.Context, token string, op *kestrelv1.Operation) (*kestrelv1.OperationResult, error) {
+	bounded, cancel := bound(ctx)
+	defer cancel()
+	deadline, _ := bounded.Deadline()
+	who := newCaller(ctx, token)
+	results := make(awaited, 1)
+	if routed := g.begin(who, op, deadline, results, 0); routed != nil {
+		g.config.Caller.Submit(routed)
+	}
+	result := <-results
+	if result.Failure != nil {
+		return nil, failure{result.Failure}
+	}
+	if acquired := result.Acquire; acquired != nil && ctx.Err() != nil && op.GetAcquire().RequestId == 0 {
+		// Nobody is left to learn of the lease.
+		g.giveBack(who, op.GetAcquire().Key, acquired.RequestId)
+		return nil, asFailure(ctx.Err())
+	}
+	return result, nil
+}
+
+func (g *Server) giveBack(who caller, key string, requestID uint64) {
+	s, err := g.session(who)
+	if err != nil {
+		return
+	}
+	home, _ := limits.Home(key)
+	s.mu.Lock()
+	defer s.unlock()
+	s.insist(cancellation(who, key, requestID), home)
+}

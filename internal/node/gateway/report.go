@@ -1,0 +1,177 @@
+package gateway
+
+import (
+	"cmp"
+	"hash/crc32"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/standby"
+	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// reportPeriod is how often a node tells its surveyor of its pool members.
+	reportPeriod = 2 * time.Second
+	// surveyorPatience is how long a surveyor may take to answer before the next one is tried.
+	surveyorPatience = 1900 * time.Millisecond
+	// surveyorCandidates is how many nodes of the region are tried before a node surveys for itself,
+	// and soloFor how long it does so before it tries them again.
+	surveyorCandidates = 3
+	soloFor            = time.Minute
+)
+
+// reporter is a node's standing with its surveyor.
+type reporter struct {
+	mu sync.Mutex
+	// surveyor is empty until one is chosen, and choice is its place among the candidates.
+	surveyor                  string
+	choice                    int
+	chosenAt, sentAt, askedAt time.Time
+	sessions                  []uint64
+}
+
+// report tells the surveyor which sessions stand by, if that has changed or a report is due.
+func (g *Server) report(sessions []*session, now time.Time) {
+	var members []*wire.PoolMember
+	var ids []uint64
+	for _, s := range sessions {
+		if member := s.member(now); member != nil {
+			members, ids = append(members, member), append(ids, s.who.session)
+		}
+	}
+	slices.Sort(ids)
+
+	r := &g.reporter
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	due := !slices.Equal(ids, r.sessions) || now.Sub(r.sentAt) > reportPeriod-upkeepPeriod/2 || !r.askedAt.IsZero()
+	if r.sessions = ids; len(members) == 0 || !due {
+		r.askedAt = time.Time{}
+		return
+	}
+	switch {
+	case r.surveyor == "" || r.choice >= surveyorCandidates && now.Sub(r.chosenAt) > soloFor:
+		r.choose(g, 0, now)
+	case !r.askedAt.IsZero() && now.Sub(r.askedAt) > surveyorPatience:
+		r.choose(g, (r.choice+1)%(surveyorCandidates+1), now)
+	}
+	if r.sentAt = now; r.askedAt.IsZero() {
+		r.askedAt = now
+	}
+	sendMessage(g.config.Network, r.surveyor, &wire.StandbyMessage{Members: members})
+}
+
+// choose picks a surveyor in an order that the whole region shares. Any node can survey, so a
+// disagreement costs only some evenness.
+func (r *reporter) choose(g *Server, choice int, now time.Time) {
+	fleet, table := g.config.Topology(), g.config.Caller.Table()
+	// A node that holds a replica is sized for many connections.
+	small := map[string]int{}
+	region, _ := fleet.Region(fleet.RegionOf(g.config.Site))
+	var candidates []string
+	for _, site := range region.Sites {
+		candidates, small[site.Name] = append(candidates, site.Name), 1
+	}
+	for _, cell := range table.Cells() {
+		voters, _ := table.Voters(cell)
+		for _, site := range voters {
+			delete(small, site)
+		}
+	}
+	slices.SortFunc(candidates, func(a, b string) int {
+		return cmp.Or(small[a]-small[b], cmp.Compare(crc32.ChecksumIEEE([]byte(a)), crc32.ChecksumIEEE([]byte(b))))
+	})
+	r.surveyor, r.choice, r.chosenAt, r.askedAt = g.config.Site, choice, now, time.Time{}
+	if choice < min(surveyorCandidates, len(candidates)) {
+		r.surveyor = candidates[choice]
+	}
+}
+
+// planned takes a surveyor's answer.
+func (g *Server) planned(from string, plans []*wire.StandbyPlan) {
+	g.reporter.mu.Lock()
+	current := from == g.reporter.surveyor
+	if current {
+		g.reporter.askedAt = time.Time{}
+	}
+	g.reporter.mu.Unlock()
+	if !current {
+		return
+	}
+	for _, plan := range plans {
+		g.mu.Lock()
+		s := g.sessions[plan.Session]
+		g.mu.Unlock()
+		if s != nil {
+			s.mu.Lock()
+			s.plan = decodePlan(plan)
+			s.adjustOffers(time.Now())
+			s.unlock()
+		}
+	}
+}
+
+// member describes a session to the surveyor, or is nil if it does not stand by.
+func (s *session) member(now time.Time) *wire.PoolMember {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.standsBy() || !s.live(now) {
+		return nil
+	}
+	home, _ := s.server.config.Caller.Table().Home(s.controller.Site)
+	member := &wire.PoolMember{Pool: s.controller.Pool, Capacity: uint32(s.capacity), HomeCell: uint64(home), Plan: encodePlan(s.who.session, s.plan)}
+	for _, l := range s.links {
+		if l.holds {
+			member.Holding = append(member.Holding, uint64(l.cell))
+		}
+	}
+	return member
+}
+
+func encodePlan(session uint64, plan standby.Plan) *wire.StandbyPlan {
+	encoded := &wire.StandbyPlan{Session: session}
+	for cell, capacity := range plan {
+		encoded.Cells, encoded.Capacities = append(encoded.Cells, uint64(cell)), append(encoded.Capacities, uint32(capacity))
+	}
+	return encoded
+}
+
+func decodePlan(encoded *wire.StandbyPlan) standby.Plan {
+	plan := standby.Plan{}
+	for i := range min(len(encoded.Cells), len(encoded.Capacities)) {
+		plan[group.ID(encoded.Cells[i])] = int(encoded.Capacities[i])
+	}
+	return plan
+}
+
+// keepConnections holds connections open to the voters that sessions would turn to after a
+// failover, so that the first write under a new grant pays for no handshake. It returns those sites.
+func (g *Server) keepConnections(sessions []*session, kept []string) []string {
+	fleet, table := g.config.Topology(), g.config.Caller.Table()
+	here := fleet.RegionOf(g.config.Site)
+	var sites []string
+	for _, s := range sessions {
+		for cell := range s.attachments() {
+			voters, _ := table.Voters(cell)
+			leads, succeeds := cellRegions(fleet, voters)
+			for _, site := range voters {
+				if region := fleet.RegionOf(site); region == here || region == succeeds && leads != here {
+					sites = append(sites, site)
+				}
+			}
+		}
+	}
+	slices.Sort(sites)
+	if sites = slices.Compact(sites); !slices.Equal(sites, kept) {
+		g.config.Network.Keep("gateway", transport.LaneRequest, sites)
+		// Renewals go to the voters directly when the relays fail, which is no time for handshakes.
+		own, _ := table.Home(g.config.Site)
+		voters, _ := table.Voters(own)
+		g.config.Network.Keep("gateway", transport.LaneDatagram, slices.DeleteFunc(slices.Clone(voters), func(string) bool { return len(sites) == 0 }))
+	}
+	return sites
+}

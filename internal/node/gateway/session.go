@@ -1,0 +1,302 @@
+package gateway
+
+import (
+	"sync"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/standby"
+	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// abandonAfter is how long a node keeps a session that is not renewed.
+	abandonAfter = 30 * time.Second
+	// liveFor is how long after a renewal a session may still be offered records.
+	liveFor = time.Second
+)
+
+// link is a session's dealings with one cell.
+type link struct {
+	cell group.ID
+	// attachment is the highest seen, and goneAt the log index up to which all have ended.
+	attachment, goneAt uint64
+	// attaching counts the operations in flight that may make an attachment.
+	attaching int
+	// followed and holds are what the node's renewer has been told.
+	followed, holds bool
+	usedAt          time.Time
+
+	// sequence and barrier are the confirmation that the client may see, and withheld a later one
+	// whose barrier has not been delivered. news says that the client has yet to be told.
+	sequence, barrier uint64
+	withheld          confirmed
+	news              bool
+
+	// delivered is how far the client has been sent the cell's events, and newest how far they go.
+	delivered, newest uint64
+	reading           *reading
+
+	offer
+}
+
+// confirmed is a renewal that a cell has acknowledged, or zero.
+type confirmed struct{ sequence, barrier uint64 }
+
+func (l *link) attached() bool { return l.attachment > l.goneAt }
+
+// session is a node's soft state of one controller. It has no goroutine or timer of its own: its
+// upkeep runs when the controller renews, so a controller that hangs attaches nowhere.
+type session struct {
+	server     *Server
+	who        caller
+	controller *wire.Controller
+
+	mu        sync.Mutex
+	closed    bool
+	renewedAt time.Time
+	// dismissed says that the client has been told that the node is stopping.
+	dismissed bool
+	links     map[group.ID]*link
+	moves     map[string]*move
+	// keepAlive and events wake the current streams. A stream ends once its own is replaced.
+	keepAlive, events signal
+	briefRepeats      bool
+	// pages is the events that wait to be sent, at most one answer for each link.
+	pages []page
+
+	capacity int
+	draining bool
+	plan     standby.Plan
+	// standing is the standby status that the client was last told.
+	standing standbyStatus
+
+	// after holds what to do once the lock is released. The router is only ever called from there,
+	// because it takes this lock under its own.
+	after []func()
+}
+
+func newSession(server *Server, who caller, controller *wire.Controller) *session {
+	return &session{
+		server: server, who: who, controller: controller, renewedAt: time.Now(),
+		links: map[group.ID]*link{}, moves: map[string]*move{},
+	}
+}
+
+func (s *session) unlock() {
+	actions := s.after
+	s.after = nil
+	s.mu.Unlock()
+	for _, action := range actions {
+		action()
+	}
+}
+
+func (s *session) link(cell group.ID) *link {
+	l := s.links[cell]
+	if l == nil {
+		l = &link{cell: cell}
+		s.links[cell] = l
+	}
+	return l
+}
+
+// resume sets the session to what its client knows, which may be less than was sent to it.
+func (s *session) resume(request *kestrelv1.OpenSessionRequest) {
+	s.mu.Lock()
+	defer s.unlock()
+	s.renewedAt, s.capacity, s.draining = time.Now(), int(request.Capacity), request.Draining
+	s.replaceEvents(nil)
+	for _, l := range s.links {
+		l.delivered, l.sequence, l.barrier, l.news = 0, 0, 0, true
+	}
+	for _, cursor := range request.Cursors {
+		l := s.link(group.ID(cursor.Cell))
+		if cursor.Attachment > l.attachment {
+			s.adopt(l, cursor.Attachment)
+			// What the session holds and has offered there is not known, so assume the most.
+			l.offered, l.heardAt = s.capacity, s.renewedAt
+			s.follow(l, true)
+		}
+		if cursor.Attachment == l.attachment {
+			l.delivered = cursor.Position
+		}
+	}
+	clear(s.moves)
+	for _, home := range request.MovingHomes {
+		s.startMove(home)
+	}
+}
+
+func (s *session) close() {
+	s.mu.Lock()
+	defer s.unlock()
+	s.closed = true
+	s.replaceEvents(nil)
+	s.keepAlive.notify()
+}
+
+func (s *session) abandoned(now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return now.Sub(s.renewedAt) > abandonAfter
+}
+
+func (s *session) live(now time.Time) bool { return !s.closed && now.Sub(s.renewedAt) < liveFor }
+
+// dismiss has the client told that the node is stopping, and reports whether it has yet to hear.
+func (s *session) dismiss() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.dismissed {
+		s.keepAlive.notify()
+	}
+	return !s.dismissed && s.live(time.Now())
+}
+
+func (s *session) attachments() map[group.ID]uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	attachments := map[group.ID]uint64{}
+	for cell, l := range s.links {
+		if l.attached() {
+			attachments[cell] = l.attachment
+		}
+	}
+	return attachments
+}
+
+// follow has the session renewed with a cell. Once it may hold leases there, that lasts until the
+// attachment ends.
+func (s *session) follow(l *link, holds bool) {
+	if s.closed || l.followed && (l.holds || !holds) {
+		return
+	}
+	l.followed, l.holds = true, holds
+	s.server.config.Renewals.Follow(s.who.session, l.cell, holds)
+}
+
+// unfollowIfOver stops renewing with a cell that has no attachment and is not about to.
+func (s *session) unfollowIfOver(l *link) {
+	if l.followed && !l.attached() && l.attaching == 0 && !s.closed {
+		l.followed, l.holds = false, false
+		s.server.config.Renewals.Unfollow(s.who.session, l.cell)
+	}
+}
+
+// adopt notes an attachment that a cell has named. A higher one ends the one before.
+func (s *session) adopt(l *link, attachment uint64) {
+	if attachment <= l.attachment {
+		return
+	}
+	s.end(l, l.attachment)
+	l.attachment, l.usedAt = attachment, time.Now()
+	s.tell(l)
+	if l.attached() {
+		s.follow(l, false)
+		s.read(l)
+	}
+}
+
+// end notes that every attachment up to a log index has ended.
+func (s *session) end(l *link, goneAt uint64) {
+	wasAttached := l.attached()
+	l.goneAt = max(l.goneAt, goneAt)
+	if !wasAttached || l.attached() {
+		return
+	}
+	if !l.adjusting {
+		s.server.metrics.expiries.Inc()
+	}
+	s.stopReading(l)
+	l.sequence, l.barrier, l.withheld, l.delivered, l.newest = 0, 0, confirmed{}, 0, 0
+	l.offered, l.inherited = 0, 0
+	s.tell(l)
+	for home, m := range s.moves {
+		if m.link == l {
+			s.startMove(home)
+		}
+	}
+}
+
+func (s *session) tell(l *link) {
+	l.news = true
+	s.keepAlive.notify()
+}
+
+// confirmed takes what majorities of cells have said of the session.
+func (s *session) confirmed(confirmations []*wire.Confirmation) {
+	s.mu.Lock()
+	defer s.unlock()
+	now := time.Now()
+	for _, c := range confirmations {
+		l := s.links[group.ID(c.Cell)]
+		if l == nil || s.closed {
+			continue
+		}
+		s.end(l, c.GoneAt)
+		s.adopt(l, c.Attachment)
+		s.unfollowIfOver(l)
+		if !l.attached() || c.Attachment != l.attachment {
+			continue
+		}
+		s.expect(l, c.Newest)
+		if c.Sequence > l.sequence && c.Sequence >= l.withheld.sequence {
+			l.withheld.sequence, l.withheld.barrier, l.heardAt = c.Sequence, c.Barrier, now
+			s.passBarrier(l)
+		}
+	}
+}
+
+// passBarrier lets the client see a confirmation once it has been sent the events before it.
+func (s *session) passBarrier(l *link) {
+	if c := l.withheld; c.sequence != 0 && c.barrier <= l.delivered {
+		l.sequence, l.barrier, l.withheld = c.sequence, c.barrier, confirmed{}
+		s.tell(l)
+	}
+}
+
+// attaching prepares an operation that may attach the session to its cell. The session is renewed
+// there from before the operation leaves, and done runs under the session's lock.
+func (s *session) attaching(op *route.Operation, holds bool, done func(*link, *wire.Result, error)) *route.Operation {
+	var visited []*link
+	op.Sending = func(cell group.ID) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		l := s.link(cell)
+		visited = append(visited, l)
+		l.attaching++
+		l.usedAt = time.Now()
+		s.follow(l, holds)
+	}
+	op.Done = func(cell group.ID, result *wire.Result, err error) {
+		s.mu.Lock()
+		defer s.unlock()
+		l := s.links[cell]
+		if err == nil && !s.closed {
+			s.adopt(l, result.Attachment)
+		}
+		done(l, result, err)
+		for _, l := range visited {
+			l.attaching--
+			s.unfollowIfOver(l)
+		}
+	}
+	return op
+}
+
+// attach sends an Attach once the lock is released.
+func (s *session) attach(op *route.Operation, attach *wire.Attach, done func(*link, *wire.Result, error)) {
+	attach.Controller, attach.Home = s.controller, op.Home
+	op.Body = s.who.operation(0)
+	op.Body.Kind = &wire.Operation_Attach{Attach: attach}
+	s.submit(s.attaching(op, op.Home != "", done))
+}
+
+// submit sends one of the session's own operations once the lock is released.
+func (s *session) submit(op *route.Operation) {
+	op.Deadline = answerBy(time.Now(), 0)
+	s.after = append(s.after, func() { s.server.config.Caller.Submit(op) })
+}

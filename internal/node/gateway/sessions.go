@@ -1,0 +1,230 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/net/auth"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	minTokenBytes = 16
+	maxTokenBytes = 128
+	// maxSessions is how many sessions a node serves. It refuses further ones.
+	maxSessions = 4096
+	// maxCarried bounds the cursors, and the moving homes, that a session may present.
+	maxCarried = 4096
+	// maxStandIns is how many other nodes a client is told of.
+	maxStandIns = 3
+)
+
+// caller is who makes a call, and under which session if any.
+type caller struct {
+	auth.Identity
+	name  string
+	token string
+	// session is derived from the identity and the token, so that nobody can use another's.
+	session uint64
+	// mask keeps the request IDs of different sessions apart.
+	mask uint64
+}
+
+func newCaller(ctx context.Context, token string) caller {
+	identity := auth.From(ctx)
+	who := caller{Identity: identity, name: identity.String(), token: token}
+	if token != "" {
+		sum := sha256.Sum256([]byte(who.name + "\x00" + token))
+		who.session, who.mask = binary.LittleEndian.Uint64(sum[:])|1, binary.LittleEndian.Uint64(sum[8:])
+	}
+	return who
+}
+
+// operation starts an operation of the caller. Without a request ID the router draws its ID.
+func (c caller) operation(requestID uint64) *wire.Operation {
+	op := &wire.Operation{}
+	c.sign(op, requestID)
+	return op
+}
+
+func (c caller) sign(op *wire.Operation, requestID uint64) {
+	op.Identity, op.Session = c.name, c.session
+	if c.session != 0 && requestID != 0 {
+		op.Id = requestID ^ c.mask
+	}
+}
+
+func noSession(why string) failure { return failf(kestrelv1.Failure_NO_SESSION, "%s", why) }
+
+var errNotOpen = noSession("the session is not open on this node")
+
+func (g *Server) session(who caller) (*session, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if s := g.sessions[who.session]; s != nil && s.who.name == who.name && s.who.token == who.token {
+		return s, nil
+	}
+	return nil, errNotOpen
+}
+
+func (g *Server) allSessions() []*session {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.Collect(maps.Values(g.sessions))
+}
+
+// OpenSession implements kestrelv1.OwnershipServer.
+func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSessionRequest) (*kestrelv1.OpenSessionResponse, error) {
+	who := newCaller(ctx, cmp.Or(request.Session, rand.Text()))
+	if err := who.MayControl(); err != nil {
+		return nil, asFailure(err)
+	}
+	controller := &wire.Controller{
+		Name:     cmp.Or(request.Name, who.Name),
+		Site:     cmp.Or(request.Site, g.config.Site),
+		TtlMs:    cmp.Or(request.TtlMs, uint32(limits.DefaultTTL.Milliseconds())),
+		Pool:     request.Pool,
+		Failback: request.Failback,
+	}
+	if !who.IsOperator() {
+		// No key starts with a slash, and an empty list would allow every key.
+		controller.Prefixes = append([]string{"/"}, who.Prefixes...)
+	}
+	if err := g.checkOpen(who, controller, request); err != nil {
+		return nil, err
+	}
+	s, err := g.admit(who, controller)
+	if err != nil {
+		return nil, err
+	}
+	s.resume(request)
+	g.changed.notify()
+	return &kestrelv1.OpenSessionResponse{
+		Session:         who.token,
+		Site:            controller.Site,
+		TtlMs:           controller.TtlMs,
+		RenewalPeriodMs: uint32(limits.RenewalPeriod.Milliseconds()),
+		Alternatives:    g.alternatives(),
+	}, nil
+}
+
+func (g *Server) checkOpen(who caller, controller *wire.Controller, request *kestrelv1.OpenSessionRequest) error {
+	switch {
+	case len(who.token) < minTokenBytes || len(who.token) > maxTokenBytes:
+		return invalidf("session token is %d bytes; it must be %d to %d", len(who.token), minTokenBytes, maxTokenBytes)
+	case len(request.Cursors) > maxCarried || len(request.MovingHomes) > maxCarried:
+		return invalidf("a session carries at most %d cursors and moving homes", maxCarried)
+	case strings.Contains(controller.Name, "@"):
+		return invalidf("a controller's name may not hold \"@\"")
+	case request.Capacity > 0 && request.Pool == "":
+		return invalidf("a capacity needs a pool")
+	}
+	for _, cursor := range request.Cursors {
+		if !group.ID(cursor.Cell).IsCell() || cursor.Attachment == 0 {
+			return invalidf("cursor of cell %d, attachment %d, is not one that a node gave", cursor.Cell, cursor.Attachment)
+		}
+	}
+	problems := []error{
+		limits.Name("controller name", controller.Name), limits.Name("site", controller.Site), limits.Name("pool", controller.Pool),
+		limits.TTL(time.Duration(controller.TtlMs) * time.Millisecond),
+	}
+	for _, home := range request.MovingHomes {
+		problems = append(problems, limits.Name("home", home))
+	}
+	return checkInput(problems...)
+}
+
+func (g *Server) admit(who caller, controller *wire.Controller) (*session, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s := g.sessions[who.session]
+	switch {
+	case g.leaving.Err() != nil:
+		return nil, noSession("this node is stopping")
+	case s != nil && (s.who.name != who.name || s.who.token != who.token || !proto.Equal(s.controller, controller)):
+		return nil, invalidf("the session is open with another name, site, TTL, pool, failback or key prefixes")
+	case s != nil:
+		return s, nil
+	case len(g.sessions) >= maxSessions:
+		return nil, failf(kestrelv1.Failure_REFUSED, "this node has %d sessions, which is its limit", maxSessions)
+	}
+	s = newSession(g, who, controller)
+	g.sessions[who.session] = s
+	g.config.Renewals.Open(who.session, s.confirmed)
+	return s, nil
+}
+
+// forget drops a session from this node. Its cells expire it unless another node renews it.
+func (g *Server) forget(s *session) {
+	s.close()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.sessions[s.who.session] == s {
+		delete(g.sessions, s.who.session)
+		g.config.Renewals.Close(s.who.session)
+	}
+}
+
+// CloseSession implements kestrelv1.OwnershipServer.
+func (g *Server) CloseSession(ctx context.Context, request *kestrelv1.CloseSessionRequest) (*kestrelv1.CloseSessionResponse, error) {
+	s, err := g.session(newCaller(ctx, request.Session))
+	if err != nil {
+		return nil, err
+	}
+	attachments := s.attachments()
+	g.forget(s)
+	g.changed.notify()
+	_, err = g.toCells(ctx, slices.Collect(maps.Keys(attachments)), func(cell group.ID) *wire.Operation {
+		op := s.who.operation(0)
+		op.Kind = &wire.Operation_Detach{Detach: &wire.Detach{Attachment: attachments[cell]}}
+		return op
+	})
+	if err != nil {
+		return nil, failf(kestrelv1.Failure_UNKNOWN, "some leases will end only when the session expires: %v", err)
+	}
+	return &kestrelv1.CloseSessionResponse{}, nil
+}
+
+// alternatives returns the addresses to which this node's sessions can go.
+func (g *Server) alternatives() (addresses []string) {
+	for _, site := range standIns(g.config.Topology(), g.config.Site) {
+		addresses = append(addresses, site.Addr)
+	}
+	return addresses
+}
+
+// standIns returns a few other sites of a site's region, or of the nearest others if it has too few.
+func standIns(fleet *topology.Topology, name string) (sites []topology.Site) {
+	here := fleet.RegionOf(name)
+	distance := func(region topology.Region) time.Duration {
+		if region.Name == here {
+			return -1
+		}
+		return fleet.RoundTrip(here, region.Name)
+	}
+	regions := slices.Clone(fleet.Regions)
+	slices.SortStableFunc(regions, func(a, b topology.Region) int { return cmp.Compare(distance(a), distance(b)) })
+	for _, region := range regions {
+		at := slices.IndexFunc(region.Sites, func(site topology.Site) bool { return site.Name == name })
+		// Earlier sites come first: a restart in the topology's order has finished with them.
+		for _, site := range slices.Backward(slices.Concat(region.Sites[at+1:], region.Sites[:max(at, 0)])) {
+			if sites = append(sites, site); len(sites) == maxStandIns {
+				return sites
+			}
+		}
+	}
+	return sites
+}

@@ -1,0 +1,166 @@
+package gateway
+
+import (
+	"context"
+	"strings"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// Acquire implements kestrelv1.OwnershipServer.
+func (g *Server) Acquire(ctx context.Context, request *kestrelv1.AcquireRequest) (*kestrelv1.AcquireResponse, error) {
+	result, err := g.run(ctx, request.Session, &kestrelv1.Operation{Kind: &kestrelv1.Operation_Acquire{Acquire: request}})
+	return result.GetAcquire(), err
+}
+
+// Cancel implements kestrelv1.OwnershipServer.
+func (g *Server) Cancel(ctx context.Context, request *kestrelv1.CancelRequest) (*kestrelv1.CancelResponse, error) {
+	_, err := g.run(ctx, request.Session, &kestrelv1.Operation{Kind: &kestrelv1.Operation_Cancel{Cancel: request}})
+	return &kestrelv1.CancelResponse{}, err
+}
+
+// Release implements kestrelv1.OwnershipServer.
+func (g *Server) Release(ctx context.Context, request *kestrelv1.ReleaseRequest) (*kestrelv1.ReleaseResponse, error) {
+	_, err := g.run(ctx, request.Session, &kestrelv1.Operation{Kind: &kestrelv1.Operation_Release{Release: request}})
+	return &kestrelv1.ReleaseResponse{}, err
+}
+
+// Batch implements kestrelv1.OwnershipServer.
+func (g *Server) Batch(ctx context.Context, request *kestrelv1.BatchRequest) (*kestrelv1.BatchResponse, error) {
+	result, err := g.run(ctx, request.Session, &kestrelv1.Operation{Kind: &kestrelv1.Operation_Batch{Batch: request}})
+	return &kestrelv1.BatchResponse{Versions: result.GetVersions()}, err
+}
+
+// Put implements kestrelv1.OwnershipServer.
+func (g *Server) Put(ctx context.Context, request *kestrelv1.PutRequest) (*kestrelv1.PutResponse, error) {
+	put := &kestrelv1.Mutation{Key: request.Key, Fence: request.Fence, Value: request.Value, ExpectedVersion: request.ExpectedVersion}
+	batch, err := g.Batch(ctx, &kestrelv1.BatchRequest{Mutations: []*kestrelv1.Mutation{put}})
+	if err != nil {
+		return nil, err
+	}
+	return &kestrelv1.PutResponse{Version: batch.Versions[0]}, nil
+}
+
+// Delete implements kestrelv1.OwnershipServer.
+func (g *Server) Delete(ctx context.Context, request *kestrelv1.DeleteRequest) (*kestrelv1.DeleteResponse, error) {
+	remove := &kestrelv1.Mutation{Key: request.Key, Fence: request.Fence, Delete: true, ExpectedVersion: request.ExpectedVersion}
+	_, err := g.Batch(ctx, &kestrelv1.BatchRequest{Mutations: []*kestrelv1.Mutation{remove}})
+	return &kestrelv1.DeleteResponse{}, err
+}
+
+// Get implements kestrelv1.OwnershipServer.
+func (g *Server) Get(ctx context.Context, request *kestrelv1.GetRequest) (*kestrelv1.GetResponse, error) {
+	result, err := g.run(ctx, "", &kestrelv1.Operation{Kind: &kestrelv1.Operation_Get{Get: request}})
+	return &kestrelv1.GetResponse{Record: result.GetRecord()}, err
+}
+
+// Revoke implements kestrelv1.OwnershipServer.
+func (g *Server) Revoke(ctx context.Context, request *kestrelv1.RevokeRequest) (*kestrelv1.RevokeResponse, error) {
+	who := newCaller(ctx, "")
+	if err := who.MayAdminister(); err != nil {
+		return nil, asFailure(err)
+	}
+	home, err := who.home(request.Key)
+	if err != nil {
+		return nil, asFailure(err)
+	}
+	ctx, cancel := bound(ctx)
+	defer cancel()
+	body := who.operation(0)
+	body.Kind = &wire.Operation_Revoke{Revoke: &wire.Revoke{Key: request.Key, Force: request.Force}}
+	done := make(chan error, 1)
+	op := simple(body, home, request.Key, func(_ *kestrelv1.OperationResult, err error) { done <- err })
+	op.Deadline, _ = ctx.Deadline()
+	g.config.Caller.Submit(op)
+	return &kestrelv1.RevokeResponse{}, <-done
+}
+
+// Drain implements kestrelv1.OwnershipServer.
+func (g *Server) Drain(ctx context.Context, request *kestrelv1.DrainRequest) (*kestrelv1.DrainResponse, error) {
+	who := newCaller(ctx, request.Session)
+	cells, err := g.cellsToDrain(who, request)
+	if err != nil {
+		return nil, asFailure(err)
+	}
+	remaining, err := g.toCells(ctx, cells, func(group.ID) *wire.Operation {
+		body := who.operation(0)
+		body.Kind = &wire.Operation_Drain{Drain: &wire.Drain{Controller: request.Controller, Site: request.Site, Undo: request.Undo}}
+		return body
+	})
+	if err != nil {
+		return nil, failf(kestrelv1.Failure_UNKNOWN, "not every cell was reached; repeat the call: %v", err)
+	}
+	return &kestrelv1.DrainResponse{Remaining: remaining}, nil
+}
+
+func (g *Server) cellsToDrain(who caller, request *kestrelv1.DrainRequest) ([]group.ID, error) {
+	named := 0
+	for _, name := range []string{request.Session, request.Controller, request.Site} {
+		named += min(len(name), 1)
+	}
+	if named != 1 {
+		return nil, invalidf("a drain names exactly one of a session, a controller and a site")
+	}
+	if request.Session != "" {
+		s, err := g.session(who)
+		if err != nil {
+			return nil, err
+		}
+		return s.drain(!request.Undo), nil
+	}
+	if err := who.MayAdminister(); err != nil {
+		return nil, err
+	}
+	name, site, _ := strings.Cut(request.Controller, "@")
+	if err := checkInput(limits.Name("controller name", name), limits.Name("site", site+request.Site)); err != nil {
+		return nil, err
+	}
+	if _, known := g.config.Topology().Site(request.Site); request.Site != "" && !known {
+		return nil, invalidf("unknown site %q", request.Site)
+	}
+	return g.config.Caller.Table().Cells(), nil
+}
+
+// drain sets whether the session is being drained, and returns the cells that must be told.
+func (s *session) drain(draining bool) (cells []group.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.draining = draining
+	for cell, l := range s.links {
+		if l.attached() {
+			cells = append(cells, cell)
+		}
+	}
+	return cells
+}
+
+// toCells sends an operation to each cell, and returns the sum of their counts or one of their errors.
+func (g *Server) toCells(ctx context.Context, cells []group.ID, operation func(group.ID) *wire.Operation) (total uint64, err error) {
+	ctx, cancel := bound(ctx)
+	defer cancel()
+	deadline, _ := ctx.Deadline()
+	type outcome struct {
+		count uint64
+		err   error
+	}
+	outcomes := make(chan outcome, len(cells))
+	for _, cell := range cells {
+		g.config.Caller.Submit(&route.Operation{Body: operation(cell), Cell: cell, Deadline: deadline, Done: func(_ group.ID, result *wire.Result, err error) {
+			if result.GetCode() != wire.Code_NOT_FOUND {
+				err = resultError(result, err, cell.String())
+			}
+			outcomes <- outcome{result.GetCount(), err}
+		}})
+	}
+	for range cells {
+		o := <-outcomes
+		if total += o.count; o.err != nil {
+			err = o.err
+		}
+	}
+	return total, err
+}

@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"cmp"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+const writeKind = "write"
+
+// write is a batch in progress. All that a batch of one record needs is in this one allocation,
+// because a node wakes for each write with cold caches.
+type write struct {
+	task
+	routed    route.Operation
+	body      wire.Operation
+	variant   wire.Operation_Write
+	batch     wire.Write
+	mutations [1]*wire.Mutation
+	first     wire.Mutation
+	result    kestrelv1.OperationResult
+}
+
+func beginWrite(t task, who caller, request *kestrelv1.BatchRequest, deadline time.Time) *route.Operation {
+	t.kind = writeKind
+	w := &write{task: t}
+	home, err := checkBatch(who, request)
+	if err != nil {
+		w.finish(nil, err)
+		return nil
+	}
+	w.batch.Mutations = w.mutations[:0]
+	for i, m := range request.Mutations {
+		mutation := &w.first
+		if i > 0 {
+			mutation = &wire.Mutation{}
+		}
+		*mutation = wire.Mutation{
+			Key: m.Key, Fence: m.Fence, Value: m.Value, Delete: m.Delete,
+			ExpectedVersion: m.ExpectedVersion, Sequence: m.Sequence, After: m.After,
+		}
+		w.batch.Mutations = append(w.batch.Mutations, mutation)
+	}
+	who.sign(&w.body, request.RequestId)
+	w.body.Retry, w.body.Kind, w.variant.Write = request.Retry, &w.variant, &w.batch
+	w.routed = route.Operation{Body: &w.body, Home: home, Deadline: deadline, LastAttempt: request.LastAttempt, Done: w.done}
+	return &w.routed
+}
+
+func (w *write) done(_ group.ID, result *wire.Result, err error) {
+	w.result.Versions = result.GetVersions()
+	w.finish(&w.result, resultError(result, err, w.first.Key))
+}
+
+func checkBatch(who caller, request *kestrelv1.BatchRequest) (home string, err error) {
+	count, size := len(request.GetMutations()), 0
+	if count == 0 || count > limits.BatchRecords {
+		return "", invalidf("batch has %d records; it must have 1 to %d", count, limits.BatchRecords)
+	}
+	for i, m := range request.Mutations {
+		its, err := who.home(m.Key)
+		if err == nil {
+			err = checkMutation(who, request, i)
+		}
+		if err != nil {
+			return "", err
+		}
+		if home = cmp.Or(home, its); its != home {
+			return "", invalidf("a batch changes one home, and this one names %q and %q", home, its)
+		}
+		size += len(m.Value)
+	}
+	if size > limits.BatchBytes {
+		return "", invalidf("batch is %d bytes; the limit is %d", size, limits.BatchBytes)
+	}
+	return home, nil
+}
+
+func checkMutation(who caller, request *kestrelv1.BatchRequest, i int) error {
+	m := request.Mutations[i]
+	switch {
+	case m.Sequence != 0 && who.session == 0:
+		return invalidf("%s: a sequence needs a session", m.Key)
+	case m.After != 0 && m.After >= m.Sequence:
+		return invalidf("%s: a write can come only after a lower sequence", m.Key)
+	case request.Retry && (m.Sequence == 0 || request.RequestId == 0):
+		return invalidf("%s: only a write with a sequence and a request ID can be retried", m.Key)
+	case m.Delete && len(m.Value) > 0:
+		return invalidf("%s: a delete carries no value", m.Key)
+	}
+	for _, earlier := range request.Mutations[:i] {
+		if earlier.Key == m.Key {
+			return invalidf("%s is in the batch twice", m.Key)
+		}
+	}
+	return checkInput(limits.Value(m.Value))
+}

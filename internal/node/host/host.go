@@ -1,0 +1,200 @@
+// Package host runs a node's replicas and renewals: it gives the pure cores their goroutines,
+// clocks, sockets and disks.
+package host
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/wire"
+)
+
+// The other replicas of a retired group go on pulsing until they are dropped too, which must not
+// bring this one back.
+const droppedFor = 2 * time.Minute
+
+// Config is what a host needs of its node.
+type Config struct {
+	Site, DataDir, MarkDir string
+	Network                transport.Network
+	Topology               func() *topology.Topology
+	Roster                 group.Roster
+	// Directory makes the state machine of a group that is not a cell.
+	Directory func(group.ID) replica.Machine
+	// Retired reports whether a group has ended for ever.
+	Retired func(group.ID) bool
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Host is the replicas of one node. It is safe for concurrent use.
+type Host struct {
+	Config
+	started  time.Time
+	renewals *Renewals
+	metrics  *metrics
+
+	mu      sync.RWMutex
+	runners map[group.ID]*runner
+	dropped map[group.ID]time.Time
+	closed  bool
+	running sync.WaitGroup
+}
+
+// New starts the replicas that the data directory holds.
+func New(config Config) (*Host, error) {
+	h := &Host{Config: config, started: time.Now(), runners: map[group.ID]*runner{}, dropped: map[group.ID]time.Time{}}
+	saved, err := h.savedGroups()
+	if err != nil {
+		return nil, err
+	}
+	h.metrics = newMetrics(h)
+	h.renewals = newRenewals(h)
+	for _, id := range saved {
+		if !h.Retired(id) {
+			h.start(id)
+		} else if err := h.discard(id, nil); err != nil {
+			h.Logger.Error("cannot delete the replica of a retired cell", "group", id.String(), "error", err)
+		}
+	}
+	h.Network.Handle(transport.KindGroup, h.receive)
+	h.Network.Handle(transport.KindRenewal, h.renewals.receive)
+	return h, nil
+}
+
+// now reads the monotonic clock.
+func (h *Host) now() time.Duration { return time.Since(h.started) }
+
+// start returns the group's runner, new if need be, or nil if the host may not have one.
+func (h *Host) start(id group.ID) *runner {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.runners[id] == nil && !h.closed && id != 0 && time.Since(h.dropped[id]) > droppedFor {
+		r := newRunner(h, id)
+		h.runners[id] = r
+		h.running.Go(func() {
+			r.run()
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			delete(h.runners, id)
+		})
+	}
+	return h.runners[id]
+}
+
+func (h *Host) all() []*runner {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return slices.SortedFunc(maps.Values(h.runners), func(a, b *runner) int { return cmp.Compare(a.id, b.id) })
+}
+
+func (h *Host) receive(from string, payload []byte) {
+	envelope := &wire.Envelope{}
+	if envelope.UnmarshalVTUnsafe(payload) != nil {
+		return
+	}
+	id := group.ID(envelope.Group)
+	h.mu.RLock()
+	r := h.runners[id]
+	h.mu.RUnlock()
+	if r == nil && envelope.Pulse != nil && h.Retired(id) {
+		// A voter that returns hears this sooner than it can fetch the maps or win an election.
+		sender{h}.Send(from, replica.PathDatagram, &wire.Envelope{Group: envelope.Group, DismissedAt: math.MaxUint64})
+	} else if r == nil && envelope.GetPulse().GetNamesYou() {
+		r = h.start(id)
+	}
+	outcome := wire.Reply_NO_REPLICA
+	if r != nil {
+		if r.deliver(from, envelope, len(payload)) {
+			return
+		}
+		outcome = wire.Reply_BUSY
+	}
+	if request := envelope.Request; request != nil {
+		sender{h}.Reply(from, replica.PathRequest, &wire.Reply{Id: request.Id, Group: envelope.Group, Outcome: outcome})
+	}
+}
+
+// Found creates this site's founding replica of a group, from the same voters and commands as
+// every other founder. It does nothing if the replica has state.
+func (h *Host) Found(id group.ID, voters []string, commands [][]byte) error {
+	r := h.start(id)
+	if r == nil {
+		return fmt.Errorf("found %v: the node is stopping, or has just dropped the group", id)
+	}
+	saved := make(chan struct{})
+	r.do(func() { r.core.Found(voters, commands, func() { close(saved) }) })
+	select {
+	case <-saved:
+		return nil
+	case <-r.stopped:
+		return fmt.Errorf("found %v: the replica stopped", id)
+	}
+}
+
+// Replicas describes the local replicas as of their last tick.
+func (h *Host) Replicas() []*wire.ReplicaStatus {
+	var statuses []*wire.ReplicaStatus
+	for _, r := range h.all() {
+		statuses = append(statuses, r.status.Load())
+	}
+	return statuses
+}
+
+// Drop deletes the replica of a retired group.
+func (h *Host) Drop(id group.ID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if r := h.runners[id]; r != nil {
+		h.dropped[id] = time.Now()
+		r.do(func() { r.stop, r.discard = true, true })
+	}
+}
+
+// Resign hands over the node's leaderships, and waits for that or for ctx to end.
+func (h *Host) Resign(ctx context.Context) {
+	runners := h.all()
+	for _, r := range runners {
+		r.do(func() { r.core.Resign() })
+	}
+	for _, r := range runners {
+		select {
+		case <-r.resigned:
+		case <-r.stopped:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Renewals renews the sessions of the node's controllers.
+func (h *Host) Renewals() *Renewals { return h.renewals }
+
+// Close stops every replica.
+func (h *Host) Close() {
+	h.mu.Lock()
+	h.closed = true
+	h.mu.Unlock()
+	for _, r := range h.all() {
+		r.do(func() { r.stop = true })
+	}
+	h.running.Wait()
+}
+
+// RegionOf and RoundTrip make the host a replica.Geography that follows the node's topology.
+func (h *Host) RegionOf(site string) string { return h.Topology().RegionOf(site) }
+
+// RoundTrip is the round trip between two regions.
+func (h *Host) RoundTrip(from, to string) time.Duration { return h.Topology().RoundTrip(from, to) }

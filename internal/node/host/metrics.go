@@ -1,0 +1,51 @@
+package host
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
+)
+
+type metrics struct {
+	renewalDatagrams, renewalBytes prometheus.Counter
+}
+
+func newMetrics(h *Host) *metrics {
+	factory := promauto.With(h.Metrics)
+	sum := func(name, help string, of func(*wire.ReplicaStatus) bool) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			n := 0.0
+			for _, status := range h.Replicas() {
+				if of(status) {
+					n++
+				}
+			}
+			return n
+		})
+	}
+	sum("kestrel_replicas", "Replicas on this node.", func(*wire.ReplicaStatus) bool { return true })
+	sum("kestrel_replicas_leading", "Replicas that lead their group.", func(s *wire.ReplicaStatus) bool { return s.Leading })
+	sum("kestrel_replicas_catching_up", "Replicas that may not vote yet.", func(s *wire.ReplicaStatus) bool { return !s.Standing })
+	sum("kestrel_replicas_leaderless", "Replicas that hear no leader.", func(s *wire.ReplicaStatus) bool { return s.Leader == "" })
+	applied := prometheus.NewDesc("kestrel_replica_applied_index", "The last log entry that a replica has applied.", []string{"group"}, nil)
+	h.Metrics.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
+		for _, status := range h.Replicas() {
+			out <- prometheus.MustNewConstMetric(applied, prometheus.GaugeValue, float64(status.Applied), group.ID(status.Group).String())
+		}
+	}))
+	return &metrics{
+		renewalDatagrams: factory.NewCounter(prometheus.CounterOpts{
+			Name: "kestrel_renewal_datagrams_total", Help: "Renewals, digests and their answers sent.",
+		}),
+		renewalBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "kestrel_renewal_bytes_total", Help: "Payload bytes of renewals, digests and their answers sent.",
+		}),
+	}
+}
+
+func (m *metrics) countRenewal(bytes int) {
+	m.renewalDatagrams.Inc()
+	m.renewalBytes.Add(float64(bytes))
+}

@@ -1,0 +1,115 @@
+package host
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/liveness"
+	"example.com/kestrel/internal/core/liveness/relays"
+	"example.com/kestrel/internal/wire"
+)
+
+// Renewals renews the sessions of a node's controllers, and relays for its region when asked. It
+// is safe for concurrent use and never blocks.
+type Renewals struct {
+	host *Host
+
+	mu        sync.Mutex
+	node      *liveness.Node
+	listeners map[uint64]func([]*wire.Confirmation)
+	timer     *time.Timer
+	armed     time.Duration
+	// roles were derived from fleet.
+	roles *relays.Layout
+	fleet *topology.Topology
+	// relaying wakes the relay's goroutine, and is nil while there is none.
+	relaying chan struct{}
+	received atomic.Uint64
+}
+
+func newRenewals(h *Host) *Renewals {
+	r := &Renewals{host: h, listeners: map[uint64]func([]*wire.Confirmation){}, armed: liveness.Never}
+	r.node = liveness.NewNode(sender{h}, h.Roster, h.Site, r.layout)
+	r.timer = time.AfterFunc(liveness.Never, func() { r.with(func() { r.armed = liveness.Never }) })
+	return r
+}
+
+// layout follows the node's topology. The caller holds the lock.
+func (r *Renewals) layout() *relays.Layout {
+	if fleet := r.host.Topology(); fleet != r.fleet {
+		r.fleet, r.roles = fleet, relays.Of(fleet, fleet.RegionOf(r.host.Site))
+	}
+	return r.roles
+}
+
+// with makes a change, and then sends whatever it has made due.
+func (r *Renewals) with(change func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change()
+	now := r.host.now()
+	if next := r.node.Renewer.Advance(now); next < r.armed {
+		r.armed = next
+		r.timer.Reset(next - now)
+	}
+	if r.node.Owes() {
+		r.rouseRelay()
+	}
+}
+
+// Open starts a session. The callback gets its confirmations, and must not block.
+func (r *Renewals) Open(session uint64, confirmed func([]*wire.Confirmation)) {
+	r.with(func() {
+		r.listeners[session] = confirmed
+		r.node.Open(session)
+	})
+}
+
+// Follow renews the session with a cell; holds says whether it has or awaits leases there.
+func (r *Renewals) Follow(session uint64, cell group.ID, holds bool) {
+	r.with(func() { r.node.Follow(session, cell, holds) })
+}
+
+// Unfollow stops renewing the session with a cell.
+func (r *Renewals) Unfollow(session uint64, cell group.ID) {
+	r.with(func() { r.node.Unfollow(session, cell) })
+}
+
+// Renew passes on a controller's renewal.
+func (r *Renewals) Renew(session, sequence uint64) {
+	r.with(func() { r.node.Renew(session, sequence) })
+}
+
+// Close stops renewing a session.
+func (r *Renewals) Close(session uint64) {
+	r.with(func() {
+		delete(r.listeners, session)
+		r.node.Close(session)
+	})
+}
+
+func (r *Renewals) receive(from string, payload []byte) {
+	message := &wire.RenewalMessage{}
+	if message.UnmarshalVT(payload) != nil {
+		return
+	}
+	r.received.Add(1)
+	var calls []func()
+	r.with(func() {
+		news := r.node.Receive(r.host.now(), from, message)
+		for len(news) > 0 {
+			n := 1
+			for n < len(news) && news[n].Session == news[0].Session {
+				n++
+			}
+			listener, own := r.listeners[news[0].Session], news[:n]
+			calls, news = append(calls, func() { listener(own) }), news[n:]
+		}
+	})
+	for _, call := range calls {
+		call()
+	}
+}

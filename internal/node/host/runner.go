@@ -1,0 +1,256 @@
+package host
+
+import (
+	crand "crypto/rand"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/internal/core/cell"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/disk/store"
+	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/node/threads"
+	"example.com/kestrel/internal/wire"
+)
+
+// Past this many bytes of unread messages a replica drops more, and answers requests "busy".
+const maxInboxBytes = 96 << 20
+
+// Up to this many bytes of commands wait in the inbox for a leader's next round.
+const maxGatheredBytes = 64 << 10
+
+// core is a replica.Replica, or a cell.Cell around one.
+type core interface {
+	SetTime(now time.Duration)
+	Receive(from string, envelope *wire.Envelope)
+	Advance() time.Duration
+	GathersUntil() time.Duration
+	Found(voters []string, commands [][]byte, done func())
+	Resign()
+	Resigned() bool
+	Dismissed() (*wire.Tombstone, bool)
+	Status() *wire.ReplicaStatus
+	Voters() ([]string, uint64)
+	Close()
+}
+
+// runner is the one goroutine that owns a core.
+type runner struct {
+	host              *Host
+	id                group.ID
+	log               *slog.Logger
+	status            atomic.Pointer[wire.ReplicaStatus]
+	wake              chan struct{}
+	resigned, stopped chan struct{}
+
+	mu    sync.Mutex
+	inbox inbox
+	// gathering is set while the goroutine is sure to wake in time for the next round.
+	gathering atomic.Bool
+
+	// The rest belongs to the goroutine.
+	core          core
+	stop, discard bool
+	tombstone     *wire.Tombstone
+	membersIndex  uint64
+	statusAt      time.Duration
+}
+
+type inbox struct {
+	calls    []func()
+	messages []message
+	bytes    int
+}
+
+type message struct {
+	from     string
+	envelope *wire.Envelope
+}
+
+func newRunner(h *Host, id group.ID) *runner {
+	r := &runner{
+		host: h, id: id, log: h.Logger.With("group", id.String()),
+		wake: make(chan struct{}, 1), resigned: make(chan struct{}), stopped: make(chan struct{}),
+	}
+	r.status.Store(&wire.ReplicaStatus{Group: uint64(id), Opening: true})
+	return r
+}
+
+func (r *runner) deliver(from string, envelope *wire.Envelope, size int) bool {
+	const overhead = 256
+	r.mu.Lock()
+	// Renewals and pulses are not crowded out by data.
+	limit := maxInboxBytes
+	if envelope.Pulse != nil || envelope.Digest != nil || envelope.Silence != nil {
+		limit += maxInboxBytes / 8
+	}
+	fits := r.inbox.bytes < limit
+	if fits {
+		r.inbox.messages, r.inbox.bytes = append(r.inbox.messages, message{from, envelope}), r.inbox.bytes+size+overhead
+	}
+	waits := len(envelope.Request.GetCommand()) > 0 && r.inbox.bytes < maxGatheredBytes && r.gathering.Load()
+	r.mu.Unlock()
+	if !waits {
+		r.rouse()
+	}
+	return fits
+}
+
+// do runs calls on the runner's goroutine.
+func (r *runner) do(calls ...func()) {
+	r.mu.Lock()
+	r.inbox.calls = append(r.inbox.calls, calls...)
+	r.mu.Unlock()
+	r.rouse()
+}
+
+func (r *runner) rouse() {
+	select {
+	case r.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (r *runner) run() {
+	defer close(r.stopped)
+	disk, err := r.open()
+	if errors.Is(err, store.ErrCorrupt) {
+		r.setAside(err)
+		disk, err = r.open()
+	}
+	if err != nil {
+		r.fail(err)
+	}
+	r.loop()
+	r.core.Close()
+	r.host.Network.Keep(r.id.String(), transport.LaneLog, nil)
+	err = disk.Close()
+	if err == nil && r.discard {
+		r.log.Info("replica removed")
+		err = r.host.discard(r.id, r.tombstone)
+	}
+	if err != nil {
+		r.fail(err)
+	}
+}
+
+func (r *runner) open() (*store.Store, error) {
+	h := r.host
+	tombstone, err := h.readTombstone(r.id)
+	if err != nil {
+		return nil, err
+	}
+	disk, err := store.Open(store.Config{
+		Dir: h.replicaDir(r.id), MarkFile: h.markFile(r.id), Logger: r.log, Finished: r.do, Failed: r.fail,
+	})
+	if err != nil {
+		return nil, err
+	}
+	var seed [32]byte
+	_, _ = crand.Read(seed[:]) // It never fails.
+	config := replica.Config{
+		Group: r.id, Site: h.Site, Network: sender{h}, Disk: disk, Geography: h,
+		Random: rand.New(rand.NewChaCha8(seed)), Logger: r.log, Tombstone: tombstone,
+	}
+	if r.id.IsCell() {
+		r.core, err = cell.New(config, sender{h}, h.now())
+	} else {
+		r.core, err = replica.New(config, h.Directory(r.id), h.now())
+	}
+	if err != nil {
+		return nil, errors.Join(store.ErrCorrupt, err, disk.Close())
+	}
+	return disk, nil
+}
+
+func (r *runner) setAside(cause error) {
+	r.log.Error("setting corrupt files aside; the replica will catch up from its group", "error", cause)
+	if err := r.host.setAside(r.id, corruptSuffix); err != nil {
+		r.log.Error("cannot set the files aside", "error", err)
+	}
+}
+
+// fail stops the process. After a failed sync nothing is known about the disk, so no orderly
+// shutdown may touch it or answer for it.
+func (r *runner) fail(err error) {
+	if errors.Is(err, store.ErrCorrupt) {
+		r.setAside(err)
+	}
+	r.log.Error("the disk failed; stopping", "error", err)
+	os.Exit(1)
+}
+
+func (r *runner) loop() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	armed := time.Duration(0)
+	resign := sync.OnceFunc(func() { close(r.resigned) })
+	var taken inbox
+	for !r.stop {
+		select {
+		case <-r.wake:
+		case <-timer.C:
+			armed = 0
+		}
+		r.gathering.Store(false)
+		r.mu.Lock()
+		taken, r.inbox = r.inbox, inbox{calls: taken.calls[:0], messages: taken.messages[:0]}
+		r.mu.Unlock()
+
+		// The clock is read after the inbox is taken, so no renewal is timed from before it came.
+		now := r.host.now()
+		r.core.SetTime(now)
+		for _, call := range taken.calls {
+			call()
+		}
+		for _, m := range taken.messages {
+			r.core.Receive(m.from, m.envelope)
+		}
+		clear(taken.calls)
+		clear(taken.messages)
+		next := r.core.Advance()
+		if round := r.core.GathersUntil(); round > now {
+			next = min(next, round)
+			r.gathering.Store(true)
+		}
+		if next != armed {
+			armed = next
+			timer.Reset(next - r.host.now())
+		}
+		if c, isCell := r.core.(*cell.Cell); isCell && c.BurstNear() {
+			threads.Widen()
+		}
+
+		if tombstone, dismissed := r.core.Dismissed(); dismissed {
+			r.stop, r.discard, r.tombstone = true, true, tombstone
+		}
+		if r.core.Resigned() {
+			resign()
+		}
+		if now >= r.statusAt {
+			r.statusAt = now + replica.TickPeriod/2
+			r.publish()
+		}
+	}
+}
+
+func (r *runner) publish() {
+	status := r.core.Status()
+	r.status.Store(status)
+	voters, index := r.core.Voters()
+	if index == r.membersIndex {
+		return
+	}
+	r.membersIndex = index
+	r.host.Roster.Learn(r.id, voters, index)
+	// Any voter may be the next leader, so the links between all of them stay open.
+	others := slices.DeleteFunc(slices.Clone(voters), func(site string) bool { return site == r.host.Site })
+	r.host.Network.Keep(r.id.String(), transport.LaneLog, others)
+}

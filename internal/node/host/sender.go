@@ -1,0 +1,44 @@
+package host
+
+import (
+	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/wire"
+)
+
+// warmBytes opens a link's congestion window enough for a cell's first writes after a failover.
+const warmBytes = 4 << 20
+
+var lanes = [...]transport.Lane{
+	replica.PathDatagram: transport.LaneDatagram,
+	replica.PathLog:      transport.LaneLog,
+	replica.PathRequest:  transport.LaneRequest,
+	replica.PathBulk:     transport.LaneBulk,
+}
+
+// sender puts the cores' messages on the transport. The cores repeat whatever it drops.
+type sender struct{ host *Host }
+
+func (s sender) send(to string, lane transport.Lane, kind transport.Kind, message interface{ MarshalVT() ([]byte, error) }) int {
+	payload := wire.Encode(message)
+	s.host.Network.Send(to, lane, kind, payload)
+	return len(payload)
+}
+
+func (s sender) Send(to string, path replica.Path, envelope *wire.Envelope) {
+	s.send(to, lanes[path], transport.KindGroup, envelope)
+}
+
+func (s sender) Reply(to string, path replica.Path, reply *wire.Reply) {
+	s.send(to, lanes[path], transport.KindReply, reply)
+}
+
+func (s sender) Warm(to string) { s.host.Network.Warm(to, transport.LaneLog, warmBytes) }
+
+func (s sender) ToVoter(site string, envelope *wire.Envelope) {
+	s.host.metrics.countRenewal(s.send(site, transport.LaneDatagram, transport.KindGroup, envelope))
+}
+
+func (s sender) ToNode(site string, message *wire.RenewalMessage) {
+	s.host.metrics.countRenewal(s.send(site, transport.LaneDatagram, transport.KindRenewal, message))
+}

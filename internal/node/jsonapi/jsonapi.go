@@ -1,0 +1,175 @@
+// Package jsonapi serves a gRPC server's own services as HTTP/JSON, in grpc-gateway's format.
+//
+// It calls their handlers in the HTTP request's context, so they see the same caller and apply the
+// same rules as over gRPC. Generated gateways cannot do that for streams, such as search.
+package jsonapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/node/inflow"
+	"example.com/kestrel/internal/shared/limits"
+)
+
+const (
+	schema = "kestrel.v1."
+	// maxBodyBytes fits the largest batch in base64.
+	maxBodyBytes = 2 * limits.BatchBytes
+	// readPatience is how long a client may take to read a large answer before the call is cut.
+	readPatience = time.Minute
+)
+
+var format = &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}}
+
+// Server is a gRPC server whose public services also answer POST /v1/SERVICE/METHOD.
+type Server struct {
+	*inflow.Server
+	web     *http.ServeMux
+	hold    func(bytes int) (sent func())
+	gateway *runtime.ServeMux
+}
+
+// Wrap adds to web each public method that is registered from now on, unless its client streams.
+// It tells hold of each large answer that waits for its client.
+func Wrap(web *http.ServeMux, hold func(bytes int) (sent func()), server *inflow.Server) *Server {
+	return &Server{server, web, hold, runtime.NewServeMux()}
+}
+
+// RegisterService implements grpc.ServiceRegistrar.
+func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
+	s.Server.RegisterService(description, service)
+	name, public := strings.CutPrefix(description.ServiceName, schema)
+	if !public {
+		return
+	}
+	route := "POST /v1/" + name + "/"
+	for _, method := range description.Methods {
+		s.handle(route+method.MethodName, func(c *call) {
+			response, err := method.Handler(service, c.Context(), c.RecvMsg, nil)
+			if err != nil {
+				runtime.HTTPError(c.Context(), s.gateway, format, c.writer, c.request, err)
+				return
+			}
+			runtime.ForwardResponseMessage(c.Context(), s.gateway, format, c.writer, c.request, response.(proto.Message))
+		})
+	}
+	for _, method := range description.Streams {
+		if !method.ClientStreams {
+			s.handle(route+method.StreamName, func(c *call) { s.stream(c, func() error { return method.Handler(service, c) }) })
+		}
+	}
+}
+
+func (s *Server) handle(pattern string, serve func(*call)) {
+	s.web.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithCancel(runtime.NewServerMetadataContext(r.Context(), runtime.ServerMetadata{}))
+		defer cancel()
+		r = r.WithContext(ctx)
+		r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
+		serve(&call{meter: &s.Meter, writer: countingWriter{w, s.hold}, request: r, cancel: cancel})
+	})
+}
+
+// countingWriter counts a large answer for as long as its client leaves it unread.
+type countingWriter struct {
+	http.ResponseWriter
+	hold func(bytes int) (sent func())
+}
+
+func (w countingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w countingWriter) Write(data []byte) (int, error) {
+	if len(data) >= limits.LargeAnswerBytes {
+		// The message waits as well as its text.
+		defer w.hold(2 * len(data))()
+		control := http.NewResponseController(w)
+		_ = control.SetWriteDeadline(time.Now().Add(readPatience))
+		defer control.SetWriteDeadline(time.Time{}) //nolint:errcheck // Only a closed connection refuses.
+	}
+	return w.ResponseWriter.Write(data)
+}
+
+// stream writes each message of a handler as a line of JSON.
+func (s *Server) stream(c *call, handler func() error) {
+	messages := make(chan proto.Message)
+	c.messages = messages
+	var outcome error
+	go func() {
+		defer close(messages)
+		outcome = handler()
+	}()
+	runtime.ForwardResponseStream(c.Context(), s.gateway, format, c.writer, c.request, func() (proto.Message, error) {
+		if message, open := <-messages; open {
+			return message, nil
+		}
+		return nil, cmp.Or(outcome, io.EOF)
+	})
+	c.cancel()
+	for range messages {
+		continue
+	}
+}
+
+// call is one HTTP request, seen as a grpc.ServerStream.
+type call struct {
+	meter    *inflow.Meter
+	writer   http.ResponseWriter
+	request  *http.Request
+	cancel   context.CancelFunc
+	messages chan<- proto.Message
+}
+
+func (c *call) Context() context.Context   { return c.request.Context() }
+func (*call) SetHeader(metadata.MD) error  { return nil }
+func (*call) SendHeader(metadata.MD) error { return nil }
+func (*call) SetTrailer(metadata.MD)       {}
+
+// RecvMsg refuses an unknown field: ignoring a misspelt "expected_version" would drop a condition.
+func (c *call) RecvMsg(message any) error {
+	body, release, err := c.meter.ReadAll(c.request.Body)
+	defer release()
+	switch {
+	case errors.Is(err, inflow.ErrFull):
+		return err
+	case errors.As(err, new(*http.MaxBytesError)):
+		return invalidf("the request is over the limit of %d bytes", maxBodyBytes)
+	case bytes.Count(body, []byte(",")) > inflow.MaxFields:
+		return inflow.ErrTooManyFields
+	case err == nil && len(body) > 0:
+		err = protojson.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), message.(proto.Message))
+	}
+	if err != nil {
+		return invalidf("malformed request: %v", err)
+	}
+	return nil
+}
+
+func invalidf(format string, args ...any) error {
+	return kestrelv1.Failure_INVALID.Status(fmt.Sprintf(format, args...)).Err()
+}
+
+// SendMsg copies the message, because a handler may reuse it as soon as the call returns.
+func (c *call) SendMsg(message any) error {
+	select {
+	case c.messages <- proto.Clone(message.(proto.Message)):
+		return nil
+	case <-c.Context().Done():
+		return status.FromContextError(c.Context().Err()).Err()
+	}
+}

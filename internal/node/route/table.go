@@ -1,0 +1,164 @@
+package route
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"example.com/kestrel/internal/core/group"
+)
+
+// Resolver asks the directory for what a Table lacks, and puts the answer in that table.
+type Resolver interface {
+	// ResolveHome is called for a home that is missing from the table or from the cell that the
+	// table names. Its error wraps ErrUnknownHome if the directory says that there is none.
+	ResolveHome(ctx context.Context, home string) error
+}
+
+type placement struct {
+	cell  group.ID
+	epoch uint64
+}
+
+type members struct {
+	voters    []string
+	index     uint64
+	suggested []string
+}
+
+// Table is a node's map of homes and groups. It implements group.Roster, never blocks, and is safe
+// for concurrent use. Slices passed in or handed out must not be changed.
+type Table struct {
+	mu       sync.RWMutex
+	homes    map[string]placement
+	groups   map[group.ID]members
+	retired  map[group.ID]bool
+	resolver Resolver
+}
+
+// NewTable returns an empty table.
+func NewTable() *Table {
+	return &Table{homes: map[string]placement{}, groups: map[group.ID]members{}, retired: map[group.ID]bool{}}
+}
+
+// SetResolver sets who is asked about homes that the table cannot find.
+func (t *Table) SetResolver(resolver Resolver) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.resolver = resolver
+}
+
+// SetHome records where a home is, unless a place with a higher epoch is known.
+func (t *Table) SetHome(home string, cell group.ID, epoch uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if epoch >= t.homes[home].epoch {
+		t.homes[home] = placement{cell, epoch}
+	}
+}
+
+// Home returns the cell that stores a home.
+func (t *Table) Home(home string) (cell group.ID, known bool) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	place, known := t.homes[home]
+	return place.cell, known
+}
+
+// Homes returns the known homes for which match is true, by cell.
+func (t *Table) Homes(match func(home string) bool) map[group.ID][]string {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	found := map[group.ID][]string{}
+	for home, place := range t.homes {
+		if match(home) {
+			found[place.cell] = append(found[place.cell], home)
+		}
+	}
+	return found
+}
+
+// Voters returns a group's voters and the log index of that membership, or nil for an unknown group.
+func (t *Table) Voters(id group.ID) (sites []string, index uint64) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	known := t.groups[id]
+	if known.voters == nil {
+		return known.suggested, 0
+	}
+	return known.voters, known.index
+}
+
+// Learn records a membership unless a later one is known. Founding voters have index zero.
+func (t *Table) Learn(id group.ID, sites []string, index uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if known := t.groups[id]; len(sites) > 0 && index >= known.index {
+		t.groups[id] = members{slices.Clone(sites), index, known.suggested}
+	}
+}
+
+// Suggest names sites that may vote in a group, such as those that its parent wishes for. They are
+// tried beside the learned voters, which may all have been replaced.
+func (t *Table) Suggest(id group.ID, sites []string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if known := t.groups[id]; len(sites) > 0 {
+		known.suggested = sites
+		t.groups[id] = known
+	}
+}
+
+// Retire records that a cell has ended for ever, and its leases with it.
+func (t *Table) Retire(cell group.ID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.retired[cell] = true
+}
+
+// Retired reports whether a cell has ended for ever.
+func (t *Table) Retired(cell group.ID) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.retired[cell]
+}
+
+// Cells returns every known cell that is not retired, in order.
+func (t *Table) Cells() []group.ID {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	var cells []group.ID
+	for id := range t.groups {
+		if id.IsCell() && !t.retired[id] {
+			cells = append(cells, id)
+		}
+	}
+	slices.Sort(cells)
+	return cells
+}
+
+func (t *Table) members(id group.ID) members {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.groups[id]
+}
+
+func (t *Table) currentResolver() Resolver {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if t.resolver == nil {
+		return tableOnly{t}
+	}
+	return t.resolver
+}
+
+// tableOnly resolves for a table that has no directory behind it.
+type tableOnly struct{ table *Table }
+
+func (r tableOnly) ResolveHome(_ context.Context, home string) error {
+	if _, known := r.table.Home(home); !known {
+		return fmt.Errorf("%w %q", ErrUnknownHome, home)
+	}
+	return nil
+}

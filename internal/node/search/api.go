@@ -1,0 +1,227 @@
+package search
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/search/gossip"
+	"example.com/kestrel/internal/core/search/query"
+	"example.com/kestrel/internal/net/auth"
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/handover"
+	"example.com/kestrel/internal/shared/table"
+)
+
+// The limits of one node. A call past one is refused at once.
+const (
+	MaxQueriesPerSecond = 2000
+	MaxReportsPerSecond = 5 * gossip.MaxSiteHosts
+	// rationsPerSecond takes the place of MaxQueriesPerSecond on a machine that is short of CPU.
+	rationsPerSecond = 16
+	rationWait       = 250 * time.Millisecond
+	maxStreamedRows  = 2 * query.MaxLimit
+)
+
+// pageRows keeps a page of the largest reports under gRPC's default limit of 4 MiB.
+const pageRows = 2000
+
+var (
+	errStopping = status.Error(codes.Unavailable, "the node is stopping")
+	errTooBusy  = status.Error(codes.ResourceExhausted, "the node has too many searches under way")
+	errStrained = status.Error(codes.ResourceExhausted, "the node is short of CPU and rations queries")
+	errTooOften = status.Errorf(codes.ResourceExhausted, "the node takes at most %d queries a second", MaxQueriesPerSecond)
+)
+
+func invalid(err error) error { return status.Error(codes.InvalidArgument, err.Error()) }
+
+// Report takes all of a request's reports or none.
+func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) (*kestrelv1.ReportResponse, error) {
+	rows, err := readReports(request)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	caller := auth.From(ctx)
+	for i := range rows {
+		if err := caller.MayReport(rows[i].ID); err != nil {
+			return nil, err
+		}
+	}
+	if !s.reportRate.AllowN(time.Now(), max(len(rows), 1)) {
+		s.refusedReports.Store(true)
+		return nil, status.Errorf(codes.ResourceExhausted, "the node takes at most %d reports a second", MaxReportsPerSecond)
+	}
+	refusal, err := await(ctx, s, s.upkeep, func(now clock.Time, done func(error)) {
+		born := clock.FromMicroseconds(request.Clock.GetMicroseconds())
+		done(s.node.Report(rows, clock.Epoch(request.Clock.GetEpoch()), born, now))
+	})
+	switch {
+	case err != nil:
+		s.refusedReports.Store(true)
+		return nil, err
+	case errors.Is(refusal, gossip.ErrSiteFull):
+		return nil, status.Error(codes.ResourceExhausted, refusal.Error())
+	case refusal != nil && !errors.Is(refusal, gossip.ErrStaleClock):
+		return nil, invalid(refusal)
+	}
+	return &kestrelv1.ReportResponse{
+		Accepted: refusal == nil, TakesCompact: true,
+		Clock: &kestrelv1.NodeClock{Epoch: uint32(s.epoch), Microseconds: clock.Now().Microseconds()},
+	}, nil
+}
+
+func readReports(request *kestrelv1.ReportRequest) ([]gossip.Report, error) {
+	if count := len(request.Hosts) + table.Len(request.Compact); count > table.MaxReportsPerCall {
+		return nil, fmt.Errorf("%d reports in one call are more than the limit of %d", count, table.MaxReportsPerCall)
+	}
+	rows, err := table.Decode(request.Compact, 0)
+	if err != nil {
+		return nil, err
+	}
+	compact := len(rows)
+	var builder table.Builder
+	for _, host := range request.Hosts {
+		rows = append(rows, builder.Row(host.GetId(), host.GetAttrs(), host.GetLabels()))
+	}
+	reports := make([]gossip.Report, len(rows))
+	for i, row := range rows {
+		reports[i] = gossip.Report{Row: row, Last: i >= compact && request.Hosts[i-compact].GetLast()}
+	}
+	return reports, table.Check(rows)
+}
+
+// Search answers a query.
+func (s *Service) Search(request *kestrelv1.SearchRequest, stream grpc.ServerStreamingServer[kestrelv1.SearchPage]) error {
+	arrived := clock.Now()
+	q, result, err := s.search(stream.Context(), request)
+	if err == nil {
+		defer s.streamedRows.Add(-int64(len(result.Rows)))
+		if s.streamedRows.Add(int64(len(result.Rows))) > maxStreamedRows {
+			err = errTooBusy
+		}
+	}
+	if err != nil {
+		outcome := "refused"
+		if status.Code(err) == codes.InvalidArgument {
+			outcome = "invalid"
+		}
+		s.metrics.queries.WithLabelValues(outcome).Inc()
+		return err
+	}
+	s.metrics.latency.Observe(clock.Now().Sub(arrived).Seconds())
+
+	cut := handover.NewCut(request)
+	for rows := result.Rows; ; {
+		part := rows[:min(len(rows), pageRows)]
+		now := clock.Now()
+		page := writePage(request, part, cut, now)
+		page.WaitedUs = now.Sub(arrived).Microseconds()
+		if rows = rows[len(part):]; len(rows) == 0 {
+			page.Summary = s.summarise(q, &result, cut, now)
+			return stream.Send(page)
+		}
+		if err := stream.Send(page); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Service) search(ctx context.Context, request *kestrelv1.SearchRequest) (*query.Query, gossip.Result, error) {
+	type outcome struct {
+		gossip.Result
+		err error
+	}
+	if err := auth.From(ctx).MaySearch(); err != nil {
+		return nil, gossip.Result{}, err
+	}
+	if !s.queryRate.Allow() {
+		return nil, gossip.Result{}, errTooOften
+	}
+	if err := s.ration(ctx); err != nil {
+		return nil, gossip.Result{}, err
+	}
+	q, err := query.Compile(request)
+	if err == nil {
+		err = q.Check(s.layout.Load())
+	}
+	if err != nil {
+		return nil, gossip.Result{}, invalid(err)
+	}
+	queued := clock.Now()
+	found, err := await(ctx, s, s.queries, func(now clock.Time, done func(outcome)) {
+		if now.Sub(queued) > gossip.Deadline || !s.node.Search(q, now, func(result gossip.Result) {
+			if result.Misspelling != nil {
+				done(outcome{err: invalid(result.Misspelling)})
+			} else {
+				done(outcome{Result: result})
+			}
+		}) {
+			done(outcome{err: errTooBusy})
+		}
+	})
+	if err == nil {
+		err = found.err
+	}
+	return q, found.Result, err
+}
+
+// ration leaves a strained machine's CPU to renewals and writes. A caller who asks one query at a
+// time is slowed, and a flood is refused.
+func (s *Service) ration(ctx context.Context) error {
+	if s.rations.Allow() {
+		return nil
+	}
+	s.pressed.Store(true)
+	if rand.Float64() >= math.Float64frombits(s.strain.Load()) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, rationWait)
+	defer cancel()
+	if s.rations.Wait(ctx) != nil {
+		return errStrained
+	}
+	return nil
+}
+
+// writePage cuts some rows. A compact page has them all, because its client cuts them again.
+func writePage(request *kestrelv1.SearchRequest, rows []table.Row, cut *handover.Cut, now clock.Time) *kestrelv1.SearchPage {
+	page := &kestrelv1.SearchPage{}
+	if request.Compact {
+		page.Compact = table.Encode(rows, now)
+	}
+	for i := range rows {
+		row := &rows[i]
+		if age, keep := cut.Keep(row, now); keep && !request.Compact && !request.Count {
+			page.Hosts = append(page.Hosts, &kestrelv1.FoundHost{
+				Id: row.ID, Site: row.Site, AgeMs: now.AgeMs(now.Add(-age)), Attrs: row.Attrs(), Labels: row.Labels(),
+			})
+		}
+	}
+	return page
+}
+
+func (s *Service) summarise(q *query.Query, result *gossip.Result, cut *handover.Cut, now clock.Time) *kestrelv1.SearchSummary {
+	verdict := cut.Judge(result.Covers, result.Truncated, now)
+	summary := &kestrelv1.SearchSummary{
+		Count: uint32(verdict.Count), LimitReached: verdict.LimitReached, Incomplete: len(verdict.Missing) > 0,
+		UnknownNames: q.Names(result.Unknown), Pulls: result.Pulls,
+		Coverage: handover.EncodeCovers(result.Covers, now), Truncated: result.Truncated,
+	}
+	if !q.Request.Compact {
+		summary.Missing = handover.EncodeCovers(verdict.Missing, now)
+	}
+	outcome := "complete"
+	if summary.Incomplete {
+		outcome = "incomplete"
+	}
+	s.metrics.queries.WithLabelValues(outcome).Inc()
+	return summary
+}

@@ -1,0 +1,109 @@
+package search
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/core/search/gossip"
+	"example.com/kestrel/internal/net/auth"
+	"example.com/kestrel/internal/net/transport/transporttest"
+	"example.com/kestrel/internal/shared/table"
+)
+
+func start(t *testing.T) (*Service, context.Context) {
+	hub, fleet := transporttest.NewHub(), topologytest.Reference(1, 1)
+	t.Cleanup(hub.Close)
+	s := New("r0-s0", func() *topology.Topology { return fleet }, hub.Join("r0-s0"), prometheus.NewRegistry())
+	go func() { _ = s.Run(t.Context()) }()
+	return s, auth.With(t.Context(), auth.Anyone)
+}
+
+func reports(first, count int) (hosts []*kestrelv1.HostReport) {
+	for i := range count {
+		hosts = append(hosts, &kestrelv1.HostReport{Id: fmt.Sprint("h", first+i)})
+	}
+	return hosts
+}
+
+func reading(ctx context.Context, t *testing.T, s *Service) *kestrelv1.NodeClock {
+	response, err := s.Report(ctx, &kestrelv1.ReportRequest{})
+	require.NoError(t, err)
+	return response.Clock
+}
+
+func TestAReportNeedsARecentReadingOfTheNodesClock(t *testing.T) {
+	s, ctx := start(t)
+	now := reading(ctx, t, s)
+	for name, given := range map[string]*kestrelv1.NodeClock{
+		"none":       nil,
+		"other run":  {Epoch: now.Epoch + 2, Microseconds: now.Microseconds},
+		"old":        {Epoch: now.Epoch, Microseconds: now.Microseconds - 5_000_001},
+		"the future": {Epoch: now.Epoch, Microseconds: 1 << 62},
+	} {
+		response, err := s.Report(ctx, &kestrelv1.ReportRequest{Clock: given, Hosts: reports(0, 1)})
+		require.NoError(t, err, name)
+		require.False(t, response.Accepted, name)
+	}
+}
+
+func TestCallsPastALimitAreRefused(t *testing.T) {
+	s, ctx := start(t)
+	report := func(ctx context.Context, hosts []*kestrelv1.HostReport) codes.Code {
+		_, err := s.Report(ctx, &kestrelv1.ReportRequest{Clock: reading(ctx, t, s), Hosts: hosts})
+		return status.Code(err)
+	}
+	require.Equal(t, codes.InvalidArgument, report(ctx, reports(0, table.MaxReportsPerCall+1)))
+	for first := 0; first < gossip.MaxSiteHosts; first += table.MaxReportsPerCall {
+		require.Equal(t, codes.OK, report(ctx, reports(first, table.MaxReportsPerCall)))
+	}
+	require.Equal(t, codes.ResourceExhausted, report(ctx, reports(gossip.MaxSiteHosts, 1)))
+	require.Equal(t, codes.OK, report(ctx, reports(0, 1)))
+
+	agent := auth.With(ctx, auth.Identity{Role: auth.RoleAgent, Name: "h0"})
+	require.Equal(t, codes.OK, report(agent, reports(0, 1)))
+	require.Equal(t, codes.PermissionDenied, report(agent, reports(1, 1)))
+	_, _, err := s.search(agent, &kestrelv1.SearchRequest{})
+	require.Equal(t, codes.PermissionDenied, status.Code(err))
+
+	s.queryRate, s.reportRate = rate.NewLimiter(0, 0), rate.NewLimiter(0, 1)
+	require.Equal(t, codes.ResourceExhausted, report(ctx, reports(0, 1)))
+	_, _, err = s.search(ctx, &kestrelv1.SearchRequest{})
+	require.Equal(t, codes.ResourceExhausted, status.Code(err))
+}
+
+func TestACompactReportIsCheckedLikeAnyOther(t *testing.T) {
+	s, ctx := start(t)
+	encode := func(count int, id string, labels map[string]string) []byte {
+		return table.Encode(slices.Repeat([]table.Row{new(table.Builder).Row(id, nil, labels)}, count), 0)
+	}
+	report := func(ctx context.Context, compact []byte) error {
+		_, err := s.Report(ctx, &kestrelv1.ReportRequest{Clock: reading(ctx, t, s), Compact: compact})
+		return err
+	}
+	whole := encode(1, "h", map[string]string{"arch": "arm"})
+	require.NoError(t, report(ctx, whole))
+	for want, compact := range map[string][]byte{
+		"malformed":            whole[:len(whole)-1],
+		"more than the limit":  encode(table.MaxReportsPerCall+1, "h", nil),
+		"printable text":       encode(1, "\x1b", nil),
+		"is reserved":          encode(1, "h", map[string]string{"site": "x"}),
+		"cpu must be a number": encode(1, "h", map[string]string{"cpu": "high"}),
+	} {
+		err := report(ctx, compact)
+		require.Equal(t, codes.InvalidArgument, status.Code(err), want)
+		require.ErrorContains(t, err, want)
+	}
+	agent := auth.With(ctx, auth.Identity{Role: auth.RoleAgent, Name: "other"})
+	require.Equal(t, codes.PermissionDenied, status.Code(report(agent, whole)))
+}

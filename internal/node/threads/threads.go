@@ -1,0 +1,70 @@
+// Package threads runs a process on one scheduler thread while it is lightly loaded, and on all
+// that it is allowed when it is busy or about to be.
+//
+// With a thread to spare, the Go scheduler wakes it for every goroutine that becomes ready. For a
+// process that handles one small message at a time that adds about a fifth to its cost, and gains
+// nothing. A failover, on the other hand, is a few hundred milliseconds of work that splits well.
+package threads
+
+import (
+	"context"
+	"runtime"
+	"syscall"
+	"time"
+
+	"example.com/kestrel/internal/shared/sleep"
+)
+
+const (
+	// The process's use of the processor is read this often.
+	period = 500 * time.Millisecond
+	// A process that uses more than this share of one core is busy, and stays wide for this long.
+	busyShare = 0.4
+	wideFor   = 3 * time.Second
+	// So is one whose goroutines wait this long for their turn. On a busy machine it cannot get that share.
+	starvedAfter = 100 * time.Millisecond
+)
+
+var widen = make(chan struct{}, 1)
+
+// Govern sets the number of threads until ctx ends. The number at the call is the most that it uses.
+// A process calls it once.
+func Govern(ctx context.Context) {
+	most := runtime.GOMAXPROCS(1)
+	defer runtime.GOMAXPROCS(most)
+	timer := time.NewTimer(sleep.ToBeat(period))
+	defer timer.Stop()
+	used, usedAt, wideUntil := processorTime(), time.Now(), time.Time{}
+	for most > 1 {
+		select {
+		case <-ctx.Done():
+			return
+		case <-widen:
+			wideUntil = time.Now().Add(wideFor)
+			runtime.GOMAXPROCS(most)
+		case due := <-timer.C:
+			timer.Reset(sleep.ToBeat(period))
+			before, beforeAt := used, usedAt
+			used, usedAt = processorTime(), time.Now()
+			if float64(used-before) > busyShare*float64(usedAt.Sub(beforeAt)) || usedAt.Sub(due) > starvedAfter {
+				Widen()
+			} else if usedAt.After(wideUntil) {
+				runtime.GOMAXPROCS(1)
+			}
+		}
+	}
+}
+
+// Widen says that a burst of work is about to come. It never blocks.
+func Widen() {
+	select {
+	case widen <- struct{}{}:
+	default:
+	}
+}
+
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for a bad argument.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

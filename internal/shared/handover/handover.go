@@ -1,0 +1,130 @@
+// Package handover makes the last cut: at the moment an answer is handed over, it drops the reports
+// that have grown too old and decides whether the answer is still complete.
+//
+// A host that keeps reporting is never dropped from a covered site. The site vouches for a batch
+// only as of a moment when each such host's report was at most LiveLag old, and the batch covers
+// the site for Covered after that. The sum is less than the age at which reports are cut.
+package handover
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/table"
+)
+
+const (
+	// Window is the promised bound on a report's age.
+	Window = 5 * time.Second
+	// Covered is how long a batch vouches for its site.
+	Covered = 3 * time.Second
+	// LiveLag is how old a live host's report may be when its site vouches for it.
+	LiveLag = 1700 * time.Millisecond
+	// Oldest is the age at which reports are cut. It leaves time to return them.
+	Oldest = Window - 100*time.Millisecond
+)
+
+// MaxAge is the oldest report that a request accepts.
+func MaxAge(request *kestrelv1.SearchRequest) time.Duration {
+	return cmp.Or(time.Duration(request.GetMaxAgeMs())*time.Millisecond, Window)
+}
+
+// Cover says how recent the knowledge of a site is or, if Site is empty, of the rest of a region.
+type Cover struct {
+	Region, Site string
+	Gap          kestrelv1.Coverage_Gap
+	// Cut is a lower bound on when the oldest batch was complete, unless there is a gap.
+	Cut clock.Time
+}
+
+// EncodeCovers gives covers their ages at the time now.
+func EncodeCovers(covers []Cover, now clock.Time) []*kestrelv1.Coverage {
+	coded := make([]*kestrelv1.Coverage, len(covers))
+	for i, cover := range covers {
+		coded[i] = &kestrelv1.Coverage{Region: cover.Region, Site: cover.Site, Gap: cover.Gap}
+		if cover.Gap == kestrelv1.Coverage_NONE {
+			coded[i].AgeMs = now.AgeMs(cover.Cut)
+		}
+	}
+	return coded
+}
+
+// DecodeCovers reads covers. base is a lower bound on when they were encoded.
+func DecodeCovers(coded []*kestrelv1.Coverage, base clock.Time) []Cover {
+	covers := make([]Cover, len(coded))
+	for i, cover := range coded {
+		covers[i] = Cover{Region: cover.Region, Site: cover.Site, Gap: cover.Gap, Cut: base.Back(cover.AgeMs)}
+	}
+	return covers
+}
+
+// Cut decides the fate of one answer's rows, in order, and then of the answer.
+type Cut struct {
+	limit  int
+	maxAge time.Duration
+	kept   int
+	// tooOld has the sites of rows that only the request's own maximum age excluded.
+	tooOld map[string]bool
+}
+
+// NewCut starts the cut of an answer to a request.
+func NewCut(request *kestrelv1.SearchRequest) *Cut {
+	return &Cut{limit: int(request.Limit), maxAge: min(MaxAge(request), Oldest)}
+}
+
+func (c *Cut) full() bool { return c.limit > 0 && c.kept == c.limit }
+
+// Keep reports whether a row may be handed over now, and bounds its age.
+func (c *Cut) Keep(row *table.Row, now clock.Time) (age time.Duration, keep bool) {
+	age = now.TrueAge(row.Born)
+	if c.full() || age > Oldest {
+		return age, false
+	}
+	if age > c.maxAge {
+		if c.tooOld == nil {
+			c.tooOld = map[string]bool{}
+		}
+		c.tooOld[row.Site] = true
+		return age, false
+	}
+	c.kept++
+	return age, true
+}
+
+// Verdict is the judgement of a whole answer.
+type Verdict struct {
+	Count        int
+	LimitReached bool
+	// Missing is empty if the answer is complete.
+	Missing []Cover
+}
+
+// Judge ends the cut. truncated says that the search stopped before it had seen every match.
+func (c *Cut) Judge(covers []Cover, truncated bool, now clock.Time) Verdict {
+	verdict := Verdict{Count: c.kept, LimitReached: c.full()}
+	for _, cover := range covers {
+		if cover.Gap == kestrelv1.Coverage_NONE && now.Sub(cover.Cut) > Covered {
+			cover.Gap = kestrelv1.Coverage_SILENT
+		}
+		if cover.Gap != kestrelv1.Coverage_NONE && (cover.Gap != kestrelv1.Coverage_TOO_OLD || !c.full()) {
+			verdict.Missing = append(verdict.Missing, cover)
+		}
+	}
+	if !c.full() {
+		for site := range c.tooOld {
+			verdict.Missing = append(verdict.Missing, Cover{Site: site, Gap: kestrelv1.Coverage_TOO_OLD})
+		}
+		if truncated {
+			verdict.Missing = append(verdict.Missing, Cover{Gap: kestrelv1.Coverage_CUT_SHORT})
+		}
+	}
+	order := func(a, b Cover) int {
+		return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Site, b.Site), cmp.Compare(a.Gap, b.Gap))
+	}
+	slices.SortFunc(verdict.Missing, order)
+	verdict.Missing = slices.CompactFunc(verdict.Missing, func(a, b Cover) bool { return order(a, b) == 0 })
+	return verdict
+}
