@@ -20,6 +20,7 @@ import (
 	"example.com/kestrel/internal/disk/datadir"
 	"example.com/kestrel/internal/net/pki"
 	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/node/gateway"
 	"example.com/kestrel/internal/node/host"
 	"example.com/kestrel/internal/node/jsonapi"
@@ -85,6 +86,7 @@ type Node struct {
 
 // Run serves a site until ctx ends or a part fails.
 func Run(ctx context.Context, cfg *config.Config, log *slog.Logger) error {
+	budget.LimitHeap()
 	fleet, site, err := cfg.LoadTopology()
 	if err != nil {
 		return err
