@@ -1420,10 +1420,12 @@ func (x *Membership) GetWish() *Wish {
 
 // Checkpoint says which log position the saved state reflects.
 type Checkpoint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Membership    *Membership            `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Index      uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term       uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Membership *Membership            `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
+	// The replica.Format of the release that saved the state.
+	Format        uint32 `protobuf:"varint,4,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1477,6 +1479,13 @@ func (x *Checkpoint) GetMembership() *Membership {
 		return x.Membership
 	}
 	return nil
+}
+
+func (x *Checkpoint) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 // Identity is what a replica must remember about itself.
@@ -1613,9 +1622,11 @@ type Proposal struct {
 	// knows that its proposal is lost.
 	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// A replica acknowledges no renewal while it holds a barrier that it has not applied.
-	Barrier       bool   `protobuf:"varint,4,opt,name=barrier,proto3" json:"barrier,omitempty"`
-	Wish          *Wish  `protobuf:"bytes,5,opt,name=wish,proto3" json:"wish,omitempty"`
-	Command       []byte `protobuf:"bytes,6,opt,name=command,proto3" json:"command,omitempty"`
+	Barrier bool   `protobuf:"varint,4,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	Wish    *Wish  `protobuf:"bytes,5,opt,name=wish,proto3" json:"wish,omitempty"`
+	Command []byte `protobuf:"bytes,6,opt,name=command,proto3" json:"command,omitempty"`
+	// Which meaning the command has: a replica.Format.
+	Format        uint32 `protobuf:"varint,7,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1690,6 +1701,13 @@ func (x *Proposal) GetCommand() []byte {
 		return x.Command
 	}
 	return nil
+}
+
+func (x *Proposal) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 // RaftMessage is the part of the Raft library's message that travels. A snapshot is only announced.
@@ -2159,14 +2177,15 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06voters\x18\x04 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\boutgoing\x18\x05 \x03(\x06R\boutgoing\x12\x1a\n" +
 	"\blearners\x18\x06 \x03(\x06R\blearners\x12&\n" +
-	"\x04wish\x18\a \x01(\v2\x12.kestrel.wire.WishR\x04wish\"p\n" +
+	"\x04wish\x18\a \x01(\v2\x12.kestrel.wire.WishR\x04wish\"\x88\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x128\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x18.kestrel.wire.MembershipR\n" +
-	"membership\"\xf8\x01\n" +
+	"membership\x12\x16\n" +
+	"\x06format\x18\x04 \x01(\rR\x06format\"\xf8\x01\n" +
 	"\bIdentity\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -2180,14 +2199,15 @@ const file_wire_group_proto_rawDesc = "" +
 	"\alineage\x18\b \x01(\x06R\alineage\x12\x12\n" +
 	"\x04kept\x18\t \x01(\x06R\x04kept\x12\x16\n" +
 	"\x06hollow\x18\n" +
-	" \x01(\bR\x06hollow\"\xaa\x01\n" +
+	" \x01(\bR\x06hollow\"\xc2\x01\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x18\n" +
 	"\abarrier\x18\x04 \x01(\bR\abarrier\x12&\n" +
 	"\x04wish\x18\x05 \x01(\v2\x12.kestrel.wire.WishR\x04wish\x12\x18\n" +
-	"\acommand\x18\x06 \x01(\fR\acommand\"\xa4\x02\n" +
+	"\acommand\x18\x06 \x01(\fR\acommand\x12\x16\n" +
+	"\x06format\x18\a \x01(\rR\x06format\"\xa4\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +

@@ -32,6 +32,8 @@ type State struct {
 	saved *wire.SavedCell
 	// index is the log index being applied.
 	index uint64
+	// format is that of the entry being applied.
+	format replica.Format
 
 	homes    map[string]*home
 	records  map[string]*record
@@ -59,6 +61,12 @@ type State struct {
 
 // New returns a state that is ready for Load.
 func New() *State { return &State{} }
+
+// SetFormat implements replica.Versioned.
+func (s *State) SetFormat(format replica.Format) { s.format = format }
+
+// legacy reports whether the entry being applied has the meaning that it had up to release 0.3.0.
+func (s *State) legacy() bool { return s.format == replica.Format030 }
 
 // Apply executes a wire.Command, and returns wire.Results if they are wanted.
 func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {

@@ -164,7 +164,7 @@ func (r *Replica) maybeCheckpoint() time.Duration {
 	r.machine.Save()
 	generation, waiting := r.table.generation, r.table.waiting
 	r.table.waiting, r.table.takenAt = nil, r.now
-	checkpoint := &wire.Checkpoint{Index: r.applied, Term: r.appliedTerm, Membership: r.membership.Membership}
+	checkpoint := &wire.Checkpoint{Index: r.applied, Term: r.appliedTerm, Membership: r.membership.Membership, Format: uint32(CurrentFormat)}
 	r.Disk.Save(StateWrite{Generation: generation, Changes: r.table.take(), Checkpoint: checkpoint, Live: true}, func() {
 		previous := r.table.saved.Index
 		r.table.saving, r.table.saved = nil, checkpoint

@@ -154,6 +154,9 @@ func (r *Replica) takeReady() {
 
 // store saves what a storage message holds, and then releases the messages that waited for it.
 func (r *Replica) store(message *raftpb.Message) {
+	if !r.readsEntries(message.Entries) {
+		return
+	}
 	installing := message.Snapshot != nil
 	voted := message.Term != nil && (message.GetTerm() != r.identity.Term || message.GetVote() != r.identity.Vote)
 	routine := !installing && !voted && r.role == raft.StateLeader && r.appliedTerm == r.identity.Term

@@ -92,7 +92,7 @@ func (r *Replica) propose() time.Duration {
 				break
 			}
 			s.number++
-			p.Origin, p.Number, p.Term = r.origin, s.number, r.identity.Term
+			p.Origin, p.Number, p.Term, p.Format = r.origin, s.number, r.identity.Term, uint32(CurrentFormat)
 			data := wire.Encode(p)
 			entries = append(entries, &raftpb.Entry{Data: data})
 			size += p.size
@@ -132,7 +132,7 @@ func (r *Replica) applyProposal(entry *raftpb.Entry) {
 	if content.Wish != nil {
 		r.applyWish(content.Wish)
 	} else {
-		answer = r.machine.Apply(r.applied, content.Command, own != nil)
+		answer = applyAs(r.machine, content.Format, r.applied, content.Command, own != nil)
 	}
 	if own != nil {
 		r.finish(own, wire.Reply_OK, answer)

@@ -77,6 +77,7 @@ type Replica struct {
 	snapshots snapshots
 
 	resigned, dismissed bool
+	halted              error
 }
 
 // New starts a replica from whatever its disk holds. Times are readings of one monotonic clock.
@@ -93,6 +94,9 @@ func New(config Config, machine Machine, now time.Duration) (*Replica, error) {
 	r.identity = cmp.Or(saved.Identity, &wire.Identity{})
 	if err := r.load(); err != nil {
 		return nil, err
+	}
+	if !r.readsEntries(saved.Entries) {
+		return nil, r.halted
 	}
 	if err := r.log.Append(saved.Entries); err != nil {
 		return nil, fmt.Errorf("load the log: %w", err)
@@ -124,10 +128,10 @@ func (r *Replica) Found(voters []string, commands [][]byte, done func()) {
 		founding.Voters = append(founding.Voters, uint64(i+1))
 	}
 	for _, command := range commands {
-		r.machine.Apply(1, command, false)
+		applyAs(r.machine, uint32(CurrentFormat), 1, command, false)
 	}
 	r.machine.Save()
-	checkpoint := &wire.Checkpoint{Index: 1, Term: 1, Membership: founding}
+	checkpoint := &wire.Checkpoint{Index: 1, Term: 1, Membership: founding, Format: uint32(CurrentFormat)}
 	// The state is staged like a snapshot, so a message that arrives meanwhile finds an empty replica.
 	r.snapshots.fetch = &fetch{staged: true}
 	write := StateWrite{Generation: r.identity.Generation + 1, Clear: true, Changes: r.table.take(), Checkpoint: checkpoint}
@@ -150,6 +154,9 @@ func (r *Replica) load() error {
 	r.table = table{disk: r.Disk, generation: r.identity.Generation}
 	r.log.MemoryStorage = raft.NewMemoryStorage()
 	checkpoint := view.Checkpoint()
+	if !r.reads(checkpoint.GetFormat()) {
+		return r.halted
+	}
 	if checkpoint == nil {
 		checkpoint = &wire.Checkpoint{Membership: &wire.Membership{}}
 	} else if err := r.log.ApplySnapshot(raftSnapshot(checkpoint)); err != nil {

@@ -36,7 +36,7 @@ func (r *Replica) salvageView() View {
 			continue
 		}
 		if proposal := decodeProposal(entry); proposal.Term == entry.GetTerm() && proposal.Wish == nil {
-			machine.Apply(entry.GetIndex(), proposal.Command, false)
+			applyAs(machine, proposal.Format, entry.GetIndex(), proposal.Command, false)
 		}
 	}
 	machine.Save()

@@ -150,7 +150,7 @@ func (r *Replica) onChunk(from string, chunk *wire.SnapshotChunk) {
 	f := r.snapshots.fetch
 	if f == nil || f.writing || f.staged || from != f.site || !bytes.Equal(chunk.From, f.request.From) ||
 		f.request.View != 0 && f.request.View != chunk.View ||
-		len(chunk.Keys) != len(chunk.Values) || chunk.GetCheckpoint().GetMembership() == nil {
+		len(chunk.Keys) != len(chunk.Values) || chunk.GetCheckpoint().GetMembership() == nil || !r.reads(chunk.Checkpoint.Format) {
 		return
 	}
 	write := StateWrite{Generation: r.identity.Generation + 1, Clear: len(chunk.From) == 0}

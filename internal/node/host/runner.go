@@ -35,6 +35,7 @@ type core interface {
 	Found(voters []string, commands [][]byte, done func())
 	Resign()
 	Resigned() bool
+	Halted() error
 	Dismissed() (*wire.Tombstone, bool)
 	Status() *wire.ReplicaStatus
 	Voters() ([]string, uint64)
@@ -164,6 +165,9 @@ func (r *runner) open() (*store.Store, error) {
 	} else {
 		r.core, err = replica.New(config, h.Directory(r.id), h.now())
 	}
+	if errors.Is(err, replica.ErrNewerFormat) {
+		return nil, errors.Join(err, disk.Close())
+	}
 	if err != nil {
 		return nil, errors.Join(store.ErrCorrupt, err, disk.Close())
 	}
@@ -183,7 +187,7 @@ func (r *runner) fail(err error) {
 	if errors.Is(err, store.ErrCorrupt) {
 		r.setAside(err)
 	}
-	r.log.Error("the disk failed; stopping", "error", err)
+	r.log.Error("a replica cannot go on; stopping", "error", err)
 	os.Exit(1)
 }
 
@@ -216,6 +220,9 @@ func (r *runner) loop() {
 		clear(taken.calls)
 		clear(taken.messages)
 		next := r.core.Advance()
+		if err := r.core.Halted(); err != nil {
+			r.fail(err)
+		}
 		if round := r.core.GathersUntil(); round > now {
 			next = min(next, round)
 			r.gathering.Store(true)

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Format says what a log entry means. Each entry names the format of the release that proposed it,
+// and keeps that meaning for ever, so replicas that apply it before and after an upgrade agree.
+type Format uint32
+
+// The formats. A release that changes what an existing command does adds one.
+const (
+	// Format030 is that of releases up to 0.3.0, which named none.
+	Format030 Format = iota
+	Format040
+
+	// CurrentFormat is the one that this release writes, and the newest that it reads.
+	CurrentFormat = Format040
+)
+
+// ErrNewerFormat says that a later release wrote part of a group's log or state. The replica has
+// saved none of it, and its disk is intact.
+var ErrNewerFormat = errors.New("a later release of Kestrel wrote this group's data: upgrade this node")
+
+// Versioned is a Machine with commands whose meaning differs between formats.
+type Versioned interface {
+	// SetFormat gives the format of the commands that are applied next.
+	SetFormat(format Format)
+}
+
+// Halted returns why the replica can go no further, if so. Its process must then stop.
+func (r *Replica) Halted() error { return r.halted }
+
+// reads reports whether the replica may go on with data of a format, and halts it if not.
+func (r *Replica) reads(format uint32) bool {
+	if r.halted == nil && Format(format) > CurrentFormat {
+		r.halted = fmt.Errorf("%w (the data has format %d, and this release reads up to %d)", ErrNewerFormat, format, CurrentFormat)
+	}
+	return r.halted == nil
+}
+
+func (r *Replica) readsEntries(entries []*raftpb.Entry) bool {
+	for _, entry := range entries {
+		if entry.GetType() == raftpb.EntryNormal && !r.reads(decodeProposal(entry).Format) {
+			break
+		}
+	}
+	return r.halted == nil
+}
+
+// applyAs executes a command with the meaning that it has in a format.
+func applyAs(machine Machine, format uint32, index uint64, command []byte, wantAnswer bool) []byte {
+	if versioned, ok := machine.(Versioned); ok {
+		versioned.SetFormat(Format(format))
+	}
+	return machine.Apply(index, command, wantAnswer)
+}

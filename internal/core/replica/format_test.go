@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// versioned notes the format of each command that it applies.
+type versioned struct {
+	bulky
+	formats []Format
+}
+
+func (v *versioned) SetFormat(format Format) { v.formats = append(v.formats, format) }
+
+// offer hands the replica one committed command of a format, from the leader of a later term.
+func (l *loner) offer(format Format) {
+	const term = 100
+	lastTerm, last := l.core.log.last()
+	data := wire.Encode(&wire.Proposal{Term: term, Command: []byte("x"), Format: uint32(format)})
+	l.core.step(MessageFromWire(&wire.RaftMessage{
+		Type: int32(raftpb.MsgApp), From: 99, To: l.core.identity.Replica, Term: term, LogTerm: lastTerm, Index: last, Commit: last + 1,
+		Entries: []*wire.Entry{{Term: term, Index: last + 1, Data: data}},
+	}))
+	l.run(3, time.Millisecond)
+}
+
+func TestEachEntryIsAppliedInItsOwnFormat(t *testing.T) {
+	l, machine := newLoner(t), &versioned{}
+	l.core.machine = machine
+	l.core.Propose([]byte("x"), func(bool) {})
+	l.run(3, time.Millisecond)
+	l.offer(Format030)
+	l.offer(Format040)
+	require.Equal(t, []Format{CurrentFormat, Format030, Format040}, machine.formats)
+	require.NoError(t, l.core.Halted())
+}
+
+func TestAnEntryOfALaterFormatIsNeitherSavedNorApplied(t *testing.T) {
+	l := newLoner(t)
+	last, writes := l.core.LastIndex(), l.core.identity.Writes
+	l.offer(CurrentFormat + 1)
+	require.ErrorIs(t, l.core.Halted(), ErrNewerFormat)
+	require.Equal(t, []uint64{last, last, writes}, []uint64{l.core.LastIndex(), l.core.Applied(), l.core.identity.Writes})
+}
+
+func TestASnapshotOfALaterFormatIsNotSaved(t *testing.T) {
+	l := newLoner(t)
+	l.core.snapshots.fetch = &fetch{site: "b", request: &wire.SnapshotRequest{}}
+	l.core.onChunk("b", &wire.SnapshotChunk{Checkpoint: &wire.Checkpoint{Membership: &wire.Membership{}, Format: uint32(CurrentFormat + 1)}})
+	require.ErrorIs(t, l.core.Halted(), ErrNewerFormat)
+	require.Empty(t, l.saved)
+}
+
+// laterLog is a disk whose log ends in an entry of a later format.
+type laterLog struct{ *loner }
+
+func (l laterLog) Open() Saved {
+	data := wire.Encode(&wire.Proposal{Format: uint32(CurrentFormat + 1)})
+	return Saved{Entries: EntriesFromWire([]*wire.Entry{{Term: l.checkpoint.Term, Index: l.checkpoint.Index + 1, Data: data}})}
+}
+
+func TestADiskOfALaterFormatIsLeftUntouched(t *testing.T) {
+	l := newLoner(t)
+	require.EqualValues(t, CurrentFormat, l.checkpoint.Format)
+	config := l.core.Config
+	config.Disk = laterLog{l}
+	_, err := New(config, bulky{}, 0)
+	require.ErrorIs(t, err, ErrNewerFormat)
+
+	l.checkpoint.Format++
+	_, err = New(l.core.Config, bulky{}, 0)
+	require.ErrorIs(t, err, ErrNewerFormat)
+	require.Empty(t, l.logged)
+}
