@@ -17,6 +17,7 @@ import (
 	"example.com/kestrel/internal/lab/drill"
 	"example.com/kestrel/internal/lab/history"
 	"example.com/kestrel/internal/lab/load"
+	"example.com/kestrel/internal/shared/quantity"
 )
 
 func init() { commands = append(commands, drillCommand) }
@@ -77,6 +78,9 @@ func scenarioCommand(scenario drill.Scenario) *cobra.Command {
 	flags.Float64Var(&o.Loss, "loss", o.Loss, "the `fraction` of packets lost between regions, such as 0.01")
 	flags.DurationVar(&o.Jitter, "jitter", o.Jitter, "the most that is added at random to a round trip")
 	flags.Var(&o.SiteBandwidth, "site-bandwidth", "the most that each node sends to all others, such as 400Mbit (default: no limit)")
+	flags.Float64Var(&o.SiteLimits.CPU, "site-cpu", 0, "the `share` of a core that each node may use, such as 0.15 (default: no limit)")
+	flags.Var((*byteCount)(&o.SiteLimits.MemoryBytes), "site-memory", "the memory that each node may use, such as 256MB (default: no limit)")
+	flags.StringVar(&o.Binary, "binary", "", "run the nodes and the load from another build's `program`, which must read this one's files")
 	flags.BoolVar(&o.Loopback, "loopback", false, "do without the test network, and so without delay")
 	flags.BoolVar(&o.ClientTLS, "client-tls", false, "make controllers use TLS, as nodes always do")
 	flags.DurationVar(&o.Warmup, "warmup", o.Warmup, "how long traffic runs before it is measured")
@@ -171,3 +175,20 @@ func (o *drillOutput) write(command *cobra.Command, result *drill.Result) (err e
 	}
 	return err
 }
+
+// byteCount is the value of a flag such as 256MB or 1GiB.
+type byteCount int64
+
+func (b *byteCount) Set(text string) error {
+	const least, most = 1 << 20, 1 << 50
+	size, ok := quantity.Parse(text)
+	if !ok || size.Unit != quantity.Bytes || size.Value < least || size.Value > most {
+		return errors.New("a size is at least 1MiB, and is written like 256MB or 1GiB")
+	}
+	*b = byteCount(size.Value)
+	return nil
+}
+
+func (b *byteCount) String() string { return quantity.FormatBytes(float64(*b)) }
+
+func (*byteCount) Type() string { return "size" }

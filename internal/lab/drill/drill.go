@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/lab/check"
+	"example.com/kestrel/internal/lab/confine"
 	"example.com/kestrel/internal/lab/history"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/load"
@@ -52,6 +53,8 @@ type Drill struct {
 	searchers []*searcher
 	helpers   sync.WaitGroup
 	disks     []*testdisk.Disk
+	// groups limits each site's node, or is nil.
+	groups map[string]*confine.Group
 	// With clocksApart, started counts the processes.
 	clocksApart bool
 	started     atomic.Int64
@@ -128,6 +131,11 @@ func (d *Drill) setUp(scenario Scenario) error {
 			return fmt.Errorf("there is no site %q to profile", name)
 		}
 	}
+	if d.SiteLimits != (confine.Limits{}) {
+		if err := d.confineNodes(); err != nil {
+			return err
+		}
+	}
 	if scenario.Prepare != nil {
 		if err := scenario.Prepare(d); err != nil {
 			return err
@@ -195,6 +203,9 @@ func (d *Drill) startNode(site *launch.Site, cmd *exec.Cmd) error {
 			return err
 		}
 	}
+	if group := d.groups[site.Name]; group != nil {
+		group.Enclose(cmd)
+	}
 	return d.startIn(site.RegionIndex, cmd)
 }
 
@@ -221,7 +232,7 @@ func (d *Drill) tearDown() (err error) {
 	}
 	if d.cluster != nil {
 		d.eachNode(d.all(), func(site *launch.Site) error { site.Kill(); return nil })
-		err = errors.Join(err, d.cluster.Close())
+		err = errors.Join(err, d.cluster.Close(), d.releaseNodes())
 	}
 	d.helpers.Wait()
 	if d.network != nil {

@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/lab/confine"
 	"example.com/kestrel/internal/lab/load"
 	"example.com/kestrel/internal/lab/testnet"
 )
 
-const mostSites = 10_000
+const mostSites, mostCores = 10_000, 1024
 
 // Shape describes the fleet of a drill.
 type Shape struct {
@@ -35,6 +36,8 @@ type Options struct {
 	Jitter time.Duration
 	// SiteBandwidth, unless zero, limits what each node sends to all the others.
 	SiteBandwidth testnet.Bandwidth
+	// SiteLimits hold each node, with any process of its own.
+	SiteLimits confine.Limits
 	// Loopback does without the test network even where it is to be had.
 	Loopback  bool
 	ClientTLS bool
@@ -50,7 +53,7 @@ type Options struct {
 
 	// Dir is kept after the drill. Without it a temporary one is used, and kept only as evidence.
 	Dir string
-	// Binary is the kestrel command; by default, the running program.
+	// Binary is the kestrel command of the nodes and the load; by default, the running program.
 	Binary string
 	// Profile names the sites whose nodes' CPU is profiled from the calm through the failover.
 	Profile []string
@@ -77,6 +80,8 @@ func (o Options) Validate() error {
 		return fmt.Errorf("a loss of %v is not a fraction below 1", o.Loss)
 	case min(o.Jitter, o.Warmup, o.FaultFor) < 0 || o.Calm <= 0:
 		return errors.New("no time may be negative, and the calm must last")
+	case o.SiteLimits.CPU != 0 && !(o.SiteLimits.CPU >= confine.LeastCPU && o.SiteLimits.CPU <= mostCores):
+		return fmt.Errorf("a node's share of the CPU is from %v to %v cores, not %v", confine.LeastCPU, mostCores, o.SiteLimits.CPU)
 	case o.Repair && o.Regions < 4:
 		return errors.New("five voters need three regions, so a repair needs four")
 	}
