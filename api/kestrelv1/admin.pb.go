@@ -860,7 +860,9 @@ type ApplyTopologyRequest struct {
 	// The contents of a topology file.
 	Topology []byte `protobuf:"bytes,1,opt,name=topology,proto3" json:"topology,omitempty"`
 	// Only list the changes.
-	DryRun        bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// The retired sites and regions that the file is meant to bring back.
+	Revive        []string `protobuf:"bytes,3,rep,name=revive,proto3" json:"revive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -907,6 +909,13 @@ func (x *ApplyTopologyRequest) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *ApplyTopologyRequest) GetRevive() []string {
+	if x != nil {
+		return x.Revive
+	}
+	return nil
 }
 
 type ApplyTopologyResponse struct {
@@ -1432,10 +1441,11 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\bIncident\x12\x17\n" +
 	"\aseen_at\x18\x01 \x01(\tR\x06seenAt\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
-	"\x04what\x18\x03 \x01(\tR\x04what\"K\n" +
+	"\x04what\x18\x03 \x01(\tR\x04what\"c\n" +
 	"\x14ApplyTopologyRequest\x12\x1a\n" +
 	"\btopology\x18\x01 \x01(\fR\btopology\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"E\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x16\n" +
+	"\x06revive\x18\x03 \x03(\tR\x06revive\"E\n" +
 	"\x15ApplyTopologyResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x03(\tR\achanges\x12\x12\n" +
 	"\x04kept\x18\x02 \x03(\tR\x04kept\":\n" +

@@ -455,11 +455,13 @@ func (x *BackupSummary) GetRecoveryToken() string {
 }
 
 type BackupHome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
-	Records       uint64                 `protobuf:"varint,3,opt,name=records,proto3" json:"records,omitempty"`
-	Revision      uint64                 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Region   string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	Records  uint64                 `protobuf:"varint,3,opt,name=records,proto3" json:"records,omitempty"`
+	Revision uint64                 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The home's records could not be read, so the backup has none of them.
+	Lost          bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +524,13 @@ func (x *BackupHome) GetRevision() uint64 {
 	return 0
 }
 
+func (x *BackupHome) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
 type BeginRestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Names the backup, so that a restore can be resumed.
@@ -533,7 +542,9 @@ type BeginRestoreRequest struct {
 	// Where to create a home whose own region the cluster lacks.
 	Region string `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
 	// Only check.
-	DryRun        bool `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// The summary lists all the backup's homes, so a new cluster may open its other homes empty.
+	Whole         bool `protobuf:"varint,6,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +614,13 @@ func (x *BeginRestoreRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *BeginRestoreRequest) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
 // Intake says which pages the cluster waits for.
 type Intake struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -612,7 +630,9 @@ type Intake struct {
 	Homes     []*Intake_Home `protobuf:"bytes,2,rep,name=homes,proto3" json:"homes,omitempty"`
 	ClusterId string         `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Every later fence of the homes is higher.
-	Floor         uint64 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
+	Floor uint64 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The cluster had entered this generation with this backup before the call.
+	Resumed       bool `protobuf:"varint,5,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +693,13 @@ func (x *Intake) GetFloor() uint64 {
 		return x.Floor
 	}
 	return 0
+}
+
+func (x *Intake) GetResumed() bool {
+	if x != nil {
+		return x.Resumed
+	}
+	return false
 }
 
 type RestorePageRequest struct {
@@ -982,6 +1009,86 @@ func (x *RetireCellRequest) GetTo() string {
 	return ""
 }
 
+type OpenHomeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Home          string                 `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenHomeRequest) Reset() {
+	*x = OpenHomeRequest{}
+	mi := &file_kestrel_v1_backup_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenHomeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenHomeRequest) ProtoMessage() {}
+
+func (x *OpenHomeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_backup_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenHomeRequest.ProtoReflect.Descriptor instead.
+func (*OpenHomeRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_backup_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *OpenHomeRequest) GetHome() string {
+	if x != nil {
+		return x.Home
+	}
+	return ""
+}
+
+type OpenHomeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenHomeResponse) Reset() {
+	*x = OpenHomeResponse{}
+	mi := &file_kestrel_v1_backup_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenHomeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenHomeResponse) ProtoMessage() {}
+
+func (x *OpenHomeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_backup_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenHomeResponse.ProtoReflect.Descriptor instead.
+func (*OpenHomeResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_backup_proto_rawDescGZIP(), []int{14}
+}
+
 type Intake_Home struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -995,7 +1102,7 @@ type Intake_Home struct {
 
 func (x *Intake_Home) Reset() {
 	*x = Intake_Home{}
-	mi := &file_kestrel_v1_backup_proto_msgTypes[13]
+	mi := &file_kestrel_v1_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1114,7 @@ func (x *Intake_Home) String() string {
 func (*Intake_Home) ProtoMessage() {}
 
 func (x *Intake_Home) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_backup_proto_msgTypes[13]
+	mi := &file_kestrel_v1_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,13 +1195,14 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12,\n" +
 	"\x05homes\x18\x05 \x03(\v2\x16.kestrel.v1.BackupHomeR\x05homes\x12\x1a\n" +
 	"\bwarnings\x18\x06 \x03(\tR\bwarnings\x12%\n" +
-	"\x0erecovery_token\x18\a \x01(\tR\rrecoveryToken\"n\n" +
+	"\x0erecovery_token\x18\a \x01(\tR\rrecoveryToken\"\x82\x01\n" +
 	"\n" +
 	"BackupHome\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\x04R\arecords\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\xb3\x01\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x12\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xc9\x01\n" +
 	"\x13BeginRestoreRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x06R\x06source\x123\n" +
 	"\asummary\x18\x02 \x01(\v2\x19.kestrel.v1.BackupSummaryR\asummary\x12\x1e\n" +
@@ -1102,13 +1210,15 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\rR\n" +
 	"generation\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12\x17\n" +
-	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"\xea\x01\n" +
+	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x14\n" +
+	"\x05whole\x18\x06 \x01(\bR\x05whole\"\x84\x02\n" +
 	"\x06Intake\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\tR\awaiting\x12-\n" +
 	"\x05homes\x18\x02 \x03(\v2\x17.kestrel.v1.Intake.HomeR\x05homes\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12\x14\n" +
-	"\x05floor\x18\x04 \x01(\x04R\x05floor\x1ab\n" +
+	"\x05floor\x18\x04 \x01(\x04R\x05floor\x12\x18\n" +
+	"\aresumed\x18\x05 \x01(\bR\aresumed\x1ab\n" +
 	"\x04Home\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +
@@ -1134,7 +1244,10 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x06R\x06source\x123\n" +
 	"\asummary\x18\x03 \x01(\v2\x19.kestrel.v1.BackupSummaryR\asummary\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\tR\x02to2\xf1\x02\n" +
+	"\x02to\x18\x04 \x01(\tR\x02to\"%\n" +
+	"\x0fOpenHomeRequest\x12\x12\n" +
+	"\x04home\x18\x01 \x01(\tR\x04home\"\x12\n" +
+	"\x10OpenHomeResponse2\xb8\x03\n" +
 	"\x06Backup\x12F\n" +
 	"\n" +
 	"ReadBackup\x12\x1d.kestrel.v1.ReadBackupRequest\x1a\x17.kestrel.v1.BackupFrame0\x01\x12C\n" +
@@ -1142,7 +1255,8 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\vRestorePage\x12\x1e.kestrel.v1.RestorePageRequest\x1a\x1f.kestrel.v1.RestorePageResponse\x12I\n" +
 	"\fPlanRecovery\x12\x1f.kestrel.v1.PlanRecoveryRequest\x1a\x18.kestrel.v1.RecoveryPlan\x12?\n" +
 	"\n" +
-	"RetireCell\x12\x1d.kestrel.v1.RetireCellRequest\x1a\x12.kestrel.v1.IntakeB#Z!example.com/kestrel/api/kestrelv1b\x06proto3"
+	"RetireCell\x12\x1d.kestrel.v1.RetireCellRequest\x1a\x12.kestrel.v1.Intake\x12E\n" +
+	"\bOpenHome\x12\x1b.kestrel.v1.OpenHomeRequest\x1a\x1c.kestrel.v1.OpenHomeResponseB#Z!example.com/kestrel/api/kestrelv1b\x06proto3"
 
 var (
 	file_kestrel_v1_backup_proto_rawDescOnce sync.Once
@@ -1156,7 +1270,7 @@ func file_kestrel_v1_backup_proto_rawDescGZIP() []byte {
 	return file_kestrel_v1_backup_proto_rawDescData
 }
 
-var file_kestrel_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_kestrel_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_kestrel_v1_backup_proto_goTypes = []any{
 	(*ReadBackupRequest)(nil),   // 0: kestrel.v1.ReadBackupRequest
 	(*BackupFrame)(nil),         // 1: kestrel.v1.BackupFrame
@@ -1171,7 +1285,9 @@ var file_kestrel_v1_backup_proto_goTypes = []any{
 	(*PlanRecoveryRequest)(nil), // 10: kestrel.v1.PlanRecoveryRequest
 	(*RecoveryPlan)(nil),        // 11: kestrel.v1.RecoveryPlan
 	(*RetireCellRequest)(nil),   // 12: kestrel.v1.RetireCellRequest
-	(*Intake_Home)(nil),         // 13: kestrel.v1.Intake.Home
+	(*OpenHomeRequest)(nil),     // 13: kestrel.v1.OpenHomeRequest
+	(*OpenHomeResponse)(nil),    // 14: kestrel.v1.OpenHomeResponse
+	(*Intake_Home)(nil),         // 15: kestrel.v1.Intake.Home
 }
 var file_kestrel_v1_backup_proto_depIdxs = []int32{
 	2,  // 0: kestrel.v1.BackupFrame.page:type_name -> kestrel.v1.BackupPage
@@ -1180,8 +1296,8 @@ var file_kestrel_v1_backup_proto_depIdxs = []int32{
 	3,  // 3: kestrel.v1.BackupPage.records:type_name -> kestrel.v1.BackupRecord
 	5,  // 4: kestrel.v1.BackupSummary.homes:type_name -> kestrel.v1.BackupHome
 	4,  // 5: kestrel.v1.BeginRestoreRequest.summary:type_name -> kestrel.v1.BackupSummary
-	13, // 6: kestrel.v1.Intake.homes:type_name -> kestrel.v1.Intake.Home
-	13, // 7: kestrel.v1.RestorePageRequest.home:type_name -> kestrel.v1.Intake.Home
+	15, // 6: kestrel.v1.Intake.homes:type_name -> kestrel.v1.Intake.Home
+	15, // 7: kestrel.v1.RestorePageRequest.home:type_name -> kestrel.v1.Intake.Home
 	2,  // 8: kestrel.v1.RestorePageRequest.page:type_name -> kestrel.v1.BackupPage
 	5,  // 9: kestrel.v1.RecoveryPlan.homes:type_name -> kestrel.v1.BackupHome
 	4,  // 10: kestrel.v1.RetireCellRequest.summary:type_name -> kestrel.v1.BackupSummary
@@ -1190,13 +1306,15 @@ var file_kestrel_v1_backup_proto_depIdxs = []int32{
 	8,  // 13: kestrel.v1.Backup.RestorePage:input_type -> kestrel.v1.RestorePageRequest
 	10, // 14: kestrel.v1.Backup.PlanRecovery:input_type -> kestrel.v1.PlanRecoveryRequest
 	12, // 15: kestrel.v1.Backup.RetireCell:input_type -> kestrel.v1.RetireCellRequest
-	1,  // 16: kestrel.v1.Backup.ReadBackup:output_type -> kestrel.v1.BackupFrame
-	7,  // 17: kestrel.v1.Backup.BeginRestore:output_type -> kestrel.v1.Intake
-	9,  // 18: kestrel.v1.Backup.RestorePage:output_type -> kestrel.v1.RestorePageResponse
-	11, // 19: kestrel.v1.Backup.PlanRecovery:output_type -> kestrel.v1.RecoveryPlan
-	7,  // 20: kestrel.v1.Backup.RetireCell:output_type -> kestrel.v1.Intake
-	16, // [16:21] is the sub-list for method output_type
-	11, // [11:16] is the sub-list for method input_type
+	13, // 16: kestrel.v1.Backup.OpenHome:input_type -> kestrel.v1.OpenHomeRequest
+	1,  // 17: kestrel.v1.Backup.ReadBackup:output_type -> kestrel.v1.BackupFrame
+	7,  // 18: kestrel.v1.Backup.BeginRestore:output_type -> kestrel.v1.Intake
+	9,  // 19: kestrel.v1.Backup.RestorePage:output_type -> kestrel.v1.RestorePageResponse
+	11, // 20: kestrel.v1.Backup.PlanRecovery:output_type -> kestrel.v1.RecoveryPlan
+	7,  // 21: kestrel.v1.Backup.RetireCell:output_type -> kestrel.v1.Intake
+	14, // 22: kestrel.v1.Backup.OpenHome:output_type -> kestrel.v1.OpenHomeResponse
+	17, // [17:23] is the sub-list for method output_type
+	11, // [11:17] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name
@@ -1219,7 +1337,7 @@ func file_kestrel_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_backup_proto_rawDesc), len(file_kestrel_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	Backup_RestorePage_FullMethodName  = "/kestrel.v1.Backup/RestorePage"
 	Backup_PlanRecovery_FullMethodName = "/kestrel.v1.Backup/PlanRecovery"
 	Backup_RetireCell_FullMethodName   = "/kestrel.v1.Backup/RetireCell"
+	Backup_OpenHome_FullMethodName     = "/kestrel.v1.Backup/OpenHome"
 )
 
 // BackupClient is the client API for Backup service.
@@ -44,6 +45,8 @@ type BackupClient interface {
 	PlanRecovery(ctx context.Context, in *PlanRecoveryRequest, opts ...grpc.CallOption) (*RecoveryPlan, error)
 	// RetireCell ends a cell for ever, and readies another to be sent its homes by RestorePage.
 	RetireCell(ctx context.Context, in *RetireCellRequest, opts ...grpc.CallOption) (*Intake, error)
+	// OpenHome gives up the records of a home that waits for a restore, and serves it empty.
+	OpenHome(ctx context.Context, in *OpenHomeRequest, opts ...grpc.CallOption) (*OpenHomeResponse, error)
 }
 
 type backupClient struct {
@@ -113,6 +116,16 @@ func (c *backupClient) RetireCell(ctx context.Context, in *RetireCellRequest, op
 	return out, nil
 }
 
+func (c *backupClient) OpenHome(ctx context.Context, in *OpenHomeRequest, opts ...grpc.CallOption) (*OpenHomeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OpenHomeResponse)
+	err := c.cc.Invoke(ctx, Backup_OpenHome_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackupServer is the server API for Backup service.
 // All implementations must embed UnimplementedBackupServer
 // for forward compatibility.
@@ -129,6 +142,8 @@ type BackupServer interface {
 	PlanRecovery(context.Context, *PlanRecoveryRequest) (*RecoveryPlan, error)
 	// RetireCell ends a cell for ever, and readies another to be sent its homes by RestorePage.
 	RetireCell(context.Context, *RetireCellRequest) (*Intake, error)
+	// OpenHome gives up the records of a home that waits for a restore, and serves it empty.
+	OpenHome(context.Context, *OpenHomeRequest) (*OpenHomeResponse, error)
 	mustEmbedUnimplementedBackupServer()
 }
 
@@ -153,6 +168,9 @@ func (UnimplementedBackupServer) PlanRecovery(context.Context, *PlanRecoveryRequ
 }
 func (UnimplementedBackupServer) RetireCell(context.Context, *RetireCellRequest) (*Intake, error) {
 	return nil, status.Error(codes.Unimplemented, "method RetireCell not implemented")
+}
+func (UnimplementedBackupServer) OpenHome(context.Context, *OpenHomeRequest) (*OpenHomeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method OpenHome not implemented")
 }
 func (UnimplementedBackupServer) mustEmbedUnimplementedBackupServer() {}
 func (UnimplementedBackupServer) testEmbeddedByValue()                {}
@@ -258,6 +276,24 @@ func _Backup_RetireCell_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backup_OpenHome_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OpenHomeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).OpenHome(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_OpenHome_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).OpenHome(ctx, req.(*OpenHomeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Backup_ServiceDesc is the grpc.ServiceDesc for Backup service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -280,6 +316,10 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RetireCell",
 			Handler:    _Backup_RetireCell_Handler,
+		},
+		{
+			MethodName: "OpenHome",
+			Handler:    _Backup_OpenHome_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

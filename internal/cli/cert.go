@@ -84,7 +84,7 @@ func certIssueCommand() *cobra.Command {
 	authorityFlag(command, &dir)
 	flags := command.Flags()
 	flags.StringVar(&out, "out", "", "the `directory` for the identity; for a node, its site's by default")
-	flags.StringArrayVar(&id.Prefixes, "prefix", nil, "a key prefix that the controller may use; repeat it for more")
+	flags.StringArrayVar(&id.Prefixes, "prefix", nil, "a key prefix that the controller may use, such as nyc/ or, for every home, */subscribers/; repeat it for more")
 	flags.StringArrayVar(&hosts, "host", nil, "a further name or address at which clients reach the node")
 	flags.DurationVar(&lifetime, "lifetime", pki.DefaultLifetime, "how long the certificate lasts, such as 2160h")
 	return command

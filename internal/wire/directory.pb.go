@@ -254,7 +254,13 @@ type Map struct {
 	// In the root's map: the backup that was last restored.
 	Restored uint64 `protobuf:"fixed64,21,opt,name=restored,proto3" json:"restored,omitempty"`
 	// The root decides these, and a region lists its own once it has let go of them.
-	Retired       []*RetiredCell `protobuf:"bytes,22,rep,name=retired,proto3" json:"retired,omitempty"`
+	Retired []*RetiredCell `protobuf:"bytes,22,rep,name=retired,proto3" json:"retired,omitempty"`
+	// In the root's map: drawn once, so that it tells apart clusters founded from the same files.
+	Incarnation uint64 `protobuf:"fixed64,30,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// In the root's first map: the homes are founded closed, for a restore to fill.
+	AwaitsRestore bool `protobuf:"varint,31,opt,name=awaits_restore,json=awaitsRestore,proto3" json:"awaits_restore,omitempty"`
+	// In a region's map: the sites that an operator has ever told to leave.
+	RetiredSites  []string `protobuf:"bytes,32,rep,name=retired_sites,json=retiredSites,proto3" json:"retired_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +375,27 @@ func (x *Map) GetRestored() uint64 {
 func (x *Map) GetRetired() []*RetiredCell {
 	if x != nil {
 		return x.Retired
+	}
+	return nil
+}
+
+func (x *Map) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Map) GetAwaitsRestore() bool {
+	if x != nil {
+		return x.AwaitsRestore
+	}
+	return false
+}
+
+func (x *Map) GetRetiredSites() []string {
+	if x != nil {
+		return x.RetiredSites
 	}
 	return nil
 }
@@ -835,10 +862,13 @@ type Change struct {
 	// The first state of an empty directory.
 	Found *Map `protobuf:"bytes,10,opt,name=found,proto3" json:"found,omitempty"`
 	// Never lowers the map's.
-	LeastCells    uint32         `protobuf:"varint,11,opt,name=least_cells,json=leastCells,proto3" json:"least_cells,omitempty"`
-	FenceFloor    uint64         `protobuf:"varint,20,opt,name=fence_floor,json=fenceFloor,proto3" json:"fence_floor,omitempty"`
-	Restored      uint64         `protobuf:"fixed64,21,opt,name=restored,proto3" json:"restored,omitempty"`
-	Retired       []*RetiredCell `protobuf:"bytes,22,rep,name=retired,proto3" json:"retired,omitempty"`
+	LeastCells uint32         `protobuf:"varint,11,opt,name=least_cells,json=leastCells,proto3" json:"least_cells,omitempty"`
+	FenceFloor uint64         `protobuf:"varint,20,opt,name=fence_floor,json=fenceFloor,proto3" json:"fence_floor,omitempty"`
+	Restored   uint64         `protobuf:"fixed64,21,opt,name=restored,proto3" json:"restored,omitempty"`
+	Retired    []*RetiredCell `protobuf:"bytes,22,rep,name=retired,proto3" json:"retired,omitempty"`
+	// Counts only if the map has none.
+	Incarnation   uint64   `protobuf:"fixed64,30,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	RetiredSites  []string `protobuf:"bytes,32,rep,name=retired_sites,json=retiredSites,proto3" json:"retired_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -971,6 +1001,20 @@ func (x *Change) GetRetired() []*RetiredCell {
 	return nil
 }
 
+func (x *Change) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Change) GetRetiredSites() []string {
+	if x != nil {
+		return x.RetiredSites
+	}
+	return nil
+}
+
 type ChangeResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          ChangeResult_Code      `protobuf:"varint,1,opt,name=code,proto3,enum=kestrel.wire.ChangeResult_Code" json:"code,omitempty"`
@@ -1028,8 +1072,10 @@ type SavedMaps struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	// Encoded maps, and the CRC-32 of them all.
-	Maps          [][]byte `protobuf:"bytes,2,rep,name=maps,proto3" json:"maps,omitempty"`
-	Checksum      uint32   `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Maps     [][]byte `protobuf:"bytes,2,rep,name=maps,proto3" json:"maps,omitempty"`
+	Checksum uint32   `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// Empty in the files of 0.3.0.
+	ClusterId     string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1083,6 +1129,13 @@ func (x *SavedMaps) GetChecksum() uint32 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *SavedMaps) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 // DirectoryMessage is the payload of every message between the directories of two nodes.
@@ -1386,7 +1439,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\"\xe0\x03\n" +
+	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\"\xce\x04\n" +
 	"\x03Map\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
@@ -1401,7 +1454,10 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\vfence_floor\x18\x14 \x01(\x04R\n" +
 	"fenceFloor\x12\x1a\n" +
 	"\brestored\x18\x15 \x01(\x06R\brestored\x123\n" +
-	"\aretired\x18\x16 \x03(\v2\x19.kestrel.wire.RetiredCellR\aretired\"\x7f\n" +
+	"\aretired\x18\x16 \x03(\v2\x19.kestrel.wire.RetiredCellR\aretired\x12 \n" +
+	"\vincarnation\x18\x1e \x01(\x06R\vincarnation\x12%\n" +
+	"\x0eawaits_restore\x18\x1f \x01(\bR\rawaitsRestore\x12#\n" +
+	"\rretired_sites\x18  \x03(\tR\fretiredSites\"\x7f\n" +
 	"\vRetiredCell\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\x04R\x06target\x12\x16\n" +
@@ -1448,7 +1504,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\aRETIRED\x10\x02\"\\\n" +
 	"\x11PlacementSettings\x12$\n" +
 	"\x0esites_per_cell\x18\x01 \x01(\rR\fsitesPerCell\x12!\n" +
-	"\fvoter_spread\x18\x02 \x01(\tR\vvoterSpread\"\xbc\x04\n" +
+	"\fvoter_spread\x18\x02 \x01(\tR\vvoterSpread\"\x83\x05\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\aquorums\x18\x02 \x03(\v2\x14.kestrel.wire.QuorumR\aquorums\x12-\n" +
@@ -1466,18 +1522,22 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\vfence_floor\x18\x14 \x01(\x04R\n" +
 	"fenceFloor\x12\x1a\n" +
 	"\brestored\x18\x15 \x01(\x06R\brestored\x123\n" +
-	"\aretired\x18\x16 \x03(\v2\x19.kestrel.wire.RetiredCellR\aretired\"\x88\x01\n" +
+	"\aretired\x18\x16 \x03(\v2\x19.kestrel.wire.RetiredCellR\aretired\x12 \n" +
+	"\vincarnation\x18\x1e \x01(\x06R\vincarnation\x12#\n" +
+	"\rretired_sites\x18  \x03(\tR\fretiredSites\"\x88\x01\n" +
 	"\fChangeResult\x123\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1f.kestrel.wire.ChangeResult.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\"+\n" +
 	"\x04Code\x12\v\n" +
 	"\aAPPLIED\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\v\n" +
-	"\aINVALID\x10\x02\"S\n" +
+	"\aINVALID\x10\x02\"r\n" +
 	"\tSavedMaps\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04maps\x18\x02 \x03(\fR\x04maps\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\x99\x03\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\"\x99\x03\n" +
 	"\x10DirectoryMessage\x12H\n" +
 	"\bversions\x18\x01 \x03(\v2,.kestrel.wire.DirectoryMessage.VersionsEntryR\bversions\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\x12\x12\n" +

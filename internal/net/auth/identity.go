@@ -14,6 +14,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+
+	"example.com/kestrel/internal/shared/limits"
 )
 
 // Role is the kind of party that a certificate names.
@@ -41,7 +43,8 @@ const (
 type Identity struct {
 	Role Role
 	Name string
-	// Prefixes are the beginnings of the keys that a controller may use.
+	// Prefixes are the beginnings of the keys that a controller may use. One that starts with
+	// limits.AnyHome holds in every home.
 	Prefixes []string
 }
 
@@ -100,7 +103,7 @@ func (id Identity) MayUseKey(key string) error {
 	}
 	if id.Role == RoleController {
 		for _, prefix := range id.Prefixes {
-			if strings.HasPrefix(key, prefix) {
+			if limits.Covers(prefix, key) {
 				return nil
 			}
 		}

@@ -34,3 +34,13 @@ func TestRights(t *testing.T) {
 		assert.ElementsMatch(t, c.allowed, allowed, c.id.String())
 	}
 }
+
+func TestPrefixInEveryHome(t *testing.T) {
+	pool := Identity{Role: RoleController, Name: "pool", Prefixes: []string{"*/subscribers/"}}
+	for _, key := range []string{"nyc/subscribers/7", "bos/subscribers/7", "nyc/subscribers/"} {
+		assert.NoError(t, pool.MayUseKey(key))
+	}
+	for _, key := range []string{"", "nyc", "nyc/", "nyc/subscribers", "subscribers/7", "nyc/billing/subscribers/7"} {
+		assert.Error(t, pool.MayUseKey(key), key)
+	}
+}

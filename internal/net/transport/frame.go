@@ -17,7 +17,7 @@ import (
 //	greeting:  lane (1) | stamp (8)
 //	frame:     payload length (4) | kind (1) | payload
 const (
-	protocol       = "kestrel-peer/1"
+	protocol       = "kestrel-peer/2"
 	greetingLen    = 9
 	frameHeaderLen = 5
 	kindPadding    = Kind(0)

@@ -15,7 +15,7 @@ import (
 //
 // AES-GCM authenticates all of it. The name only says where to look for the key, or whom to ask for a new one.
 const (
-	packetVersion = 1
+	packetVersion = 2
 	fixedLen      = 19
 	tagLen        = 16
 	maxPacket     = fixedLen + topology.MaxNameLength + MaxDatagram + tagLen
