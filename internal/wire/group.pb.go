@@ -395,7 +395,20 @@ type Request struct {
 	// Reads a consistent copy of the state; the reply's body is a SnapshotChunk.
 	Snapshot *SnapshotRequest `protobuf:"bytes,8,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// A waiting query wants each commit at once, and not when the leader next has entries to send.
-	Eager         bool `protobuf:"varint,9,opt,name=eager,proto3" json:"eager,omitempty"`
+	Eager bool `protobuf:"varint,9,opt,name=eager,proto3" json:"eager,omitempty"`
+	// The site that a neighbour passes the request on for. The reply goes back the same way.
+	Origin string `protobuf:"bytes,10,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Numbers, from one, the frames of the stream that the ID names. Only a leader takes a frame, and
+	// only after the one before it. Once it refuses one, it takes no later one.
+	Sequence uint64 `protobuf:"varint,11,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The sender has more to send than its window allows.
+	Hungry bool `protobuf:"varint,12,opt,name=hungry,proto3" json:"hungry,omitempty"`
+	// In a ping: the last frame sent. In a subscription: the bytes of pushes received.
+	Progress uint64 `protobuf:"varint,13,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Starts or renews the subscription that the ID names: the replica pushes the stale query's news
+	// until it has sent `credit` bytes in all. Without a query it ends the subscription.
+	Subscribe     bool   `protobuf:"varint,14,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
+	Credit        uint64 `protobuf:"varint,15,opt,name=credit,proto3" json:"credit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +506,48 @@ func (x *Request) GetEager() bool {
 	return false
 }
 
+func (x *Request) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *Request) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Request) GetHungry() bool {
+	if x != nil {
+		return x.Hungry
+	}
+	return false
+}
+
+func (x *Request) GetProgress() uint64 {
+	if x != nil {
+		return x.Progress
+	}
+	return 0
+}
+
+func (x *Request) GetSubscribe() bool {
+	if x != nil {
+		return x.Subscribe
+	}
+	return false
+}
+
+func (x *Request) GetCredit() uint64 {
+	if x != nil {
+		return x.Credit
+	}
+	return 0
+}
+
 type Reply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -507,7 +562,18 @@ type Reply struct {
 	MembersIndex uint64   `protobuf:"varint,8,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
 	Voters       []string `protobuf:"bytes,9,rep,name=voters,proto3" json:"voters,omitempty"`
 	// Set in the answer to a ping.
-	Status        *ReplicaStatus `protobuf:"bytes,10,opt,name=status,proto3" json:"status,omitempty"`
+	Status *ReplicaStatus `protobuf:"bytes,10,opt,name=status,proto3" json:"status,omitempty"`
+	// The request's.
+	Origin   string `protobuf:"bytes,11,opt,name=origin,proto3" json:"origin,omitempty"`
+	Sequence uint64 `protobuf:"varint,12,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// In the answer to a ping, the request's. In a push, the bytes of the pushes before it.
+	Progress uint64 `protobuf:"varint,13,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Of a stream: the last frame taken and the last one answered, and how much may be in flight.
+	Taken    uint64 `protobuf:"varint,14,opt,name=taken,proto3" json:"taken,omitempty"`
+	Answered uint64 `protobuf:"varint,15,opt,name=answered,proto3" json:"answered,omitempty"`
+	Window   uint64 `protobuf:"varint,16,opt,name=window,proto3" json:"window,omitempty"`
+	// In a push: the query that continues after it. The last push has none.
+	Next          []byte `protobuf:"bytes,17,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -608,6 +674,55 @@ func (x *Reply) GetVoters() []string {
 func (x *Reply) GetStatus() *ReplicaStatus {
 	if x != nil {
 		return x.Status
+	}
+	return nil
+}
+
+func (x *Reply) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *Reply) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Reply) GetProgress() uint64 {
+	if x != nil {
+		return x.Progress
+	}
+	return 0
+}
+
+func (x *Reply) GetTaken() uint64 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
+}
+
+func (x *Reply) GetAnswered() uint64 {
+	if x != nil {
+		return x.Answered
+	}
+	return 0
+}
+
+func (x *Reply) GetWindow() uint64 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *Reply) GetNext() []byte {
+	if x != nil {
+		return x.Next
 	}
 	return nil
 }
@@ -2067,7 +2182,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\tTombstone\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\x96\x02\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xb4\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
 	"\rmembers_index\x18\x02 \x01(\x04R\fmembersIndex\x12\x18\n" +
@@ -2077,7 +2192,14 @@ const file_wire_group_proto_rawDesc = "" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12&\n" +
 	"\x04wish\x18\a \x01(\v2\x12.kestrel.wire.WishR\x04wish\x129\n" +
 	"\bsnapshot\x18\b \x01(\v2\x1d.kestrel.wire.SnapshotRequestR\bsnapshot\x12\x14\n" +
-	"\x05eager\x18\t \x01(\bR\x05eager\"\x88\x03\n" +
+	"\x05eager\x18\t \x01(\bR\x05eager\x12\x16\n" +
+	"\x06origin\x18\n" +
+	" \x01(\tR\x06origin\x12\x1a\n" +
+	"\bsequence\x18\v \x01(\x04R\bsequence\x12\x16\n" +
+	"\x06hungry\x18\f \x01(\bR\x06hungry\x12\x1a\n" +
+	"\bprogress\x18\r \x01(\x04R\bprogress\x12\x1c\n" +
+	"\tsubscribe\x18\x0e \x01(\bR\tsubscribe\x12\x16\n" +
+	"\x06credit\x18\x0f \x01(\x04R\x06credit\"\xb6\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x125\n" +
@@ -2089,7 +2211,14 @@ const file_wire_group_proto_rawDesc = "" +
 	"\rmembers_index\x18\b \x01(\x04R\fmembersIndex\x12\x16\n" +
 	"\x06voters\x18\t \x03(\tR\x06voters\x123\n" +
 	"\x06status\x18\n" +
-	" \x01(\v2\x1b.kestrel.wire.ReplicaStatusR\x06status\"V\n" +
+	" \x01(\v2\x1b.kestrel.wire.ReplicaStatusR\x06status\x12\x16\n" +
+	"\x06origin\x18\v \x01(\tR\x06origin\x12\x1a\n" +
+	"\bsequence\x18\f \x01(\x04R\bsequence\x12\x1a\n" +
+	"\bprogress\x18\r \x01(\x04R\bprogress\x12\x14\n" +
+	"\x05taken\x18\x0e \x01(\x04R\x05taken\x12\x1a\n" +
+	"\banswered\x18\x0f \x01(\x04R\banswered\x12\x16\n" +
+	"\x06window\x18\x10 \x01(\x04R\x06window\x12\x12\n" +
+	"\x04next\x18\x11 \x01(\fR\x04next\"V\n" +
 	"\aOutcome\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x01\x12\b\n" +
