@@ -16,6 +16,7 @@ func (n *Node) startReplicas() (err error) {
 	n.Host, err = host.New(host.Config{
 		Site: n.Site.Name, DataDir: n.Config.DataDir, MarkDir: n.Config.MarkDir, Network: n.Network,
 		Topology: n.Topology, Roster: n.Routes, Retired: n.Routes.Retired, Directory: directory.NewMachine, Logger: n.Log, Metrics: n.Metrics,
+		Failed: n.Fail,
 	})
 	if err != nil {
 		return err

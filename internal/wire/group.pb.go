@@ -2026,7 +2026,10 @@ type LogRecord struct {
 	// Drops every earlier entry.
 	Clear bool `protobuf:"varint,2,opt,name=clear,proto3" json:"clear,omitempty"`
 	// They replace the log from the first one's index on.
-	Entries       []*Entry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*Entry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	// A secret that all records of one segment share, so that a stored value cannot pass for a record.
+	// Zero in the segments of 0.3.0.
+	Seal          uint64 `protobuf:"fixed64,4,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2080,6 +2083,13 @@ func (x *LogRecord) GetEntries() []*Entry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *LogRecord) GetSeal() uint64 {
+	if x != nil {
+		return x.Seal
+	}
+	return 0
 }
 
 type ReplicaStatus_Peer struct {
@@ -2355,11 +2365,12 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x84\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x98\x01\n" +
 	"\tLogRecord\x122\n" +
 	"\bidentity\x18\x01 \x01(\v2\x16.kestrel.wire.IdentityR\bidentity\x12\x14\n" +
 	"\x05clear\x18\x02 \x01(\bR\x05clear\x12-\n" +
-	"\aentries\x18\x03 \x03(\v2\x13.kestrel.wire.EntryR\aentriesB#Z!example.com/kestrel/internal/wireb\x06proto3"
+	"\aentries\x18\x03 \x03(\v2\x13.kestrel.wire.EntryR\aentries\x12\x12\n" +
+	"\x04seal\x18\x04 \x01(\x06R\x04sealB#Z!example.com/kestrel/internal/wireb\x06proto3"
 
 var (
 	file_wire_group_proto_rawDescOnce sync.Once

@@ -3,6 +3,7 @@ package store_test
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,9 +15,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/disk/datadir"
+	"example.com/kestrel/internal/disk/store"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/launch/launchtest"
+	"example.com/kestrel/internal/wire"
 )
 
 const inNamespace = "KESTREL_TEST_MOUNTS"
@@ -74,6 +78,33 @@ func TestFullDiskStopsTheNodeAndLosesNothing(t *testing.T) {
 	setAside, err := filepath.Glob(filepath.Join(site.DataDir, "*", "*.corrupt"))
 	require.NoError(t, err)
 	require.Empty(t, setAside)
+}
+
+func TestReplicaRunsWithoutRoomForItsMark(t *testing.T) {
+	t.Parallel()
+	if os.Getenv(inNamespace) == "" {
+		runWithOwnMounts(t)
+		return
+	}
+	marks := t.TempDir()
+	if err := syscall.Mount("tmpfs", marks, "tmpfs", 0, "size=4k"); err != nil {
+		t.Skipf("cannot mount a small file system: %v", err)
+	}
+	defer func() { require.NoError(t, syscall.Unmount(marks, 0)) }()
+	require.NoError(t, os.WriteFile(filepath.Join(marks, "ballast"), make([]byte, 4<<10), 0o600))
+	config := store.Config{
+		Dir: t.TempDir(), MarkFile: filepath.Join(marks, "mark"), Logger: slog.New(slog.DiscardHandler),
+		Failed: func(err error) { panic(err) }, Finished: func(...func()) {},
+	}
+	for writes := range uint64(2) {
+		disk, err := store.Open(config)
+		require.NoError(t, err)
+		saved := disk.Open()
+		require.Equal(t, writes, saved.Identity.GetWrites())
+		require.False(t, saved.Proven)
+		disk.Append(replica.LogWrite{Identity: &wire.Identity{Lineage: 7, Writes: writes + 1}}, nil)
+		require.NoError(t, disk.Close())
+	}
 }
 
 // runWithOwnMounts runs the test again, in namespaces in which it may mount and nobody else sees it.

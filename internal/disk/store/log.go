@@ -2,6 +2,8 @@ package store
 
 import (
 	"cmp"
+	"crypto/rand"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
@@ -62,17 +64,24 @@ func (s *Store) openLog() (err error) {
 	var identity *wire.Identity
 	var entries []*raftpb.Entry
 	var previous wal.Segment
+	var seal uint64
 	s.log, err = wal.Open(s.Dir, func(segment wal.Segment, encoded []byte) error {
-		write, err := decodeRecord(encoded)
+		record := &wire.LogRecord{}
+		readable := record.UnmarshalVT(encoded) == nil && record.Identity != nil
 		// Each record counts one write, so a damaged record in the middle of the log leaves a gap.
-		if err != nil || identity != nil && write.Identity.Writes != identity.Writes+1 {
-			if segment == previous {
-				// Damage ends a segment, so a gap shows only at the next one's start.
-				return wal.ErrStale
-			}
+		follows := readable && (identity == nil || record.Identity.Writes == identity.Writes+1)
+		switch {
+		case segment == previous && (!follows || record.Seal != seal):
+			// These are a reused file's old bytes, behind an append that was torn.
+			return wal.ErrStale
+		case !readable:
+			return fmt.Errorf("log segment %d is intact, but this release cannot read it", segment)
+		case !follows:
+			// Damage ends a segment, so a gap shows only at the next one's start.
 			return fmt.Errorf("%w: log segment %d", ErrCorrupt, segment)
 		}
-		previous = segment
+		previous, seal = segment, record.Seal
+		write := replica.LogWrite{Identity: record.Identity, Clear: record.Clear, Entries: replica.EntriesFromWire(record.Entries)}
 		if identity = write.Identity; write.Clear {
 			entries = nil
 		}
@@ -108,18 +117,17 @@ func (s *Store) openLog() (err error) {
 
 func compareIndex(entry *raftpb.Entry, index uint64) int { return cmp.Compare(entry.GetIndex(), index) }
 
-func decodeRecord(encoded []byte) (replica.LogWrite, error) {
-	var record wire.LogRecord
-	if err := record.UnmarshalVT(encoded); err != nil || record.Identity == nil {
-		return replica.LogWrite{}, ErrCorrupt
-	}
-	return replica.LogWrite{Identity: record.Identity, Clear: record.Clear, Entries: replica.EntriesFromWire(record.Entries)}, nil
+// newSeal draws the secret of the segments that one run writes.
+func newSeal() uint64 {
+	var secret [8]byte
+	_, _ = rand.Read(secret[:]) // It never fails.
+	return binary.LittleEndian.Uint64(secret[:]) | 1
 }
 
 func (s *Store) writeLog(writes []replica.LogWrite) {
 	records := make([]wal.Record, len(writes))
 	for i, write := range writes {
-		records[i] = &wire.LogRecord{Identity: write.Identity, Clear: write.Clear, Entries: replica.EntriesToWire(write.Entries)}
+		records[i] = &wire.LogRecord{Identity: write.Identity, Clear: write.Clear, Entries: replica.EntriesToWire(write.Entries), Seal: s.seal}
 	}
 	segment, err := s.log.Append(records)
 	s.check(err)

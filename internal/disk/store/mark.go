@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -29,11 +31,24 @@ type markWords struct {
 	seal, writes atomic.Uint64
 }
 
-func openMark(path string) (*mark, error) {
+// openMark does without a mark if its file system is full. That is safe, since no older one is left.
+func openMark(path string, log *slog.Logger) (*mark, error) {
 	boot, err := bootID()
 	if err != nil {
 		return nil, fmt.Errorf("identify this boot: %w", err)
 	}
+	m := &mark{words: &markWords{}, boot: xxhash.Sum64String(boot)}
+	switch m.memory, err = mapMark(path); {
+	case err == nil:
+		m.words = (*markWords)(unsafe.Pointer(&m.memory[0]))
+	case errors.Is(err, unix.ENOSPC):
+		log.Warn("no room for the replica's mark; after each restart it will catch up before it votes", "error", err)
+		err = os.RemoveAll(path)
+	}
+	return m, err
+}
+
+func mapMark(path string) ([]byte, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
@@ -41,15 +56,20 @@ func openMark(path string) (*mark, error) {
 	if err != nil {
 		return nil, err
 	}
-	size := int(unsafe.Sizeof(markWords{}))
-	if err := file.Truncate(int64(size)); err != nil {
-		return nil, errors.Join(err, file.Close())
+	defer file.Close()
+	// Writing the file claims its page now. Touching a mapped page that has no room kills the process.
+	content := make([]byte, unsafe.Sizeof(markWords{}))
+	if _, err := file.ReadAt(content, 0); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
 	}
-	memory, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	if err := errors.Join(err, file.Close()); err != nil {
+	if _, err := file.WriteAt(content, 0); err != nil {
+		return nil, err
+	}
+	memory, err := unix.Mmap(int(file.Fd()), 0, len(content), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
 		return nil, fmt.Errorf("map %s: %w", path, err)
 	}
-	return &mark{memory: memory, words: (*markWords)(unsafe.Pointer(&memory[0])), boot: xxhash.Sum64String(boot)}, nil
+	return memory, nil
 }
 
 func (m *mark) proves(identity *wire.Identity) bool {
@@ -66,4 +86,9 @@ func (m *mark) set(identity *wire.Identity) {
 	m.words.seal.Store(seal)
 }
 
-func (m *mark) close() error { return unix.Munmap(m.memory) }
+func (m *mark) close() error {
+	if m.memory == nil {
+		return nil
+	}
+	return unix.Munmap(m.memory)
+}

@@ -126,7 +126,7 @@ func (v view) Checkpoint() *wire.Checkpoint {
 	}
 	checkpoint := &wire.Checkpoint{}
 	if checkpoint.UnmarshalVT(encoded) != nil || checkpoint.Membership == nil {
-		v.store.Failed(fmt.Errorf("%w: checkpoint", ErrCorrupt))
+		v.store.Failed(errors.New("the checkpoint is intact, but this release cannot read it"))
 	}
 	return checkpoint
 }

@@ -16,7 +16,8 @@ import (
 	"example.com/kestrel/internal/disk/wal"
 )
 
-// ErrCorrupt says that the files cannot be trusted. The replica must start again from nothing.
+// ErrCorrupt says that the files are provably damaged: a checksum is wrong, or a part is missing. The
+// replica must start again from nothing. Intact files that cannot be understood are another error.
 var ErrCorrupt = errors.New("the replica's files are corrupt")
 
 // Config says where a store lives and whom it reports to.
@@ -35,6 +36,7 @@ type Store struct {
 	options *pebble.Options
 	db      *pebble.DB
 	log     *wal.Log
+	seal    uint64
 	mark    *mark
 	saved   replica.Saved
 
@@ -49,12 +51,12 @@ type Store struct {
 
 // Open opens or creates a store.
 func Open(config Config) (_ *Store, err error) {
-	s := &Store{Config: config, options: stateOptions(config)}
+	s := &Store{Config: config, options: stateOptions(config), seal: newSeal()}
 	// Pebble creates the directories and syncs their parents.
 	if s.db, err = openState(filepath.Join(config.Dir, "state"), s.options); err != nil {
 		return nil, classify(err)
 	}
-	if s.mark, err = openMark(config.MarkFile); err != nil {
+	if s.mark, err = openMark(config.MarkFile, config.Logger); err != nil {
 		return nil, errors.Join(err, s.db.Close())
 	}
 	if err = s.openLog(); err != nil {

@@ -349,7 +349,7 @@ func FuzzLog(f *testing.F) {
 		_, err = log.Append([]wal.Record{rawRecord(first), rawRecord(second)})
 		require.NoError(t, errors.Join(err, log.Close()))
 		if err := s.openLog(); err != nil {
-			require.ErrorIs(t, err, ErrCorrupt)
+			require.Regexp(t, "corrupt|cannot read", err.Error())
 			return
 		}
 		for i, entry := range s.saved.Entries {
@@ -408,26 +408,53 @@ func TestLeftoverOfACheckpointIsNotOverwritten(t *testing.T) {
 }
 
 // A segment's file is used again, and a power cut may tear off the zeros that end an append.
-func TestAnOldRecordBehindATornAppendIsIgnored(t *testing.T) {
-	d := newDisk(t)
+func TestOldBytesBehindATornAppendAreIgnored(t *testing.T) {
 	endOfRecords := func(data []byte) (end int) {
 		for length := 1; length > 0; end += 8 + length {
 			length = int(binary.LittleEndian.Uint32(data[end:]))
 		}
 		return end - 8
 	}
-	d.append(1, 1, 2)
-	path := d.segments()[0]
-	old, err := os.ReadFile(path)
-	require.NoError(t, err)
-	d.append(2, 2, 3)
-	d.close()
-	data, err := os.ReadFile(path)
-	require.NoError(t, err)
-	copy(data[endOfRecords(data):], old[:endOfRecords(old)])
-	require.NoError(t, os.WriteFile(path, data, 0o600))
+	for name, forge := range map[string]func(*disk, *wire.LogRecord){
+		"an earlier record":                     func(d *disk, record *wire.LogRecord) { record.Identity.Writes, record.Seal = 1, d.seal },
+		"a value that imitates the next record": func(*disk, *wire.LogRecord) {},
+		"the same with a guess at the seal":     func(_ *disk, record *wire.LogRecord) { record.Seal = newSeal() },
+	} {
+		d := newDisk(t)
+		d.append(1, 1, 2)
+		d.append(2, 2, 3)
+		record := &wire.LogRecord{Identity: &wire.Identity{Writes: 3}, Entries: []*wire.Entry{{Term: 9, Index: 3, Data: entryData(9, 3)}}}
+		forge(d, record)
+		d.close()
+		path := d.segments()[0]
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		copy(data[endOfRecords(data):], segmentOf(t, record))
+		require.NoError(t, os.WriteFile(path, data, 0o600))
 
-	require.NoError(t, d.open())
-	d.append(2, 4, 4)
-	require.Equal(t, []string{"1.1", "2.2", "2.3", "2.4"}, logOf(t, d.reopen()))
+		require.Equal(t, []string{"1.1", "2.2", "2.3"}, logOf(t, d.reopen()), name)
+		d.append(2, 4, 4)
+		require.Equal(t, []string{"1.1", "2.2", "2.3", "2.4"}, logOf(t, d.reopen()), name)
+	}
+}
+
+func segmentOf(t *testing.T, record wal.Record) []byte {
+	dir := t.TempDir()
+	log, err := wal.Open(dir, nil)
+	require.NoError(t, err)
+	segment, err := log.Append([]wal.Record{record})
+	require.NoError(t, errors.Join(err, log.Close()))
+	data, err := os.ReadFile(filepath.Join(dir, fmt.Sprintf("%016d.log", segment)))
+	require.NoError(t, err)
+	return data
+}
+
+func TestAnIntactLogThatCannotBeReadIsNotCorrupt(t *testing.T) {
+	d := newDisk(t)
+	d.append(1, 1, 2)
+	d.close()
+	require.NoError(t, os.WriteFile(d.segments()[0], segmentOf(t, rawRecord("of a later release")), 0o600))
+	err := d.open()
+	require.ErrorContains(t, err, "cannot read")
+	require.NotErrorIs(t, err, ErrCorrupt)
 }

@@ -7,7 +7,8 @@
 //
 // The file of a removed segment serves again for a later one, which spares the disk those zeros.
 // Every append ends with a header of zeros. If a crash tears that off, old bytes follow the last
-// record and may look like one, so the caller must be able to tell its next record from any other.
+// record and may look like one, so the caller must be able to tell its next record from any other,
+// and from whatever a user may have stored.
 //
 //	record: length (4) | CRC-32C of the payload (4) | payload
 package wal

@@ -70,10 +70,41 @@ func (h *Host) markFile(id group.ID) string {
 	return filepath.Join(h.MarkDir, strconv.FormatUint(uint64(id), 10))
 }
 
-// setAside takes a replica's files out of use in one step.
-func (h *Host) setAside(id group.ID, suffix string) error {
-	dir := h.replicaDir(id)
-	return errors.Join(os.RemoveAll(h.markFile(id)), os.RemoveAll(dir+suffix), os.Rename(dir, dir+suffix), wal.Sync(filepath.Dir(dir)))
+// rename takes a replica's files out of use in one step. It replaces nothing.
+func (h *Host) rename(id group.ID, path string) error {
+	if err := os.RemoveAll(h.markFile(id)); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(h.replicaDir(id), path), wal.Sync(filepath.Dir(path)))
+}
+
+// damagedCopy is where a replica's files lie that were set aside after so many others.
+func (h *Host) damagedCopy(id group.ID, earlier int) string {
+	if earlier == 0 {
+		return h.replicaDir(id) + corruptSuffix
+	}
+	return fmt.Sprintf("%s.%d%s", h.replicaDir(id), earlier, corruptSuffix)
+}
+
+func (h *Host) damagedCopies(id group.ID) (count int) {
+	for ; ; count++ {
+		if _, err := os.Lstat(h.damagedCopy(id, count)); err != nil {
+			return count
+		}
+	}
+}
+
+// setAside keeps damaged files beside all earlier ones, since any may be the last copy of some write.
+func (h *Host) setAside(id group.ID) error {
+	return h.rename(id, h.damagedCopy(id, h.damagedCopies(id)))
+}
+
+// pruneDamaged deletes all damaged copies but the first. The replica must have caught up with its group.
+func (h *Host) pruneDamaged(id group.ID) (err error) {
+	for last := h.damagedCopies(id) - 1; last > 0 && err == nil; last-- {
+		err = os.RemoveAll(h.damagedCopy(id, last))
+	}
+	return err
 }
 
 func tombstoneChecksum(tombstone *wire.Tombstone) uint32 {
@@ -113,5 +144,6 @@ func (h *Host) discard(id group.ID, tombstone *wire.Tombstone) error {
 			return err
 		}
 	}
-	return errors.Join(h.setAside(id, discardSuffix), os.RemoveAll(h.replicaDir(id)+discardSuffix))
+	doomed := h.replicaDir(id) + discardSuffix
+	return errors.Join(os.RemoveAll(doomed), h.rename(id, doomed), os.RemoveAll(doomed))
 }

@@ -36,6 +36,8 @@ type Config struct {
 	Directory func(group.ID) replica.Machine
 	// Retired reports whether a group has ended for ever.
 	Retired func(group.ID) bool
+	// Failed, if set, hears that a replica cannot start, and should stop the node.
+	Failed  func(error)
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }

@@ -3,6 +3,7 @@ package host
 import (
 	crand "crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -127,7 +128,8 @@ func (r *runner) run() {
 		disk, err = r.open()
 	}
 	if err != nil {
-		r.fail(err)
+		r.refuse(err)
+		return
 	}
 	r.loop()
 	r.core.Close()
@@ -169,15 +171,29 @@ func (r *runner) open() (*store.Store, error) {
 		return nil, errors.Join(err, disk.Close())
 	}
 	if err != nil {
-		return nil, errors.Join(store.ErrCorrupt, err, disk.Close())
+		return nil, errors.Join(err, disk.Close())
 	}
 	return disk, nil
 }
 
 func (r *runner) setAside(cause error) {
 	r.log.Error("setting corrupt files aside; the replica will catch up from its group", "error", cause)
-	if err := r.host.setAside(r.id, corruptSuffix); err != nil {
+	if err := r.host.setAside(r.id); err != nil {
 		r.log.Error("cannot set the files aside", "error", err)
+	}
+}
+
+// refuse gives up on files that are not known to be damaged. Another release may read them, and if
+// every voter set its own aside, the group would be lost.
+func (r *runner) refuse(cause error) {
+	h := r.host
+	err := fmt.Errorf("cannot open the replica of %v in %s, and left it as it is: %w", r.id, h.replicaDir(r.id), cause)
+	r.log.Error("the replica cannot start", "error", err)
+	h.mu.Lock()
+	h.dropped[r.id] = time.Now()
+	h.mu.Unlock()
+	if h.Failed != nil {
+		h.Failed(err)
 	}
 }
 
@@ -250,7 +266,11 @@ func (r *runner) loop() {
 
 func (r *runner) publish() {
 	status := r.core.Status()
-	r.status.Store(status)
+	if before := r.status.Swap(status); status.Standing && !before.Standing {
+		if err := r.host.pruneDamaged(r.id); err != nil {
+			r.log.Error("cannot delete files that were set aside", "error", err)
+		}
+	}
 	voters, index := r.core.Voters()
 	if index == r.membersIndex {
 		return
