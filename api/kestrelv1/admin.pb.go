@@ -1149,9 +1149,12 @@ func (x *RetireRegionRequest) GetForce() bool {
 }
 
 type AddHomeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Home          string                 `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
-	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Home   string                 `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
+	Region string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	// Create a key space of that name: the homes NAME.00 to NAME.63, spread over all regions unless
+	// one is given. An ID belongs to the home whose number is its CRC-32 (IEEE) modulo 64.
+	Space         bool `protobuf:"varint,3,opt,name=space,proto3" json:"space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1198,6 +1201,13 @@ func (x *AddHomeRequest) GetRegion() string {
 		return x.Region
 	}
 	return ""
+}
+
+func (x *AddHomeRequest) GetSpace() bool {
+	if x != nil {
+		return x.Space
+	}
+	return false
 }
 
 type GrowRegionRequest struct {
@@ -1459,10 +1469,11 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x13RetireRegionRequest\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1c\n" +
 	"\tsuccessor\x18\x02 \x01(\tR\tsuccessor\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force\"<\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"R\n" +
 	"\x0eAddHomeRequest\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x16\n" +
-	"\x06region\x18\x02 \x01(\tR\x06region\"A\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
+	"\x05space\x18\x03 \x01(\bR\x05space\"A\n" +
 	"\x11GrowRegionRequest\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x14\n" +
 	"\x05cells\x18\x02 \x01(\rR\x05cells\"5\n" +

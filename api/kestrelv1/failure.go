@@ -16,6 +16,7 @@ var statusCodes = map[Failure_Reason]codes.Code{
 	Failure_DENIED:           codes.PermissionDenied,
 	Failure_NO_SESSION:       codes.Unauthenticated,
 	Failure_COMPACTED:        codes.OutOfRange,
+	Failure_EXISTS:           codes.AlreadyExists,
 }
 
 // Status is the failure as a call reports it: its reason's code, with the failure as the detail.

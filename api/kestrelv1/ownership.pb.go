@@ -61,21 +61,24 @@ const (
 	Failure_NO_SESSION Failure_Reason = 8
 	// The changes after a watch's revision are no longer kept: list again. [OUT_OF_RANGE]
 	Failure_COMPACTED Failure_Reason = 9
+	// The record that was to be created exists. [ALREADY_EXISTS]
+	Failure_EXISTS Failure_Reason = 10
 )
 
 // Enum value maps for Failure_Reason.
 var (
 	Failure_Reason_name = map[int32]string{
-		0: "UNKNOWN",
-		1: "FENCED",
-		2: "HELD",
-		3: "REFUSED",
-		4: "NOT_FOUND",
-		5: "INVALID",
-		6: "VERSION_MISMATCH",
-		7: "DENIED",
-		8: "NO_SESSION",
-		9: "COMPACTED",
+		0:  "UNKNOWN",
+		1:  "FENCED",
+		2:  "HELD",
+		3:  "REFUSED",
+		4:  "NOT_FOUND",
+		5:  "INVALID",
+		6:  "VERSION_MISMATCH",
+		7:  "DENIED",
+		8:  "NO_SESSION",
+		9:  "COMPACTED",
+		10: "EXISTS",
 	}
 	Failure_Reason_value = map[string]int32{
 		"UNKNOWN":          0,
@@ -88,6 +91,7 @@ var (
 		"DENIED":           7,
 		"NO_SESSION":       8,
 		"COMPACTED":        9,
+		"EXISTS":           10,
 	}
 )
 
@@ -225,7 +229,7 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{40, 0}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{41, 0}
 }
 
 // Failure says why an operation failed. Except for UNKNOWN, it did not and will not take effect.
@@ -981,7 +985,10 @@ type Grant struct {
 	Recalled bool `protobuf:"varint,7,opt,name=recalled,proto3" json:"recalled,omitempty"`
 	// Repeated after a move. A client that knows neither the lease nor the acquire releases the
 	// record to the pool.
-	Repeated      bool `protobuf:"varint,8,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	Repeated bool `protobuf:"varint,8,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	// More of the bundle follows. The session has all of it at the next event or EventsResponse of
+	// this cell that does not end in such a grant. Start work only then.
+	BundleFollows bool `protobuf:"varint,9,opt,name=bundle_follows,json=bundleFollows,proto3" json:"bundle_follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1068,6 +1075,13 @@ func (x *Grant) GetRecalled() bool {
 func (x *Grant) GetRepeated() bool {
 	if x != nil {
 		return x.Repeated
+	}
+	return false
+}
+
+func (x *Grant) GetBundleFollows() bool {
+	if x != nil {
+		return x.BundleFollows
 	}
 	return false
 }
@@ -1159,11 +1173,20 @@ type AcquireRequest struct {
 	// If the record is held, wait in its queue rather than fail. The grant then comes as an event,
 	// perhaps before this call returns.
 	Queue bool `protobuf:"varint,3,opt,name=queue,proto3" json:"queue,omitempty"`
-	// Records of a home with the same label pass to the same heir.
+	// The records of a home that one session holds under the same label move as one.
 	Bundle string `protobuf:"bytes,4,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	// Unique within the session, and needed with `queue`. With zero, the node chooses one, and itself
 	// cancels the acquire if it cannot report the outcome.
-	RequestId     uint64 `protobuf:"fixed64,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId uint64 `protobuf:"fixed64,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Fail with NOT_FOUND rather than create the record. If it is deleted while the request is
+	// queued, a REVOKED event names its key, and the request is over.
+	IfExists bool `protobuf:"varint,6,opt,name=if_exists,json=ifExists,proto3" json:"if_exists,omitempty"`
+	// With `queue`: recall the record from its owner, and fail with HELD unless that is in the
+	// session's pool. The rest of its bundle is granted too, under the same request ID.
+	Recall bool `protobuf:"varint,7,opt,name=recall,proto3" json:"recall,omitempty"`
+	// Create the record with a value, at version 1, or fail with EXISTS. It excludes `queue`,
+	// `if_exists` and `recall`.
+	Create        *Creation `protobuf:"bytes,8,opt,name=create,proto3" json:"create,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1233,9 +1256,84 @@ func (x *AcquireRequest) GetRequestId() uint64 {
 	return 0
 }
 
+func (x *AcquireRequest) GetIfExists() bool {
+	if x != nil {
+		return x.IfExists
+	}
+	return false
+}
+
+func (x *AcquireRequest) GetRecall() bool {
+	if x != nil {
+		return x.Recall
+	}
+	return false
+}
+
+func (x *AcquireRequest) GetCreate() *Creation {
+	if x != nil {
+		return x.Create
+	}
+	return nil
+}
+
+type Creation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Value []byte                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	// More records of the home to create in the same step, all or none, within the limits of a
+	// batch. They need a bundle and a request ID, and all the grants then come as events.
+	Mates         []*Creation_Mate `protobuf:"bytes,2,rep,name=mates,proto3" json:"mates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Creation) Reset() {
+	*x = Creation{}
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Creation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Creation) ProtoMessage() {}
+
+func (x *Creation) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Creation.ProtoReflect.Descriptor instead.
+func (*Creation) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Creation) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Creation) GetMates() []*Creation_Mate {
+	if x != nil {
+		return x.Mates
+	}
+	return nil
+}
+
 type AcquireResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unset if the request is queued.
+	// Unset if the grant comes as an event.
 	Grant     *Grant `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
 	RequestId uint64 `protobuf:"fixed64,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The attachment that the lease or the place in the queue belongs to, and where the grant falls
@@ -1250,7 +1348,7 @@ type AcquireResponse struct {
 
 func (x *AcquireResponse) Reset() {
 	*x = AcquireResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[14]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1360,7 @@ func (x *AcquireResponse) String() string {
 func (*AcquireResponse) ProtoMessage() {}
 
 func (x *AcquireResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[14]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1373,7 @@ func (x *AcquireResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireResponse.ProtoReflect.Descriptor instead.
 func (*AcquireResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{14}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AcquireResponse) GetGrant() *Grant {
@@ -1318,7 +1416,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[15]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1428,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[15]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1441,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{15}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CancelRequest) GetSession() string {
@@ -1375,7 +1473,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[16]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1485,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[16]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1498,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{16}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{17}
 }
 
 type ReleaseRequest struct {
@@ -1414,15 +1512,18 @@ type ReleaseRequest struct {
 	// Passes the record to its pool if nobody is queued.
 	ToPool bool `protobuf:"varint,5,opt,name=to_pool,json=toPool,proto3" json:"to_pool,omitempty"`
 	// As in BatchRequest.
-	RequestId     uint64 `protobuf:"fixed64,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Retry         bool   `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`
+	RequestId uint64 `protobuf:"fixed64,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Retry     bool   `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`
+	// The fences of other records of the bundle, which are given up in the same step. A handoff
+	// recalls those that it does not name, and takes place once they too have been released.
+	BundleFences  []uint64 `protobuf:"varint,8,rep,packed,name=bundle_fences,json=bundleFences,proto3" json:"bundle_fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[17]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1535,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[17]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1548,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseRequest) GetSession() string {
@@ -1499,6 +1600,13 @@ func (x *ReleaseRequest) GetRetry() bool {
 	return false
 }
 
+func (x *ReleaseRequest) GetBundleFences() []uint64 {
+	if x != nil {
+		return x.BundleFences
+	}
+	return nil
+}
+
 type ReleaseResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1507,7 +1615,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[18]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1627,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[18]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1640,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{18}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{19}
 }
 
 type PrepareHandoffRequest struct {
@@ -1546,7 +1654,7 @@ type PrepareHandoffRequest struct {
 
 func (x *PrepareHandoffRequest) Reset() {
 	*x = PrepareHandoffRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[19]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1666,7 @@ func (x *PrepareHandoffRequest) String() string {
 func (*PrepareHandoffRequest) ProtoMessage() {}
 
 func (x *PrepareHandoffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[19]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1679,7 @@ func (x *PrepareHandoffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareHandoffRequest.ProtoReflect.Descriptor instead.
 func (*PrepareHandoffRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PrepareHandoffRequest) GetKey() string {
@@ -1596,7 +1704,7 @@ type PrepareHandoffResponse struct {
 
 func (x *PrepareHandoffResponse) Reset() {
 	*x = PrepareHandoffResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[20]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1716,7 @@ func (x *PrepareHandoffResponse) String() string {
 func (*PrepareHandoffResponse) ProtoMessage() {}
 
 func (x *PrepareHandoffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[20]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1729,7 @@ func (x *PrepareHandoffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareHandoffResponse.ProtoReflect.Descriptor instead.
 func (*PrepareHandoffResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{21}
 }
 
 type PutRequest struct {
@@ -1636,7 +1744,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[21]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1756,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[21]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1769,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PutRequest) GetKey() string {
@@ -1701,7 +1809,7 @@ type PutResponse struct {
 
 func (x *PutResponse) Reset() {
 	*x = PutResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[22]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1821,7 @@ func (x *PutResponse) String() string {
 func (*PutResponse) ProtoMessage() {}
 
 func (x *PutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[22]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1834,7 @@ func (x *PutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
 func (*PutResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PutResponse) GetVersion() uint64 {
@@ -1747,7 +1855,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[23]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1867,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[23]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1880,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{23}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeleteRequest) GetKey() string {
@@ -1804,7 +1912,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[24]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1924,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[24]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1937,7 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{24}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{25}
 }
 
 type Mutation struct {
@@ -1852,7 +1960,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[25]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1972,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[25]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1985,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{25}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Mutation) GetKey() string {
@@ -1949,7 +2057,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[26]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2069,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[26]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2082,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{26}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BatchRequest) GetSession() string {
@@ -2022,7 +2130,7 @@ type BatchResponse struct {
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[27]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2142,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[27]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2155,7 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{27}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BatchResponse) GetVersions() []uint64 {
@@ -2068,7 +2176,7 @@ type OperateRequest struct {
 
 func (x *OperateRequest) Reset() {
 	*x = OperateRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[28]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2188,7 @@ func (x *OperateRequest) String() string {
 func (*OperateRequest) ProtoMessage() {}
 
 func (x *OperateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[28]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2201,7 @@ func (x *OperateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperateRequest.ProtoReflect.Descriptor instead.
 func (*OperateRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{28}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OperateRequest) GetSession() string {
@@ -2130,7 +2238,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[29]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2250,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[29]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2263,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{29}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Operation) GetTag() uint64 {
@@ -2267,7 +2375,7 @@ type OperateResponse struct {
 
 func (x *OperateResponse) Reset() {
 	*x = OperateResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[30]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2387,7 @@ func (x *OperateResponse) String() string {
 func (*OperateResponse) ProtoMessage() {}
 
 func (x *OperateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[30]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2400,7 @@ func (x *OperateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperateResponse.ProtoReflect.Descriptor instead.
 func (*OperateResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{30}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OperateResponse) GetResults() []*OperationResult {
@@ -2318,7 +2426,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[31]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2438,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[31]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2451,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{31}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *OperationResult) GetTag() uint64 {
@@ -2400,7 +2508,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[32]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2520,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[32]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2533,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{32}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Record) GetKey() string {
@@ -2493,7 +2601,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[33]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2613,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[33]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2626,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{33}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetRequest) GetKey() string {
@@ -2537,7 +2645,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[34]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2657,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[34]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2670,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{34}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetResponse) GetRecord() *Record {
@@ -2592,7 +2700,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[35]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2712,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[35]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2725,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{35}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListRequest) GetPrefix() string {
@@ -2673,7 +2781,7 @@ type ReadPoint struct {
 
 func (x *ReadPoint) Reset() {
 	*x = ReadPoint{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[36]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2793,7 @@ func (x *ReadPoint) String() string {
 func (*ReadPoint) ProtoMessage() {}
 
 func (x *ReadPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[36]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2806,7 @@ func (x *ReadPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPoint.ProtoReflect.Descriptor instead.
 func (*ReadPoint) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{36}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReadPoint) GetCell() uint64 {
@@ -2729,7 +2837,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[37]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2849,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[37]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2862,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{37}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListResponse) GetRecords() []*Record {
@@ -2797,7 +2905,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[38]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2917,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[38]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2930,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{38}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WatchRequest) GetPrefix() string {
@@ -2851,7 +2959,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[39]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +2971,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[39]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +2984,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{39}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WatchResponse) GetChanges() []*Change {
@@ -2904,7 +3012,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[40]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2916,7 +3024,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[40]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2929,7 +3037,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{40}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Change) GetKind() Change_Kind {
@@ -2962,7 +3070,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[41]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3082,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[41]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3095,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{41}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LocateRequest) GetKey() string {
@@ -3009,7 +3117,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3129,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[42]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3034,7 +3142,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{42}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *LocateResponse) GetCell() string {
@@ -3069,7 +3177,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3189,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[43]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3202,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{43}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RevokeRequest) GetKey() string {
@@ -3119,7 +3227,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[44]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3239,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[44]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3252,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{44}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{45}
 }
 
 // DrainRequest names exactly one of a session, a controller and a site. The last two need an
@@ -3156,14 +3264,17 @@ type DrainRequest struct {
 	Controller string `protobuf:"bytes,2,opt,name=controller,proto3" json:"controller,omitempty"`
 	Site       string `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
 	// Lets them inherit records again.
-	Undo          bool `protobuf:"varint,4,opt,name=undo,proto3" json:"undo,omitempty"`
+	Undo bool `protobuf:"varint,4,opt,name=undo,proto3" json:"undo,omitempty"`
+	// With a session: the name of a controller on this node that takes all its records, whatever
+	// its capacity. By default that is one of the same name and pool, if there is any.
+	To            string `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[45]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3175,7 +3286,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[45]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3188,7 +3299,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{45}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DrainRequest) GetSession() string {
@@ -3219,6 +3330,13 @@ func (x *DrainRequest) GetUndo() bool {
 	return false
 }
 
+func (x *DrainRequest) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
 type DrainResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many records they still hold.
@@ -3229,7 +3347,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[46]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3359,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_ownership_proto_msgTypes[46]
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3372,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{46}
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DrainResponse) GetRemaining() uint64 {
@@ -3264,18 +3382,70 @@ func (x *DrainResponse) GetRemaining() uint64 {
 	return 0
 }
 
+type Creation_Mate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Creation_Mate) Reset() {
+	*x = Creation_Mate{}
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Creation_Mate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Creation_Mate) ProtoMessage() {}
+
+func (x *Creation_Mate) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_ownership_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Creation_Mate.ProtoReflect.Descriptor instead.
+func (*Creation_Mate) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{14, 0}
+}
+
+func (x *Creation_Mate) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Creation_Mate) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 var File_kestrel_v1_ownership_proto protoreflect.FileDescriptor
 
 const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\n" +
 	"\x1akestrel/v1/ownership.proto\x12\n" +
-	"kestrel.v1\"\xb9\x02\n" +
+	"kestrel.v1\"\xc5\x02\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.kestrel.v1.Failure.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1a\n" +
 	"\bversions\x18\x04 \x03(\x04R\bversions\x12\x16\n" +
-	"\x06fenced\x18\x05 \x01(\bR\x06fenced\"\x95\x01\n" +
+	"\x06fenced\x18\x05 \x01(\bR\x06fenced\"\xa1\x01\n" +
 	"\x06Reason\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\n" +
 	"\n" +
@@ -3289,7 +3459,10 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x06DENIED\x10\a\x12\x0e\n" +
 	"\n" +
 	"NO_SESSION\x10\b\x12\r\n" +
-	"\tCOMPACTED\x10\t\"X\n" +
+	"\tCOMPACTED\x10\t\x12\n" +
+	"\n" +
+	"\x06EXISTS\x10\n" +
+	"\"X\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x1e\n" +
 	"\n" +
@@ -3349,7 +3522,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\aREVOKED\x10\x01\x12\n" +
 	"\n" +
 	"\x06MOVING\x10\x02\x12\t\n" +
-	"\x05MOVED\x10\x03J\x04\b\x04\x10\x05\"\xce\x01\n" +
+	"\x05MOVED\x10\x03J\x04\b\x04\x10\x05\"\xf5\x01\n" +
 	"\x05Grant\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x14\n" +
@@ -3359,17 +3532,27 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x06 \x01(\x06R\trequestId\x12\x1a\n" +
 	"\brecalled\x18\a \x01(\bR\brecalled\x12\x1a\n" +
-	"\brepeated\x18\b \x01(\bR\brepeated\"/\n" +
+	"\brepeated\x18\b \x01(\bR\brepeated\x12%\n" +
+	"\x0ebundle_follows\x18\t \x01(\bR\rbundleFollows\"/\n" +
 	"\x13CloseSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\"\x16\n" +
-	"\x14CloseSessionResponse\"\x89\x01\n" +
+	"\x14CloseSessionResponse\"\xec\x01\n" +
 	"\x0eAcquireRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
 	"\x05queue\x18\x03 \x01(\bR\x05queue\x12\x16\n" +
 	"\x06bundle\x18\x04 \x01(\tR\x06bundle\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\x06R\trequestId\"\x9b\x01\n" +
+	"request_id\x18\x05 \x01(\x06R\trequestId\x12\x1b\n" +
+	"\tif_exists\x18\x06 \x01(\bR\bifExists\x12\x16\n" +
+	"\x06recall\x18\a \x01(\bR\x06recall\x12,\n" +
+	"\x06create\x18\b \x01(\v2\x14.kestrel.v1.CreationR\x06create\"\x81\x01\n" +
+	"\bCreation\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\fR\x05value\x12/\n" +
+	"\x05mates\x18\x02 \x03(\v2\x19.kestrel.v1.Creation.MateR\x05mates\x1a.\n" +
+	"\x04Mate\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x9b\x01\n" +
 	"\x0fAcquireResponse\x12'\n" +
 	"\x05grant\x18\x01 \x01(\v2\x11.kestrel.v1.GrantR\x05grant\x12\x1d\n" +
 	"\n" +
@@ -3381,7 +3564,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x06R\trequestId\"\x10\n" +
-	"\x0eCancelResponse\"\xb0\x01\n" +
+	"\x0eCancelResponse\"\xd5\x01\n" +
 	"\x0eReleaseRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -3390,7 +3573,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\ato_pool\x18\x05 \x01(\bR\x06toPool\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x06 \x01(\x06R\trequestId\x12\x14\n" +
-	"\x05retry\x18\a \x01(\bR\x05retry\"\x11\n" +
+	"\x05retry\x18\a \x01(\bR\x05retry\x12#\n" +
+	"\rbundle_fences\x18\b \x03(\x04R\fbundleFences\"\x11\n" +
 	"\x0fReleaseResponse\"9\n" +
 	"\x15PrepareHandoffRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
@@ -3506,14 +3690,15 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\rRevokeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\x10\n" +
-	"\x0eRevokeResponse\"p\n" +
+	"\x0eRevokeResponse\"\x80\x01\n" +
 	"\fDrainRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x1e\n" +
 	"\n" +
 	"controller\x18\x02 \x01(\tR\n" +
 	"controller\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12\x12\n" +
-	"\x04undo\x18\x04 \x01(\bR\x04undo\"-\n" +
+	"\x04undo\x18\x04 \x01(\bR\x04undo\x12\x0e\n" +
+	"\x02to\x18\x05 \x01(\tR\x02to\"-\n" +
 	"\rDrainResponse\x12\x1c\n" +
 	"\tremaining\x18\x01 \x01(\x04R\tremaining2\x89\n" +
 	"\n" +
@@ -3551,7 +3736,7 @@ func file_kestrel_v1_ownership_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_ownership_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kestrel_v1_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_kestrel_v1_ownership_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_kestrel_v1_ownership_proto_goTypes = []any{
 	(Failure_Reason)(0),            // 0: kestrel.v1.Failure.Reason
 	(SessionEvent_Kind)(0),         // 1: kestrel.v1.SessionEvent.Kind
@@ -3570,39 +3755,41 @@ var file_kestrel_v1_ownership_proto_goTypes = []any{
 	(*CloseSessionRequest)(nil),    // 14: kestrel.v1.CloseSessionRequest
 	(*CloseSessionResponse)(nil),   // 15: kestrel.v1.CloseSessionResponse
 	(*AcquireRequest)(nil),         // 16: kestrel.v1.AcquireRequest
-	(*AcquireResponse)(nil),        // 17: kestrel.v1.AcquireResponse
-	(*CancelRequest)(nil),          // 18: kestrel.v1.CancelRequest
-	(*CancelResponse)(nil),         // 19: kestrel.v1.CancelResponse
-	(*ReleaseRequest)(nil),         // 20: kestrel.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),        // 21: kestrel.v1.ReleaseResponse
-	(*PrepareHandoffRequest)(nil),  // 22: kestrel.v1.PrepareHandoffRequest
-	(*PrepareHandoffResponse)(nil), // 23: kestrel.v1.PrepareHandoffResponse
-	(*PutRequest)(nil),             // 24: kestrel.v1.PutRequest
-	(*PutResponse)(nil),            // 25: kestrel.v1.PutResponse
-	(*DeleteRequest)(nil),          // 26: kestrel.v1.DeleteRequest
-	(*DeleteResponse)(nil),         // 27: kestrel.v1.DeleteResponse
-	(*Mutation)(nil),               // 28: kestrel.v1.Mutation
-	(*BatchRequest)(nil),           // 29: kestrel.v1.BatchRequest
-	(*BatchResponse)(nil),          // 30: kestrel.v1.BatchResponse
-	(*OperateRequest)(nil),         // 31: kestrel.v1.OperateRequest
-	(*Operation)(nil),              // 32: kestrel.v1.Operation
-	(*OperateResponse)(nil),        // 33: kestrel.v1.OperateResponse
-	(*OperationResult)(nil),        // 34: kestrel.v1.OperationResult
-	(*Record)(nil),                 // 35: kestrel.v1.Record
-	(*GetRequest)(nil),             // 36: kestrel.v1.GetRequest
-	(*GetResponse)(nil),            // 37: kestrel.v1.GetResponse
-	(*ListRequest)(nil),            // 38: kestrel.v1.ListRequest
-	(*ReadPoint)(nil),              // 39: kestrel.v1.ReadPoint
-	(*ListResponse)(nil),           // 40: kestrel.v1.ListResponse
-	(*WatchRequest)(nil),           // 41: kestrel.v1.WatchRequest
-	(*WatchResponse)(nil),          // 42: kestrel.v1.WatchResponse
-	(*Change)(nil),                 // 43: kestrel.v1.Change
-	(*LocateRequest)(nil),          // 44: kestrel.v1.LocateRequest
-	(*LocateResponse)(nil),         // 45: kestrel.v1.LocateResponse
-	(*RevokeRequest)(nil),          // 46: kestrel.v1.RevokeRequest
-	(*RevokeResponse)(nil),         // 47: kestrel.v1.RevokeResponse
-	(*DrainRequest)(nil),           // 48: kestrel.v1.DrainRequest
-	(*DrainResponse)(nil),          // 49: kestrel.v1.DrainResponse
+	(*Creation)(nil),               // 17: kestrel.v1.Creation
+	(*AcquireResponse)(nil),        // 18: kestrel.v1.AcquireResponse
+	(*CancelRequest)(nil),          // 19: kestrel.v1.CancelRequest
+	(*CancelResponse)(nil),         // 20: kestrel.v1.CancelResponse
+	(*ReleaseRequest)(nil),         // 21: kestrel.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),        // 22: kestrel.v1.ReleaseResponse
+	(*PrepareHandoffRequest)(nil),  // 23: kestrel.v1.PrepareHandoffRequest
+	(*PrepareHandoffResponse)(nil), // 24: kestrel.v1.PrepareHandoffResponse
+	(*PutRequest)(nil),             // 25: kestrel.v1.PutRequest
+	(*PutResponse)(nil),            // 26: kestrel.v1.PutResponse
+	(*DeleteRequest)(nil),          // 27: kestrel.v1.DeleteRequest
+	(*DeleteResponse)(nil),         // 28: kestrel.v1.DeleteResponse
+	(*Mutation)(nil),               // 29: kestrel.v1.Mutation
+	(*BatchRequest)(nil),           // 30: kestrel.v1.BatchRequest
+	(*BatchResponse)(nil),          // 31: kestrel.v1.BatchResponse
+	(*OperateRequest)(nil),         // 32: kestrel.v1.OperateRequest
+	(*Operation)(nil),              // 33: kestrel.v1.Operation
+	(*OperateResponse)(nil),        // 34: kestrel.v1.OperateResponse
+	(*OperationResult)(nil),        // 35: kestrel.v1.OperationResult
+	(*Record)(nil),                 // 36: kestrel.v1.Record
+	(*GetRequest)(nil),             // 37: kestrel.v1.GetRequest
+	(*GetResponse)(nil),            // 38: kestrel.v1.GetResponse
+	(*ListRequest)(nil),            // 39: kestrel.v1.ListRequest
+	(*ReadPoint)(nil),              // 40: kestrel.v1.ReadPoint
+	(*ListResponse)(nil),           // 41: kestrel.v1.ListResponse
+	(*WatchRequest)(nil),           // 42: kestrel.v1.WatchRequest
+	(*WatchResponse)(nil),          // 43: kestrel.v1.WatchResponse
+	(*Change)(nil),                 // 44: kestrel.v1.Change
+	(*LocateRequest)(nil),          // 45: kestrel.v1.LocateRequest
+	(*LocateResponse)(nil),         // 46: kestrel.v1.LocateResponse
+	(*RevokeRequest)(nil),          // 47: kestrel.v1.RevokeRequest
+	(*RevokeResponse)(nil),         // 48: kestrel.v1.RevokeResponse
+	(*DrainRequest)(nil),           // 49: kestrel.v1.DrainRequest
+	(*DrainResponse)(nil),          // 50: kestrel.v1.DrainResponse
+	(*Creation_Mate)(nil),          // 51: kestrel.v1.Creation.Mate
 }
 var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.Failure.reason:type_name -> kestrel.v1.Failure.Reason
@@ -3612,69 +3799,71 @@ var file_kestrel_v1_ownership_proto_depIdxs = []int32{
 	12, // 4: kestrel.v1.EventsResponse.events:type_name -> kestrel.v1.SessionEvent
 	1,  // 5: kestrel.v1.SessionEvent.kind:type_name -> kestrel.v1.SessionEvent.Kind
 	13, // 6: kestrel.v1.SessionEvent.grant:type_name -> kestrel.v1.Grant
-	13, // 7: kestrel.v1.AcquireResponse.grant:type_name -> kestrel.v1.Grant
-	4,  // 8: kestrel.v1.AcquireResponse.cursor:type_name -> kestrel.v1.Cursor
-	28, // 9: kestrel.v1.BatchRequest.mutations:type_name -> kestrel.v1.Mutation
-	32, // 10: kestrel.v1.OperateRequest.operations:type_name -> kestrel.v1.Operation
-	29, // 11: kestrel.v1.Operation.batch:type_name -> kestrel.v1.BatchRequest
-	16, // 12: kestrel.v1.Operation.acquire:type_name -> kestrel.v1.AcquireRequest
-	18, // 13: kestrel.v1.Operation.cancel:type_name -> kestrel.v1.CancelRequest
-	20, // 14: kestrel.v1.Operation.release:type_name -> kestrel.v1.ReleaseRequest
-	36, // 15: kestrel.v1.Operation.get:type_name -> kestrel.v1.GetRequest
-	34, // 16: kestrel.v1.OperateResponse.results:type_name -> kestrel.v1.OperationResult
-	3,  // 17: kestrel.v1.OperationResult.failure:type_name -> kestrel.v1.Failure
-	17, // 18: kestrel.v1.OperationResult.acquire:type_name -> kestrel.v1.AcquireResponse
-	35, // 19: kestrel.v1.OperationResult.record:type_name -> kestrel.v1.Record
-	35, // 20: kestrel.v1.GetResponse.record:type_name -> kestrel.v1.Record
-	39, // 21: kestrel.v1.ListRequest.read_at:type_name -> kestrel.v1.ReadPoint
-	35, // 22: kestrel.v1.ListResponse.records:type_name -> kestrel.v1.Record
-	39, // 23: kestrel.v1.ListResponse.read_at:type_name -> kestrel.v1.ReadPoint
-	43, // 24: kestrel.v1.WatchResponse.changes:type_name -> kestrel.v1.Change
-	2,  // 25: kestrel.v1.Change.kind:type_name -> kestrel.v1.Change.Kind
-	35, // 26: kestrel.v1.Change.record:type_name -> kestrel.v1.Record
-	5,  // 27: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
-	7,  // 28: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
-	7,  // 29: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
-	10, // 30: kestrel.v1.Ownership.Events:input_type -> kestrel.v1.EventsRequest
-	14, // 31: kestrel.v1.Ownership.CloseSession:input_type -> kestrel.v1.CloseSessionRequest
-	16, // 32: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
-	18, // 33: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
-	20, // 34: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
-	22, // 35: kestrel.v1.Ownership.PrepareHandoff:input_type -> kestrel.v1.PrepareHandoffRequest
-	24, // 36: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
-	26, // 37: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
-	29, // 38: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
-	31, // 39: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
-	36, // 40: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
-	38, // 41: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
-	41, // 42: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
-	44, // 43: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
-	46, // 44: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
-	48, // 45: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
-	6,  // 46: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
-	8,  // 47: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
-	8,  // 48: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
-	11, // 49: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
-	15, // 50: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
-	17, // 51: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
-	19, // 52: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
-	21, // 53: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
-	23, // 54: kestrel.v1.Ownership.PrepareHandoff:output_type -> kestrel.v1.PrepareHandoffResponse
-	25, // 55: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
-	27, // 56: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
-	30, // 57: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
-	33, // 58: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
-	37, // 59: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
-	40, // 60: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
-	42, // 61: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
-	45, // 62: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
-	47, // 63: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
-	49, // 64: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
-	46, // [46:65] is the sub-list for method output_type
-	27, // [27:46] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	17, // 7: kestrel.v1.AcquireRequest.create:type_name -> kestrel.v1.Creation
+	51, // 8: kestrel.v1.Creation.mates:type_name -> kestrel.v1.Creation.Mate
+	13, // 9: kestrel.v1.AcquireResponse.grant:type_name -> kestrel.v1.Grant
+	4,  // 10: kestrel.v1.AcquireResponse.cursor:type_name -> kestrel.v1.Cursor
+	29, // 11: kestrel.v1.BatchRequest.mutations:type_name -> kestrel.v1.Mutation
+	33, // 12: kestrel.v1.OperateRequest.operations:type_name -> kestrel.v1.Operation
+	30, // 13: kestrel.v1.Operation.batch:type_name -> kestrel.v1.BatchRequest
+	16, // 14: kestrel.v1.Operation.acquire:type_name -> kestrel.v1.AcquireRequest
+	19, // 15: kestrel.v1.Operation.cancel:type_name -> kestrel.v1.CancelRequest
+	21, // 16: kestrel.v1.Operation.release:type_name -> kestrel.v1.ReleaseRequest
+	37, // 17: kestrel.v1.Operation.get:type_name -> kestrel.v1.GetRequest
+	35, // 18: kestrel.v1.OperateResponse.results:type_name -> kestrel.v1.OperationResult
+	3,  // 19: kestrel.v1.OperationResult.failure:type_name -> kestrel.v1.Failure
+	18, // 20: kestrel.v1.OperationResult.acquire:type_name -> kestrel.v1.AcquireResponse
+	36, // 21: kestrel.v1.OperationResult.record:type_name -> kestrel.v1.Record
+	36, // 22: kestrel.v1.GetResponse.record:type_name -> kestrel.v1.Record
+	40, // 23: kestrel.v1.ListRequest.read_at:type_name -> kestrel.v1.ReadPoint
+	36, // 24: kestrel.v1.ListResponse.records:type_name -> kestrel.v1.Record
+	40, // 25: kestrel.v1.ListResponse.read_at:type_name -> kestrel.v1.ReadPoint
+	44, // 26: kestrel.v1.WatchResponse.changes:type_name -> kestrel.v1.Change
+	2,  // 27: kestrel.v1.Change.kind:type_name -> kestrel.v1.Change.Kind
+	36, // 28: kestrel.v1.Change.record:type_name -> kestrel.v1.Record
+	5,  // 29: kestrel.v1.Ownership.OpenSession:input_type -> kestrel.v1.OpenSessionRequest
+	7,  // 30: kestrel.v1.Ownership.Renew:input_type -> kestrel.v1.RenewRequest
+	7,  // 31: kestrel.v1.Ownership.KeepAlive:input_type -> kestrel.v1.RenewRequest
+	10, // 32: kestrel.v1.Ownership.Events:input_type -> kestrel.v1.EventsRequest
+	14, // 33: kestrel.v1.Ownership.CloseSession:input_type -> kestrel.v1.CloseSessionRequest
+	16, // 34: kestrel.v1.Ownership.Acquire:input_type -> kestrel.v1.AcquireRequest
+	19, // 35: kestrel.v1.Ownership.Cancel:input_type -> kestrel.v1.CancelRequest
+	21, // 36: kestrel.v1.Ownership.Release:input_type -> kestrel.v1.ReleaseRequest
+	23, // 37: kestrel.v1.Ownership.PrepareHandoff:input_type -> kestrel.v1.PrepareHandoffRequest
+	25, // 38: kestrel.v1.Ownership.Put:input_type -> kestrel.v1.PutRequest
+	27, // 39: kestrel.v1.Ownership.Delete:input_type -> kestrel.v1.DeleteRequest
+	30, // 40: kestrel.v1.Ownership.Batch:input_type -> kestrel.v1.BatchRequest
+	32, // 41: kestrel.v1.Ownership.Operate:input_type -> kestrel.v1.OperateRequest
+	37, // 42: kestrel.v1.Ownership.Get:input_type -> kestrel.v1.GetRequest
+	39, // 43: kestrel.v1.Ownership.List:input_type -> kestrel.v1.ListRequest
+	42, // 44: kestrel.v1.Ownership.Watch:input_type -> kestrel.v1.WatchRequest
+	45, // 45: kestrel.v1.Ownership.Locate:input_type -> kestrel.v1.LocateRequest
+	47, // 46: kestrel.v1.Ownership.Revoke:input_type -> kestrel.v1.RevokeRequest
+	49, // 47: kestrel.v1.Ownership.Drain:input_type -> kestrel.v1.DrainRequest
+	6,  // 48: kestrel.v1.Ownership.OpenSession:output_type -> kestrel.v1.OpenSessionResponse
+	8,  // 49: kestrel.v1.Ownership.Renew:output_type -> kestrel.v1.RenewResponse
+	8,  // 50: kestrel.v1.Ownership.KeepAlive:output_type -> kestrel.v1.RenewResponse
+	11, // 51: kestrel.v1.Ownership.Events:output_type -> kestrel.v1.EventsResponse
+	15, // 52: kestrel.v1.Ownership.CloseSession:output_type -> kestrel.v1.CloseSessionResponse
+	18, // 53: kestrel.v1.Ownership.Acquire:output_type -> kestrel.v1.AcquireResponse
+	20, // 54: kestrel.v1.Ownership.Cancel:output_type -> kestrel.v1.CancelResponse
+	22, // 55: kestrel.v1.Ownership.Release:output_type -> kestrel.v1.ReleaseResponse
+	24, // 56: kestrel.v1.Ownership.PrepareHandoff:output_type -> kestrel.v1.PrepareHandoffResponse
+	26, // 57: kestrel.v1.Ownership.Put:output_type -> kestrel.v1.PutResponse
+	28, // 58: kestrel.v1.Ownership.Delete:output_type -> kestrel.v1.DeleteResponse
+	31, // 59: kestrel.v1.Ownership.Batch:output_type -> kestrel.v1.BatchResponse
+	34, // 60: kestrel.v1.Ownership.Operate:output_type -> kestrel.v1.OperateResponse
+	38, // 61: kestrel.v1.Ownership.Get:output_type -> kestrel.v1.GetResponse
+	41, // 62: kestrel.v1.Ownership.List:output_type -> kestrel.v1.ListResponse
+	43, // 63: kestrel.v1.Ownership.Watch:output_type -> kestrel.v1.WatchResponse
+	46, // 64: kestrel.v1.Ownership.Locate:output_type -> kestrel.v1.LocateResponse
+	48, // 65: kestrel.v1.Ownership.Revoke:output_type -> kestrel.v1.RevokeResponse
+	50, // 66: kestrel.v1.Ownership.Drain:output_type -> kestrel.v1.DrainResponse
+	48, // [48:67] is the sub-list for method output_type
+	29, // [29:48] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_ownership_proto_init() }
@@ -3683,24 +3872,24 @@ func file_kestrel_v1_ownership_proto_init() {
 		return
 	}
 	file_kestrel_v1_ownership_proto_msgTypes[8].OneofWrappers = []any{}
-	file_kestrel_v1_ownership_proto_msgTypes[21].OneofWrappers = []any{}
-	file_kestrel_v1_ownership_proto_msgTypes[23].OneofWrappers = []any{}
-	file_kestrel_v1_ownership_proto_msgTypes[25].OneofWrappers = []any{}
-	file_kestrel_v1_ownership_proto_msgTypes[29].OneofWrappers = []any{
+	file_kestrel_v1_ownership_proto_msgTypes[22].OneofWrappers = []any{}
+	file_kestrel_v1_ownership_proto_msgTypes[24].OneofWrappers = []any{}
+	file_kestrel_v1_ownership_proto_msgTypes[26].OneofWrappers = []any{}
+	file_kestrel_v1_ownership_proto_msgTypes[30].OneofWrappers = []any{
 		(*Operation_Batch)(nil),
 		(*Operation_Acquire)(nil),
 		(*Operation_Cancel)(nil),
 		(*Operation_Release)(nil),
 		(*Operation_Get)(nil),
 	}
-	file_kestrel_v1_ownership_proto_msgTypes[38].OneofWrappers = []any{}
+	file_kestrel_v1_ownership_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_ownership_proto_rawDesc), len(file_kestrel_v1_ownership_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   47,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

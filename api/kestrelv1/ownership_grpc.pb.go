@@ -72,7 +72,8 @@ type OwnershipClient interface {
 	KeepAlive(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RenewRequest, RenewResponse], error)
 	// Events pushes the session's grants. It replaces the session's previous Events call.
 	Events(ctx context.Context, in *EventsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EventsResponse], error)
-	// CloseSession ends every lease at once. Records pass to their queue or pool.
+	// CloseSession ends every lease at once. Records pass to their queue, or to a controller of
+	// the same name and pool on this node, or to their pool.
 	CloseSession(ctx context.Context, in *CloseSessionRequest, opts ...grpc.CallOption) (*CloseSessionResponse, error)
 	// Acquire takes a record's lease, creating the record if need be. Never send one twice: if its
 	// outcome is unknown, Cancel it until that succeeds and try again under a new request ID.
@@ -345,7 +346,8 @@ type OwnershipServer interface {
 	KeepAlive(grpc.BidiStreamingServer[RenewRequest, RenewResponse]) error
 	// Events pushes the session's grants. It replaces the session's previous Events call.
 	Events(*EventsRequest, grpc.ServerStreamingServer[EventsResponse]) error
-	// CloseSession ends every lease at once. Records pass to their queue or pool.
+	// CloseSession ends every lease at once. Records pass to their queue, or to a controller of
+	// the same name and pool on this node, or to their pool.
 	CloseSession(context.Context, *CloseSessionRequest) (*CloseSessionResponse, error)
 	// Acquire takes a record's lease, creating the record if need be. Never send one twice: if its
 	// outcome is unknown, Cancel it until that succeeds and try again under a new request ID.

@@ -44,6 +44,7 @@ const (
 	// A watch starts before the oldest event that this replica has.
 	Code_COMPACTED Code = 10
 	Code_CANCELLED Code = 11
+	Code_EXISTS    Code = 15
 	// The home is not served here. Result.home is set if it is frozen or has moved away.
 	Code_WRONG_CELL Code = 12
 	Code_TOO_OLD    Code = 13
@@ -66,6 +67,7 @@ var (
 		9:  "UNKNOWN",
 		10: "COMPACTED",
 		11: "CANCELLED",
+		15: "EXISTS",
 		12: "WRONG_CELL",
 		13: "TOO_OLD",
 		14: "EARLY",
@@ -83,6 +85,7 @@ var (
 		"UNKNOWN":          9,
 		"COMPACTED":        10,
 		"CANCELLED":        11,
+		"EXISTS":           15,
 		"WRONG_CELL":       12,
 		"TOO_OLD":          13,
 		"EARLY":            14,
@@ -456,7 +459,10 @@ type Operation struct {
 	//	*Operation_AddHome
 	//	*Operation_Move
 	//	*Operation_RaiseFences
-	Kind          isOperation_Kind `protobuf_oneof:"kind"`
+	Kind isOperation_Kind `protobuf_oneof:"kind"`
+	// For an attach, acquire or idle detach: the session's last renewal at the sending node. What a
+	// node that the session has left says of its capacity and prefixes is ignored.
+	Renewal       uint64 `protobuf:"varint,17,opt,name=renewal,proto3" json:"renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,6 +636,13 @@ func (x *Operation) GetRaiseFences() *RaiseFences {
 		}
 	}
 	return nil
+}
+
+func (x *Operation) GetRenewal() uint64 {
+	if x != nil {
+		return x.Renewal
+	}
+	return 0
 }
 
 type isOperation_Kind interface {
@@ -842,7 +855,7 @@ func (x *Mutation) GetAfter() uint64 {
 	return 0
 }
 
-// Controller describes a session. It is fixed for the session's life.
+// Controller describes a session. Only its prefixes change, with its certificate.
 type Controller struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -931,13 +944,20 @@ func (x *Controller) GetPrefixes() []string {
 }
 
 // Acquire creates the record and attaches the session if need be. A direct grant comes only in
-// the result; a grant from the queue comes in the session's stream.
+// the result. A grant from the queue, or of several records, comes in the session's stream, and
+// the code is then QUEUED.
 type Acquire struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Queue         bool                   `protobuf:"varint,2,opt,name=queue,proto3" json:"queue,omitempty"`
-	Bundle        string                 `protobuf:"bytes,3,opt,name=bundle,proto3" json:"bundle,omitempty"`
-	Controller    *Controller            `protobuf:"bytes,4,opt,name=controller,proto3" json:"controller,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Key        string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Queue      bool                   `protobuf:"varint,2,opt,name=queue,proto3" json:"queue,omitempty"`
+	Bundle     string                 `protobuf:"bytes,3,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	Controller *Controller            `protobuf:"bytes,4,opt,name=controller,proto3" json:"controller,omitempty"`
+	// Creates nothing, and leaves the queue if the record is deleted.
+	Existing bool `protobuf:"varint,5,opt,name=existing,proto3" json:"existing,omitempty"`
+	// Asks for the record's whole bundle, and recalls it from an owner of the same pool.
+	Recall bool `protobuf:"varint,6,opt,name=recall,proto3" json:"recall,omitempty"`
+	// Keys and values of records that must not exist yet, this one first.
+	Create        []*Mutation `protobuf:"bytes,7,rep,name=create,proto3" json:"create,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -996,6 +1016,27 @@ func (x *Acquire) GetBundle() string {
 func (x *Acquire) GetController() *Controller {
 	if x != nil {
 		return x.Controller
+	}
+	return nil
+}
+
+func (x *Acquire) GetExisting() bool {
+	if x != nil {
+		return x.Existing
+	}
+	return false
+}
+
+func (x *Acquire) GetRecall() bool {
+	if x != nil {
+		return x.Recall
+	}
+	return false
+}
+
+func (x *Acquire) GetCreate() []*Mutation {
+	if x != nil {
+		return x.Create
 	}
 	return nil
 }
@@ -1060,7 +1101,9 @@ type Release struct {
 	// Hands the record to an attached controller: "name" or "name@site".
 	To string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	// Passes the record to its pool if nobody is queued.
-	ToPool        bool `protobuf:"varint,4,opt,name=to_pool,json=toPool,proto3" json:"to_pool,omitempty"`
+	ToPool bool `protobuf:"varint,4,opt,name=to_pool,json=toPool,proto3" json:"to_pool,omitempty"`
+	// The fences of other records of the bundle, which are given up in the same step.
+	BundleFences  []uint64 `protobuf:"varint,5,rep,packed,name=bundle_fences,json=bundleFences,proto3" json:"bundle_fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1121,6 +1164,13 @@ func (x *Release) GetToPool() bool {
 		return x.ToPool
 	}
 	return false
+}
+
+func (x *Release) GetBundleFences() []uint64 {
+	if x != nil {
+		return x.BundleFences
+	}
+	return nil
 }
 
 // Attach makes the cell time a session. It may be repeated.
@@ -1189,9 +1239,11 @@ func (x *Attach) GetCapacity() uint32 {
 // Detach ends one attachment as an expiry would. With if_idle it does so only when the session
 // holds and waits for nothing, and otherwise sets its capacity to zero and answers HELD.
 type Detach struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attachment    uint64                 `protobuf:"varint,1,opt,name=attachment,proto3" json:"attachment,omitempty"`
-	IfIdle        bool                   `protobuf:"varint,2,opt,name=if_idle,json=ifIdle,proto3" json:"if_idle,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Attachment uint64                 `protobuf:"varint,1,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	IfIdle     bool                   `protobuf:"varint,2,opt,name=if_idle,json=ifIdle,proto3" json:"if_idle,omitempty"`
+	// As in Drain.
+	Successor     uint64 `protobuf:"fixed64,3,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1238,6 +1290,13 @@ func (x *Detach) GetIfIdle() bool {
 		return x.IfIdle
 	}
 	return false
+}
+
+func (x *Detach) GetSuccessor() uint64 {
+	if x != nil {
+		return x.Successor
+	}
+	return 0
 }
 
 // Revoke recalls a lease, or with force ends it at once.
@@ -1298,9 +1357,13 @@ func (x *Revoke) GetForce() bool {
 type Drain struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "name" or "name@site"; or a site; or, with both empty, the operation's own session.
-	Controller    string `protobuf:"bytes,1,opt,name=controller,proto3" json:"controller,omitempty"`
-	Site          string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
-	Undo          bool   `protobuf:"varint,3,opt,name=undo,proto3" json:"undo,omitempty"`
+	Controller string `protobuf:"bytes,1,opt,name=controller,proto3" json:"controller,omitempty"`
+	Site       string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Undo       bool   `protobuf:"varint,3,opt,name=undo,proto3" json:"undo,omitempty"`
+	// An attached session that comes before the pool's other heirs. If it has the same name, or was
+	// chosen by the controller, it takes the session's place and needs no room.
+	Successor     uint64 `protobuf:"fixed64,4,opt,name=successor,proto3" json:"successor,omitempty"`
+	Chosen        bool   `protobuf:"varint,5,opt,name=chosen,proto3" json:"chosen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1352,6 +1415,20 @@ func (x *Drain) GetSite() string {
 func (x *Drain) GetUndo() bool {
 	if x != nil {
 		return x.Undo
+	}
+	return false
+}
+
+func (x *Drain) GetSuccessor() uint64 {
+	if x != nil {
+		return x.Successor
+	}
+	return 0
+}
+
+func (x *Drain) GetChosen() bool {
+	if x != nil {
+		return x.Chosen
 	}
 	return false
 }
@@ -1734,7 +1811,9 @@ type Grant struct {
 	Recalled bool `protobuf:"varint,8,opt,name=recalled,proto3" json:"recalled,omitempty"`
 	// Repeated after a move. If the session knows neither the lease nor the acquire, it releases
 	// the record to the pool.
-	Repeated      bool `protobuf:"varint,9,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	Repeated bool `protobuf:"varint,9,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	// The stream's next grant is of the same bundle.
+	BundleFollows bool `protobuf:"varint,10,opt,name=bundle_follows,json=bundleFollows,proto3" json:"bundle_follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1828,6 +1907,13 @@ func (x *Grant) GetRecalled() bool {
 func (x *Grant) GetRepeated() bool {
 	if x != nil {
 		return x.Repeated
+	}
+	return false
+}
+
+func (x *Grant) GetBundleFollows() bool {
+	if x != nil {
+		return x.BundleFollows
 	}
 	return false
 }
@@ -3008,10 +3094,12 @@ func (x *Deal) GetHeirs() []*Deal_Heir {
 
 // Recall asks an owner to release a lease, for a successor if one is named.
 type Recall struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Fence         uint64                 `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
-	Successor     uint64                 `protobuf:"fixed64,3,opt,name=successor,proto3" json:"successor,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Key       string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Fence     uint64                 `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	Successor uint64                 `protobuf:"fixed64,3,opt,name=successor,proto3" json:"successor,omitempty"`
+	// The successor gets the record as an heir.
+	Bequeathed    bool `protobuf:"varint,4,opt,name=bequeathed,proto3" json:"bequeathed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3067,15 +3155,26 @@ func (x *Recall) GetSuccessor() uint64 {
 	return 0
 }
 
+func (x *Recall) GetBequeathed() bool {
+	if x != nil {
+		return x.Bequeathed
+	}
+	return false
+}
+
 // Claim is a session's hold on a record or its place in the queue.
 type Claim struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
 	Acquire uint64                 `protobuf:"fixed64,2,opt,name=acquire,proto3" json:"acquire,omitempty"`
 	// Set while the home is not served, when the session itself may be unknown to the cell.
-	Controller    *Controller `protobuf:"bytes,3,opt,name=controller,proto3" json:"controller,omitempty"`
-	Identity      string      `protobuf:"bytes,4,opt,name=identity,proto3" json:"identity,omitempty"`
-	Attachment    uint64      `protobuf:"varint,5,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	Controller *Controller `protobuf:"bytes,3,opt,name=controller,proto3" json:"controller,omitempty"`
+	Identity   string      `protobuf:"bytes,4,opt,name=identity,proto3" json:"identity,omitempty"`
+	Attachment uint64      `protobuf:"varint,5,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	// For a place in the queue: as in its Acquire.
+	Bundle        string `protobuf:"bytes,6,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	Existing      bool   `protobuf:"varint,7,opt,name=existing,proto3" json:"existing,omitempty"`
+	Recall        bool   `protobuf:"varint,8,opt,name=recall,proto3" json:"recall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3145,6 +3244,27 @@ func (x *Claim) GetAttachment() uint64 {
 	return 0
 }
 
+func (x *Claim) GetBundle() string {
+	if x != nil {
+		return x.Bundle
+	}
+	return ""
+}
+
+func (x *Claim) GetExisting() bool {
+	if x != nil {
+		return x.Existing
+	}
+	return false
+}
+
+func (x *Claim) GetRecall() bool {
+	if x != nil {
+		return x.Recall
+	}
+	return false
+}
+
 type SavedRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The key and value are set only in exports.
@@ -3167,7 +3287,17 @@ type SavedRecord struct {
 	Recalled  bool   `protobuf:"varint,15,opt,name=recalled,proto3" json:"recalled,omitempty"`
 	Successor uint64 `protobuf:"fixed64,16,opt,name=successor,proto3" json:"successor,omitempty"`
 	// The record lost its owner and waits to be dealt.
-	Orphan        bool `protobuf:"varint,17,opt,name=orphan,proto3" json:"orphan,omitempty"`
+	Orphan bool `protobuf:"varint,17,opt,name=orphan,proto3" json:"orphan,omitempty"`
+	// The acquire to which the record owes its origin, unless that is the owner's.
+	Acquired uint64 `protobuf:"fixed64,18,opt,name=acquired,proto3" json:"acquired,omitempty"`
+	// The record is in a pool only because of that acquire.
+	Provisional bool `protobuf:"varint,19,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// For an unowned record of a bundle: the session that last held it.
+	LastOwner uint64 `protobuf:"fixed64,20,opt,name=last_owner,json=lastOwner,proto3" json:"last_owner,omitempty"`
+	// The record has been given up, and waits until that session gives up the rest of the bundle.
+	Gathering bool `protobuf:"varint,21,opt,name=gathering,proto3" json:"gathering,omitempty"`
+	// The successor gets the record as an heir.
+	Bequeathed    bool `protobuf:"varint,22,opt,name=bequeathed,proto3" json:"bequeathed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3321,6 +3451,41 @@ func (x *SavedRecord) GetOrphan() bool {
 	return false
 }
 
+func (x *SavedRecord) GetAcquired() uint64 {
+	if x != nil {
+		return x.Acquired
+	}
+	return 0
+}
+
+func (x *SavedRecord) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
+func (x *SavedRecord) GetLastOwner() uint64 {
+	if x != nil {
+		return x.LastOwner
+	}
+	return 0
+}
+
+func (x *SavedRecord) GetGathering() bool {
+	if x != nil {
+		return x.Gathering
+	}
+	return false
+}
+
+func (x *SavedRecord) GetBequeathed() bool {
+	if x != nil {
+		return x.Bequeathed
+	}
+	return false
+}
+
 type SavedSession struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Controller *Controller            `protobuf:"bytes,1,opt,name=controller,proto3" json:"controller,omitempty"`
@@ -3333,7 +3498,12 @@ type SavedSession struct {
 	Barrier    uint64                 `protobuf:"varint,8,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	Notices    []*SavedSession_Notice `protobuf:"bytes,9,rep,name=notices,proto3" json:"notices,omitempty"`
 	// The position of the newest notice that was dropped.
-	Dropped       uint64 `protobuf:"varint,10,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Dropped uint64 `protobuf:"varint,10,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// The highest Operation.renewal.
+	Renewal uint64 `protobuf:"varint,11,opt,name=renewal,proto3" json:"renewal,omitempty"`
+	// As in Drain.
+	Successor     uint64 `protobuf:"fixed64,12,opt,name=successor,proto3" json:"successor,omitempty"`
+	Chosen        bool   `protobuf:"varint,13,opt,name=chosen,proto3" json:"chosen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3436,6 +3606,27 @@ func (x *SavedSession) GetDropped() uint64 {
 		return x.Dropped
 	}
 	return 0
+}
+
+func (x *SavedSession) GetRenewal() uint64 {
+	if x != nil {
+		return x.Renewal
+	}
+	return 0
+}
+
+func (x *SavedSession) GetSuccessor() uint64 {
+	if x != nil {
+		return x.Successor
+	}
+	return 0
+}
+
+func (x *SavedSession) GetChosen() bool {
+	if x != nil {
+		return x.Chosen
+	}
+	return false
 }
 
 type SavedCell struct {
@@ -3864,7 +4055,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04keep\x18\x03 \x03(\v2\x1a.kestrel.wire.SessionRoundR\x04keep\x12\x19\n" +
 	"\bkeep_all\x18\x04 \x01(\bR\akeepAll\x12&\n" +
 	"\x04deal\x18\x05 \x01(\v2\x12.kestrel.wire.DealR\x04deal\x12.\n" +
-	"\arecalls\x18\x06 \x03(\v2\x14.kestrel.wire.RecallR\arecalls\"\xa7\x05\n" +
+	"\arecalls\x18\x06 \x03(\v2\x14.kestrel.wire.RecallR\arecalls\"\xc1\x05\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x14\n" +
@@ -3882,7 +4073,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05drain\x18\r \x01(\v2\x13.kestrel.wire.DrainH\x00R\x05drain\x122\n" +
 	"\badd_home\x18\x0e \x01(\v2\x15.kestrel.wire.AddHomeH\x00R\aaddHome\x12,\n" +
 	"\x04move\x18\x0f \x01(\v2\x16.kestrel.wire.MoveStepH\x00R\x04move\x12>\n" +
-	"\fraise_fences\x18\x10 \x01(\v2\x19.kestrel.wire.RaiseFencesH\x00R\vraiseFencesB\x06\n" +
+	"\fraise_fences\x18\x10 \x01(\v2\x19.kestrel.wire.RaiseFencesH\x00R\vraiseFences\x12\x18\n" +
+	"\arenewal\x18\x11 \x01(\x04R\arenewalB\x06\n" +
 	"\x04kind\"=\n" +
 	"\x05Write\x124\n" +
 	"\tmutations\x18\x01 \x03(\v2\x16.kestrel.wire.MutationR\tmutations\"\xd7\x01\n" +
@@ -3902,43 +4094,50 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x03 \x01(\rR\x05ttlMs\x12\x12\n" +
 	"\x04pool\x18\x04 \x01(\tR\x04pool\x12\x1a\n" +
 	"\bfailback\x18\x05 \x01(\bR\bfailback\x12\x1a\n" +
-	"\bprefixes\x18\x06 \x03(\tR\bprefixes\"\x83\x01\n" +
+	"\bprefixes\x18\x06 \x03(\tR\bprefixes\"\xe7\x01\n" +
 	"\aAcquire\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\bR\x05queue\x12\x16\n" +
 	"\x06bundle\x18\x03 \x01(\tR\x06bundle\x128\n" +
 	"\n" +
 	"controller\x18\x04 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
-	"controller\"4\n" +
+	"controller\x12\x1a\n" +
+	"\bexisting\x18\x05 \x01(\bR\bexisting\x12\x16\n" +
+	"\x06recall\x18\x06 \x01(\bR\x06recall\x12.\n" +
+	"\x06create\x18\a \x03(\v2\x16.kestrel.wire.MutationR\x06create\"4\n" +
 	"\x06Cancel\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
-	"\aacquire\x18\x02 \x01(\x06R\aacquire\"Z\n" +
+	"\aacquire\x18\x02 \x01(\x06R\aacquire\"\x7f\n" +
 	"\aRelease\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x17\n" +
-	"\ato_pool\x18\x04 \x01(\bR\x06toPool\"\x84\x01\n" +
+	"\ato_pool\x18\x04 \x01(\bR\x06toPool\x12#\n" +
+	"\rbundle_fences\x18\x05 \x03(\x04R\fbundleFences\"\x84\x01\n" +
 	"\x06Attach\x128\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
 	"controller\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12\x1f\n" +
 	"\bcapacity\x18\x03 \x01(\rH\x00R\bcapacity\x88\x01\x01B\v\n" +
-	"\t_capacity\"A\n" +
+	"\t_capacity\"_\n" +
 	"\x06Detach\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x01 \x01(\x04R\n" +
 	"attachment\x12\x17\n" +
-	"\aif_idle\x18\x02 \x01(\bR\x06ifIdle\"0\n" +
+	"\aif_idle\x18\x02 \x01(\bR\x06ifIdle\x12\x1c\n" +
+	"\tsuccessor\x18\x03 \x01(\x06R\tsuccessor\"0\n" +
 	"\x06Revoke\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"O\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\x85\x01\n" +
 	"\x05Drain\x12\x1e\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\tR\n" +
 	"controller\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
-	"\x04undo\x18\x03 \x01(\bR\x04undo\"3\n" +
+	"\x04undo\x18\x03 \x01(\bR\x04undo\x12\x1c\n" +
+	"\tsuccessor\x18\x04 \x01(\x06R\tsuccessor\x12\x16\n" +
+	"\x06chosen\x18\x05 \x01(\bR\x06chosen\"3\n" +
 	"\aAddHome\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\"#\n" +
@@ -3978,7 +4177,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05count\x18\t \x01(\x04R\x05count\x12\x14\n" +
 	"\x05owner\x18\n" +
 	" \x01(\tR\x05owner\x12\x18\n" +
-	"\awaiting\x18\v \x03(\x06R\awaiting\"\xa5\x02\n" +
+	"\awaiting\x18\v \x03(\x06R\awaiting\"\xcc\x02\n" +
 	"\x05Grant\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.kestrel.wire.Grant.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -3988,7 +4187,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06bundle\x18\x06 \x01(\tR\x06bundle\x12\x18\n" +
 	"\aacquire\x18\a \x01(\x06R\aacquire\x12\x1a\n" +
 	"\brecalled\x18\b \x01(\bR\brecalled\x12\x1a\n" +
-	"\brepeated\x18\t \x01(\bR\brepeated\",\n" +
+	"\brepeated\x18\t \x01(\bR\brepeated\x12%\n" +
+	"\x0ebundle_follows\x18\n" +
+	" \x01(\bR\rbundleFollows\",\n" +
 	"\x04Kind\x12\v\n" +
 	"\aGRANTED\x10\x00\x12\v\n" +
 	"\aREVOKED\x10\x01\x12\n" +
@@ -4115,11 +4316,14 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05heirs\x18\x01 \x03(\v2\x17.kestrel.wire.Deal.HeirR\x05heirs\x1a4\n" +
 	"\x04Heir\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
-	"\x04tier\x18\x02 \x01(\rR\x04tier\"N\n" +
+	"\x04tier\x18\x02 \x01(\rR\x04tier\"n\n" +
 	"\x06Recall\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x1c\n" +
-	"\tsuccessor\x18\x03 \x01(\x06R\tsuccessor\"\xb1\x01\n" +
+	"\tsuccessor\x18\x03 \x01(\x06R\tsuccessor\x12\x1e\n" +
+	"\n" +
+	"bequeathed\x18\x04 \x01(\bR\n" +
+	"bequeathed\"\xfd\x01\n" +
 	"\x05Claim\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
 	"\aacquire\x18\x02 \x01(\x06R\aacquire\x128\n" +
@@ -4129,7 +4333,10 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\bidentity\x18\x04 \x01(\tR\bidentity\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x05 \x01(\x04R\n" +
-	"attachment\"\xd9\x03\n" +
+	"attachment\x12\x16\n" +
+	"\x06bundle\x18\x06 \x01(\tR\x06bundle\x12\x1a\n" +
+	"\bexisting\x18\a \x01(\bR\bexisting\x12\x16\n" +
+	"\x06recall\x18\b \x01(\bR\x06recall\"\xf4\x04\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -4148,7 +4355,15 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tinherited\x18\x0e \x01(\bR\tinherited\x12\x1a\n" +
 	"\brecalled\x18\x0f \x01(\bR\brecalled\x12\x1c\n" +
 	"\tsuccessor\x18\x10 \x01(\x06R\tsuccessor\x12\x16\n" +
-	"\x06orphan\x18\x11 \x01(\bR\x06orphan\"\xac\x03\n" +
+	"\x06orphan\x18\x11 \x01(\bR\x06orphan\x12\x1a\n" +
+	"\bacquired\x18\x12 \x01(\x06R\bacquired\x12 \n" +
+	"\vprovisional\x18\x13 \x01(\bR\vprovisional\x12\x1d\n" +
+	"\n" +
+	"last_owner\x18\x14 \x01(\x06R\tlastOwner\x12\x1c\n" +
+	"\tgathering\x18\x15 \x01(\bR\tgathering\x12\x1e\n" +
+	"\n" +
+	"bequeathed\x18\x16 \x01(\bR\n" +
+	"bequeathed\"\xfc\x03\n" +
 	"\fSavedSession\x128\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
@@ -4164,7 +4379,10 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\abarrier\x18\b \x01(\x04R\abarrier\x12;\n" +
 	"\anotices\x18\t \x03(\v2!.kestrel.wire.SavedSession.NoticeR\anotices\x12\x18\n" +
 	"\adropped\x18\n" +
-	" \x01(\x04R\adropped\x1aO\n" +
+	" \x01(\x04R\adropped\x12\x18\n" +
+	"\arenewal\x18\v \x01(\x04R\arenewal\x12\x1c\n" +
+	"\tsuccessor\x18\f \x01(\x06R\tsuccessor\x12\x16\n" +
+	"\x06chosen\x18\r \x01(\bR\x06chosen\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
 	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xcc\x01\n" +
@@ -4180,7 +4398,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndex*\xce\x01\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex*\xda\x01\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\n" +
 	"\n" +
@@ -4196,7 +4414,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\aUNKNOWN\x10\t\x12\r\n" +
 	"\tCOMPACTED\x10\n" +
 	"\x12\r\n" +
-	"\tCANCELLED\x10\v\x12\x0e\n" +
+	"\tCANCELLED\x10\v\x12\n" +
+	"\n" +
+	"\x06EXISTS\x10\x0f\x12\x0e\n" +
 	"\n" +
 	"WRONG_CELL\x10\f\x12\v\n" +
 	"\aTOO_OLD\x10\r\x12\t\n" +
@@ -4284,45 +4504,46 @@ var file_wire_cell_proto_depIdxs = []int32{
 	18, // 15: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
 	8,  // 16: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
 	9,  // 17: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
-	9,  // 18: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
-	1,  // 19: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
-	34, // 20: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
-	21, // 21: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
-	0,  // 22: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
-	22, // 23: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
-	33, // 24: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
-	2,  // 25: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
-	24, // 26: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
-	25, // 27: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
-	26, // 28: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
-	27, // 29: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
-	28, // 30: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
-	0,  // 31: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
-	33, // 32: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
-	30, // 33: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
-	22, // 34: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
-	31, // 35: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
-	32, // 36: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
-	34, // 37: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
-	3,  // 38: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
-	30, // 39: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
-	33, // 40: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
-	43, // 41: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
-	4,  // 42: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
-	39, // 43: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
-	45, // 44: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
-	9,  // 45: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
-	38, // 46: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
-	38, // 47: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
-	9,  // 48: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	46, // 49: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	44, // 50: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	22, // 51: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	8,  // 18: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
+	9,  // 19: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
+	1,  // 20: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
+	34, // 21: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
+	21, // 22: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
+	0,  // 23: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
+	22, // 24: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
+	33, // 25: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
+	2,  // 26: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
+	24, // 27: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
+	25, // 28: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
+	26, // 29: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
+	27, // 30: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
+	28, // 31: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
+	0,  // 32: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
+	33, // 33: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
+	30, // 34: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
+	22, // 35: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
+	31, // 36: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
+	32, // 37: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
+	34, // 38: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
+	3,  // 39: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
+	30, // 40: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
+	33, // 41: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
+	43, // 42: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
+	4,  // 43: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
+	39, // 44: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
+	45, // 45: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	9,  // 46: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
+	38, // 47: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
+	38, // 48: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
+	9,  // 49: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	46, // 50: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	44, // 51: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	22, // 52: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }
