@@ -1929,7 +1929,10 @@ type Query struct {
 	//	*Query_Watch
 	//	*Query_Stats
 	//	*Query_Export
-	Kind          isQuery_Kind `protobuf_oneof:"kind"`
+	Kind isQuery_Kind `protobuf_oneof:"kind"`
+	// The most that the records or events in the answer to a get, list or watch may take. Zero is a
+	// whole page.
+	MaxBytes      uint32 `protobuf:"varint,15,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2023,6 +2026,13 @@ func (x *Query) GetExport() *ExportQuery {
 		}
 	}
 	return nil
+}
+
+func (x *Query) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
 }
 
 type isQuery_Kind interface {
@@ -2379,7 +2389,11 @@ type Answer struct {
 	Homes    []string    `protobuf:"bytes,11,rep,name=homes,proto3" json:"homes,omitempty"`
 	// Of a list: the log index of the last command applied. Of a stream that named no attachment:
 	// the session's, if it has one.
-	Index         uint64 `protobuf:"varint,12,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,12,opt,name=index,proto3" json:"index,omitempty"`
+	// Of a list that has more: the key to go on after. The page may hold no record.
+	Next string `protobuf:"bytes,13,opt,name=next,proto3" json:"next,omitempty"`
+	// Set, with nothing else, if not even the first record or event fits in Query.max_bytes.
+	NeedsBytes    uint32 `protobuf:"varint,14,opt,name=needs_bytes,json=needsBytes,proto3" json:"needs_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2494,6 +2508,20 @@ func (x *Answer) GetHomes() []string {
 func (x *Answer) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *Answer) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+func (x *Answer) GetNeedsBytes() uint32 {
+	if x != nil {
+		return x.NeedsBytes
 	}
 	return 0
 }
@@ -4194,14 +4222,15 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\aGRANTED\x10\x00\x12\v\n" +
 	"\aREVOKED\x10\x01\x12\n" +
 	"\n" +
-	"\x06MOVING\x10\x02\"\xa0\x02\n" +
+	"\x06MOVING\x10\x02\"\xbd\x02\n" +
 	"\x05Query\x12\x12\n" +
 	"\x03get\x18\x01 \x01(\tH\x00R\x03get\x12-\n" +
 	"\x04list\x18\x02 \x01(\v2\x17.kestrel.wire.ListQueryH\x00R\x04list\x123\n" +
 	"\x06stream\x18\x03 \x01(\v2\x19.kestrel.wire.StreamQueryH\x00R\x06stream\x120\n" +
 	"\x05watch\x18\x04 \x01(\v2\x18.kestrel.wire.WatchQueryH\x00R\x05watch\x120\n" +
 	"\x05stats\x18\x05 \x01(\v2\x18.kestrel.wire.StatsQueryH\x00R\x05stats\x123\n" +
-	"\x06export\x18\x06 \x01(\v2\x19.kestrel.wire.ExportQueryH\x00R\x06exportB\x06\n" +
+	"\x06export\x18\x06 \x01(\v2\x19.kestrel.wire.ExportQueryH\x00R\x06export\x12\x1b\n" +
+	"\tmax_bytes\x18\x0f \x01(\rR\bmaxBytesB\x06\n" +
 	"\x04kind\"}\n" +
 	"\tListQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
@@ -4224,7 +4253,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"StatsQuery\"7\n" +
 	"\vExportQuery\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"\xb4\x03\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"\xe9\x03\n" +
 	"\x06Answer\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12+\n" +
@@ -4238,7 +4267,10 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04page\x18\n" +
 	" \x01(\v2\x18.kestrel.wire.ExportPageR\x04page\x12\x14\n" +
 	"\x05homes\x18\v \x03(\tR\x05homes\x12\x14\n" +
-	"\x05index\x18\f \x01(\x04R\x05index\"\xb8\x01\n" +
+	"\x05index\x18\f \x01(\x04R\x05index\x12\x12\n" +
+	"\x04next\x18\r \x01(\tR\x04next\x12\x1f\n" +
+	"\vneeds_bytes\x18\x0e \x01(\rR\n" +
+	"needsBytes\"\xb8\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
