@@ -353,9 +353,11 @@ type Command struct {
 	Expire []*SessionRound `protobuf:"bytes,2,rep,name=expire,proto3" json:"expire,omitempty"`
 	Keep   []*SessionRound `protobuf:"bytes,3,rep,name=keep,proto3" json:"keep,omitempty"`
 	// Voids every report of silence made so far.
-	KeepAll       bool      `protobuf:"varint,4,opt,name=keep_all,json=keepAll,proto3" json:"keep_all,omitempty"`
-	Deal          *Deal     `protobuf:"bytes,5,opt,name=deal,proto3" json:"deal,omitempty"`
-	Recalls       []*Recall `protobuf:"bytes,6,rep,name=recalls,proto3" json:"recalls,omitempty"`
+	KeepAll bool      `protobuf:"varint,4,opt,name=keep_all,json=keepAll,proto3" json:"keep_all,omitempty"`
+	Deal    *Deal     `protobuf:"bytes,5,opt,name=deal,proto3" json:"deal,omitempty"`
+	Recalls []*Recall `protobuf:"bytes,6,rep,name=recalls,proto3" json:"recalls,omitempty"`
+	// Replaces SavedCell.shortage.
+	Shortage      *Shortage `protobuf:"bytes,7,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +430,13 @@ func (x *Command) GetDeal() *Deal {
 func (x *Command) GetRecalls() []*Recall {
 	if x != nil {
 		return x.Recalls
+	}
+	return nil
+}
+
+func (x *Command) GetShortage() *Shortage {
+	if x != nil {
+		return x.Shortage
 	}
 	return nil
 }
@@ -3325,7 +3334,9 @@ type SavedRecord struct {
 	// The record has been given up, and waits until that session gives up the rest of the bundle.
 	Gathering bool `protobuf:"varint,21,opt,name=gathering,proto3" json:"gathering,omitempty"`
 	// The successor gets the record as an heir.
-	Bequeathed    bool `protobuf:"varint,22,opt,name=bequeathed,proto3" json:"bequeathed,omitempty"`
+	Bequeathed bool `protobuf:"varint,22,opt,name=bequeathed,proto3" json:"bequeathed,omitempty"`
+	// The size of the value. Absent from the records that 0.3.0 saved.
+	ValueBytes    *uint32 `protobuf:"varint,23,opt,name=value_bytes,json=valueBytes,proto3,oneof" json:"value_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3514,6 +3525,13 @@ func (x *SavedRecord) GetBequeathed() bool {
 	return false
 }
 
+func (x *SavedRecord) GetValueBytes() uint32 {
+	if x != nil && x.ValueBytes != nil {
+		return *x.ValueBytes
+	}
+	return 0
+}
+
 type SavedSession struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Controller *Controller            `protobuf:"bytes,1,opt,name=controller,proto3" json:"controller,omitempty"`
@@ -3667,7 +3685,9 @@ type SavedCell struct {
 	Failovers       uint64 `protobuf:"varint,5,opt,name=failovers,proto3" json:"failovers,omitempty"`
 	FailoverRecords uint64 `protobuf:"varint,6,opt,name=failover_records,json=failoverRecords,proto3" json:"failover_records,omitempty"`
 	// The log index of the last command.
-	Index         uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	// What growth the cell refuses, for lack of room on a voter.
+	Shortage      *Shortage `protobuf:"bytes,8,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3749,6 +3769,13 @@ func (x *SavedCell) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *SavedCell) GetShortage() *Shortage {
+	if x != nil {
+		return x.Shortage
+	}
+	return nil
 }
 
 // SavedReceipts is one block of receipts. Its lists run in parallel.
@@ -4074,7 +4101,7 @@ var File_wire_cell_proto protoreflect.FileDescriptor
 
 const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/cell.proto\x12\fkestrel.wire\"\x99\x02\n" +
+	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\"\xcd\x02\n" +
 	"\aCommand\x127\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x17.kestrel.wire.OperationR\n" +
@@ -4083,7 +4110,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04keep\x18\x03 \x03(\v2\x1a.kestrel.wire.SessionRoundR\x04keep\x12\x19\n" +
 	"\bkeep_all\x18\x04 \x01(\bR\akeepAll\x12&\n" +
 	"\x04deal\x18\x05 \x01(\v2\x12.kestrel.wire.DealR\x04deal\x12.\n" +
-	"\arecalls\x18\x06 \x03(\v2\x14.kestrel.wire.RecallR\arecalls\"\xc1\x05\n" +
+	"\arecalls\x18\x06 \x03(\v2\x14.kestrel.wire.RecallR\arecalls\x122\n" +
+	"\bshortage\x18\a \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\"\xc1\x05\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x14\n" +
@@ -4368,7 +4396,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"attachment\x12\x16\n" +
 	"\x06bundle\x18\x06 \x01(\tR\x06bundle\x12\x1a\n" +
 	"\bexisting\x18\a \x01(\bR\bexisting\x12\x16\n" +
-	"\x06recall\x18\b \x01(\bR\x06recall\"\xf4\x04\n" +
+	"\x06recall\x18\b \x01(\bR\x06recall\"\xaa\x05\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -4395,7 +4423,10 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tgathering\x18\x15 \x01(\bR\tgathering\x12\x1e\n" +
 	"\n" +
 	"bequeathed\x18\x16 \x01(\bR\n" +
-	"bequeathed\"\xfc\x03\n" +
+	"bequeathed\x12$\n" +
+	"\vvalue_bytes\x18\x17 \x01(\rH\x00R\n" +
+	"valueBytes\x88\x01\x01B\x0e\n" +
+	"\f_value_bytes\"\xfc\x03\n" +
 	"\fSavedSession\x128\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
@@ -4417,7 +4448,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06chosen\x18\r \x01(\bR\x06chosen\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
-	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xcc\x01\n" +
+	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\x80\x02\n" +
 	"\tSavedCell\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -4425,7 +4456,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\x12\x1c\n" +
 	"\tfailovers\x18\x05 \x01(\x04R\tfailovers\x12)\n" +
 	"\x10failover_records\x18\x06 \x01(\x04R\x0ffailoverRecords\x12\x14\n" +
-	"\x05index\x18\a \x01(\x04R\x05index\"Z\n" +
+	"\x05index\x18\a \x01(\x04R\x05index\x122\n" +
+	"\bshortage\x18\b \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\"Z\n" +
 	"\rSavedReceipts\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\x1d\n" +
@@ -4516,6 +4548,7 @@ var file_wire_cell_proto_goTypes = []any{
 	(*Stats_Pool_Room)(nil),     // 44: kestrel.wire.Stats.Pool.Room
 	(*Deal_Heir)(nil),           // 45: kestrel.wire.Deal.Heir
 	(*SavedSession_Notice)(nil), // 46: kestrel.wire.SavedSession.Notice
+	(*Shortage)(nil),            // 47: kestrel.wire.Shortage
 }
 var file_wire_cell_proto_depIdxs = []int32{
 	6,  // 0: kestrel.wire.Command.operations:type_name -> kestrel.wire.Operation
@@ -4523,59 +4556,61 @@ var file_wire_cell_proto_depIdxs = []int32{
 	35, // 2: kestrel.wire.Command.keep:type_name -> kestrel.wire.SessionRound
 	36, // 3: kestrel.wire.Command.deal:type_name -> kestrel.wire.Deal
 	37, // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
-	7,  // 5: kestrel.wire.Operation.write:type_name -> kestrel.wire.Write
-	10, // 6: kestrel.wire.Operation.acquire:type_name -> kestrel.wire.Acquire
-	11, // 7: kestrel.wire.Operation.cancel:type_name -> kestrel.wire.Cancel
-	12, // 8: kestrel.wire.Operation.release:type_name -> kestrel.wire.Release
-	13, // 9: kestrel.wire.Operation.attach:type_name -> kestrel.wire.Attach
-	14, // 10: kestrel.wire.Operation.detach:type_name -> kestrel.wire.Detach
-	15, // 11: kestrel.wire.Operation.revoke:type_name -> kestrel.wire.Revoke
-	16, // 12: kestrel.wire.Operation.drain:type_name -> kestrel.wire.Drain
-	17, // 13: kestrel.wire.Operation.add_home:type_name -> kestrel.wire.AddHome
-	19, // 14: kestrel.wire.Operation.move:type_name -> kestrel.wire.MoveStep
-	18, // 15: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
-	8,  // 16: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
-	9,  // 17: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
-	8,  // 18: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
-	9,  // 19: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
-	1,  // 20: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
-	34, // 21: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
-	21, // 22: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
-	0,  // 23: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
-	22, // 24: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
-	33, // 25: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
-	2,  // 26: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
-	24, // 27: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
-	25, // 28: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
-	26, // 29: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
-	27, // 30: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
-	28, // 31: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
-	0,  // 32: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
-	33, // 33: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
-	30, // 34: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
-	22, // 35: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
-	31, // 36: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
-	32, // 37: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
-	34, // 38: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
-	3,  // 39: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
-	30, // 40: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
-	33, // 41: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
-	43, // 42: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
-	4,  // 43: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
-	39, // 44: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
-	45, // 45: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
-	9,  // 46: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
-	38, // 47: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
-	38, // 48: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
-	9,  // 49: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	46, // 50: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	44, // 51: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	22, // 52: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	47, // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
+	7,  // 6: kestrel.wire.Operation.write:type_name -> kestrel.wire.Write
+	10, // 7: kestrel.wire.Operation.acquire:type_name -> kestrel.wire.Acquire
+	11, // 8: kestrel.wire.Operation.cancel:type_name -> kestrel.wire.Cancel
+	12, // 9: kestrel.wire.Operation.release:type_name -> kestrel.wire.Release
+	13, // 10: kestrel.wire.Operation.attach:type_name -> kestrel.wire.Attach
+	14, // 11: kestrel.wire.Operation.detach:type_name -> kestrel.wire.Detach
+	15, // 12: kestrel.wire.Operation.revoke:type_name -> kestrel.wire.Revoke
+	16, // 13: kestrel.wire.Operation.drain:type_name -> kestrel.wire.Drain
+	17, // 14: kestrel.wire.Operation.add_home:type_name -> kestrel.wire.AddHome
+	19, // 15: kestrel.wire.Operation.move:type_name -> kestrel.wire.MoveStep
+	18, // 16: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
+	8,  // 17: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
+	9,  // 18: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
+	8,  // 19: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
+	9,  // 20: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
+	1,  // 21: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
+	34, // 22: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
+	21, // 23: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
+	0,  // 24: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
+	22, // 25: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
+	33, // 26: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
+	2,  // 27: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
+	24, // 28: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
+	25, // 29: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
+	26, // 30: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
+	27, // 31: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
+	28, // 32: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
+	0,  // 33: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
+	33, // 34: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
+	30, // 35: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
+	22, // 36: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
+	31, // 37: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
+	32, // 38: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
+	34, // 39: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
+	3,  // 40: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
+	30, // 41: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
+	33, // 42: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
+	43, // 43: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
+	4,  // 44: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
+	39, // 45: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
+	45, // 46: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	9,  // 47: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
+	38, // 48: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
+	38, // 49: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
+	9,  // 50: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	46, // 51: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	47, // 52: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	44, // 53: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	22, // 54: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }
@@ -4583,6 +4618,7 @@ func file_wire_cell_proto_init() {
 	if File_wire_cell_proto != nil {
 		return
 	}
+	file_wire_group_proto_init()
 	file_wire_cell_proto_msgTypes[1].OneofWrappers = []any{
 		(*Operation_Write)(nil),
 		(*Operation_Acquire)(nil),
@@ -4606,6 +4642,7 @@ func file_wire_cell_proto_init() {
 		(*Query_Stats)(nil),
 		(*Query_Export)(nil),
 	}
+	file_wire_cell_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

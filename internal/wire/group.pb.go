@@ -87,6 +87,61 @@ func (Reply_Outcome) EnumDescriptor() ([]byte, []int) {
 	return file_wire_group_proto_rawDescGZIP(), []int{4, 0}
 }
 
+type Shortage_Disk int32
+
+const (
+	Shortage_ENOUGH Shortage_Disk = 0
+	// The reserve has been reached: large values may not grow.
+	Shortage_LOW Shortage_Disk = 1
+	// Half of the reserve is gone: nothing may grow.
+	Shortage_FULL Shortage_Disk = 2
+	// Something else has filled the disk. Where it can, a group does without the node.
+	Shortage_EXHAUSTED Shortage_Disk = 3
+)
+
+// Enum value maps for Shortage_Disk.
+var (
+	Shortage_Disk_name = map[int32]string{
+		0: "ENOUGH",
+		1: "LOW",
+		2: "FULL",
+		3: "EXHAUSTED",
+	}
+	Shortage_Disk_value = map[string]int32{
+		"ENOUGH":    0,
+		"LOW":       1,
+		"FULL":      2,
+		"EXHAUSTED": 3,
+	}
+)
+
+func (x Shortage_Disk) Enum() *Shortage_Disk {
+	p := new(Shortage_Disk)
+	*p = x
+	return p
+}
+
+func (x Shortage_Disk) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Shortage_Disk) Descriptor() protoreflect.EnumDescriptor {
+	return file_wire_group_proto_enumTypes[1].Descriptor()
+}
+
+func (Shortage_Disk) Type() protoreflect.EnumType {
+	return &file_wire_group_proto_enumTypes[1]
+}
+
+func (x Shortage_Disk) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Shortage_Disk.Descriptor instead.
+func (Shortage_Disk) EnumDescriptor() ([]byte, []int) {
+	return file_wire_group_proto_rawDescGZIP(), []int{8, 0}
+}
+
 // Envelope is the payload of every message for a replica. Its group is encoded first.
 type Envelope struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -799,7 +854,9 @@ type ReplicaStatus struct {
 	LastTerm  uint64 `protobuf:"varint,20,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex uint64 `protobuf:"varint,21,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The replica is still reading its disk, so the rest says nothing of it.
-	Opening       bool `protobuf:"varint,22,opt,name=opening,proto3" json:"opening,omitempty"`
+	Opening bool `protobuf:"varint,22,opt,name=opening,proto3" json:"opening,omitempty"`
+	// Why the group should not grow, as this replica sees its voters.
+	Shortage      *Shortage `protobuf:"bytes,23,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -918,6 +975,13 @@ func (x *ReplicaStatus) GetOpening() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetShortage() *Shortage {
+	if x != nil {
+		return x.Shortage
+	}
+	return nil
+}
+
 // Pulse is what each replica tells each other one several times a second.
 type Pulse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -949,7 +1013,9 @@ type Pulse struct {
 	// Whether the sender takes consignments and unordered appends.
 	Carries bool `protobuf:"varint,18,opt,name=carries,proto3" json:"carries,omitempty"`
 	// The sender's Identity.kept, while its log is below its floor.
-	Kept          uint64 `protobuf:"fixed64,30,opt,name=kept,proto3" json:"kept,omitempty"`
+	Kept uint64 `protobuf:"fixed64,30,opt,name=kept,proto3" json:"kept,omitempty"`
+	// Set while the sender's node is short of room.
+	Shortage      *Shortage `protobuf:"bytes,31,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1117,6 +1183,75 @@ func (x *Pulse) GetKept() uint64 {
 	return 0
 }
 
+func (x *Pulse) GetShortage() *Shortage {
+	if x != nil {
+		return x.Shortage
+	}
+	return nil
+}
+
+// Shortage says what a node lacks. With nothing set, it lacks nothing.
+type Shortage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Disk  Shortage_Disk          `protobuf:"varint,2,opt,name=disk,proto3,enum=kestrel.wire.Shortage_Disk" json:"disk,omitempty"`
+	// The node has no memory for the keys of more records.
+	Memory        bool `protobuf:"varint,3,opt,name=memory,proto3" json:"memory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shortage) Reset() {
+	*x = Shortage{}
+	mi := &file_wire_group_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shortage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shortage) ProtoMessage() {}
+
+func (x *Shortage) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_group_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shortage.ProtoReflect.Descriptor instead.
+func (*Shortage) Descriptor() ([]byte, []int) {
+	return file_wire_group_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Shortage) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *Shortage) GetDisk() Shortage_Disk {
+	if x != nil {
+		return x.Disk
+	}
+	return Shortage_ENOUGH
+}
+
+func (x *Shortage) GetMemory() bool {
+	if x != nil {
+		return x.Memory
+	}
+	return false
+}
+
 // Ballot stands for leader when too few replicas can prove their disks current.
 type Ballot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1130,7 +1265,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_wire_group_proto_msgTypes[8]
+	mi := &file_wire_group_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1277,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[8]
+	mi := &file_wire_group_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1290,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{8}
+	return file_wire_group_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ballot) GetNonce() uint64 {
@@ -1198,7 +1333,7 @@ type Pledge struct {
 
 func (x *Pledge) Reset() {
 	*x = Pledge{}
-	mi := &file_wire_group_proto_msgTypes[9]
+	mi := &file_wire_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1345,7 @@ func (x *Pledge) String() string {
 func (*Pledge) ProtoMessage() {}
 
 func (x *Pledge) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[9]
+	mi := &file_wire_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1358,7 @@ func (x *Pledge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
 func (*Pledge) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{9}
+	return file_wire_group_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pledge) GetNonce() uint64 {
@@ -1259,7 +1394,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_wire_group_proto_msgTypes[10]
+	mi := &file_wire_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1406,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[10]
+	mi := &file_wire_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1419,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{10}
+	return file_wire_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotRequest) GetView() uint64 {
@@ -1316,7 +1451,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_wire_group_proto_msgTypes[11]
+	mi := &file_wire_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1463,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[11]
+	mi := &file_wire_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1476,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{11}
+	return file_wire_group_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotChunk) GetView() uint64 {
@@ -1396,7 +1531,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_wire_group_proto_msgTypes[12]
+	mi := &file_wire_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1543,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[12]
+	mi := &file_wire_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1556,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{12}
+	return file_wire_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Member) GetReplica() uint64 {
@@ -1456,7 +1591,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_group_proto_msgTypes[13]
+	mi := &file_wire_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1603,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[13]
+	mi := &file_wire_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1616,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{13}
+	return file_wire_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -1547,7 +1682,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_wire_group_proto_msgTypes[14]
+	mi := &file_wire_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1694,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[14]
+	mi := &file_wire_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1707,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{14}
+	return file_wire_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Checkpoint) GetIndex() uint64 {
@@ -1629,7 +1764,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_group_proto_msgTypes[15]
+	mi := &file_wire_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1776,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[15]
+	mi := &file_wire_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1789,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{15}
+	return file_wire_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Identity) GetReplica() uint64 {
@@ -1748,7 +1883,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_wire_group_proto_msgTypes[16]
+	mi := &file_wire_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1895,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[16]
+	mi := &file_wire_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1908,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{16}
+	return file_wire_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Proposal) GetOrigin() uint64 {
@@ -1845,7 +1980,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_wire_group_proto_msgTypes[17]
+	mi := &file_wire_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1992,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[17]
+	mi := &file_wire_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +2005,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{17}
+	return file_wire_group_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -1963,7 +2098,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wire_group_proto_msgTypes[18]
+	mi := &file_wire_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2110,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[18]
+	mi := &file_wire_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2123,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{18}
+	return file_wire_group_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Entry) GetType() int32 {
@@ -2036,7 +2171,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_wire_group_proto_msgTypes[19]
+	mi := &file_wire_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2183,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[19]
+	mi := &file_wire_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2196,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{19}
+	return file_wire_group_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogRecord) GetIdentity() *Identity {
@@ -2106,7 +2241,7 @@ type ReplicaStatus_Peer struct {
 
 func (x *ReplicaStatus_Peer) Reset() {
 	*x = ReplicaStatus_Peer{}
-	mi := &file_wire_group_proto_msgTypes[20]
+	mi := &file_wire_group_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2253,7 @@ func (x *ReplicaStatus_Peer) String() string {
 func (*ReplicaStatus_Peer) ProtoMessage() {}
 
 func (x *ReplicaStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[20]
+	mi := &file_wire_group_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2374,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\aINVALID\x10\x05\"2\n" +
 	"\x04Wish\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xe7\x03\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\x9b\x04\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -2253,12 +2388,13 @@ const file_wire_group_proto_rawDesc = "" +
 	"\tlast_term\x18\x14 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x15 \x01(\x04R\tlastIndex\x12\x18\n" +
-	"\aopening\x18\x16 \x01(\bR\aopening\x1ai\n" +
+	"\aopening\x18\x16 \x01(\bR\aopening\x122\n" +
+	"\bshortage\x18\x17 \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\x1ai\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
 	"\bstanding\x18\x03 \x01(\bR\bstanding\x12\x1b\n" +
-	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\"\x91\x04\n" +
+	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\"\xc5\x04\n" +
 	"\x05Pulse\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2282,7 +2418,18 @@ const file_wire_group_proto_rawDesc = "" +
 	"savedIndex\x12\x14\n" +
 	"\x05eager\x18\x11 \x01(\bR\x05eager\x12\x18\n" +
 	"\acarries\x18\x12 \x01(\bR\acarries\x12\x12\n" +
-	"\x04kept\x18\x1e \x01(\x06R\x04kept\"n\n" +
+	"\x04kept\x18\x1e \x01(\x06R\x04kept\x122\n" +
+	"\bshortage\x18\x1f \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\"\x9d\x01\n" +
+	"\bShortage\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12/\n" +
+	"\x04disk\x18\x02 \x01(\x0e2\x1b.kestrel.wire.Shortage.DiskR\x04disk\x12\x16\n" +
+	"\x06memory\x18\x03 \x01(\bR\x06memory\"4\n" +
+	"\x04Disk\x12\n" +
+	"\n" +
+	"\x06ENOUGH\x10\x00\x12\a\n" +
+	"\x03LOW\x10\x01\x12\b\n" +
+	"\x04FULL\x10\x02\x12\r\n" +
+	"\tEXHAUSTED\x10\x03\"n\n" +
 	"\x06Ballot\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2384,66 +2531,71 @@ func file_wire_group_proto_rawDescGZIP() []byte {
 	return file_wire_group_proto_rawDescData
 }
 
-var file_wire_group_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_wire_group_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_wire_group_proto_goTypes = []any{
 	(Reply_Outcome)(0),         // 0: kestrel.wire.Reply.Outcome
-	(*Envelope)(nil),           // 1: kestrel.wire.Envelope
-	(*Consignment)(nil),        // 2: kestrel.wire.Consignment
-	(*Tombstone)(nil),          // 3: kestrel.wire.Tombstone
-	(*Request)(nil),            // 4: kestrel.wire.Request
-	(*Reply)(nil),              // 5: kestrel.wire.Reply
-	(*Wish)(nil),               // 6: kestrel.wire.Wish
-	(*ReplicaStatus)(nil),      // 7: kestrel.wire.ReplicaStatus
-	(*Pulse)(nil),              // 8: kestrel.wire.Pulse
-	(*Ballot)(nil),             // 9: kestrel.wire.Ballot
-	(*Pledge)(nil),             // 10: kestrel.wire.Pledge
-	(*SnapshotRequest)(nil),    // 11: kestrel.wire.SnapshotRequest
-	(*SnapshotChunk)(nil),      // 12: kestrel.wire.SnapshotChunk
-	(*Member)(nil),             // 13: kestrel.wire.Member
-	(*Membership)(nil),         // 14: kestrel.wire.Membership
-	(*Checkpoint)(nil),         // 15: kestrel.wire.Checkpoint
-	(*Identity)(nil),           // 16: kestrel.wire.Identity
-	(*Proposal)(nil),           // 17: kestrel.wire.Proposal
-	(*RaftMessage)(nil),        // 18: kestrel.wire.RaftMessage
-	(*Entry)(nil),              // 19: kestrel.wire.Entry
-	(*LogRecord)(nil),          // 20: kestrel.wire.LogRecord
-	(*ReplicaStatus_Peer)(nil), // 21: kestrel.wire.ReplicaStatus.Peer
-	(*Digest)(nil),             // 22: kestrel.wire.Digest
-	(*Silence)(nil),            // 23: kestrel.wire.Silence
+	(Shortage_Disk)(0),         // 1: kestrel.wire.Shortage.Disk
+	(*Envelope)(nil),           // 2: kestrel.wire.Envelope
+	(*Consignment)(nil),        // 3: kestrel.wire.Consignment
+	(*Tombstone)(nil),          // 4: kestrel.wire.Tombstone
+	(*Request)(nil),            // 5: kestrel.wire.Request
+	(*Reply)(nil),              // 6: kestrel.wire.Reply
+	(*Wish)(nil),               // 7: kestrel.wire.Wish
+	(*ReplicaStatus)(nil),      // 8: kestrel.wire.ReplicaStatus
+	(*Pulse)(nil),              // 9: kestrel.wire.Pulse
+	(*Shortage)(nil),           // 10: kestrel.wire.Shortage
+	(*Ballot)(nil),             // 11: kestrel.wire.Ballot
+	(*Pledge)(nil),             // 12: kestrel.wire.Pledge
+	(*SnapshotRequest)(nil),    // 13: kestrel.wire.SnapshotRequest
+	(*SnapshotChunk)(nil),      // 14: kestrel.wire.SnapshotChunk
+	(*Member)(nil),             // 15: kestrel.wire.Member
+	(*Membership)(nil),         // 16: kestrel.wire.Membership
+	(*Checkpoint)(nil),         // 17: kestrel.wire.Checkpoint
+	(*Identity)(nil),           // 18: kestrel.wire.Identity
+	(*Proposal)(nil),           // 19: kestrel.wire.Proposal
+	(*RaftMessage)(nil),        // 20: kestrel.wire.RaftMessage
+	(*Entry)(nil),              // 21: kestrel.wire.Entry
+	(*LogRecord)(nil),          // 22: kestrel.wire.LogRecord
+	(*ReplicaStatus_Peer)(nil), // 23: kestrel.wire.ReplicaStatus.Peer
+	(*Digest)(nil),             // 24: kestrel.wire.Digest
+	(*Silence)(nil),            // 25: kestrel.wire.Silence
 }
 var file_wire_group_proto_depIdxs = []int32{
-	18, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
-	8,  // 1: kestrel.wire.Envelope.pulse:type_name -> kestrel.wire.Pulse
-	4,  // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
-	9,  // 3: kestrel.wire.Envelope.ballot:type_name -> kestrel.wire.Ballot
-	10, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
-	11, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
-	12, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
-	22, // 7: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
-	23, // 8: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
-	3,  // 9: kestrel.wire.Envelope.tombstone:type_name -> kestrel.wire.Tombstone
-	2,  // 10: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
-	18, // 11: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
-	6,  // 12: kestrel.wire.Request.wish:type_name -> kestrel.wire.Wish
-	11, // 13: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
+	20, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
+	9,  // 1: kestrel.wire.Envelope.pulse:type_name -> kestrel.wire.Pulse
+	5,  // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
+	11, // 3: kestrel.wire.Envelope.ballot:type_name -> kestrel.wire.Ballot
+	12, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
+	13, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
+	14, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
+	24, // 7: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
+	25, // 8: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
+	4,  // 9: kestrel.wire.Envelope.tombstone:type_name -> kestrel.wire.Tombstone
+	3,  // 10: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
+	20, // 11: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
+	7,  // 12: kestrel.wire.Request.wish:type_name -> kestrel.wire.Wish
+	13, // 13: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
 	0,  // 14: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
-	7,  // 15: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
-	6,  // 16: kestrel.wire.ReplicaStatus.wish:type_name -> kestrel.wire.Wish
-	21, // 17: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
-	15, // 18: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
-	13, // 19: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
-	6,  // 20: kestrel.wire.Membership.wish:type_name -> kestrel.wire.Wish
-	14, // 21: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
-	6,  // 22: kestrel.wire.Proposal.wish:type_name -> kestrel.wire.Wish
-	19, // 23: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
-	16, // 24: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
-	19, // 25: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	8,  // 15: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
+	7,  // 16: kestrel.wire.ReplicaStatus.wish:type_name -> kestrel.wire.Wish
+	23, // 17: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
+	10, // 18: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
+	10, // 19: kestrel.wire.Pulse.shortage:type_name -> kestrel.wire.Shortage
+	1,  // 20: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
+	17, // 21: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
+	15, // 22: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
+	7,  // 23: kestrel.wire.Membership.wish:type_name -> kestrel.wire.Wish
+	16, // 24: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
+	7,  // 25: kestrel.wire.Proposal.wish:type_name -> kestrel.wire.Wish
+	21, // 26: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
+	18, // 27: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
+	21, // 28: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_wire_group_proto_init() }
@@ -2457,8 +2609,8 @@ func file_wire_group_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_group_proto_rawDesc), len(file_wire_group_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   21,
+			NumEnums:      2,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
