@@ -9,7 +9,7 @@ import (
 
 const (
 	defaultCluster      = "kestrel"
-	defaultSitesPerCell = 20
+	defaultSitesPerCell = 5
 	defaultVoterSpread  = "2-2-1"
 
 	voters          = 5

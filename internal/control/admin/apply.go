@@ -129,7 +129,7 @@ func planApply(atlas directory.Atlas, file *topology.Topology) (*application, er
 func (a *application) addRegion(id group.ID, region topology.Region) {
 	planner, open := placement.NewPlanner(a.file), a.atlas.OpenSites()
 	for _, placed := range a.atlas.Groups() {
-		planner.Add(placed.Wish)
+		planner.Add(placed.ID, placed.Wish)
 	}
 	voters := planner.Voters(id, region.Name, nil, func(site string) bool { return open[site] || a.file.RegionOf(site) == region.Name })
 	if voters == nil {

@@ -97,7 +97,7 @@ func (r *repairer) addCells(v *view, change *wire.Change) bool {
 		if voters == nil {
 			break
 		}
-		v.planner.Add(voters)
+		v.planner.Add(id, voters)
 		change.Quorums = append(change.Quorums, &wire.Quorum{Group: uint64(id), Voters: voters, Wish: voters, Creating: true})
 	}
 	return lacking <= 0 && !slices.ContainsFunc(v.own.Quorums, (*wire.Quorum).GetCreating)

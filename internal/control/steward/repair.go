@@ -68,7 +68,7 @@ func newView(now time.Time, atlas directory.Atlas, own *wire.Map, base *topology
 	v := &view{now: now, atlas: atlas, own: own, leaders: leaders, staying: atlas.Staying(base), open: atlas.OpenSites()}
 	v.planner = placement.NewPlanner(v.staying)
 	for _, placed := range atlas.Groups() {
-		v.planner.Add(placed.Wish)
+		v.planner.Add(placed.ID, placed.Wish)
 	}
 	return v
 }
@@ -128,8 +128,8 @@ func (r *repairer) plan(v *view) []*wire.Quorum {
 		// Voters are recorded only when a change ends or begins, because every node fetches each new map.
 		newVoters := wasSettled && !sameSites(voters, quorum.Voters)
 		if status.MembersIndex >= quorum.MembersIndex && (quorum.Creating || newVoters || !slices.Equal(wish, quorum.Wish)) {
-			v.planner.Remove(quorum.Wish)
-			v.planner.Add(wish)
+			v.planner.Remove(group.ID(quorum.Group), quorum.Wish)
+			v.planner.Add(group.ID(quorum.Group), wish)
 			r.calmSince = v.now
 			changed = append(changed, &wire.Quorum{Group: quorum.Group, Voters: voters, MembersIndex: status.MembersIndex, Wish: wish})
 		}

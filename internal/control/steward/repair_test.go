@@ -31,6 +31,10 @@ func TestPausesAndRestartsChangeNothing(t *testing.T) {
 
 func TestFiveVotersSoonAfterALostRegionAndBackWhenItReturns(t *testing.T) {
 	f := newFleet(t, topologytest.Reference(5, 200))
+	founded := map[group.ID][]string{}
+	for id := range f.groups {
+		founded[id] = f.regions(id)
+	}
 	f.stopRegion("r0")
 	f.run(90 * time.Second)
 	f.requireVoters(5)
@@ -47,9 +51,9 @@ func TestFiveVotersSoonAfterALostRegionAndBackWhenItReturns(t *testing.T) {
 		}
 	}
 	f.run(4 * time.Minute)
-	for _, quorum := range f.atlas.Map(group.Region(1)).Quorums {
-		if got := fmt.Sprint(f.regions(group.ID(quorum.Group))); got != "[r0 r0 r1 r1 r2]" {
-			t.Fatalf("%v has voters in %s", group.ID(quorum.Group), got)
+	for id, want := range founded {
+		if got := f.regions(id); !slices.Equal(got, want) {
+			t.Fatalf("%v has voters in %s, not in %s", id, got, want)
 		}
 	}
 	if f.mostChanging > improvementsAtOnce {

@@ -118,7 +118,7 @@ func TestFoundingMapsDescribeTheTopology(t *testing.T) {
 	small.Settings.SitesPerCell = 10
 	checkFounding(t, small)
 	// The default size of a cell must give each of these regions two cells too.
-	checkFounding(t, topologytest.Reference(5, 24))
+	checkFounding(t, topologytest.Reference(5, 8))
 }
 
 func checkFounding(t *testing.T, fleet *topology.Topology) {

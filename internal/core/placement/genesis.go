@@ -34,7 +34,7 @@ func Genesis(fleet *topology.Topology) []Group {
 		for i := range groups {
 			if g := &groups[i]; g.ID.IsCell() == cells {
 				g.Voters = planner.Voters(g.ID, g.Region, nil, func(string) bool { return true })
-				planner.Add(g.Voters)
+				planner.Add(g.ID, g.Voters)
 			}
 		}
 	}
@@ -43,7 +43,6 @@ func Genesis(fleet *topology.Topology) []Group {
 
 // shareHomes gives each site's home, heaviest first, to the cell that is lightest so far.
 func shareHomes(sites []topology.Site, cells int) [][]string {
-	weight := func(site topology.Site) uint64 { return uint64(max(site.Weight, 1)) }
 	homes := make([][]string, cells)
 	loads := make([]uint64, cells)
 	heaviestFirst := func(a, b topology.Site) int { return cmp.Compare(weight(b), weight(a)) }
@@ -54,3 +53,5 @@ func shareHomes(sites []topology.Site, cells int) [][]string {
 	}
 	return homes
 }
+
+func weight(site topology.Site) uint64 { return uint64(max(site.Weight, 1)) }

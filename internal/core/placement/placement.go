@@ -4,6 +4,9 @@
 // In a fleet of three or more regions a group has five voters with at most two in a region, or,
 // where five do not fit, three voters in three regions. Either way no region holds a majority.
 // A smaller fleet spreads an odd number of voters over its sites.
+//
+// The loss of a region gives each of its cells a burst of work. So those cells have different
+// successors, and their voters different sites.
 package placement
 
 import (
@@ -38,16 +41,24 @@ type Planner struct {
 	// size is the number of voters in a group, and perRegion the most that one region may have.
 	size, perRegion int
 	spread          []int
-	ranks           map[string][]string
+	// ranks and cycles hold the results of Rank and successors, for the regions looked at so far.
+	ranks, cycles map[string][]string
 	// duties has the other work of each site, counted in replicas, for the regions looked at so far.
 	duties          map[string]map[string]int
 	replicas, leads map[string]int
+	siblings        map[siblingsAt]int
+}
+
+// siblingsAt is where the cells of one region, which fail over together, are counted for a site.
+type siblingsAt struct {
+	region int
+	site   string
 }
 
 // NewPlanner plans for a fleet, from which sites that are leaving for good have been left out.
 func NewPlanner(fleet *topology.Topology) *Planner {
 	p := &Planner{
-		fleet: fleet, ranks: map[string][]string{},
+		fleet: fleet, ranks: map[string][]string{}, cycles: map[string][]string{}, siblings: map[siblingsAt]int{},
 		duties: map[string]map[string]int{}, replicas: map[string]int{}, leads: map[string]int{},
 	}
 	seats := 0
@@ -78,14 +89,17 @@ func (p *Planner) Fits(usable func(site string) bool) bool {
 }
 
 // Add counts a group's voters, the preferred leader first, towards the load of their sites.
-func (p *Planner) Add(voters []string) { p.count(voters, 1) }
+func (p *Planner) Add(id group.ID, voters []string) { p.count(id, voters, 1) }
 
 // Remove undoes Add.
-func (p *Planner) Remove(voters []string) { p.count(voters, -1) }
+func (p *Planner) Remove(id group.ID, voters []string) { p.count(id, voters, -1) }
 
-func (p *Planner) count(voters []string, step int) {
+func (p *Planner) count(id group.ID, voters []string, step int) {
 	for i, site := range voters {
 		p.replicas[site] += step
+		if id.IsCell() {
+			p.siblings[siblingsAt{id.RegionNumber(), site}] += step
+		}
 		if i == 0 {
 			p.leads[site] += step
 		}
@@ -96,25 +110,48 @@ func (p *Planner) count(voters []string, step int) {
 func (p *Planner) Rank(home string) []string {
 	if p.ranks[home] == nil {
 		p.ranks[home] = Rank(p.fleet, home)
+		p.cycles[home] = successors(p.fleet, p.ranks[home])
 	}
 	return p.ranks[home]
 }
 
-// Candidates lists a region's sites, those that should take the group's next replica first. Ties
+// regions is Rank with a cell's own successor second. The first backup then comes third and keeps
+// a voter, which is all that a write needs of it.
+func (p *Planner) regions(id group.ID, home string) []string {
+	rank := p.Rank(home)
+	cycle := p.cycles[home]
+	if !id.IsCell() || len(cycle) == 0 {
+		return rank
+	}
+	successor := cycle[(id.Serial()+len(cycle)-1)%len(cycle)]
+	return slices.Insert(slices.DeleteFunc(slices.Clone(rank), func(region string) bool { return region == successor }), 1, successor)
+}
+
+// Candidates lists a region's sites, those that should take the group's next replica first: the least
+// loaded, and of those the ones that are least busy when the group is, or at any time. Ties
 // fall differently for each group, so that parents that plan at the same time choose different sites.
 func (p *Planner) Candidates(id group.ID, region string) []string {
 	type candidate struct {
-		name string
-		load int
-		tie  uint64
+		name                         string
+		load, siblings, leads, heavy int
+		tie                          uint64
 	}
 	found, _ := p.fleet.Region(region)
+	weights := uint64(0)
+	for _, site := range found.Sites {
+		weights += weight(site)
+	}
 	all, duties := make([]candidate, len(found.Sites)), p.dutiesIn(region)
 	for i, site := range found.Sites {
-		all[i] = candidate{site.Name, p.replicas[site.Name] + duties[site.Name], tieBreak(id, site.Name)}
+		all[i] = candidate{
+			name: site.Name, load: p.replicas[site.Name] + duties[site.Name],
+			siblings: p.siblings[siblingsAt{id.RegionNumber(), site.Name}], leads: p.leads[site.Name],
+			// In whole multiples of the mean, which leaves ties to be broken.
+			heavy: int(weight(site) * uint64(len(all)) / weights), tie: tieBreak(id, site.Name),
+		}
 	}
 	slices.SortFunc(all, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(a.load, b.load), cmp.Compare(a.tie, b.tie))
+		return cmp.Or(a.load-b.load, a.siblings-b.siblings, a.leads-b.leads, a.heavy-b.heavy, cmp.Compare(a.tie, b.tie))
 	})
 	names := make([]string, len(all))
 	for i, c := range all {
@@ -180,7 +217,7 @@ func tieBreak(id group.ID, site string) uint64 {
 func (p *Planner) Voters(id group.ID, home string, current []string, usable func(site string) bool) []string {
 	var options [][]string
 	seats := 0
-	for _, region := range p.Rank(home) {
+	for _, region := range p.regions(id, home) {
 		if seats >= p.size && len(options) >= min(p.size, len(p.spread)) {
 			break
 		}

@@ -53,7 +53,7 @@ func TestGenesisSurvivesAnyRegion(t *testing.T) {
 		planner := placement.NewPlanner(fleet)
 		groups := placement.Genesis(fleet)
 		for _, g := range groups {
-			planner.Add(g.Voters)
+			planner.Add(g.ID, g.Voters)
 		}
 		for _, g := range groups {
 			checkRules(t, fleet, g.Voters)
@@ -139,6 +139,50 @@ func TestSpreadOnTheReferenceMap(t *testing.T) {
 	}
 }
 
+func TestARegionsCellsShareOutTheirSuccessorsByRoom(t *testing.T) {
+	for _, test := range []struct {
+		sites []int
+		want  map[string]int
+	}{
+		{[]int{60, 60, 60}, map[string]int{"r1": 6, "r2": 6}},
+		{[]int{60, 61, 59}, map[string]int{"r1": 6, "r2": 6}},
+		{[]int{60, 40, 80}, map[string]int{"r1": 4, "r2": 8}},
+		{[]int{60, 2, 60}, map[string]int{"r2": 12}},
+		{[]int{60, 60, 60, 60, 60}, map[string]int{"r1": 6, "r2": 6}},
+	} {
+		reference := topologytest.Reference(len(test.sites), 1)
+		fleet := topologytest.Fleet(test.sites, func(a, b int) time.Duration {
+			return reference.RoundTrip(reference.Regions[a].Name, reference.Regions[b].Name)
+		})
+		got := map[string]int{}
+		for _, g := range placement.Genesis(fleet) {
+			if leads, succeeds := placement.Succession(fleet, g.Voters); g.ID.IsCell() && leads == "r0" {
+				got[succeeds]++
+				require.Contains(t, regionsOf(fleet, g.Voters), "r1", "a write would wait for a farther region")
+			}
+		}
+		require.Equal(t, test.want, got, test.sites)
+	}
+}
+
+func TestCellsThatFailOverTogetherShareNoSite(t *testing.T) {
+	for _, sites := range []int{20, 60, 200} {
+		fleet := topologytest.Reference(5, sites)
+		for i := range fleet.Regions[1].Sites {
+			fleet.Regions[1].Sites[i].Weight = uint32(1 + i%8)
+		}
+		taken := map[string]bool{}
+		for _, g := range placement.Genesis(fleet) {
+			if g.ID.IsCell() {
+				for _, site := range g.Voters {
+					require.False(t, taken[g.Region+site], "%s has two cells of %s", site, g.Region)
+					taken[g.Region+site] = true
+				}
+			}
+		}
+	}
+}
+
 func TestBackupsAreNearEachOther(t *testing.T) {
 	// r1 and r2 are the nearest to r0 but lie on opposite sides of it; r3 is next to r1.
 	trips := map[[2]int]int{{0, 1}: 60, {0, 2}: 70, {0, 3}: 80, {1, 2}: 130, {1, 3}: 20, {2, 3}: 150}
@@ -151,6 +195,8 @@ func TestBackupsAreNearEachOther(t *testing.T) {
 func TestNoSiteOfALargeRegionHasTwoHeavyRoles(t *testing.T) {
 	for _, sites := range []int{30, 100, 101, 200, 450, 2000} {
 		fleet := topologytest.Reference(5, sites)
+		// With smaller cells there are more roles than sites.
+		fleet.Settings.SitesPerCell = 40
 		duties := map[string]int{}
 		for _, g := range placement.Genesis(fleet) {
 			for _, voter := range g.Voters {
@@ -177,7 +223,7 @@ func TestAVoterLeavesASiteThatHasAnotherRole(t *testing.T) {
 	for _, site := range placement.RolesOf(fleet, "r0").All() {
 		voters := slices.Replace(slices.Clone(cell.Voters), 1, 2, site)
 		planner := placement.NewPlanner(fleet)
-		planner.Add(voters)
+		planner.Add(cell.ID, voters)
 		require.NotContains(t, planner.Evened(cell.ID, voters, func(string) bool { return true }), site)
 	}
 }

@@ -3,9 +3,10 @@
 //
 // A pool may have two members or thousands. Each cell with records of the pool gets a few heirs
 // however small the pool is, and each member gets only a few cells however large the fleet is. A
-// region works hardest for the cells that it would lead if their own region were lost: every
-// member takes the same number of that region's cells, so that its records spread evenly. A plan
-// changes as little as it can, because each change is an entry in a cell's log.
+// region works hardest for the cells that it would lead if their own region were lost: each member
+// takes one of that region's cells, so that its records spread evenly, and members at the sites that
+// will then be busiest take none. Other regions stand by only where room is short. A plan changes
+// as little as it can, because each change is an entry in a cell's log.
 package standby
 
 import (
@@ -20,8 +21,10 @@ import (
 const (
 	// fewHeirs is how many members of a region stand by with any cell that has records.
 	fewHeirs = 3
-	// successorCells is how many cells a member takes in all from the regions that its own succeeds.
-	successorCells = 6
+	// leastLot is the fewest records that are worth one more heir's renewals and connections.
+	leastLot = 128
+	// A member's capacity is taken to be divided among so many cells.
+	usualCells = 4
 	// fewCells is the size of a fleet in which members stand by with every cell, records or not.
 	fewCells = 8
 	// idleShare divides a member's greatest weight to give the least that any of its cells gets.
@@ -45,13 +48,18 @@ const (
 type Demand struct {
 	Cell group.ID
 	// Region leads the cell. The cells of one region lose their owners together.
-	Region  string
-	Role    Role
+	Region string
+	Role   Role
+	// Voters are the cell's sites.
+	Voters  []string
 	Records int
 	// Largest is the most records that one session holds.
 	Largest int
-	// SuccessorRoom is what members in the succeeding region can still inherit.
-	SuccessorRoom int
+	// Abroad is how many are held outside Region.
+	Abroad int
+	// SuccessorRoom is what members in the succeeding region can still inherit, and SuccessorHeirs
+	// how many of them have room.
+	SuccessorRoom, SuccessorHeirs int
 	// Starved is how many records have lost their owner and find no heir.
 	Starved int
 }
@@ -62,9 +70,13 @@ func (d Demand) need() int {
 	case Succeeds:
 		return d.Records
 	case Leads:
-		return min(d.Records, 2*d.Largest+1)
+		return min(d.Records, max(2*d.Largest+1, d.Abroad))
 	default:
-		return max(d.Records-d.SuccessorRoom, min(d.Records, 1))
+		// So few may be the owners themselves.
+		if d.SuccessorHeirs < fewHeirs {
+			return max(d.Records-d.SuccessorRoom, min(d.Records, 1))
+		}
+		return max(d.Records-d.SuccessorRoom, 0)
 	}
 }
 
@@ -75,8 +87,13 @@ type Plan map[group.ID]int
 type Member struct {
 	Session  uint64
 	Capacity int
-	// Fixed is the cells that the member deals with anyway: its site's, and where it holds leases.
-	Fixed     []group.ID
+	Site     string
+	// Relays says that the site carries the renewals of others.
+	Relays bool
+	// Home is the cell of the member's site, with which it always stands by, or zero.
+	Home group.ID
+	// Holding is the cells in which it holds leases, and so can stand by at no cost.
+	Holding   []group.ID
 	Inherited map[group.ID]int
 	// Current is nil for a member that has no plan yet.
 	Current Plan
@@ -110,25 +127,23 @@ func Plans(members []Member, demands []Demand) []Plan {
 	}
 	slices.SortFunc(open, func(a, b *seat) int { return cmp.Compare(a.Session, b.Session) })
 
-	regions, succeeded := map[string][]Demand{}, map[string]bool{}
+	regions := map[string][]Demand{}
 	byCell := map[group.ID]Demand{}
 	for _, d := range demands {
 		byCell[d.Cell] = d
 		regions[d.Region] = append(regions[d.Region], d)
-		if d.Role == Succeeds && d.Records > 0 {
-			succeeded[d.Region] = true
-		}
 	}
 	for _, region := range slices.Sorted(maps.Keys(regions)) {
 		cells := regions[region]
 		slices.SortFunc(cells, func(a, b Demand) int { return cmp.Compare(a.Cell, b.Cell) })
-		deal(open, cells, wantedHeirs(open, cells, len(succeeded), len(demands) <= fewCells))
+		able := unburdened(open, cells)
+		deal(able, cells, wantedHeirs(able, cells, len(demands) <= fewCells))
 	}
 
 	heirs := map[group.ID]int{}
 	for _, s := range seats {
-		for _, cell := range s.Fixed {
-			s.cells[cell] = true
+		if s.Home != 0 {
+			s.cells[s.Home] = true
 		}
 		for cell := range s.cells {
 			heirs[cell]++
@@ -143,24 +158,44 @@ func Plans(members []Member, demands []Demand) []Plan {
 	return plans
 }
 
+// unburdened leaves out the members whose sites will be busy when one region's cells fail over,
+// if the others are most of the pool and have ample room.
+func unburdened(open []*seat, cells []Demand) []*seat {
+	need, voters := 0, map[string]bool{}
+	for _, d := range cells {
+		if d.Role == Leads || d.Starved > 0 {
+			return open
+		}
+		need += d.need()
+		for _, site := range d.Voters {
+			voters[site] = true
+		}
+	}
+	idle := slices.DeleteFunc(slices.Clone(open), func(s *seat) bool { return s.Relays || voters[s.Site] })
+	if len(idle) < max(fewHeirs, len(open)/2) || freeRoom(idle) < usualCells*need {
+		return open
+	}
+	return idle
+}
+
+func freeRoom(seats []*seat) (free int) {
+	for _, s := range seats {
+		free += s.free()
+	}
+	return free
+}
+
 // wantedHeirs is how many members each of one region's cells should have.
-func wantedHeirs(open []*seat, cells []Demand, succeeded int, smallFleet bool) []int {
-	need, free := 0, 1
+func wantedHeirs(open []*seat, cells []Demand, smallFleet bool) []int {
+	need, free := 0, freeRoom(open)+1
 	for _, d := range cells {
 		need += d.need()
 	}
-	for _, s := range open {
-		free += s.free()
-	}
+	lot := max(1, min(leastLot, free/max(1, usualCells*len(open))))
 	wanted := make([]int, len(cells))
 	for i, d := range cells {
-		perMember := 1
-		if d.Role == Succeeds {
-			perMember = max(1, successorCells/2/max(1, succeeded/2))
-		}
-		// No cell needs more heirs than it has records for.
-		share := min(int(math.Round(float64(perMember*len(open))*float64(d.need())/float64(max(need, 1)))), d.need())
-		if d.Records > 0 || smallFleet {
+		share := min(int(math.Round(float64(len(open))*float64(d.need())/float64(max(need, 1)))), d.need()/lot)
+		if d.need() > 0 || smallFleet {
 			share = max(share, fewHeirs)
 		}
 		if d.Starved > 0 {
@@ -192,7 +227,7 @@ func deal(open []*seat, cells []Demand, wanted []int) {
 	for _, s := range open {
 		s.load = 0
 		for i, d := range cells {
-			if slices.Contains(s.Fixed, d.Cell) {
+			if s.Home == d.Cell {
 				give(s, i)
 			}
 		}
@@ -206,10 +241,17 @@ func deal(open []*seat, cells []Demand, wanted []int) {
 		}
 	}
 	for i, d := range cells {
+		// attachments is how many the member would have with this cell, as far as they cost anything.
+		attachments := func(s *seat) int {
+			if slices.Contains(s.Holding, d.Cell) {
+				return 0
+			}
+			return len(s.cells) + 1
+		}
 		for counts[i] < wanted[i] {
 			var best *seat
 			for _, s := range open {
-				if !s.cells[d.Cell] && (best == nil || cmp.Or(s.load-best.load, len(s.cells)-len(best.cells)) < 0) {
+				if !s.cells[d.Cell] && (best == nil || cmp.Or(s.load-best.load, attachments(s)-attachments(best)) < 0) {
 					best = s
 				}
 			}

@@ -3,6 +3,7 @@ package standby
 import (
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,7 +24,7 @@ func reference(members, capacity int) ([]Member, []Demand) {
 	random := rand.New(rand.NewPCG(1, 2))
 	pool := make([]Member, members)
 	for i := range pool {
-		pool[i] = Member{Session: random.Uint64(), Capacity: capacity, Fixed: []group.ID{group.Cell(1, i%20+1)}}
+		pool[i] = Member{Session: random.Uint64(), Capacity: capacity, Home: group.Cell(1, i%20+1)}
 	}
 	return pool, demands
 }
@@ -79,7 +80,7 @@ func TestLostRegionSpreadsEvenlyOverItsSuccessor(t *testing.T) {
 	requireEvenTakeover(t, members, demands, 0.05)
 	for _, m := range members {
 		require.LessOrEqual(t, len(m.Current), 8)
-		require.Contains(t, m.Current, m.Fixed[0])
+		require.Contains(t, m.Current, m.Home)
 	}
 	require.Zero(t, follow(t, members, demands), "a settled plan stays")
 }
@@ -115,7 +116,7 @@ func TestSmallPoolCoversOnlyCellsWithRecords(t *testing.T) {
 	}
 	follow(t, members, demands)
 	for _, d := range demands {
-		if heirs, _ := room(members, d.Cell); !slices.Contains([]group.ID{members[0].Fixed[0], members[1].Fixed[0]}, d.Cell) {
+		if heirs, _ := room(members, d.Cell); !slices.Contains([]group.ID{members[0].Home, members[1].Home}, d.Cell) {
 			require.Equal(t, 2*d.Records, heirs, "%s", d.Cell)
 		}
 	}
@@ -136,7 +137,7 @@ func TestInheritedRecordsUseUpCapacity(t *testing.T) {
 	members[0].Inherited = map[group.ID]int{demands[30].Cell: 10}
 	demands[31].Starved = 5
 	follow(t, members, demands)
-	require.Equal(t, Plan{members[0].Fixed[0]: 0, demands[30].Cell: 10}, members[0].Current)
+	require.Equal(t, Plan{members[0].Home: 0, demands[30].Cell: 10}, members[0].Current)
 }
 
 func TestBackupRegionMakesUpForItsSuccessor(t *testing.T) {
@@ -147,6 +148,47 @@ func TestBackupRegionMakesUpForItsSuccessor(t *testing.T) {
 	follow(t, members, demands)
 	_, total := room(members, demands[70].Cell)
 	require.GreaterOrEqual(t, total, 3500)
+}
+
+func TestBackupRegionLeavesACellToASuccessorWithRoom(t *testing.T) {
+	members, demands := reference(200, 1950)
+	demands[70].SuccessorHeirs = 10
+	follow(t, members, demands)
+	heirs, _ := room(members, demands[70].Cell)
+	require.Zero(t, heirs)
+	heirs, _ = room(members, demands[71].Cell)
+	require.Equal(t, fewHeirs, heirs)
+}
+
+func TestHeirsKeepOffTheSitesThatCarryTheBurst(t *testing.T) {
+	for capacity, wantBusyHeirs := range map[int]bool{6500: false, 650: true} {
+		members, demands := reference(200, capacity)
+		for i := range members {
+			members[i].Site, members[i].Relays = strconv.Itoa(i), i >= 198
+		}
+		lost := demands[20:40]
+		for i := range lost {
+			lost[i].Voters = []string{members[2*i].Site, members[2*i+1].Site}
+		}
+		follow(t, members, demands)
+		for i, m := range members {
+			cells := len(slices.DeleteFunc(slices.Clone(lost), func(d Demand) bool { return m.Current[d.Cell] == 0 }))
+			if busy := i < 40 || m.Relays; busy && !wantBusyHeirs {
+				require.Zero(t, cells, "member %d", i)
+			} else {
+				require.Equal(t, 1, cells, "member %d", i)
+			}
+		}
+	}
+}
+
+func TestLeasesInManyCellsChangeNoPlan(t *testing.T) {
+	members, demands := reference(200, 1950)
+	follow(t, members, demands)
+	for i := range members {
+		members[i].Holding = []group.ID{demands[20+i%60].Cell, demands[20+i%7].Cell}
+	}
+	require.Zero(t, follow(t, members, demands))
 }
 
 func BenchmarkPlans(b *testing.B) {

@@ -18,6 +18,7 @@ import (
 func TestAPlanSpreadsRecordsAndVoters(t *testing.T) {
 	const machines, cells = 7, 7
 	o := Defaults()
+	o.Settings.SitesPerCell = 20
 	o.Sites, o.Uneven = []int{cells * o.Settings.SitesPerCell}, true
 	written := Plan{Workload: o.Workload, Port: 7000, Machines: make([][]string, 3)}
 	for i := range 3 * machines {

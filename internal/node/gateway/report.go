@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/core/standby"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/wire"
@@ -157,7 +158,7 @@ func (g *Server) keepConnections(sessions []*session, kept []string) []string {
 	for _, s := range sessions {
 		for cell := range s.attachments() {
 			voters, _ := table.Voters(cell)
-			leads, succeeds := cellRegions(fleet, voters)
+			leads, succeeds := placement.Succession(fleet, voters)
 			for _, site := range voters {
 				if region := fleet.RegionOf(site); region == here || region == succeeds && leads != here {
 					sites = append(sites, site)

@@ -7,8 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/liveness/relays"
+	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/core/standby"
 	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/wire"
@@ -25,8 +26,8 @@ const (
 	enrolmentLasts = 5 * time.Second
 	// blindAfter is how long a surveyor that hears no cell goes on answering its members.
 	blindAfter = 5 * time.Second
-	// smallFleet is the number of cells up to which all are surveyed, however far away.
-	smallFleet = 32
+	// smallFleet is the number of sites up to which all cells are surveyed, however far away.
+	smallFleet = 640
 )
 
 // enrolment is a pool member as its surveyor knows it.
@@ -138,7 +139,7 @@ func (v *surveyor) scope(now time.Time) []group.ID {
 	}
 	fleet, table := v.config.Topology(), v.config.Caller.Table()
 	here, cells := fleet.RegionOf(v.config.Site), table.Cells()
-	if len(cells) <= smallFleet {
+	if fleet.SiteCount() <= smallFleet {
 		return cells
 	}
 	return slices.DeleteFunc(cells, func(cell group.ID) bool {
@@ -184,6 +185,8 @@ func (v *surveyor) record(cell group.ID, pools []*wire.Stats_Pool) {
 
 // replan works out every pool's plans and sends those that have changed.
 func (v *surveyor) replan(cells []group.ID) {
+	fleet := v.config.Topology()
+	carriers := relays.Of(fleet, fleet.RegionOf(v.config.Site)).Busy()
 	v.mu.Lock()
 	if time.Now().Before(v.planFrom) {
 		v.mu.Unlock()
@@ -194,11 +197,10 @@ func (v *surveyor) replan(cells []group.ID) {
 		if pools[e.Pool] == nil {
 			pools[e.Pool] = map[uint64]*standby.Member{}
 		}
-		member := &standby.Member{Session: session, Capacity: int(e.Capacity), Inherited: map[group.ID]int{}, Current: e.plan}
-		if e.HomeCell != 0 {
-			member.Fixed = append(member.Fixed, group.ID(e.HomeCell))
+		pools[e.Pool][session] = &standby.Member{
+			Session: session, Capacity: int(e.Capacity), Site: e.site, Relays: slices.Contains(carriers, e.site),
+			Home: group.ID(e.HomeCell), Inherited: map[group.ID]int{}, Current: e.plan,
 		}
-		pools[e.Pool][session] = member
 	}
 	censuses := maps.Clone(v.cells)
 	v.mu.Unlock()
@@ -221,8 +223,8 @@ func (v *surveyor) replan(cells []group.ID) {
 func (v *surveyor) demand(cell group.ID, pool, before *wire.Stats_Pool, members map[uint64]*standby.Member) standby.Demand {
 	fleet := v.config.Topology()
 	voters, _ := v.config.Caller.Table().Voters(cell)
-	leads, succeeds := cellRegions(fleet, voters)
-	d := standby.Demand{Cell: cell, Region: leads, Records: int(pool.GetRecords())}
+	leads, succeeds := placement.Succession(fleet, voters)
+	d := standby.Demand{Cell: cell, Region: leads, Voters: voters, Records: int(pool.GetRecords())}
 	switch fleet.RegionOf(v.config.Site) {
 	case leads:
 		d.Role = standby.Leads
@@ -232,16 +234,20 @@ func (v *surveyor) demand(cell group.ID, pool, before *wire.Stats_Pool, members 
 	room := 0
 	for _, r := range pool.GetRooms() {
 		d.Largest = max(d.Largest, int(r.Held))
+		region := fleet.RegionOf(r.Site)
+		if region != leads {
+			d.Abroad += int(r.Held)
+		}
 		if r.Draining {
 			delete(members, r.Session)
 			continue
 		}
 		free := max(int(r.Capacity)-int(r.Inherited), 0)
-		if room += free; fleet.RegionOf(r.Site) == succeeds {
-			d.SuccessorRoom += free
+		if room += free; region == succeeds && free > 0 {
+			d.SuccessorRoom, d.SuccessorHeirs = d.SuccessorRoom+free, d.SuccessorHeirs+1
 		}
 		if member := members[r.Session]; member != nil && r.Held > 0 {
-			member.Fixed, member.Inherited[cell] = append(member.Fixed, cell), int(r.Inherited)
+			member.Holding, member.Inherited[cell] = append(member.Holding, cell), int(r.Inherited)
 		}
 	}
 	// Orphans that the cell has room for and is still dealing out need no help.
@@ -265,16 +271,4 @@ func (v *surveyor) publish(members []standby.Member, plans []standby.Plan) {
 	for site, plans := range changed {
 		sendMessage(v.config.Network, site, &wire.StandbyMessage{FromSurveyor: true, Plans: plans})
 	}
-}
-
-// cellRegions returns the region of a cell's preferred leader, and the one that leads after it.
-func cellRegions(fleet *topology.Topology, voters []string) (leads, succeeds string) {
-	for _, site := range voters {
-		if region := fleet.RegionOf(site); leads == "" {
-			leads = region
-		} else if region != leads {
-			return leads, region
-		}
-	}
-	return leads, ""
 }
