@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"syscall"
 	"time"
 
@@ -16,10 +17,10 @@ import (
 	"example.com/kestrel/internal/shared/limits"
 )
 
-func init() { commands = append(commands, holdCommand) }
+func init() { commands = append(commands, holdCommand, guardCommand) }
 
 const (
-	// eventBuffer keeps a blocked output from delaying the signals to a program.
+	// eventBuffer keeps a blocked output from delaying a release.
 	eventBuffer = 4096
 	// farewellTime bounds closing a session that holds nothing.
 	farewellTime = 400 * time.Millisecond
@@ -59,10 +60,11 @@ func holdCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "hold KEY [-- COMMAND...]",
 		Short: "Hold a record's lease until stopped, or while a command runs",
-		Long: "Creates the record if need be and holds its lease. SIGINT or SIGTERM releases it; if it is lost,\n" +
-			"the exit code is 3.\n\n" +
+		Long: "Creates the record if need be and holds its lease. SIGINT, SIGTERM, SIGHUP or SIGQUIT releases it;\n" +
+			"if it is lost, the exit code is 3.\n\n" +
 			"A COMMAND runs only while the lease is held, with KESTREL_RECORD, KESTREL_FENCE and KESTREL_ADDR in\n" +
-			"its environment. It is paused while the lease is in doubt, and killed if the lease is lost.",
+			"its environment. With all its descendants, it is paused while the lease is in doubt, and killed if\n" +
+			"the lease is lost.",
 		Args: func(command *cobra.Command, args []string) error {
 			if dash := command.ArgsLenAtDash(); dash == 1 && len(args) > 1 || dash < 1 && len(args) == 1 {
 				return nil
@@ -76,18 +78,33 @@ func holdCommand() *cobra.Command {
 	return clientCommand(command, func(ctx context.Context, c *connection, args []string) (err error) {
 		h := &holder{connection: c, record: args[0], events: make(chan client.Event, eventBuffer), closeTime: controller.TTL}
 		controller.Notify = h.notify
+		ctx, restore := supervise.NotifyContext(ctx, syscall.SIGHUP, syscall.SIGQUIT)
+		defer restore()
 		if len(args) > 1 {
-			if h.program, err = supervise.New(args[1:], "KESTREL_ADDR="+c.addrs); err != nil {
+			if h.program, err = supervise.New(args[1:], "KESTREL_ADDR="+c.addrs); errors.As(err, new(*exec.Error)) {
 				return usagef("%w", err)
+			} else if err != nil {
+				return err
 			}
+			defer h.program.Stop()
+			// A closed output must not cut the program's grace short.
+			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 			controller.Work = h.work
-			h.closeTime += 2 * supervise.StopTime
+			h.closeTime += supervise.StopTime
 			if !c.json {
 				command.SetOut(command.ErrOrStderr())
 			}
 		}
 		return h.run(ctx, *controller, *wait, *bundle)
 	})
+}
+
+// guardCommand is the process that hold puts between itself and its program.
+func guardCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: supervise.GuardCommand, Hidden: true, Args: cobra.ExactArgs(2),
+		RunE: func(_ *cobra.Command, args []string) error { return supervise.Guard(args[0], args[1]) },
+	}
 }
 
 // holder is one run of the hold command.
@@ -103,9 +120,6 @@ type holder struct {
 func (h *holder) notify(event client.Event) {
 	switch {
 	case event.Lease.Key() == h.record:
-		if h.program != nil {
-			h.program.Follow(event.Lease)
-		}
 		h.events <- event
 	case event.Kind == client.Granted:
 		// Someone has handed this process another record, which it has no use for.
@@ -133,19 +147,19 @@ func (h *holder) run(ctx context.Context, controller client.Controller, wait boo
 		lease, err = session.TryAcquire(bounded, h.record, client.InBundle(bundle))
 	}
 	if err != nil {
-		_ = closeSession(session, farewellTime)
+		_ = h.close(session, farewellTime)
 		if ctx.Err() != nil && h.program == nil {
 			return nil
 		}
 		return err
 	}
 
-	var exited <-chan error
+	var exited <-chan struct{}
 	if h.program != nil {
-		exited = h.program.Exited()
+		exited = h.program.Gone()
 	}
 	if err := h.printEvent(client.Granted, lease); err != nil {
-		return errors.Join(err, closeSession(session, h.closeTime))
+		return errors.Join(err, h.close(session, h.closeTime))
 	}
 	for {
 		select {
@@ -158,13 +172,13 @@ func (h *holder) run(ctx context.Context, controller client.Controller, wait boo
 				// A full disk is no reason to give up the record.
 				_ = h.printEvent(event.Kind, lease)
 			}
-		case err := <-exited:
+		case <-exited:
 			if state := lease.Err(); state != nil && !errors.Is(state, client.ErrDoubt) {
 				exited = nil
 				continue
 			}
 			h.release(session, lease)
-			return programError(err)
+			return programError(h.program.Err())
 		case <-ctx.Done():
 			h.release(session, lease)
 			return nil
@@ -175,23 +189,28 @@ func (h *holder) run(ctx context.Context, controller client.Controller, wait boo
 func (h *holder) lost(session *client.Session, lease *client.Lease) error {
 	_ = h.printEvent(client.Lost, lease)
 	if errors.Is(lease.Err(), client.ErrLost) {
-		_ = closeSession(session, farewellTime)
+		_ = h.close(session, farewellTime)
 		return codedError{exitFenced, fmt.Errorf("the lease of %q is lost", h.record)}
 	}
-	_ = closeSession(session, h.closeTime)
+	_ = h.close(session, h.closeTime)
 	return codedError{exitFenced, fmt.Errorf("the lease of %q was recalled", h.record)}
 }
 
 func (h *holder) release(session *client.Session, lease *client.Lease) {
-	err := closeSession(session, h.closeTime)
-	if h.program != nil {
-		h.program.Follow(lease)
-	}
+	err := h.close(session, h.closeTime)
 	if err != nil {
 		h.command.PrintErrln("kestrel: the lease ends when its TTL runs out, because the release failed:", err)
 		return
 	}
 	_ = h.printEvent(client.Released, lease)
+}
+
+// close ends the session once nothing is left of the program.
+func (h *holder) close(session *client.Session, timeout time.Duration) error {
+	if h.program != nil {
+		h.program.Stop()
+	}
+	return closeSession(session, timeout)
 }
 
 func closeSession(session *client.Session, timeout time.Duration) error {
@@ -200,15 +219,10 @@ func closeSession(session *client.Session, timeout time.Duration) error {
 	return session.Close(ctx)
 }
 
-// programError passes on a program's exit code, or like a shell 128 plus the signal that ended it.
+// programError passes on a program's exit code.
 func programError(err error) error {
-	var exit *exec.ExitError
-	if !errors.As(err, &exit) {
-		return err
+	if exit, failed := errors.AsType[supervise.ExitError](err); failed {
+		return codedError{exit.Code(), fmt.Errorf("the command ended: %w", err)}
 	}
-	code := exit.ExitCode()
-	if status, ok := exit.Sys().(syscall.WaitStatus); ok && status.Signaled() {
-		code = 128 + int(status.Signal())
-	}
-	return codedError{code, fmt.Errorf("the command ended: %w", err)}
+	return err
 }

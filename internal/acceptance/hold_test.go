@@ -1,0 +1,142 @@
+package acceptance
+
+import (
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	system "github.com/shirou/gopsutil/v4/process"
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/lab/launch"
+	"example.com/kestrel/internal/lab/launch/launchtest"
+)
+
+// workerScript notes its process ID and runs until it is killed, or until SIGTERM if it has a farewell.
+const workerScript = `trap "$2" TERM; echo $$ >>"$1"; while :; do sleep 0.1; done`
+
+// crew is a holder whose program has started workers in every way that hides one from its parent.
+type crew struct {
+	*process
+	workers []*system.Process
+	// guard is the program's parent.
+	guard int
+	// farewells is a file for the workers' last words.
+	farewells string
+}
+
+func (u user) startCrew(farewell string, launchers ...string) crew {
+	if launchers == nil {
+		launchers = []string{"%s &", "timeout 600 %s &", "(setsid %s &);"}
+	}
+	pids, guard := u.file("pids", nil), u.file("guard", nil)
+	c := crew{farewells: u.file("farewells", nil)}
+	worker := fmt.Sprintf("sh %s %s '%s'", u.file("worker", []byte(workerScript)), pids, strings.ReplaceAll(farewell, "FILE", c.farewells))
+	script := "echo $PPID >" + guard + "; "
+	for _, launcher := range launchers {
+		script += fmt.Sprintf(launcher, worker) + " "
+	}
+	c.process, _ = u.hold(0, "--", "sh", "-c", script+"wait")
+	u.eventually("the workers run", func() bool { return len(u.words(pids)) == len(launchers) })
+	for _, word := range u.words(pids) {
+		pid, _ := strconv.Atoi(word)
+		worker, err := system.NewProcess(int32(pid))
+		require.NoError(u, err)
+		c.workers = append(c.workers, worker)
+	}
+	c.guard, _ = strconv.Atoi(u.words(guard)[0])
+	return c
+}
+
+func (u user) words(path string) []string {
+	text, err := os.ReadFile(path)
+	require.NoError(u, err)
+	return strings.Fields(string(text))
+}
+
+// working counts the workers that are neither gone nor, if that is enough, paused.
+func (c crew) working(pausedWillDo bool) (count int) {
+	for _, worker := range c.workers {
+		status, err := worker.Status()
+		// A shell that waits in vfork for a paused child shows as blocked.
+		paused := err == nil && (status[0] == system.Stop || status[0] == system.Blocked)
+		if err == nil && status[0] != system.Zombie && (!paused || !pausedWillDo) {
+			count++
+		}
+	}
+	return count
+}
+
+// goneBeforeHeir checks that a fault leaves no worker by the time that the record has a new owner.
+func goneBeforeHeir(fault func(crew), launchers ...string) func(user) {
+	return func(u user) {
+		c := u.startCrew("", launchers...)
+		heir := u.queue(1)
+		fault(c)
+		heir.event("granted")
+		require.Zero(u, c.working(false))
+	}
+}
+
+// graceAfter checks that workers may finish after the script that started them has ended.
+func graceAfter(fault func(crew)) func(user) {
+	return func(u user) {
+		c := u.startCrew(`trap "" TERM; sleep 0.5; echo done >>FILE; exit`)
+		heir := u.queue(1)
+		fault(c)
+		heir.event("granted")
+		require.Len(u, u.words(c.farewells), len(c.workers))
+	}
+}
+
+func signalHolder(signal syscall.Signal) func(crew) { return func(c crew) { c.signal(signal) } }
+
+func killGuard(c crew) { require.NoError(c, syscall.Kill(c.guard, syscall.SIGKILL)) }
+
+func TestWorkersStopBeforeTheNextOwner(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux lets a process adopt orphans")
+	}
+	t.Parallel()
+	share(t, launchtest.Start(t, launch.Spec{Sites: []int{2}}), map[string]func(user){
+		"terminated":   goneBeforeHeir(signalHolder(syscall.SIGTERM)),
+		"killed":       goneBeforeHeir(signalHolder(syscall.SIGKILL)),
+		"guard-killed": goneBeforeHeir(killGuard),
+		"both-killed": goneBeforeHeir(func(c crew) {
+			c.signal(syscall.SIGSTOP)
+			killGuard(c)
+			c.signal(syscall.SIGKILL)
+		}, "%s &"),
+		"grace-after-hang-up": graceAfter(func(c crew) {
+			if c.signal(syscall.SIGHUP); ignoresHangUps {
+				c.signal(syscall.SIGTERM)
+			}
+		}),
+		"grace-after-quit":   graceAfter(signalHolder(syscall.SIGQUIT)),
+		"grace-after-kill":   graceAfter(signalHolder(syscall.SIGKILL)),
+		"grace-after-recall": graceAfter(func(c crew) { c.kestrel(1, "revoke", c.key).exits(0) }),
+		"paused": func(u user) {
+			c := u.startCrew("")
+			heir := u.queue(1)
+			c.signal(syscall.SIGSTOP)
+			heir.event("granted")
+			require.Zero(u, c.working(true))
+			c.signal(syscall.SIGCONT).exits(3)
+			require.Zero(u, c.working(false))
+		},
+		"lost": func(u user) {
+			c := u.startCrew("")
+			u.kestrel(1, "revoke", u.key, "--force").exits(0)
+			c.exits(3)
+			require.Zero(u, c.working(false))
+		},
+	})
+}
+
+// ignoresHangUps is true under nohup, whose setting the holders inherit.
+var ignoresHangUps = signal.Ignored(syscall.SIGHUP)

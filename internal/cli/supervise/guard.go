@@ -1,0 +1,175 @@
+package supervise
+
+import (
+	"context"
+	"encoding/gob"
+	"io"
+	"os"
+	"os/exec"
+	"os/signal"
+	"runtime"
+	"syscall"
+	"time"
+)
+
+const (
+	// haltLead is how long before the lease's deadline the guard sets out to pause the program.
+	haltLead = 25 * time.Millisecond
+	// sweepInterval is how often a paused program is paused again, in case a process was being born,
+	// and how often the guard looks whether a program that is stopping has gone.
+	sweepInterval = 20 * time.Millisecond
+)
+
+// NotifyContext is [signal.NotifyContext] for the signals that this process was not started to
+// ignore, as under nohup. Those stay ignored, also for the program.
+func NotifyContext(ctx context.Context, signals ...os.Signal) (context.Context, context.CancelFunc) {
+	// With no signals at all, every one would count.
+	heeded := []os.Signal{syscall.SIGTERM}
+	for _, s := range signals {
+		if !signal.Ignored(s) {
+			heeded = append(heeded, s)
+		}
+	}
+	return signal.NotifyContext(ctx, heeded...)
+}
+
+// guard is the program's parent, and the adoptive parent of its orphans.
+type guard struct {
+	*family
+	argv, environment []string
+	// until is when the program must be paused, and killAt, once it is stopping, when it is killed.
+	until, killAt             time.Duration
+	started, paused, stopping bool
+	// failure says why the program could not start.
+	failure string
+}
+
+// Guard is the guard's process, given its two arguments. It returns when nothing is left of the program.
+func Guard(ordersArgument, outcomesArgument string) error {
+	from, err := inherit(ordersArgument)
+	if err != nil {
+		return err
+	}
+	to, err := inherit(outcomesArgument)
+	if err != nil {
+		return err
+	}
+	// The kernel sends the parent's death signal when the starting thread ends.
+	runtime.LockOSThread()
+	// A service manager signals every process. Only the holder acts on that.
+	_, restore := NotifyContext(context.Background(), syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT)
+	defer restore()
+	g := &guard{family: adopt()}
+	g.run(readOrders(from))
+	g.killAll()
+	result := outcome{Failure: g.failure}
+	if g.status != nil {
+		result.Status = *g.status
+	}
+	// Nobody listens if the holder has died.
+	_ = gob.NewEncoder(to).Encode(result)
+	return nil
+}
+
+// readOrders closes its channel when the holder has died.
+func readOrders(from io.Reader) <-chan order {
+	orders := make(chan order)
+	go func() {
+		defer close(orders)
+		for decoder := gob.NewDecoder(from); ; {
+			var o order
+			if decoder.Decode(&o) != nil {
+				return
+			}
+			orders <- o
+		}
+	}()
+	return orders
+}
+
+// run returns when whatever is left of the program is to be killed.
+func (g *guard) run(orders <-chan order) {
+	deaths := make(chan os.Signal, 1)
+	signal.Notify(deaths, syscall.SIGCHLD)
+	for {
+		wait := g.until - now()
+		if !g.started {
+			wait = time.Hour
+		} else if g.paused {
+			wait = sweepInterval
+		} else if g.stopping {
+			wait = min(wait, sweepInterval)
+		}
+		select {
+		case o, holderLives := <-orders:
+			if !holderLives {
+				// Nobody renews the lease, so the grace is what is left of it.
+				orders = nil
+				g.stop()
+				g.killAt = min(g.killAt, g.until)
+			} else if !g.obey(o) {
+				return
+			}
+		case <-deaths:
+		case <-time.After(wait):
+		}
+		if !g.step() {
+			return
+		}
+	}
+}
+
+// obey reports whether the program may live on.
+func (g *guard) obey(o order) bool {
+	if o.Argv != nil {
+		g.argv, g.environment = o.Argv, o.Environment
+	}
+	if o.Until != 0 {
+		g.until = o.Until - haltLead
+	}
+	if o.Stop {
+		g.stop()
+	}
+	return !o.Kill
+}
+
+func (g *guard) stop() {
+	if g.stopping {
+		return
+	}
+	g.stopping, g.killAt = true, now()+StopTime
+	g.signal(syscall.SIGTERM)
+}
+
+// step brings the program in line with the clock, and reports whether it may live on.
+func (g *guard) step() bool {
+	mayRun := now() < g.until
+	if !g.started {
+		return !g.stopping && (g.argv == nil || !mayRun || g.start())
+	}
+	empty := g.reap()
+	switch {
+	// A script ends at once on SIGTERM. Its workers keep their grace.
+	case empty, g.stopping && now() >= g.killAt, !g.stopping && g.status != nil:
+		return false
+	case !mayRun:
+		g.halt(syscall.SIGSTOP)
+	case g.paused:
+		g.signal(syscall.SIGCONT)
+	}
+	g.paused = !mayRun
+	return true
+}
+
+func (g *guard) start() bool {
+	command := exec.Command(g.argv[0], g.argv[1:]...)
+	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
+	command.Env = append(os.Environ(), g.environment...)
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if err := startTied(command); err != nil {
+		g.failure = err.Error()
+		return false
+	}
+	g.started, g.program, g.group = true, command.Process.Pid, command.Process.Pid
+	return true
+}
