@@ -82,8 +82,9 @@ type request struct {
 	message any
 	// since is the connection's count of bytes read from which the request is charged.
 	since int64
-	// refused is set by the connection, and crowded by the codec.
-	refused, crowded bool
+	// refused is set by the connection, and invalid by the codec.
+	refused bool
+	invalid error
 }
 
 // answerer is gRPC's own stream, on which another goroutine may end a call that is still receiving.
@@ -164,8 +165,8 @@ func (c *conn) receive(r *request, decode func(any) error) error {
 		return ErrFull
 	}
 	c.requests.Remove(entry)
-	if c.settle(); r.crowded {
-		return ErrTooManyFields
+	if c.settle(); r.invalid != nil {
+		return r.invalid
 	}
 	return err
 }

@@ -39,15 +39,16 @@ func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
 	metered.Methods, metered.Streams = slices.Clone(metered.Methods), slices.Clone(metered.Streams)
 	for i, method := range description.Methods {
 		metered.Methods[i].Handler = func(service any, ctx context.Context, decode func(any) error, next grpc.UnaryServerInterceptor) (any, error) {
-			return method.Handler(service, ctx, func(message any) error { return receive(ctx, decode, message) }, next)
+			response, err := method.Handler(service, ctx, func(message any) error { return receive(ctx, decode, message) }, next)
+			return response, Abridge(err)
 		}
 	}
 	for i, method := range description.Streams {
 		metered.Streams[i].Handler = func(service any, stream grpc.ServerStream) error {
 			if method.ClientStreams {
-				return method.Handler(service, s.clientStream(stream))
+				return Abridge(method.Handler(service, s.clientStream(stream)))
 			}
-			return method.Handler(service, meteredStream{stream})
+			return Abridge(method.Handler(service, meteredStream{stream}))
 		}
 	}
 	s.Server.RegisterService(&metered, service)

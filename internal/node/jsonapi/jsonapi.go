@@ -13,6 +13,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -33,6 +34,10 @@ const (
 	maxBodyBytes = 2 * limits.BatchBytes
 	// readPatience is how long a client may take to read a large answer before the call is cut.
 	readPatience = time.Minute
+	// heartbeatHeader asks for an empty line each heartbeatPeriod on a stream, by whose absence a
+	// client knows that its connection is dead.
+	heartbeatHeader = "Kestrel-Heartbeat"
+	heartbeatPeriod = time.Second
 )
 
 var format = &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}}
@@ -63,7 +68,7 @@ func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
 		s.handle(route+method.MethodName, func(c *call) {
 			response, err := method.Handler(service, c.Context(), c.RecvMsg, nil)
 			if err != nil {
-				runtime.HTTPError(c.Context(), s.gateway, format, c.writer, c.request, err)
+				runtime.HTTPError(c.Context(), s.gateway, format, c.writer, c.request, inflow.Abridge(err))
 				return
 			}
 			runtime.ForwardResponseMessage(c.Context(), s.gateway, format, c.writer, c.request, response.(proto.Message))
@@ -114,11 +119,22 @@ func (s *Server) stream(c *call, handler func() error) {
 		defer close(messages)
 		outcome = handler()
 	}()
+	var heartbeats <-chan time.Time
+	if c.request.Header.Get(heartbeatHeader) != "" {
+		heartbeats = time.Tick(heartbeatPeriod)
+	}
 	runtime.ForwardResponseStream(c.Context(), s.gateway, format, c.writer, c.request, func() (proto.Message, error) {
-		if message, open := <-messages; open {
-			return message, nil
+		for {
+			select {
+			case message, open := <-messages:
+				if open {
+					return message, nil
+				}
+				return nil, cmp.Or(inflow.Abridge(outcome), io.EOF)
+			case <-heartbeats:
+				c.heartbeat()
+			}
 		}
-		return nil, cmp.Or(outcome, io.EOF)
 	})
 	c.cancel()
 	for range messages {
@@ -133,6 +149,17 @@ type call struct {
 	request  *http.Request
 	cancel   context.CancelFunc
 	messages chan<- proto.Message
+	received atomic.Bool
+}
+
+// heartbeat waits for the whole request, since an HTTP/1 server stops reading once it answers. A
+// failed write ends the request's context.
+func (c *call) heartbeat() {
+	if c.received.Load() {
+		c.writer.Header().Set("Content-Type", format.ContentType(nil))
+		_, _ = io.WriteString(c.writer, "\n")
+		_ = http.NewResponseController(c.writer).Flush()
+	}
 }
 
 func (c *call) Context() context.Context   { return c.request.Context() }
@@ -144,6 +171,7 @@ func (*call) SetTrailer(metadata.MD)       {}
 func (c *call) RecvMsg(message any) error {
 	body, release, err := c.meter.ReadAll(c.request.Body)
 	defer release()
+	c.received.Store(true)
 	switch {
 	case errors.Is(err, inflow.ErrFull):
 		return err
