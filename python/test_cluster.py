@@ -9,13 +9,13 @@ from concurrent.futures import ThreadPoolExecutor
 import kestrel
 
 
-class ClusterTest(unittest.TestCase):
+class ClusterCase(unittest.TestCase):
     def setUp(self) -> None:
         self.client = kestrel.Client(os.environ["KESTREL_HTTP"])
         self.key = f"{os.environ['KESTREL_HOME']}/{self.id()}"
 
-    def session(self, name: str) -> kestrel.Session:
-        session = kestrel.Session(self.client, name, ttl=5)
+    def session(self, name: str, client: kestrel.Client | None = None) -> kestrel.Session:
+        session = kestrel.Session(client or self.client, name, ttl=5)
         self.addCleanup(session.close)
         return session
 
@@ -25,6 +25,8 @@ class ClusterTest(unittest.TestCase):
             self.assertLess(time.monotonic(), deadline, "the condition never held")
             time.sleep(0.02)
 
+
+class ClusterTest(ClusterCase):
     def test_a_lease_fences_writes(self) -> None:
         with self.session("first").acquire(self.key) as lease:
             self.assertTrue(lease.held)
@@ -61,6 +63,17 @@ class ClusterTest(unittest.TestCase):
         self.assertEqual((lease.held, lease.lost), (False, False))
         self.client.transport.call("Ownership/Revoke", {"key": self.key, "force": True})
         self.eventually(lambda: lease.lost)
+
+    def test_a_session_does_not_queue_behind_itself(self) -> None:
+        session = self.session("first")
+        lease = session.acquire(self.key)
+        self.assertRaises(kestrel.Held, session.acquire, self.key, wait=True)
+        self.assertFalse(lease.lost)
+
+    def test_the_node_chooses_the_default_ttl(self) -> None:
+        default = self.client.transport.call("Ownership/OpenSession", {"name": "plain"})["ttl_ms"]
+        with kestrel.Session(self.client, "first") as session:
+            self.assertEqual(session._ttl, default / 1000)
 
     def test_bad_input(self) -> None:
         self.assertRaises(kestrel.NotFound, self.client.get, self.key)

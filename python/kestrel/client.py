@@ -6,7 +6,7 @@ from base64 import b64decode, b64encode
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
-from .errors import Refused
+from .errors import Refused, Unknown
 from .transport import Message, Transport
 
 _FRESH_MS = 5000
@@ -84,13 +84,22 @@ class Client:
             request["after"], request["read_at"] = page["next"], page["read_at"]
 
     def watch(self, prefix: str, after: int | None = None) -> Iterator[Change]:
-        """Yield the changes under a prefix of one home, after a revision or from now."""
-        for page in self.transport.stream(
-            "Ownership/Watch", {"prefix": prefix, "after": after}, endless=True
-        ):
-            for change in page["changes"]:
-                yield Change(change["kind"], int(change["revision"]), _record(change["record"]))
-        raise Refused("the node ended the watch")
+        """Yield the changes under a prefix of one home, after a revision or from now.
+
+        If the connection falls silent, the watch resumes on a new one, or raises if that fails too.
+        """
+        while True:
+            started = False
+            try:
+                request = {"prefix": prefix, "after": after}
+                for page in self.transport.stream("Ownership/Watch", request, endless=True):
+                    started, after = True, int(page["revision"])
+                    for change in page["changes"]:
+                        yield Change(change["kind"], int(change["revision"]), _record(change["record"]))
+                raise Refused("the node ended the watch")
+            except Unknown as error:
+                if not started or not isinstance(error.__cause__, TimeoutError):
+                    raise
 
     def put(self, key: str, value: bytes, fence: int, *, if_version: int | None = None) -> int:
         """Save a value under a fence, and return the record's new version."""

@@ -9,15 +9,17 @@ import socket
 import threading
 import time
 from base64 import b64decode, b64encode
+from collections import Counter
+from collections.abc import Callable
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from http.client import HTTPConnection
 
 from .client import Client
-from .errors import Error, Fenced, Invalid, NotFound, Refused, Unknown
-from .transport import Message, call_on, stream_on
+from .errors import Error, Fenced, Held, Invalid, NotFound, Refused, Unknown
+from .transport import SILENCE_SECONDS, Message, call_on, stream_on
 
-_RENEWAL_PERIOD = 0.2
+_RETRY_SECONDS = 0.2
 _REMEMBERED_RENEWALS = 100
 # The share of the TTL that a lease is believed; the rest allows for clock drift.
 _BELIEVED = 31 / 32
@@ -72,16 +74,19 @@ class Lease:
             try:
                 return int(self._session._call("Batch", mutations=[mutation])["versions"][0])
             except Fenced:
-                self._ended = True
+                with self._session._changed:
+                    self._session._drop(self)
                 raise
 
     def release(self) -> None:
         """Give the record up. After an error the session keeps trying."""
-        self._ended = True
         with self._session._changed:
-            if self._session._leases.get(self.key) is self:
-                del self._session._leases[self.key]
-        self._session._insist("Release", key=self.key, fence=self.fence, to_pool=self.recalled)
+            self._session._drop(self)
+            self._session._begin_undo(self.key)
+        try:
+            self._session._insist("Release", self.key, fence=self.fence, to_pool=self.recalled)
+        finally:
+            self._session._end_undo(self.key)
 
     def __enter__(self) -> "Lease":
         return self
@@ -97,49 +102,69 @@ class _Claim:
     key: str
     lease: Lease | None = None
     disturbed: bool = False
+    # Whether the session has given up a grant of the key meanwhile, which the request may have run into.
+    crossed: bool = False
 
 
 class Session:
-    """A running controller. Two threads renew it and read its events until it is closed."""
+    """A running controller. Two threads renew it and read its events until it is closed.
 
-    def __init__(self, client: Client, name: str, *, ttl: float = 1.7, pool: str = "") -> None:
+    The ttl is how many seconds it may be silent before it loses its leases. By default the node chooses.
+    """
+
+    def __init__(self, client: Client, name: str, *, ttl: float | None = None, pool: str = "") -> None:
         self._transport = client.transport
-        self._ttl = ttl
         self._token = secrets.token_hex(16)
-        self._description: Message = {"name": name, "ttl_ms": round(ttl * 1000), "pool": pool}
+        self._description: Message = {"name": name, "ttl_ms": round((ttl or 0) * 1000), "pool": pool}
         self._closed = threading.Event()
         self._stream: HTTPConnection | None = None
         self._changed = threading.Condition()
         self._attachments: dict[str, _Attachment] = {}
         self._leases: dict[str, Lease] = {}
         self._claims: dict[int, _Claim] = {}
-        self._open()
+        # For each key, how many releases and cancels the cell has yet to take.
+        self._undoing: Counter[str] = Counter()
+        opened = self._call("OpenSession", **self._description)
+        self._description |= {"site": opened["site"], "ttl_ms": opened["ttl_ms"]}
+        self._ttl: float = opened["ttl_ms"] / 1000
+        self._renewal_period: float = opened["renewal_period_ms"] / 1000
         for loop in self._renew, self._read_events:
             threading.Thread(target=loop, daemon=True).start()
 
     def acquire(self, key: str, *, wait: bool = False) -> Lease:
         """Take a record's lease, or raise Held. With wait, queue for it without a time limit.
 
-        After an error the caller is not the owner and will not become it.
+        Held is also raised while this session has a lease of the record that is not lost. After any
+        other error the caller is not the owner and will not become it.
         """
+        deadline = None if wait else time.monotonic() + self._transport.timeout
         while True:
             request_id, claim = secrets.randbits(63) | 1, _Claim(key)
             with self._changed:
+                self._await_turn(key, deadline)
                 self._claims[request_id] = claim
             undo = True
             try:
-                if lease := self._attempt(request_id, claim, wait):
+                if lease := self._attempt(request_id, claim, deadline):
                     undo = False
                     return lease
             except Error as error:
                 undo = isinstance(error, Unknown) or claim.lease is not None
-                raise
+                if not isinstance(error, Held):
+                    raise
+                if (own := self._leases.get(key)) and own is not claim.lease and not own.lost:
+                    raise
+                # A queue refuses only the owner, so the cell still counts a lease that is over here.
+                if not wait and not claim.crossed:
+                    raise
             finally:
                 with self._changed:
                     del self._claims[request_id]
-                if undo:
-                    self._undo_later("Cancel", key=key, request_id=request_id)
-            time.sleep(_RENEWAL_PERIOD)
+                    if undo:
+                        if claim.lease:
+                            self._drop(claim.lease)
+                        self._undo_later("Cancel", key, request_id=request_id)
+            time.sleep(_RETRY_SECONDS)
 
     def close(self) -> None:
         """End every lease, and pass each record to its queue or pool."""
@@ -147,9 +172,9 @@ class Session:
             self._closed.set()
             for attachment in self._attachments.values():
                 attachment.ended = True
-            if self._stream and self._stream.sock:
+            if self._stream and (stream := self._stream.sock):
                 with suppress(OSError):
-                    self._stream.sock.shutdown(socket.SHUT_RDWR)
+                    stream.shutdown(socket.SHUT_RDWR)
             self._changed.notify_all()
         self._call("CloseSession")
 
@@ -159,12 +184,21 @@ class Session:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _attempt(self, request_id: int, claim: _Claim, wait: bool) -> Lease | None:
-        """Return the lease once it is held, or None if the request must be made again."""
+    def _await_turn(self, key: str, deadline: float | None) -> None:
+        """Wait until the session has given a key back, so that the next request does not run into it."""
+        timely = self._wait_for(lambda: key not in self._undoing or self._closed.is_set(), deadline)
         if self._closed.is_set():
             raise Refused("the session is closed")
+        if not timely or (deadline is not None and time.monotonic() > deadline):
+            raise Refused(f"an earlier request of this session for {key!r} is not settled")
+
+    def _wait_for(self, condition: Callable[[], bool], deadline: float | None) -> bool:
+        return self._changed.wait_for(condition, None if deadline is None else deadline - time.monotonic())
+
+    def _attempt(self, request_id: int, claim: _Claim, deadline: float | None) -> Lease | None:
+        """Return the lease once it is held, or None if the request must be made again."""
         sent = time.monotonic()
-        answer = self._call("Acquire", key=claim.key, queue=wait, request_id=request_id)
+        answer = self._call("Acquire", key=claim.key, queue=deadline is None, request_id=request_id)
         with self._changed:
             attachment = self._attachment(answer["cursor"])
             if attachment is None:
@@ -178,46 +212,61 @@ class Session:
                 return claim.lease if claim.lease and claim.lease.held and not claim.disturbed else None
 
             def decided() -> bool:
-                return bool(held()) or claim.disturbed or attachment.ended
+                lost = claim.lease is not None and claim.lease.lost
+                return bool(held()) or lost or claim.disturbed or attachment.ended
 
-            if not self._changed.wait_for(
-                decided, None if wait else sent + self._transport.timeout - time.monotonic()
-            ):
+            if not self._wait_for(decided, deadline):
                 raise Refused("the cell confirms no renewal")
             return held()
 
     def _call(self, method: str, **request: object) -> Message:
         return self._transport.call(f"Ownership/{method}", {"session": self._token, **request})
 
-    def _insist(self, method: str, **request: object) -> None:
+    def _insist(self, method: str, key: str, **request: object) -> None:
         try:
             with suppress(Fenced, NotFound):
-                self._call(method, **request)
+                self._call(method, key=key, **request)
         except (Refused, Unknown):
-            self._undo_later(method, **request)
+            self._undo_later(method, key, **request)
             raise
 
-    def _undo_later(self, method: str, **request: object) -> None:
+    def _undo_later(self, method: str, key: str, **request: object) -> None:
         """Repeat a release or cancel until the cell has taken it."""
 
         def repeat() -> None:
             while not self._closed.is_set():
-                with suppress(Refused, Unknown):
+                with suppress(Error):
                     with suppress(Fenced, NotFound, Invalid):
-                        self._call(method, **request)
-                    return
-                self._closed.wait(_RENEWAL_PERIOD)
+                        self._call(method, key=key, **request)
+                    break
+                self._closed.wait(_RETRY_SECONDS)
+            self._end_undo(key)
 
+        self._begin_undo(key)
         threading.Thread(target=repeat, daemon=True).start()
 
-    def _open(self) -> None:
+    def _begin_undo(self, key: str) -> None:
+        with self._changed:
+            self._undoing[key] += 1
+            for claim in self._claims.values():
+                claim.crossed |= claim.key == key
+
+    def _end_undo(self, key: str) -> None:
+        with self._changed:
+            self._undoing[key] -= 1
+            if not self._undoing[key]:
+                del self._undoing[key]
+                self._changed.notify_all()
+
+    def _reopen(self, connection: HTTPConnection) -> None:
         with self._changed:
             cursors = [
                 {"cell": cell, "attachment": attachment.number, "position": attachment.position}
                 for cell, attachment in self._attachments.items()
                 if not attachment.ended
             ]
-        self._description["site"] = self._call("OpenSession", cursors=cursors, **self._description)["site"]
+        request = {"session": self._token, "cursors": cursors, **self._description}
+        call_on(connection, "Ownership/OpenSession", request)
 
     def _attachment(self, cursor: Message) -> _Attachment | None:
         """Return the attachment that a message names, or None if it has ended."""
@@ -234,8 +283,21 @@ class Session:
     def _lease(self, grant: Message, attachment: _Attachment) -> Lease:
         value = b64decode(grant["value"])
         lease = Lease(grant["key"], int(grant["fence"]), value, int(grant["version"]), self, attachment)
+        known = self._leases.get(lease.key)
+        if known and known.fence > lease.fence:
+            lease._ended = True
+            return lease
+        # A grant proves that every earlier one has ended, though that news may be late or never come.
+        if known:
+            self._drop(known)
         self._leases[lease.key] = lease
         return lease
+
+    def _drop(self, lease: Lease) -> None:
+        """End a lease. No other way leads out of the table, where alone the events could find it."""
+        lease._ended = True
+        if self._leases.get(lease.key) is lease:
+            del self._leases[lease.key]
 
     def _renew(self) -> None:
         sent: dict[int, float] = {}
@@ -248,8 +310,8 @@ class Session:
                     sent.pop(sequence - _REMEMBERED_RENEWALS, None)
                     request = {"session": self._token, "sequence": sequence}
                     self._confirm(call_on(connection, "Ownership/Renew", request)["confirmations"], sent)
-                    self._closed.wait(sent[sequence] + _RENEWAL_PERIOD - time.monotonic())
-            self._closed.wait(_RENEWAL_PERIOD)
+                    self._closed.wait(sent[sequence] + self._renewal_period - time.monotonic())
+            self._closed.wait(self._renewal_period)
 
     def _confirm(self, confirmations: list[Message], sent: dict[int, float]) -> None:
         with self._changed:
@@ -264,17 +326,19 @@ class Session:
             self._changed.notify_all()
 
     def _read_events(self) -> None:
+        broken = False
         while not self._closed.is_set():
-            with suppress(Error), closing(self._transport.connect()) as connection:
-                connection.sock.settimeout(None)
-                connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-                self._stream = connection
+            with suppress(Error), closing(self._transport.connect(SILENCE_SECONDS)) as connection:
+                with self._changed:
+                    if self._closed.is_set():
+                        return
+                    self._stream = connection
+                if broken:
+                    self._reopen(connection)
                 for page in stream_on(connection, "Ownership/Events", {"session": self._token}):
                     self._apply(page)
-            while not self._closed.wait(_RENEWAL_PERIOD / 2):
-                with suppress(Error):
-                    self._open()
-                    break
+            broken = True
+            self._closed.wait(_RETRY_SECONDS / 2)
 
     def _apply(self, page: Message) -> None:
         with self._changed:
@@ -292,24 +356,28 @@ class Session:
     def _home_moving(self, prefix: str) -> None:
         for claim in self._claims.values():
             claim.disturbed |= claim.key.startswith(prefix)
-        for key in [key for key in self._leases if key.startswith(prefix)]:
-            lease = self._leases.pop(key)
-            lease._ended = True
-            self._undo_later("Release", key=key, fence=lease.fence, to_pool=True)
+        for lease in [lease for lease in self._leases.values() if lease.key.startswith(prefix)]:
+            self._drop(lease)
+            self._undo_later("Release", lease.key, fence=lease.fence, to_pool=True)
 
     def _grant_changed(self, grant: Message, revoked: bool, attachment: _Attachment) -> None:
         key, fence = grant["key"], int(grant["fence"])
         lease, claim = self._leases.get(key), self._claims.get(int(grant["request_id"]))
-        if revoked or grant["recalled"]:
-            # The event may have overtaken the answer to the acquire.
+        if lease and lease.fence < fence:
+            self._drop(lease)
+        known = lease is not None and lease.fence == fence
+        handed = not known and not int(grant["request_id"])
+        if revoked or grant["recalled"] or handed:
+            # The event may have overtaken the answer to the acquire, or have used up its place in the queue.
             for pending in self._claims.values():
                 pending.disturbed |= pending.key == key and (
                     not pending.lease or pending.lease.fence == fence
                 )
-        if lease and lease.fence == fence:
-            lease._ended |= revoked
+        if lease and known:
             lease.recalled |= grant["recalled"]
+            if revoked:
+                self._drop(lease)
         elif not revoked and claim and not claim.lease:
             claim.lease = self._lease(grant, attachment)
         elif not revoked:
-            self._undo_later("Release", key=key, fence=fence, to_pool=True)
+            self._undo_later("Release", key, fence=fence, to_pool=True)

@@ -17,6 +17,10 @@ from .errors import Invalid, Refused, Unknown, from_status
 
 Message = dict[str, Any]
 
+# A node that is asked to sends an empty line each second. A stream that is silent for this long is dead,
+# as after its node has lost power, of which TCP alone would tell a reader nothing.
+SILENCE_SECONDS = 4.0
+_HEADERS = {"Content-Type": "application/json", "Kestrel-Heartbeat": "1"}
 _FRESH_SECONDS = 1.0
 # A node hangs up on a larger request, which would leave its outcome unknown.
 _MAX_BODY_BYTES = 8 << 20
@@ -59,7 +63,7 @@ class Transport:
     def stream(self, method: str, request: Message, *, endless: bool = False) -> Iterator[Message]:
         with closing(self.connect()) if endless else self._borrow() as connection:
             if endless:
-                connection.sock.settimeout(None)
+                connection.sock.settimeout(SILENCE_SECONDS)
             yield from stream_on(connection, method, request)
 
     @contextmanager
@@ -114,7 +118,7 @@ def _lines(connection: http.client.HTTPConnection, method: str, request: Message
     if len(body) > _MAX_BODY_BYTES:
         raise Invalid(f"the request is over the limit of {_MAX_BODY_BYTES} bytes")
     try:
-        connection.request("POST", f"/v1/{method}", body, {"Content-Type": "application/json"})
+        connection.request("POST", f"/v1/{method}", body, _HEADERS)
         with connection.getresponse() as response:
             if response.status != http.HTTPStatus.OK:
                 if response.headers.get_content_type() != "application/json":
@@ -122,6 +126,7 @@ def _lines(connection: http.client.HTTPConnection, method: str, request: Message
                 status = json.load(response)
                 raise from_status(status.get("error", status))
             for line in response:
-                yield json.loads(line)
-    except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
+                if line.strip():
+                    yield json.loads(line)
+    except (OSError, http.client.HTTPException, ValueError) as error:
         raise Unknown(f"{method}: {error!r}") from error

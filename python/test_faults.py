@@ -1,0 +1,123 @@
+"""Tests of late and dead connections, through a proxy before the cluster of test_cluster.py."""
+
+import json
+import os
+import socket
+import threading
+import time
+from concurrent import futures
+from contextlib import closing, suppress
+from dataclasses import dataclass, field
+from urllib.parse import urlsplit
+
+import kestrel
+from test_cluster import ClusterCase
+
+
+@dataclass
+class Flow:
+    """One connection through the proxy."""
+
+    sockets: tuple[socket.socket, socket.socket]
+    last_request: bytes = b""
+    dead: bool = False
+
+
+@dataclass
+class Proxy:
+    """Passes bytes to a node, and holds up the requests or the answers of chosen methods."""
+
+    url: str
+    held_requests: set[bytes] = field(default_factory=set)
+    held_answers: set[bytes] = field(default_factory=set)
+    flows: list[Flow] = field(default_factory=list)
+
+    def __post_init__(self) -> None:
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self.client = kestrel.Client(f"http://127.0.0.1:{self._listener.getsockname()[1]}")
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def carries(self, method: bytes) -> list[Flow]:
+        return [flow for flow in self.flows if flow.last_request == method]
+
+    def close(self) -> None:
+        for end in [self._listener] + [end for flow in self.flows for end in flow.sockets]:
+            with suppress(OSError):
+                end.shutdown(socket.SHUT_RDWR)
+            end.close()
+
+    def _accept(self) -> None:
+        node = urlsplit(self.url)
+        with suppress(OSError):
+            while True:
+                flow = Flow(
+                    (self._listener.accept()[0], socket.create_connection((node.hostname, node.port or 80)))
+                )
+                self.flows.append(flow)
+                for ends, held in (flow.sockets, self.held_requests), (flow.sockets[::-1], self.held_answers):
+                    threading.Thread(target=self._pass, args=(flow, *ends, held), daemon=True).start()
+
+    def _pass(self, flow: Flow, source: socket.socket, sink: socket.socket, held: set[bytes]) -> None:
+        with suppress(OSError):
+            while (data := source.recv(1 << 16)) and not flow.dead:
+                if data.startswith(b"POST "):
+                    flow.last_request = data.split()[1].rpartition(b"/")[2]
+                while flow.last_request in held:
+                    time.sleep(0.01)
+                sink.sendall(data)
+            if not flow.dead:
+                sink.shutdown(socket.SHUT_WR)
+
+
+class FaultTest(ClusterCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.proxy = Proxy(os.environ["KESTREL_HTTP"])
+        self.addCleanup(self.proxy.close)
+        self.threads = futures.ThreadPoolExecutor()
+        self.addCleanup(self.threads.shutdown, wait=False)
+
+    def test_a_new_grant_ends_the_older_lease_though_events_are_late(self) -> None:
+        session = self.session("owner", self.proxy.client)
+        old = session.acquire(self.key)
+        self.proxy.held_answers.add(b"Events")
+        self.client.delete(self.key, old.fence)
+        again = self.threads.submit(session.acquire, self.key)
+        self.eventually(lambda: old.lost or again.done())
+        self.proxy.held_answers.clear()
+        again.result().release()
+        self.assertTrue(old.lost)
+
+    def test_an_acquire_waits_for_the_sessions_own_release(self) -> None:
+        session = self.session("owner", self.proxy.client)
+        for wait in True, False:
+            old = session.acquire(self.key)
+            self.proxy.held_requests.add(b"Release")
+            self.threads.submit(old.release)
+            self.eventually(lambda: old.lost)  # noqa: B023
+            again = self.threads.submit(session.acquire, self.key, wait=wait)
+            self.assertFalse(futures.wait([again], timeout=0.3).done)
+            self.proxy.held_requests.clear()
+            with again.result() as lease:
+                self.assertGreater(lease.fence, old.fence)
+
+    def test_a_session_and_a_watch_outlive_half_open_connections(self) -> None:
+        first = self.session("first").acquire(self.key)
+        changes = self.proxy.client.watch(self.key, after=0)
+        next(changes)
+        waiting = self.threads.submit(self.session("second", self.proxy.client).acquire, self.key, wait=True)
+        self.eventually(lambda: self.client.get(self.key).queue and self.proxy.carries(b"Events"))
+        for flow in self.proxy.carries(b"Events") + self.proxy.carries(b"Watch"):
+            flow.dead = True
+        first.put(b"unheard")
+        first.release()
+        written = self.threads.submit(next, (change for change in changes if change.kind == "PUT"))
+        self.assertEqual(written.result(30).record.value, b"unheard")
+        self.assertEqual(waiting.result(30).value, b"unheard")
+
+    def test_an_idle_stream_is_not_taken_for_dead(self) -> None:
+        with closing(self.client.transport.connect()) as connection:
+            body = json.dumps({"prefix": self.key})
+            connection.request("POST", "/v1/Ownership/Watch", body, {"Kestrel-Heartbeat": "1"})
+            with connection.getresponse() as response:
+                self.assertIn(b"\n", [response.readline(), response.readline()])
