@@ -11,10 +11,14 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"example.com/kestrel/client"
 )
+
+// tool is every copy's controller name, by which they find each other's bookings.
+const tool = "booking"
 
 func main() {
 	if len(os.Args) != 4 {
@@ -34,7 +38,7 @@ func run(ctx context.Context, addr, job, where string) error {
 		return err
 	}
 	defer kestrel.Close()
-	session, err := kestrel.Open(ctx, client.Controller{Name: job})
+	session, err := kestrel.Open(ctx, client.Controller{Name: tool})
 	if err != nil {
 		return err
 	}
@@ -47,7 +51,8 @@ func run(ctx context.Context, addr, job, where string) error {
 	if _, err := booking.Put(ctx, []byte(job)); err != nil {
 		return err
 	}
-	// A real tool would send the fence with the job, so that the host can refuse an older booking.
+	// A real tool would send the key and the fence with the job, so that the host can refuse an
+	// older booking. Only fences of one key compare.
 	fmt.Printf("booked %s under fence %d\n", host.ID, booking.Fence())
 	select {
 	case <-ctx.Done():
@@ -65,8 +70,7 @@ func book(ctx context.Context, kestrel *client.Client, session *client.Session, 
 			return client.Host{}, nil, err
 		}
 		for _, host := range answer.Hosts {
-			// The record lives in the home of the host's site, so every tool derives the same key.
-			booking, err := session.TryAcquire(ctx, host.Site+"/booking/"+host.ID)
+			booking, err := claim(ctx, kestrel, session, host)
 			if !errors.Is(err, client.ErrHeld) {
 				return host, booking, err
 			}
@@ -79,4 +83,27 @@ func book(ctx context.Context, kestrel *client.Client, session *client.Session, 
 		}
 		return client.Host{}, nil, errors.New("no matching host is free")
 	}
+}
+
+// claim books a host in the home of its site, or fails with [client.ErrHeld].
+//
+// A host's site is that of the node it reports through, which can change, so it may be booked in
+// another home already. Each copy takes its lease first and then looks for others: of two that race,
+// at least one sees the other. That list passes over all records. A large fleet would rather add
+// one home for bookings, where the lease of "bookings/ID" alone decides.
+func claim(ctx context.Context, kestrel *client.Client, session *client.Session, host client.Host) (*client.Lease, error) {
+	name := "booking/" + host.ID
+	booking, err := session.TryAcquire(ctx, host.Site+"/"+name)
+	if err != nil {
+		return nil, err
+	}
+	for other, err := range kestrel.List(ctx, client.Filter{Owner: tool}) {
+		if err != nil {
+			return nil, err
+		}
+		if home, otherName, _ := strings.Cut(other.Key, "/"); otherName == name && home != host.Site {
+			return nil, errors.Join(client.ErrHeld, booking.Release(ctx))
+		}
+	}
+	return booking, nil
 }

@@ -25,15 +25,17 @@ func TestSearch(t *testing.T) {
 	share(t, cluster, map[string]func(user){"a-dead-site-is-named": aDeadSiteIsNamed})
 }
 
-// keepReporting reports hosts to a site until the test ends.
-func (u user) keepReporting(site int, hosts ...client.HostReport) {
+// keepReporting reports hosts to a site until it is stopped or the test ends.
+func (u user) keepReporting(site int, hosts ...client.HostReport) (stop func()) {
+	ctx, stop := context.WithCancel(u.Context())
 	c := u.dial(site)
 	require.NoError(u, c.Report(u.Context(), hosts...))
 	go func() {
-		for tick := time.Tick(client.ReportInterval); u.Context().Err() == nil; <-tick {
-			_ = c.Report(u.Context(), hosts...)
+		for tick := time.Tick(client.ReportInterval); ctx.Err() == nil; <-tick {
+			_ = c.Report(ctx, hosts...)
 		}
 	}()
+	return stop
 }
 
 // found waits for a complete answer with so many hosts.
@@ -74,6 +76,9 @@ var searchTests = map[string]func(user){
 			"must be from 1ms to 5s":        {"search", "", "--max-age", "6s"},
 			"out of range":                  {"search", "", "--limit", "-1"},
 			"cpu must be a number":          {"report", "h", "cpu=high"},
+			"cpu is a percentage":           {"report", "h", "cpu=8GiB"},
+			"ram_free is a size":            {"report", "h", "ram_free=50%"},
+			"disk_free is a size":           {"agent", "--id", "h", "disk_free=90%"},
 			"is not NAME=VALUE":             {"report", "h", "cpu"},
 			"given twice":                   {"report", "h", "cpu=1", "cpu=2"},
 			"measure the disk":              {"agent", "--disk", "/no/such/path"},
@@ -117,7 +122,7 @@ var searchTests = map[string]func(user){
 		output, err := exec.Command("go", "build", "-o", program, root+"/examples/booking").CombinedOutput()
 		require.NoError(u, err, "%s", output)
 		labels := map[string]string{"pool": "bookable"}
-		u.keepReporting(3, client.HostReport{ID: "one", Labels: labels}, client.HostReport{ID: "two", Labels: labels})
+		stop := u.keepReporting(3, client.HostReport{ID: "one", Labels: labels}, client.HostReport{ID: "two", Labels: labels})
 		var tools []*process
 		for _, site := range []int{0, 2, 4} {
 			u.found(u.dial(site), client.Query{Where: "pool = bookable"}, 2)
@@ -132,6 +137,19 @@ var searchTests = map[string]func(user){
 			booked = append(booked, host)
 		}
 		require.ElementsMatch(u, []string{"one", "two", ""}, booked)
+
+		// A booked host's agent moves on to another site's node.
+		stop()
+		u.keepReporting(1, client.HostReport{ID: "one", Labels: map[string]string{"pool": "moved"}})
+		require.NoError(u, u.dial(3).Retire(u.Context(), "one", "two"))
+		u.eventually("a tool finds the host at its new site, and booked", func() bool {
+			seen, err := u.dial(0).Search(u.Context(), client.Query{Where: "pool = moved"})
+			if err != nil || len(seen.Hosts) == 0 {
+				return false
+			}
+			require.Empty(u, receive(u, u.start(program, u.Sites[0].Addr, "late", "pool = moved").lines))
+			return true
+		})
 	},
 }
 
