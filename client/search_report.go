@@ -21,6 +21,8 @@ const (
 	readingLife = 5 * time.Second
 	// reportAttempts allows for a node that restarts between the reading and the report.
 	reportAttempts = 3
+	// reportsPerCall keeps a request small, however large its reports are.
+	reportsPerCall = 1000
 )
 
 // HostReport is the whole state of one host. It replaces the host's last report.
@@ -34,6 +36,9 @@ type HostReport struct {
 	Measured time.Time
 	// Last says that no report follows, as [Client.Retire] does.
 	Last bool
+	// Percentages and Sizes may name the attributes that are in per cent and in bytes. The report is
+	// refused if the topology gives one of them the other unit.
+	Percentages, Sizes []string
 }
 
 // nodeClock is what the client knows of the clock of the node that it reports to.
@@ -56,7 +61,7 @@ func (c *Client) Report(ctx context.Context, hosts ...HostReport) error {
 	}
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	for part := range slices.Chunk(hosts, table.MaxReportsPerCall) {
+	for part := range slices.Chunk(hosts, reportsPerCall) {
 		if err := c.report(ctx, part, born); err != nil {
 			return err
 		}
@@ -90,7 +95,7 @@ func (c *Client) announce(ctx context.Context, ids []string, last bool) error {
 	}
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	for part := range slices.Chunk(hosts, table.MaxReportsPerCall) {
+	for part := range slices.Chunk(hosts, reportsPerCall) {
 		if _, err := c.offer(ctx, part, clock.Forever); err != nil {
 			return err
 		}
@@ -102,6 +107,10 @@ func (c *Client) announce(ctx context.Context, ids []string, last bool) error {
 func (c *Client) offer(ctx context.Context, hosts []HostReport, born clock.Time) (accepted bool, err error) {
 	reading, compact := c.nodeClock.at(born)
 	request := &kestrelv1.ReportRequest{Clock: reading}
+	for _, host := range hosts {
+		request.Percentages = append(request.Percentages, host.Percentages...)
+		request.Sizes = append(request.Sizes, host.Sizes...)
+	}
 	if compact && !slices.ContainsFunc(hosts, func(host HostReport) bool { return host.Last }) {
 		var builder table.Builder
 		rows := make([]table.Row, len(hosts))

@@ -217,10 +217,15 @@ type ReportRequest struct {
 	// A reading that the node issued before the hosts were measured: the reports count as that old.
 	// A caller without one takes it from the response. Hosts sent without one are only announced:
 	// the node expects their reports from then on.
-	Clock *NodeClock    `protobuf:"bytes,1,opt,name=clock,proto3" json:"clock,omitempty"`
+	Clock *NodeClock `protobuf:"bytes,1,opt,name=clock,proto3" json:"clock,omitempty"`
+	// At most 10,000.
 	Hosts []*HostReport `protobuf:"bytes,2,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	// The hosts as a versioned table, in place of hosts, as the Go library sends them.
-	Compact       []byte `protobuf:"bytes,3,opt,name=compact,proto3" json:"compact,omitempty"`
+	Compact []byte `protobuf:"bytes,3,opt,name=compact,proto3" json:"compact,omitempty"`
+	// Optional: the attributes that some host gives in per cent, and in bytes. The call is refused if
+	// the topology gives one of them the other unit.
+	Percentages   []string `protobuf:"bytes,4,rep,name=percentages,proto3" json:"percentages,omitempty"`
+	Sizes         []string `protobuf:"bytes,5,rep,name=sizes,proto3" json:"sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +277,20 @@ func (x *ReportRequest) GetHosts() []*HostReport {
 func (x *ReportRequest) GetCompact() []byte {
 	if x != nil {
 		return x.Compact
+	}
+	return nil
+}
+
+func (x *ReportRequest) GetPercentages() []string {
+	if x != nil {
+		return x.Percentages
+	}
+	return nil
+}
+
+func (x *ReportRequest) GetSizes() []string {
+	if x != nil {
+		return x.Sizes
 	}
 	return nil
 }
@@ -886,11 +905,13 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x84\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbc\x01\n" +
 	"\rReportRequest\x12+\n" +
 	"\x05clock\x18\x01 \x01(\v2\x15.kestrel.v1.NodeClockR\x05clock\x12,\n" +
 	"\x05hosts\x18\x02 \x03(\v2\x16.kestrel.v1.HostReportR\x05hosts\x12\x18\n" +
-	"\acompact\x18\x03 \x01(\fR\acompact\"~\n" +
+	"\acompact\x18\x03 \x01(\fR\acompact\x12 \n" +
+	"\vpercentages\x18\x04 \x03(\tR\vpercentages\x12\x14\n" +
+	"\x05sizes\x18\x05 \x03(\tR\x05sizes\"~\n" +
 	"\x0eReportResponse\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12+\n" +
 	"\x05clock\x18\x02 \x01(\v2\x15.kestrel.v1.NodeClockR\x05clock\x12#\n" +

@@ -57,6 +57,13 @@ func parseReport(id string, pairs, labels []string) (client.HostReport, error) {
 		given[name] = true
 		if number, isNumber := quantity.Parse(text); isNumber && i < len(pairs) {
 			report.Attrs[name] = number.Value
+			switch number.Unit {
+			case quantity.Percent:
+				report.Percentages = append(report.Percentages, name)
+			case quantity.Bytes:
+				report.Sizes = append(report.Sizes, name)
+			case quantity.Plain:
+			}
 		} else {
 			report.Labels[name] = text
 		}

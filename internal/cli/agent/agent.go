@@ -56,22 +56,24 @@ func (a *Agent) Measure(ctx context.Context) (client.HostReport, error) {
 		"disk_free": float64(space.Free), "disk_total": float64(space.Total),
 	}
 	report.Labels = map[string]string{"os": runtime.GOOS, "arch": runtime.GOARCH}
-	overlay(report, a.Fixed)
+	overlay(&report, a.Fixed)
 	if a.Custom != nil {
 		custom, err := a.Custom()
 		if err != nil {
 			return report, err
 		}
-		overlay(report, custom)
+		overlay(&report, custom)
 	}
 	return report, nil
 }
 
-func overlay(report, values client.HostReport) {
+func overlay(report *client.HostReport, values client.HostReport) {
 	maps.DeleteFunc(report.Labels, func(name string, _ string) bool { _, ok := values.Attrs[name]; return ok })
 	maps.DeleteFunc(report.Attrs, func(name string, _ float64) bool { _, ok := values.Labels[name]; return ok })
 	maps.Copy(report.Attrs, values.Attrs)
 	maps.Copy(report.Labels, values.Labels)
+	report.Percentages = append(report.Percentages, values.Percentages...)
+	report.Sizes = append(report.Sizes, values.Sizes...)
 }
 
 // Run reports until ctx ends, and calls started after the first success. A report that the node

@@ -18,6 +18,7 @@ import (
 	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/handover"
+	"example.com/kestrel/internal/shared/quantity"
 	"example.com/kestrel/internal/shared/table"
 )
 
@@ -46,6 +47,9 @@ func invalid(err error) error { return status.Error(codes.InvalidArgument, err.E
 // Report takes all of a request's reports or none.
 func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) (*kestrelv1.ReportResponse, error) {
 	rows, err := readReports(request)
+	if err == nil {
+		err = s.checkUnits(request)
+	}
 	if err != nil {
 		return nil, invalid(err)
 	}
@@ -76,6 +80,20 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 		Accepted: refusal == nil, TakesCompact: true,
 		Clock: &kestrelv1.NodeClock{Epoch: uint32(s.epoch), Microseconds: clock.Now().Microseconds()},
 	}, nil
+}
+
+// checkUnits refuses what a query would be refused for: a unit that is not its attribute's.
+func (s *Service) checkUnits(request *kestrelv1.ReportRequest) error {
+	layout := s.layout.Load()
+	check := func(names []string, given quantity.Unit) error {
+		for _, name := range names {
+			if unit, _ := layout.Unit(name); unit != quantity.Plain && unit != given {
+				return fmt.Errorf("%s is %s, but the report gives %s", name, unit, given)
+			}
+		}
+		return nil
+	}
+	return errors.Join(check(request.Percentages, quantity.Percent), check(request.Sizes, quantity.Bytes))
 }
 
 func readReports(request *kestrelv1.ReportRequest) ([]gossip.Report, error) {

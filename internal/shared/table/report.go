@@ -21,8 +21,8 @@ const (
 	MaxReportBytes = 1024
 )
 
-// MaxReportsPerCall bounds the hosts of one request.
-const MaxReportsPerCall = 1000
+// MaxReportsPerCall bounds the hosts of one request. A whole site fits.
+const MaxReportsPerCall = 10_000
 
 // Builder makes rows that share their words. It checks nothing. The zero value is ready.
 type Builder struct {

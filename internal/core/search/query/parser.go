@@ -91,9 +91,11 @@ func (p *parser) list(op operator, item func() (*condition, error), separators .
 }
 
 func (p *parser) unary() (*condition, error) {
-	if p.depth++; p.depth > MaxDepth {
+	// The depth counts the brackets and negations around what comes next.
+	if p.depth > MaxDepth {
 		return nil, p.peek().errorf("the query nests more than %d deep", MaxDepth)
 	}
+	p.depth++
 	defer func() { p.depth-- }()
 	switch {
 	case p.accept("not", "!"):

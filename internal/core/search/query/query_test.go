@@ -79,7 +79,7 @@ var faults = map[string]string{
 	"cpu between 60 and 50": "position 20: no value of cpu lies in this range",
 	"5 = cpu":               `position 3: expected "<"`,
 
-	strings.Repeat("(", 1000):               "position 33: the query nests more than 32 deep",
+	strings.Repeat("(", 1000):               "position 34: the query nests more than 32 deep",
 	strings.Repeat("a=1 or ", 64) + "a=1":   "more than 63 conditions",
 	strings.Repeat(" ", MaxBytes) + "a = 1": "the limit is 8192",
 }
@@ -123,4 +123,13 @@ func FuzzCompile(f *testing.F) {
 			require.True(t, q.MayMatchSite("s1", "r1"))
 		}
 	})
+}
+
+func TestAQueryMayNestToItsLimit(t *testing.T) {
+	nested := func(depth int) error {
+		_, err := compile(strings.Repeat("(", depth) + "cpu < 1" + strings.Repeat(")", depth))
+		return err
+	}
+	require.NoError(t, nested(MaxDepth))
+	require.ErrorContains(t, nested(MaxDepth+1), "nests more than")
 }
