@@ -23,3 +23,10 @@ interceptors would not run on this path; the node has none.
 
 Gateways usually ignore unknown fields. Here that would turn a misspelt `expected_version` into an
 unconditional write, so they are errors.
+
+## Dead streams
+
+After its node lost power, the Python client waited on a half-open `Events` or `Watch` connection for TCP's two hours. A short TCP
+keepalive would find that, but not a paused node or a proxy that has lost its far side. Watching the renewals' barrier would
+cover only `Events`. So a stream now carries an empty line each second, and the client gives up after 4 s of silence. The client
+asks for the lines with a header, because the 0.3.0 client fails on an empty line.

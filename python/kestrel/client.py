@@ -92,7 +92,7 @@ class Client:
             started = False
             try:
                 request = {"prefix": prefix, "after": after}
-                for page in self.transport.stream("Ownership/Watch", request, endless=True):
+                for page in self.transport.stream("Ownership/Watch", request):
                     started, after = True, int(page["revision"])
                     for change in page["changes"]:
                         yield Change(change["kind"], int(change["revision"]), _record(change["record"]))

@@ -20,7 +20,7 @@ Message = dict[str, Any]
 # A node that is asked to sends an empty line each second. A stream that is silent for this long is dead,
 # as after its node has lost power, of which TCP alone would tell a reader nothing.
 SILENCE_SECONDS = 4.0
-_HEADERS = {"Content-Type": "application/json", "Kestrel-Heartbeat": "1"}
+_ENDLESS = {"Ownership/Events", "Ownership/Watch"}
 _FRESH_SECONDS = 1.0
 # A node hangs up on a larger request, which would leave its outcome unknown.
 _MAX_BODY_BYTES = 8 << 20
@@ -60,7 +60,8 @@ class Transport:
         with self._borrow() as connection:
             return call_on(connection, method, request)
 
-    def stream(self, method: str, request: Message, *, endless: bool = False) -> Iterator[Message]:
+    def stream(self, method: str, request: Message) -> Iterator[Message]:
+        endless = method in _ENDLESS
         with closing(self.connect()) if endless else self._borrow() as connection:
             if endless:
                 connection.sock.settimeout(SILENCE_SECONDS)
@@ -117,8 +118,11 @@ def _lines(connection: http.client.HTTPConnection, method: str, request: Message
     body = json.dumps(request)
     if len(body) > _MAX_BODY_BYTES:
         raise Invalid(f"the request is over the limit of {_MAX_BODY_BYTES} bytes")
+    headers = {"Content-Type": "application/json"}
+    if method in _ENDLESS:
+        headers["Kestrel-Heartbeat"] = "1"
     try:
-        connection.request("POST", f"/v1/{method}", body, _HEADERS)
+        connection.request("POST", f"/v1/{method}", body, headers)
         with connection.getresponse() as response:
             if response.status != http.HTTPStatus.OK:
                 if response.headers.get_content_type() != "application/json":

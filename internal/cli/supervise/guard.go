@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/gob"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -93,11 +94,12 @@ func (g *guard) run(orders <-chan order) {
 	signal.Notify(deaths, syscall.SIGCHLD)
 	for {
 		wait := g.until - now()
-		if !g.started {
-			wait = time.Hour
-		} else if g.paused {
+		switch {
+		case !g.started:
+			wait = math.MaxInt64
+		case g.paused:
 			wait = sweepInterval
-		} else if g.stopping {
+		case g.stopping:
 			wait = min(wait, sweepInterval)
 		}
 		select {

@@ -7,6 +7,7 @@
 package supervise
 
 import (
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -112,7 +113,7 @@ func await(guard *exec.Cmd, outcomes *os.File, strays *family) error {
 	switch {
 	case unheard != nil:
 		strays.killAll()
-		return fmt.Errorf("the command was killed because its guard ended: %s", ended)
+		return fmt.Errorf("the command was killed because its guard ended: %w", cmp.Or(ended, unheard))
 	case result.Failure != "":
 		return errors.New(result.Failure)
 	case result.Status != 0:

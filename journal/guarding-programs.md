@@ -1,0 +1,38 @@
+# Stopping a program when `hold` cannot
+
+## The problem
+
+In 0.3.0 `hold` signalled one process group. Its program worked on under the next owner after a hang-up, a Ctrl-Z, a SIGSTOP or a
+SIGKILL of `hold`, and whenever a worker had its own group, as under `timeout`. A script also ends at once on SIGTERM, and
+`hold` then killed its workers without their 4 s.
+
+## Options
+
+Only the last was built. The others were ruled out by what they need.
+
+| Option | Why not |
+|---|---|
+| Catch more signals | SIGKILL and SIGSTOP cannot be caught |
+| A cgroup for the program | It needs delegation, which shells and containers seldom have, and a paused `hold` freezes nothing |
+| A PID namespace | It needs privileges or a user namespace, changes what the program sees, and does not help against a pause |
+| A guard process that holds the session too | Pausing or killing that process is the same problem again |
+| **A guard that knows only a deadline** | Chosen |
+
+`hold` keeps sending the guard the lease's deadline on the machine's monotonic clock, and the guard pauses everything 25 ms before
+it. Silence is then safe, whatever its cause. The guard is a subreaper, so `setsid` and double forks hide nothing. `hold` is one
+too, and clears up if the guard dies. For the death of both, the program inherits a pipe whose closing makes the kernel send its
+group SIGKILL. The guard has another name than `kestrel`, so that a kill by name leaves it alive.
+
+A killed `hold` renews nothing, so its program's grace is the rest of the lease and not 4 s. Renewing from the guard would give
+the full grace, but would delay the failover by as much and need a second session holder.
+
+## Measured
+
+`kestrel dev` with six sites on two cores, a TTL of 1.7 s, a worker behind `setsid` that ignores SIGTERM, three runs each:
+
+| `hold` gets | The worker's last step | The next grant |
+|---|---|---|
+| SIGKILL | 1.24 to 1.32 s later | 1.60 to 1.61 s |
+| SIGSTOP | 1.24 to 1.26 s | 1.61 to 1.62 s |
+
+The guard has 4 MB of its own memory. It starts before the acquire, so that a grant does not wait for it.
