@@ -856,7 +856,9 @@ type ReplicaStatus struct {
 	// The replica is still reading its disk, so the rest says nothing of it.
 	Opening bool `protobuf:"varint,22,opt,name=opening,proto3" json:"opening,omitempty"`
 	// Why the group should not grow, as this replica sees its voters.
-	Shortage      *Shortage `protobuf:"bytes,23,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	Shortage *Shortage `protobuf:"bytes,23,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	// The cell's records are changing owners after an expiry, or are about to.
+	FailingOver   bool `protobuf:"varint,24,opt,name=failing_over,json=failingOver,proto3" json:"failing_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -980,6 +982,13 @@ func (x *ReplicaStatus) GetShortage() *Shortage {
 		return x.Shortage
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetFailingOver() bool {
+	if x != nil {
+		return x.FailingOver
+	}
+	return false
 }
 
 // Pulse is what each replica tells each other one several times a second.
@@ -2374,7 +2383,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\aINVALID\x10\x05\"2\n" +
 	"\x04Wish\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"\x9b\x04\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xbe\x04\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -2389,7 +2398,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x15 \x01(\x04R\tlastIndex\x12\x18\n" +
 	"\aopening\x18\x16 \x01(\bR\aopening\x122\n" +
-	"\bshortage\x18\x17 \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\x1ai\n" +
+	"\bshortage\x18\x17 \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\x12!\n" +
+	"\ffailing_over\x18\x18 \x01(\bR\vfailingOver\x1ai\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
