@@ -2419,7 +2419,11 @@ type OperationResult struct {
 	Versions []uint64         `protobuf:"varint,3,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	Acquire  *AcquireResponse `protobuf:"bytes,4,opt,name=acquire,proto3" json:"acquire,omitempty"`
 	// For a get.
-	Record        *Record `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`
+	Record *Record `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`
+	// For a batch: how much the stream should have unanswered for this home, counting an operation as
+	// its size plus 1,024. More only waits at the node, which stops reading the stream or refuses it.
+	// Releases before 0.4.0 leave it zero.
+	Credit        uint32 `protobuf:"varint,6,opt,name=credit,proto3" json:"credit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2487,6 +2491,13 @@ func (x *OperationResult) GetRecord() *Record {
 		return x.Record
 	}
 	return nil
+}
+
+func (x *OperationResult) GetCredit() uint32 {
+	if x != nil {
+		return x.Credit
+	}
+	return 0
 }
 
 type Record struct {
@@ -3629,13 +3640,14 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x03get\x18\a \x01(\v2\x16.kestrel.v1.GetRequestH\x00R\x03getB\x06\n" +
 	"\x04kind\"H\n" +
 	"\x0fOperateResponse\x125\n" +
-	"\aresults\x18\x01 \x03(\v2\x1b.kestrel.v1.OperationResultR\aresults\"\xd1\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x1b.kestrel.v1.OperationResultR\aresults\"\xe9\x01\n" +
 	"\x0fOperationResult\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.kestrel.v1.FailureR\afailure\x12\x1a\n" +
 	"\bversions\x18\x03 \x03(\x04R\bversions\x125\n" +
 	"\aacquire\x18\x04 \x01(\v2\x1b.kestrel.v1.AcquireResponseR\aacquire\x12*\n" +
-	"\x06record\x18\x05 \x01(\v2\x12.kestrel.v1.RecordR\x06record\"\xb8\x01\n" +
+	"\x06record\x18\x05 \x01(\v2\x12.kestrel.v1.RecordR\x06record\x12\x16\n" +
+	"\x06credit\x18\x06 \x01(\rR\x06credit\"\xb8\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

@@ -2402,7 +2402,9 @@ type Answer struct {
 	// Of a list that has more: the key to go on after. The page may hold no record.
 	Next string `protobuf:"bytes,13,opt,name=next,proto3" json:"next,omitempty"`
 	// Set, with nothing else, if not even the first record or event fits in Query.max_bytes.
-	NeedsBytes    uint32 `protobuf:"varint,14,opt,name=needs_bytes,json=needsBytes,proto3" json:"needs_bytes,omitempty"`
+	NeedsBytes uint32 `protobuf:"varint,14,opt,name=needs_bytes,json=needsBytes,proto3" json:"needs_bytes,omitempty"`
+	// Of a push: the stream position that it continues from.
+	After         uint64 `protobuf:"varint,15,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2531,6 +2533,13 @@ func (x *Answer) GetNext() string {
 func (x *Answer) GetNeedsBytes() uint32 {
 	if x != nil {
 		return x.NeedsBytes
+	}
+	return 0
+}
+
+func (x *Answer) GetAfter() uint64 {
+	if x != nil {
+		return x.After
 	}
 	return 0
 }
@@ -4281,7 +4290,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"StatsQuery\"7\n" +
 	"\vExportQuery\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"\xe9\x03\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"\xff\x03\n" +
 	"\x06Answer\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12+\n" +
@@ -4298,7 +4307,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05index\x18\f \x01(\x04R\x05index\x12\x12\n" +
 	"\x04next\x18\r \x01(\tR\x04next\x12\x1f\n" +
 	"\vneeds_bytes\x18\x0e \x01(\rR\n" +
-	"needsBytes\"\xb8\x01\n" +
+	"needsBytes\x12\x14\n" +
+	"\x05after\x18\x0f \x01(\x04R\x05after\"\xb8\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
