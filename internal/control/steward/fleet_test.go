@@ -33,6 +33,7 @@ type modelGroup struct {
 	voters, wish []string
 	wishedAt     time.Time
 	index        uint64
+	failingOver  bool
 }
 
 func newFleet(t *testing.T, base *topology.Topology) *fleet {
@@ -104,7 +105,7 @@ func (f *fleet) follow(id group.ID) {
 
 func (f *fleet) status(id group.ID) *wire.ReplicaStatus {
 	g := f.groups[id]
-	status := &wire.ReplicaStatus{Group: uint64(id), Leading: true, MembersIndex: g.index, Wish: &wire.Wish{Sites: g.wish}}
+	status := &wire.ReplicaStatus{Group: uint64(id), Leading: true, FailingOver: g.failingOver, MembersIndex: g.index, Wish: &wire.Wish{Sites: g.wish}}
 	for _, site := range g.voters {
 		peer := &wire.ReplicaStatus_Peer{Site: site, Voter: true, Standing: f.up(site)}
 		if !f.up(site) {
@@ -126,7 +127,7 @@ func (f *fleet) round(id group.ID) {
 		}
 	}
 	change := r.planChange(newView(f.now, f.atlas, own, f.base, leaders), nil)
-	for _, site := range r.scout.due() {
+	for _, site := range r.scout.due(f.now) {
 		r.scout.record(f.now, site, f.base.RegionOf(site), f.up(site))
 	}
 	if !directory.Empty(change) {

@@ -51,12 +51,19 @@ type probeOutcome struct {
 func (s *Steward) tendParent(ctx context.Context, id group.ID, wake <-chan struct{}) {
 	p := &parent{Steward: s, id: id, repairer: newRepairer(), stats: map[group.ID]*wire.Stats{}, probed: make(chan probeOutcome, 16)}
 	defer p.background.Wait()
-	for live := true; live; _, live = pause(ctx, roundPeriod-roundGap, wake) {
+	for live := true; live; _, live = pause(ctx, p.period()-roundGap, wake) {
 		if err := p.round(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, directory.ErrStale) {
 			s.Log.Warn("the steward's round failed", "group", id, "error", err)
 		}
 		pause(ctx, roundGap, nil)
 	}
+}
+
+func (p *parent) period() time.Duration {
+	if p.repairer.absences.pressing(time.Now()) {
+		return quickPeriod
+	}
+	return roundPeriod
 }
 
 func (p *parent) round(ctx context.Context) error {
@@ -83,7 +90,7 @@ func (p *parent) round(ctx context.Context) error {
 		p.readStats(ctx, v)
 	}
 	change := p.repairer.planChange(v, p.stats)
-	if sites := p.repairer.scout.due(); len(sites) > 0 {
+	if sites := p.repairer.scout.due(v.now); len(sites) > 0 {
 		p.background.Go(func() {
 			select {
 			case p.probed <- probeOutcome{sites, p.Prober.ProbeAll(ctx, sites)}:

@@ -14,39 +14,40 @@ import (
 )
 
 const (
-	// awayAfter is the silence after which a voter is replaced. It outlasts a pause or a restart.
-	awayAfter = 20 * time.Second
-	// confirmAway gives voters that return together, as after a split, time to all be heard.
-	confirmAway = 3 * time.Second
-	// stuckAfter is how long a site that is heard may take to catch up and vote.
-	stuckAfter = 10 * time.Minute
 	// calmFor is how long no map must have changed before a voter moves just to even out sites.
 	// Loads are in flux until other moves are over.
 	calmFor = 15 * time.Second
 
-	// A parent has at most so many groups copying state, to regain slack and to merely improve.
-	repairsAtOnce      = 8
-	improvementsAtOnce = 2
+	// A parent has at most so many groups copying state, to regain a voter and to merely improve, or
+	// one in so many of its groups if that is more. Groups with no voter to spare do not wait.
+	repairsAtOnce, groupsPerRepair           = 8, 2
+	improvementsAtOnce, groupsPerImprovement = 2, 8
 )
 
-type seat struct {
-	id   group.ID
-	site string
-}
+// urgency is why a group should have other voters.
+type urgency int
+
+const (
+	// improving is a better placement of a healthy group.
+	improving urgency = iota
+	// repairing replaces voters that are away or drained.
+	repairing
+	// rescuing gives back a voter to spare.
+	rescuing
+)
 
 // repairer decides which voters a parent's groups should have. It is pure, and remembers only
 // timers, so a new steward takes over with nothing lost but a few seconds.
 type repairer struct {
-	scout scout
-	// silent and lagging hold since when a wished site has been seen to be away, or not to vote.
-	silent, lagging map[seat]time.Time
+	scout    scout
+	absences absences
 	// versions is the sum of all maps' versions, which has been the same since calmSince.
 	versions  uint64
 	calmSince time.Time
 }
 
 func newRepairer() *repairer {
-	return &repairer{scout: newScout(), silent: map[seat]time.Time{}, lagging: map[seat]time.Time{}}
+	return &repairer{scout: newScout()}
 }
 
 // view is what one round of a steward has to go on.
@@ -104,7 +105,8 @@ func (r *repairer) plan(v *view) []*wire.Quorum {
 	slices.SortStableFunc(led, func(a, b *wire.Quorum) int {
 		return cmp.Compare(probe.Slack(v.leaders[group.ID(a.Group)]), probe.Slack(v.leaders[group.ID(b.Group)]))
 	})
-	r.updateTimers(v, led)
+	r.absences = r.absences.updated(v, led, &r.scout)
+	r.noteCalm(v)
 	changing := 0
 	for _, quorum := range led {
 		if !settled(v, quorum) {
@@ -115,11 +117,13 @@ func (r *repairer) plan(v *view) []*wire.Quorum {
 	var changed []*wire.Quorum
 	for _, quorum := range led {
 		status, wasSettled := v.leaders[group.ID(quorum.Group)], settled(v, quorum)
-		wish, urgent := r.wish(v, quorum)
+		wish, why := r.wish(v, quorum)
 		switch {
 		case slices.Equal(wish, quorum.Wish):
-		case urgent && !wasSettled:
-		case urgent && changing < repairsAtOnce, !urgent && changing < improvementsAtOnce:
+		case why != improving && !wasSettled:
+		case why == rescuing,
+			why == repairing && changing < max(repairsAtOnce, len(led)/groupsPerRepair),
+			why == improving && changing < max(improvementsAtOnce, len(led)/groupsPerImprovement):
 			changing++
 		default:
 			wish = quorum.Wish
@@ -137,81 +141,86 @@ func (r *repairer) plan(v *view) []*wire.Quorum {
 	return changed
 }
 
-// wish says who should vote in a group, and whether it should lose a voter that is away or drained.
-func (r *repairer) wish(v *view, quorum *wire.Quorum) (sites []string, urgent bool) {
+// wish says who should vote in a group, and why.
+func (r *repairer) wish(v *view, quorum *wire.Quorum) ([]string, urgency) {
 	id, current := group.ID(quorum.Group), quorum.Wish
-	keep := func(site string) bool { return v.open[site] && !r.away(v.now, seat{id, site}) }
-	urgent = slices.ContainsFunc(current, func(site string) bool { return !keep(site) })
-	if !urgent && (!settled(v, quorum) || len(probe.Able(v.leaders[id])) < len(current)) {
-		return current, false
+	keep := func(site string) bool { return v.open[site] && !r.absences.away(v.now, seat{id, site}) }
+	why := improving
+	if slices.ContainsFunc(current, func(site string) bool { return !keep(site) }) {
+		why = repairing
+	}
+	if rescued := r.rescue(v, quorum); rescued != nil {
+		return rescued, rescuing
+	}
+	if why == improving && (!settled(v, quorum) || len(probe.Able(v.leaders[id])) < len(current)) {
+		return current, why
 	}
 	choose := func(even bool, candidate func(site string) bool) []string {
-		usable := func(site string) bool {
-			if slices.Contains(current, site) {
-				return keep(site)
-			}
-			return v.open[site] && candidate(site)
-		}
+		usable := v.usable(current, keep, candidate)
 		sites := v.planner.Voters(id, v.home(id), current, usable)
 		if even && slices.Equal(sites, current) {
 			return v.planner.Evened(id, current, usable)
 		}
 		return sites
 	}
-	if slices.Equal(choose(!urgent, func(string) bool { return true }), current) {
-		return current, urgent
+	if slices.Equal(choose(why == improving, func(string) bool { return true }), current) {
+		return current, why
 	}
 	r.scout.explore(v, id)
-	if urgent {
-		return choose(false, func(site string) bool { return r.scout.answers(v.now, site) }), true
+	if why == repairing {
+		return choose(false, func(site string) bool { return r.scout.answers(v.now, site) }), why
 	}
-	return choose(v.now.Sub(r.calmSince) >= calmFor, func(site string) bool { return r.scout.steady(v.now, site, v.staying.RegionOf(site)) }), false
+	return choose(v.now.Sub(r.calmSince) >= calmFor, func(site string) bool { return r.scout.steady(v.now, site, v.staying.RegionOf(site)) }), why
 }
 
-func (r *repairer) away(now time.Time, s seat) bool {
-	silent, isSilent := r.silent[s]
-	lagging, isLagging := r.lagging[s]
-	return isSilent && now.Sub(silent) >= confirmAway || isLagging && now.Sub(lagging) >= stuckAfter
+// rescue returns a wish with one new site if the present one leaves the group no voter to spare, and
+// otherwise nil. One is enough for now, and copying waits for a failover that needs the same links.
+func (r *repairer) rescue(v *view, quorum *wire.Quorum) []string {
+	id, current := group.ID(quorum.Group), quorum.Wish
+	keep := func(site string) bool { return !r.absences.missed(v.now, seat{id, site}) }
+	kept := len(slices.DeleteFunc(slices.Clone(current), func(site string) bool { return !keep(site) }))
+	if kept == len(current) || kept > len(current)/2+1 || v.leaders[id].FailingOver {
+		return nil
+	}
+	r.scout.explore(v, id)
+	// There is no time to probe. A site whose region is up is likely up too, or is soon missed in its turn.
+	up := map[string]bool{}
+	for _, site := range probe.Able(v.leaders[id]) {
+		up[v.staying.RegionOf(site)] = true
+	}
+	likely := func(site string) bool {
+		return r.scout.answers(v.now, site) || up[v.staying.RegionOf(site)] && !r.scout.doubts(v.now, site)
+	}
+	whole := v.planner.Voters(id, v.home(id), current, v.usable(current, keep, likely))
+	first := slices.IndexFunc(whole, func(site string) bool { return !slices.Contains(current, site) })
+	if first < 0 {
+		return nil
+	}
+	one := v.planner.Voters(id, v.home(id), current, v.usable(current, keep, func(site string) bool { return site == whole[first] }))
+	if slices.Equal(one, current) {
+		// The other absent voter is leaving the fleet, and cannot keep its seat.
+		return whole
+	}
+	return one
 }
 
-// updateTimers goes by each group's leader, since the steward's own links say little about the group's.
-func (r *repairer) updateTimers(v *view, led []*wire.Quorum) {
-	silent, lagging := map[seat]time.Time{}, map[seat]time.Time{}
-	for _, quorum := range led {
-		status := v.leaders[group.ID(quorum.Group)]
-		able := probe.Able(status)
-		for _, site := range quorum.Wish {
-			s := seat{group.ID(quorum.Group), site}
-			if slices.Contains(able, site) {
-				continue
-			}
-			lagging[s] = cmp.Or(r.lagging[s], v.now)
-			var silence time.Duration
-			if at := slices.IndexFunc(status.Peers, func(p *wire.ReplicaStatus_Peer) bool { return p.Site == site }); at >= 0 {
-				silence = time.Duration(status.Peers[at].SilentMs) * time.Millisecond
-			} else if r.scout.watch(site); !r.scout.answers(v.now, site) {
-				silence = v.now.Sub(lagging[s])
-			}
-			if silence >= awayAfter/2 {
-				r.scout.explore(v, s.id)
-			}
-			if silence >= awayAfter {
-				silent[s] = cmp.Or(r.silent[s], v.now)
-			}
+// usable says which sites may vote in a group: those of its present ones to keep, and open candidates.
+func (v *view) usable(current []string, keep, candidate func(site string) bool) func(site string) bool {
+	return func(site string) bool {
+		if slices.Contains(current, site) {
+			return keep(site)
 		}
+		return v.open[site] && candidate(site)
 	}
-	r.silent, r.lagging = silent, lagging
+}
+
+func (r *repairer) noteCalm(v *view) {
 	versions := uint64(0)
 	for _, m := range v.atlas {
 		versions += m.Version
 	}
 	if versions != r.versions {
 		r.versions, r.calmSince = versions, v.now
-	}
-	for s := range lagging {
-		if r.away(v.now, s) {
-			r.scout.shun(v.now, s.site)
-		}
 	}
 }
 

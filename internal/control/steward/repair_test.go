@@ -2,10 +2,12 @@ package steward
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/internal/config/topology/topologytest"
@@ -19,8 +21,13 @@ var firstCell = group.Cell(1, 1)
 func TestPausesAndRestartsChangeNothing(t *testing.T) {
 	f := newFleet(t, topologytest.Reference(5, 12))
 	for range 5 {
-		f.stopRegion("r0")
+		// A group that has a voter to spare waits far longer than one that has none.
+		f.stop(f.groups[firstCell].voters[0])
 		f.run(18 * time.Second)
+		clear(f.downSince)
+		f.run(4 * time.Second)
+		f.stopRegion("r0")
+		f.run(missedAfter)
 		clear(f.downSince)
 		f.run(4 * time.Second)
 	}
@@ -29,17 +36,58 @@ func TestPausesAndRestartsChangeNothing(t *testing.T) {
 	}
 }
 
+func TestEveryGroupIsSoonWishedAVoterToSpare(t *testing.T) {
+	for _, regions := range []int{3, 5} {
+		f := newFleet(t, topologytest.Reference(regions, 100))
+		f.stopRegion("r0")
+		f.run(missedAfter + roundPeriod)
+		copies := map[string]int{}
+		for id, g := range f.groups {
+			newcomers := slices.DeleteFunc(slices.Clone(g.wish), func(site string) bool { return slices.Contains(g.voters, site) })
+			require.Len(t, newcomers, max(4-len(f.able(id)), 0), "%v has %v", id, g.voters)
+			for _, site := range newcomers {
+				copies[site]++
+			}
+		}
+		require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(copies))), 2)
+		f.run(catchUpTime + roundPeriod)
+		f.requireVoters(4)
+	}
+}
+
+func TestARescueWaitsForTheFailover(t *testing.T) {
+	f := newFleet(t, topologytest.Reference(3, 10))
+	g := f.groups[firstCell]
+	g.failingOver = true
+	f.stopRegion("r0")
+	f.run(awayAfter)
+	require.Equal(t, g.voters, g.wish)
+	// A failover that never ends does not keep the voters from being replaced.
+	f.run(awayAfter)
+	f.requireVoters(4)
+}
+
+func TestARescuerThatIsDownIsSoonReplaced(t *testing.T) {
+	f := newFleet(t, topologytest.Reference(3, 10))
+	g := f.groups[firstCell]
+	f.stopRegion("r0")
+	f.run(missedAfter + roundPeriod)
+	f.stop(slices.DeleteFunc(slices.Clone(g.wish), func(site string) bool { return slices.Contains(g.voters, site) })...)
+	f.run(missedAfter + catchUpTime + 2*roundPeriod)
+	require.Len(t, f.able(firstCell), 4)
+}
+
 func TestFiveVotersSoonAfterALostRegionAndBackWhenItReturns(t *testing.T) {
-	f := newFleet(t, topologytest.Reference(5, 200))
+	f := newFleet(t, topologytest.Reference(5, 120))
 	founded := map[group.ID][]string{}
 	for id := range f.groups {
 		founded[id] = f.regions(id)
 	}
 	f.stopRegion("r0")
-	f.run(90 * time.Second)
+	f.run(time.Minute)
 	f.requireVoters(5)
-	if got := fmt.Sprint(f.regions(firstCell)); got != "[r1 r1 r2 r2 r3]" || f.mostChanging > repairsAtOnce {
-		t.Fatalf("voters in %s; %d groups changed at once", got, f.mostChanging)
+	if got := fmt.Sprint(f.regions(firstCell)); got != "[r1 r1 r2 r2 r3]" {
+		t.Fatalf("voters in %s", got)
 	}
 
 	clear(f.downSince)
@@ -56,7 +104,7 @@ func TestFiveVotersSoonAfterALostRegionAndBackWhenItReturns(t *testing.T) {
 			t.Fatalf("%v has voters in %s, not in %s", id, got, want)
 		}
 	}
-	if f.mostChanging > improvementsAtOnce {
+	if f.mostChanging > f.base.Settings.Cells(120)/groupsPerImprovement {
 		t.Fatalf("%d groups changed at once", f.mostChanging)
 	}
 	f.requireRest()

@@ -18,7 +18,7 @@ const (
 	shunFor = 30 * time.Second
 
 	// In each round that needs sites, a steward probes in each of a group's best regions the sites
-	// that should be chosen first, and a few of those that did not answer last time.
+	// that should be chosen first (more, if it has more groups than that), and a few of those that did not answer last time.
 	exploredRegions = 6
 	hopefulProbes   = 12
 	retriedProbes   = 4
@@ -31,6 +31,8 @@ type scout struct {
 	regions map[string]regionHealth
 	// explored and wanted hold the regions and sites to probe after this round.
 	explored, wanted map[string]bool
+	// asked holds when each site was last due.
+	asked map[string]time.Time
 }
 
 type siteHealth struct {
@@ -44,6 +46,7 @@ type regionHealth struct{ first, last time.Time }
 func newScout() scout {
 	return scout{
 		sites: map[string]siteHealth{}, regions: map[string]regionHealth{}, explored: map[string]bool{}, wanted: map[string]bool{},
+		asked: map[string]time.Time{},
 	}
 }
 
@@ -66,7 +69,7 @@ func (s *scout) explore(v *view, id group.ID) {
 			}
 		}
 		slices.SortStableFunc(failed, func(a, b string) int { return s.sites[a].probed.Compare(s.sites[b].probed) })
-		for _, site := range slices.Concat(hopeful[:min(len(hopeful), hopefulProbes)], failed[:min(len(failed), retriedProbes)]) {
+		for _, site := range slices.Concat(hopeful[:min(len(hopeful), max(hopefulProbes, len(v.own.Quorums)/groupsPerRepair))], failed[:min(len(failed), retriedProbes)]) {
 			s.watch(site)
 		}
 	}
@@ -75,9 +78,12 @@ func (s *scout) explore(v *view, id group.ID) {
 // watch asks for a probe of one site.
 func (s *scout) watch(site string) { s.wanted[site] = true }
 
-// due lists the sites to probe, and starts the next round's list.
-func (s *scout) due() []string {
-	sites := slices.Sorted(maps.Keys(s.wanted))
+// due lists the sites to probe, and starts the next round's list. Quick rounds probe no more than others.
+func (s *scout) due(now time.Time) []string {
+	sites := slices.DeleteFunc(slices.Sorted(maps.Keys(s.wanted)), func(site string) bool { return now.Sub(s.asked[site]) < roundPeriod })
+	for _, site := range sites {
+		s.asked[site] = now
+	}
 	clear(s.wanted)
 	clear(s.explored)
 	return sites
@@ -101,6 +107,12 @@ func (s *scout) shun(now time.Time, site string) {
 func (s *scout) answers(now time.Time, site string) bool {
 	health := s.sites[site]
 	return health.answered && now.Sub(health.probed) <= freshFor && !now.Before(health.shunned)
+}
+
+// doubts reports whether a site has lately failed to answer.
+func (s *scout) doubts(now time.Time, site string) bool {
+	health := s.sites[site]
+	return now.Before(health.shunned) || !health.answered && now.Sub(health.probed) <= shunFor
 }
 
 func (s *scout) steady(now time.Time, site, region string) bool {

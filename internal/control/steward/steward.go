@@ -27,8 +27,13 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// roundPeriod is how often a node looks at what it leads, and a leader at its groups.
-const roundPeriod = 2 * time.Second
+const (
+	// roundPeriod is how often a node looks at what it leads, and a leader at its groups.
+	roundPeriod = 2 * time.Second
+	// quickPeriod takes its place for a node that may come to lead a parent, and for a parent with a
+	// group that has just lost its slack.
+	quickPeriod = roundPeriod / 4
+)
 
 // Host runs the node's replicas.
 type Host interface {
@@ -114,16 +119,17 @@ func (s *Steward) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-round.C:
-			round.Reset(sleep.ToBeat(roundPeriod))
 		case moving = <-s.moving:
 		case <-s.news:
 			news = true
 			founder.nudge()
 		}
-		leading := map[group.ID]bool{}
+		leading, period := map[group.ID]bool{}, roundPeriod
 		for _, status := range s.Host.Replicas() {
 			id := group.ID(status.Group)
-			leading[id] = status.Leading
+			if leading[id] = status.Leading; !id.IsCell() {
+				period = quickPeriod
+			}
 			if _, started := tasks[id]; status.Leading && !started {
 				taskCtx, stop := context.WithCancel(ctx)
 				t := task{stop, make(chan struct{}, 1)}
@@ -135,6 +141,7 @@ func (s *Steward) Run(ctx context.Context) {
 				}
 			}
 		}
+		round.Reset(sleep.ToBeat(period))
 		for id, t := range tasks {
 			if !leading[id] {
 				t.stop()

@@ -1,0 +1,90 @@
+package steward
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/control/probe"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// awayAfter is the silence after which a voter is replaced. It outlasts a pause or a restart.
+	awayAfter = 20 * time.Second
+	// missedAfter takes its place in a group with no voter to spare, which one more reboot would stall.
+	missedAfter = 4 * time.Second
+	// The steward must itself have seen an absence for so long. That gives voters that return
+	// together, as after a split, time to all be heard.
+	confirmAway, confirmMissed = 3 * time.Second, 1500 * time.Millisecond
+	// stuckAfter is how long a site that is heard may take to catch up and vote.
+	stuckAfter = 10 * time.Minute
+)
+
+type seat struct {
+	id   group.ID
+	site string
+}
+
+// absence is a wished site that cannot vote.
+type absence struct {
+	// since is when that was first seen, and awaySince when its silence was first seen past awayAfter.
+	since, awaySince time.Time
+	silence          time.Duration
+	// exposes says that the group has no voter to spare.
+	exposes bool
+}
+
+type absences map[seat]absence
+
+// updated goes by each group's leader, since the steward's own links say little about the group's.
+func (old absences) updated(v *view, led []*wire.Quorum, scout *scout) absences {
+	all := absences{}
+	for _, quorum := range led {
+		status := v.leaders[group.ID(quorum.Group)]
+		able := probe.Able(status)
+		for _, site := range quorum.Wish {
+			if slices.Contains(able, site) {
+				continue
+			}
+			s := seat{group.ID(quorum.Group), site}
+			a := absence{since: cmp.Or(old[s].since, v.now), exposes: probe.Slack(status) == 0}
+			if at := slices.IndexFunc(status.Peers, func(p *wire.ReplicaStatus_Peer) bool { return p.Site == site }); at >= 0 {
+				a.silence = time.Duration(status.Peers[at].SilentMs) * time.Millisecond
+			} else if scout.watch(site); !scout.answers(v.now, site) {
+				a.silence = v.now.Sub(a.since)
+			}
+			if a.silence >= awayAfter/2 {
+				scout.explore(v, s.id)
+			}
+			if a.silence >= awayAfter {
+				a.awaySince = cmp.Or(old[s].awaySince, v.now)
+			}
+			if all[s] = a; all.away(v.now, s) || a.exposes && all.missed(v.now, s) {
+				scout.shun(v.now, site)
+			}
+		}
+	}
+	return all
+}
+
+func (all absences) away(now time.Time, s seat) bool {
+	a, absent := all[s]
+	return absent && (!a.awaySince.IsZero() && now.Sub(a.awaySince) >= confirmAway || now.Sub(a.since) >= stuckAfter)
+}
+
+func (all absences) missed(now time.Time, s seat) bool {
+	a := all[s]
+	return a.silence >= missedAfter && now.Sub(a.since) >= confirmMissed
+}
+
+// pressing reports whether some group may need a rescue in the next moments.
+func (all absences) pressing(now time.Time) bool {
+	for _, a := range all {
+		if a.exposes && now.Sub(a.since) < missedAfter+roundPeriod {
+			return true
+		}
+	}
+	return false
+}
