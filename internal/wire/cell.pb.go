@@ -2824,8 +2824,10 @@ type HomeState struct {
 	// The log index at which the cell last began to serve the home. An earlier `since` is too old.
 	Horizon uint64 `protobuf:"varint,9,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// The backup that the home last came from, and whether that is what is being installed.
-	Source        uint64 `protobuf:"fixed64,10,opt,name=source,proto3" json:"source,omitempty"`
-	Restoring     bool   `protobuf:"varint,11,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	Source    uint64 `protobuf:"fixed64,10,opt,name=source,proto3" json:"source,omitempty"`
+	Restoring bool   `protobuf:"varint,11,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	// The size of the records' values.
+	Bytes         uint64 `protobuf:"varint,12,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2935,6 +2937,13 @@ func (x *HomeState) GetRestoring() bool {
 		return x.Restoring
 	}
 	return false
+}
+
+func (x *HomeState) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
 }
 
 // ExportPage is part of a home. The pages are consistent with each other if the home is frozen.
@@ -4347,7 +4356,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tinherited\x18\x03 \x01(\rR\tinherited\x12\x12\n" +
 	"\x04held\x18\x04 \x01(\rR\x04held\x12\x18\n" +
 	"\asession\x18\x05 \x01(\x06R\asession\x12\x1a\n" +
-	"\bdraining\x18\x06 \x01(\bR\bdraining\"\x95\x03\n" +
+	"\bdraining\x18\x06 \x01(\bR\bdraining\"\xab\x03\n" +
 	"\tHomeState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.kestrel.wire.HomeState.PhaseR\x05phase\x12\x14\n" +
@@ -4360,7 +4369,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\ahorizon\x18\t \x01(\x04R\ahorizon\x12\x16\n" +
 	"\x06source\x18\n" +
 	" \x01(\x06R\x06source\x12\x1c\n" +
-	"\trestoring\x18\v \x01(\bR\trestoring\"H\n" +
+	"\trestoring\x18\v \x01(\bR\trestoring\x12\x14\n" +
+	"\x05bytes\x18\f \x01(\x04R\x05bytes\"H\n" +
 	"\x05Phase\x12\v\n" +
 	"\aSERVING\x10\x00\x12\n" +
 	"\n" +

@@ -793,9 +793,11 @@ func (x *RegionEntry) GetSuccessor() uint64 {
 }
 
 type PlacementSettings struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SitesPerCell  uint32                 `protobuf:"varint,1,opt,name=sites_per_cell,json=sitesPerCell,proto3" json:"sites_per_cell,omitempty"`
-	VoterSpread   string                 `protobuf:"bytes,2,opt,name=voter_spread,json=voterSpread,proto3" json:"voter_spread,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SitesPerCell uint32                 `protobuf:"varint,1,opt,name=sites_per_cell,json=sitesPerCell,proto3" json:"sites_per_cell,omitempty"`
+	VoterSpread  string                 `protobuf:"bytes,2,opt,name=voter_spread,json=voterSpread,proto3" json:"voter_spread,omitempty"`
+	// Unset in settings from 0.3.0, which had another default for sites_per_cell.
+	Revised       bool `protobuf:"varint,3,opt,name=revised,proto3" json:"revised,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -842,6 +844,13 @@ func (x *PlacementSettings) GetVoterSpread() string {
 		return x.VoterSpread
 	}
 	return ""
+}
+
+func (x *PlacementSettings) GetRevised() bool {
+	if x != nil {
+		return x.Revised
+	}
+	return false
 }
 
 // Change is the one command of a directory. Its entries replace those with the same group or
@@ -1501,10 +1510,11 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +
 	"\bRETIRING\x10\x01\x12\v\n" +
-	"\aRETIRED\x10\x02\"\\\n" +
+	"\aRETIRED\x10\x02\"v\n" +
 	"\x11PlacementSettings\x12$\n" +
 	"\x0esites_per_cell\x18\x01 \x01(\rR\fsitesPerCell\x12!\n" +
-	"\fvoter_spread\x18\x02 \x01(\tR\vvoterSpread\"\x83\x05\n" +
+	"\fvoter_spread\x18\x02 \x01(\tR\vvoterSpread\x12\x18\n" +
+	"\arevised\x18\x03 \x01(\bR\arevised\"\x83\x05\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\aquorums\x18\x02 \x03(\v2\x14.kestrel.wire.QuorumR\aquorums\x12-\n" +

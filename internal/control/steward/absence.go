@@ -38,8 +38,8 @@ type absence struct {
 
 type absences map[seat]absence
 
-// updated goes by each group's leader, since the steward's own links say little about the group's.
-func (old absences) updated(v *view, led []*wire.Quorum, scout *scout) absences {
+// findAbsences goes by each group's leader, since the steward's own links say little about the group's.
+func findAbsences(v *view, led []*wire.Quorum, old absences, scout *scout) absences {
 	all := absences{}
 	for _, quorum := range led {
 		status := v.leaders[group.ID(quorum.Group)]

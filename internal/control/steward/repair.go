@@ -105,7 +105,7 @@ func (r *repairer) plan(v *view) []*wire.Quorum {
 	slices.SortStableFunc(led, func(a, b *wire.Quorum) int {
 		return cmp.Compare(probe.Slack(v.leaders[group.ID(a.Group)]), probe.Slack(v.leaders[group.ID(b.Group)]))
 	})
-	r.absences = r.absences.updated(v, led, &r.scout)
+	r.absences = findAbsences(v, led, r.absences, &r.scout)
 	r.noteCalm(v)
 	changing := 0
 	for _, quorum := range led {
