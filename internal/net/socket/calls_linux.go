@@ -13,6 +13,24 @@ func read(fd uintptr, buffer []byte) (int, error) {
 	return call(unix.SYS_RECVFROM, fd, buffer, 0, nil, 0)
 }
 
+func receiveFrom(fd uintptr, buffer []byte) (int, netip.Addr, error) {
+	// An IPv6 address is the larger of the two.
+	address, length := unix.RawSockaddrInet6{}, uint32(unix.SizeofSockaddrInet6)
+	for {
+		n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)),
+			0, uintptr(unsafe.Pointer(&address)), uintptr(unsafe.Pointer(&length)))
+		switch {
+		case errno == unix.EINTR:
+		case errno != 0:
+			return 0, netip.Addr{}, errno
+		case address.Family == unix.AF_INET:
+			return int(n), netip.AddrFrom4((*unix.RawSockaddrInet4)(unsafe.Pointer(&address)).Addr), nil
+		default:
+			return int(n), netip.AddrFrom16(address.Addr), nil
+		}
+	}
+}
+
 func write(fd uintptr, data []byte) (int, error) {
 	return call(unix.SYS_SENDTO, fd, data, unix.MSG_NOSIGNAL, nil, 0)
 }

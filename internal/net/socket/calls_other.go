@@ -12,6 +12,17 @@ import (
 
 func read(fd uintptr, buffer []byte) (int, error) { return syscall.Read(int(fd), buffer) }
 
+func receiveFrom(fd uintptr, buffer []byte) (n int, from netip.Addr, err error) {
+	n, address, err := syscall.Recvfrom(int(fd), buffer, 0)
+	switch address := address.(type) {
+	case *syscall.SockaddrInet4:
+		from = netip.AddrFrom4(address.Addr)
+	case *syscall.SockaddrInet6:
+		from = netip.AddrFrom16(address.Addr)
+	}
+	return n, from, err
+}
+
 func write(fd uintptr, data []byte) (int, error) { return syscall.Write(int(fd), data) }
 
 func sendTo(fd uintptr, packet []byte, target netip.AddrPort, ipv4 bool) error {

@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -22,7 +23,7 @@ func (t *Transport) sendDatagram(p *peer, m message) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if k := p.keys.sending; k != nil {
-		if k.sent >= rekeyAfter || advertised != p.keys.advertised {
+		if k.sent >= rekeyAfter || advertised != p.keys.target.advertised {
 			p.keys.stale = true
 			l.advance()
 		}
@@ -42,24 +43,29 @@ func (l *link) emit(m message) bool {
 	buffer := packetPool.Get().(*[maxPacket]byte)
 	defer packetPool.Put(buffer)
 	ks := &l.peer.keys
-	return l.transport.socket.Send(ks.sending.seal(buffer, l.transport.options.Site, m), ks.target)
+	ks.target.used = true
+	return l.transport.socket.Send(ks.sending.seal(buffer, l.transport.options.Site, m), ks.target.addr)
 }
 
 func (t *Transport) datagramLoop() {
 	// One byte more shows a packet that is too long.
 	buffer := make([]byte, maxPacket+1)
 	for {
-		n, err := t.socket.Read(buffer)
+		n, from, err := t.socket.Receive(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err == nil {
-			t.verdicts[t.receiveDatagram(buffer[:n])].Add(1)
+			t.verdicts[t.receiveDatagram(buffer[:n], from)].Add(1)
 		}
 	}
 }
 
-func (t *Transport) receiveDatagram(data []byte) verdict {
+func (t *Transport) receiveDatagram(data []byte, from netip.Addr) verdict {
+	if len(data) >= fixedLen+tagLen && data[0] == releasedPacketVersion {
+		t.warn("refused a datagram", "remote", from.String(), "error", errOtherRelease)
+		return otherRelease
+	}
 	packet, ok := parsePacket(data)
 	if !ok {
 		return malformed
@@ -68,19 +74,23 @@ func (t *Transport) receiveDatagram(data []byte) verdict {
 	if p == nil {
 		return unknownKey
 	}
-	payload, verdict := p.links[LaneDatagram].open(packet)
+	payload, verdict := p.links[LaneDatagram].open(packet, from)
 	if verdict == accepted {
 		t.deliver(p.name, LaneDatagram, message{packet.kind, payload})
 	}
 	return verdict
 }
 
-func (l *link) open(packet packet) ([]byte, verdict) {
+func (l *link) open(packet packet, from netip.Addr) ([]byte, verdict) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	ks := &l.peer.keys
 	if k := ks.find(packet.keyID); k != nil {
-		return k.open(packet)
+		payload, verdict := k.open(packet)
+		if verdict == accepted {
+			ks.target.hear(from)
+		}
+		return payload, verdict
 	}
 	// This node has probably restarted, and the sender cannot know. Anyone could have sent the
 	// packet, so it earns only a handshake with the real site, and rarely if there are keys already.

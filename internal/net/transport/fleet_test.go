@@ -25,6 +25,7 @@ type fleet struct {
 	dir       string
 	authority *pki.Authority
 	addrs     map[string]string
+	clusters  map[string]Cluster
 	topology  atomic.Pointer[topology.Topology]
 }
 
@@ -39,7 +40,7 @@ type site struct {
 }
 
 func newFleet(t testing.TB) *fleet {
-	f := &fleet{TB: t, dir: t.TempDir(), addrs: map[string]string{}}
+	f := &fleet{TB: t, dir: t.TempDir(), addrs: map[string]string{}, clusters: map[string]Cluster{}}
 	var err error
 	f.authority, err = pki.NewAuthority(filepath.Join(f.dir, "ca"), "test", "id")
 	require.NoError(t, err)
@@ -71,7 +72,7 @@ func (f *fleet) start(name string) *site { return f.startWith(name, Listen) }
 
 func (f *fleet) startWith(name string, listen func(Options) (*Transport, error)) *site {
 	options := Options{
-		Site: name, Addr: f.addrs[name], Keyring: f.keyring(name),
+		Site: name, Addr: f.addrs[name], Keyring: f.keyring(name), Membership: member(f.clusters[name]),
 		Topology: f.topology.Load, Log: slog.New(slog.DiscardHandler),
 	}
 	if options.Addr == "" {

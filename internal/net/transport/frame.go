@@ -14,11 +14,12 @@ import (
 
 // Each direction of a connection is a greeting and then frames. The TLS handshake agrees on the version.
 //
-//	greeting:  lane (1) | stamp (8)
+//	greeting:  lane (1) | stamp (8) | incarnation (8) | length of the cluster's ID (1) | that ID
 //	frame:     payload length (4) | kind (1) | payload
 const (
-	protocol       = "kestrel-peer/2"
-	greetingLen    = 9
+	protocolFamily = "kestrel-peer/"
+	protocol       = protocolFamily + "2"
+	greetingLen    = 18
 	frameHeaderLen = 5
 	kindPadding    = Kind(0)
 
@@ -40,20 +41,30 @@ type stamp uint64
 // precedes reports whether one process gave out s and then later.
 func (s stamp) precedes(later stamp) bool { return later-s < 1<<32 }
 
-func writeGreeting(out io.Writer, lane Lane, own stamp) error {
-	_, err := out.Write(binary.BigEndian.AppendUint64([]byte{byte(lane)}, uint64(own)))
+type greeting struct {
+	lane    Lane
+	stamp   stamp
+	cluster Cluster
+}
+
+func (g greeting) write(out io.Writer) error {
+	data := binary.BigEndian.AppendUint64([]byte{byte(g.lane)}, uint64(g.stamp))
+	data = append(binary.BigEndian.AppendUint64(data, g.cluster.Incarnation), byte(len(g.cluster.ID)))
+	_, err := out.Write(append(data, g.cluster.ID...))
 	return err
 }
 
-func readGreeting(in io.Reader) (Lane, stamp, error) {
-	var greeting [greetingLen]byte
-	if _, err := io.ReadFull(in, greeting[:]); err != nil {
-		return 0, 0, err
+func readGreeting(in io.Reader) (greeting, error) {
+	var fixed [greetingLen]byte
+	if _, err := io.ReadFull(in, fixed[:]); err != nil {
+		return greeting{}, err
 	}
-	if int(greeting[0]) >= laneCount {
-		return 0, 0, fmt.Errorf("%w: there is no lane %d", errRefused, greeting[0])
+	if int(fixed[0]) >= laneCount {
+		return greeting{}, fmt.Errorf("%w: there is no lane %d", errRefused, fixed[0])
 	}
-	return Lane(greeting[0]), stamp(binary.BigEndian.Uint64(greeting[1:])), nil
+	id := make([]byte, fixed[greetingLen-1])
+	_, err := io.ReadFull(in, id)
+	return greeting{Lane(fixed[0]), stamp(binary.BigEndian.Uint64(fixed[1:])), Cluster{string(id), binary.BigEndian.Uint64(fixed[9:])}}, err
 }
 
 type frameReader struct {

@@ -41,13 +41,17 @@ func (l *link) dial() error {
 	}
 	socket := corkable(raw.(*net.TCPConn))
 	conn := tls.Client(socket, peerConfig(t.options.Keyring.DialConfig(l.peer.name, protocol)))
-	return t.handshake(conn, socket, func(s *stream) (bool, error) {
+	err = t.handshake(conn, socket, func(s *stream) (bool, error) {
 		s.link, s.dialled = l, true
 		if l.lane == LaneDatagram {
 			return false, l.offerKey(s, addr)
 		}
 		return l.adopt(s), nil
 	})
+	if refusedProtocol(err) {
+		return errOtherRelease
+	}
+	return err
 }
 
 // connect tries a second connection if the first is overdue: the kernel would take a whole second
@@ -103,19 +107,23 @@ func (t *Transport) acceptLoop() {
 }
 
 func (t *Transport) accept(raw *net.TCPConn) error {
-	socket := corkable(raw)
-	conn := tls.Server(socket, peerConfig(t.options.Keyring.AcceptConfig(protocol)))
-	return t.handshake(conn, socket, func(s *stream) (bool, error) {
-		lane, theirs, err := readGreeting(conn)
+	socket, outdated := corkable(raw), false
+	conn := tls.Server(socket, noteProtocols(peerConfig(t.options.Keyring.AcceptConfig(protocol)), &outdated))
+	err := t.handshake(conn, socket, func(s *stream) (bool, error) {
+		theirs, err := t.hearGreeting(s)
 		if err != nil {
 			return false, err
 		}
-		s.link, s.theirs, s.confirmed = &t.peer(s.proof.Name).links[lane], theirs, true
-		if lane == LaneDatagram {
+		s.link, s.theirs, s.confirmed = &t.peer(s.proof.Name).links[theirs.lane], theirs.stamp, true
+		if theirs.lane == LaneDatagram {
 			return false, s.link.acceptKey(s)
 		}
 		return s.link.adopt(s), nil
 	})
+	if outdated && err != nil {
+		return errOtherRelease
+	}
+	return err
 }
 
 func peerConfig(config *tls.Config) *tls.Config {
@@ -157,7 +165,7 @@ func (t *Transport) authenticate(conn *tls.Conn, socket *corkedConn) (*stream, e
 	case proof.Role != auth.RoleNode || proof.Name == t.options.Site:
 		return nil, fmt.Errorf("%w: %s is not another node", errRefused, proof.Identity)
 	case state.NegotiatedProtocol != protocol:
-		return nil, fmt.Errorf("%w: the peer does not speak %s", errRefused, protocol)
+		return nil, errOtherRelease
 	}
 	return &stream{conn: conn, socket: socket, proof: proof, signal: make(chan struct{}, 1)}, nil
 }

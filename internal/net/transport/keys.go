@@ -1,13 +1,11 @@
 package transport
 
 import (
-	"context"
 	"errors"
 	"io"
 	"net"
 	"net/netip"
 	"slices"
-	"strconv"
 	"time"
 )
 
@@ -20,7 +18,6 @@ const (
 	// Packets under a peer's previous key may arrive for settleTime after a new one.
 	settleTime      = time.Second
 	rekeysPerSecond = 20
-	resolveTimeout  = 2 * time.Second
 )
 
 // keys are what one peer's datagrams are sealed and opened with. They never time out, so datagrams
@@ -31,9 +28,7 @@ type keys struct {
 	installed time.Time
 	// sending is the newest key that the peer is known to have.
 	sending *key
-	// target is where packets go, and advertised the topology's address that it stands for.
-	target     netip.AddrPort
-	advertised string
+	target  target
 	// stale asks for a handshake. The present keys serve until it succeeds.
 	stale bool
 }
@@ -82,7 +77,7 @@ func (l *link) installKey(s *stream) (*key, error) {
 }
 
 // useKey starts to send under a key that the peer has.
-func (l *link) useKey(k *key, advertised string, target netip.AddrPort) {
+func (l *link) useKey(k *key, advertised string, addr netip.AddrPort, seen netip.Addr) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	ks := &l.peer.keys
@@ -90,7 +85,8 @@ func (l *link) useKey(k *key, advertised string, target netip.AddrPort) {
 		return
 	}
 	ks.sending, ks.stale, l.pause = k, false, 0
-	ks.advertised, ks.target = advertised, target
+	ks.target.advertised, ks.target.addr = advertised, addr
+	ks.target.hear(seen)
 	held := l.take(nil)
 	for _, m := range held {
 		l.emit(m)
@@ -110,16 +106,17 @@ func (l *link) offerKey(s *stream, advertised string) error {
 	held := slices.Clone(taken)
 	l.release(taken)
 	l.mu.Unlock()
-	if err := writeGreeting(s.conn, LaneDatagram, 0); err != nil {
+	if err := s.greet(LaneDatagram); err != nil {
 		return err
 	}
 	if err := writeFrames(s.conn, s.socket, held); err != nil {
 		return err
 	}
-	if _, _, err := readGreeting(s.conn); err != nil {
+	if _, err := l.transport.hearGreeting(s); err != nil {
 		return err
 	}
-	l.useKey(k, advertised, s.socket.RemoteAddr().(*net.TCPAddr).AddrPort())
+	remote := s.socket.RemoteAddr().(*net.TCPAddr).AddrPort()
+	l.useKey(k, advertised, netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port()), remote.Addr())
 	return nil
 }
 
@@ -130,12 +127,12 @@ func (l *link) acceptKey(s *stream) error {
 	if err != nil {
 		return err
 	}
-	if err := writeGreeting(s.conn, LaneDatagram, 0); err != nil {
+	if err := s.greet(LaneDatagram); err != nil {
 		return err
 	}
-	advertised := t.address(l.peer.name)
-	if target, err := resolve(t.ctx, advertised, s.socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()); err == nil {
-		l.useKey(k, advertised, target)
+	advertised, seen := t.address(l.peer.name), s.socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
+	if addr, err := t.resolve(advertised, seen, netip.Addr{}); err == nil {
+		l.useKey(k, advertised, addr, seen)
 	}
 	frames := frameReader{in: s.conn, limit: MaxDatagram}
 	for range maxHeldDatagrams {
@@ -148,29 +145,4 @@ func (l *link) acceptKey(s *stream) error {
 		t.deliver(l.peer.name, LaneDatagram, m)
 	}
 	return nil
-}
-
-// resolve chooses among a host's addresses the one that it connected from, or one of that family.
-func resolve(ctx context.Context, advertised string, seen netip.Addr) (netip.AddrPort, error) {
-	host, service, err := net.SplitHostPort(advertised)
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	port, err := strconv.ParseUint(service, 10, 16)
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
-	defer cancel()
-	addrs, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	best, seen := addrs[0].Unmap(), seen.Unmap()
-	for _, addr := range addrs {
-		if addr = addr.Unmap(); addr == seen || addr.Is4() == seen.Is4() && best.Is4() != seen.Is4() {
-			best = addr
-		}
-	}
-	return netip.AddrPortFrom(best, uint16(port)), nil
 }

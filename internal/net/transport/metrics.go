@@ -16,7 +16,7 @@ var (
 		KindGroup: "group", KindReply: "reply", KindForward: "forward", KindRenewal: "renewal",
 		KindDirectory: "directory", KindSearch: "search", KindStandby: "standby", KindBreak: "break",
 	}
-	verdictNames = [verdictCount]string{"accepted", "malformed", "unknown_key", "forged", "replayed"}
+	verdictNames = [verdictCount]string{"accepted", "malformed", "unknown_key", "forged", "replayed", "other_release"}
 
 	sentMessages     = describe("sent_messages_total", "Messages queued or sent.", "lane", "kind")
 	sentBytes        = describe("sent_bytes_total", "Payload bytes queued or sent.", "lane", "kind")

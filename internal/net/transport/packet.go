@@ -16,9 +16,12 @@ import (
 // AES-GCM authenticates all of it. The name only says where to look for the key, or whom to ask for a new one.
 const (
 	packetVersion = 2
-	fixedLen      = 19
-	tagLen        = 16
-	maxPacket     = fixedLen + topology.MaxNameLength + MaxDatagram + tagLen
+	// releasedPacketVersion is that of 0.3.0 and before.
+	releasedPacketVersion = 1
+
+	fixedLen  = 19
+	tagLen    = 16
+	maxPacket = fixedLen + topology.MaxNameLength + MaxDatagram + tagLen
 
 	secretLen = 32
 	// materialLen is what a key takes from a handshake: its secret, then its ID.
@@ -114,6 +117,7 @@ const (
 	unknownKey
 	forged
 	replayed
+	otherRelease
 	verdictCount
 )
 

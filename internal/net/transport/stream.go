@@ -105,11 +105,11 @@ func (s *stream) serve() {
 func (s *stream) readLoop() error {
 	l, frames := s.link, frameReader{in: s.conn, limit: MaxMessage}
 	if s.dialled {
-		_, theirs, err := readGreeting(s.conn)
+		theirs, err := l.transport.hearGreeting(s)
 		if err != nil {
 			return err
 		}
-		l.confirm(s, theirs)
+		l.confirm(s, theirs.stamp)
 	}
 	for {
 		m, err := frames.next()
@@ -127,7 +127,7 @@ func (s *stream) readLoop() error {
 func (s *stream) writeLoop() error {
 	l, closing := s.link, s.link.transport.ctx.Done()
 	var batch []message
-	err := writeGreeting(s.conn, l.lane, s.ours)
+	err := s.greet(l.lane)
 	for {
 		l.mu.Lock()
 		batch = l.release(batch)

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,8 +38,9 @@ const (
 type Options struct {
 	Site string
 	// Addr is bound for TCP and UDP. Outgoing connections leave from its IP address.
-	Addr    string
-	Keyring *pki.Keyring
+	Addr       string
+	Keyring    *pki.Keyring
+	Membership Membership
 	// Topology gives the current addresses of the other sites.
 	Topology func() *topology.Topology
 	Log      *slog.Logger
@@ -51,6 +53,7 @@ type Transport struct {
 	listener net.Listener
 	socket   *socket.Datagrams
 	dial     func(ctx context.Context, network, addr string) (net.Conn, error)
+	lookup   func(ctx context.Context, network, host string) ([]netip.Addr, error)
 
 	handlers [math.MaxUint8 + 1]atomic.Pointer[Handler]
 	peers    sync.Map // From a site's name to its *peer.
@@ -90,6 +93,7 @@ type peer struct {
 func Listen(options Options) (*Transport, error) {
 	t := &Transport{
 		options:  options,
+		lookup:   net.DefaultResolver.LookupNetIP,
 		kept:     map[keeper][]*link{},
 		turns:    semaphore.NewWeighted(allTurns),
 		rekeys:   rate.NewLimiter(rekeysPerSecond, rekeysPerSecond),
@@ -256,6 +260,7 @@ func (t *Transport) sweepLoop() {
 			return
 		case <-ticker.C:
 			t.eachLink((*link).sweep)
+			t.eachLink((*link).follow)
 		}
 	}
 }

@@ -206,9 +206,9 @@ func TestForgedAndReplayedDatagramsAreDropped(t *testing.T) {
 
 	b.Close()
 	b = f.start("b")
-	require.Equal(t, unknownKey, b.receiveDatagram(genuine))
+	require.Equal(t, unknownKey, b.receiveDatagram(genuine, netip.Addr{}))
 	f.sendingKey(b, "a")
-	require.Equal(t, unknownKey, b.receiveDatagram(genuine), "a restart must not reopen the replay window")
+	require.Equal(t, unknownKey, b.receiveDatagram(genuine, netip.Addr{}), "a restart must not reopen the replay window")
 }
 
 func TestDatagramsNeedNoConnectionOnceKeyed(t *testing.T) {
@@ -288,7 +288,7 @@ func TestOnlyTheNamedNodeIsAPeer(t *testing.T) {
 		config.InsecureSkipVerify, config.NextProtos = true, []string{protocol}
 		conn, err := tls.Dial("tcp", f.addrs["a"], config)
 		require.NoError(t, err)
-		_ = writeGreeting(conn, LaneLog, 0)
+		_ = greeting{lane: LaneLog}.write(conn)
 		_, err = io.ReadFull(conn, make([]byte, 1))
 		require.Error(t, err, name)
 		conn.Close()

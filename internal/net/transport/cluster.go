@@ -1,0 +1,66 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Cluster is the cluster that a node belongs to. Nodes of different ones exchange nothing but
+// greetings, and so agree on no datagram key either.
+type Cluster struct {
+	ID string
+	// Incarnation tells apart the clusters that were founded under one ID. It is zero on a node that
+	// has yet to learn it.
+	Incarnation uint64
+}
+
+// Membership says which cluster the node is in, and judges its peers'. It is safe for concurrent use.
+type Membership interface {
+	Cluster() Cluster
+	// Admit says why a site of that cluster may not talk to this node.
+	Admit(site string, theirs Cluster) error
+}
+
+var errOtherRelease = fmt.Errorf("%w: the peer runs a release that does not speak %s, such as 0.3.0; upgrade every node", errRefused, protocol)
+
+// greet opens a connection's direction.
+func (s *stream) greet(lane Lane) error {
+	return greeting{lane, s.ours, s.link.transport.options.Membership.Cluster()}.write(s.conn)
+}
+
+// hearGreeting reads what opens the other direction, and refuses a node of another cluster.
+func (t *Transport) hearGreeting(s *stream) (greeting, error) {
+	theirs, err := readGreeting(s.conn)
+	if err != nil {
+		return theirs, err
+	}
+	if err := t.options.Membership.Admit(s.proof.Name, theirs.cluster); err != nil {
+		if !s.dialled {
+			// The dialler can then say why, too.
+			_ = greeting{cluster: t.options.Membership.Cluster()}.write(s.conn)
+		}
+		return theirs, fmt.Errorf("%w: %w", errRefused, err)
+	}
+	return theirs, nil
+}
+
+// noteProtocols makes a server's configuration report whether its caller is a node of another release.
+func noteProtocols(config *tls.Config, outdated *bool) *tls.Config {
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		*outdated = slices.ContainsFunc(hello.SupportedProtos, func(offered string) bool {
+			return offered != protocol && strings.HasPrefix(offered, protocolFamily)
+		})
+		return nil, nil //nolint:nilnil // Nil keeps the configuration.
+	}
+	return config
+}
+
+// refusedProtocol reports whether a server answered that it speaks no protocol on offer. Go has no
+// exported type for an alert that it receives.
+func refusedProtocol(err error) bool {
+	const noApplicationProtocol = tls.AlertError(120)
+	return errors.Is(err, errRefused) && strings.HasSuffix(err.Error(), "remote error: "+noApplicationProtocol.Error())
+}
