@@ -24,7 +24,7 @@ func (r *run) command(binary string, arguments ...string) error {
 // install gives the site the earlier release, and a disk that it formatted.
 func (r *run) install(site *launch.Site) error {
 	site.Argv[0] = r.From
-	return errors.Join(os.RemoveAll(site.DataDir), r.command(r.From, append([]string{"format"}, site.Argv[2:]...)...))
+	return errors.Join(site.Backdate(), os.RemoveAll(site.DataDir), r.command(r.From, append([]string{"format"}, site.Argv[2:]...)...))
 }
 
 // upgrade restarts one region on the new build, in order or by a crash that leaves its logs unfinished.

@@ -17,8 +17,13 @@ import (
 	"example.com/kestrel/internal/net/pki"
 )
 
-// Version is the format of the file.
-const Version = 1
+// The formats of the file. They have the same settings.
+const (
+	firstVersion = 1
+	// StampedVersion says that the site has only ever run releases that stamp their data, so that a
+	// disk without a stamp is not its own. Release 0.3.0 refuses such a file.
+	StampedVersion = 2
+)
 
 // Config is one node's configuration. After Load, its paths are absolute.
 type Config struct {
@@ -65,7 +70,7 @@ func Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Config{Version: Version}
+	c := &Config{Version: firstVersion}
 	if err = yamlfile.Decode(data, c); err == nil {
 		err = c.complete(base)
 	}
@@ -76,8 +81,8 @@ func Load(path string) (*Config, error) {
 }
 
 func (c *Config) complete(base string) error {
-	if c.Version != Version {
-		return fmt.Errorf("version is %d: this release reads version %d", c.Version, Version)
+	if c.Version < firstVersion || c.Version > StampedVersion {
+		return fmt.Errorf("version is %d: this release reads versions %d and %d", c.Version, firstVersion, StampedVersion)
 	}
 	if err := topology.CheckName(c.ClusterID); err != nil {
 		return fmt.Errorf("cluster_id: %w", err)

@@ -43,7 +43,7 @@ func TestErrorsNameTheCause(t *testing.T) {
 		{"key: tls.key, ", "", "tls.key is missing"},
 		{"log_level", "loglevel", `line 5: unknown setting "loglevel"`},
 		{"warn", "loud", `"loud"`},
-		{"log_level: warn", "version: 2", "this release reads version 1"},
+		{"log_level: warn", "version: 3", "this release reads versions 1 and 2"},
 		{"log_level: warn", "listen: {addr: 7400}", "listen: address 7400: missing port"},
 		{"log_level: warn", "mark_dir: /var/lib/kestrel/nyc/marks", "mark_dir is inside data_dir"},
 	} {

@@ -8,55 +8,83 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/control/probe"
 	"example.com/kestrel/internal/control/steward"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/disk/mapfile"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/node/mapcache"
 	"example.com/kestrel/internal/wire"
 )
 
-// readyTimeout is how long a readiness check waits for the cell of the site's home.
-const readyTimeout = 900 * time.Millisecond
+const (
+	// readyTimeout is how long a readiness check waits for the cell of the site's home.
+	readyTimeout = 900 * time.Millisecond
+	// addressTurn is long enough for a group to hold a ballot.
+	addressTurn = 10 * time.Second
+)
 
 // startMaps fills the route table and the topology from disk. It needs no other node.
 func (n *Node) startMaps() (err error) {
 	if n.Config.Founding != "" {
-		if n.founding, err = directory.ReadMaps(n.Config.Founding); err != nil {
+		if n.founding, _, err = mapfile.Read(n.Config.Founding, n.Config.ClusterID); err != nil {
 			return fmt.Errorf("founding: %w", err)
 		}
 	}
-	cache, err := mapcache.Open(n.Config.DataDir, n.founding, n.Log)
+	cache, err := mapcache.Open(n.Config.DataDir, n.Config.ClusterID, n.founding, n.Log)
 	if err != nil {
+		return err
+	}
+	if err := n.membership.stamp.Write(n.Config.DataDir); err != nil {
 		return err
 	}
 	news := cache.Watch()
 	n.Maps = mapcache.NewClient(cache, n.Caller)
 	n.followMaps()
 	n.Go("maps", func(ctx context.Context) error {
-		for {
+		// Unconfirmed maps may have the only current addresses, or another fleet's. So they take turns
+		// with the known ones, until the node has found its cluster.
+		var known *topology.Topology
+		for turn := time.After(addressTurn); ; {
 			select {
 			case <-ctx.Done():
 				return nil
 			case <-news:
 				n.followMaps()
+			case <-turn:
+				if atlas := n.Maps.Unconfirmed(); atlas != nil {
+					if turn = time.After(addressTurn); known == nil {
+						known = n.Topology()
+						n.takeTopology(atlas)
+					} else {
+						n.SetTopology(known)
+						known = nil
+					}
+				}
 			}
 		}
 	})
 	return nil
 }
 
-// followMaps lets the maps overrule the topology file, unless they are from before the site was added.
 func (n *Node) followMaps() {
-	atlas, old := n.Maps.Atlas(), n.Topology()
+	atlas := n.Maps.Atlas()
+	n.membership.learn(atlas.Root().GetIncarnation())
+	n.takeTopology(atlas)
+	n.Maps.Route()
+}
+
+// takeTopology lets maps overrule the topology file, unless they are from before the site was added.
+func (n *Node) takeTopology(atlas directory.Atlas) {
+	old := n.Topology()
 	if site, _ := atlas.Site(n.Site.Name); site != nil && atlas.Complete() {
 		if fleet := atlas.Topology(old); fleet.Settings != old.Settings || !reflect.DeepEqual(fleet.Regions, old.Regions) {
 			n.SetTopology(fleet)
 			n.Log.Info("topology taken from the directory", "regions", len(fleet.Regions), "sites", fleet.SiteCount())
 		}
 	}
-	n.Maps.Route()
 }
 
 // startDirectory founds a new cluster's replicas, and starts the gossip of maps and the steward.
@@ -79,6 +107,7 @@ func (n *Node) startDirectory() error {
 		n.founding = nil
 		return n.Steward.Genesis(ctx, n.Config.DataDir, founding)
 	})
+	n.Go("incarnation", n.drawIncarnation)
 	n.Go("map gossip", func(ctx context.Context) error { gossip.Run(ctx, n.Log); return nil })
 	n.Go("steward", func(ctx context.Context) error { n.Steward.Run(ctx); return nil })
 	started := time.Now()

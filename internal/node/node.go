@@ -74,14 +74,15 @@ type Node struct {
 
 	lifecycle
 	// leave sends the node's controllers elsewhere, while its ports are still open.
-	leave     func()
-	transport *transport.Transport
-	gate      *pki.Gate
-	ports     ports
-	codec     gateway.Codec
-	checks    []readinessCheck
-	founding  []*wire.Map
-	topology  atomic.Pointer[topology.Topology]
+	leave      func()
+	transport  *transport.Transport
+	membership *membership
+	gate       *pki.Gate
+	ports      ports
+	codec      gateway.Codec
+	checks     []readinessCheck
+	founding   []*wire.Map
+	topology   atomic.Pointer[topology.Topology]
 }
 
 // Run serves a site until ctx ends or a part fails.
@@ -99,6 +100,10 @@ func Run(ctx context.Context, cfg *config.Config, log *slog.Logger) error {
 	if err := host.CheckFormat(cfg.DataDir); err != nil {
 		return err
 	}
+	stamp, err := inspectDisk(cfg)
+	if err != nil {
+		return err
+	}
 	if err := os.MkdirAll(cfg.MarkDir, 0o700); err != nil {
 		return err
 	}
@@ -111,6 +116,7 @@ func Run(ctx context.Context, cfg *config.Config, log *slog.Logger) error {
 		HTTP:      http.NewServeMux(),
 		lifecycle: lifecycle{failed: make(chan error, 1)},
 	}
+	n.membership = &membership{dataDir: cfg.DataDir, fail: n.Fail, stamp: stamp, strangers: map[string]bool{}}
 	n.SetTopology(fleet)
 	defer n.stop()
 	if err := n.openPeers(); err != nil {

@@ -22,11 +22,12 @@ func (n *Node) openPeers() error {
 	}
 	n.gate = pki.NewGate(keyring)
 	n.transport, err = transport.Listen(transport.Options{
-		Site:     n.Site.Name,
-		Addr:     bindAddr(n.Config.Listen.PeerAddr, n.Site.PeerAddr),
-		Keyring:  keyring,
-		Topology: n.Topology,
-		Log:      n.Log,
+		Site:       n.Site.Name,
+		Addr:       bindAddr(n.Config.Listen.PeerAddr, n.Site.PeerAddr),
+		Keyring:    keyring,
+		Membership: n.membership,
+		Topology:   n.Topology,
+		Log:        n.Log,
 	})
 	if err != nil {
 		return bindError(err)

@@ -24,6 +24,7 @@ import (
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/config/yamlfile"
 	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/disk/mapfile"
 	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/net/pki"
 )
@@ -88,7 +89,7 @@ func (d Dir) Init(fleet *topology.Topology, options Options) error {
 		return err
 	}
 	// The founding maps come last, and so show that Init finished.
-	if err := directory.WriteFounding(d.founding(), fleet); err != nil {
+	if err := mapfile.Write(d.founding(), clusterID, directory.Founding(fleet)...); err != nil {
 		return err
 	}
 	return d.share(d.founding())
@@ -157,7 +158,7 @@ func (d Dir) addSite(authority *pki.Authority, site topology.Site, options Optio
 		return err
 	}
 	data, err := yamlfile.Encode(config.Config{
-		Version:   config.Version,
+		Version:   config.StampedVersion,
 		ClusterID: authority.ClusterID(),
 		Site:      site.Name,
 		Topology:  topologyFile,

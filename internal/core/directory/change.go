@@ -41,6 +41,9 @@ func Changed(old *wire.Map, change *wire.Change) (*wire.Map, error) {
 		FenceFloor: max(old.FenceFloor, change.FenceFloor),
 		Restored:   cmp.Or(change.Restored, old.Restored),
 		Retired:    upsert(old.Retired, change.Retired, (*wire.RetiredCell).GetGroup),
+
+		Incarnation:  cmp.Or(old.Incarnation, change.Incarnation),
+		RetiredSites: upsert(old.RetiredSites, change.RetiredSites, func(name string) string { return name }),
 	}
 	if change.Settings != nil {
 		next.Settings = change.Settings

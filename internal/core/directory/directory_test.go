@@ -2,13 +2,9 @@ package directory_test
 
 import (
 	"errors"
-	"os"
-	"path/filepath"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -124,60 +120,12 @@ func TestFoundingMapsDescribeTheTopology(t *testing.T) {
 func checkFounding(t *testing.T, fleet *topology.Topology) {
 	t.Helper()
 	fleet.Settings.VoterSpread = "1-2-2"
-	path := filepath.Join(t.TempDir(), "founding")
-	if err := directory.WriteFounding(path, fleet); err != nil {
-		t.Fatal(err)
-	}
-	maps, err := directory.ReadMaps(path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	maps := directory.Founding(fleet)
 	atlas, _ := directory.Atlas{}.With(maps...)
 	if got := atlas.Topology(topologytest.Reference(1, 1)); !reflect.DeepEqual(got.Regions, fleet.Regions) || got.Settings != fleet.Settings {
 		t.Fatalf("got %+v", got)
 	}
 	if charters := directory.Charters(maps); len(charters) != 16 || !reflect.DeepEqual(charters, directory.Charters(directory.Founding(fleet))) {
 		t.Fatal("founders would disagree")
-	}
-}
-
-func TestDamagedAndNewerFilesAreToldApart(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "maps")
-	if err := directory.WriteFounding(path, topologytest.Reference(1, 1)); err != nil {
-		t.Fatal(err)
-	}
-	good, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	flipped := slices.Clone(good)
-	flipped[len(good)/2] ^= 1
-	for name, data := range map[string][]byte{"empty": nil, "short": good[:len(good)-9], "flipped": flipped, "newer": wire.Encode(&wire.SavedMaps{Format: 2})} {
-		if err := os.WriteFile(path, data, 0o600); err != nil {
-			t.Fatal(err)
-		}
-		if _, err := directory.ReadMaps(path); err == nil || errors.Is(err, directory.ErrDamaged) == (name == "newer") {
-			t.Errorf("%s: %v", name, err)
-		}
-	}
-}
-
-// BenchmarkStart is what a node of a fleet of 3,000 sites does with its maps when it starts.
-func BenchmarkStart(b *testing.B) {
-	fleet := topologytest.Fleet(slices.Repeat([]int{200}, 15), func(a, b int) time.Duration { return time.Duration(b - a) })
-	path := filepath.Join(b.TempDir(), "founding")
-	if err := directory.WriteFounding(path, fleet); err != nil {
-		b.Fatal(err)
-	}
-	b.ReportAllocs()
-	for b.Loop() {
-		maps, err := directory.ReadMaps(path)
-		if err != nil {
-			b.Fatal(err)
-		}
-		atlas, _ := directory.Atlas{}.With(maps...)
-		atlas.Topology(fleet)
-		b.ReportMetric(float64(atlas[1].SizeVT()), "region-map-bytes")
-		b.ReportMetric(float64(atlas.Root().SizeVT()), "root-map-bytes")
 	}
 }

@@ -14,7 +14,8 @@ import (
 // FirstEpoch is the epoch of a home that has never moved.
 const FirstEpoch = 0
 
-// Founding lays out a new cluster and returns its first maps, the root's first.
+// Founding lays out a new cluster and returns its first maps, the root's first. Founders read them from
+// a file, so they agree although the topology file or the placement rules change later.
 func Founding(fleet *topology.Topology) []*wire.Map {
 	root := &wire.Map{Group: uint64(group.Root), Version: 1, Settings: SettingsEntry(fleet.Settings)}
 	all := []*wire.Map{root}
@@ -37,12 +38,6 @@ func Founding(fleet *topology.Topology) []*wire.Map {
 		}
 	}
 	return all
-}
-
-// WriteFounding saves a new cluster's first maps. Founders read their groups from this file, so they
-// agree although the topology file or the placement rules change later.
-func WriteFounding(path string, fleet *topology.Topology) error {
-	return WriteMaps(path, Founding(fleet)...)
 }
 
 // FirstMap is the map of a region that has no cells yet.

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -229,7 +230,7 @@ func (r *Replica) Receive(from string, envelope *wire.Envelope) {
 		}
 	case envelope.SnapshotChunk != nil:
 		r.onChunk(from, envelope.SnapshotChunk)
-	case envelope.DismissedAt != 0 && envelope.DismissedAt >= r.namedAt():
+	case envelope.DismissedAt != 0 && envelope.DismissedAt >= r.namedAt() && !r.needed(from):
 		r.dismissed = true
 		if envelope.Tombstone.GetIndex() > r.Tombstone.GetIndex() {
 			r.Tombstone = envelope.Tombstone
@@ -275,6 +276,16 @@ func (r *Replica) tick() {
 	r.expireProposals()
 	r.expireQueries()
 	r.tickSnapshots()
+}
+
+// needed reports whether a leader with a majority has the replica in its group, whatever another site says.
+func (r *Replica) needed(despite string) bool {
+	if r.Leading() {
+		return true
+	}
+	return slices.ContainsFunc(r.peers, func(p *peer) bool {
+		return p.site != despite && r.hears(p) && p.pulse.Leading && p.pulse.NamesYou
+	})
 }
 
 // Dismissed reports that the group has no more use for this replica. Its disk may be deleted once

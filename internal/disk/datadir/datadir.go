@@ -1,5 +1,5 @@
-// Package datadir guards a node's data directory: one process at a time, and a group is founded
-// only in a directory that an operator formatted.
+// Package datadir guards a node's data directory: one process at a time, of one site and cluster,
+// and a group is founded only in a directory that an operator formatted.
 package datadir
 
 import (
@@ -69,8 +69,7 @@ func Format(dir string) error {
 		return err
 	}
 	for _, name := range names {
-		// The root of a fresh file system has lost+found.
-		if name != "lost+found" {
+		if isData(name) {
 			return fmt.Errorf("%s is not empty (it holds %q): only a new site is formatted, and only once", dir, name)
 		}
 	}

@@ -15,7 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/disk/mapfile"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/launch/launchtest"
 	"example.com/kestrel/internal/wire"
@@ -49,8 +51,10 @@ func writeFixture(t *testing.T) {
 	for _, key := range loggedKeys {
 		require.NoError(t, put(t, plain, key, fixtureBytes))
 	}
+	cfg, err := config.Load(cluster.Files.Config(site.Name))
+	require.NoError(t, err)
 	await(t, "the cached maps", func() bool {
-		maps, _ := directory.ReadMaps(filepath.Join(site.DataDir, "maps"))
+		maps, _, _ := mapfile.Read(filepath.Join(site.DataDir, "maps"), cfg.ClusterID)
 		return directory.Atlas(maps).Homes()["billing"] != nil
 	})
 	site.Kill()
@@ -69,7 +73,7 @@ func withFixture(t *testing.T) (*launch.Cluster, *launch.Site) {
 	require.NoError(t, err)
 	defer archive.Close()
 	site := cluster.Sites[0]
-	require.NoError(t, errors.Join(site.Wipe(), os.CopyFS(site.DataDir, archive)))
+	require.NoError(t, errors.Join(site.Wipe(), site.Backdate(), os.CopyFS(site.DataDir, archive)))
 	return cluster, site
 }
 

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"net/netip"
 	"path/filepath"
 	"strconv"
 	"sync/atomic"
@@ -237,7 +238,7 @@ func TestRevokedNodeIsCutOff(t *testing.T) {
 	a.Recheck()
 
 	f.eventually(func() bool { return a.connections.Load()+b.connections.Load() == 0 })
-	require.Equal(t, unknownKey, a.receiveDatagram(packet))
+	require.Equal(t, unknownKey, a.receiveDatagram(packet, netip.Addr{}))
 	require.ErrorIs(t, a.peer("b").links[LaneLog].dial(), errRefused)
 	require.Error(t, b.peer("a").links[LaneDatagram].dial())
 	require.Empty(t, a.inbox)

@@ -36,6 +36,10 @@ type Config struct {
 	Directory func(group.ID) replica.Machine
 	// Retired reports whether a group has ended for ever.
 	Retired func(group.ID) bool
+	// ClusterID is stamped on the replicas' files. Confirmed, if set, hears that files from before
+	// stamps have proved to be this cluster's.
+	ClusterID string
+	Confirmed func()
 	// Failed, if set, hears that a replica cannot start, and should stop the node.
 	Failed  func(error)
 	Logger  *slog.Logger
@@ -68,8 +72,8 @@ func New(config Config) (*Host, error) {
 	for _, id := range saved {
 		if !h.Retired(id) {
 			h.start(id)
-		} else if err := h.discard(id, nil); err != nil {
-			h.Logger.Error("cannot delete the replica of a retired cell", "group", id.String(), "error", err)
+		} else {
+			h.logRetired(id)
 		}
 	}
 	h.Network.Handle(transport.KindGroup, h.receive)
@@ -112,6 +116,10 @@ func (h *Host) receive(from string, payload []byte) {
 	h.mu.RLock()
 	r := h.runners[id]
 	h.mu.RUnlock()
+	if envelope.DismissedAt == math.MaxUint64 {
+		h.Drop(id)
+		return
+	}
 	if r == nil && envelope.Pulse != nil && h.Retired(id) {
 		// A voter that returns hears this sooner than it can fetch the maps or win an election.
 		sender{h}.Send(from, replica.PathDatagram, &wire.Envelope{Group: envelope.Group, DismissedAt: math.MaxUint64})
@@ -156,14 +164,19 @@ func (h *Host) Replicas() []*wire.ReplicaStatus {
 	return statuses
 }
 
-// Drop deletes the replica of a retired group.
+// Drop stops the replica of a retired group. Its files stay: the word comes from other nodes, and
+// the group has no successor with a copy of its last writes.
 func (h *Host) Drop(id group.ID) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if r := h.runners[id]; r != nil {
 		h.dropped[id] = time.Now()
-		r.do(func() { r.stop, r.discard = true, true })
+		r.do(func() { r.stop = true; h.logRetired(id) })
 	}
+}
+
+func (h *Host) logRetired(id group.ID) {
+	h.Logger.Info("the group is retired; its files are no longer used, and may be deleted", "group", id.String(), "dir", h.replicaDir(id))
 }
 
 // Resign hands over the node's leaderships, and waits for that or for ctx to end.

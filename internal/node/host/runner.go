@@ -15,6 +15,7 @@ import (
 	"example.com/kestrel/internal/core/cell"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/disk/datadir"
 	"example.com/kestrel/internal/disk/store"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/node/threads"
@@ -60,9 +61,12 @@ type runner struct {
 	// The rest belongs to the goroutine.
 	core          core
 	stop, discard bool
-	tombstone     *wire.Tombstone
-	membersIndex  uint64
-	statusAt      time.Duration
+	// unneeded is set when the group has done without a replica on probation.
+	unneeded     bool
+	probation    probation
+	tombstone    *wire.Tombstone
+	membersIndex uint64
+	statusAt     time.Duration
 }
 
 type inbox struct {
@@ -81,6 +85,8 @@ func newRunner(h *Host, id group.ID) *runner {
 		host: h, id: id, log: h.Logger.With("group", id.String()),
 		wake: make(chan struct{}, 1), resigned: make(chan struct{}), stopped: make(chan struct{}),
 	}
+	r.probation.sender = sender{h}
+	r.probation.end = r.endProbation
 	r.status.Store(&wire.ReplicaStatus{Group: uint64(id), Opening: true})
 	return r
 }
@@ -138,6 +144,8 @@ func (r *runner) run() {
 	if err == nil && r.discard {
 		r.log.Info("replica removed")
 		err = r.host.discard(r.id, r.tombstone)
+	} else if err == nil && r.unneeded {
+		err = r.setAsideUnconfirmed()
 	}
 	if err != nil {
 		r.fail(err)
@@ -150,16 +158,23 @@ func (r *runner) open() (*store.Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	stamp, found, err := datadir.Inspect(h.replicaDir(r.id), h.ClusterID, h.Site, "*")
+	if err != nil {
+		return nil, err
+	}
 	disk, err := store.Open(store.Config{
 		Dir: h.replicaDir(r.id), MarkFile: h.markFile(r.id), Logger: r.log, Finished: r.do, Failed: r.fail,
 	})
 	if err != nil {
 		return nil, err
 	}
+	if err := r.stampFiles(stamp, found, disk.Proven()); err != nil {
+		return nil, errors.Join(err, disk.Close())
+	}
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // It never fails.
 	config := replica.Config{
-		Group: r.id, Site: h.Site, Network: sender{h}, Disk: disk, Geography: h,
+		Group: r.id, Site: h.Site, Network: &r.probation, Disk: disk, Geography: h,
 		Random: rand.New(rand.NewChaCha8(seed)), Logger: r.log, Tombstone: tombstone,
 	}
 	if r.id.IsCell() {
@@ -231,6 +246,7 @@ func (r *runner) loop() {
 			call()
 		}
 		for _, m := range taken.messages {
+			r.screen(m.envelope, now)
 			r.core.Receive(m.from, m.envelope)
 		}
 		clear(taken.calls)
@@ -271,8 +287,9 @@ func (r *runner) publish() {
 			r.log.Error("cannot delete files that were set aside", "error", err)
 		}
 	}
+	r.review(status)
 	voters, index := r.core.Voters()
-	if index == r.membersIndex {
+	if index == r.membersIndex || r.probation.stamp.Unconfirmed {
 		return
 	}
 	r.membersIndex = index

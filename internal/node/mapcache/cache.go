@@ -6,38 +6,72 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 
 	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/disk/mapfile"
 	"example.com/kestrel/internal/wire"
 )
 
-const cacheFile = "maps"
+const (
+	cacheFile = "maps"
+	// unconfirmedFile holds the maps that release 0.3.0 cached, which name no cluster.
+	unconfirmedFile = "maps.unconfirmed"
+)
 
 // Cache is a node's newest Atlas. It is safe for concurrent use.
 type Cache struct {
-	path     string
-	atlas    atomic.Pointer[directory.Atlas]
-	unsaved  atomic.Bool
-	mu       sync.Mutex
-	watchers []chan struct{}
+	path, clusterID string
+	atlas           atomic.Pointer[directory.Atlas]
+	// unconfirmed may be another cluster's maps. With their higher versions they would spread to
+	// every node, so they stay out of the atlas.
+	unconfirmed []*wire.Map
+	unsaved     atomic.Bool
+	mu          sync.Mutex
+	watchers    []chan struct{}
 }
 
-// Open starts from the maps saved in a data directory and the founding maps, if any. A
-// damaged file is ignored, since other nodes have the same maps.
-func Open(dataDir string, founding []*wire.Map, log *slog.Logger) (*Cache, error) {
-	c := &Cache{path: filepath.Join(dataDir, cacheFile)}
-	saved, err := directory.ReadMaps(c.path)
-	if errors.Is(err, directory.ErrDamaged) {
-		log.Warn("ignoring the cached maps", "error", err)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+// Open starts from the maps saved in a data directory and the founding maps, if any. A file that is
+// damaged or another cluster's is ignored, since other nodes have the right maps.
+func Open(dataDir, clusterID string, founding []*wire.Map, log *slog.Logger) (*Cache, error) {
+	c := &Cache{path: filepath.Join(dataDir, cacheFile), clusterID: clusterID}
+	read := func(path string) ([]*wire.Map, bool, error) {
+		maps, named, err := mapfile.Read(path, clusterID)
+		if errors.Is(err, mapfile.ErrDamaged) || errors.Is(err, mapfile.ErrForeign) {
+			log.Warn("ignoring the cached maps", "error", err)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return maps, named, err
+		}
+		return nil, false, nil
+	}
+	saved, named, err := read(c.path)
+	if err != nil {
 		return nil, err
+	}
+	aside := filepath.Join(dataDir, unconfirmedFile)
+	if saved != nil && !named {
+		c.unconfirmed, saved, err = saved, nil, os.Rename(c.path, aside)
+	} else if directory.Atlas(saved).Root().GetIncarnation() == 0 {
+		c.unconfirmed, _, err = read(aside)
 	}
 	atlas, _ := directory.Atlas{}.With(append(saved, founding...)...)
 	c.atlas.Store(&atlas)
-	return c, nil
+	return c, err
+}
+
+// Confirm takes the unconfirmed maps, once the disk has proved to be this cluster's.
+func (c *Cache) Confirm() { c.Learn(c.unconfirmed...) }
+
+// Unconfirmed is the atlas with the unconfirmed maps, or nil if they add nothing or a live root has been heard of.
+func (c *Cache) Unconfirmed() directory.Atlas {
+	atlas := c.Atlas()
+	if richer, taken := atlas.With(c.unconfirmed...); len(taken) > 0 && atlas.Root().GetIncarnation() == 0 {
+		return richer
+	}
+	return nil
 }
 
 // Atlas is the newest version of each map.
@@ -75,7 +109,7 @@ func (c *Cache) Save() error {
 	if !c.unsaved.Swap(false) {
 		return nil
 	}
-	err := directory.WriteMaps(c.path, c.Atlas()...)
+	err := mapfile.Write(c.path, c.clusterID, c.Atlas()...)
 	if err != nil {
 		c.unsaved.Store(true)
 	}

@@ -73,7 +73,7 @@ func TestMapsSpreadPastADarkRegionAndAreSaved(t *testing.T) {
 			if site.Name == "r3-s9" {
 				start = nil // It joined later.
 			}
-			cache, err := Open(dirs[site.Name], start, quiet)
+			cache, err := Open(dirs[site.Name], "id", start, quiet)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -108,7 +108,7 @@ func TestMapsSpreadPastADarkRegionAndAreSaved(t *testing.T) {
 		}
 		stop()
 		running.Wait()
-		if cache, err := Open(dirs["r0-s3"], founding, quiet); err != nil || cache.Atlas().Map(group.Region(1)).Version != 2 {
+		if cache, err := Open(dirs["r0-s3"], "id", founding, quiet); err != nil || cache.Atlas().Map(group.Region(1)).Version != 2 {
 			t.Errorf("the map was not saved: %v", err)
 		}
 	})

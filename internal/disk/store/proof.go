@@ -1,0 +1,5 @@
+package store
+
+// Proven reports whether the mark shows these to be the files that the replica last ran on. It is
+// asked before the replica takes what the disk held.
+func (s *Store) Proven() bool { return s.saved.Proven }

@@ -1,0 +1,126 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/kestrel/internal/config"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/disk/datadir"
+	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/shared/sleep"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// incarnationPeriod is how often a node that knows no incarnation looks whether it leads the root.
+	incarnationPeriod = 250 * time.Millisecond
+	// A node that has met this many sites of another incarnation, and within strangerPatience none of
+	// its own, is the stranger.
+	strangerWitnesses = 2
+	strangerPatience  = 3 * time.Second
+)
+
+// membership binds a node's disk and its connections to one cluster.
+//
+// The cluster's ID is in the configuration. But sites that are wiped and formatted again found a new
+// cluster under the same ID, so the root also draws an incarnation. A node takes the first that it
+// learns, and keeps it for as long as its disk.
+type membership struct {
+	dataDir string
+	fail    func(error)
+
+	mu    sync.Mutex
+	stamp datadir.Stamp
+	// met is set by a peer of the same incarnation. Until then strangers holds those of others.
+	met       bool
+	strangers map[string]bool
+}
+
+// inspectDisk refuses a data directory that is another cluster's or site's, and changes nothing.
+func inspectDisk(cfg *config.Config) (datadir.Stamp, error) {
+	stamp, found, err := datadir.Inspect(cfg.DataDir, cfg.ClusterID, cfg.Site, "replicas-v*", "maps*")
+	if err == nil && found == datadir.Unstamped && cfg.Version >= config.StampedVersion {
+		err = datadir.Foreign(cfg.DataDir, "names no cluster, so it is from release 0.3.0 or earlier, but this site's configuration has version 2 and is newer")
+	}
+	return stamp, err
+}
+
+// Cluster implements transport.Membership.
+func (m *membership) Cluster() transport.Cluster {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return transport.Cluster{ID: m.stamp.ClusterID, Incarnation: m.stamp.Incarnation}
+}
+
+// Admit implements transport.Membership.
+func (m *membership) Admit(site string, theirs transport.Cluster) error {
+	if own := m.Cluster(); theirs.ID != own.ID {
+		return fmt.Errorf("site %s is in cluster %q, and this node in cluster %s", site, theirs.ID, own.ID)
+	}
+	if theirs.Incarnation == 0 {
+		return nil
+	}
+	m.learn(theirs.Incarnation)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if theirs.Incarnation == m.stamp.Incarnation {
+		m.met = true
+		return nil
+	}
+	if !m.met && !m.strangers[site] {
+		if m.strangers[site] = true; len(m.strangers) == strangerWitnesses {
+			time.AfterFunc(strangerPatience, m.leaveIfAlone)
+		}
+	}
+	return fmt.Errorf("the disks of site %s and of this node are from different foundings of cluster %s", site, theirs.ID)
+}
+
+func (m *membership) leaveIfAlone() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.met {
+		m.fail(datadir.Foreign(m.dataDir, fmt.Sprintf("is from another founding of cluster %s than the disks of all %d sites that answer",
+			m.stamp.ClusterID, len(m.strangers))))
+	}
+}
+
+// learn saves the incarnation if the node has none.
+func (m *membership) learn(incarnation uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.stamp.Incarnation != 0 || incarnation == 0 {
+		return
+	}
+	m.stamp.Incarnation = incarnation
+	if err := m.stamp.Write(m.dataDir); err != nil {
+		m.fail(err)
+	}
+}
+
+// drawIncarnation gives the root's map an incarnation if this node comes to lead a root without one.
+func (n *Node) drawIncarnation(ctx context.Context) error {
+	leadsRoot := func(status *wire.ReplicaStatus) bool { return status.Leading && group.ID(status.Group) == group.Root }
+	for n.Maps.Atlas().Root().GetIncarnation() == 0 && sleep.For(ctx, sleep.ToBeat(incarnationPeriod)) {
+		if !slices.ContainsFunc(n.Host.Replicas(), leadsRoot) {
+			continue
+		}
+		err := n.Maps.Update(ctx, group.Root, func(root *wire.Map) (*wire.Change, error) {
+			change := &wire.Change{}
+			if root.Incarnation == 0 {
+				if change.Incarnation = n.membership.Cluster().Incarnation; change.Incarnation == 0 {
+					change.Incarnation = rand.Uint64() | 1
+				}
+			}
+			return change, nil
+		})
+		if err != nil {
+			n.Log.Debug("the cluster has no incarnation yet", "error", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,175 @@
+package node_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/config"
+	"example.com/kestrel/internal/disk/datadir"
+	"example.com/kestrel/internal/disk/mapfile"
+	"example.com/kestrel/internal/lab/launch"
+	"example.com/kestrel/internal/lab/launch/launchtest"
+)
+
+// fleet is a cluster of five sites, so that each has a replica of every group.
+type fleet struct{ launchtest.Operator }
+
+func startFleet(t *testing.T) *fleet {
+	cluster := launchtest.Start(t, launch.Spec{Sites: []int{5}})
+	return &fleet{launchtest.Operator{Cluster: cluster, T: t, At: cluster.Sites[0]}}
+}
+
+func (f *fleet) await(what string, reached func() bool) {
+	f.T.Helper()
+	require.Eventually(f.T, reached, launchtest.Patience, 50*time.Millisecond, "still waiting for %s", what)
+}
+
+func (f *fleet) put(key, value string) {
+	session := f.Session(f.Dial(), client.Controller{Name: "writer"})
+	lease, err := session.TryAcquire(f.T.Context(), key)
+	require.NoError(f.T, err)
+	_, err = lease.Put(f.T.Context(), []byte(value))
+	require.NoError(f.T, errors.Join(err, session.Close(f.T.Context())))
+}
+
+func (f *fleet) clusterID() string {
+	cfg, err := config.Load(f.Files.Config(f.At.Name))
+	require.NoError(f.T, err)
+	return cfg.ClusterID
+}
+
+// awaitIncarnation waits until every disk has the incarnation, and maps that are newer than the first.
+func (f *fleet) awaitIncarnation() {
+	for _, site := range f.Sites {
+		f.await("the incarnation at "+site.Name, func() bool {
+			stamp, _, _ := datadir.Inspect(site.DataDir, f.clusterID(), site.Name, "maps")
+			return stamp.Incarnation != 0
+		})
+	}
+}
+
+// image stops a site and copies its disk.
+func (f *fleet) image(site *launch.Site) string {
+	site.Stop()
+	image := f.T.TempDir()
+	require.NoError(f.T, os.CopyFS(image, os.DirFS(site.DataDir)))
+	return image
+}
+
+// unstamp leaves a disk as release 0.3.0 would have.
+func (f *fleet) unstamp(dir string) {
+	stamps, err := filepath.Glob(filepath.Join(dir, "replicas-v1", "*", "cluster.json"))
+	require.NoError(f.T, err)
+	for _, stamp := range append(stamps, filepath.Join(dir, "cluster.json")) {
+		require.NoError(f.T, os.Remove(stamp))
+	}
+	maps, _, err := mapfile.Read(filepath.Join(dir, "maps"), f.clusterID())
+	require.NoError(f.T, err)
+	maps[0].Incarnation = 0
+	require.NoError(f.T, mapfile.Write(filepath.Join(dir, "maps"), "", maps...))
+}
+
+func (f *fleet) startOn(site *launch.Site, image string) {
+	require.NoError(f.T, site.Wipe())
+	require.NoError(f.T, os.CopyFS(site.DataDir, os.DirFS(image)))
+	require.NoError(f.T, site.Start())
+}
+
+func (f *fleet) refuses(site *launch.Site, image, why string) {
+	f.T.Helper()
+	f.startOn(site, image)
+	f.await("the node to exit", func() bool { return !site.Running() })
+	require.Contains(f.T, site.LogTail(), why)
+}
+
+// withLongerPast gives a cluster higher terms, indexes and versions than a new one has, and a home of its own.
+func (f *fleet) withLongerPast() *fleet {
+	f.Expect(0, "", "admin", "add-home", "past", "r0")
+	for _, site := range f.Sites[1:3] {
+		f.put("r0-s0/key", "foreign")
+		require.NoError(f.T, errors.Join(site.Reboot(), site.Start()))
+		launchtest.WaitReady(f.T, f.Cluster)
+	}
+	f.awaitIncarnation()
+	return f
+}
+
+func TestForeignDisks(t *testing.T) {
+	t.Parallel()
+	other := startFleet(t).withLongerPast()
+	foreign, unstamped := other.image(other.Sites[4]), other.image(other.Sites[4])
+	other.unstamp(unstamped)
+	for _, site := range other.Sites {
+		site.Kill()
+	}
+
+	f := startFleet(t)
+	f.put("r0-s0/key", "saved")
+	site := f.Sites[4]
+	f.refuses(site, foreign, "holds the data of site r0-s4 in cluster "+other.clusterID())
+	f.refuses(site, unstamped, "names no cluster")
+	neighbours := f.image(f.Sites[3])
+	require.NoError(t, f.Sites[3].Start())
+	f.refuses(site, neighbours, "holds the data of site r0-s3")
+	launchtest.WaitReady(t, f.Cluster, f.Sites[:4]...)
+
+	// A site that was set up by 0.3.0 cannot refuse such a disk. It must use none of it.
+	require.NoError(t, site.Backdate())
+	f.startOn(site, unstamped)
+	launchtest.WaitReady(t, f.Cluster)
+	f.await("three replicas to be set aside", func() bool {
+		aside, _ := filepath.Glob(filepath.Join(site.DataDir, "*.unconfirmed", "state"))
+		return len(aside) == 3
+	})
+	for _, f.At = range f.Sites {
+		f.Expect(0, "saved", "get", "r0-s0/key")
+		output, _ := f.Run("locate", "past/key")
+		require.Contains(t, output, "home")
+		require.NotContains(t, output, "cell-")
+	}
+}
+
+func TestDiskOfAnEarlierFounding(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t)
+	f.put("r0-s0/key", "earlier")
+	f.awaitIncarnation()
+	earlier := f.image(f.Sites[4])
+	for _, site := range f.Sites {
+		require.NoError(t, errors.Join(site.Wipe(), datadir.Format(site.DataDir)))
+	}
+	require.NoError(t, f.Start())
+	launchtest.WaitReady(t, f.Cluster)
+	f.put("r0-s0/key", "saved")
+	f.awaitIncarnation()
+	f.refuses(f.Sites[4], earlier, "is from another founding")
+	f.Expect(0, "saved", "get", "r0-s0/key")
+}
+
+func TestUnstampedDisksOpenWhole(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t)
+	f.Expect(0, "", "admin", "add-home", "added", "r0")
+	f.put("added/key", "saved")
+	f.awaitIncarnation()
+	for _, reboot := range []bool{false, true} {
+		for _, site := range f.Sites {
+			site.Stop()
+			f.unstamp(site.DataDir)
+			require.NoError(t, site.Backdate())
+			if reboot {
+				require.NoError(t, site.Reboot())
+			}
+		}
+		require.NoError(t, f.Start())
+		launchtest.WaitReady(t, f.Cluster)
+		f.Expect(0, "saved", "get", "added/key")
+		f.awaitIncarnation()
+	}
+}
