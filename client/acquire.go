@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/shared/sleep"
@@ -16,15 +18,61 @@ import (
 //
 // After any error the caller is not the owner and will not become it: the library cancels a request
 // whose outcome is unknown, and releases a late grant. After [ErrUnknown] the record may thus have
-// been created, and have passed to the session's pool.
+// been created.
 func (s *Session) TryAcquire(ctx context.Context, key string, options ...AcquireOption) (*Lease, error) {
-	return s.acquire(ctx, key, false, options)
+	return s.acquire(ctx, key, terms{}.with(options))
 }
 
 // Acquire is like [Session.TryAcquire], but waits its turn if the record is held. The client's
 // timeout bounds only getting into the queue; after that it waits for as long as ctx lasts.
 func (s *Session) Acquire(ctx context.Context, key string, options ...AcquireOption) (*Lease, error) {
-	return s.acquire(ctx, key, true, options)
+	return s.acquire(ctx, key, terms{queue: true}.with(options))
+}
+
+// Create makes a record with a value, at version 1, and takes its lease, or fails with [ErrExists].
+// Nobody ever sees the record empty. After [ErrUnknown] it may exist, and pass to the session's pool.
+func (s *Session) Create(ctx context.Context, key string, value []byte, options ...AcquireOption) (*Lease, error) {
+	return s.acquire(ctx, key, terms{create: &kestrelv1.Creation{Value: value}}.with(options))
+}
+
+// Request takes an existing record over, with its whole bundle. An owner in the session's pool has
+// it recalled, and finishes its work first; with any other the error is [ErrHeld]. Like
+// [Session.Acquire] it waits for as long as ctx lasts.
+func (s *Session) Request(ctx context.Context, key string) (*Lease, error) {
+	return s.acquire(ctx, key, terms{queue: true, existing: true, recall: true})
+}
+
+// terms is what an acquire asks for.
+type terms struct {
+	bundle                  string
+	queue, existing, recall bool
+	create                  *kestrelv1.Creation
+}
+
+func (t terms) with(options []AcquireOption) terms {
+	for _, option := range options {
+		option(&t)
+	}
+	return t
+}
+
+func (t terms) check(key string) error {
+	home, err := limits.Home(key)
+	problems := []error{err, limits.Name("bundle label", t.bundle), limits.Value(t.create.GetValue())}
+	for _, mate := range t.create.GetMates() {
+		its, err := limits.Home(mate.Key)
+		if err == nil && its != home {
+			err = fmt.Errorf("a bundle stays within one home, but has %q and %q", key, mate.Key)
+		}
+		problems = append(problems, err, limits.Value(mate.Value))
+	}
+	switch {
+	case t.create != nil && t.existing:
+		return errors.New("a record that is to be created cannot be required to exist")
+	case len(t.create.GetMates()) >= limits.BatchRecords || t.create.SizeVT() > limits.BatchBytes:
+		return fmt.Errorf("at most %d records and %d bytes are created at once", limits.BatchRecords, limits.BatchBytes)
+	}
+	return errors.Join(problems...)
 }
 
 // claim is one attempt to acquire a record. A session has at most one for each key, from the
@@ -36,6 +84,12 @@ type claim struct {
 	// line is set while the claim is queued, and lease once it is granted.
 	line  *lifeline
 	lease *Lease
+	// mates holds the rest of a bundle that came with the lease.
+	mates []*Lease
+	// waits says that the caller is willing to queue, and withdrawn that it has been told of a failure.
+	waits, withdrawn bool
+	// whole says that the caller asks for the whole bundle.
+	whole bool
 	// Events can overtake the answer. These record the ones that would make it out of date.
 	revoked   Fence
 	overtaken bool
@@ -50,19 +104,16 @@ type claim struct {
 // errRestart concludes a claim that must be cancelled and made again.
 var errRestart = errors.New("the request must be made again")
 
-func (s *Session) acquire(ctx context.Context, key string, queue bool, options []AcquireOption) (*Lease, error) {
-	var settings acquireSettings
-	for _, option := range options {
-		option(&settings)
-	}
-	_, err := limits.Home(key)
-	if err := errors.Join(err, limits.Name("bundle label", settings.bundle)); err != nil {
+func (s *Session) acquire(ctx context.Context, key string, wanted terms) (*Lease, error) {
+	if err := wanted.check(key); err != nil {
 		return nil, failf(ErrInvalid, "%v", err)
 	}
-	w := waiter{session: s, ctx: ctx, deadline: time.Now().Add(s.client.timeout), queue: queue}
+	// The request may outlive the call, and the lease keeps no part of it.
+	wanted.create = proto.CloneOf(wanted.create)
+	w := waiter{session: s, ctx: ctx, deadline: time.Now().Add(s.client.timeout), terms: wanted}
 	failure := ErrRefused
 	for {
-		held, c, err := w.startClaim(key, settings.bundle)
+		held, c, err := w.startClaim(key)
 		if c != nil {
 			held, err = w.finishClaim(c)
 		}
@@ -77,7 +128,7 @@ func (s *Session) acquire(ctx context.Context, key string, queue bool, options [
 		case errors.Is(err, ErrUnknown), errors.Is(err, errRestart) && !w.patient:
 			failure = ErrUnknown
 		case errors.Is(err, errRestart), errors.Is(err, errNoSession):
-		case queue && errors.Is(err, ErrHeld):
+		case w.queue && !w.recall && errors.Is(err, ErrHeld):
 			// The session itself is the owner, and its grant is on the way.
 		case w.patient && errors.Is(err, ErrRefused) && !errors.Is(err, ErrDenied) && !errors.Is(err, ErrClosed):
 		case errors.Is(failure, ErrUnknown):
@@ -97,7 +148,7 @@ type waiter struct {
 	session  *Session
 	ctx      context.Context
 	deadline time.Time
-	queue    bool
+	terms
 	// patient is set once the caller has had a place in the queue, which lifts the deadline.
 	patient bool
 }
@@ -118,7 +169,7 @@ func (w *waiter) timeout() <-chan time.Time {
 
 // startClaim sends a request once nothing is left of the session's earlier dealings with the key,
 // or returns the lease that the session has.
-func (w *waiter) startClaim(key, bundle string) (*Lease, *claim, error) {
+func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 	s := w.session
 	for w.ctx.Err() == nil && (w.patient || time.Now().Before(w.deadline)) {
 		var busy chan struct{}
@@ -127,6 +178,9 @@ func (w *waiter) startClaim(key, bundle string) (*Lease, *claim, error) {
 		case s.closing || s.life.Err() != nil:
 			s.unlock()
 			return nil, nil, errSessionClosed
+		case l != nil && l.claim == nil && l.ended == nil && w.create != nil:
+			s.unlock()
+			return nil, nil, failf(ErrExists, "the session holds %q", key)
 		case l != nil && l.claim == nil && l.ended == nil && !l.recalled:
 			s.unlock()
 			return l, nil, nil
@@ -143,7 +197,7 @@ func (w *waiter) startClaim(key, bundle string) (*Lease, *claim, error) {
 			busy = l.dropped
 		default:
 			defer s.unlock()
-			return nil, w.send(key, bundle), nil
+			return nil, w.send(key), nil
 		}
 		s.unlock()
 		select {
@@ -155,17 +209,20 @@ func (w *waiter) startClaim(key, bundle string) (*Lease, *claim, error) {
 	return nil, nil, errStoppedWaiting
 }
 
-func (w *waiter) send(key, bundle string) *claim {
+func (w *waiter) send(key string) *claim {
 	s := w.session
-	c := &claim{session: s, key: key, id: newRequestID(), outcome: make(chan error, 1), cleared: make(chan struct{})}
+	c := &claim{session: s, key: key, id: newRequestID(), waits: w.queue, whole: w.recall, outcome: make(chan error, 1), cleared: make(chan struct{})}
 	s.claims[key] = c
 	sent := time.Now()
 	deadline := w.deadline
 	if w.patient {
 		deadline = sent.Add(s.client.timeout)
 	}
-	request := &kestrelv1.AcquireRequest{Key: key, Queue: w.queue, Bundle: bundle, RequestId: c.id}
+	request := &kestrelv1.AcquireRequest{
+		Key: key, Queue: w.queue, Bundle: w.bundle, RequestId: c.id, IfExists: w.existing, Recall: w.recall, Create: w.create,
+	}
 	s.submit(&operation{
+		bytes:    w.create.SizeVT(),
 		once:     true,
 		deadline: earlier(w.ctx, deadline),
 		request: functions{
@@ -207,6 +264,9 @@ func (w *waiter) finishClaim(c *claim) (*Lease, error) {
 	} else if l != nil {
 		l.drop()
 	}
+	for _, mate := range c.mates {
+		mate.drop()
+	}
 	if l := s.leases[c.key]; l != nil && errors.Is(err, ErrHeld) {
 		c.clear()
 		return nil, errRestart
@@ -215,6 +275,7 @@ func (w *waiter) finishClaim(c *claim) (*Lease, error) {
 		c.clear()
 		return nil, err
 	}
+	c.withdrawn = errors.Is(err, errStoppedWaiting) || errors.Is(err, ErrUnknown)
 	go func() {
 		s.insist(func(uint64, bool) *kestrelv1.Operation {
 			return &kestrelv1.Operation{Kind: &kestrelv1.Operation_Cancel{Cancel: &kestrelv1.CancelRequest{Key: c.key, RequestId: c.id}}}
@@ -265,9 +326,47 @@ func (c *claim) unanswered() bool { return !c.concluded && c.line == nil && c.le
 // awaits reports whether the caller still wants the grant for a request.
 func (c *claim) awaits(id uint64) bool { return c.id == id && !c.concluded && c.lease == nil }
 
+// shuns reports whether a pushed grant of the claim's record may stem from the claim itself, which
+// has failed and is not yet undone: by failback, or through the pool.
+func (c *claim) shuns() bool {
+	return c != nil && c.withdrawn && (c.session.controller.Failback || c.session.controller.Capacity > 0)
+}
+
+// hide keeps a new lease from the controller until the claim is concluded.
+func (c *claim) hide(l *Lease) {
+	if l.claim = c; l.key != c.key {
+		c.mates = append(c.mates, l)
+		return
+	}
+	c.leaveQueue()
+	c.lease = l
+}
+
+// reveal gives the controller the claim's lease, and what came with it.
+func (c *claim) reveal() {
+	s, told := c.session, len(c.session.events)
+	c.lease.claim, c.lease.companions = nil, c.mates
+	s.emit(Granted, c.lease)
+	for _, mate := range c.mates {
+		mate.claim = nil
+		s.emit(Granted, mate)
+	}
+	if len(c.mates) > 0 || c.whole && c.lease.bundle != "" {
+		s.markWhole(told)
+	}
+	for _, l := range append([]*Lease{c.lease}, c.mates...) {
+		if l.recallDue {
+			l.recall()
+		} else if l != c.lease {
+			l.review()
+		}
+	}
+	c.conclude(nil)
+}
+
 func (c *claim) queueOn(line *lifeline) {
 	c.leaveQueue()
-	c.line, c.wasQueued = line, true
+	c.line, c.wasQueued = line, c.waits
 	line.queued[c] = struct{}{}
 }
 

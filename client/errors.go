@@ -32,6 +32,8 @@ var (
 var (
 	// ErrVersionMismatch says that the record is not at the expected version.
 	ErrVersionMismatch = fmt.Errorf("%w: version mismatch", ErrRefused)
+	// ErrExists says that a record that was to be created exists.
+	ErrExists = fmt.Errorf("%w: exists", ErrRefused)
 	// ErrDenied says that the client's certificate does not allow the request.
 	ErrDenied = fmt.Errorf("%w: permission denied", ErrRefused)
 	// ErrCompacted says that a watch starts before the oldest change that the cell has kept.
@@ -74,6 +76,7 @@ var failureKinds = map[kestrelv1.Failure_Reason]error{
 	kestrelv1.Failure_DENIED:           ErrDenied,
 	kestrelv1.Failure_NO_SESSION:       errNoSession,
 	kestrelv1.Failure_COMPACTED:        ErrCompacted,
+	kestrelv1.Failure_EXISTS:           ErrExists,
 }
 
 func failureError(failure *kestrelv1.Failure) error {

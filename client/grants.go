@@ -17,10 +17,16 @@ func (s *Session) applyEvents(response *kestrelv1.EventsResponse) (inOrder bool)
 	if response.After != nil && *response.After != a.position {
 		return false
 	}
+	if len(response.Events) == 0 {
+		s.takeLot(a)
+	}
 	for _, event := range response.Events {
+		if event.Kind != kestrelv1.SessionEvent_GRANTED {
+			s.takeLot(a)
+		}
 		switch event.Kind {
 		case kestrelv1.SessionEvent_GRANTED:
-			s.granted(a, event.Grant)
+			s.streamed(a, event.Grant)
 		case kestrelv1.SessionEvent_REVOKED:
 			s.revoked(event.Grant.GetKey(), Fence(event.Grant.GetFence()))
 		case kestrelv1.SessionEvent_MOVING:
@@ -35,6 +41,15 @@ func (s *Session) applyEvents(response *kestrelv1.EventsResponse) (inOrder bool)
 
 // granted takes a grant from the stream or from the answer to an acquire.
 func (s *Session) granted(a *attachment, grant *kestrelv1.Grant) {
+	asker := s.claims[grant.GetKey()]
+	if asker != nil && !asker.awaits(grant.GetRequestId()) {
+		asker = nil
+	}
+	s.take(a, grant, asker)
+}
+
+// take makes a lease of a grant, for the claim that asked for it or its bundle, if any.
+func (s *Session) take(a *attachment, grant *kestrelv1.Grant, asker *claim) {
 	fence := Fence(grant.GetFence())
 	if l := s.leases[grant.GetKey()]; l != nil && l.fence >= fence {
 		if l.fence == fence {
@@ -52,24 +67,24 @@ func (s *Session) granted(a *attachment, grant *kestrelv1.Grant) {
 	}
 
 	c := s.claims[grant.GetKey()]
-	asked := c != nil && c.awaits(grant.GetRequestId())
+	asked := asker != nil && !asker.concluded
 	// An unknown lease that comes as recalled or repeated may be one that was just released or lost,
 	// so it must never be believed.
 	pushed := grant.GetRequestId() == 0 && !grant.GetRecalled() && !grant.GetRepeated()
-	if s.closing || !asked && !pushed || fence <= s.discarded[grant.GetKey()] {
+	if s.closing || !asked && (!pushed || c.shuns()) || fence <= s.discarded[grant.GetKey()] {
 		s.discard(grant.GetKey(), fence)
 		return
 	}
 	l := &Lease{session: s, key: strings.Clone(grant.Key), bundle: strings.Clone(grant.Bundle), fence: fence, pushed: pushed, value: slices.Clip(grant.Value), version: grant.Version}
 	s.leases[l.key] = l
+	l.enterBundle()
 	if asked {
-		c.leaveQueue()
-		c.lease, l.claim = l, c
+		asker.hide(l)
 	} else {
 		s.emit(Granted, l)
-		if c != nil && c.line != nil {
-			c.restart()
-		}
+	}
+	if c != nil && c != asker && c.line != nil {
+		c.restart()
 	}
 	l.join(a.lifeline)
 	if grant.Recalled {

@@ -12,6 +12,8 @@ type Lease struct {
 	key, bundle string
 	fence       Fence
 	pushed      bool
+	// companions came with this lease in answer to its acquire.
+	companions []*Lease
 
 	// The rest is guarded by the session's lock.
 
@@ -26,6 +28,8 @@ type Lease struct {
 	// doubted is whether the controller was last told of doubt.
 	doubted                bool
 	recalled, recallUnseen bool
+	// recallDue says that the lease was recalled while it was hidden.
+	recallDue bool
 	// working is whether Work runs, and worked whether it has started since the last interruption.
 	working, worked bool
 	ctx             *leaseContext
@@ -37,6 +41,8 @@ type Lease struct {
 	writes []*write
 	// whenIdle runs once there are no unfinished writes.
 	whenIdle func()
+	// departure is the release or handoff that has ended the lease, if one has.
+	departure *departure
 	// dropped, if anyone waits for it, is closed when the session forgets the lease.
 	dropped chan struct{}
 }
@@ -160,12 +166,12 @@ func (l *Lease) review() {
 		return
 	}
 	if l.claim != nil {
-		if !l.line.alive {
+		if !l.line.alive || l != l.claim.lease || l.claim.concluded && len(l.claim.mates) > 0 {
 			return
 		}
-		s.emit(Granted, l)
-		l.claim.conclude(nil)
-		l.claim = nil
+		if l.claim.reveal(); l.ended != nil {
+			return
+		}
 	}
 	if l.doubted == l.line.alive {
 		if l.doubted = !l.line.alive; l.doubted {
@@ -199,7 +205,10 @@ func (l *Lease) work(ctx context.Context) {
 // recall asks the controller to finish with the lease.
 func (l *Lease) recall() {
 	if l.claim != nil {
-		l.drop()
+		// Requests that gave way to each other unanswered could do so for ever.
+		if l.recallDue = true; !l.claim.whole || l.session.closing {
+			l.drop()
+		}
 		return
 	}
 	if l.recalled {
@@ -236,7 +245,7 @@ func (l *Lease) restore() {
 	if l.line == nil || l.session.closing {
 		return
 	}
-	l.ended, l.doubted = nil, true
+	l.ended, l.doubted, l.departure = nil, true, nil
 	l.line.check()
 	l.review()
 }
@@ -249,6 +258,7 @@ func (l *Lease) drop() {
 	l.end(ErrLost)
 	delete(l.line.leases, l)
 	delete(l.session.leases, l.key)
+	l.leaveBundle()
 	l.line = nil
 	if l.dropped != nil {
 		close(l.dropped)

@@ -117,6 +117,8 @@ type attachment struct {
 	// arrivals holds the leases that have moved here before the cell's first confirmation. They keep
 	// the deadline that their old cell gave them, as they would have if the news had come later.
 	arrivals *lifeline
+	// lot holds the grants of a bundle whose rest has yet to come.
+	lot []*kestrelv1.Grant
 }
 
 // receive takes a lease that the cell has repeated, which was on a moving home's lifeline or not.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/shared/limits"
@@ -20,6 +21,8 @@ func (l *Lease) Release(ctx context.Context) error {
 // "name" if it is at this site or the record's. If the cell refuses, the lease resumes. If the
 // outcome is unknown, the record goes to that controller or else to its pool. For the shortest pause
 // in the record's writes, call [Lease.PrepareHandoff] first.
+//
+// The lease's whole bundle goes with it. To hand its mates to the same controller then does nothing more.
 func (l *Lease) Handoff(ctx context.Context, to string) error {
 	if err := checkSuccessor(to); err != nil {
 		return err
@@ -54,18 +57,20 @@ func checkSuccessor(to string) error {
 func (l *Lease) leaveAndWait(ctx context.Context, request *kestrelv1.ReleaseRequest) error {
 	s := l.session
 	s.mu.Lock()
-	if l.ended != nil {
+	d := l.departure
+	if l.ended == nil {
+		d = l.leave(request)
+	} else if d == nil || d.request.To == "" || d.request.To != request.To || d.request.Key == l.key {
 		defer s.unlock()
 		return l.over()
 	}
-	outcome := l.leave(request)
 	s.unlock()
 	ctx, cancel := s.client.bound(ctx)
 	defer cancel()
 	for interrupted := ctx.Done(); ; {
 		select {
-		case err := <-outcome:
-			return err
+		case <-d.done:
+			return d.err
 		case <-interrupted:
 			// The caller may well have passed the lease's own context, which has just ended.
 			if !endedByLease(ctx) {
@@ -99,24 +104,65 @@ func (l *Lease) leaveToPool() {
 	}
 }
 
+// departure is one release or handoff, of a lease and perhaps its mates.
+type departure struct {
+	request *kestrelv1.ReleaseRequest
+	// writing counts the leases that still have writes in flight.
+	writing atomic.Int32
+	done    chan struct{}
+	err     error
+}
+
 // leave ends the controller's belief first, so that it is over before anyone else's can begin.
-func (l *Lease) leave(request *kestrelv1.ReleaseRequest) <-chan error {
-	s := l.session
+func (l *Lease) leave(request *kestrelv1.ReleaseRequest) *departure {
 	request.Key, request.Fence = l.key, uint64(l.fence)
-	outcome := make(chan error, 1)
-	l.end(ErrReleased)
-	l.whenIdle = func() {
-		err := s.do(releaseOperation(request))
-		s.mu.Lock()
-		l.settle(err, request.To != "", request.ToPool || request.To != "")
-		s.unlock()
-		if errors.Is(err, errNowFenced) && request.To == "" {
-			err = nil
-		}
-		outcome <- err
+	var mates []*Lease
+	if request.To != "" {
+		mates = l.others()
 	}
-	l.review()
-	return outcome
+	d := &departure{request: request, done: make(chan struct{})}
+	d.writing.Store(int32(1 + len(mates)))
+	for _, mate := range mates {
+		request.BundleFences = append(request.BundleFences, uint64(mate.fence))
+	}
+	for _, leaving := range append([]*Lease{l}, mates...) {
+		leaving.end(ErrReleased)
+		leaving.departure = d
+		leaving.whenIdle = func() {
+			if d.writing.Add(-1) == 0 {
+				l.depart(d, mates)
+			}
+		}
+		leaving.review()
+	}
+	return d
+}
+
+func (l *Lease) depart(d *departure, mates []*Lease) {
+	s, request := l.session, d.request
+	err := s.do(releaseOperation(request))
+	if d.err = err; errors.Is(err, errNowFenced) && request.To == "" {
+		d.err = nil
+	}
+	if len(mates) > 0 && errors.Is(err, ErrUnknown) {
+		// Unless the handoff has applied, the bundle goes to its pool in one piece.
+		close(d.done)
+		s.insist(releaseOperation(&kestrelv1.ReleaseRequest{Key: l.key, Fence: request.Fence, ToPool: true, BundleFences: request.BundleFences}))
+	} else {
+		defer close(d.done)
+	}
+	s.mu.Lock()
+	defer s.unlock()
+	l.settle(err, request.To != "", request.ToPool || request.To != "")
+	// That one fence was out of date says nothing of the others.
+	if errors.Is(err, errNowFenced) {
+		err = ErrUnknown
+	} else if errors.Is(err, ErrFenced) {
+		err = ErrRefused
+	}
+	for _, mate := range mates {
+		mate.settle(err, true, true)
+	}
 }
 
 // settle acts on the outcome of a release, handoff or delete. If the controller cannot resume the
@@ -141,7 +187,8 @@ func (l *Lease) settle(err error, resumable, toPool bool) {
 func releaseOperation(request *kestrelv1.ReleaseRequest) encoder {
 	return func(id uint64, retry bool) *kestrelv1.Operation {
 		return &kestrelv1.Operation{Kind: &kestrelv1.Operation_Release{Release: &kestrelv1.ReleaseRequest{
-			Key: request.Key, Fence: request.Fence, To: request.To, ToPool: request.ToPool, RequestId: id, Retry: retry,
+			Key: request.Key, Fence: request.Fence, To: request.To, ToPool: request.ToPool, BundleFences: request.BundleFences,
+			RequestId: id, Retry: retry,
 		}}}
 	}
 }

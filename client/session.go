@@ -39,6 +39,7 @@ type Session struct {
 	site             string
 	leases           map[string]*Lease
 	claims           map[string]*claim
+	bundles          map[bundleName][]*Lease
 	attachments      map[uint64]*attachment
 	// moving holds what the session has in each home that is between cells.
 	moving map[string]*lifeline
@@ -70,6 +71,7 @@ func (c *Client) Open(ctx context.Context, controller Controller) (*Session, err
 		telling:     make(chan struct{}, 1),
 		leases:      map[string]*Lease{},
 		claims:      map[string]*claim{},
+		bundles:     map[bundleName][]*Lease{},
 		attachments: map[uint64]*attachment{},
 		moving:      map[string]*lifeline{},
 		discarded:   map[string]Fence{},
@@ -158,11 +160,30 @@ func (s *Session) WaitStandby(ctx context.Context) error {
 
 // Drain makes the session inherit no more and give up its records gradually, as far as others can
 // take them. It returns when none remain. If it gives up first, the drain goes on.
-func (s *Session) Drain(ctx context.Context) error {
+//
+// An heir of the same name, pool and site takes all the records, here and in [Session.Close]. So to
+// upgrade a controller, start the new one and then stop the old.
+func (s *Session) Drain(ctx context.Context) error { return s.DrainTo(ctx, "") }
+
+// DrainTo is like [Session.Drain], but gives the records to the named controller on the same node,
+// whatever its pool and capacity. It is refused if there is none.
+func (s *Session) DrainTo(ctx context.Context, successor string) error {
+	if successor != "" {
+		if err := checkSuccessor(successor); err != nil {
+			return err
+		}
+	}
 	s.mu.Lock()
+	before := s.draining
 	s.draining = true
 	s.unlock()
-	return s.client.drain(ctx, &kestrelv1.DrainRequest{Session: s.token})
+	err := s.client.drain(ctx, &kestrelv1.DrainRequest{Session: s.token, To: successor})
+	if successor != "" && errors.Is(err, ErrRefused) {
+		s.mu.Lock()
+		s.draining = before
+		s.unlock()
+	}
+	return err
 }
 
 // Close ends the context of every lease, waits up to 5 s for Work and for writes in flight, and
@@ -249,7 +270,7 @@ func (s *Session) emit(kind EventKind, l *Lease) {
 	if s.controller.Notify == nil {
 		return
 	}
-	s.events = append(s.events, Event{kind, l, time.Now()})
+	s.events = append(s.events, Event{Kind: kind, Lease: l, At: time.Now()})
 	if !s.notifying {
 		s.notifying = true
 		go s.notify()

@@ -58,6 +58,8 @@ type Event struct {
 	Lease *Lease
 	// At is when the library noticed the change.
 	At time.Time
+	// Whole marks the last Granted of a bundle that came as one: see [Lease.Mates].
+	Whole bool
 }
 
 // EventKind says what happened to a lease.
@@ -91,12 +93,15 @@ type WriteOption func(*Mutation)
 func IfVersion(version uint64) WriteOption { return func(m *Mutation) { m.IfVersion = &version } }
 
 // An AcquireOption changes how a record is acquired.
-type AcquireOption func(*acquireSettings)
+type AcquireOption func(*terms)
 
-type acquireSettings struct{ bundle string }
+// InBundle labels the record. The records of one home that a session holds under the same label
+// move as one: in a failover, drain, failback, handoff or request.
+func InBundle(label string) AcquireOption { return func(t *terms) { t.bundle = label } }
 
-// InBundle labels the record. Records of one home with the same label pass to the same heir.
-func InBundle(label string) AcquireOption { return func(a *acquireSettings) { a.bundle = label } }
+// IfExists fails with [ErrNotFound] rather than create the record, also if that is deleted while
+// the caller waits.
+func IfExists() AcquireOption { return func(t *terms) { t.existing = true } }
 
 // Filter selects the records of a list.
 type Filter struct {

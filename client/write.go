@@ -252,9 +252,9 @@ func (w *write) finish(result *kestrelv1.OperationResult, err error) {
 			l.drop()
 		case m.Delete && fenced:
 			// The cell does not say which of a batch's fences was out of date.
-			l.settle(ErrUnknown, false, false)
+			l.settle(ErrUnknown, false, true)
 		case m.Delete:
-			l.settle(err, true, false)
+			l.settle(err, true, true)
 		case err == nil && versions[i] > l.version:
 			l.value, l.version = m.Value, versions[i]
 		}

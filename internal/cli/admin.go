@@ -30,7 +30,7 @@ func adminCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(applyCommand(), drainSiteCommand(), retireSiteCommand(), retireRegionCommand(), addHomeCommand(), growCommand(), moveHomeCommand())
+	command.AddCommand(applyCommand(), drainSiteCommand(), retireSiteCommand(), retireRegionCommand(), addHomeCommand(), addSpaceCommand(), growCommand(), moveHomeCommand())
 	command.AddCommand(recoverCellCommand())
 	return command
 }

@@ -3353,6 +3353,8 @@ type SavedRecord struct {
 	Gathering bool `protobuf:"varint,21,opt,name=gathering,proto3" json:"gathering,omitempty"`
 	// The successor gets the record as an heir.
 	Bequeathed bool `protobuf:"varint,22,opt,name=bequeathed,proto3" json:"bequeathed,omitempty"`
+	// The successor was named in a handoff, and comes before the queue.
+	Handed bool `protobuf:"varint,24,opt,name=handed,proto3" json:"handed,omitempty"`
 	// The size of the value. Absent from the records that 0.3.0 saved.
 	ValueBytes    *uint32 `protobuf:"varint,23,opt,name=value_bytes,json=valueBytes,proto3,oneof" json:"value_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3539,6 +3541,13 @@ func (x *SavedRecord) GetGathering() bool {
 func (x *SavedRecord) GetBequeathed() bool {
 	if x != nil {
 		return x.Bequeathed
+	}
+	return false
+}
+
+func (x *SavedRecord) GetHanded() bool {
+	if x != nil {
+		return x.Handed
 	}
 	return false
 }
@@ -4416,7 +4425,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"attachment\x12\x16\n" +
 	"\x06bundle\x18\x06 \x01(\tR\x06bundle\x12\x1a\n" +
 	"\bexisting\x18\a \x01(\bR\bexisting\x12\x16\n" +
-	"\x06recall\x18\b \x01(\bR\x06recall\"\xaa\x05\n" +
+	"\x06recall\x18\b \x01(\bR\x06recall\"\xc2\x05\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -4443,7 +4452,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tgathering\x18\x15 \x01(\bR\tgathering\x12\x1e\n" +
 	"\n" +
 	"bequeathed\x18\x16 \x01(\bR\n" +
-	"bequeathed\x12$\n" +
+	"bequeathed\x12\x16\n" +
+	"\x06handed\x18\x18 \x01(\bR\x06handed\x12$\n" +
 	"\vvalue_bytes\x18\x17 \x01(\rH\x00R\n" +
 	"valueBytes\x88\x01\x01B\x0e\n" +
 	"\f_value_bytes\"\xfc\x03\n" +

@@ -20,6 +20,9 @@ const maxCellsPerSite = 4
 func (s *Server) AddHome(ctx context.Context, request *kestrelv1.AddHomeRequest) (*kestrelv1.Progress, error) {
 	return serve(ctx, func(ctx context.Context) (*kestrelv1.Progress, error) {
 		home := request.Home
+		if request.Space {
+			return s.addSpace(ctx, home, request.Region)
+		}
 		if err := topology.CheckName(home); err != nil {
 			return nil, failf(route.ErrInvalid, "home: %v", err)
 		}

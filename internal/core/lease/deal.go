@@ -22,8 +22,9 @@ type heir struct {
 func (s *State) deal(named []*wire.Deal_Heir) {
 	for budget := DealRecords; budget > 0 && len(s.ended) > 0; {
 		if r, found := s.ended[0].records.Min(); found {
+			held := s.ended[0].records.Len()
 			s.settle(r)
-			budget--
+			budget -= held - s.ended[0].records.Len()
 		} else {
 			s.ended = s.ended[1:]
 		}
@@ -57,14 +58,22 @@ func (s *State) dealPool(p *pool, heirs []heir, budget int) int {
 	for _, h := range heirs {
 		room += h.room()
 	}
-	// Records that no heir may hold are passed over without using the budget, or they would block
+	// Records that no heir can take are passed over without using the budget, or they would block
 	// those behind them for ever.
 	var orphans []*record
+	seen, listed := map[lotName]bool{}, 0
 	p.orphans.Ascend(func(r *record) bool {
-		if slices.ContainsFunc(heirs, func(h heir) bool { return h.room() > 0 && h.mayHold(r.key) }) {
-			orphans = append(orphans, r)
+		if r.bundle == "" || s.legacy() {
+			if slices.ContainsFunc(heirs, func(h heir) bool { return h.room() > 0 && s.mayHold(h.session, r) }) {
+				orphans, listed = append(orphans, r), listed+1
+			}
+		} else if name := r.lotName(); !seen[name] {
+			seen[name] = true
+			if lot, _ := s.orphanedLot(r); s.choose(heirs, lot, nil) != nil {
+				orphans, listed = append(orphans, r), listed+len(lot)
+			}
 		}
-		return len(orphans) < budget && room > 0
+		return listed < budget && room > 0
 	})
 	dealt := 0
 	tried := map[*record]bool{}
@@ -74,14 +83,14 @@ func (s *State) dealPool(p *pool, heirs []heir, budget int) int {
 		}
 		lot, keeper := []*record{r}, (*session)(nil)
 		if r.bundle != "" {
-			mates := r.home.bundles[r.bundle]
-			if tried[mates[0]] {
+			if first := r.mates()[0]; s.legacy() && tried[first] {
 				continue
+			} else if s.legacy() {
+				tried[first] = true
 			}
-			tried[mates[0]] = true
-			lot, keeper = s.orphanedMates(r)
+			lot, keeper = s.orphanedLot(r)
 		}
-		if to := choose(heirs, lot, keeper); to != nil {
+		if to := s.choose(heirs, lot, keeper); to != nil {
 			for _, mate := range lot {
 				s.grant(mate, claim{session: to}, inherited)
 			}
@@ -91,13 +100,15 @@ func (s *State) dealPool(p *pool, heirs []heir, budget int) int {
 	return dealt
 }
 
-// orphanedMates returns the orphans of a record's bundle, and the heir that has any of the rest.
-func (s *State) orphanedMates(r *record) (lot []*record, keeper *session) {
-	for _, mate := range r.home.bundles[r.bundle] {
-		s.settle(mate)
-		if mate.orphan && mate.pool == r.pool {
+// orphanedLot returns the orphans that move with one, and an heir that has others with their label.
+func (s *State) orphanedLot(r *record) (lot []*record, keeper *session) {
+	for _, mate := range r.mates() {
+		if s.legacy() {
+			s.settle(mate)
+		}
+		if mate.orphan && mate.pool == r.pool && mate.lastOwner == r.lastOwner {
 			lot = append(lot, mate)
-		} else if mate.held() && mate.inherited {
+		} else if mate.held() && mate.inherited && (s.legacy() || mate.pool == r.pool && s.mayHold(mate.owner.session, r)) {
 			keeper = mate.owner.session
 		}
 	}
@@ -105,12 +116,12 @@ func (s *State) orphanedMates(r *record) (lot []*record, keeper *session) {
 }
 
 // choose picks the keeper if it has room, and otherwise the least filled heir of the lowest tier.
-func choose(heirs []heir, lot []*record, keeper *session) *session {
+func (s *State) choose(heirs []heir, lot []*record, keeper *session) *session {
 	var best heir
 	for _, h := range heirs {
 		better := h.session == keeper || best.session == nil || h.tier < best.tier ||
 			h.tier == best.tier && uint64(h.inherited)*uint64(best.Capacity) < uint64(best.inherited)*uint64(h.Capacity)
-		if !better || h.room() < len(lot) || slices.ContainsFunc(lot, func(r *record) bool { return !h.mayHold(r.key) }) {
+		if !better || h.room() < len(lot) || !s.mayHold(h.session, lot...) {
 			continue
 		}
 		if h.session == keeper {

@@ -69,12 +69,21 @@ func (s *State) freeze(h *home, step *wire.MoveStep) {
 		}
 		return &wire.Claim{Session: uint64(c.id), Acquire: c.acquire, Controller: c.Controller, Identity: c.Identity}
 	}
-	for _, r := range s.recordsOf(h, maxRecords) {
+	records := s.recordsOf(h, maxRecords)
+	if !s.legacy() {
+		// To settle one record may change its whole bundle, so none is parked yet.
+		for _, r := range records {
+			s.settle(r)
+		}
+	}
+	for _, r := range records {
 		s.settle(r)
 		s.reindex(r, func() {
 			parked := &parkedClaims{owner: park(r.owner)}
 			for _, waiter := range r.queue {
-				parked.queue = append(parked.queue, park(waiter))
+				place := park(waiter.claim)
+				place.Bundle, place.Existing, place.Recall = waiter.bundle, waiter.existing, waiter.recall
+				parked.queue = append(parked.queue, place)
 			}
 			r.owner, r.queue, r.parked = claim{}, nil, parked
 		})
@@ -113,14 +122,14 @@ func (s *State) serve(h *home) {
 			r.parked, r.owner = nil, adopt(parked.owner)
 			for _, waiter := range parked.queue {
 				if adopted := adopt(waiter); adopted.session != nil {
-					r.queue = append(r.queue, adopted)
+					r.queue = append(r.queue, savedWaiter(adopted, waiter))
 				}
 			}
-			if r.orphan = r.owner.session == nil && r.pool != ""; r.owner.session != nil {
+			if r.orphan = r.owner.session == nil && r.pool != "" && !r.gathering; r.owner.session != nil {
 				r.position, r.quiet, r.repeated = s.nextPosition(r.owner.session, true), false, true
 			}
 		})
-		if !r.held() && len(r.queue) > 0 {
+		if !r.held() && !r.gathering && len(r.queue) > 0 {
 			s.vacate(r, true)
 		}
 	}
@@ -225,7 +234,10 @@ func (p pageCopies) claim(c *wire.Claim) *wire.Claim {
 		first = detached(c)
 		p.sessions[c.Session] = first
 	}
-	return &wire.Claim{Session: c.Session, Acquire: c.Acquire, Attachment: c.Attachment, Controller: first.Controller, Identity: first.Identity}
+	return &wire.Claim{
+		Session: c.Session, Acquire: c.Acquire, Attachment: c.Attachment, Controller: first.Controller, Identity: first.Identity,
+		Bundle: p.name(c.Bundle), Existing: c.Existing, Recall: c.Recall,
+	}
 }
 
 func (s *State) refuse(h *home, step *wire.MoveStep) *wire.Result {

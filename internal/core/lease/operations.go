@@ -2,7 +2,6 @@ package lease
 
 import (
 	"errors"
-	"slices"
 
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
@@ -81,17 +80,9 @@ func (s *State) dispatch(operation *wire.Operation, h *home) *wire.Result {
 	case *wire.Operation_Revoke:
 		return s.revoke(operation, kind.Revoke)
 	case *wire.Operation_Attach:
-		c, result := s.attach(operation, kind.Attach.GetController())
-		if c != nil && kind.Attach.Capacity != nil {
-			c.Capacity = *kind.Attach.Capacity
-			s.unsaved.session(c.id)
-		}
-		if c != nil {
-			result.Count = uint64(c.inherited)
-		}
-		return result
+		return s.offer(operation, kind.Attach)
 	case *wire.Operation_Detach:
-		return s.detach(SessionID(operation.Session), kind.Detach)
+		return s.detach(operation, kind.Detach)
 	case *wire.Operation_Drain:
 		return s.drain(SessionID(operation.Session), kind.Drain)
 	case *wire.Operation_RaiseFences:
@@ -118,168 +109,5 @@ func (s *State) complete(operation *wire.Operation, result *wire.Result) *wire.R
 		return failure(wire.Code_UNKNOWN, "the lease that this request was granted has ended or is moving")
 	}
 	result.Grant = s.describeGrant(r)
-	return result
-}
-
-func (s *State) acquire(operation *wire.Operation, h *home, acquire *wire.Acquire) *wire.Result {
-	r := s.records[acquire.Key]
-	if err := limits.Name("bundle", acquire.Bundle); err != nil {
-		return failure(wire.Code_INVALID, "%v", err)
-	}
-	rebundles := acquire.Bundle != "" && (r == nil || r.bundle != acquire.Bundle)
-	if rebundles && len(h.bundles[acquire.Bundle]) >= limits.BundleRecords {
-		return failure(wire.Code_FULL, "bundle %q has %d records, which is the limit", acquire.Bundle, limits.BundleRecords)
-	}
-	if r == nil && len(s.records) >= maxRecords {
-		return failure(wire.Code_FULL, "the cell has %d records, which is the limit", maxRecords)
-	}
-	c, result := s.attach(operation, acquire.Controller)
-	if c == nil {
-		return result
-	}
-	if r == nil {
-		r = s.create(h, acquire.Key)
-	}
-	s.settle(r)
-	mine := claim{c, operation.Id}
-	switch {
-	case r.owner == mine:
-		result.Grant = &wire.Grant{Fence: uint64(r.fence)}
-	case !r.held():
-		if rebundles {
-			s.setBundle(r, acquire.Bundle)
-		}
-		s.grant(r, mine, acquired)
-		result.Grant = &wire.Grant{Fence: uint64(r.fence)}
-	case slices.Contains(r.queue, mine):
-		result.Code = wire.Code_QUEUED
-	case !acquire.Queue || r.owner.session == c:
-		result.Code, result.Owner = wire.Code_HELD, r.owner.name
-	case len(r.queue) >= limits.QueueLength:
-		result.Code, result.Detail = wire.Code_FULL, "the record's queue is at its limit"
-	default:
-		s.reindex(r, func() { r.queue = append(r.queue, mine) })
-		result.Code, result.Owner = wire.Code_QUEUED, r.owner.name
-	}
-	return result
-}
-
-func (s *State) cancel(id SessionID, h *home, cancel *wire.Cancel) *wire.Result {
-	// The receipt stops an acquire that has yet to arrive.
-	s.keepReceipt(cancel.Acquire, cancelledIn(h))
-	r, cancelled := s.records[cancel.Key], claim{s.sessions[id], cancel.Acquire}
-	switch {
-	case r == nil || cancelled.session == nil || cancel.Acquire == 0:
-	case r.owner == cancelled:
-		s.vacate(r, true)
-	case slices.Contains(r.queue, cancelled):
-		s.reindex(r, func() { r.queue = slices.DeleteFunc(r.queue, func(waiter claim) bool { return waiter == cancelled }) })
-	}
-	return &wire.Result{}
-}
-
-// leased returns the record if the caller holds it under the fence.
-func (s *State) leased(operation *wire.Operation, key string, fence uint64) *record {
-	if r := s.records[key]; r != nil && r.held() && r.fence == Fence(fence) && r.owner.Identity == operation.Identity {
-		return r
-	}
-	return nil
-}
-
-// fenced refuses an operation, unless an attempt that left no receipt here may have applied.
-func fenced(operation *wire.Operation, key string, fence uint64) *wire.Result {
-	if operation.Retry {
-		return failure(wire.Code_UNKNOWN, "fenced")
-	}
-	return failure(wire.Code_FENCED, "%q is not held by the caller under fence %d", key, fence)
-}
-
-func (s *State) release(operation *wire.Operation, release *wire.Release) *wire.Result {
-	r := s.leased(operation, release.Key, release.Fence)
-	if r == nil {
-		return fenced(operation, release.Key, release.Fence)
-	}
-	owner, result := r.owner.session, &wire.Result{}
-	switch successor := s.sessions[r.successor]; {
-	case release.To != "":
-		result = s.handOff(r, release.To)
-	case successor != nil && len(r.queue) == 0 && successor.mayHold(r.key):
-		s.grant(r, claim{session: successor}, passed)
-	default:
-		s.vacate(r, release.ToPool || r.recalled)
-	}
-	// An owner that did not ask for this would go on believing in its lease.
-	if result.Code == wire.Code_OK && owner.id != SessionID(operation.Session) {
-		s.notify(owner, &wire.Grant{Kind: wire.Grant_REVOKED, Key: release.Key, Fence: release.Fence})
-	}
-	return result
-}
-
-// handOff passes a record to the newest session of the name: an older one is likely a dead
-// predecessor that has not expired yet.
-func (s *State) handOff(r *record, name string) *wire.Result {
-	var target claim
-	for _, c := range s.attached {
-		if c.named(name) && c.mayHold(r.key) && (target.session == nil || c.Attachment > target.Attachment) {
-			target.session = c
-		}
-	}
-	if target.session == nil {
-		return failure(wire.Code_NO_TARGET, "no controller named %q can take %q", name, r.key)
-	}
-	if i := slices.IndexFunc(r.queue, func(waiter claim) bool { return waiter.session == target.session }); i >= 0 {
-		target = r.queue[i]
-		s.reindex(r, func() { r.queue = slices.Delete(r.queue, i, i+1) })
-	}
-	s.grant(r, target, passed)
-	return &wire.Result{Owner: target.name}
-}
-
-func (s *State) revoke(operation *wire.Operation, revoke *wire.Revoke) *wire.Result {
-	r := s.records[revoke.Key]
-	switch {
-	case operation.Retry:
-		// An earlier attempt may have ended one lease, and this one must not end the next.
-		return failure(wire.Code_UNKNOWN, "an earlier attempt may have applied")
-	case r == nil:
-		return failure(wire.Code_NOT_FOUND, "no record %q", revoke.Key)
-	case !r.held():
-		return &wire.Result{}
-	}
-	result := &wire.Result{Owner: r.owner.name}
-	if revoke.Force {
-		s.notify(r.owner.session, &wire.Grant{Kind: wire.Grant_REVOKED, Key: r.key, Fence: uint64(r.fence)})
-		s.vacate(r, true)
-	} else {
-		s.recall(r, 0)
-	}
-	return result
-}
-
-func (s *State) detach(id SessionID, detach *wire.Detach) *wire.Result {
-	c := s.sessions[id]
-	switch {
-	case c == nil || c.Attachment != detach.GetAttachment():
-	case detach.IfIdle && (c.records.Len() > 0 || len(c.waits) > 0):
-		c.Capacity = 0
-		s.unsaved.session(id)
-		return &wire.Result{Code: wire.Code_HELD}
-	default:
-		s.end(c)
-	}
-	return &wire.Result{}
-}
-
-func (s *State) drain(own SessionID, drain *wire.Drain) *wire.Result {
-	name, site := drain.GetController(), drain.GetSite()
-	result := &wire.Result{}
-	for _, c := range s.attached {
-		matches := (name == "" || c.named(name)) && (site == "" || c.Controller.Site == site)
-		if matches && (name != "" || site != "" || c.id == own) {
-			c.Draining = !drain.GetUndo()
-			s.unsaved.session(c.id)
-			result.Count += uint64(c.records.Len())
-		}
-	}
 	return result
 }

@@ -159,13 +159,18 @@ func (s *State) stream(query *wire.StreamQuery) (*wire.Answer, bool) {
 		}
 	}
 	size := 0
+	var previous *record
 	c.records.AscendGreaterOrEqual(&record{position: query.After + 1}, func(r *record) bool {
 		if r.quiet {
 			return r.position < c.Newest
 		}
+		if previous != nil && sameBundle(previous, r) {
+			answer.Grants[len(answer.Grants)-1].BundleFollows = true
+		}
 		if answer.More = size >= pageBytes; answer.More {
 			return false
 		}
+		previous = r
 		noticesBefore(r.position)
 		grant := s.streamedGrant(r, query.BriefRepeats)
 		answer.Grants, answer.Position = append(answer.Grants, grant), r.position

@@ -1,8 +1,7 @@
 package lease
 
 import (
-	"slices"
-	"strings"
+	"cmp"
 
 	"github.com/google/btree"
 
@@ -25,17 +24,25 @@ type record struct {
 
 	// owner may have ended, and the record is then as good as unowned until it is settled.
 	owner claim
-	queue []claim
+	queue []waiter
 	// parked holds the owner and the queue instead while the home is not served.
 	parked *parkedClaims
 	bundle string
 	pool   string
 	origin string
 	// position is the record's place in its owner's stream.
-	position  uint64
-	successor SessionID
+	position uint64
+	next     succession
+	// lastOwner is the session that last held an unowned record of a bundle.
+	lastOwner SessionID
+	// acquired is the acquire that gave the record its origin, once that lease has ended.
+	acquired uint64
 
 	quiet, repeated, inherited, recalled, orphan bool
+	// gathering says that the record has been released, and waits for the rest of its bundle.
+	gathering bool
+	// provisional says that the record is in a pool only because of its last acquire.
+	provisional bool
 
 	unsaved, removed bool
 }
@@ -65,6 +72,9 @@ func byKey() *recordTree {
 func (r *record) held() bool { return r.owner.session != nil && !r.owner.ended }
 
 func (r *record) displaced() bool { return r.origin != "" && r.held() && r.owner.name != r.origin }
+
+// originAcquire is the acquire that last decided the record's pool and origin, or zero.
+func (r *record) originAcquire() uint64 { return cmp.Or(r.owner.acquire, r.acquired) }
 
 // create adds an empty, unowned record.
 func (s *State) create(h *home, key string) *record {
@@ -111,20 +121,6 @@ func (s *State) setValue(r *record, value []byte) {
 		r.written = []byte{}
 	}
 	s.unsaved.record(r)
-}
-
-func (s *State) setBundle(r *record, bundle string) {
-	bundles := r.home.bundles
-	if r.bundle != "" {
-		bundles[r.bundle] = slices.DeleteFunc(bundles[r.bundle], func(mate *record) bool { return mate == r })
-		if len(bundles[r.bundle]) == 0 {
-			delete(bundles, r.bundle)
-		}
-	}
-	if r.bundle = strings.Clone(bundle); bundle != "" {
-		i, _ := slices.BinarySearchFunc(bundles[bundle], r.key, func(mate *record, key string) int { return strings.Compare(mate.key, key) })
-		bundles[r.bundle] = slices.Insert(bundles[bundle], i, r)
-	}
 }
 
 // reindex makes a change to who holds or awaits a record, and keeps every index in step.
@@ -208,9 +204,13 @@ const (
 // grant starts a new lease.
 func (s *State) grant(r *record, to claim, how way) {
 	s.reindex(r, func() {
-		r.owner, r.fence, r.sequence = to, s.nextFence(), 0
+		// A failover and the failback after it leave the record owed to the same acquire.
+		if s.disown(r); to.acquire != 0 || how == passed && to.name != r.origin {
+			r.acquired, r.provisional = 0, to.acquire != 0 && r.pool == "" && !s.legacy()
+		}
+		r.owner, r.fence, r.sequence, r.lastOwner = to, s.nextFence(), 0, 0
 		r.quiet, r.inherited = how == acquired, how == inherited
-		r.repeated, r.recalled, r.orphan, r.successor = false, false, false, 0
+		r.repeated, r.orphan, r.gathering, r.next = false, false, false, succession{}
 		r.position = s.nextPosition(to.session, !r.quiet)
 		if how == inherited {
 			return
@@ -225,40 +225,49 @@ func (s *State) grant(r *record, to claim, how way) {
 	s.emit(wire.Event_OWNER, r, nil)
 }
 
+// disown clears the owner of a record that is being reindexed, and keeps what must be known of it.
+func (s *State) disown(r *record) {
+	if r.owner.session != nil && !s.legacy() {
+		if r.origin != "" || r.provisional {
+			r.acquired = r.originAcquire()
+		}
+		if r.bundle != "" {
+			r.lastOwner = r.owner.id
+		}
+	}
+	r.owner, r.recalled, r.inherited = claim{}, false, false
+}
+
 // vacate ends the lease. The record goes to the first in the queue, or else waits for an heir if
 // toPool is set and it has a pool, or else is free.
 func (s *State) vacate(r *record, toPool bool) {
-	if len(r.queue) > 0 {
-		next := r.queue[0]
-		s.reindex(r, func() { r.queue = slices.Delete(r.queue, 0, 1) })
-		s.grant(r, next, passed)
-		return
-	}
-	s.reindex(r, func() {
-		r.owner, r.recalled, r.inherited, r.successor = claim{}, false, false, 0
-		if r.orphan = toPool && r.pool != ""; !r.orphan {
-			r.pool, r.origin = "", ""
+	toPool = toPool && r.pool != ""
+	s.regather(r, func() {
+		if len(r.queue) > 0 {
+			s.pass(r, r.queue[0].claim)
+			r.provisional = !toPool && !s.legacy()
+			s.heedRequests(r)
+			return
 		}
+		s.reindex(r, func() {
+			s.disown(r)
+			if r.orphan, r.gathering, r.next = toPool, false, (succession{}); !toPool {
+				r.pool, r.origin, r.acquired, r.provisional = "", "", 0, false
+			}
+		})
+		s.emit(wire.Event_OWNER, r, nil)
 	})
-	s.emit(wire.Event_OWNER, r, nil)
 }
 
-// settle ends the lease of a record whose owner has ended.
+// settle ends the lease of a record whose owner has ended, and those of its bundle.
 func (s *State) settle(r *record) {
-	if r.owner.session != nil && r.owner.ended {
+	switch {
+	case r.owner.session == nil || !r.owner.ended:
+	case s.legacy() || r.bundle == "" && r.next.to == 0:
 		s.vacate(r, true)
+	default:
+		s.giveUp(s.heldLot(r))
 	}
-}
-
-// recall asks the owner to release, by repeating the grant in its stream.
-func (s *State) recall(r *record, successor SessionID) {
-	if r.recalled {
-		return
-	}
-	s.reindex(r, func() {
-		r.recalled, r.quiet, r.successor = true, false, successor
-		r.position = s.nextPosition(r.owner.session, true)
-	})
 }
 
 func (s *State) describeGrant(r *record) *wire.Grant {

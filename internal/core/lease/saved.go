@@ -110,7 +110,8 @@ func (r *record) save() *wire.SavedRecord {
 	saved := &wire.SavedRecord{
 		Version: r.version, Fence: uint64(r.fence), Sequence: r.sequence, Bundle: r.bundle, Pool: r.pool, Origin: r.origin,
 		Position: r.position, Quiet: r.quiet, Repeated: r.repeated, Inherited: r.inherited, Recalled: r.recalled,
-		Successor: uint64(r.successor), Orphan: r.orphan, Owner: r.owner.save(),
+		Successor: uint64(r.next.to), Bequeathed: r.next.inherits, Handed: r.next.handed, Orphan: r.orphan, Owner: r.owner.save(),
+		Acquired: r.acquired, Provisional: r.provisional, LastOwner: uint64(r.lastOwner), Gathering: r.gathering,
 	}
 	for _, waiter := range r.queue {
 		saved.Queue = append(saved.Queue, waiter.save())
@@ -128,11 +129,22 @@ func (c claim) save() *wire.Claim {
 	return &wire.Claim{Session: uint64(c.id), Acquire: c.acquire, Attachment: c.Attachment}
 }
 
+func (w waiter) save() *wire.Claim {
+	saved := w.claim.save()
+	saved.Bundle, saved.Existing, saved.Recall = w.bundle, w.existing, w.recall
+	return saved
+}
+
+func savedWaiter(c claim, saved *wire.Claim) waiter {
+	return waiter{c, saved.Bundle, saved.Existing, saved.Recall}
+}
+
 // restore fills a new record, with its claims parked.
 func (s *State) restore(r *record, saved *wire.SavedRecord) {
 	r.version, r.fence, r.sequence, r.pool, r.origin = saved.Version, Fence(saved.Fence), saved.Sequence, saved.Pool, saved.Origin
 	r.position, r.quiet, r.repeated, r.inherited = saved.Position, saved.Quiet, saved.Repeated, saved.Inherited
-	r.recalled, r.successor, r.orphan = saved.Recalled, SessionID(saved.Successor), saved.Orphan
+	r.recalled, r.next, r.orphan = saved.Recalled, succession{SessionID(saved.Successor), saved.Bequeathed, saved.Handed}, saved.Orphan
+	r.acquired, r.provisional, r.lastOwner, r.gathering = saved.Acquired, saved.Provisional, SessionID(saved.LastOwner), saved.Gathering
 	r.parked = &parkedClaims{saved.Owner, saved.Queue}
 	s.setBundle(r, saved.Bundle)
 }
@@ -203,7 +215,7 @@ func (s *State) loadRecord(key string, value []byte) error {
 		if c == nil {
 			return fmt.Errorf("record %q is awaited by a session that has ended", key)
 		}
-		r.queue = append(r.queue, claim{c, waiter.Acquire})
+		r.queue = append(r.queue, savedWaiter(claim{c, waiter.Acquire}, waiter))
 	}
 	s.link(r)
 	return nil

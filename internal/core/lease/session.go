@@ -58,9 +58,19 @@ func fullName(controller *wire.Controller) string {
 // named reports whether the session is meant by "name" or "name@site".
 func (c *session) named(name string) bool { return name == c.name || name == c.Controller.Name }
 
-func (c *session) mayHold(key string) bool {
-	prefixes := c.Controller.Prefixes
-	return len(prefixes) == 0 || slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+// allows reports whether a controller's prefixes cover a key.
+func (s *State) allows(controller *wire.Controller, key string) bool {
+	for _, prefix := range controller.GetPrefixes() {
+		if strings.HasPrefix(key, prefix) || !s.legacy() && limits.Covers(prefix, key) {
+			return true
+		}
+	}
+	return len(controller.GetPrefixes()) == 0
+}
+
+// mayHold reports whether a session's prefixes cover all of some records.
+func (s *State) mayHold(c *session, records ...*record) bool {
+	return !slices.ContainsFunc(records, func(r *record) bool { return !s.allows(c.Controller, r.key) })
 }
 
 // waitingIn lists the session's acquires that are queued in a home.
@@ -121,8 +131,61 @@ func (s *State) attach(operation *wire.Operation, controller *wire.Controller) (
 		c = s.admit(id, controller, operation.Identity)
 	case c.Identity != operation.Identity:
 		return nil, failure(wire.Code_INVALID, "the session belongs to another identity")
+	case !s.legacy() && operation.Renewal >= c.Renewal && !slices.Equal(c.Controller.Prefixes, controller.Prefixes):
+		c.Renewal = operation.Renewal
+		s.recertify(c, controller.Prefixes)
 	}
 	return c, &wire.Result{Attachment: c.Attachment, Fresh: fresh, Newest: c.Newest}
+}
+
+// offer attaches a session, and sets how much it may inherit.
+func (s *State) offer(operation *wire.Operation, attach *wire.Attach) *wire.Result {
+	c, result := s.attach(operation, attach.GetController())
+	if c == nil {
+		return result
+	}
+	if attach.Capacity != nil {
+		if operation.Renewal < c.Renewal {
+			return superseded()
+		}
+		c.Capacity, c.Renewal = *attach.Capacity, operation.Renewal
+		s.unsaved.session(c.id)
+	}
+	result.Count = uint64(c.inherited)
+	return result
+}
+
+func superseded() *wire.Result {
+	return failure(wire.Code_CANCELLED, "a node that the session renewed with later has spoken for it")
+}
+
+// recertify gives a session the prefixes of its new certificate, and takes back what lies outside them.
+func (s *State) recertify(c *session, prefixes []string) {
+	// Frozen homes share the old description.
+	c.Controller = detached(c.Controller)
+	c.Controller.Prefixes = nil
+	for _, prefix := range prefixes {
+		c.Controller.Prefixes = append(c.Controller.Prefixes, strings.Clone(prefix))
+	}
+	s.unsaved.session(c.id)
+	for _, r := range c.awaited() {
+		s.turnAway(r, func(w waiter) bool { return w.session == c && !s.mayHold(c, r) })
+	}
+	var outside []*record
+	c.records.Ascend(func(r *record) bool {
+		if !s.mayHold(c, r) {
+			outside = append(outside, r)
+		}
+		return true
+	})
+	for _, r := range outside {
+		s.recall(r, succession{})
+	}
+}
+
+// awaited lists in key order the records for which the session is queued.
+func (c *session) awaited() []*record {
+	return slices.SortedFunc(maps.Keys(c.waits), func(a, b *record) int { return strings.Compare(a.key, b.key) })
 }
 
 func (s *State) admit(id SessionID, controller *wire.Controller, identity string) *session {
@@ -165,8 +228,8 @@ func (s *State) expire(expired []*wire.SessionRound) {
 // end fences all of a session's leases at once. Its records are given out by later deals, so that
 // no step does work for each of them.
 func (s *State) end(c *session) {
-	for _, r := range slices.SortedFunc(maps.Keys(c.waits), func(a, b *record) int { return strings.Compare(a.key, b.key) }) {
-		s.reindex(r, func() { r.queue = slices.DeleteFunc(r.queue, func(waiter claim) bool { return waiter.session == c }) })
+	for _, r := range c.awaited() {
+		s.dequeue(r, func(w waiter) bool { return w.session == c })
 	}
 	c.ended, s.endedNow = true, append(s.endedNow, c.id)
 	delete(s.sessions, c.id)

@@ -101,7 +101,7 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 	}
 	for _, recall := range command.Recalls {
 		if r := s.records[recall.Key]; r != nil && r.home.serving() && r.held() && r.fence == Fence(recall.Fence) {
-			s.recall(r, SessionID(recall.Successor))
+			s.recall(r, succession{to: SessionID(recall.Successor), inherits: recall.Bequeathed})
 		}
 	}
 	if !wantAnswer {

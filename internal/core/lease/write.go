@@ -53,8 +53,15 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 	repeat := operation.Retry && !slices.ContainsFunc(mutations, func(m *wire.Mutation) bool { return m.Sequence != 0 })
 	for _, m := range mutations {
 		r := s.leased(operation, m.Key, m.Fence)
+		// Another session's sequence would turn the owner's writes into repeats, and pass for its own delete.
+		foreign := r != nil && m.Sequence != 0 && operation.Session != 0 && SessionID(operation.Session) != r.owner.id && !s.legacy()
+		if foreign {
+			r = nil
+		}
 		records = append(records, r)
 		switch {
+		case foreign:
+			refusal = failure(wire.Code_INVALID, "a write to %q with a sequence needs its owner's session", m.Key)
 		case r == nil && m.Sequence == 0 && !operation.Retry && s.records[m.Key] == nil:
 			refusal = failure(wire.Code_NOT_FOUND, "no record %q", m.Key)
 		case r == nil:
@@ -89,26 +96,32 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 	}
 
 	for i, r := range records {
-		r.version++
-		versions[i] = r.version
+		versions[i] = r.version + 1
 		if m := mutations[i]; m.Delete {
 			s.delete(r, m.Sequence == 0)
 		} else {
-			s.setValue(r, m.Value)
-			s.emit(wire.Event_PUT, r, m.Value)
+			s.put(r, m.Value)
 		}
 	}
 	return &wire.Result{Versions: versions}
 }
 
+func (s *State) put(r *record, value []byte) {
+	r.version, r.provisional = r.version+1, false
+	s.setValue(r, value)
+	s.emit(wire.Event_PUT, r, value)
+}
+
 // delete removes a record. If controllers are queued for it, the first gets it afresh.
 func (s *State) delete(r *record, tellOwner bool) {
+	r.version++
 	s.emit(wire.Event_DELETE, r, nil)
 	if tellOwner {
-		s.notify(r.owner.session, &wire.Grant{Kind: wire.Grant_REVOKED, Key: r.key, Fence: uint64(r.fence)})
+		s.revoked(r.owner.session, r)
 	}
+	s.turnAway(r, func(w waiter) bool { return w.existing })
 	if len(r.queue) == 0 {
-		s.remove(r)
+		s.regather(r, func() { s.remove(r) })
 		return
 	}
 	s.table.Delete(r.valueKey)

@@ -201,25 +201,6 @@ func (s *session) streamed(l *link, r *reading, response route.Response, err err
 	}
 }
 
-// abandon ends an attachment for the client now, and in the cell once the client's deadline has
-// passed, in case the client does not hear.
-func (s *session) abandon(l *link) {
-	attachment := l.attachment
-	s.end(l, attachment)
-	s.unfollowIfOver(l)
-	var detach func()
-	detach = func() {
-		s.mu.Lock()
-		defer s.unlock()
-		s.detach(l.cell, &wire.Detach{Attachment: attachment}, func(_ *wire.Result, err error) {
-			if err != nil && !s.closed {
-				time.AfterFunc(retryAfter, detach)
-			}
-		})
-	}
-	time.AfterFunc(time.Duration(s.controller.TtlMs)*time.Millisecond, detach)
-}
-
 func (s *session) translate(l *link, grants []*wire.Grant) []*kestrelv1.SessionEvent {
 	events := make([]*kestrelv1.SessionEvent, 0, len(grants))
 	for _, grant := range grants {
@@ -231,7 +212,7 @@ func (s *session) translate(l *link, grants []*wire.Grant) []*kestrelv1.SessionE
 		default:
 			s.follow(l, true)
 			s.server.metrics.grants.Inc()
-			events = append(events, &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_GRANTED, Grant: s.who.grant(grant)})
+			events = append(events, &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_GRANTED, Grant: s.grant(grant)})
 		}
 	}
 	return events
@@ -251,15 +232,4 @@ func (s *session) insist(body *wire.Operation, home string) {
 			})
 		}
 	}})
-}
-
-func (c caller) grant(grant *wire.Grant) *kestrelv1.Grant {
-	public := &kestrelv1.Grant{
-		Key: grant.Key, Fence: grant.Fence, Value: grant.Value, Version: grant.Version, Bundle: grant.Bundle,
-		Recalled: grant.Recalled, Repeated: grant.Repeated,
-	}
-	if grant.Acquire != 0 {
-		public.RequestId = grant.Acquire ^ c.mask
-	}
-	return public
 }

@@ -69,7 +69,7 @@ func codeError(code wire.Code, detail, key string) error {
 		if detail != "" {
 			text = detail
 		}
-		if strings.Contains(text, strconv.Quote(key)) {
+		if strings.Contains(text, strconv.Quote(key)) || code == wire.Code_EXISTS && detail != "" {
 			return failf(reason, "%s", text)
 		}
 		return failf(reason, "%s: %s", key, text)
@@ -83,6 +83,8 @@ func codeError(code wire.Code, detail, key string) error {
 		return explain(kestrelv1.Failure_HELD, "the record is held")
 	case wire.Code_NOT_FOUND:
 		return explain(kestrelv1.Failure_NOT_FOUND, "no such record")
+	case wire.Code_EXISTS:
+		return explain(kestrelv1.Failure_EXISTS, "the record exists already")
 	case wire.Code_VERSION_MISMATCH:
 		return explain(kestrelv1.Failure_VERSION_MISMATCH, "the record is not at the expected version")
 	case wire.Code_INVALID:

@@ -17,7 +17,10 @@ import (
 const secondTry = 0x9e3779b97f4a7c15
 
 func (g *Server) release(who caller, request *kestrelv1.ReleaseRequest, deadline time.Time, finish finisher) (*route.Operation, error) {
-	home, err := who.home(request.GetKey())
+	home, err := who.homeToLeave(request.GetKey())
+	if request.GetTo() != "" {
+		home, err = who.home(request.Key)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -27,13 +30,18 @@ func (g *Server) release(who caller, request *kestrelv1.ReleaseRequest, deadline
 	if request.To != "" && request.ToPool {
 		return nil, invalidf("a record goes to a controller or to its pool, not both")
 	}
+	if count := len(request.BundleFences); count > limits.BundleRecords || count > 0 && (who.session == 0 || request.To == "" && !request.ToPool) {
+		return nil, invalidf("the owner's session gives up at most %d records of a bundle, to a controller or to their pool", limits.BundleRecords)
+	}
 	attempt := func(salt uint64) *route.Operation {
 		body := who.operation(request.RequestId)
 		if body.Id != 0 {
 			body.Id += salt
 		}
 		body.Retry = request.Retry
-		body.Kind = &wire.Operation_Release{Release: &wire.Release{Key: request.Key, Fence: request.Fence, To: request.To, ToPool: request.ToPool}}
+		body.Kind = &wire.Operation_Release{Release: &wire.Release{
+			Key: request.Key, Fence: request.Fence, To: request.To, ToPool: request.ToPool, BundleFences: request.BundleFences,
+		}}
 		op := simple(body, home, request.Key, finish)
 		op.Deadline = deadline
 		return op

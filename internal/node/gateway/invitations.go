@@ -8,6 +8,7 @@ import (
 
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -153,8 +154,7 @@ func (g *Server) invited(from, origin string, invitation *wire.Invitation) {
 		sendMessage(g.config.Network, from, &wire.StandbyMessage{InvitationAnswer: answer, To: origin})
 	}
 	for _, s := range g.allSessions() {
-		named := invitation.Controller == s.controller.Name || invitation.Controller == s.controller.Name+"@"+s.controller.Site
-		if named && s.accept(invitation, answer) {
+		if s.named(invitation.Controller) && s.accept(invitation, answer) {
 			return
 		}
 	}
@@ -165,8 +165,8 @@ func (s *session) accept(invitation *wire.Invitation, answer func(*wire.Invitati
 	s.mu.Lock()
 	defer s.unlock()
 	now, cell := time.Now(), group.ID(invitation.Cell)
-	home, err := s.who.home(invitation.Key)
-	if err != nil || !s.live(now) {
+	home, err := limits.Home(invitation.Key)
+	if err != nil || !s.mayHold(invitation.Key) || !s.live(now) {
 		return false
 	}
 	seen := route.Sighting{Leader: invitation.Leader, Term: invitation.Term, Applied: invitation.Applied}

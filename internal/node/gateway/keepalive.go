@@ -108,6 +108,7 @@ func (s *session) renew(sequence uint64) error {
 		s.server.changed.notify()
 	}
 	s.renewedAt = now
+	s.renewal.Store(max(sequence, s.renewal.Load()))
 	for _, l := range s.links {
 		if s.server.config.Caller.Table().Retired(l.cell) {
 			s.end(l, l.attachment)
@@ -119,6 +120,9 @@ func (s *session) renew(sequence uint64) error {
 		s.pursue(home, m)
 	}
 	s.adjustOffers(now)
+	for _, l := range s.links {
+		s.declarePrefixes(l)
+	}
 	return nil
 }
 

@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -92,58 +90,6 @@ func simple(body *wire.Operation, home, key string, finish finisher) *route.Oper
 	return &route.Operation{Body: body, Home: home, Done: func(_ group.ID, result *wire.Result, err error) {
 		finish(&kestrelv1.OperationResult{Versions: result.GetVersions()}, resultError(result, err, key))
 	}}
-}
-
-func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish finisher) (*route.Operation, error) {
-	home, err := who.home(request.GetKey())
-	if err != nil {
-		return nil, err
-	}
-	if err := checkInput(limits.Name("bundle", request.Bundle)); err != nil {
-		return nil, err
-	}
-	if request.Queue && request.RequestId == 0 {
-		// Its grant can come as an event, after which the node may no longer cancel it.
-		return nil, invalidf("an acquire that may queue needs a request ID")
-	}
-	s, err := g.session(who)
-	if err != nil {
-		return nil, err
-	}
-	requestID := cmp.Or(request.RequestId, rand.Uint64()|1)
-	body := who.operation(requestID)
-	body.Kind = &wire.Operation_Acquire{Acquire: &wire.Acquire{Key: request.Key, Queue: request.Queue, Bundle: request.Bundle, Controller: s.controller}}
-	return s.attaching(&route.Operation{Body: body, Home: home}, true, func(l *link, result *wire.Result, err error) {
-		var response *kestrelv1.AcquireResponse
-		if err = resultError(result, err, request.Key); err == nil {
-			response = &kestrelv1.AcquireResponse{RequestId: requestID, Cursor: cursor(l.cell, result.Attachment, result.Newest), Fresh: result.Fresh}
-			if result.Grant != nil {
-				response.Grant = who.grant(result.Grant)
-			}
-		} else if request.RequestId == 0 && asFailure(err).detail.Reason == kestrelv1.Failure_UNKNOWN {
-			// This caller could not cancel the request itself. One that chose the ID must, because it
-			// may have had the grant as an event and believe in the lease.
-			s.insist(cancellation(who, request.Key, requestID), home)
-		}
-		s.after = append(s.after, func() { finish(&kestrelv1.OperationResult{Acquire: response}, err) })
-	}), nil
-}
-
-func cancellation(who caller, key string, requestID uint64) *wire.Operation {
-	body := who.operation(0)
-	body.Kind = &wire.Operation_Cancel{Cancel: &wire.Cancel{Key: key, Acquire: requestID ^ who.mask}}
-	return body
-}
-
-func cancel(who caller, request *kestrelv1.CancelRequest, finish finisher) (*route.Operation, error) {
-	home, err := who.home(request.GetKey())
-	if err != nil {
-		return nil, err
-	}
-	if who.session == 0 || request.RequestId == 0 {
-		return nil, invalidf("a cancel needs the acquire's session and request ID")
-	}
-	return simple(cancellation(who, request.Key, request.RequestId), home, request.Key, finish), nil
 }
 
 // awaited is the recipient of one result.

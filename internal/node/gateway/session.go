@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -28,6 +30,11 @@ type link struct {
 	// followed and holds are what the node's renewer has been told.
 	followed, holds bool
 	usedAt          time.Time
+	// abandoned says that the client has been told that the attachment is over, and the cell has not.
+	abandoned bool
+	// declared is the description that the cell is known to have had from this node.
+	declared  *wire.Controller
+	declaring bool
 
 	// sequence and barrier are the confirmation that the client may see, and withheld a later one
 	// whose barrier has not been delivered. news says that the client has yet to be told.
@@ -53,6 +60,10 @@ type session struct {
 	server     *Server
 	who        caller
 	controller *wire.Controller
+	openedAt   time.Time
+	// certified is the controller with its key prefixes, and renewal the last that came to this node.
+	certified atomic.Pointer[wire.Controller]
+	renewal   atomic.Uint64
 
 	mu        sync.Mutex
 	closed    bool
@@ -79,10 +90,12 @@ type session struct {
 }
 
 func newSession(server *Server, who caller, controller *wire.Controller) *session {
-	return &session{
-		server: server, who: who, controller: controller, renewedAt: time.Now(),
+	s := &session{
+		server: server, who: who, controller: controller, openedAt: time.Now(), renewedAt: time.Now(),
 		links: map[group.ID]*link{}, moves: map[string]*move{},
 	}
+	s.certify(who)
+	return s
 }
 
 func (s *session) unlock() {
@@ -111,9 +124,15 @@ func (s *session) resume(request *kestrelv1.OpenSessionRequest) {
 	s.replaceEvents(nil)
 	for _, l := range s.links {
 		l.delivered, l.sequence, l.barrier, l.news = 0, 0, 0, true
+		// Another node may have spoken for the session meanwhile.
+		l.declared, l.exact = nil, false
 	}
 	for _, cursor := range request.Cursors {
 		l := s.link(group.ID(cursor.Cell))
+		if l.abandoned && cursor.Attachment == l.attachment {
+			// The client had left, and has kept up elsewhere.
+			l.attachment, l.goneAt = 0, 0
+		}
 		if cursor.Attachment > l.attachment {
 			s.adopt(l, cursor.Attachment)
 			// What the session holds and has offered there is not known, so assume the most.
@@ -171,7 +190,7 @@ func (s *session) attachments() map[group.ID]uint64 {
 // follow has the session renewed with a cell. Once it may hold leases there, that lasts until the
 // attachment ends.
 func (s *session) follow(l *link, holds bool) {
-	if s.closed || l.followed && (l.holds || !holds) {
+	if s.closed || l.abandoned || l.followed && (l.holds || !holds) {
 		return
 	}
 	l.followed, l.holds = true, holds
@@ -192,7 +211,7 @@ func (s *session) adopt(l *link, attachment uint64) {
 		return
 	}
 	s.end(l, l.attachment)
-	l.attachment, l.usedAt = attachment, time.Now()
+	l.attachment, l.usedAt, l.abandoned = attachment, time.Now(), false
 	s.tell(l)
 	if l.attached() {
 		s.follow(l, false)
@@ -218,6 +237,16 @@ func (s *session) end(l *link, goneAt uint64) {
 		if m.link == l {
 			s.startMove(home)
 		}
+	}
+}
+
+// abandon ends an attachment for the client, and leaves the cell to expire it. This node must not
+// end it there: the client may be at another one, where it has missed nothing.
+func (s *session) abandon(l *link) {
+	s.end(l, l.attachment)
+	if l.abandoned = true; l.followed && !s.closed {
+		l.followed, l.holds = false, false
+		s.server.config.Renewals.Unfollow(s.who.session, l.cell)
 	}
 }
 
@@ -276,7 +305,13 @@ func (s *session) attaching(op *route.Operation, holds bool, done func(*link, *w
 		defer s.unlock()
 		l := s.links[cell]
 		if err == nil && !s.closed {
-			s.adopt(l, result.Attachment)
+			if s.adopt(l, result.Attachment); l.attached() && result.Attachment == l.attachment {
+				s.follow(l, holds)
+				// Before its first renewal here, a session may be taken for one that has left.
+				if result.Fresh || op.Body.Renewal > 0 {
+					l.declared = cmp.Or(op.Body.GetAttach().GetController(), op.Body.GetAcquire().GetController())
+				}
+			}
 		}
 		done(l, result, err)
 		for _, l := range visited {
@@ -289,7 +324,7 @@ func (s *session) attaching(op *route.Operation, holds bool, done func(*link, *w
 
 // attach sends an Attach once the lock is released.
 func (s *session) attach(op *route.Operation, attach *wire.Attach, done func(*link, *wire.Result, error)) {
-	attach.Controller, attach.Home = s.controller, op.Home
+	attach.Controller, attach.Home = s.certified.Load(), op.Home
 	op.Body = s.who.operation(0)
 	op.Body.Kind = &wire.Operation_Attach{Attach: attach}
 	s.submit(s.attaching(op, op.Home != "", done))
@@ -297,6 +332,6 @@ func (s *session) attach(op *route.Operation, attach *wire.Attach, done func(*li
 
 // submit sends one of the session's own operations once the lock is released.
 func (s *session) submit(op *route.Operation) {
-	op.Deadline = answerBy(time.Now(), 0)
+	op.Deadline, op.Body.Renewal = answerBy(time.Now(), 0), s.renewal.Load()
 	s.after = append(s.after, func() { s.server.config.Caller.Submit(op) })
 }

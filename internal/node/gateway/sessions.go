@@ -75,6 +75,7 @@ func (g *Server) session(who caller) (*session, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if s := g.sessions[who.session]; s != nil && s.who.name == who.name && s.who.token == who.token {
+		s.certify(who)
 		return s, nil
 	}
 	return nil, errNotOpen
@@ -98,10 +99,6 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 		TtlMs:    cmp.Or(request.TtlMs, uint32(limits.DefaultTTL.Milliseconds())),
 		Pool:     request.Pool,
 		Failback: request.Failback,
-	}
-	if !who.IsOperator() {
-		// No key starts with a slash, and an empty list would allow every key.
-		controller.Prefixes = append([]string{"/"}, who.Prefixes...)
 	}
 	if err := g.checkOpen(who, controller, request); err != nil {
 		return nil, err
@@ -155,8 +152,9 @@ func (g *Server) admit(who caller, controller *wire.Controller) (*session, error
 	case g.leaving.Err() != nil:
 		return nil, noSession("this node is stopping")
 	case s != nil && (s.who.name != who.name || s.who.token != who.token || !proto.Equal(s.controller, controller)):
-		return nil, invalidf("the session is open with another name, site, TTL, pool, failback or key prefixes")
+		return nil, invalidf("the session is open with another name, site, TTL, pool or failback")
 	case s != nil:
+		s.certify(who)
 		return s, nil
 	case len(g.sessions) >= maxSessions:
 		return nil, failf(kestrelv1.Failure_REFUSED, "this node has %d sessions, which is its limit", maxSessions)
@@ -184,12 +182,14 @@ func (g *Server) CloseSession(ctx context.Context, request *kestrelv1.CloseSessi
 	if err != nil {
 		return nil, err
 	}
+	// Without a name there is no error.
+	successor, _ := g.prepareSuccessor(ctx, s, "", slices.Collect(maps.Keys(s.attachments())))
 	attachments := s.attachments()
 	g.forget(s)
 	g.changed.notify()
 	_, err = g.toCells(ctx, slices.Collect(maps.Keys(attachments)), func(cell group.ID) *wire.Operation {
 		op := s.who.operation(0)
-		op.Kind = &wire.Operation_Detach{Detach: &wire.Detach{Attachment: attachments[cell]}}
+		op.Kind = &wire.Operation_Detach{Detach: &wire.Detach{Attachment: attachments[cell], Successor: successor}}
 		return op
 	})
 	if err != nil {

@@ -82,13 +82,22 @@ func (g *Server) Revoke(ctx context.Context, request *kestrelv1.RevokeRequest) (
 // Drain implements kestrelv1.OwnershipServer.
 func (g *Server) Drain(ctx context.Context, request *kestrelv1.DrainRequest) (*kestrelv1.DrainResponse, error) {
 	who := newCaller(ctx, request.Session)
+	if err := g.checkDrainTo(who, request); err != nil {
+		return nil, err
+	}
 	cells, err := g.cellsToDrain(who, request)
 	if err != nil {
 		return nil, asFailure(err)
 	}
+	successor, err := g.drainSuccessor(ctx, who, request, cells)
+	if err != nil {
+		return nil, err
+	}
 	remaining, err := g.toCells(ctx, cells, func(group.ID) *wire.Operation {
 		body := who.operation(0)
-		body.Kind = &wire.Operation_Drain{Drain: &wire.Drain{Controller: request.Controller, Site: request.Site, Undo: request.Undo}}
+		body.Kind = &wire.Operation_Drain{Drain: &wire.Drain{
+			Controller: request.Controller, Site: request.Site, Undo: request.Undo, Successor: successor, Chosen: request.To != "",
+		}}
 		return body
 	})
 	if err != nil {

@@ -1,0 +1,123 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/api/kestrelv1"
+)
+
+// bundleName is a label within its home.
+type bundleName struct{ home, label string }
+
+// CreateBundle is like [Session.Create] for several records of one home, all or none, within the
+// limits of a batch. It returns their leases in the order of their keys.
+func (s *Session) CreateBundle(ctx context.Context, label string, values map[string][]byte) ([]*Lease, error) {
+	keys := slices.Sorted(maps.Keys(values))
+	if label == "" || len(keys) == 0 {
+		return nil, failf(ErrInvalid, "a bundle needs a label and at least one record")
+	}
+	wanted := terms{bundle: label, create: &kestrelv1.Creation{Value: values[keys[0]]}}
+	for _, key := range keys[1:] {
+		wanted.create.Mates = append(wanted.create.Mates, &kestrelv1.Creation_Mate{Key: key, Value: values[key]})
+	}
+	first, err := s.acquire(ctx, keys[0], wanted)
+	if err != nil {
+		return nil, err
+	}
+	return append([]*Lease{first}, first.companions...), nil
+}
+
+// Mates returns the session's leases of this one's bundle, itself included, in the order of their
+// keys. A bundle that comes from another owner is whole before its first event or Work.
+func (l *Lease) Mates() []*Lease {
+	l.session.mu.Lock()
+	defer l.session.unlock()
+	mates := append(l.others(), l)
+	slices.SortFunc(mates, func(a, b *Lease) int { return strings.Compare(a.key, b.key) })
+	return mates
+}
+
+func (l *Lease) bundleName() bundleName { return bundleName{homeOf(l.key), l.bundle} }
+
+// others lists the rest of the bundle that the controller holds.
+func (l *Lease) others() (others []*Lease) {
+	for _, mate := range l.session.bundles[l.bundleName()] {
+		if mate != l && mate.claim == nil && mate.ended == nil {
+			others = append(others, mate)
+		}
+	}
+	return others
+}
+
+func (l *Lease) enterBundle() {
+	if s := l.session; l.bundle != "" {
+		s.bundles[l.bundleName()] = append(s.bundles[l.bundleName()], l)
+	}
+}
+
+func (l *Lease) leaveBundle() {
+	s, name := l.session, l.bundleName()
+	if l.bundle == "" {
+		return
+	}
+	if s.bundles[name] = slices.DeleteFunc(s.bundles[name], func(mate *Lease) bool { return mate == l }); len(s.bundles[name]) == 0 {
+		delete(s.bundles, name)
+	}
+}
+
+// streamed takes a grant from a cell's stream, and holds it back until the rest of its bundle has come.
+func (s *Session) streamed(a *attachment, grant *kestrelv1.Grant) {
+	if len(a.lot) > 0 && (a.lot[0].Bundle != grant.GetBundle() || homeOf(a.lot[0].Key) != homeOf(grant.Key)) {
+		s.takeLot(a)
+	}
+	if grant.GetBundle() == "" {
+		s.granted(a, grant)
+		return
+	}
+	if a.lot = append(a.lot, grant); !grant.BundleFollows {
+		s.takeLot(a)
+	}
+}
+
+// takeLot takes the grants of one bundle that were held back. Those that come with the answer to an
+// acquire are believed only if that is, since its cancel would end them all.
+func (s *Session) takeLot(a *attachment) {
+	lot, told := a.lot, len(s.events)
+	if lot == nil {
+		return
+	}
+	a.lot = nil
+	askers := map[uint64]*claim{}
+	for _, grant := range lot {
+		if c := s.claims[grant.Key]; c != nil && c.awaits(grant.RequestId) {
+			askers[c.id] = c
+		}
+	}
+	var answers []*kestrelv1.Grant
+	for _, grant := range lot {
+		if c := askers[grant.RequestId]; c != nil && c.key == grant.Key {
+			answers = append(answers, grant)
+		} else {
+			s.take(a, grant, c)
+		}
+	}
+	for _, grant := range answers {
+		s.take(a, grant, askers[grant.RequestId])
+	}
+	if len(answers) == 0 {
+		s.markWhole(told)
+	}
+}
+
+// markWhole flags the last grant among the events that follow so many.
+func (s *Session) markWhole(earlier int) {
+	for i := len(s.events) - 1; i >= earlier; i-- {
+		if s.events[i].Kind == Granted {
+			s.events[i].Whole = true
+			return
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package admin
+
+import (
+	"context"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// addSpace creates the homes of a key space that do not exist yet, in one region or in all by turns.
+func (s *Server) addSpace(ctx context.Context, space, region string) (*kestrelv1.Progress, error) {
+	for _, name := range []string{space, limits.SpaceHome(space, 0)} {
+		if err := topology.CheckName(name); err != nil {
+			return nil, failf(route.ErrInvalid, "key space: %v", err)
+		}
+	}
+	if region != "" {
+		if _, err := s.activeRegion(region); err != nil {
+			return nil, err
+		}
+	}
+	err := s.Steward.Maps.Update(ctx, group.Root, func(root *wire.Map) (*wire.Change, error) {
+		var regions []uint64
+		for _, entry := range root.Regions {
+			if entry.State == wire.RegionEntry_ACTIVE && (region == "" || entry.Name == region) {
+				regions = append(regions, entry.Group)
+			}
+		}
+		if len(regions) == 0 {
+			return nil, failf(route.ErrRefused, "region %s is being retired", region)
+		}
+		var homes []*wire.HomeEntry
+		for number := range uint32(limits.SpaceHomes) {
+			if home := limits.SpaceHome(space, number); directory.Home(root, home) == nil {
+				homes = append(homes, &wire.HomeEntry{Name: home, Group: regions[int(number)%len(regions)], Epoch: directory.FirstEpoch})
+			}
+		}
+		if len(homes) == 0 {
+			return nil, nil
+		}
+		return &wire.Change{Homes: homes}, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if served := s.servedHomes(ctx, space); served < limits.SpaceHomes {
+		return waiting("%d of the %d homes of key space %s exist", served, limits.SpaceHomes, space)
+	}
+	return done("key space %s has %d homes", space, limits.SpaceHomes)
+}
+
+// servedHomes counts a key space's homes up to the first that its cell does not have.
+func (s *Server) servedHomes(ctx context.Context, space string) (count uint32) {
+	placed, known := s.atlas().Homes(), map[string]bool{}
+	for ; count < limits.SpaceHomes; count++ {
+		home := limits.SpaceHome(space, count)
+		if entry := placed[home]; entry != nil && !known[home] {
+			stats, _ := s.Steward.Caller.Stats(ctx, group.ID(entry.Group), "")
+			for _, state := range stats.GetHomes() {
+				known[state.Name] = true
+			}
+		}
+		if !known[home] {
+			break
+		}
+	}
+	return count
+}

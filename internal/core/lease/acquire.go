@@ -1,0 +1,211 @@
+package lease
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// waiter is a place in a record's queue, with what its acquire asked for.
+type waiter struct {
+	claim
+	bundle           string
+	existing, recall bool
+}
+
+func (s *State) acquire(operation *wire.Operation, h *home, acquire *wire.Acquire) *wire.Result {
+	if refusal := s.checkAcquire(h, acquire); refusal != nil {
+		return refusal
+	}
+	c, result := s.attach(operation, acquire.Controller)
+	if c == nil {
+		return result
+	}
+	mine := waiter{claim: claim{c, operation.Id}, existing: acquire.Existing, recall: acquire.Recall}
+	if len(acquire.Create) > 0 {
+		s.createWhole(h, acquire, mine.claim, result)
+		return result
+	}
+	r := s.records[acquire.Key]
+	if r == nil {
+		r = s.create(h, acquire.Key)
+	}
+	s.settle(r)
+	switch {
+	case r.owner == mine.claim:
+		result.Grant = &wire.Grant{Fence: uint64(r.fence)}
+	case r.gathering && (mine.recall || len(r.queue) > 0), r.held():
+		if !s.legacy() {
+			mine.bundle = strings.Clone(acquire.Bundle)
+		}
+		s.enqueue(r, mine, acquire.Queue, result)
+	case mine.recall && r.bundle != "":
+		s.grantLot(r.unownedLot(), mine.claim)
+		result.Code = wire.Code_QUEUED
+	default:
+		if acquire.Bundle != "" && acquire.Bundle != r.bundle {
+			s.setBundle(r, acquire.Bundle)
+		}
+		s.grant(r, mine.claim, acquired)
+		result.Grant = &wire.Grant{Fence: uint64(r.fence)}
+	}
+	return result
+}
+
+// checkAcquire returns a refusal that does not depend on who holds the record, or nil.
+func (s *State) checkAcquire(h *home, acquire *wire.Acquire) *wire.Result {
+	if err := errors.Join(limits.Name("bundle", acquire.Bundle), checkCreation(h, acquire)); err != nil {
+		return failure(wire.Code_INVALID, "%v", err)
+	}
+	for _, m := range acquire.Create {
+		if s.records[m.Key] != nil {
+			return failure(wire.Code_EXISTS, "%q exists already", m.Key)
+		}
+	}
+	r, added := s.records[acquire.Key], max(len(acquire.Create), 1)
+	switch {
+	case r == nil && acquire.Existing:
+		return failure(wire.Code_NOT_FOUND, "no record %q", acquire.Key)
+	case acquire.Bundle != "" && (r == nil || r.bundle != acquire.Bundle) && !s.bundleTakes(h, acquire.Bundle, acquire.Controller, added):
+		return failure(wire.Code_FULL, "bundle %q would have more than %d records, which is the limit", acquire.Bundle, limits.BundleRecords)
+	case r == nil && len(s.records)+added > maxRecords:
+		return failure(wire.Code_FULL, "the cell has %d records, which is the limit", maxRecords)
+	}
+	return nil
+}
+
+func checkCreation(h *home, acquire *wire.Acquire) error {
+	switch {
+	case len(acquire.Create) == 0:
+		return nil
+	case acquire.Create[0].Key != acquire.Key:
+		return errors.New("the acquired record is not the first that is created")
+	case len(acquire.Create) > 1 && acquire.Bundle == "":
+		return errors.New("records that are created together need a bundle")
+	}
+	return checkMutations(h, acquire.Create)
+}
+
+// createWhole makes records that have their values from the start.
+func (s *State) createWhole(h *home, acquire *wire.Acquire, to claim, result *wire.Result) {
+	how := acquired
+	if len(acquire.Create) > 1 {
+		how, result.Code = passed, wire.Code_QUEUED
+	}
+	for _, m := range acquire.Create {
+		r := s.create(h, m.Key)
+		s.setBundle(r, acquire.Bundle)
+		s.grant(r, to, how)
+		s.put(r, m.Value)
+		if how == acquired {
+			result.Grant = &wire.Grant{Fence: uint64(r.fence)}
+		}
+	}
+}
+
+// enqueue gives a place in the queue of a record that cannot be granted now, if it may.
+func (s *State) enqueue(r *record, mine waiter, queue bool, result *wire.Result) {
+	switch {
+	case slices.ContainsFunc(r.queue, func(w waiter) bool { return w.claim == mine.claim }):
+		result.Code = wire.Code_QUEUED
+	case !queue || r.owner.session == mine.session || mine.recall && r.held() && !mine.recalls(r):
+		result.Code, result.Owner = wire.Code_HELD, r.ownerName()
+	case len(r.queue) >= limits.QueueLength:
+		result.Code, result.Detail = wire.Code_FULL, "the record's queue is at its limit"
+	default:
+		s.reindex(r, func() { r.queue = append(r.queue, mine) })
+		result.Code, result.Owner = wire.Code_QUEUED, r.ownerName()
+		s.heedRequests(r)
+	}
+}
+
+// recalls reports whether the waiter may have a held record recalled.
+func (w waiter) recalls(r *record) bool {
+	return w.recall && w.Controller.Pool != "" && w.Controller.Pool == r.owner.Controller.Pool
+}
+
+// heedRequests recalls a record if someone in its queue asks for that. Should they all withdraw,
+// the record returns to its owner.
+func (s *State) heedRequests(r *record) {
+	if r.held() && slices.ContainsFunc(r.queue, func(w waiter) bool { return w.recalls(r) }) {
+		s.recall(r, succession{to: r.owner.id, inherits: r.inherited})
+	}
+}
+
+// dequeue takes the waiters that match out of a record's queue.
+func (s *State) dequeue(r *record, match func(waiter) bool) {
+	if slices.ContainsFunc(r.queue, match) {
+		s.reindex(r, func() { r.queue = slices.DeleteFunc(r.queue, match) })
+	}
+}
+
+// turnAway is dequeue for waiters that have not asked for it, and must be told.
+func (s *State) turnAway(r *record, match func(waiter) bool) {
+	for _, w := range r.queue {
+		if match(w) {
+			s.revoked(w.session, r)
+		}
+	}
+	s.dequeue(r, match)
+}
+
+// pass grants a record through a session's stream, as the answer to its place in the queue if it has one.
+func (s *State) pass(r *record, to claim) {
+	if i := slices.IndexFunc(r.queue, func(w waiter) bool { return w.session == to.session }); i >= 0 {
+		w := r.queue[i]
+		s.reindex(r, func() { r.queue = slices.Delete(r.queue, i, i+1) })
+		if to = w.claim; w.bundle != "" && w.bundle != r.bundle && s.bundleTakes(r.home, w.bundle, w.Controller, 1) {
+			s.setBundle(r, w.bundle)
+		}
+	}
+	s.grant(r, to, passed)
+}
+
+func (s *State) cancel(id SessionID, h *home, cancel *wire.Cancel) *wire.Result {
+	// The receipt stops an acquire that has yet to arrive.
+	s.keepReceipt(cancel.Acquire, cancelledIn(h))
+	r, cancelled := s.records[cancel.Key], claim{s.sessions[id], cancel.Acquire}
+	if r == nil || cancel.Acquire == 0 {
+		return &wire.Result{}
+	}
+	s.dequeue(r, func(w waiter) bool { return w.claim == cancelled })
+	if !s.legacy() {
+		for _, mate := range slices.Clone(r.mates()) {
+			s.undo(mate, id, cancel.Acquire)
+		}
+	} else if r.owner == cancelled {
+		s.vacate(r, true)
+	}
+	return &wire.Result{}
+}
+
+// undo takes back what an acquire did to a record, even if its lease has ended since. Its caller
+// was told that it failed, so neither failback nor the pool may bring the record to it.
+func (s *State) undo(r *record, caller SessionID, acquire uint64) {
+	if r.originAcquire() != acquire || r.owner.acquire == acquire && r.owner.id != caller {
+		return
+	}
+	s.settle(r)
+	if r.originAcquire() != acquire {
+		return
+	}
+	granted, returned, toPool := r.owner.acquire == acquire, r.held() && r.owner.id == caller, !r.provisional
+	s.reindex(r, func() {
+		if r.origin, r.acquired, r.provisional = "", 0, false; r.next.to == caller {
+			r.next = succession{}
+		}
+		if returned && !toPool {
+			r.pool = ""
+		}
+	})
+	switch {
+	case granted || r.orphan && !toPool:
+		s.vacate(r, toPool)
+	case returned:
+		// The grant may be on its way, and a client does not take up one that comes recalled.
+		s.recall(r, succession{})
+	}
+}

@@ -1,0 +1,134 @@
+package lease
+
+import (
+	"slices"
+	"strings"
+
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// A label is only unique to whoever chose it. What moves as one is therefore a lot: the records of
+// a home with one label that one session holds, or held last.
+
+// lotName tells lots apart, for as long as no record changes.
+type lotName struct {
+	first  *record
+	holder SessionID
+	pool   string
+}
+
+func (r *record) lotName() lotName {
+	if r.owner.session != nil {
+		return lotName{first: r.mates()[0], holder: r.owner.id}
+	}
+	return lotName{r.mates()[0], r.lastOwner, r.pool}
+}
+
+func (s *State) setBundle(r *record, bundle string) {
+	bundles := r.home.bundles
+	if r.bundle != "" {
+		bundles[r.bundle] = slices.DeleteFunc(bundles[r.bundle], func(mate *record) bool { return mate == r })
+		if len(bundles[r.bundle]) == 0 {
+			delete(bundles, r.bundle)
+		}
+	}
+	if r.bundle = strings.Clone(bundle); bundle != "" {
+		i, _ := slices.BinarySearchFunc(bundles[bundle], r.key, func(mate *record, key string) int { return strings.Compare(mate.key, key) })
+		bundles[r.bundle] = slices.Insert(bundles[bundle], i, r)
+	}
+}
+
+// bundleTakes reports whether a controller may give more records a label. Those that it may not
+// hold are another tenant's, and do not count.
+func (s *State) bundleTakes(h *home, bundle string, controller *wire.Controller, more int) bool {
+	mates := h.bundles[bundle]
+	if len(mates)+more > limits.BundleRecords && !s.legacy() {
+		mates = matching(mates, func(mate *record) bool { return s.allows(controller, mate.key) })
+	}
+	return len(mates)+more <= limits.BundleRecords
+}
+
+func matching(records []*record, match func(*record) bool) (found []*record) {
+	for _, r := range records {
+		if match(r) {
+			found = append(found, r)
+		}
+	}
+	return found
+}
+
+// mates lists the records with r's label, r included, in key order. The list is not a copy.
+func (r *record) mates() []*record {
+	if r.bundle == "" {
+		return []*record{r}
+	}
+	return r.home.bundles[r.bundle]
+}
+
+// heldLot lists what moves with a record that has an owner.
+func (s *State) heldLot(r *record) []*record {
+	if s.legacy() {
+		return []*record{r}
+	}
+	return matching(r.mates(), func(mate *record) bool { return mate.owner.session == r.owner.session })
+}
+
+// unownedLot lists what moves with a record that has no owner.
+func (r *record) unownedLot() []*record {
+	return matching(r.mates(), func(mate *record) bool {
+		return mate.owner.session == nil && !mate.gathering && mate.lastOwner == r.lastOwner && mate.pool == r.pool
+	})
+}
+
+// gathered lists the records of r's bundle that a session has given up, and that wait for the rest.
+func (r *record) gathered(from SessionID) []*record {
+	return matching(r.mates(), func(mate *record) bool { return mate.gathering && mate.lastOwner == from })
+}
+
+// giveUp ends the leases of some records of one lot. They pass on now, or with the last one that
+// their owner has been asked for.
+func (s *State) giveUp(leaving []*record) {
+	first := leaving[0]
+	if first.bundle == "" || s.legacy() {
+		s.passOn(leaving)
+		return
+	}
+	from := first.owner.id
+	for _, r := range leaving {
+		s.reindex(r, func() {
+			s.disown(r)
+			r.gathering = true
+		})
+	}
+	if !s.gather(first.mates(), from) {
+		for _, r := range leaving {
+			s.emit(wire.Event_OWNER, r, nil)
+		}
+	}
+}
+
+// gather passes on what a session has given up of a bundle, unless it has yet to release more.
+func (s *State) gather(mates []*record, from SessionID) bool {
+	if slices.ContainsFunc(mates, func(mate *record) bool { return mate.recalled && mate.owner.session != nil && mate.owner.id == from }) {
+		return false
+	}
+	if lot := matching(mates, func(mate *record) bool { return mate.gathering && mate.lastOwner == from }); len(lot) > 0 {
+		s.passOn(lot)
+	}
+	return true
+}
+
+// regather is called with the function that ends a lease by itself, for which others may have waited.
+func (s *State) regather(r *record, end func()) {
+	if !r.recalled || r.bundle == "" || r.owner.session == nil {
+		end()
+		return
+	}
+	bundle, from := r.bundle, r.owner.id
+	end()
+	s.gather(r.home.bundles[bundle], from)
+}
+
+// sameBundle reports whether two records have one label in one home.
+func sameBundle(a, b *record) bool { return a.bundle != "" && a.bundle == b.bundle && a.home == b.home }

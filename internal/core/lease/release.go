@@ -1,0 +1,176 @@
+package lease
+
+import (
+	"slices"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// succession says where a recalled record goes once it is released, if not to its queue or pool.
+type succession struct {
+	to SessionID
+	// inherits makes the successor an heir, and handed puts it before the queue.
+	inherits, handed bool
+}
+
+// leased returns the record if the caller holds it under the fence.
+func (s *State) leased(operation *wire.Operation, key string, fence uint64) *record {
+	if r := s.records[key]; r != nil && r.held() && r.fence == Fence(fence) && r.owner.Identity == operation.Identity {
+		return r
+	}
+	return nil
+}
+
+// fenced refuses an operation, unless an attempt that left no receipt here may have applied.
+func fenced(operation *wire.Operation, key string, fence uint64) *wire.Result {
+	if operation.Retry {
+		return failure(wire.Code_UNKNOWN, "fenced")
+	}
+	return failure(wire.Code_FENCED, "%q is not held by the caller under fence %d", key, fence)
+}
+
+func (s *State) release(operation *wire.Operation, release *wire.Release) *wire.Result {
+	r := s.leased(operation, release.Key, release.Fence)
+	if r == nil {
+		return fenced(operation, release.Key, release.Fence)
+	}
+	owner, lot, result := r.owner.session, s.heldLot(r), &wire.Result{}
+	byOwner := owner.id == SessionID(operation.Session)
+	if release.To != "" {
+		target := s.addressee(release.To, lot)
+		if target == nil {
+			return failure(wire.Code_NO_TARGET, "no controller named %q can take %q", release.To, r.key)
+		}
+		result.Owner = target.name
+		for _, mate := range slices.Concat(lot, r.gathered(owner.id)) {
+			mate.next = succession{to: target.id, handed: true}
+			s.unsaved.record(mate)
+		}
+	}
+	if release.To == "" && !r.recalled && len(release.BundleFences) == 0 {
+		s.vacate(r, release.ToPool)
+	} else {
+		// Only the owner knows that it has stopped believing in the other leases.
+		leaving := slices.DeleteFunc(slices.Clone(lot), func(mate *record) bool {
+			return mate != r && (!byOwner || !slices.Contains(release.BundleFences, uint64(mate.fence)))
+		})
+		if release.To != "" && len(leaving) < len(lot) {
+			for _, mate := range lot {
+				if !slices.Contains(leaving, mate) {
+					s.recallOne(mate, mate.next)
+				}
+			}
+		}
+		s.giveUp(leaving)
+	}
+	// An owner that did not ask for this would go on believing in its lease.
+	if !byOwner {
+		s.notify(owner, &wire.Grant{Kind: wire.Grant_REVOKED, Key: r.key, Fence: release.Fence})
+	}
+	return result
+}
+
+// addressee finds the newest session of the name that may hold some records of one owner: an older
+// one is likely a dead predecessor that has not expired yet.
+func (s *State) addressee(name string, lot []*record) (target *session) {
+	rank := func(c *session) uint64 {
+		if c == lot[0].owner.session && !s.legacy() {
+			return 0
+		}
+		return c.Attachment
+	}
+	for _, c := range s.attached {
+		if c.named(name) && s.mayHold(c, lot...) && (target == nil || rank(c) > rank(target)) {
+			target = c
+		}
+	}
+	return target
+}
+
+// passOn gives records that move as one to whoever has asked for them all, or to their successor,
+// or to their queues and pool.
+func (s *State) passOn(lot []*record) {
+	if i := slices.IndexFunc(lot, func(r *record) bool { return len(r.queue) > 0 && r.queue[0].recall }); i >= 0 && !lot[i].next.handed {
+		s.grantLot(lot, lot[i].queue[0].claim)
+		return
+	}
+	successor := s.sessions[lot[0].next.to]
+	if successor != nil && !s.mayHold(successor, lot...) {
+		successor = nil
+	}
+	next := lot[0].next
+	for _, r := range lot {
+		switch {
+		case successor == nil || len(r.queue) > 0 && !next.handed:
+			s.vacate(r, true)
+		case next.inherits:
+			s.grant(r, claim{session: successor}, inherited)
+		default:
+			s.pass(r, claim{session: successor})
+		}
+	}
+	for _, r := range lot {
+		s.heedRequests(r)
+	}
+}
+
+// grantLot answers one acquire with a bundle, less what others were queued for or it may not hold.
+func (s *State) grantLot(lot []*record, to claim) {
+	for _, r := range lot {
+		if s.mayHold(to.session, r) && (len(r.queue) == 0 || r.queue[0].recall || r.queue[0].session == to.session) {
+			s.pass(r, to)
+		} else if r.gathering || r.owner.session != nil {
+			s.vacate(r, true)
+		}
+	}
+	for _, r := range lot {
+		s.heedRequests(r)
+	}
+}
+
+func (s *State) revoke(operation *wire.Operation, revoke *wire.Revoke) *wire.Result {
+	r := s.records[revoke.Key]
+	switch {
+	case operation.Retry:
+		// An earlier attempt may have ended one lease, and this one must not end the next.
+		return failure(wire.Code_UNKNOWN, "an earlier attempt may have applied")
+	case r == nil:
+		return failure(wire.Code_NOT_FOUND, "no record %q", revoke.Key)
+	case !r.held():
+		return &wire.Result{}
+	}
+	result := &wire.Result{Owner: r.owner.name}
+	if revoke.Force {
+		s.revoked(r.owner.session, r)
+		s.vacate(r, true)
+	} else {
+		s.recall(r, succession{})
+	}
+	return result
+}
+
+// revoked tells a session that its lease of a record, or its place in the queue, is about to end.
+func (s *State) revoked(c *session, r *record) {
+	s.notify(c, &wire.Grant{Kind: wire.Grant_REVOKED, Key: r.key, Fence: uint64(r.fence)})
+}
+
+// recall asks the owner to release a record with its bundle.
+func (s *State) recall(r *record, next succession) {
+	if r.recalled {
+		return
+	}
+	for _, mate := range s.heldLot(r) {
+		s.recallOne(mate, next)
+	}
+}
+
+// recallOne repeats the grant in the owner's stream, which is how a recall reaches it.
+func (s *State) recallOne(r *record, next succession) {
+	if r.recalled {
+		return
+	}
+	s.reindex(r, func() {
+		r.recalled, r.quiet, r.next = true, false, next
+		r.position = s.nextPosition(r.owner.session, true)
+	})
+}

@@ -1,0 +1,99 @@
+package gateway
+
+import (
+	"cmp"
+	"math/rand/v2"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish finisher) (*route.Operation, error) {
+	home, err := who.home(request.GetKey())
+	if err != nil {
+		return nil, err
+	}
+	if err := checkAcquire(request); err != nil {
+		return nil, err
+	}
+	created, err := creation(who, request)
+	if err != nil {
+		return nil, err
+	}
+	s, err := g.session(who)
+	if err != nil {
+		return nil, err
+	}
+	requestID := cmp.Or(request.RequestId, rand.Uint64()|1)
+	body := who.operation(requestID)
+	body.Renewal = s.renewal.Load()
+	body.Kind = &wire.Operation_Acquire{Acquire: &wire.Acquire{
+		Key: request.Key, Queue: request.Queue, Bundle: request.Bundle, Controller: s.certified.Load(),
+		Existing: request.IfExists, Recall: request.Recall, Create: created,
+	}}
+	return s.attaching(&route.Operation{Body: body, Home: home}, true, func(l *link, result *wire.Result, err error) {
+		var response *kestrelv1.AcquireResponse
+		if err = resultError(result, err, request.Key); err == nil {
+			response = &kestrelv1.AcquireResponse{RequestId: requestID, Cursor: cursor(l.cell, result.Attachment, result.Newest), Fresh: result.Fresh}
+			if result.Grant != nil {
+				response.Grant = s.grant(result.Grant)
+			}
+		} else if request.RequestId == 0 && asFailure(err).detail.Reason == kestrelv1.Failure_UNKNOWN {
+			// This caller could not cancel the request itself. One that chose the ID must, because it
+			// may have had the grant as an event and believe in the lease.
+			s.insist(cancellation(who, request.Key, requestID), home)
+		}
+		s.after = append(s.after, func() { finish(&kestrelv1.OperationResult{Acquire: response}, err) })
+	}), nil
+}
+
+func checkAcquire(request *kestrelv1.AcquireRequest) error {
+	several := len(request.Create.GetMates()) > 0
+	switch {
+	case (request.Queue || several) && request.RequestId == 0:
+		// Its grant can come as an event, after which the node may no longer cancel it.
+		return invalidf("an acquire that may queue, or that creates several records, needs a request ID")
+	case request.Create != nil && (request.Queue || request.IfExists || request.Recall):
+		return invalidf("an acquire that creates a record cannot also queue for, recall or require one")
+	case several && request.Bundle == "":
+		return invalidf("records that are created together need a bundle")
+	case request.Recall && (!request.Queue || request.Bundle != ""):
+		return invalidf("a recall waits in the queue, and takes the record with the bundle that it has")
+	}
+	return checkInput(limits.Name("bundle", request.Bundle))
+}
+
+// creation lists the records that an acquire is to create, which are held to the limits of a batch.
+func creation(who caller, request *kestrelv1.AcquireRequest) (records []*wire.Mutation, err error) {
+	if request.Create == nil {
+		return nil, nil
+	}
+	batch := &kestrelv1.BatchRequest{Mutations: []*kestrelv1.Mutation{{Key: request.Key, Value: request.Create.Value}}}
+	for _, mate := range request.Create.Mates {
+		batch.Mutations = append(batch.Mutations, &kestrelv1.Mutation{Key: mate.Key, Value: mate.Value})
+	}
+	for _, m := range batch.Mutations {
+		records = append(records, &wire.Mutation{Key: m.Key, Value: m.Value})
+	}
+	_, err = checkBatch(who, batch)
+	return records, err
+}
+
+func cancellation(who caller, key string, requestID uint64) *wire.Operation {
+	body := who.operation(0)
+	body.Kind = &wire.Operation_Cancel{Cancel: &wire.Cancel{Key: key, Acquire: requestID ^ who.mask}}
+	return body
+}
+
+func cancel(who caller, request *kestrelv1.CancelRequest, finish finisher) (*route.Operation, error) {
+	home, err := who.homeToLeave(request.GetKey())
+	if err != nil {
+		return nil, err
+	}
+	if who.session == 0 || request.RequestId == 0 {
+		return nil, invalidf("a cancel needs the acquire's session and request ID")
+	}
+	return simple(cancellation(who, request.Key, request.RequestId), home, request.Key, finish), nil
+}

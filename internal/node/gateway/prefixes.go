@@ -1,0 +1,70 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// A session outlives its certificate. It has the prefixes of the one that was last used with it, and
+// its node tells them to the cells, which then recall whatever lies outside.
+
+// noKey is a prefix of no key. It heads every list, since to a cell an empty one allows all keys.
+const noKey = "/"
+
+// certify gives the session the prefixes of a caller that has named it.
+func (s *session) certify(who caller) {
+	if known := s.certified.Load(); known == nil || !who.IsOperator() && !slices.Equal(known.Prefixes[1:], who.Prefixes) {
+		described := proto.CloneOf(s.controller)
+		if !who.IsOperator() {
+			described.Prefixes = append([]string{noKey}, who.Prefixes...)
+		}
+		s.certified.Store(described)
+	}
+}
+
+func (s *session) mayHold(key string) bool {
+	prefixes := s.certified.Load().Prefixes
+	return len(prefixes) == 0 || slices.ContainsFunc(prefixes, func(prefix string) bool { return limits.Covers(prefix, key) })
+}
+
+// declarePrefixes tells the session's prefixes to a cell that may know older ones.
+func (s *session) declarePrefixes(l *link) {
+	certified := s.certified.Load()
+	if l.declared == certified || len(certified.Prefixes) == 0 || !l.attached() || l.declaring || l.adjusting || l.attaching > 0 || !s.live(time.Now()) {
+		return
+	}
+	l.declaring = true
+	s.attach(&route.Operation{Cell: l.cell}, &wire.Attach{}, func(*link, *wire.Result, error) { l.declaring = false })
+}
+
+// grant is a cell's grant as the client may see it. One from a cell that has yet to hear of a narrower
+// certificate comes recalled and empty, so that it is given straight back.
+func (s *session) grant(grant *wire.Grant) *kestrelv1.Grant {
+	public := &kestrelv1.Grant{
+		Key: grant.Key, Fence: grant.Fence, Value: grant.Value, Version: grant.Version, Bundle: grant.Bundle,
+		Recalled: grant.Recalled, Repeated: grant.Repeated, BundleFollows: grant.BundleFollows,
+	}
+	if !s.mayHold(grant.Key) {
+		public.Value, public.Version, public.Recalled = nil, 0, true
+	} else if grant.Acquire != 0 {
+		public.RequestId = grant.Acquire ^ s.who.mask
+	}
+	return public
+}
+
+// homeToLeave is like home for a caller that gives a record up, which its session may do whatever
+// has become of its prefixes.
+func (c caller) homeToLeave(key string) (string, error) {
+	home, err := c.home(key)
+	if home != "" && c.session != 0 {
+		return home, c.MayControl()
+	}
+	return home, err
+}

@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/wire"
+)
+
+// joinPatience is how long a leaving session waits for its successor to reach its cells. In those
+// that are slower its records go to the pool.
+const joinPatience = 3 * time.Second
+
+// findSuccessor returns the session of this node that should get the records of one that leaves, or
+// nil: the named one, or else the newest of the same name that takes the pool's records, or else
+// the site's only other heir of the pool.
+func (g *Server) findSuccessor(leaving *session, name string) *session {
+	own := leaving.controller
+	var named, heirs []*session
+	for _, s := range g.allSessions() {
+		s.mu.Lock()
+		willing, heir := s != leaving && s.live(time.Now()) && !s.draining, s.capacity > 0
+		s.mu.Unlock()
+		switch its := s.controller; {
+		case !willing:
+		case name != "":
+			if s.named(name) {
+				named = append(named, s)
+			}
+		case own.Pool == "" || its.Pool != own.Pool || its.Site != own.Site:
+		case its.Name == own.Name && s.who.name == leaving.who.name && (heir || its.Failback):
+			named = append(named, s)
+		case heir:
+			heirs = append(heirs, s)
+		}
+	}
+	switch {
+	case len(named) > 0:
+		return slices.MaxFunc(named, func(a, b *session) int { return a.openedAt.Compare(b.openedAt) })
+	case len(heirs) == 1:
+		return heirs[0]
+	}
+	return nil
+}
+
+// named reports whether the session is meant by "name" or "name@site".
+func (s *session) named(name string) bool {
+	return name == s.controller.Name || name == s.controller.Name+"@"+s.controller.Site
+}
+
+// prepareSuccessor returns the ID of a leaving session's successor, or zero. One that takes the
+// session's place is first attached to the cells; a mere heir stands by where it has room.
+func (g *Server) prepareSuccessor(ctx context.Context, leaving *session, name string, cells []group.ID) (uint64, error) {
+	successor := g.findSuccessor(leaving, name)
+	switch {
+	case successor == nil && name != "":
+		return 0, failf(kestrelv1.Failure_REFUSED, "no other running controller on this node is named %q", name)
+	case successor == nil:
+		return 0, nil
+	case name != "" || successor.controller.Name == leaving.controller.Name:
+		successor.join(ctx, cells)
+	}
+	return successor.who.session, nil
+}
+
+// join attaches the session to cells, and waits a while for that.
+func (s *session) join(ctx context.Context, cells []group.ID) {
+	joined := make(chan struct{}, len(cells))
+	s.mu.Lock()
+	for _, cell := range cells {
+		if l := s.link(cell); l.attached() {
+			l.usedAt = time.Now()
+			joined <- struct{}{}
+		} else {
+			s.attach(&route.Operation{Cell: cell}, &wire.Attach{}, func(*link, *wire.Result, error) { joined <- struct{}{} })
+		}
+	}
+	s.unlock()
+	ctx, cancel := context.WithTimeout(ctx, joinPatience)
+	defer cancel()
+	for range cells {
+		select {
+		case <-joined:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// drainSuccessor is prepareSuccessor for a drain, which has one only if it is a session's own.
+func (g *Server) drainSuccessor(ctx context.Context, who caller, request *kestrelv1.DrainRequest, cells []group.ID) (uint64, error) {
+	if request.Session == "" || request.Undo {
+		return 0, nil
+	}
+	s, err := g.session(who)
+	if err != nil {
+		return 0, err
+	}
+	return g.prepareSuccessor(ctx, s, request.To, cells)
+}
+
+// checkDrainTo refuses a drain to a controller before the session is marked as draining.
+func (g *Server) checkDrainTo(who caller, request *kestrelv1.DrainRequest) error {
+	if request.To == "" {
+		return nil
+	}
+	if request.Session == "" || request.Undo {
+		return invalidf("only a session's own drain can name a successor")
+	}
+	s, err := g.session(who)
+	if err == nil {
+		err = checkSuccessor(request.To)
+	}
+	if err == nil {
+		_, err = g.prepareSuccessor(context.Background(), s, request.To, nil)
+	}
+	return err
+}
