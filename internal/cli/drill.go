@@ -37,6 +37,7 @@ recorded history against the promises. The exit code is 0 only if they held.`,
 	for _, scenario := range drill.Scenarios() {
 		command.AddCommand(scenarioCommand(scenario))
 	}
+	command.AddCommand(drillFleetCommand())
 	command.AddCommand(drillPartCommands()...)
 	command.AddCommand(drillShowCommand())
 	command.AddCommand(&cobra.Command{

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"example.com/kestrel/internal/lab/check"
 	"example.com/kestrel/internal/lab/drill"
@@ -26,24 +27,27 @@ func drillPartCommands() []*cobra.Command {
 
 func drillPlanCommand() *cobra.Command {
 	defaults := drill.Defaults()
-	plan := drill.Plan{Workload: defaults.Workload}
-	var regions []string
+	plan := drill.DefaultFleetPlan().Plan
 	command := &cobra.Command{
 		Use: "plan DIR", Short: "Write the directory that every machine needs a copy of", Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			for _, machines := range regions {
-				plan.Machines = append(plan.Machines, strings.Split(machines, ","))
-			}
 			return drill.WritePlan(args[0], defaults.Shape, plan)
 		},
 	}
 	flags := command.Flags()
-	flags.StringArrayVar(&regions, "region", nil, "the `hosts` of one region, separated by commas; repeat it for each region")
+	machinesFlags(flags, &plan)
 	flags.StringSliceVar(&plan.Loaders, "loaders", nil, "other `hosts` that run the load and the check (default: each machine its own)")
-	flags.IntVar(&plan.Port, "port", 7000, "the first port on each machine; each of its sites takes three more")
 	shapeFlags(flags, &defaults.Shape)
 	workloadFlags(flags, &plan.Workload)
 	return command
+}
+
+func machinesFlags(flags *pflag.FlagSet, plan *drill.Plan) {
+	flags.Func("region", "the `hosts` of one region, separated by commas; repeat it for each region", func(hosts string) error {
+		plan.Machines = append(plan.Machines, strings.Split(hosts, ","))
+		return nil
+	})
+	flags.IntVar(&plan.Port, "port", plan.Port, "the first port on each machine; each of its sites takes three more")
 }
 
 // machineCommand makes a command run as one machine of the plan that its argument names.
@@ -92,12 +96,14 @@ func drillLoadCommand() *cobra.Command {
 	readBack := flags.Duration("read-back", 30*time.Second, "the time that all machines have for reading back")
 	ask := flags.Bool("ask", false, "print start, stop, read-back and end when ready for each, and read its time from standard input")
 	stepLimit := flags.Duration("step-limit", 0, "give up the set-up, or any other step, after so long (default: a minute, and 0.2 ms for each record)")
+	clockAhead := flags.Duration("clock-ahead", 0, "how far this machine's clock is ahead of the one that gives the drill's times")
 	command.MarkFlagsRequiredTogether("start", "stop")
 	command.MarkFlagsOneRequired("start", "ask")
 	for _, fixed := range []string{"start", "settle", "read-back"} {
 		command.MarkFlagsMutuallyExclusive("ask", fixed)
 	}
 	return machineCommand(command, func(ctx context.Context, machine drill.Machine) error {
+		history.Shift(-*clockAhead)
 		switch {
 		case *stepLimit < 0:
 			return usagef("--step-limit cannot be negative")

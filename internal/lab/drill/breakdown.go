@@ -8,6 +8,8 @@ import (
 
 	"example.com/kestrel/internal/lab/check"
 	"example.com/kestrel/internal/lab/history"
+	"example.com/kestrel/internal/lab/launch"
+	"example.com/kestrel/internal/lab/load"
 	"example.com/kestrel/internal/lab/tally"
 	"example.com/kestrel/internal/shared/limits"
 )
@@ -29,28 +31,42 @@ const (
 	loggedExpired = "sessions expired"
 )
 
-var milestone = regexp.MustCompile(`(?m)^time=(\S+) level=\S+ msg="(` + loggedSilent + `|` + loggedLeader + `|` + loggedExpired + `)".* (?:group|cell)=(\S+)`)
+var milestoneLine = regexp.MustCompile(`(?m)^time=(\S+) level=\S+ msg="(` + loggedSilent + `|` + loggedLeader + `|` + loggedExpired + `)".* (?:group|cell)=(\S+)`)
 
-// breakDown splits the gap of a drill whose one fault silenced controllers.
-func (d *Drill) breakDown(summary *check.Summary) []Stage {
-	if len(d.run.Faults) != 1 || summary.RecordsMoved == 0 {
+// milestone is one such line of a node's log.
+type milestone struct {
+	Site, Message, Cell string
+	At                  history.Time
+}
+
+func readMilestones(nodes []*launch.Site) (found []milestone) {
+	for _, node := range nodes {
+		log, _ := os.ReadFile(node.LogFile) // A missing log only leaves milestones out.
+		for _, match := range milestoneLine.FindAllSubmatch(log, -1) {
+			if logged, err := time.Parse(time.RFC3339Nano, string(match[1])); err == nil {
+				found = append(found, milestone{node.Name, string(match[2]), string(match[3]), history.At(logged)})
+			}
+		}
+	}
+	return found
+}
+
+// breakDown splits the gap of a drill whose one fault silenced controllers. The round trip is that between the survivors.
+func (l *layout) breakDown(summary *check.Summary, milestones []milestone, workload load.Workload, roundTrip time.Duration) []Stage {
+	if len(summary.Run.Faults) != 1 || summary.RecordsMoved == 0 {
 		return nil
 	}
-	fault := d.run.Faults[0]
-	affected := map[string]bool{}
+	fault := summary.Run.Faults[0]
+	affected, silenced := map[string]bool{}, map[string]bool{}
 	for _, site := range fault.Silenced {
-		affected[d.cellOf[d.fleet[site].Name].ID.String()] = true
+		name := l.fleet[site].Name
+		affected[l.cellOf[name].ID.String()], silenced[name] = true, true
 	}
 	// first holds the earliest time of each milestone in each cell.
 	first := map[string]map[string]time.Duration{loggedSilent: {}, loggedLeader: {}, loggedExpired: {}}
-	for _, node := range d.nodes(without(d.all(), fault.Silenced)) {
-		log, _ := os.ReadFile(node.LogFile) // A missing log only leaves milestones out.
-		for _, match := range milestone.FindAllSubmatch(log, -1) {
-			logged, err := time.Parse(time.RFC3339Nano, string(match[1]))
-			at, times, cell := history.At(logged), first[string(match[2])], string(match[3])
-			if err == nil && affected[cell] && at > fault.At && at < fault.Healed {
-				times[cell] = min(cmp.Or(times[cell], tally.Never), at.Sub(fault.At))
-			}
+	for _, m := range milestones {
+		if times := first[m.Message]; times != nil && affected[m.Cell] && !silenced[m.Site] && m.At > fault.At && m.At < fault.Healed {
+			times[m.Cell] = min(cmp.Or(times[m.Cell], tally.Never), m.At.Sub(fault.At))
 		}
 	}
 	overCells := func(message string) tally.Spread {
@@ -60,10 +76,7 @@ func (d *Drill) breakDown(summary *check.Summary) []Stage {
 		}
 		return times.Spread()
 	}
-	ttl, roundTrip := cmp.Or(d.Workload.TTL, limits.DefaultTTL), d.survivorsRoundTrip()
-	if d.Loopback {
-		roundTrip = 0
-	}
+	ttl := cmp.Or(workload.TTL, limits.DefaultTTL)
 	floor := func(roundTrips int) tally.Millis {
 		// The last renewal may have left a whole period before the fault.
 		return tally.ToMillis((ttl - limits.RenewalPeriod + time.Duration(roundTrips)*roundTrip).Microseconds())

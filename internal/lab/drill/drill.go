@@ -327,10 +327,11 @@ func (d *Drill) judge(scenario Scenario) (*Result, error) {
 		return nil, err
 	}
 	d.result.WAN = wanEmulated
+	roundTrip := d.survivorsRoundTrip()
 	if d.Loopback {
-		d.result.WAN = wanNone
+		d.result.WAN, roundTrip = wanNone, 0
 	}
 	d.result.fill(summary, d.layout, d.Workload)
-	d.result.Breakdown = d.breakDown(summary)
+	d.result.Breakdown = d.breakDown(summary, readMilestones(d.cluster.Sites), d.Workload, roundTrip)
 	return &d.result, nil
 }

@@ -27,8 +27,10 @@ type Machine struct {
 	*Plan
 	Host string
 	// Dir holds the machine's own data, logs and history.
-	Dir      string
-	Progress func(format string, args ...any)
+	Dir string
+	// ClockAhead is how far its clock is ahead of the one that gives the drill's times.
+	ClockAhead time.Duration
+	Progress   func(format string, args ...any)
 }
 
 // Validate fails unless the plan has the machine.
@@ -39,9 +41,13 @@ func (m Machine) Validate() error {
 	return nil
 }
 
+func (m Machine) nodesSpec(dir string) launch.Spec {
+	return launch.Spec{Dir: dir, Only: func(site topology.Site) bool { return hostOf(site.Addr) == m.Host }}
+}
+
 // RunNodes runs the machine's nodes until ctx ends. Run again, it restarts them on their data.
 func (m Machine) RunNodes(ctx context.Context) (err error) {
-	spec := launch.Spec{Dir: m.Dir, Only: func(site topology.Site) bool { return hostOf(site.Addr) == m.Host }}
+	spec := m.nodesSpec(m.Dir)
 	var cluster *launch.Cluster
 	if launch.Exists(m.Dir) {
 		cluster, err = launch.Open(spec)

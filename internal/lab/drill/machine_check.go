@@ -100,13 +100,11 @@ func (m Machine) gather(share *Share) (dirs []string, err error) {
 
 // Merge gives the verdict from the files that hold each machine's share.
 func (p *Plan) Merge(paths []string) (*Result, error) {
-	result := &Result{Drill: "fleet", WAN: wanExternal}
 	missing := slices.Clone(p.loaders())
-	var total *check.Summary
-	var searched searchcheck.Summary
+	var shares []*Share
 	for _, path := range paths {
-		var share Share
-		if err := readJSON(path, &share); err != nil {
+		share := new(Share)
+		if err := readJSON(path, share); err != nil {
 			return nil, err
 		}
 		for _, machine := range append(share.Copied, share.Machine) {
@@ -116,12 +114,23 @@ func (p *Plan) Merge(paths []string) (*Result, error) {
 			}
 			missing = slices.Delete(missing, place, place+1)
 		}
-		if total == nil {
-			total = check.Check(share.Summary.Run, nil)
-		}
-		if fmt.Sprint(share.Summary.Run) != fmt.Sprint(total.Run) {
+		if shares = append(shares, share); fmt.Sprint(share.Summary.Run) != fmt.Sprint(shares[0].Summary.Run) {
 			return nil, fmt.Errorf("%s was checked against other times or faults than %s", path, paths[0])
 		}
+	}
+	if len(missing) > 0 {
+		return nil, fmt.Errorf("no verdict without the shares of %v", missing)
+	}
+	result := &Result{Drill: "fleet", WAN: wanExternal}
+	result.fill(mergeShares(shares[0].Summary.Run, shares, result), p.layout, p.Workload)
+	return result, nil
+}
+
+// mergeShares returns the summary of all records, and puts the problems and the verdict on search in the result.
+func mergeShares(run check.Run, shares []*Share, result *Result) *check.Summary {
+	total := check.Check(run, nil)
+	var searched searchcheck.Summary
+	for _, share := range shares {
 		total.Merge(share.Summary)
 		if share.Search != nil {
 			searched.Merge(share.Search)
@@ -130,12 +139,8 @@ func (p *Plan) Merge(paths []string) (*Result, error) {
 			result.Problems = append(result.Problems, share.Problems)
 		}
 	}
-	if len(missing) > 0 {
-		return nil, fmt.Errorf("no verdict without the shares of %v", missing)
-	}
 	if searched.Violations != nil {
 		result.addSearch(&searched)
 	}
-	result.fill(total, p.layout, p.Workload)
-	return result, nil
+	return total
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -38,27 +39,39 @@ type Plan struct {
 	*layout
 }
 
-// WritePlan writes a plan, with a new cluster's authority and topology, into dir.
-func WritePlan(dir string, shape Shape, plan Plan) error {
-	plan.Version, shape.Regions = planVersion, len(plan.Machines)
-	if err := errors.Join(shape.Validate(), plan.Workload.Validate()); err != nil {
+func (p *Plan) validate(shape Shape) error {
+	shape.Regions = len(p.Machines)
+	if err := errors.Join(shape.Validate(), p.Workload.Validate()); err != nil {
 		return err
 	}
-	counts, hosts := shape.siteCounts(), slices.Concat(plan.hosts(), plan.Loaders)
-	for region, machines := range plan.Machines {
-		if len(machines) > counts[region] {
+	counts, hosts := shape.siteCounts(), slices.Concat(p.hosts(), p.Loaders)
+	for region, machines := range p.Machines {
+		if len(machines) == 0 || len(machines) > counts[region] {
 			return fmt.Errorf("region %d has %d machines for %d sites", region, len(machines), counts[region])
 		}
 	}
-	if len(slices.Compact(slices.Sorted(slices.Values(hosts)))) != len(hosts) {
+	switch {
+	case slices.Contains(hosts, ""):
+		return errors.New("a machine has no name")
+	case len(slices.Compact(slices.Sorted(slices.Values(hosts)))) != len(hosts):
 		return errors.New("a machine is listed twice")
-	}
-	if len(plan.Loaders) > len(plan.hosts()) {
+	case len(p.Loaders) > len(p.hosts()):
 		return errors.New("there are more loaders than machines with nodes")
+	case p.Port < 1 || p.Port >= math.MaxUint16:
+		return fmt.Errorf("%d is not a port", p.Port)
 	}
+	return nil
+}
+
+// WritePlan writes a plan, with a new cluster's authority and topology, into dir.
+func WritePlan(dir string, shape Shape, plan Plan) error {
+	if err := plan.validate(shape); err != nil {
+		return err
+	}
+	plan.Version, shape.Regions = planVersion, len(plan.Machines)
 	// Roles depend on names and weights alone, so any addresses do for working them out.
 	spec := launch.Spec{
-		Dir: dir, Sites: counts, RoundTrips: shape.roundTrips(), Customize: shape.customize,
+		Dir: dir, Sites: shape.siteCounts(), RoundTrips: shape.roundTrips(), Customize: shape.customize,
 		Host: launch.SiteName, Port: func(int, int) int { return plan.Port },
 		Only: func(topology.Site) bool { return false },
 	}
@@ -125,6 +138,16 @@ func (p *Plan) loadedFrom(loader string) sites {
 }
 
 func (p *Plan) checkerAddr(host string) string { return net.JoinHostPort(host, strconv.Itoa(p.Port)) }
+
+// sitePorts bounds the ports of all sites.
+func (p *Plan) sitePorts() (first, last uint16) {
+	for _, site := range p.fleet {
+		_, text, _ := net.SplitHostPort(site.Addr)
+		port, _ := strconv.ParseUint(text, 10, 16)
+		last = max(last, uint16(port)+portsPerSite-1)
+	}
+	return uint16(p.Port) + 1, last
+}
 
 func hostOf(addr string) string {
 	host, _, _ := net.SplitHostPort(addr)

@@ -63,6 +63,7 @@ type Result struct {
 	Balance           *Balance       `json:"balance,omitempty"`
 	Usage             *Usage         `json:"usage,omitempty"`
 	Network           *testnet.Stats `json:"network,omitempty"`
+	Fleet             *FleetResult   `json:"fleet,omitempty"`
 
 	summary *check.Summary
 }
@@ -134,9 +135,10 @@ func (r *Result) Rows() (rows []Row) {
 		add(true, "Nodes", "%.2f cores, %.0f writes per core-second, %.0f MB; the load used %.2f cores",
 			u.NodeCPUSeconds/u.Seconds, u.WritesPerCoreSecond, u.NodesResidentMB, u.LoadCPUSeconds/u.Seconds)
 		add(u.IdleNodes > 0, "A node with no replica", "%.0f MB at most, %.1f%% of a core", u.IdleResidentMB, u.IdleCPUPercent)
-		add(true, "Renewal messages", "%.0f a second, %.0f kB/s", u.RenewalsPerSecond, u.RenewalBytesPerSecond/1000)
+		add(u.RenewalsPerSecond > 0, "Renewal messages", "%.0f a second, %.0f kB/s", u.RenewalsPerSecond, u.RenewalBytesPerSecond/1000)
 		add(u.DatagramsPerSecond > 0, "Datagrams between regions", "%.0f a second, %.0f kB/s", u.DatagramsPerSecond, u.DatagramBytesPerSecond/1000)
 	}
+	rows = append(rows, r.Fleet.rows()...)
 	if n := r.Network; n != nil {
 		add(n.Overflow+n.Late > 0, "Test network", "%d of %d packets late, by up to %v; %d overflowed",
 			n.Late, n.TCP.Packets+n.UDP.Packets, tally.ToMillis(n.MaxLate.Microseconds()), n.Overflow)

@@ -10,6 +10,9 @@ import (
 // A busy machine gives each process the same share, but a load process stands for dozens of controllers.
 const workerNiceness = -10
 
+// memberNiceness lets a machine inject its fault and take its readings on time.
+const memberNiceness = -20
+
 // setNiceness does what it can: raising a priority needs a privilege, and Linux keeps one for each thread.
 func setNiceness(pid, niceness int) {
 	_ = syscall.Setpriority(syscall.PRIO_PROCESS, pid, niceness)

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,10 +14,10 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/internal/lab/launch"
+	"example.com/kestrel/internal/lab/meter"
 	"example.com/kestrel/internal/lab/testnet"
 )
 
@@ -43,49 +44,58 @@ type Usage struct {
 	StreamBytesPerSecond   float64 `json:"stream_bytes_per_s"`
 }
 
+// nodeUsage is what one node has used, and holds.
+type nodeUsage struct{ CPUSeconds, ResidentMB float64 }
+
+// readNodes gives the nodes' use since an earlier reading, if there is one.
+func readNodes(nodes []*launch.Site, since map[string]nodeUsage) (used map[string]nodeUsage, err error) {
+	used = map[string]nodeUsage{}
+	for _, node := range nodes {
+		stat, failure := meter.Process(node.PID())
+		used[node.Name] = nodeUsage{stat.CPUTime() - since[node.Name].CPUSeconds, float64(stat.ResidentMemory()) / 1e6}
+		err = errors.Join(err, failure)
+	}
+	return used, err
+}
+
 type sample struct {
 	at          time.Time
-	nodes, load []procfs.ProcStat
+	nodes       map[string]nodeUsage
+	loadSeconds float64
 	network     testnet.Stats
 }
 
-func (d *Drill) sample() (s sample, err error) {
-	read := func(pid int) (stat procfs.ProcStat) {
-		process, failure := procfs.NewProc(pid)
-		if failure == nil {
-			stat, failure = process.Stat()
-		}
-		err = errors.Join(err, failure)
-		return stat
-	}
+func (d *Drill) sample(since sample) (s sample, err error) {
 	s.at = time.Now()
 	if !d.Loopback {
 		s.network, err = d.network.Stats()
 	}
-	for _, node := range d.cluster.Sites {
-		s.nodes = append(s.nodes, read(node.PID()))
-	}
+	var pids []int
 	for _, w := range d.workers {
-		s.load = append(s.load, read(w.cmd.Process.Pid))
+		pids = append(pids, w.cmd.Process.Pid)
 	}
 	for _, searcher := range d.searchers {
-		s.load = append(s.load, read(searcher.cmd.Process.Pid))
+		pids = append(pids, searcher.cmd.Process.Pid)
 	}
-	return s, err
+	s.loadSeconds = meter.ProcessorTime(pids) - since.loadSeconds
+	var nodesErr error
+	s.nodes, nodesErr = readNodes(d.cluster.Sites, since.nodes)
+	return s, errors.Join(err, nodesErr)
 }
 
 // measureUsage measures the processes while wait runs, on systems that have /proc.
 func (d *Drill) measureUsage(wait func()) {
 	renewalsBefore := d.countRenewals()
-	before, beforeErr := d.sample()
+	before, beforeErr := d.sample(sample{})
 	wait()
-	after, afterErr := d.sample()
+	after, afterErr := d.sample(before)
 	if beforeErr != nil || afterErr != nil {
 		return
 	}
 	seconds := after.at.Sub(before.at).Seconds()
 	u := &Usage{
 		Seconds:                seconds,
+		LoadCPUSeconds:         after.loadSeconds,
 		DatagramsPerSecond:     float64(after.network.UDP.Packets-before.network.UDP.Packets) / seconds,
 		DatagramBytesPerSecond: float64(after.network.UDP.Bytes-before.network.UDP.Bytes) / seconds,
 		StreamBytesPerSecond:   float64(after.network.TCP.Bytes-before.network.TCP.Bytes) / seconds,
@@ -96,22 +106,26 @@ func (d *Drill) measureUsage(wait func()) {
 			u.RenewalBytesPerSecond += (now.bytes - then.bytes) / now.at.Sub(then.at).Seconds()
 		}
 	}
-	idle := d.withoutReplica()
+	u.addNodes(d.layout, after.nodes)
+	d.result.Usage = u
+}
+
+// addNodes completes the figures.
+func (u *Usage) addNodes(l *layout, nodes map[string]nodeUsage) {
+	idle := l.withoutReplica()
 	u.IdleNodes = len(idle)
-	for i, stat := range after.nodes {
-		cpu, megabytes := stat.CPUTime()-before.nodes[i].CPUTime(), float64(stat.ResidentMemory())/1e6
-		u.NodeCPUSeconds += cpu
-		u.NodesResidentMB += megabytes
-		if percent := 100 * cpu / seconds; percent > u.BusiestCPUPercent {
-			u.Busiest, u.BusiestCPUPercent = d.fleet[i].Name, percent
+	for i, site := range l.fleet {
+		node := nodes[site.Name]
+		u.NodeCPUSeconds += node.CPUSeconds
+		u.NodesResidentMB += node.ResidentMB
+		percent := 100 * node.CPUSeconds / u.Seconds
+		if percent > u.BusiestCPUPercent {
+			u.Busiest, u.BusiestCPUPercent = site.Name, percent
 		}
 		if slices.Contains(idle, int32(i)) {
-			u.IdleResidentMB = max(u.IdleResidentMB, megabytes)
-			u.IdleCPUPercent += 100 * cpu / seconds / float64(len(idle))
+			u.IdleResidentMB = max(u.IdleResidentMB, node.ResidentMB)
+			u.IdleCPUPercent += percent / float64(len(idle))
 		}
-	}
-	for i, stat := range after.load {
-		u.LoadCPUSeconds += stat.CPUTime() - before.load[i].CPUTime()
 	}
 	for _, figure := range []*float64{
 		&u.Seconds, &u.NodeCPUSeconds, &u.LoadCPUSeconds, &u.NodesResidentMB, &u.BusiestCPUPercent, &u.IdleResidentMB,
@@ -119,7 +133,6 @@ func (d *Drill) measureUsage(wait func()) {
 	} {
 		*figure = math.Round(*figure*100) / 100
 	}
-	d.result.Usage = u
 }
 
 func (d *Drill) noteNetwork() {
@@ -134,20 +147,22 @@ func (d *Drill) noteNetwork() {
 func (d *Drill) startProfiles() {
 	for _, name := range d.Profile {
 		d.helpers.Go(func() {
-			node := d.cluster.Site(name)
-			if err := errors.Join(d.profile(node, "calm", d.Calm), d.profile(node, "fault", shortFault)); err != nil {
+			if err := profileNode(d.ctx, d.cluster, d.cluster.Site(name), d.Dir, d.Calm); err != nil {
 				d.Progress("no profile of %s: %v", name, err)
 			}
 		})
 	}
 }
 
-func (d *Drill) profile(node *launch.Site, stage string, duration time.Duration) error {
-	profile, err := d.get(fmt.Sprintf("%s/debug/pprof/profile?seconds=%.0f", node.HTTP, max(duration.Seconds(), 1)))
-	if err != nil {
-		return err
+func profileNode(ctx context.Context, cluster *launch.Cluster, node *launch.Site, dir string, calm time.Duration) error {
+	take := func(stage string, duration time.Duration) error {
+		profile, err := get(ctx, cluster, fmt.Sprintf("%s/debug/pprof/profile?seconds=%.0f", node.HTTP, max(duration.Seconds(), 1)))
+		if err != nil {
+			return err
+		}
+		return os.WriteFile(filepath.Join(dir, node.Name+"-"+stage+".pprof"), profile, 0o600)
 	}
-	return os.WriteFile(filepath.Join(d.Dir, node.Name+"-"+stage+".pprof"), profile, 0o600)
+	return errors.Join(take("calm", calm), take("fault", shortFault))
 }
 
 type renewalCount struct {
@@ -165,7 +180,7 @@ func (d *Drill) countRenewals() []renewalCount {
 	group.SetLimit(atOnce)
 	for i, node := range d.cluster.Sites {
 		group.Go(func() error {
-			metrics, err := d.get(node.HTTP + "/metrics")
+			metrics, err := get(d.ctx, d.cluster, node.HTTP+"/metrics")
 			counts[i].at = time.Now()
 			for _, match := range renewalMetric.FindAllSubmatch(metrics, -1) {
 				value, _ := strconv.ParseFloat(string(match[2]), 64)
@@ -182,12 +197,12 @@ func (d *Drill) countRenewals() []renewalCount {
 	return counts
 }
 
-func (d *Drill) get(url string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(d.ctx, http.MethodGet, url, nil)
+func get(ctx context.Context, cluster *launch.Cluster, url string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := d.cluster.HTTP.Do(request)
+	response, err := cluster.HTTP.Do(request)
 	if err != nil {
 		return nil, err
 	}

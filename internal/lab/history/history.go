@@ -7,6 +7,7 @@ package history
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -24,14 +25,27 @@ var origin = func() time.Time {
 	}
 }()
 
+// shift is added to every reading.
+var shift atomic.Int64
+
+// Shift corrects all later times of this process by d, so that they agree with another machine's.
+func Shift(d time.Duration) { shift.Store(d.Microseconds()) }
+
 // Now reads the clock.
 func Now() Time { return At(time.Now()) }
 
+// Unshifted reads the clock as it is before any correction.
+func Unshifted() Time { return unshifted(time.Now()) }
+
+func unshifted(t time.Time) Time { return Time(origin.Add(t.Sub(origin)).UnixMicro()) }
+
 // At converts a time.
-func At(t time.Time) Time { return Time(origin.Add(t.Sub(origin)).UnixMicro()) }
+func At(t time.Time) Time { return unshifted(t) + Time(shift.Load()) }
 
 // Instant converts back, to a time that steps of the wall clock do not move.
-func (t Time) Instant() time.Time { return origin.Add(time.UnixMicro(int64(t)).Sub(origin)) }
+func (t Time) Instant() time.Time {
+	return origin.Add(time.UnixMicro(int64(t) - shift.Load()).Sub(origin))
+}
 
 // Add returns the time d later.
 func (t Time) Add(d time.Duration) Time { return t + Time(d.Microseconds()) }

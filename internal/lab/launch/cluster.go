@@ -62,7 +62,7 @@ func Create(spec Spec) (*Cluster, error) { return open(spec, (*Cluster).create) 
 func Open(spec Spec) (*Cluster, error) { return open(spec, (*Cluster).reopen) }
 
 // Join writes and formats this machine's sites of the cluster that was created in origin. It cannot
-// tell a new machine from a wiped one, so their nodes are not told that their sites are new.
+// tell a new machine from a wiped one, so only spec.New tells their nodes that their sites are new.
 func Join(spec Spec, origin string) (*Cluster, error) {
 	return open(spec, func(c *Cluster) (err error) {
 		if err := copyPrivately(string(c.Files), string(FilesIn(origin))); err != nil {
@@ -134,11 +134,8 @@ func (c *Cluster) create() (err error) {
 	if err := c.Files.Init(c.Topology, c.options()); err != nil {
 		return err
 	}
-	err = c.format()
-	for _, site := range c.Sites {
-		site.unused = true
-	}
-	return err
+	c.spec.New = true
+	return c.format()
 }
 
 func (c *Cluster) options() provision.Options {
@@ -153,6 +150,9 @@ func (c *Cluster) options() provision.Options {
 func (c *Cluster) format() error {
 	if err := c.loadSites(); err != nil {
 		return err
+	}
+	for _, site := range c.Sites {
+		site.unused = c.spec.New
 	}
 	return each(c.Sites, func(site *Site) error { return datadir.Format(site.DataDir) })
 }

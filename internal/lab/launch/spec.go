@@ -34,6 +34,8 @@ type Spec struct {
 	Customize func(*topology.Topology)
 	// ClientTLS makes clients present certificates, as in production.
 	ClientTLS bool
+	// New tells Join that no node of these sites has ever run.
+	New bool
 	// Env is added to every node's environment.
 	Env []string
 

@@ -124,3 +124,19 @@ func (h *History) Read(path string) error {
 		}
 	}
 }
+
+// Salvage fails unless a log file is whole, and then writes as much of it as can be read to out, as a whole log.
+func Salvage(path string, out io.Writer) error {
+	var h History
+	err, log := h.Read(path), NewLog(out)
+	if err == nil {
+		return nil
+	}
+	for _, round := range h.Rounds {
+		log.Round(round)
+	}
+	for _, answer := range h.Answers {
+		log.Answer(answer)
+	}
+	return errors.Join(err, log.Close())
+}

@@ -1,0 +1,237 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/kestrel/internal/lab/check"
+	"example.com/kestrel/internal/lab/history"
+	"example.com/kestrel/internal/shared/sleep"
+)
+
+const (
+	redialPeriod = 500 * time.Millisecond
+	// Machines get this long to hear of the start, and their hosts then report before it.
+	startNotice = time.Second + 2*searchWarmup
+	// movesEnd is the time from the end of the traffic for the moves that it began.
+	movesEnd = 3 * time.Second
+	// Each checker is connected to every other, so a large fleet has only some.
+	mostCheckers = 64
+	// mostProblems are told in full.
+	mostProblems = 20
+)
+
+// conductor leads a fleet's machines through the steps. A machine that does not answer is left out
+// from then on and fails the drill, but nothing keeps the rest from a verdict.
+type conductor struct {
+	Fleet
+	peers caller
+	plan  *Plan
+
+	mutex sync.Mutex
+	// present has the request that each machine keeps open.
+	present  map[string]io.Closer
+	problems []string
+
+	figures FleetResult
+	run     check.Run
+}
+
+func conduct(ctx context.Context, f Fleet, from netip.Addr) (*Result, error) {
+	c := &conductor{Fleet: f, peers: newCaller(f.FleetPlan, from), present: map[string]io.Closer{}}
+	defer func() {
+		for _, attendance := range c.present {
+			attendance.Close()
+		}
+	}()
+	packed, err := c.assemble(ctx)
+	if err != nil {
+		return nil, err
+	}
+	result := &Result{Drill: "fleet", WAN: wanExternal, Fleet: &c.figures}
+	before := c.readClocks(ctx)
+	began := time.Now()
+	everywhere(ctx, c, nodesStep, c.StepLimit, func(host string) nodesOrder { return nodesOrder{packed, before[host].ahead} })
+	everywhere(ctx, c, setUpStep, c.StepLimit, same(none{}))
+	result.SetUpSeconds = time.Since(began).Round(100 * time.Millisecond).Seconds()
+
+	reports := c.play(ctx)
+	everywhere(ctx, c, readBackStep, 2*c.StepLimit, same(history.Now().Add(movesEnd)))
+	milestones := everywhere(ctx, c, stopStep, c.StepLimit, same(none{}))
+	c.figures.Clocks = compareClocks(before, c.readClocks(ctx))
+	c.run.ClockError = c.ClockError + c.figures.Clocks.drift
+
+	summary := c.judge(ctx, result)
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	result.Problems = slices.Concat(c.problems, result.Problems)
+	if more := len(result.Problems) - mostProblems; more > 0 {
+		result.Problems = append(result.Problems[:mostProblems], fmt.Sprintf("and %d more", more))
+	}
+	result.Usage = c.usage(reports)
+	result.fill(summary, c.plan.layout, c.plan.Workload)
+	result.Breakdown = c.plan.breakDown(summary, slices.Concat(slices.Collect(maps.Values(milestones))...), c.plan.Workload, c.plan.survivorsRoundTrip())
+	err = c.weigh(summary, reports)
+	everywhere(ctx, c, verdictStep, 0, same(result.Passed))
+	if err != nil {
+		c.Progress("the machines' readings were not kept: %v", err)
+	}
+	return result, nil
+}
+
+// assemble waits for the machines, and returns the packed plan for those that came.
+func (c *conductor) assemble(ctx context.Context) ([]byte, error) {
+	c.Progress("waiting for %d machines", len(c.Plan.hosts()))
+	var attending sync.WaitGroup
+	for _, host := range c.Plan.hosts() {
+		attending.Go(func() { c.attend(ctx, host) })
+	}
+	attending.Wait()
+	plan := c.Plan
+	plan.Machines, plan.Port = nil, plan.Port+1
+	for _, hosts := range c.Plan.Machines {
+		plan.Machines = append(plan.Machines, slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return c.present[host] == nil }))
+	}
+	c.figures.Fault, c.figures.Machines = c.Fault, len(c.present)
+	dir := filepath.Join(c.Dir, "draft")
+	defer os.RemoveAll(dir)
+	err := WritePlan(dir, c.Shape, plan)
+	if err == nil {
+		c.plan, err = ReadPlan(dir)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%d machines took part: %w", len(c.present), errors.Join(context.Cause(ctx), err))
+	}
+	return pack(dir)
+}
+
+func (c *conductor) attend(ctx context.Context, host string) {
+	ctx, giveUp := context.WithCancel(ctx)
+	late := time.AfterFunc(c.JoinLimit, giveUp)
+	defer late.Stop()
+	attendance, err := c.peers.post(ctx, host, attendPath, nil)
+	for err != nil && !errors.Is(err, errRefused) && sleep.For(ctx, redialPeriod) {
+		attendance, err = c.peers.post(ctx, host, attendPath, nil)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err != nil {
+		c.Progress("going on without %s: %v", host, err)
+		c.figures.Absent = append(c.figures.Absent, host)
+		return
+	}
+	c.present[host] = attendance
+}
+
+func same[In any](in In) func(string) In { return func(string) In { return in } }
+
+// hosts lists the machines that still take part.
+func (c *conductor) hosts() []string {
+	return slices.DeleteFunc(c.plan.hosts(), func(host string) bool { return c.present[host] == nil })
+}
+
+// everywhere takes all machines through a step, which may take them so long.
+func everywhere[In, Out any](ctx context.Context, c *conductor, s step[In, Out], limit time.Duration, order func(host string) In) map[string]Out {
+	return among(ctx, c, c.hosts(), s, limit, order)
+}
+
+func among[In, Out any](ctx context.Context, c *conductor, hosts []string, s step[In, Out], limit time.Duration, order func(string) In) map[string]Out {
+	// A machine that keeps to the limit still needs time to say so.
+	const grace = 20 * time.Second
+	c.Progress("%s: %d machines", s.name, len(hosts))
+	ctx, cancel := context.WithTimeout(ctx, limit+grace)
+	defer cancel()
+	var calls sync.WaitGroup
+	answers := map[string]Out{}
+	for _, host := range hosts {
+		calls.Go(func() {
+			answer, err := s.call(ctx, c.peers, host, order(host))
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			if err != nil {
+				c.present[host].Close()
+				delete(c.present, host)
+				c.note("%s was lost at the step %s, so %s: %v", host, s.name, incomplete, err)
+				return
+			}
+			if answers[host] = answer.Out; answer.Problem != "" {
+				c.note("%s at the step %s: %s", host, s.name, answer.Problem)
+			}
+		})
+	}
+	calls.Wait()
+	return answers
+}
+
+func (c *conductor) note(format string, args ...any) {
+	c.Progress("problem: "+format, args...)
+	c.problems = append(c.problems, fmt.Sprintf(format, args...))
+}
+
+// play runs the traffic. The fault counts from the moment when the first machine began it.
+func (c *conductor) play(ctx context.Context) map[string]played {
+	var p programme
+	p.Start = history.Now().Add(startNotice)
+	p.Calm = p.Start.Add(c.Warmup)
+	p.Fault = p.Calm.Add(c.Calm)
+	p.Heal = p.Fault.Add(c.FaultFor)
+	p.Stop = p.Heal.Add(c.Recovery)
+	c.Progress("the fault is due at %v", p.Fault)
+	reports := everywhere(ctx, c, playStep, p.Stop.Sub(history.Now())+2*c.StepLimit, same(p))
+
+	var began, struck, healed []history.Time
+	for _, report := range reports {
+		if report.Began != 0 {
+			began, struck, healed = append(began, report.Began), append(struck, report.Struck), append(healed, report.Healed)
+		}
+	}
+	if len(began) == 0 {
+		began, struck, healed = []history.Time{p.Fault}, []history.Time{p.Fault}, []history.Time{p.Heal}
+	}
+	fault := check.Fault{Name: "region r0 is " + string(c.Fault), At: slices.Min(began), Healed: slices.Max(healed), Silenced: c.plan.region(0)}
+	c.run = check.Run{Start: p.Calm, Stop: p.Stop, Faults: []check.Fault{fault}}
+	c.figures.FaultTook = millis(slices.Max(struck).Sub(fault.At))
+	return reports
+}
+
+// judge has the histories checked. It tries once more without checkers that failed.
+func (c *conductor) judge(ctx context.Context, result *Result) *check.Summary {
+	var shares []*Share
+	for range 2 {
+		if shares = c.collectShares(ctx); shares != nil {
+			break
+		}
+	}
+	if shares == nil {
+		c.note("the histories could not be checked")
+	}
+	return mergeShares(c.run, shares, result)
+}
+
+func (c *conductor) collectShares(ctx context.Context) []*Share {
+	hosts := c.hosts()
+	var checkers []string
+	copies := map[string][]string{}
+	for group := range slices.Chunk(hosts, len(hosts)/(mostCheckers+1)+1) {
+		checkers, copies[group[0]] = append(checkers, group[0]), group[1:]
+	}
+	among(ctx, c, checkers, gatherStep, c.StepLimit, func(host string) []string { return copies[host] })
+	if len(c.hosts()) < len(hosts) {
+		return nil
+	}
+	shares := slices.Collect(maps.Values(among(ctx, c, checkers, checkStep, c.StepLimit, same(checkOrder{c.run, checkers}))))
+	if len(shares) < len(checkers) || slices.Contains(shares, nil) {
+		return nil
+	}
+	return shares
+}

@@ -1,0 +1,120 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"example.com/kestrel/internal/lab/firewall"
+	"example.com/kestrel/internal/lab/history"
+	"example.com/kestrel/internal/lab/load"
+	"example.com/kestrel/internal/lab/meter"
+	"example.com/kestrel/internal/shared/sleep"
+)
+
+// A machine is read this often, from the fault until it is undone or a failover is overdue.
+const readingPeriod = 200 * time.Millisecond
+
+func sleepUntil(ctx context.Context, t history.Time) bool {
+	return sleep.For(ctx, time.Until(t.Instant()))
+}
+
+func (m *member) victim() bool { return slices.Contains(m.machine.Machines[0], m.Host) }
+
+func (m *member) prepareWall() (err error) {
+	if !m.victim() || m.Fault == Frozen {
+		return nil
+	}
+	first, last := m.machine.sitePorts()
+	cut := firewall.Cut{Self: m.addrs[m.Host], Far: m.addrs[m.conductorHost()], FirstPort: first, LastPort: last}
+	if m.Fault == CutOff {
+		for _, host := range m.machine.Machines[0] {
+			cut.Near = append(cut.Near, m.addrs[host])
+		}
+	}
+	m.wall, err = firewall.New(cut)
+	return err
+}
+
+// play runs the traffic and the fault by the clock, and returns when the load is ready to read back.
+func (m *member) play(ctx context.Context, p programme) (report played, err error) {
+	if m.load == nil {
+		return report, errNotStarted
+	}
+	m.load.tell(p.Start)
+	if err := m.load.await(ctx, load.MomentStop); err != nil {
+		return report, err
+	}
+	m.load.tell(p.Stop)
+	var helpers sync.WaitGroup
+	helpers.Go(func() { report.Readings, report.Nodes = m.measure(ctx, p) })
+	if m.Profile && !m.victim() {
+		for _, node := range m.cluster.Sites {
+			helpers.Go(func() {
+				sleepUntil(ctx, p.Calm)
+				if err := profileNode(ctx, m.cluster, node, m.Dir, m.Calm); err != nil {
+					m.Progress("no profile of %s: %v", node.Name, err)
+				}
+			})
+		}
+	}
+	if m.victim() && sleepUntil(ctx, p.Fault) {
+		report.Began = history.Now()
+		err = m.strike()
+		report.Struck = history.Now()
+		sleepUntil(ctx, p.Heal)
+		report.Healed = history.Now()
+		err = errors.Join(err, m.heal())
+	}
+	helpers.Wait()
+	return report, errors.Join(err, m.load.await(ctx, load.MomentReadBack))
+}
+
+func (m *member) strike() error {
+	if m.Fault != CutOff {
+		for _, node := range m.cluster.Sites {
+			node.Pause()
+		}
+		m.load.signal(syscall.SIGSTOP)
+	}
+	if m.wall == nil {
+		return nil
+	}
+	return m.wall.Raise()
+}
+
+func (m *member) heal() (err error) {
+	if m.wall != nil {
+		err = m.wall.Lower()
+	}
+	for _, node := range m.cluster.Sites {
+		node.Resume()
+	}
+	m.load.signal(syscall.SIGCONT)
+	return err
+}
+
+// measure reads the machine at each end of the calm, and often in the fault. Without /proc it finds nothing.
+func (m *member) measure(ctx context.Context, p programme) (readings meter.Readings, nodes map[string]nodeUsage) {
+	gauge := meter.Meter{Addr: m.addrs[m.Host], Load: []int{m.load.cmd.Process.Pid}}
+	for _, node := range m.cluster.Sites {
+		gauge.Nodes = append(gauge.Nodes, node.PID())
+	}
+	read := func(at history.Time) {
+		sleepUntil(ctx, at)
+		if reading, err := gauge.Read(); err == nil {
+			readings = append(readings, reading)
+		}
+	}
+	read(p.Calm)
+	before, _ := readNodes(m.cluster.Sites, nil)
+	read(p.Fault)
+	nodes, _ = readNodes(m.cluster.Sites, before)
+	for at := p.Fault.Add(readingPeriod); at < min(p.Heal, p.Fault.Add(pastDeadline)); at = at.Add(readingPeriod) {
+		read(at)
+	}
+	return readings, nodes
+}

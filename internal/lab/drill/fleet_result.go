@@ -1,0 +1,139 @@
+package drill
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"example.com/kestrel/internal/lab/check"
+	"example.com/kestrel/internal/lab/history"
+	"example.com/kestrel/internal/lab/launch"
+	"example.com/kestrel/internal/lab/meter"
+	"example.com/kestrel/internal/lab/tally"
+)
+
+// machinesFile has each machine's figures and readings, in the conductor's directory.
+const machinesFile = "machines.json"
+
+// burstLead is how long before the first grant the burst is taken to begin.
+const burstLead = 300 * time.Millisecond
+
+// FleetResult is what a drill across machines adds to a result.
+type FleetResult struct {
+	Fault    FleetFault `json:"fault"`
+	Machines int        `json:"machines"`
+	// Absent machines did not come in time, and the others of their regions took their sites.
+	Absent []string `json:"absent,omitempty"`
+	// FaultTook is from the first machine's beginning the fault until it was in effect on the last.
+	FaultTook tally.Millis `json:"fault_took_ms"`
+	Clocks    Clocks       `json:"clocks"`
+	// The burst is from just before the first grant to the write gap's p99, timed from the fault.
+	BurstFrom tally.Millis `json:"burst_from_ms"`
+	BurstTo   tally.Millis `json:"burst_to_ms"`
+	// Calm is over all machines, and Burst by region.
+	Calm  MachinesUse            `json:"calm"`
+	Burst map[string]MachinesUse `json:"burst"`
+}
+
+// MachinesUse is what some machines used each second.
+type MachinesUse struct {
+	Mean meter.Use `json:"mean"`
+	// Most has the largest of each figure, and Busiest names the machine that was busy longest.
+	Most    meter.Use `json:"most"`
+	Busiest string    `json:"busiest"`
+	// Extra is what they all used in the whole burst, beyond their calm.
+	Extra meter.Use `json:"extra,omitzero"`
+}
+
+func (u *MachinesUse) add(host string, rate meter.Use, machines int) {
+	if rate.Busy > u.Most.Busy {
+		u.Busiest = host
+	}
+	u.Mean, u.Most = u.Mean.Plus(1/float64(machines), rate), u.Most.Max(rate)
+}
+
+func (u MachinesUse) String() string {
+	return fmt.Sprintf("%.2f cores busy (nodes %.2f, load %.2f, stolen %.2f), %.0f packets/s and %.1f Mbit/s out; at most %.2f (%s), %.0f and %.1f",
+		u.Mean.Busy, u.Mean.Nodes, u.Mean.Load, u.Mean.Stolen, u.Mean.PacketsOut, u.Mean.BytesOut*8/1e6,
+		u.Most.Busy, u.Busiest, u.Most.PacketsOut, u.Most.BytesOut*8/1e6)
+}
+
+type machineFigures struct {
+	Region   string         `json:"region"`
+	Sites    []string       `json:"sites"`
+	Calm     meter.Use      `json:"calm"`
+	Burst    meter.Use      `json:"burst"`
+	Readings meter.Readings `json:"readings"`
+}
+
+// weigh works out what the machines used, and saves each one's figures.
+func (c *conductor) weigh(summary *check.Summary, reports map[string]played) error {
+	fault := c.run.Faults[0]
+	after := func(gap tally.Millis) history.Time {
+		return fault.At.Add(time.Duration(min(gap, millis(c.FaultFor)) * tally.Millis(time.Millisecond)))
+	}
+	from, to := max(fault.At, after(summary.GrantGap.Quantile(0)).Add(-burstLead)), after(summary.WriteGap.Quantile(0.99))
+	f := &c.figures
+	f.BurstFrom, f.BurstTo, f.Burst = millis(from.Sub(fault.At)), millis(to.Sub(fault.At)), map[string]MachinesUse{}
+	machines := map[string]machineFigures{}
+	for region, hosts := range c.plan.Machines {
+		var burst MachinesUse
+		for _, host := range hosts {
+			readings := reports[host].Readings
+			m := machineFigures{Region: c.plan.regionName(region), Calm: readings.Rate(c.run.Start, fault.At), Burst: readings.Rate(from, to), Readings: readings}
+			for site := range reports[host].Nodes {
+				m.Sites = append(m.Sites, site)
+			}
+			machines[host] = m
+			f.Calm.add(host, m.Calm, f.Machines)
+			burst.add(host, m.Burst, len(hosts))
+			burst.Extra = burst.Extra.Plus(to.Sub(from).Seconds(), m.Burst.Plus(-1, m.Calm))
+		}
+		if region > 0 {
+			f.Burst[c.plan.regionName(region)] = burst
+		}
+	}
+	text, err := json.Marshal(machines)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(c.Dir, machinesFile), text, 0o600)
+}
+
+func (c *conductor) usage(reports map[string]played) *Usage {
+	u, nodes := &Usage{Seconds: c.Calm.Seconds()}, map[string]nodeUsage{}
+	for _, report := range reports {
+		u.LoadCPUSeconds += report.Readings.Between(c.run.Start, c.run.CalmUntil()).Load
+		for site, node := range report.Nodes {
+			nodes[site] = node
+		}
+	}
+	u.addNodes(c.plan.layout, nodes)
+	return u
+}
+
+func (f *FleetResult) rows() []Row {
+	if f == nil {
+		return nil
+	}
+	rows := []Row{
+		{"Machines", fmt.Sprintf("%d; clocks %v apart and corrected, drifting %v; the fault (%s) took %v",
+			f.Machines, f.Clocks.Apart, f.Clocks.Drift, f.Fault, f.FaultTook)},
+		{"  each in the calm", f.Calm.String()},
+		{"  the burst", fmt.Sprintf("from %v to %v", f.BurstFrom, f.BurstTo)},
+	}
+	for region := 1; region <= len(f.Burst); region++ {
+		name := launch.RegionName(region)
+		burst := f.Burst[name]
+		rows = append(rows, Row{"  each of " + name + " in it", burst.String()}, Row{"  all of " + name + ", beyond the calm", fmt.Sprintf(
+			"%.1f core-seconds (nodes %.1f, load %.1f), %.0f packets and %.0f MB out, %.0f segments resent",
+			burst.Extra.Busy, burst.Extra.Nodes, burst.Extra.Load, burst.Extra.PacketsOut, burst.Extra.BytesOut/1e6, burst.Extra.Resent)})
+	}
+	if len(f.Absent) > 0 {
+		rows = append(rows, Row{"  absent", strings.Join(f.Absent, ", ")})
+	}
+	return rows
+}

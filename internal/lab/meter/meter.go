@@ -1,0 +1,149 @@
+// Package meter reads what a machine has used of its processors and its network, from Linux's /proc.
+package meter
+
+import (
+	"cmp"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"example.com/kestrel/internal/lab/history"
+)
+
+// Use is a machine's running totals, or the difference of two. Processor time is in seconds.
+type Use struct {
+	// Busy is all the time that was not idle. Stolen is the part of it that a hypervisor withheld.
+	Busy   float64 `json:"busy"`
+	Stolen float64 `json:"stolen"`
+	Nodes  float64 `json:"nodes"`
+	Load   float64 `json:"load"`
+
+	PacketsIn  float64 `json:"packets_in"`
+	PacketsOut float64 `json:"packets_out"`
+	BytesIn    float64 `json:"bytes_in"`
+	BytesOut   float64 `json:"bytes_out"`
+	// Datagrams are the UDP among the packets out, and Resent the TCP segments that were sent again.
+	Datagrams float64 `json:"datagrams_out"`
+	Resent    float64 `json:"segments_resent"`
+}
+
+// Plus adds a multiple of other.
+func (u Use) Plus(factor float64, other Use) Use {
+	for i, field := range u.fields() {
+		*field += factor * *other.fields()[i]
+	}
+	return u
+}
+
+// Max takes the larger of each figure.
+func (u Use) Max(other Use) Use {
+	for i, field := range u.fields() {
+		*field = max(*field, *other.fields()[i])
+	}
+	return u
+}
+
+func (u *Use) fields() []*float64 {
+	return []*float64{&u.Busy, &u.Stolen, &u.Nodes, &u.Load, &u.PacketsIn, &u.PacketsOut, &u.BytesIn, &u.BytesOut, &u.Datagrams, &u.Resent}
+}
+
+// Reading is the totals at one time.
+type Reading struct {
+	At history.Time `json:"at"`
+	Use
+}
+
+// Readings are in order of time.
+type Readings []Reading
+
+// Between is what was used from one time to another, taking use as even between readings.
+func (r Readings) Between(from, to history.Time) Use { return r.at(to).Plus(-1, r.at(from)) }
+
+// Rate is Between for each second.
+func (r Readings) Rate(from, to history.Time) Use {
+	return Use{}.Plus(1/max(to.Sub(from), time.Millisecond).Seconds(), r.Between(from, to))
+}
+
+func (r Readings) at(t history.Time) Use {
+	next, _ := slices.BinarySearchFunc(r, t, func(reading Reading, t history.Time) int { return cmp.Compare(reading.At, t) })
+	switch {
+	case len(r) == 0:
+		return Use{}
+	case next == 0 || next == len(r):
+		return r[max(next-1, 0)].Use
+	}
+	before, after := r[next-1], r[next]
+	return before.Plus(float64(t-before.At)/float64(after.At-before.At), after.Plus(-1, before.Use))
+}
+
+// Meter watches one machine.
+type Meter struct {
+	// Addr picks the network device.
+	Addr netip.Addr
+	// Nodes and Load are process IDs.
+	Nodes, Load []int
+
+	began  time.Time
+	device string
+}
+
+// Read takes a reading. A process that has ended counts as nothing.
+func (m *Meter) Read() (Reading, error) {
+	if m.began.IsZero() {
+		m.began, m.device = time.Now(), deviceOf(m.Addr)
+	}
+	proc, procErr := procfs.NewDefaultFS()
+	self, selfErr := procfs.Self()
+	if err := errors.Join(procErr, selfErr); err != nil {
+		return Reading{}, err
+	}
+	now := time.Now()
+	stat, statErr := proc.Stat()
+	devices, devicesErr := self.NetDev()
+	snmp, snmpErr := self.Snmp()
+	device := devices[m.device]
+	// Idle time is measured, but the other kinds are sampled at the kernel's ticks.
+	busy := now.Sub(m.began).Seconds()*float64(len(stat.CPU)) - stat.CPUTotal.Idle - stat.CPUTotal.Iowait
+	return Reading{history.At(now), Use{
+		Busy: busy, Stolen: stat.CPUTotal.Steal, Nodes: ProcessorTime(m.Nodes), Load: ProcessorTime(m.Load),
+		PacketsIn: float64(device.RxPackets), PacketsOut: float64(device.TxPackets),
+		BytesIn: float64(device.RxBytes), BytesOut: float64(device.TxBytes),
+		Datagrams: *cmp.Or(snmp.Udp.OutDatagrams, new(float64)), Resent: *cmp.Or(snmp.RetransSegs, new(float64)),
+	}}, errors.Join(statErr, devicesErr, snmpErr)
+}
+
+// Process reads one process's counters.
+func Process(pid int) (procfs.ProcStat, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return procfs.ProcStat{}, err
+	}
+	return process.Stat()
+}
+
+// ProcessorTime adds up what some processes have used.
+func ProcessorTime(pids []int) (seconds float64) {
+	for _, pid := range pids {
+		stat, _ := Process(pid)
+		seconds += stat.CPUTime()
+	}
+	return seconds
+}
+
+// deviceOf names the device whose network holds an address, or is empty.
+func deviceOf(addr netip.Addr) string {
+	devices, _ := net.Interfaces()
+	for _, device := range devices {
+		networks, _ := device.Addrs()
+		for _, network := range networks {
+			if prefix, err := netip.ParsePrefix(network.String()); err == nil && prefix.Contains(addr) {
+				return device.Name
+			}
+		}
+	}
+	return ""
+}
