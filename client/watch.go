@@ -72,7 +72,7 @@ func (w *watch) follow(ctx context.Context) error {
 	if w.after != Now {
 		request.After = new(w.after)
 	}
-	stream, err := kestrelv1.NewOwnershipClient(w.client.Conn()).Watch(ctx, request)
+	stream, err := kestrelv1.NewOwnershipClient(w.client.Conn()).Watch(ctx, request, generatedCodec)
 	if err != nil {
 		return err
 	}

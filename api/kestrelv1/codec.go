@@ -35,6 +35,8 @@ func fast(message any) (generated, bool) {
 		return m, true
 	case *ListResponse:
 		return m, true
+	case *WatchResponse:
+		return m, true
 	case *ReportRequest:
 		return m, true
 	case *ReportResponse:

@@ -2,10 +2,12 @@ package node_test
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -45,24 +47,30 @@ func TestJSONHoldsBoundedMemory(t *testing.T) {
 		_, err = lease.Put(t.Context(), make([]byte, limits.ValueBytes))
 		require.NoError(t, err)
 	}
-	get := func() error { _, err := c.Get(t.Context(), "r0-s0/0"); return err }
 
-	// Each watch has more to send than the kernel will take.
+	// Each watch has more to send than the kernel will take, and together they need more than the node
+	// gives to watches on any machine.
 	var unread []net.Conn
-	for get() == nil {
-		require.Less(t, len(unread), 200, "unread answers are not bounded")
+	for range 16 {
 		_, conn := post(t, site.HTTPAddr, "Watch", `{"prefix": "r0-s0/", "after": 0}`) //nolint:bodyclose // Its connection is closed.
 		unread = append(unread, conn)
 	}
-	require.ErrorContains(t, get(), "have not read")
-	_, err = session.TryAcquire(t.Context(), "r0-s0/small")
-	require.NoError(t, err)
-	_, err = c.Get(t.Context(), "r0-s0/small")
-	require.NoError(t, err)
-	for _, conn := range unread {
-		conn.Close()
+	closed := func(conn net.Conn) bool { _, err := conn.Write([]byte("\n")); return err != nil }
+	require.Eventually(t, func() bool { return slices.ContainsFunc(unread, closed) }, patience, interval, "unread answers are not bounded")
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	written := 0
+	for change, err := range c.Watch(ctx, "r0-s0/", 0) {
+		require.NoError(t, err)
+		if change.Kind == client.Written {
+			if written++; written == values {
+				break
+			}
+		}
 	}
-	require.Eventually(t, func() bool { return get() == nil }, patience, interval)
+	require.Equal(t, values, written, "unread answers starve a watcher that reads")
+	_, err = c.Get(t.Context(), "r0-s0/0")
+	require.NoError(t, err)
 
 	response, _ := post(t, site.HTTPAddr, "Batch", `{"mutations": [{}`+strings.Repeat(",{}", inflow.MaxFields+1)+`]}`)
 	defer response.Body.Close()

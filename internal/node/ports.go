@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
 
 	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/net/socket"
@@ -55,7 +57,7 @@ func (n *Node) openPorts() (err error) {
 	} else {
 		credentials = auth.TLS(n.gate.Config("h2"), n.gate.Identify)
 	}
-	n.GRPC = jsonapi.Wrap(n.HTTP, n.codec.Hold, inflow.NewServer(
+	n.GRPC = jsonapi.Wrap(n.HTTP, inflow.NewServer(
 		&n.codec,
 		grpc.Creds(credentials),
 		experimental.BufferPool(buffers.Pool{}),
@@ -106,6 +108,7 @@ func (n *Node) serve() {
 	n.transport.Start()
 	web := &http.Server{
 		Handler:           n.authenticated(http.NewCrossOriginProtection().Handler(n.HTTP)),
+		ConnContext:       withPeer,
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
@@ -129,6 +132,14 @@ func (n *Node) serve() {
 		context.AfterFunc(ctx, n.GRPC.Stop)
 		n.GRPC.GracefulStop()
 	})
+}
+
+// withPeer lets a handler tell HTTP connections apart, and close one, as it does gRPC's.
+func withPeer(ctx context.Context, conn net.Conn) context.Context {
+	return peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr(), LocalAddr: struct {
+		net.Addr
+		io.Closer
+	}{conn.LocalAddr(), conn}})
 }
 
 // authenticated puts the caller's identity into each request's context.

@@ -62,7 +62,7 @@ func (log *eventLog) forget(h *home) {
 	}
 }
 
-func (s *State) watch(query *wire.WatchQuery) (*wire.Answer, bool) {
+func (s *State) watch(query *wire.WatchQuery, maxBytes int) (*wire.Answer, bool) {
 	name, _, _ := strings.Cut(query.GetPrefix(), "/")
 	h := s.homes[name]
 	if h == nil || !h.serving() {
@@ -77,19 +77,20 @@ func (s *State) watch(query *wire.WatchQuery) (*wire.Answer, bool) {
 		return &wire.Answer{Code: wire.Code_COMPACTED, Position: before}, true
 	}
 	answer := &wire.Answer{Position: query.After}
-	size := 0
-	for i := int(query.After - before); i < h.events.Len(); i++ {
+	p, first := page{answer: answer, limit: maxBytes}, int(query.After-before)
+	for i := first; i < h.events.Len(); i++ {
 		e := h.events.At(i)
-		if answer.More = size >= pageBytes; answer.More {
+		wanted := strings.HasPrefix(e.key, query.Prefix)
+		if answer.More = i-first == maxScanned || wanted && !p.fits(e.size()+len(e.key)+len(e.owner)); answer.More {
 			break
 		}
-		if answer.Position++; strings.HasPrefix(e.key, query.Prefix) {
+		if answer.Position++; wanted {
 			answer.Events = append(answer.Events, &wire.Event{Kind: e.kind, Revision: answer.Position, Record: &wire.Record{
 				Key: e.key, Value: e.value, Version: e.version, Owner: e.owner, Fence: uint64(e.fence),
 			}})
-			size += e.size()
 		}
 	}
+	s.effort += int(answer.Position-query.After) * scannedEffort
 	// A watcher of a quiet prefix in a busy home is moved on before its place is forgotten.
-	return answer, len(answer.Events) > 0 || answer.Position-query.After >= uint64(min(256, h.events.Len()/4))
+	return answer, len(answer.Events) > 0 || answer.More || answer.Position-query.After >= uint64(min(256, h.events.Len()/4))
 }

@@ -9,8 +9,33 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// A page of records, grants or events ends after about this many bytes.
-const pageBytes = 1 << 20
+const (
+	// A page of records, grants or events ends after about this many bytes.
+	pageBytes = 1 << 20
+	// A query looks at no more than this many records or events, however few of them it returns.
+	maxScanned = 4096
+	// Looking at a record or a session takes about as long as applying this many bytes of writes.
+	scannedEffort = 32
+)
+
+// page counts the bytes of an answer.
+type page struct {
+	answer *wire.Answer
+	// limit is the query's bound, or zero.
+	limit, bytes int
+}
+
+// fits reports whether one more item goes in. If none does, the answer says what it would take.
+func (p *page) fits(bytes int) bool {
+	if p.bytes >= pageBytes || p.limit > 0 && p.bytes+bytes > p.limit {
+		if p.bytes == 0 {
+			p.answer.NeedsBytes = uint32(bytes)
+		}
+		return false
+	}
+	p.bytes += bytes
+	return true
+}
 
 // Query answers a wire.Query with a wire.Answer.
 func (s *State) Query(encoded []byte) ([]byte, bool) {
@@ -20,13 +45,13 @@ func (s *State) Query(encoded []byte) ([]byte, bool) {
 	answer, news := &wire.Answer{Code: wire.Code_INVALID, Detail: "unknown query"}, true
 	switch kind := query.Kind.(type) {
 	case *wire.Query_Get:
-		answer = s.get(kind.Get)
+		answer = s.get(kind.Get, int(query.MaxBytes))
 	case *wire.Query_List:
-		answer = s.list(kind.List)
+		answer = s.list(kind.List, int(query.MaxBytes))
 	case *wire.Query_Stream:
 		answer, news = s.stream(kind.Stream)
 	case *wire.Query_Watch:
-		answer, news = s.watch(kind.Watch)
+		answer, news = s.watch(kind.Watch, int(query.MaxBytes))
 	case *wire.Query_Stats:
 		answer = &wire.Answer{Stats: s.stats()}
 	case *wire.Query_Export:
@@ -75,7 +100,7 @@ func (s *State) describe(r *record, withValue bool) *wire.Record {
 	return described
 }
 
-func (s *State) get(key string) *wire.Answer {
+func (s *State) get(key string, maxBytes int) *wire.Answer {
 	name, err := limits.Home(key)
 	if err != nil {
 		return &wire.Answer{Code: wire.Code_INVALID, Detail: err.Error()}
@@ -88,10 +113,14 @@ func (s *State) get(key string) *wire.Answer {
 	if r == nil {
 		return &wire.Answer{Code: wire.Code_NOT_FOUND, Position: h.Revision}
 	}
-	return &wire.Answer{Records: []*wire.Record{s.describe(r, true)}, Position: h.Revision}
+	answer := &wire.Answer{Position: h.Revision}
+	if described, p := s.describe(r, true), (page{answer: answer, limit: maxBytes}); p.fits(described.SizeVT()) {
+		answer.Records = append(answer.Records, described)
+	}
+	return answer
 }
 
-func (s *State) list(query *wire.ListQuery) *wire.Answer {
+func (s *State) list(query *wire.ListQuery, maxBytes int) *wire.Answer {
 	answer := &wire.Answer{Index: s.index}
 	if name, _, oneHome := strings.Cut(query.GetPrefix(), "/"); oneHome {
 		h, _ := s.servedHome(name)
@@ -110,20 +139,70 @@ func (s *State) list(query *wire.ListQuery) *wire.Answer {
 	if query.GetLimit() > 0 {
 		limit = min(limit, int(query.Limit))
 	}
-	size := 0
-	s.ascend(query.GetPrefix(), query.GetAfter(), func(r *record) bool {
-		if !r.home.serving() || query.GetOwner() != "" && (!r.held() || !r.owner.named(query.Owner)) {
-			return true
-		}
-		if answer.More = len(answer.Records) == limit || size >= pageBytes; answer.More {
+	p, scanned, last := page{answer: answer, limit: maxBytes}, 0, ""
+	s.candidates(query, func(r *record) bool {
+		if answer.More = scanned == maxScanned; answer.More {
 			return false
 		}
-		described := s.describe(r, query.GetValues())
-		answer.Records = append(answer.Records, described)
-		size += described.SizeVT()
+		if scanned++; r.home.serving() && r.matches(query) {
+			if answer.More = len(answer.Records) == limit || p.bytes >= pageBytes; answer.More {
+				return false
+			}
+			described := s.describe(r, query.GetValues())
+			if answer.More = !p.fits(described.SizeVT()); answer.More {
+				return false
+			}
+			answer.Records = append(answer.Records, described)
+		}
+		last = r.key
 		return true
 	})
+	if s.effort += scanned * scannedEffort; answer.More {
+		answer.Next = last
+	}
 	return answer
+}
+
+func (r *record) matches(query *wire.ListQuery) bool {
+	return query.GetOwner() == "" || r.held() && r.owner.named(query.Owner)
+}
+
+// candidates visits, in key order, at least the records that a list asks for. An owner of few
+// records is answered from its sessions, so that the size of the home does not matter.
+func (s *State) candidates(query *wire.ListQuery, visit func(*record) bool) {
+	owned, few := s.fewOwnedBy(query.GetOwner())
+	if !few {
+		s.ascend(query.GetPrefix(), query.GetAfter(), visit)
+		return
+	}
+	owned = slices.DeleteFunc(owned, func(r *record) bool { return r.key <= query.After || !strings.HasPrefix(r.key, query.Prefix) })
+	slices.SortFunc(owned, func(a, b *record) int { return strings.Compare(a.key, b.key) })
+	for _, r := range owned {
+		if !visit(r) {
+			return
+		}
+	}
+}
+
+func (s *State) fewOwnedBy(owner string) (owned []*record, few bool) {
+	if owner == "" {
+		return nil, false
+	}
+	s.effort += len(s.attached) * scannedEffort
+	for _, c := range s.attached {
+		if !c.named(owner) {
+			continue
+		}
+		if len(owned)+c.records.Len() > maxScanned {
+			return nil, false
+		}
+		s.effort += c.records.Len() * scannedEffort
+		c.records.Ascend(func(r *record) bool {
+			owned = append(owned, r)
+			return true
+		})
+	}
+	return owned, true
 }
 
 // stream returns a session's leases and notices after a position. The stream is not a log but a
@@ -158,11 +237,15 @@ func (s *State) stream(query *wire.StreamQuery) (*wire.Answer, bool) {
 			}
 		}
 	}
-	size := 0
+	size, skipped := 0, 0
 	var previous *record
 	c.records.AscendGreaterOrEqual(&record{position: query.After + 1}, func(r *record) bool {
 		if r.quiet {
-			return r.position < c.Newest
+			if skipped++; skipped == maxScanned && r.position < c.Newest {
+				noticesBefore(r.position)
+				answer.Position, answer.More = r.position, true
+			}
+			return r.position < c.Newest && !answer.More
 		}
 		if previous != nil && sameBundle(previous, r) {
 			answer.Grants[len(answer.Grants)-1].BundleFollows = true
@@ -177,7 +260,7 @@ func (s *State) stream(query *wire.StreamQuery) (*wire.Answer, bool) {
 		size += grant.SizeVT()
 		return true
 	})
-	if !answer.More {
+	if s.effort += skipped * scannedEffort; !answer.More {
 		noticesBefore(c.Newest + 1)
 		answer.Position = c.Newest
 	}

@@ -14,9 +14,9 @@ func (c *testCell) listed(query *wire.ListQuery) (keys []string, pages int) {
 	for more := true; more; pages++ {
 		answer, _ := c.ask(&wire.Query{Kind: &wire.Query_List{List: query}})
 		for _, r := range answer.Records {
-			keys, query.After = append(keys, r.Key), r.Key
+			keys = append(keys, r.Key)
 		}
-		more = answer.More
+		more, query.After = answer.More, answer.Next
 	}
 	return keys, pages
 }
@@ -46,6 +46,56 @@ func TestList(t *testing.T) {
 	answer, _ := c.ask(&wire.Query{Kind: &wire.Query_List{List: &wire.ListQuery{}}})
 	require.Equal(t, []string{"h2"}, answer.Homes)
 	require.Len(t, answer.Records, 1)
+}
+
+func TestNoQueryScansAWholeHome(t *testing.T) {
+	c := newCell(t)
+	const records = 3 * maxScanned
+	for i := range records {
+		c.take(1, fmt.Sprintf("h/%05d", i))
+	}
+	c.take(2, "h/few")
+	bounded := func() { require.LessOrEqual(t, c.TakeEffort(), (maxScanned+10)*scannedEffort) }
+
+	keys, pages := c.listed(&wire.ListQuery{Prefix: "h/", Owner: "c"})
+	require.Equal(t, []string{"h/few"}, keys)
+	require.Equal(t, 1, pages)
+	bounded()
+
+	for i := range records {
+		c.take(2, fmt.Sprintf("h/more-%05d", i))
+	}
+	answer, _ := c.ask(&wire.Query{Kind: &wire.Query_List{List: &wire.ListQuery{Prefix: "h/", Owner: "c"}}})
+	require.Empty(t, answer.Records)
+	bounded()
+	keys, _ = c.listed(&wire.ListQuery{Prefix: "h/", Owner: "c"})
+	require.Len(t, keys, records+1)
+
+	c.TakeEffort()
+	answer, news := c.watched("h/none", 0)
+	require.True(t, news && answer.More)
+	bounded()
+}
+
+func TestAnswersKeepToTheirBound(t *testing.T) {
+	c := newCell(t)
+	for _, key := range []string{"h/a", "h/b"} {
+		c.ok(write(&wire.Mutation{Key: key, Fence: c.take(1, key), Value: make([]byte, 5000)}))
+	}
+	for _, query := range []*wire.Query{
+		{Kind: &wire.Query_Get{Get: "h/a"}},
+		{Kind: &wire.Query_List{List: &wire.ListQuery{Prefix: "h/", Values: true}}},
+		{Kind: &wire.Query_Watch{Watch: &wire.WatchQuery{Prefix: "h/", After: 1}}},
+	} {
+		query.MaxBytes = 1000
+		answer, news := c.ask(query)
+		require.True(t, news)
+		require.Less(t, answer.SizeVT(), 100)
+		query.MaxBytes = answer.NeedsBytes
+		answer, _ = c.ask(query)
+		require.Zero(t, answer.NeedsBytes)
+		require.Equal(t, 1, len(answer.Records)+len(answer.Events))
+	}
 }
 
 func (c *testCell) watched(prefix string, after uint64) (*wire.Answer, bool) {

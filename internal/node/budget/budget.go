@@ -44,7 +44,7 @@ var shares = [...]struct{ percent, ceiling int64 }{
 	ClientWrites: {4, 128 * mib},
 	CellWrites:   {4, 128 * mib},
 	Reads:        {4, 128 * mib},
-	Watches:      {2, 64 * mib},
+	Watches:      {2, 256 * mib},
 	Search:       {3, 128 * mib},
 	Arriving:     {4, 128 * mib},
 	Transport:    {4, 256 * mib},

@@ -42,6 +42,7 @@ var (
 type testNode struct {
 	*gateway.Server
 	caller *route.Caller
+	codec  gateway.Codec
 	addr   string
 	stop   func()
 }
@@ -115,7 +116,10 @@ func (c *cluster) start(fleet *topology.Topology, site string, listener net.List
 		}
 	}
 	n := &testNode{caller: caller, addr: listener.Addr().String()}
-	n.Server = gateway.New(gateway.Config{Site: site, Network: network, Topology: layout, Caller: caller, Renewals: replicas.Renewals()})
+	n.Server = gateway.New(gateway.Config{
+		Site: site, Network: network, Topology: layout, Caller: caller, Renewals: replicas.Renewals(),
+		Codec: &n.codec, ReadBytes: 16 << 20, WatchBytes: 8 << 20,
+	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { _ = n.Run(ctx) })
@@ -133,7 +137,7 @@ func (c *cluster) start(fleet *topology.Topology, site string, listener net.List
 }
 
 func (c *cluster) serve(n *testNode, listener net.Listener, who auth.Identity) (stop func()) {
-	server := grpc.NewServer(grpc.Creds(auth.Plain(who)), grpc.MaxRecvMsgSize(16<<20))
+	server := grpc.NewServer(grpc.Creds(auth.Plain(who)), grpc.MaxRecvMsgSize(16<<20), grpc.ForceServerCodecV2(&n.codec))
 	kestrelv1.RegisterOwnershipServer(server, n.Server)
 	go func() { _ = server.Serve(listener) }()
 	c.t.Cleanup(server.Stop)

@@ -11,6 +11,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,7 @@ import (
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
@@ -54,6 +56,8 @@ type Config struct {
 	Metrics  prometheus.Registerer
 	// Codec is the one that the gRPC server uses.
 	Codec *Codec
+	// ReadBytes and WatchBytes, if set, replace those shares of the node's memory.
+	ReadBytes, WatchBytes int64
 }
 
 // Server implements kestrelv1.OwnershipServer.
@@ -68,8 +72,9 @@ type Server struct {
 	leave   context.CancelFunc
 	// busy counts the operations and renewal streams that a stopping node waits for.
 	busy atomic.Int64
-	// reads holds a token for each read in progress.
-	reads chan struct{}
+	// reads is the memory of gets and lists, and watches that of watches and their feeds.
+	reads   shares
+	watches *watches
 	// changed tells Run that the sessions or their cells have changed.
 	changed signal
 
@@ -82,7 +87,8 @@ type Server struct {
 func New(config Config) *Server {
 	g := &Server{
 		config:      config,
-		reads:       make(chan struct{}, maxReads),
+		reads:       newShares(cmp.Or(config.ReadBytes, budget.Bytes(budget.Reads))),
+		watches:     newWatches(cmp.Or(config.WatchBytes, budget.Bytes(budget.Watches))),
 		changed:     newSignal(),
 		sessions:    map[uint64]*session{},
 		invitations: map[uint64]chan *wire.InvitationAnswer{},

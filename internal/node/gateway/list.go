@@ -17,9 +17,8 @@ import (
 )
 
 const (
-	// A page ends once it is this large or has taken this long.
-	pageBytes = 2 << 20
-	pageTime  = 2 * time.Second
+	// A page ends once it has taken this long.
+	pageTime = 2 * time.Second
 	// A list asks one home, then twice as many at once while the page has room, up to these
 	// numbers with and without values.
 	homesAtOnce     = 16
@@ -33,7 +32,8 @@ func listQuery(list *wire.ListQuery) route.CellQuery {
 // List implements kestrelv1.OwnershipServer.
 func (g *Server) List(ctx context.Context, request *kestrelv1.ListRequest) (response *kestrelv1.ListResponse, err error) {
 	defer func(started time.Time) { g.metrics.observe("list", started, err) }(time.Now())
-	home, err := newCaller(ctx, "").prefixHome(request.Prefix)
+	who := newCaller(ctx, "")
+	home, err := who.prefixHome(request.Prefix)
 	switch {
 	case err != nil:
 		return nil, asFailure(err)
@@ -42,16 +42,41 @@ func (g *Server) List(ctx context.Context, request *kestrelv1.ListRequest) (resp
 	case len(request.After) > limits.KeyBytes || len(request.Owner) > 2*limits.NameBytes+1:
 		return nil, invalidf("the owner or the key to start after is too long")
 	}
-	if err := g.admitRead(); err != nil {
+	prefixes := []string{request.Prefix}
+	if home == "" {
+		if prefixes = g.homesToList(request); len(prefixes) == 0 {
+			return &kestrelv1.ListResponse{}, nil
+		}
+	}
+	first, _, _ := strings.Cut(prefixes[0], "/")
+	r := g.newRead(g.reads, g.readerOf(ctx, who), "list", first)
+	place, err := r.admit()
+	if err != nil {
 		return nil, err
 	}
-	defer g.endRead()
-	ctx, cancel := bound(ctx)
+	defer place.Release()
+	bounded, cancel := bound(ctx)
 	defer cancel()
-	if home != "" {
-		return g.listPage(ctx, request, []string{request.Prefix})
+	least := leastAnswerBytes
+	if request.After != "" && request.Limit == 0 {
+		least = leastPageBytes
 	}
-	var prefixes []string
+	claim, err := r.within(bounded, least, func(maxBytes int) (needs int, err error) {
+		response, needs, err = g.listPage(bounded, request, prefixes, maxBytes)
+		return needs, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if home == "" {
+		response.Revision = 0
+	}
+	r.answer(ctx, response, claim)
+	return response, nil
+}
+
+// homesToList returns, in key order, the prefixes of the homes that a list has yet to finish.
+func (g *Server) homesToList(request *kestrelv1.ListRequest) (prefixes []string) {
 	for _, homes := range g.config.Caller.Table().Homes(func(home string) bool { return strings.HasPrefix(home, request.Prefix) }) {
 		for _, home := range homes {
 			if prefix := home + "/"; prefix > request.After || strings.HasPrefix(request.After, prefix) {
@@ -60,59 +85,61 @@ func (g *Server) List(ctx context.Context, request *kestrelv1.ListRequest) (resp
 		}
 	}
 	slices.Sort(prefixes)
-	if response, err = g.listPage(ctx, request, prefixes); err == nil {
-		response.Revision = 0
-	}
-	return response, err
+	return prefixes
 }
 
-// listPage fills a page from prefixes that are in key order and each within one home. Asking home
-// by home, not cell by cell, reads little beyond the page and follows homes that move.
-func (g *Server) listPage(ctx context.Context, request *kestrelv1.ListRequest, prefixes []string) (*kestrelv1.ListResponse, error) {
+// listPage fills a page from prefixes that are in key order and each within one home, or says what
+// its first record needs. Asking home by home, not cell by cell, reads little beyond the page and
+// follows homes that move.
+func (g *Server) listPage(ctx context.Context, request *kestrelv1.ListRequest, prefixes []string, room int) (_ *kestrelv1.ListResponse, needs int, _ error) {
 	limit, widest := cmp.Or(int(request.Limit), limits.ListRecords), bareHomesAtOnce
 	if request.Values {
 		widest = homesAtOnce
 	}
-	response, size, started := &kestrelv1.ListResponse{}, 0, time.Now()
+	response, started := &kestrelv1.ListResponse{}, time.Now()
 	for width := 1; len(prefixes) > 0; width = min(2*width, widest) {
-		if len(response.Records) == limit || time.Since(started) > pageTime {
-			// No key equals its home's prefix, so the next page starts with that home.
+		// No key equals its home's prefix, so a page that goes on after the prefix starts with that home.
+		if len(response.Records) == limit || room < leastAnswerBytes || time.Since(started) > pageTime {
 			response.Next = prefixes[0]
 			break
 		}
-		round := prefixes[:min(width, len(prefixes))]
+		round := prefixes[:min(width, len(prefixes), room/leastAnswerBytes)]
 		prefixes = prefixes[len(round):]
-		answers, err := g.listAll(ctx, request, round, limit-len(response.Records))
+		answers, err := g.listAll(ctx, request, round, limit-len(response.Records), room/len(round))
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
-		for _, answer := range answers {
+		for i, answer := range answers {
+			if answer.NeedsBytes > 0 && width == 1 {
+				return nil, int(answer.NeedsBytes), nil
+			}
 			response.Revision, response.ReadAt = answer.Position, &kestrelv1.ReadPoint{Cell: uint64(answer.cell), Index: answer.Index}
 			for _, record := range answer.Records {
-				if len(response.Records) == limit || size >= pageBytes {
-					response.Next = response.Records[len(response.Records)-1].Key
-					return response, nil
+				if len(response.Records) == limit {
+					response.Next = response.Records[limit-1].Key
+					return response, 0, nil
 				}
 				response.Records = append(response.Records, publicRecord(record))
-				size += record.SizeVT()
+				room -= record.SizeVT()
 			}
 			if answer.More {
-				response.Next = answer.Records[len(answer.Records)-1].Key
-				return response, nil
+				response.Next = cmp.Or(answer.Next, round[i])
+				return response, 0, nil
 			}
 		}
 	}
-	return response, nil
+	return response, 0, nil
 }
 
-func (g *Server) listAll(ctx context.Context, request *kestrelv1.ListRequest, prefixes []string, limit int) ([]listed, error) {
-	answers, errs := make([]listed, len(prefixes)), make([]error, len(prefixes))
+func (g *Server) listAll(ctx context.Context, request *kestrelv1.ListRequest, prefixes []string, limit, maxBytes int) ([]found, error) {
+	answers, errs := make([]found, len(prefixes)), make([]error, len(prefixes))
 	var asking sync.WaitGroup
 	for i, prefix := range prefixes {
 		asking.Go(func() {
 			home, _, _ := strings.Cut(prefix, "/")
-			list := &wire.ListQuery{Prefix: prefix, Owner: request.Owner, After: request.After, Limit: uint32(limit), Values: request.Values}
-			answers[i], errs[i] = g.listHome(ctx, home, list, request.ReadAt)
+			query := listQuery(&wire.ListQuery{Prefix: prefix, Owner: request.Owner, After: request.After, Limit: uint32(limit), Values: request.Values})
+			query.MaxBytes = uint32(maxBytes)
+			answers[i], errs[i] = g.listHome(ctx, home, query, request.ReadAt)
 		})
 	}
 	asking.Wait()
@@ -122,27 +149,17 @@ func (g *Server) listAll(ctx context.Context, request *kestrelv1.ListRequest, pr
 	return answers, nil
 }
 
-// listed is a cell's answer to a list.
-type listed struct {
-	*wire.Answer
-	cell group.ID
-}
-
 // listHome reads from the nearest replica if that has reached the point of the list's previous
 // page, since all that it then holds was true at some moment of the list.
-func (g *Server) listHome(ctx context.Context, home string, list *wire.ListQuery, since *kestrelv1.ReadPoint) (listed, error) {
-	query := listQuery(list)
+func (g *Server) listHome(ctx context.Context, home string, query route.CellQuery, since *kestrelv1.ReadPoint) (found, error) {
 	cell, _ := g.config.Caller.Table().Home(home)
 	query.Stale = since != nil && group.ID(since.Cell) == cell
-	answer, cell, err := g.config.Caller.QueryHome(ctx, home, query)
+	answer, err := g.query(ctx, home, query)
 	if err != nil {
-		return listed{}, asFailure(err)
+		return found{}, err
 	}
-	if query.Stale && (cell != group.ID(since.Cell) || answer.Index < since.Index) {
-		return g.listHome(ctx, home, list, nil)
+	if query.Stale && (answer.cell != group.ID(since.Cell) || answer.Index < since.Index) {
+		return g.listHome(ctx, home, query, nil)
 	}
-	if err := g.config.Codec.admit(answer.SizeVT()); err != nil {
-		return listed{}, err
-	}
-	return listed{answer, cell}, codeError(answer.Code, answer.Detail, list.Prefix)
+	return answer, codeError(answer.Code, answer.Detail, query.GetList().Prefix)
 }

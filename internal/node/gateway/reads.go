@@ -2,69 +2,175 @@ package gateway
 
 import (
 	"context"
+	"strconv"
 	"strings"
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
 const (
-	// maxReads is how many gets, lists and watches a node serves at once. It refuses further ones.
-	maxReads = 4096
-	// watchWait is how long a replica keeps a watch's question. Nothing else would show that the
-	// replica has died, so this bounds how long changes can then be held up.
-	watchWait = 3 * time.Second
+	// callBytes is about what a call costs while it waits: its goroutine, stream and request.
+	callBytes = 16 << 10
+	// A cell is allowed an answer of between these sizes, as the client's share has room. The larger
+	// fits any record.
+	leastAnswerBytes = 8 << 10
+	mostAnswerBytes  = limits.ValueBytes + 128<<10
+	// A reader that is known to want much waits for room for this, since small pages cost more work.
+	leastPageBytes = 256 << 10
+	// readWindow bounds the answers of one kind that one client has asked a near cell for. It is as
+	// much as that client can put ahead of others, on this node and at the replica.
+	readWindow = 2 * mostAnswerBytes
 )
 
-// admitRead takes a place among the reads in progress, which the caller gives back with endRead.
-func (g *Server) admitRead() error {
-	select {
-	case g.reads <- struct{}{}:
-		return nil
-	default:
-		return failf(kestrelv1.Failure_REFUSED, "this node has %d reads and watches in progress, which is its limit", maxReads)
+// shares is the memory of one kind of read. Each part is fair among cells, so that a dead one holds
+// up no other, then among identities, and then among an identity's connections.
+type shares struct {
+	// calls is for those in progress. Past a client's share they are refused.
+	calls *budget.Tree
+	// answers is for their answers, from when a cell is asked until the client has taken them. Past
+	// a client's share its calls wait.
+	answers *budget.Tree
+}
+
+func newShares(bytes int64) shares {
+	return shares{calls: budget.NewTree(bytes / 2), answers: budget.NewTree(bytes / 2)}
+}
+
+// read is one call that reads a cell.
+type read struct {
+	reader
+	server *Server
+	shares shares
+	// path names the call's share.
+	path []string
+}
+
+// newRead keeps the kinds of a client's calls apart, so that its gets do not wait for its lists.
+func (g *Server) newRead(from shares, to reader, kind, home string) *read {
+	cell, _ := g.config.Caller.Table().Home(home)
+	return &read{reader: to, server: g, shares: from, path: []string{cell.String(), to.identity, kind + " " + to.connection}}
+}
+
+// admit takes a place among the calls in progress.
+func (r *read) admit() (*budget.Claim, error) {
+	if place := r.shares.calls.Try(budget.Ask{Path: r.path, Least: callBytes}); place != nil {
+		return place, nil
+	}
+	return nil, failf(kestrelv1.Failure_REFUSED, "this client has as many such reads in progress as its share of the node's memory allows")
+}
+
+// within waits for room and calls ask with a bound for its answer, and again with a larger one if
+// it says that it needs that. The claim is nil exactly if there is an error.
+func (r *read) within(ctx context.Context, least int, ask func(maxBytes int) (needs int, err error)) (*budget.Claim, error) {
+	for {
+		claim, err := r.shares.answers.Take(ctx, budget.Ask{Path: r.path, Least: r.cost(least), Most: r.cost(mostAnswerBytes), Window: r.cost(readWindow)})
+		if err != nil {
+			return nil, failf(kestrelv1.Failure_REFUSED, "earlier reads, or answers that have not been read, fill this client's share of the node's memory")
+		}
+		needs, err := ask(r.room(claim))
+		if err == nil && needs == 0 {
+			return claim, nil
+		}
+		if claim.Release(); err != nil {
+			return nil, err
+		}
+		// Doubling outruns a value that grows between two tries.
+		least = max(needs, min(2*least, mostAnswerBytes))
 	}
 }
 
-func (g *Server) endRead() { <-g.reads }
+// found is a cell's answer.
+type found struct {
+	*wire.Answer
+	cell group.ID
+}
 
-// query reads the cell that serves a home. Subject is what an error names.
-func (g *Server) query(ctx context.Context, home, subject string, query route.CellQuery) (*wire.Answer, error) {
-	answer, _, err := g.config.Caller.QueryHome(ctx, home, query)
+// query reads the cell that serves a home.
+func (g *Server) query(ctx context.Context, home string, query route.CellQuery) (found, error) {
+	answer, cell, err := g.config.Caller.QueryHome(ctx, home, query)
+	if err != nil {
+		return found{}, asFailure(err)
+	}
+	return found{answer, cell}, nil
+}
+
+// position finds a home's revision and cell. Only the cell that serves the home, under a leader with
+// a majority, answers it.
+func (g *Server) position(ctx context.Context, home string) (found, error) {
+	query := listQuery(&wire.ListQuery{Prefix: home + "/"})
+	query.MaxBytes = 1
+	return g.query(ctx, home, query)
+}
+
+func (r *read) record(ctx context.Context, home, key string) (*kestrelv1.Record, *budget.Claim, error) {
+	var answer found
+	claim, err := r.within(ctx, leastAnswerBytes, func(maxBytes int) (needs int, err error) {
+		query := &wire.Query{Kind: &wire.Query_Get{Get: key}, MaxBytes: uint32(maxBytes)}
+		if answer, err = r.server.query(ctx, home, route.CellQuery{Query: query}); err != nil {
+			return 0, err
+		}
+		return int(answer.NeedsBytes), codeError(answer.Code, answer.Detail, key)
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return publicRecord(answer.Records[0]), claim, nil
+}
+
+// Get implements kestrelv1.OwnershipServer.
+func (g *Server) Get(ctx context.Context, request *kestrelv1.GetRequest) (_ *kestrelv1.GetResponse, err error) {
+	defer func(started time.Time) { g.metrics.observe("get", started, err) }(time.Now())
+	g.busy.Add(1)
+	defer g.busy.Add(-1)
+	who := newCaller(ctx, "")
+	home, err := who.home(request.Key)
 	if err != nil {
 		return nil, asFailure(err)
 	}
-	if err := g.config.Codec.admit(answer.SizeVT()); err != nil {
+	r := g.newRead(g.reads, g.readerOf(ctx, who), "get", home)
+	place, err := r.admit()
+	if err != nil {
 		return nil, err
 	}
-	return answer, codeError(answer.Code, answer.Detail, subject)
+	defer place.Release()
+	bounded, cancel := bound(ctx)
+	defer cancel()
+	record, claim, err := r.record(bounded, home, request.Key)
+	if err != nil {
+		return nil, err
+	}
+	response := &kestrelv1.GetResponse{Record: record}
+	r.answer(ctx, response, claim)
+	return response, nil
 }
 
-func getQuery(key string) route.CellQuery {
-	return route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Get{Get: key}}}
-}
-
+// get is Get for an Operate stream, which has a budget of its own for results that wait.
 func (g *Server) get(who caller, key string, deadline time.Time, finish finisher) error {
 	home, err := who.home(key)
 	if err != nil {
 		return err
 	}
-	if err := g.admitRead(); err != nil {
+	r := g.newRead(g.reads, reader{identity: who.name, connection: strconv.FormatUint(who.session, 16)}, "get", home)
+	place, err := r.admit()
+	if err != nil {
 		return err
 	}
 	go func() {
-		defer g.endRead()
+		defer place.Release()
 		ctx, cancel := context.WithDeadline(context.Background(), deadline)
 		defer cancel()
-		answer, err := g.query(ctx, home, key, getQuery(key))
-		result := &kestrelv1.OperationResult{}
-		for _, record := range answer.GetRecords() {
-			result.Record = publicRecord(record)
+		record, claim, err := r.record(ctx, home, key)
+		if err == nil {
+			r.park(record, claim)
+			defer claim.Release()
 		}
-		finish(result, err)
+		finish(&kestrelv1.OperationResult{Record: record}, err)
 	}()
 	return nil
 }
@@ -78,77 +184,24 @@ func publicRecord(r *wire.Record) *kestrelv1.Record {
 
 // Locate implements kestrelv1.OwnershipServer.
 func (g *Server) Locate(ctx context.Context, request *kestrelv1.LocateRequest) (*kestrelv1.LocateResponse, error) {
-	home, err := newCaller(ctx, "").home(request.Key)
+	who := newCaller(ctx, "")
+	home, err := who.home(request.Key)
 	if err != nil {
 		return nil, asFailure(err)
 	}
+	place, err := g.newRead(g.reads, g.readerOf(ctx, who), "get", home).admit()
+	if err != nil {
+		return nil, err
+	}
+	defer place.Release()
 	ctx, cancel := bound(ctx)
 	defer cancel()
-	// Only the cell that serves the home, under a leader with a majority, answers a read.
-	_, cell, err := g.config.Caller.QueryHome(ctx, home, getQuery(request.Key))
+	answer, err := g.position(ctx, home)
 	if err != nil {
-		return nil, asFailure(err)
+		return nil, err
 	}
-	voters, _ := g.config.Caller.Table().Voters(cell)
-	return &kestrelv1.LocateResponse{Cell: cell.String(), Leader: g.config.Caller.Leader(cell), Voters: voters}, nil
-}
-
-// Watch implements kestrelv1.OwnershipServer.
-func (g *Server) Watch(request *kestrelv1.WatchRequest, stream kestrelv1.Ownership_WatchServer) error {
-	home, err := newCaller(stream.Context(), "").prefixHome(request.Prefix)
-	if err != nil {
-		return asFailure(err)
-	}
-	if home == "" {
-		return invalidf("a watch's prefix must start with \"home/\", and %q does not", request.Prefix)
-	}
-	if err := g.admitRead(); err != nil {
-		return err
-	}
-	defer g.endRead()
-	ctx, cancel := context.WithCancel(stream.Context())
-	defer cancel()
-	defer context.AfterFunc(g.leaving, cancel)()
-	if err = g.watch(ctx, home, request, stream); g.leaving.Err() != nil {
-		return failf(kestrelv1.Failure_REFUSED, "this node is stopping; resume the watch on another")
-	}
-	return err
-}
-
-func (g *Server) watch(ctx context.Context, home string, request *kestrelv1.WatchRequest, stream kestrelv1.Ownership_WatchServer) error {
-	now, err := g.query(ctx, home, request.Prefix, listQuery(&wire.ListQuery{Prefix: request.Prefix, Limit: 1}))
-	if err != nil {
-		return err
-	}
-	response := &kestrelv1.WatchResponse{Revision: now.Position}
-	if request.After != nil {
-		if response.Revision = *request.After; response.Revision > now.Position {
-			return invalidf("home %q has reached only revision %d, not %d", home, now.Position, response.Revision)
-		}
-	}
-	for {
-		if err := stream.Send(response); err != nil {
-			return err
-		}
-		// Changes outside the prefix move the revision on too, but are worth a message only now
-		// and then, so that a watch that resumes is not too far behind.
-		watch := &wire.WatchQuery{Prefix: request.Prefix, After: response.Revision}
-		sent, sentAt := response.Revision, time.Now()
-		response = &kestrelv1.WatchResponse{}
-		for len(response.Changes) == 0 && (watch.After == sent || time.Since(sentAt) < watchWait) {
-			query := route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Watch{Watch: watch}}, Stale: true, Wait: watchWait}
-			answer, err := g.query(ctx, home, request.Prefix, query)
-			if err != nil {
-				return err
-			}
-			watch.After = max(watch.After, answer.Position)
-			response.Revision = watch.After
-			for _, event := range answer.Events {
-				change := &kestrelv1.Change{Kind: kestrelv1.Change_Kind(event.Kind), Revision: event.Revision, Record: publicRecord(event.Record)}
-				response.Changes = append(response.Changes, change)
-			}
-		}
-	}
+	voters, _ := g.config.Caller.Table().Voters(answer.cell)
+	return &kestrelv1.LocateResponse{Cell: answer.cell.String(), Leader: g.config.Caller.Leader(answer.cell), Voters: voters}, nil
 }
 
 // prefixHome checks a prefix and returns the home that it lies in, or "" if it has no slash.

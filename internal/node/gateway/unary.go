@@ -52,12 +52,6 @@ func (g *Server) Delete(ctx context.Context, request *kestrelv1.DeleteRequest) (
 	return &kestrelv1.DeleteResponse{}, err
 }
 
-// Get implements kestrelv1.OwnershipServer.
-func (g *Server) Get(ctx context.Context, request *kestrelv1.GetRequest) (*kestrelv1.GetResponse, error) {
-	result, err := g.run(ctx, "", &kestrelv1.Operation{Kind: &kestrelv1.Operation_Get{Get: request}})
-	return &kestrelv1.GetResponse{Record: result.GetRecord()}, err
-}
-
 // Revoke implements kestrelv1.OwnershipServer.
 func (g *Server) Revoke(ctx context.Context, request *kestrelv1.RevokeRequest) (*kestrelv1.RevokeResponse, error) {
 	who := newCaller(ctx, "")

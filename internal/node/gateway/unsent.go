@@ -1,57 +1,150 @@
 package gateway
 
 import (
+	"context"
+	"io"
 	"runtime"
 	"sync"
-	"sync/atomic"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/peer"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/node/budget"
+	"example.com/kestrel/internal/shared/buffers"
 )
 
 const (
-	// Past this many bytes of large answers that clients have yet to take, large reads are refused.
-	maxUnsentBytes   = 256 << 20
-	largeAnswerBytes = limits.LargeAnswerBytes
+	// An answer in JSON takes this many times its size: the message waits as well as its text.
+	jsonWeight = 3
+	// gRPC tells of the end of no buffer that is much smaller than this.
+	leastBufferBytes = 2 << 10
 )
 
-// Codec is the API's codec for a server. It counts the large messages that wait to be sent: gRPC
-// queues each stream's first message whatever its size, and so bounds nothing for slow readers.
+// readAnswer is a message that counts against its client's share until it has left the node.
+type readAnswer interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+// Codec is the API's codec for a server. It tells when an answer to a read has left the node: gRPC
+// queues a stream's first message whatever its size, and so bounds nothing for slow readers.
 type Codec struct {
 	kestrelv1.Codec
-	unsent atomic.Int64
+	// awaited holds, for each answer on its way here, what to call once it has left.
+	awaited sync.Map
 }
 
 // Marshal implements encoding.CodecV2.
 func (c *Codec) Marshal(message any) (mem.BufferSlice, error) {
-	encoded, err := c.Codec.Marshal(message)
-	if err != nil || len(encoded) != 1 || encoded.Len() < largeAnswerBytes {
-		return encoded, err
+	switch message.(type) {
+	case *kestrelv1.GetResponse, *kestrelv1.ListResponse, *kestrelv1.WatchResponse:
+		if sent, awaited := c.awaited.LoadAndDelete(message); awaited {
+			return marshalAwaited(message.(readAnswer), sent.(func()))
+		}
 	}
-	data, sent := encoded[0].ReadOnlyData(), c.Hold(encoded.Len())
+	return c.Codec.Marshal(message)
+}
+
+func marshalAwaited(message readAnswer, sent func()) (mem.BufferSlice, error) {
+	size := message.SizeVT()
+	data := buffers.Pool{}.Get(max(size, leastBufferBytes))
+	*data = (*data)[:size]
+	if _, err := message.MarshalToSizedBufferVT(*data); err != nil {
+		sent()
+		return nil, err
+	}
 	// gRPC does not promise to free what a broken connection still held.
-	runtime.AddCleanup(&data, func(sent func()) { sent() }, sent)
-	return mem.BufferSlice{mem.NewBuffer(&data, onFree(func() { sent(); encoded.Free() }))}, nil
+	lost := runtime.AddCleanup(data, func(sent func()) { sent() }, sent)
+	return mem.BufferSlice{mem.NewBuffer(data, onFree{lost: lost, sent: sent})}, nil
 }
 
-// Hold counts bytes of an answer as unsent, until the first call of sent.
-func (c *Codec) Hold(bytes int) (sent func()) {
-	c.unsent.Add(int64(bytes))
-	return sync.OnceFunc(func() { c.unsent.Add(-int64(bytes)) })
+// onFree is a mem.BufferPool that hears of its one buffer's end.
+type onFree struct {
+	buffers.Pool
+	lost runtime.Cleanup
+	sent func()
 }
 
-// onFree is a mem.BufferPool that only hears of its one buffer's end.
-type onFree func()
+func (f onFree) Put(buffer *[]byte) {
+	f.lost.Stop()
+	f.Pool.Put(buffer)
+	f.sent()
+}
 
-func (onFree) Get(length int) *[]byte { return new(make([]byte, length)) }
-func (f onFree) Put(*[]byte)          { f() }
+// reader is the client of a read.
+type reader struct {
+	identity, connection string
+	// codec is set if answers pass through it, and json if they become text.
+	codec *Codec
+	json  bool
+	// socket, if known, is closed when the client's unread answers starve others.
+	socket io.Closer
+}
 
-// admit refuses a large answer while too many wait. A nil codec counts nothing.
-func (c *Codec) admit(answerBytes int) error {
-	if c != nil && answerBytes >= largeAnswerBytes && c.unsent.Load() > maxUnsentBytes {
-		return failf(kestrelv1.Failure_REFUSED, "this node has too many large answers that clients have not read yet")
+func (g *Server) readerOf(ctx context.Context, who caller) reader {
+	to := reader{identity: who.name, json: grpc.ServerTransportStreamFromContext(ctx) == nil}
+	if !to.json {
+		to.codec = g.config.Codec
 	}
-	return nil
+	if from, known := peer.FromContext(ctx); known {
+		to.connection = from.Addr.String()
+		to.socket, _ = from.LocalAddr.(io.Closer)
+	}
+	return to
+}
+
+// cost is the memory that an answer of a size takes.
+func (r reader) cost(bytes int) int64 {
+	if r.json {
+		return jsonWeight * int64(bytes)
+	}
+	return int64(bytes)
+}
+
+// room is the size of answer that a claim covers.
+func (r reader) room(claim *budget.Claim) int { return int(claim.Bytes() / r.cost(1)) }
+
+func (r reader) park(message readAnswer, claim *budget.Claim) {
+	claim.Park(r.cost(max(message.SizeVT(), leastBufferBytes)), func() {
+		if r.socket != nil {
+			r.socket.Close()
+			claim.Release()
+		}
+	})
+}
+
+// answer keeps a claim until the response that the call is about to return has left the node.
+func (r reader) answer(call context.Context, response readAnswer, claim *budget.Claim) {
+	if r.park(response, claim); r.codec == nil {
+		// An HTTP request ends once its response is written.
+		context.AfterFunc(call, claim.Release)
+		return
+	}
+	r.codec.awaited.Store(response, claim.Release)
+	context.AfterFunc(call, func() {
+		if _, unsent := r.codec.awaited.LoadAndDelete(response); unsent {
+			claim.Release()
+		}
+	})
+}
+
+// send returns once a stream's message has left the node.
+func (r reader) send(stream grpc.ServerStream, message readAnswer, claim *budget.Claim) error {
+	if r.park(message, claim); r.codec == nil {
+		return stream.SendMsg(message)
+	}
+	sent := newSignal()
+	r.codec.awaited.Store(message, sent.notify)
+	if err := stream.SendMsg(message); err != nil {
+		r.codec.awaited.Delete(message)
+		return err
+	}
+	select {
+	case <-sent:
+		return nil
+	case <-stream.Context().Done():
+		return stream.Context().Err()
+	}
 }

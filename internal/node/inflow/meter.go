@@ -96,6 +96,9 @@ type localAddr struct {
 	conn *conn
 }
 
+// Close lets a call end its whole connection.
+func (a localAddr) Close() error { return a.conn.Close() }
+
 func (c *conn) LocalAddr() net.Addr { return localAddr{c.Conn.LocalAddr(), c} }
 
 func (c *conn) Read(buffer []byte) (int, error) {

@@ -46,14 +46,12 @@ var format = &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNa
 type Server struct {
 	*inflow.Server
 	web     *http.ServeMux
-	hold    func(bytes int) (sent func())
 	gateway *runtime.ServeMux
 }
 
 // Wrap adds to web each public method that is registered from now on, unless its client streams.
-// It tells hold of each large answer that waits for its client.
-func Wrap(web *http.ServeMux, hold func(bytes int) (sent func()), server *inflow.Server) *Server {
-	return &Server{server, web, hold, runtime.NewServeMux()}
+func Wrap(web *http.ServeMux, server *inflow.Server) *Server {
+	return &Server{server, web, runtime.NewServeMux()}
 }
 
 // RegisterService implements grpc.ServiceRegistrar.
@@ -87,22 +85,17 @@ func (s *Server) handle(pattern string, serve func(*call)) {
 		defer cancel()
 		r = r.WithContext(ctx)
 		r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
-		serve(&call{meter: &s.Meter, writer: countingWriter{w, s.hold}, request: r, cancel: cancel})
+		serve(&call{meter: &s.Meter, writer: impatientWriter{w}, request: r, cancel: cancel})
 	})
 }
 
-// countingWriter counts a large answer for as long as its client leaves it unread.
-type countingWriter struct {
-	http.ResponseWriter
-	hold func(bytes int) (sent func())
-}
+// impatientWriter ends a call whose client leaves a large answer unread.
+type impatientWriter struct{ http.ResponseWriter }
 
-func (w countingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+func (w impatientWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
-func (w countingWriter) Write(data []byte) (int, error) {
+func (w impatientWriter) Write(data []byte) (int, error) {
 	if len(data) >= limits.LargeAnswerBytes {
-		// The message waits as well as its text.
-		defer w.hold(2 * len(data))()
 		control := http.NewResponseController(w)
 		_ = control.SetWriteDeadline(time.Now().Add(readPatience))
 		defer control.SetWriteDeadline(time.Time{}) //nolint:errcheck // Only a closed connection refuses.
@@ -113,7 +106,7 @@ func (w countingWriter) Write(data []byte) (int, error) {
 // stream writes each message of a handler as a line of JSON.
 func (s *Server) stream(c *call, handler func() error) {
 	messages := make(chan proto.Message)
-	c.messages = messages
+	c.messages, c.written = messages, make(chan struct{}, 1)
 	var outcome error
 	go func() {
 		defer close(messages)
@@ -123,11 +116,15 @@ func (s *Server) stream(c *call, handler func() error) {
 	if c.request.Header.Get(heartbeatHeader) != "" {
 		heartbeats = time.Tick(heartbeatPeriod)
 	}
+	writing := false
 	runtime.ForwardResponseStream(c.Context(), s.gateway, format, c.writer, c.request, func() (proto.Message, error) {
+		if writing {
+			c.written <- struct{}{}
+		}
 		for {
 			select {
 			case message, open := <-messages:
-				if open {
+				if writing = open; open {
 					return message, nil
 				}
 				return nil, cmp.Or(inflow.Abridge(outcome), io.EOF)
@@ -137,6 +134,7 @@ func (s *Server) stream(c *call, handler func() error) {
 		}
 	})
 	c.cancel()
+	close(c.written)
 	for range messages {
 		continue
 	}
@@ -149,6 +147,7 @@ type call struct {
 	request  *http.Request
 	cancel   context.CancelFunc
 	messages chan<- proto.Message
+	written  chan struct{}
 	received atomic.Bool
 }
 
@@ -192,10 +191,11 @@ func invalidf(format string, args ...any) error {
 	return kestrelv1.Failure_INVALID.Status(fmt.Sprintf(format, args...)).Err()
 }
 
-// SendMsg copies the message, because a handler may reuse it as soon as the call returns.
+// SendMsg returns once the message is written, so that a handler knows what its client has yet to take.
 func (c *call) SendMsg(message any) error {
 	select {
-	case c.messages <- proto.Clone(message.(proto.Message)):
+	case c.messages <- message.(proto.Message):
+		<-c.written
 		return nil
 	case <-c.Context().Done():
 		return status.FromContextError(c.Context().Err()).Err()

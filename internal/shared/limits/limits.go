@@ -28,7 +28,7 @@ const (
 	RequestTimeout = 14 * time.Second
 )
 
-// LargeAnswerBytes is the size from which an answer counts against its node until the client has read it.
+// LargeAnswerBytes is the size from which an answer in JSON must be read within a minute.
 const LargeAnswerBytes = 64 << 10
 
 // Home checks a key of the form home/name and returns its home.

@@ -1,0 +1,260 @@
+package budget
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gammazero/deque"
+)
+
+const (
+	// treeGreed is how many times its parent's free room a branch of a Tree may hold. It is above a
+	// Pool's greed because it applies again at every level.
+	treeGreed = 4
+	// SmallBytes is what an owner that holds nothing is given even by a full Tree.
+	SmallBytes = 32 << 10
+	// A window grows by its own size for each windowPeriod that its owner's quickest claim took from
+	// grant to parking, so that distance costs no throughput.
+	windowPeriod = 10 * time.Millisecond
+	// An owner that holds nothing and has waited this long evicts the claims that have been parked
+	// for as long in its way.
+	evictAfter = 2 * time.Second
+)
+
+// Tree shares a number of bytes fairly at several levels, such as among cells, within a cell among
+// identities, and within an identity among connections. However much one branch asks for, it leaves
+// room for its siblings. It is safe for concurrent use.
+type Tree struct {
+	mu   sync.Mutex
+	size int64
+	root branch
+	// waiting lists the leaves that have a queue, the one served longest ago first.
+	waiting []*branch
+	parked  map[*Claim]struct{}
+}
+
+type branch struct {
+	name     string
+	parent   *branch
+	children map[string]*branch
+	// users counts the claims below, granted or not. A branch without any is dropped.
+	users int
+	held  int64
+	// Only a leaf uses the rest. active is the part of held that is not parked.
+	active   int64
+	quickest time.Duration
+	queue    deque.Deque[*Claim]
+}
+
+// Ask describes a claim.
+type Ask struct {
+	// Path names the owner, from the top level down.
+	Path []string
+	// The claim gets at least Least bytes, and up to Most while its owner has plenty of room.
+	Least, Most int64
+	// Window, if set, bounds the owner's claims that are not parked.
+	Window int64
+}
+
+// Claim is bytes taken from a Tree.
+type Claim struct {
+	tree    *Tree
+	ask     Ask
+	leaf    *branch
+	granted chan struct{}
+
+	bytes               int64
+	grantedAt, parkedAt time.Time
+	evict               func()
+	released            bool
+}
+
+// NewTree returns an empty tree.
+func NewTree(bytes int64) *Tree { return &Tree{size: bytes, parked: map[*Claim]struct{}{}} }
+
+// Try returns a claim, or nil if the owner has had its share.
+func (t *Tree) Try(ask Ask) *Claim {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	c := t.open(ask)
+	if c.leaf.queue.Len() == 0 && t.grant(c) {
+		return c
+	}
+	t.close(c)
+	return nil
+}
+
+// Take waits for a claim, behind its owner's earlier ones, until ctx ends.
+func (t *Tree) Take(ctx context.Context, ask Ask) (*Claim, error) {
+	t.mu.Lock()
+	c := t.open(ask)
+	if c.leaf.queue.Len() == 0 {
+		if t.grant(c) {
+			t.mu.Unlock()
+			return c, nil
+		}
+		t.waiting = append(t.waiting, c.leaf)
+	}
+	c.granted = make(chan struct{})
+	c.leaf.queue.PushBack(c)
+	t.mu.Unlock()
+	for long := time.Tick(evictAfter); ; {
+		select {
+		case <-c.granted:
+			return c, nil
+		case <-ctx.Done():
+			c.Release()
+			return nil, ctx.Err()
+		case <-long:
+			for _, evict := range t.inTheWay(c) {
+				evict()
+			}
+		}
+	}
+}
+
+// Used is what all owners hold together.
+func (t *Tree) Used() int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.root.held
+}
+
+// Bytes is what the claim was given.
+func (c *Claim) Bytes() int64 { return c.bytes }
+
+// Park says that the claim now holds so many bytes, and only waits for somebody outside to take
+// them. If that takes long and starves another owner, evict is called and must see to its release.
+func (c *Claim) Park(bytes int64, evict func()) {
+	t := c.tree
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	c.resize(0)
+	c.parkedAt, c.evict, t.parked[c] = time.Now(), evict, struct{}{}
+	if took := c.parkedAt.Sub(c.grantedAt); c.ask.Window > 0 && (c.leaf.quickest == 0 || took < c.leaf.quickest) {
+		c.leaf.quickest = took
+	}
+	c.resize(bytes)
+	t.serve()
+}
+
+// Release gives the bytes back. It may be repeated.
+func (c *Claim) Release() {
+	t := c.tree
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !c.released {
+		t.close(c)
+		t.serve()
+	}
+}
+
+func (c *Claim) resize(bytes int64) {
+	for b := c.leaf; b != nil; b = b.parent {
+		b.held += bytes - c.bytes
+	}
+	if c.parkedAt.IsZero() {
+		c.leaf.active += bytes - c.bytes
+	}
+	c.bytes = bytes
+}
+
+func (t *Tree) open(ask Ask) *Claim {
+	b := &t.root
+	for _, name := range ask.Path {
+		if b.children == nil {
+			b.children = map[string]*branch{}
+		}
+		if b.children[name] == nil {
+			b.children[name] = &branch{name: name, parent: b}
+		}
+		b = b.children[name]
+		b.users++
+	}
+	return &Claim{tree: t, ask: ask, leaf: b}
+}
+
+// close leaves a claim that still waits in its queue, for serve to drop.
+func (t *Tree) close(c *Claim) {
+	c.resize(0)
+	c.released = true
+	delete(t.parked, c)
+	for b := c.leaf; b.parent != nil; b = b.parent {
+		if b.users--; b.users == 0 {
+			delete(b.parent.children, b.name)
+		}
+	}
+}
+
+// room is how much more a branch may take. It is negative if the branch is over its share.
+func (t *Tree) room(b *branch) int64 {
+	if b.parent == nil {
+		return t.size - b.held
+	}
+	return (treeGreed*t.room(b.parent) - b.held) / (treeGreed + 1)
+}
+
+// grant serves an owner that holds nothing whatever it needs while its parent has any room, since a
+// value may be larger than its whole share.
+func (t *Tree) grant(c *Claim) bool {
+	leaf, ask := c.leaf, c.ask
+	room, held := t.room(leaf), leaf.held
+	if window := ask.Window * int64(1+leaf.quickest/windowPeriod); window > 0 && max(window-leaf.active, 0) < room {
+		room, held = window-leaf.active, leaf.active
+	}
+	if ask.Least > room && (leaf.held > 0 || ask.Least > SmallBytes && t.room(leaf.parent) <= 0) {
+		return false
+	}
+	// Only the first half of a share goes in large helpings, so that many small ones always fit.
+	c.resize(max(ask.Least, min(ask.Most, (room-held)/2)))
+	c.grantedAt = time.Now()
+	return true
+}
+
+// serve grants one claim of each waiting owner in turn, until none fits.
+func (t *Tree) serve() {
+	for again := true; again && len(t.waiting) > 0; {
+		var served []*branch
+		t.waiting = slices.DeleteFunc(t.waiting, func(leaf *branch) bool {
+			for leaf.queue.Len() > 0 && leaf.queue.Front().released {
+				leaf.queue.PopFront()
+			}
+			if leaf.queue.Len() > 0 && !t.grant(leaf.queue.Front()) {
+				return false
+			}
+			if leaf.queue.Len() > 0 {
+				close(leaf.queue.PopFront().granted)
+			}
+			if leaf.queue.Len() > 0 {
+				served = append(served, leaf)
+			}
+			return true
+		})
+		t.waiting, again = append(t.waiting, served...), len(served) > 0
+	}
+}
+
+// inTheWay returns the evictions that would make room for a starved claim: those of the smallest
+// branch around it that has long-parked claims.
+func (t *Tree) inTheWay(starved *Claim) (evictions []func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if leaf := starved.leaf; leaf.held > 0 || leaf.queue.Len() == 0 || leaf.queue.Front() != starved {
+		return nil
+	}
+	for around := starved.leaf.parent; around != nil && len(evictions) == 0; around = around.parent {
+		for c := range t.parked {
+			if time.Since(c.parkedAt) >= evictAfter && c.leaf.within(around) {
+				evictions = append(evictions, c.evict)
+				delete(t.parked, c)
+			}
+		}
+	}
+	return evictions
+}
+
+func (b *branch) within(other *branch) bool {
+	return b == other || b.parent != nil && b.parent.within(other)
+}

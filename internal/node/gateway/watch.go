@@ -1,0 +1,158 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/node/budget"
+)
+
+const (
+	// A watcher's message holds about this much at most, so that one which is behind takes turns
+	// with the others on its connection.
+	watchMessageBytes = 64 << 10
+	// lagWait is how long a replica that lags may take to reach a watcher that is catching up.
+	lagWait = 50 * time.Millisecond
+)
+
+// watcher is one call of Watch.
+type watcher struct {
+	*read
+	stream       kestrelv1.Ownership_WatchServer
+	home, prefix string
+	// after is the revision up to which the client has been sent every change. The feed moves it on
+	// while the watcher sleeps.
+	after uint64
+	wake  signal
+	// told is the last revision that the client was sent, and toldAt is when.
+	told   uint64
+	toldAt time.Time
+}
+
+// Watch implements kestrelv1.OwnershipServer.
+func (g *Server) Watch(request *kestrelv1.WatchRequest, stream kestrelv1.Ownership_WatchServer) error {
+	who := newCaller(stream.Context(), "")
+	home, err := who.prefixHome(request.Prefix)
+	if err != nil {
+		return asFailure(err)
+	}
+	if home == "" {
+		return invalidf("a watch's prefix must start with \"home/\", and %q does not", request.Prefix)
+	}
+	r := g.newRead(g.watches.shares, g.readerOf(stream.Context(), who), "watch", home)
+	place, err := r.admit()
+	if err != nil {
+		return err
+	}
+	defer place.Release()
+	ctx, cancel := context.WithCancel(stream.Context())
+	defer cancel()
+	defer context.AfterFunc(g.leaving, cancel)()
+	w := &watcher{read: r, stream: stream, home: home, prefix: request.Prefix, wake: newSignal()}
+	if err = w.run(ctx, request.After); g.leaving.Err() != nil {
+		return failf(kestrelv1.Failure_REFUSED, "this node is stopping; resume the watch on another")
+	}
+	return err
+}
+
+func (w *watcher) run(ctx context.Context, after *uint64) error {
+	now, err := w.server.position(ctx, w.home)
+	if err != nil {
+		return err
+	}
+	from := now.Position
+	if w.after = from; after != nil {
+		if w.after = *after; w.after > from {
+			return invalidf("home %q has reached only revision %d, not %d", w.home, from, w.after)
+		}
+	}
+	w.told, w.toldAt = w.after, time.Now()
+	if err := w.stream.Send(&kestrelv1.WatchResponse{Revision: w.after}); err != nil {
+		return err
+	}
+	for {
+		f := w.server.joinFeed(w.home, w.prefix, from)
+		err := w.follow(ctx, f)
+		if w.server.leaveFeed(f); err != nil {
+			return err
+		}
+		from = w.after
+	}
+}
+
+// follow sends changes until the watch fails. It returns nil if the feed has failed at a revision
+// that this watcher is past, so that another feed may serve it.
+func (w *watcher) follow(ctx context.Context, f *feed) error {
+	for {
+		var err error
+		switch state, pending := f.look(w); state {
+		case feedHasNews:
+			err = w.deliver(ctx, f, pending)
+		case feedIsAhead:
+			err = w.catchUp(ctx)
+		case feedIsQuiet:
+			err = w.sleep(ctx, f)
+		case feedHasFailed:
+			if w.after > f.head && asFailure(f.err).detail.Reason == kestrelv1.Failure_COMPACTED {
+				return nil
+			}
+			return f.err
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// deliver sends changes from the feed. It picks them only once it has room: a watcher that waits
+// must not keep alive what the feed drops meanwhile.
+func (w *watcher) deliver(ctx context.Context, f *feed, firstBytes int) error {
+	claim, err := w.shares.answers.Take(ctx, budget.Ask{Path: w.path, Least: w.cost(firstBytes), Most: w.cost(watchMessageBytes)})
+	if err != nil {
+		return err
+	}
+	defer claim.Release()
+	return w.tell(f.changes(w, w.room(claim)), claim)
+}
+
+// catchUp reads a page for a watcher that is behind its feed.
+func (w *watcher) catchUp(ctx context.Context) error {
+	var answer found
+	claim, err := w.within(ctx, leastAnswerBytes, func(maxBytes int) (needs int, err error) {
+		answer, err = w.server.events(ctx, w.home, w.prefix, w.after, maxBytes, lagWait)
+		return int(answer.GetNeedsBytes()), err
+	})
+	if err != nil {
+		return err
+	}
+	defer claim.Release()
+	return w.tell(&kestrelv1.WatchResponse{Changes: publicChanges(answer.Events), Revision: answer.Position}, claim)
+}
+
+// sleep waits for news. Changes outside the prefix move the revision on too, but are worth a message
+// only now and then, so that a watch that resumes is not too far behind.
+func (w *watcher) sleep(ctx context.Context, f *feed) error {
+	select {
+	case <-w.wake:
+	case <-time.After(watchWait):
+	case <-ctx.Done():
+	}
+	if f.rouse(w); ctx.Err() != nil || w.after == w.told || time.Since(w.toldAt) < watchWait {
+		return ctx.Err()
+	}
+	claim := w.shares.answers.Try(budget.Ask{Path: w.path, Least: leastBufferBytes})
+	if claim == nil {
+		return nil
+	}
+	defer claim.Release()
+	return w.tell(&kestrelv1.WatchResponse{Revision: w.after}, claim)
+}
+
+func (w *watcher) tell(response *kestrelv1.WatchResponse, claim *budget.Claim) error {
+	if w.after = response.Revision; len(response.Changes) == 0 && (w.after == w.told || time.Since(w.toldAt) < watchWait) {
+		return nil
+	}
+	w.told, w.toldAt = w.after, time.Now()
+	return w.send(w.stream, response, claim)
+}
