@@ -22,13 +22,15 @@ const (
 	evenEnough = 1.15
 	// A move must narrow the gap between its two cells by this share of the busier one's load.
 	leastGain = 0.02
+	// Below idleRate a cell's load does not matter.
+	idleRate = busyRate / 5
 	// A home stays for restAfterMove after anyone has moved it, or tried to.
 	restAfterMove = 10 * time.Minute
-	// largestMove keeps the time for which a home is frozen short. Operators may move larger ones.
-	largestMove = 20_000
+	// largestMove, as a burst, keeps the time for which a home is frozen short. Operators may move larger ones.
+	largestMove = 40 << 20
 )
 
-// balancer evens the load of a region's cells. It is pure.
+// balancer evens the sizes and the loads of a region's cells. It is pure.
 type balancer struct {
 	homes      map[string]*homeLoad
 	observedAt time.Time
@@ -54,6 +56,14 @@ func (h *homeLoad) load() (load float64) {
 		load = max(load, min(h.rates[0], h.rates[1]))
 	}
 	return load
+}
+
+// leastRate is what the home has kept up through all the last periods.
+func (h *homeLoad) leastRate() float64 {
+	if len(h.rates) == 0 {
+		return 0
+	}
+	return slices.Min(h.rates)
 }
 
 // plannedMove takes a home from one cell to another.
@@ -95,64 +105,103 @@ func (b *balancer) observe(now time.Time, stats map[group.ID]*wire.Stats) {
 	b.homes, b.observedAt = homes, now
 }
 
-// plan lists the moves that even out the cells, most urgent first. Each narrows the gap between its
-// two cells, so under a steady load the moves come to an end.
-func (b *balancer) plan(cells []group.ID) (moves []plannedMove) {
+// plan lists the moves that even out the cells, most urgent first: by size, or else by load. Each
+// narrows a gap between its two cells, and none makes the busier of the two busier, so under a steady
+// load the moves come to an end. No home counts as smaller than it is expected to be.
+func (b *balancer) plan(cells []group.ID, expected map[string]float64) []plannedMove {
 	if b.periods < balancePeriods || len(cells) < 2 {
 		return nil
 	}
-	loads, recent, movable := map[group.ID]float64{}, map[group.ID][balancePeriods]float64{}, map[group.ID][]*homeLoad{}
+	size := func(h *homeLoad) float64 { return max(h.size(), expected[h.Name]) }
+	sizes, loads := newScale(size, largeCell), newScale((*homeLoad).load, busyRate)
+	movable := map[group.ID][]*homeLoad{}
 	for _, name := range slices.Sorted(maps.Keys(b.homes)) {
 		home := b.homes[name]
 		if home.Phase == wire.HomeState_FROZEN {
 			return nil
 		}
-		periods := recent[home.cell]
-		for i, rate := range home.rates {
-			periods[i] += rate
-		}
-		loads[home.cell], recent[home.cell] = loads[home.cell]+home.load(), periods
-		if home.Records <= largestMove && !b.observedAt.Before(home.restUntil) {
+		sizes.add(home, slices.Repeat([]float64{size(home)}, balancePeriods))
+		loads.add(home, home.rates)
+		if home.burst() <= largestMove && !b.observedAt.Before(home.restUntil) {
 			movable[home.cell] = append(movable[home.cell], home)
 		}
 	}
-	byLoad := func(a, b group.ID) int { return cmp.Compare(loads[a], loads[b]) }
-	idlest := recent[slices.MinFunc(cells, byLoad)]
-	above := func(factor float64) []group.ID {
-		return slices.DeleteFunc(slices.Clone(cells), func(cell group.ID) bool {
-			for i, load := range recent[cell] {
-				if load < max(busyRate, factor*idlest[i]) {
-					return true
-				}
-			}
-			return false
-		})
+	if moves := even(cells, movable, sizes, loads); len(moves) > 0 {
+		return moves
 	}
-	for shedding := above(skew); len(shedding) > 0; {
-		from, to := slices.MaxFunc(shedding, byLoad), slices.MinFunc(cells, byLoad)
-		home := bestToMove(movable[from], loads[from], loads[to])
+	return even(cells, movable, loads, loads)
+}
+
+// scale is one measure of a region's cells.
+type scale struct {
+	of func(*homeLoad) float64
+	// heavy is the least for which a cell sheds homes.
+	heavy float64
+	// totals follows the planned moves, and recent has the cells' totals in each of the last periods.
+	totals map[group.ID]float64
+	recent map[group.ID][balancePeriods]float64
+}
+
+func newScale(of func(*homeLoad) float64, heavy float64) *scale {
+	return &scale{of, heavy, map[group.ID]float64{}, map[group.ID][balancePeriods]float64{}}
+}
+
+func (s *scale) add(home *homeLoad, periods []float64) {
+	recent := s.recent[home.cell]
+	for i, amount := range periods {
+		recent[i] += amount
+	}
+	s.totals[home.cell], s.recent[home.cell] = s.totals[home.cell]+s.of(home), recent
+}
+
+func (s *scale) compare(a, b group.ID) int { return cmp.Compare(s.totals[a], s.totals[b]) }
+
+// above lists the cells that in every period were heavy, and had so many times what another had.
+func (s *scale) above(cells []group.ID, factor float64, other group.ID) []group.ID {
+	return slices.DeleteFunc(slices.Clone(cells), func(cell group.ID) bool {
+		for i, amount := range s.recent[cell] {
+			if amount < max(s.heavy, factor*s.recent[other][i]) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// even plans moves from the heaviest cells of one scale to the lightest.
+func even(cells []group.ID, movable map[group.ID][]*homeLoad, by, loads *scale) (moves []plannedMove) {
+	lightest := slices.MinFunc(cells, by.compare)
+	for shedding := by.above(cells, skew, lightest); len(shedding) > 0; {
+		from, to := slices.MaxFunc(shedding, by.compare), slices.MinFunc(cells, by.compare)
+		harmless := slices.DeleteFunc(slices.Clone(movable[from]), func(h *homeLoad) bool {
+			return loads.totals[to]+h.load() > max(loads.totals[from], idleRate)
+		})
+		home := by.bestToMove(harmless, from, to)
 		if home == nil {
 			shedding = slices.DeleteFunc(shedding, func(cell group.ID) bool { return cell == from })
 			continue
 		}
 		if moves = append(moves, plannedMove{home.Name, from, to}); len(moves) == 1 {
-			shedding = above(evenEnough)
+			shedding = by.above(cells, evenEnough, lightest)
 		}
-		loads[from], loads[to] = loads[from]-home.load(), loads[to]+home.load()
+		for _, s := range slices.Compact([]*scale{by, loads}) {
+			s.totals[from], s.totals[to] = s.totals[from]-s.of(home), s.totals[to]+s.of(home)
+		}
 		movable[from] = slices.DeleteFunc(movable[from], func(other *homeLoad) bool { return other == home })
 	}
 	return moves
 }
 
-// bestToMove picks the home that leaves two cells' loads closest, or nil if none is worth its move.
-func bestToMove(homes []*homeLoad, busy, idle float64) (best *homeLoad) {
-	if busy <= evenEnough*idle {
+// bestToMove picks the home that leaves two cells closest, or nil if none is worth its move.
+func (s *scale) bestToMove(homes []*homeLoad, from, to group.ID) (best *homeLoad) {
+	heavy, light := s.totals[from], s.totals[to]
+	if heavy <= evenEnough*light {
 		return nil
 	}
-	gap := busy - idle
-	narrowest := gap - leastGain*busy
+	gap := heavy - light
+	narrowest := gap - leastGain*heavy
 	for _, home := range homes {
-		if left := math.Abs(gap - 2*home.load()); left < narrowest {
+		if left := math.Abs(gap - 2*s.of(home)); left < narrowest {
 			best, narrowest = home, left
 		}
 	}

@@ -20,12 +20,15 @@ type loadedRegion struct {
 	now   time.Time
 	cells []group.ID
 	homes map[string]*loadedHome
+	// sites bounds the number of cells, and expected has the least sizes of homes.
+	sites    int
+	expected map[string]float64
 }
 
 type loadedHome struct {
-	cell                     group.ID
-	rate                     float64
-	revision, epoch, records uint64
+	cell                            group.ID
+	rate                            float64
+	revision, epoch, records, bytes uint64
 }
 
 // newLoadedRegion takes each cell's homes by their events a second.
@@ -52,10 +55,16 @@ func (r *loadedRegion) run(duration time.Duration, noise float64) (moved []strin
 		for _, name := range slices.Sorted(maps.Keys(r.homes)) {
 			h := r.homes[name]
 			h.revision += uint64(h.rate * statsPeriod.Seconds() * (1 + noise*(2*random.Float64()-1)))
-			stats[h.cell].Homes = append(stats[h.cell].Homes, &wire.HomeState{Name: name, Revision: h.revision, Epoch: h.epoch, Records: h.records})
+			stats[h.cell].Homes = append(stats[h.cell].Homes, &wire.HomeState{Name: name, Revision: h.revision, Epoch: h.epoch, Records: h.records, Bytes: h.bytes})
 		}
 		r.observe(r.now, stats)
-		for _, move := range r.plan(r.cells) {
+		if wanted := r.cellsWanted(len(r.cells), r.sites); wanted > len(r.cells) {
+			for len(r.cells) < wanted {
+				r.cells = append(r.cells, firstCell+group.ID(len(r.cells)))
+			}
+			r.reset()
+		}
+		for _, move := range r.plan(r.cells, r.expected) {
 			h := r.homes[move.home]
 			h.cell, h.epoch, moved = move.to, h.epoch+1, append(moved, move.home)
 		}
@@ -119,9 +128,76 @@ func TestBalancerIgnoresBursts(t *testing.T) {
 
 func TestBalancerLeavesLargeAndLatelyMovedHomes(t *testing.T) {
 	r := newLoadedRegion([]float64{600}, []float64{600})
-	r.homes["0-0"].records = largestMove + 1
+	r.homes["0-0"].bytes = largestMove + 1
 	r.run(statsPeriod, 0)
 	r.homes["1-0"].cell, r.homes["1-0"].epoch = firstCell, 1
 	require.Empty(t, r.run(restAfterMove, 0))
 	require.Equal(t, []string{"1-0"}, r.run(time.Hour, 0))
+}
+
+// homesPerCell counts the homes of each cell, fewest first.
+func (r *loadedRegion) homesPerCell() []int {
+	counts := make([]int, len(r.cells))
+	for _, h := range r.homes {
+		counts[h.cell-firstCell]++
+	}
+	return slices.Sorted(slices.Values(counts))
+}
+
+func TestCellsStaySmallAsTheyGrow(t *testing.T) {
+	for name, test := range map[string]struct {
+		records, bytes uint64
+		rate           float64
+		want           []int
+	}{
+		"small":               {100, 100 << 10, 30, []int{20}},
+		"by bytes":            {10, 1600 << 10, 30, []int{5, 5, 5, 5}},
+		"by records":          {1600, 0, 0, []int{5, 5, 5, 5}},
+		"by rate":             {10, 0, 400, []int{5, 5, 5, 5}},
+		"more than is of use": {6500, 9 << 20, 30, slices.Repeat([]int{2}, 10)},
+	} {
+		r := newLoadedRegion(times(20, test.rate))
+		r.sites = 20
+		for _, h := range r.homes {
+			h.records, h.bytes = test.records, test.bytes
+		}
+		moved := r.run(5*time.Minute, 0)
+		require.Equal(t, test.want, r.homesPerCell(), name)
+		require.Len(t, moved, 20-test.want[0], name)
+		require.Empty(t, r.run(time.Hour, 0.25), name)
+	}
+}
+
+func TestSmallHomesLeaveAHugeOneItsCell(t *testing.T) {
+	r := newLoadedRegion(times(5, 1), times(5, 1), times(5, 1), times(5, 1))
+	r.sites = 20
+	for _, h := range r.homes {
+		h.records = 1300
+	}
+	r.homes["0-0"].records = 650_000
+	r.run(time.Hour, 0)
+	require.Equal(t, []int{1, 6, 6, 7}, r.homesPerCell())
+	require.Equal(t, firstCell, r.homes["0-0"].cell)
+}
+
+func TestEmptyHomesSpreadOverNewCells(t *testing.T) {
+	r := newLoadedRegion(times(20, 0), nil, nil, nil)
+	r.expected = map[string]float64{}
+	for name := range r.homes {
+		r.expected[name] = 0.2
+	}
+	r.run(time.Hour, 0)
+	require.Equal(t, []int{5, 5, 5, 5}, r.homesPerCell())
+}
+
+func TestSizeAndLoadDoNotUndoEachOther(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 20 {
+		r := newLoadedRegion(times(12, 0), times(4, 0), times(4, 0), nil)
+		for _, name := range slices.Sorted(maps.Keys(r.homes)) {
+			r.homes[name].rate, r.homes[name].records = 200*random.ExpFloat64(), uint64(3000*random.ExpFloat64())
+		}
+		r.run(time.Hour, 0)
+		require.Empty(t, r.run(time.Hour, 0))
+	}
 }

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/kestrel/internal/control/probe"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/wire"
@@ -34,6 +33,8 @@ type parent struct {
 	id       group.ID
 	repairer *repairer
 	balancer balancer
+	// wantedCells is how many the region's records and their rate of change last called for.
+	wantedCells int
 	// balancing is set while the balancer's moves run, and halted when they must end.
 	balancing, halted atomic.Bool
 	stats             map[group.ID]*wire.Stats
@@ -90,6 +91,9 @@ func (p *parent) round(ctx context.Context) error {
 		p.readStats(ctx, v)
 	}
 	change := p.repairer.planChange(v, p.stats)
+	if p.wantedCells > len(own.Quorums) && p.wantedCells > int(own.LeastCells) {
+		change.LeastCells = uint32(p.wantedCells)
+	}
 	if sites := p.repairer.scout.due(v.now); len(sites) > 0 {
 		p.background.Go(func() {
 			select {
@@ -126,10 +130,10 @@ func (p *parent) readStats(ctx context.Context, v *view) {
 		}
 	}
 	reads.Wait()
-	healthy, calm := true, true
+	healthy, calm := v.healthy(), true
 	for i, quorum := range v.own.Quorums {
 		id := group.ID(quorum.Group)
-		healthy = healthy && fresh[i] != nil && sameSites(probe.Able(v.leaders[id]), quorum.Wish)
+		healthy = healthy && fresh[i] != nil
 		calm = calm && fresh[i].GetFailovers() == p.stats[id].GetFailovers()
 		if fresh[i] != nil {
 			p.stats[id] = fresh[i]
@@ -157,7 +161,12 @@ func (p *parent) balance(ctx context.Context, v *view, healthy, calm bool) {
 	if p.balancing.Load() || !calm {
 		return
 	}
-	moves := p.balancer.plan(slices.Sorted(maps.Keys(stats)))
+	p.wantedCells = p.balancer.cellsWanted(len(stats), len(v.own.Sites))
+	// Homes wait for the last new cell, or they would move twice.
+	if max(p.wantedCells, v.leastCells()) > len(stats) {
+		return
+	}
+	moves := p.balancer.plan(slices.Sorted(maps.Keys(stats)), expectedSizes(v))
 	if len(moves) == 0 {
 		return
 	}
@@ -216,6 +225,9 @@ func (p *parent) logChange(before *wire.Map, change *wire.Change) {
 		} else {
 			p.Log.Info("group has its voters", "group", id, "voters", quorum.Voters)
 		}
+	}
+	if change.LeastCells > 0 {
+		p.Log.Info("adding cells to keep them small", "group", p.id, "cells", change.LeastCells)
 	}
 	if len(change.Homes) > 0 {
 		p.Log.Info("recorded the places of homes", "group", p.id, "homes", len(change.Homes))

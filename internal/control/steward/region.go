@@ -8,6 +8,9 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
+// foundedAtOnce is how many cells a region creates together: as many as one round of probes finds sites for.
+const foundedAtOnce = hopefulProbes / 2
+
 // planRegion works out a region quorum's next change from its view and its cells' latest statistics.
 func (r *repairer) planRegion(v *view, stats map[group.ID]*wire.Stats) *wire.Change {
 	change := &wire.Change{Version: v.own.Version}
@@ -76,10 +79,18 @@ func notAdopted(sealed, successor *wire.Map) (quorums []*wire.Quorum, homes []*w
 	return quorums, homes
 }
 
+// leastCells is how many cells the region should have.
+func (v *view) leastCells() int {
+	return max(int(v.own.LeastCells), v.staying.Settings.Cells(len(v.own.Sites)))
+}
+
 // addCells starts the cells that the region lacks, and reports whether it has them all running.
 func (r *repairer) addCells(v *view, change *wire.Change) bool {
-	number, serial := group.ID(v.own.Group).RegionNumber(), 0
+	number, serial, creating := group.ID(v.own.Group).RegionNumber(), 0, 0
 	for _, quorum := range v.own.Quorums {
+		if quorum.Creating {
+			creating++
+		}
 		if id := group.ID(quorum.Group); id.RegionNumber() == number {
 			serial = max(serial, id.Serial())
 		}
@@ -89,10 +100,9 @@ func (r *repairer) addCells(v *view, change *wire.Change) bool {
 			serial = max(serial, id.Serial())
 		}
 	}
-	lacking := max(int(v.own.LeastCells), v.staying.Settings.Cells(len(v.own.Sites))) - len(v.own.Quorums)
-	for i := range min(lacking, repairsAtOnce) {
+	lacking := v.leastCells() - len(v.own.Quorums)
+	for i := range min(lacking, foundedAtOnce-creating) {
 		id := group.Cell(number, serial+1+i)
-		r.scout.explore(v, id)
 		voters := v.planner.Voters(id, v.home(id), nil, func(site string) bool { return v.open[site] && r.scout.answers(v.now, site) })
 		if voters == nil {
 			break
@@ -100,7 +110,11 @@ func (r *repairer) addCells(v *view, change *wire.Change) bool {
 		v.planner.Add(id, voters)
 		change.Quorums = append(change.Quorums, &wire.Quorum{Group: uint64(id), Voters: voters, Wish: voters, Creating: true})
 	}
-	return lacking <= 0 && !slices.ContainsFunc(v.own.Quorums, (*wire.Quorum).GetCreating)
+	if lacking > 0 {
+		// Only now, so that the sites to probe are those that the next cells should have.
+		r.scout.explore(v, group.Cell(number, serial+1))
+	}
+	return lacking <= 0 && creating == 0
 }
 
 // recordMoves enters the homes that the region's cells serve under a newer epoch.

@@ -76,6 +76,11 @@ func newView(now time.Time, atlas directory.Atlas, own *wire.Map, base *topology
 
 func (v *view) isRoot() bool { return group.ID(v.own.Group) == group.Root }
 
+// healthy reports whether each of the parent's groups has a leader, and all the voters wished for it.
+func (v *view) healthy() bool {
+	return !slices.ContainsFunc(v.own.Quorums, func(q *wire.Quorum) bool { return !sameSites(probe.Able(v.leaders[group.ID(q.Group)]), q.Wish) })
+}
+
 // home is the region that one of the parent's groups should be led from.
 func (v *view) home(id group.ID) string {
 	if id == group.Root {

@@ -13,6 +13,7 @@ import (
 	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -225,4 +226,31 @@ func TestNewCellsGetNewHomes(t *testing.T) {
 	if got := fmt.Sprint(group.ID(homes["a"].GetGroup()), group.ID(homes["b"].GetGroup())); got != "cell-1-2 cell-1-3" {
 		t.Fatal(got)
 	}
+}
+
+func TestAnUpgradedFleetGetsTheLayoutOfANewOne(t *testing.T) {
+	base := topologytest.Reference(3, 60)
+	base.Settings.SitesPerCell = formerSitesPerCell
+	f := newFleet(t, base)
+	f.requireRest()
+
+	f.stop(f.groups[group.Root].voters[4])
+	f.commit(group.Root, &wire.Change{Settings: &wire.PlacementSettings{SitesPerCell: formerSitesPerCell, VoterSpread: "2-2-1"}})
+	f.run(awayAfter)
+	require.False(t, f.atlas.Root().Settings.Revised, "a site has yet to be upgraded")
+	clear(f.downSince)
+	f.run(5 * time.Minute)
+	f.requireVoters(5)
+	f.requireRest()
+
+	successors, replicas := map[string]int{}, map[string]int{}
+	for _, quorum := range f.atlas.Map(group.Region(1)).Quorums {
+		_, successor := placement.Succession(base, quorum.Wish)
+		successors[successor]++
+		for _, site := range quorum.Wish {
+			replicas[site]++
+		}
+	}
+	require.Equal(t, map[string]int{"r1": 6, "r2": 6}, successors)
+	require.GreaterOrEqual(t, len(replicas), 57, "of 60 replicas that fail over together")
 }

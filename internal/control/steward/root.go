@@ -10,6 +10,9 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
+// formerSitesPerCell was the default of 0.3.0, which saved it as if it had been chosen.
+const formerSitesPerCell = 20
+
 // planRoot works out the root quorum's next change.
 func (r *repairer) planRoot(v *view) *wire.Change {
 	change := &wire.Change{Version: v.own.Version}
@@ -19,7 +22,7 @@ func (r *repairer) planRoot(v *view) *wire.Change {
 			return change
 		}
 	}
-	change.Quorums = r.plan(v)
+	change.Quorums, change.Settings = r.plan(v), r.revisedSettings(v)
 
 	parents := map[uint64]group.ID{}
 	for _, placed := range v.atlas.Groups() {
@@ -32,6 +35,19 @@ func (r *repairer) planRoot(v *view) *wire.Change {
 		}
 	}
 	return change
+}
+
+// revisedSettings gives an upgraded fleet today's defaults, or returns nil. It waits until every
+// parent has all its voters and the maps are calm, which suggests that the upgrade is over.
+func (r *repairer) revisedSettings(v *view) *wire.PlacementSettings {
+	if v.own.Settings.GetRevised() || !v.healthy() || v.now.Sub(r.calmSince) < calmFor {
+		return nil
+	}
+	settings := v.staying.Settings
+	if settings.SitesPerCell == formerSitesPerCell {
+		settings.SitesPerCell = 0
+	}
+	return directory.SettingsEntry(settings.WithDefaults())
 }
 
 // vacated reports whether a retiring region's cells have been adopted and its sites hold no replicas.

@@ -65,7 +65,7 @@ func RegionEntry(id group.ID, region topology.Region) *wire.RegionEntry {
 
 // SettingsEntry is the settings as the root's map holds them.
 func SettingsEntry(settings topology.Settings) *wire.PlacementSettings {
-	return &wire.PlacementSettings{SitesPerCell: uint32(settings.SitesPerCell), VoterSpread: settings.VoterSpread}
+	return &wire.PlacementSettings{SitesPerCell: uint32(settings.SitesPerCell), VoterSpread: settings.VoterSpread, Revised: true}
 }
 
 // Charter is what each founder of a group starts from.
