@@ -128,7 +128,9 @@ type PoolMember struct {
 	// The cells in which the session may hold leases.
 	Holding []uint64 `protobuf:"varint,4,rep,packed,name=holding,proto3" json:"holding,omitempty"`
 	// The plan that the session follows now, which a new surveyor carries on from.
-	Plan          *StandbyPlan `protobuf:"bytes,5,opt,name=plan,proto3" json:"plan,omitempty"`
+	Plan *StandbyPlan `protobuf:"bytes,5,opt,name=plan,proto3" json:"plan,omitempty"`
+	// The keys that the session may hold, or empty for all.
+	Prefixes      []string `protobuf:"bytes,6,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +196,13 @@ func (x *PoolMember) GetHolding() []uint64 {
 func (x *PoolMember) GetPlan() *StandbyPlan {
 	if x != nil {
 		return x.Plan
+	}
+	return nil
+}
+
+func (x *PoolMember) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
 	}
 	return nil
 }
@@ -439,14 +448,15 @@ const file_wire_standby_proto_rawDesc = "" +
 	"invitation\x12K\n" +
 	"\x11invitation_answer\x18\x05 \x01(\v2\x1e.kestrel.wire.InvitationAnswerR\x10invitationAnswer\x12\x0e\n" +
 	"\x02to\x18\x06 \x01(\tR\x02to\x12\x16\n" +
-	"\x06origin\x18\a \x01(\tR\x06origin\"\xa2\x01\n" +
+	"\x06origin\x18\a \x01(\tR\x06origin\"\xbe\x01\n" +
 	"\n" +
 	"PoolMember\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\rR\bcapacity\x12\x1b\n" +
 	"\thome_cell\x18\x03 \x01(\x04R\bhomeCell\x12\x18\n" +
 	"\aholding\x18\x04 \x03(\x04R\aholding\x12-\n" +
-	"\x04plan\x18\x05 \x01(\v2\x19.kestrel.wire.StandbyPlanR\x04plan\"]\n" +
+	"\x04plan\x18\x05 \x01(\v2\x19.kestrel.wire.StandbyPlanR\x04plan\x12\x1a\n" +
+	"\bprefixes\x18\x06 \x03(\tR\bprefixes\"]\n" +
 	"\vStandbyPlan\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05cells\x18\x02 \x03(\x04R\x05cells\x12\x1e\n" +

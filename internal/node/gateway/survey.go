@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/core/liveness/relays"
 	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/core/standby"
 	"example.com/kestrel/internal/node/route"
@@ -20,6 +19,10 @@ const (
 	// slowest before it plans with what it has.
 	surveyPeriod = time.Second
 	surveyWait   = 400 * time.Millisecond
+	// In a survey of more than manyCells, those that other regions lead and succeed are asked only
+	// every restPeriod, for as long as all their records have owners.
+	manyCells  = 16
+	restPeriod = 3 * surveyPeriod
 	// surveyPause is the least time between two surveys, when new members keep arriving.
 	surveyPause = 200 * time.Millisecond
 	// enrolmentLasts is how long a member that is no longer reported stays in the plans.
@@ -41,6 +44,9 @@ type enrolment struct {
 // census is a cell's latest account of its pools, and the one before.
 type census struct {
 	pools, before map[string]*wire.Stats_Pool
+	homes         []*wire.HomeState
+	// restsUntil is when the cell is next worth asking.
+	restsUntil time.Time
 }
 
 // surveyor plans the standbys of the pool members that report to it, normally a whole region's.
@@ -111,7 +117,7 @@ func (v *surveyor) run(ctx context.Context) {
 		if cells := v.scope(time.Now()); len(cells) > 0 {
 			again = time.After(surveyPeriod)
 			pause := time.After(surveyPause)
-			v.survey(cells)
+			v.survey(v.due(cells, time.Now()))
 			v.replan(cells)
 			select {
 			case <-ctx.Done():
@@ -148,6 +154,12 @@ func (v *surveyor) scope(now time.Time) []group.ID {
 	})
 }
 
+func (v *surveyor) due(cells []group.ID, now time.Time) []group.ID {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(cells), func(cell group.ID) bool { return len(cells) > manyCells && now.Before(v.cells[cell].restsUntil) })
+}
+
 // survey asks the nearest replica of each cell for its pools. A late answer serves the next plan.
 func (v *surveyor) survey(cells []group.ID) {
 	answers := make(chan struct{}, len(cells))
@@ -159,7 +171,7 @@ func (v *surveyor) survey(cells []group.ID) {
 				return
 			}
 			if answer, err := response.Answer(); err == nil {
-				v.record(cell, answer.GetStats().GetPools())
+				v.record(cell, answer.GetStats())
 			}
 		})
 	}
@@ -173,102 +185,19 @@ func (v *surveyor) survey(cells []group.ID) {
 	}
 }
 
-func (v *surveyor) record(cell group.ID, pools []*wire.Stats_Pool) {
-	byName := map[string]*wire.Stats_Pool{}
-	for _, pool := range pools {
-		byName[pool.Name] = pool
+func (v *surveyor) record(cell group.ID, stats *wire.Stats) {
+	fleet, now := v.config.Topology(), time.Now()
+	c := census{pools: map[string]*wire.Stats_Pool{}, homes: stats.GetHomes()}
+	for _, pool := range stats.GetPools() {
+		c.pools[pool.Name] = pool
 	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.cells[cell], v.heardAt = census{pools: byName, before: v.cells[cell].pools}, time.Now()
-}
-
-// replan works out every pool's plans and sends those that have changed.
-func (v *surveyor) replan(cells []group.ID) {
-	fleet := v.config.Topology()
-	carriers := relays.Of(fleet, fleet.RegionOf(v.config.Site)).Busy()
-	v.mu.Lock()
-	if time.Now().Before(v.planFrom) {
-		v.mu.Unlock()
-		return
-	}
-	pools := map[string]map[uint64]*standby.Member{}
-	for session, e := range v.members {
-		if pools[e.Pool] == nil {
-			pools[e.Pool] = map[uint64]*standby.Member{}
-		}
-		pools[e.Pool][session] = &standby.Member{
-			Session: session, Capacity: int(e.Capacity), Site: e.site, Relays: slices.Contains(carriers, e.site),
-			Home: group.ID(e.HomeCell), Inherited: map[group.ID]int{}, Current: e.plan,
-		}
-	}
-	censuses := maps.Clone(v.cells)
-	v.mu.Unlock()
-
-	for pool, bySession := range pools {
-		demands := make([]standby.Demand, len(cells))
-		for i, cell := range cells {
-			demands[i] = v.demand(cell, censuses[cell].pools[pool], censuses[cell].before[pool], bySession)
-		}
-		var members []standby.Member
-		for _, member := range bySession {
-			members = append(members, *member)
-		}
-		v.publish(members, standby.Plans(members, demands))
-	}
-}
-
-// demand sums up a cell's account of a pool, and notes in members what each holds there. A member
-// that is being drained is taken out, so that its plan stays as it is.
-func (v *surveyor) demand(cell group.ID, pool, before *wire.Stats_Pool, members map[uint64]*standby.Member) standby.Demand {
-	fleet := v.config.Topology()
 	voters, _ := v.config.Caller.Table().Voters(cell)
 	leads, succeeds := placement.Succession(fleet, voters)
-	d := standby.Demand{Cell: cell, Region: leads, Voters: voters, Records: int(pool.GetRecords())}
-	switch fleet.RegionOf(v.config.Site) {
-	case leads:
-		d.Role = standby.Leads
-	case succeeds:
-		d.Role = standby.Succeeds
+	if here := fleet.RegionOf(v.config.Site); here != leads && here != succeeds && stats.GetOrphans() == 0 {
+		c.restsUntil = now.Add(restPeriod - surveyPeriod/2)
 	}
-	room := 0
-	for _, r := range pool.GetRooms() {
-		d.Largest = max(d.Largest, int(r.Held))
-		region := fleet.RegionOf(r.Site)
-		if region != leads {
-			d.Abroad += int(r.Held)
-		}
-		if r.Draining {
-			delete(members, r.Session)
-			continue
-		}
-		free := max(int(r.Capacity)-int(r.Inherited), 0)
-		if room += free; region == succeeds && free > 0 {
-			d.SuccessorRoom, d.SuccessorHeirs = d.SuccessorRoom+free, d.SuccessorHeirs+1
-		}
-		if member := members[r.Session]; member != nil && r.Held > 0 {
-			member.Holding, member.Inherited[cell] = append(member.Holding, cell), int(r.Inherited)
-		}
-	}
-	// Orphans that the cell has room for and is still dealing out need no help.
-	if orphans := int(pool.GetOrphans()); orphans > room || pool.GetOrphans() == before.GetOrphans() {
-		d.Starved = orphans
-	}
-	d.Records = max(d.Records, d.Starved)
-	return d
-}
-
-func (v *surveyor) publish(members []standby.Member, plans []standby.Plan) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	changed := map[string][]*wire.StandbyPlan{}
-	for i, member := range members {
-		if e := v.members[member.Session]; e != nil && (e.plan == nil || !maps.Equal(e.plan, plans[i])) {
-			e.plan = plans[i]
-			changed[e.site] = append(changed[e.site], encodePlan(member.Session, e.plan))
-		}
-	}
-	for site, plans := range changed {
-		sendMessage(v.config.Network, site, &wire.StandbyMessage{FromSurveyor: true, Plans: plans})
-	}
+	c.before = v.cells[cell].pools
+	v.cells[cell], v.heardAt = c, now
 }

@@ -1,0 +1,156 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/liveness/relays"
+	"example.com/kestrel/internal/core/placement"
+	"example.com/kestrel/internal/core/standby"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// team is the members of a pool that may hold the same keys, and so can do each other's standing by.
+type team struct {
+	members map[uint64]*standby.Member
+	// prefixes has those of all members.
+	prefixes map[string]bool
+}
+
+// teamName tells teams apart. It leaves out the keys of a member's own site, with whose cell it stands by anyway.
+func teamName(e *enrolment) string {
+	shared := slices.DeleteFunc(slices.Clone(e.Prefixes), func(prefix string) bool { return strings.HasPrefix(prefix, e.site+"/") })
+	slices.Sort(shared)
+	return strings.Join(shared, "\n")
+}
+
+// reaches reports whether a member may hold some key of these homes.
+func (t *team) reaches(homes []*wire.HomeState) bool {
+	for prefix := range t.prefixes {
+		within := func(home *wire.HomeState) bool {
+			return home.Phase != wire.HomeState_MOVED && (strings.HasPrefix(home.Name, prefix) || strings.HasPrefix(prefix, home.Name+"/"))
+		}
+		if strings.HasPrefix(prefix, limits.AnyHome) || slices.ContainsFunc(homes, within) {
+			return true
+		}
+	}
+	return len(t.prefixes) == 0
+}
+
+// teams sorts the members by pool and by team.
+func (v *surveyor) teams() map[string]map[string]*team {
+	fleet := v.config.Topology()
+	carriers := relays.Of(fleet, fleet.RegionOf(v.config.Site)).Busy()
+	pools := map[string]map[string]*team{}
+	for session, e := range v.members {
+		if pools[e.Pool] == nil {
+			pools[e.Pool] = map[string]*team{}
+		}
+		name := teamName(e)
+		if pools[e.Pool][name] == nil {
+			pools[e.Pool][name] = &team{members: map[uint64]*standby.Member{}, prefixes: map[string]bool{}}
+		}
+		t := pools[e.Pool][name]
+		for _, prefix := range e.Prefixes {
+			t.prefixes[prefix] = true
+		}
+		t.members[session] = &standby.Member{
+			Session: session, Capacity: int(e.Capacity), Site: e.site, Relays: slices.Contains(carriers, e.site),
+			Home: group.ID(e.HomeCell), Inherited: map[group.ID]int{}, Current: e.plan,
+		}
+	}
+	return pools
+}
+
+// replan works out every pool's plans and sends those that have changed.
+func (v *surveyor) replan(cells []group.ID) {
+	v.mu.Lock()
+	if time.Now().Before(v.planFrom) {
+		v.mu.Unlock()
+		return
+	}
+	pools, censuses := v.teams(), maps.Clone(v.cells)
+	v.mu.Unlock()
+
+	for pool, teams := range pools {
+		for _, t := range teams {
+			demands := make([]standby.Demand, len(cells))
+			for i, cell := range cells {
+				c := censuses[cell]
+				d := v.demand(cell, c.pools[pool], c.before[pool], t.members)
+				if !t.reaches(c.homes) {
+					d.Records, d.Starved = 0, 0
+				}
+				// The successor's heirs may all be of another team.
+				if len(teams) > 1 {
+					d.SuccessorHeirs = 0
+				}
+				demands[i] = d
+			}
+			var members []standby.Member
+			for _, member := range t.members {
+				members = append(members, *member)
+			}
+			v.publish(members, standby.Plans(members, demands))
+		}
+	}
+}
+
+// demand sums up a cell's account of a pool, and notes in members what each holds there. A member
+// that is being drained is taken out, so that its plan stays as it is.
+func (v *surveyor) demand(cell group.ID, pool, before *wire.Stats_Pool, members map[uint64]*standby.Member) standby.Demand {
+	fleet := v.config.Topology()
+	voters, _ := v.config.Caller.Table().Voters(cell)
+	leads, succeeds := placement.Succession(fleet, voters)
+	d := standby.Demand{Cell: cell, Region: leads, Voters: voters, Records: int(pool.GetRecords())}
+	switch fleet.RegionOf(v.config.Site) {
+	case leads:
+		d.Role = standby.Leads
+	case succeeds:
+		d.Role = standby.Succeeds
+	}
+	room := 0
+	for _, r := range pool.GetRooms() {
+		d.Largest = max(d.Largest, int(r.Held))
+		region := fleet.RegionOf(r.Site)
+		if region != leads {
+			d.Abroad += int(r.Held)
+		}
+		if r.Draining {
+			delete(members, r.Session)
+			continue
+		}
+		free := max(int(r.Capacity)-int(r.Inherited), 0)
+		if room += free; region == succeeds && free > 0 {
+			d.SuccessorRoom, d.SuccessorHeirs = d.SuccessorRoom+free, d.SuccessorHeirs+1
+		}
+		if member := members[r.Session]; member != nil && r.Held > 0 {
+			member.Holding, member.Inherited[cell] = append(member.Holding, cell), int(r.Inherited)
+		}
+	}
+	// Orphans that the cell has room for and is still dealing out need no help.
+	if orphans := int(pool.GetOrphans()); orphans > room || pool.GetOrphans() == before.GetOrphans() {
+		d.Starved = orphans
+	}
+	d.Records = max(d.Records, d.Starved)
+	return d
+}
+
+func (v *surveyor) publish(members []standby.Member, plans []standby.Plan) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	changed := map[string][]*wire.StandbyPlan{}
+	for i, member := range members {
+		if e := v.members[member.Session]; e != nil && (e.plan == nil || !maps.Equal(e.plan, plans[i])) {
+			e.plan = plans[i]
+			changed[e.site] = append(changed[e.site], encodePlan(member.Session, e.plan))
+		}
+	}
+	for site, plans := range changed {
+		sendMessage(v.config.Network, site, &wire.StandbyMessage{FromSurveyor: true, Plans: plans})
+	}
+}

@@ -1,0 +1,28 @@
+package gateway_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/net/auth"
+	"example.com/kestrel/internal/shared/limits"
+)
+
+func TestATenantFindsItsHeirAmongAnothersInThePool(t *testing.T) {
+	c := newCluster(t)
+	tenant := func(site, name string) string {
+		return c.addrFor(site, auth.Identity{Role: auth.RoleController, Name: name, Prefixes: []string{"*/" + name}})
+	}
+	crowd := tenant("r2-s1", "a")
+	for i := range 12 {
+		require.NoError(t, c.open(crowd, client.Controller{Name: fmt.Sprint("a", i), Pool: "pool", Capacity: 100}).WaitStandby(c.ctx))
+	}
+	heir := c.open(tenant("r2-s1", "b"), client.Controller{Name: "heir", Pool: "pool", Capacity: 100})
+	owner := c.open(tenant("r0-s1", "b"), client.Controller{Name: "owner", Pool: "pool", TTL: limits.DefaultTTL})
+	owner.hold("east/b", "value")
+	owner.client.Close()
+	require.Equal(t, "east/b", heir.awaitPush().Key())
+}
