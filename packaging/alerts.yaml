@@ -45,6 +45,27 @@ groups:
         annotations:
           summary: "A home is stuck on its way out of {{ $labels.group }}, and is not served. Its target cell needs a majority."
 
+      - alert: KestrelDiskNearReserve
+        expr: kestrel_disk_free_bytes < 1.5 * kestrel_disk_reserve_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is close to its reserve. Add space, or delete records."
+
+      - alert: KestrelDiskRefusesGrowth
+        expr: kestrel_disk_free_bytes < kestrel_disk_reserve_bytes
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has reached its reserve, so its cells refuse growth. Add space, or delete records."
+
+      - alert: KestrelKeysFillMemory
+        expr: kestrel_keys_bytes > 0.8 * kestrel_keys_limit_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has memory for few more records, and its cells will then refuse new ones."
+
       - alert: KestrelFailover
         # The series follows the cell's leader, so it is compared across nodes.
         expr: >-

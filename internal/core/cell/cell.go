@@ -44,6 +44,8 @@ type Cell struct {
 	reportedTo       string
 	scanAt, repeatAt time.Duration
 	burst            burst
+	// rationing is set while a change of shortage is on its way to the log.
+	rationing bool
 	warden
 }
 
@@ -122,6 +124,9 @@ func (c *Cell) advance() time.Duration {
 	}
 	c.report()
 	if c.Leading() && c.judge() {
+		busy = true
+	}
+	if c.Leading() && c.ration() {
 		busy = true
 	}
 	if busy {

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -73,6 +74,8 @@ func (s *State) checkAcquire(h *home, acquire *wire.Acquire) *wire.Result {
 		return failure(wire.Code_FULL, "bundle %q would have more than %d records, which is the limit", acquire.Bundle, limits.BundleRecords)
 	case r == nil && len(s.records)+added > maxRecords:
 		return failure(wire.Code_FULL, "the cell has %d records, which is the limit", maxRecords)
+	case r == nil:
+		return cmp.Or(s.refuseRecord(), s.refuseGrowth(acquire.Create))
 	}
 	return nil
 }

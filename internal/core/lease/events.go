@@ -50,10 +50,22 @@ func (s *State) emit(kind wire.Event_Kind, r *record, value []byte) {
 	log.bytes += e.size()
 	s.changed[homeTopic(h.Name)] = struct{}{}
 	for log.bytes > maxEventBytes || log.volume-log.order.Front().volume >= maxPinnedBytes {
-		if oldest := log.order.PopFront().home; oldest.events.Len() > 0 {
-			log.bytes -= oldest.events.PopFront().size()
-		}
+		log.dropOldest()
 	}
+}
+
+func (log *eventLog) dropOldest() {
+	if oldest := log.order.PopFront().home; oldest.events.Len() > 0 {
+		log.bytes -= oldest.events.PopFront().size()
+	}
+}
+
+// held is about how much memory the events keep, in themselves or in their log entries.
+func (log *eventLog) held() int {
+	if log.order.Len() == 0 {
+		return 0
+	}
+	return max(log.bytes, log.order.Back().volume-log.order.Front().volume)
 }
 
 func (log *eventLog) forget(h *home) {

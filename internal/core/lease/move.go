@@ -184,6 +184,9 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 	case page.Restore != h.Restoring || step.Epoch != h.Epoch || h.Phase != wire.HomeState_INSTALLING || page.After != h.Installed:
 		return &wire.Result{}
 	}
+	if refusal := s.refusePage(); refusal != nil && len(page.Records) > 0 {
+		return refusal
+	}
 	copies := pageCopies{names: map[string]string{}, sessions: map[uint64]*wire.Claim{}}
 	for _, saved := range page.Records {
 		r := s.create(h, saved.Key)

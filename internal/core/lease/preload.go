@@ -7,6 +7,8 @@ const maxPreloadedBytes = 48 << 20
 type preloaded struct {
 	values map[*record][]byte
 	bytes  int
+	// lacks is how much of maxPreloadedBytes the node cannot spare.
+	lacks int
 	// next is how far each session's records have been read.
 	next map[*session]uint64
 }
@@ -23,7 +25,7 @@ func (s *State) Preload(id SessionID, count int) (seen int) {
 		p.values, p.next = map[*record][]byte{}, map[*session]uint64{}
 	}
 	c.records.AscendGreaterOrEqual(&record{position: p.next[c]}, func(r *record) bool {
-		if seen == count || p.bytes >= maxPreloadedBytes {
+		if seen == count || p.bytes >= maxPreloadedBytes-p.lacks {
 			return false
 		}
 		value := s.value(r)

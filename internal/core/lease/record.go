@@ -45,6 +45,8 @@ type record struct {
 	provisional bool
 
 	unsaved, removed bool
+	// size is that of the value.
+	size uint32
 }
 
 type claim struct {
@@ -83,6 +85,7 @@ func (s *State) create(h *home, key string) *record {
 	s.records[r.key] = r
 	s.ordered.ReplaceOrInsert(r)
 	h.Records++
+	s.sizes.keys += len(key)
 	return r
 }
 
@@ -93,6 +96,8 @@ func (s *State) remove(r *record) {
 	r.removed = true
 	s.ordered.Delete(r)
 	r.home.Records--
+	s.sizes.keys -= len(r.key)
+	s.resize(r, 0)
 	s.table.Delete(r.valueKey)
 	s.table.Delete(recordPrefix + r.key)
 }
@@ -117,6 +122,7 @@ func (s *State) value(r *record) []byte {
 // setValue keeps a value out of the table until the next checkpoint, which a later one may overtake.
 func (s *State) setValue(r *record, value []byte) {
 	delete(s.preloaded.values, r)
+	s.resize(r, len(value))
 	if r.written = value; value == nil {
 		r.written = []byte{}
 	}

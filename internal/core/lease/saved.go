@@ -111,7 +111,7 @@ func (r *record) save() *wire.SavedRecord {
 		Version: r.version, Fence: uint64(r.fence), Sequence: r.sequence, Bundle: r.bundle, Pool: r.pool, Origin: r.origin,
 		Position: r.position, Quiet: r.quiet, Repeated: r.repeated, Inherited: r.inherited, Recalled: r.recalled,
 		Successor: uint64(r.next.to), Bequeathed: r.next.inherits, Handed: r.next.handed, Orphan: r.orphan, Owner: r.owner.save(),
-		Acquired: r.acquired, Provisional: r.provisional, LastOwner: uint64(r.lastOwner), Gathering: r.gathering,
+		Acquired: r.acquired, Provisional: r.provisional, LastOwner: uint64(r.lastOwner), Gathering: r.gathering, ValueBytes: &r.size,
 	}
 	for _, waiter := range r.queue {
 		saved.Queue = append(saved.Queue, waiter.save())
@@ -164,6 +164,9 @@ func (s *State) Load(table replica.Table, scan replica.Scanner) error {
 		scan(homePrefix, s.loadHome), scan(sessionPrefix, s.loadSession),
 		scan(recordPrefix, s.loadRecord), scan(receiptPrefix, s.loadReceipts),
 	)
+	if err == nil && len(s.unsaved.records) > 0 {
+		err = scan(valuePrefix, s.loadSize)
+	}
 	s.index = s.saved.Index
 	// A snapshot may hide the arrival of a home, which would have restarted some timers.
 	for _, c := range s.attached {
@@ -203,6 +206,9 @@ func (s *State) loadRecord(key string, value []byte) error {
 		return fmt.Errorf("record %q has no home, or a fence above the cell's counter", key)
 	}
 	r := s.create(h, key)
+	if s.resize(r, int(saved.GetValueBytes())); saved.ValueBytes == nil && saved.Version > 0 {
+		s.unsaved.record(r)
+	}
 	if s.restore(r, saved); !h.serving() {
 		return nil
 	}
@@ -218,6 +224,14 @@ func (s *State) loadRecord(key string, value []byte) error {
 		r.queue = append(r.queue, savedWaiter(claim{c, waiter.Acquire}, waiter))
 	}
 	s.link(r)
+	return nil
+}
+
+// loadSize is for the records that 0.3.0 saved without their values' sizes.
+func (s *State) loadSize(key string, value []byte) error {
+	if r := s.records[key[len(valuePrefix):]]; r != nil {
+		s.resize(r, len(value))
+	}
 	return nil
 }
 

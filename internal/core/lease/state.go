@@ -53,6 +53,7 @@ type State struct {
 	events    eventLog
 	unsaved   unsaved
 	preloaded preloaded
+	sizes     sizes
 	changed   map[string]struct{}
 	// pushed is set when a session's stream has grown.
 	pushed bool
@@ -85,6 +86,9 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 		if wantAnswer {
 			results.Results = append(results.Results, s.complete(operation, result))
 		}
+	}
+	if command.Shortage != nil {
+		s.setShortage(command.Shortage)
 	}
 	if command.KeepAll {
 		s.saved.Round = index

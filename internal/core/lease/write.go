@@ -91,6 +91,9 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 			refusal.Versions = versions
 		}
 	}
+	if refusal == nil {
+		refusal = s.refuseGrowth(mutations)
+	}
 	if refusal != nil {
 		return refusal
 	}
@@ -126,5 +129,6 @@ func (s *State) delete(r *record, tellOwner bool) {
 	}
 	s.table.Delete(r.valueKey)
 	r.version, r.written = 0, nil
+	s.resize(r, 0)
 	s.vacate(r, false)
 }

@@ -21,15 +21,8 @@ type applying struct {
 	spent int
 }
 
-func batchBytes(batch *raftpb.Message) (bytes int) {
-	for _, entry := range batch.Entries {
-		bytes += len(entry.Data) + entryOverheadBytes
-	}
-	return bytes
-}
-
 func (a *applying) queue(batch *raftpb.Message) {
-	a.batches, a.bytes = append(a.batches, batch), a.bytes+batchBytes(batch)
+	a.batches, a.bytes = append(a.batches, batch), a.bytes+entriesBytes(batch.Entries)
 }
 
 // goesOn reports whether the turn has work left to do. A long queue ignores the budget: only a
@@ -59,7 +52,7 @@ func (r *Replica) drainWithin(budget int) {
 		if a.done < len(batch.Entries) {
 			return
 		}
-		a.batches[0], a.batches, a.done, a.bytes = nil, a.batches[1:], 0, a.bytes-batchBytes(batch)
+		a.batches[0], a.batches, a.done, a.bytes = nil, a.batches[1:], 0, a.bytes-entriesBytes(batch.Entries)
 		r.deliver(batch.Responses)
 		if resumed {
 			// The queries that waited for this batch must not wait for the next as well.

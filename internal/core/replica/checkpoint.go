@@ -24,6 +24,10 @@ const (
 	minCheckpointGap     = 5 * time.Second
 	maxCheckpointsJoined = 24
 	maxExpectedChanges   = 1 << 18
+	// A small state is saved sooner, so that its log does not dwarf it, but not for less log than this.
+	// So is one that has lost this much, and this part of its size, so that the disk gets the space back.
+	minCheckpointBytes = 1 << 20
+	shrinkParts        = 8
 	// Behind its checkpoint a replica keeps at most this many checkpoints' worth of log in memory,
 	// and a leader the second figure for a live follower that stands still.
 	checkpointsKept, maxCheckpointsKept = 4, 48
@@ -40,8 +44,8 @@ type table struct {
 	saving *changeSet
 
 	saved *wire.Checkpoint
-	// unsavedBytes is the log since the newest checkpoint, and savingBytes the log that one covers,
-	// up to the most that is joined on purpose.
+	// unsavedBytes is the log since the newest checkpoint, and savingBytes the log that one covers
+	// while it is being written.
 	unsavedBytes, savingBytes int
 	takenAt                   time.Duration
 	// waiting runs after the next checkpoint.
@@ -115,9 +119,14 @@ func (t *table) Delete(key string) { t.changes.set(key, nil) }
 
 // take starts a checkpoint, and returns its changes in no order.
 func (t *table) take() []Change {
-	t.savingBytes = min(t.unsavedBytes, maxCheckpointsJoined*defaultCheckpointBytes)
+	t.savingBytes = t.unsavedBytes
 	t.saving, t.changes, t.unsavedBytes = new(t.changes), changeSet{expected: min(len(t.changes.list), maxExpectedChanges)}, 0
 	return t.saving.list
+}
+
+// finish ends a checkpoint.
+func (t *table) finish(checkpoint *wire.Checkpoint) {
+	t.saving, t.savingBytes, t.saved = nil, 0, checkpoint
 }
 
 func (r *Replica) scanner(view View) Scanner {
@@ -143,14 +152,20 @@ func (r *Replica) checkpointDue() bool {
 	if len(t.waiting) > 0 || t.saved.Membership.Index < r.membership.Index {
 		return true
 	}
+	f := &r.footprint
+	threshold := min(r.CheckpointBytes, max(f.live/2, f.Slack, minCheckpointBytes))
 	// Replicas that share a disk should not all save at once.
-	threshold := r.CheckpointBytes + int(r.origin%uint64(r.CheckpointBytes))/2
-	if r.now-t.takenAt < minCheckpointGap {
+	threshold += int(r.origin%uint64(threshold)) / 2
+	switch {
+	case r.now-t.takenAt < minCheckpointGap:
 		threshold *= maxCheckpointsJoined
-	} else if r.now-r.election.termAt < calmAfterElection {
+	case f.Hushed || r.now-r.election.termAt < calmAfterElection:
 		threshold *= maxCheckpointsPutOff
+	case f.live > 0 && r.hasState() && f.savedLive-f.live > max(minCheckpointBytes, min(f.live/shrinkParts, f.Disk)):
+		return true
 	}
-	return t.unsavedBytes >= threshold
+	// One checkpoint is written while the next one's log builds up.
+	return t.unsavedBytes >= min(threshold, r.unsavedLimit()/2)
 }
 
 // maybeCheckpoint starts a checkpoint if one is due, and returns when to call it again.
@@ -161,13 +176,12 @@ func (r *Replica) maybeCheckpoint() time.Duration {
 	if gradual, ok := r.machine.(Gradual); ok && gradual.SaveSome() {
 		return r.now
 	}
-	r.machine.Save()
-	generation, waiting := r.table.generation, r.table.waiting
-	r.table.waiting, r.table.takenAt = nil, r.now
-	checkpoint := &wire.Checkpoint{Index: r.applied, Term: r.appliedTerm, Membership: r.membership.Membership, Format: uint32(CurrentFormat)}
-	r.Disk.Save(StateWrite{Generation: generation, Changes: r.table.take(), Checkpoint: checkpoint, Live: true}, func() {
+	waiting := r.table.waiting
+	r.table.waiting = nil
+	write := r.takeCheckpoint()
+	r.Disk.Save(write, func() {
 		previous := r.table.saved.Index
-		r.table.saving, r.table.saved = nil, checkpoint
+		r.table.finish(write.Checkpoint)
 		r.compact(previous)
 		for _, then := range waiting {
 			then()
@@ -176,25 +190,39 @@ func (r *Replica) maybeCheckpoint() time.Duration {
 	return never
 }
 
+func (r *Replica) takeCheckpoint() StateWrite {
+	r.machine.Save()
+	if sized, ok := r.machine.(Sized); ok {
+		r.footprint.savedLive = sized.Use().Saved
+	} else {
+		r.footprint.savedLive = 0
+	}
+	r.table.takenAt = r.now
+	checkpoint := &wire.Checkpoint{Index: r.applied, Term: r.appliedTerm, Membership: r.membership.Membership, Format: uint32(CurrentFormat)}
+	return StateWrite{Generation: r.table.generation, Changes: r.table.take(), Checkpoint: checkpoint, Live: true, LiveBytes: r.footprint.savedLive}
+}
+
 // compact drops the log in memory up to the previous checkpoint, or further if that lies far back,
-// but spares what a live follower needs.
+// but spares what a live follower needs while there is room for it.
 func (r *Replica) compact(previous uint64) {
 	wanted, awaited := r.logNeeded()
 	first, _ := r.log.FirstIndex()
-	if first > r.table.saved.Index {
+	kept := &r.footprint.kept
+	if *kept = 0; first > r.table.saved.Index {
 		return
 	}
 	entries, err := r.log.Entries(first, r.table.saved.Index+1, math.MaxUint64)
 	must(err)
-	size := 0
+	// Leaving some room spares the next calls this work.
+	limit := r.keptLimit() / 8 * 7
 	for _, entry := range slices.Backward(entries) {
-		index := entry.GetIndex()
-		spare := index <= previous || size >= checkpointsKept*r.CheckpointBytes
-		if spare && index <= min(wanted, awaited) || index <= awaited && size >= maxCheckpointsKept*r.CheckpointBytes || size >= r.HeldLogBytes {
+		index, size := entry.GetIndex(), len(entry.Data)+entryOverheadBytes
+		spare := index <= previous || *kept >= checkpointsKept*r.CheckpointBytes
+		if spare && index <= min(wanted, awaited) || index <= awaited && *kept >= maxCheckpointsKept*r.CheckpointBytes || *kept+size > limit {
 			must(r.log.Compact(index))
 			return
 		}
-		size += len(entry.Data) + entryOverheadBytes
+		*kept += size
 	}
 }
 

@@ -174,6 +174,7 @@ func (r *Replica) store(message *raftpb.Message) {
 	if n := len(message.Entries); n > 0 {
 		r.appended = message.Entries[n-1].GetIndex()
 	}
+	r.footprint.unapplied += entriesBytes(message.Entries)
 	r.noteBarriers(message.Entries)
 	synced := func() {
 		if installing {
@@ -237,6 +238,7 @@ func (r *Replica) apply(entry *raftpb.Entry) {
 	}
 	r.applied = entry.GetIndex()
 	r.table.unsavedBytes += len(entry.Data) + entryOverheadBytes
+	r.footprint.unapplied = max(r.footprint.unapplied-len(entry.Data)-entryOverheadBytes, 0)
 	r.volume += len(entry.Data)
 	r.steering.progressAt = r.now
 	if entry.GetTerm() > r.appliedTerm {

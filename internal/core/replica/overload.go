@@ -3,8 +3,6 @@ package replica
 import (
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"example.com/kestrel/internal/wire"
 )
 
@@ -14,12 +12,6 @@ const (
 	answerBytesPerTurn = 1 << 20
 	// A query that has waited this long for its turn is answered "busy", before its caller repeats it.
 	turnWait = time.Second
-
-	// The log stays in memory until a checkpoint has saved it. Once this much has built up behind a
-	// checkpoint, or as much as that checkpoint covers, large commands are answered "busy". After this
-	// much more, a follower takes no entries.
-	maxUnsavedBytes   = 64 << 20
-	largeCommandBytes = 64 << 10
 )
 
 // turns spreads the work of answering queries over calls of Advance.
@@ -60,17 +52,6 @@ func (r *Replica) takeTurns() time.Duration {
 	return r.now + time.Microsecond
 }
 
-// outran reports whether the log has outrun a checkpoint that is being written by more than a margin.
-func (r *Replica) outran(margin int) bool {
-	t := &r.table
-	return t.saving != nil && t.unsavedBytes > max(maxUnsavedBytes, t.savingBytes)+margin
-}
-
 func (r *Replica) tooBusyFor(command []byte) bool {
-	return r.proposals.bytes+len(command) > maxPendingBytes || len(command) > largeCommandBytes && r.outran(0)
-}
-
-// sheds reports whether to drop a message, which Raft takes for loss.
-func (r *Replica) sheds(message *raftpb.Message) bool {
-	return message.GetType() == raftpb.MsgApp && len(message.Entries) > 0 && r.outran(maxUnsavedBytes)
+	return r.proposals.bytes+len(command) > maxPendingBytes || !r.hasRoomFor(len(command))
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/kestrel/internal/wire"
 )
@@ -105,39 +104,4 @@ func TestABurstOfCommandsIsAppliedInTurns(t *testing.T) {
 		require.LessOrEqual(t, l.outcomes[wire.Reply_OK]-before, 2)
 		require.Less(t, turn, 40)
 	}
-}
-
-func TestLargeCommandsWaitForASlowCheckpoint(t *testing.T) {
-	l := newLoner(t)
-	write := func(command []byte) {
-		l.ask(&wire.Request{Command: command})
-		l.run(3, time.Millisecond)
-	}
-	l.slow = true
-	for range 200 {
-		write(mebibyte)
-	}
-	require.Less(t, l.outcomes[wire.Reply_OK], (maxUnsavedBytes+2*defaultCheckpointBytes)>>20)
-	require.Equal(t, 200, l.outcomes[wire.Reply_OK]+l.outcomes[wire.Reply_BUSY])
-
-	clear(l.outcomes)
-	write([]byte("small"))
-	l.slow = false
-	l.run(3, time.Millisecond)
-	write(mebibyte)
-	require.Equal(t, map[wire.Reply_Outcome]int{wire.Reply_OK: 2}, l.outcomes)
-}
-
-func TestEntriesAreShedFarBehindACheckpoint(t *testing.T) {
-	l := newLoner(t)
-	l.slow = true
-	for range (2*maxUnsavedBytes + 2*defaultCheckpointBytes) / largeCommandBytes {
-		l.ask(&wire.Request{Command: mebibyte[:largeCommandBytes]})
-		l.run(3, time.Millisecond)
-	}
-	entries := MessageFromWire(&wire.RaftMessage{Type: int32(raftpb.MsgApp), Entries: []*wire.Entry{{}}})
-	require.True(t, l.core.sheds(entries))
-	l.slow = false
-	l.run(3, time.Millisecond)
-	require.False(t, l.core.sheds(entries))
 }

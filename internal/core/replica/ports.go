@@ -24,6 +24,10 @@ type Config struct {
 	Tombstone *wire.Tombstone
 	// ExpiryNear, if set, reports whether a change of voters would now put off a session's expiry.
 	ExpiryNear func() bool
+	// Room is told what the replica holds, and says what it may. Nil stands for Ample.
+	Room func(Use) Room
+	// InflightBytes, if set, lowers how much log a leader sends to a follower ahead of its answers.
+	InflightBytes int
 	// CheckpointBytes is how much log builds up between checkpoints, ChunkBytes the size of a step and of one
 	// piece of a snapshot, and HeldLogBytes how much log a leader keeps for a follower that is
 	// catching up. Zero chooses the default; none changes any answer.
@@ -61,8 +65,17 @@ type Saved struct {
 	Identity *wire.Identity
 	// Proven says that the disk holds every write that it ever reported as synced.
 	Proven bool
-	// Entries continue the checkpoint of the identity's generation.
+	// Backlog, which may be nil, and then Entries continue the checkpoint of the identity's generation.
+	Backlog Backlog
 	Entries []*raftpb.Entry
+}
+
+// Backlog is committed log that is too long to hold in memory.
+type Backlog interface {
+	// Next returns the next piece, or nothing at the end.
+	Next() ([]*raftpb.Entry, error)
+	// Save returns once the write is synced.
+	Save(write StateWrite)
 }
 
 // LogWrite is an atomic change to the log.
@@ -91,6 +104,8 @@ type StateWrite struct {
 	Checkpoint *wire.Checkpoint
 	// Live says that the generation is the identity's, so the log up to the checkpoint may go.
 	Live bool
+	// LiveBytes is about the size of the whole state after the changes, or zero if that is unknown.
+	LiveBytes int
 }
 
 // Disk is a replica's storage. A failure of any kind stops the process. Writes of one kind finish

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -67,6 +68,7 @@ type Replica struct {
 
 	peers     []*peer
 	table     table
+	footprint footprint
 	election  election
 	ballot    ballot
 	steering  steering
@@ -86,6 +88,10 @@ func New(config Config, machine Machine, now time.Duration) (*Replica, error) {
 	config.CheckpointBytes = cmp.Or(config.CheckpointBytes, defaultCheckpointBytes)
 	config.ChunkBytes = cmp.Or(config.ChunkBytes, defaultChunkBytes)
 	config.HeldLogBytes = cmp.Or(config.HeldLogBytes, defaultHeldLogBytes)
+	config.InflightBytes = max(min(cmp.Or(config.InflightBytes, maxInflightBytes), maxInflightBytes), maxAppendBytes)
+	if config.Room == nil {
+		config.Room = Ample
+	}
 	r := &Replica{Config: config, machine: machine, now: now, lastTick: now - TickPeriod}
 	r.origin = r.randomID()
 	r.log.replica = r
@@ -96,6 +102,11 @@ func New(config Config, machine Machine, now time.Duration) (*Replica, error) {
 	if err := r.load(); err != nil {
 		return nil, err
 	}
+	if saved.Backlog != nil {
+		if err := r.replay(saved.Backlog); err != nil {
+			return nil, err
+		}
+	}
 	if !r.readsEntries(saved.Entries) {
 		return nil, r.halted
 	}
@@ -103,6 +114,7 @@ func New(config Config, machine Machine, now time.Duration) (*Replica, error) {
 		return nil, fmt.Errorf("load the log: %w", err)
 	}
 	r.noteBarriers(saved.Entries)
+	r.fit()
 	r.identity.Hollow = !r.remembers()
 	if !saved.Proven {
 		r.identity.Replica, r.identity.Lineage, r.identity.Vote, r.identity.Kept = r.randomID(), r.randomID(), 0, 0
@@ -164,6 +176,8 @@ func (r *Replica) load() error {
 		return fmt.Errorf("load the checkpoint: %w", err)
 	}
 	r.table.saved = checkpoint
+	// The disk learns the state's size, and can drop what a snapshot replaced, with the next checkpoint.
+	r.footprint.kept, r.footprint.savedLive = 0, math.MaxInt
 	r.applied, r.appliedTerm, r.barrier = checkpoint.Index, checkpoint.Term, 0
 	r.identity.Commit = max(r.identity.Commit, checkpoint.Index)
 	r.identity.Term = max(r.identity.Term, checkpoint.Term)
@@ -189,7 +203,7 @@ func (r *Replica) startRaft(term uint64) {
 		MaxCommittedSizePerReady:  maxUncommittedBytes,
 		MaxUncommittedEntriesSize: maxUncommittedBytes,
 		MaxInflightMsgs:           maxInflightAppends,
-		MaxInflightBytes:          maxInflightBytes,
+		MaxInflightBytes:          uint64(r.InflightBytes),
 		PreVote:                   true,
 		ReadOnlyOption:            raft.ReadOnlySafe,
 		StepDownOnRemoval:         true,
@@ -254,6 +268,7 @@ func (r *Replica) Advance() time.Duration {
 	r.drainWithin(r.turnBytes())
 	r.answerQueries()
 	next = min(next, r.takeTurns())
+	r.fit()
 	next = min(next, r.maybeCheckpoint())
 	if r.applying.spent = 0; len(r.applying.batches) > 0 {
 		next = r.now

@@ -31,7 +31,7 @@ func BenchmarkCheckpoints(b *testing.B) {
 		b.Run(fmt.Sprint(records), func(b *testing.B) {
 			dir := b.TempDir()
 			s, err := Open(Config{
-				Dir: dir, MarkFile: filepath.Join(dir, "mark"), Logger: slog.Default(),
+				Dir: dir, MarkFile: filepath.Join(dir, "mark"), Logger: slog.Default(), Shared: NewShared(dir, 256<<20, slog.Default()),
 				Finished: func(...func()) {}, Failed: func(err error) { panic(err) },
 			})
 			require.NoError(b, err)

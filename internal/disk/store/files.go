@@ -3,6 +3,7 @@ package store
 import (
 	"bufio"
 	"errors"
+	"os"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,15 +13,70 @@ import (
 // calls for each block.
 const tableWriteBytes = 256 << 10
 
-// tableFS is the file system, with larger writes to tables.
-type tableFS struct{ vfs.FS }
+// compactionCategory is how Pebble labels the files that its compactions write.
+const compactionCategory = "pebble-compaction"
 
-func (fs tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".sst") {
-		return file, err
+// tableFS is the file system, with larger writes to tables, and patience when the disk is full.
+type tableFS struct {
+	vfs.FS
+	node *Shared
+}
+
+func (fs tableFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
+	create := func() (err error) {
+		file, err = fs.FS.Create(name, category)
+		return err
+	}
+	// A compaction that waited would hold on to the last free space. It fails, and is tried again.
+	if category == compactionCategory {
+		err = create()
+		file = scratchFile{file, fs.node}
+	} else {
+		err = fs.node.whenRoom(create)
+		file = patientFile{file, fs.node}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !strings.HasSuffix(name, ".sst") {
+		return file, nil
 	}
 	return tableFile{file, bufio.NewWriterSize(file, tableWriteBytes)}, nil
+}
+
+func (fs tableFS) Link(from, to string) error {
+	return fs.node.whenRoom(func() error { return fs.FS.Link(from, to) })
+}
+
+func (fs tableFS) MkdirAll(dir string, mode os.FileMode) error {
+	return fs.node.whenRoom(func() error { return fs.FS.MkdirAll(dir, mode) })
+}
+
+// patientFile waits for room.
+type patientFile struct {
+	vfs.File
+	node *Shared
+}
+
+func (f patientFile) Write(data []byte) (written int, err error) {
+	err = f.node.whenRoom(func() error {
+		n, err := f.File.Write(data[written:])
+		written += n
+		return err
+	})
+	f.node.wrote(written)
+	return written, err
+}
+
+// scratchFile is a compaction's output, whose size the disk is about to get back.
+type scratchFile struct {
+	vfs.File
+	node *Shared
+}
+
+func (f scratchFile) Write(data []byte) (int, error) {
+	f.node.scratch.Add(int64(len(data)))
+	return f.File.Write(data)
 }
 
 // tableFile is a new table, which Pebble only appends to, syncs and closes.

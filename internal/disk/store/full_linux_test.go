@@ -1,6 +1,8 @@
 package store_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -25,59 +27,155 @@ import (
 
 const inNamespace = "KESTREL_TEST_MOUNTS"
 
-// The cluster has one node, so nothing but its own disk can bring a write back.
-func TestFullDiskStopsTheNodeAndLosesNothing(t *testing.T) {
+// onSmallDisk returns a cluster of one node, not yet started, so nothing but its own disk can bring a write
+// back. It returns nil where the test has run in another process.
+func onSmallDisk(t *testing.T, mebibytes int) *launch.Cluster {
 	t.Parallel()
 	if os.Getenv(inNamespace) == "" {
 		runWithOwnMounts(t)
-		return
+		return nil
 	}
 	cluster, err := launch.Create(launch.Spec{Dir: t.TempDir(), Binary: launchtest.Binary(t), Sites: []int{1}})
 	require.NoError(t, err)
-	site := cluster.Sites[0]
-	if err := syscall.Mount("tmpfs", site.DataDir, "tmpfs", 0, "size=24m"); err != nil {
+	dir := cluster.Sites[0].DataDir
+	if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, fmt.Sprintf("size=%dm", mebibytes)); err != nil {
 		t.Skipf("cannot mount a small file system: %v", errors.Join(err, cluster.Close()))
 	}
-	defer func() { require.NoError(t, errors.Join(cluster.Close(), syscall.Unmount(site.DataDir, 0))) }()
-	require.NoError(t, datadir.Format(site.DataDir))
-	ballast := filepath.Join(site.DataDir, "ballast")
+	t.Cleanup(func() {
+		setAside, err := filepath.Glob(filepath.Join(dir, "*", "*.corrupt"))
+		require.NoError(t, errors.Join(err, cluster.Close(), syscall.Unmount(dir, 0)))
+		require.Empty(t, setAside)
+	})
+	require.NoError(t, datadir.Format(dir))
+	return cluster
+}
 
-	const size = 100 << 10
-	var acknowledged []string
-	// The disk fills first under the log, and then with more room under a checkpoint or the log.
-	for round, room := range []int{1 << 20, 17 << 20} {
-		require.NoError(t, os.WriteFile(ballast, make([]byte, 24<<20-room), 0o600))
-		require.NoError(t, site.Start())
+func TestAFillingDiskRefusesGrowthUntilDeletesFreeIt(t *testing.T) {
+	cluster := onSmallDisk(t, 96)
+	if cluster == nil {
+		return
+	}
+	const size = 256 << 10
+	site := cluster.Sites[0]
+	require.NoError(t, site.Start())
+	launchtest.WaitReady(t, cluster)
+	session := open(t, site, client.Controller{Name: "writer"})
+	var leases []*client.Lease
+	var keys []string
+	grow := func() error {
+		key := fmt.Sprint("r0-s0/", len(keys))
+		lease, err := session.TryAcquire(t.Context(), key)
+		if err != nil {
+			return err
+		}
+		if _, err := lease.Put(t.Context(), value(key, size)); err != nil {
+			return errors.Join(err, lease.Delete(t.Context()))
+		}
+		leases, keys = append(leases, lease), append(keys, key)
+		return nil
+	}
+	err := grow()
+	for ; err == nil; err = grow() {
+		require.Less(t, len(keys), 96<<20/size)
+	}
+	require.ErrorIs(t, err, client.ErrRefused)
+	require.ErrorContains(t, err, "disk of site r0-s0 is nearly full")
+	require.Greater(t, len(keys)*size, 16<<20)
+
+	// Overwrites of more than the whole disk take no room for good.
+	for i := range 2 * 96 << 20 / size {
+		_, err := leases[i%len(keys)].Put(t.Context(), value(keys[i%len(keys)], size))
+		require.NoError(t, err)
+	}
+	requireValues(t, site, keys, size)
+	for _, lease := range leases {
+		require.NoError(t, lease.Delete(t.Context()))
+	}
+	target := len(keys) + len(keys)/2
+	await(t, "the space to come back", func() bool { return grow() == nil && len(keys) >= target })
+	require.True(t, site.Running())
+	require.NotContains(t, site.LogTail(), "no space left")
+}
+
+func TestADiskThatOthersFillStallsTheNodeAndLosesNothing(t *testing.T) {
+	cluster := onSmallDisk(t, 128)
+	if cluster == nil {
+		return
+	}
+	const size, count = 100 << 10, 20
+	site := cluster.Sites[0]
+	ballast := filepath.Join(site.DataDir, "ballast")
+	require.NoError(t, site.Start())
+	// The disk fills with no room left, and with room for some log but not for a checkpoint. The node is
+	// given room while it runs, and after it has crashed and started again on the full disk.
+	for round, test := range []struct {
+		room  int64
+		crash bool
+	}{{0, false}, {0, true}, {2 << 20, false}, {2 << 20, true}} {
 		launchtest.WaitReady(t, cluster)
 		c, err := client.Dial([]string{site.Addr}, client.WithTimeout(3*time.Second))
 		require.NoError(t, err)
 		session, err := c.Open(t.Context(), client.Controller{Name: "writer", TTL: 10 * time.Second})
 		require.NoError(t, err)
-		before := len(acknowledged)
-		for i := 0; site.Running(); i++ {
-			require.Less(t, i, 1000, "the node goes on although its disk is full")
-			if key := fmt.Sprintf("r0-s0/%d-%d", round, i); put(t, session, key, size) == nil {
-				acknowledged = append(acknowledged, key)
+		// Write number n goes to record n%count, and ends with n.
+		var leases [count]*client.Lease
+		write := func(n int) error {
+			lease := leases[n%count]
+			_, err := lease.Put(t.Context(), binary.BigEndian.AppendUint32(value(lease.Key(), size), uint32(n)))
+			return err
+		}
+		for n := range count {
+			await(t, "a new record", func() bool {
+				leases[n], err = session.TryAcquire(t.Context(), fmt.Sprintf("r0-s0/%d-%d", round, n))
+				return err == nil
+			})
+			await(t, "its first write", func() bool { return write(n) == nil })
+		}
+		fill(t, ballast, test.room)
+		failed := count
+		for ; write(failed) == nil; failed++ {
+			require.Less(t, failed, 5000, "the node goes on although its disk is full")
+			if failed%(10*count) == 0 {
+				fill(t, ballast, 0)
 			}
 		}
 		c.Close()
-		require.Greater(t, len(acknowledged), before)
-		require.Contains(t, site.LogTail(), "no space left on device")
-
-		// Starting on a disk that is still full may fail, and must do no harm.
-		require.NoError(t, site.Start())
-		time.Sleep(300 * time.Millisecond)
-		site.Kill()
+		require.True(t, site.Running())
+		await(t, "the cause in the log", func() bool { return strings.Contains(site.LogTail(), "no space left on device") })
+		if test.crash {
+			site.Kill()
+			require.NoError(t, site.Start())
+			time.Sleep(300 * time.Millisecond)
+			site.Kill()
+		}
 		require.NoError(t, os.Remove(ballast))
-		require.NoError(t, syscall.Mount("", site.DataDir, "", syscall.MS_REMOUNT, fmt.Sprintf("size=%dm", 24+round*64)))
-		require.NoError(t, site.Start())
+		if test.crash {
+			require.NoError(t, site.Start())
+		}
 		launchtest.WaitReady(t, cluster)
-		requireValues(t, site, acknowledged, size)
-		site.Stop()
+		reader := dial(t, site)
+		for n := failed - count; n < failed; n++ {
+			key := leases[n%count].Key()
+			record, err := reader.Get(t.Context(), key)
+			require.NoError(t, err)
+			require.True(t, bytes.HasPrefix(record.Value, value(key, size)))
+			last := int(binary.BigEndian.Uint32(record.Value[size:]))
+			require.True(t, last == n || last == failed && n%count == failed%count, "%s holds write %d, not %d", key, last, n)
+		}
 	}
-	setAside, err := filepath.Glob(filepath.Join(site.DataDir, "*", "*.corrupt"))
+}
+
+// fill grows a file until its disk has only so much room.
+func fill(t *testing.T, path string, room int64) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	require.NoError(t, err)
-	require.Empty(t, setAside)
+	defer file.Close()
+	for zeros := make([]byte, 1<<20); err == nil; {
+		_, err = file.Write(zeros)
+	}
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	info, err := file.Stat()
+	require.NoError(t, errors.Join(err, file.Truncate(info.Size()-room)))
 }
 
 func TestReplicaRunsWithoutRoomForItsMark(t *testing.T) {
@@ -96,6 +194,8 @@ func TestReplicaRunsWithoutRoomForItsMark(t *testing.T) {
 		Dir: t.TempDir(), MarkFile: filepath.Join(marks, "mark"), Logger: slog.New(slog.DiscardHandler),
 		Failed: func(err error) { panic(err) }, Finished: func(...func()) {},
 	}
+	config.Shared = store.NewShared(config.Dir, 64<<20, config.Logger)
+	defer config.Shared.Close()
 	for writes := range uint64(2) {
 		disk, err := store.Open(config)
 		require.NoError(t, err)

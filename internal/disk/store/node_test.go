@@ -170,3 +170,26 @@ func holds(pattern, key string) bool {
 		return bytes.Contains(data, value(key, 32))
 	})
 }
+
+func TestALogLargerThanItsShareOfMemoryIsReplayedInPieces(t *testing.T) {
+	t.Parallel()
+	const size, count = 256 << 10, 28
+	cluster := launchtest.Start(t, launch.Spec{Sites: []int{1}})
+	site := cluster.Sites[0]
+	session := open(t, site, client.Controller{Name: "writer"})
+	var keys []string
+	for i := range count {
+		keys = append(keys, fmt.Sprint("r0-s0/", i))
+		require.NoError(t, put(t, session, keys[i], size))
+	}
+	site.Kill()
+	// The log's share of this is under a mebibyte for each replica.
+	site.Argv = append([]string{"env", "GOMEMLIMIT=20MiB"}, site.Argv...)
+	for range 2 {
+		require.NoError(t, site.Start())
+		launchtest.WaitReady(t, cluster)
+		requireValues(t, site, keys, size)
+		require.True(t, holds(filepath.Join(site.DataDir, "*", "*", "state", "*.sst"), keys[0]))
+		site.Kill()
+	}
+}

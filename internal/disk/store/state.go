@@ -23,31 +23,40 @@ const (
 )
 
 const (
-	cacheBytes = 8 << 20
 	// Checkpoints go straight to tables, so the memtable stays small.
-	memTableBytes = 256 << 10
+	memTableBytes = 64 << 10
 	blockBytes    = 32 << 10
 	// Every checkpoint overlaps the whole state, which a compaction therefore rewrites. So this
 	// many gather first, or this many tables of large ones, and filters keep reads out of most of them.
-	checkpointsPerCompaction = 16
-	tablesPerCompaction      = 48
-	tableBytes               = 16 << 20
-	baseLevelBytes           = 1 << 30
-	filterBitsPerKey         = 10
+	// A node that is short of memory lets fewer gather.
+	minCheckpointsPerCompaction, maxCheckpointsPerCompaction = 3, 16
+	tablesPerCompaction                                      = 48
+	tableBytes                                               = 16 << 20
+	baseLevelBytes                                           = 1 << 30
+	filterBitsPerKey                                         = 10
 )
 
 func stateOptions(config Config) *pebble.Options {
+	node := config.Shared
 	// Earlier table formats have no checksum in their footers.
 	options := &pebble.Options{
-		FS: tableFS{vfs.Default}, CacheSize: cacheBytes, MemTableSize: memTableBytes, FormatMajorVersion: pebble.FormatTableFormatV6,
-		DisableWAL: true, Logger: logger{config},
+		FS: tableFS{vfs.Default, node}, Cache: node.cache, FileCache: node.tables, MemTableSize: memTableBytes,
+		FormatMajorVersion: pebble.FormatTableFormatV6, DisableWAL: true, Logger: logger{config},
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { config.Failed(classify(err)) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { config.Failed(classify(info.Details)) },
+			BackgroundError: func(err error) {
+				if !isFull(err) {
+					config.Failed(classify(err))
+				}
+				config.Logger.Warn("no room for a compaction", "error", err)
+				node.Rest(restWhenFull)
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { config.Failed(classify(info.Details)) },
 		},
 	}
+	options.Experimental.CompactionScheduler = newScheduler(node)
+	checkpoints := int(min(max(node.memory/checkpointReadBytes, minCheckpointsPerCompaction), maxCheckpointsPerCompaction))
 	// Pebble starts a compaction at half its threshold.
-	options.L0CompactionThreshold, options.L0StopWritesThreshold = 2*checkpointsPerCompaction, compactionsBehind*checkpointsPerCompaction
+	options.L0CompactionThreshold, options.L0StopWritesThreshold = 2*checkpoints, compactionsBehind*checkpoints
 	options.TargetFileSizes[0], options.FlushSplitBytes, options.LBaseMaxBytes = tableBytes, 4*tableBytes, baseLevelBytes
 	options.Levels[0].BlockSize, options.Levels[0].FilterPolicy = blockBytes, bloom.FilterPolicy(filterBitsPerKey)
 	options.L0CompactionFileThreshold = tablesPerCompaction
@@ -69,6 +78,9 @@ func openState(dir string, options *pebble.Options) (*pebble.DB, error) {
 		}
 	}
 	db, err := pebble.Open(dir, options)
+	if err != nil {
+		options.Experimental.CompactionScheduler.Unregister()
+	}
 	// Pebble does not count a file that is missing or cut short as corruption, and has no value for the latter.
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || err != nil && strings.Contains(err.Error(), "size mismatch") {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
@@ -85,11 +97,7 @@ func (s *Store) dropGenerations(before uint64) {
 
 // Get reads one key of the state.
 func (s *Store) Get(generation uint64, key string) ([]byte, bool) {
-	return s.get(s.db, stateKey(generation, key))
-}
-
-func (s *Store) get(reader pebble.Reader, key []byte) ([]byte, bool) {
-	value, closer, err := reader.Get(key)
+	value, closer, err := s.db.Get(stateKey(generation, key))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false
 	}
@@ -98,47 +106,51 @@ func (s *Store) get(reader pebble.Reader, key []byte) ([]byte, bool) {
 	return bytes.Clone(value), true
 }
 
-func (s *Store) scan(reader pebble.Reader, from, to []byte, visit func(key, value []byte) bool) {
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+// View pins one generation of the state as it is now. It holds the tables, where a Pebble snapshot
+// would make compactions copy old values into new ones, and so keep them long after it closed.
+func (s *Store) View(generation uint64) replica.View {
+	pinned, err := s.db.NewIter(nil)
 	s.check(err)
-	for iterator.First(); iterator.Valid(); iterator.Next() {
-		value, err := iterator.ValueAndErr()
-		if s.check(err); !visit(iterator.Key(), value) {
-			break
-		}
-	}
-	s.check(iterator.Close())
+	return view{s, pinned, generation}
 }
-
-// View pins one generation of the state as it is now.
-func (s *Store) View(generation uint64) replica.View { return view{s, s.db.NewSnapshot(), generation} }
 
 type view struct {
 	store      *Store
-	snapshot   *pebble.Snapshot
+	pinned     *pebble.Iterator
 	generation uint64
 }
 
-func (v view) Checkpoint() *wire.Checkpoint {
-	encoded, found := v.store.get(v.snapshot, append(generationKey(v.generation), checkpointTag))
-	if !found {
-		return nil
+func (v view) scan(from, to []byte, visit func(key, value []byte) bool) {
+	iterator, err := v.pinned.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: from, UpperBound: to}})
+	v.store.check(err)
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if v.store.check(err); !visit(iterator.Key(), value) {
+			break
+		}
 	}
-	checkpoint := &wire.Checkpoint{}
-	if checkpoint.UnmarshalVT(encoded) != nil || checkpoint.Membership == nil {
-		v.store.Failed(errors.New("the checkpoint is intact, but this release cannot read it"))
-	}
+	v.store.check(iterator.Close())
+}
+
+func (v view) Checkpoint() (checkpoint *wire.Checkpoint) {
+	v.scan(append(generationKey(v.generation), checkpointTag), append(generationKey(v.generation), checkpointTag+1), func(_, encoded []byte) bool {
+		checkpoint = &wire.Checkpoint{}
+		if checkpoint.UnmarshalVT(encoded) != nil || checkpoint.Membership == nil {
+			v.store.Failed(errors.New("the checkpoint is intact, but this release cannot read it"))
+		}
+		return false
+	})
 	return checkpoint
 }
 
 func (v view) Scan(from string, visit func(string, []byte) bool) {
 	prefix := len(stateKey(v.generation, ""))
-	v.store.scan(v.snapshot, stateKey(v.generation, from), generationKey(v.generation+1), func(key, value []byte) bool {
+	v.scan(stateKey(v.generation, from), generationKey(v.generation+1), func(key, value []byte) bool {
 		return visit(string(key[prefix:]), value)
 	})
 }
 
-func (v view) Close() { v.store.check(v.snapshot.Close()) }
+func (v view) Close() { v.store.check(v.pinned.Close()) }
 
 func generationKey(generation uint64) []byte {
 	return binary.BigEndian.AppendUint64(make([]byte, 0, 64), generation)

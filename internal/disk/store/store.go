@@ -3,6 +3,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -23,7 +24,10 @@ var ErrCorrupt = errors.New("the replica's files are corrupt")
 // Config says where a store lives and whom it reports to.
 type Config struct {
 	Dir, MarkFile string
-	Logger        *slog.Logger
+	Shared        *Shared
+	// ReplayBytes is how much log to hand over at once when the store opens. Zero means all.
+	ReplayBytes int
+	Logger      *slog.Logger
 	// Finished is called from another goroutine with the callbacks of writes that are synced.
 	Finished func(done ...func())
 	// Failed is called when the disk fails. It must not return.
@@ -43,6 +47,11 @@ type Store struct {
 	// obsolete is the generation below which the next save drops the state, or zero.
 	obsolete atomic.Uint64
 
+	// ctx ends when the store closes.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	usage   usage
 	spans   spans
 	appends queue[replica.LogWrite]
 	saves   queue[replica.StateWrite]
@@ -69,6 +78,9 @@ func Open(config Config) (_ *Store, err error) {
 			s.mark.set(identity)
 		}
 	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.measureTables()
+	s.Shared.join(s)
 	s.appends.start(&s.writers, s.writeLog, config.Finished)
 	s.saves.start(&s.writers, s.writeState, config.Finished)
 	return s, nil
@@ -101,6 +113,7 @@ func (s *Store) Append(write replica.LogWrite, done func()) {
 		generation, switched := write.Identity.Generation, done
 		done = func() {
 			s.obsolete.Store(generation)
+			s.usage.live.Store(0)
 			switched()
 		}
 	}
@@ -112,6 +125,8 @@ func (s *Store) Save(write replica.StateWrite, done func()) { s.saves.push(write
 
 // Close finishes the queued writes and releases the files.
 func (s *Store) Close() error {
+	s.Shared.leave(s)
+	s.cancel()
 	s.appends.close()
 	s.saves.close()
 	s.writers.Wait()

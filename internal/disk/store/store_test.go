@@ -38,6 +38,8 @@ func newDisk(t testing.TB) *disk {
 			}
 		},
 	}}
+	d.config.Shared = NewShared(t.TempDir(), 64<<20, d.config.Logger)
+	t.Cleanup(d.config.Shared.Stop)
 	t.Cleanup(d.close)
 	require.Equal(t, replica.Saved{}, d.reopen())
 	return d
@@ -457,4 +459,21 @@ func TestAnIntactLogThatCannotBeReadIsNotCorrupt(t *testing.T) {
 	err := d.open()
 	require.ErrorContains(t, err, "cannot read")
 	require.NotErrorIs(t, err, ErrCorrupt)
+}
+
+func TestALongLogIsHandedOverInPieces(t *testing.T) {
+	d := newDisk(t)
+	d.append(1, 1, 4)
+	d.reopen()
+	d.append(2, 4, 6)
+	d.identity.Commit = 5
+	d.append(2, 7, 8)
+	d.config.ReplayBytes = 2 * len(entryData(1, 1))
+	saved := d.reopen()
+	require.Equal(t, []string{"2.6", "2.7", "2.8"}, logOf(t, saved), "what may not be committed is all in memory")
+	for _, want := range [][]string{{"1.1", "1.2"}, {"1.3", "2.4"}, {"2.5"}, nil} {
+		piece, err := saved.Backlog.Next()
+		require.NoError(t, err)
+		require.Equal(t, want, logOf(t, replica.Saved{Entries: piece}))
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 const (
@@ -26,6 +27,10 @@ const (
 func (s *Store) writeState(writes []replica.StateWrite) {
 	for _, write := range writes {
 		s.awaitCompaction()
+		bytes := 0
+		for _, change := range write.Changes {
+			bytes += len(change.Key) + len(change.Value)
+		}
 		// The replica still reads its own list.
 		changes := slices.Clone(write.Changes)
 		slices.SortFunc(changes, func(a, b replica.Change) int { return strings.Compare(a.Key, b.Key) })
@@ -44,6 +49,8 @@ func (s *Store) writeState(writes []replica.StateWrite) {
 			paths = append(paths, path)
 		}
 		s.check(s.db.Ingest(context.Background(), paths))
+		s.measureTables()
+		s.usage.note(write, int64(bytes))
 		if write.Live {
 			s.truncateLog(write.Checkpoint.Index)
 		}
@@ -53,12 +60,17 @@ func (s *Store) writeState(writes []replica.StateWrite) {
 // awaitCompaction holds a write back while compactions are far behind, as Pebble does for batches
 // but not for adopted tables. The replica in turn holds back its writers.
 func (s *Store) awaitCompaction() {
+	if s.Shared.short() {
+		// Overwrites must not use up the room that it takes to compact them away.
+		s.usage.reclaiming.Lock()
+		s.reclaim()
+	}
 	for {
 		newest := s.db.Metrics().Levels[0]
-		if newest.Sublevels < compactionsBehind*checkpointsPerCompaction && newest.TablesCount < compactionsBehind*tablesPerCompaction {
+		if int(newest.Sublevels) < s.options.L0StopWritesThreshold && newest.TablesCount < compactionsBehind*tablesPerCompaction ||
+			!sleep.For(s.ctx, compactionPoll) {
 			return
 		}
-		time.Sleep(compactionPoll)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 func TestCheckpointsWaitForCompactions(t *testing.T) {
 	config := newDisk(t).config
 	config.Dir = t.TempDir()
-	s := &Store{Config: config, options: stateOptions(config)}
+	s := &Store{Config: config, options: stateOptions(config), ctx: t.Context()}
 	s.options.DisableAutomaticCompactions = true
 	var err error
 	s.db, err = openState(filepath.Join(config.Dir, "state"), s.options)
@@ -25,7 +25,7 @@ func TestCheckpointsWaitForCompactions(t *testing.T) {
 	save := func(value string) {
 		s.writeState([]replica.StateWrite{{Changes: []replica.Change{{Key: "key", Value: []byte(value)}}}})
 	}
-	for s.db.Metrics().Levels[0].Sublevels < compactionsBehind*checkpointsPerCompaction {
+	for s.db.Metrics().Levels[0].Sublevels < compactionsBehind*maxCheckpointsPerCompaction {
 		save("old")
 	}
 	saved := make(chan struct{})
@@ -49,7 +49,7 @@ func TestACheckpointOverUnflushedDeletionsSurvivesAPowerCut(t *testing.T) {
 	config, disk := newDisk(t).config, vfs.NewCrashableMem()
 	config.Dir = "/"
 	open := func(fs vfs.FS) *Store {
-		s := &Store{Config: config, options: stateOptions(config)}
+		s := &Store{Config: config, options: stateOptions(config), ctx: t.Context()}
 		s.options.FS = fs
 		var err error
 		s.db, err = openState("/state", s.options)

@@ -23,21 +23,24 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
 	"unsafe"
 )
 
 const (
 	headerBytes  = 8
 	blockBytes   = 4 << 10
-	segmentBytes = 4 << 20
+	segmentBytes = 2 << 20
 	// A segment grows by as much as it holds, within these bounds.
 	minGrowthBytes = 64 << 10
-	maxGrowthBytes = 1 << 20
-	// A buffer larger than this is freed after the first small append.
-	maxSpareBytes = 2 * maxGrowthBytes
-	suffix        = ".log"
+	maxGrowthBytes = 256 << 10
+	// An append of this size or more pays for its own metadata, and zeros behind it would only slow it.
+	largeAppendBytes = 64 << 10
+	suffix           = ".log"
 	// Up to this many removed segments wait to be used again.
-	maxRetired    = 4
+	maxRetired    = 8
 	retiredSuffix = ".retired"
 )
 
@@ -49,22 +52,30 @@ var ErrStale = errors.New("the record is left over from an earlier segment")
 // Segment numbers a file of the log.
 type Segment uint64
 
-// Log appends records. One goroutine uses it; Remove may run beside that one.
+// buffers are shared by all logs, so that one at rest holds a single block.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Log appends records. One goroutine uses it; Remove and the methods about spare files may run beside that one.
 type Log struct {
+	// WhenRoom runs each write, and may repeat one that found the disk full.
+	WhenRoom func(write func() error) error
+
 	dir     string
 	segment Segment
 	file    *os.File
-	// buffer starts with the segment's last, partly filled block, which lies at offset.
-	buffer []byte
+	// tail is the segment's last, partly filled block, which lies at offset.
+	tail   []byte
 	offset int64
 	size   int64
 	// retired holds the paths of files that are free, and start with zeros.
-	retired chan string
+	retired   chan string
+	startedAt atomic.Pointer[time.Time]
 }
 
 // Open calls visit with every whole record, oldest first, and returns a log that appends after them.
 func Open(dir string, visit func(Segment, []byte) error) (*Log, error) {
-	l := &Log{dir: dir, retired: make(chan string, maxRetired)}
+	l := &Log{dir: dir, retired: make(chan string, maxRetired), WhenRoom: func(write func() error) error { return write() }}
+	l.startedAt.Store(new(time.Now()))
 	segments, err := l.numbered(suffix)
 	leftovers, listErr := l.numbered(retiredSuffix)
 	for _, segment := range leftovers {
@@ -79,19 +90,23 @@ func Open(dir string, visit func(Segment, []byte) error) (*Log, error) {
 		if err := Sync(l.path(l.segment)); err != nil {
 			return nil, err
 		}
-		data, err := os.ReadFile(l.path(l.segment))
-		if err != nil {
+		if err := l.Read(l.segment, visit); err != nil {
 			return nil, err
-		}
-		for record, rest := next(data); record != nil; record, rest = next(rest) {
-			if err := visit(l.segment, record); errors.Is(err, ErrStale) {
-				break
-			} else if err != nil {
-				return nil, err
-			}
 		}
 	}
 	return l, nil
+}
+
+// Read calls visit with every whole record of one segment.
+func (l *Log) Read(segment Segment, visit func(Segment, []byte) error) error {
+	data, err := os.ReadFile(l.path(segment))
+	for record, rest := next(data); record != nil && err == nil; record, rest = next(rest) {
+		err = visit(segment, record)
+	}
+	if errors.Is(err, ErrStale) {
+		return nil
+	}
+	return err
 }
 
 // next returns nil at zeros, and at a record that is torn.
@@ -142,42 +157,46 @@ func (l *Log) Append(records []Record) (Segment, error) {
 			return 0, err
 		}
 	}
-	end := len(l.buffer)
+	end := len(l.tail)
 	for _, record := range records {
 		end += headerBytes + record.SizeVT()
 	}
-	length := wholeBlocks(end + headerBytes)
-	// A large append pays for its own metadata, and zeros behind it would only slow it.
-	if grown := l.offset + int64(length); grown > l.size {
-		if growth := int(min(max(l.size, minGrowthBytes), maxGrowthBytes)); length < maxGrowthBytes/16 {
-			length += growth
-		}
-		l.size = l.offset + int64(length)
+	needed := wholeBlocks(end + headerBytes)
+	length := needed
+	if l.offset+int64(needed) > l.size && needed < largeAppendBytes {
+		length += int(min(max(l.size, minGrowthBytes), maxGrowthBytes))
 	}
-	if cap(l.buffer) < length {
-		l.buffer = append(aligned(length), l.buffer...)
+	pooled := buffers.Get().(*[]byte)
+	defer buffers.Put(pooled)
+	if cap(*pooled) < length {
+		*pooled = aligned(length)
 	}
+	buffer := append(*pooled, l.tail...)
 	for _, record := range records {
-		start := len(l.buffer)
-		l.buffer = l.buffer[:start+headerBytes+record.SizeVT()]
-		payload := l.buffer[start+headerBytes:]
+		start := len(buffer)
+		buffer = buffer[:start+headerBytes+record.SizeVT()]
+		payload := buffer[start+headerBytes:]
 		if _, err := record.MarshalToSizedBufferVT(payload); err != nil {
 			return 0, err
 		}
-		binary.LittleEndian.PutUint32(l.buffer[start:], uint32(len(payload)))
-		binary.LittleEndian.PutUint32(l.buffer[start+4:], crc32.Checksum(payload, castagnoli))
+		binary.LittleEndian.PutUint32(buffer[start:], uint32(len(payload)))
+		binary.LittleEndian.PutUint32(buffer[start+4:], crc32.Checksum(payload, castagnoli))
 	}
-	clear(l.buffer[end:length])
-	if err := writeSynced(l.file, l.buffer[:length], l.offset); err != nil {
+	clear(buffer[end:length])
+	// Each attempt writes every byte again, so nothing rests on what a failed one left.
+	if err := l.WhenRoom(func() error {
+		err := writeSynced(l.file, buffer[:length], l.offset)
+		if err != nil {
+			length = needed
+		}
+		return err
+	}); err != nil {
 		return 0, err
 	}
 
 	full := end / blockBytes * blockBytes
-	tail := l.buffer[full:]
-	if cap(l.buffer) > maxSpareBytes && end < minGrowthBytes {
-		l.buffer = aligned(blockBytes)
-	}
-	l.buffer, l.offset = append(l.buffer[:0], tail...), l.offset+int64(full)
+	l.size = max(l.size, l.offset+int64(length))
+	l.tail, l.offset = append(l.tail[:0], buffer[full:]...), l.offset+int64(full)
 	return l.segment, nil
 }
 
@@ -186,21 +205,44 @@ func (l *Log) startSegment() (err error) {
 		return err
 	}
 	l.segment++
-	l.buffer, l.offset, l.size = l.buffer[:0], 0, 0
+	l.startedAt.Store(new(time.Now()))
+	l.tail, l.offset, l.size = l.tail[:0], 0, 0
 	path, flags := l.path(l.segment), os.O_CREATE|os.O_EXCL
 	select {
 	case retired := <-l.retired:
 		info, err := os.Stat(retired)
-		if err = errors.Join(err, os.Rename(retired, path)); err != nil {
+		if err = errors.Join(err, l.WhenRoom(func() error { return os.Rename(retired, path) })); err != nil {
 			return err
 		}
 		l.size, flags = info.Size(), 0
 	default:
 	}
-	if l.file, err = openSynced(path, flags); err != nil {
+	if err := l.WhenRoom(func() (err error) {
+		l.file, err = openSynced(path, flags)
+		return err
+	}); err != nil {
 		return err
 	}
 	return Sync(l.dir)
+}
+
+// Idle is how long ago the log last needed another file.
+func (l *Log) Idle() time.Duration { return time.Since(*l.startedAt.Load()) }
+
+// Spare counts the files that wait to be used again.
+func (l *Log) Spare() int { return len(l.retired) }
+
+// DropSpare deletes those files.
+func (l *Log) DropSpare() (err error) {
+	for err == nil {
+		select {
+		case path := <-l.retired:
+			err = os.Remove(path)
+		default:
+			return nil
+		}
+	}
+	return err
 }
 
 // Remove drops the segments before one, oldest first, so that a crash leaves no hole. It must not
@@ -228,8 +270,9 @@ func (l *Log) retire(segment Segment) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(writeSynced(file, aligned(blockBytes)[:blockBytes], 0), file.Close()); err != nil {
-		return err
+	if errors.Join(writeSynced(file, aligned(blockBytes)[:blockBytes], 0), file.Close()) != nil {
+		// A file system that copies on write may have no room for that.
+		return os.Remove(path)
 	}
 	l.retired <- path
 	return nil

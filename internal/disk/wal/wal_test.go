@@ -48,7 +48,7 @@ func requireRecords(t testing.TB, want, got []text, what ...any) {
 func TestRecordsOfEverySizeSurviveRestarts(t *testing.T) {
 	dir := t.TempDir()
 	var want []text
-	sizes := []int{blockBytes - headerBytes, 1, blockBytes - 2*headerBytes - 2, blockBytes, minGrowthBytes, 3, maxSpareBytes + 1, 5, maxGrowthBytes}
+	sizes := []int{blockBytes - headerBytes, 1, blockBytes - 2*headerBytes - 2, blockBytes, minGrowthBytes, 3, segmentBytes + 1, 5, maxGrowthBytes}
 	for run := range 3 {
 		log, got := reopen(t, dir)
 		requireRecords(t, want, got, "run", run)

@@ -23,9 +23,12 @@ const (
 	Search                    // reports and answers of host search
 	Arriving                  // requests that are being received and decoded
 	Transport                 // messages that wait for other nodes
-	Values                    // values that replicas have applied and not yet checkpointed
-	Log                       // the newest entries of the replicas' logs
+	Inbox                     // messages that wait for the node's replicas
+	Values                    // values that replicas read ahead of a failover
+	Events                    // the latest changes, from which a watcher may start
+	Log                       // the newest entries of the replicas' logs, with the values that no checkpoint has saved
 	Store                     // the databases' caches and write buffers
+	Keys                      // what replicas keep of each record: all but its value
 )
 
 const (
@@ -38,8 +41,9 @@ const (
 	assumedBytes = 1024 * mib
 )
 
-// The percentages add up to well under heapPercent, since the collector
-// needs room and records' keys are in no share. Beyond its ceiling a share would buy no speed.
+// The percentages add up to no more than heapPercent. The collector's room is what the shares leave
+// unused: few are busy at once, and one holder gets only two thirds of its share. Beyond its ceiling
+// a share would buy no speed.
 var shares = [...]struct{ percent, ceiling int64 }{
 	ClientWrites: {4, 128 * mib},
 	CellWrites:   {4, 128 * mib},
@@ -48,9 +52,12 @@ var shares = [...]struct{ percent, ceiling int64 }{
 	Search:       {3, 128 * mib},
 	Arriving:     {4, 128 * mib},
 	Transport:    {4, 256 * mib},
-	Values:       {5, 256 * mib},
-	Log:          {5, 256 * mib},
-	Store:        {6, 256 * mib},
+	Inbox:        {4, 256 * mib},
+	Values:       {3, 256 * mib},
+	Events:       {2, 256 * mib},
+	Log:          {10, 1024 * mib},
+	Store:        {5, 256 * mib},
+	Keys:         {20, math.MaxInt64},
 }
 
 // Bytes is the size of a share on this machine.

@@ -14,13 +14,13 @@ func TestTheTightestLimitCounts(t *testing.T) {
 	require.EqualValues(t, assumedBytes, least(none))
 }
 
-func TestSharesLeaveTheCollectorRoom(t *testing.T) {
+func TestSharesFitTheHeap(t *testing.T) {
 	var sum int64
 	for share := range shares {
 		require.Positive(t, Bytes(Share(share)))
 		sum += shares[share].percent
 	}
-	require.Less(t, sum, int64(heapPercent*2/3))
+	require.LessOrEqual(t, sum, int64(heapPercent))
 }
 
 func fill(p *Pool, owner string) (taken int64) {
@@ -62,4 +62,18 @@ func TestOneRequestMayExceedThePool(t *testing.T) {
 	p.Give("large", 500)
 	require.True(t, p.Take("other", 1))
 	require.Panics(t, func() { p.Give("other", 2) })
+}
+
+func TestALedgerMakesIdleHoldersYield(t *testing.T) {
+	ledger := NewLedger(9000)
+	idle, busy := Account{Ledger: ledger}, Account{Ledger: ledger}
+	require.Equal(t, 6000, idle.Hold(6000))
+	require.Equal(t, 2000, busy.Hold(0))
+	require.Equal(t, 2000, busy.Hold(3000))
+	require.Equal(t, 4000, idle.Hold(6000))
+	require.False(t, ledger.Overdrawn())
+	busy.Hold(3001)
+	require.True(t, ledger.Overdrawn())
+	idle.Hold(0)
+	require.Equal(t, 6000, busy.Hold(3000))
 }

@@ -52,6 +52,7 @@ type Host struct {
 	started  time.Time
 	renewals *Renewals
 	metrics  *metrics
+	room     *room
 
 	mu      sync.RWMutex
 	runners map[group.ID]*runner
@@ -67,7 +68,7 @@ func New(config Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h.metrics = newMetrics(h)
+	h.metrics, h.room = newMetrics(h), newRoom(h, len(saved))
 	h.renewals = newRenewals(h)
 	for _, id := range saved {
 		if !h.Retired(id) {
@@ -205,7 +206,9 @@ func (h *Host) Close() {
 	for _, r := range h.all() {
 		r.do(func() { r.stop = true })
 	}
+	h.room.disk.Stop()
 	h.running.Wait()
+	h.room.disk.Close()
 }
 
 // RegionOf and RoundTrip make the host a replica.Geography that follows the node's topology.

@@ -18,12 +18,14 @@ import (
 	"example.com/kestrel/internal/disk/datadir"
 	"example.com/kestrel/internal/disk/store"
 	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/node/threads"
 	"example.com/kestrel/internal/wire"
 )
 
-// Past this many bytes of unread messages a replica drops more, and answers requests "busy".
-const maxInboxBytes = 96 << 20
+// Past its part of the inboxes' share a replica drops messages, and answers requests "busy". Renewals and
+// pulses have this much more.
+const livenessInboxBytes = 2 << 20
 
 // Up to this many bytes of commands wait in the inbox for a leader's next round.
 const maxGatheredBytes = 64 << 10
@@ -55,11 +57,14 @@ type runner struct {
 
 	mu    sync.Mutex
 	inbox inbox
+	// unread is the inbox's line in the node's budget.
+	unread budget.Account
 	// gathering is set while the goroutine is sure to wake in time for the next round.
 	gathering atomic.Bool
 
 	// The rest belongs to the goroutine.
 	core          core
+	tenant        *tenant
 	stop, discard bool
 	// unneeded is set when the group has done without a replica on probation.
 	unneeded     bool
@@ -72,7 +77,8 @@ type runner struct {
 type inbox struct {
 	calls    []func()
 	messages []message
-	bytes    int
+	// The largest message may have taken bytes past the limit.
+	bytes, largest int
 }
 
 type message struct {
@@ -82,7 +88,7 @@ type message struct {
 
 func newRunner(h *Host, id group.ID) *runner {
 	r := &runner{
-		host: h, id: id, log: h.Logger.With("group", id.String()),
+		host: h, id: id, log: h.Logger.With("group", id.String()), tenant: newTenant(h), unread: budget.Account{Ledger: h.room.inbox},
 		wake: make(chan struct{}, 1), resigned: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	r.probation.sender = sender{h}
@@ -95,13 +101,15 @@ func (r *runner) deliver(from string, envelope *wire.Envelope, size int) bool {
 	const overhead = 256
 	r.mu.Lock()
 	// Renewals and pulses are not crowded out by data.
-	limit := maxInboxBytes
+	limit := max(r.unread.Hold(r.inbox.bytes), 1)
 	if envelope.Pulse != nil || envelope.Digest != nil || envelope.Silence != nil {
-		limit += maxInboxBytes / 8
+		limit += livenessInboxBytes + r.inbox.largest
 	}
 	fits := r.inbox.bytes < limit
 	if fits {
 		r.inbox.messages, r.inbox.bytes = append(r.inbox.messages, message{from, envelope}), r.inbox.bytes+size+overhead
+		r.inbox.largest = max(r.inbox.largest, size)
+		r.unread.Hold(r.inbox.bytes)
 	}
 	waits := len(envelope.Request.GetCommand()) > 0 && r.inbox.bytes < maxGatheredBytes && r.gathering.Load()
 	r.mu.Unlock()
@@ -128,6 +136,7 @@ func (r *runner) rouse() {
 
 func (r *runner) run() {
 	defer close(r.stopped)
+	defer r.vacate()
 	disk, err := r.open()
 	if errors.Is(err, store.ErrCorrupt) {
 		r.setAside(err)
@@ -152,6 +161,15 @@ func (r *runner) run() {
 	}
 }
 
+// vacate gives the replica's memory back to the node.
+func (r *runner) vacate() {
+	r.tenant.holds(replica.Use{})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.unread.Hold(0)
+	r.unread = budget.Account{Ledger: budget.NewLedger(0)}
+}
+
 func (r *runner) open() (*store.Store, error) {
 	h := r.host
 	tombstone, err := h.readTombstone(r.id)
@@ -164,6 +182,7 @@ func (r *runner) open() (*store.Store, error) {
 	}
 	disk, err := store.Open(store.Config{
 		Dir: h.replicaDir(r.id), MarkFile: h.markFile(r.id), Logger: r.log, Finished: r.do, Failed: r.fail,
+		Shared: h.room.disk, ReplayBytes: h.room.replayBytes,
 	})
 	if err != nil {
 		return nil, err
@@ -176,14 +195,12 @@ func (r *runner) open() (*store.Store, error) {
 	config := replica.Config{
 		Group: r.id, Site: h.Site, Network: &r.probation, Disk: disk, Geography: h,
 		Random: rand.New(rand.NewChaCha8(seed)), Logger: r.log, Tombstone: tombstone,
+		Room: r.tenant.holds, InflightBytes: int(budget.Bytes(budget.Transport) / windowParts),
 	}
 	if r.id.IsCell() {
 		r.core, err = cell.New(config, sender{h}, h.now())
 	} else {
 		r.core, err = replica.New(config, h.Directory(r.id), h.now())
-	}
-	if errors.Is(err, replica.ErrNewerFormat) {
-		return nil, errors.Join(err, disk.Close())
 	}
 	if err != nil {
 		return nil, errors.Join(err, disk.Close())
@@ -237,6 +254,7 @@ func (r *runner) loop() {
 		r.gathering.Store(false)
 		r.mu.Lock()
 		taken, r.inbox = r.inbox, inbox{calls: taken.calls[:0], messages: taken.messages[:0]}
+		r.unread.Hold(0)
 		r.mu.Unlock()
 
 		// The clock is read after the inbox is taken, so no renewal is timed from before it came.
@@ -265,6 +283,7 @@ func (r *runner) loop() {
 		}
 		if c, isCell := r.core.(*cell.Cell); isCell && c.BurstNear() {
 			threads.Widen()
+			r.host.room.hush(now)
 		}
 
 		if tombstone, dismissed := r.core.Dismissed(); dismissed {

@@ -1,0 +1,96 @@
+package lease
+
+import (
+	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// Beside its key and value, a record takes about this much on disk, and this much in memory.
+	recordSavedBytes, recordIndexBytes   = 64, 320
+	receiptSavedBytes, receiptIndexBytes = 20, 96
+	// While a disk is only low, values may still grow to this size.
+	smallValueBytes = 4 << 10
+)
+
+// sizes adds up all records' keys and values.
+type sizes struct{ keys, values int }
+
+// resize is the one place where the size of a record's value changes.
+func (s *State) resize(r *record, bytes int) {
+	s.sizes.values += bytes - int(r.size)
+	r.size = uint32(bytes)
+}
+
+// Use implements replica.Sized.
+func (s *State) Use() replica.Use {
+	records, receipts := len(s.records), len(s.receipts.blocks)*receiptsPerBlock
+	return replica.Use{
+		Saved:     1 + s.sizes.values + 2*s.sizes.keys + records*recordSavedBytes + receipts*receiptSavedBytes,
+		Index:     s.sizes.keys + records*recordIndexBytes + receipts*receiptIndexBytes,
+		Preloaded: s.preloaded.bytes, Events: s.events.held(),
+	}
+}
+
+// Confine implements replica.Sized.
+func (s *State) Confine(room replica.Room) {
+	s.preloaded.lacks = max(maxPreloadedBytes-room.Preloaded, 0)
+	for s.events.held() > room.Events {
+		s.events.dropOldest()
+	}
+}
+
+// Shortage is the one that the log last named, or nil.
+func (s *State) Shortage() *wire.Shortage { return s.saved.Shortage }
+
+func (s *State) setShortage(shortage *wire.Shortage) {
+	if s.saved.Shortage = nil; shortage.Disk != wire.Shortage_ENOUGH || shortage.Memory {
+		s.saved.Shortage = detached(shortage)
+	}
+}
+
+// refuseRecord returns the answer to the creation of a record, if there is no room for one.
+func (s *State) refuseRecord() *wire.Result {
+	switch short := s.saved.Shortage; {
+	case short.GetMemory():
+		return failure(wire.Code_FULL, "site %s has no memory for more records: delete some, or give it more", short.Site)
+	case short.GetDisk() >= wire.Shortage_FULL:
+		return s.diskFull()
+	}
+	return nil
+}
+
+// refusePage returns the answer to a page of a home that moves here or is restored, if there is no room for it.
+func (s *State) refusePage() *wire.Result {
+	if s.saved.Shortage.GetDisk() != wire.Shortage_ENOUGH {
+		return s.diskFull()
+	}
+	return s.refuseRecord()
+}
+
+// refuseGrowth returns the answer to a write, if there is no room for its values.
+func (s *State) refuseGrowth(mutations []*wire.Mutation) *wire.Result {
+	disk := s.saved.Shortage.GetDisk()
+	if disk == wire.Shortage_ENOUGH {
+		return nil
+	}
+	growth, large := 0, false
+	for _, m := range mutations {
+		size := 0
+		if r := s.records[m.Key]; r != nil {
+			size = int(r.size)
+		}
+		if growth -= size; !m.Delete {
+			growth += len(m.Value)
+			large = large || len(m.Value) > max(smallValueBytes, size)
+		}
+	}
+	if growth > 0 && (large || disk >= wire.Shortage_FULL) {
+		return s.diskFull()
+	}
+	return nil
+}
+
+func (s *State) diskFull() *wire.Result {
+	return failure(wire.Code_FULL, "the disk of site %s is nearly full, so the cell takes no more data: delete records, or add space", s.saved.Shortage.Site)
+}

@@ -1,0 +1,179 @@
+package replica
+
+import (
+	"math"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// However short its node is, a replica may build up this much log, or it could take no deletes.
+	minUnsavedBytes = 2 << 20
+	// Commands up to this size are the last to wait for room.
+	largeCommandBytes = 64 << 10
+)
+
+// Use is what a replica holds, in bytes.
+type Use struct {
+	// Log is the entries in memory, and with them the values that no checkpoint has saved.
+	Log int
+	// The rest is the state machine's. Saved is the size of its state on disk, Index what it must keep
+	// in memory, and Preloaded and Events what it keeps there by choice.
+	Saved, Index, Preloaded, Events int
+}
+
+// Room is what a node can spare for one replica, in bytes. It changes with what its others use.
+type Room struct {
+	// Log, Preloaded and Events bound the same fields of Use.
+	Log, Preloaded, Events int
+	// Disk bounds the log beyond the checkpoint. Slack is a log so short that it needs none.
+	Disk, Slack int
+	// Shortage is nil while the node lacks nothing.
+	Shortage *wire.Shortage
+	// Hushed is set while a failover needs the machine.
+	Hushed bool
+}
+
+// Ample is the room of a replica that has a large machine to itself.
+func Ample(Use) Room {
+	return Room{Log: 1 << 30, Preloaded: math.MaxInt, Events: math.MaxInt, Disk: math.MaxInt, Slack: math.MaxInt}
+}
+
+// Sized is a Machine that knows what it holds.
+type Sized interface {
+	Use() Use
+	// Confine changes no answer but how far back a watcher may start.
+	Confine(room Room)
+}
+
+// footprint follows a replica's use of its node.
+type footprint struct {
+	Room
+	// unapplied is the log after the applied index. It overstates that from when entries are replaced
+	// until all are applied. kept is the log in memory that the checkpoint covers.
+	unapplied, kept int
+	// live is the size of the state, and savedLive its size at the last checkpoint. A machine that
+	// is not Sized has neither.
+	live, savedLive int
+}
+
+func entriesBytes(entries []*raftpb.Entry) (bytes int) {
+	for _, entry := range entries {
+		bytes += len(entry.Data) + entryOverheadBytes
+	}
+	return bytes
+}
+
+// unsavedLog is the log that no finished checkpoint covers.
+func (r *Replica) unsavedLog() int {
+	return r.table.savingBytes + r.table.unsavedBytes + r.footprint.unapplied
+}
+
+// unsavedLimit leaves a third of the memory for entries that followers may still need.
+func (r *Replica) unsavedLimit() int {
+	return max(min(r.footprint.Log/3*2, r.footprint.Disk), minUnsavedBytes)
+}
+
+// logRoom is how much the log may grow before a checkpoint must have saved some of it.
+func (r *Replica) logRoom() int { return r.unsavedLimit() - r.unsavedLog() }
+
+// hasRoomFor reports whether a leader may take a command of this size.
+func (r *Replica) hasRoomFor(bytes int) bool {
+	if bytes > largeCommandBytes {
+		return r.logRoom() > 0
+	}
+	return r.logRoom() > -r.unsavedLimit()/4
+}
+
+// sheds reports whether to drop a message, which Raft takes for loss. Entries that only wait to be
+// committed are no reason to: it may take more entries to commit them.
+func (r *Replica) sheds(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgApp && len(message.Entries) > 0 && r.logRoom() < -r.unsavedLimit()/2 &&
+		(r.table.saving != nil || len(r.appends) > 0 || len(r.applying.batches) > 0)
+}
+
+// fit tells the node what the replica holds, and gives up what no longer fits.
+func (r *Replica) fit() {
+	f := &r.footprint
+	var use Use
+	sized, isSized := r.machine.(Sized)
+	if isSized {
+		use = sized.Use()
+	}
+	if r.applied >= r.appended {
+		f.unapplied = 0
+	}
+	f.live, use.Log = use.Saved, f.kept+r.unsavedLog()
+	if f.Room = r.Room(use); isSized {
+		sized.Confine(f.Room)
+	}
+	if f.kept > r.keptLimit() {
+		r.compact(0)
+	}
+}
+
+func (r *Replica) keptLimit() int {
+	return min(max(r.footprint.Log-r.unsavedLog(), r.footprint.Log/3), r.HeldLogBytes)
+}
+
+// Shortage says why the group should not grow, or is nil. Any working voter's shortage counts, since
+// each stores every write. But one whose disk is past saving must not hold back a sound majority.
+func (r *Replica) Shortage() *wire.Shortage {
+	of := func(site string) *wire.Shortage {
+		if p := r.peer(site); p != nil {
+			return p.pulse.Shortage
+		}
+		return r.footprint.Shortage
+	}
+	var worst *wire.Shortage
+	for _, site := range r.membership.voterSites {
+		short := of(site)
+		if short == nil || !r.sound(r.membership.seat(site), site) || short.Disk == wire.Shortage_EXHAUSTED && r.membership.majority(
+			func(replica uint64, site string) bool {
+				return r.sound(replica, site) && of(site).GetDisk() != wire.Shortage_EXHAUSTED
+			}) {
+			continue
+		}
+		if worst == nil || severity(short) > severity(worst) {
+			worst = short
+		}
+	}
+	return worst
+}
+
+// severity ranks a shortage of memory between a low disk and a full one. With only one of them named,
+// a low disk elsewhere goes on to be full, and is then heeded.
+func severity(shortage *wire.Shortage) int {
+	if shortage.Memory {
+		return 2*int(max(shortage.Disk, wire.Shortage_LOW)) + 1
+	}
+	return 2 * int(shortage.Disk)
+}
+
+// replay applies and saves the part of a log that was too long to hold, a piece at a time.
+func (r *Replica) replay(backlog Backlog) error {
+	commit := r.identity.Commit
+	defer func() { r.identity.Commit = commit }()
+	// Raft is needed only to work out the changes of membership.
+	r.identity.Commit = r.applied
+	r.startRaft(r.identity.Term)
+	for {
+		entries, err := backlog.Next()
+		if err != nil || len(entries) == 0 {
+			return err
+		}
+		if !r.readsEntries(entries) {
+			return r.halted
+		}
+		for _, entry := range entries {
+			r.apply(entry)
+		}
+		write := r.takeCheckpoint()
+		backlog.Save(write)
+		r.table.finish(write.Checkpoint)
+		must(r.log.ApplySnapshot(raftSnapshot(write.Checkpoint)))
+		r.fit()
+	}
+}

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/kestrel/internal/shared/sleep"
+)
+
+// After a compaction has filled the disk, the next waits this long.
+const restWhenFull = 5 * time.Second
+
+// scheduler makes one database's compactions take the node's one turn. Their memory and their scratch
+// space then do not add up, and unlike Pebble's own scheduler it never wakes an idle process.
+type scheduler struct {
+	node   *Shared
+	db     pebble.DBForCompaction
+	ctx    context.Context
+	cancel context.CancelFunc
+	// mu orders the start of a wait with Unregister.
+	mu      sync.Mutex
+	waiting sync.WaitGroup
+}
+
+func newScheduler(node *Shared) *scheduler {
+	s := &scheduler{node: node}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+func (s *scheduler) Register(_ int, db pebble.DBForCompaction) { s.db = db }
+
+func (s *scheduler) Unregister() {
+	s.mu.Lock()
+	s.cancel()
+	s.mu.Unlock()
+	s.waiting.Wait()
+}
+
+// TrySchedule always defers to the queue. Pebble does not ask again until Schedule has found no work.
+func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() == nil {
+		s.waiting.Go(s.takeTurns)
+	}
+	return false, nil
+}
+
+func (s *scheduler) takeTurns() {
+	for {
+		select {
+		case s.node.turn <- struct{}{}:
+		case <-s.ctx.Done():
+			return
+		}
+		if !sleep.For(s.ctx, s.node.restLeft()) || !s.db.Schedule(s) {
+			s.Done()
+			return
+		}
+	}
+}
+
+// Done ends a turn.
+func (s *scheduler) Done() {
+	s.node.scratch.Store(0)
+	<-s.node.turn
+}
+
+func (*scheduler) UpdateGetAllowedWithoutPermission()                {}
+func (*scheduler) Started()                                          {}
+func (*scheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (*scheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}

@@ -1,0 +1,98 @@
+package store
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/internal/core/replica"
+)
+
+const (
+	// While the disk has room, a store is compacted for space at most this often.
+	reclaimGap = 20 * time.Second
+	// On a short disk it is compacted as soon as that would free this much, and this part of its data.
+	minReclaimBytes = 1 << 20
+	reclaimParts    = 32
+	// A log that has started no segment for this long gives back the files that it kept for reuse.
+	logIdleAfter = 20 * time.Second
+)
+
+// usage follows how much of a store's tables is still needed. Pebble compacts to keep reads fast,
+// and would keep overwritten and deleted values for as long as few checkpoints come.
+type usage struct {
+	// tables is their size on disk, and live the size of the state in them, or zero until that is known.
+	tables, live atomic.Int64
+	// dead is how much has been overwritten or deleted since the last compaction for space.
+	dead atomic.Int64
+
+	// reclaiming is held while that compaction runs, and guards reclaimedAt.
+	reclaiming  sync.Mutex
+	reclaimedAt time.Time
+}
+
+// note accounts for a write of so many bytes.
+func (u *usage) note(write replica.StateWrite, bytes int64) {
+	if write.LiveBytes == 0 {
+		return
+	}
+	live := int64(write.LiveBytes)
+	before := u.live.Swap(live)
+	if before == 0 {
+		before, bytes = u.tables.Load(), 0
+	}
+	u.dead.Add(max(before+bytes-live, 0))
+}
+
+// compactedBytes is about the most that a compaction of the store writes.
+func (s *Store) compactedBytes() int64 {
+	if live := s.usage.live.Load(); live > 0 {
+		return min(live, s.usage.tables.Load())
+	}
+	return s.usage.tables.Load()
+}
+
+func (s *Store) measureTables() {
+	s.usage.tables.Store(s.db.Metrics().Total().TablesSize)
+}
+
+func (s *Store) reclaimDue() bool {
+	u, space := &s.usage, s.Shared.Space()
+	live, dead := u.live.Load(), u.dead.Load()
+	if s.Shared.short() {
+		return dead > max(minReclaimBytes, min(live/reclaimParts, space.LogBytes))
+	}
+	return dead > minReclaimBytes && u.tables.Load() > 2*live+space.SlackBytes && time.Since(u.reclaimedAt) > reclaimGap
+}
+
+// reclaim compacts the whole store if that is due. The caller holds the lock.
+func (s *Store) reclaim() {
+	u := &s.usage
+	defer u.reclaiming.Unlock()
+	if !s.reclaimDue() {
+		return
+	}
+	dead := u.dead.Load()
+	// A failure is also a background error, and dealt with as one.
+	if s.db.Compact(s.ctx, generationKey(0), generationKey(math.MaxUint64), false) == nil {
+		u.dead.Add(-dead)
+	}
+	u.reclaimedAt = time.Now()
+	s.measureTables()
+}
+
+// tidy starts giving space back. It does not wait.
+func (s *Store) tidy() {
+	if s.log.Spare() > 0 && (s.Shared.short() || s.log.Idle() > logIdleAfter) {
+		s.writers.Go(func() { s.check(s.log.DropSpare()) })
+	}
+	if !s.usage.reclaiming.TryLock() {
+		return
+	}
+	if s.reclaimDue() {
+		s.writers.Go(s.reclaim)
+	} else {
+		s.usage.reclaiming.Unlock()
+	}
+}

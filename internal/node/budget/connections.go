@@ -1,0 +1,16 @@
+package budget
+
+import "golang.org/x/sys/unix"
+
+// connectionBytes is the node's memory for each client connection: a few times what an idle one takes.
+const connectionBytes = 256 << 10
+
+// ClientConnections is how many connections clients may have open. They get half of the process's
+// descriptors, so that its files and its peers always find one.
+func ClientConnections() int {
+	most := uint64(Memory() / connectionBytes)
+	if descriptors := (unix.Rlimit{}); unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors) == nil {
+		most = min(most, descriptors.Cur/2)
+	}
+	return int(most)
+}

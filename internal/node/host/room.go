@@ -1,0 +1,81 @@
+package host
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/disk/store"
+	"example.com/kestrel/internal/node/budget"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// When a failover is near, all replicas put off checkpoints and compactions for this long. They
+	// then get as long again, so that a flapping controller cannot stop them for good.
+	hushFor = 4 * time.Second
+	// A leader's entries in flight to one follower may fill this part of the transport's share.
+	windowParts = 4
+)
+
+// room is what the replicas of a node share: its memory, its disk and its attention.
+type room struct {
+	disk                                 *store.Shared
+	log, preloaded, events, index, inbox *budget.Ledger
+	// replayBytes is how much log each replica may load as it starts.
+	replayBytes int
+	hushedUntil atomic.Int64
+}
+
+func newRoom(h *Host, replicas int) *room {
+	ledger := func(share budget.Share) *budget.Ledger { return budget.NewLedger(budget.Bytes(share)) }
+	m := &room{
+		disk: store.NewShared(h.DataDir, budget.Bytes(budget.Store), h.Logger),
+		log:  ledger(budget.Log), preloaded: ledger(budget.Values), events: ledger(budget.Events), index: ledger(budget.Keys), inbox: ledger(budget.Inbox),
+		replayBytes: int(budget.Bytes(budget.Log)) / max(replicas, 2),
+	}
+	gauge := func(name, help string, read func() int64) {
+		promauto.With(h.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+	}
+	gauge("kestrel_disk_free_bytes", "Free space on the data folder's disk.", func() int64 { return m.disk.Space().Free })
+	gauge("kestrel_disk_reserve_bytes", "The free space below which this node's cells refuse growth.", func() int64 { return m.disk.Space().Reserve })
+	gauge("kestrel_memory_limit_bytes", "The memory that this node may use.", budget.Memory)
+	gauge("kestrel_keys_bytes", "Memory taken by the keys of this node's records.", m.index.Used)
+	gauge("kestrel_keys_limit_bytes", "The memory for keys above which this node's cells refuse new records.", func() int64 { return budget.Bytes(budget.Keys) })
+	return m
+}
+
+// hush is called while a failover is near.
+func (m *room) hush(now time.Duration) {
+	if until := m.hushedUntil.Load(); (until == 0 || now > time.Duration(until)+hushFor) && m.hushedUntil.CompareAndSwap(until, int64(now+hushFor)) {
+		m.disk.Rest(hushFor)
+	}
+}
+
+// tenant is one replica's part of the room.
+type tenant struct {
+	host                          *Host
+	log, preloaded, events, index budget.Account
+}
+
+func newTenant(h *Host) *tenant {
+	m := h.room
+	return &tenant{h, budget.Account{Ledger: m.log}, budget.Account{Ledger: m.preloaded}, budget.Account{Ledger: m.events}, budget.Account{Ledger: m.index}}
+}
+
+// holds records what the replica uses, and returns what it may.
+func (t *tenant) holds(use replica.Use) replica.Room {
+	h := t.host
+	space := h.room.disk.Space()
+	room := replica.Room{
+		Log: t.log.Hold(use.Log), Preloaded: t.preloaded.Hold(use.Preloaded), Events: t.events.Hold(use.Events),
+		Disk: int(space.LogBytes), Slack: int(space.SlackBytes), Hushed: h.now() < time.Duration(h.room.hushedUntil.Load()),
+	}
+	if t.index.Hold(use.Index); t.index.Overdrawn() || space.Shortage != wire.Shortage_ENOUGH {
+		room.Shortage = &wire.Shortage{Site: h.Site, Disk: space.Shortage, Memory: t.index.Overdrawn()}
+	}
+	return room
+}
