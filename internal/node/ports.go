@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
@@ -20,6 +21,7 @@ import (
 
 	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/net/socket"
+	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/node/inflow"
 	"example.com/kestrel/internal/node/jsonapi"
 	"example.com/kestrel/internal/shared/buffers"
@@ -36,6 +38,8 @@ const (
 	httpIdleTimeout  = 2 * time.Minute
 	// clientPatience is how long a client's machine may be silent, or take none of what waits for it.
 	clientPatience = time.Minute
+	// With too many connections, one that has carried nothing for this long makes way for a new one.
+	idleAfter = time.Second
 	// drainTimeout is how long calls may finish at shutdown. Streams never do.
 	drainTimeout = 250 * time.Millisecond
 )
@@ -45,10 +49,14 @@ type ports struct{ grpc, http net.Listener }
 
 // openPorts binds the client ports, so that a taken one stops the node before it touches its data.
 func (n *Node) openPorts() (err error) {
-	if n.ports.grpc, err = n.listen(bindAddr(n.Config.Listen.Addr, n.Site.Addr)); err != nil {
+	crowd := socket.NewCrowd(budget.ClientConnections(), idleAfter)
+	n.Metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "kestrel_client_connections_dropped_total", Help: "Client connections that were closed because the node had too many.",
+	}, func() float64 { return float64(crowd.Dropped()) }))
+	if n.ports.grpc, err = n.listen(crowd, bindAddr(n.Config.Listen.Addr, n.Site.Addr)); err != nil {
 		return err
 	}
-	if n.ports.http, err = n.listen(bindAddr(n.Config.Listen.HTTPAddr, n.Site.HTTPAddr)); err != nil {
+	if n.ports.http, err = n.listen(crowd, bindAddr(n.Config.Listen.HTTPAddr, n.Site.HTTPAddr)); err != nil {
 		return err
 	}
 	credentials := auth.Plain(auth.Anyone)
@@ -77,13 +85,13 @@ func (n *Node) openPorts() (err error) {
 	return nil
 }
 
-func (n *Node) listen(addr string) (net.Listener, error) {
+func (n *Node) listen(crowd *socket.Crowd, addr string) (net.Listener, error) {
 	listener, err := socket.Listen(addr, clientPatience)
 	if err != nil {
 		return nil, bindError(err)
 	}
 	n.OnStop(func() { listener.Close() })
-	return listener, nil
+	return crowd.Listener(listener), nil
 }
 
 func bindError(err error) error {
