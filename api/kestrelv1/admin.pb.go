@@ -27,9 +27,9 @@ type StatusResponse_Health int32
 
 const (
 	StatusResponse_UNSPECIFIED StatusResponse_Health = 0
-	// Every group has all its voters.
+	// Every group has all its voters, no record waits for an owner, and every protocol passes.
 	StatusResponse_HEALTHY StatusResponse_Health = 1
-	// Every cell serves, but some group lacks a voter.
+	// Every cell serves, but one of those is not so.
 	StatusResponse_DEGRADED StatusResponse_Health = 2
 	// Some cell has no leader with a majority.
 	StatusResponse_UNAVAILABLE StatusResponse_Health = 3
@@ -78,6 +78,62 @@ func (StatusResponse_Health) EnumDescriptor() ([]byte, []int) {
 	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{2, 0}
 }
 
+type RegionStatus_Heirs int32
+
+const (
+	// No controller of a pool holds records there, or some cell did not answer.
+	RegionStatus_UNSPECIFIED RegionStatus_Heirs = 0
+	// Heirs elsewhere stand by for every record.
+	RegionStatus_READY RegionStatus_Heirs = 1
+	// They have the room, but some would get it only when their capacity is divided again.
+	RegionStatus_DELAYED RegionStatus_Heirs = 2
+	// Some records would wait.
+	RegionStatus_LACKING RegionStatus_Heirs = 3
+)
+
+// Enum value maps for RegionStatus_Heirs.
+var (
+	RegionStatus_Heirs_name = map[int32]string{
+		0: "UNSPECIFIED",
+		1: "READY",
+		2: "DELAYED",
+		3: "LACKING",
+	}
+	RegionStatus_Heirs_value = map[string]int32{
+		"UNSPECIFIED": 0,
+		"READY":       1,
+		"DELAYED":     2,
+		"LACKING":     3,
+	}
+)
+
+func (x RegionStatus_Heirs) Enum() *RegionStatus_Heirs {
+	p := new(RegionStatus_Heirs)
+	*p = x
+	return p
+}
+
+func (x RegionStatus_Heirs) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RegionStatus_Heirs) Descriptor() protoreflect.EnumDescriptor {
+	return file_kestrel_v1_admin_proto_enumTypes[1].Descriptor()
+}
+
+func (RegionStatus_Heirs) Type() protoreflect.EnumType {
+	return &file_kestrel_v1_admin_proto_enumTypes[1]
+}
+
+func (x RegionStatus_Heirs) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RegionStatus_Heirs.Descriptor instead.
+func (RegionStatus_Heirs) EnumDescriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{3, 0}
+}
+
 type SiteStatus_Reach int32
 
 const (
@@ -112,11 +168,11 @@ func (x SiteStatus_Reach) String() string {
 }
 
 func (SiteStatus_Reach) Descriptor() protoreflect.EnumDescriptor {
-	return file_kestrel_v1_admin_proto_enumTypes[1].Descriptor()
+	return file_kestrel_v1_admin_proto_enumTypes[2].Descriptor()
 }
 
 func (SiteStatus_Reach) Type() protoreflect.EnumType {
-	return &file_kestrel_v1_admin_proto_enumTypes[1]
+	return &file_kestrel_v1_admin_proto_enumTypes[2]
 }
 
 func (x SiteStatus_Reach) Number() protoreflect.EnumNumber {
@@ -161,11 +217,11 @@ func (x SiteStatus_Duty) String() string {
 }
 
 func (SiteStatus_Duty) Descriptor() protoreflect.EnumDescriptor {
-	return file_kestrel_v1_admin_proto_enumTypes[2].Descriptor()
+	return file_kestrel_v1_admin_proto_enumTypes[3].Descriptor()
 }
 
 func (SiteStatus_Duty) Type() protoreflect.EnumType {
-	return &file_kestrel_v1_admin_proto_enumTypes[2]
+	return &file_kestrel_v1_admin_proto_enumTypes[3]
 }
 
 func (x SiteStatus_Duty) Number() protoreflect.EnumNumber {
@@ -175,6 +231,59 @@ func (x SiteStatus_Duty) Number() protoreflect.EnumNumber {
 // Deprecated: Use SiteStatus_Duty.Descriptor instead.
 func (SiteStatus_Duty) EnumDescriptor() ([]byte, []int) {
 	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{4, 1}
+}
+
+type SiteStatus_Path int32
+
+const (
+	// Nothing is known to be wrong.
+	SiteStatus_OPEN         SiteStatus_Path = 0
+	SiteStatus_NO_UDP       SiteStatus_Path = 1
+	SiteStatus_NO_LARGE_UDP SiteStatus_Path = 2
+	SiteStatus_NO_TCP       SiteStatus_Path = 3
+)
+
+// Enum value maps for SiteStatus_Path.
+var (
+	SiteStatus_Path_name = map[int32]string{
+		0: "OPEN",
+		1: "NO_UDP",
+		2: "NO_LARGE_UDP",
+		3: "NO_TCP",
+	}
+	SiteStatus_Path_value = map[string]int32{
+		"OPEN":         0,
+		"NO_UDP":       1,
+		"NO_LARGE_UDP": 2,
+		"NO_TCP":       3,
+	}
+)
+
+func (x SiteStatus_Path) Enum() *SiteStatus_Path {
+	p := new(SiteStatus_Path)
+	*p = x
+	return p
+}
+
+func (x SiteStatus_Path) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SiteStatus_Path) Descriptor() protoreflect.EnumDescriptor {
+	return file_kestrel_v1_admin_proto_enumTypes[4].Descriptor()
+}
+
+func (SiteStatus_Path) Type() protoreflect.EnumType {
+	return &file_kestrel_v1_admin_proto_enumTypes[4]
+}
+
+func (x SiteStatus_Path) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SiteStatus_Path.Descriptor instead.
+func (SiteStatus_Path) EnumDescriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{4, 2}
 }
 
 type GroupStatus_Kind int32
@@ -213,11 +322,11 @@ func (x GroupStatus_Kind) String() string {
 }
 
 func (GroupStatus_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_kestrel_v1_admin_proto_enumTypes[3].Descriptor()
+	return file_kestrel_v1_admin_proto_enumTypes[5].Descriptor()
 }
 
 func (GroupStatus_Kind) Type() protoreflect.EnumType {
-	return &file_kestrel_v1_admin_proto_enumTypes[3]
+	return &file_kestrel_v1_admin_proto_enumTypes[5]
 }
 
 func (x GroupStatus_Kind) Number() protoreflect.EnumNumber {
@@ -344,8 +453,11 @@ type StatusResponse struct {
 	Regions         []*RegionStatus `protobuf:"bytes,8,rep,name=regions,proto3" json:"regions,omitempty"`
 	// The root, the region quorums, then the cells.
 	Groups []*GroupStatus `protobuf:"bytes,9,rep,name=groups,proto3" json:"groups,omitempty"`
-	// What this site has seen change between two calls, newest first.
-	Incidents     []*Incident `protobuf:"bytes,10,rep,name=incidents,proto3" json:"incidents,omitempty"`
+	// The same events as in failovers, as sentences.
+	Incidents []*Incident `protobuf:"bytes,10,rep,name=incidents,proto3" json:"incidents,omitempty"`
+	// The latest few, newest first.
+	Failovers     []*Failover   `protobuf:"bytes,11,rep,name=failovers,proto3" json:"failovers,omitempty"`
+	Pools         []*PoolStatus `protobuf:"bytes,12,rep,name=pools,proto3" json:"pools,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,6 +562,20 @@ func (x *StatusResponse) GetIncidents() []*Incident {
 	return nil
 }
 
+func (x *StatusResponse) GetFailovers() []*Failover {
+	if x != nil {
+		return x.Failovers
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetPools() []*PoolStatus {
+	if x != nil {
+		return x.Pools
+	}
+	return nil
+}
+
 type RegionStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -457,8 +583,17 @@ type RegionStatus struct {
 	Quorum   string `protobuf:"bytes,2,opt,name=quorum,proto3" json:"quorum,omitempty"`
 	Retiring bool   `protobuf:"varint,3,opt,name=retiring,proto3" json:"retiring,omitempty"`
 	// None of its sites that were asked, or that vote, is heard.
-	Dark          bool          `protobuf:"varint,4,opt,name=dark,proto3" json:"dark,omitempty"`
-	Sites         []*SiteStatus `protobuf:"bytes,5,rep,name=sites,proto3" json:"sites,omitempty"`
+	Dark  bool          `protobuf:"varint,4,opt,name=dark,proto3" json:"dark,omitempty"`
+	Sites []*SiteStatus `protobuf:"bytes,5,rep,name=sites,proto3" json:"sites,omitempty"`
+	// What would become of the records that its controllers hold, if it died now.
+	Heirs RegionStatus_Heirs `protobuf:"varint,6,opt,name=heirs,proto3,enum=kestrel.v1.RegionStatus_Heirs" json:"heirs,omitempty"`
+	// The same in words, with the cause.
+	HeirsDetail string `protobuf:"bytes,7,opt,name=heirs_detail,json=heirsDetail,proto3" json:"heirs_detail,omitempty"`
+	// The records that its controllers hold, those among them that would find no heir in their pool,
+	// and those that have no pool.
+	Held          uint32 `protobuf:"varint,8,opt,name=held,proto3" json:"held,omitempty"`
+	WithoutHeir   uint32 `protobuf:"varint,9,opt,name=without_heir,json=withoutHeir,proto3" json:"without_heir,omitempty"`
+	WithoutPool   uint32 `protobuf:"varint,10,opt,name=without_pool,json=withoutPool,proto3" json:"without_pool,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,6 +663,41 @@ func (x *RegionStatus) GetSites() []*SiteStatus {
 	return nil
 }
 
+func (x *RegionStatus) GetHeirs() RegionStatus_Heirs {
+	if x != nil {
+		return x.Heirs
+	}
+	return RegionStatus_UNSPECIFIED
+}
+
+func (x *RegionStatus) GetHeirsDetail() string {
+	if x != nil {
+		return x.HeirsDetail
+	}
+	return ""
+}
+
+func (x *RegionStatus) GetHeld() uint32 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *RegionStatus) GetWithoutHeir() uint32 {
+	if x != nil {
+		return x.WithoutHeir
+	}
+	return 0
+}
+
+func (x *RegionStatus) GetWithoutPool() uint32 {
+	if x != nil {
+		return x.WithoutPool
+	}
+	return 0
+}
+
 type SiteStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -536,7 +706,11 @@ type SiteStatus struct {
 	Replicas uint32                 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	Leads    uint32                 `protobuf:"varint,5,opt,name=leads,proto3" json:"leads,omitempty"`
 	// Set only if the site itself answered.
-	Bbr           *bool `protobuf:"varint,6,opt,name=bbr,proto3,oneof" json:"bbr,omitempty"`
+	Bbr *bool `protobuf:"varint,6,opt,name=bbr,proto3,oneof" json:"bbr,omitempty"`
+	// Set only if the site itself answered.
+	Version string `protobuf:"bytes,7,opt,name=version,proto3" json:"version,omitempty"`
+	// What fails between this site and the one that looked, although something else passes.
+	Path          SiteStatus_Path `protobuf:"varint,8,opt,name=path,proto3,enum=kestrel.v1.SiteStatus_Path" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -611,6 +785,20 @@ func (x *SiteStatus) GetBbr() bool {
 		return *x.Bbr
 	}
 	return false
+}
+
+func (x *SiteStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *SiteStatus) GetPath() SiteStatus_Path {
+	if x != nil {
+		return x.Path
+	}
+	return SiteStatus_OPEN
 }
 
 type GroupStatus struct {
@@ -796,7 +984,7 @@ func (x *GroupStatus) GetFailoverRecords() float64 {
 
 type Incident struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// RFC 3339, by the site's clock. The incident happened since the call before.
+	// RFC 3339, as Failover.at.
 	SeenAt        string `protobuf:"bytes,1,opt,name=seen_at,json=seenAt,proto3" json:"seen_at,omitempty"`
 	Group         string `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
 	What          string `protobuf:"bytes,3,opt,name=what,proto3" json:"what,omitempty"`
@@ -855,6 +1043,524 @@ func (x *Incident) GetWhat() string {
 	return ""
 }
 
+type FailoversRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most so many failovers, and as many planned moves. By default 1,000, and at most 10,000.
+	Limit uint32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Lists each controller of a dark region, not their sum.
+	Each          bool `protobuf:"varint,2,opt,name=each,proto3" json:"each,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailoversRequest) Reset() {
+	*x = FailoversRequest{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailoversRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailoversRequest) ProtoMessage() {}
+
+func (x *FailoversRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailoversRequest.ProtoReflect.Descriptor instead.
+func (*FailoversRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FailoversRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *FailoversRequest) GetEach() bool {
+	if x != nil {
+		return x.Each
+	}
+	return false
+}
+
+type FailoversResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Newest first.
+	Failovers []*Failover `protobuf:"bytes,1,rep,name=failovers,proto3" json:"failovers,omitempty"`
+	// The cells that did not answer, whose part is lacking.
+	Missing       []string `protobuf:"bytes,2,rep,name=missing,proto3" json:"missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailoversResponse) Reset() {
+	*x = FailoversResponse{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailoversResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailoversResponse) ProtoMessage() {}
+
+func (x *FailoversResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailoversResponse.ProtoReflect.Descriptor instead.
+func (*FailoversResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FailoversResponse) GetFailovers() []*Failover {
+	if x != nil {
+		return x.Failovers
+	}
+	return nil
+}
+
+func (x *FailoversResponse) GetMissing() []string {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+// Failover is one controller's records moving on, in however many cells, or a dark region's.
+type Failover struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// RFC 3339, by the clock of a cell's leader: when the controller was last heard, or when the first
+	// record of a planned move left it.
+	At string `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	// name@site, or for a sum "region NAME".
+	Controller string `protobuf:"bytes,2,opt,name=controller,proto3" json:"controller,omitempty"`
+	// "silent" or "region-dark"; or if planned "closed", "drain", "failback", "handoff", "request" or "revoke".
+	Cause   string `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
+	Records uint32 `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
+	// name@site, those that took most first. A cell names up to 64 for one controller.
+	Heirs []string `protobuf:"bytes,5,rep,name=heirs,proto3" json:"heirs,omitempty"`
+	// From `at` until the latest record was granted.
+	TookMs  uint32 `protobuf:"varint,6,opt,name=took_ms,json=tookMs,proto3" json:"took_ms,omitempty"`
+	Planned bool   `protobuf:"varint,7,opt,name=planned,proto3" json:"planned,omitempty"`
+	// So many records still wait for an heir, and so many were left free because they have no pool.
+	Waiting uint32 `protobuf:"varint,8,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Freed   uint32 `protobuf:"varint,9,opt,name=freed,proto3" json:"freed,omitempty"`
+	// The controllers that a sum stands for.
+	Controllers   []string `protobuf:"bytes,10,rep,name=controllers,proto3" json:"controllers,omitempty"`
+	Cells         []string `protobuf:"bytes,11,rep,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Failover) Reset() {
+	*x = Failover{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Failover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Failover) ProtoMessage() {}
+
+func (x *Failover) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Failover.ProtoReflect.Descriptor instead.
+func (*Failover) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Failover) GetAt() string {
+	if x != nil {
+		return x.At
+	}
+	return ""
+}
+
+func (x *Failover) GetController() string {
+	if x != nil {
+		return x.Controller
+	}
+	return ""
+}
+
+func (x *Failover) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Failover) GetRecords() uint32 {
+	if x != nil {
+		return x.Records
+	}
+	return 0
+}
+
+func (x *Failover) GetHeirs() []string {
+	if x != nil {
+		return x.Heirs
+	}
+	return nil
+}
+
+func (x *Failover) GetTookMs() uint32 {
+	if x != nil {
+		return x.TookMs
+	}
+	return 0
+}
+
+func (x *Failover) GetPlanned() bool {
+	if x != nil {
+		return x.Planned
+	}
+	return false
+}
+
+func (x *Failover) GetWaiting() uint32 {
+	if x != nil {
+		return x.Waiting
+	}
+	return 0
+}
+
+func (x *Failover) GetFreed() uint32 {
+	if x != nil {
+		return x.Freed
+	}
+	return 0
+}
+
+func (x *Failover) GetControllers() []string {
+	if x != nil {
+		return x.Controllers
+	}
+	return nil
+}
+
+func (x *Failover) GetCells() []string {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+type ControllersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ControllersRequest) Reset() {
+	*x = ControllersRequest{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControllersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControllersRequest) ProtoMessage() {}
+
+func (x *ControllersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControllersRequest.ProtoReflect.Descriptor instead.
+func (*ControllersRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+type ControllersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By site, then name.
+	Controllers []*ControllerStatus `protobuf:"bytes,1,rep,name=controllers,proto3" json:"controllers,omitempty"`
+	Pools       []*PoolStatus       `protobuf:"bytes,2,rep,name=pools,proto3" json:"pools,omitempty"`
+	// The cells that did not answer, whose part is lacking.
+	Missing       []string `protobuf:"bytes,3,rep,name=missing,proto3" json:"missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ControllersResponse) Reset() {
+	*x = ControllersResponse{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControllersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControllersResponse) ProtoMessage() {}
+
+func (x *ControllersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControllersResponse.ProtoReflect.Descriptor instead.
+func (*ControllersResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ControllersResponse) GetControllers() []*ControllerStatus {
+	if x != nil {
+		return x.Controllers
+	}
+	return nil
+}
+
+func (x *ControllersResponse) GetPools() []*PoolStatus {
+	if x != nil {
+		return x.Pools
+	}
+	return nil
+}
+
+func (x *ControllersResponse) GetMissing() []string {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+type ControllerStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Site  string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Pool  string                 `protobuf:"bytes,3,opt,name=pool,proto3" json:"pool,omitempty"`
+	Held  uint32                 `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	// How many records it may inherit, how many of those it holds, and how many more it would take.
+	Capacity      uint32 `protobuf:"varint,5,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Inherited     uint32 `protobuf:"varint,6,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Spare         uint32 `protobuf:"varint,7,opt,name=spare,proto3" json:"spare,omitempty"`
+	Draining      bool   `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ControllerStatus) Reset() {
+	*x = ControllerStatus{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControllerStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControllerStatus) ProtoMessage() {}
+
+func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
+func (*ControllerStatus) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ControllerStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ControllerStatus) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ControllerStatus) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *ControllerStatus) GetHeld() uint32 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *ControllerStatus) GetCapacity() uint32 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
+func (x *ControllerStatus) GetInherited() uint32 {
+	if x != nil {
+		return x.Inherited
+	}
+	return 0
+}
+
+func (x *ControllerStatus) GetSpare() uint32 {
+	if x != nil {
+		return x.Spare
+	}
+	return 0
+}
+
+func (x *ControllerStatus) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+type PoolStatus struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Controllers uint32                 `protobuf:"varint,2,opt,name=controllers,proto3" json:"controllers,omitempty"`
+	Records     uint32                 `protobuf:"varint,3,opt,name=records,proto3" json:"records,omitempty"`
+	// How many more records its controllers would inherit.
+	Spare float64 `protobuf:"fixed64,4,opt,name=spare,proto3" json:"spare,omitempty"`
+	// How many of its records wait for an heir.
+	Waiting       uint32 `protobuf:"varint,5,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PoolStatus) Reset() {
+	*x = PoolStatus{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PoolStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PoolStatus) ProtoMessage() {}
+
+func (x *PoolStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PoolStatus.ProtoReflect.Descriptor instead.
+func (*PoolStatus) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PoolStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PoolStatus) GetControllers() uint32 {
+	if x != nil {
+		return x.Controllers
+	}
+	return 0
+}
+
+func (x *PoolStatus) GetRecords() uint32 {
+	if x != nil {
+		return x.Records
+	}
+	return 0
+}
+
+func (x *PoolStatus) GetSpare() float64 {
+	if x != nil {
+		return x.Spare
+	}
+	return 0
+}
+
+func (x *PoolStatus) GetWaiting() uint32 {
+	if x != nil {
+		return x.Waiting
+	}
+	return 0
+}
+
 type ApplyTopologyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The contents of a topology file.
@@ -869,7 +1575,7 @@ type ApplyTopologyRequest struct {
 
 func (x *ApplyTopologyRequest) Reset() {
 	*x = ApplyTopologyRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +1587,7 @@ func (x *ApplyTopologyRequest) String() string {
 func (*ApplyTopologyRequest) ProtoMessage() {}
 
 func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +1600,7 @@ func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ApplyTopologyRequest) GetTopology() []byte {
@@ -929,7 +1635,7 @@ type ApplyTopologyResponse struct {
 
 func (x *ApplyTopologyResponse) Reset() {
 	*x = ApplyTopologyResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1647,7 @@ func (x *ApplyTopologyResponse) String() string {
 func (*ApplyTopologyResponse) ProtoMessage() {}
 
 func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1660,7 @@ func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ApplyTopologyResponse) GetChanges() []string {
@@ -982,7 +1688,7 @@ type DrainSiteRequest struct {
 
 func (x *DrainSiteRequest) Reset() {
 	*x = DrainSiteRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1700,7 @@ func (x *DrainSiteRequest) String() string {
 func (*DrainSiteRequest) ProtoMessage() {}
 
 func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1713,7 @@ func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSiteRequest.ProtoReflect.Descriptor instead.
 func (*DrainSiteRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DrainSiteRequest) GetSite() string {
@@ -1037,7 +1743,7 @@ type RetireSiteRequest struct {
 
 func (x *RetireSiteRequest) Reset() {
 	*x = RetireSiteRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1755,7 @@ func (x *RetireSiteRequest) String() string {
 func (*RetireSiteRequest) ProtoMessage() {}
 
 func (x *RetireSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1768,7 @@ func (x *RetireSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSiteRequest.ProtoReflect.Descriptor instead.
 func (*RetireSiteRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RetireSiteRequest) GetSite() string {
@@ -1099,7 +1805,7 @@ type RetireRegionRequest struct {
 
 func (x *RetireRegionRequest) Reset() {
 	*x = RetireRegionRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1817,7 @@ func (x *RetireRegionRequest) String() string {
 func (*RetireRegionRequest) ProtoMessage() {}
 
 func (x *RetireRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1830,7 @@ func (x *RetireRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRegionRequest.ProtoReflect.Descriptor instead.
 func (*RetireRegionRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RetireRegionRequest) GetRegion() string {
@@ -1161,7 +1867,7 @@ type AddHomeRequest struct {
 
 func (x *AddHomeRequest) Reset() {
 	*x = AddHomeRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1879,7 @@ func (x *AddHomeRequest) String() string {
 func (*AddHomeRequest) ProtoMessage() {}
 
 func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1892,7 @@ func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHomeRequest.ProtoReflect.Descriptor instead.
 func (*AddHomeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AddHomeRequest) GetHome() string {
@@ -1221,7 +1927,7 @@ type GrowRegionRequest struct {
 
 func (x *GrowRegionRequest) Reset() {
 	*x = GrowRegionRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1939,7 @@ func (x *GrowRegionRequest) String() string {
 func (*GrowRegionRequest) ProtoMessage() {}
 
 func (x *GrowRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1952,7 @@ func (x *GrowRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowRegionRequest.ProtoReflect.Descriptor instead.
 func (*GrowRegionRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GrowRegionRequest) GetRegion() string {
@@ -1274,7 +1980,7 @@ type MoveHomeRequest struct {
 
 func (x *MoveHomeRequest) Reset() {
 	*x = MoveHomeRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1992,7 @@ func (x *MoveHomeRequest) String() string {
 func (*MoveHomeRequest) ProtoMessage() {}
 
 func (x *MoveHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +2005,7 @@ func (x *MoveHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHomeRequest.ProtoReflect.Descriptor instead.
 func (*MoveHomeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MoveHomeRequest) GetHome() string {
@@ -1327,7 +2033,7 @@ type MoveHomeResponse struct {
 
 func (x *MoveHomeResponse) Reset() {
 	*x = MoveHomeResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +2045,7 @@ func (x *MoveHomeResponse) String() string {
 func (*MoveHomeResponse) ProtoMessage() {}
 
 func (x *MoveHomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +2058,7 @@ func (x *MoveHomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHomeResponse.ProtoReflect.Descriptor instead.
 func (*MoveHomeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MoveHomeResponse) GetFrom() string {
@@ -1379,7 +2085,7 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06region\x18\x01 \x01(\tR\x06region\"\xe1\x03\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\"\xc3\x04\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x129\n" +
@@ -1391,18 +2097,31 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\aregions\x18\b \x03(\v2\x18.kestrel.v1.RegionStatusR\aregions\x12/\n" +
 	"\x06groups\x18\t \x03(\v2\x17.kestrel.v1.GroupStatusR\x06groups\x122\n" +
 	"\tincidents\x18\n" +
-	" \x03(\v2\x14.kestrel.v1.IncidentR\tincidents\"E\n" +
+	" \x03(\v2\x14.kestrel.v1.IncidentR\tincidents\x122\n" +
+	"\tfailovers\x18\v \x03(\v2\x14.kestrel.v1.FailoverR\tfailovers\x12,\n" +
+	"\x05pools\x18\f \x03(\v2\x16.kestrel.v1.PoolStatusR\x05pools\"E\n" +
 	"\x06Health\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aHEALTHY\x10\x01\x12\f\n" +
 	"\bDEGRADED\x10\x02\x12\x0f\n" +
-	"\vUNAVAILABLE\x10\x03\"\x98\x01\n" +
+	"\vUNAVAILABLE\x10\x03\"\x8a\x03\n" +
 	"\fRegionStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06quorum\x18\x02 \x01(\tR\x06quorum\x12\x1a\n" +
 	"\bretiring\x18\x03 \x01(\bR\bretiring\x12\x12\n" +
 	"\x04dark\x18\x04 \x01(\bR\x04dark\x12,\n" +
-	"\x05sites\x18\x05 \x03(\v2\x16.kestrel.v1.SiteStatusR\x05sites\"\xaf\x02\n" +
+	"\x05sites\x18\x05 \x03(\v2\x16.kestrel.v1.SiteStatusR\x05sites\x124\n" +
+	"\x05heirs\x18\x06 \x01(\x0e2\x1e.kestrel.v1.RegionStatus.HeirsR\x05heirs\x12!\n" +
+	"\fheirs_detail\x18\a \x01(\tR\vheirsDetail\x12\x12\n" +
+	"\x04held\x18\b \x01(\rR\x04held\x12!\n" +
+	"\fwithout_heir\x18\t \x01(\rR\vwithoutHeir\x12!\n" +
+	"\fwithout_pool\x18\n" +
+	" \x01(\rR\vwithoutPool\"=\n" +
+	"\x05Heirs\x12\x0f\n" +
+	"\vUNSPECIFIED\x10\x00\x12\t\n" +
+	"\x05READY\x10\x01\x12\v\n" +
+	"\aDELAYED\x10\x02\x12\v\n" +
+	"\aLACKING\x10\x03\"\xb6\x03\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +
@@ -1410,7 +2129,9 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x04duty\x18\x03 \x01(\x0e2\x1b.kestrel.v1.SiteStatus.DutyR\x04duty\x12\x1a\n" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x14\n" +
 	"\x05leads\x18\x05 \x01(\rR\x05leads\x12\x15\n" +
-	"\x03bbr\x18\x06 \x01(\bH\x00R\x03bbr\x88\x01\x01\"(\n" +
+	"\x03bbr\x18\x06 \x01(\bH\x00R\x03bbr\x88\x01\x01\x12\x18\n" +
+	"\aversion\x18\a \x01(\tR\aversion\x12/\n" +
+	"\x04path\x18\b \x01(\x0e2\x1b.kestrel.v1.SiteStatus.PathR\x04path\"(\n" +
 	"\x05Reach\x12\v\n" +
 	"\aUNASKED\x10\x00\x12\x06\n" +
 	"\x02UP\x10\x01\x12\n" +
@@ -1420,7 +2141,14 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\v\n" +
 	"\aDRAINED\x10\x01\x12\f\n" +
-	"\bRETIRING\x10\x02B\x06\n" +
+	"\bRETIRING\x10\x02\":\n" +
+	"\x04Path\x12\b\n" +
+	"\x04OPEN\x10\x00\x12\n" +
+	"\n" +
+	"\x06NO_UDP\x10\x01\x12\x10\n" +
+	"\fNO_LARGE_UDP\x10\x02\x12\n" +
+	"\n" +
+	"\x06NO_TCP\x10\x03B\x06\n" +
 	"\x04_bbr\"\xa9\x04\n" +
 	"\vGroupStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
@@ -1451,7 +2179,49 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\bIncident\x12\x17\n" +
 	"\aseen_at\x18\x01 \x01(\tR\x06seenAt\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x12\n" +
-	"\x04what\x18\x03 \x01(\tR\x04what\"c\n" +
+	"\x04what\x18\x03 \x01(\tR\x04what\"<\n" +
+	"\x10FailoversRequest\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04each\x18\x02 \x01(\bR\x04each\"a\n" +
+	"\x11FailoversResponse\x122\n" +
+	"\tfailovers\x18\x01 \x03(\v2\x14.kestrel.v1.FailoverR\tfailovers\x12\x18\n" +
+	"\amissing\x18\x02 \x03(\tR\amissing\"\x9b\x02\n" +
+	"\bFailover\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\tR\x02at\x12\x1e\n" +
+	"\n" +
+	"controller\x18\x02 \x01(\tR\n" +
+	"controller\x12\x14\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x18\n" +
+	"\arecords\x18\x04 \x01(\rR\arecords\x12\x14\n" +
+	"\x05heirs\x18\x05 \x03(\tR\x05heirs\x12\x17\n" +
+	"\atook_ms\x18\x06 \x01(\rR\x06tookMs\x12\x18\n" +
+	"\aplanned\x18\a \x01(\bR\aplanned\x12\x18\n" +
+	"\awaiting\x18\b \x01(\rR\awaiting\x12\x14\n" +
+	"\x05freed\x18\t \x01(\rR\x05freed\x12 \n" +
+	"\vcontrollers\x18\n" +
+	" \x03(\tR\vcontrollers\x12\x14\n" +
+	"\x05cells\x18\v \x03(\tR\x05cells\"\x14\n" +
+	"\x12ControllersRequest\"\x9d\x01\n" +
+	"\x13ControllersResponse\x12>\n" +
+	"\vcontrollers\x18\x01 \x03(\v2\x1c.kestrel.v1.ControllerStatusR\vcontrollers\x12,\n" +
+	"\x05pools\x18\x02 \x03(\v2\x16.kestrel.v1.PoolStatusR\x05pools\x12\x18\n" +
+	"\amissing\x18\x03 \x03(\tR\amissing\"\xce\x01\n" +
+	"\x10ControllerStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
+	"\x04pool\x18\x03 \x01(\tR\x04pool\x12\x12\n" +
+	"\x04held\x18\x04 \x01(\rR\x04held\x12\x1a\n" +
+	"\bcapacity\x18\x05 \x01(\rR\bcapacity\x12\x1c\n" +
+	"\tinherited\x18\x06 \x01(\rR\tinherited\x12\x14\n" +
+	"\x05spare\x18\a \x01(\rR\x05spare\x12\x1a\n" +
+	"\bdraining\x18\b \x01(\bR\bdraining\"\x8c\x01\n" +
+	"\n" +
+	"PoolStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
+	"\vcontrollers\x18\x02 \x01(\rR\vcontrollers\x12\x18\n" +
+	"\arecords\x18\x03 \x01(\rR\arecords\x12\x14\n" +
+	"\x05spare\x18\x04 \x01(\x01R\x05spare\x12\x18\n" +
+	"\awaiting\x18\x05 \x01(\rR\awaiting\"c\n" +
 	"\x14ApplyTopologyRequest\x12\x1a\n" +
 	"\btopology\x18\x01 \x01(\fR\btopology\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x16\n" +
@@ -1482,9 +2252,11 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\"6\n" +
 	"\x10MoveHomeResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\tR\x02to2\xb0\x04\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to2\xca\x05\n" +
 	"\x05Admin\x12?\n" +
-	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse\x12T\n" +
+	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse\x12H\n" +
+	"\tFailovers\x12\x1c.kestrel.v1.FailoversRequest\x1a\x1d.kestrel.v1.FailoversResponse\x12N\n" +
+	"\vControllers\x12\x1e.kestrel.v1.ControllersRequest\x1a\x1f.kestrel.v1.ControllersResponse\x12T\n" +
 	"\rApplyTopology\x12 .kestrel.v1.ApplyTopologyRequest\x1a!.kestrel.v1.ApplyTopologyResponse\x12?\n" +
 	"\tDrainSite\x12\x1c.kestrel.v1.DrainSiteRequest\x1a\x14.kestrel.v1.Progress\x12A\n" +
 	"\n" +
@@ -1507,60 +2279,80 @@ func file_kestrel_v1_admin_proto_rawDescGZIP() []byte {
 	return file_kestrel_v1_admin_proto_rawDescData
 }
 
-var file_kestrel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_kestrel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_kestrel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_kestrel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_kestrel_v1_admin_proto_goTypes = []any{
 	(StatusResponse_Health)(0),    // 0: kestrel.v1.StatusResponse.Health
-	(SiteStatus_Reach)(0),         // 1: kestrel.v1.SiteStatus.Reach
-	(SiteStatus_Duty)(0),          // 2: kestrel.v1.SiteStatus.Duty
-	(GroupStatus_Kind)(0),         // 3: kestrel.v1.GroupStatus.Kind
-	(*Progress)(nil),              // 4: kestrel.v1.Progress
-	(*StatusRequest)(nil),         // 5: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),        // 6: kestrel.v1.StatusResponse
-	(*RegionStatus)(nil),          // 7: kestrel.v1.RegionStatus
-	(*SiteStatus)(nil),            // 8: kestrel.v1.SiteStatus
-	(*GroupStatus)(nil),           // 9: kestrel.v1.GroupStatus
-	(*Incident)(nil),              // 10: kestrel.v1.Incident
-	(*ApplyTopologyRequest)(nil),  // 11: kestrel.v1.ApplyTopologyRequest
-	(*ApplyTopologyResponse)(nil), // 12: kestrel.v1.ApplyTopologyResponse
-	(*DrainSiteRequest)(nil),      // 13: kestrel.v1.DrainSiteRequest
-	(*RetireSiteRequest)(nil),     // 14: kestrel.v1.RetireSiteRequest
-	(*RetireRegionRequest)(nil),   // 15: kestrel.v1.RetireRegionRequest
-	(*AddHomeRequest)(nil),        // 16: kestrel.v1.AddHomeRequest
-	(*GrowRegionRequest)(nil),     // 17: kestrel.v1.GrowRegionRequest
-	(*MoveHomeRequest)(nil),       // 18: kestrel.v1.MoveHomeRequest
-	(*MoveHomeResponse)(nil),      // 19: kestrel.v1.MoveHomeResponse
+	(RegionStatus_Heirs)(0),       // 1: kestrel.v1.RegionStatus.Heirs
+	(SiteStatus_Reach)(0),         // 2: kestrel.v1.SiteStatus.Reach
+	(SiteStatus_Duty)(0),          // 3: kestrel.v1.SiteStatus.Duty
+	(SiteStatus_Path)(0),          // 4: kestrel.v1.SiteStatus.Path
+	(GroupStatus_Kind)(0),         // 5: kestrel.v1.GroupStatus.Kind
+	(*Progress)(nil),              // 6: kestrel.v1.Progress
+	(*StatusRequest)(nil),         // 7: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),        // 8: kestrel.v1.StatusResponse
+	(*RegionStatus)(nil),          // 9: kestrel.v1.RegionStatus
+	(*SiteStatus)(nil),            // 10: kestrel.v1.SiteStatus
+	(*GroupStatus)(nil),           // 11: kestrel.v1.GroupStatus
+	(*Incident)(nil),              // 12: kestrel.v1.Incident
+	(*FailoversRequest)(nil),      // 13: kestrel.v1.FailoversRequest
+	(*FailoversResponse)(nil),     // 14: kestrel.v1.FailoversResponse
+	(*Failover)(nil),              // 15: kestrel.v1.Failover
+	(*ControllersRequest)(nil),    // 16: kestrel.v1.ControllersRequest
+	(*ControllersResponse)(nil),   // 17: kestrel.v1.ControllersResponse
+	(*ControllerStatus)(nil),      // 18: kestrel.v1.ControllerStatus
+	(*PoolStatus)(nil),            // 19: kestrel.v1.PoolStatus
+	(*ApplyTopologyRequest)(nil),  // 20: kestrel.v1.ApplyTopologyRequest
+	(*ApplyTopologyResponse)(nil), // 21: kestrel.v1.ApplyTopologyResponse
+	(*DrainSiteRequest)(nil),      // 22: kestrel.v1.DrainSiteRequest
+	(*RetireSiteRequest)(nil),     // 23: kestrel.v1.RetireSiteRequest
+	(*RetireRegionRequest)(nil),   // 24: kestrel.v1.RetireRegionRequest
+	(*AddHomeRequest)(nil),        // 25: kestrel.v1.AddHomeRequest
+	(*GrowRegionRequest)(nil),     // 26: kestrel.v1.GrowRegionRequest
+	(*MoveHomeRequest)(nil),       // 27: kestrel.v1.MoveHomeRequest
+	(*MoveHomeResponse)(nil),      // 28: kestrel.v1.MoveHomeResponse
 }
 var file_kestrel_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.StatusResponse.health:type_name -> kestrel.v1.StatusResponse.Health
-	7,  // 1: kestrel.v1.StatusResponse.regions:type_name -> kestrel.v1.RegionStatus
-	9,  // 2: kestrel.v1.StatusResponse.groups:type_name -> kestrel.v1.GroupStatus
-	10, // 3: kestrel.v1.StatusResponse.incidents:type_name -> kestrel.v1.Incident
-	8,  // 4: kestrel.v1.RegionStatus.sites:type_name -> kestrel.v1.SiteStatus
-	1,  // 5: kestrel.v1.SiteStatus.reach:type_name -> kestrel.v1.SiteStatus.Reach
-	2,  // 6: kestrel.v1.SiteStatus.duty:type_name -> kestrel.v1.SiteStatus.Duty
-	3,  // 7: kestrel.v1.GroupStatus.kind:type_name -> kestrel.v1.GroupStatus.Kind
-	5,  // 8: kestrel.v1.Admin.Status:input_type -> kestrel.v1.StatusRequest
-	11, // 9: kestrel.v1.Admin.ApplyTopology:input_type -> kestrel.v1.ApplyTopologyRequest
-	13, // 10: kestrel.v1.Admin.DrainSite:input_type -> kestrel.v1.DrainSiteRequest
-	14, // 11: kestrel.v1.Admin.RetireSite:input_type -> kestrel.v1.RetireSiteRequest
-	15, // 12: kestrel.v1.Admin.RetireRegion:input_type -> kestrel.v1.RetireRegionRequest
-	16, // 13: kestrel.v1.Admin.AddHome:input_type -> kestrel.v1.AddHomeRequest
-	17, // 14: kestrel.v1.Admin.GrowRegion:input_type -> kestrel.v1.GrowRegionRequest
-	18, // 15: kestrel.v1.Admin.MoveHome:input_type -> kestrel.v1.MoveHomeRequest
-	6,  // 16: kestrel.v1.Admin.Status:output_type -> kestrel.v1.StatusResponse
-	12, // 17: kestrel.v1.Admin.ApplyTopology:output_type -> kestrel.v1.ApplyTopologyResponse
-	4,  // 18: kestrel.v1.Admin.DrainSite:output_type -> kestrel.v1.Progress
-	4,  // 19: kestrel.v1.Admin.RetireSite:output_type -> kestrel.v1.Progress
-	4,  // 20: kestrel.v1.Admin.RetireRegion:output_type -> kestrel.v1.Progress
-	4,  // 21: kestrel.v1.Admin.AddHome:output_type -> kestrel.v1.Progress
-	4,  // 22: kestrel.v1.Admin.GrowRegion:output_type -> kestrel.v1.Progress
-	19, // 23: kestrel.v1.Admin.MoveHome:output_type -> kestrel.v1.MoveHomeResponse
-	16, // [16:24] is the sub-list for method output_type
-	8,  // [8:16] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	9,  // 1: kestrel.v1.StatusResponse.regions:type_name -> kestrel.v1.RegionStatus
+	11, // 2: kestrel.v1.StatusResponse.groups:type_name -> kestrel.v1.GroupStatus
+	12, // 3: kestrel.v1.StatusResponse.incidents:type_name -> kestrel.v1.Incident
+	15, // 4: kestrel.v1.StatusResponse.failovers:type_name -> kestrel.v1.Failover
+	19, // 5: kestrel.v1.StatusResponse.pools:type_name -> kestrel.v1.PoolStatus
+	10, // 6: kestrel.v1.RegionStatus.sites:type_name -> kestrel.v1.SiteStatus
+	1,  // 7: kestrel.v1.RegionStatus.heirs:type_name -> kestrel.v1.RegionStatus.Heirs
+	2,  // 8: kestrel.v1.SiteStatus.reach:type_name -> kestrel.v1.SiteStatus.Reach
+	3,  // 9: kestrel.v1.SiteStatus.duty:type_name -> kestrel.v1.SiteStatus.Duty
+	4,  // 10: kestrel.v1.SiteStatus.path:type_name -> kestrel.v1.SiteStatus.Path
+	5,  // 11: kestrel.v1.GroupStatus.kind:type_name -> kestrel.v1.GroupStatus.Kind
+	15, // 12: kestrel.v1.FailoversResponse.failovers:type_name -> kestrel.v1.Failover
+	18, // 13: kestrel.v1.ControllersResponse.controllers:type_name -> kestrel.v1.ControllerStatus
+	19, // 14: kestrel.v1.ControllersResponse.pools:type_name -> kestrel.v1.PoolStatus
+	7,  // 15: kestrel.v1.Admin.Status:input_type -> kestrel.v1.StatusRequest
+	13, // 16: kestrel.v1.Admin.Failovers:input_type -> kestrel.v1.FailoversRequest
+	16, // 17: kestrel.v1.Admin.Controllers:input_type -> kestrel.v1.ControllersRequest
+	20, // 18: kestrel.v1.Admin.ApplyTopology:input_type -> kestrel.v1.ApplyTopologyRequest
+	22, // 19: kestrel.v1.Admin.DrainSite:input_type -> kestrel.v1.DrainSiteRequest
+	23, // 20: kestrel.v1.Admin.RetireSite:input_type -> kestrel.v1.RetireSiteRequest
+	24, // 21: kestrel.v1.Admin.RetireRegion:input_type -> kestrel.v1.RetireRegionRequest
+	25, // 22: kestrel.v1.Admin.AddHome:input_type -> kestrel.v1.AddHomeRequest
+	26, // 23: kestrel.v1.Admin.GrowRegion:input_type -> kestrel.v1.GrowRegionRequest
+	27, // 24: kestrel.v1.Admin.MoveHome:input_type -> kestrel.v1.MoveHomeRequest
+	8,  // 25: kestrel.v1.Admin.Status:output_type -> kestrel.v1.StatusResponse
+	14, // 26: kestrel.v1.Admin.Failovers:output_type -> kestrel.v1.FailoversResponse
+	17, // 27: kestrel.v1.Admin.Controllers:output_type -> kestrel.v1.ControllersResponse
+	21, // 28: kestrel.v1.Admin.ApplyTopology:output_type -> kestrel.v1.ApplyTopologyResponse
+	6,  // 29: kestrel.v1.Admin.DrainSite:output_type -> kestrel.v1.Progress
+	6,  // 30: kestrel.v1.Admin.RetireSite:output_type -> kestrel.v1.Progress
+	6,  // 31: kestrel.v1.Admin.RetireRegion:output_type -> kestrel.v1.Progress
+	6,  // 32: kestrel.v1.Admin.AddHome:output_type -> kestrel.v1.Progress
+	6,  // 33: kestrel.v1.Admin.GrowRegion:output_type -> kestrel.v1.Progress
+	28, // 34: kestrel.v1.Admin.MoveHome:output_type -> kestrel.v1.MoveHomeResponse
+	25, // [25:35] is the sub-list for method output_type
+	15, // [15:25] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_admin_proto_init() }
@@ -1574,8 +2366,8 @@ func file_kestrel_v1_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_admin_proto_rawDesc), len(file_kestrel_v1_admin_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   16,
+			NumEnums:      6,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

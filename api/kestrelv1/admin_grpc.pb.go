@@ -22,6 +22,8 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Admin_Status_FullMethodName        = "/kestrel.v1.Admin/Status"
+	Admin_Failovers_FullMethodName     = "/kestrel.v1.Admin/Failovers"
+	Admin_Controllers_FullMethodName   = "/kestrel.v1.Admin/Controllers"
 	Admin_ApplyTopology_FullMethodName = "/kestrel.v1.Admin/ApplyTopology"
 	Admin_DrainSite_FullMethodName     = "/kestrel.v1.Admin/DrainSite"
 	Admin_RetireSite_FullMethodName    = "/kestrel.v1.Admin/RetireSite"
@@ -41,6 +43,10 @@ const (
 type AdminClient interface {
 	// Status asks the groups' sites directly, so it works while any number of them are down.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
+	// Failovers reads the cells' history of failovers and planned moves. It is the same from any node.
+	Failovers(ctx context.Context, in *FailoversRequest, opts ...grpc.CallOption) (*FailoversResponse, error)
+	// Controllers lists the controllers that hold records or stand by, and their pools.
+	Controllers(ctx context.Context, in *ControllersRequest, opts ...grpc.CallOption) (*ControllersResponse, error)
 	// ApplyTopology adds a topology's new regions and sites, and takes its addresses, round trips
 	// and placement settings. It removes nothing.
 	ApplyTopology(ctx context.Context, in *ApplyTopologyRequest, opts ...grpc.CallOption) (*ApplyTopologyResponse, error)
@@ -69,6 +75,26 @@ func (c *adminClient) Status(ctx context.Context, in *StatusRequest, opts ...grp
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StatusResponse)
 	err := c.cc.Invoke(ctx, Admin_Status_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Failovers(ctx context.Context, in *FailoversRequest, opts ...grpc.CallOption) (*FailoversResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FailoversResponse)
+	err := c.cc.Invoke(ctx, Admin_Failovers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Controllers(ctx context.Context, in *ControllersRequest, opts ...grpc.CallOption) (*ControllersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ControllersResponse)
+	err := c.cc.Invoke(ctx, Admin_Controllers_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -155,6 +181,10 @@ func (c *adminClient) MoveHome(ctx context.Context, in *MoveHomeRequest, opts ..
 type AdminServer interface {
 	// Status asks the groups' sites directly, so it works while any number of them are down.
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
+	// Failovers reads the cells' history of failovers and planned moves. It is the same from any node.
+	Failovers(context.Context, *FailoversRequest) (*FailoversResponse, error)
+	// Controllers lists the controllers that hold records or stand by, and their pools.
+	Controllers(context.Context, *ControllersRequest) (*ControllersResponse, error)
 	// ApplyTopology adds a topology's new regions and sites, and takes its addresses, round trips
 	// and placement settings. It removes nothing.
 	ApplyTopology(context.Context, *ApplyTopologyRequest) (*ApplyTopologyResponse, error)
@@ -181,6 +211,12 @@ type UnimplementedAdminServer struct{}
 
 func (UnimplementedAdminServer) Status(context.Context, *StatusRequest) (*StatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
+}
+func (UnimplementedAdminServer) Failovers(context.Context, *FailoversRequest) (*FailoversResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Failovers not implemented")
+}
+func (UnimplementedAdminServer) Controllers(context.Context, *ControllersRequest) (*ControllersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Controllers not implemented")
 }
 func (UnimplementedAdminServer) ApplyTopology(context.Context, *ApplyTopologyRequest) (*ApplyTopologyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ApplyTopology not implemented")
@@ -238,6 +274,42 @@ func _Admin_Status_Handler(srv interface{}, ctx context.Context, dec func(interf
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).Status(ctx, req.(*StatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Failovers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FailoversRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Failovers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Failovers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Failovers(ctx, req.(*FailoversRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Controllers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ControllersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Controllers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Controllers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Controllers(ctx, req.(*ControllersRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -378,6 +450,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Status",
 			Handler:    _Admin_Status_Handler,
+		},
+		{
+			MethodName: "Failovers",
+			Handler:    _Admin_Failovers_Handler,
+		},
+		{
+			MethodName: "Controllers",
+			Handler:    _Admin_Controllers_Handler,
 		},
 		{
 			MethodName: "ApplyTopology",

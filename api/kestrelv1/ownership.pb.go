@@ -2704,7 +2704,9 @@ type ListRequest struct {
 	Values bool   `protobuf:"varint,5,opt,name=values,proto3" json:"values,omitempty"`
 	// The previous page's `read_at`, if any. The page may then come from the nearest replica, and is
 	// no older than that one. Without it the page is read linearizably, which takes a round trip.
-	ReadAt        *ReadPoint `protobuf:"bytes,6,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
+	ReadAt *ReadPoint `protobuf:"bytes,6,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
+	// Only records whose owner is gone and that wait for an heir.
+	Waiting       bool `protobuf:"varint,7,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2779,6 +2781,13 @@ func (x *ListRequest) GetReadAt() *ReadPoint {
 		return x.ReadAt
 	}
 	return nil
+}
+
+func (x *ListRequest) GetWaiting() bool {
+	if x != nil {
+		return x.Waiting
+	}
+	return false
 }
 
 // ReadPoint is a place in a cell's log.
@@ -3661,14 +3670,15 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"9\n" +
 	"\vGetResponse\x12*\n" +
-	"\x06record\x18\x01 \x01(\v2\x12.kestrel.v1.RecordR\x06record\"\xaf\x01\n" +
+	"\x06record\x18\x01 \x01(\v2\x12.kestrel.v1.RecordR\x06record\"\xc9\x01\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06values\x18\x05 \x01(\bR\x06values\x12.\n" +
-	"\aread_at\x18\x06 \x01(\v2\x15.kestrel.v1.ReadPointR\x06readAt\"5\n" +
+	"\aread_at\x18\x06 \x01(\v2\x15.kestrel.v1.ReadPointR\x06readAt\x12\x18\n" +
+	"\awaiting\x18\a \x01(\bR\awaiting\"5\n" +
 	"\tReadPoint\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9c\x01\n" +

@@ -875,7 +875,9 @@ type Controller struct {
 	// Whether records that this name@site lost should gradually return to it.
 	Failback bool `protobuf:"varint,5,opt,name=failback,proto3" json:"failback,omitempty"`
 	// The session inherits, and is handed, only keys with one of these prefixes. Empty means any key.
-	Prefixes      []string `protobuf:"bytes,6,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Prefixes []string `protobuf:"bytes,6,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// How many records it may inherit in all cells together. The cell only reports it.
+	Capacity      uint32 `protobuf:"varint,7,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -950,6 +952,13 @@ func (x *Controller) GetPrefixes() []string {
 		return x.Prefixes
 	}
 	return nil
+}
+
+func (x *Controller) GetCapacity() uint32 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
 }
 
 // Acquire creates the record and attaches the session if need be. A direct grant comes only in
@@ -2094,10 +2103,12 @@ type ListQuery struct {
 	// listed, and Answer.homes names them.
 	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// "name" or "name@site".
-	Owner         string `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	After         string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	Values        bool   `protobuf:"varint,5,opt,name=values,proto3" json:"values,omitempty"`
+	Owner  string `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	After  string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	Limit  uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Values bool   `protobuf:"varint,5,opt,name=values,proto3" json:"values,omitempty"`
+	// Only records that wait for an heir.
+	Waiting       bool `protobuf:"varint,6,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2163,6 +2174,13 @@ func (x *ListQuery) GetLimit() uint32 {
 func (x *ListQuery) GetValues() bool {
 	if x != nil {
 		return x.Values
+	}
+	return false
+}
+
+func (x *ListQuery) GetWaiting() bool {
+	if x != nil {
+		return x.Waiting
 	}
 	return false
 }
@@ -2293,7 +2311,11 @@ func (x *WatchQuery) GetAfter() uint64 {
 }
 
 type StatsQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks for Stats.controllers.
+	Controllers bool `protobuf:"varint,1,opt,name=controllers,proto3" json:"controllers,omitempty"`
+	// Asks for the newest so many failovers, and as many planned moves.
+	Episodes      uint32 `protobuf:"varint,2,opt,name=episodes,proto3" json:"episodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2326,6 +2348,20 @@ func (x *StatsQuery) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StatsQuery.ProtoReflect.Descriptor instead.
 func (*StatsQuery) Descriptor() ([]byte, []int) {
 	return file_wire_cell_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *StatsQuery) GetControllers() bool {
+	if x != nil {
+		return x.Controllers
+	}
+	return false
+}
+
+func (x *StatsQuery) GetEpisodes() uint32 {
+	if x != nil {
+		return x.Episodes
+	}
+	return 0
 }
 
 type ExportQuery struct {
@@ -2716,10 +2752,13 @@ type Stats struct {
 	Orphans uint64 `protobuf:"varint,5,opt,name=orphans,proto3" json:"orphans,omitempty"`
 	Fence   uint64 `protobuf:"varint,6,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Totals since the cell was founded: sessions that expired holding leases, and their records.
-	Failovers       uint64 `protobuf:"varint,7,opt,name=failovers,proto3" json:"failovers,omitempty"`
-	FailoverRecords uint64 `protobuf:"varint,8,opt,name=failover_records,json=failoverRecords,proto3" json:"failover_records,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Failovers       uint64            `protobuf:"varint,7,opt,name=failovers,proto3" json:"failovers,omitempty"`
+	FailoverRecords uint64            `protobuf:"varint,8,opt,name=failover_records,json=failoverRecords,proto3" json:"failover_records,omitempty"`
+	Controllers     []*Stats_Attached `protobuf:"bytes,9,rep,name=controllers,proto3" json:"controllers,omitempty"`
+	// Newest first within each kind.
+	Episodes      []*Episode `protobuf:"bytes,10,rep,name=episodes,proto3" json:"episodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stats) Reset() {
@@ -2806,6 +2845,20 @@ func (x *Stats) GetFailoverRecords() uint64 {
 		return x.FailoverRecords
 	}
 	return 0
+}
+
+func (x *Stats) GetControllers() []*Stats_Attached {
+	if x != nil {
+		return x.Controllers
+	}
+	return nil
+}
+
+func (x *Stats) GetEpisodes() []*Episode {
+	if x != nil {
+		return x.Episodes
+	}
+	return nil
 }
 
 type HomeState struct {
@@ -3051,9 +3104,13 @@ func (x *ExportPage) GetCancelled() []uint64 {
 }
 
 type SessionRound struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
-	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	Round   uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	// For the history of an expiry: how long the leader had not heard the session, and how many voters
+	// the session's region has if the leader heard none of them either.
+	SilentMs      uint32 `protobuf:"varint,3,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
+	SilentVoters  uint32 `protobuf:"varint,4,opt,name=silent_voters,json=silentVoters,proto3" json:"silent_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3098,6 +3155,20 @@ func (x *SessionRound) GetSession() uint64 {
 func (x *SessionRound) GetRound() uint64 {
 	if x != nil {
 		return x.Round
+	}
+	return 0
+}
+
+func (x *SessionRound) GetSilentMs() uint32 {
+	if x != nil {
+		return x.SilentMs
+	}
+	return 0
+}
+
+func (x *SessionRound) GetSilentVoters() uint32 {
+	if x != nil {
+		return x.SilentVoters
 	}
 	return 0
 }
@@ -3356,7 +3427,9 @@ type SavedRecord struct {
 	// The successor was named in a handoff, and comes before the queue.
 	Handed bool `protobuf:"varint,24,opt,name=handed,proto3" json:"handed,omitempty"`
 	// The size of the value. Absent from the records that 0.3.0 saved.
-	ValueBytes    *uint32 `protobuf:"varint,23,opt,name=value_bytes,json=valueBytes,proto3,oneof" json:"value_bytes,omitempty"`
+	ValueBytes *uint32 `protobuf:"varint,23,opt,name=value_bytes,json=valueBytes,proto3,oneof" json:"value_bytes,omitempty"`
+	// The episode in which the record left its last owner, until it has another.
+	Episode       uint64 `protobuf:"varint,25,opt,name=episode,proto3" json:"episode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3559,6 +3632,13 @@ func (x *SavedRecord) GetValueBytes() uint32 {
 	return 0
 }
 
+func (x *SavedRecord) GetEpisode() uint64 {
+	if x != nil {
+		return x.Episode
+	}
+	return 0
+}
+
 type SavedSession struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Controller *Controller            `protobuf:"bytes,1,opt,name=controller,proto3" json:"controller,omitempty"`
@@ -3714,7 +3794,9 @@ type SavedCell struct {
 	// The log index of the last command.
 	Index uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
 	// What growth the cell refuses, for lack of room on a voter.
-	Shortage      *Shortage `protobuf:"bytes,8,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	Shortage *Shortage `protobuf:"bytes,8,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	// The number of the newest episode.
+	Episode       uint64 `protobuf:"varint,9,opt,name=episode,proto3" json:"episode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3805,6 +3887,13 @@ func (x *SavedCell) GetShortage() *Shortage {
 	return nil
 }
 
+func (x *SavedCell) GetEpisode() uint64 {
+	if x != nil {
+		return x.Episode
+	}
+	return 0
+}
+
 // SavedReceipts is one block of receipts. Its lists run in parallel.
 type SavedReceipts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3866,20 +3955,169 @@ func (x *SavedReceipts) GetLastIndex() uint64 {
 	return 0
 }
 
+// Sample stands for records that are too many to name.
+type Stats_Sample struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// How many records move as one with it.
+	Lot           uint32 `protobuf:"varint,2,opt,name=lot,proto3" json:"lot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stats_Sample) Reset() {
+	*x = Stats_Sample{}
+	mi := &file_wire_cell_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stats_Sample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stats_Sample) ProtoMessage() {}
+
+func (x *Stats_Sample) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cell_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stats_Sample.ProtoReflect.Descriptor instead.
+func (*Stats_Sample) Descriptor() ([]byte, []int) {
+	return file_wire_cell_proto_rawDescGZIP(), []int{27, 0}
+}
+
+func (x *Stats_Sample) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Stats_Sample) GetLot() uint32 {
+	if x != nil {
+		return x.Lot
+	}
+	return 0
+}
+
+type Stats_Attached struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Session    uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	Controller *Controller            `protobuf:"bytes,2,opt,name=controller,proto3" json:"controller,omitempty"`
+	Held       uint32                 `protobuf:"varint,3,opt,name=held,proto3" json:"held,omitempty"`
+	Inherited  uint32                 `protobuf:"varint,4,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	// How many more it may inherit in this cell.
+	Room          uint32          `protobuf:"varint,5,opt,name=room,proto3" json:"room,omitempty"`
+	Draining      bool            `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
+	Samples       []*Stats_Sample `protobuf:"bytes,7,rep,name=samples,proto3" json:"samples,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stats_Attached) Reset() {
+	*x = Stats_Attached{}
+	mi := &file_wire_cell_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stats_Attached) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stats_Attached) ProtoMessage() {}
+
+func (x *Stats_Attached) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cell_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stats_Attached.ProtoReflect.Descriptor instead.
+func (*Stats_Attached) Descriptor() ([]byte, []int) {
+	return file_wire_cell_proto_rawDescGZIP(), []int{27, 1}
+}
+
+func (x *Stats_Attached) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Stats_Attached) GetController() *Controller {
+	if x != nil {
+		return x.Controller
+	}
+	return nil
+}
+
+func (x *Stats_Attached) GetHeld() uint32 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Stats_Attached) GetInherited() uint32 {
+	if x != nil {
+		return x.Inherited
+	}
+	return 0
+}
+
+func (x *Stats_Attached) GetRoom() uint32 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
+func (x *Stats_Attached) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+func (x *Stats_Attached) GetSamples() []*Stats_Sample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
 type Stats_Pool struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Records uint64                 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
 	Orphans uint64                 `protobuf:"varint,3,opt,name=orphans,proto3" json:"orphans,omitempty"`
 	// One for each attached session of the pool.
-	Rooms         []*Stats_Pool_Room `protobuf:"bytes,4,rep,name=rooms,proto3" json:"rooms,omitempty"`
+	Rooms []*Stats_Pool_Room `protobuf:"bytes,4,rep,name=rooms,proto3" json:"rooms,omitempty"`
+	// A few of the orphans, if controllers were asked for.
+	Samples       []*Stats_Sample `protobuf:"bytes,10,rep,name=samples,proto3" json:"samples,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stats_Pool) Reset() {
 	*x = Stats_Pool{}
-	mi := &file_wire_cell_proto_msgTypes[38]
+	mi := &file_wire_cell_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3891,7 +4129,7 @@ func (x *Stats_Pool) String() string {
 func (*Stats_Pool) ProtoMessage() {}
 
 func (x *Stats_Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[38]
+	mi := &file_wire_cell_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3904,7 +4142,7 @@ func (x *Stats_Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Pool.ProtoReflect.Descriptor instead.
 func (*Stats_Pool) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{27, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{27, 2}
 }
 
 func (x *Stats_Pool) GetName() string {
@@ -3935,6 +4173,13 @@ func (x *Stats_Pool) GetRooms() []*Stats_Pool_Room {
 	return nil
 }
 
+func (x *Stats_Pool) GetSamples() []*Stats_Sample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
 type Stats_Pool_Room struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -3949,7 +4194,7 @@ type Stats_Pool_Room struct {
 
 func (x *Stats_Pool_Room) Reset() {
 	*x = Stats_Pool_Room{}
-	mi := &file_wire_cell_proto_msgTypes[39]
+	mi := &file_wire_cell_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3961,7 +4206,7 @@ func (x *Stats_Pool_Room) String() string {
 func (*Stats_Pool_Room) ProtoMessage() {}
 
 func (x *Stats_Pool_Room) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[39]
+	mi := &file_wire_cell_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3974,7 +4219,7 @@ func (x *Stats_Pool_Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Pool_Room.ProtoReflect.Descriptor instead.
 func (*Stats_Pool_Room) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{27, 0, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{27, 2, 0}
 }
 
 func (x *Stats_Pool_Room) GetSite() string {
@@ -4030,7 +4275,7 @@ type Deal_Heir struct {
 
 func (x *Deal_Heir) Reset() {
 	*x = Deal_Heir{}
-	mi := &file_wire_cell_proto_msgTypes[40]
+	mi := &file_wire_cell_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4042,7 +4287,7 @@ func (x *Deal_Heir) String() string {
 func (*Deal_Heir) ProtoMessage() {}
 
 func (x *Deal_Heir) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[40]
+	mi := &file_wire_cell_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4082,7 +4327,7 @@ type SavedSession_Notice struct {
 
 func (x *SavedSession_Notice) Reset() {
 	*x = SavedSession_Notice{}
-	mi := &file_wire_cell_proto_msgTypes[41]
+	mi := &file_wire_cell_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4094,7 +4339,7 @@ func (x *SavedSession_Notice) String() string {
 func (*SavedSession_Notice) ProtoMessage() {}
 
 func (x *SavedSession_Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[41]
+	mi := &file_wire_cell_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4128,7 +4373,7 @@ var File_wire_cell_proto protoreflect.FileDescriptor
 
 const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\"\xcd\x02\n" +
+	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x12wire/history.proto\x1a\x10wire/group.proto\"\xcd\x02\n" +
 	"\aCommand\x127\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x17.kestrel.wire.OperationR\n" +
@@ -4169,7 +4414,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x10expected_version\x18\x05 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05after\x18\a \x01(\x04R\x05afterB\x13\n" +
-	"\x11_expected_version\"\x97\x01\n" +
+	"\x11_expected_version\"\xb3\x01\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -4177,7 +4422,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x03 \x01(\rR\x05ttlMs\x12\x12\n" +
 	"\x04pool\x18\x04 \x01(\tR\x04pool\x12\x1a\n" +
 	"\bfailback\x18\x05 \x01(\bR\bfailback\x12\x1a\n" +
-	"\bprefixes\x18\x06 \x03(\tR\bprefixes\"\xe7\x01\n" +
+	"\bprefixes\x18\x06 \x03(\tR\bprefixes\x12\x1a\n" +
+	"\bcapacity\x18\a \x01(\rR\bcapacity\"\xe7\x01\n" +
 	"\aAcquire\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\bR\x05queue\x12\x16\n" +
@@ -4286,13 +4532,14 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05stats\x18\x05 \x01(\v2\x18.kestrel.wire.StatsQueryH\x00R\x05stats\x123\n" +
 	"\x06export\x18\x06 \x01(\v2\x19.kestrel.wire.ExportQueryH\x00R\x06export\x12\x1b\n" +
 	"\tmax_bytes\x18\x0f \x01(\rR\bmaxBytesB\x06\n" +
-	"\x04kind\"}\n" +
+	"\x04kind\"\x97\x01\n" +
 	"\tListQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06values\x18\x05 \x01(\bR\x06values\"\x82\x01\n" +
+	"\x06values\x18\x05 \x01(\bR\x06values\x12\x18\n" +
+	"\awaiting\x18\x06 \x01(\bR\awaiting\"\x82\x01\n" +
 	"\vStreamQuery\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1e\n" +
 	"\n" +
@@ -4303,9 +4550,11 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"WatchQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"\f\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"J\n" +
 	"\n" +
-	"StatsQuery\"7\n" +
+	"StatsQuery\x12 \n" +
+	"\vcontrollers\x18\x01 \x01(\bR\vcontrollers\x12\x1a\n" +
+	"\bepisodes\x18\x02 \x01(\rR\bepisodes\"7\n" +
 	"\vExportQuery\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\"\xff\x03\n" +
@@ -4344,7 +4593,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\t\n" +
-	"\x05OWNER\x10\x02\"\xbc\x04\n" +
+	"\x05OWNER\x10\x02\"\x8c\b\n" +
 	"\x05Stats\x12-\n" +
 	"\x05homes\x18\x01 \x03(\v2\x17.kestrel.wire.HomeStateR\x05homes\x12.\n" +
 	"\x05pools\x18\x02 \x03(\v2\x18.kestrel.wire.Stats.PoolR\x05pools\x12\x1a\n" +
@@ -4353,12 +4602,30 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\aorphans\x18\x05 \x01(\x04R\aorphans\x12\x14\n" +
 	"\x05fence\x18\x06 \x01(\x04R\x05fence\x12\x1c\n" +
 	"\tfailovers\x18\a \x01(\x04R\tfailovers\x12)\n" +
-	"\x10failover_records\x18\b \x01(\x04R\x0ffailoverRecords\x1a\xa4\x02\n" +
+	"\x10failover_records\x18\b \x01(\x04R\x0ffailoverRecords\x12>\n" +
+	"\vcontrollers\x18\t \x03(\v2\x1c.kestrel.wire.Stats.AttachedR\vcontrollers\x121\n" +
+	"\bepisodes\x18\n" +
+	" \x03(\v2\x15.kestrel.wire.EpisodeR\bepisodes\x1a,\n" +
+	"\x06Sample\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
+	"\x03lot\x18\x02 \x01(\rR\x03lot\x1a\xf6\x01\n" +
+	"\bAttached\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\x128\n" +
+	"\n" +
+	"controller\x18\x02 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
+	"controller\x12\x12\n" +
+	"\x04held\x18\x03 \x01(\rR\x04held\x12\x1c\n" +
+	"\tinherited\x18\x04 \x01(\rR\tinherited\x12\x12\n" +
+	"\x04room\x18\x05 \x01(\rR\x04room\x12\x1a\n" +
+	"\bdraining\x18\x06 \x01(\bR\bdraining\x124\n" +
+	"\asamples\x18\a \x03(\v2\x1a.kestrel.wire.Stats.SampleR\asamples\x1a\xda\x02\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x18\n" +
 	"\aorphans\x18\x03 \x01(\x04R\aorphans\x123\n" +
-	"\x05rooms\x18\x04 \x03(\v2\x1d.kestrel.wire.Stats.Pool.RoomR\x05rooms\x1a\x9e\x01\n" +
+	"\x05rooms\x18\x04 \x03(\v2\x1d.kestrel.wire.Stats.Pool.RoomR\x05rooms\x124\n" +
+	"\asamples\x18\n" +
+	" \x03(\v2\x1a.kestrel.wire.Stats.SampleR\asamples\x1a\x9e\x01\n" +
 	"\x04Room\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\rR\bcapacity\x12\x1c\n" +
@@ -4397,10 +4664,12 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06source\x18\x06 \x01(\x06R\x06source\x12\x18\n" +
 	"\arestore\x18\a \x01(\bR\arestore\x12\x1c\n" +
-	"\tcancelled\x18\b \x03(\x06R\tcancelled\">\n" +
+	"\tcancelled\x18\b \x03(\x06R\tcancelled\"\x80\x01\n" +
 	"\fSessionRound\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"k\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1b\n" +
+	"\tsilent_ms\x18\x03 \x01(\rR\bsilentMs\x12#\n" +
+	"\rsilent_voters\x18\x04 \x01(\rR\fsilentVoters\"k\n" +
 	"\x04Deal\x12-\n" +
 	"\x05heirs\x18\x01 \x03(\v2\x17.kestrel.wire.Deal.HeirR\x05heirs\x1a4\n" +
 	"\x04Heir\x12\x18\n" +
@@ -4425,7 +4694,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"attachment\x12\x16\n" +
 	"\x06bundle\x18\x06 \x01(\tR\x06bundle\x12\x1a\n" +
 	"\bexisting\x18\a \x01(\bR\bexisting\x12\x16\n" +
-	"\x06recall\x18\b \x01(\bR\x06recall\"\xc2\x05\n" +
+	"\x06recall\x18\b \x01(\bR\x06recall\"\xdc\x05\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -4455,7 +4724,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"bequeathed\x12\x16\n" +
 	"\x06handed\x18\x18 \x01(\bR\x06handed\x12$\n" +
 	"\vvalue_bytes\x18\x17 \x01(\rH\x00R\n" +
-	"valueBytes\x88\x01\x01B\x0e\n" +
+	"valueBytes\x88\x01\x01\x12\x18\n" +
+	"\aepisode\x18\x19 \x01(\x04R\aepisodeB\x0e\n" +
 	"\f_value_bytes\"\xfc\x03\n" +
 	"\fSavedSession\x128\n" +
 	"\n" +
@@ -4478,7 +4748,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06chosen\x18\r \x01(\bR\x06chosen\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
-	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\x80\x02\n" +
+	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\x9a\x02\n" +
 	"\tSavedCell\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -4487,7 +4757,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tfailovers\x18\x05 \x01(\x04R\tfailovers\x12)\n" +
 	"\x10failover_records\x18\x06 \x01(\x04R\x0ffailoverRecords\x12\x14\n" +
 	"\x05index\x18\a \x01(\x04R\x05index\x122\n" +
-	"\bshortage\x18\b \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\"Z\n" +
+	"\bshortage\x18\b \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\x12\x18\n" +
+	"\aepisode\x18\t \x01(\x04R\aepisode\"Z\n" +
 	"\rSavedReceipts\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\x1d\n" +
@@ -4529,7 +4800,7 @@ func file_wire_cell_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_cell_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_wire_cell_proto_goTypes = []any{
 	(Code)(0),                   // 0: kestrel.wire.Code
 	(MoveStep_Step)(0),          // 1: kestrel.wire.MoveStep.Step
@@ -4574,11 +4845,14 @@ var file_wire_cell_proto_goTypes = []any{
 	(*SavedSession)(nil),        // 40: kestrel.wire.SavedSession
 	(*SavedCell)(nil),           // 41: kestrel.wire.SavedCell
 	(*SavedReceipts)(nil),       // 42: kestrel.wire.SavedReceipts
-	(*Stats_Pool)(nil),          // 43: kestrel.wire.Stats.Pool
-	(*Stats_Pool_Room)(nil),     // 44: kestrel.wire.Stats.Pool.Room
-	(*Deal_Heir)(nil),           // 45: kestrel.wire.Deal.Heir
-	(*SavedSession_Notice)(nil), // 46: kestrel.wire.SavedSession.Notice
-	(*Shortage)(nil),            // 47: kestrel.wire.Shortage
+	(*Stats_Sample)(nil),        // 43: kestrel.wire.Stats.Sample
+	(*Stats_Attached)(nil),      // 44: kestrel.wire.Stats.Attached
+	(*Stats_Pool)(nil),          // 45: kestrel.wire.Stats.Pool
+	(*Stats_Pool_Room)(nil),     // 46: kestrel.wire.Stats.Pool.Room
+	(*Deal_Heir)(nil),           // 47: kestrel.wire.Deal.Heir
+	(*SavedSession_Notice)(nil), // 48: kestrel.wire.SavedSession.Notice
+	(*Shortage)(nil),            // 49: kestrel.wire.Shortage
+	(*Episode)(nil),             // 50: kestrel.wire.Episode
 }
 var file_wire_cell_proto_depIdxs = []int32{
 	6,  // 0: kestrel.wire.Command.operations:type_name -> kestrel.wire.Operation
@@ -4586,7 +4860,7 @@ var file_wire_cell_proto_depIdxs = []int32{
 	35, // 2: kestrel.wire.Command.keep:type_name -> kestrel.wire.SessionRound
 	36, // 3: kestrel.wire.Command.deal:type_name -> kestrel.wire.Deal
 	37, // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
-	47, // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
+	49, // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
 	7,  // 6: kestrel.wire.Operation.write:type_name -> kestrel.wire.Write
 	10, // 7: kestrel.wire.Operation.acquire:type_name -> kestrel.wire.Acquire
 	11, // 8: kestrel.wire.Operation.cancel:type_name -> kestrel.wire.Cancel
@@ -4624,23 +4898,28 @@ var file_wire_cell_proto_depIdxs = []int32{
 	3,  // 40: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
 	30, // 41: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
 	33, // 42: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
-	43, // 43: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
-	4,  // 44: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
-	39, // 45: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
-	45, // 46: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
-	9,  // 47: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
-	38, // 48: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
-	38, // 49: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
-	9,  // 50: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	46, // 51: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	47, // 52: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
-	44, // 53: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	22, // 54: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	45, // 43: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
+	44, // 44: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
+	50, // 45: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
+	4,  // 46: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
+	39, // 47: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
+	47, // 48: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	9,  // 49: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
+	38, // 50: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
+	38, // 51: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
+	9,  // 52: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	48, // 53: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	49, // 54: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	9,  // 55: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	43, // 56: kestrel.wire.Stats.Attached.samples:type_name -> kestrel.wire.Stats.Sample
+	46, // 57: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	43, // 58: kestrel.wire.Stats.Pool.samples:type_name -> kestrel.wire.Stats.Sample
+	22, // 59: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }
@@ -4648,6 +4927,7 @@ func file_wire_cell_proto_init() {
 	if File_wire_cell_proto != nil {
 		return
 	}
+	file_wire_history_proto_init()
 	file_wire_group_proto_init()
 	file_wire_cell_proto_msgTypes[1].OneofWrappers = []any{
 		(*Operation_Write)(nil),
@@ -4679,7 +4959,7 @@ func file_wire_cell_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cell_proto_rawDesc), len(file_wire_cell_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

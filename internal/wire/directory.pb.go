@@ -1267,7 +1267,10 @@ type Probe struct {
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Group uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	// Asks for the site's past with the group.
-	Past          bool `protobuf:"varint,3,opt,name=past,proto3" json:"past,omitempty"`
+	Past bool `protobuf:"varint,3,opt,name=past,proto3" json:"past,omitempty"`
+	// Asks for a bare echo in a datagram with the same padding.
+	Datagram      bool   `protobuf:"varint,4,opt,name=datagram,proto3" json:"datagram,omitempty"`
+	Padding       []byte `protobuf:"bytes,5,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1323,13 +1326,30 @@ func (x *Probe) GetPast() bool {
 	return false
 }
 
+func (x *Probe) GetDatagram() bool {
+	if x != nil {
+		return x.Datagram
+	}
+	return false
+}
+
+func (x *Probe) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
 type Echo struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Status *ReplicaStatus         `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	// Whether the site's kernel lets it use BBR.
-	Bbr           bool      `protobuf:"varint,3,opt,name=bbr,proto3" json:"bbr,omitempty"`
-	Past          Echo_Past `protobuf:"varint,4,opt,name=past,proto3,enum=kestrel.wire.Echo_Past" json:"past,omitempty"`
+	Bbr  bool      `protobuf:"varint,3,opt,name=bbr,proto3" json:"bbr,omitempty"`
+	Past Echo_Past `protobuf:"varint,4,opt,name=past,proto3,enum=kestrel.wire.Echo_Past" json:"past,omitempty"`
+	// The site's release.
+	Version       string `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
+	Padding       []byte `protobuf:"bytes,6,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1390,6 +1410,20 @@ func (x *Echo) GetPast() Echo_Past {
 		return x.Past
 	}
 	return Echo_UNKNOWN
+}
+
+func (x *Echo) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *Echo) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
 }
 
 type RegionEntry_RoundTrip struct {
@@ -1560,16 +1594,20 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\twarm_logs\x18\t \x03(\tR\bwarmLogs\x1a;\n" +
 	"\rVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"A\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"w\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
-	"\x04past\x18\x03 \x01(\bR\x04past\"\xc2\x01\n" +
+	"\x04past\x18\x03 \x01(\bR\x04past\x12\x1a\n" +
+	"\bdatagram\x18\x04 \x01(\bR\bdatagram\x12\x18\n" +
+	"\apadding\x18\x05 \x01(\fR\apadding\"\xf6\x01\n" +
 	"\x04Echo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x06status\x18\x02 \x01(\v2\x1b.kestrel.wire.ReplicaStatusR\x06status\x12\x10\n" +
 	"\x03bbr\x18\x03 \x01(\bR\x03bbr\x12+\n" +
-	"\x04past\x18\x04 \x01(\x0e2\x17.kestrel.wire.Echo.PastR\x04past\"6\n" +
+	"\x04past\x18\x04 \x01(\x0e2\x17.kestrel.wire.Echo.PastR\x04past\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\tR\aversion\x12\x18\n" +
+	"\apadding\x18\x06 \x01(\fR\apadding\"6\n" +
 	"\x04Past\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\t\n" +
 	"\x05BLANK\x10\x01\x12\f\n" +

@@ -1885,7 +1885,9 @@ type Proposal struct {
 	Wish    *Wish  `protobuf:"bytes,5,opt,name=wish,proto3" json:"wish,omitempty"`
 	Command []byte `protobuf:"bytes,6,opt,name=command,proto3" json:"command,omitempty"`
 	// Which meaning the command has: a replica.Format.
-	Format        uint32 `protobuf:"varint,7,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,7,opt,name=format,proto3" json:"format,omitempty"`
+	// Unix time by the proposer's clock. It is only for history, and decides nothing.
+	AtMs          int64 `protobuf:"varint,8,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1965,6 +1967,13 @@ func (x *Proposal) GetCommand() []byte {
 func (x *Proposal) GetFormat() uint32 {
 	if x != nil {
 		return x.Format
+	}
+	return 0
+}
+
+func (x *Proposal) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
 	}
 	return 0
 }
@@ -2495,7 +2504,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\alineage\x18\b \x01(\x06R\alineage\x12\x12\n" +
 	"\x04kept\x18\t \x01(\x06R\x04kept\x12\x16\n" +
 	"\x06hollow\x18\n" +
-	" \x01(\bR\x06hollow\"\xc2\x01\n" +
+	" \x01(\bR\x06hollow\"\xd7\x01\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -2503,7 +2512,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\abarrier\x18\x04 \x01(\bR\abarrier\x12&\n" +
 	"\x04wish\x18\x05 \x01(\v2\x12.kestrel.wire.WishR\x04wish\x12\x18\n" +
 	"\acommand\x18\x06 \x01(\fR\acommand\x12\x16\n" +
-	"\x06format\x18\a \x01(\rR\x06format\"\xa4\x02\n" +
+	"\x06format\x18\a \x01(\rR\x06format\x12\x13\n" +
+	"\x05at_ms\x18\b \x01(\x03R\x04atMs\"\xa4\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
