@@ -16,6 +16,7 @@ import (
 	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/net/transport/transporttest"
 	"example.com/kestrel/internal/node/route"
@@ -31,6 +32,7 @@ type lossyCell struct {
 	state  *lease.State
 	values map[string][]byte
 	index  uint64
+	intake stream.Intake
 	lose   func(*wire.MoveStep) (request, reply bool)
 }
 
@@ -50,7 +52,8 @@ func serveCell(t *testing.T, network transport.Network, site string) *lossyCell 
 		envelope, command := &wire.Envelope{}, &wire.Command{}
 		require.NoError(t, envelope.UnmarshalVT(payload))
 		require.NoError(t, command.UnmarshalVT(envelope.Request.Command))
-		reply := &wire.Reply{Id: envelope.Request.Id, Group: envelope.Group, Leader: site, Term: 1, Status: &wire.ReplicaStatus{Standing: true}}
+		reply := stream.Refusal(envelope, wire.Reply_OK)
+		reply.Leader, reply.Term, reply.Status = site, 1, &wire.ReplicaStatus{Standing: true}
 		var loseRequest, loseReply bool
 		if len(command.Operations) > 0 && c.lose != nil {
 			loseRequest, loseReply = c.lose(command.Operations[0].GetMove())
@@ -58,9 +61,14 @@ func serveCell(t *testing.T, network transport.Network, site string) *lossyCell 
 		if envelope.Request.Query != nil {
 			reply.Body, _ = c.state.Query(envelope.Request.Query)
 		} else if len(command.Operations) > 0 && !loseRequest {
-			c.index++
-			reply.Body = c.state.Apply(c.index, envelope.Request.Command, true)
+			reply.Outcome = wire.Reply_UNAVAILABLE
+			if inlet := c.intake.Take(envelope.Request, 1, 0); inlet != nil {
+				c.index++
+				reply.Outcome, reply.Body = wire.Reply_OK, c.state.Apply(c.index, envelope.Request.Command, true)
+				c.intake.Finish(inlet, reply.Sequence, envelope.Request.Hungry, true)
+			}
 		}
+		c.intake.Describe(reply, 8<<20)
 		if reply.Applied = c.index; !loseRequest && !loseReply {
 			network.Send(from, transport.LaneRequest, transport.KindReply, wire.Encode(reply))
 		}

@@ -46,12 +46,8 @@ func (r *Replica) takeTurns() time.Duration {
 			next.answer()
 		}
 	}
-	if t.spent = 0; len(t.waiting) == 0 {
+	if t.spent = 0; len(t.waiting)+r.pushes.due.Len() == 0 {
 		return never
 	}
 	return r.now + time.Microsecond
-}
-
-func (r *Replica) tooBusyFor(command []byte) bool {
-	return r.proposals.bytes+len(command) > maxPendingBytes || !r.hasRoomFor(len(command))
 }

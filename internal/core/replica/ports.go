@@ -32,6 +32,8 @@ type Config struct {
 	// piece of a snapshot, and HeldLogBytes how much log a leader keeps for a follower that is
 	// catching up. Zero chooses the default; none changes any answer.
 	CheckpointBytes, ChunkBytes, HeldLogBytes int
+	// WriteBytes bounds the commands that the replica has taken and not answered. Zero chooses the default.
+	WriteBytes int
 }
 
 // Geography tells how far sites are from each other.

@@ -7,12 +7,11 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/wire"
 )
 
 const (
-	// Past this many bytes of unanswered commands a replica answers "busy".
-	maxPendingBytes = 48 << 20
 	// A command waits this long for there to be a leader, and is then refused.
 	leaderWait = 600 * time.Millisecond
 	// A command that was proposed this long ago is answered "unknown".
@@ -39,6 +38,8 @@ type proposal struct {
 	*wire.Proposal
 	size  int
 	since time.Duration
+	// inlet is set for a frame of a stream.
+	inlet *stream.Inlet
 	done  func(outcome wire.Reply_Outcome, answer []byte)
 }
 
@@ -53,7 +54,7 @@ func (r *Replica) Propose(command []byte, done func(applied bool)) {
 	r.proposals.nextRoundAt = 0
 }
 
-func (r *Replica) submit(content *wire.Proposal, done func(wire.Reply_Outcome, []byte)) {
+func (r *Replica) submit(content *wire.Proposal, done func(wire.Reply_Outcome, []byte)) *proposal {
 	if leased, ok := r.machine.(Leased); ok {
 		content.Barrier = leased.IsBarrier(content.Command)
 	}
@@ -61,6 +62,7 @@ func (r *Replica) submit(content *wire.Proposal, done func(wire.Reply_Outcome, [
 	r.proposals.queued = append(r.proposals.queued, p)
 	r.proposals.bytes += p.size
 	r.proposals.queuedBytes += p.size
+	return p
 }
 
 // hasLeader reports whether Raft has somewhere to send a proposal or a read that is likely to work.
@@ -78,6 +80,7 @@ func (r *Replica) GathersUntil() time.Duration { return r.proposals.nextRoundAt 
 // propose gives Raft the queued commands, and returns when to try again.
 func (r *Replica) propose() time.Duration {
 	s := &r.proposals
+	r.refuseQueued(r.strayFrame)
 	if len(s.queued) == 0 || !r.hasLeader() {
 		return never
 	}
@@ -168,9 +171,18 @@ func (r *Replica) expireProposals() {
 	// What was passed to a leader that cannot be reached is better sent again through another voter.
 	lost := r.cutFromLeader()
 	r.failPending(wire.Reply_UNKNOWN, func(p *proposal) bool { return lost || r.now-p.since > proposalTimeout })
-	for s := &r.proposals; len(s.queued) > 0 && r.now-s.queued[0].since > leaderWait; {
-		p := s.queued[0]
-		s.queued, s.queuedBytes = s.queued[1:], s.queuedBytes-p.size
+	r.refuseQueued(func(p *proposal) bool { return r.now-p.since > leaderWait })
+}
+
+// refuseQueued answers the proposals that match and that Raft has not been given.
+func (r *Replica) refuseQueued(matches func(*proposal) bool) {
+	s := &r.proposals
+	s.queued = slices.DeleteFunc(s.queued, func(p *proposal) bool {
+		if !matches(p) {
+			return false
+		}
+		s.queuedBytes -= p.size
 		r.finish(p, wire.Reply_UNAVAILABLE, nil)
-	}
+		return true
+	})
 }

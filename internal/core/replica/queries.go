@@ -61,7 +61,7 @@ func (r *Replica) onQuery(c caller, request *wire.Request) {
 	q := &r.queries
 	if !request.Stale {
 		r.read(c, func() {
-			answer, _ := r.machine.Query(request.Query)
+			answer, _ := r.query(request.Query)
 			r.reply(c, wire.Reply_OK, answer)
 		})
 		return
@@ -75,9 +75,18 @@ func (r *Replica) onQuery(c caller, request *wire.Request) {
 	r.inTurn(c, func() { r.answerOrPark(c, request) })
 }
 
+// query asks the machine, and counts its work against the turn.
+func (r *Replica) query(query []byte) (answer []byte, news bool) {
+	answer, news = r.machine.Query(query)
+	if gradual, ok := r.machine.(Gradual); ok {
+		r.turns.spent += gradual.TakeEffort()
+	}
+	return answer, news
+}
+
 func (r *Replica) answerOrPark(c caller, request *wire.Request) {
 	q := &r.queries
-	answer, news := r.machine.Query(request.Query)
+	answer, news := r.query(request.Query)
 	switch {
 	case news || request.WaitMs == 0:
 		r.reply(c, wire.Reply_OK, answer)
@@ -133,8 +142,28 @@ func (r *Replica) onReadIndex(state raft.ReadState) {
 	}
 }
 
-func (r *Replica) answerQueries() {
+// changedTopics returns the topics that may have had news since the last call.
+func (r *Replica) changedTopics() []string {
 	q := &r.queries
+	// An answer from the middle of a batch would only be followed by another.
+	if q.checked == r.applied && !q.recheckAll || r.applying.done > 0 {
+		return nil
+	}
+	topics := []string{""}
+	if topical, ok := r.machine.(Topical); ok {
+		topics = topical.Changed()
+	}
+	if q.recheckAll {
+		topics = slices.AppendSeq(slices.Collect(maps.Keys(q.parked)), maps.Keys(r.pushes.byTopic))
+		slices.Sort(topics)
+	}
+	q.checked, q.recheckAll = r.applied, false
+	return topics
+}
+
+func (r *Replica) answerQueries() {
+	q, topics := &r.queries, r.changedTopics()
+	r.push(topics)
 	q.rounds = slices.DeleteFunc(q.rounds, func(round *readRound) bool {
 		if round.index == 0 || round.index > r.applied {
 			return false
@@ -145,18 +174,6 @@ func (r *Replica) answerQueries() {
 		}
 		return true
 	})
-	// An answer from the middle of a batch would only be followed by another.
-	if q.checked == r.applied && !q.recheckAll || r.applying.done > 0 {
-		return
-	}
-	topics := []string{""}
-	if topical, ok := r.machine.(Topical); ok {
-		topics = topical.Changed()
-	}
-	if q.recheckAll {
-		topics = slices.Sorted(maps.Keys(q.parked))
-	}
-	q.checked, q.recheckAll = r.applied, false
 	for _, topic := range topics {
 		r.unpark(topic, func(p *parkedQuery) bool {
 			if !r.turns.open() {
@@ -164,7 +181,7 @@ func (r *Replica) answerQueries() {
 				r.inTurn(p.caller, func() { r.answerOrPark(p.caller, request) })
 				return true
 			}
-			answer, news := r.machine.Query(p.query)
+			answer, news := r.query(p.query)
 			if news {
 				r.reply(p.caller, wire.Reply_OK, answer)
 			}
@@ -187,6 +204,12 @@ func (r *Replica) unpark(topic string, answered func(*parkedQuery) bool) {
 	}
 }
 
+// leaving reports whether those who wait here for news should go elsewhere: the replica is leaving
+// its group, or is cut off from it.
+func (r *Replica) leaving() bool {
+	return r.resigned || !r.seated() || r.stalled() || !r.led() && !r.inTouch() && r.now-r.election.ledAt > 2*suspectAfter
+}
+
 func (r *Replica) expireQueries() {
 	q := &r.queries
 	q.rounds = slices.DeleteFunc(q.rounds, func(round *readRound) bool {
@@ -205,8 +228,8 @@ func (r *Replica) expireQueries() {
 		return true
 	})
 
-	// A replica that is leaving, or is cut off from its group, sends its followers elsewhere.
-	leaving := r.resigned || !r.seated() || r.stalled() || !r.led() && !r.inTouch() && r.now-r.election.ledAt > 2*suspectAfter
+	leaving := r.leaving()
+	r.endSubscriptions(leaving)
 	due := func(p *parkedQuery) bool { return leaving || r.now >= p.until }
 	var topics []string
 	for topic, parked := range q.parked {
@@ -220,7 +243,7 @@ func (r *Replica) expireQueries() {
 			if leaving {
 				r.reply(p.caller, wire.Reply_UNAVAILABLE, nil)
 			} else if due(p) {
-				answer, _ := r.machine.Query(p.query)
+				answer, _ := r.query(p.query)
 				r.reply(p.caller, wire.Reply_OK, answer)
 			}
 			return due(p)

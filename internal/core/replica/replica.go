@@ -73,7 +73,9 @@ type Replica struct {
 	ballot    ballot
 	steering  steering
 	proposals proposals
+	streams   streams
 	queries   queries
+	pushes    pushes
 	turns     turns
 	applying  applying
 	carrying  carrying
@@ -92,6 +94,7 @@ func New(config Config, machine Machine, now time.Duration) (*Replica, error) {
 	if config.Room == nil {
 		config.Room = Ample
 	}
+	config.WriteBytes = cmp.Or(config.WriteBytes, defaultWriteBytes)
 	r := &Replica{Config: config, machine: machine, now: now, lastTick: now - TickPeriod}
 	r.origin = r.randomID()
 	r.log.replica = r
@@ -267,6 +270,7 @@ func (r *Replica) Advance() time.Duration {
 	r.issueReads()
 	r.drainWithin(r.turnBytes())
 	r.answerQueries()
+	r.announceLeader()
 	next = min(next, r.takeTurns())
 	r.fit()
 	next = min(next, r.maybeCheckpoint())
@@ -289,6 +293,7 @@ func (r *Replica) tick() {
 	r.keepWarm()
 	r.tickBallot()
 	r.expireProposals()
+	r.tickStreams()
 	r.expireQueries()
 	r.tickSnapshots()
 }
@@ -309,8 +314,11 @@ func (r *Replica) Dismissed() (tombstone *wire.Tombstone, dismissed bool) {
 	return r.Tombstone, r.dismissed
 }
 
-// Close releases the replica's views of its disk.
-func (r *Replica) Close() { r.closeViews(never) }
+// Close sends the replica's subscribers elsewhere, and releases its views of its disk.
+func (r *Replica) Close() {
+	r.endSubscriptions(true)
+	r.closeViews(never)
+}
 
 func (r *Replica) send(to string, path Path, envelope *wire.Envelope) {
 	envelope.Group = uint64(r.Group)

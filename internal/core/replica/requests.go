@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"go.etcd.io/raft/v3"
 
@@ -17,15 +18,24 @@ const (
 
 // caller is where the answer to a request goes.
 type caller struct {
-	site             string
+	// origin is the site for which this one is a proxy, if any.
+	site, origin     string
 	id, membersIndex uint64
-	path             Path
+	// These are echoed.
+	sequence, progress uint64
+	path               Path
 }
 
 func (r *Replica) onRequest(from string, request *wire.Request) {
-	c := caller{site: from, id: request.Id, membersIndex: request.MembersIndex, path: PathRequest}
+	c := caller{
+		site: from, origin: strings.Clone(request.Origin), id: request.Id, membersIndex: request.MembersIndex,
+		sequence: request.Sequence, progress: request.Progress, path: PathRequest,
+	}
 	switch {
+	case request.Subscribe:
+		r.onSubscribe(c, request)
 	case request.Command == nil && request.Query == nil && request.Wish == nil && request.Snapshot == nil:
+		r.noteAsker(c)
 		reply := r.newReply(c, wire.Reply_OK, nil)
 		reply.Status = r.Status()
 		r.Network.Reply(from, c.path, reply)
@@ -45,8 +55,10 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 		r.onSnapshotRequest(c, request.Snapshot, false)
 	case request.Query != nil:
 		r.onQuery(c, request)
-	case r.tooBusyFor(request.Command):
+	case r.tooBusyFor(len(request.Command)):
 		r.reply(c, wire.Reply_BUSY, nil)
+	case request.Sequence != 0:
+		r.onFrame(c, request)
 	default:
 		r.countWriter(from, request.Command)
 		r.submit(&wire.Proposal{Command: request.Command, Wish: request.Wish}, func(outcome wire.Reply_Outcome, answer []byte) {
@@ -87,7 +99,9 @@ func (r *Replica) newReply(c caller, outcome wire.Reply_Outcome, body []byte) *w
 	reply := &wire.Reply{
 		Id: c.id, Group: uint64(r.Group), Outcome: outcome, Body: body,
 		Leader: r.Leader(), Term: r.identity.Term, Applied: r.applied, MembersIndex: r.membership.Index,
+		Origin: c.origin, Sequence: c.sequence, Progress: c.progress,
 	}
+	r.streams.Describe(reply, r.credit())
 	if c.membersIndex < r.membership.Index {
 		reply.Voters = r.membership.voterSites
 	}
@@ -95,6 +109,8 @@ func (r *Replica) newReply(c caller, outcome wire.Reply_Outcome, body []byte) *w
 }
 
 func (r *Replica) reply(c caller, outcome wire.Reply_Outcome, body []byte) {
-	r.turns.spent += len(body)
+	if r.turns.spent += len(body); outcome == wire.Reply_UNAVAILABLE {
+		r.noteAsker(c)
+	}
 	r.Network.Reply(c.site, c.path, r.newReply(c, outcome, body))
 }

@@ -80,15 +80,5 @@ func (r *Replica) LastIndex() uint64 {
 // majority without a newcomer meets every earlier majority.
 func (r *Replica) Shifted() uint64 { return r.shiftedAt }
 
-// Serves reports whether queries of other sites wait here for news.
-func (r *Replica) Serves() bool {
-	for _, parked := range r.queries.parked {
-		if slices.ContainsFunc(parked, func(p *parkedQuery) bool { return p.site != r.Site }) {
-			return true
-		}
-	}
-	return false
-}
-
 // NextTick is a time at which the replica will run in any case.
 func (r *Replica) NextTick() time.Duration { return r.lastTick + TickPeriod }

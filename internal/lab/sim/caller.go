@@ -1,12 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -17,9 +18,12 @@ const (
 	attemptTime  = 1200 * time.Millisecond
 	suspectFor   = 4 * time.Second
 	attemptPause = 100 * time.Millisecond
+	// answerTime is what a caller allows its node for an answer, beyond the operation's time.
+	answerTime = 300 * time.Millisecond
 )
 
-// caller is a process that sends requests from a site, by the rules that package route follows.
+// caller is a process that uses its site's router. It also sends single requests round the router
+// to any voter, so that followers' reads and commands are tried as often as leaders'.
 type caller struct {
 	process
 	site  *site
@@ -32,21 +36,17 @@ type cellView struct {
 	applied   uint64
 	leader    string
 	suspected map[string]time.Duration
-	outbox    []*operation
 }
 
 // operation is one change, through all its attempts.
 type operation struct {
 	body *wire.Operation
 	// home, if set, sends the operation wherever that is served. Otherwise it stays in its cell.
-	home     string
-	cell     int
-	deadline time.Duration
-	// sending runs before each attempt, and done once, with a nil result if the caller gave up.
+	home string
+	cell int
+	// sending runs before it is first sent to each cell, and done once, with a nil result if it failed.
 	sending func(cell int)
 	done    func(cell int, result *wire.Result)
-	// ambiguous says that an attempt in this cell, under the present Since, may apply.
-	ambiguous bool
 
 	// The model keeps what the caller was told, and what happened.
 	result                     *wire.Result
@@ -100,28 +100,12 @@ func (c *caller) requestAt(target string, cell int, request *wire.Request, done 
 		}
 		done(reply)
 	}
-	var fate *commandFate
-	if request.Command != nil {
-		digest := xxhash.Sum64(request.Command)
-		if fate = w.model.commands[digest]; fate == nil {
-			fate = &commandFate{}
-			w.model.commands[digest] = fate
-		}
-		fate.sent++
-	}
 	envelope := &wire.Envelope{Group: uint64(cellID(cell)), Request: request}
 	s.run(func() {
 		// A reply is judged even if it comes too late for the caller.
 		s.replies[request.Id] = func(reply *wire.Reply) {
-			switch ok := reply.Outcome == wire.Reply_OK; {
-			case ok && request.Query != nil && !request.Stale && reply.Applied < committed:
+			if reply.Outcome == wire.Reply_OK && request.Query != nil && !request.Stale && reply.Applied < committed {
 				w.fail(readsAreCurrent, "%s answered a read at index %d after %d had been applied", target, reply.Applied, committed)
-			case fate == nil || reply.Outcome == wire.Reply_UNKNOWN || w.bug == skipsFenceCheck:
-			case !ok:
-				fate.refused++
-				w.model.checkFate(fate)
-			case !slices.Contains(fate.answers, xxhash.Sum64(reply.Body)):
-				w.fail(answersAreTrue, "%s answered %q with %q", target, request.Command, reply.Body)
 			}
 			c.run(func() { finish(reply) })
 		}
@@ -168,9 +152,41 @@ func (c *caller) submit(op *operation) {
 	if op.body.Identity == "" {
 		op.body.Identity = identity
 	}
-	op.deadline = c.clock() + pick(c.w, 2*time.Second, limits.RequestTimeout)
 	c.w.model.issued[op.body.Id] = op
-	c.route(op)
+	timeout := pick(c.w, 2*time.Second, limits.RequestTimeout)
+	finish := func(result *wire.Result, err error) {
+		if !op.finished {
+			c.finish(op, result, errors.Is(err, stream.ErrRefused))
+		}
+	}
+	c.route(op, op.body, timeout, finish)
+	// A connection to a node that has died breaks, and one that is paused answers too late.
+	r, deadline := c.site.router, c.clock()+timeout+answerTime
+	var watch func()
+	watch = func() {
+		if c.site.router != r || !c.site.up || c.clock() >= deadline {
+			finish(nil, stream.ErrUnknown)
+		} else if !op.finished {
+			c.after(answerTime, watch)
+		}
+	}
+	c.after(answerTime, watch)
+}
+
+// route gives one attempt at an operation to the node. Done does not run if the node dies.
+func (c *caller) route(op *operation, body *wire.Operation, timeout time.Duration, done func(*wire.Result, error)) {
+	r := c.site.router
+	routed := &stream.Operation{Body: body, Home: op.home, Cell: cellID(op.cell), LastAttempt: true}
+	routed.Sending = func(cell group.ID) {
+		if op.cell = cellOf(uint64(cell)); op.sending != nil && !op.finished {
+			op.sending(op.cell)
+		}
+	}
+	routed.Done = func(_ group.ID, result *wire.Result, err error) { c.run(func() { done(result, err) }) }
+	r.with(func() {
+		routed.Deadline = instant(c.site.clock() + timeout)
+		r.core.Submit(routed)
+	})
 }
 
 // insist repeats an operation, as a new one each time, until a cell has answered it.
@@ -186,73 +202,10 @@ func (c *caller) insist(home string, session uint64, build func(*wire.Operation)
 	}})
 }
 
-func (c *caller) route(op *operation) {
-	if c.clock() >= op.deadline {
-		c.finish(op, nil)
-		return
-	}
-	if cell := c.lead[op.home]; op.home != "" && cell != op.cell && (!op.ambiguous || op.abandonAttempts()) {
-		op.cell = cell
-	}
-	if op.sending != nil {
-		op.sending(op.cell)
-	}
-	cell, view := op.cell, &c.cells[op.cell]
-	if view.outbox = append(view.outbox, op); len(view.outbox) == 1 {
-		c.after(pick(c.w, 0, 0, 30*time.Millisecond), func() { c.flush(cell) })
-	}
-}
-
-func (c *caller) flush(cell int) {
-	view, command := &c.cells[cell], &wire.Command{}
-	batch := view.outbox
-	view.outbox = nil
-	for _, op := range batch {
-		if !op.ambiguous {
-			op.body.Since = view.applied
-		}
-		command.Operations = append(command.Operations, op.body)
-	}
-	c.request(cell, &wire.Request{Command: wire.Encode(command)}, func(reply *wire.Reply) {
-		var results []*wire.Result
-		if reply != nil && reply.Outcome == wire.Reply_OK {
-			results = decode[wire.Results](reply.Body).Results
-		}
-		for i, op := range batch {
-			op.ambiguous = op.ambiguous || reply == nil || reply.Outcome == wire.Reply_UNKNOWN
-			if results == nil || !c.conclude(op, results[i]) {
-				c.after(attemptPause, func() { c.route(op) })
-			}
-		}
-	})
-}
-
-// conclude acts on a cell's result, and reports whether the operation has ended.
-func (c *caller) conclude(op *operation, result *wire.Result) bool {
-	switch {
-	case result.Code == wire.Code_TOO_OLD:
-		c.w.counts.TooOld++
-		if op.ambiguous && !op.abandonAttempts() {
-			c.finish(op, nil)
-			return true
-		}
-	case result.Code == wire.Code_EARLY && op.body.GetWrite() != nil:
-	case result.Code == wire.Code_WRONG_CELL && op.home != "":
-		if phase := result.Home.GetPhase(); phase == wire.HomeState_MOVED || phase == wire.HomeState_REFUSED {
-			op.ambiguous = false
-		}
-		c.lead[op.home] = 1 - op.cell
-	default:
-		c.finish(op, result)
-		return true
-	}
-	return false
-}
-
-func (c *caller) finish(op *operation, result *wire.Result) {
+func (c *caller) finish(op *operation, result *wire.Result, refused bool) {
 	op.finished, op.result = true, result
 	if result == nil {
-		op.refused = !op.ambiguous && !op.body.Retry
+		op.refused = refused
 	} else {
 		op.refused = !slices.Contains([]wire.Code{wire.Code_OK, wire.Code_QUEUED, wire.Code_UNKNOWN}, result.Code)
 	}
@@ -260,14 +213,4 @@ func (c *caller) finish(op *operation, result *wire.Result) {
 	if op.done != nil {
 		op.done(op.cell, result)
 	}
-}
-
-// abandonAttempts frees an operation to go on without its receipts, if a repeat does no harm.
-func (op *operation) abandonAttempts() bool {
-	unsequenced := slices.ContainsFunc(op.body.GetWrite().GetMutations(), func(m *wire.Mutation) bool { return m.Sequence == 0 })
-	if unsequenced || op.body.GetAcquire() != nil || op.body.GetRevoke() != nil {
-		return false
-	}
-	op.ambiguous, op.body.Retry = false, true
-	return true
 }

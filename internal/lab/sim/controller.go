@@ -5,15 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
-const (
-	// driftShare is the share of the TTL that a controller takes off its deadlines.
-	driftShare = 32
-	streamWait = time.Second
-)
+// driftShare is the share of the TTL that a controller takes off its deadlines.
+const driftShare = 32
 
 // controller is a session, with what the client library and its node's gateway do for it.
 type controller struct {
@@ -40,10 +38,23 @@ type link struct {
 	// withheld are the confirmations that wait for the stream.
 	withheld []*wire.Confirmation
 	// attaching counts the operations under way that may attach the session.
-	attaching               int
-	holds, reading, offered bool
+	attaching      int
+	holds, offered bool
+	reading        *reading
 	// These are true times, for the check of expiries.
 	confirmedAt, troubledAt time.Duration
+}
+
+// reading is a subscription to a link's grants. It ends with the node's process.
+type reading struct {
+	router       *router
+	subscription *stream.Subscription
+}
+
+func (r *reading) change(change func(*stream.Caller, *stream.Subscription)) {
+	if r != nil {
+		r.router.with(func() { change(r.router.core, r.subscription) })
+	}
 }
 
 func (k *link) attached() bool { return k.attachment > k.goneAt }
@@ -77,6 +88,9 @@ func (w *world) controller(session uint64) *controller {
 func (c *controller) die() {
 	c.w.tell("%v dies", c)
 	c.kill()
+	for _, k := range c.links {
+		k.reading.change((*stream.Caller).Unsubscribe)
+	}
 	c.w.controllers = slices.DeleteFunc(slices.Clone(c.w.controllers), func(other *controller) bool { return other == c })
 }
 
@@ -158,6 +172,7 @@ func (c *controller) end(cell int, goneAt uint64) {
 		return
 	}
 	c.w.tell("%v learns that attachment %d in cell %d has ended", c, k.attachment, cell)
+	k.reading.change((*stream.Caller).Unsubscribe)
 	*k = link{attachment: k.attachment, goneAt: k.goneAt, attaching: k.attaching, holds: k.attaching > 0, troubledAt: c.w.now}
 	for _, h := range slices.Clone(c.holdings) {
 		switch {
@@ -184,7 +199,9 @@ func (c *controller) confirm(confirmation *wire.Confirmation) {
 	cell := cellOf(confirmation.Cell)
 	c.end(cell, confirmation.GoneAt)
 	if k := &c.links[cell]; c.adopt(cell, confirmation.Attachment) && confirmation.Sequence > 0 {
-		k.withheld = append(k.withheld, confirmation)
+		if k.withheld = append(k.withheld, confirmation); confirmation.Newest > k.position {
+			k.reading.change((*stream.Caller).Nudge)
+		}
 		c.passBarriers(cell)
 	}
 }
@@ -210,30 +227,36 @@ func (c *controller) extend(cell int, sent time.Duration) {
 
 func (c *controller) readStream(cell int) {
 	k := &c.links[cell]
-	if k.reading || !k.attached() {
+	if k.reading != nil && k.reading.router == c.site.router || !k.attached() || !c.site.up {
 		return
 	}
-	k.reading = true
-	attachment := k.attachment
-	query := &wire.Query{Kind: &wire.Query_Stream{Stream: &wire.StreamQuery{Session: c.session, Attachment: attachment, After: k.position}}}
-	c.request(cell, &wire.Request{Query: wire.Encode(query), Stale: true, WaitMs: uint32(streamWait.Milliseconds())}, func(reply *wire.Reply) {
-		if k.attachment != attachment || !k.attached() {
+	r, attachment := &reading{router: c.site.router}, k.attachment
+	k.reading = r
+	pushed := func(push stream.Response) {
+		if k.reading != r {
 			return
 		}
-		k.reading = false
-		switch answer := answerIn(reply); {
-		case answer == nil:
-		case answer.Code == wire.Code_NOT_FOUND:
+		switch answer := answerIn(push.Reply); answer.Code {
+		case wire.Code_NOT_FOUND:
 			c.end(cell, attachment)
-		case answer.Code == wire.Code_OK:
+		case wire.Code_OK:
+			if answer.After != k.position {
+				c.w.fail(pushesInOrder, "%v is at position %d of cell %d, and was pushed what follows %d", c, k.position, cell, answer.After)
+			}
 			for _, grant := range answer.Grants {
 				c.hear(cell, grant)
 			}
-			k.position = max(k.position, answer.Position)
+			k.position = answer.Position
 			c.passBarriers(cell)
 			c.settleMoves()
-			c.readStream(cell)
+			r.change(func(core *stream.Caller, u *stream.Subscription) { core.Consumed(u, len(push.Body)) })
+		default:
+			k.reading = nil
 		}
+	}
+	query := &wire.Query{Kind: &wire.Query_Stream{Stream: &wire.StreamQuery{Session: c.session, Attachment: attachment, After: k.position}}}
+	r.router.with(func() {
+		r.subscription = r.router.core.Subscribe(cellID(cell), wire.Encode(query), func(push stream.Response) { c.run(func() { pushed(push) }) })
 	})
 }
 
@@ -241,9 +264,7 @@ func (c *controller) readStream(cell int) {
 func (c *controller) close() {
 	for cell, k := range c.links {
 		if k.attached() {
-			detach := &wire.Operation{Id: c.w.random.Uint64(), Session: c.session, Since: c.cells[cell].applied}
-			detach.Kind = &wire.Operation_Detach{Detach: &wire.Detach{Attachment: k.attachment}}
-			c.request(cell, &wire.Request{Command: wire.Encode(&wire.Command{Operations: []*wire.Operation{detach}})}, func(*wire.Reply) {})
+			c.submit(&operation{cell: cell, body: &wire.Operation{Session: c.session, Kind: &wire.Operation_Detach{Detach: &wire.Detach{Attachment: k.attachment}}}})
 		}
 	}
 	c.die()

@@ -91,7 +91,7 @@ func (e *editor) learn(cell int, reply *wire.Reply, least uint64) {
 // follow waits at any replica for a newer map.
 func (e *editor) follow(cell int) {
 	version := e.known[cell].Version
-	request := &wire.Request{Query: wire.Encode(&wire.Map{Version: version}), Stale: true, WaitMs: uint32(streamWait.Milliseconds())}
+	request := &wire.Request{Query: wire.Encode(&wire.Map{Version: version}), Stale: true, WaitMs: 1000}
 	e.request(cell, request, func(reply *wire.Reply) {
 		e.learn(cell, reply, version+1)
 		e.after(attemptPause, func() { e.follow(cell) })

@@ -18,6 +18,7 @@ const (
 	oldFenceFails   rule = "no write applies under an old fence"
 	writesLast      rule = "a record is what its writes made it"
 	writesInOrder   rule = "a lease's writes apply in order"
+	pushesInOrder   rule = "a session's grants are pushed in order, and none is skipped"
 	answersAreTrue  rule = "an answer is what the log says"
 	refusedIsFinal  rule = "what is refused never applies"
 	readsAreCurrent rule = "reads are linearizable"
@@ -45,6 +46,8 @@ type model struct {
 	issued map[uint64]*operation
 	// commands follows the requests, by the digest of their commands.
 	commands map[uint64]*commandFate
+	// requests finds the command of a request, by its ID and sequence.
+	requests map[[2]uint64]*commandFate
 }
 
 // fact is what a read shows of a record.
@@ -78,7 +81,7 @@ type commandFate struct {
 func (w *world) newModel() model {
 	m := model{
 		w: w, records: map[string]*modelRecord{}, servedBy: map[string]int{},
-		issued: map[uint64]*operation{}, commands: map[uint64]*commandFate{},
+		issued: map[uint64]*operation{}, commands: map[uint64]*commandFate{}, requests: map[[2]uint64]*commandFate{},
 	}
 	for _, key := range keys {
 		m.records[key] = &modelRecord{history: []datedFact{{}}}
@@ -108,6 +111,9 @@ func (m *model) apply(l *ledger, index uint64, encoded []byte) {
 	}
 	m.noteAnswer(encoded, answer)
 	for i, sent := range command.Operations {
+		if results[i].Code == wire.Code_TOO_OLD && m.issued[sent.Id] != nil {
+			w.counts.TooOld++
+		}
 		if op := m.issued[sent.Id]; op != nil && !op.applied && results[i].Code == wire.Code_OK {
 			m.takeEffect(op, results[i])
 		}
@@ -123,6 +129,37 @@ func (m *model) apply(l *ledger, index uint64, encoded []byte) {
 	}
 	for _, c := range w.controllers {
 		m.checkBeliefs(c)
+	}
+}
+
+// noteRequest follows a request, which may be nil, from when it reaches a site.
+func (m *model) noteRequest(request *wire.Request) {
+	if request.GetCommand() == nil {
+		return
+	}
+	digest := xxhash.Sum64(request.Command)
+	if m.commands[digest] == nil {
+		m.commands[digest] = &commandFate{}
+	}
+	m.commands[digest].sent++
+	m.requests[[2]uint64{request.Id, request.Sequence}] = m.commands[digest]
+}
+
+// checkReply judges the answer to a command as it leaves, whether or not it will reach its caller.
+func (m *model) checkReply(from *site, reply *wire.Reply) {
+	switch fate := m.requests[[2]uint64{reply.Id, reply.Sequence}]; {
+	case fate == nil || reply.Outcome == wire.Reply_UNKNOWN || m.w.bug == skipsFenceCheck:
+	case reply.Outcome != wire.Reply_OK:
+		fate.refused++
+		m.checkFate(fate)
+	default:
+		// The ledger learns of an entry at the end of the turn in which it is applied.
+		digest, body := xxhash.Sum64(reply.Body), reply.Body
+		m.w.after(0, func() {
+			if !slices.Contains(fate.answers, digest) {
+				m.w.fail(answersAreTrue, "%s answered a command with %q", from, body)
+			}
+		})
 	}
 }
 

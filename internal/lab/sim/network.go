@@ -20,7 +20,7 @@ type network struct {
 	roundTrips [][]time.Duration
 	// cuts counts the faults that block each direction of each link.
 	cuts    [][]int
-	streams map[streamKey]*stream
+	streams map[streamKey]*connection
 	// storms counts the faults that make every link lose many datagrams.
 	storms int
 	// ghostAt is when a straggler last arrived from a site that could no longer have sent it.
@@ -39,14 +39,14 @@ type streamKey struct {
 	path     replica.Path
 }
 
-// stream delivers in order until it breaks.
-type stream struct {
+// connection delivers in order until it breaks.
+type connection struct {
 	queue   []packet
 	pumping bool
 }
 
 func (w *world) newNetwork() network {
-	n := network{w: w, streams: map[streamKey]*stream{}}
+	n := network{w: w, streams: map[streamKey]*connection{}}
 	for region := range w.regions {
 		n.roundTrips = append(n.roundTrips, make([]time.Duration, w.regions))
 		for other := range region {
@@ -128,7 +128,7 @@ func (n *network) send(from *site, to string, path replica.Path, kind transport.
 func (n *network) enqueue(key streamKey, p packet) {
 	s := n.streams[key]
 	if s == nil {
-		s = &stream{}
+		s = &connection{}
 		n.streams[key] = s
 	}
 	p.due = n.w.now + n.delay(p.from, p.to)
@@ -140,7 +140,7 @@ func (n *network) enqueue(key streamKey, p packet) {
 	}
 }
 
-func (n *network) pump(s *stream) {
+func (n *network) pump(s *connection) {
 	w := n.w
 	s.pumping = true
 	wait := time.Duration(0)
@@ -176,7 +176,10 @@ func (n *network) breakStreams(at *site) {
 					continue
 				}
 				late := s.queue[:w.random.IntN(len(s.queue)+1)]
-				s.queue = nil
+				// The reader does not always learn of the break.
+				if s.queue = nil; path == replica.PathRequest && w.chance(0.5) {
+					w.after(0, func() { w.sites[key.to].deliver(packet{from: w.sites[key.from], kind: transport.KindBreak}) })
+				}
 				w.after(w.between(100*time.Millisecond, 3*time.Second), func() {
 					for _, p := range late {
 						if !n.blocked(p.from, p.to) {

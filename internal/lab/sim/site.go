@@ -9,6 +9,7 @@ import (
 	"example.com/kestrel/internal/core/liveness"
 	"example.com/kestrel/internal/core/liveness/relays"
 	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/wire"
 )
@@ -34,7 +35,8 @@ type site struct {
 	members  [cellCount]*member
 	renewals *liveness.Node
 	armed    time.Duration
-	// replies holds what to do with the answer to each request.
+	router   *router
+	// replies holds what to do with the answer to each request that has gone round the router.
 	replies map[uint64]func(*wire.Reply)
 }
 
@@ -79,6 +81,7 @@ func (s *site) start() {
 	// A node's clock starts at zero with its process.
 	s.up, s.replies, s.armed = true, map[uint64]func(*wire.Reply){}, liveness.Never
 	s.offset -= s.clock()
+	s.router = s.newRouter()
 	// Every other region has collectors, as if it were large.
 	layout := &relays.Layout{RelayPairs: 1, CollectorPairs: s.region % 2}
 	for _, candidate := range slices.Backward(s.w.region(s.region)) {
@@ -121,7 +124,13 @@ func (s *site) deliver(p packet) {
 			if answered := s.replies[reply.Id]; answered != nil {
 				delete(s.replies, reply.Id)
 				answered(reply)
+			} else {
+				s.router.with(func() { s.router.core.Receive(p.from.name, reply) })
 			}
+		case transport.KindForward:
+			s.router.with(func() { s.router.core.Proxy(p.from.name, p.payload) })
+		case transport.KindBreak:
+			s.router.with(func() { s.router.core.Broke(p.from.name) })
 		default:
 			news := s.renewals.Receive(s.clock(), p.from.name, decode[wire.RenewalMessage](p.payload))
 			s.advanceRenewals()
@@ -139,13 +148,14 @@ func (s *site) toMember(p packet) {
 	must(envelope.UnmarshalVTUnsafe(p.payload))
 	s.w.tamper(p, envelope)
 	cell := cellOf(envelope.Group)
+	s.w.model.noteRequest(envelope.Request)
 	if s.members[cell] == nil && envelope.GetPulse().GetNamesYou() {
 		s.startMember(cell)
 	}
 	if m := s.members[cell]; m != nil {
 		m.receive(p.from.name, envelope)
-	} else if request := envelope.Request; request != nil {
-		s.Reply(p.from.name, replica.PathRequest, &wire.Reply{Id: request.Id, Group: envelope.Group, Outcome: wire.Reply_NO_REPLICA})
+	} else if envelope.Request != nil {
+		s.Reply(p.from.name, replica.PathRequest, stream.Refusal(envelope, wire.Reply_NO_REPLICA))
 	}
 }
 
@@ -170,6 +180,7 @@ func (s *site) Send(to string, path replica.Path, envelope *wire.Envelope) {
 
 // Reply implements replica.Network.
 func (s *site) Reply(to string, path replica.Path, reply *wire.Reply) {
+	s.w.model.checkReply(s, reply)
 	s.w.network.send(s, to, path, transport.KindReply, wire.Encode(reply))
 }
 

@@ -57,14 +57,14 @@ func TestVoterAsksForNoRoundsWhileItCopiesTheState(t *testing.T) {
 	})
 }
 
-// writeOn writes ten times a second until the function that it returns is called.
+// writeOn makes 25 log entries a second until the function that it returns is called.
 func (s scene) writeOn() (stop func()) {
 	writer := s.controllers[0]
 	var next func()
 	next = func() {
 		if writer != nil {
 			writer.write(false, writer.holding(key))
-			s.after(100*time.Millisecond, next)
+			s.after(40*time.Millisecond, next)
 		}
 	}
 	next()

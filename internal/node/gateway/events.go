@@ -11,22 +11,20 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// parkFor is how long a replica keeps a question about a session's grants that has no answer yet.
-const parkFor = 30 * time.Second
-
-// reading is one question about a link's events, from when it is asked until its answer is sent on.
+// reading is a link's subscription to its events.
 type reading struct {
-	// pending is nil until the question has left, and again once it is answered.
-	pending  *route.Pending
-	answered bool
-	// early says that it was asked before the session knew its attachment.
+	*route.Subscription
+	// position is how far the events have come, delivered or not.
+	position uint64
+	// early says that it began before the session knew its attachment, and has had no page yet.
 	early bool
 }
 
-// page is an answer on its way to the client.
+// page is a push on its way to the client.
 type page struct {
 	link     *link
 	response *kestrelv1.EventsResponse
+	bytes    int
 }
 
 // Events implements kestrelv1.OwnershipServer.
@@ -107,9 +105,9 @@ func (s *session) nextPage(stream signal) (*kestrelv1.EventsResponse, error) {
 	}
 	l := next.link
 	next.response.After = new(l.delivered)
-	l.delivered, l.reading = next.response.Cursor.Position, nil
+	l.delivered = next.response.Cursor.Position
+	l.reading.Consumed(next.bytes)
 	s.passBarrier(l)
-	s.read(l)
 	return next.response, nil
 }
 
@@ -117,7 +115,7 @@ func cursor(cell group.ID, attachment, position uint64) *kestrelv1.Cursor {
 	return &kestrelv1.Cursor{Cell: uint64(cell), Attachment: attachment, Position: position}
 }
 
-// read parks a question about a link's next events at the nearest replica, unless one is under way.
+// read subscribes to a link's events, unless that has been done.
 func (s *session) read(l *link) {
 	if l.attached() {
 		s.ask(l, l.attachment)
@@ -130,27 +128,15 @@ func (s *session) ask(l *link, attachment uint64) {
 	if l.reading != nil || s.events == nil || s.closed {
 		return
 	}
-	r := &reading{early: attachment == 0}
+	r := &reading{Subscription: s.server.config.Caller.NewSubscription(), position: l.delivered, early: attachment == 0}
 	l.reading = r
-	stream := &wire.StreamQuery{Session: s.who.session, Attachment: attachment, After: l.delivered, BriefRepeats: s.briefRepeats}
-	query := route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Stream{Stream: stream}}, Stale: true, Wait: parkFor}
-	s.after = append(s.after, func() {
-		pending := s.server.config.Caller.Start(query.Request(l.cell), time.Now().Add(2*parkFor), func(response route.Response, err error) {
-			s.streamed(l, r, response, err)
-		})
-		s.mu.Lock()
-		defer s.unlock()
-		if l.reading != r {
-			s.after = append(s.after, pending.Cancel)
-		} else if !r.answered {
-			r.pending = &pending
-		}
-	})
+	from := &wire.StreamQuery{Session: s.who.session, Attachment: attachment, After: l.delivered, BriefRepeats: s.briefRepeats}
+	s.after = append(s.after, func() { r.Start(l.cell, from, func(push route.Response) { s.pushed(l, r, push) }) })
 }
 
 func (s *session) stopReading(l *link) {
-	if l.reading != nil && l.reading.pending != nil {
-		s.after = append(s.after, l.reading.pending.Cancel)
+	if l.reading != nil {
+		l.reading.Cancel()
 	}
 	l.reading = nil
 	s.pages = slices.DeleteFunc(s.pages, func(p page) bool { return p.link == l })
@@ -158,45 +144,39 @@ func (s *session) stopReading(l *link) {
 
 // expect notes that a link's events reach a position, so that a missed push is fetched elsewhere.
 func (s *session) expect(l *link, newest uint64) {
-	l.newest = max(l.newest, newest)
-	if l.newest > l.delivered && l.reading != nil && l.reading.pending != nil {
-		s.after = append(s.after, l.reading.pending.Nudge)
+	if l.newest = max(l.newest, newest); l.reading != nil && l.newest > l.reading.position {
+		l.reading.Nudge()
 	}
 }
 
-// streamed takes the answer to a reading. After a failure the next renewal asks again.
-func (s *session) streamed(l *link, r *reading, response route.Response, err error) {
-	var answer *wire.Answer
-	if err == nil {
-		answer, err = response.Answer()
-	}
+// pushed takes a page of a reading. After a failure the next renewal subscribes again.
+func (s *session) pushed(l *link, r *reading, push route.Response) {
+	answer, err := push.Answer()
 	s.mu.Lock()
 	defer s.unlock()
 	if l.reading == r && r.early {
 		s.adopt(l, answer.GetIndex())
 	}
-	if l.reading != r {
-		return
-	}
-	r.pending, r.answered, l.reading = nil, true, nil
 	switch {
+	case l.reading != r:
 	case err != nil:
-	case r.early && (!l.attached() || answer.Index != l.attachment):
-		// The replica lags, or is of a release that knows no such question.
+		s.stopReading(l)
+	case r.early && (!l.attached() || answer.Index != l.attachment), answer.Code == wire.Code_OK && answer.After != r.position:
+		// The replica lags, or the page has overtaken another.
+		s.stopReading(l)
 		s.read(l)
-	case answer.Code == wire.Code_NOT_FOUND && response.Applied >= l.attachment:
+	case answer.Code == wire.Code_NOT_FOUND && push.Applied >= l.attachment:
 		s.end(l, l.attachment)
 		s.unfollowIfOver(l)
 	case answer.Code == wire.Code_COMPACTED:
 		// The client cannot know which of its leases have ended, so all of them must.
 		s.abandon(l)
 	case answer.Code != wire.Code_OK:
-	case answer.Position <= l.delivered:
-		s.read(l)
+		s.stopReading(l)
 	default:
-		l.reading = r
+		r.position, r.early = answer.Position, false
 		events := &kestrelv1.EventsResponse{Cursor: cursor(l.cell, l.attachment, answer.Position), Events: s.translate(l, answer.Grants)}
-		s.pages = append(s.pages, page{l, events})
+		s.pages = append(s.pages, page{l, events, len(push.Body)})
 		s.events.notify()
 	}
 }

@@ -6,40 +6,43 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/shared/buffers"
 )
 
 const (
-	// streamBudget bounds what one stream has in progress, from when an operation is read until its
-	// result is sent. At the bound the stream is not read, which slows the client down.
-	streamBudget = 32 << 20
-	// An operation costs its size and an allowance for its bookkeeping, or for the value it returns.
-	operationCost = 1 << 10
-	valueCost     = 64 << 10
 	// responseBytes is about the most that one message holds, well within gRPC's default limit.
 	responseBytes = 1 << 20
+	// Past maxUnsentValueBytes of values that were larger than allowed for, a stream's reads are refused.
+	maxUnsentValueBytes = 32 << 20
 )
 
-type costedResult struct {
+type chargedResult struct {
 	*kestrelv1.OperationResult
-	cost int
+	charge
 }
 
 // pipeline is the operations in progress on one Operate stream.
 type pipeline struct {
+	server      *Server
 	ready, room signal
 
-	mu      sync.Mutex
-	spent   int
-	results []costedResult
+	mu       sync.Mutex
+	accounts map[group.ID]*account
+	// free is how much the unfinished operations hold outside the node's pool.
+	unfinished, free int
+	results          []chargedResult
+	unsentValues     int
 	// ended is set, to what the call should return, once no more operations will come.
 	ended *error
+	// gone is set once the call has returned.
+	gone bool
 }
 
 // Operate implements kestrelv1.OwnershipServer.
 func (g *Server) Operate(stream kestrelv1.Ownership_OperateServer) error {
-	p := &pipeline{ready: newSignal(), room: newSignal()}
+	p := &pipeline{server: g, ready: newSignal(), room: newSignal(), accounts: map[group.ID]*account{}}
 	go func() {
 		err := endOfInput(g.receive(stream, p))
 		p.mu.Lock()
@@ -47,7 +50,13 @@ func (g *Server) Operate(stream kestrelv1.Ownership_OperateServer) error {
 		p.ended = &err
 		p.ready.notify()
 	}()
-	var results []costedResult
+	defer func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.settle(p.results)
+		p.gone = true
+	}()
+	var results []chargedResult
 	response, closed := &kestrelv1.OperateResponse{}, stream.Context().Done()
 	for {
 		select {
@@ -56,18 +65,18 @@ func (g *Server) Operate(stream kestrelv1.Ownership_OperateServer) error {
 			return stream.Context().Err()
 		}
 		p.mu.Lock()
-		results, p.results = p.results, results
+		results, p.results, p.unsentValues = p.results, results, 0
 		p.mu.Unlock()
-		freed, err := sendResults(stream, response, results)
+		err := sendResults(stream, response, results)
+		p.mu.Lock()
+		p.settle(results)
+		ended, idle := p.ended, p.unfinished == 0
+		p.mu.Unlock()
 		results = buffers.Emptied(results)
+		p.room.notify()
 		if err != nil {
 			return err
 		}
-		p.mu.Lock()
-		p.spent -= freed
-		ended, idle := p.ended, p.spent == 0
-		p.mu.Unlock()
-		p.room.notify()
 		if ended != nil && idle {
 			return *ended
 		}
@@ -75,19 +84,18 @@ func (g *Server) Operate(stream kestrelv1.Ownership_OperateServer) error {
 }
 
 // sendResults uses response for each message, which gRPC encodes before Send returns.
-func sendResults(stream kestrelv1.Ownership_OperateServer, response *kestrelv1.OperateResponse, results []costedResult) (freed int, err error) {
+func sendResults(stream kestrelv1.Ownership_OperateServer, response *kestrelv1.OperateResponse, results []chargedResult) error {
 	size := 0
 	for i, result := range results {
 		response.Results = append(response.Results, result.OperationResult)
-		freed += result.cost
 		if size += result.SizeVT(); size >= responseBytes || i == len(results)-1 {
 			if err := stream.Send(response); err != nil {
-				return 0, err
+				return err
 			}
 			response.Results, size = buffers.Emptied(response.Results), 0
 		}
 	}
-	return freed, nil
+	return nil
 }
 
 // receive starts operations as they come, until the stream ends.
@@ -109,15 +117,12 @@ func (g *Server) receive(stream kestrelv1.Ownership_OperateServer, p *pipeline) 
 		}
 		now := time.Now()
 		for _, op := range request.Operations {
-			cost := operationCost + op.SizeVT()
-			if op.GetGet() != nil || op.GetAcquire() != nil {
-				cost += valueCost
-			}
-			if err := p.reserve(stream.Context(), cost, flush); err != nil {
+			held, err := p.reserve(stream.Context(), who, op, now, flush)
+			if err != nil {
 				return err
 			}
 			deadline := answerBy(now, time.Duration(op.TimeoutMs)*time.Millisecond)
-			if routed := g.begin(who, op, deadline, p, cost); routed != nil {
+			if routed := g.begin(who, op, deadline, p, held); routed != nil {
 				batch = append(batch, routed)
 			}
 		}
@@ -125,37 +130,38 @@ func (g *Server) receive(stream kestrelv1.Ownership_OperateServer, p *pipeline) 
 	}
 }
 
-// reserve takes room in the budget. Before it waits for any, it calls flush.
-func (p *pipeline) reserve(ctx context.Context, cost int, flush func()) error {
-	for {
+// reserve charges for an operation. Before it waits for room, which slows the client down, it calls flush.
+func (p *pipeline) reserve(ctx context.Context, who caller, op *kestrelv1.Operation, now time.Time, flush func()) (charge, error) {
+	for ; ; now = time.Now() {
 		p.mu.Lock()
-		fits := p.spent < streamBudget
-		if fits {
-			p.spent += cost
-		}
+		held, admitted := p.admit(who, op, now)
 		p.mu.Unlock()
-		if fits {
-			return nil
+		if admitted {
+			return held, nil
 		}
 		flush()
 		select {
 		case <-p.room:
+		case <-time.After(roomPoll):
 		case <-ctx.Done():
-			return ctx.Err()
+			return charge{}, ctx.Err()
 		}
 	}
 }
 
-func (p *pipeline) finish(result *kestrelv1.OperationResult, cost int) {
+func (p *pipeline) finish(result *kestrelv1.OperationResult, held charge) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	// A value may be larger than was allowed for. A read can still be refused.
-	if extra := result.SizeVT() - valueCost; extra > 0 && result.Record != nil && p.spent > 2*streamBudget {
+	if extra := len(result.Record.GetValue()) - valueCost; extra > 0 && p.unsentValues > maxUnsentValueBytes {
 		refusal := failf(kestrelv1.Failure_REFUSED, "the stream has too many large values waiting to be sent")
 		result = &kestrelv1.OperationResult{Tag: result.Tag, Failure: refusal.detail}
 	} else if extra > 0 {
-		cost, p.spent = cost+extra, p.spent+extra
+		p.unsentValues += extra
 	}
-	p.results = append(p.results, costedResult{result, cost})
+	if p.gone {
+		p.settle([]chargedResult{{result, held}})
+		return
+	}
+	p.results = append(p.results, chargedResult{result, held})
 	p.ready.notify()
 }

@@ -14,16 +14,16 @@ import (
 // finisher receives an operation's result, or its error. It must not block.
 type finisher func(*kestrelv1.OperationResult, error)
 
-// recipient takes the results of operations, each with the cost that it was begun with. It must not block.
+// recipient takes the results of operations, each with the charge that it was begun with. It must not block.
 type recipient interface {
-	finish(result *kestrelv1.OperationResult, cost int)
+	finish(result *kestrelv1.OperationResult, held charge)
 }
 
 // task is an operation in progress.
 type task struct {
 	server  *Server
 	to      recipient
-	cost    int
+	held    charge
 	tag     uint64
 	kind    string
 	started time.Time
@@ -31,19 +31,19 @@ type task struct {
 
 func (t *task) finish(result *kestrelv1.OperationResult, err error) {
 	if err != nil {
-		result = &kestrelv1.OperationResult{Failure: asFailure(err).detail}
+		result = &kestrelv1.OperationResult{Failure: asFailure(err).detail, Credit: result.GetCredit()}
 	}
 	result.Tag = t.tag
 	t.server.metrics.observe(t.kind, t.started, err)
-	t.to.finish(result, t.cost)
+	t.to.finish(result, t.held)
 	t.server.busy.Add(-1)
 }
 
 // begin checks an operation and returns what to submit for it, or nil if nothing is left to do.
 // Either way the recipient has one result by the deadline.
-func (g *Server) begin(who caller, op *kestrelv1.Operation, deadline time.Time, to recipient, cost int) *route.Operation {
+func (g *Server) begin(who caller, op *kestrelv1.Operation, deadline time.Time, to recipient, held charge) *route.Operation {
 	g.busy.Add(1)
-	begun := task{server: g, to: to, cost: cost, tag: op.Tag, started: time.Now()}
+	begun := task{server: g, to: to, held: held, tag: op.Tag, started: time.Now()}
 	if request, isWrite := op.Kind.(*kestrelv1.Operation_Batch); isWrite {
 		return beginWrite(begun, who, request.Batch, deadline)
 	}
@@ -63,7 +63,11 @@ func (g *Server) begin(who caller, op *kestrelv1.Operation, deadline time.Time, 
 		routed, err = g.release(who, request.Release, deadline, finish)
 	case *kestrelv1.Operation_Get:
 		t.kind = "get"
-		err = g.get(who, request.Get.GetKey(), deadline, finish)
+		if held.refused {
+			err = failf(kestrelv1.Failure_REFUSED, noRoom)
+		} else {
+			err = g.get(who, request.Get.GetKey(), deadline, finish)
+		}
 	default:
 		t.kind = "invalid"
 		err = invalidf("the operation is empty, or of a kind that this node does not know")
@@ -71,7 +75,7 @@ func (g *Server) begin(who caller, op *kestrelv1.Operation, deadline time.Time, 
 	if err != nil {
 		finish(nil, err)
 	} else if routed != nil {
-		routed.Deadline = deadline
+		routed.Deadline, routed.Refusal = deadline, held.refusal()
 	}
 	return routed
 }
@@ -95,7 +99,7 @@ func simple(body *wire.Operation, home, key string, finish finisher) *route.Oper
 // awaited is the recipient of one result.
 type awaited chan *kestrelv1.OperationResult
 
-func (a awaited) finish(result *kestrelv1.OperationResult, _ int) { a <- result }
+func (a awaited) finish(result *kestrelv1.OperationResult, _ charge) { a <- result }
 
 // run does one operation for a unary call.
 func (g *Server) run(ctx context.Context, token string, op *kestrelv1.Operation) (*kestrelv1.OperationResult, error) {
@@ -104,7 +108,9 @@ func (g *Server) run(ctx context.Context, token string, op *kestrelv1.Operation)
 	deadline, _ := bounded.Deadline()
 	who := newCaller(ctx, token)
 	results := make(awaited, 1)
-	if routed := g.begin(who, op, deadline, results, 0); routed != nil {
+	held := g.admitCall(who, op)
+	defer g.giveRoom(held)
+	if routed := g.begin(who, op, deadline, results, held); routed != nil {
 		g.config.Caller.Submit(routed)
 	}
 	result := <-results

@@ -48,12 +48,13 @@ func beginWrite(t task, who caller, request *kestrelv1.BatchRequest, deadline ti
 	}
 	who.sign(&w.body, request.RequestId)
 	w.body.Retry, w.body.Kind, w.variant.Write = request.Retry, &w.variant, &w.batch
-	w.routed = route.Operation{Body: &w.body, Home: home, Deadline: deadline, LastAttempt: request.LastAttempt, Done: w.done}
+	w.routed = route.Operation{Body: &w.body, Home: home, Deadline: deadline, LastAttempt: request.LastAttempt, Refusal: t.held.refusal(), Done: w.done}
 	return &w.routed
 }
 
 func (w *write) done(_ group.ID, result *wire.Result, err error) {
 	w.result.Versions = result.GetVersions()
+	w.result.Credit = uint32(min(w.routed.Credit, w.server.maxCredit))
 	w.finish(&w.result, resultError(result, err, w.first.Key))
 }
 

@@ -18,6 +18,7 @@ import (
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/wire"
 )
@@ -134,8 +135,8 @@ func (h *Host) receive(from string, payload []byte) {
 		}
 		outcome = wire.Reply_BUSY
 	}
-	if request := envelope.Request; request != nil {
-		sender{h}.Reply(from, replica.PathRequest, &wire.Reply{Id: request.Id, Group: envelope.Group, Outcome: outcome})
+	if envelope.Request != nil {
+		sender{h}.Reply(from, replica.PathRequest, stream.Refusal(envelope, outcome))
 	}
 }
 

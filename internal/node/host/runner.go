@@ -196,6 +196,7 @@ func (r *runner) open() (*store.Store, error) {
 		Group: r.id, Site: h.Site, Network: &r.probation, Disk: disk, Geography: h,
 		Random: rand.New(rand.NewChaCha8(seed)), Logger: r.log, Tombstone: tombstone,
 		Room: r.tenant.holds, InflightBytes: int(budget.Bytes(budget.Transport) / windowParts),
+		WriteBytes: int(budget.Bytes(budget.CellWrites)),
 	}
 	if r.id.IsCell() {
 		r.core, err = cell.New(config, sender{h}, h.now())

@@ -3,22 +3,16 @@ package route
 import (
 	"context"
 	"math/rand/v2"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/wire"
 )
-
-// sweepGrain is the least time between two looks at everything that waits.
-const sweepGrain = 20 * time.Millisecond
-
-// Each sweep in an unbroken run of them makes the grain a sixteenth coarser, up to this many, so
-// that long trouble does not keep the node busy looking at it.
-const maxSweepsCounted = 80
 
 // Config is what a Caller needs from its node.
 type Config struct {
@@ -32,43 +26,81 @@ type Config struct {
 // It is safe for concurrent use. Callbacks run on the transport's goroutines and must not block.
 type Caller struct {
 	config  Config
+	started time.Time
 	ctx     context.Context
 	stop    context.CancelFunc
 	lookups sync.WaitGroup
+	// served holds, by group, an *atomic.Int64 with the time since started at which its leader was last heard.
+	served sync.Map
 
-	mu       sync.Mutex
-	closed   bool
-	nextID   uint64
-	groups   map[group.ID]*groupState
-	attempts map[uint64]*attempt
-	relayed  map[uint64]relayed
-	backlog
-	timer           *time.Timer
-	wakeAt, sweptAt time.Time
-	sweeps          int
-	// after holds the callbacks to run once the lock is released.
-	after []func()
+	mu    sync.Mutex
+	core  *stream.Caller
+	timer *time.Timer
+	armed time.Time
+
+	// errands are the changes whose callers could not wait for mu. The first is being made.
+	errandsMu sync.Mutex
+	errands   []func()
 }
 
 // NewCaller starts to handle the node's KindReply, KindForward and KindBreak messages.
 func NewCaller(config Config) *Caller {
-	c := &Caller{
-		config: config,
-		// A reply to the node's previous run must match no request of this one.
-		nextID:   rand.Uint64()>>1 + probeID,
-		groups:   map[group.ID]*groupState{},
-		attempts: map[uint64]*attempt{},
-		relayed:  map[uint64]relayed{},
-		backlog: backlog{
-			ordering:  ordering{stragglers: map[lease]straggler{}, gaps: map[gap]bridge{}},
-			resolving: map[string][]*Operation{},
-		},
-	}
+	c := &Caller{config: config, started: time.Now()}
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	config.Network.Handle(transport.KindReply, c.handleReply)
-	config.Network.Handle(transport.KindForward, c.handleForward)
-	config.Network.Handle(transport.KindBreak, c.handleBreak)
+	c.core = stream.New(stream.Config{
+		Site: config.Site, Network: ports{c}, Map: config.Table, Surroundings: ports{c},
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	})
+	c.timer = time.AfterFunc(time.Hour, func() { c.with(func() { c.armed = time.Time{} }) })
+	c.timer.Stop()
+	config.Network.Handle(transport.KindReply, func(from string, payload []byte) {
+		if reply := new(wire.Reply); reply.UnmarshalVTUnsafe(payload) == nil {
+			c.with(func() { c.core.Receive(from, reply) })
+		}
+	})
+	config.Network.Handle(transport.KindForward, func(from string, payload []byte) { c.with(func() { c.core.Proxy(from, payload) }) })
+	config.Network.Handle(transport.KindBreak, func(site string, _ []byte) { c.with(func() { c.core.Broke(site) }) })
 	return c
+}
+
+// with makes a change to the core, and runs the callbacks once the lock is free.
+func (c *Caller) with(change func()) {
+	c.mu.Lock()
+	now := time.Now()
+	c.core.SetTime(now)
+	change()
+	callbacks, due := c.core.Finish()
+	if !due.IsZero() && !due.Equal(c.armed) && c.ctx.Err() == nil {
+		c.armed = due
+		c.timer.Reset(due.Sub(now))
+	}
+	c.mu.Unlock()
+	callbacks.Run()
+}
+
+// soon is like with, but never waits for the lock, which writes may hold. Its changes are made in order.
+func (c *Caller) soon(change func()) {
+	c.errandsMu.Lock()
+	defer c.errandsMu.Unlock()
+	if c.errands = append(c.errands, change); len(c.errands) == 1 {
+		go c.runErrands(c.errands)
+	}
+}
+
+func (c *Caller) runErrands(errands []func()) {
+	for len(errands) > 0 {
+		c.with(func() {
+			for _, change := range errands {
+				change()
+			}
+		})
+		c.errandsMu.Lock()
+		if c.errands = c.errands[len(errands):]; len(c.errands) == 0 {
+			c.errands = nil
+		}
+		errands = c.errands
+		c.errandsMu.Unlock()
+	}
 }
 
 // Table is the table that the caller routes by.
@@ -77,136 +109,33 @@ func (c *Caller) Table() *Table { return c.config.Table }
 // Close fails everything that waits.
 func (c *Caller) Close() {
 	c.stop()
-	c.mu.Lock()
-	c.closed = true
-	if c.timer != nil {
-		c.timer.Stop()
-	}
-	c.sweepLocked(time.Now())
-	c.unlock()
+	c.with(c.core.Close)
+	c.timer.Stop()
 	c.lookups.Wait()
 }
 
-// Leader is the site that last was said to lead a group, or empty.
-func (c *Caller) Leader(id group.ID) string {
+// Submit starts operations. Those of one session for one cell are sent in order, in as few frames as fit.
+func (c *Caller) Submit(operations ...*Operation) { c.with(func() { c.core.Submit(operations...) }) }
+
+// Sighting returns what the node has heard of a group.
+func (c *Caller) Sighting(id group.ID) Sighting {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if g := c.groups[id]; g != nil {
-		return g.leader
-	}
-	return ""
+	c.core.SetTime(time.Now())
+	return c.core.Sighting(id)
 }
 
-func (c *Caller) unlock() {
-	for c.unblocked {
-		c.unblocked = false
-		c.releaseDelayed(time.Now())
+// Leader is the site that last was said to lead a group, or empty.
+func (c *Caller) Leader(id group.ID) string { return c.Sighting(id).Leader }
+
+// ServedAt is when a group's leader was last heard over a connection, or zero. It takes no lock.
+func (c *Caller) ServedAt(id group.ID) time.Time {
+	if at, found := c.served.Load(id); found {
+		return c.started.Add(time.Duration(at.(*atomic.Int64).Load()))
 	}
-	callbacks, ended := c.after, c.ended
-	c.after, c.ended, c.lastEnded = nil, nil, nil
-	c.mu.Unlock()
-	for ended != nil {
-		op := ended
-		ended, op.next = op.next, nil
-		op.Done(op.cell, op.result, op.err)
-	}
-	for _, callback := range callbacks {
-		callback()
-	}
+	return time.Time{}
 }
 
-func (c *Caller) newID() uint64 {
-	c.nextID++
-	return c.nextID
-}
-
-// wake makes sure of a sweep no later than about the given time.
-func (c *Caller) wake(at, now time.Time) {
-	if soonest := now.Add(sweepGrain + time.Duration(c.sweeps)*sweepGrain/16); at.Before(soonest) {
-		at = soonest
-	}
-	if c.closed || !c.wakeAt.IsZero() && !at.Before(c.wakeAt) {
-		return
-	}
-	c.wakeAt = at
-	if c.timer == nil {
-		c.timer = time.AfterFunc(at.Sub(now), c.sweep)
-	} else {
-		c.timer.Reset(at.Sub(now))
-	}
-}
-
-func (c *Caller) sweep() {
-	c.mu.Lock()
-	defer c.unlock()
-	c.wakeAt = time.Time{}
-	now := time.Now()
-	if c.sweeps = min(c.sweeps+1, maxSweepsCounted); now.Sub(c.sweptAt) > lateAfter-sweepGrain {
-		c.sweeps = 0
-	}
-	c.sweptAt = now
-	c.sweepLocked(now)
-}
-
-func (c *Caller) sweepLocked(now time.Time) {
-	for _, g := range c.groups {
-		c.review(g, now)
-		// Clients can name cells that do not exist.
-		if len(g.voters)+len(g.calls)+len(g.queue) == 0 {
-			delete(c.groups, g.id)
-		}
-	}
-	c.sweepOperations(now)
-}
-
-func (c *Caller) handleReply(from string, payload []byte) {
-	reply := &wire.Reply{}
-	if reply.UnmarshalVTUnsafe(payload) != nil {
-		return
-	}
-	// The names are kept, and must not keep a large body alive with them.
-	reply.Leader = strings.Clone(reply.Leader)
-	for i, site := range reply.Voters {
-		reply.Voters[i] = strings.Clone(site)
-	}
-	c.mu.Lock()
-	defer c.unlock()
-	if !c.relayReply(from, reply) {
-		c.receive(from, "", reply, time.Now())
-	}
-}
-
-// handleBreak repeats what was on its way to a site. A parked query is there, and is answered on the next connection.
-func (c *Caller) handleBreak(site string, _ []byte) {
-	c.mu.Lock()
-	defer c.unlock()
-	now := time.Now()
-	for _, a := range c.attempts {
-		if k := a.call; a.voter.site == site && k.lane == transport.LaneRequest && k.request.WaitMs == 0 {
-			a.lost = true
-			c.wake(now, now)
-		}
-	}
-}
-
-// receive takes a reply from a site, which came through a neighbour if via is set.
-func (c *Caller) receive(site, via string, reply *wire.Reply, now time.Time) {
-	g := c.groups[group.ID(reply.Group)]
-	if g == nil {
-		return
-	}
-	c.config.Table.Learn(g.id, reply.Voters, reply.MembersIndex)
-	a := c.attempts[reply.Id]
-	if a != nil && (a.voter.site != site || a.call.group != g) {
-		return
-	}
-	news := c.observe(g, site, via, reply, a, now)
-	if a != nil {
-		delete(c.attempts, reply.Id)
-		c.answered(a, reply, now)
-	}
-	if news {
-		c.review(g, now)
-	}
-	c.flush(g, now)
-}
+// Probe takes one step towards hearing from a group's leader, whoever that is by now, and never
+// blocks. Repeat it until ServedAt moves.
+func (c *Caller) Probe(id group.ID) { c.soon(func() { c.core.Probe(id) }) }

@@ -54,14 +54,14 @@ func TestSilentLeaderIsGoneRoundAndReturnedTo(t *testing.T) {
 		started := time.Now()
 		require.NoError(t, f.write(2).err)
 		require.Less(t, time.Since(started), time.Second)
-		require.Contains(t, []string{"r1-s0", "r1-s1"}, f.seen[1].site)
+		require.Contains(t, voters[1:], f.seen[1].from)
 
 		f.hub.Drop(nil)
 		time.Sleep(2 * time.Second)
 		require.NoError(t, f.write(3).err)
 		synctest.Wait()
 		require.NoError(t, f.write(4).err)
-		require.Equal(t, oldLeader, f.seen[3].site)
+		require.Equal(t, self, f.seen[3].from)
 	})
 }
 
@@ -209,61 +209,6 @@ func TestEarlyWritesAreSentAgainInOrder(t *testing.T) {
 		}
 		require.EqualValues(t, 5, applied)
 		require.ErrorIs(t, (<-f.start(7, 6)).err, route.ErrRefused, "its predecessor never comes")
-	})
-}
-
-func TestOverloadIsRefusedAtOnce(t *testing.T) {
-	withFleet(t, func(f *fleet) {
-		f.change(func() { f.leader = "" })
-		value, refused := make([]byte, 1<<20), 0
-		for range 100 {
-			op, done := write(0, 0, value)
-			f.Submit(op)
-			if len(done) > 0 {
-				require.ErrorIs(t, (<-done).err, route.ErrRefused)
-				refused++
-			}
-		}
-		require.Equal(t, 37, refused)
-		time.Sleep(15 * time.Second)
-		f.change(func() { f.leader = oldLeader })
-		require.NoError(t, f.write(0).err, "the room is given back")
-	})
-}
-
-func TestNudgeMovesAParkedQueryOffALaggingReplica(t *testing.T) {
-	withFleet(t, func(f *fleet) {
-		var asked []string
-		f.query = func(site string) bool {
-			asked = append(asked, site)
-			return site != asked[0]
-		}
-		query := route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Stream{Stream: &wire.StreamQuery{}}}, Stale: true, Wait: 30 * time.Second}
-		done := make(chan error, 1)
-		pending := f.Start(query.Request(cell), time.Now().Add(time.Minute), func(_ route.Response, err error) { done <- err })
-		time.Sleep(20 * time.Second)
-		f.change(func() { require.Len(t, asked, 1, "nobody polls") })
-		nudged := time.Now()
-		pending.Nudge()
-		require.NoError(t, <-done)
-		require.Less(t, time.Since(nudged), 500*time.Millisecond)
-		require.ElementsMatch(t, []string{"r1-s0", "r1-s1"}, asked, "the nearest replicas are asked")
-	})
-}
-
-func TestGrantsComeFromTheVoterThatWouldNotLead(t *testing.T) {
-	withFleet(t, func(f *fleet) {
-		f.query = func(string) bool { return true }
-		query := route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Stream{Stream: &wire.StreamQuery{}}}, Stale: true}
-		server := func() string {
-			response, err := f.Call(f.t.Context(), query.Request(cell))
-			require.NoError(t, err)
-			return response.Site
-		}
-		require.Equal(t, "r1-s1", server())
-		f.change(func() { f.leader, f.term = "r1-s1", 2 })
-		server()
-		require.Equal(t, "r1-s0", server())
 	})
 }
 

@@ -1,38 +1,29 @@
-// Package route finds groups and calls them.
-//
-// A Table says which cell stores a home and which sites vote in a group. A Caller sends a request
-// to the best replica and repeats it elsewhere until it is answered. A dead site gives no reset,
-// so when an answer is late the caller pings every voter, and moves the request once its replica
-// stays silent or another names a new leader. If no voter that can help is reachable, the request
-// goes through another node of the region.
-//
-// The caller accounts for every attempt. It reports ErrRefused only if each one was answered with
-// a promise that it has no effect, or never left the node. Any other failure of a command is
-// ErrUnknown. The package saves nothing, and a wrong table costs time but no right answer.
+// Package route finds groups and calls them. A Table says which cell stores a home and which sites
+// vote in a group. A Caller gives the core in package stream its lock, clock and network.
 package route
 
 import (
 	"errors"
-	"fmt"
+
+	"example.com/kestrel/internal/core/stream"
 )
 
 // Every error of this package wraps one of these.
 var (
-	// ErrRefused says that the request did not and will not take effect.
-	ErrRefused = errors.New("refused")
-	// ErrUnknown says that the command may have taken effect, or may yet.
-	ErrUnknown = errors.New("outcome unknown")
-	// ErrInvalid says that the request is malformed or too large, and has no effect.
-	ErrInvalid = errors.New("invalid request")
+	ErrRefused = stream.ErrRefused
+	ErrUnknown = stream.ErrUnknown
+	ErrInvalid = stream.ErrInvalid
 	// ErrUnknownHome says that no cell stores the home.
 	ErrUnknownHome = errors.New("unknown home")
 )
 
-// failure is the error for giving up, given whether some attempt may take effect.
-func failure(ambiguous bool, format string, args ...any) error {
-	kind := ErrRefused
-	if ambiguous {
-		kind = ErrUnknown
-	}
-	return fmt.Errorf("%w: %s", kind, fmt.Sprintf(format, args...))
-}
+type (
+	// Operation is a change to a cell.
+	Operation = stream.Operation
+	// Request is one question for a group.
+	Request = stream.Request
+	// Response is a group's answer.
+	Response = stream.Response
+	// Sighting is what one node can tell another of a group.
+	Sighting = stream.Sighting
+)

@@ -11,6 +11,7 @@ import (
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/net/transport/transporttest"
 	"example.com/kestrel/internal/node/route"
@@ -35,6 +36,12 @@ type delivery struct {
 	cell       group.ID
 }
 
+// subscriber is a request about a subscription as a replica received it.
+type subscriber struct {
+	*wire.Request
+	site string
+}
+
 // fleet is a caller and scripted replicas, on a fake clock.
 type fleet struct {
 	*route.Caller
@@ -55,13 +62,20 @@ type fleet struct {
 	result  func(delivery) *wire.Result
 	// query says whether a site answers a query.
 	query func(site string) bool
-	// delay is how late the old leader's replies leave.
+	// subscribed lists the requests about subscriptions, which are answered unless silent is the site.
+	subscribed []subscriber
+	silent     string
+	intakes    map[string]*stream.Intake
+	window     int
+	// delay is how late the old leader's replies leave, and late holds them in order.
 	delay time.Duration
+	late  []func()
 }
 
 func withFleet(t *testing.T, test func(*fleet)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fleet{t: t, hub: transporttest.NewHub(), networks: map[string]transport.Network{}, leader: oldLeader, term: 1, applied: 100}
+		f.intakes, f.window = map[string]*stream.Intake{}, 8<<20
 		f.result = func(delivery) *wire.Result { return &wire.Result{} }
 		defer f.hub.Close()
 		layout := topologytest.Reference(3, 4)
@@ -69,7 +83,7 @@ func withFleet(t *testing.T, test func(*fleet)) {
 			network, table := f.hub.Join(site.Name), route.NewTable()
 			caller := route.NewCaller(route.Config{Site: site.Name, Network: network, Topology: func() *topology.Topology { return layout }, Table: table})
 			defer caller.Close()
-			f.networks[site.Name] = network
+			f.networks[site.Name], f.intakes[site.Name] = network, &stream.Intake{}
 			network.Handle(transport.KindGroup, func(from string, payload []byte) { f.serve(network, site.Name, from, payload) })
 			if site.Name == self {
 				f.Caller = caller
@@ -88,9 +102,14 @@ func (f *fleet) serve(network transport.Network, site, from string, payload []by
 	require.NoError(f.t, envelope.UnmarshalVT(payload))
 	require.NoError(f.t, command.UnmarshalVT(envelope.Request.Command))
 	f.applied++
-	reply := &wire.Reply{Id: envelope.Request.Id, Group: envelope.Group, Leader: f.leader, Term: f.term, Applied: f.applied}
+	request, reply := envelope.Request, stream.Refusal(envelope, wire.Reply_OK)
+	reply.Leader, reply.Term, reply.Applied = f.leader, f.term, f.applied
 	switch {
-	case envelope.Request.Query != nil:
+	case request.Subscribe:
+		if f.subscribed = append(f.subscribed, subscriber{request, site}); site == f.silent || request.Query == nil {
+			return
+		}
+	case request.Query != nil:
 		if !f.query(site) {
 			return
 		}
@@ -99,6 +118,15 @@ func (f *fleet) serve(network transport.Network, site, from string, payload []by
 	case f.outcome != wire.Reply_OK:
 		reply.Outcome = f.outcome
 	default:
+		var inlet *stream.Inlet
+		if site == f.leader {
+			inlet = f.intakes[site].Take(request, f.term, 0)
+		}
+		if inlet == nil {
+			reply.Outcome = wire.Reply_UNAVAILABLE
+			break
+		}
+		f.intakes[site].Finish(inlet, request.Sequence, request.Hungry, true)
 		f.commands++
 		results := &wire.Results{}
 		for _, op := range command.Operations {
@@ -112,10 +140,17 @@ func (f *fleet) serve(network transport.Network, site, from string, payload []by
 		}
 		reply.Body, _ = results.MarshalVT()
 	}
+	f.intakes[site].Describe(reply, f.window)
 	encoded, _ := reply.MarshalVT()
 	send := func() { network.Send(from, transport.LaneRequest, transport.KindReply, encoded) }
 	if f.delay > 0 && site == oldLeader {
-		time.AfterFunc(f.delay, send)
+		f.late = append(f.late, send)
+		time.AfterFunc(f.delay, func() {
+			f.change(func() {
+				f.late[0]()
+				f.late = f.late[1:]
+			})
+		})
 	} else {
 		send()
 	}

@@ -6,66 +6,26 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
-// Request is one question for a group. A command may be sent several times, so it must be safe to
-// repeat. Changes to a cell go through Submit, which makes them so.
-type Request struct {
-	Group group.ID
-	// Body is left to the caller once the request has started.
-	Body *wire.Request
-	// Bulk keeps a large request or answer from delaying others.
-	Bulk bool
-	// Site, if set, is the only voter to ask.
-	Site string
-	// SparesLeader takes a stale query to a follower, if one is as near.
-	SparesLeader bool
-}
-
-// Response is a reply whose outcome is OK, and the site that gave it.
-type Response struct {
-	*wire.Reply
-	Site string
-}
-
 // Pending is a request that has started.
 type Pending struct {
 	caller *Caller
-	call   *call
+	call   *stream.Call
 }
 
 // Start sends a request, and calls done once, by the deadline, perhaps before it returns.
 func (c *Caller) Start(request Request, deadline time.Time, done func(Response, error)) Pending {
-	k := &call{request: request.Body, lane: transport.LaneRequest, deadline: deadline, only: request.Site, sparesLeader: request.SparesLeader}
-	if request.Bulk {
-		k.lane = transport.LaneBulk
-	}
-	k.finish = func(_ *call, site string, reply *wire.Reply, err error) {
-		c.after = append(c.after, func() { done(Response{reply, site}, err) })
-	}
-	c.mu.Lock()
-	defer c.unlock()
-	k.group = c.group(request.Group)
-	c.start(k, time.Now())
-	return Pending{c, k}
+	pending := Pending{caller: c}
+	c.with(func() { pending.call = c.core.Start(request, deadline, done) })
+	return pending
 }
 
 // Cancel gives up on the request, unless it has ended.
-func (p Pending) Cancel() {
-	p.caller.mu.Lock()
-	defer p.caller.unlock()
-	p.caller.giveUp(p.call, "had not answered when the caller gave up")
-}
-
-// Nudge says that a parked query has news, so that another replica is asked if none comes soon.
-func (p Pending) Nudge() {
-	p.caller.mu.Lock()
-	defer p.caller.unlock()
-	p.caller.nudge(p.call, time.Now())
-}
+func (p Pending) Cancel() { p.caller.with(func() { p.caller.core.Cancel(p.call) }) }
 
 // deadlineOf is the context's deadline, or the default timeout from now if it has none.
 func deadlineOf(ctx context.Context) time.Time {
@@ -122,16 +82,7 @@ type CellQuery struct {
 // Request encodes the query for a cell.
 func (q CellQuery) Request(cell group.ID) Request {
 	body := &wire.Request{Query: wire.Encode(q.Query), Stale: q.Stale, WaitMs: uint32(q.Wait.Milliseconds()), Eager: q.GetWatch() != nil}
-	return Request{Group: cell, Body: body, Bulk: q.GetExport() != nil, SparesLeader: q.GetStream() != nil}
-}
-
-// Answer decodes a cell's response to a query. Its fields share the response's memory.
-func (r Response) Answer() (*wire.Answer, error) {
-	answer := &wire.Answer{}
-	if err := answer.UnmarshalVTUnsafe(r.Body); err != nil {
-		return nil, failure(false, "%s sent a malformed answer: %v", r.Site, err)
-	}
-	return answer, nil
+	return Request{Group: cell, Body: body, Bulk: q.GetExport() != nil}
 }
 
 // QueryCell reads one cell.
@@ -147,27 +98,27 @@ func (c *Caller) QueryCell(ctx context.Context, cell group.ID, query CellQuery) 
 func (c *Caller) QueryHome(ctx context.Context, home string, query CellQuery) (*wire.Answer, group.ID, error) {
 	ctx, cancel := context.WithDeadline(ctx, deadlineOf(ctx))
 	defer cancel()
-	search := homeSearch{home: home}
+	search := stream.HomeSearch{Home: home}
 	for {
-		cell, known := search.cell(c.config.Table)
-		if !known || search.lost {
+		cell, known := search.Cell(c.config.Table)
+		if !known || search.Lost {
 			if err := c.resolveHome(ctx, home, known); err != nil {
 				return nil, 0, err
 			}
-			cell, _ = search.cell(c.config.Table)
+			cell, _ = search.Cell(c.config.Table)
 		}
 		answer, err := c.QueryCell(ctx, cell, query)
 		if err != nil {
 			return nil, 0, err
 		}
 		if answer.Code != wire.Code_WRONG_CELL {
-			search.found(c.config.Table)
+			search.Found(c.config.Table)
 			return answer, cell, nil
 		}
 		select {
-		case <-time.After(search.miss(c.config.Table, answer.Home)):
+		case <-time.After(search.Miss(c.config.Table, answer.Home)):
 		case <-ctx.Done():
-			return nil, 0, failure(false, "home %q is moving between cells", home)
+			return nil, 0, stream.Failure(false, "home %q is moving between cells", home)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/stream"
 )
 
 // Resolver asks the directory for what a Table lacks, and puts the answer in that table.
@@ -21,25 +22,19 @@ type placement struct {
 	epoch uint64
 }
 
-type members struct {
-	voters    []string
-	index     uint64
-	suggested []string
-}
-
 // Table is a node's map of homes and groups. It implements group.Roster, never blocks, and is safe
 // for concurrent use. Slices passed in or handed out must not be changed.
 type Table struct {
 	mu       sync.RWMutex
 	homes    map[string]placement
-	groups   map[group.ID]members
+	groups   map[group.ID]stream.Members
 	retired  map[group.ID]bool
 	resolver Resolver
 }
 
 // NewTable returns an empty table.
 func NewTable() *Table {
-	return &Table{homes: map[string]placement{}, groups: map[group.ID]members{}, retired: map[group.ID]bool{}}
+	return &Table{homes: map[string]placement{}, groups: map[group.ID]stream.Members{}, retired: map[group.ID]bool{}}
 }
 
 // SetResolver sets who is asked about homes that the table cannot find.
@@ -84,18 +79,18 @@ func (t *Table) Voters(id group.ID) (sites []string, index uint64) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	known := t.groups[id]
-	if known.voters == nil {
-		return known.suggested, 0
+	if known.Voters == nil {
+		return known.Suggested, 0
 	}
-	return known.voters, known.index
+	return known.Voters, known.Index
 }
 
 // Learn records a membership unless a later one is known. Founding voters have index zero.
 func (t *Table) Learn(id group.ID, sites []string, index uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if known := t.groups[id]; len(sites) > 0 && index >= known.index {
-		t.groups[id] = members{slices.Clone(sites), index, known.suggested}
+	if known := t.groups[id]; len(sites) > 0 && index >= known.Index {
+		t.groups[id] = stream.Members{Voters: slices.Clone(sites), Index: index, Suggested: known.Suggested}
 	}
 }
 
@@ -105,7 +100,7 @@ func (t *Table) Suggest(id group.ID, sites []string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if known := t.groups[id]; len(sites) > 0 {
-		known.suggested = sites
+		known.Suggested = sites
 		t.groups[id] = known
 	}
 }
@@ -138,7 +133,8 @@ func (t *Table) Cells() []group.ID {
 	return cells
 }
 
-func (t *Table) members(id group.ID) members {
+// Members returns all that is known of who votes in a group.
+func (t *Table) Members(id group.ID) stream.Members {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.groups[id]

@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"example.com/kestrel/internal/core/stream"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	defaultWriteBytes = 48 << 20
+	// A leader's credit keeps its quorum's round trip full at pipelineRate, in weight a second. More
+	// would only stand in queues, in front of everyone's writes.
+	pipelineRate = 128 << 20
+	leastCredit  = 4 << 20
+	// Past maxAskers, a site learns of a new leader only by asking again.
+	maxAskers = 1024
+)
+
+// streams is the replica's end of the nodes' streams.
+type streams struct {
+	stream.Intake
+	// askers are told when the leader is no longer the one last named.
+	askers []asker
+	leader string
+	term   uint64
+}
+
+type asker struct {
+	site, origin string
+	until        time.Duration
+}
+
+// credit is how much all streams together may have in flight.
+func (r *Replica) credit() int {
+	if r.tooBusyFor(largeCommandBytes + 1) {
+		return 0
+	}
+	pipeline := max(int(r.steering.quorumRoundTrip.Seconds()*pipelineRate), leastCredit)
+	// Each stream may end a frame beyond its credit, so only half of any room is offered.
+	return min(pipeline, r.WriteBytes/2, (r.logRoom()+r.proposals.bytes)/2)
+}
+
+// tooBusyFor reports whether a command of some size must be refused. Streams that keep to their
+// credit get here only if many start at once. A quarter more is kept for small commands.
+func (r *Replica) tooBusyFor(size int) bool {
+	limit := r.WriteBytes
+	if size <= largeCommandBytes {
+		limit += limit / 4
+	}
+	return r.proposals.bytes > limit || !r.hasRoomFor(size)
+}
+
+func (r *Replica) onFrame(c caller, frame *wire.Request) {
+	var inlet *stream.Inlet
+	if r.role == raft.StateLeader {
+		inlet = r.streams.Take(frame, r.identity.Term, r.now)
+	}
+	if inlet == nil {
+		r.reply(c, wire.Reply_UNAVAILABLE, nil)
+		return
+	}
+	r.countWriter(cmp.Or(c.origin, c.site), frame.Command)
+	hungry := frame.Hungry
+	r.submit(&wire.Proposal{Command: frame.Command}, func(outcome wire.Reply_Outcome, answer []byte) {
+		r.streams.Finish(inlet, c.sequence, hungry, outcome == wire.Reply_OK)
+		r.reply(c, outcome, answer)
+	}).inlet = inlet
+}
+
+// strayFrame reports whether a proposal is a frame that can no longer follow those before it. A
+// follower could pass it on, but might lose it or its order on the way.
+func (r *Replica) strayFrame(p *proposal) bool {
+	return p.inlet != nil && (r.role != raft.StateLeader || !p.inlet.Open(r.identity.Term))
+}
+
+// noteAsker remembers a site that is in doubt about the leader.
+func (r *Replica) noteAsker(c caller) {
+	if c.id != stream.NoticeID && c.sequence == 0 && c.progress == 0 {
+		return
+	}
+	s := &r.streams
+	i := slices.IndexFunc(s.askers, func(a asker) bool { return a.site == c.site && a.origin == c.origin })
+	if i >= 0 {
+		s.askers[i].until = r.now + stream.NoticeFor
+	} else if len(s.askers) < maxAskers {
+		s.askers = append(s.askers, asker{c.site, c.origin, r.now + stream.NoticeFor})
+	}
+}
+
+// announceLeader spares the sites that wait for an election the time until their next ping.
+func (r *Replica) announceLeader() {
+	s, leader := &r.streams, r.Leader()
+	if leader == s.leader && r.identity.Term == s.term {
+		return
+	}
+	if s.leader, s.term = leader, r.identity.Term; leader == "" {
+		return
+	}
+	for _, a := range s.askers {
+		r.reply(caller{site: a.site, origin: a.origin, id: stream.NoticeID, membersIndex: r.membership.Index, path: PathRequest}, wire.Reply_OK, nil)
+	}
+}
+
+func (r *Replica) tickStreams() {
+	r.streams.Tidy(r.now)
+	r.streams.askers = slices.DeleteFunc(r.streams.askers, func(a asker) bool { return r.now > a.until })
+}

@@ -1,0 +1,213 @@
+package stream
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
+)
+
+// Request is one question for a group. A command may be sent several times, so it must be safe to
+// repeat. Changes to a cell go through Submit, which makes them so.
+type Request struct {
+	Group group.ID
+	// Body is left to the caller once the request has started.
+	Body *wire.Request
+	// Bulk keeps a large request or answer from delaying others.
+	Bulk bool
+	// Site, if set, is the only voter to ask.
+	Site string
+}
+
+// Response is a reply whose outcome is OK, and the site that gave it.
+type Response struct {
+	*wire.Reply
+	Site string
+}
+
+// Answer decodes a cell's response to a query. Its fields share the response's memory.
+func (r Response) Answer() (*wire.Answer, error) {
+	answer := &wire.Answer{}
+	if err := answer.UnmarshalVTUnsafe(r.Body); err != nil {
+		return nil, Failure(false, "%s sent a malformed answer: %v", r.Site, err)
+	}
+	return answer, nil
+}
+
+// Call is a request that is repeated until one of its attempts is answered.
+type Call struct {
+	Request
+	group    *groupState
+	deadline time.Time
+	done     func(Response, error)
+
+	// open holds the unanswered attempts. The newest is current unless a later one was turned down.
+	open    []*attempt
+	current *attempt
+	// undecided says that a replica answered UNKNOWN.
+	undecided            bool
+	busySince, notBefore time.Time
+	finished             bool
+}
+
+// attempt is one copy of a request on its way to one replica.
+type attempt struct {
+	id    uint64
+	call  *Call
+	voter *voter
+	// term is the group's as known when the attempt left, or zero if it was not known.
+	term             uint64
+	lateAt, resendAt time.Time
+	// lost says that the connection to the replica broke while the attempt was open.
+	lost bool
+}
+
+// Start sends a request. Done is called once, by the deadline.
+func (c *Caller) Start(request Request, deadline time.Time, done func(Response, error)) *Call {
+	k := &Call{Request: request, group: c.group(request.Group), deadline: deadline, done: done}
+	k.group.calls = append(k.group.calls, k)
+	c.advance(k)
+	return k
+}
+
+// Cancel gives up on a call, unless it has ended.
+func (c *Caller) Cancel(k *Call) { c.giveUp(k, "had not answered when the caller gave up") }
+
+// ambiguous reports whether an attempt other than those answered OK may take effect.
+func (k *Call) ambiguous() bool {
+	return (len(k.Body.Command) > 0 || k.Body.Wish != nil) && (k.undecided || len(k.open) > 0)
+}
+
+func (c *Caller) end(k *Call, response Response, err error) {
+	if k.finished {
+		return
+	}
+	k.finished = true
+	for _, a := range k.open {
+		delete(c.attempts, a.id)
+	}
+	i := slices.Index(k.group.calls, k)
+	k.group.calls = slices.Delete(k.group.calls, i, i+1)
+	c.later(func() { k.done(response, err) })
+}
+
+func (c *Caller) giveUp(k *Call, reason string) {
+	c.end(k, Response{}, Failure(k.ambiguous(), "%s %s", k.Group, reason))
+}
+
+// advance does what is due for a call.
+func (c *Caller) advance(k *Call) {
+	switch g := k.group; {
+	case k.finished:
+	case c.closed:
+		c.giveUp(k, "had not answered when the node stopped")
+	case c.reached(k.deadline):
+		c.giveUp(k, "has no reachable majority, or did not answer in time")
+	case !c.reached(k.notBefore):
+	case (k.current == nil || c.hopeless(k.current)) && !c.dispatch(k):
+		c.probe(g, nil)
+	case c.reached(k.current.lateAt):
+		c.suspect(g, k.current.voter)
+	}
+}
+
+// hopeless reports whether an attempt is no longer worth waiting for.
+func (c *Caller) hopeless(a *attempt) bool {
+	k, g, v := a.call, a.call.group, a.voter
+	deposed := a.term != 0 && a.term != g.term && v.site != g.leader && !k.Body.Stale
+	return a.lost || c.reached(a.resendAt) || k.Site == "" && (deposed || v.silent(c.now))
+}
+
+// choose returns where a call goes next, or nil if no replica is of use now.
+func (c *Caller) choose(k *Call) *voter {
+	g := k.group
+	best := c.nearest(g, func(v *voter) (tries int) {
+		for _, a := range k.open {
+			if a.voter == v {
+				tries++
+			}
+		}
+		return tries
+	})
+	switch leader := g.voter(g.leader); {
+	case k.Site != "":
+		return g.voter(k.Site)
+	case best == nil:
+	case k.Body.Stale:
+		c.recheckNearer(g, best)
+	case leader == nil:
+	case leader.usable(c.now) && leader.via == "":
+		return leader
+	default:
+		c.recheck(g, leader)
+	}
+	return best
+}
+
+// dispatch makes a new attempt if some replica is of use.
+func (c *Caller) dispatch(k *Call) bool {
+	g, v := k.group, c.choose(k)
+	if v == nil {
+		return false
+	}
+	// A query that is parked at a farther replica soon ends, so that its successor returns to the nearest.
+	if k.Body.Stale && v.roundTrip > g.voters[0].roundTrip {
+		k.Body.WaitMs = min(k.Body.WaitMs, uint32(farFor.Milliseconds()))
+	}
+	// A door may be dead, so it gets only the first attempt.
+	a, via := &attempt{id: c.newID(), call: k, voter: v}, v.via
+	if k.Body.Id = a.id; len(k.open) == 0 {
+		via = c.enter(g, v)
+	}
+	if !c.send(g, v.site, via, k.Bulk, k.Body) {
+		v.restUntil = c.now.Add(restTime)
+		return false
+	}
+	if g.fresh(c.now) {
+		a.term = g.term
+	}
+	patience := resendAfter
+	if k.Bulk {
+		patience = resendBulkAfter
+	}
+	due := c.now.Add(time.Duration(k.Body.WaitMs) * time.Millisecond)
+	a.lateAt, a.resendAt = v.lateAt(due), due.Add(v.roundTrip+patience<<min(len(k.open), 2))
+	c.attempts[a.id] = a
+	k.open, k.current = append(k.open, a), a
+	return true
+}
+
+func (c *Caller) answered(a *attempt, reply *wire.Reply) {
+	k := a.call
+	delete(c.attempts, a.id)
+	k.open = slices.DeleteFunc(k.open, func(other *attempt) bool { return other == a })
+	switch reply.Outcome {
+	case wire.Reply_OK:
+		c.end(k, Response{reply, a.voter.site}, nil)
+	case wire.Reply_INVALID:
+		// Every attempt holds the same request, so none of them applies.
+		c.end(k, Response{}, invalid(reply))
+	case wire.Reply_UNAVAILABLE, wire.Reply_NO_REPLICA:
+		if k.Site != "" {
+			c.giveUp(k, "is no longer served by "+k.Site)
+		}
+	case wire.Reply_BUSY:
+		if k.busySince.IsZero() {
+			k.busySince = c.now
+		}
+		busyFor := c.now.Sub(k.busySince)
+		if k.notBefore = c.now.Add(restTime + busyFor/2); busyFor >= missedAfter && !k.ambiguous() {
+			c.giveUp(k, "is overloaded")
+		}
+	default:
+		k.undecided, k.notBefore = true, c.now.Add(restTime)
+	}
+	if k.current == a {
+		k.current = nil
+	}
+	c.advance(k)
+}
+
+func invalid(reply *wire.Reply) error { return fmt.Errorf("%w: %s", ErrInvalid, reply.Body) }

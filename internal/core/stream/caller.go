@@ -1,0 +1,284 @@
+package stream
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
+)
+
+// Network sends without blocking. False means that the message will certainly not arrive.
+type Network interface {
+	// ToReplica sends an encoded wire.Envelope, and ToProxy an encoded wire.Forward.
+	ToReplica(site string, bulk bool, envelope []byte) bool
+	ToProxy(site string, bulk bool, forward []byte) bool
+}
+
+// Members is who is known to vote in a group as of a log index, and who else may.
+type Members struct {
+	Voters    []string
+	Index     uint64
+	Suggested []string
+}
+
+// Map says where homes and groups are.
+type Map interface {
+	Home(home string) (cell group.ID, known bool)
+	SetHome(home string, cell group.ID, epoch uint64)
+	Members(id group.ID) Members
+	Learn(id group.ID, voters []string, index uint64)
+	Suggest(id group.ID, sites []string)
+}
+
+// Surroundings is the fleet as seen from the node.
+type Surroundings interface {
+	RoundTrip(site string) time.Duration
+	// Neighbours are the sites of the node's region that detours go through.
+	Neighbours() []string
+	// Resolve asks the directory for a home, and later leads to a call of [Caller.Resolved].
+	Resolve(home string, known bool)
+	// Served says that a group's leader has just been heard, directly or through a proxy.
+	Served(id group.ID)
+}
+
+// Config is everything that a Caller is given.
+type Config struct {
+	Site         string
+	Network      Network
+	Map          Map
+	Surroundings Surroundings
+	Random       *rand.Rand
+}
+
+// Caller is one node's dealings with all groups. One thread at a time calls SetTime, then any other
+// methods, and then Finish.
+type Caller struct {
+	Config
+	now    time.Time
+	closed bool
+	nextID uint64
+	// groups is in the order of first use, so that map order decides nothing.
+	groups        []*groupState
+	byID          map[group.ID]*groupState
+	attempts      map[uint64]*attempt
+	subscriptions map[uint64]*Subscription
+	backlog
+	dueAt, sweptAt time.Time
+	callbacks      Callbacks
+}
+
+// Callbacks is what a Caller has to tell its users. It may run on any thread.
+type Callbacks struct {
+	first, last *Operation
+	others      []func()
+}
+
+// Run makes the calls.
+func (c Callbacks) Run() {
+	for op := c.first; op != nil; {
+		next := op.next
+		op.next = nil
+		op.Done(op.cell, op.result, op.err)
+		op = next
+	}
+	for _, callback := range c.others {
+		callback()
+	}
+}
+
+// New returns a caller that knows only what its map does.
+func New(config Config) *Caller {
+	return &Caller{
+		Config: config,
+		// A reply to the node's previous run must match no request of this one.
+		nextID:        config.Random.Uint64()>>1 + NoticeID,
+		byID:          map[group.ID]*groupState{},
+		attempts:      map[uint64]*attempt{},
+		subscriptions: map[uint64]*Subscription{},
+		backlog:       newBacklog(),
+	}
+}
+
+// SetTime tells the caller the time of the calls that follow.
+func (c *Caller) SetTime(now time.Time) { c.now = now }
+
+// Finish does what is due, and returns what to tell the users and when it must next be called, if ever.
+func (c *Caller) Finish() (Callbacks, time.Time) {
+	if !c.dueAt.IsZero() && !c.now.Before(c.dueAt) {
+		c.sweep()
+	}
+	for c.unblocked {
+		c.unblocked = false
+		c.releaseDelayed()
+	}
+	callbacks := c.callbacks
+	c.callbacks = Callbacks{}
+	return callbacks, c.dueAt
+}
+
+// Close fails everything that waits, and all that comes later.
+func (c *Caller) Close() {
+	c.closed = true
+	c.sweep()
+}
+
+func (c *Caller) later(callback func()) { c.callbacks.others = append(c.callbacks.others, callback) }
+
+func (c *Caller) newID() uint64 {
+	c.nextID++
+	return c.nextID
+}
+
+// reached reports whether a time has come, and otherwise makes sure of a sweep at about that time.
+func (c *Caller) reached(at time.Time) bool {
+	if !c.now.Before(at) {
+		return true
+	}
+	if soonest := c.sweptAt.Add(grain); at.Before(soonest) {
+		at = soonest
+	}
+	if c.dueAt.IsZero() || at.Before(c.dueAt) {
+		c.dueAt = at
+	}
+	return false
+}
+
+func (c *Caller) sweep() {
+	c.dueAt, c.sweptAt = time.Time{}, c.now
+	for _, g := range c.groups {
+		c.expireStream(g)
+		c.review(g)
+	}
+	c.sweepBacklog()
+	c.groups = slices.DeleteFunc(c.groups, func(g *groupState) bool {
+		// Clients can name cells that do not exist.
+		unused := len(g.voters)+len(g.calls)+len(g.subscriptions)+g.queue.weight == 0
+		if unused {
+			delete(c.byID, g.id)
+		}
+		return unused
+	})
+}
+
+// review looks again at all that waits for a group.
+func (c *Caller) review(g *groupState) {
+	c.pump(g)
+	for _, u := range g.subscriptions {
+		c.tend(u)
+	}
+	for _, k := range slices.Clone(g.calls) {
+		c.advance(k)
+	}
+}
+
+// Receive takes a replica's reply, and keeps parts of it.
+func (c *Caller) Receive(from string, reply *wire.Reply) {
+	if reply.Origin != "" {
+		c.proxyReply(from, reply)
+	} else {
+		c.receive(from, "", reply)
+	}
+}
+
+// receive takes a reply from a site, which came through a proxy if via is set.
+func (c *Caller) receive(site, via string, reply *wire.Reply) {
+	g := c.byID[group.ID(reply.Group)]
+	if g == nil {
+		return
+	}
+	// The names are kept, and must not keep a large body alive with them.
+	if reply.Leader == g.leader {
+		reply.Leader = g.leader
+	} else {
+		reply.Leader = strings.Clone(reply.Leader)
+	}
+	if len(reply.Voters) > 0 {
+		for i, voter := range reply.Voters {
+			reply.Voters[i] = strings.Clone(voter)
+		}
+		c.Map.Learn(g.id, reply.Voters, reply.MembersIndex)
+	}
+	a, u := c.attempts[reply.Id], c.subscriptions[reply.Id]
+	if a != nil && (a.voter.site != site || a.call.group != g) {
+		return
+	}
+	if reply.Leader == site {
+		c.Surroundings.Served(g.id)
+	}
+	news := c.observe(g, site, via, reply, a)
+	switch {
+	case a != nil:
+		c.answered(a, reply)
+	case u != nil:
+		c.pushed(u, site, reply)
+	case reply.Id == g.stream.id:
+		c.acknowledged(g, reply)
+	case reply.Id == g.stream.formerID:
+		g.stream.refusedLate(reply)
+	case len(reply.Next) > 0:
+		c.send(g, site, via, false, &wire.Request{Id: reply.Id, Subscribe: true})
+	}
+	if news {
+		c.review(g)
+	} else {
+		c.pump(g)
+	}
+}
+
+// Broke says that a connection to a site has ended, so that requests or answers may be lost.
+func (c *Caller) Broke(site string) {
+	for _, g := range c.groups {
+		v := g.voter(site)
+		if s := &g.stream; len(s.frames) > 0 && (s.to == v || s.via == site) {
+			c.inquire(g)
+		}
+		for _, u := range g.subscriptions {
+			if u.voter != nil && (u.voter == v || u.via == site) {
+				c.renew(u)
+			}
+		}
+		for _, k := range g.calls {
+			// A parked query is there, and is answered on the next connection.
+			if a := k.current; a != nil && a.voter == v && !k.Bulk && k.Body.WaitMs == 0 {
+				a.lost = true
+			}
+		}
+	}
+	c.reached(c.now.Add(grain))
+}
+
+// Sighting is what one node can tell another of a group. Term and Applied are zero unless recent.
+type Sighting struct {
+	Leader        string
+	Term, Applied uint64
+}
+
+// Sighting returns what the node has heard of a group.
+func (c *Caller) Sighting(id group.ID) (seen Sighting) {
+	if g := c.byID[id]; g != nil {
+		if seen.Leader = g.leader; g.fresh(c.now) {
+			seen.Term, seen.Applied = g.term, g.applied
+		}
+	}
+	return seen
+}
+
+// Introduce lets the next requests to a group leave at once, although the node may never have
+// dealt with it. Another node's sighting saves asking who leads. A voter that has not been heard
+// lately is reached through its door, if it has one, while the connection to it is made.
+func (c *Caller) Introduce(id group.ID, seen Sighting, door func(site string) string) {
+	g := c.group(id)
+	if !g.fresh(c.now) && seen.Leader != "" && seen.Applied > 0 {
+		g.leader, g.term, g.applied, g.ledAt = seen.Leader, seen.Term, seen.Applied, c.now
+	}
+	c.refreshVoters(g)
+	for _, v := range g.voters {
+		if v.door == "" && c.now.Sub(v.heardAt) > KeptFor {
+			v.door, v.knocked = door(v.site), false
+		}
+	}
+	c.pump(g)
+}

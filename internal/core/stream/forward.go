@@ -1,0 +1,78 @@
+package stream
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// The numbers of Envelope.request and Request.command.
+const (
+	requestField = 4
+	commandField = 3
+)
+
+// send reports whether the request may have left, directly or through the proxy via.
+func (c *Caller) send(g *groupState, site, via string, bulk bool, request *wire.Request) bool {
+	request.MembersIndex = g.known.Index
+	return c.post(site, via, bulk, wire.Encode(&wire.Envelope{Group: uint64(g.id), Request: request}))
+}
+
+func (c *Caller) post(site, via string, bulk bool, envelope []byte) bool {
+	if via == "" {
+		return c.Network.ToReplica(site, bulk, envelope)
+	}
+	return c.Network.ToProxy(via, bulk, wire.Encode(&wire.Forward{Site: site, Envelope: envelope, Bulk: bulk}))
+}
+
+// encodeFrame encodes an envelope whose request holds the command, and copies the values only once.
+func encodeFrame(envelope *wire.Envelope, request *wire.Request, command *wire.Command) []byte {
+	size := command.SizeVT()
+	whole := request.SizeVT() + protowire.SizeTag(commandField) + protowire.SizeBytes(size)
+	out := make([]byte, 0, envelope.SizeVT()+binary.MaxVarintLen64+whole)
+	out = appendMessage(out, envelope, envelope.SizeVT())
+	out = protowire.AppendVarint(protowire.AppendTag(out, requestField, protowire.BytesType), uint64(whole))
+	out = appendMessage(out, request, request.SizeVT())
+	out = protowire.AppendVarint(protowire.AppendTag(out, commandField, protowire.BytesType), uint64(size))
+	return appendMessage(out, command, size)
+}
+
+func appendMessage(out []byte, message interface{ MarshalToSizedBufferVT([]byte) (int, error) }, size int) []byte {
+	out = out[:len(out)+size]
+	_, _ = message.MarshalToSizedBufferVT(out) // Generated encoders do not fail.
+	return out
+}
+
+// Proxy takes a wire.Forward: a request to pass on for another node, or the reply to one of this
+// node's own. A proxy keeps nothing, since the request and its reply name their origin.
+func (c *Caller) Proxy(from string, payload []byte) {
+	forward, envelope, reply := &wire.Forward{}, &wire.Envelope{}, &wire.Reply{}
+	if forward.UnmarshalVTUnsafe(payload) != nil || envelope.UnmarshalVTUnsafe(forward.Envelope) != nil || reply.UnmarshalVTUnsafe(forward.Reply) != nil {
+		return
+	}
+	site := strings.Clone(forward.Site)
+	if envelope.Request == nil {
+		c.receive(site, from, reply)
+		return
+	}
+	// Only the request is passed on, so that nobody can vote in this node's name.
+	envelope.Request.Origin = from
+	c.Network.ToReplica(site, forward.Bulk, wire.Encode(&wire.Envelope{Group: envelope.Group, Request: envelope.Request}))
+}
+
+func (c *Caller) proxyReply(from string, reply *wire.Reply) {
+	origin := strings.Clone(reply.Origin)
+	reply.Origin = ""
+	c.Network.ToProxy(origin, false, wire.Encode(&wire.Forward{Site: from, Reply: wire.Encode(reply)}))
+}
+
+// Refusal is the reply to a request that reached no replica.
+func Refusal(envelope *wire.Envelope, outcome wire.Reply_Outcome) *wire.Reply {
+	request := envelope.Request
+	return &wire.Reply{
+		Id: request.Id, Group: envelope.Group, Outcome: outcome, Origin: request.Origin, Sequence: request.Sequence, Progress: request.Progress,
+	}
+}

@@ -1,0 +1,142 @@
+package stream
+
+import (
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
+)
+
+// NoticeID marks the pings that only tell who is alive and who leads, and so need no bookkeeping.
+// A replica also uses it to tell of a new leader.
+const NoticeID = 1
+
+// Probe takes the next step towards hearing from a group's leader, whoever that is by now. It costs
+// no log entry, and nothing at all if the leader has just been heard.
+func (c *Caller) Probe(id group.ID) {
+	g := c.group(id)
+	if leader := g.voter(g.leader); leader != nil {
+		c.suspect(g, leader)
+	} else {
+		c.probe(g, nil)
+	}
+}
+
+// suspect looks into a voter whose answer is late. One that answers other requests or a ping is
+// merely slow, and asking the whole group about it would only add to the load.
+func (c *Caller) suspect(g *groupState, v *voter) {
+	if v.unfit {
+		c.probe(g, v)
+	} else if c.reached(v.lateAt(v.heardAt)) {
+		if c.ping(g, v); c.overdue(v) {
+			c.probe(g, v)
+		}
+	}
+}
+
+// overdue reports whether a ping should have been answered by now.
+func (c *Caller) overdue(v *voter) bool {
+	return !v.askedAt.IsZero() && c.reached(v.askedAt.Add(v.roundTrip+restTime))
+}
+
+// probe finds out how a group stands. It pings the voter in doubt, if any, and the others nearest
+// first until one may be of help: that one will say who leads, and each further one may cost a handshake.
+func (c *Caller) probe(g *groupState, doubted *voter) {
+	c.refreshVoters(g)
+	c.reached(c.now.Add(pingPeriod))
+	if doubted != nil {
+		c.ping(g, doubted)
+		if doubted.site == g.leader {
+			c.detour(g, doubted)
+		}
+	}
+	for _, v := range g.voters {
+		if v == doubted {
+			continue
+		}
+		if c.ping(g, v); !v.unfit && !c.overdue(v) && c.reached(v.restUntil) {
+			return
+		}
+	}
+	for _, v := range g.voters {
+		c.detour(g, v)
+	}
+}
+
+// pause is how long after one ping of a voter the next may follow.
+func (v *voter) pause(now time.Time) time.Duration {
+	if v.askedAt.IsZero() {
+		return pingPeriod
+	}
+	return min(max(now.Sub(v.askedAt)/2, v.roundTrip+lateAfter), maxPingPause)
+}
+
+// ping asks one voter for a sign of life, unless it has just been asked.
+func (c *Caller) ping(g *groupState, v *voter) {
+	if c.now.Before(v.pingedAt.Add(v.pause(c.now))) {
+		return
+	}
+	c.sendPing(g, v, "")
+	if v.via != "" {
+		c.sendPing(g, v, v.via)
+	}
+	c.asked(v)
+}
+
+func (c *Caller) sendPing(g *groupState, v *voter, via string) bool {
+	return c.send(g, v.site, via, false, &wire.Request{Id: NoticeID})
+}
+
+func (c *Caller) asked(v *voter) {
+	if v.pingedAt = c.now; v.askedAt.IsZero() {
+		v.askedAt = c.now
+	}
+	c.reached(v.lateAt(c.now))
+}
+
+// detour pings a silent site through proxies, and the first to bring an answer becomes its way. A
+// leader is tried through the other voters, of which most must reach it. After a while any site is
+// tried through a neighbour, another one for each second of silence.
+func (c *Caller) detour(g *groupState, v *voter) {
+	if v.askedAt.IsZero() || !c.reached(v.silentAt()) || c.now.Before(v.detouredAt.Add(v.pause(c.now))) {
+		return
+	}
+	v.detouredAt = c.now
+	isProxy := func(site string) bool { return site != c.Site && site != v.site }
+	for _, other := range g.voters {
+		if v.site == g.leader && isProxy(other.site) && other.usable(c.now) && other.via == "" {
+			c.sendPing(g, v, other.site)
+		}
+	}
+	if tries := int(c.now.Sub(v.askedAt) / missedAfter); tries > 0 {
+		neighbours := slices.DeleteFunc(c.Surroundings.Neighbours(), func(site string) bool { return !isProxy(site) })
+		if len(neighbours) > 0 {
+			c.sendPing(g, v, neighbours[(tries-1)%len(neighbours)])
+		}
+	}
+}
+
+// recheck pings a voter that is passed over or reached by a detour, or traffic would never return to it.
+func (c *Caller) recheck(g *groupState, v *voter) {
+	if (!v.usable(c.now) || v.via != "") && c.now.Sub(v.pingedAt) >= missedAfter {
+		c.ping(g, v)
+	}
+}
+
+// recheckNearer rechecks the voters that are nearer than a chosen one.
+func (c *Caller) recheckNearer(g *groupState, chosen *voter) {
+	for _, v := range g.voters {
+		if v.roundTrip < chosen.roundTrip {
+			c.recheck(g, v)
+		}
+	}
+}
+
+// enter returns a voter's way, and starts the direct connection that will replace its door.
+func (c *Caller) enter(g *groupState, v *voter) string {
+	if v.door != "" && !v.knocked {
+		v.knocked = c.sendPing(g, v, "")
+	}
+	return v.way()
+}

@@ -1,0 +1,196 @@
+package stream
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/gammazero/deque"
+
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// acquireWeight allows for the value that comes back.
+	acquireWeight = 8 << 10
+	// A session with no more than modestWeight in progress is modest, as long as its identity has no
+	// more than modestPartyWeight of such work.
+	modestWeight      = 64 << 10
+	modestPartyWeight = 512 << 10
+	// turnWeight is how much one session sends before the next has its turn.
+	turnWeight = 32 << 10
+)
+
+// Weight is what an operation counts for against credit.
+func Weight(operation *wire.Operation) int {
+	if operation.GetAcquire() != nil {
+		return acquireWeight + operation.SizeVT()
+	}
+	return limits.OperationWeight + operation.SizeVT()
+}
+
+// class is an operation's priority. The lowest goes first.
+type class uint8
+
+const (
+	// control gives leases up, attaches sessions and runs the fleet.
+	control class = iota
+	// first is a lease's first write, with which a failover ends.
+	first
+	// modest is the work of a session that asks for little, which need not wait behind a greedy one's.
+	modest
+	// ordinary is the rest. Only it counts against the window.
+	ordinary
+)
+
+// flow is one session's operations for one cell, or those that an identity makes without a session.
+type flow struct {
+	party *party
+	// waiting is its ordinary operations, and spent how much it has sent in this turn.
+	waiting deque.Deque[*Operation]
+	spent   int
+	// queued counts its operations of each class in the queue, and weight those in flight too.
+	queued [ordinary + 1]int
+	weight int
+}
+
+// party is the flows of one identity.
+type party struct {
+	flows map[uint64]*flow
+	// turns holds those that have ordinary operations waiting.
+	turns  deque.Deque[*flow]
+	modest int
+}
+
+// queue holds the operations that wait for one cell. Within a class they are in order, except that
+// identities take turns with their ordinary ones, and each identity's sessions within its turns. No
+// operation overtakes an earlier one of its session, bar a first write, which depends on none.
+type queue struct {
+	urgent  [ordinary]deque.Deque[*Operation]
+	parties map[string]*party
+	turns   deque.Deque[*party]
+	weight  int
+	// flowsWaiting counts the flows that have ordinary operations waiting.
+	flowsWaiting int
+}
+
+func (q *queue) flowOf(body *wire.Operation) *flow {
+	p := q.parties[body.Identity]
+	if p == nil {
+		if p = (&party{flows: map[uint64]*flow{}}); q.parties == nil {
+			q.parties = map[string]*party{}
+		}
+		q.parties[body.Identity] = p
+	}
+	f := p.flows[body.Session]
+	if f == nil {
+		f = &flow{party: p}
+		p.flows[body.Session] = f
+	}
+	return f
+}
+
+func (f *flow) classOf(op *Operation) class {
+	mutations := op.mutations()
+	heavy := len(mutations) > 0 || op.Body.GetAcquire() != nil || op.weight > modestWeight
+	switch {
+	case len(mutations) > 0 && !slices.ContainsFunc(mutations, func(m *wire.Mutation) bool { return m.Sequence != 1 }):
+		return first
+	case f.queued[ordinary] > 0:
+		return ordinary
+	case !heavy && f.queued[first]+f.queued[modest] == 0:
+		return control
+	case !heavy, f.weight+op.weight <= modestWeight && f.party.modest < modestPartyWeight:
+		return modest
+	}
+	return ordinary
+}
+
+func (q *queue) push(op *Operation) {
+	f := q.flowOf(op.Body)
+	op.flow, op.class = f, f.classOf(op)
+	f.queued[op.class]++
+	f.weight += op.weight
+	q.weight += op.weight
+	if op.class == modest {
+		f.party.modest += op.weight
+	}
+	if op.class != ordinary {
+		q.urgent[op.class].PushBack(op)
+		return
+	}
+	if f.waiting.Len() == 0 {
+		if f.party.turns.Len() == 0 {
+			q.turns.PushBack(f.party)
+		}
+		f.party.turns.PushBack(f)
+		q.flowsWaiting++
+	}
+	f.waiting.PushBack(op)
+}
+
+// peek returns the operation that goes next, or nil.
+func (q *queue) peek() *Operation {
+	for i := range q.urgent {
+		if q.urgent[i].Len() > 0 {
+			return q.urgent[i].Front()
+		}
+	}
+	if q.turns.Len() == 0 {
+		return nil
+	}
+	return q.turns.Front().turns.Front().waiting.Front()
+}
+
+// pop takes out the operation that peek returned. It weighs on its flow until it is released.
+func (q *queue) pop(op *Operation) {
+	f, p := op.flow, op.flow.party
+	f.queued[op.class]--
+	q.weight -= op.weight
+	if op.class != ordinary {
+		q.urgent[op.class].PopFront()
+		return
+	}
+	f.waiting.PopFront()
+	if f.spent += op.weight; f.spent < turnWeight && f.waiting.Len() > 0 {
+		return
+	}
+	f.spent = 0
+	if p.turns.PopFront(); f.waiting.Len() > 0 {
+		p.turns.PushBack(f)
+	} else {
+		q.flowsWaiting--
+	}
+	if q.turns.PopFront(); p.turns.Len() > 0 {
+		q.turns.PushBack(p)
+	}
+}
+
+func release(op *Operation) {
+	if op.flow.weight -= op.weight; op.class == modest {
+		op.flow.party.modest -= op.weight
+	}
+}
+
+// rebuild puts operations that were sent back in their places, and drops all that keep does not want.
+func (q *queue) rebuild(all []*Operation, keep func(*Operation) bool) {
+	for op := q.peek(); op != nil; op = q.peek() {
+		q.pop(op)
+		release(op)
+		all = append(all, op)
+	}
+	slices.SortFunc(all, bySubmission)
+	for _, op := range all {
+		if keep(op) {
+			q.push(op)
+		}
+	}
+}
+
+// tidy forgets the flows that have nothing in progress.
+func (q *queue) tidy() {
+	maps.DeleteFunc(q.parties, func(_ string, p *party) bool {
+		maps.DeleteFunc(p.flows, func(_ uint64, f *flow) bool { return f.weight == 0 })
+		return len(p.flows) == 0
+	})
+}

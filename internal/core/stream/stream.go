@@ -1,0 +1,378 @@
+package stream
+
+import (
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// All of these are weights.
+const (
+	// firstWindow is what a stream may have in flight until its leader says otherwise.
+	firstWindow = 1 << 20
+	maxWindow   = 1 << 30
+	// burstWeight is what it may have in flight besides, of first writes and modest sessions' work. It
+	// is there from the start, so a failover's burst waits for no credit. Control has a frame more.
+	burstWeight = 8 << 20
+	// A frame holds no more than frameWeight, unless it is a single operation.
+	frameWeight = 512 << 10
+)
+
+const (
+	// frameAcquires keeps a frame's answer, with its values, within one message.
+	frameAcquires = 12
+	// slowestLink, in bytes a second, is what a frame is allowed for before its way counts as dead.
+	slowestLink = 512 << 10
+)
+
+// frame is one message of a stream.
+type frame struct {
+	sequence uint64
+	sentAt   time.Time
+	// operations has nil in place of one whose time is up.
+	operations       []*Operation
+	one              [1]*Operation
+	weight, ordinary int
+}
+
+// stream is the node's ordered way to one cell's leader.
+type stream struct {
+	// id is zero if no stream is open. A closed one takes no more frames, and is replaced once the
+	// last has been answered.
+	id     uint64
+	closed bool
+	to     *voter
+	via    string
+	term   uint64
+	sent   uint64
+	// frames are unanswered, oldest first. They weigh so much, and so much of that is ordinary.
+	frames           []*frame
+	weight, ordinary int
+	window           int
+	// heardAt is the time of the last answer, or of the first frame after a time with none in flight.
+	openedAt, sentAt, heardAt, inquiredAt time.Time
+	// expiryAt is no later than the deadline of any operation in the stream or its queue.
+	expiryAt time.Time
+
+	// former holds the frames that the stream before this one left unanswered.
+	formerID uint64
+	former   []*frame
+}
+
+func (s *stream) expireBy(deadline time.Time) {
+	if s.expiryAt.IsZero() || deadline.Before(s.expiryAt) {
+		s.expiryAt = deadline
+	}
+}
+
+// pump does what is due for a cell's stream, and sends all that has credit.
+func (c *Caller) pump(g *groupState) {
+	s := &g.stream
+	if len(s.frames) > 0 {
+		c.watch(g)
+	}
+	if g.queue.weight == 0 || c.closed || !c.open(g) {
+		return
+	}
+	for g.queue.weight > 0 && s.allows(g.queue.peek().class) {
+		if len(s.frames) > 0 && g.queue.weight < frameWeight && !c.reached(limits.NextMessageAt(len(s.frames), s.frames[0].sentAt, s.sentAt)) {
+			return
+		}
+		if !c.sendFrame(g) {
+			c.rest(s.to)
+			return
+		}
+	}
+	// With nothing in flight, only a ping's answer can bring credit.
+	if g.queue.weight > 0 && len(s.frames) == 0 && c.reached(s.inquiredAt.Add(s.to.roundTrip+restTime)) {
+		c.inquire(g)
+	}
+}
+
+func (s *stream) allows(work class) bool {
+	switch urgent := s.weight - s.ordinary; work {
+	case control:
+		return urgent < burstWeight+frameWeight
+	case first:
+		return urgent < burstWeight && s.window > 0
+	case modest:
+		return urgent < burstWeight
+	}
+	return s.ordinary < s.window
+}
+
+func (c *Caller) rest(v *voter) {
+	v.restUntil = c.now.Add(restTime)
+	c.reached(v.restUntil)
+}
+
+// open reports whether frames may be sent, and starts a new stream if need be.
+func (c *Caller) open(g *groupState) bool {
+	s := &g.stream
+	if len(s.frames) > 0 {
+		if s.via != "" {
+			c.recheck(g, s.to)
+			s.closed = s.closed || s.to.way() == "" && c.now.Sub(s.openedAt) > farFor
+		}
+		return !s.closed && s.to.usable(c.now)
+	}
+	// Operations need a recent log index. The ping that brings one also finds the leader, so that
+	// nothing ambiguous is sent to a cell that has none.
+	if !g.fresh(c.now) {
+		c.probe(g, nil)
+		return false
+	}
+	leader := g.voter(g.leader)
+	if leader.unfit || leader.silent(c.now) {
+		c.probe(g, leader)
+		return false
+	}
+	if !c.reached(leader.restUntil) {
+		return false
+	}
+	c.recheck(g, leader)
+	if via := c.enter(g, leader); s.id == 0 || s.closed || s.to != leader || s.via != via || c.now.Sub(s.heardAt) > freshFor {
+		s.id, s.closed, s.to, s.via, s.sent, s.openedAt = c.newID(), false, leader, via, 0, c.now
+	}
+	s.term, s.heardAt = g.term, c.now
+	return true
+}
+
+// sendFrame sends the next frame's worth of the queue. False means that the network would not take it.
+func (c *Caller) sendFrame(g *groupState) bool {
+	s, f := &g.stream, c.fill(g)
+	if len(f.operations) == 0 {
+		return true
+	}
+	command := wire.Command{Operations: make([]*wire.Operation, len(f.operations))}
+	for i, op := range f.operations {
+		if op.open++; op.open == 1 {
+			op.Body.Since = g.applied
+		}
+		c.bridge(op)
+		command.Operations[i] = op.Body
+	}
+	s.sent++
+	f.sequence, f.sentAt, s.sentAt = s.sent, c.now, c.now
+	s.frames, s.weight, s.ordinary = append(s.frames, f), s.weight+f.weight, s.ordinary+f.ordinary
+	request := wire.Request{Id: s.id, MembersIndex: g.known.Index, Sequence: f.sequence, Hungry: 2*s.ordinary > s.window}
+	if !c.post(s.to.site, s.via, false, encodeFrame(&wire.Envelope{Group: uint64(g.id)}, &request, &command)) {
+		s.sent--
+		f.refuse()
+		c.requeue(g, func(other *frame) bool { return other == f })
+		return false
+	}
+	c.reached(s.to.lateAt(s.heardAt))
+	return true
+}
+
+// fill takes a frame's operations from the queue. One that begins with credit may end beyond it, or
+// small frames would breed small frames.
+func (c *Caller) fill(g *groupState) *frame {
+	s, q, f, acquires := &g.stream, &g.queue, &frame{}, 0
+	f.operations = f.one[:0]
+	for op := q.peek(); op != nil && s.allows(op.class) && f.ordinary <= s.window; op = q.peek() {
+		if op.Body.GetAcquire() != nil {
+			acquires++
+		}
+		if acquires > frameAcquires || f.weight > 0 && f.weight+op.weight > frameWeight {
+			break
+		}
+		q.pop(op)
+		if q.weight > s.window && op.mutations() != nil && limits.Hopeless(op.submittedAt, op.Deadline, c.now) {
+			release(op)
+			c.fail(op, g.id.String()+" is overloaded")
+			continue
+		}
+		if f.operations, f.weight = append(f.operations, op), f.weight+op.weight; op.class == ordinary {
+			f.ordinary += op.weight
+		}
+	}
+	return f
+}
+
+// watch looks after a stream that has frames in flight.
+func (c *Caller) watch(g *groupState) {
+	s := &g.stream
+	leader := g.voter(g.leader)
+	if g.leader != s.to.site && g.term > s.term {
+		c.abandon(g)
+		return
+	}
+	lateAt := s.to.lateAt(s.heardAt)
+	if !c.reached(lateAt) {
+		return
+	}
+	// A ping waits behind the frames, so a large one on a slow link looks like silence.
+	transit := min(time.Duration(s.frames[0].weight)*time.Second/slowestLink, bulkPatience)
+	otherWay := leader.usable(c.now) && (leader != s.to || leader.way() != s.via)
+	if c.reached(s.to.lateAt(lateAt).Add(transit)) && (otherWay || s.expiryAt.IsZero()) {
+		c.abandon(g)
+		return
+	}
+	if c.reached(s.to.lateAt(s.inquiredAt)) {
+		c.inquire(g)
+	}
+	c.suspect(g, s.to)
+}
+
+// inquire sends a ping behind the frames. Its answer shows whether any of them, or of their answers, is lost.
+func (c *Caller) inquire(g *groupState) {
+	s := &g.stream
+	s.inquiredAt = c.now
+	c.send(g, s.to.site, s.via, false, &wire.Request{Id: s.id, Progress: s.sent})
+	c.asked(s.to)
+}
+
+// abandon gives the stream up. Its unanswered operations go first in the next.
+func (c *Caller) abandon(g *groupState) {
+	s := &g.stream
+	s.formerID, s.former, s.id = s.id, slices.Clone(s.frames), 0
+	c.requeue(g, func(*frame) bool { return true })
+}
+
+// requeue stops waiting for some frames, and puts their operations back in the queue.
+func (c *Caller) requeue(g *groupState, lost func(*frame) bool) {
+	s := &g.stream
+	var again []*Operation
+	s.frames = slices.DeleteFunc(s.frames, func(f *frame) bool {
+		if !lost(f) {
+			return false
+		}
+		s.land(f)
+		for _, op := range f.operations {
+			if op != nil {
+				again = append(again, op)
+			}
+		}
+		return true
+	})
+	if len(again) > 0 {
+		g.queue.rebuild(again, func(*Operation) bool { return true })
+	}
+}
+
+// land gives back a frame's credit.
+func (s *stream) land(f *frame) {
+	s.weight, s.ordinary = s.weight-f.weight, s.ordinary-f.ordinary
+	for _, op := range f.operations {
+		if op != nil {
+			release(op)
+		}
+	}
+}
+
+// refuse notes that the frame will never apply.
+func (f *frame) refuse() {
+	for _, op := range f.operations {
+		if op != nil && !op.ended {
+			op.open--
+		}
+	}
+}
+
+// refuseFrom takes a reply's promise, if it makes one, that a frame and all after it will never
+// apply. It returns the rest.
+func refuseFrom(frames []*frame, reply *wire.Reply) []*frame {
+	if reply.Sequence == 0 || reply.Outcome == wire.Reply_OK || reply.Outcome == wire.Reply_UNKNOWN {
+		return frames
+	}
+	for len(frames) > 0 && frames[len(frames)-1].sequence >= reply.Sequence {
+		frames[len(frames)-1].refuse()
+		frames = frames[:len(frames)-1]
+	}
+	return frames
+}
+
+func (s *stream) refusedLate(reply *wire.Reply) { s.former = refuseFrom(s.former, reply) }
+
+// acknowledged takes the leader's answer to a frame or to an inquiry.
+func (c *Caller) acknowledged(g *groupState, reply *wire.Reply) {
+	s := &g.stream
+	s.heardAt, s.term = c.now, max(s.term, reply.Term)
+	i := slices.IndexFunc(s.frames, func(f *frame) bool { return f.sequence == reply.Sequence })
+	// A busy site may have answered without asking its replica, and then says nothing of other frames.
+	missing := reply.Outcome != wire.Reply_BUSY && reply.Taken < max(reply.Progress, reply.Sequence)
+	s.closed = s.closed || missing
+	lost := func(f *frame) bool { return f.sequence <= reply.Answered || missing && f.sequence > reply.Taken }
+	switch {
+	case i < 0:
+		c.requeue(g, lost)
+	case reply.Outcome == wire.Reply_OK:
+		f := s.frames[i]
+		s.frames, s.formerID, s.former = slices.Delete(s.frames, i, i+1), 0, nil
+		if s.land(f); i > 0 {
+			c.requeue(g, lost)
+		}
+		c.settle(g, f, reply)
+	default:
+		if s.closed = true; reply.Sequence == 1 || reply.Outcome == wire.Reply_BUSY {
+			c.rest(s.to)
+		}
+		if f := s.frames[i]; reply.Outcome == wire.Reply_INVALID {
+			f.drop(func(op *Operation) bool {
+				c.complete(op, nil, invalid(reply))
+				return true
+			})
+		}
+		refuseFrom(s.frames, reply)
+		c.requeue(g, func(f *frame) bool { return f.sequence >= reply.Sequence || lost(f) })
+	}
+}
+
+// settle ends each operation of a frame that has applied, or arranges its next attempt.
+func (c *Caller) settle(g *groupState, f *frame, reply *wire.Reply) {
+	results := &wire.Results{}
+	malformed := results.UnmarshalVT(reply.Body) != nil || len(results.Results) != len(f.operations)
+	var again []*Operation
+	for i, op := range f.operations {
+		switch {
+		case op == nil:
+		case malformed:
+			c.fail(op, g.id.String()+" sent malformed results")
+		default:
+			if op.open--; !c.conclude(op, results.Results[i]) {
+				again = append(again, op)
+			}
+		}
+	}
+	c.route(again)
+}
+
+// drop takes operations out of the frame. It keeps its credit, or a slow leader would get ever more.
+func (f *frame) drop(ends func(*Operation) bool) {
+	for i, op := range f.operations {
+		if op != nil && ends(op) {
+			release(op)
+			f.operations[i] = nil
+		}
+	}
+}
+
+// expireStream fails the operations whose time is up, wherever they wait. Their frames go on for the rest.
+func (c *Caller) expireStream(g *groupState) {
+	s := &g.stream
+	if g.queue.tidy(); s.expiryAt.IsZero() || !c.closed && !c.reached(s.expiryAt) {
+		return
+	}
+	s.expiryAt = time.Time{}
+	expired := func(op *Operation) bool {
+		if c.expire(op) {
+			return true
+		}
+		s.expireBy(op.Deadline)
+		return false
+	}
+	for _, f := range s.frames {
+		f.drop(expired)
+	}
+	g.queue.rebuild(nil, func(op *Operation) bool { return !expired(op) })
+	if s.expiryAt.IsZero() {
+		s.formerID, s.former = 0, nil
+	} else if soonest := c.now.Add(restTime); s.expiryAt.Before(soonest) && g.queue.weight > burstWeight {
+		// A long queue is costly to go through.
+		s.expiryAt = soonest
+	}
+}

@@ -1,0 +1,42 @@
+package stream
+
+import "time"
+
+// The timings of the way from a node to a group. None of them bears on safety.
+const (
+	// grain is the least time between two looks at everything that waits.
+	grain = 10 * time.Millisecond
+	// restTime is how long a replica that turned a request down is left alone, and what a ping may
+	// take beyond its round trip before the next voter is asked.
+	restTime = 50 * time.Millisecond
+	// pingPeriod is how often a voter is asked about a group in trouble. It also tells of a new
+	// leader by itself. Pings that go unanswered grow further apart, up to maxPingPause.
+	pingPeriod   = 250 * time.Millisecond
+	maxPingPause = 2 * time.Second
+	// lateAfter, on top of a round trip, is when an answer is late enough to ask why. On top of two,
+	// it is when a site that ignores a ping counts as silent.
+	lateAfter = 300 * time.Millisecond
+	// A replica whose peers have not heard it for missedAfter is taken for dead. One that has ignored
+	// pings for as long is also tried through a neighbour.
+	missedAfter = time.Second
+	// A call is repeated after resendAfter, or resendBulkAfter, though its replica answers pings.
+	// The time doubles with each attempt that is still open.
+	resendAfter     = 1500 * time.Millisecond
+	resendBulkAfter = 10 * time.Second
+	// bulkPatience is the most that a silent replica is given because its pings may wait behind values.
+	bulkPatience = 3 * time.Second
+	// earlyFor is how long a write waits for an earlier one that has not reached the cell.
+	earlyFor = 3 * time.Second
+	// maxMovePause is the longest pause between two looks for a home that is moving.
+	maxMovePause = 200 * time.Millisecond
+	// freshFor is how long a reply's leader and log index are relied on, and an idle stream is kept.
+	freshFor = 5 * time.Second
+	// farFor is how long a stream or a subscription stays on a longer way before it looks for the best.
+	farFor = 3 * time.Second
+	// renewPeriod is how often a subscription is renewed. A replica forgets one, or an idle stream,
+	// after KeptFor.
+	renewPeriod = 20 * time.Second
+	KeptFor     = 3 * renewPeriod
+	// NoticeFor is how long after a ping or a refusal a replica tells the asker of a new leader.
+	NoticeFor = maxPingPause
+)

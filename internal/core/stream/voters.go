@@ -1,0 +1,184 @@
+package stream
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
+)
+
+// voter is what the caller has seen of one replica.
+type voter struct {
+	site      string
+	roundTrip time.Duration
+	// lot spreads the nodes of a region over voters that are equally near, and rank orders them all.
+	lot, rank time.Duration
+	// via is the proxy through which the site answers, or empty if it answers directly.
+	// Patience is how long that way took to find, since the site may be slow as well.
+	via      string
+	patience time.Duration
+	// door is the site through which first attempts go while the connection to this one is made,
+	// and knocked says that this has begun.
+	door    string
+	knocked bool
+	// askedAt is when the oldest unanswered ping left, pingedAt the newest, and detouredAt the newest
+	// through proxies.
+	askedAt, pingedAt, detouredAt time.Time
+	// missedAt is when another replica last said that it does not hear this one either.
+	heardAt, missedAt time.Time
+	// unfit says that the replica has no leader, is catching up or does not exist.
+	unfit     bool
+	restUntil time.Time
+}
+
+// lateAt is when the answer to something sent at a given time is late.
+func (v *voter) lateAt(sentAt time.Time) time.Time { return sentAt.Add(v.roundTrip + lateAfter) }
+
+// silentAt is when the site counts as dead, unless it answers first.
+func (v *voter) silentAt() time.Time { return v.lateAt(v.askedAt).Add(v.roundTrip + v.patience) }
+
+func (v *voter) silent(now time.Time) bool { return !v.askedAt.IsZero() && !now.Before(v.silentAt()) }
+
+func (v *voter) usable(now time.Time) bool {
+	return !v.unfit && !v.silent(now) && !now.Before(v.restUntil)
+}
+
+// way names the proxy that the site is best reached through now, if any.
+func (v *voter) way() string { return cmp.Or(v.via, v.door) }
+
+// groupState is the caller's view of one group, and what waits for it.
+type groupState struct {
+	id     group.ID
+	known  Members
+	voters []*voter // Nearest first.
+	leader string
+	term   uint64
+	// applied is a log index that a replica with a leader reported at ledAt.
+	applied uint64
+	ledAt   time.Time
+
+	queue         queue
+	stream        stream
+	subscriptions []*Subscription
+	calls         []*Call
+}
+
+func (g *groupState) fresh(now time.Time) bool { return now.Sub(g.ledAt) < freshFor }
+
+func (g *groupState) voter(site string) *voter {
+	for _, v := range g.voters {
+		if v.site == site {
+			return v
+		}
+	}
+	return nil
+}
+
+func (c *Caller) group(id group.ID) *groupState {
+	g := c.byID[id]
+	if g == nil {
+		g = &groupState{id: id, stream: stream{window: firstWindow}}
+		c.byID[id], c.groups = g, append(c.groups, g)
+	}
+	return g
+}
+
+// refreshVoters brings the group's voters in line with the map and the leader.
+func (c *Caller) refreshVoters(g *groupState) {
+	known := c.Map.Members(g.id)
+	if slices.Equal(known.Voters, g.known.Voters) && slices.Equal(known.Suggested, g.known.Suggested) &&
+		(g.leader == "" || g.voter(g.leader) != nil) {
+		g.known = known
+		return
+	}
+	sites := slices.Concat(known.Voters, known.Suggested, []string{g.leader})
+	slices.Sort(sites)
+	var voters []*voter
+	for _, site := range slices.Compact(sites) {
+		if site == "" {
+			continue
+		}
+		v := g.voter(site)
+		if v == nil {
+			v = &voter{site: site, roundTrip: c.Surroundings.RoundTrip(site)}
+			if site != c.Site {
+				v.lot = 1 + time.Duration(c.Random.IntN(1000))
+			}
+		}
+		if v.rank = v.roundTrip + v.lot; site != g.leader && !slices.Contains(known.Voters, site) {
+			v.rank += time.Hour
+		}
+		voters = append(voters, v)
+	}
+	slices.SortStableFunc(voters, func(a, b *voter) int { return cmp.Compare(a.rank, b.rank) })
+	g.known, g.voters = known, voters
+}
+
+// observe notes what a reply says of its sender and the group, and reports whether something that
+// waits might now do better. The attempt that it answers may be nil.
+func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *attempt) (news bool) {
+	now := c.now
+	// Terms fall when a group is restored from a backup, so an old high one is not held to.
+	if reply.Leader != "" && (reply.Term >= g.term || !g.fresh(now)) {
+		news = reply.Term != g.term || reply.Leader != g.leader
+		if reply.Leader == site || !g.fresh(now) || reply.Applied > g.applied {
+			g.applied = reply.Applied
+		}
+		g.leader, g.term, g.ledAt = reply.Leader, reply.Term, now
+	}
+	if news || len(reply.Voters) > 0 {
+		c.refreshVoters(g)
+	}
+	if leader := g.voter(g.leader); news && leader != nil {
+		leader.unfit, leader.restUntil, g.stream.window = false, time.Time{}, firstWindow
+	}
+	if reply.Leader == site && (reply.Status != nil || reply.Sequence != 0) {
+		g.stream.window = int(min(reply.Window, maxWindow))
+	}
+	for _, peer := range reply.Status.GetPeers() {
+		if v := g.voter(peer.Site); v != nil && time.Duration(peer.SilentMs)*time.Millisecond > missedAfter {
+			v.missedAt = now
+		}
+	}
+	v := g.voter(site)
+	if v == nil {
+		return news
+	}
+	wasUsable, wasWay := v.usable(now), v.way()
+	if v.heardAt = now; via == "" {
+		v.door = ""
+	}
+	switch {
+	case via == "":
+		v.via, v.askedAt, v.patience = "", time.Time{}, 0
+	case via == v.via:
+		v.askedAt = time.Time{}
+	case v.silent(now):
+		v.via, v.askedAt, v.patience = via, time.Time{}, min(now.Sub(v.askedAt), bulkPatience)
+	}
+	switch reply.Outcome {
+	case wire.Reply_UNAVAILABLE, wire.Reply_NO_REPLICA:
+		// Neither a refused frame nor a command that was lost with a deposed leader says anything
+		// against a replica that has a leader. It may well be the new one itself.
+		if reply.Leader == "" || reply.Sequence == 0 && (a == nil || a.term == 0 || a.term >= reply.Term) {
+			v.unfit, v.restUntil = true, now.Add(restTime)
+		}
+	case wire.Reply_OK:
+		v.unfit = reply.Leader == "" || reply.Status != nil && !reply.Status.Standing
+	}
+	return news || v.usable(now) && (!wasUsable || v.way() != wasWay)
+}
+
+// nearest chooses the usable voter with the least penalty, direct ones first, or returns nil.
+func (c *Caller) nearest(g *groupState, penalty func(*voter) int) (best *voter) {
+	c.refreshVoters(g)
+	cost := func(v *voter) int { return 2*penalty(v) + min(len(v.via), 1) }
+	for _, v := range g.voters {
+		if v.usable(c.now) && (best == nil || cost(v) < cost(best)) {
+			best = v
+		}
+	}
+	return best
+}

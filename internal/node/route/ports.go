@@ -1,0 +1,85 @@
+package route
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/stream"
+	"example.com/kestrel/internal/net/transport"
+)
+
+const (
+	// detourSites is how many sites of a region detours go through.
+	detourSites = 6
+	// resolveTimeout is how long the directory is waited for.
+	resolveTimeout = 5 * time.Second
+)
+
+// ports is the core's stream.Network and stream.Surroundings.
+type ports struct{ *Caller }
+
+func lane(bulk bool) transport.Lane {
+	if bulk {
+		return transport.LaneBulk
+	}
+	return transport.LaneRequest
+}
+
+func (p ports) ToReplica(site string, bulk bool, envelope []byte) bool {
+	return p.config.Network.Send(site, lane(bulk), transport.KindGroup, envelope)
+}
+
+func (p ports) ToProxy(site string, bulk bool, forward []byte) bool {
+	return p.config.Network.Send(site, lane(bulk), transport.KindForward, forward)
+}
+
+func (p ports) RoundTrip(site string) time.Duration {
+	fleet := p.config.Topology()
+	return fleet.RoundTrip(fleet.RegionOf(p.config.Site), fleet.RegionOf(site))
+}
+
+// Neighbours are the same few for all nodes of a region, or each detour would cost two handshakes
+// just when time is short.
+func (p ports) Neighbours() (sites []string) {
+	fleet := p.config.Topology()
+	region, _ := fleet.Region(fleet.RegionOf(p.config.Site))
+	// In a small region the very last sites relay renewals, and are busy enough.
+	end := max(min(len(region.Sites), detourSites), len(region.Sites)-detourSites)
+	for _, site := range region.Sites[max(0, end-detourSites):end] {
+		sites = append(sites, site.Name)
+	}
+	return sites
+}
+
+func (p ports) Resolve(home string, known bool) {
+	p.lookups.Go(func() {
+		ctx, cancel := context.WithTimeout(p.ctx, resolveTimeout)
+		defer cancel()
+		err := p.resolveHome(ctx, home, known)
+		p.with(func() { p.core.Resolved(home, err) })
+	})
+}
+
+// resolveHome asks the directory. Its silence is no error if the table has a cell to try.
+func (c *Caller) resolveHome(ctx context.Context, home string, known bool) error {
+	err := c.config.Table.currentResolver().ResolveHome(ctx, home)
+	if errors.Is(err, ErrUnknownHome) {
+		return err
+	}
+	if _, found := c.config.Table.Home(home); !found && !known {
+		return stream.Failure(false, "cannot find home %q: the directory did not answer (%v)", home, err)
+	}
+	return nil
+}
+
+func (p ports) Served(id group.ID) {
+	at, found := p.served.Load(id)
+	if !found {
+		at = new(atomic.Int64)
+		defer p.served.Store(id, at)
+	}
+	at.(*atomic.Int64).Store(int64(time.Since(p.started)))
+}
