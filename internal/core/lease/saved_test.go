@@ -20,7 +20,7 @@ func drawCommand(t *rapid.T, c *testCell) *wire.Command {
 	key, flag := rapid.SampledFrom(someKeys).Draw(t, "key"), rapid.Bool().Draw(t, "flag")
 	var fence, acquired uint64
 	if r := c.records[key]; r != nil {
-		fence, acquired = uint64(r.fence), r.owner.acquire
+		fence, acquired = uint64(r.fence), r.originAcquire()
 	}
 	found, _ := c.Session(SessionID(session))
 	bundled := acquire(session, key)
@@ -33,6 +33,10 @@ func drawCommand(t *rapid.T, c *testCell) *wire.Command {
 		release(session, &wire.Release{Key: key, Fence: fence, To: "c"}),
 		{Session: session, Kind: &wire.Operation_Detach{Detach: &wire.Detach{Attachment: found.Attachment, IfIdle: flag}}},
 		{Session: session, Kind: &wire.Operation_Drain{Drain: &wire.Drain{Undo: flag}}},
+		request(session, key), createBundle(session, "bundle", "h/3", "h/4"), createBundle(session, "bundle", key), drainTo(session, 27, flag),
+		release(session, &wire.Release{Key: key, Fence: fence, To: "b", BundleFences: []uint64{fence - 1, fence + 1}}),
+		within(standBy(session, 2), "h/1", "h/3"),
+		{Session: session, Kind: &wire.Operation_Detach{Detach: &wire.Detach{Attachment: found.Attachment, Successor: 27}}},
 		moveStep(wire.MoveStep_FREEZE, c.homes["h"].Epoch+1, nil), moveStep(wire.MoveStep_THAW, c.homes["h"].Epoch, nil),
 	}
 	commands := []*wire.Command{
@@ -77,6 +81,31 @@ func TestRestartsAndPreloadsChangeNoAnswer(t *testing.T) {
 		steady.Save()
 		restarted.Save()
 		require.Equal(t, steady.memory, restarted.memory)
+	})
+}
+
+func TestNoRecordWaitsForNothing(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c := newCell(t)
+		for range 300 {
+			if c.command(drawCommand(t, c)); !c.homes["h"].serving() {
+				continue
+			}
+			for _, r := range c.records {
+				switch {
+				case r.gathering:
+					awaits := func(mate *record) bool {
+						return mate.recalled && mate.owner.session != nil && mate.owner.id == r.lastOwner
+					}
+					require.True(t, slices.ContainsFunc(r.mates(), awaits), "%s waits for no mate", r.key)
+				case r.owner.session == nil:
+					require.Empty(t, r.queue, "%s has a queue and no owner", r.key)
+					require.Equal(t, r.pool != "", r.orphan, r.key)
+				case r.held() && !r.recalled:
+					require.False(t, slices.ContainsFunc(r.queue, func(w waiter) bool { return w.recalls(r) }), "%s is requested", r.key)
+				}
+			}
+		}
 	})
 }
 

@@ -1,0 +1,67 @@
+package lease
+
+import (
+	"compress/gzip"
+	"encoding/base64"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/wire"
+)
+
+// summary is a digest of a command's results, and of what reads and streams show after it.
+func (c *testCell) summary(answer []byte) string {
+	var results wire.Results
+	require.NoError(c.t, results.UnmarshalVT(answer))
+	var seen []any
+	for _, r := range results.Results {
+		seen = append(seen, int32(r.Code), r.Versions, r.Grant.GetFence(), r.Attachment, r.Newest, r.Count, r.Owner)
+	}
+	listed, _ := c.ask(&wire.Query{Kind: &wire.Query_List{List: &wire.ListQuery{Values: true}}})
+	for _, r := range listed.Records {
+		seen = append(seen, r.Key, r.Value, r.Version, r.Owner, r.Fence, r.Bundle, r.Pool, r.Queue, c.records[r.Key].origin)
+	}
+	for _, session := range slices.Clone(c.attached) {
+		stream, _ := c.streamed(uint64(session.id), session.Attachment, 0)
+		for _, g := range stream.Grants {
+			seen = append(seen, session.id, int32(g.Kind), g.Key, g.Fence, g.Acquire, g.Recalled, g.Repeated)
+		}
+	}
+	return fmt.Sprintf("%08x", crc32.ChecksumIEEE(fmt.Appendln(nil, seen...)))
+}
+
+// The file holds random logs, a paragraph each. A line is the summary that release 0.3.0 gave after
+// a command, and the command.
+func TestEntriesOfAnOldReleaseKeepTheirMeaning(t *testing.T) {
+	file, err := os.Open("testdata/log-0.3.0.gz")
+	require.NoError(t, err)
+	defer file.Close()
+	unzipped, err := gzip.NewReader(file)
+	require.NoError(t, err)
+	text, err := io.ReadAll(unzipped)
+	require.NoError(t, err)
+	for number, log := range strings.Split(strings.TrimSuffix(string(text), "\n\n"), "\n\n") {
+		c := newCell(t)
+		for line := range strings.SplitSeq(log, "\n") {
+			want, encoded, _ := strings.Cut(line, " ")
+			command, err := base64.StdEncoding.DecodeString(encoded)
+			require.NoError(t, err)
+			c.last++
+			c.SetFormat(replica.Format030)
+			require.Equal(t, want, c.summary(c.Apply(c.last, command, true)), "log %d, entry %d", number, c.last)
+		}
+		// A replica that saved these entries before its upgrade has none of what later formats keep.
+		for _, r := range c.records {
+			require.Zero(t, r.acquired+uint64(r.lastOwner), r.key)
+			require.False(t, r.provisional || r.gathering || r.next.handed || r.next.inherits, r.key)
+		}
+	}
+}
