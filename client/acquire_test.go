@@ -189,3 +189,27 @@ func TestACallerWhoStopsWaitingLeavesTheQueue(t *testing.T) {
 		s.cancelOf(acquire)
 	})
 }
+
+func TestAFailedAcquireDoesNotComeBackByFailback(t *testing.T) {
+	play(t, client.Controller{Pool: "pool", Failback: true}, []string{"a:1"}, func(s *scene) {
+		outcome := s.tryAcquire()
+		acquire := s.a.next()
+		s.is(<-outcome, client.ErrUnknown)
+		s.cancelOf(acquire)
+		s.a.push(at(1, 10, 1), &kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: key, Fence: 9}})
+		s.holds(s.a.next().GetRelease().GetFence() == 9, "the grant was kept")
+		s.told()
+	})
+}
+
+func TestADeleteOfUnknownOutcomeLeavesTheRecordToItsPool(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		lease := s.inherit()
+		s.is(lease.Delete(s.Context()), client.ErrUnknown)
+		next := s.a.next()
+		for next.GetRelease() == nil {
+			next = s.a.next()
+		}
+		s.holds(next.GetRelease().ToPool, "the record was freed")
+	})
+}

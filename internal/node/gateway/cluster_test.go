@@ -189,8 +189,8 @@ type controller struct {
 }
 
 // open starts a controller. Unless it asks otherwise, its TTL outlasts any stall of a busy machine.
-func (c *cluster) open(addr string, spec client.Controller) *controller {
-	library, err := client.Dial([]string{addr})
+func (c *cluster) open(addr string, spec client.Controller, more ...string) *controller {
+	library, err := client.Dial(append([]string{addr}, more...))
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { library.Close() })
 	k := &controller{client: library, t: c.t, events: make(chan client.Event, 1<<12)}

@@ -1,0 +1,96 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/client"
+)
+
+func bundled(key string, fence, request uint64, follows bool) *kestrelv1.SessionEvent {
+	return &kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: key, Fence: fence, Bundle: "chain", RequestId: request, BundleFollows: follows}}
+}
+
+// inheritPair pushes a bundle of two records, under fences 7 and 8.
+func (s *scene) inheritPair() []*client.Lease {
+	s.a.push(at(1, 10, 2), bundled("home/1", 7, 0, true), bundled("home/2", 8, 0, false))
+	s.told(client.Granted, client.Granted)
+	return s.session.Leases()[0].Mates()
+}
+
+func TestABundleIsHeldBackUntilItIsWhole(t *testing.T) {
+	sizes := make(chan int, 3)
+	work := func(_ context.Context, lease *client.Lease) { sizes <- len(lease.Mates()) }
+	play(t, client.Controller{Work: work}, []string{"a:1"}, func(s *scene) {
+		s.a.push(at(1, 10, 2), bundled("home/2", 7, 0, true), bundled("home/1", 8, 0, true))
+		s.told()
+		s.holds(len(s.session.Leases())+len(sizes) == 0, "part of the bundle is in use")
+		s.a.push(at(1, 10, 3), bundled("home/3", 9, 0, false))
+		s.told(client.Granted, client.Granted, client.Granted)
+		s.holds(<-sizes == 3 && <-sizes == 3 && <-sizes == 3, "work began on part of the bundle")
+	})
+}
+
+func TestABundleWhoseRestHasGoneIsNotHeldBack(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		s.a.push(at(1, 10, 1), bundled("home/1", 7, 0, true))
+		s.a.push(at(1, 10, 2))
+		s.told(client.Granted)
+	})
+}
+
+func TestABundleIsNotBelievedAfterItsRequestWasWithdrawn(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		ctx, giveUp := context.WithCancel(s.Context())
+		outcome := start(func() error { _, err := s.session.Request(ctx, "home/2"); return err })
+		request := s.a.next()
+		request.queue(at(1, 10, 0))
+		id := request.GetAcquire().RequestId
+		s.a.push(at(1, 10, 1), bundled("home/1", 7, id, true))
+		giveUp()
+		s.is(<-outcome, client.ErrRefused)
+		s.cancelOf(request)
+		s.a.push(at(1, 10, 2), bundled("home/2", 8, id, false))
+		s.told()
+	})
+}
+
+func TestAHandoffWaitsForTheWritesOfTheWholeBundle(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		pair := s.inheritPair()
+		putAsync(pair[1], "last")
+		write := s.a.next()
+		refused := start(func() error { return pair[0].Handoff(s.Context(), "next") })
+		s.told(client.Released, client.Released)
+		s.a.expectNothing()
+		write.succeed(1)
+		s.a.next().fail(kestrelv1.Failure_REFUSED)
+		s.is(<-refused, client.ErrRefused)
+		s.told(client.Resumed, client.Resumed)
+
+		outcome := start(func() error { return pair[0].Handoff(s.Context(), "next") })
+		handoff := s.a.next()
+		s.holds(len(handoff.GetRelease().BundleFences) == 1 && handoff.GetRelease().BundleFences[0] == 8, "got %v", handoff.Operation)
+		handoff.succeed()
+		s.is(<-outcome, nil)
+		s.is(pair[1].Handoff(s.Context(), "next"), nil)
+		s.is(pair[1].Handoff(s.Context(), "another"), client.ErrFenced)
+		s.a.expectNothing()
+	})
+}
+
+func TestAfterAnUnknownHandoffABundleGoesToThePoolAsOne(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		pair := s.inheritPair()
+		outcome := start(func() error { return pair[0].Handoff(s.Context(), "next") })
+		for {
+			next := s.a.next()
+			if release := next.GetRelease(); release.To == "" {
+				s.holds(release.ToPool && len(release.BundleFences) == 1, "got %v", release)
+				break
+			}
+		}
+		s.is(<-outcome, client.ErrUnknown)
+	})
+}
