@@ -632,7 +632,11 @@ type Intake struct {
 	// Every later fence of the homes is higher.
 	Floor uint64 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The cluster had entered this generation with this backup before the call.
-	Resumed       bool `protobuf:"varint,5,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	Resumed bool `protobuf:"varint,5,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	// Tells apart the clusters that were founded under one ID, or is zero.
+	Incarnation uint64 `protobuf:"fixed64,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The homes that stay closed until another restore fills them, or OpenHome gives them up.
+	Closed        []string `protobuf:"bytes,7,rep,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +704,20 @@ func (x *Intake) GetResumed() bool {
 		return x.Resumed
 	}
 	return false
+}
+
+func (x *Intake) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Intake) GetClosed() []string {
+	if x != nil {
+		return x.Closed
+	}
+	return nil
 }
 
 type RestorePageRequest struct {
@@ -1211,14 +1229,16 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12\x17\n" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x14\n" +
-	"\x05whole\x18\x06 \x01(\bR\x05whole\"\x84\x02\n" +
+	"\x05whole\x18\x06 \x01(\bR\x05whole\"\xbe\x02\n" +
 	"\x06Intake\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\tR\awaiting\x12-\n" +
 	"\x05homes\x18\x02 \x03(\v2\x17.kestrel.v1.Intake.HomeR\x05homes\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12\x14\n" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x12\x18\n" +
-	"\aresumed\x18\x05 \x01(\bR\aresumed\x1ab\n" +
+	"\aresumed\x18\x05 \x01(\bR\aresumed\x12 \n" +
+	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x16\n" +
+	"\x06closed\x18\a \x03(\tR\x06closed\x1ab\n" +
 	"\x04Home\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +

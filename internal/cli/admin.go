@@ -31,7 +31,7 @@ func adminCommand() *cobra.Command {
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(applyCommand(), drainSiteCommand(), retireSiteCommand(), retireRegionCommand(), addHomeCommand(), addSpaceCommand(), growCommand(), moveHomeCommand())
-	command.AddCommand(recoverCellCommand())
+	command.AddCommand(recoverCellCommand(), openHomeCommand())
 	return command
 }
 
@@ -130,6 +130,7 @@ func applyCommand() *cobra.Command {
 		return c.printMessage(response, "%s", strings.Join(lines, "\n"))
 	})
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "only list the changes")
+	command.Flags().StringSliceVar(&request.Revive, "revive", nil, "bring back these retired `sites or regions`, which the file lists")
 	return command
 }
 

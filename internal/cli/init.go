@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"strings"
@@ -21,9 +22,9 @@ func fleetDirFlag(command *cobra.Command, dir *provision.Dir) {
 
 func initCommand() *cobra.Command {
 	var (
-		dir     provision.Dir
-		options provision.Options
-		update  bool
+		dir                provision.Dir
+		options            provision.Options
+		update, forRestore bool
 	)
 	command := &cobra.Command{
 		Use:   "init TOPOLOGY",
@@ -45,8 +46,11 @@ func initCommand() *cobra.Command {
 				}
 				return err
 			}
+			if forRestore {
+				return initForRestore(out, dir, fleet, options)
+			}
 			if err := dir.Init(fleet, options); errors.Is(err, fs.ErrExist) {
-				return codedError{exitUsage, fmt.Errorf("%s already holds a cluster: --update adds sites to it", dir)}
+				return codedError{exitUsage, fmt.Errorf("%s already holds a cluster: --update adds sites to it, and --for-restore replaces it", dir)}
 			} else if err != nil {
 				return err
 			}
@@ -61,5 +65,20 @@ func initCommand() *cobra.Command {
 	fleetDirFlag(command, &dir)
 	command.Flags().StringVar(&options.DataRoot, "data-root", "/var/lib/kestrel", "the `directory` on each site under which its node keeps data")
 	command.Flags().BoolVar(&update, "update", false, "keep the existing cluster, and provision the topology's new sites")
+	command.Flags().BoolVar(&forRestore, "for-restore", false, "replace the cluster with one to restore a backup into, and keep its authority")
+	command.MarkFlagsMutuallyExclusive("update", "for-restore")
 	return command
+}
+
+func initForRestore(out io.Writer, dir provision.Dir, fleet *topology.Topology, options provision.Options) error {
+	if err := dir.InitForRestore(fleet, options); errors.Is(err, fs.ErrNotExist) {
+		return usagef("--for-restore needs the old cluster's authority in %s: %w", dir.Authority(), err)
+	} else if err != nil {
+		return err
+	}
+	fmt.Fprintf(out, `Created cluster %s anew with %d sites in %d regions. Clients keep their certificates; the old nodes' are revoked.
+  %s: copy each to its site, then run 'kestrel format' on an empty data directory, and 'kestrel node'
+Every home is closed until 'kestrel restore' has filled it.
+`, fleet.Cluster, fleet.SiteCount(), len(fleet.Regions), dir.Site("NAME"))
+	return nil
 }

@@ -64,6 +64,22 @@ func (c change) recoverCell(ctx context.Context, cell string, options recoverOpt
 	})
 }
 
+func openHomeCommand() *cobra.Command {
+	return clientCommand(&cobra.Command{
+		Use:   "open-home HOME",
+		Short: "Serve a home empty that is closed until its lost records are restored",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, c *connection, args []string) error {
+		ctx, cancel := context.WithTimeout(ctx, c.timeout)
+		defer cancel()
+		if _, err := kestrelv1.NewBackupClient(c.Conn()).OpenHome(ctx, &kestrelv1.OpenHomeRequest{Home: args[0]}); err != nil {
+			return adminError(err)
+		}
+		open := "home " + args[0] + " is open"
+		return c.printMessage(&kestrelv1.Progress{Done: true, Detail: open}, "%s", open)
+	})
+}
+
 func describePlan(cell string, plan *kestrelv1.RecoveryPlan) string {
 	if plan.Retired {
 		return cell + " is retired. If its recovery was cut short, repeat that command."

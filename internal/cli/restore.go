@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -55,7 +56,7 @@ func (c change) restore(ctx context.Context, path string, options *restoreOption
 	}
 	defer file.Close()
 	request, summary := &options.request, file.Summary
-	request.Source, request.Summary = file.Source, summary
+	request.Source, request.Summary, request.Whole = file.Source, summary, len(options.homes) == 0
 	for _, name := range options.homes {
 		if !slices.ContainsFunc(summary.Homes, func(home *kestrelv1.BackupHome) bool { return home.Name == name }) {
 			return usagef("%s has no home %q", path, name)
@@ -80,18 +81,34 @@ func (c change) restore(ctx context.Context, path string, options *restoreOption
 	if err != nil {
 		return err
 	}
-	err = backupfile.Claim(options.ledger, backupfile.Restore{Generation: request.Generation, ClusterID: intake.ClusterId}, dryRun)
-	if errors.Is(err, backupfile.ErrSpent) {
-		return usagef("%w", err)
-	} else if err != nil {
-		return fmt.Errorf("the ledger of generations (see --ledger): %w", err)
+	line := backupfile.Restore{Generation: request.Generation, ClusterID: intake.ClusterId, Pending: intake.Incarnation}
+	if err := claimGeneration(options.ledger, line, intake.Resumed, dryRun); err != nil {
+		return err
 	}
 	what := fmt.Sprintf("%s from %s", countHomes(summary.Homes), summary.TakenAt)
 	if dryRun {
 		return c.printMessage(&kestrelv1.Progress{Done: true, Detail: what}, "%s%s can be restored", warningLines(summary.Warnings), what)
 	}
 	request.DryRun = false
-	return c.fill(ctx, file, "restored "+what, begin)
+	entered := intake.Resumed
+	return c.fill(ctx, file, "restored "+what, func(ctx context.Context) (*kestrelv1.Intake, error) {
+		intake, err := begin(ctx)
+		if err == nil && !entered {
+			err = claimGeneration(options.ledger, line, true, false)
+			entered = err == nil
+		}
+		return intake, err
+	})
+}
+
+func claimGeneration(ledger string, line backupfile.Restore, entered, dryRun bool) error {
+	err := backupfile.Claim(ledger, line, entered, dryRun)
+	if errors.Is(err, backupfile.ErrSpent) {
+		return usagef("%w", err)
+	} else if err != nil {
+		return fmt.Errorf("the ledger of generations (see --ledger): %w", err)
+	}
+	return nil
 }
 
 // fill sends the pages that begin says are lacking, until it says that none are.
@@ -113,7 +130,11 @@ func (c change) fill(ctx context.Context, file *backupfile.File, done string, be
 		case len(intake.Homes) > 0:
 			return &kestrelv1.Progress{Detail: "sending the pages of " + overview.Count(len(intake.Homes), "home")}, nil
 		}
-		return &kestrelv1.Progress{Done: true, Detail: fmt.Sprintf("%s; new fences are above %d", done, intake.Floor)}, nil
+		detail := fmt.Sprintf("%s; new fences are above %d", done, intake.Floor)
+		if len(intake.Closed) > 0 {
+			detail += ". Closed until 'restore --home' fills them or 'admin open-home' gives up their records: " + strings.Join(intake.Closed, " ")
+		}
+		return &kestrelv1.Progress{Done: true, Detail: detail}, nil
 	})
 }
 

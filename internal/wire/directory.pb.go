@@ -257,7 +257,7 @@ type Map struct {
 	Retired []*RetiredCell `protobuf:"bytes,22,rep,name=retired,proto3" json:"retired,omitempty"`
 	// In the root's map: drawn once, so that it tells apart clusters founded from the same files.
 	Incarnation uint64 `protobuf:"fixed64,30,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// In the root's first map: the homes are founded closed, for a restore to fill.
+	// In the root's map: the homes were founded closed, and no restore has begun yet.
 	AwaitsRestore bool `protobuf:"varint,31,opt,name=awaits_restore,json=awaitsRestore,proto3" json:"awaits_restore,omitempty"`
 	// In a region's map: the sites that an operator has ever told to leave.
 	RetiredSites  []string `protobuf:"bytes,32,rep,name=retired_sites,json=retiredSites,proto3" json:"retired_sites,omitempty"`

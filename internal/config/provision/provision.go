@@ -5,6 +5,7 @@
 //	topology.yaml
 //	founding.maps  the first groups and their voters
 //	sites/NAME/    all that one node needs: node.yaml, its identity and the topology
+//	former/ID/     the sites and founding maps of a cluster that a restore has replaced
 package provision
 
 import (
@@ -27,6 +28,7 @@ import (
 	"example.com/kestrel/internal/disk/mapfile"
 	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/net/pki"
+	"example.com/kestrel/internal/wire"
 )
 
 const (
@@ -75,21 +77,61 @@ func (d Dir) Init(fleet *topology.Topology, options Options) error {
 	if err := os.Mkdir(d.Site(""), 0o700); err != nil {
 		return err
 	}
-	clusterID := strings.ToLower(rand.Text()[:16])
-	authority, err := pki.NewAuthority(d.Authority(), fleet.Cluster, clusterID)
+	authority, err := pki.NewAuthority(d.Authority(), fleet.Cluster, newClusterID())
 	if err != nil {
 		return err
 	}
-	operator := auth.Identity{Role: auth.RoleOperator, Name: "admin"}
-	if _, err := authority.Issue(d.Operator(), operator, nil, pki.DefaultLifetime); err != nil {
+	return d.found(authority, fleet, directory.Founding(fleet), options)
+}
+
+func newClusterID() string { return strings.ToLower(rand.Text()[:16]) }
+
+// InitForRestore creates a new cluster's files under the authority that the directory has, so that
+// clients keep their certificates. They can then call before the restore, so its homes begin closed.
+func (d Dir) InitForRestore(fleet *topology.Topology, options Options) error {
+	authority, lock, err := d.lockAuthority()
+	if err != nil {
 		return err
+	}
+	err = d.setAside(authority.ClusterID())
+	if err == nil {
+		err = authority.PassTo(newClusterID())
+	}
+	if err := errors.Join(err, lock.Close()); err != nil {
+		return err
+	}
+	maps := directory.Founding(fleet)
+	maps[0].AwaitsRestore = true
+	return d.found(authority, fleet, maps, options)
+}
+
+// setAside keeps a cluster's files. The founding maps go first, so that what is left is no cluster.
+func (d Dir) setAside(clusterID string) error {
+	former := filepath.Join(string(d), "former", clusterID)
+	if err := os.MkdirAll(former, 0o700); err != nil {
+		return err
+	}
+	for _, path := range []string{d.founding(), d.Site("")} {
+		if err := os.Rename(path, filepath.Join(former, filepath.Base(path))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d Dir) found(authority *pki.Authority, fleet *topology.Topology, maps []*wire.Map, options Options) error {
+	if _, err := os.Stat(d.Operator()); errors.Is(err, fs.ErrNotExist) {
+		operator := auth.Identity{Role: auth.RoleOperator, Name: "admin"}
+		if _, err := authority.Issue(d.Operator(), operator, nil, pki.DefaultLifetime); err != nil {
+			return err
+		}
 	}
 	options.founding = foundingFile
 	if _, err := d.update(fleet, options); err != nil {
 		return err
 	}
-	// The founding maps come last, and so show that Init finished.
-	if err := mapfile.Write(d.founding(), clusterID, directory.Founding(fleet)...); err != nil {
+	// The founding maps come last, and so show that the cluster's files are whole.
+	if err := mapfile.Write(d.founding(), authority.ClusterID(), maps...); err != nil {
 		return err
 	}
 	return d.share(d.founding())

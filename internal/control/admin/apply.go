@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -30,14 +31,14 @@ func (s *Server) ApplyTopology(ctx context.Context, request *kestrelv1.ApplyTopo
 		if _, err := s.Steward.Maps.Read(ctx, group.Root); err != nil {
 			return nil, err
 		}
-		plan, err := planApply(s.atlas(), file)
+		plan, err := planApply(s.atlas(), file, request.Revive...)
 		if err != nil || request.DryRun {
 			return plan.response, err
 		}
 		// The root goes first, so that no site is ever without a home.
 		for i, id := range plan.order {
 			err := s.Steward.Maps.Update(ctx, id, func(*wire.Map) (*wire.Change, error) {
-				current, err := planApply(s.atlas(), file)
+				current, err := planApply(s.atlas(), file, request.Revive...)
 				return current.changes[id], err
 			})
 			if err != nil && i > 0 {
@@ -72,10 +73,13 @@ func (a *application) change(id group.ID, format string, args ...any) *wire.Chan
 }
 
 // planApply is pure. It refuses a file that would leave the maps describing no valid topology.
-func planApply(atlas directory.Atlas, file *topology.Topology) (*application, error) {
+func planApply(atlas directory.Atlas, file *topology.Topology, revive ...string) (*application, error) {
 	a := &application{atlas: atlas, file: file, response: &kestrelv1.ApplyTopologyResponse{}, changes: map[group.ID]*wire.Change{}}
 	if !atlas.Complete() {
 		return a, failf(route.ErrRefused, "this site does not have every region's map yet")
+	}
+	if err := checkRetired(atlas, file, revive); err != nil {
+		return a, err
 	}
 	if settings := directory.SettingsEntry(file.Settings); !proto.Equal(settings, atlas.Root().Settings) {
 		a.change(group.Root, "set sites_per_cell %d and voter_spread %s", settings.SitesPerCell, settings.VoterSpread).Settings = settings
@@ -122,6 +126,30 @@ func planApply(atlas directory.Atlas, file *topology.Topology) (*application, er
 		}
 	}
 	return a, a.validate()
+}
+
+// checkRetired refuses a file that still lists a retired site or region, unless that is to come back.
+func checkRetired(atlas directory.Atlas, file *topology.Topology, revive []string) error {
+	retired := func(kind, name string) error {
+		if slices.Contains(revive, name) {
+			return nil
+		}
+		return failf(route.ErrInvalid, "%s %s has been retired: take it out of the file, or bring it back with --revive %[2]s", kind, name)
+	}
+	var refusals []error
+	for _, region := range file.Regions {
+		entry := atlas.Region(region.Name)
+		if entry == nil && slices.ContainsFunc(atlas.Root().Regions, func(r *wire.RegionEntry) bool { return r.Name == region.Name }) {
+			refusals = append(refusals, retired("region", region.Name))
+		}
+		m := atlas.Map(group.ID(entry.GetGroup()))
+		for _, name := range m.GetRetiredSites() {
+			if directory.Site(m, name) == nil && file.RegionOf(name) == region.Name {
+				refusals = append(refusals, retired("site", name))
+			}
+		}
+	}
+	return cmp.Or(refusals...)
 }
 
 // addRegion founds the region's quorum as if the file's sites were all up: a majority of its

@@ -46,3 +46,10 @@ func (s *BackupServer) PlanRecovery(ctx context.Context, request *kestrelv1.Plan
 func (s *BackupServer) RetireCell(ctx context.Context, request *kestrelv1.RetireCellRequest) (*kestrelv1.Intake, error) {
 	return serve(ctx, func(ctx context.Context) (*kestrelv1.Intake, error) { return s.Keeper.RetireCell(ctx, request) })
 }
+
+// OpenHome implements kestrelv1.BackupServer.
+func (s *BackupServer) OpenHome(ctx context.Context, request *kestrelv1.OpenHomeRequest) (*kestrelv1.OpenHomeResponse, error) {
+	return serve(ctx, func(ctx context.Context) (*kestrelv1.OpenHomeResponse, error) {
+		return &kestrelv1.OpenHomeResponse{}, s.Keeper.OpenHome(ctx, request.Home)
+	})
+}

@@ -24,6 +24,7 @@ func TestALostRegionIsRepairedAndRetired(t *testing.T) {
 	}
 	o.Expect(0, "region r0 is retired", "admin", "retire-region", "r0")
 	o.Expect(4, "would not survive", "admin", "retire-region", "r1")
+	o.Expect(2, "region r0 has been retired", "admin", "apply", o.Files.Topology())
 	if cell := groupNamed(o.Status(), "cell-1-1"); cell.GetRegion() != "r1" {
 		t.Fatalf("the cell of r0 is %v", cell)
 	}
@@ -55,6 +56,8 @@ func TestTheHierarchyGrowsAndShrinksUnderLoad(t *testing.T) {
 	o.Expect(0, "already in cell-1-1", "admin", "move-home", "r0-s0", "r0")
 
 	o.Expect(0, "site r0-s0 is retired", "admin", "retire-site", "r0-s0")
+	o.Expect(2, "site r0-s0 has been retired", "admin", "apply", o.Files.Topology())
+	o.Expect(0, "add site r0-s0", "admin", "apply", o.Files.Topology(), "--revive", "r0-s0", "--dry-run")
 	o.Site("r0-s0").Kill()
 	if status := o.await("a healthy cluster", healthy); len(status.Regions[0].Sites) != 2 {
 		t.Fatal(status.Regions[0])

@@ -88,6 +88,9 @@ func withState(m *wire.Map, site *wire.SiteEntry, state wire.SiteEntry_State) *w
 		site = proto.CloneOf(site)
 		site.State = state
 		change.Sites = append(change.Sites, site)
+		if state == wire.SiteEntry_RETIRING {
+			change.RetiredSites = []string{site.Name}
+		}
 	}
 	return change
 }

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -59,6 +60,16 @@ func (o *operator) nextFence(key string) client.Fence {
 	require.NoError(o.T, err)
 	require.NoError(o.T, session.Close(o.T.Context()))
 	return lease.Fence()
+}
+
+// requireClosed fails if a record can be read or held.
+func (o *operator) requireClosed(key string) {
+	o.T.Helper()
+	o.Expect(4, "", "get", key, "--timeout", "1s")
+	ctx, cancel := context.WithTimeout(o.T.Context(), time.Second)
+	defer cancel()
+	_, err := o.session(client.Controller{Name: "early"}).TryAcquire(ctx, key)
+	require.Error(o.T, err)
 }
 
 // contents describes every record under a prefix, but for its owner.

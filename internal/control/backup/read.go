@@ -101,23 +101,27 @@ func (r *reading) round(ctx context.Context, s *survey, homes []string, salvage 
 	r.summary.Fence = max(r.summary.Fence, s.fence())
 	byCell, empty := map[group.ID][]string{}, &kestrelv1.BackupSummary{}
 	for _, name := range homes {
+		lost := true
 		switch h := s.holders[name]; {
+		case awaited(h.state):
+			empty.Warnings = append(empty.Warnings, fmt.Sprintf("home %s is not saved: it is closed until it is restored", name))
 		case h.state.GetRestoring():
 			if !salvage {
 				return invalidf("home %s is half restored: finish that first", name)
 			}
-			empty.Warnings = append(empty.Warnings, fmt.Sprintf("home %s is saved empty: it was half restored", name))
+			empty.Warnings = append(empty.Warnings, fmt.Sprintf("home %s is not saved: it was half restored", name))
 		case h.state != nil:
 			byCell[h.cell] = append(byCell[h.cell], name)
 			continue
 		case s.answers(h.cell) && h.epoch == directory.FirstEpoch && s.accounts[h.cell].home(name) == nil:
 			// The cell has yet to create it.
+			lost = false
 		case s.answers(h.cell) || !salvage:
 			continue
 		default:
 			empty.Warnings = append(empty.Warnings, lostHome(name, h.cell))
 		}
-		empty.Homes = append(empty.Homes, &kestrelv1.BackupHome{Name: name, Region: s.region(name)})
+		empty.Homes = append(empty.Homes, &kestrelv1.BackupHome{Name: name, Region: s.region(name), Lost: lost})
 		if err := r.sendPage(&kestrelv1.BackupPage{Home: name}); err != nil {
 			return err
 		}
@@ -137,7 +141,7 @@ func (r *reading) round(ctx context.Context, s *survey, homes []string, salvage 
 }
 
 func lostHome(name string, cell group.ID) string {
-	return fmt.Sprintf("home %s loses ALL its records: no surviving replica of %v has it", name, cell)
+	return fmt.Sprintf("home %s loses ALL its records: no surviving replica of %v has it. It stays closed until it is restored from an earlier backup, or opened empty", name, cell)
 }
 
 func salvaged(a *account) string {

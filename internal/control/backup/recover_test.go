@@ -248,6 +248,7 @@ func TestCellWithNoSurvivorIsRefilledFromBackup(t *testing.T) {
 	t.Parallel()
 	o, dir := start(t, 1, 1, 1), t.TempDir()
 	backup, session := filepath.Join(dir, "backup"), o.session(client.Controller{Name: "writer"})
+	o.Expect(0, "is in cell-2-1", "admin", "add-home", "spare", "r1")
 	o.put(session, "r1-s0/key", []byte("backed up"))
 	o.Expect(0, "saved", "backup", backup)
 	o.put(session, "r0-s0/key", []byte("untouched"))
@@ -255,10 +256,17 @@ func TestCellWithNoSurvivorIsRefilledFromBackup(t *testing.T) {
 	o.loseReplicas(group.Cell(2, 1), o.Sites...)
 
 	plan := o.Expect(0, "home r1-s0 loses ALL its records", "admin", "recover-cell", "cell-2-1")
-	o.Expect(0, "recovered 0 records of 1 home", "admin", "recover-cell", "cell-2-1", "--to", "r2",
+	o.Expect(0, "gives up their records: r1-s0 spare", "admin", "recover-cell", "cell-2-1", "--to", "r2",
 		"--confirm", tokenInPlan.FindStringSubmatch(plan)[1], "--save", filepath.Join(dir, "salvage"))
+	o.requireClosed("r1-s0/key")
+	o.Expect(0, "home r1-s0 is not saved", "backup", filepath.Join(dir, "meanwhile"))
+	o.Expect(0, "restored 1 record of 1 home", "restore", backup, "--generation", "1", "--home", "r1-s0")
 	o.Expect(0, "cell-3-1", "locate", "r1-s0/key")
-	o.Expect(0, "restored 1 record", "restore", backup, "--generation", "1", "--home", "r1-s0")
+	o.requireClosed("spare/key")
+	o.Expect(0, "home spare is open", "admin", "open-home", "spare")
+	o.Expect(0, "home r1-s0 is open", "admin", "open-home", "r1-s0")
+	o.Expect(2, "there is no home", "admin", "open-home", "unknown")
 	require.Equal(t, want, o.contents(""))
 	require.Greater(t, o.nextFence("r1-s0/later"), highest)
+	require.Greater(t, o.nextFence("spare/key"), highest)
 }

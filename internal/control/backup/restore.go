@@ -34,12 +34,17 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 	if err != nil {
 		return nil, err
 	}
-	if _, err := planRestore(s.atlas, s.atlas.Root(), request); err != nil || request.DryRun {
+	root := s.atlas.Root()
+	intake.Incarnation, intake.Resumed = root.Incarnation, Generation(root.FenceFloor) == request.Generation
+	if _, err := planRestore(s.atlas, root, request); err != nil || request.DryRun {
 		return intake, err
 	}
 	err = k.Maps.Update(ctx, group.Root, func(root *wire.Map) (*wire.Change, error) { return planRestore(s.atlas, root, request) })
 	if err != nil {
 		return nil, err
+	}
+	if intake.Waiting, err = k.placeHomes(ctx, s); err != nil || intake.Waiting != "" {
+		return intake, err
 	}
 	if s, err = k.surveyVacant(ctx, request); err != nil {
 		return nil, err
@@ -47,13 +52,17 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 	if intake.Waiting, err = k.raiseFences(ctx, s, intake.Floor); err != nil || intake.Waiting != "" {
 		return intake, err
 	}
-	return intake, k.closeHomes(ctx, intake, request.Source, request.Summary.Homes, func(name string) (group.ID, uint64) {
+	err = k.closeHomes(ctx, s, intake, request.Source, request.Summary.Homes, func(name string) (group.ID, uint64) {
 		return s.holders[name].cell, s.holders[name].epoch + 1
 	})
+	if err != nil {
+		return nil, err
+	}
+	return intake, k.settleOthers(ctx, s, intake, request)
 }
 
 func checkSummary(source uint64, summary *kestrelv1.BackupSummary) error {
-	if source == 0 || summary == nil || lease.Fence(summary.Fence) > lease.MaxFence {
+	if source <= givenUp || summary == nil || lease.Fence(summary.Fence) > lease.MaxFence {
 		return invalidf("the request describes no backup")
 	}
 	for _, home := range summary.Homes {
@@ -74,7 +83,7 @@ func (k *Keeper) surveyVacant(ctx context.Context, request *kestrelv1.BeginResto
 		return nil, err
 	}
 	for _, home := range request.Summary.Homes {
-		if state := s.holders[home.Name].state; state.GetRecords() > 0 && state.Source != request.Source && !state.Restoring {
+		if state := s.holders[home.Name].state; state.GetRecords() > 0 && state.Source != request.Source && !state.Restoring && !home.Lost {
 			return nil, refusef("home %s has %s, and a restore overwrites none", home.Name, overview.Count(int(state.Records), "record"))
 		}
 	}
@@ -105,7 +114,7 @@ func planRestore(atlas directory.Atlas, root *wire.Map, request *kestrelv1.Begin
 		if region == nil || region.State != wire.RegionEntry_ACTIVE {
 			return nil, invalidf("home %s was in region %s, which this cluster lacks: name a region for such homes", home.Name, home.Region)
 		}
-		change.Homes = append(change.Homes, &wire.HomeEntry{Name: home.Name, Group: region.Group, Epoch: directory.FirstEpoch})
+		change.Homes = append(change.Homes, &wire.HomeEntry{Name: home.Name, Group: region.Group, Epoch: placedEpoch})
 	}
 	return change, nil
 }
@@ -126,15 +135,18 @@ func (k *Keeper) raiseFences(ctx context.Context, s *survey, floor uint64) (wait
 	}
 	for _, home := range s.atlas.Root().Homes {
 		h := s.holders[home.Name]
-		if h.state == nil || h.state.Phase == wire.HomeState_FROZEN || s.accounts[h.cell].stats.Fence < floor {
+		// No cell creates a home that a restore has placed.
+		unborn := h.state == nil && (h.epoch != placedEpoch || home.Epoch != placedEpoch)
+		if unborn || h.state.GetPhase() == wire.HomeState_FROZEN || s.accounts[h.cell] == nil || s.accounts[h.cell].stats.Fence < floor {
 			return fmt.Sprintf("home %s is being created or moved", home.Name), nil
 		}
 	}
 	return "", nil
 }
 
-// closeHomes readies homes for their pages, and lists those that are not whole.
-func (k *Keeper) closeHomes(ctx context.Context, intake *kestrelv1.Intake, source uint64, homes []*kestrelv1.BackupHome,
+// closeHomes readies homes for their pages, and lists those that are not whole. A home that the
+// backup has lost gets no pages, and so stays closed.
+func (k *Keeper) closeHomes(ctx context.Context, s *survey, intake *kestrelv1.Intake, source uint64, homes []*kestrelv1.BackupHome,
 	place func(name string) (cell group.ID, epoch uint64),
 ) error {
 	open := make([]*kestrelv1.Intake_Home, len(homes))
@@ -142,13 +154,24 @@ func (k *Keeper) closeHomes(ctx context.Context, intake *kestrelv1.Intake, sourc
 		cell, epoch := place(home.Name)
 		// The revision leaps too, so a watcher that resumes from before is told to list again.
 		page := &wire.ExportPage{Source: source, Fence: intake.Floor, Revision: max(intake.Floor, home.Revision+leap)}
+		if home.Lost {
+			if state := s.holders[home.Name].state; state.GetSource() != 0 || state.GetRecords() > 0 {
+				return nil
+			}
+			page.Source = lostRecords
+		}
 		state, err := k.step(ctx, cell, &wire.MoveStep{Step: wire.MoveStep_RESTORE, Home: home.Name, Epoch: epoch, Page: page})
-		if err == nil && state.Restoring {
+		if err == nil && state.Restoring && !home.Lost {
 			open[i] = &kestrelv1.Intake_Home{Name: home.Name, Cell: uint64(cell), Epoch: state.Epoch, Installed: state.Installed}
 		}
 		return err
 	})
 	intake.Homes = slices.DeleteFunc(open, func(home *kestrelv1.Intake_Home) bool { return home == nil })
+	for _, home := range homes {
+		if state := s.holders[home.Name].state; home.Lost && (awaited(state) || state.GetSource() == 0 && state.GetRecords() == 0) {
+			intake.Closed = append(intake.Closed, home.Name)
+		}
+	}
 	return err
 }
 

@@ -60,13 +60,13 @@ func (k *Keeper) RetireCell(ctx context.Context, request *kestrelv1.RetireCellRe
 	homes := slices.DeleteFunc(slices.Clone(request.Summary.Homes), func(home *kestrelv1.BackupHome) bool {
 		h := s.holders[home.Name]
 		current := s.answers(h.cell) || h.epoch > retired.Floor
-		return current && h.state != nil && h.state.Source != request.Source && group.ID(h.state.Target) != lost
+		return current && h.state != nil && h.state.Source != request.Source && !awaited(h.state) && group.ID(h.state.Target) != lost
 	})
 	if err := k.endMoves(ctx, s, retired, homes); err != nil {
 		return nil, err
 	}
 	// The floor serves as the epoch too, since the lost cell may have used epochs that nobody saw.
-	if err := k.closeHomes(ctx, intake, request.Source, homes, func(string) (group.ID, uint64) { return target, retired.Floor }); err != nil {
+	if err := k.closeHomes(ctx, s, intake, request.Source, homes, func(string) (group.ID, uint64) { return target, retired.Floor }); err != nil {
 		return nil, err
 	}
 	return intake, k.recordHomes(ctx, s, retired, homes)

@@ -115,18 +115,22 @@ func FuzzOpen(f *testing.F) {
 
 func TestLedger(t *testing.T) {
 	path := filepath.Join(t.TempDir(), LedgerName)
-	require.NoError(t, Claim(path, Restore{5, "tried"}, true))
-	require.NoError(t, Claim(path, Restore{2, "first"}, false))
-	require.NoError(t, Claim(path, Restore{2, "first"}, false), "resumed")
-	require.ErrorIs(t, Claim(path, Restore{2, "second"}, true), ErrSpent)
-	require.ErrorIs(t, Claim(path, Restore{1, "first"}, false), ErrSpent)
-	require.NoError(t, Claim(path, Restore{3, "second"}, false))
-	require.ErrorIs(t, Claim(path, Restore{2, "first"}, false), ErrSpent)
+	require.NoError(t, Claim(path, Restore{5, "tried", 7}, false, true))
+	require.NoError(t, Claim(path, Restore{2, "first", 7}, false, false))
+	require.NoError(t, Claim(path, Restore{2, "first", 7}, false, false), "it never got there")
+	require.ErrorIs(t, Claim(path, Restore{2, "first", 8}, false, false), ErrSpent, "founded again")
+	require.NoError(t, Claim(path, Restore{2, "first", 7}, true, false), "entered")
+	require.NoError(t, Claim(path, Restore{2, "first", 7}, true, false), "resumed")
+	require.ErrorIs(t, Claim(path, Restore{2, "first", 7}, false, false), ErrSpent, "every disk went back")
+	require.ErrorIs(t, Claim(path, Restore{2, "second", 7}, false, true), ErrSpent)
+	require.ErrorIs(t, Claim(path, Restore{1, "first", 7}, false, false), ErrSpent)
+	require.NoError(t, Claim(path, Restore{3, "second", 7}, false, false))
+	require.ErrorIs(t, Claim(path, Restore{2, "first", 7}, false, false), ErrSpent)
 
 	require.NoError(t, os.WriteFile(path, []byte("\ufeffversion: 1\r\n\r\nrestores:\r\n  - {generation: 9, cluster_id: edited}\r\n"), 0o600))
-	require.ErrorIs(t, Claim(path, Restore{9, "third"}, false), ErrSpent)
+	require.ErrorIs(t, Claim(path, Restore{9, "third", 7}, false, false), ErrSpent)
 	for _, unreadable := range []string{"", "version: 2\n", "restores: 3\n"} {
 		require.NoError(t, os.WriteFile(path, []byte(unreadable), 0o600))
-		require.Error(t, Claim(path, Restore{100, "third"}, false), "%q", unreadable)
+		require.Error(t, Claim(path, Restore{100, "third", 7}, false, false), "%q", unreadable)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 
@@ -32,11 +33,16 @@ type ledger struct {
 type Restore struct {
 	Generation uint32 `yaml:"generation"`
 	ClusterID  string `yaml:"cluster_id"`
+	// Pending is the incarnation of a cluster that has yet to be seen in the generation.
+	Pending uint64 `yaml:"pending,omitempty"`
 }
 
 // Claim records that a cluster is about to enter a generation, or with dryRun only checks that it
-// may. Only the cluster that claimed the highest generation may claim that again.
-func Claim(path string, restore Restore, dryRun bool) error {
+// may. It is called again, with entered, once the cluster has.
+//
+// The highest generation may be claimed again only to resume: by the cluster that is in it, or that
+// never got there. The ID alone shows neither, since wiped sites can found a cluster under it again.
+func Claim(path string, restore Restore, entered, dryRun bool) error {
 	dir := filepath.Dir(path)
 	if _, err := os.Stat(dir); err != nil {
 		return err
@@ -63,14 +69,19 @@ func Claim(path string, restore Restore, dryRun bool) error {
 			highest = earlier
 		}
 	}
+	again := restore.Generation == highest.Generation && restore.ClusterID == highest.ClusterID &&
+		(entered || restore.Pending != 0 && restore.Pending == highest.Pending)
+	if entered {
+		restore.Pending = 0
+	}
 	switch {
-	case restore != highest && restore.Generation <= highest.Generation:
+	case !again && restore.Generation <= highest.Generation:
 		return fmt.Errorf("%w: by %s, cluster %s was restored into generation %d, so the new one must be higher",
 			ErrSpent, path, highest.ClusterID, highest.Generation)
 	case restore == highest || dryRun:
 		return nil
 	}
-	l.Restores = append(l.Restores, restore)
+	l.Restores = append(slices.DeleteFunc(l.Restores, func(earlier Restore) bool { return again && earlier == highest }), restore)
 	if data, err = yamlfile.Encode(l); err != nil {
 		return err
 	}

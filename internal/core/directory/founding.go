@@ -14,6 +14,9 @@ import (
 // FirstEpoch is the epoch of a home that has never moved.
 const FirstEpoch = 0
 
+// FoundedClosed stands in for a backup as the source of the homes of a cluster that awaits its restore.
+const FoundedClosed = 1
+
 // Founding lays out a new cluster and returns its first maps, the root's first. Founders read them from
 // a file, so they agree although the topology file or the placement rules change later.
 func Founding(fleet *topology.Topology) []*wire.Map {
@@ -83,6 +86,10 @@ func ParentCharter(voters []string, first *wire.Map) Charter {
 // Charters lists the groups of a new cluster, given its founding maps.
 func Charters(founding []*wire.Map) []Charter {
 	var charters []Charter
+	firstCommand := func(homes []string) []byte { return AddHomes(homes, 0, 0) }
+	if Find(founding, group.Root).GetAwaitsRestore() {
+		firstCommand = closeHomes
+	}
 	for _, parent := range founding {
 		homes := map[uint64][]string{}
 		for _, home := range parent.Homes {
@@ -90,7 +97,7 @@ func Charters(founding []*wire.Map) []Charter {
 		}
 		for _, quorum := range parent.Quorums {
 			if id := group.ID(quorum.Group); id.IsCell() {
-				charters = append(charters, Charter{id, quorum.Voters, [][]byte{AddHomes(homes[quorum.Group], 0, 0)}})
+				charters = append(charters, Charter{id, quorum.Voters, [][]byte{firstCommand(homes[quorum.Group])}})
 			} else if first := Find(founding, id); first != nil {
 				charters = append(charters, ParentCharter(quorum.Voters, first))
 			}
@@ -101,14 +108,27 @@ func Charters(founding []*wire.Map) []Charter {
 
 // AddHomes is the cell command that creates homes. It may be repeated.
 func AddHomes(homes []string, since, floor uint64) []byte {
+	return forHomes(homes, func(home string) *wire.Operation {
+		return &wire.Operation{Since: since, Kind: &wire.Operation_AddHome{AddHome: &wire.AddHome{Home: home, Floor: floor}}}
+	})
+}
+
+// closeHomes is the cell command that creates homes which serve nothing until they are restored.
+func closeHomes(homes []string) []byte {
+	return forHomes(homes, func(home string) *wire.Operation {
+		step := &wire.MoveStep{Step: wire.MoveStep_RESTORE, Home: home, Epoch: FirstEpoch, Page: &wire.ExportPage{Source: FoundedClosed}}
+		return &wire.Operation{Kind: &wire.Operation_Move{Move: step}}
+	})
+}
+
+func forHomes(homes []string, operation func(home string) *wire.Operation) []byte {
 	command := &wire.Command{}
 	for _, home := range homes {
 		// Every founder must build the same command, so the ID cannot be random.
-		id := fnv.New64a()
+		id, next := fnv.New64a(), operation(home)
 		id.Write([]byte(home))
-		command.Operations = append(command.Operations, &wire.Operation{
-			Id: id.Sum64(), Since: since, Kind: &wire.Operation_AddHome{AddHome: &wire.AddHome{Home: home, Floor: floor}},
-		})
+		next.Id = id.Sum64()
+		command.Operations = append(command.Operations, next)
 	}
 	return wire.Encode(command)
 }

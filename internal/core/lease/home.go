@@ -32,7 +32,7 @@ func (s *State) servedHome(name string) (*home, *wire.Result) {
 		return h, nil
 	}
 	result := &wire.Result{Code: wire.Code_WRONG_CELL}
-	if h != nil && h.Target != 0 {
+	if h != nil && (h.Target != 0 || h.Restoring) {
 		result.Home = proto.CloneOf(h.HomeState)
 	}
 	return nil, result

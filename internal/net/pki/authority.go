@@ -9,11 +9,13 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/big"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -28,6 +30,8 @@ const (
 	authorityLifetime = 20 * 365 * 24 * time.Hour
 	authorityKeyFile  = "ca.key"
 	issuedDir         = "issued"
+	// clusterFile holds the ID of the cluster that a restore has put in the place of the first.
+	clusterFile = "cluster-id"
 )
 
 // ErrCannotIssue says that the request for a certificate is wrong.
@@ -39,7 +43,7 @@ var validFrom = time.Unix(0, 0)
 // Authority is a cluster's certificate authority, kept in a directory with a copy of each
 // certificate that it issued. Issue is safe for concurrent use.
 type Authority struct {
-	dir string
+	dir, clusterID string
 	// pair signs. It is one of trusted, which holds two while the authority is being replaced.
 	pair    *tls.Certificate
 	trusted []*x509.Certificate
@@ -90,6 +94,12 @@ func OpenAuthority(dir string) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("certificate authority: %w", err)
 	}
+	a.clusterID = a.pair.Leaf.Subject.SerialNumber
+	if id, err := readPEM(filepath.Join(dir, clusterFile)); err == nil {
+		a.clusterID = strings.TrimSpace(string(id))
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("certificate authority: %w", err)
+	}
 	return a, nil
 }
 
@@ -108,8 +118,27 @@ func loadSigner(certs []*x509.Certificate, keyPath string) (*tls.Certificate, er
 	return nil, fmt.Errorf("%s: %w", keyPath, err)
 }
 
-// ClusterID identifies the cluster that the authority was created for.
-func (a *Authority) ClusterID() string { return a.pair.Leaf.Subject.SerialNumber }
+// ClusterID identifies the cluster that the authority serves.
+func (a *Authority) ClusterID() string { return a.clusterID }
+
+// PassTo makes the authority serve a new cluster. Every node's certificate is revoked, and all others stay in force.
+func (a *Authority) PassTo(clusterID string) error {
+	issued, err := a.List()
+	if err != nil {
+		return err
+	}
+	var nodes []*x509.Certificate
+	for _, cert := range issued {
+		if id, _ := IdentityOf(cert.Certificate); id.Role == auth.RoleNode && !cert.Revoked {
+			nodes = append(nodes, cert.Certificate)
+		}
+	}
+	if err := a.Revoke(nodes...); err != nil {
+		return err
+	}
+	a.clusterID = clusterID
+	return renameio.WriteFile(filepath.Join(a.dir, clusterFile), []byte(clusterID+"\n"), 0o644)
+}
 
 // Issue writes a new key, its certificate and the certificates to trust into dir, replacing
 // any there. Hosts are the names and addresses at which clients reach a node.
