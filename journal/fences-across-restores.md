@@ -26,6 +26,21 @@ The flag has no default although the ledger could supply one. A missing ledger l
 restore, so a default would be silently wrong in just the case that matters. The ledger is written before
 the cluster is changed: a crash can waste a generation but not hide one.
 
+The ledger first let "the same cluster" claim its generation again, to resume. It knew a cluster by its ID, and sites that are
+wiped and formatted from the kept files have the same ID: a second restore granted the same fences. Now a cluster resumes
+only if its own root is already in that generation. That alone would waste a generation whenever the command dies between the ledger
+and the root, so the ledger also keeps the cluster's [incarnation](cluster-identity.md) until it has seen the cluster enter.
+
+## Homes that wait for a backup
+
+A recovery opened a home with no survivor empty. A controller under a supervisor took a blank record within seconds, and the
+restore was then refused, because it overwrites nothing. Letting a restore overwrite would not have undone the controller's work on a
+blank value. So such a home stays closed. It needed no new state: it is a home in mid-restore from a backup that never sends a page.
+
+Keeping the authority across a restore made the same fault general. New certificates had been what kept controllers away from the
+empty cluster. Such a cluster is therefore founded with its homes closed. A restore used to let the regions create the homes that the
+cluster lacked, open and empty for a moment. It now places them itself, under an epoch that no region acts on.
+
 ## Recoveries must not spend generations
 
 The first plan was for a cell recovery to raise the generation too. That creates the third kind above: the
