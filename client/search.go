@@ -88,6 +88,9 @@ type Gap struct {
 	// Site is empty for a whole region, and both are for an answer that was cut short.
 	Region, Site string
 	Reason       string
+	// SilentHost is one of SilentHosts hosts of the site that have stopped reporting without a word.
+	SilentHost  string
+	SilentHosts int
 }
 
 // Name is the gap's site, or else its region, or else "*".
@@ -252,7 +255,9 @@ func (e searchEnd) answer(cut *handover.Cut, at time.Time, now clock.Time) *Answ
 		UnknownNames: e.summary.UnknownNames, At: at,
 	}
 	for _, cover := range verdict.Missing {
-		answer.Missing = append(answer.Missing, Gap{cover.Region, cover.Site, cmp.Or(gapReasons[cover.Gap], cover.Gap.String())})
+		answer.Missing = append(answer.Missing, Gap{
+			cover.Region, cover.Site, cmp.Or(gapReasons[cover.Gap], cover.Gap.String()), cover.Silent.Host, int(cover.Silent.Hosts),
+		})
 	}
 	for _, pull := range e.summary.Pulls {
 		answer.Pulls = append(answer.Pulls, Pull{pull.Region, pull.Group, pull.Member, int(pull.Scanned), int(pull.Returned)})

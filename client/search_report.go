@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/connectivity"
+
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/table"
@@ -41,9 +43,12 @@ type HostReport struct {
 	Percentages, Sizes []string
 }
 
-// nodeClock is what the client knows of the clock of the node that it reports to.
+// nodeClock is what the client knows of the node that it reports to, and of its clock.
 type nodeClock struct {
 	sync.Mutex
+	// away has the hosts that were last reported to another node than the first listed.
+	away map[string]*node
+
 	peer         clock.Peer
 	heard        clock.Time
 	takesCompact bool
@@ -51,6 +56,9 @@ type nodeClock struct {
 
 // Report tells the client's node about hosts of its site. Nothing is saved: report again every
 // [ReportInterval], and after an error too. One call for many hosts costs far less than one for each.
+//
+// Reports go to the first node that [Dial] was given. They go to another only while that one is
+// down, and hosts that come back are retired from the other.
 func (c *Client) Report(ctx context.Context, hosts ...HostReport) error {
 	called := clock.Now()
 	born := called
@@ -105,6 +113,10 @@ func (c *Client) announce(ctx context.Context, ids []string, last bool) error {
 
 // offer sends hosts to the node. If no reading dates them it announces them, and fetches one.
 func (c *Client) offer(ctx context.Context, hosts []HostReport, born clock.Time) (accepted bool, err error) {
+	to, err := c.reportee(ctx)
+	if err != nil {
+		return false, err
+	}
 	reading, compact := c.nodeClock.at(born)
 	request := &kestrelv1.ReportRequest{Clock: reading}
 	for _, host := range hosts {
@@ -123,18 +135,70 @@ func (c *Client) offer(ctx context.Context, hosts []HostReport, born clock.Time)
 			request.Hosts = append(request.Hosts, &kestrelv1.HostReport{Id: host.ID, Attrs: host.Attrs, Labels: host.Labels, Last: host.Last})
 		}
 	}
-	response, err := kestrelv1.NewHostSearchClient(c.Conn()).Report(ctx, request, generatedCodec)
+	response, err := kestrelv1.NewHostSearchClient(to.data).Report(ctx, request, generatedCodec)
 	if err != nil {
 		return false, ReadError(err)
 	}
-	c.nodeClock.observe(response)
+	c.nodeClock.observe(request.Clock, response)
+	for left, retired := range c.nodeClock.move(hosts, to, to == c.firstNode()) {
+		go c.retireFrom(left, retired)
+	}
 	return response.Accepted, nil
 }
 
-func (n *nodeClock) observe(response *kestrelv1.ReportResponse) {
+func (c *Client) firstNode() *node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.nodes[c.listed[0]]
+}
+
+// reportee is the first listed node whenever it is connected: that is the hosts' own site.
+func (c *Client) reportee(ctx context.Context) (*node, error) {
+	first := c.firstNode()
+	if first.data.GetState() == connectivity.Ready {
+		return first, nil
+	}
+	first.data.Connect()
+	return c.reach(ctx)
+}
+
+// retireFrom spares a node the wait for hosts that have left it. If it fails, the wait runs out.
+func (c *Client) retireFrom(left *node, hosts []*kestrelv1.HostReport) {
+	ctx, cancel := c.bound(c.life)
+	defer cancel()
+	_, _ = kestrelv1.NewHostSearchClient(left.data).Report(ctx, &kestrelv1.ReportRequest{Hosts: hosts}, generatedCodec)
+}
+
+// move notes where some hosts now report, and returns their last words for the stand-ins that they left.
+func (n *nodeClock) move(hosts []HostReport, to *node, isFirst bool) map[*node][]*kestrelv1.HostReport {
+	n.Lock()
+	defer n.Unlock()
+	if isFirst && len(n.away) == 0 {
+		return nil
+	}
+	if n.away == nil {
+		n.away = map[string]*node{}
+	}
+	left := map[*node][]*kestrelv1.HostReport{}
+	for _, host := range hosts {
+		if last := n.away[host.ID]; last != nil && last != to {
+			left[last] = append(left[last], &kestrelv1.HostReport{Id: host.ID, Last: true})
+		}
+		if n.away[host.ID] = to; isFirst || host.Last {
+			delete(n.away, host.ID)
+		}
+	}
+	return left
+}
+
+func (n *nodeClock) observe(given *kestrelv1.NodeClock, response *kestrelv1.ReportResponse) {
 	n.Lock()
 	defer n.Unlock()
 	reading := response.Clock
+	// A node that is behind a lower bound of its clock has lost time, and the bound is of no more use.
+	if reading.GetEpoch() == given.GetEpoch() && reading.GetMicroseconds() < given.GetMicroseconds() {
+		n.peer = clock.Peer{}
+	}
 	n.heard, n.takesCompact = clock.Now(), response.TakesCompact
 	n.peer.Observe(clock.Epoch(reading.GetEpoch()), clock.FromMicroseconds(reading.GetMicroseconds()), n.heard)
 }

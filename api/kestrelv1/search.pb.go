@@ -740,11 +740,14 @@ func (x *SearchSummary) GetTruncated() bool {
 
 // Coverage describes a site or, if site is empty, the other sites of a region.
 type Coverage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
-	Site          string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
-	Gap           Coverage_Gap           `protobuf:"varint,3,opt,name=gap,proto3,enum=kestrel.v1.Coverage_Gap" json:"gap,omitempty"`
-	AgeMs         uint32                 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Site   string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Gap    Coverage_Gap           `protobuf:"varint,3,opt,name=gap,proto3,enum=kestrel.v1.Coverage_Gap" json:"gap,omitempty"`
+	AgeMs  uint32                 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// With PARTIAL: how many of the site's hosts have fallen silent without retiring, and one of them.
+	SilentHost    string `protobuf:"bytes,5,opt,name=silent_host,json=silentHost,proto3" json:"silent_host,omitempty"`
+	SilentHosts   uint32 `protobuf:"varint,6,opt,name=silent_hosts,json=silentHosts,proto3" json:"silent_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -803,6 +806,20 @@ func (x *Coverage) GetGap() Coverage_Gap {
 func (x *Coverage) GetAgeMs() uint32 {
 	if x != nil {
 		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *Coverage) GetSilentHost() string {
+	if x != nil {
+		return x.SilentHost
+	}
+	return ""
+}
+
+func (x *Coverage) GetSilentHosts() uint32 {
+	if x != nil {
+		return x.SilentHosts
 	}
 	return 0
 }
@@ -960,12 +977,15 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\runknown_names\x18\x05 \x03(\tR\funknownNames\x12+\n" +
 	"\x05pulls\x18\x06 \x03(\v2\x15.kestrel.v1.GroupPullR\x05pulls\x120\n" +
 	"\bcoverage\x18\a \x03(\v2\x14.kestrel.v1.CoverageR\bcoverage\x12\x1c\n" +
-	"\ttruncated\x18\b \x01(\bR\ttruncated\"\xd0\x01\n" +
+	"\ttruncated\x18\b \x01(\bR\ttruncated\"\x94\x02\n" +
 	"\bCoverage\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
 	"\x03gap\x18\x03 \x01(\x0e2\x18.kestrel.v1.Coverage.GapR\x03gap\x12\x15\n" +
-	"\x06age_ms\x18\x04 \x01(\rR\x05ageMs\"U\n" +
+	"\x06age_ms\x18\x04 \x01(\rR\x05ageMs\x12\x1f\n" +
+	"\vsilent_host\x18\x05 \x01(\tR\n" +
+	"silentHost\x12!\n" +
+	"\fsilent_hosts\x18\x06 \x01(\rR\vsilentHosts\"U\n" +
 	"\x03Gap\x12\b\n" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +

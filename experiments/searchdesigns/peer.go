@@ -47,6 +47,7 @@ func must[T any](value T, err error) T {
 func newPeer(boot searchsim.Boot) peer { return peer{Boot: boot, clocks: map[string]*clock.Peer{}} }
 
 func (*peer) Epoch() clock.Epoch                         { return epoch }
+func (*peer) Reading(now clock.Time) clock.Time          { return now }
 func (*peer) SetTopology(*topology.Topology, clock.Time) {}
 
 func (p *peer) Due() clock.Time {

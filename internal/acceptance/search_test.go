@@ -22,6 +22,7 @@ func TestSearch(t *testing.T) {
 	t.Parallel()
 	cluster := launchtest.Start(t, launch.Spec{Sites: []int{2, 2, 1}})
 	share(t, cluster, searchTests)
+	share(t, cluster, map[string]func(user){"hosts-return-to-their-own-site": hostsReturnToTheirOwnSite})
 	share(t, cluster, map[string]func(user){"a-dead-site-is-named": aDeadSiteIsNamed})
 }
 
@@ -100,7 +101,8 @@ var searchTests = map[string]func(user){
 		agent.event("reporting")
 		where := "id = real and rack = b4 and queue = 3 and role = cache and cpu <= 100 and ram_free > 1MB and exists disk_free"
 		host := u.found(u.dial(2), client.Query{Where: where}, 1).Hosts[0]
-		require.Equal(u, float64(runtime.NumCPU()), host.Attrs()["cores"])
+		require.Positive(u, host.Attrs()["cores"])
+		require.LessOrEqual(u, host.Attrs()["cores"], float64(runtime.NumCPU()))
 		agent.signal(syscall.SIGTERM).exits(0)
 	},
 	"a-long-answer-streams": func(u user) {
@@ -162,4 +164,22 @@ func aDeadSiteIsNamed(u user) {
 		answer := u.kestrel(2, "search", "id = survivor").exits(0).next()
 		return answer["incomplete"] == true && len(answer["hosts"].([]any)) == 1 && fmt.Sprint(answer["missing"]) == "[r0-s1 r2]"
 	})
+}
+
+func hostsReturnToTheirOwnSite(u user) {
+	u.Sites[3].Kill()
+	agent := u.start(launchtest.Binary(u), "agent", "--id", "roaming", "--json", "--addr", u.Sites[3].Addr+","+u.Sites[2].Addr)
+	agent.event("reporting")
+	c := u.dial(2)
+	at := func(site int) client.Query {
+		return client.Query{Where: "id = roaming", Sites: []string{u.Sites[site].Name}}
+	}
+	u.found(c, at(2), 1)
+	require.NoError(u, u.Sites[3].Start())
+	u.found(c, at(2), 0)
+	u.eventually("the host at its own site", func() bool {
+		answer, err := c.Search(u.Context(), at(3))
+		return err == nil && len(answer.Hosts) == 1
+	})
+	agent.signal(syscall.SIGTERM).exits(0)
 }

@@ -23,8 +23,9 @@ func agentCommand() *cobra.Command {
 		Use:   "agent [NAME=VALUE...]",
 		Short: "Report this machine to a site every second",
 		Long: "Report this machine to the site of --addr every second, until stopped: cpu (per cent busy), cores,\n" +
-			"ram_free, ram_total, disk_free, disk_total, and the labels os and arch. Arguments add attributes\n" +
-			"and labels as in kestrel report. So does --values, a YAML mapping that is read for every report.",
+			"ram_free, ram_total, disk_free, disk_total, and the labels os and arch. CPU and memory are those\n" +
+			"that the agent's cgroup allows. Arguments add attributes and labels as in kestrel report. So does\n" +
+			"--values, a YAML mapping that is read for every report. Further addresses stand in while the first is down.",
 		Example: "  kestrel agent --addr edge-12:7400 gpus=2 rack=b4 --values /run/kestrel/values.yaml",
 	}, func(ctx context.Context, c *connection, args []string) error {
 		fixed, err := parseReport(id, args, labels)

@@ -67,9 +67,11 @@ type hostObject struct {
 }
 
 type gapObject struct {
-	Region string `json:"region,omitempty"`
-	Site   string `json:"site,omitempty"`
-	Reason string `json:"reason"`
+	Region      string `json:"region,omitempty"`
+	Site        string `json:"site,omitempty"`
+	Reason      string `json:"reason"`
+	SilentHost  string `json:"silent_host,omitempty"`
+	SilentHosts int    `json:"silent_hosts,omitempty"`
 }
 
 type pullObject struct {
@@ -167,7 +169,13 @@ func printGaps(out io.Writer, gaps []client.Gap) {
 	const shown = 8
 	places := map[string][]string{}
 	for _, gap := range gaps {
-		places[gap.Reason] = append(places[gap.Reason], gap.Name())
+		name := gap.Name()
+		if gap.SilentHosts > 1 {
+			name += fmt.Sprintf(" (%s and %d more are silent)", gap.SilentHost, gap.SilentHosts-1)
+		} else if gap.SilentHosts == 1 {
+			name += fmt.Sprintf(" (%s is silent)", gap.SilentHost)
+		}
+		places[gap.Reason] = append(places[gap.Reason], name)
 	}
 	for _, reason := range slices.Sorted(maps.Keys(places)) {
 		names := places[reason]

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"math"
+	"os"
 	"runtime"
 	"time"
 
@@ -33,9 +34,12 @@ type Agent struct {
 	// Disk is a path on the file system to measure.
 	Disk string
 	Log  *slog.Logger
+
+	meter meter
 }
 
-// Measure makes one report. Its CPU figure covers the time since the last.
+// Measure makes one report, of the machine as far as the process's control groups let it be used.
+// Its CPU figure covers the time since the last.
 func (a *Agent) Measure(ctx context.Context) (client.HostReport, error) {
 	report := client.HostReport{ID: a.Fixed.ID, Measured: time.Now()}
 	busy, err := cpu.PercentWithContext(ctx, 0, false)
@@ -50,9 +54,11 @@ func (a *Agent) Measure(ctx context.Context) (client.HostReport, error) {
 	if err != nil {
 		return report, fmt.Errorf("measure the disk at %s: %w", a.Disk, err)
 	}
+	limits := cgroups{os.DirFS("/")}
+	percent, cores := a.meter.busy(limits.quota(), report.Measured, busy[0], float64(runtime.NumCPU()))
+	free, total := limits.memory(float64(memory.Available), float64(memory.Total))
 	report.Attrs = map[string]float64{
-		"cpu": math.Round(busy[0]*100) / 100, "cores": float64(runtime.NumCPU()),
-		"ram_free": float64(memory.Available), "ram_total": float64(memory.Total),
+		"cpu": math.Round(percent*100) / 100, "cores": cores, "ram_free": free, "ram_total": total,
 		"disk_free": float64(space.Free), "disk_total": float64(space.Total),
 	}
 	report.Labels = map[string]string{"os": runtime.GOOS, "arch": runtime.GOARCH}

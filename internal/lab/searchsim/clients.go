@@ -35,9 +35,12 @@ func (s *Sim) sendReports(site *Site, rows []gossip.Report, made clock.Time, att
 	epoch, born := site.reading.Epoch, site.reading.At(made)
 	s.through(site, func() {
 		s.step(site, func(now clock.Time) {
-			err, current := site.Node.Report(rows, epoch, born, now), site.Node.Epoch()
+			err, current, reading := site.Node.Report(rows, epoch, born, now), site.Node.Epoch(), site.Node.Reading(now)
 			s.after(localDelay, &site.client, func() {
-				site.reading.Observe(current, now, s.read(&site.client))
+				if current == epoch && reading < born {
+					site.reading = clock.Peer{}
+				}
+				site.reading.Observe(current, reading, s.read(&site.client))
 				if err != nil && attempts > 1 {
 					s.sendReports(site, rows, made, attempts-1)
 				}

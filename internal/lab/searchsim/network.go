@@ -77,6 +77,21 @@ func (s *Sim) PauseClient(site *Site, duration time.Duration) {
 	site.client.pausedUntil = s.now + duration
 }
 
+// Freeze stops a site's node, and if clients is set its hosts and askers, together with their clocks,
+// as pausing a virtual machine does.
+func (s *Sim) Freeze(site *Site, duration time.Duration, clients bool) {
+	s.freeze(&site.server, duration)
+	if clients {
+		s.freeze(&site.client, duration)
+	}
+}
+
+// freeze takes the time off the clock at once, since nothing reads it meanwhile.
+func (s *Sim) freeze(p *process, duration time.Duration) {
+	p.pausedUntil = s.now + duration
+	p.offset -= time.Duration(float64(duration) * p.rate)
+}
+
 // HoldReports keeps a site's reports on their way, as a full socket, a connection that is not yet
 // accepted or a starved sender does. The hosts go on making them, and the node runs on time.
 func (s *Sim) HoldReports(site *Site, duration time.Duration) {

@@ -21,6 +21,7 @@ import (
 // Node is a design of search as the simulator drives it. The methods are those of [gossip.Node].
 type Node interface {
 	Epoch() clock.Epoch
+	Reading(now clock.Time) clock.Time
 	Due() clock.Time
 	Tick(now clock.Time)
 	SetTopology(fleet *topology.Topology, now clock.Time)

@@ -84,8 +84,8 @@ func TestTheCheckerNoticesPlantedBugs(t *testing.T) {
 		tamper  Tamper
 		skipCut bool
 	}{
-		"stamping on arrival": {rule: searchcheck.Stale, tamper: func(_ *gossip.Node, m *searchwire.Message, now clock.Time) {
-			m.YourReading = now.Microseconds()
+		"stamping on arrival": {rule: searchcheck.Stale, tamper: func(node *gossip.Node, m *searchwire.Message, now clock.Time) {
+			m.YourReading = node.Reading(now).Microseconds()
 		}},
 		"no last cut":     {rule: searchcheck.Stale, skipCut: true},
 		"a range is lost": {rule: searchcheck.Hidden, tamper: dropHosts},

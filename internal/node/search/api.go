@@ -63,8 +63,10 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 		s.refusedReports.Store(true)
 		return nil, status.Errorf(codes.ResourceExhausted, "the node takes at most %d reports a second", MaxReportsPerSecond)
 	}
+	var reading clock.Time
 	refusal, err := await(ctx, s, s.upkeep, func(now clock.Time, done func(error)) {
 		born := clock.FromMicroseconds(request.Clock.GetMicroseconds())
+		reading = s.node.Reading(now)
 		done(s.node.Report(rows, clock.Epoch(request.Clock.GetEpoch()), born, now))
 	})
 	switch {
@@ -78,7 +80,7 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 	}
 	return &kestrelv1.ReportResponse{
 		Accepted: refusal == nil, TakesCompact: true,
-		Clock: &kestrelv1.NodeClock{Epoch: uint32(s.epoch), Microseconds: clock.Now().Microseconds()},
+		Clock: &kestrelv1.NodeClock{Epoch: uint32(s.epoch), Microseconds: reading.Microseconds()},
 	}, nil
 }
 

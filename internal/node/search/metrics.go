@@ -56,6 +56,7 @@ var (
 	scannedMetric = describe("rows_scanned_total", "Rows filtered as a member.")
 	hedgesMetric  = describe("hedges_total", "Requests sent to a second node, because the first was slow, refused or lacked sites.")
 	pausesMetric  = describe("pauses_total", "Times that the node found it had been paused.")
+	leapsMetric   = describe("clock_leaps_total", "Times that the node found its clock behind the fleet's: at its start, and after a freeze.")
 )
 
 // collector reads the state machine's counters when they are scraped, so counting costs no lock.
@@ -87,6 +88,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	for metric, count := range map[*prometheus.Desc]uint64{
 		reportsMetric: now.Reports, offeredMetric: now.BatchesOffered, adoptedMetric: now.BatchesAdopted,
 		foreignMetric: now.ForeignBatches, scannedMetric: now.RowsScanned, hedgesMetric: now.Hedges, pausesMetric: now.Pauses,
+		leapsMetric: now.Leaps,
 	} {
 		out <- prometheus.MustNewConstMetric(metric, prometheus.CounterValue, float64(count))
 	}

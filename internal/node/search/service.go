@@ -150,7 +150,7 @@ func (s *Service) adopt(fleet *topology.Topology, now clock.Time) {
 // noteRefusals comes before anything that may make a batch.
 func (s *Service) noteRefusals(now clock.Time) {
 	if s.refusedReports.Swap(false) {
-		s.node.MarkPartial(now)
+		s.node.Refused(now)
 	}
 }
 

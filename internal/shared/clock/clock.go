@@ -63,15 +63,43 @@ func FromMicroseconds(microseconds int64) Time {
 type Peer struct {
 	Epoch         Epoch
 	reading, seen Time
+	// The peer's clock was found leap ahead of its expected reading at leapt. This process may have
+	// been frozen for so long, with its clock, at any time before.
+	leapt Time
+	leap  time.Duration
 }
+
+const (
+	// leastLeap is more than a reading's usual delay.
+	leastLeap = time.Second
+	// leapMemory is longer than any report lives.
+	leapMemory = 10 * time.Second
+)
 
 // Observe notes a reading of the peer that was in hand at the local time now. A reading that was
 // delayed on its way does not replace a tighter one.
 func (p *Peer) Observe(epoch Epoch, reading, now Time) {
-	if epoch != p.Epoch || reading > p.At(now) {
-		*p = Peer{Epoch: epoch, reading: reading, seen: now}
+	if epoch != p.Epoch {
+		*p = Peer{Epoch: epoch, reading: reading, seen: now, leapt: Never}
+		return
+	}
+	gain := reading.Sub(p.At(now))
+	if gain > leastLeap+2*now.Sub(p.seen)/driftDivisor {
+		if now.Sub(p.leapt) > leapMemory {
+			p.leap = 0
+		}
+		p.leapt, p.leap = now, p.leap+gain
+	}
+	if gain > 0 {
+		p.reading, p.seen = reading, now
 	}
 }
 
 // At is a lower bound on what the peer's clock read at a local time.
-func (p *Peer) At(local Time) Time { return p.reading.Shift(local.Sub(p.seen)) }
+func (p *Peer) At(local Time) Time {
+	bound := p.reading.Shift(local.Sub(p.seen))
+	if local < p.leapt {
+		return bound.Add(-p.leap)
+	}
+	return bound
+}

@@ -52,3 +52,12 @@ func TestAPeerKeepsItsTightestReadingUntilItRestarts(t *testing.T) {
 	peer.Observe(2, second, 6*second)
 	require.Equal(t, second, peer.At(6*second))
 }
+
+func TestTimeLostInAFreezeAgesWhatCameBeforeIt(t *testing.T) {
+	const second = Time(time.Second)
+	var peer Peer
+	peer.Observe(1, 100*second, 0)
+	peer.Observe(1, 128*second, 2*second)
+	require.LessOrEqual(t, peer.At(second), 101*second)
+	require.Equal(t, 128*second, peer.At(2*second))
+}

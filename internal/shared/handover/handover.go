@@ -37,7 +37,14 @@ type Cover struct {
 	Region, Site string
 	Gap          kestrelv1.Coverage_Gap
 	// Cut is a lower bound on when the oldest batch was complete, unless there is a gap.
-	Cut clock.Time
+	Cut    clock.Time
+	Silent Silent
+}
+
+// Silent counts the hosts of a site that have stopped reporting without a word, and names one.
+type Silent struct {
+	Host  string
+	Hosts uint32
 }
 
 // EncodeCovers gives covers their ages at the time now.
@@ -45,6 +52,7 @@ func EncodeCovers(covers []Cover, now clock.Time) []*kestrelv1.Coverage {
 	coded := make([]*kestrelv1.Coverage, len(covers))
 	for i, cover := range covers {
 		coded[i] = &kestrelv1.Coverage{Region: cover.Region, Site: cover.Site, Gap: cover.Gap}
+		coded[i].SilentHost, coded[i].SilentHosts = cover.Silent.Host, cover.Silent.Hosts
 		if cover.Gap == kestrelv1.Coverage_NONE {
 			coded[i].AgeMs = now.AgeMs(cover.Cut)
 		}
@@ -57,6 +65,7 @@ func DecodeCovers(coded []*kestrelv1.Coverage, base clock.Time) []Cover {
 	covers := make([]Cover, len(coded))
 	for i, cover := range coded {
 		covers[i] = Cover{Region: cover.Region, Site: cover.Site, Gap: cover.Gap, Cut: base.Back(cover.AgeMs)}
+		covers[i].Silent = Silent{cover.SilentHost, cover.SilentHosts}
 	}
 	return covers
 }

@@ -83,7 +83,7 @@ func (Answer_Status) EnumDescriptor() ([]byte, []int) {
 type Message struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// The sender's clock, in microseconds.
+	// The fleet's time as the sender knows it, in microseconds.
 	Epoch   uint32 `protobuf:"fixed32,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Reading int64  `protobuf:"varint,3,opt,name=reading,proto3" json:"reading,omitempty"`
 	// A lower bound on the receiver's clock when the message was made, derived from a reading that
@@ -93,7 +93,9 @@ type Message struct {
 	// The message shows that its sender hears the receiver.
 	Reply bool `protobuf:"varint,6,opt,name=reply,proto3" json:"reply,omitempty"`
 	// The roll of the last batch that the sender, as a member, had from the receiver's site.
-	YourRoll      *uint64  `protobuf:"fixed64,12,opt,name=your_roll,json=yourRoll,proto3,oneof" json:"your_roll,omitempty"`
+	YourRoll *uint64 `protobuf:"fixed64,12,opt,name=your_roll,json=yourRoll,proto3,oneof" json:"your_roll,omitempty"`
+	// The message only brings the sender's time, and gets no reply.
+	Heartbeat     bool     `protobuf:"varint,13,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	Offer         *Offer   `protobuf:"bytes,7,opt,name=offer,proto3" json:"offer,omitempty"`
 	Receipt       *Receipt `protobuf:"bytes,8,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Gossip        *Gossip  `protobuf:"bytes,9,opt,name=gossip,proto3" json:"gossip,omitempty"`
@@ -182,6 +184,13 @@ func (x *Message) GetYourRoll() uint64 {
 	return 0
 }
 
+func (x *Message) GetHeartbeat() bool {
+	if x != nil {
+		return x.Heartbeat
+	}
+	return false
+}
+
 func (x *Message) GetOffer() *Offer {
 	if x != nil {
 		return x.Offer
@@ -232,7 +241,10 @@ type Batch struct {
 	// A table whose ages count back from when the batch was made.
 	Rows []byte `protobuf:"bytes,7,opt,name=rows,proto3" json:"rows,omitempty"`
 	// A hash of the hosts that the site expects. It is absent while a restarted site waits for them.
-	Roll          *uint64 `protobuf:"fixed64,8,opt,name=roll,proto3,oneof" json:"roll,omitempty"`
+	Roll *uint64 `protobuf:"fixed64,8,opt,name=roll,proto3,oneof" json:"roll,omitempty"`
+	// One of so many expected hosts whose silence makes the batch partial.
+	SilentHost    string `protobuf:"bytes,9,opt,name=silent_host,json=silentHost,proto3" json:"silent_host,omitempty"`
+	SilentHosts   uint32 `protobuf:"varint,10,opt,name=silent_hosts,json=silentHosts,proto3" json:"silent_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +331,20 @@ func (x *Batch) GetRows() []byte {
 func (x *Batch) GetRoll() uint64 {
 	if x != nil && x.Roll != nil {
 		return *x.Roll
+	}
+	return 0
+}
+
+func (x *Batch) GetSilentHost() string {
+	if x != nil {
+		return x.SilentHost
+	}
+	return ""
+}
+
+func (x *Batch) GetSilentHosts() uint32 {
+	if x != nil {
+		return x.SilentHosts
 	}
 	return 0
 }
@@ -754,7 +780,7 @@ var File_wire_search_proto protoreflect.FileDescriptor
 
 const file_wire_search_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\xe7\x03\n" +
+	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\x85\x04\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\aR\x05epoch\x12\x18\n" +
@@ -763,7 +789,8 @@ const file_wire_search_proto_rawDesc = "" +
 	"your_epoch\x18\x04 \x01(\aR\tyourEpoch\x12!\n" +
 	"\fyour_reading\x18\x05 \x01(\x03R\vyourReading\x12\x14\n" +
 	"\x05reply\x18\x06 \x01(\bR\x05reply\x12 \n" +
-	"\tyour_roll\x18\f \x01(\x06H\x00R\byourRoll\x88\x01\x01\x120\n" +
+	"\tyour_roll\x18\f \x01(\x06H\x00R\byourRoll\x88\x01\x01\x12\x1c\n" +
+	"\theartbeat\x18\r \x01(\bR\theartbeat\x120\n" +
 	"\x05offer\x18\a \x01(\v2\x1a.kestrel.wire.search.OfferR\x05offer\x126\n" +
 	"\areceipt\x18\b \x01(\v2\x1c.kestrel.wire.search.ReceiptR\areceipt\x123\n" +
 	"\x06gossip\x18\t \x01(\v2\x1b.kestrel.wire.search.GossipR\x06gossip\x126\n" +
@@ -771,7 +798,7 @@ const file_wire_search_proto_rawDesc = "" +
 	" \x01(\v2\x1c.kestrel.wire.search.RequestR\arequest\x123\n" +
 	"\x06answer\x18\v \x01(\v2\x1b.kestrel.wire.search.AnswerR\x06answerB\f\n" +
 	"\n" +
-	"_your_roll\"\xc7\x01\n" +
+	"_your_roll\"\x8b\x02\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\rR\x03tag\x12\x15\n" +
@@ -780,7 +807,11 @@ const file_wire_search_proto_rawDesc = "" +
 	"\apartial\x18\x05 \x01(\bR\apartial\x12\x14\n" +
 	"\x05names\x18\x06 \x01(\tR\x05names\x12\x12\n" +
 	"\x04rows\x18\a \x01(\fR\x04rows\x12\x17\n" +
-	"\x04roll\x18\b \x01(\x06H\x00R\x04roll\x88\x01\x01B\a\n" +
+	"\x04roll\x18\b \x01(\x06H\x00R\x04roll\x88\x01\x01\x12\x1f\n" +
+	"\vsilent_host\x18\t \x01(\tR\n" +
+	"silentHost\x12!\n" +
+	"\fsilent_hosts\x18\n" +
+	" \x01(\rR\vsilentHostsB\a\n" +
 	"\x05_roll\"^\n" +
 	"\x05Offer\x120\n" +
 	"\x05batch\x18\x01 \x01(\v2\x1a.kestrel.wire.search.BatchR\x05batch\x12#\n" +

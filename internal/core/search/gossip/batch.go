@@ -6,6 +6,7 @@ import (
 	"example.com/kestrel/internal/core/search/groups"
 	"example.com/kestrel/internal/core/search/query"
 	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/handover"
 	"example.com/kestrel/internal/shared/table"
 	"example.com/kestrel/internal/wire/searchwire"
 )
@@ -18,6 +19,7 @@ type batch struct {
 	made     clock.Time
 	behindMs uint32
 	partial  bool
+	silent   handover.Silent
 	names    query.Vocabulary
 	encoded  []byte
 	// roll is nil while the site waits for the hosts of its last run.
@@ -35,6 +37,7 @@ func decodeBatch(coded *searchwire.Batch, base clock.Time) *batch {
 	return &batch{
 		site: coded.Site, tag: uint8(coded.Tag), made: base.Back(coded.AgeMs), behindMs: coded.BehindMs,
 		partial: coded.Partial, names: query.Vocabulary(coded.Names), encoded: coded.Rows, roll: coded.Roll,
+		silent: handover.Silent{Host: coded.SilentHost, Hosts: coded.SilentHosts},
 	}
 }
 
@@ -42,6 +45,7 @@ func (b *batch) encode(now clock.Time) *searchwire.Batch {
 	return &searchwire.Batch{
 		Site: b.site, Tag: uint32(b.tag), AgeMs: now.AgeMs(b.made), BehindMs: b.behindMs,
 		Partial: b.partial, Names: string(b.names), Rows: b.encoded, Roll: b.roll,
+		SilentHost: b.silent.Host, SilentHosts: b.silent.Hosts,
 	}
 }
 

@@ -240,6 +240,7 @@ func (n *Node) finish(j *job) {
 	n.arrange(j)
 	if j.done != nil {
 		j.Misspelling = n.misspelling(j.query, &j.Result)
+		n.localize(&j.Result)
 		j.done(j.Result)
 		return
 	}

@@ -24,7 +24,7 @@ import (
 	"example.com/kestrel/internal/wire/searchwire"
 )
 
-const wireVersion = 2
+const wireVersion = 3
 
 // pauseThreshold is how overdue a timer must be for the node to conclude that it was paused. A
 // pause that goes unnoticed and one interval between reports add up to less than MaxReportGap.
@@ -36,7 +36,8 @@ type Output interface {
 	Send(to string, message *searchwire.Message)
 }
 
-// Node is the state machine. Each method takes a clock reading made after its input arrived.
+// Node is the state machine. Each method takes a reading of the machine's clock, made after its
+// input arrived. The times inside a node are the fleet's.
 type Node struct {
 	// Counters only grow.
 	Counters Counters
@@ -45,6 +46,7 @@ type Node struct {
 	output Output
 	random *rand.Rand
 	epoch  clock.Epoch
+	time   fleetTime
 	now    clock.Time
 	// due is the earliest timer as of the last step.
 	due      clock.Time
@@ -68,17 +70,20 @@ type Counters struct {
 	// PullsServed is by group name.
 	PullsServed                 map[string]uint64
 	RowsScanned, Hedges, Pauses uint64
+	// Leaps are the times that the node found its clock well behind the fleet's.
+	Leaps uint64
 }
 
 // NewNode starts the node of a site of the fleet. random must differ between runs.
 func NewNode(fleet *topology.Topology, self string, random *rand.Rand, output Output, now clock.Time) *Node {
 	n := &Node{
-		output: output, random: random, epoch: clock.Epoch(random.Uint32() | 1), now: now, due: now,
+		output: output, random: random, epoch: clock.Epoch(random.Uint32() | 1),
+		time:  fleetTime{local: now, ahead: -now.Sub(0)},
 		peers: map[string]*peer{}, Counters: Counters{PullsServed: map[string]uint64{}},
 	}
 	n.strain.sampleAt = clock.Forever
-	n.asker = asker{calls: map[uint64]*call{}, lastID: uint64(random.Uint32()), retries: retries{asOf: now}}
-	n.site = newSite(now, random)
+	n.asker = asker{calls: map[uint64]*call{}, lastID: uint64(random.Uint32())}
+	n.site = newSite(n.now, random)
 	n.relayout(groups.NewLayout(fleet, self))
 	n.end()
 	return n
@@ -91,7 +96,7 @@ func (n *Node) Layout() *groups.Layout { return n.layout }
 func (n *Node) Epoch() clock.Epoch { return n.epoch }
 
 // Due is when to call [Node.Tick].
-func (n *Node) Due() clock.Time { return n.due }
+func (n *Node) Due() clock.Time { return n.due.Add(-n.time.ahead) }
 
 // SetTopology adopts a new roster or new groups. The fleet must hold the node's site.
 func (n *Node) SetTopology(fleet *topology.Topology, now clock.Time) {
@@ -123,6 +128,7 @@ func (n *Node) Tick(now clock.Time) {
 	n.tickSite()
 	n.tickMembers()
 	n.tickJobs()
+	n.tickHeartbeat()
 }
 
 // Receive takes a message from another node.
@@ -140,16 +146,22 @@ func (n *Node) Shed(from string, message *searchwire.Message, now clock.Time) {
 }
 
 func (n *Node) begin(now clock.Time) {
+	n.time.local = now
+	n.strain.sample(n.due, n.Reading(now))
+	n.passTo(n.Reading(now))
+}
+
+// passTo lets time pass, and notices if the node has not run meanwhile.
+func (n *Node) passTo(now clock.Time) {
 	last := n.now
-	n.now = now
-	n.strain.sample(n.due, now)
-	if now.Sub(n.due) < pauseThreshold {
+	if n.now = now; now.Sub(n.due) < pauseThreshold {
 		return
 	}
 	// The hosts' reports and the peers' replies may still be in the socket buffers.
 	n.Counters.Pauses++
-	n.MarkPartial(now)
+	n.markPartial()
 	n.site.discount(now.Sub(max(n.due, last)))
+	n.due = now
 	for _, p := range n.peers {
 		p.overdue = clock.Forever
 	}
@@ -163,7 +175,8 @@ func (n *Node) end() {
 			n.receive(n.layout.Self, message, false)
 		}
 	}
-	n.due = max(n.now, min(n.site.due(), n.membersDue(), n.jobsDue(), n.strain.sampleAt))
+	n.strain.lastStep = n.now
+	n.due = max(n.now, min(n.site.due(), n.membersDue(), n.jobsDue(), n.strain.sampleAt, n.heartbeatDue()))
 }
 
 // arrival is a message's sender and the time that its ages count back from.
@@ -183,7 +196,8 @@ func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 		return
 	}
 	p := n.peer(from)
-	p.clock.Observe(clock.Epoch(message.Epoch), clock.FromMicroseconds(message.Reading), n.now)
+	n.catchUp(clock.FromMicroseconds(message.Reading))
+	p.clock.Observe(clock.Epoch(message.Epoch), clock.FromMicroseconds(message.Reading), n.time.local)
 	if p.heard = n.now; message.Reply {
 		p.overdue, p.replied = clock.Forever, n.now
 	}
@@ -208,7 +222,7 @@ func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 		n.onRequest(from, message.Request, inRegion)
 	case message.Answer != nil:
 		n.onAnswer(at, message.Answer)
-	case !message.Reply:
+	case !message.Reply && !message.Heartbeat:
 		n.reply(from, &searchwire.Message{})
 	}
 }
@@ -222,7 +236,7 @@ func (n *Node) send(to string, message *searchwire.Message) {
 		return
 	}
 	if known := &n.peer(to).clock; known.Epoch != 0 {
-		message.YourEpoch, message.YourReading = uint32(known.Epoch), known.At(n.now).Microseconds()
+		message.YourEpoch, message.YourReading = uint32(known.Epoch), known.At(n.time.local).Microseconds()
 	}
 	n.output.Send(to, message)
 }

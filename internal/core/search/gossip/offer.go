@@ -109,7 +109,7 @@ func (n *Node) makeBatch() *batch {
 		if lag <= MaxReportGap {
 			behind = max(behind, lag-handover.LiveLag)
 		} else if expected {
-			b.partial = true
+			b.partial, b.silent = true, handover.Silent{Host: cmp.Or(b.silent.Host, h.id), Hosts: b.silent.Hosts + 1}
 		}
 		if lag <= handover.Window && h.row.Site != "" {
 			rows = append(rows, h.row)

@@ -137,7 +137,7 @@ func (n *Node) covers(m *member, q *query.Query) []handover.Cover {
 		case b == nil || n.now.Sub(b.made) > handover.Covered:
 			cover.Gap = kestrelv1.Coverage_SILENT
 		case b.partial:
-			cover.Gap = kestrelv1.Coverage_PARTIAL
+			cover.Gap, cover.Silent = kestrelv1.Coverage_PARTIAL, b.silent
 		default:
 			if cover.Cut = b.made.Back(b.behindMs); n.now.Sub(cover.Cut) <= doubtful {
 				rest.Cut = min(rest.Cut, cover.Cut)

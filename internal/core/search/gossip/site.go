@@ -89,13 +89,14 @@ func newSite(now clock.Time, random *rand.Rand) site {
 // Hosts is the number of hosts that the site has heard from lately or expects.
 func (n *Node) Hosts() int { return len(n.site.hosts) }
 
-// Report takes the reports of hosts of this site, made no earlier than born. It takes all or none,
-// and expects to hear again from hosts that it refuses with ErrStaleClock. The zero epoch only
-// announces them. Any error but that and ErrSiteFull is the fault of the reports.
+// Report takes the reports of hosts of this site, made no earlier than born, which counts from a
+// [Node.Reading]. It takes all or none, and expects to hear again from hosts that it refuses with
+// ErrStaleClock. The zero epoch only announces them.
+// Any error but that and ErrSiteFull is the fault of the reports.
 func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time) error {
 	n.begin(now)
 	defer n.end()
-	s := &n.site
+	s, now := &n.site, n.now
 	if err := n.checkNumbers(reports); err != nil {
 		return err
 	}
@@ -106,12 +107,12 @@ func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time)
 		}
 	}
 	if len(s.hosts)+newcomers > MaxSiteHosts {
-		n.MarkPartial(now)
+		n.markPartial()
 		return ErrSiteFull
 	}
 	dated := epoch == n.epoch && born <= now
 	if len(reports) > 0 && dated && now.Sub(born) > handover.LiveLag {
-		n.MarkPartial(now)
+		n.markPartial()
 	}
 	if !dated || now.Sub(born) > handover.Window {
 		n.expect(reports, epoch != 0 || now < s.partialUntil || s.recallUntil != clock.Never)
@@ -175,9 +176,15 @@ func (s *site) discount(pause time.Duration) {
 	}
 }
 
-// MarkPartial notes that some reports were late or refused, so that the site does not vouch for
-// having heard every host.
-func (n *Node) MarkPartial(now clock.Time) { n.site.partialUntil = now.Add(handover.Covered) }
+// Refused notes that some reports were turned away before they reached the node.
+func (n *Node) Refused(now clock.Time) {
+	n.begin(now)
+	defer n.end()
+	n.markPartial()
+}
+
+// markPartial keeps the site from vouching for having heard every host.
+func (n *Node) markPartial() { n.site.partialUntil = n.now.Add(handover.Covered) }
 
 func (n *Node) store(report Report) {
 	row := report.Row

@@ -40,6 +40,9 @@ func (n lone) flagged(t *testing.T) bool {
 	n.Search(q, n.now, func(result Result) {
 		verdict = new(handover.NewCut(q.Request).Judge(result.Covers, result.Truncated, n.now))
 	})
+	for _, cover := range verdict.Missing {
+		require.Equal(t, handover.Silent{Host: "h", Hosts: 1}, cover.Silent)
+	}
 	return len(verdict.Missing) > 0
 }
 

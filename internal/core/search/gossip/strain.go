@@ -42,7 +42,6 @@ func (s *strain) sample(due, now clock.Time) {
 		s.sampled = now
 		s.lateness += (min(now.Sub(due), longestSample) - s.lateness) / 4
 	}
-	s.lastStep = now
 	if now >= s.sampleAt {
 		s.sampleAt = clock.Forever
 	}
@@ -58,7 +57,7 @@ func (s *strain) hear(lateness time.Duration, now clock.Time) {
 func (n *Node) Watch(now clock.Time) {
 	n.begin(now)
 	defer n.end()
-	n.strain.sampleAt = min(n.strain.sampleAt, now.Add(sampleDelay))
+	n.strain.sampleAt = min(n.strain.sampleAt, n.now.Add(sampleDelay))
 }
 
 // lateness is how late the node's timers have lately run.

@@ -43,6 +43,8 @@ type Layout struct {
 	Own *Shard
 	// Relays are the region's nodes that carry queries to other regions, this node's favourite first.
 	Relays []string
+	// Watched are the members of the next region that this node sends heartbeats.
+	Watched []string
 
 	shards map[string][]*Shard
 }
@@ -58,6 +60,7 @@ func NewLayout(fleet *topology.Topology, self string) *Layout {
 		l.addAttribute(attribute)
 	}
 	l.Own, l.Relays = l.ShardOf(self), rendezvous.Ranked(self, chooseRelays(l.Shards(l.Region)))
+	l.Watched = l.watched()
 	return l
 }
 

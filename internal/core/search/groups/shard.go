@@ -128,3 +128,25 @@ func (l *Layout) Kept() []string {
 	}
 	return kept
 }
+
+// watched deals the usual members of the next region out to those of this one. The regions form a
+// ring, so the time of any reaches all.
+func (l *Layout) watched() (watched []string) {
+	own, _ := Servers(l.Fleet, l.Region)
+	place := slices.Index(own, l.Self)
+	if place < 0 {
+		return nil
+	}
+	regions := l.Fleet.Regions
+	first := slices.IndexFunc(regions, func(region topology.Region) bool { return region.Name == l.Region })
+	for step := 1; step < len(regions); step++ {
+		if next := regions[(first+step)%len(regions)]; len(next.Sites) > 0 {
+			members, _ := Servers(l.Fleet, next.Name)
+			for i := place; i < len(members); i += len(own) {
+				watched = append(watched, members[i])
+			}
+			break
+		}
+	}
+	return watched
+}

@@ -1,0 +1,68 @@
+package gossip
+
+import (
+	"time"
+
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/wire/searchwire"
+)
+
+// heartbeatInterval spaces the messages that bring a member the time of another region.
+const heartbeatInterval = time.Second
+
+// fleetTime is the clock that a node keeps its ages on. It starts at zero, runs with the machine's
+// clock, and leaps to any later reading that a message brings. A machine that was frozen with its
+// clock so makes up the lost time at the first message of a node that was not, or has made it up,
+// and then behaves as if it had only been paused. Nobody extrapolates a reading that others adopt,
+// so the fleet's time never runs faster than its fastest clock. A leap only makes reports look older.
+type fleetTime struct {
+	// local is the machine's last reading, and ahead what the fleet's time adds to it.
+	local clock.Time
+	ahead time.Duration
+
+	nextHeartbeat clock.Time
+}
+
+// Reading is the fleet's time at a reading of the machine's clock. Hosts date their reports by it.
+func (n *Node) Reading(now clock.Time) clock.Time { return now.Add(n.time.ahead) }
+
+func (n *Node) catchUp(reading clock.Time) {
+	// No clock runs for decades, and a leap that far would leave the fleet no time to count in.
+	if reading <= n.now || reading > clock.Forever/2 {
+		return
+	}
+	leap := reading.Sub(n.now)
+	if n.time.ahead += leap; leap >= pauseThreshold {
+		n.Counters.Leaps++
+		n.time.nextHeartbeat = reading
+	}
+	n.passTo(reading)
+}
+
+// localize puts a result's times on the machine's clock.
+func (n *Node) localize(result *Result) {
+	for i := range result.Rows {
+		result.Rows[i].Born = result.Rows[i].Born.Add(-n.time.ahead)
+	}
+	for i := range result.Covers {
+		result.Covers[i].Cut = result.Covers[i].Cut.Add(-n.time.ahead)
+	}
+}
+
+func (n *Node) heartbeatDue() clock.Time {
+	if len(n.layout.Watched) == 0 {
+		return clock.Forever
+	}
+	return n.time.nextHeartbeat
+}
+
+// tickHeartbeat keeps a region that nobody asks from being alone with its own time.
+func (n *Node) tickHeartbeat() {
+	if n.now < n.heartbeatDue() {
+		return
+	}
+	n.time.nextHeartbeat = n.now.Add(heartbeatInterval)
+	for _, member := range n.layout.Watched {
+		n.send(member, &searchwire.Message{Heartbeat: true})
+	}
+}
