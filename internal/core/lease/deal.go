@@ -13,6 +13,10 @@ const DealRecords = 2048
 // Dealing a record takes about as long as applying this many bytes of writes.
 const dealtRecordEffort = 1 << 10
 
+// An heir gets records in runs of neighbouring keys, whose values share blocks on disk. Runs are so
+// short that each heir gets about runsPerHeir of what is left, which keeps the shares even.
+const runsPerHeir, longestRun = 32, 512
+
 type heir struct {
 	*session
 	tier uint32
@@ -75,7 +79,9 @@ func (s *State) dealPool(p *pool, heirs []heir, budget int) int {
 		}
 		return listed < budget && room > 0
 	})
-	dealt := 0
+	// The run of the last heir goes on until runEnd records have been dealt.
+	var last *session
+	dealt, runEnd, run := 0, 0, s.runLength(len(heirs))
 	tried := map[*record]bool{}
 	for _, r := range orphans {
 		if !r.orphan || dealt >= budget {
@@ -90,7 +96,13 @@ func (s *State) dealPool(p *pool, heirs []heir, budget int) int {
 			}
 			lot, keeper = s.orphanedLot(r)
 		}
+		if keeper == nil && dealt < runEnd {
+			keeper = last
+		}
 		if to := s.choose(heirs, lot, keeper); to != nil {
+			if to != last || dealt >= runEnd {
+				last, runEnd = to, dealt+run
+			}
 			for _, mate := range lot {
 				s.grant(mate, claim{session: to}, inherited)
 			}
@@ -98,6 +110,14 @@ func (s *State) dealPool(p *pool, heirs []heir, budget int) int {
 		}
 	}
 	return dealt
+}
+
+func (s *State) runLength(heirs int) int {
+	if s.legacy() {
+		return 1
+	}
+	unsettled, orphans := s.Backlog()
+	return min(max((unsettled+orphans)/(heirs*runsPerHeir), 1), longestRun)
 }
 
 // orphanedLot returns the orphans that move with one, and an heir that has others with their label.

@@ -128,3 +128,34 @@ func TestPreloadedValuesAreGrantedWithoutTheTable(t *testing.T) {
 		require.Equal(t, grant.Key, string(grant.Value))
 	}
 }
+
+func TestALargeDealGivesEvenSharesInRunsOfKeys(t *testing.T) {
+	const records = 2 * DealRecords
+	c := newCell(t)
+	c.fill(records, 0)
+	c.all(standBy(2, records), standBy(3, records), standBy(4, records))
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(2, 3, 4)})
+	c.command(&wire.Command{Deal: deal(2, 3, 4)})
+	runs := 1
+	for i := 1; i < records; i++ {
+		if c.read(fmt.Sprintf("h/%05d", i)).Owner != c.read(fmt.Sprintf("h/%05d", i-1)).Owner {
+			runs++
+		}
+	}
+	require.Less(t, runs, records/10)
+	for heir := uint64(2); heir <= 4; heir++ {
+		require.InEpsilon(t, records/3, c.held(heir), 0.05)
+	}
+}
+
+func TestAHomeKnowsItsBytes(t *testing.T) {
+	c := newCell(t)
+	for key, bytes := range map[string]int{"h/a": 100, "h/b": 20} {
+		fence := c.take(1, key)
+		c.ok(write(&wire.Mutation{Key: key, Fence: fence, Value: make([]byte, 1000)}))
+		c.ok(write(&wire.Mutation{Key: key, Fence: fence, Value: make([]byte, bytes)}))
+	}
+	require.EqualValues(t, 120, c.homes["h"].Bytes)
+	c.restart()
+	require.EqualValues(t, 120, c.homes["h"].Bytes)
+}

@@ -19,6 +19,7 @@ type sizes struct{ keys, values int }
 // resize is the one place where the size of a record's value changes.
 func (s *State) resize(r *record, bytes int) {
 	s.sizes.values += bytes - int(r.size)
+	r.home.Bytes += uint64(bytes) - uint64(r.size)
 	r.size = uint32(bytes)
 }
 

@@ -180,7 +180,8 @@ func (s *State) loadHome(_ string, value []byte) error {
 	if err := state.UnmarshalVT(value); err != nil {
 		return err
 	}
-	s.newHome(state).Records = 0
+	state.Records, state.Bytes = 0, 0
+	s.newHome(state)
 	return nil
 }
 
