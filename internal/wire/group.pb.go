@@ -462,8 +462,10 @@ type Request struct {
 	Progress uint64 `protobuf:"varint,13,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Starts or renews the subscription that the ID names: the replica pushes the stale query's news
 	// until it has sent `credit` bytes in all. Without a query it ends the subscription.
-	Subscribe     bool   `protobuf:"varint,14,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
-	Credit        uint64 `protobuf:"varint,15,opt,name=credit,proto3" json:"credit,omitempty"`
+	Subscribe bool   `protobuf:"varint,14,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
+	Credit    uint64 `protobuf:"varint,15,opt,name=credit,proto3" json:"credit,omitempty"`
+	// The frame holds only routine writes, and may wait to share a round of replication with others.
+	Patient       bool `protobuf:"varint,16,opt,name=patient,proto3" json:"patient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +603,13 @@ func (x *Request) GetCredit() uint64 {
 		return x.Credit
 	}
 	return 0
+}
+
+func (x *Request) GetPatient() bool {
+	if x != nil {
+		return x.Patient
+	}
+	return false
 }
 
 type Reply struct {
@@ -1019,8 +1028,6 @@ type Pulse struct {
 	SavedIndex uint64 `protobuf:"varint,16,opt,name=saved_index,json=savedIndex,proto3" json:"saved_index,omitempty"`
 	// Whether the sender serves eager queries.
 	Eager bool `protobuf:"varint,17,opt,name=eager,proto3" json:"eager,omitempty"`
-	// Whether the sender takes consignments and unordered appends.
-	Carries bool `protobuf:"varint,18,opt,name=carries,proto3" json:"carries,omitempty"`
 	// The sender's Identity.kept, while its log is below its floor.
 	Kept uint64 `protobuf:"fixed64,30,opt,name=kept,proto3" json:"kept,omitempty"`
 	// Set while the sender's node is short of room.
@@ -1174,13 +1181,6 @@ func (x *Pulse) GetSavedIndex() uint64 {
 func (x *Pulse) GetEager() bool {
 	if x != nil {
 		return x.Eager
-	}
-	return false
-}
-
-func (x *Pulse) GetCarries() bool {
-	if x != nil {
-		return x.Carries
 	}
 	return false
 }
@@ -2345,7 +2345,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\tTombstone\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xb4\x03\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xce\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
 	"\rmembers_index\x18\x02 \x01(\x04R\fmembersIndex\x12\x18\n" +
@@ -2362,7 +2362,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06hungry\x18\f \x01(\bR\x06hungry\x12\x1a\n" +
 	"\bprogress\x18\r \x01(\x04R\bprogress\x12\x1c\n" +
 	"\tsubscribe\x18\x0e \x01(\bR\tsubscribe\x12\x16\n" +
-	"\x06credit\x18\x0f \x01(\x04R\x06credit\"\xb6\x04\n" +
+	"\x06credit\x18\x0f \x01(\x04R\x06credit\x12\x18\n" +
+	"\apatient\x18\x10 \x01(\bR\apatient\"\xb6\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x125\n" +
@@ -2413,7 +2414,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
 	"\bstanding\x18\x03 \x01(\bR\bstanding\x12\x1b\n" +
-	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\"\xc5\x04\n" +
+	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\"\xb1\x04\n" +
 	"\x05Pulse\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2435,10 +2436,9 @@ const file_wire_group_proto_rawDesc = "" +
 	"saved_term\x18\x0f \x01(\x04R\tsavedTerm\x12\x1f\n" +
 	"\vsaved_index\x18\x10 \x01(\x04R\n" +
 	"savedIndex\x12\x14\n" +
-	"\x05eager\x18\x11 \x01(\bR\x05eager\x12\x18\n" +
-	"\acarries\x18\x12 \x01(\bR\acarries\x12\x12\n" +
+	"\x05eager\x18\x11 \x01(\bR\x05eager\x12\x12\n" +
 	"\x04kept\x18\x1e \x01(\x06R\x04kept\x122\n" +
-	"\bshortage\x18\x1f \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\"\x9d\x01\n" +
+	"\bshortage\x18\x1f \x01(\v2\x16.kestrel.wire.ShortageR\bshortageJ\x04\b\x12\x10\x13\"\x9d\x01\n" +
 	"\bShortage\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12/\n" +
 	"\x04disk\x18\x02 \x01(\x0e2\x1b.kestrel.wire.Shortage.DiskR\x04disk\x12\x16\n" +

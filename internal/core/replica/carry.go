@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// A consignment waits this long for its entries, and an early append for those before it.
-	carryWait = time.Second
+	// A consignment waits for its entries, and an early append for those before it, until the log has
+	// not grown for this long. Giving up on a path that is only slow would send all in flight again.
+	carryWait = 1500 * time.Millisecond
 	// A follower that has missed an append gets the next ones from the leader for this long.
 	directFor = 30 * time.Second
 	// Appends are carried from this share of a chunk up. Smaller ones are not worth the extra hop.
@@ -30,6 +31,9 @@ type carrying struct {
 	orders []waiting[*wire.Consignment]
 	// early are the appends that have overtaken one on the other path, by index.
 	early []waiting[*raftpb.Message]
+	// reached is how far the log had grown at grewAt.
+	reached uint64
+	grewAt  time.Duration
 }
 
 type waiting[T any] struct {
@@ -57,7 +61,7 @@ func (r *Replica) planCarriage(voters []*peer) {
 		return
 	}
 	near, far := voters[0], voters[len(voters)-1]
-	if r.sameRegion(near.site, r.Site) && !r.sameRegion(far.site, r.Site) && near.pulse.Carries && far.pulse.Carries && r.now >= far.directUntil {
+	if r.sameRegion(near.site, r.Site) && !r.sameRegion(far.site, r.Site) && r.now >= far.directUntil {
 		far.carrier = near
 	}
 }
@@ -104,13 +108,21 @@ func (r *Replica) onConsignment(from string, order *wire.Consignment) {
 	}
 }
 
+func (r *Replica) waitedInVain(since time.Duration) bool {
+	c := &r.carrying
+	if r.appended != c.reached {
+		c.reached, c.grewAt = r.appended, r.now
+	}
+	return r.now-max(since, c.grewAt) > carryWait
+}
+
 // carry sends on the consignments whose entries are in the log. A log that has the last of them
 // has the leader's very entries up to there.
 func (r *Replica) carry() {
 	r.carrying.orders = slices.DeleteFunc(r.carrying.orders, func(w waiting[*wire.Consignment]) bool {
 		order := w.item
 		if term, err := r.log.Term(order.LastIndex); err != nil || term != order.LastTerm || order.Append.Index > order.LastIndex {
-			return r.now-w.since > carryWait
+			return r.waitedInVain(w.since)
 		}
 		if order.Append.Index < order.LastIndex {
 			entries, err := r.log.Entries(order.Append.Index+1, order.LastIndex+1, math.MaxUint64)
@@ -139,7 +151,7 @@ func (r *Replica) onUnordered(from string, message *raftpb.Message) {
 func (r *Replica) takeEarly() {
 	c := &r.carrying
 	overdue := len(c.early) > maxInflightAppends ||
-		slices.ContainsFunc(c.early, func(w waiting[*raftpb.Message]) bool { return r.now-w.since > carryWait })
+		slices.ContainsFunc(c.early, func(w waiting[*raftpb.Message]) bool { return r.waitedInVain(w.since) })
 	for len(c.early) > 0 {
 		r.takeReady()
 		next := c.early[0]

@@ -66,10 +66,11 @@ func (r *Replica) onFrame(c caller, frame *wire.Request) {
 	}
 	r.countWriter(cmp.Or(c.origin, c.site), frame.Command)
 	hungry := frame.Hungry
-	r.submit(&wire.Proposal{Command: frame.Command}, func(outcome wire.Reply_Outcome, answer []byte) {
+	p := r.submit(&wire.Proposal{Command: frame.Command}, func(outcome wire.Reply_Outcome, answer []byte) {
 		r.streams.Finish(inlet, c.sequence, hungry, outcome == wire.Reply_OK)
 		r.reply(c, outcome, answer)
-	}).inlet = inlet
+	})
+	p.inlet, p.patient = inlet, frame.Patient
 }
 
 // strayFrame reports whether a proposal is a frame that can no longer follow those before it. A

@@ -15,7 +15,7 @@ const (
 	// Only the farthest voter of the nearest quorum decides when an entry commits. Entries for the
 	// others, and for the leader's own disk, wait up to this long, or for this many bytes, so that
 	// each pays for one message and one sync where it would have paid for several.
-	maxHold      = 50 * time.Millisecond
+	maxHold      = 200 * time.Millisecond
 	maxHeldBytes = 256 << 10
 	// A bare commit index waits this long for entries to ride with.
 	commitDelay = 100 * time.Millisecond
@@ -182,9 +182,10 @@ func (r *Replica) planHolds() {
 	}
 }
 
-// slack is how long entries may wait on their way to a voter of the nearest quorum.
+// slack is how long entries may wait on their way to a voter of the nearest quorum. The rest of
+// the time that it has to spare is for its sync.
 func (r *Replica) slack(distance time.Duration) time.Duration {
-	return min(max(r.steering.quorumRoundTrip-distance, 0)/2, maxHold)
+	return min(max(r.steering.quorumRoundTrip-distance, 0)*2/3, maxHold)
 }
 
 func (r *Replica) sendStream(p *peer) {

@@ -131,7 +131,7 @@ func (r *Replica) pulseFor(p *peer) *wire.Pulse {
 		SavedTerm:    r.table.saved.Term, SavedIndex: r.table.saved.Index,
 		Standing: r.mayVote(), Leading: r.Leading(), Led: r.led() || r.redeeming(), InTouch: r.inTouch() && !r.resigned,
 		HearsYou: r.hears(p), HasState: r.remembers(), NamesYou: r.membership.names(p.site), Eager: r.now < r.queries.eagerUntil,
-		Carries: true, Shortage: r.footprint.Shortage,
+		Shortage: r.footprint.Shortage,
 	}
 	if !r.hasState() {
 		// A dismissed site may be the last to know that the change which dismissed it was committed.

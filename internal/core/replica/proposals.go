@@ -16,10 +16,12 @@ const (
 	leaderWait = 600 * time.Millisecond
 	// A command that was proposed this long ago is answered "unknown".
 	proposalTimeout = 15 * time.Second
-	// A busy leader starts a round of replication at most this often, or this many times in one
-	// round trip of its quorum if that is more often. Each round costs a message and a sync.
-	maxBatchWindow     = 7 * time.Millisecond
-	roundsPerRoundTrip = 12
+	// A busy leader starts a round of replication at most every batchWindow, or roundsPerRoundTrip times
+	// in its quorum's round trip if that is more often. Each round costs packets, wake-ups and a sync.
+	batchWindow        = 24 * time.Millisecond
+	roundsPerRoundTrip = 3
+	// What a failover or a handoff waits for is held for only this share of the window.
+	hastyShare = 8
 )
 
 // proposals follows this replica's commands from arrival to the answer.
@@ -30,8 +32,9 @@ type proposals struct {
 	bytes           int
 	queuedBytes     int
 	// own counts the open proposals that the replica made for itself.
-	own         int
-	nextRoundAt time.Duration
+	own int
+	// roundAt is when the last round began, and window how long after it the next may.
+	roundAt, window time.Duration
 }
 
 type proposal struct {
@@ -39,8 +42,9 @@ type proposal struct {
 	size  int
 	since time.Duration
 	// inlet is set for a frame of a stream.
-	inlet *stream.Inlet
-	done  func(outcome wire.Reply_Outcome, answer []byte)
+	inlet   *stream.Inlet
+	patient bool
+	done    func(outcome wire.Reply_Outcome, answer []byte)
 }
 
 // Propose commits a command of the replica's own, ahead of any batching. done says whether the
@@ -51,7 +55,7 @@ func (r *Replica) Propose(command []byte, done func(applied bool)) {
 		r.proposals.own--
 		done(outcome == wire.Reply_OK)
 	})
-	r.proposals.nextRoundAt = 0
+	r.proposals.window = 0
 }
 
 func (r *Replica) submit(content *wire.Proposal, done func(wire.Reply_Outcome, []byte)) *proposal {
@@ -73,9 +77,9 @@ func (r *Replica) hasLeader() bool {
 	return r.leader != 0 && r.led()
 }
 
-// GathersUntil is a time before which small commands would only wait for the next round. They need
-// not be passed to the replica sooner.
-func (r *Replica) GathersUntil() time.Duration { return r.proposals.nextRoundAt }
+// GathersUntil is a time before which small, patient frames would only wait for the next round. They
+// need not be passed to the replica sooner.
+func (r *Replica) GathersUntil() time.Duration { return r.proposals.roundAt + r.proposals.window }
 
 // propose gives Raft the queued commands, and returns when to try again.
 func (r *Replica) propose() time.Duration {
@@ -84,9 +88,14 @@ func (r *Replica) propose() time.Duration {
 	if len(s.queued) == 0 || !r.hasLeader() {
 		return never
 	}
-	if r.now < s.nextRoundAt && s.queuedBytes < maxHeldBytes {
-		return s.nextRoundAt
+	due := r.GathersUntil()
+	if slices.ContainsFunc(s.queued, func(p *proposal) bool { return !p.patient }) {
+		due = s.roundAt + s.window/hastyShare
 	}
+	if r.now < due && s.queuedBytes < maxHeldBytes {
+		return due
+	}
+	r.confirmReadsBy(s.queued[0])
 	for len(s.queued) > 0 {
 		var entries []*raftpb.Entry
 		size := 0
@@ -111,7 +120,7 @@ func (r *Replica) propose() time.Duration {
 		s.queued, s.queuedBytes = slices.Delete(s.queued, 0, len(entries)), s.queuedBytes-size
 	}
 	if r.role == raft.StateLeader {
-		s.nextRoundAt = r.now + min(maxBatchWindow, r.steering.quorumRoundTrip/roundsPerRoundTrip)
+		s.roundAt, s.window = r.now, min(batchWindow, r.steering.quorumRoundTrip/roundsPerRoundTrip)
 	}
 	return never
 }

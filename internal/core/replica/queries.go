@@ -117,16 +117,47 @@ func (r *Replica) read(c caller, answer func()) {
 	q.unasked = append(q.unasked, &read{c, r.now, answer})
 }
 
-func (r *Replica) issueReads() {
+// readsMayRide reports whether reads wait that a round of writes would confirm about as soon as Raft.
+func (r *Replica) readsMayRide() bool {
+	unasked := r.queries.unasked
+	return len(unasked) > 0 && r.role == raft.StateLeader && r.proposals.bytes < maxHeldBytes && r.now-unasked[0].since < 2*batchWindow
+}
+
+// confirmReadsBy lets the reads that wait share a proposal's round, and so cost no messages of their
+// own. Whatever was committed before they began comes before it in the log.
+func (r *Replica) confirmReadsBy(p *proposal) {
+	q := &r.queries
+	if !r.readsMayRide() {
+		return
+	}
+	q.number++
+	round := &readRound{number: q.number, term: r.identity.Term, askedAt: r.now, reads: q.unasked}
+	q.rounds, q.unasked = append(q.rounds, round), nil
+	done := p.done
+	p.done = func(outcome wire.Reply_Outcome, answer []byte) {
+		if outcome == wire.Reply_OK {
+			round.index = r.applied
+		}
+		done(outcome, answer)
+	}
+}
+
+// issueReads asks Raft to confirm the reads that no round of writes will, and returns when to look again.
+func (r *Replica) issueReads() time.Duration {
 	q := &r.queries
 	// Raft answers for a lone voter at once, even before it knows what its last run committed.
 	if len(q.unasked) == 0 || !r.hasLeader() || r.appliedTerm < r.identity.Term {
-		return
+		return never
+	}
+	// A leader with writes in flight is likely to start another round soon.
+	if due := r.GathersUntil(); r.now < due && len(r.proposals.pending) > 1 && r.readsMayRide() {
+		return due
 	}
 	q.number++
 	q.rounds = append(q.rounds, &readRound{number: q.number, term: r.identity.Term, askedAt: r.now, reads: q.unasked})
 	q.unasked = nil
 	r.node.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, r.origin), q.number))
+	return never
 }
 
 func (r *Replica) onReadIndex(state raft.ReadState) {

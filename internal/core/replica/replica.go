@@ -267,7 +267,7 @@ func (r *Replica) Advance() time.Duration {
 	next := r.driveElection()
 	r.drainWithin(r.turnBytes())
 	next = min(next, r.propose())
-	r.issueReads()
+	next = min(next, r.issueReads())
 	r.drainWithin(r.turnBytes())
 	r.answerQueries()
 	r.announceLeader()

@@ -158,6 +158,7 @@ func (c *Caller) sendFrame(g *groupState) bool {
 	f.sequence, f.sentAt, s.sentAt = s.sent, c.now, c.now
 	s.frames, s.weight, s.ordinary = append(s.frames, f), s.weight+f.weight, s.ordinary+f.ordinary
 	request := wire.Request{Id: s.id, MembersIndex: g.known.Index, Sequence: f.sequence, Hungry: 2*s.ordinary > s.window}
+	request.Patient = !slices.ContainsFunc(f.operations, func(op *Operation) bool { return op.class == first || op.mutations() == nil })
 	if !c.post(s.to.site, s.via, false, encodeFrame(&wire.Envelope{Group: uint64(g.id)}, &request, &command)) {
 		s.sent--
 		f.refuse()

@@ -123,7 +123,10 @@ func TestRivalBallotsAreSettledAtOnce(t *testing.T) {
 		s.runFor(2 * time.Second)
 		floor := s.identity("A1").Floor
 		s.powerCut(s.sites...)
-		s.await(5*time.Second, "a ballot", func() bool { return s.identity("A1").Floor > floor })
+		// The rival must come while A1's ballot is on its way, which is less than one step of await.
+		for until := s.now + 5*time.Second; s.identity("A1").Floor == floor; s.runFor(time.Millisecond) {
+			require.Less(t, s.now, until, "A1 holds no ballot")
+		}
 		require.Equal(t, floor, s.identity("C1").Floor)
 		status := s.byName["A1"].members[0].core.Status()
 		rival := &wire.Ballot{Nonce: 1, Term: status.Term, LastTerm: status.LastTerm, LastIndex: status.LastIndex}

@@ -111,7 +111,7 @@ func (r *runner) deliver(from string, envelope *wire.Envelope, size int) bool {
 		r.inbox.largest = max(r.inbox.largest, size)
 		r.unread.Hold(r.inbox.bytes)
 	}
-	waits := len(envelope.Request.GetCommand()) > 0 && r.inbox.bytes < maxGatheredBytes && r.gathering.Load()
+	waits := envelope.Request.GetPatient() && r.inbox.bytes < maxGatheredBytes && r.gathering.Load()
 	r.mu.Unlock()
 	if !waits {
 		r.rouse()
