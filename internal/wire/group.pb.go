@@ -84,7 +84,7 @@ func (x Reply_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Outcome.Descriptor instead.
 func (Reply_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{4, 0}
+	return file_wire_group_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type Shortage_Disk int32
@@ -139,7 +139,7 @@ func (x Shortage_Disk) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Shortage_Disk.Descriptor instead.
 func (Shortage_Disk) EnumDescriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{8, 0}
+	return file_wire_group_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // Envelope is the payload of every message for a replica. Its group is encoded first.
@@ -161,7 +161,8 @@ type Envelope struct {
 	Tombstone    *Tombstone     `protobuf:"bytes,12,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
 	Consignments []*Consignment `protobuf:"bytes,13,rep,name=consignments,proto3" json:"consignments,omitempty"`
 	// The appends may have overtaken others that a carrier has.
-	Unordered     bool `protobuf:"varint,14,opt,name=unordered,proto3" json:"unordered,omitempty"`
+	Unordered     bool      `protobuf:"varint,14,opt,name=unordered,proto3" json:"unordered,omitempty"`
+	Probe         *LogProbe `protobuf:"bytes,40,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +295,75 @@ func (x *Envelope) GetUnordered() bool {
 	return false
 }
 
+func (x *Envelope) GetProbe() *LogProbe {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
+}
+
+// LogProbe goes to a peer and back on the log's connection, to show that it works.
+type LogProbe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's run, and its clock.
+	Origin        uint64 `protobuf:"fixed64,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	SentAt        int64  `protobuf:"zigzag64,2,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	Echo          bool   `protobuf:"varint,3,opt,name=echo,proto3" json:"echo,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogProbe) Reset() {
+	*x = LogProbe{}
+	mi := &file_wire_group_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogProbe) ProtoMessage() {}
+
+func (x *LogProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_group_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogProbe.ProtoReflect.Descriptor instead.
+func (*LogProbe) Descriptor() ([]byte, []int) {
+	return file_wire_group_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LogProbe) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *LogProbe) GetSentAt() int64 {
+	if x != nil {
+		return x.SentAt
+	}
+	return 0
+}
+
+func (x *LogProbe) GetEcho() bool {
+	if x != nil {
+		return x.Echo
+	}
+	return false
+}
+
 // Consignment asks a follower to send another one an append of the leader's, with the entries from
 // its own log.
 type Consignment struct {
@@ -309,7 +379,7 @@ type Consignment struct {
 
 func (x *Consignment) Reset() {
 	*x = Consignment{}
-	mi := &file_wire_group_proto_msgTypes[1]
+	mi := &file_wire_group_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +391,7 @@ func (x *Consignment) String() string {
 func (*Consignment) ProtoMessage() {}
 
 func (x *Consignment) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[1]
+	mi := &file_wire_group_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +404,7 @@ func (x *Consignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consignment.ProtoReflect.Descriptor instead.
 func (*Consignment) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{1}
+	return file_wire_group_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Consignment) GetSite() string {
@@ -379,7 +449,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_wire_group_proto_msgTypes[2]
+	mi := &file_wire_group_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +461,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[2]
+	mi := &file_wire_group_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +474,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{2}
+	return file_wire_group_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Tombstone) GetTerm() uint64 {
@@ -472,7 +542,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_wire_group_proto_msgTypes[3]
+	mi := &file_wire_group_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +554,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[3]
+	mi := &file_wire_group_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +567,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{3}
+	return file_wire_group_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Request) GetId() uint64 {
@@ -644,7 +714,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_wire_group_proto_msgTypes[4]
+	mi := &file_wire_group_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +726,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[4]
+	mi := &file_wire_group_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +739,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{4}
+	return file_wire_group_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -803,7 +873,7 @@ type Wish struct {
 
 func (x *Wish) Reset() {
 	*x = Wish{}
-	mi := &file_wire_group_proto_msgTypes[5]
+	mi := &file_wire_group_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +885,7 @@ func (x *Wish) String() string {
 func (*Wish) ProtoMessage() {}
 
 func (x *Wish) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[5]
+	mi := &file_wire_group_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +898,7 @@ func (x *Wish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wish.ProtoReflect.Descriptor instead.
 func (*Wish) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{5}
+	return file_wire_group_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Wish) GetEpoch() uint64 {
@@ -874,7 +944,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_wire_group_proto_msgTypes[6]
+	mi := &file_wire_group_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +956,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[6]
+	mi := &file_wire_group_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +969,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{6}
+	return file_wire_group_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaStatus) GetGroup() uint64 {
@@ -1030,6 +1100,10 @@ type Pulse struct {
 	Eager bool `protobuf:"varint,17,opt,name=eager,proto3" json:"eager,omitempty"`
 	// The sender's Identity.kept, while its log is below its floor.
 	Kept uint64 `protobuf:"fixed64,30,opt,name=kept,proto3" json:"kept,omitempty"`
+	// The sender follows a leader that it hears on time. Two such pulse each other seldom.
+	Content bool `protobuf:"varint,40,opt,name=content,proto3" json:"content,omitempty"`
+	// The sender leads, and its log's connections to a majority have been silent for a while.
+	Stalling bool `protobuf:"varint,41,opt,name=stalling,proto3" json:"stalling,omitempty"`
 	// Set while the sender's node is short of room.
 	Shortage      *Shortage `protobuf:"bytes,31,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1038,7 +1112,7 @@ type Pulse struct {
 
 func (x *Pulse) Reset() {
 	*x = Pulse{}
-	mi := &file_wire_group_proto_msgTypes[7]
+	mi := &file_wire_group_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1124,7 @@ func (x *Pulse) String() string {
 func (*Pulse) ProtoMessage() {}
 
 func (x *Pulse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[7]
+	mi := &file_wire_group_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1137,7 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
 func (*Pulse) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{7}
+	return file_wire_group_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Pulse) GetReplica() uint64 {
@@ -1192,6 +1266,20 @@ func (x *Pulse) GetKept() uint64 {
 	return 0
 }
 
+func (x *Pulse) GetContent() bool {
+	if x != nil {
+		return x.Content
+	}
+	return false
+}
+
+func (x *Pulse) GetStalling() bool {
+	if x != nil {
+		return x.Stalling
+	}
+	return false
+}
+
 func (x *Pulse) GetShortage() *Shortage {
 	if x != nil {
 		return x.Shortage
@@ -1212,7 +1300,7 @@ type Shortage struct {
 
 func (x *Shortage) Reset() {
 	*x = Shortage{}
-	mi := &file_wire_group_proto_msgTypes[8]
+	mi := &file_wire_group_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1312,7 @@ func (x *Shortage) String() string {
 func (*Shortage) ProtoMessage() {}
 
 func (x *Shortage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[8]
+	mi := &file_wire_group_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1325,7 @@ func (x *Shortage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortage.ProtoReflect.Descriptor instead.
 func (*Shortage) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{8}
+	return file_wire_group_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Shortage) GetSite() string {
@@ -1274,7 +1362,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_wire_group_proto_msgTypes[9]
+	mi := &file_wire_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1374,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[9]
+	mi := &file_wire_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1387,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{9}
+	return file_wire_group_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ballot) GetNonce() uint64 {
@@ -1342,7 +1430,7 @@ type Pledge struct {
 
 func (x *Pledge) Reset() {
 	*x = Pledge{}
-	mi := &file_wire_group_proto_msgTypes[10]
+	mi := &file_wire_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1442,7 @@ func (x *Pledge) String() string {
 func (*Pledge) ProtoMessage() {}
 
 func (x *Pledge) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[10]
+	mi := &file_wire_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1455,7 @@ func (x *Pledge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
 func (*Pledge) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{10}
+	return file_wire_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pledge) GetNonce() uint64 {
@@ -1403,7 +1491,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_wire_group_proto_msgTypes[11]
+	mi := &file_wire_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1503,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[11]
+	mi := &file_wire_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1516,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{11}
+	return file_wire_group_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotRequest) GetView() uint64 {
@@ -1460,7 +1548,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_wire_group_proto_msgTypes[12]
+	mi := &file_wire_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1560,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[12]
+	mi := &file_wire_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1573,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{12}
+	return file_wire_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotChunk) GetView() uint64 {
@@ -1540,7 +1628,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_wire_group_proto_msgTypes[13]
+	mi := &file_wire_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1640,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[13]
+	mi := &file_wire_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1653,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{13}
+	return file_wire_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Member) GetReplica() uint64 {
@@ -1600,7 +1688,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_group_proto_msgTypes[14]
+	mi := &file_wire_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1700,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[14]
+	mi := &file_wire_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1713,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{14}
+	return file_wire_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -1691,7 +1779,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_wire_group_proto_msgTypes[15]
+	mi := &file_wire_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1791,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[15]
+	mi := &file_wire_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1804,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{15}
+	return file_wire_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Checkpoint) GetIndex() uint64 {
@@ -1773,7 +1861,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_group_proto_msgTypes[16]
+	mi := &file_wire_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1873,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[16]
+	mi := &file_wire_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1886,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{16}
+	return file_wire_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Identity) GetReplica() uint64 {
@@ -1894,7 +1982,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_wire_group_proto_msgTypes[17]
+	mi := &file_wire_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +1994,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[17]
+	mi := &file_wire_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2007,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{17}
+	return file_wire_group_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Proposal) GetOrigin() uint64 {
@@ -1998,7 +2086,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_wire_group_proto_msgTypes[18]
+	mi := &file_wire_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2098,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[18]
+	mi := &file_wire_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2111,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{18}
+	return file_wire_group_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -2116,7 +2204,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wire_group_proto_msgTypes[19]
+	mi := &file_wire_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2216,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[19]
+	mi := &file_wire_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2229,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{19}
+	return file_wire_group_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Entry) GetType() int32 {
@@ -2189,7 +2277,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_wire_group_proto_msgTypes[20]
+	mi := &file_wire_group_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2289,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[20]
+	mi := &file_wire_group_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2302,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{20}
+	return file_wire_group_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LogRecord) GetIdentity() *Identity {
@@ -2259,7 +2347,7 @@ type ReplicaStatus_Peer struct {
 
 func (x *ReplicaStatus_Peer) Reset() {
 	*x = ReplicaStatus_Peer{}
-	mi := &file_wire_group_proto_msgTypes[21]
+	mi := &file_wire_group_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2359,7 @@ func (x *ReplicaStatus_Peer) String() string {
 func (*ReplicaStatus_Peer) ProtoMessage() {}
 
 func (x *ReplicaStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[21]
+	mi := &file_wire_group_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2372,7 @@ func (x *ReplicaStatus_Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus_Peer.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus_Peer) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{6, 0}
+	return file_wire_group_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *ReplicaStatus_Peer) GetSite() string {
@@ -2319,7 +2407,7 @@ var File_wire_group_proto protoreflect.FileDescriptor
 
 const file_wire_group_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x13wire/liveness.proto\"\xab\x05\n" +
+	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x13wire/liveness.proto\"\xd9\x05\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12-\n" +
 	"\x04raft\x18\x02 \x03(\v2\x19.kestrel.wire.RaftMessageR\x04raft\x12)\n" +
@@ -2335,7 +2423,12 @@ const file_wire_group_proto_rawDesc = "" +
 	"\asilence\x18\v \x01(\v2\x15.kestrel.wire.SilenceR\asilence\x125\n" +
 	"\ttombstone\x18\f \x01(\v2\x17.kestrel.wire.TombstoneR\ttombstone\x12=\n" +
 	"\fconsignments\x18\r \x03(\v2\x19.kestrel.wire.ConsignmentR\fconsignments\x12\x1c\n" +
-	"\tunordered\x18\x0e \x01(\bR\tunordered\"\x90\x01\n" +
+	"\tunordered\x18\x0e \x01(\bR\tunordered\x12,\n" +
+	"\x05probe\x18( \x01(\v2\x16.kestrel.wire.LogProbeR\x05probe\"O\n" +
+	"\bLogProbe\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x17\n" +
+	"\asent_at\x18\x02 \x01(\x12R\x06sentAt\x12\x12\n" +
+	"\x04echo\x18\x03 \x01(\bR\x04echo\"\x90\x01\n" +
 	"\vConsignment\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x121\n" +
 	"\x06append\x18\x02 \x01(\v2\x19.kestrel.wire.RaftMessageR\x06append\x12\x1b\n" +
@@ -2414,7 +2507,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
 	"\bstanding\x18\x03 \x01(\bR\bstanding\x12\x1b\n" +
-	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\"\xb1\x04\n" +
+	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\"\xe7\x04\n" +
 	"\x05Pulse\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2437,7 +2530,9 @@ const file_wire_group_proto_rawDesc = "" +
 	"\vsaved_index\x18\x10 \x01(\x04R\n" +
 	"savedIndex\x12\x14\n" +
 	"\x05eager\x18\x11 \x01(\bR\x05eager\x12\x12\n" +
-	"\x04kept\x18\x1e \x01(\x06R\x04kept\x122\n" +
+	"\x04kept\x18\x1e \x01(\x06R\x04kept\x12\x18\n" +
+	"\acontent\x18( \x01(\bR\acontent\x12\x1a\n" +
+	"\bstalling\x18) \x01(\bR\bstalling\x122\n" +
 	"\bshortage\x18\x1f \x01(\v2\x16.kestrel.wire.ShortageR\bshortageJ\x04\b\x12\x10\x13\"\x9d\x01\n" +
 	"\bShortage\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12/\n" +
@@ -2552,70 +2647,72 @@ func file_wire_group_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_group_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_wire_group_proto_goTypes = []any{
 	(Reply_Outcome)(0),         // 0: kestrel.wire.Reply.Outcome
 	(Shortage_Disk)(0),         // 1: kestrel.wire.Shortage.Disk
 	(*Envelope)(nil),           // 2: kestrel.wire.Envelope
-	(*Consignment)(nil),        // 3: kestrel.wire.Consignment
-	(*Tombstone)(nil),          // 4: kestrel.wire.Tombstone
-	(*Request)(nil),            // 5: kestrel.wire.Request
-	(*Reply)(nil),              // 6: kestrel.wire.Reply
-	(*Wish)(nil),               // 7: kestrel.wire.Wish
-	(*ReplicaStatus)(nil),      // 8: kestrel.wire.ReplicaStatus
-	(*Pulse)(nil),              // 9: kestrel.wire.Pulse
-	(*Shortage)(nil),           // 10: kestrel.wire.Shortage
-	(*Ballot)(nil),             // 11: kestrel.wire.Ballot
-	(*Pledge)(nil),             // 12: kestrel.wire.Pledge
-	(*SnapshotRequest)(nil),    // 13: kestrel.wire.SnapshotRequest
-	(*SnapshotChunk)(nil),      // 14: kestrel.wire.SnapshotChunk
-	(*Member)(nil),             // 15: kestrel.wire.Member
-	(*Membership)(nil),         // 16: kestrel.wire.Membership
-	(*Checkpoint)(nil),         // 17: kestrel.wire.Checkpoint
-	(*Identity)(nil),           // 18: kestrel.wire.Identity
-	(*Proposal)(nil),           // 19: kestrel.wire.Proposal
-	(*RaftMessage)(nil),        // 20: kestrel.wire.RaftMessage
-	(*Entry)(nil),              // 21: kestrel.wire.Entry
-	(*LogRecord)(nil),          // 22: kestrel.wire.LogRecord
-	(*ReplicaStatus_Peer)(nil), // 23: kestrel.wire.ReplicaStatus.Peer
-	(*Digest)(nil),             // 24: kestrel.wire.Digest
-	(*Silence)(nil),            // 25: kestrel.wire.Silence
+	(*LogProbe)(nil),           // 3: kestrel.wire.LogProbe
+	(*Consignment)(nil),        // 4: kestrel.wire.Consignment
+	(*Tombstone)(nil),          // 5: kestrel.wire.Tombstone
+	(*Request)(nil),            // 6: kestrel.wire.Request
+	(*Reply)(nil),              // 7: kestrel.wire.Reply
+	(*Wish)(nil),               // 8: kestrel.wire.Wish
+	(*ReplicaStatus)(nil),      // 9: kestrel.wire.ReplicaStatus
+	(*Pulse)(nil),              // 10: kestrel.wire.Pulse
+	(*Shortage)(nil),           // 11: kestrel.wire.Shortage
+	(*Ballot)(nil),             // 12: kestrel.wire.Ballot
+	(*Pledge)(nil),             // 13: kestrel.wire.Pledge
+	(*SnapshotRequest)(nil),    // 14: kestrel.wire.SnapshotRequest
+	(*SnapshotChunk)(nil),      // 15: kestrel.wire.SnapshotChunk
+	(*Member)(nil),             // 16: kestrel.wire.Member
+	(*Membership)(nil),         // 17: kestrel.wire.Membership
+	(*Checkpoint)(nil),         // 18: kestrel.wire.Checkpoint
+	(*Identity)(nil),           // 19: kestrel.wire.Identity
+	(*Proposal)(nil),           // 20: kestrel.wire.Proposal
+	(*RaftMessage)(nil),        // 21: kestrel.wire.RaftMessage
+	(*Entry)(nil),              // 22: kestrel.wire.Entry
+	(*LogRecord)(nil),          // 23: kestrel.wire.LogRecord
+	(*ReplicaStatus_Peer)(nil), // 24: kestrel.wire.ReplicaStatus.Peer
+	(*Digest)(nil),             // 25: kestrel.wire.Digest
+	(*Silence)(nil),            // 26: kestrel.wire.Silence
 }
 var file_wire_group_proto_depIdxs = []int32{
-	20, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
-	9,  // 1: kestrel.wire.Envelope.pulse:type_name -> kestrel.wire.Pulse
-	5,  // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
-	11, // 3: kestrel.wire.Envelope.ballot:type_name -> kestrel.wire.Ballot
-	12, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
-	13, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
-	14, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
-	24, // 7: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
-	25, // 8: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
-	4,  // 9: kestrel.wire.Envelope.tombstone:type_name -> kestrel.wire.Tombstone
-	3,  // 10: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
-	20, // 11: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
-	7,  // 12: kestrel.wire.Request.wish:type_name -> kestrel.wire.Wish
-	13, // 13: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
-	0,  // 14: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
-	8,  // 15: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
-	7,  // 16: kestrel.wire.ReplicaStatus.wish:type_name -> kestrel.wire.Wish
-	23, // 17: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
-	10, // 18: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
-	10, // 19: kestrel.wire.Pulse.shortage:type_name -> kestrel.wire.Shortage
-	1,  // 20: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
-	17, // 21: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
-	15, // 22: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
-	7,  // 23: kestrel.wire.Membership.wish:type_name -> kestrel.wire.Wish
-	16, // 24: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
-	7,  // 25: kestrel.wire.Proposal.wish:type_name -> kestrel.wire.Wish
-	21, // 26: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
-	18, // 27: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
-	21, // 28: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	21, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
+	10, // 1: kestrel.wire.Envelope.pulse:type_name -> kestrel.wire.Pulse
+	6,  // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
+	12, // 3: kestrel.wire.Envelope.ballot:type_name -> kestrel.wire.Ballot
+	13, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
+	14, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
+	15, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
+	25, // 7: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
+	26, // 8: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
+	5,  // 9: kestrel.wire.Envelope.tombstone:type_name -> kestrel.wire.Tombstone
+	4,  // 10: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
+	3,  // 11: kestrel.wire.Envelope.probe:type_name -> kestrel.wire.LogProbe
+	21, // 12: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
+	8,  // 13: kestrel.wire.Request.wish:type_name -> kestrel.wire.Wish
+	14, // 14: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
+	0,  // 15: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
+	9,  // 16: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
+	8,  // 17: kestrel.wire.ReplicaStatus.wish:type_name -> kestrel.wire.Wish
+	24, // 18: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
+	11, // 19: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
+	11, // 20: kestrel.wire.Pulse.shortage:type_name -> kestrel.wire.Shortage
+	1,  // 21: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
+	18, // 22: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
+	16, // 23: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
+	8,  // 24: kestrel.wire.Membership.wish:type_name -> kestrel.wire.Wish
+	17, // 25: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
+	8,  // 26: kestrel.wire.Proposal.wish:type_name -> kestrel.wire.Wish
+	22, // 27: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
+	19, // 28: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
+	22, // 29: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_wire_group_proto_init() }
@@ -2630,7 +2727,7 @@ func file_wire_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_group_proto_rawDesc), len(file_wire_group_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

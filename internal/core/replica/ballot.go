@@ -99,7 +99,7 @@ func (r *Replica) ballotTime() time.Duration { return r.attemptTime() + 2*TickPe
 
 // willPledge is false for a peer with a better log: the attempt would only spoil that peer's own.
 func (r *Replica) willPledge(p *peer) bool {
-	return r.hears(p) && p.pulse.HearsYou && r.compareLog(p) <= 0
+	return r.hears(p) && p.pulse.HearsYou && !r.clogged(p) && r.compareLog(p) <= 0
 }
 
 func (r *Replica) tickBallot() {

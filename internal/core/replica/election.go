@@ -9,17 +9,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-const (
-	// A leader that has not been heard to have a majority for this long is replaced.
-	suspectAfter = 1100 * time.Millisecond
-	// Voters entertain a candidate a little sooner, since they did not all hear the last pulse at once.
-	heedFor = suspectAfter - 400*time.Millisecond
-	// Votes are datagrams, so a candidate repeats its requests.
-	voteRetry = 100 * time.Millisecond
-	// A leader that has committed nothing of its log for this long gives way.
-	stuckAfter = 5 * time.Second
-)
-
 // election replaces Raft's random timeouts. Every voter knows from the pulses which live voter
 // has the best log and rank, so one stands at once and the others only if it fails.
 type election struct {
@@ -60,6 +49,11 @@ func (r *Replica) Leading() bool {
 // led reports whether the replica leads, or has just heard a leader that has a majority.
 func (r *Replica) led() bool { return r.Leading() || r.now-r.election.ledAt < HeardFor }
 
+// content reports whether the replica is a follower whose leader's pulses come on time.
+func (r *Replica) content() bool {
+	return r.role != raft.StateLeader && r.now-r.election.ledAt < lateAfter
+}
+
 // heedsLeader reports whether a candidate should be ignored, so that one with a bad link cannot
 // unseat a working leader.
 func (r *Replica) heedsLeader() bool { return r.Leading() || r.now-r.election.ledAt < heedFor }
@@ -94,7 +88,7 @@ func (r *Replica) onNewTerm() {
 		e.ledAt, e.endsAt, e.lostAt = longAgo, 0, r.now+r.attemptTime()
 	}
 	for _, p := range r.peers {
-		p.pledged = 0
+		p.pledged, p.sharedTo = 0, 0
 	}
 }
 

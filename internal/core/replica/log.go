@@ -289,6 +289,7 @@ func (r *Replica) onRaft(from string, message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgAppResp:
+		sender.provenAt = r.now
 		sender.answered(r.now, message)
 	case raftpb.MsgSnap:
 		r.startFetch(from, message)

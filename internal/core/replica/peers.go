@@ -9,15 +9,6 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-const (
-	// HeardFor is how long a peer counts as heard after a pulse. It rides out two lost in a row.
-	HeardFor = 3*TickPeriod + TickPeriod/2
-	// A site outside the membership is answered for this long after it last named this one.
-	strangerFor = 5 * time.Second
-	// An empty replica that nobody has named for this long was created by a stray message.
-	abandonedAfter = time.Minute
-)
-
 // peer is what a replica knows of another site of its group.
 type peer struct {
 	site  string
@@ -32,6 +23,11 @@ type peer struct {
 	// matchedAt when that last changed.
 	matched   uint64
 	matchedAt time.Duration
+	// sharedTo is the last index that this replica has sent the peer in a silent leader's stead.
+	sharedTo uint64
+	// toldContent is what the last pulse to the peer said.
+	toldContent, clogLogged bool
+	flow
 	outbox
 	carriage
 }
@@ -48,13 +44,16 @@ func (r *Replica) peer(site string) *peer {
 func (r *Replica) addPeer(site string) *peer {
 	p := r.peer(site)
 	if p == nil && site != r.Site {
-		p = &peer{site: site, pulse: &wire.Pulse{}, heardAt: longAgo, heardRan: r.ran}
+		p = &peer{site: site, pulse: &wire.Pulse{}, heardAt: longAgo, heardRan: r.ran, flow: flow{provenAt: longAgo, probedAt: longAgo}}
 		r.peers = append(r.peers, p)
 	}
 	return p
 }
 
-func (r *Replica) hears(p *peer) bool { return r.now-p.heardAt < HeardFor }
+// hears takes a resting peer to be there for as long as the leader is.
+func (r *Replica) hears(p *peer) bool {
+	return r.now-p.heardAt < HeardFor || p.pulse.Content && r.now-p.heardAt < restPeriod+HeardFor && r.now-r.election.ledAt < HeardFor
+}
 
 // sound reports whether a voter is this replica, or exchanges pulses with it and may vote.
 func (r *Replica) sound(replica uint64, site string) bool {
@@ -62,7 +61,7 @@ func (r *Replica) sound(replica uint64, site string) bool {
 		return replica == r.identity.Replica && r.mayVote()
 	}
 	p := r.peer(site)
-	return p != nil && r.hears(p) && p.pulse.HearsYou && p.pulse.Standing && p.pulse.Replica == replica
+	return p != nil && r.hears(p) && p.pulse.HearsYou && p.pulse.Standing && p.pulse.Replica == replica && !r.clogged(p)
 }
 
 func (r *Replica) inTouch() bool { return r.hasState() && r.membership.majority(r.sound) }
@@ -84,6 +83,7 @@ func (r *Replica) onPulse(from string, pulse *wire.Pulse) {
 	// The answer to a peer that has just appeared, or that does not hear this replica, goes at once.
 	p.pulseDue = p.pulseDue || !r.hears(p)
 	p.pulse, p.heardAt, p.heardRan = pulse, r.now, r.ran
+	r.probe(p)
 	if pulse.Leading && pulse.Term >= r.identity.Term {
 		r.election.heardLeader(r.now, from)
 	}
@@ -132,7 +132,9 @@ func (r *Replica) pulseFor(p *peer) *wire.Pulse {
 		Standing: r.mayVote(), Leading: r.Leading(), Led: r.led() || r.redeeming(), InTouch: r.inTouch() && !r.resigned,
 		HearsYou: r.hears(p), HasState: r.remembers(), NamesYou: r.membership.names(p.site), Eager: r.now < r.queries.eagerUntil,
 		Shortage: r.footprint.Shortage,
+		Content: r.content(), Stalling: r.role == raft.StateLeader && !r.flowsWithin(stallingAfter),
 	}
+	p.toldContent = pulse.Content
 	if !r.hasState() {
 		// A dismissed site may be the last to know that the change which dismissed it was committed.
 		pulse.SavedTerm, pulse.SavedIndex = r.Tombstone.GetTerm(), r.Tombstone.GetIndex()
@@ -159,7 +161,11 @@ func (r *Replica) tickPeers() {
 	})
 	for _, p := range r.peers {
 		// A pulse that rode on a recent heartbeat's answer will do.
-		p.pulseDue = p.pulseDue || r.now-p.pulsedAt > TickPeriod*3/4
+		pause := TickPeriod * 3 / 4
+		if r.content() && p.pulse.Content && p.toldContent && r.now-p.soundSince > restPeriod {
+			pause = restPeriod - TickPeriod
+		}
+		p.pulseDue = p.pulseDue || r.now-p.pulsedAt > pause || p.toldContent != r.content()
 	}
 	if !r.hasState() && len(r.peers) == 0 && r.ran > abandonedAfter && r.snapshots.fetch == nil {
 		r.dismissed = true

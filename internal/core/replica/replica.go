@@ -14,11 +14,6 @@ import (
 )
 
 const (
-	// TickPeriod is how often a replica pulses its peers and looks at its timeouts.
-	TickPeriod = 200 * time.Millisecond
-	// A replica whose oldest write is this late withdraws until its disk catches up.
-	stallAfter = 2 * time.Second
-
 	defaultCheckpointBytes = 8 << 20
 	defaultChunkBytes      = 2 << 20
 	maxAppendBytes         = 512 << 10
@@ -235,6 +230,8 @@ func (r *Replica) Receive(from string, envelope *wire.Envelope) {
 		r.onConsignment(from, order)
 	}
 	switch {
+	case envelope.Probe != nil:
+		r.onProbe(from, envelope.Probe)
 	case envelope.Request != nil:
 		r.onRequest(from, envelope.Request)
 	case envelope.Ballot != nil:
@@ -259,11 +256,12 @@ func (r *Replica) Receive(from string, envelope *wire.Envelope) {
 func (r *Replica) Advance() time.Duration {
 	r.carry()
 	r.takeEarly()
-	if r.now >= r.lastTick+TickPeriod {
+	if r.tickDue() {
 		// A leader that has just been deposed must know it before it steers.
 		r.drainWithin(r.turnBytes())
 		r.tick()
 	}
+	r.shareTail()
 	next := r.driveElection()
 	r.drainWithin(r.turnBytes())
 	next = min(next, r.propose())
@@ -277,13 +275,27 @@ func (r *Replica) Advance() time.Duration {
 	if r.applying.spent = 0; len(r.applying.batches) > 0 {
 		next = r.now
 	}
-	return min(next, r.flush(), r.lastTick+TickPeriod)
+	return min(next, r.flush(), r.nextTick())
+}
+
+// tickDue lets a follower tick as its leader's pulse comes, which saves it a wake-up and a datagram.
+func (r *Replica) tickDue() bool {
+	return r.now >= r.nextTick() || r.content() && r.election.ledAt == r.now && r.now-r.lastTick > TickPeriod*3/4
+}
+
+func (r *Replica) nextTick() time.Duration {
+	if e := &r.election; r.role != raft.StateLeader && r.lastTick < e.ledAt+lateAfter {
+		return min(e.ledAt+lateAfter, r.lastTick+2*TickPeriod)
+	}
+	return r.lastTick + TickPeriod
 }
 
 func (r *Replica) tick() {
 	r.ran += min(r.now-r.lastTick, 2*TickPeriod)
 	r.lastTick = r.now
 	r.tickPeers()
+	r.watchFlows()
+	r.noteClogs()
 	if r.role == raft.StateLeader {
 		// Only the leader ticks Raft, for its heartbeats. Elections follow the pulses instead.
 		r.node.Tick()

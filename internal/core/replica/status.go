@@ -24,7 +24,7 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 	for _, site := range sites {
 		seat := m.seat(site)
 		described := &wire.ReplicaStatus_Peer{Site: site, Voter: seat != 0, Standing: seat != 0 && r.sound(seat, site) && !m.joining(seat)}
-		if p := r.peer(site); p != nil {
+		if p := r.peer(site); p != nil && (!p.pulse.Content || !r.hears(p)) {
 			described.SilentMs = uint64((r.ran - p.heardRan).Milliseconds())
 		}
 		status.Peers = append(status.Peers, described)
@@ -80,5 +80,5 @@ func (r *Replica) LastIndex() uint64 {
 // majority without a newcomer meets every earlier majority.
 func (r *Replica) Shifted() uint64 { return r.shiftedAt }
 
-// NextTick is a time at which the replica will run in any case.
-func (r *Replica) NextTick() time.Duration { return r.lastTick + TickPeriod }
+// TickedAt is the time of the replica's last tick. The next comes within two periods.
+func (r *Replica) TickedAt() time.Duration { return r.lastTick }

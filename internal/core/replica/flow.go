@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// flow is whether the log's connection to a peer carries anything. Pulses are datagrams, and can pass
+// where it does not. A leader always watches its flows; the others do so while they may need a new one.
+type flow struct {
+	watched bool
+	// provenAt is a time at which the connection is known to have worked both ways.
+	provenAt, probedAt time.Duration
+}
+
+func (r *Replica) clogged(p *peer) bool { return p.watched && r.now-p.provenAt > cloggedAfter }
+
+// Stalled is for how long a leader has not been able to show that it can commit.
+func (r *Replica) Stalled() time.Duration {
+	stalled := cloggedAfter
+	for _, p := range r.peers {
+		if age := r.now - p.provenAt; age < stalled && r.flowsWithin(age) {
+			stalled = age
+		}
+	}
+	if r.flowsWithin(0) {
+		return 0
+	}
+	return stalled
+}
+
+func (r *Replica) flowsWithin(age time.Duration) bool {
+	return r.Majority(func(site string) bool {
+		p := r.peer(site)
+		return p == nil || r.now-p.provenAt <= age
+	})
+}
+
+// watchFlows probes the connections that have been idle.
+func (r *Replica) watchFlows() {
+	leader := r.peer(r.election.leaderSite)
+	needed := r.role == raft.StateLeader || r.now-r.election.ledAt > missedAfter || leader != nil && leader.pulse.Stalling
+	for _, p := range r.peers {
+		switch {
+		case needed && !p.watched:
+			p.watched, p.provenAt = true, max(p.provenAt, r.now-cloggedAfter+firstProbeTime)
+		case !needed && r.now-p.provenAt < probeEvery:
+			p.watched = false
+		}
+		r.probe(p)
+	}
+}
+
+func (r *Replica) probe(p *peer) {
+	if p.watched && r.hears(p) && r.now-max(p.provenAt, p.probedAt) >= probeEvery {
+		p.probedAt = r.now
+		r.send(p.site, PathLog, &wire.Envelope{Probe: &wire.LogProbe{Origin: r.origin, SentAt: int64(r.now)}})
+	}
+}
+
+func (r *Replica) onProbe(from string, probe *wire.LogProbe) {
+	if !probe.Echo {
+		probe.Echo = true
+		r.send(from, PathLog, &wire.Envelope{Probe: probe})
+	} else if p := r.peer(from); p != nil && probe.Origin == r.origin {
+		p.provenAt = max(p.provenAt, time.Duration(probe.SentAt))
+	}
+}
+
+// noteClogs logs each peer that is heard and yet cannot be reached, since nothing else would show why.
+func (r *Replica) noteClogs() {
+	for _, p := range r.peers {
+		if !r.clogged(p) {
+			p.clogLogged = false
+		} else if !p.clogLogged && r.hears(p) && p.pulse.HearsYou && r.now-p.soundSince > cloggedAfter {
+			p.clogLogged = true
+			r.Logger.Warn("datagrams pass but TCP does not, or only late; check firewalls and the path's MTU", "peer", p.site)
+		}
+	}
+}

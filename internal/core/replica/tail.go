@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// maxTailBytes bounds what one survivor sends another at a time.
+const maxTailBytes = 4 * maxAppendBytes
+
+// shareTail evens out the logs of a silent leader's followers while they wait to replace it. The one
+// nearest to that leader has the longest, and would otherwise win whatever its rank.
+//
+// A log that ends in the present term is a prefix of the leader's, so this sends only what the leader could have.
+func (r *Replica) shareTail() {
+	term, last := r.log.last()
+	silence := r.now - r.election.ledAt
+	if r.role != raft.StateFollower || r.leader == 0 || term != r.identity.Term || silence < missedAfter || silence > suspectAfter {
+		return
+	}
+	survivor := func(p *peer) bool {
+		return p.site != r.election.leaderSite && p.heardAt > r.election.ledAt+TickPeriod && p.pulse.Term == term &&
+			r.membership.votes(p.pulse.Replica) && r.sound(p.pulse.Replica, p.site)
+	}
+	if slices.ContainsFunc(r.peers, func(p *peer) bool { return survivor(p) && r.precedes(p) }) {
+		return
+	}
+	for _, p := range r.peers {
+		from := p.pulse.LastIndex
+		if own, err := r.log.Term(from); err != nil || own != p.pulse.LastTerm || from >= last || from < p.sharedTo || !survivor(p) {
+			continue
+		}
+		if entries, err := r.log.Entries(from+1, last+1, maxTailBytes); err == nil {
+			p.sharedTo = from + uint64(len(entries))
+			r.send(p.site, PathLog, &wire.Envelope{Raft: messagesToWire([]*raftpb.Message{{
+				Type: raftpb.MsgApp.Enum(), From: new(r.leader), To: new(p.pulse.Replica), Term: &term,
+				LogTerm: new(p.pulse.LastTerm), Index: &from, Entries: entries, Commit: new(r.identity.Commit),
+			}})})
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package replica
+
+import "time"
+
+// The durations by which replicas judge each other. TestTimings holds the inequalities between them.
+const (
+	// TickPeriod is how often a replica pulses its peers and looks at its timeouts.
+	TickPeriod = 200 * time.Millisecond
+	// HeardFor is how long a peer counts as heard after a pulse. It rides out two lost in a row.
+	HeardFor = 3*TickPeriod + TickPeriod/2
+	// Followers that hear their leader pulse each other only this often. They stop resting when its
+	// pulse is late, and prepare to replace it when it has missed two.
+	restPeriod  = 2 * time.Second
+	lateAfter   = TickPeriod + TickPeriod/2
+	missedAfter = 2*TickPeriod + TickPeriod/4
+	// A leader that has not been heard to have a majority for this long is replaced.
+	suspectAfter = 1100 * time.Millisecond
+	// Voters entertain a candidate a little sooner, since they did not all hear the last pulse at once.
+	heedFor = suspectAfter - 2*TickPeriod
+	// Votes are datagrams, so a candidate repeats its requests.
+	voteRetry = 100 * time.Millisecond
+
+	// An idle connection of the log is probed this often. One that has carried nothing for
+	// stallingAfter makes a leader warn its followers, and for cloggedAfter its peer does not count.
+	probeEvery    = time.Second
+	stallingAfter = 2 * time.Second
+	cloggedAfter  = 3500 * time.Millisecond
+	// firstProbeTime is how long a connection that was not being watched has to show that it works.
+	firstProbeTime = 2 * time.Second
+	// A replica whose oldest write is this late withdraws until its disk catches up.
+	stallAfter = 2 * time.Second
+	// A leader that has committed nothing of its log for this long gives way.
+	stuckAfter = 5 * time.Second
+
+	// A site outside the membership is answered for this long after it last named this one.
+	strangerFor = 5 * time.Second
+	// An empty replica that nobody has named for this long was created by a stray message.
+	abandonedAfter = time.Minute
+)
