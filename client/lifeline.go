@@ -158,19 +158,19 @@ func (s *Session) attachment(cell, id uint64) *attachment {
 	return a
 }
 
-// confirm applies a cell's word, and reports whether it acknowledges a newer renewal.
-func (s *Session) confirm(c *kestrelv1.Confirmation) bool {
+// confirm applies a cell's word.
+func (s *Session) confirm(c *kestrelv1.Confirmation) {
 	a := s.attachment(c.Cell, c.Attachment)
 	if a == nil {
-		return false
+		return
 	}
 	if c.Ended {
 		a.ended = true
 		a.cut()
-		return false
+		return
 	}
 	if c.Sequence <= a.confirmed {
-		return false
+		return
 	}
 	a.confirmed = c.Sequence
 	if uint64(len(a.held)) == rememberedRenewals {
@@ -178,7 +178,6 @@ func (s *Session) confirm(c *kestrelv1.Confirmation) bool {
 	}
 	a.held = append(a.held, c)
 	a.advance(a.position)
-	return true
 }
 
 // advance moves the position, and counts the confirmations that waited for it.

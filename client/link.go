@@ -25,7 +25,7 @@ type link struct {
 	node      *node
 	life      context.Context
 	stop      context.CancelFunc
-	keepAlive grpc.BidiStreamingClient[kestrelv1.RenewRequest, kestrelv1.RenewResponse]
+	keepAlive keepAliveStream
 	events    grpc.ServerStreamingClient[kestrelv1.EventsResponse]
 	operate   grpc.BidiStreamingClient[kestrelv1.OperateRequest, kestrelv1.OperateResponse]
 	// wake tells the sender that there are operations, or that the link is no longer current.
@@ -37,9 +37,7 @@ type link struct {
 	// drafts belongs to the sender, and holds the writes of its next message.
 	drafts []draft
 
-	// The renewals sent since the node last said anything, and since it last confirmed one. They
-	// are guarded by the session's lock.
-	unanswered, unconfirmed int
+	renewing
 }
 
 // connect opens the session on a node, with all that it knows of its cells. The context bounds only
@@ -47,6 +45,7 @@ type link struct {
 func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 	l := &link{node: n, wake: make(chan struct{}, 1), moveTo: make(chan []string, 1)}
 	l.later = time.AfterFunc(0, l.signal)
+	l.due = time.NewTimer(limits.RenewalPeriod)
 	l.life, l.stop = context.WithCancel(s.life)
 	ctx, cancel := context.WithTimeout(ctx, 2*connectPatience)
 	defer cancel()
@@ -68,7 +67,9 @@ func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 		return nil, err
 	}
 	s.mu.Lock()
-	s.site = opened.Site
+	if s.site = opened.Site; n.addr == s.client.listed[0] {
+		s.neighbours = opened.Neighbours
+	}
 	s.unlock()
 	if l.keepAlive, err = kestrelv1.NewOwnershipClient(n.control).KeepAlive(l.life, grpc.WaitForReady(true), codec); err != nil {
 		return nil, err
@@ -142,39 +143,7 @@ func (s *Session) serve(l *link) (moveTo []string) {
 	if l.node.addr != s.client.listed[0] {
 		go s.awaitFirstNode(l.life, recovered)
 	}
-	ticker := time.NewTicker(limits.RenewalPeriod)
-	defer ticker.Stop()
-	for first := true; ; first = false {
-		sequence, failing := s.nextRenewal(l)
-		if failing && (len(s.client.listed) > 1 || l.node.addr != s.client.listed[0]) {
-			s.client.leave(l.node)
-			return nil
-		}
-		request := &kestrelv1.RenewRequest{Sequence: sequence}
-		if first {
-			request.Session = s.token
-		}
-		if l.keepAlive.Send(request) != nil {
-			return nil
-		}
-		select {
-		case <-ticker.C:
-		case addrs := <-l.moveTo:
-			s.client.leave(l.node)
-			return addrs
-		case n := <-recovered:
-			s.client.mu.Lock()
-			s.client.current = n
-			s.client.mu.Unlock()
-			return []string{n.addr}
-		case <-l.life.Done():
-			// A node that fails every link at once must not make the session spin.
-			if first {
-				sleep.For(s.life, redialPause)
-			}
-			return nil
-		}
-	}
+	return s.keepAlive(l, recovered)
 }
 
 // awaitFirstNode says when the first listed node serves again. A session that stayed away would
@@ -211,35 +180,6 @@ func (s *Session) servedBy(ctx context.Context, n *node) bool {
 	return err == nil
 }
 
-// reconnect returns a new link, or nil once the session is over.
-func (s *Session) reconnect(moveTo []string) *link {
-	// The user's own list comes before a node's advice, and is all that is left if that fails.
-	if len(s.client.listed) > 1 {
-		moveTo = nil
-	}
-	for _, addr := range moveTo {
-		if n, err := s.client.node(addr); err == nil && ready(s.life, n.data) {
-			if l, err := s.connect(s.life, n); err == nil {
-				s.client.mu.Lock()
-				s.client.current = n
-				s.client.mu.Unlock()
-				return l
-			}
-		}
-	}
-	for {
-		if n, err := s.client.reach(s.life); err == nil {
-			if l, err := s.connect(s.life, n); err == nil {
-				return l
-			}
-			s.client.leave(n)
-		}
-		if !sleep.For(s.life, redialPause) {
-			return nil
-		}
-	}
-}
-
 func (l *link) signal() {
 	select {
 	case l.wake <- struct{}{}:
@@ -274,39 +214,4 @@ func (s *Session) readEvents(l *link) {
 			l.stop()
 		}
 	})
-}
-
-func (s *Session) readConfirmations(l *link) {
-	follow(s, l, l.keepAlive.Recv, func(response *kestrelv1.RenewResponse) {
-		l.unanswered = 0
-		for _, confirmation := range response.Confirmations {
-			if s.confirm(confirmation) {
-				l.unconfirmed = 0
-			}
-		}
-		select {
-		case <-s.standingBy:
-		default:
-			if response.StandingBy {
-				close(s.standingBy)
-			}
-		}
-		if len(response.MoveTo) > 0 && len(l.moveTo) == 0 {
-			l.moveTo <- response.MoveTo
-		}
-	})
-}
-
-// nextRenewal numbers a renewal that is about to be sent, and says whether the node has been of no
-// use for so long that another should get its chance before the TTL runs out.
-func (s *Session) nextRenewal(l *link) (sequence uint64, failing bool) {
-	s.mu.Lock()
-	defer s.unlock()
-	l.unanswered++
-	l.unconfirmed++
-	if len(s.leases)+len(s.claims) == 0 {
-		l.unconfirmed = 0
-	}
-	patience := max(3, int(s.controller.TTL/2/limits.RenewalPeriod))
-	return s.renewals.next(time.Now()), max(l.unanswered, l.unconfirmed) > patience
 }

@@ -176,3 +176,9 @@ func connectionError(conn *grpc.ClientConn) string {
 	}
 	return "no answer"
 }
+
+// connected reports whether a connection is ready now, and otherwise has it made.
+func connected(conn *grpc.ClientConn) bool {
+	conn.Connect()
+	return conn.GetState() == connectivity.Ready
+}

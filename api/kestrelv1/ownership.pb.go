@@ -382,7 +382,7 @@ type OpenSessionRequest struct {
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Empty for this node's site. When carrying a session, the site that it was first given.
 	Site string `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
-	// How long the session may stay silent. Zero is the default, 1,700.
+	// How long the session may stay silent. Zero is the default, 1,550.
 	TtlMs uint32 `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// The pool that inherits this session's records.
 	Pool string `protobuf:"bytes,5,opt,name=pool,proto3" json:"pool,omitempty"`
@@ -395,7 +395,10 @@ type OpenSessionRequest struct {
 	// When carrying a session: the homes for which it saw MOVING and not yet MOVED.
 	MovingHomes []string `protobuf:"bytes,9,rep,name=moving_homes,json=movingHomes,proto3" json:"moving_homes,omitempty"`
 	// When carrying a session: whether it has been drained.
-	Draining      bool `protobuf:"varint,10,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining bool `protobuf:"varint,10,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The session stays with its own node, which is late, and is only renewed here. That keeps it alive
+	// for about two seconds past that node's last renewal. Opening it here again without this carries it here.
+	Guest         bool `protobuf:"varint,11,opt,name=guest,proto3" json:"guest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -500,14 +503,23 @@ func (x *OpenSessionRequest) GetDraining() bool {
 	return false
 }
 
+func (x *OpenSessionRequest) GetGuest() bool {
+	if x != nil {
+		return x.Guest
+	}
+	return false
+}
+
 type OpenSessionResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Session         string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	Site            string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
 	TtlMs           uint32                 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	RenewalPeriodMs uint32                 `protobuf:"varint,4,opt,name=renewal_period_ms,json=renewalPeriodMs,proto3" json:"renewal_period_ms,omitempty"`
-	// Addresses of other nodes of this region, to which the session can go if this one dies.
-	Alternatives  []string `protobuf:"bytes,5,rep,name=alternatives,proto3" json:"alternatives,omitempty"`
+	// Addresses of other nodes, to which the session can go if this one dies.
+	Alternatives []string `protobuf:"bytes,5,rep,name=alternatives,proto3" json:"alternatives,omitempty"`
+	// Those of the alternatives that are near enough to renew through while this node is late.
+	Neighbours    []string `protobuf:"bytes,6,rep,name=neighbours,proto3" json:"neighbours,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +589,13 @@ func (x *OpenSessionResponse) GetAlternatives() []string {
 	return nil
 }
 
+func (x *OpenSessionResponse) GetNeighbours() []string {
+	if x != nil {
+		return x.Neighbours
+	}
+	return nil
+}
+
 type RenewRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// On a stream, only the first message needs it.
@@ -638,8 +657,11 @@ type RenewResponse struct {
 	// in flight here finish, and then close the streams.
 	MoveTo []string `protobuf:"bytes,2,rep,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`
 	// The number of cells with which the session stands by, and whether that is all it means to.
-	StandbyCells  uint32 `protobuf:"varint,3,opt,name=standby_cells,json=standbyCells,proto3" json:"standby_cells,omitempty"`
-	StandingBy    bool   `protobuf:"varint,4,opt,name=standing_by,json=standingBy,proto3" json:"standing_by,omitempty"`
+	StandbyCells uint32 `protobuf:"varint,3,opt,name=standby_cells,json=standbyCells,proto3" json:"standby_cells,omitempty"`
+	StandingBy   bool   `protobuf:"varint,4,opt,name=standing_by,json=standingBy,proto3" json:"standing_by,omitempty"`
+	// The best time for the next renewal, from now. It then waits nowhere on its way, and so extends
+	// the deadline by up to a period more.
+	NextRenewalUs uint32 `protobuf:"varint,5,opt,name=next_renewal_us,json=nextRenewalUs,proto3" json:"next_renewal_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +722,13 @@ func (x *RenewResponse) GetStandingBy() bool {
 		return x.StandingBy
 	}
 	return false
+}
+
+func (x *RenewResponse) GetNextRenewalUs() uint32 {
+	if x != nil {
+		return x.NextRenewalUs
+	}
+	return 0
 }
 
 // Confirmation is what a majority of one cell said of the session.
@@ -3488,7 +3517,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\n" +
 	"attachment\x18\x02 \x01(\x04R\n" +
 	"attachment\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xa6\x02\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xbc\x02\n" +
 	"\x12OpenSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -3500,22 +3529,27 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\acursors\x18\b \x03(\v2\x12.kestrel.v1.CursorR\acursors\x12!\n" +
 	"\fmoving_homes\x18\t \x03(\tR\vmovingHomes\x12\x1a\n" +
 	"\bdraining\x18\n" +
-	" \x01(\bR\bdraining\"\xaa\x01\n" +
+	" \x01(\bR\bdraining\x12\x14\n" +
+	"\x05guest\x18\v \x01(\bR\x05guest\"\xca\x01\n" +
 	"\x13OpenSessionResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x15\n" +
 	"\x06ttl_ms\x18\x03 \x01(\rR\x05ttlMs\x12*\n" +
 	"\x11renewal_period_ms\x18\x04 \x01(\rR\x0frenewalPeriodMs\x12\"\n" +
-	"\falternatives\x18\x05 \x03(\tR\falternatives\"D\n" +
+	"\falternatives\x18\x05 \x03(\tR\falternatives\x12\x1e\n" +
+	"\n" +
+	"neighbours\x18\x06 \x03(\tR\n" +
+	"neighbours\"D\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xae\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xd6\x01\n" +
 	"\rRenewResponse\x12>\n" +
 	"\rconfirmations\x18\x01 \x03(\v2\x18.kestrel.v1.ConfirmationR\rconfirmations\x12\x17\n" +
 	"\amove_to\x18\x02 \x03(\tR\x06moveTo\x12#\n" +
 	"\rstandby_cells\x18\x03 \x01(\rR\fstandbyCells\x12\x1f\n" +
 	"\vstanding_by\x18\x04 \x01(\bR\n" +
-	"standingBy\"\x8e\x01\n" +
+	"standingBy\x12&\n" +
+	"\x0fnext_renewal_us\x18\x05 \x01(\rR\rnextRenewalUs\"\x8e\x01\n" +
 	"\fConfirmation\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x1e\n" +
 	"\n" +

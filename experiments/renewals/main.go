@@ -11,7 +11,7 @@ import (
 )
 
 func main() {
-	shape := livenesstest.Shape{Seed: 1, Age: 1_000_000}
+	shape := livenesstest.Shape{Seed: 1, Holds: true, Age: 1_000_000}
 	flag.IntVar(&shape.Sites, "sites", 200, "sites in each of the three regions")
 	flag.IntVar(&shape.Cells, "cells", 0, "cells in each region (default one for 20 sites)")
 	flag.IntVar(&shape.Pushes, "pushes", 0, "grants that each cell pushes in a second")
@@ -19,7 +19,7 @@ func main() {
 	flag.Float64Var(&shape.NearLoss, "near-loss", 0, "share of datagrams lost within a region")
 	flag.BoolVar(&shape.Direct, "direct", false, "have each site send to the voters itself")
 	flag.BoolVar(&shape.Sharded, "sharded", false, "have collectors send to the voters themselves")
-	flag.Float64Var(&shape.Old, "old", 0, "share of nodes that use one pair of relays for the region, as 0.2.0 did")
+	flag.BoolVar(&shape.OffBeat, "off-beat", false, "have controllers renew at moments of their own")
 	period := flag.Duration("for", 10*time.Second, "virtual time to count")
 	fleets := flag.Int("timing", 0, "instead of counting, time the renewals of this many fleets")
 	flag.Parse()
@@ -41,7 +41,7 @@ func traffic(shape livenesstest.Shape, period time.Duration) {
 	for i, name := range []string{"tidy", "scattered"} {
 		shape.Scattered = i == 1
 		fleet := livenesstest.New(shape)
-		fleet.Run(3 * time.Second)
+		fleet.Run(8 * time.Second)
 		fleet.Run(period)
 		var datagrams int
 		var busiest, busiestRelay time.Duration

@@ -39,7 +39,7 @@ func newWatch(fleet *livenesstest.Fleet) *watch {
 	w := &watch{into: &samples{}, heardAt: map[hearing]time.Duration{}}
 	fleet.Heard = func(_ *livenesstest.Site, cell group.ID, voter *liveness.Voter) {
 		fleet.Cell(cell).Sessions(func(session lease.Session) bool {
-			if key := (hearing{voter, session.ID}); voter.HeardWithin(session, 0) {
+			if key := (hearing{voter, session.ID}); voter.HeardWithin(session.ID, 0) {
 				w.into.silence, w.heardAt[key] = append(w.into.silence, fleet.Now-w.heardAt[key]), fleet.Now
 			}
 			return true
@@ -99,7 +99,7 @@ func timing(shape livenesstest.Shape, fleets int) {
 				fleet.Named(name).Restart()
 			}
 		}
-		fleet.Run(4 * time.Second)
+		fleet.Run(8 * time.Second)
 		fault(&calm, func(bool) {})
 		fault(&split, func(on bool) { fleet.Split = on })
 		fault(&blip, cut)

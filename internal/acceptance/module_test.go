@@ -50,7 +50,7 @@ func TestAnOutsideModuleCompilesNothingOfTheServer(t *testing.T) {
 	packages := strings.Fields(outsideModule(t)("list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".", "example.com/kestrel/fence"))
 	require.Contains(t, packages, "example.com/kestrel/client")
 	allowed := regexp.MustCompile(`^(outside\.example/|google\.golang\.org/|golang\.org/x/|github\.com/(planetscale/vtprotobuf|google/renameio)/` +
-		`|example\.com/kestrel/(client|fence|api/.*|internal/(limits|auth|buffers|pki|sleep|socket|search/(clock|table|handover)))$)`)
+		`|example\.com/kestrel/(client|fence|api/.*|internal/(shared/.*|net/(auth|pki|socket)))$)`)
 	for _, name := range packages {
 		assert.Regexp(t, allowed, name)
 	}

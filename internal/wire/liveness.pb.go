@@ -26,22 +26,22 @@ const (
 // RenewalMessage is the payload of every datagram for a renewer, a collector or a relay.
 type RenewalMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// From a site or a collector to a relay, or with a lane from a site to a collector.
+	// From a site or a collector to a relay, or with collect from a site to a collector.
 	Renewals []*Renewal `protobuf:"bytes,1,rep,name=renewals,proto3" json:"renewals,omitempty"`
-	// 1 or 2: which relay of each pair the renewals are for. A node that does not know this field
-	// relays them itself.
-	Lane uint32 `protobuf:"varint,8,opt,name=lane,proto3" json:"lane,omitempty"`
+	Collect  bool       `protobuf:"varint,11,opt,name=collect,proto3" json:"collect,omitempty"`
 	// From a site to a relay that asked, or from a voter whose digest named an old membership.
 	Voters []*CellVoters `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
 	// An answer to renewals. A collector marks its own, which are not passed on again.
-	FromRelay     bool            `protobuf:"varint,3,opt,name=from_relay,json=fromRelay,proto3" json:"from_relay,omitempty"`
-	Collected     bool            `protobuf:"varint,9,opt,name=collected,proto3" json:"collected,omitempty"`
+	FromRelay bool `protobuf:"varint,3,opt,name=from_relay,json=fromRelay,proto3" json:"from_relay,omitempty"`
+	Collected bool `protobuf:"varint,9,opt,name=collected,proto3" json:"collected,omitempty"`
+	// In an answer: how long after the renewals came the sender next passes any on.
+	WaitUs        uint32          `protobuf:"varint,12,opt,name=wait_us,json=waitUs,proto3" json:"wait_us,omitempty"`
 	Confirmations []*Confirmation `protobuf:"bytes,4,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
 	UnknownCells  []uint64        `protobuf:"varint,5,rep,packed,name=unknown_cells,json=unknownCells,proto3" json:"unknown_cells,omitempty"`
 	Briefs        []*Brief        `protobuf:"bytes,7,rep,name=briefs,proto3" json:"briefs,omitempty"`
 	// From a voter to whoever sent it a digest.
 	Ack *DigestAck `protobuf:"bytes,6,opt,name=ack,proto3" json:"ack,omitempty"`
-	// From the first relay of a pair to the second: it has just sent its digests.
+	// From a region's first relay to the others: it has just sent its digests.
 	Beat          bool `protobuf:"varint,10,opt,name=beat,proto3" json:"beat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -84,11 +84,11 @@ func (x *RenewalMessage) GetRenewals() []*Renewal {
 	return nil
 }
 
-func (x *RenewalMessage) GetLane() uint32 {
+func (x *RenewalMessage) GetCollect() bool {
 	if x != nil {
-		return x.Lane
+		return x.Collect
 	}
-	return 0
+	return false
 }
 
 func (x *RenewalMessage) GetVoters() []*CellVoters {
@@ -110,6 +110,13 @@ func (x *RenewalMessage) GetCollected() bool {
 		return x.Collected
 	}
 	return false
+}
+
+func (x *RenewalMessage) GetWaitUs() uint32 {
+	if x != nil {
+		return x.WaitUs
+	}
+	return 0
 }
 
 func (x *RenewalMessage) GetConfirmations() []*Confirmation {
@@ -147,7 +154,7 @@ func (x *RenewalMessage) GetBeat() bool {
 	return false
 }
 
-// Renewal renews a session with some cells of one block, which is 64 consecutive cell IDs.
+// Renewal renews a session with some cells of one block, which is a run of consecutive cell IDs.
 type Renewal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Session  uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -155,12 +162,12 @@ type Renewal struct {
 	Block    uint64                 `protobuf:"varint,5,opt,name=block,proto3" json:"block,omitempty"`
 	// One bit for each cell.
 	Cells uint64 `protobuf:"varint,6,opt,name=cells,proto3" json:"cells,omitempty"`
-	// Those of the cells that get a probe instead, which resets no timer.
-	Probed uint64 `protobuf:"varint,7,opt,name=probed,proto3" json:"probed,omitempty"`
+	// Those of the cells with which the site has not lately exchanged messages in good time.
+	Unproven uint64 `protobuf:"varint,7,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	// The hash of the session's standings in the cells, as the site knows them.
 	Known uint64 `protobuf:"fixed64,8,opt,name=known,proto3" json:"known,omitempty"`
-	// The site needs no answer, since it gets them on its other lane.
-	Quiet         bool `protobuf:"varint,9,opt,name=quiet,proto3" json:"quiet,omitempty"`
+	// A confirmation is late, so the renewal takes a second way, and waits for no beat.
+	Late          bool `protobuf:"varint,10,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,9 +230,9 @@ func (x *Renewal) GetCells() uint64 {
 	return 0
 }
 
-func (x *Renewal) GetProbed() uint64 {
+func (x *Renewal) GetUnproven() uint64 {
 	if x != nil {
-		return x.Probed
+		return x.Unproven
 	}
 	return 0
 }
@@ -237,9 +244,9 @@ func (x *Renewal) GetKnown() uint64 {
 	return 0
 }
 
-func (x *Renewal) GetQuiet() bool {
+func (x *Renewal) GetLate() bool {
 	if x != nil {
-		return x.Quiet
+		return x.Late
 	}
 	return false
 }
@@ -382,7 +389,7 @@ func (x *CellVoters) GetVoters() []string {
 	return nil
 }
 
-// Digest carries renewals to one voter. A sequence of zero is a probe.
+// Digest carries renewals to one voter. Sessions, sequences and unproven run in parallel.
 type Digest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MembersIndex  uint64                 `protobuf:"varint,1,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
@@ -390,6 +397,7 @@ type Digest struct {
 	Sequences     []uint64               `protobuf:"varint,3,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
 	Relayed       bool                   `protobuf:"varint,4,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	Calls         []*RollCall            `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
+	Unproven      []bool                 `protobuf:"varint,6,rep,packed,name=unproven,proto3" json:"unproven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +463,13 @@ func (x *Digest) GetRelayed() bool {
 func (x *Digest) GetCalls() []*RollCall {
 	if x != nil {
 		return x.Calls
+	}
+	return nil
+}
+
+func (x *Digest) GetUnproven() []bool {
+	if x != nil {
+		return x.Unproven
 	}
 	return nil
 }
@@ -678,13 +693,14 @@ type DigestAck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	// Only acknowledgements under one view add up; quorum says how many it takes.
-	View     uint64   `protobuf:"varint,2,opt,name=view,proto3" json:"view,omitempty"`
-	Quorum   uint32   `protobuf:"varint,3,opt,name=quorum,proto3" json:"quorum,omitempty"`
-	Applied  uint64   `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
-	Relayed  bool     `protobuf:"varint,5,opt,name=relayed,proto3" json:"relayed,omitempty"`
-	Sessions []uint64 `protobuf:"fixed64,6,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
-	// Zero answers a probe.
+	View      uint64   `protobuf:"varint,2,opt,name=view,proto3" json:"view,omitempty"`
+	Quorum    uint32   `protobuf:"varint,3,opt,name=quorum,proto3" json:"quorum,omitempty"`
+	Applied   uint64   `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	Relayed   bool     `protobuf:"varint,5,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	Sessions  []uint64 `protobuf:"fixed64,6,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
 	Sequences []uint64 `protobuf:"varint,7,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	// An echo says only that the renewal arrived, and vouches for nothing.
+	Echoes []bool `protobuf:"varint,12,rep,packed,name=echoes,proto3" json:"echoes,omitempty"`
 	// Zero says that the session is not attached as of the applied index.
 	Attachments   []uint64      `protobuf:"varint,8,rep,packed,name=attachments,proto3" json:"attachments,omitempty"`
 	Newest        []uint64      `protobuf:"varint,9,rep,packed,name=newest,proto3" json:"newest,omitempty"`
@@ -773,6 +789,13 @@ func (x *DigestAck) GetSequences() []uint64 {
 	return nil
 }
 
+func (x *DigestAck) GetEchoes() []bool {
+	if x != nil {
+		return x.Echoes
+	}
+	return nil
+}
+
 func (x *DigestAck) GetAttachments() []uint64 {
 	if x != nil {
 		return x.Attachments
@@ -815,8 +838,8 @@ type Confirmation struct {
 	Barrier uint64 `protobuf:"varint,6,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	// Every attachment made at or before this log index has ended.
 	GoneAt uint64 `protobuf:"varint,7,opt,name=gone_at,json=goneAt,proto3" json:"gone_at,omitempty"`
-	// A majority answered a probe just now.
-	Reachable     bool `protobuf:"varint,8,opt,name=reachable,proto3" json:"reachable,omitempty"`
+	// The highest renewal that a majority answered in any way, if that is above the sequence.
+	Echo          uint64 `protobuf:"varint,9,opt,name=echo,proto3" json:"echo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,19 +923,21 @@ func (x *Confirmation) GetGoneAt() uint64 {
 	return 0
 }
 
-func (x *Confirmation) GetReachable() bool {
+func (x *Confirmation) GetEcho() uint64 {
 	if x != nil {
-		return x.Reachable
+		return x.Echo
 	}
-	return false
+	return 0
 }
 
 // Silence is a voter's report to the leader. Its lists run in parallel.
 type Silence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Sessions that the voter has not heard for their TTL, and the round of each report.
+	// Sessions that the voter has stopped vouching for, the round of each report, and how much longer
+	// each may believe in its leases on this voter's word.
 	Silent       []uint64 `protobuf:"fixed64,1,rep,packed,name=silent,proto3" json:"silent,omitempty"`
 	SilentRounds []uint64 `protobuf:"varint,2,rep,packed,name=silent_rounds,json=silentRounds,proto3" json:"silent_rounds,omitempty"`
+	SilentLeftUs []uint64 `protobuf:"varint,5,rep,packed,name=silent_left_us,json=silentLeftUs,proto3" json:"silent_left_us,omitempty"`
 	// Sessions that it reported and has heard again.
 	Heard         []uint64 `protobuf:"fixed64,3,rep,packed,name=heard,proto3" json:"heard,omitempty"`
 	HeardRounds   []uint64 `protobuf:"varint,4,rep,packed,name=heard_rounds,json=heardRounds,proto3" json:"heard_rounds,omitempty"`
@@ -964,6 +989,13 @@ func (x *Silence) GetSilentRounds() []uint64 {
 	return nil
 }
 
+func (x *Silence) GetSilentLeftUs() []uint64 {
+	if x != nil {
+		return x.SilentLeftUs
+	}
+	return nil
+}
+
 func (x *Silence) GetHeard() []uint64 {
 	if x != nil {
 		return x.Heard
@@ -982,28 +1014,31 @@ var File_wire_liveness_proto protoreflect.FileDescriptor
 
 const file_wire_liveness_proto_rawDesc = "" +
 	"\n" +
-	"\x13wire/liveness.proto\x12\fkestrel.wire\"\x99\x03\n" +
+	"\x13wire/liveness.proto\x12\fkestrel.wire\"\xbe\x03\n" +
 	"\x0eRenewalMessage\x121\n" +
-	"\brenewals\x18\x01 \x03(\v2\x15.kestrel.wire.RenewalR\brenewals\x12\x12\n" +
-	"\x04lane\x18\b \x01(\rR\x04lane\x120\n" +
+	"\brenewals\x18\x01 \x03(\v2\x15.kestrel.wire.RenewalR\brenewals\x12\x18\n" +
+	"\acollect\x18\v \x01(\bR\acollect\x120\n" +
 	"\x06voters\x18\x02 \x03(\v2\x18.kestrel.wire.CellVotersR\x06voters\x12\x1d\n" +
 	"\n" +
 	"from_relay\x18\x03 \x01(\bR\tfromRelay\x12\x1c\n" +
-	"\tcollected\x18\t \x01(\bR\tcollected\x12@\n" +
+	"\tcollected\x18\t \x01(\bR\tcollected\x12\x17\n" +
+	"\await_us\x18\f \x01(\rR\x06waitUs\x12@\n" +
 	"\rconfirmations\x18\x04 \x03(\v2\x1a.kestrel.wire.ConfirmationR\rconfirmations\x12#\n" +
 	"\runknown_cells\x18\x05 \x03(\x04R\funknownCells\x12+\n" +
 	"\x06briefs\x18\a \x03(\v2\x13.kestrel.wire.BriefR\x06briefs\x12)\n" +
 	"\x03ack\x18\x06 \x01(\v2\x17.kestrel.wire.DigestAckR\x03ack\x12\x12\n" +
 	"\x04beat\x18\n" +
-	" \x01(\bR\x04beat\"\xbb\x01\n" +
+	" \x01(\bR\x04beatJ\x04\b\b\x10\t\"\xc3\x01\n" +
 	"\aRenewal\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05block\x18\x05 \x01(\x04R\x05block\x12\x14\n" +
-	"\x05cells\x18\x06 \x01(\x04R\x05cells\x12\x16\n" +
-	"\x06probed\x18\a \x01(\x04R\x06probed\x12\x14\n" +
-	"\x05known\x18\b \x01(\x06R\x05known\x12\x14\n" +
-	"\x05quiet\x18\t \x01(\bR\x05quietJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x81\x01\n" +
+	"\x05cells\x18\x06 \x01(\x04R\x05cells\x12\x1a\n" +
+	"\bunproven\x18\a \x01(\x04R\bunproven\x12\x14\n" +
+	"\x05known\x18\b \x01(\x06R\x05known\x12\x12\n" +
+	"\x04late\x18\n" +
+	" \x01(\bR\x04lateJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\t\x10\n" +
+	"\"\x81\x01\n" +
 	"\x05Brief\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\x04R\x05block\x12\x14\n" +
@@ -1014,13 +1049,14 @@ const file_wire_liveness_proto_rawDesc = "" +
 	"CellVoters\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12#\n" +
 	"\rmembers_index\x18\x02 \x01(\x04R\fmembersIndex\x12\x16\n" +
-	"\x06voters\x18\x03 \x03(\tR\x06voters\"\xaf\x01\n" +
+	"\x06voters\x18\x03 \x03(\tR\x06voters\"\xcb\x01\n" +
 	"\x06Digest\x12#\n" +
 	"\rmembers_index\x18\x01 \x01(\x04R\fmembersIndex\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\x06R\bsessions\x12\x1c\n" +
 	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12\x18\n" +
 	"\arelayed\x18\x04 \x01(\bR\arelayed\x12,\n" +
-	"\x05calls\x18\x05 \x03(\v2\x16.kestrel.wire.RollCallR\x05calls\"\x96\x01\n" +
+	"\x05calls\x18\x05 \x03(\v2\x16.kestrel.wire.RollCallR\x05calls\x12\x1a\n" +
+	"\bunproven\x18\x06 \x03(\bR\bunproven\"\x96\x01\n" +
 	"\x04Roll\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\x12 \n" +
@@ -1036,7 +1072,7 @@ const file_wire_liveness_proto_rawDesc = "" +
 	"RollAnswer\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x06R\x04call\x12\x16\n" +
 	"\x06except\x18\x02 \x01(\fR\x06except\x12\x18\n" +
-	"\aunknown\x18\x03 \x01(\bR\aunknown\"\xc3\x02\n" +
+	"\aunknown\x18\x03 \x01(\bR\aunknown\"\xdb\x02\n" +
 	"\tDigestAck\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\x04R\x04view\x12\x16\n" +
@@ -1044,12 +1080,13 @@ const file_wire_liveness_proto_rawDesc = "" +
 	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12\x18\n" +
 	"\arelayed\x18\x05 \x01(\bR\arelayed\x12\x1a\n" +
 	"\bsessions\x18\x06 \x03(\x06R\bsessions\x12\x1c\n" +
-	"\tsequences\x18\a \x03(\x04R\tsequences\x12 \n" +
+	"\tsequences\x18\a \x03(\x04R\tsequences\x12\x16\n" +
+	"\x06echoes\x18\f \x03(\bR\x06echoes\x12 \n" +
 	"\vattachments\x18\b \x03(\x04R\vattachments\x12\x16\n" +
 	"\x06newest\x18\t \x03(\x04R\x06newest\x12\x1a\n" +
 	"\bbarriers\x18\n" +
 	" \x03(\x04R\bbarriers\x122\n" +
-	"\aanswers\x18\v \x03(\v2\x18.kestrel.wire.RollAnswerR\aanswers\"\xe1\x01\n" +
+	"\aanswers\x18\v \x03(\v2\x18.kestrel.wire.RollAnswerR\aanswers\"\xdd\x01\n" +
 	"\fConfirmation\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x1e\n" +
@@ -1059,11 +1096,12 @@ const file_wire_liveness_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06newest\x18\x05 \x01(\x04R\x06newest\x12\x18\n" +
 	"\abarrier\x18\x06 \x01(\x04R\abarrier\x12\x17\n" +
-	"\agone_at\x18\a \x01(\x04R\x06goneAt\x12\x1c\n" +
-	"\treachable\x18\b \x01(\bR\treachable\"\x7f\n" +
+	"\agone_at\x18\a \x01(\x04R\x06goneAt\x12\x12\n" +
+	"\x04echo\x18\t \x01(\x04R\x04echoJ\x04\b\b\x10\t\"\xa5\x01\n" +
 	"\aSilence\x12\x16\n" +
 	"\x06silent\x18\x01 \x03(\x06R\x06silent\x12#\n" +
-	"\rsilent_rounds\x18\x02 \x03(\x04R\fsilentRounds\x12\x14\n" +
+	"\rsilent_rounds\x18\x02 \x03(\x04R\fsilentRounds\x12$\n" +
+	"\x0esilent_left_us\x18\x05 \x03(\x04R\fsilentLeftUs\x12\x14\n" +
 	"\x05heard\x18\x03 \x03(\x06R\x05heard\x12!\n" +
 	"\fheard_rounds\x18\x04 \x03(\x04R\vheardRoundsB#Z!example.com/kestrel/internal/wireb\x06proto3"
 

@@ -18,28 +18,23 @@ const (
 	clearRetry = time.Second
 	// Sessions that fall silent this close together are reported together.
 	reportGrain         = 5 * time.Millisecond
-	sessionsPerDatagram = 64
+	sessionsPerDatagram = 56
 )
-
-// Acknowledger carries a voter's answers to digests.
-type Acknowledger interface {
-	ToNode(site string, message *wire.RenewalMessage)
-}
 
 // Cell is one replica of a cell. It is driven just as a replica.Replica is.
 type Cell struct {
 	*replica.Replica
-	state *lease.State
-	voter *liveness.Voter
-	acks  Acknowledger
-	now   time.Duration
+	state   *lease.State
+	witness witness
+	now     time.Duration
 	// dueAt is when the cell last asked to be advanced.
 	dueAt time.Duration
 
 	// cleared is set once the log has voided whatever an earlier run of this voter reported.
 	cleared bool
 	clearAt time.Duration
-	view    uint64
+	// shifted is the last change of the voters that the timers have been restarted for.
+	shifted uint64
 	// reportedTo is the leader that last got this voter's report.
 	reportedTo       string
 	scanAt, repeatAt time.Duration
@@ -50,16 +45,16 @@ type Cell struct {
 }
 
 // New starts a cell's replica from whatever its disk holds.
-func New(config replica.Config, acks Acknowledger, now time.Duration) (*Cell, error) {
+func New(config replica.Config, acks Acknowledger, guard Guard, now time.Duration) (*Cell, error) {
 	state := lease.New()
 	member, err := replica.New(config, state, now)
 	if err != nil {
 		return nil, err
 	}
 	c := &Cell{
-		Replica: member, state: state, acks: acks, now: now, dueAt: now,
-		voter:  liveness.NewVoter(state, member.LastIndex(), replica.HeardFor, now),
-		warden: warden{cases: map[lease.SessionID]*silenceCase{}},
+		Replica: member, state: state, now: now, dueAt: now,
+		witness: witness{Guard: guard, acks: acks, voter: liveness.NewVoter(member.LastIndex(), replica.HeardFor, now)},
+		warden:  warden{cases: map[lease.SessionID]*silenceCase{}},
 	}
 	member.ExpiryNear = c.expiryNear
 	return c, nil
@@ -69,35 +64,16 @@ func New(config replica.Config, acks Acknowledger, now time.Duration) (*Cell, er
 func (c *Cell) SetTime(now time.Duration) {
 	c.now = now
 	c.Replica.SetTime(now)
-	c.voter.SetTime(now, c.InTouch())
-	c.voter.Overdue(now - c.dueAt)
+	c.witness.setTime(now, now-c.dueAt, c.InTouch())
 	c.dueAt = max(c.dueAt, now)
 }
 
-// Receive takes a message from an authenticated site.
+// Receive takes any message but a digest from an authenticated site.
 func (c *Cell) Receive(from string, envelope *wire.Envelope) {
-	switch {
-	case envelope.Digest != nil:
-		c.onDigest(from, envelope.Digest)
-	case envelope.Silence != nil:
-		c.onSilence(from, envelope.Silence)
-	default:
+	if envelope.Silence != nil {
+		c.onSilence(from, c.now, envelope.Silence)
+	} else {
 		c.Replica.Receive(from, envelope)
-	}
-}
-
-func (c *Cell) onDigest(from string, digest *wire.Digest) {
-	voters, index := c.Voters()
-	view, quorum := c.Vouching()
-	ack := &wire.DigestAck{Cell: uint64(c.Group), Applied: c.Applied(), Relayed: digest.Relayed, View: view, Quorum: uint32(quorum)}
-	if quorum == 0 {
-		ack.Quorum = uint32(len(voters)/2 + 1)
-	}
-	if c.Seated() {
-		c.voter.Hear(digest, quorum > 0 && c.cleared, ack, func(part *wire.DigestAck) { c.acks.ToNode(from, &wire.RenewalMessage{Ack: part}) })
-	}
-	if digest.MembersIndex < index {
-		c.acks.ToNode(from, &wire.RenewalMessage{Voters: []*wire.CellVoters{{Cell: ack.Cell, MembersIndex: index, Voters: voters}}})
 	}
 }
 
@@ -109,7 +85,7 @@ func (c *Cell) Advance() time.Duration {
 
 func (c *Cell) advance() time.Duration {
 	next := c.Replica.Advance()
-	if !c.Seated() {
+	if c.brief(); !c.Seated() {
 		return next
 	}
 	// A follower that serves a session's stream learns of new grants only with the commit index.
@@ -131,6 +107,7 @@ func (c *Cell) advance() time.Duration {
 	}
 	if busy {
 		next = c.Replica.Advance()
+		c.brief()
 	}
 	if c.prepareBurst() {
 		return c.now
@@ -145,39 +122,35 @@ func (c *Cell) propose(command *wire.Command, done func(applied bool)) {
 // report sends this voter's report to the leader or, while there is none, to every voter, so that
 // the next leader starts with them in hand.
 func (c *Cell) report() {
-	if view := c.Shifted(); view != c.view {
-		c.view = view
-		c.voter.Restart()
-	}
 	leader := c.Leader()
-	if c.now < c.scanAt && leader == c.reportedTo {
+	if c.now < c.scanAt && leader == c.reportedTo && c.TickedAt() < c.now {
 		return
 	}
-	report, isNew, wait := c.voter.Report()
+	report, madeAt, isNew, wait := c.witness.report(c.now)
 	c.expectBurst(wait)
 	c.scanAt = c.now + min(max(wait, reportGrain), replica.TickPeriod)
 	if len(report.Silent)+len(report.Heard) > 0 {
 		if isNew || leader != c.reportedTo || c.now >= c.repeatAt {
 			c.repeatAt = c.now + reportRetry
+			c.onSilence(c.Site, madeAt, report)
 			c.sendReport(leader, report)
 		}
 		c.scanAt = min(c.scanAt, c.repeatAt)
-	} else if wait > replica.TickPeriod {
+	} else if wait > 2*replica.TickPeriod {
 		// The replica's own tick comes soon enough, and saves a wake-up.
-		c.scanAt = c.NextTick()
+		c.scanAt = liveness.Never
 	}
 	c.reportedTo = leader
 }
 
 func (c *Cell) sendReport(leader string, report *wire.Silence) {
-	c.onSilence(c.Site, report)
 	voters, _ := c.Voters()
 	for start := 0; start < max(len(report.Silent), len(report.Heard)); start += sessionsPerDatagram / 2 {
 		part := func(all []uint64) []uint64 {
 			return all[min(start, len(all)):min(start+sessionsPerDatagram/2, len(all))]
 		}
 		envelope := &wire.Envelope{Group: uint64(c.Group), Silence: &wire.Silence{
-			Silent: part(report.Silent), SilentRounds: part(report.SilentRounds),
+			Silent: part(report.Silent), SilentRounds: part(report.SilentRounds), SilentLeftUs: part(report.SilentLeftUs),
 			Heard: part(report.Heard), HeardRounds: part(report.HeardRounds),
 		}}
 		for _, site := range voters {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/core/liveness"
 	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
@@ -40,28 +41,45 @@ type warden struct {
 
 // silenceCase is what the voters have reported of one session in one round.
 type silenceCase struct {
-	round    uint64
-	silentAt []string
+	round uint64
+	// silentAt has, for each voter that reports, when any belief on its word ends.
+	silentAt map[string]time.Duration
 	// heardAgain is set when a voter that reported wants to acknowledge the session again.
 	heardAgain bool
 	proposed   bool
 }
 
-func (c *Cell) onSilence(from string, report *wire.Silence) {
-	if len(report.Silent) != len(report.SilentRounds) || len(report.Heard) != len(report.HeardRounds) {
+// onSilence takes a report that was made no later than a time.
+func (c *Cell) onSilence(from string, at time.Duration, report *wire.Silence) {
+	if n := len(report.Silent); len(report.SilentRounds) != n || len(report.SilentLeftUs) != n || len(report.Heard) != len(report.HeardRounds) {
 		return
 	}
 	for i, id := range report.Silent {
-		if found := c.caseOf(id, report.SilentRounds[i]); found != nil && !slices.Contains(found.silentAt, from) {
-			found.silentAt = append(found.silentAt, from)
+		if found := c.caseOf(id, report.SilentRounds[i]); found != nil {
+			ends := at + time.Duration(report.SilentLeftUs[i])*time.Microsecond
+			if earlier, reported := found.silentAt[from]; !reported || ends < earlier {
+				found.silentAt[from] = ends
+			}
 		}
 	}
 	for i, id := range report.Heard {
 		if found := c.caseOf(id, report.HeardRounds[i]); found != nil {
 			found.heardAgain = true
-			found.silentAt = slices.DeleteFunc(found.silentAt, func(site string) bool { return site == from })
+			delete(found.silentAt, from)
 		}
 	}
+}
+
+// beliefEnds is the earliest time by which a majority of the reports say that a session has stopped
+// believing, or Never if they are no majority.
+func (c *Cell) beliefEnds(found *silenceCase) time.Duration {
+	ends := liveness.Never
+	for _, by := range found.silentAt {
+		if by < ends && c.Majority(func(site string) bool { at, reported := found.silentAt[site]; return reported && at <= by }) {
+			ends = by
+		}
+	}
+	return ends
 }
 
 // caseOf is nil unless the session is in that round.
@@ -75,7 +93,7 @@ func (c *Cell) caseOf(id, round uint64) *silenceCase {
 		clear(c.cases)
 	}
 	if found := c.cases[session.ID]; found == nil || found.round != round {
-		c.cases[session.ID] = &silenceCase{round: round}
+		c.cases[session.ID] = &silenceCase{round: round, silentAt: map[string]time.Duration{}}
 	}
 	c.reopened = true
 	return c.cases[session.ID]
@@ -137,7 +155,7 @@ func (c *Cell) verdicts() (command *wire.Command, held int) {
 		named := &wire.SessionRound{Session: uint64(session.ID), Round: found.round}
 		switch {
 		case found.proposed:
-		case c.Majority(func(site string) bool { return slices.Contains(found.silentAt, site) }):
+		case c.beliefEnds(found) != liveness.Never:
 			found.proposed, command.Expire, held = true, append(command.Expire, named), held+session.Held
 		case found.heardAgain:
 			found.proposed, command.Keep = true, append(command.Keep, named)
@@ -190,7 +208,7 @@ func (c *Cell) owners(sessions []*wire.SessionRound) (held int, sites []string) 
 
 func (c *Cell) alive(session lease.Session) bool {
 	found := c.cases[session.ID]
-	return c.voter.HeardWithin(session, heirHeardWithin) && (found == nil || found.round != session.Round || !found.proposed)
+	return c.witness.heardWithin(session.ID, heirHeardWithin) && (found == nil || found.round != session.Round || !found.proposed)
 }
 
 // expiryNear reports whether an owner has gone unheard.

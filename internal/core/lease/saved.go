@@ -48,6 +48,8 @@ func detached[M any, P interface {
 
 // unsaved lists what has changed since the last checkpoint.
 type unsaved struct {
+	// copiedIn is one more than the round in which TakeSessionsChanged last ran, until a session changes.
+	copiedIn uint64
 	records  []*record
 	sessions map[SessionID]struct{}
 }
@@ -58,7 +60,7 @@ func (u *unsaved) record(r *record) {
 	}
 }
 
-func (u *unsaved) session(id SessionID) { u.sessions[id] = struct{}{} }
+func (u *unsaved) session(id SessionID) { u.sessions[id], u.copiedIn = struct{}{}, 0 }
 
 // SaveSome implements replica.Gradual.
 func (s *State) SaveSome() bool {

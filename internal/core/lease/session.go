@@ -305,3 +305,10 @@ func (s *State) Sessions(visit func(Session) bool) {
 		}
 	}
 }
+
+// TakeSessionsChanged reports whether the sessions may differ from the last call, Held and Room aside.
+func (s *State) TakeSessionsChanged() bool {
+	changed := s.unsaved.copiedIn != s.saved.Round+1
+	s.unsaved.copiedIn = s.saved.Round + 1
+	return changed
+}

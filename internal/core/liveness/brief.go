@@ -20,7 +20,7 @@ func bitOf(cell group.ID) uint64 { return 1 << (cell % blockCells) }
 
 func cellsOf(renewal *wire.Renewal) iter.Seq[group.ID] {
 	return func(yield func(group.ID) bool) {
-		for rest := renewal.Cells; rest != 0; rest &= rest - 1 {
+		for rest := renewal.Cells & (1<<blockCells - 1); rest != 0; rest &= rest - 1 {
 			if !yield(group.ID(renewal.Block*blockCells + uint64(bits.TrailingZeros64(rest)))) {
 				return
 			}
@@ -44,7 +44,7 @@ func (s *standings) add(cell group.ID, of standing) {
 func (s *standings) hash() uint64 { return xxhash.Sum64(s.encoded[:s.length]) }
 
 // confirmBriefly adds a cell to those that confirm a sequence. A healthy fleet has two or three
-// sequences in a brief, and 64 would still fit in a datagram, since few of the bit sets are long.
+// sequences in a brief, and one for each cell would still fit in a datagram.
 func confirmBriefly(brief *wire.Brief, cell group.ID, sequence uint64) {
 	i := slices.Index(brief.Sequences, sequence)
 	if i < 0 {

@@ -7,16 +7,7 @@ import (
 
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/liveness/relays"
-	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
-)
-
-const (
-	// A collector passes renewals on this often. It divides the renewal period, so that a site's
-	// renewals all wait equally long.
-	collectPeriod = limits.RenewalPeriod / 8
-	// A site's answer waits so long for the slowest relay, and then goes as it is.
-	answerPatience = 3 * collectPeriod
 )
 
 // Collector stands between some sites of a large region and its relays. To a relay it is one site
@@ -30,9 +21,15 @@ type Collector struct {
 	sessions map[uint64]origin
 	sites    map[string]*served
 	// waiting are the sites with renewals to pass on, owed those with an answer in the making.
-	waiting, owed    []*served
-	answerable       bool
-	passAt, forgetAt time.Duration
+	waiting, owed []*served
+	beat          beat
+	// passAt is when to pass on what waits, and answerAt when the first answer is due.
+	passAt, answerAt, forgetAt time.Duration
+	// passedAt is the time of the last pass, and paced is set once an answer to it has set the beat.
+	passedAt time.Duration
+	paced    bool
+	// wakeAt is what Advance last returned.
+	wakeAt time.Duration
 }
 
 type origin struct {
@@ -42,9 +39,10 @@ type origin struct {
 
 // served is a site that renews through the collector.
 type served struct {
-	name     string
-	lane     int
-	seenAt   time.Duration
+	name   string
+	seenAt time.Duration
+	// waitUs is how long its last renewals had to wait for the beat.
+	waitUs   uint32
 	renewals renewals
 	// answer gathers what the relays say, until no renewal is awaited or it is answerAt.
 	answer   *wire.RenewalMessage
@@ -56,19 +54,24 @@ type served struct {
 func NewCollector(network Network, roster group.Roster, layout func() *relays.Layout) *Collector {
 	return &Collector{
 		network: network, roster: roster, layout: layout, relays: choice{},
-		sessions: map[uint64]origin{}, sites: map[string]*served{}, passAt: Never,
+		sessions: map[uint64]origin{}, sites: map[string]*served{},
+		passAt: Never, answerAt: Never, wakeAt: Never, passedAt: longAgo,
 	}
 }
 
-// Collect takes a site's renewals for a lane.
-func (c *Collector) Collect(now time.Duration, from string, lane int, renewals []*wire.Renewal) {
+// Collect takes a site's renewals.
+func (c *Collector) Collect(now time.Duration, from string, renewals []*wire.Renewal) {
 	site := c.sites[from]
 	if site == nil {
 		site = &served{name: from}
 		c.sites[from] = site
 	}
-	site.lane, site.seenAt = lane, now
+	site.seenAt, site.waitUs = now, c.beat.waitUs(now)
 	for _, renewal := range renewals {
+		if c.passAt = min(c.passAt, c.beat.next(now)); renewal.Late || c.beat.since(now) < beatLead/2 {
+			// One that has only just missed the beat can still make the relay's.
+			c.passAt = min(c.passAt, max(now+gatherFor, c.passedAt+2*gatherFor))
+		}
 		if len(site.renewals) == 0 {
 			c.waiting = append(c.waiting, site)
 		}
@@ -80,6 +83,10 @@ func (c *Collector) Collect(now time.Duration, from string, lane int, renewals [
 // Distribute takes a relay's answer.
 func (c *Collector) Distribute(now time.Duration, from string, message *wire.RenewalMessage) {
 	c.relays.heard(from)
+	if !c.paced && message.WaitUs > 0 {
+		c.paced = true
+		c.beat.precede(c.passedAt, message.WaitUs)
+	}
 	for _, brief := range message.Briefs {
 		if answer := c.answerFor(now, brief.Session, brief.Block); answer != nil {
 			answer.Briefs = append(answer.Briefs, brief)
@@ -110,71 +117,68 @@ func (c *Collector) answerFor(now time.Duration, session, block uint64) *wire.Re
 	}
 	c.owe(now, site)
 	site.awaited = slices.DeleteFunc(site.awaited, func(r *wire.Renewal) bool { return r.Session == session && r.Block == block })
-	c.answerable = c.answerable || len(site.awaited) == 0
+	if len(site.awaited) == 0 {
+		site.answerAt, c.answerAt = now, now
+	}
 	return site.answer
 }
 
 func (c *Collector) owe(now time.Duration, site *served) {
 	if site.answer == nil {
 		site.answer, site.answerAt, c.owed = &wire.RenewalMessage{Collected: true}, now+answerPatience, append(c.owed, site)
+		c.answerAt = min(c.answerAt, site.answerAt)
 	}
 }
 
 // Owes reports whether Advance has work before the time that it last returned.
-func (c *Collector) Owes() bool { return c.answerable || c.passAt == Never && len(c.sites) > 0 }
+func (c *Collector) Owes() bool { return min(c.passAt, c.answerAt) < c.wakeAt }
 
 // Advance sends what is due to sites and relays, and returns when to call it next.
 func (c *Collector) Advance(now time.Duration) time.Duration {
-	if !c.Owes() && now < c.passAt {
-		return c.passAt
+	if now >= c.answerAt {
+		c.answer(now)
 	}
-	c.answerable = false
+	if now >= c.passAt {
+		c.pass(now)
+		c.forget(now)
+	}
+	c.wakeAt = min(c.passAt, c.answerAt)
+	return c.wakeAt
+}
+
+func (c *Collector) answer(now time.Duration) {
+	c.answerAt = Never
 	c.owed = slices.DeleteFunc(c.owed, func(site *served) bool {
-		if len(site.awaited) > 0 && now < site.answerAt {
+		if now < site.answerAt {
+			c.answerAt = min(c.answerAt, site.answerAt)
 			return false
 		}
+		site.answer.WaitUs = site.waitUs
 		sendAnswer(c.network, site.name, site.answer)
 		site.answer, site.awaited = nil, site.awaited[:0]
 		return true
 	})
-	if c.passAt == Never {
-		c.passAt = now
-	}
-	if now >= c.passAt {
-		c.passAt = now + collectPeriod - (now-c.passAt)%collectPeriod
-		c.pass(now)
-		c.forget(now)
-	}
-	return c.passAt
 }
 
 // pass sends the waiting renewals to the relays of their blocks.
 func (c *Collector) pass(now time.Duration) {
-	type route struct {
-		block uint64
-		lane  int
-	}
-	targets, batches := map[route][]target{}, map[string][]*wire.Renewal{}
+	c.passAt, c.passedAt, c.paced = Never, now, false
+	candidates, batches := map[uint64][]string{}, map[string][]*wire.Renewal{}
 	for _, site := range c.waiting {
+		c.owe(now, site)
 		for _, renewal := range site.renewals {
-			key := route{renewal.Block, site.lane}
-			if targets[key] == nil {
-				targets[key] = c.relays.pick(now, c.layout().ForBlock(key.block, key.lane), 1)
+			if candidates[renewal.Block] == nil {
+				candidates[renewal.Block] = c.layout().ForBlock(renewal.Block)
 			}
-			for _, to := range targets[key] {
-				if batches[to.site] = append(batches[to.site], renewal); !renewal.Quiet {
-					c.relays.asked(now, to.site)
-				}
-			}
-			if !renewal.Quiet {
-				c.owe(now, site)
-				site.awaited = append(site.awaited, renewal)
+			for _, relay := range c.relays.pick(now, candidates[renewal.Block], renewal.Late) {
+				batches[relay] = append(batches[relay], renewal)
 			}
 		}
-		site.renewals = site.renewals[:0]
+		site.awaited, site.renewals = append(site.awaited, site.renewals...), site.renewals[:0]
 	}
 	c.waiting = c.waiting[:0]
 	for _, relay := range slices.Sorted(maps.Keys(batches)) {
+		c.relays.asked(now, relay)
 		inDatagrams(batches[relay], func(some []*wire.Renewal) { c.network.ToNode(relay, &wire.RenewalMessage{Renewals: some}) })
 	}
 }
@@ -187,7 +191,4 @@ func (c *Collector) forget(now time.Duration) {
 	c.forgetAt = now + forgetAfter
 	maps.DeleteFunc(c.sites, func(_ string, site *served) bool { return site.answer == nil && now-site.seenAt > forgetAfter })
 	maps.DeleteFunc(c.sessions, func(_ uint64, s origin) bool { return now-s.seenAt > forgetAfter })
-	if len(c.sites) == 0 {
-		c.passAt = Never
-	}
 }

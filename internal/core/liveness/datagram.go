@@ -15,6 +15,7 @@ const (
 	datagramBytes = 1150
 	// framingBytes is the tag and length of an item that is a message.
 	framingBytes = 3
+	flagBytes    = 1
 )
 
 // Network carries the datagrams of renewers and relays. It encodes a message before it returns.
@@ -27,10 +28,12 @@ type Network interface {
 type row struct {
 	session, sequence uint64
 	standing
+	// weak marks an unproven renewal in a digest, and an echo in an acknowledgement.
+	weak bool
 }
 
 func (r row) size() int {
-	return protowire.SizeFixed64() + protowire.SizeVarint(r.sequence) +
+	return protowire.SizeFixed64() + protowire.SizeVarint(r.sequence) + flagBytes +
 		protowire.SizeVarint(r.attachment) + protowire.SizeVarint(r.newest) + protowire.SizeVarint(r.barrier)
 }
 
@@ -81,14 +84,14 @@ func (r *renewals) add(renewal *wire.Renewal) {
 	if !found {
 		*r = slices.Insert(*r, i, renewal)
 	} else if held := (*r)[i]; renewal.Sequence >= held.Sequence {
-		(*r)[i], renewal.Quiet = renewal, renewal.Quiet && held.Quiet
+		(*r)[i] = renewal
 	}
 }
 
 // sendAnswer sends an answer to renewals, in as many datagrams as it takes. One goes even when there
 // is nothing to say, since a site leaves a silent relay.
 func sendAnswer(network Network, site string, whole *wire.RenewalMessage) {
-	part := &wire.RenewalMessage{FromRelay: true, Collected: whole.Collected, UnknownCells: whole.UnknownCells}
+	part := &wire.RenewalMessage{FromRelay: true, Collected: whole.Collected, UnknownCells: whole.UnknownCells, WaitUs: whole.WaitUs}
 	out := datagram{size: part.SizeVT(), send: func() {
 		network.ToNode(site, part)
 		part = &wire.RenewalMessage{FromRelay: true, Collected: whole.Collected}
@@ -108,14 +111,15 @@ func sendAnswer(network Network, site string, whole *wire.RenewalMessage) {
 func sendDigest(network Network, site string, cell group.ID, digest *wire.Digest, listed []row, calls []*wire.RollCall) {
 	out := datagram{send: func() {
 		network.ToVoter(site, &wire.Envelope{Group: uint64(cell), Digest: digest})
-		digest.Sessions, digest.Sequences, digest.Calls = nil, nil, nil
+		digest.Sessions, digest.Sequences, digest.Unproven, digest.Calls = nil, nil, nil, nil
 	}}
 	for _, call := range calls {
 		out.reserve(call.SizeVT() + framingBytes)
 		digest.Calls = append(digest.Calls, call)
 	}
 	for _, item := range listed {
-		out.reserve(protowire.SizeFixed64() + protowire.SizeVarint(item.sequence))
+		out.reserve(protowire.SizeFixed64() + protowire.SizeVarint(item.sequence) + flagBytes)
+		digest.Unproven = append(digest.Unproven, item.weak)
 		digest.Sessions, digest.Sequences = append(digest.Sessions, item.session), append(digest.Sequences, item.sequence)
 	}
 	out.flush()
@@ -130,7 +134,8 @@ type acknowledger struct {
 func newAcknowledger(ack *wire.DigestAck, send func(*wire.DigestAck)) *acknowledger {
 	return &acknowledger{ack, datagram{send: func() {
 		send(ack)
-		ack.Sessions, ack.Sequences, ack.Attachments, ack.Newest, ack.Barriers, ack.Answers = nil, nil, nil, nil, nil, nil
+		ack.Sessions, ack.Sequences, ack.Echoes, ack.Answers = nil, nil, nil, nil
+		ack.Attachments, ack.Newest, ack.Barriers = nil, nil, nil
 	}}}
 }
 
@@ -139,7 +144,7 @@ func (a *acknowledger) list(item row) {
 	ack := a.ack
 	ack.Sessions, ack.Sequences = append(ack.Sessions, item.session), append(ack.Sequences, item.sequence)
 	ack.Attachments, ack.Newest = append(ack.Attachments, item.attachment), append(ack.Newest, item.newest)
-	ack.Barriers = append(ack.Barriers, item.barrier)
+	ack.Barriers, ack.Echoes = append(ack.Barriers, item.barrier), append(ack.Echoes, item.weak)
 }
 
 func (a *acknowledger) answer(answer *wire.RollAnswer) {

@@ -4,11 +4,21 @@
 //
 // # Guarantees
 //
-// A voter reports a session only after a full TTL without a new renewal, counted while it runs and
-// is in touch with a majority. Having reported, it acknowledges nothing of that session until the
-// log starts a new round. A session expires on a majority of reports and a controller believes on
-// a majority of acknowledgements, so with sane clock rates its belief ends before the expiry.
+// Having reported a session, a voter acknowledges nothing of it until the log starts a new round.
+// The report says how much is left of a full TTL since the last renewal that the voter took, counted
+// while it runs and is in touch with a majority. A session expires on a majority of reports, its
+// heirs wait for as long as any of those says, and a controller believes on a majority of
+// acknowledgements. So with sane clock rates its belief ends before theirs begins.
 // Lost, repeated and reordered datagrams can only delay a renewal or an expiry.
+//
+// Being heard is not enough to stay alive. A renewal is proven if its site has lately had timely
+// answers from the cell, and can get writes through to it. A voter takes unproven renewals only for a
+// short while after the last proven one, whichever sites they come from, and then merely echoes them.
+//
+// # The beat
+//
+// A relay sends its digests once a period. Each answer says how long the renewals waited for that,
+// so collectors, sites and controllers all come to send just before it. Only speed depends on this.
 //
 // # Abbreviations
 //

@@ -17,13 +17,16 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
+// settled is how long a new fleet takes to find its beat.
+const settled = 6 * time.Second
+
 type pair struct{ session, cell uint64 }
 
 func TestScatteredFleetSendsAtMostTwiceWhatATidyOneDoes(t *testing.T) {
 	var counts []livenesstest.Counts
 	for _, scattered := range []bool{false, true} {
 		fleet := livenesstest.New(livenesstest.Shape{Sites: 200, Cells: 20, Scattered: scattered, Age: 1_000_000})
-		fleet.Run(1500 * time.Millisecond)
+		fleet.Run(settled)
 		confirmed := map[pair]bool{}
 		fleet.Confirmed = func(c *wire.Confirmation) { confirmed[pair{c.Session, c.Cell}] = true }
 		fleet.Run(3 * limits.RenewalPeriod)
@@ -41,9 +44,9 @@ func TestAbbreviationsConfirmOnlyWhatWasHeard(t *testing.T) {
 		shape := livenesstest.Shape{
 			Seed: seed, Sites: 30, Cells: 2, Scattered: true, Pushes: 4, Loss: 0.2, Duplication: 0.1, Late: 0.05, Age: seed % 2 << 63,
 		}
-		// The last fleets have collectors, and one of them old nodes too.
+		// The last fleets have collectors.
 		if seed >= 6 {
-			shape.Sites, shape.Cells, shape.NearLoss, shape.Old = 101, 1, 0.05, float64(seed/8)/2
+			shape.Sites, shape.Cells, shape.NearLoss, shape.OffBeat = 101, 1, 0.05, seed == 8
 		}
 		fleet, sites := livenesstest.New(shape), shape.Sites
 		heard, barriers := map[pair]map[*livenesstest.Site]uint64{}, map[pair]map[uint64]uint64{}
@@ -119,15 +122,15 @@ func TestFirstDigestAfterABlipIsUnderstood(t *testing.T) {
 
 func TestBusiestNodeOfALargerRegionHandlesLittleMore(t *testing.T) {
 	busiest := func(sites int) (datagrams int) {
-		fleet := livenesstest.New(livenesstest.Shape{Sites: sites, Cells: sites / 20})
-		fleet.Run(2 * time.Second)
+		fleet := livenesstest.New(livenesstest.Shape{Sites: sites, Cells: sites / 2})
+		fleet.Run(settled)
 		fleet.Run(time.Second)
 		for _, site := range fleet.All() {
 			datagrams = max(datagrams, site.Sent+site.Received)
 		}
 		return datagrams
 	}
-	require.Less(t, busiest(400), busiest(100)*5/4)
+	require.Less(t, busiest(140), busiest(70)*5/4)
 }
 
 // longestWait returns the longest time for which a cell confirms nothing to a site that is not cut off.
@@ -154,7 +157,7 @@ func TestRenewalsOutliveAnyRelayOrCollector(t *testing.T) {
 		fleet := livenesstest.New(livenesstest.Shape{Sites: sites, Cells: 1})
 		fleet.Run(2 * time.Second)
 		// A pair of relays, and the pair that one site sends to, die one after another.
-		for _, victim := range slices.Concat(fleet.Layout(0).Relays()[:2], fleet.Layout(0).ForSite("r0-s0")[:2]) {
+		for _, victim := range slices.Concat(fleet.Layout(0).Ring[:2], fleet.Layout(0).ForSite("r0-s0")[:2]) {
 			fleet.Named(victim).Cut = true
 			require.Less(t, longestWait(fleet, 4*time.Second), 4*limits.RenewalPeriod, "%s of %d sites", victim, sites)
 		}
@@ -168,6 +171,32 @@ func TestAPairThatStaysDownInterruptsNothingAgain(t *testing.T) {
 	}
 	fleet.Run(4 * time.Second)
 	require.Less(t, longestWait(fleet, time.Minute), 3*limits.RenewalPeriod)
+}
+
+// The ages are those of a controller's newest confirmed renewal as it gets a newer one.
+func TestABlipAtAnyMomentCausesNoDoubt(t *testing.T) {
+	for _, sites := range []int{10, 70} {
+		fleet := livenesstest.New(livenesstest.Shape{Sites: sites, Cells: 1, Holds: true})
+		sentAt, confirmedAt, oldest := map[pair]time.Duration{}, map[pair]time.Duration{}, time.Duration(0)
+		fleet.Renewed = func(session, sequence uint64) { sentAt[pair{session, sequence}] = fleet.Now }
+		fleet.Confirmed = func(c *wire.Confirmation) {
+			if key := (pair{c.Session, c.Cell}); fleet.Now > settled {
+				oldest = max(oldest, fleet.Now-confirmedAt[key])
+			}
+			confirmedAt[pair{c.Session, c.Cell}] = sentAt[pair{c.Session, c.Sequence}]
+		}
+		fleet.Run(settled)
+		for phase := range 20 {
+			for _, cut := range []*bool{&fleet.Split, &fleet.Site(phase%3, 7).Cut} {
+				*cut = true
+				fleet.Run(time.Second)
+				*cut = false
+				fleet.Run(4*time.Second + limits.RenewalPeriod/40)
+			}
+		}
+		require.Greater(t, oldest, time.Second)
+		require.Less(t, oldest, limits.DefaultTTL*31/32, "%d sites", sites)
+	}
 }
 
 // BenchmarkScatteredFleet is one second of a fleet's renewals.

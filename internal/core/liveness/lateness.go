@@ -6,19 +6,6 @@ import (
 	"example.com/kestrel/internal/shared/limits"
 )
 
-const (
-	// A wake-up is on time if it is no later than this.
-	punctual = 25 * time.Millisecond
-	// Lateness is forgiven at this share of real time, and means nothing below slightDebt, so one
-	// slow step or one pause delays no expiry.
-	forgivenShare = 8
-	slightDebt    = maxStep
-	// Each unit of further debt buys sessions this many of extra silence, up to maxAllowance.
-	allowancePerDebt = 6
-	maxAllowance     = 2 * limits.DefaultTTL
-	maxDebt          = slightDebt + 2*maxAllowance/allowancePerDebt
-)
-
 // lateness is how far a voter has been running behind of late. A voter that is short of processor
 // time reads renewals late, and on a shared machine their senders and relays are late too.
 type lateness struct{ debt time.Duration }

@@ -19,7 +19,7 @@ type Node struct {
 func NewNode(network Network, roster group.Roster, site string, layout func() *relays.Layout) *Node {
 	return &Node{
 		NewRenewer(network, roster, site, layout), NewCollector(network, roster, layout),
-		NewRelay(network, roster, func() string { return layout().Second(site) }),
+		NewRelay(network, roster, site, layout),
 	}
 }
 
@@ -33,8 +33,8 @@ func (n *Node) Receive(now time.Duration, from string, message *wire.RenewalMess
 		return n.Renewer.Receive(now, from, message)
 	case message.Ack != nil && !message.Ack.Relayed:
 		return n.Renewer.Receive(now, from, message)
-	case message.Lane > 0:
-		n.collector.Collect(now, from, int((message.Lane-1)%relays.Lanes), message.Renewals)
+	case message.Collect:
+		n.collector.Collect(now, from, message.Renewals)
 	default:
 		n.relay.Receive(now, from, message)
 	}

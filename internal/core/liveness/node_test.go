@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -33,7 +34,7 @@ type testNode struct {
 
 func newTestNode() *testNode {
 	n := &testNode{messages: map[string][]*wire.RenewalMessage{}}
-	n.layout = &relays.Layout{Ring: []string{"r1", "r2", "r3"}, RelayPairs: 1}
+	n.layout = &relays.Layout{Ring: []string{"r1", "r2", "r3"}, RelayCount: 1}
 	n.Node = NewNode(n, n, "self", func() *relays.Layout { return n.layout })
 	return n
 }
@@ -54,14 +55,14 @@ func (n *testNode) renew(times int) {
 	for range times {
 		n.now, n.sequence, n.digests = n.now+limits.RenewalPeriod, n.sequence+1, nil
 		clear(n.messages)
-		n.Renew(1, n.sequence)
+		n.Renew(n.now, 1, n.sequence, false)
 		n.Advance(n.now)
 	}
 }
 
 func following(holds bool) *testNode {
 	n := newTestNode()
-	n.Open(1)
+	n.Open(1, limits.DefaultTTL)
 	n.Follow(1, cell, holds)
 	return n
 }
@@ -71,10 +72,17 @@ type answer struct {
 	view, attachment, sequence uint64
 }
 
+// echo is the same answer from a voter that does not vouch.
+func (a answer) echo() *wire.RenewalMessage {
+	message := a.message()
+	message.Ack.Echoes[0] = true
+	return message
+}
+
 func (a answer) message() *wire.RenewalMessage {
 	return &wire.RenewalMessage{Ack: &wire.DigestAck{
 		Cell: uint64(cell), View: a.view, Quorum: 2, Applied: 50, Sessions: []uint64{1}, Sequences: []uint64{a.sequence},
-		Attachments: []uint64{a.attachment}, Newest: []uint64{a.sequence}, Barriers: []uint64{a.sequence},
+		Attachments: []uint64{a.attachment}, Newest: []uint64{a.sequence}, Barriers: []uint64{a.sequence}, Echoes: []bool{false},
 	}}
 }
 
@@ -88,7 +96,6 @@ func TestWhatMakesAMajority(t *testing.T) {
 		"one voter twice":   {[]answer{{"v1", 1, 5, 9}, {"v1", 1, 5, 9}}, 0},
 		"two views":         {[]answer{{"v1", 1, 5, 9}, {"v2", 2, 5, 9}}, 0},
 		"two attachments":   {[]answer{{"v1", 1, 5, 9}, {"v2", 1, 6, 9}}, 0},
-		"a probe":           {[]answer{{"v1", 1, 5, 9}, {"v2", 1, 5, 0}}, 0},
 		"a view that ended": {[]answer{{"v1", 1, 5, 9}, {"v1", 2, 5, 3}, {"v2", 2, 5, 9}}, 3},
 	} {
 		n, confirmed := following(true), uint64(0)
@@ -102,39 +109,83 @@ func TestWhatMakesAMajority(t *testing.T) {
 	}
 }
 
-func TestUnconfirmedOwnerGoesDirectAndThenOnlyProbes(t *testing.T) {
+func TestAnEchoConfirmsNothing(t *testing.T) {
 	n := following(true)
-	n.renew(directAfter)
+	n.renew(1)
+	n.Receive(n.now, "v1", answer{"v1", 1, 5, 1}.message())
+	for _, confirmation := range n.Receive(n.now, "v2", answer{"v2", 1, 5, 1}.echo()) {
+		require.Zero(t, confirmation.Sequence)
+	}
+}
+
+// echoed has a majority answer a renewal.
+func (n *testNode) echoed(sequence uint64) {
+	for _, voter := range voters[:2] {
+		n.Receive(n.now, voter, answer{voter, 1, 5, sequence}.echo())
+	}
+}
+
+func (n *testNode) proven() bool { return n.messages["r1"][0].Renewals[0].Unproven == 0 }
+
+func TestUnconfirmedOwnerGoesDirectAndThenIsUnproven(t *testing.T) {
+	n := following(true)
+	n.renew(1)
+	require.False(t, n.proven(), "a site that a session has just come to knows nothing of its way to the cell")
+	n.echoed(n.sequence)
+	n.renew(3)
 	require.Empty(t, n.digests)
-	require.Len(t, n.messages, relays.Lanes)
 	n.renew(1)
 	require.Len(t, n.digests, len(voters))
 	require.Equal(t, []uint64{n.sequence}, n.digests[0].Sequences)
+	require.True(t, n.proven())
 
-	n.renew(probeAfter - directAfter)
-	require.Equal(t, []uint64{0}, n.digests[0].Sequences)
-	require.Equal(t, bitOf(cell), n.messages["r3"][0].Renewals[0].Probed, "the silent relays are passed over, and probes go to the next")
-
-	for _, voter := range voters[:2] {
-		n.Receive(n.now, voter, answer{voter, 1, 5, 0}.message())
-	}
 	n.renew(1)
-	require.Equal(t, []uint64{n.sequence}, n.digests[0].Sequences)
+	require.Equal(t, []bool{true}, n.digests[0].Unproven)
+	require.False(t, n.proven())
+	n.echoed(n.sequence)
+	n.renew(1)
+	require.True(t, n.proven())
 }
 
-func TestFollowingAgainDoesNotPutOffTheProbes(t *testing.T) {
-	n := following(true)
-	for range probeAfter + 1 {
-		n.Unfollow(1, cell)
-		n.Follow(1, cell, true)
-		n.renew(1)
+func TestAnswersThatComeTooLateProveNothing(t *testing.T) {
+	for behind, proven := range map[uint64]bool{2: true, 6: true, 7: false, 10: false, 60: false} {
+		n := following(true)
+		for n.renew(int(behind)); n.sequence < 100; n.renew(1) {
+			n.echoed(n.sequence - behind)
+		}
+		require.Equal(t, proven, n.proven(), "answers %d periods late", behind)
 	}
-	require.Equal(t, []uint64{0}, n.digests[0].Sequences)
+}
+
+func TestWhatElseLeavesARenewalUnproven(t *testing.T) {
+	for name, act := range map[string]func(*testNode){
+		"following again": func(n *testNode) { n.Unfollow(1, cell); n.Follow(1, cell, true); n.renew(1) },
+		"a long absence":  func(n *testNode) { n.now += 10 * time.Second; n.renew(1) },
+		"no way to write": func(n *testNode) { n.SetCut(map[group.ID]bool{cell: true}); n.renew(1) },
+		"being a guest": func(n *testNode) {
+			clear(n.messages)
+			n.Renew(n.now, 1, n.sequence+1, true)
+			n.Advance(n.now + period)
+		},
+	} {
+		n := following(true)
+		n.renew(1)
+		n.echoed(n.sequence)
+		act(n)
+		require.False(t, n.proven(), name)
+	}
+}
+
+func TestACellOfTheLastBlockIsRenewedOnce(t *testing.T) {
+	n := following(true)
+	n.Follow(1, group.ID(math.MaxUint64), true)
+	n.renew(1)
+	require.Len(t, n.messages["r1"][0].Renewals, 2)
 }
 
 func TestStandbyNeverGoesDirect(t *testing.T) {
 	n := following(false)
-	for range 2 * probeAfter {
+	for range 40 {
 		n.renew(1)
 		require.Empty(t, n.digests)
 	}
@@ -144,7 +195,7 @@ func TestHungControllerIsNotRenewed(t *testing.T) {
 	n := following(true)
 	n.renew(1)
 	clear(n.messages)
-	n.Renew(1, n.sequence)
+	n.Renew(n.now, 1, n.sequence, false)
 	require.Equal(t, Never, n.Advance(time.Minute))
 	require.Empty(t, n.messages)
 }
@@ -157,7 +208,7 @@ func TestRelayRepeatsBrieflyAndThenForgets(t *testing.T) {
 	for now := time.Duration(0); now != Never; now = n.Advance(now) {
 		require.Less(t, now, 2*forgetAfter)
 	}
-	require.Len(t, n.digests, 3*len(voters))
+	require.Len(t, n.digests, 2*len(voters))
 	for _, digest := range n.digests {
 		require.Equal(t, []uint64{7}, digest.Sequences)
 	}
@@ -167,20 +218,22 @@ func TestEveryMessageFitsADatagram(t *testing.T) {
 	const large = 1 << 63
 	site, relay := newTestNode(), newTestNode()
 	for session := range uint64(150) {
-		site.Open(session)
+		site.Open(session, limits.DefaultTTL)
 		for serial := range 450 {
 			site.Follow(session, group.Cell(300, serial), true)
 		}
-		site.Renew(session, large)
+		site.Renew(0, session, large, false)
 	}
 	site.Advance(0)
 	for _, message := range site.messages["r1"] {
 		relay.Receive(0, "site", message)
 	}
 	relay.Advance(0)
+	relay.Advance(period)
 	// The acknowledgement of a full digest, from a cell whose every number is as long as can be.
 	voter := startVoter(0)
 	voter.session.Attachment, voter.session.Newest, voter.session.Barrier = large, large, large
+	voter.sync()
 	full := relay.digests[0]
 	for i := range full.Sessions {
 		full.Sessions[i] = uint64(voter.session.ID)
@@ -203,68 +256,61 @@ func TestARelayThatIsBehindAnswersEachSiteOnce(t *testing.T) {
 	}
 	n.Advance(0)
 	require.Len(t, n.messages["site"], 1)
+	n.Advance(period)
 	require.Equal(t, []uint64{5}, n.digests[0].Sequences)
 }
 
-// answerAll has every node that was asked answer, and one of them with news.
-func (n *testNode) answerAll(fresh string) (asked []string) {
-	for _, site := range n.layout.Ring {
-		if sent := n.messages[site]; len(sent) > 0 && !sent[0].Renewals[0].Quiet {
-			answer := &wire.RenewalMessage{FromRelay: true}
-			if asked = append(asked, site); site == fresh {
-				answer.Confirmations = []*wire.Confirmation{{Session: 1, Cell: uint64(cell), Attachment: 5, Sequence: n.sequence}}
-			}
-			n.Receive(n.now, site, answer)
-		}
+// answerFrom has some relays answer the last renewal with news, and returns all that were asked.
+func (n *testNode) answerFrom(relays ...string) (asked []string) {
+	for _, site := range relays {
+		confirmation := &wire.Confirmation{Session: 1, Cell: uint64(cell), Attachment: 5, Sequence: n.sequence}
+		n.Receive(n.now, site, &wire.RenewalMessage{FromRelay: true, Confirmations: []*wire.Confirmation{confirmation}})
 	}
-	return asked
+	return slices.Sorted(maps.Keys(n.messages))
 }
 
-func TestOnlyTheFresherRelayIsAskedWhileAllIsWell(t *testing.T) {
+func TestOnlyTheBestRelayThatAnswersIsAsked(t *testing.T) {
 	n := following(true)
-	for _, step := range []struct {
-		fresh string
-		asked []string
-	}{
-		{"r2", []string{"r1", "r2"}}, {"r2", []string{"r2"}}, {"", []string{"r2"}},
-		{"r1", []string{"r1", "r2"}}, {"r1", []string{"r1", "r2"}}, {"r1", []string{"r1"}},
+	for _, step := range []struct{ asked, answer []string }{
+		{[]string{"r1"}, []string{"r1"}}, {[]string{"r1"}, nil}, {[]string{"r1", "r2"}, []string{"r2"}},
+		{[]string{"r1", "r2"}, nil}, {[]string{"r1", "r2", "r3"}, []string{"r1", "r3"}}, {[]string{"r1"}, nil},
 	} {
 		n.renew(1)
-		require.Len(t, n.messages, relays.Lanes)
-		require.Equal(t, step.asked, n.answerAll(step.fresh), "renewal %d", n.sequence)
+		require.Equal(t, step.asked, n.answerFrom(step.answer...), "renewal %d", n.sequence)
 	}
 }
 
-func TestNewRelaysDisplaceTheOldOnlyOnceTheyAnswer(t *testing.T) {
+func TestARelayThatAnswersButConfirmsNothingGetsCompany(t *testing.T) {
+	n := following(false)
+	for _, asked := range []int{1, 1, 2} {
+		n.renew(1)
+		require.Len(t, n.messages, asked)
+		n.Receive(n.now, "r1", &wire.RenewalMessage{FromRelay: true})
+	}
+}
+
+func TestNewRelaysDisplaceTheOldOnlyIfTheyAnswer(t *testing.T) {
 	n := following(true)
 	n.renew(1)
-	n.answerAll("r1")
-	n.layout = &relays.Layout{Ring: []string{"new1", "new2", "r1", "r2"}, RelayPairs: 1}
+	n.answerFrom("r1")
+	n.layout = &relays.Layout{Ring: []string{"new", "r1", "r2"}, RelayCount: 1}
+	n.renew(2)
+	require.Equal(t, []string{"new", "r1"}, n.answerFrom("new"))
 	n.renew(1)
-	require.ElementsMatch(t, n.layout.Ring, slices.Collect(maps.Keys(n.messages)))
-	for _, site := range n.layout.Relays() {
-		n.Receive(n.now, site, &wire.RenewalMessage{FromRelay: true})
-	}
-	n.renew(1)
-	require.ElementsMatch(t, n.layout.Relays(), slices.Collect(maps.Keys(n.messages)))
+	require.Equal(t, []string{"new"}, n.answerFrom())
 }
 
-func TestSecondRelaySendsHalfwayBetweenTheFirstsDigests(t *testing.T) {
-	const period = limits.RenewalPeriod
-	for _, beatAt := range []time.Duration{period / 20, period / 4, period / 2, period * 9 / 10} {
-		n := newTestNode()
-		var sentAt []time.Duration
-		for now := time.Duration(0); now < 5*period; now += time.Millisecond {
-			n.digests = nil
-			n.Receive(now, "site", &wire.RenewalMessage{Renewals: []*wire.Renewal{renewal(1, 1)}, Beat: now%period == beatAt})
-			if n.Advance(now); len(n.digests) > 0 {
-				require.True(t, now == 0 || now-sentAt[len(sentAt)-1] <= period, "a digest was put off")
-				sentAt = append(sentAt, now)
-			}
-		}
-		require.Equal(t, (beatAt+period/2)%period, sentAt[len(sentAt)-1]%period)
-		require.LessOrEqual(t, len(sentAt), 6)
+func TestABeatFollowsOnlySteadyReadings(t *testing.T) {
+	b := beat{}
+	for _, ideal := range []time.Duration{80, 150, 30, 90} {
+		b.follow(ideal * time.Millisecond)
 	}
+	require.Equal(t, period, b.next(0))
+	b.follow(period + 85*time.Millisecond)
+	b.follow(2*period + 88*time.Millisecond)
+	require.Equal(t, 88*time.Millisecond, b.next(0))
+	b.follow(95 * time.Millisecond)
+	require.Equal(t, 88*time.Millisecond+beatNudge, b.next(0))
 }
 
 func renewal(session, sequence uint64) *wire.Renewal {
@@ -273,52 +319,43 @@ func renewal(session, sequence uint64) *wire.Renewal {
 
 func TestCollectorAnswersASiteOnceForAllItsRelays(t *testing.T) {
 	n := newTestNode()
-	n.layout = &relays.Layout{Ring: []string{"r1", "r2", "r3", "r4"}, RelayPairs: 2}
+	n.layout = &relays.Layout{Ring: []string{"r1", "r2", "r3", "r4"}, RelayCount: 2}
 	near, far := renewal(7, 3), renewal(7, 3)
 	far.Block++
-	n.Receive(0, "site", &wire.RenewalMessage{Lane: 2, Renewals: []*wire.Renewal{near, far}})
-	n.Receive(0, "other", &wire.RenewalMessage{Lane: 2, Renewals: []*wire.Renewal{renewal(8, 1)}})
-	n.Advance(0)
+	n.Receive(0, "site", &wire.RenewalMessage{Collect: true, Renewals: []*wire.Renewal{near, far}})
+	n.Receive(0, "other", &wire.RenewalMessage{Collect: true, Renewals: []*wire.Renewal{renewal(8, 1)}})
+	n.Advance(period)
 	require.Len(t, n.messages, 2)
-	require.Len(t, n.messages["r2"][0].Renewals, 2)
-	require.True(t, proto.Equal(far, n.messages["r4"][0].Renewals[0]))
+	require.Len(t, n.messages["r1"][0].Renewals, 2)
+	require.True(t, proto.Equal(far, n.messages["r2"][0].Renewals[0]))
 
-	n.Receive(0, "r2", &wire.RenewalMessage{FromRelay: true, Briefs: []*wire.Brief{{Session: 7, Block: near.Block}, {Session: 9}}})
-	n.Advance(0)
+	n.Receive(period, "r1", &wire.RenewalMessage{FromRelay: true, Briefs: []*wire.Brief{{Session: 7, Block: near.Block}, {Session: 9}}})
+	n.Advance(period)
 	require.Empty(t, n.messages["site"])
-	n.Receive(0, "r4", &wire.RenewalMessage{FromRelay: true, Briefs: []*wire.Brief{{Session: 7, Block: far.Block}}})
+	n.Receive(period, "r2", &wire.RenewalMessage{FromRelay: true, Briefs: []*wire.Brief{{Session: 7, Block: far.Block}}})
 	require.True(t, n.Owes())
-	n.Advance(0)
+	n.Advance(period)
 	require.Len(t, n.messages["site"][0].Briefs, 2)
 
 	// Two collectors that both carry a session, which has moved, must not pass its answers to and fro.
 	n.Receive(0, "site", n.messages["site"][0])
-	for now := time.Duration(0); now != Never; now = n.Advance(now) {
+	for now := period; now != Never; now = n.Advance(now) {
 		require.Less(t, now, 3*forgetAfter)
 	}
 	require.Len(t, n.messages["site"], 1)
 	require.Len(t, n.messages["other"], 1, "a site hears from its collector even if no relay has anything for it")
 }
 
-// Two blocks share their relays, so giving up on the last one for one block forgets it for the other too.
 func TestCollectorThatHearsNoRelayKeepsTryingThemAll(t *testing.T) {
 	n := newTestNode()
-	n.layout = &relays.Layout{Ring: []string{"r1", "r2", "r3", "r4", "r5", "r6"}, RelayPairs: 1}
-	var tried []string
-	for sequence := range uint64(4 * relayPatience) {
-		far := renewal(7, sequence+1)
-		far.Block++
+	for sequence, asked := range []int{1, 2, 3, 3, 3} {
 		clear(n.messages)
-		n.Receive(n.now, "site", &wire.RenewalMessage{Lane: 1, Renewals: []*wire.Renewal{renewal(7, sequence+1), far, renewal(8, sequence+1)}})
+		n.Receive(n.now, "site", &wire.RenewalMessage{Collect: true, Renewals: []*wire.Renewal{renewal(7, uint64(sequence+1))}})
+		n.now += period
 		n.Advance(n.now)
-		n.now += limits.RenewalPeriod
 		delete(n.messages, "site")
-		require.NotEmpty(t, n.messages)
-		if len(n.messages) == 1 {
-			tried = slices.AppendSeq(tried, maps.Keys(n.messages))
-		}
+		require.Len(t, n.messages, asked)
 	}
-	require.Equal(t, []string{"r1", "r3", "r5", "r1", "r3"}, slices.Compact(tried))
 }
 
 func FuzzRenewalMessage(f *testing.F) {
@@ -326,10 +363,10 @@ func FuzzRenewalMessage(f *testing.F) {
 	relayed.Ack.Relayed = true
 	for _, message := range []*wire.RenewalMessage{
 		answer{"v1", 1, 5, 9}.message(), relayed,
-		{Renewals: []*wire.Renewal{{Session: 1, Sequence: 2, Block: uint64(cell) / blockCells, Cells: 9, Probed: 8}}},
+		{Renewals: []*wire.Renewal{{Session: 1, Sequence: 2, Block: uint64(cell) / blockCells, Cells: 9, Unproven: 8}}},
 		{FromRelay: true, Briefs: []*wire.Brief{{Session: 1, Block: uint64(cell) / blockCells, Sequences: []uint64{4}, Cells: []uint64{1}}}},
-		{FromRelay: true, UnknownCells: []uint64{1}, Confirmations: []*wire.Confirmation{{Session: 1, Cell: uint64(cell), Reachable: true}}},
-		{Lane: 2, Beat: true, Renewals: []*wire.Renewal{{Session: 1, Sequence: 2, Block: 1 << 60, Cells: 9, Quiet: true}}},
+		{FromRelay: true, UnknownCells: []uint64{1}, Confirmations: []*wire.Confirmation{{Session: 1, Cell: uint64(cell), Echo: 3}}},
+		{Collect: true, Beat: true, Renewals: []*wire.Renewal{{Session: 1, Sequence: 2, Block: 1 << 60, Cells: 1<<63 | 9, Late: true}}},
 		{Beat: true},
 		{Voters: []*wire.CellVoters{{Cell: 1, Voters: voters}}},
 	} {
@@ -339,7 +376,7 @@ func FuzzRenewalMessage(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		n := following(true)
-		n.renew(probeAfter + 1)
+		n.renew(20)
 		n.Receive(n.now, "site", n.messages["r3"][0])
 		for _, from := range []string{"v1", "r1"} {
 			message := &wire.RenewalMessage{}

@@ -5,41 +5,31 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/core/liveness/relays"
 	"example.com/kestrel/internal/wire"
 )
 
-const (
-	// A renewal rides in every digest for this long, so one lost digest loses nothing.
-	repeatFor = 2*limits.RenewalPeriod + limits.RenewalPeriod/4
-	// A relay forgets a session that has not renewed with a cell for this long.
-	forgetAfter = 3 * time.Second
-	// A relay asks a site for the voters of at most this many cells at once.
-	maxUnknownCells = 64
-	// The second relay of a pair sends its digests halfway between the first's, give or take beatSlack,
-	// so that voters hear each renewal sooner. Getting there costs one early digest, so it is done at
-	// most once in beatRest.
-	beatSlack = limits.RenewalPeriod / 10
-	beatRest  = 2 * time.Second
-)
+// A relay asks a site for the voters of at most this many cells at once.
+const maxUnknownCells = 64
 
 // Relay gathers the renewals of a region's sites into one digest for each interested voter, and
 // adds up the voters' answers for the sites. It passes sequence numbers on and never makes one up.
 type Relay struct {
 	network Network
 	roster  group.Roster
+	site    string
+	layout  func() *relays.Layout
 	cells   map[group.ID]*relayedCell
 	order   []*relayedCell
-	flushAt time.Duration
-	// second names the relay that keeps time with this one. earlyAt is when to flush ahead of flushAt,
-	// if ever, and steadyUntil when that may next be decided.
-	second               func() string
-	earlyAt, steadyUntil time.Duration
+
+	beat beat
+	// All digests go at flushAt, and some cell's before that at earlyAt.
+	flushAt, earlyAt time.Duration
+	// pacedAt is when another relay last gave the beat, and gaveBeatAt when this one did.
+	pacedAt, gaveBeatAt time.Duration
 	// owed holds each site's renewals that the next Advance answers, and owedTo those sites in order.
 	owed   map[string]renewals
 	owedTo []string
-	// urgent is set while the next Advance must not wait for the digests' time.
-	urgent bool
 }
 
 type relayedCell struct {
@@ -48,29 +38,43 @@ type relayedCell struct {
 	order    []*relayed
 	unknown  bool
 	rolls    rolls
+	sentAt   time.Duration
+	// hurried is set when a renewal that should not wait for the beat has come since then.
+	hurried bool
+	// A majority had last answered at answeredAt, and answering are the voters that have since.
+	answeredAt time.Duration
+	answering  []string
 }
 
 type relayed struct {
 	tally
 	session, renewal uint64
-	probe            bool
+	unproven         bool
 	seenAt           time.Duration
 	// called is set while a call stands for the renewal in the digest being made.
 	called bool
 }
 
-// due reports whether the session's renewal or probe goes into a digest now.
-func (e *relayed) due(now time.Duration) bool { return now-e.seenAt <= repeatFor }
+// due reports whether the session's renewal goes into a digest now.
+func (e *relayed) due(now time.Duration) bool { return now-e.seenAt <= rideFor }
+
+// earlyAt is when the cell's digests are due regardless of the beat.
+func (c *relayedCell) earlyAt() time.Duration {
+	if c.hurried {
+		return c.sentAt + repeatGap/2
+	}
+	return repeatAt(c.sentAt, c.answeredAt)
+}
 
 // NewRelay returns a relay, which costs nothing until a site uses it.
-func NewRelay(network Network, roster group.Roster, second func() string) *Relay {
+func NewRelay(network Network, roster group.Roster, site string, layout func() *relays.Layout) *Relay {
 	return &Relay{
-		network: network, roster: roster, second: second, earlyAt: Never,
+		network: network, roster: roster, site: site, layout: layout, earlyAt: Never, gaveBeatAt: longAgo,
 		cells: map[group.ID]*relayedCell{}, owed: map[string]renewals{},
 	}
 }
 
-// Receive takes a site's renewals or a voter's answer.
+// Receive takes a site's renewals, a voter's answer or another relay's beat.
 func (r *Relay) Receive(now time.Duration, from string, message *wire.RenewalMessage) {
 	for _, voters := range message.Voters {
 		if len(voters.Voters) > 0 {
@@ -79,14 +83,7 @@ func (r *Relay) Receive(now time.Duration, from string, message *wire.RenewalMes
 	}
 	if ack := message.Ack; ack != nil && wellFormed(ack) {
 		if cell := r.cells[group.ID(ack.Cell)]; cell != nil {
-			for i, session := range ack.Sessions {
-				if entry := cell.sessions[session]; entry != nil {
-					entry.add(now, from, ack, listed(ack, i))
-				}
-			}
-			for _, answer := range ack.Answers {
-				cell.rolls.answered(now, from, ack, answer)
-			}
+			cell.take(now, from, ack)
 		}
 	}
 	if owed := r.owed[from]; len(message.Renewals) > 0 {
@@ -95,48 +92,55 @@ func (r *Relay) Receive(now time.Duration, from string, message *wire.RenewalMes
 		}
 		for _, renewal := range message.Renewals {
 			owed.add(renewal)
-			r.urgent = r.urgent || !renewal.Quiet || len(r.order) == 0
 		}
 		r.owed[from] = owed
 	}
-	if message.Beat && len(r.order) > 0 && now >= r.steadyUntil {
-		if halfway := now + limits.RenewalPeriod/2; (r.flushAt - halfway).Abs() > beatSlack {
-			r.earlyAt, r.steadyUntil, r.urgent = halfway, now+beatRest, true
+	if message.Beat {
+		r.pacedAt = now
+		r.beat.follow(now)
+	}
+}
+
+func (c *relayedCell) take(now time.Duration, voter string, ack *wire.DigestAck) {
+	for i, session := range ack.Sessions {
+		if entry := c.sessions[session]; entry != nil {
+			entry.add(voter, ack, listed(ack, i))
+		}
+	}
+	for _, answer := range ack.Answers {
+		c.rolls.answered(now, voter, ack, answer)
+	}
+	if !slices.Contains(c.answering, voter) {
+		if c.answering = append(c.answering, voter); len(c.answering) >= int(ack.Quorum) {
+			c.answeredAt, c.answering = now, c.answering[:0]
 		}
 	}
 }
 
 // Owes reports whether Advance has work before the time that it last returned.
-func (r *Relay) Owes() bool { return r.urgent }
+func (r *Relay) Owes() bool { return len(r.owedTo) > 0 }
 
 // renew notes a site's renewals, and answers with what the voters said of the earlier ones.
 func (r *Relay) renew(now time.Duration, site string, renewals renewals) {
-	var answer wire.RenewalMessage
-	asked := false
+	answer := wire.RenewalMessage{WaitUs: r.beat.waitUs(now)}
 	for _, renewal := range renewals {
 		var entries [blockCells]*relayed
 		var known standings
 		for id := range cellsOf(renewal) {
-			cell := r.cell(id)
+			cell := r.cell(now, id)
 			entry := cell.entry(renewal.Session)
-			if renewal.Sequence >= entry.renewal {
-				entry.renewal, entry.probe, entry.seenAt = renewal.Sequence, renewal.Probed&bitOf(id) != 0, now
-			}
+			r.note(now, cell, entry, renewal)
 			if cell.unknown && len(entry.votes) == 0 && len(answer.UnknownCells) < maxUnknownCells && !slices.Contains(answer.UnknownCells, uint64(id)) {
 				answer.UnknownCells = append(answer.UnknownCells, uint64(id))
 			}
 			entries[id%blockCells] = entry
 			known.add(id, entry.standing)
 		}
-		if renewal.Quiet {
-			continue
-		}
-		asked = true
 		brief := &wire.Brief{Session: renewal.Session, Block: renewal.Block, Known: known.hash()}
 		for id := range cellsOf(renewal) {
-			if entry := entries[id%blockCells]; brief.Known == renewal.Known && entry.routine(now) {
+			if entry := entries[id%blockCells]; brief.Known == renewal.Known && entry.routine() {
 				confirmBriefly(brief, id, entry.sequence)
-			} else if confirmation := entry.confirmation(now, renewal.Session, id); confirmation != nil {
+			} else if confirmation := entry.confirmation(renewal.Session, id); confirmation != nil {
 				answer.Confirmations = append(answer.Confirmations, confirmation)
 			}
 		}
@@ -144,15 +148,30 @@ func (r *Relay) renew(now time.Duration, site string, renewals renewals) {
 			answer.Briefs = append(answer.Briefs, brief)
 		}
 	}
-	if asked || len(answer.UnknownCells) > 0 {
-		sendAnswer(r.network, site, &answer)
-	}
+	sendAnswer(r.network, site, &answer)
 }
 
-func (r *Relay) cell(id group.ID) *relayedCell {
+func (r *Relay) note(now time.Duration, cell *relayedCell, entry *relayed, renewal *wire.Renewal) {
+	if renewal.Sequence < entry.renewal {
+		return
+	}
+	if renewal.Late && now-entry.seenAt > lateAfter {
+		cell.hurried = true
+		r.earlyAt = min(r.earlyAt, max(cell.earlyAt(), now+gatherFor))
+	}
+	// A neighbour's unproven copy of a renewal takes nothing from the proof of the session's own site.
+	entry.unproven = renewal.Unproven&bitOf(cell.id) != 0 && (entry.unproven || renewal.Sequence > entry.renewal)
+	entry.renewal, entry.seenAt = renewal.Sequence, now
+}
+
+func (r *Relay) cell(now time.Duration, id group.ID) *relayedCell {
 	cell := r.cells[id]
 	if cell == nil {
-		cell = &relayedCell{id: id, sessions: map[uint64]*relayed{}}
+		if len(r.order) == 0 {
+			r.flushAt = r.beat.next(now)
+		}
+		voters, _ := r.roster.Voters(id)
+		cell = &relayedCell{id: id, sessions: map[uint64]*relayed{}, unknown: len(voters) == 0, sentAt: longAgo, answeredAt: longAgo}
 		r.cells[id], r.order = cell, append(r.order, cell)
 	}
 	return cell
@@ -161,7 +180,7 @@ func (r *Relay) cell(id group.ID) *relayedCell {
 func (c *relayedCell) entry(session uint64) *relayed {
 	entry := c.sessions[session]
 	if entry == nil {
-		entry = &relayed{session: session}
+		entry = &relayed{session: session, seenAt: longAgo}
 		c.sessions[session], c.order = entry, append(c.order, entry)
 	}
 	return entry
@@ -173,7 +192,7 @@ func (r *Relay) Advance(now time.Duration) time.Duration {
 		r.renew(now, site, r.owed[site])
 		delete(r.owed, site)
 	}
-	r.owedTo, r.urgent = r.owedTo[:0], false
+	r.owedTo = r.owedTo[:0]
 	if len(r.order) > 0 && now >= min(r.flushAt, r.earlyAt) {
 		r.flush(now)
 	}
@@ -183,30 +202,51 @@ func (r *Relay) Advance(now time.Duration) time.Duration {
 	return min(r.flushAt, r.earlyAt)
 }
 
-// flush sends the digests, and forgets the sessions that have gone silent.
+// flush sends the digests that are due, and forgets the sessions that have gone silent.
 func (r *Relay) flush(now time.Duration) {
-	if r.flushAt = now + limits.RenewalPeriod; now >= r.earlyAt {
-		r.earlyAt = Never
-	}
-	if second := r.second(); second != "" {
-		r.network.ToNode(second, &wire.RenewalMessage{Beat: true})
+	onBeat := now >= r.flushAt
+	if r.earlyAt = Never; onBeat {
+		r.flushAt = r.beat.following(now)
+		r.giveBeat(now)
 	}
 	r.order = slices.DeleteFunc(r.order, func(cell *relayedCell) bool {
-		cell.order = slices.DeleteFunc(cell.order, func(entry *relayed) bool {
-			if now-entry.seenAt > forgetAfter {
-				delete(cell.sessions, entry.session)
-			}
-			return now-entry.seenAt > forgetAfter
-		})
-		calls, listed := cell.rolls.digest(now, cell.order)
-		voters, index := r.roster.Voters(cell.id)
-		cell.unknown = len(voters) == 0
-		for _, site := range voters {
-			sendDigest(r.network, site, cell.id, &wire.Digest{MembersIndex: index, Relayed: true}, listed, callsFor(now, site, calls))
+		if onBeat || now >= cell.earlyAt() {
+			r.sendDigests(now, cell)
 		}
 		if len(cell.order) == 0 {
 			delete(r.cells, cell.id)
+			return true
 		}
-		return len(cell.order) == 0
+		r.earlyAt = min(r.earlyAt, cell.earlyAt())
+		return false
 	})
+}
+
+func (r *Relay) sendDigests(now time.Duration, cell *relayedCell) {
+	cell.order = slices.DeleteFunc(cell.order, func(entry *relayed) bool {
+		if now-entry.seenAt > forgetAfter {
+			delete(cell.sessions, entry.session)
+		}
+		return now-entry.seenAt > forgetAfter
+	})
+	calls, listed := cell.rolls.digest(now, cell.order)
+	voters, index := r.roster.Voters(cell.id)
+	cell.unknown, cell.sentAt, cell.hurried = len(voters) == 0, now, false
+	for _, site := range voters {
+		sendDigest(r.network, site, cell.id, &wire.Digest{MembersIndex: index, Relayed: true}, listed, callsFor(now, site, calls))
+	}
+}
+
+// giveBeat keeps the region's later relays in time, unless an earlier one does.
+func (r *Relay) giveBeat(now time.Duration) {
+	if now-r.gaveBeatAt < beatEvery {
+		return
+	}
+	all := r.layout().Relays()
+	if rank := slices.Index(all, r.site); rank >= 0 && now-r.pacedAt >= time.Duration(rank)*forgetAfter {
+		r.gaveBeatAt = now
+		for _, site := range all[rank+1:] {
+			r.network.ToNode(site, &wire.RenewalMessage{Beat: true})
+		}
+	}
 }

@@ -15,9 +15,6 @@ import (
 const (
 	// rollBytes bounds a roll's rows, so that a call that carries it fits in a datagram.
 	rollBytes = 1050
-	// A voter that has not answered a roll for this long is sent it with every call. That is less
-	// than a blip, so the first digest to get through after one needs no other.
-	rollTrustedFor = 4 * limits.RenewalPeriod
 
 	codeBits     = 2
 	codesPerByte = 8 / codeBits
@@ -68,10 +65,8 @@ func (r *rolls) digest(now time.Duration, entries []*relayed) (calls []*call, li
 		switch {
 		case entry.called || !entry.due(now):
 			entry.called = false
-		case entry.probe:
-			listed = append(listed, row{session: entry.session})
 		default:
-			if listed = append(listed, row{session: entry.session, sequence: entry.renewal}); entry.enrollable(now) {
+			if listed = append(listed, row{session: entry.session, sequence: entry.renewal, weak: entry.unproven}); entry.enrollable(now) {
 				r.debt++
 			}
 		}
@@ -80,7 +75,7 @@ func (r *rolls) digest(now time.Duration, entries []*relayed) (calls []*call, li
 }
 
 func (e *relayed) enrollable(now time.Duration) bool {
-	return e.due(now) && !e.probe && e.goneAt < e.attachment
+	return e.due(now) && !e.unproven && e.goneAt < e.attachment
 }
 
 // enroll replaces the rolls.
@@ -94,7 +89,7 @@ func (r *rolls) enroll(now time.Duration, entries []*relayed) {
 		if !entry.enrollable(now) {
 			continue
 		}
-		item := row{entry.session, entry.renewal, entry.standing}
+		item := row{session: entry.session, sequence: entry.renewal, standing: entry.standing}
 		if size += item.size(); size > rollBytes {
 			r.current, size = append(r.current, &roll{trusted: map[string]time.Duration{}}), item.size()
 		}
@@ -148,7 +143,7 @@ func (r *rolls) answered(now time.Duration, site string, ack *wire.DigestAck, an
 	c.roll.trusted[site] = now + rollTrustedFor
 	for i, item := range calledRows(c.roll.rows, c.RollCall) {
 		if i/8 >= len(answer.Except) || answer.Except[i/8]&(1<<(i%8)) == 0 {
-			c.roll.entries[i].add(now, site, ack, item)
+			c.roll.entries[i].add(site, ack, item)
 		}
 	}
 }
@@ -194,7 +189,7 @@ func rowsOf(r *wire.Roll) (rows []row) {
 		return nil
 	}
 	for i, session := range r.Sessions {
-		rows = append(rows, row{session, r.Sequences[i], standing{r.Attachments[i], r.Newest[i], r.Barriers[i]}})
+		rows = append(rows, row{session: session, sequence: r.Sequences[i], standing: standing{r.Attachments[i], r.Newest[i], r.Barriers[i]}})
 	}
 	return rows
 }

@@ -2,14 +2,10 @@ package liveness
 
 import (
 	"slices"
-	"time"
 
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/wire"
 )
-
-// Answers to probes add up to a majority if they are no older than this.
-const probeWindow = 700 * time.Millisecond
 
 // standing is what a cell's log says of a session. It seldom changes.
 type standing struct{ attachment, newest, barrier uint64 }
@@ -28,35 +24,35 @@ func (s *standing) merge(other standing) bool {
 // tally adds up what the voters of one cell say of one session.
 type tally struct {
 	standing
-	votes            []vote
-	sequence, goneAt uint64
-	reachableUntil   time.Duration
+	votes []vote
+	// A majority has vouched for sequence, and has answered echo in one way or the other.
+	sequence, echo, goneAt uint64
 }
 
 type vote struct {
-	site                       string
-	view, attachment, sequence uint64
-	answeredUntil              time.Duration
+	site                             string
+	view, attachment, sequence, echo uint64
 }
 
 // wellFormed reports whether an acknowledgement's lists run in parallel.
 func wellFormed(ack *wire.DigestAck) bool {
 	n := len(ack.Sessions)
-	return ack.Quorum > 0 && len(ack.Sequences) == n && len(ack.Attachments) == n && len(ack.Newest) == n && len(ack.Barriers) == n
+	return ack.Quorum > 0 && len(ack.Sequences) == n && len(ack.Echoes) == n &&
+		len(ack.Attachments) == n && len(ack.Newest) == n && len(ack.Barriers) == n
 }
 
 // listed is item i of an acknowledgement's lists.
 func listed(ack *wire.DigestAck, i int) row {
-	return row{ack.Sessions[i], ack.Sequences[i], standing{ack.Attachments[i], ack.Newest[i], ack.Barriers[i]}}
+	return row{ack.Sessions[i], ack.Sequences[i], standing{ack.Attachments[i], ack.Newest[i], ack.Barriers[i]}, ack.Echoes[i]}
 }
 
 // add takes one item of a voter's acknowledgement.
-func (t *tally) add(now time.Duration, site string, ack *wire.DigestAck, item row) {
+func (t *tally) add(site string, ack *wire.DigestAck, item row) {
 	attachment, sequence := item.attachment, item.sequence
 	if t.merge(item.standing) {
 		t.sequence = 0
 	}
-	if attachment == t.attachment && 0 < sequence && sequence <= t.sequence {
+	if attachment == t.attachment && sequence <= t.sequence {
 		// A majority has said as much already, so this is as good as lost.
 		return
 	}
@@ -68,24 +64,34 @@ func (t *tally) add(now time.Duration, site string, ack *wire.DigestAck, item ro
 	if attachment == 0 {
 		t.goneAt = max(t.goneAt, ack.Applied)
 	}
-	if sequence == 0 {
-		own.answeredUntil = now + probeWindow
-		if t.count(func(v vote) bool { return v.answeredUntil > now }) >= int(ack.Quorum) {
-			t.reachableUntil = now + probeWindow/2
-		}
+	own.echo = max(own.echo, sequence)
+	if item.weak {
+		t.echo = t.highest(t.echo, ack.Quorum, func(v vote) uint64 { return v.echo })
 		return
 	}
 	if own.view != ack.View || own.attachment != attachment {
 		own.view, own.attachment, own.sequence = ack.View, attachment, 0
 	}
 	own.sequence = max(own.sequence, sequence)
+	t.sequence = t.highest(t.sequence, ack.Quorum, func(v vote) uint64 {
+		if v.view != ack.View || v.attachment != t.attachment {
+			return 0
+		}
+		return v.sequence
+	})
+	if t.sequence < sequence {
+		t.echo = t.highest(t.echo, ack.Quorum, func(v vote) uint64 { return v.echo })
+	}
+}
+
+// highest returns the highest number that a quorum of the votes has reached, if that is above the floor.
+func (t *tally) highest(floor uint64, quorum uint32, reached func(vote) uint64) uint64 {
 	for _, candidate := range t.votes {
-		if candidate.sequence > t.sequence && int(ack.Quorum) <= t.count(func(v vote) bool {
-			return v.view == ack.View && v.attachment == t.attachment && v.sequence >= candidate.sequence
-		}) {
-			t.sequence = candidate.sequence
+		if number := reached(candidate); number > floor && t.count(func(v vote) bool { return reached(v) >= number }) >= int(quorum) {
+			floor = number
 		}
 	}
+	return floor
 }
 
 func (t *tally) count(matches func(vote) bool) int {
@@ -99,18 +105,21 @@ func (t *tally) count(matches func(vote) bool) int {
 }
 
 // routine reports whether the confirmation holds nothing but a standing and a sequence.
-func (t *tally) routine(now time.Duration) bool {
-	return t.sequence > 0 && t.goneAt < t.attachment && now >= t.reachableUntil
+func (t *tally) routine() bool {
+	return t.sequence > 0 && t.goneAt < t.attachment && t.echo <= t.sequence
 }
 
 // confirmation is nil while there is nothing to say.
-func (t *tally) confirmation(now time.Duration, session uint64, cell group.ID) *wire.Confirmation {
+func (t *tally) confirmation(session uint64, cell group.ID) *wire.Confirmation {
 	if len(t.votes) == 0 {
 		return nil
 	}
 	confirmation := &wire.Confirmation{
 		Session: session, Cell: uint64(cell), Attachment: t.attachment, Sequence: t.sequence,
-		Newest: t.newest, Barrier: t.barrier, Reachable: now < t.reachableUntil,
+		Newest: t.newest, Barrier: t.barrier,
+	}
+	if t.echo > t.sequence {
+		confirmation.Echo = t.echo
 	}
 	if t.goneAt >= t.attachment {
 		confirmation.GoneAt = t.goneAt

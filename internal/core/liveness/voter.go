@@ -5,38 +5,25 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
-const (
-	// Never is later than any time.
-	Never = time.Duration(1<<63 - 1)
-	// A longer gap between two looks at the clock was a pause, and counts as only this much silence.
-	maxStep = 300 * time.Millisecond
-	// A session gets this much longer to be heard after a voter starts, and after its first leases
-	// arrive from another cell, because its controller must first find the way here.
-	grace = 3 * time.Second
-)
-
-// Sessions is a cell's applied state.
-type Sessions interface {
-	Session(id lease.SessionID) (lease.Session, bool)
-	Sessions(visit func(lease.Session) bool)
-}
-
-// Voter times the silence of every session of one cell.
+// Voter times the silence of every session of one cell. It has its own copy of the sessions, so that
+// it can answer renewals while the cell's replica is busy.
 type Voter struct {
-	sessions Sessions
-	timers   map[lease.SessionID]*timer
-	rolls    map[uint64]*heldRoll
-	// scanned has the timers in the order of the last report.
-	scanned []*timer
+	timers map[lease.SessionID]*timer
+	// order has the timers in the order of their sessions' IDs.
+	order []*timer
+	rolls map[uint64]*heldRoll
 	// clock runs only while silence counts, and so never faster than real time.
 	clock, now time.Duration
 	// counted is how long the clock has been running without a break.
 	counted time.Duration
 	// noticeLag is how long it takes the voter to notice that it has lost touch.
 	noticeLag time.Duration
+	// leaderlessAt is when the cell last had no leader.
+	leaderlessAt time.Duration
 	// known is the applied index at which the voter started; sessions from before it get grace.
 	known    uint64
 	lateness lateness
@@ -50,26 +37,31 @@ type heldRoll struct {
 }
 
 type timer struct {
-	attachment, adoptedAt, arrivedAt, sequence uint64
-	// deadline is on the voter's clock, heardAt in real time.
-	deadline, heardAt time.Duration
+	lease.Session
+	sequence uint64
+	// These are on the voter's clock. No acknowledgement of this voter's extends a belief past
+	// deadline. namedAt is the time of the last digest that named the session, and provenAt that of its
+	// last proven renewal.
+	deadline, namedAt, provenAt time.Duration
+	// heardAt is the real time of the last renewal that was taken, and distrustedAt of the last that was not.
+	heardAt, distrustedAt time.Duration
 	// reported is the last round in which the voter reported the session.
 	reported uint64
-	// session is whose timer this is, until it is dropped.
-	session lease.SessionID
-	dropped bool
+	dropped  bool
 }
 
 // NewVoter starts a voter. Sessions attached up to the log index known predate it.
-func NewVoter(sessions Sessions, known uint64, noticeLag, now time.Duration) *Voter {
+func NewVoter(known uint64, noticeLag, now time.Duration) *Voter {
 	return &Voter{
-		sessions: sessions, timers: map[lease.SessionID]*timer{}, rolls: map[uint64]*heldRoll{},
-		known: known, noticeLag: noticeLag, now: now,
+		timers: map[lease.SessionID]*timer{}, rolls: map[uint64]*heldRoll{},
+		known: known, noticeLag: noticeLag, now: now, leaderlessAt: longAgo,
 	}
 }
 
-// SetTime moves the voter's clock. It comes before any other call made at a later time.
-func (v *Voter) SetTime(now time.Duration, inTouch bool) {
+// SetTime moves the voter's clock, and returns its reading, which is later if it has seen a later time.
+// It comes before any other call.
+func (v *Voter) SetTime(now time.Duration, inTouch bool) time.Duration {
+	now = max(now, v.now)
 	if inTouch {
 		step := min(now-v.now, maxStep)
 		v.clock, v.counted = v.clock+step, v.counted+step
@@ -79,60 +71,78 @@ func (v *Voter) SetTime(now time.Duration, inTouch bool) {
 	}
 	v.lateness.pass(now - v.now)
 	v.now = now
+	return now
 }
 
 // Overdue tells the voter that it was woken so much later than it had asked to be.
 func (v *Voter) Overdue(by time.Duration) { v.lateness.add(by) }
 
+// Leaderless tells the voter that its cell has no leader now.
+func (v *Voter) Leaderless() { v.leaderlessAt = v.now }
+
 // Restart gives every session a full TTL again. Acknowledgements made under one set of voters are
 // no promise about another, so the new set must outwait them.
 func (v *Voter) Restart() {
-	for id, t := range v.timers {
-		if session, attached := v.sessions.Session(id); attached {
-			t.deadline = max(t.deadline, v.clock+session.TTL)
+	for _, t := range v.order {
+		v.allow(t, 0)
+	}
+}
+
+// allow gives a session at least its TTL from now, and as much more as the bound on a failover leaves room for.
+func (v *Voter) allow(t *timer, more time.Duration) {
+	more = max(min(more, limits.MaximumTTL-t.TTL), 0)
+	t.deadline = max(t.deadline, v.clock+t.TTL+more)
+	if more > 0 {
+		t.provenAt = max(t.provenAt, v.clock+more)
+	}
+}
+
+// Copy brings the voter's sessions up to date with all that the cell has, in the order of their IDs.
+func (v *Voter) Copy(sessions func(visit func(lease.Session) bool)) {
+	for _, t := range v.order {
+		t.dropped = true
+	}
+	before := v.order
+	v.order = make([]*timer, 0, len(before))
+	sessions(func(session lease.Session) bool {
+		v.order = append(v.order, v.update(session))
+		return true
+	})
+	for _, t := range before {
+		if t.dropped && v.timers[t.ID] == t {
+			delete(v.timers, t.ID)
 		}
 	}
 }
 
-// timer returns a session's timer, brought up to date. If that is the likely one, which may be nil,
-// it need not be looked up.
-func (v *Voter) timer(session lease.Session, likely *timer) *timer {
-	t := likely
-	if t == nil || t.dropped || t.session != session.ID {
-		t = v.timers[session.ID]
-	}
-	if t == nil || t.attachment != session.Attachment {
-		v.drop(session.ID)
-		t = &timer{session: session.ID, attachment: session.Attachment, deadline: v.clock + session.TTL, heardAt: v.now}
-		if session.Attachment <= v.known {
-			t.deadline, t.heardAt = t.deadline+grace, -Never/2
+func (v *Voter) update(session lease.Session) *timer {
+	t := v.timers[session.ID]
+	if t == nil || t.Attachment != session.Attachment {
+		t = &timer{deadline: longAgo, namedAt: v.clock, provenAt: v.clock, heardAt: v.now, distrustedAt: longAgo}
+		t.TTL, v.timers[session.ID] = session.TTL, t
+		if v.allow(t, 0); session.Attachment <= v.known {
+			t.heardAt = longAgo
+			v.allow(t, grace)
 		}
-		v.timers[session.ID] = t
 	}
-	if t.adoptedAt != session.AdoptedAt {
-		t.adoptedAt, t.deadline = session.AdoptedAt, max(t.deadline, v.clock+session.TTL)
+	if t.AdoptedAt != session.AdoptedAt {
+		v.allow(t, 0)
 	}
-	if t.arrivedAt < session.ArrivedAt {
-		t.arrivedAt, t.deadline = session.ArrivedAt, v.clock+session.TTL+grace
+	if t.ArrivedAt < session.ArrivedAt {
+		// Another move must wait until the session has found its way here.
+		t.heardAt = longAgo
+		v.allow(t, grace)
 	}
+	t.Session, t.dropped = session, false
 	return t
 }
 
-func (v *Voter) drop(id lease.SessionID) {
-	if t := v.timers[id]; t != nil {
-		t.dropped = true
-		delete(v.timers, id)
-	}
-}
-
 // Hear takes a digest and sends its answers under the given header. Unless the voter is vouching,
-// it answers only probes.
+// they are all echoes.
 func (v *Voter) Hear(digest *wire.Digest, vouching bool, header *wire.DigestAck, send func(*wire.DigestAck)) {
 	acks := newAcknowledger(header, send)
-	for i, id := range digest.Sessions[:min(len(digest.Sessions), len(digest.Sequences))] {
-		if item, answered := v.hear(id, digest.Sequences[i], vouching, new(*timer)); answered {
-			acks.list(item)
-		}
+	for i, id := range digest.Sessions[:min(len(digest.Sessions), len(digest.Sequences), len(digest.Unproven))] {
+		acks.list(v.hear(row{session: id, sequence: digest.Sequences[i], weak: digest.Unproven[i]}, vouching, new(*timer)))
 	}
 	for _, call := range digest.Calls {
 		acks.answer(v.hearCall(call, vouching, acks))
@@ -140,20 +150,29 @@ func (v *Voter) Hear(digest *wire.Digest, vouching bool, header *wire.DigestAck,
 	acks.flush()
 }
 
-// hear takes one renewal or probe, and returns the answer if there is to be one. It keeps the
-// session's timer in kept.
-func (v *Voter) hear(id, sequence uint64, vouching bool, kept **timer) (row, bool) {
-	session, attached := v.sessions.Session(lease.SessionID(id))
-	item := row{session: id, standing: standing{session.Attachment, session.Newest, session.Barrier}}
-	if !attached || sequence == 0 {
-		return item, true
+// hear answers one renewal. It keeps the session's timer in kept, to save looking it up again.
+func (v *Voter) hear(renewal row, vouching bool, kept **timer) row {
+	if *kept == nil || (*kept).dropped {
+		*kept = v.timers[lease.SessionID(renewal.session)]
 	}
-	t := v.timer(session, *kept)
-	if *kept = t; sequence > t.sequence {
-		t.sequence, t.deadline, t.heardAt = sequence, v.clock+session.TTL, v.now
+	answer, t := row{session: renewal.session, sequence: renewal.sequence, weak: true}, *kept
+	if t == nil {
+		return answer
 	}
-	item.sequence = sequence
-	return item, vouching && t.reported != session.Round
+	answer.standing, t.namedAt = standing{t.Attachment, t.Newest, t.Barrier}, v.clock
+	if !renewal.weak && renewal.sequence >= t.sequence {
+		t.provenAt = max(t.provenAt, v.clock)
+	}
+	switch {
+	case renewal.sequence <= t.sequence:
+	case v.clock-t.provenAt > max(unprovenLife-t.TTL, leastTrust)+v.lateness.allowance(t.TTL):
+		t.distrustedAt = v.now
+		return answer
+	default:
+		t.sequence, t.deadline, t.heardAt = renewal.sequence, v.clock+t.TTL, v.now
+	}
+	answer.weak = !vouching || t.reported == t.Round
+	return answer
 }
 
 // hearCall hears each renewal that a call stands for. Answers that differ from the roll are listed.
@@ -169,53 +188,49 @@ func (v *Voter) hearCall(call *wire.RollCall, vouching bool, acks *acknowledger)
 	}
 	held.calledAt = v.now
 	for i, called := range calledRows(held.rows, call) {
-		item, answered := v.hear(called.session, called.sequence, vouching, &held.timers[i])
-		if answered && item == called {
-			continue
-		}
-		except(answer, i)
-		if answered {
+		if item := v.hear(called, vouching, &held.timers[i]); item != called {
+			except(answer, i)
 			acks.list(item)
 		}
 	}
 	return answer
 }
 
+// reportAt is the second of a session's two timers. While its relay still names it, the session has
+// its whole TTL. When the relay is silent too, the whole region has likely gone, and the records can
+// be on their way while the rest of the TTL runs out.
+func (t *timer) reportAt() time.Duration {
+	return min(t.deadline, max(t.deadline, t.namedAt+t.TTL)-min(MostHold, t.TTL/holdShare))
+}
+
 // Report returns what the leader should know, whether any of it is new, and how soon more may be.
 // The voter is bound by the report from this moment, whether or not it is delivered.
 func (v *Voter) Report() (report *wire.Silence, isNew bool, next time.Duration) {
 	report, next = &wire.Silence{}, Never
-	attached := 0
-	v.sessions.Sessions(func(session lease.Session) bool {
-		if attached == len(v.scanned) {
-			v.scanned = append(v.scanned, nil)
+	for _, t := range v.order {
+		left := t.reportAt() - v.clock
+		if t.reported != t.Round {
+			left += v.lateness.allowance(t.TTL)
 		}
-		t := v.timer(session, v.scanned[attached])
-		v.scanned[attached] = t
-		attached++
-		left := t.deadline + v.lateness.allowance(session.TTL) - v.clock
+		if v.now-t.distrustedAt < unprovenAfter {
+			left = max(left, v.leaderlessAt+settleFor-v.now)
+		}
 		switch {
-		case left <= 0 || t.reported == session.Round && v.clock >= t.deadline:
-			isNew, t.reported = isNew || t.reported != session.Round, session.Round
-			report.Silent, report.SilentRounds = append(report.Silent, uint64(session.ID)), append(report.SilentRounds, session.Round)
-		case t.reported == session.Round:
-			report.Heard, report.HeardRounds = append(report.Heard, uint64(session.ID)), append(report.HeardRounds, session.Round)
+		case left <= 0:
+			isNew, t.reported = isNew || t.reported != t.Round, t.Round
+			report.Silent, report.SilentRounds = append(report.Silent, uint64(t.ID)), append(report.SilentRounds, t.Round)
+			report.SilentLeftUs = append(report.SilentLeftUs, uint64(max(t.deadline-v.clock+time.Microsecond-1, 0)/time.Microsecond))
+		case t.reported == t.Round:
+			report.Heard, report.HeardRounds = append(report.Heard, uint64(t.ID)), append(report.HeardRounds, t.Round)
 		default:
 			next = min(next, left)
-		}
-		return true
-	})
-	if len(v.timers) > attached {
-		for id := range v.timers {
-			if _, found := v.sessions.Session(id); !found {
-				v.drop(id)
-			}
 		}
 	}
 	return report, isNew, next
 }
 
 // HeardWithin reports whether the session attached or renewed that recently.
-func (v *Voter) HeardWithin(session lease.Session, period time.Duration) bool {
-	return v.now-v.timer(session, nil).heardAt <= period
+func (v *Voter) HeardWithin(session lease.SessionID, period time.Duration) bool {
+	t := v.timers[session]
+	return t != nil && v.now-t.heardAt <= period
 }

@@ -23,15 +23,14 @@ type testVoter struct {
 	session lease.Session
 }
 
-func (v *testVoter) Session(id lease.SessionID) (lease.Session, bool) {
-	return v.session, id == v.session.ID
+// sync copies the session as it is now to the voter.
+func (v *testVoter) sync() {
+	v.Copy(func(visit func(lease.Session) bool) { visit(v.session) })
 }
-func (v *testVoter) Sessions(visit func(lease.Session) bool) { visit(v.session) }
 
 func startVoter(known uint64) *testVoter {
-	v := &testVoter{session: lease.Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5}}
-	v.Voter = NewVoter(v, known, lag, 0)
-	v.Report()
+	v := &testVoter{NewVoter(known, lag, 0), lease.Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5}}
+	v.sync()
 	return v
 }
 
@@ -41,25 +40,39 @@ func (v *testVoter) pass(period time.Duration, inTouch bool) {
 	}
 }
 
-func (v *testVoter) acknowledges(sequence uint64) bool {
-	answered := false
-	digest := &wire.Digest{Sessions: []uint64{1}, Sequences: []uint64{sequence}}
-	v.Hear(digest, true, &wire.DigestAck{}, func(ack *wire.DigestAck) { answered = len(ack.Sessions) > 0 })
-	return answered
+func (v *testVoter) acknowledges(sequence uint64) bool { return v.vouches(sequence, false) }
+
+func (v *testVoter) vouches(sequence uint64, unproven bool) bool {
+	v.sync()
+	vouched := false
+	digest := &wire.Digest{Sessions: []uint64{1}, Sequences: []uint64{sequence}, Unproven: []bool{unproven}}
+	v.Hear(digest, true, &wire.DigestAck{}, func(ack *wire.DigestAck) { vouched = !ack.Echoes[0] })
+	return vouched
+}
+
+// believedFor reports whether the voter reports the session, and for how much longer it may believe.
+func (v *testVoter) believedFor() (left time.Duration, reports bool) {
+	v.sync()
+	report, _, _ := v.Report()
+	if len(report.Silent) == 0 {
+		return 0, false
+	}
+	return time.Duration(report.SilentLeftUs[0]) * time.Microsecond, true
 }
 
 func (v *testVoter) reports() bool {
-	report, _, _ := v.Report()
-	return len(report.Silent) > 0
+	_, reports := v.believedFor()
+	return reports
 }
 
-// untilReport is how much more silence it takes.
+// untilReport is how much more silence it takes until the voter has reported the session, and heirs may act.
 func (v *testVoter) untilReport() time.Duration {
 	began := v.now
 	for !v.reports() {
 		v.pass(100*time.Millisecond, true)
 	}
-	return v.now - began
+	left, _ := v.believedFor()
+	return v.now + left - began
 }
 
 func TestWhatCountsAsSilence(t *testing.T) {
@@ -67,17 +80,17 @@ func TestWhatCountsAsSilence(t *testing.T) {
 		act  func(*testVoter)
 		left time.Duration
 	}{
-		"nothing":            {func(*testVoter) {}, ttl - time.Second},
-		"a new renewal":      {func(v *testVoter) { v.acknowledges(8) }, ttl},
-		"a repeated renewal": {func(v *testVoter) { v.acknowledges(7) }, ttl - time.Second},
-		"a probe":            {func(v *testVoter) { v.acknowledges(0) }, ttl - time.Second},
-		"a new round":        {func(v *testVoter) { v.session.Round++ }, ttl - time.Second},
-		"a pause":            {func(v *testVoter) { v.SetTime(v.now+time.Hour, true) }, ttl - time.Second - maxStep},
-		"losing touch":       {func(v *testVoter) { v.pass(time.Minute, false) }, ttl - time.Second + lag},
-		"new voters":         {func(v *testVoter) { v.Restart() }, ttl},
-		"a new attachment":   {func(v *testVoter) { v.session.Attachment++ }, ttl},
-		"a home arriving":    {func(v *testVoter) { v.session.AdoptedAt, v.session.ArrivedAt = 9, 9 }, ttl + grace},
-		"a further home":     {func(v *testVoter) { v.session.AdoptedAt = 9 }, ttl},
+		"nothing":             {func(*testVoter) {}, ttl - time.Second},
+		"a new renewal":       {func(v *testVoter) { v.acknowledges(8) }, ttl},
+		"a repeated renewal":  {func(v *testVoter) { v.acknowledges(7) }, ttl - time.Second},
+		"an unproven renewal": {func(v *testVoter) { v.vouches(8, true) }, ttl},
+		"a new round":         {func(v *testVoter) { v.session.Round++ }, ttl - time.Second},
+		"a pause":             {func(v *testVoter) { v.SetTime(v.now+time.Hour, true) }, ttl - time.Second - maxStep},
+		"losing touch":        {func(v *testVoter) { v.pass(time.Minute, false) }, ttl - time.Second + lag},
+		"new voters":          {func(v *testVoter) { v.Restart() }, ttl},
+		"a new attachment":    {func(v *testVoter) { v.session.Attachment++ }, ttl},
+		"a home arriving":     {func(v *testVoter) { v.session.AdoptedAt, v.session.ArrivedAt = 9, 9 }, ttl + grace},
+		"a further home":      {func(v *testVoter) { v.session.AdoptedAt = 9 }, ttl},
 	} {
 		v := startVoter(0)
 		v.acknowledges(7)
@@ -92,7 +105,6 @@ func TestReportBindsTheVoterUntilANewRound(t *testing.T) {
 	v := startVoter(0)
 	v.untilReport()
 	require.False(t, v.acknowledges(1))
-	require.True(t, v.acknowledges(0), "a probe is always answered")
 	report, _, _ := v.Report()
 	require.Empty(t, report.Silent)
 	require.Equal(t, []uint64{5}, report.HeardRounds)
@@ -101,7 +113,7 @@ func TestReportBindsTheVoterUntilANewRound(t *testing.T) {
 }
 
 func TestCallIsAnsweredAsItsRenewalWouldBe(t *testing.T) {
-	onRoll := encodeRoll([]row{{1, 10, standing{attachment: 5}}})
+	onRoll := encodeRoll([]row{{session: 1, sequence: 10, standing: standing{attachment: 5}}})
 	for name, test := range map[string]struct {
 		act                       func(*testVoter)
 		roll                      *wire.Roll
@@ -110,12 +122,13 @@ func TestCallIsAnsweredAsItsRenewalWouldBe(t *testing.T) {
 		"as on the roll":  {act: func(*testVoter) {}, roll: onRoll},
 		"an unknown roll": {act: func(*testVoter) {}, unknown: true},
 		"a ragged roll":   {act: func(*testVoter) {}, roll: &wire.Roll{Sessions: []uint64{1}}, unknown: true},
-		"reported":        {act: func(v *testVoter) { v.untilReport() }, roll: onRoll, excepted: true},
+		"reported":        {act: func(v *testVoter) { v.untilReport() }, roll: onRoll, excepted: true, listed: true},
 		"a new barrier":   {act: func(v *testVoter) { v.session.Barrier = 3 }, roll: onRoll, excepted: true, listed: true},
 		"attached anew":   {act: func(v *testVoter) { v.session.Attachment = 9 }, roll: onRoll, excepted: true, listed: true},
 	} {
 		v, acks := startVoter(0), 0
 		test.act(v)
+		v.sync()
 		digest := &wire.Digest{Calls: []*wire.RollCall{{Name: 7, Age: 4, Codes: []byte{onTime + 1}, Roll: test.roll}}}
 		v.Hear(digest, true, &wire.DigestAck{}, func(ack *wire.DigestAck) {
 			acks++
@@ -131,17 +144,17 @@ func TestCallIsAnsweredAsItsRenewalWouldBe(t *testing.T) {
 func TestCallRenewsTheTimerThatIsReported(t *testing.T) {
 	for name, replace := range map[string]func(*testVoter){
 		"a new attachment": func(v *testVoter) { v.session.Attachment++ },
-		"gone and back":    func(v *testVoter) { v.session.ID++; v.Report(); v.session.ID-- },
+		"gone and back":    func(v *testVoter) { v.session.ID++; v.sync(); v.session.ID-- },
 	} {
 		v := startVoter(0)
 		call := func(age uint64) {
-			roll := encodeRoll([]row{{1, 10, standing{attachment: 5}}})
+			roll := encodeRoll([]row{{session: 1, sequence: 10, standing: standing{attachment: 5}}})
 			digest := &wire.Digest{Calls: []*wire.RollCall{{Name: 7, Age: age, Codes: []byte{onTime}, Roll: roll}}}
 			v.Hear(digest, true, &wire.DigestAck{}, func(*wire.DigestAck) {})
 		}
 		call(1)
 		replace(v)
-		v.Report()
+		v.sync()
 		v.pass(time.Second, true)
 		call(2)
 		require.Equal(t, ttl, v.untilReport(), name)
@@ -156,7 +169,7 @@ func (v *Voter) Heard(id lease.SessionID) uint64 {
 	return 0
 }
 
-func TestNoReportWithinATTLOfAnAcknowledgedRenewal(t *testing.T) {
+func TestNoHeirActsWithinATTLOfAnAcknowledgedRenewal(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		v := startVoter(0)
 		// Renewal n is sent at the latest when it is first heard of.
@@ -167,12 +180,15 @@ func TestNoReportWithinATTLOfAnAcknowledgedRenewal(t *testing.T) {
 			},
 			"send": func(*rapid.T) { sentAt = append(sentAt, v.now) },
 			"hear": func(t *rapid.T) {
-				if n := rapid.IntRange(0, len(sentAt)-1).Draw(t, "sequence"); v.acknowledges(uint64(n)) && n > 0 {
+				if n := rapid.IntRange(0, len(sentAt)-1).Draw(t, "sequence"); v.vouches(uint64(n), rapid.Bool().Draw(t, "unproven")) && n > 0 {
 					promised = max(promised, sentAt[n]+ttl)
 				}
 			},
-			"keep":   func(*rapid.T) { v.session.Round++ },
-			"report": func(t *rapid.T) { require.False(t, v.reports() && v.now < promised) },
+			"keep": func(*rapid.T) { v.session.Round++ },
+			"report": func(t *rapid.T) {
+				left, reports := v.believedFor()
+				require.False(t, reports && v.now+left < promised)
+			},
 		})
 	})
 }
@@ -191,17 +207,67 @@ func TestAVoterThatKeepsRunningLateWaitsLonger(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			v := startVoter(0)
-			v.session.TTL = test.ttl
+			v.session.TTL, v.session.Attachment = test.ttl, 6
 			v.acknowledges(1)
 			for step := 0; !v.reports(); step++ {
 				if v.pass(100*time.Millisecond, true); step%test.every == 0 {
 					v.Overdue(test.overdue)
 				}
 			}
-			require.Equal(t, test.silence, v.now)
+			left, _ := v.believedFor()
+			require.InDelta(t, test.silence, v.now+left, float64(MostHold))
+			require.GreaterOrEqual(t, v.now+left, test.ttl)
 			v.Overdue(time.Hour)
 			v.Overdue(time.Hour)
 			require.True(t, v.reports(), "lateness took a report back")
 		})
 	}
+}
+
+func TestUnprovenRenewalsKeepASessionOnlySoLong(t *testing.T) {
+	for ttl, kept := range map[time.Duration]time.Duration{
+		limits.MinimumTTL: unprovenLife, limits.DefaultTTL: unprovenLife, limits.MaximumTTL: limits.MaximumTTL + leastTrust,
+	} {
+		v := startVoter(0)
+		v.session.TTL, v.session.Attachment = ttl, 6
+		sequence := uint64(1)
+		for v.acknowledges(sequence); !v.reports(); v.vouches(sequence, true) {
+			v.pass(100*time.Millisecond, true)
+			sequence++
+		}
+		require.InDelta(t, kept, v.now, float64(100*time.Millisecond), "TTL %v", ttl)
+	}
+}
+
+func TestASessionThatIsHeardOutlivesItsCellsWantOfALeader(t *testing.T) {
+	v, sequence := startVoter(0), uint64(0)
+	for v.now < time.Minute+settleFor-period {
+		if v.pass(period, true); v.now <= time.Minute {
+			v.Leaderless()
+		}
+		sequence++
+		v.vouches(sequence, true)
+		require.False(t, v.reports(), "at %v", v.now)
+	}
+	require.False(t, v.vouches(sequence+1, true))
+	require.True(t, v.vouches(sequence+2, false))
+}
+
+func TestNoGraceTakesASilencePastTheLongestTTL(t *testing.T) {
+	v := startVoter(0)
+	v.session.TTL, v.session.Attachment, v.session.AdoptedAt, v.session.ArrivedAt = limits.MaximumTTL, 9, 9, 9
+	require.Equal(t, limits.MaximumTTL, v.untilReport())
+}
+
+func TestTimings(t *testing.T) {
+	const blip, roundTrip = time.Second, 100 * time.Millisecond
+	require.Less(t, period+blip+repeatGap, limits.DefaultTTL-MostHold, "a blip gets no session reported")
+	require.Less(t, 2*beatLead+period+roundTrip/2+blip+repeatGap+roundTrip+repeatGap, limits.DefaultTTL*31/32, "nor put in doubt")
+	require.Less(t, repeatFrom+period, blip, "repeats have begun when a blip ends")
+	require.Greater(t, repeatUntil, period+blip+roundTrip)
+	require.Greater(t, unprovenLife-limits.DefaultTTL, 2*period+blip+2*roundTrip, "renewals are still taken after a blip")
+	require.Less(t, rollTrustedFor, blip)
+	require.Greater(t, rideFor, MostHold+beatLead, "a controller that falls silent alone has its whole TTL")
+	require.Less(t, lateAfter, directAfter)
+	require.Less(t, directAfter, unprovenAfter)
 }

@@ -52,8 +52,8 @@ var siteScenarios = []Scenario{
 		Demand:  noWriteFails,
 		Play: func(d *Drill) {
 			roles := relays.Of(d.topology, d.regionName(0))
-			for lane := range min(relays.Lanes, len(roles.Ring)) {
-				victims := d.numbers(slices.Compact([]string{roles.Relays()[lane], roles.ForSite(d.fleet[0].Name)[lane]})...)
+			for lane := range min(2, len(roles.Ring)) {
+				victims := d.numbers(slices.Compact([]string{roles.Ring[lane], roles.ForSite(d.fleet[0].Name)[lane]})...)
 				fault := d.begin(check.Fault{Name: fmt.Sprintf("lane %d of r0's renewals crashes", lane+1)})
 				d.killNodes(victims)
 				fault.last(shortFault)

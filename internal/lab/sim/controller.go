@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/core/stream"
+	"example.com/kestrel/internal/shared/beat"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -96,11 +97,11 @@ func (c *controller) die() {
 
 // renew sends a renewal, and does the session's upkeep.
 func (c *controller) renew() {
-	c.after(limits.RenewalPeriod, c.renew)
+	c.after(c.untilRenewal(), c.renew)
 	c.sent = append(c.sent, [2]time.Duration{c.clock(), c.w.now})
 	s, sequence, links := c.site, uint64(len(c.sent)), c.links
 	s.run(func() {
-		s.renewals.Open(c.session)
+		s.renewals.Open(c.session, time.Duration(c.spec.TtlMs)*time.Millisecond)
 		for cell, k := range links {
 			if k.attached() || k.attaching > 0 {
 				s.renewals.Follow(c.session, cellID(cell), k.holds)
@@ -108,7 +109,7 @@ func (c *controller) renew() {
 				s.renewals.Unfollow(c.session, cellID(cell))
 			}
 		}
-		s.renewals.Renew(c.session, sequence)
+		s.renewals.Renew(s.clock(), c.session, sequence, false)
 		s.advanceRenewals()
 	})
 	for cell := range c.links {
@@ -118,6 +119,14 @@ func (c *controller) renew() {
 	for _, m := range c.moves {
 		c.pursue(m)
 	}
+}
+
+// untilRenewal keeps the beat of the controller's node, if that runs.
+func (c *controller) untilRenewal() time.Duration {
+	if !c.site.running() {
+		return limits.RenewalPeriod
+	}
+	return beat.Wait(0, c.site.renewals.UntilBeat(c.site.clock()))
 }
 
 func (c *controller) standBy(cell int) {

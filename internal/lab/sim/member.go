@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"example.com/kestrel/internal/core/cell"
@@ -73,7 +74,7 @@ func (m *member) open(config replica.Config) (err error) {
 		m.driver = m.core
 		return err
 	}
-	core, err := cell.New(config, m.site, m.site.clock())
+	core, err := cell.New(config, m.site, &sync.Mutex{}, m.site.clock())
 	if err == nil {
 		m.core, m.driver = core.Replica, core
 	}
@@ -102,6 +103,10 @@ func (m *member) do(call func()) {
 }
 
 func (m *member) receive(from string, envelope *wire.Envelope) {
+	if core, isCell := m.driver.(*cell.Cell); isCell && envelope.Digest != nil {
+		core.Hear(m.site.clock(), from, envelope.Digest)
+		return
+	}
 	m.messages = append(m.messages, func() { m.driver.Receive(from, envelope) })
 	m.rouse()
 }

@@ -83,7 +83,7 @@ func (s *site) start() {
 	s.offset -= s.clock()
 	s.router = s.newRouter()
 	// Every other region has collectors, as if it were large.
-	layout := &relays.Layout{RelayPairs: 1, CollectorPairs: s.region % 2}
+	layout := &relays.Layout{RelayCount: 1, CollectorCount: s.region % 2}
 	for _, candidate := range slices.Backward(s.w.region(s.region)) {
 		layout.Ring = append(layout.Ring, candidate.name)
 	}

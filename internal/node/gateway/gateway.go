@@ -39,10 +39,13 @@ const (
 // Renewals keeps sessions alive with cells. Its methods never block, and it holds no lock while it
 // calls confirmed.
 type Renewals interface {
-	Open(session uint64, confirmed func([]*wire.Confirmation))
+	Open(session uint64, ttl time.Duration, confirmed func([]*wire.Confirmation))
 	Follow(session uint64, cell group.ID, holds bool)
 	Unfollow(session uint64, cell group.ID)
-	Renew(session, sequence uint64)
+	Renew(session, sequence uint64, guest bool)
+	UntilBeat() time.Duration
+	SetCut(cells map[group.ID]bool)
+	Unheard(wait time.Duration) []group.ID
 	Close(session uint64)
 }
 

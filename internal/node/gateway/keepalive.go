@@ -97,17 +97,21 @@ func (s *session) renew(sequence uint64) error {
 	if sequence == 0 {
 		return invalidf("a renewal's sequence starts at 1")
 	}
-	s.server.config.Renewals.Renew(s.who.session, sequence)
+	s.server.config.Renewals.Renew(s.who.session, sequence, s.guest.Load())
 	s.mu.Lock()
 	defer s.unlock()
 	if s.closed {
 		return errNotOpen
 	}
 	now := time.Now()
-	if !s.live(now) {
+	wasLive := s.live(now)
+	s.verifyCarried()
+	if s.renewedAt = now; s.guest.Load() {
+		return nil
+	}
+	if !wasLive {
 		s.server.changed.notify()
 	}
-	s.renewedAt = now
 	s.renewal.Store(max(sequence, s.renewal.Load()))
 	for _, l := range s.links {
 		if s.server.config.Caller.Table().Retired(l.cell) {
@@ -130,6 +134,7 @@ func (s *session) renew(sequence uint64) error {
 func (s *session) status(everything bool) *kestrelv1.RenewResponse {
 	s.standing = s.standbyStatus()
 	response := &kestrelv1.RenewResponse{StandbyCells: s.standing.cells, StandingBy: s.standing.complete}
+	response.NextRenewalUs = uint32(s.server.config.Renewals.UntilBeat().Microseconds())
 	told := make([]*link, 0, 64)
 	for _, l := range s.links {
 		if l.attachment != 0 && (l.news || everything) {

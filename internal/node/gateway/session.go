@@ -30,6 +30,8 @@ type link struct {
 	// followed and holds are what the node's renewer has been told.
 	followed, holds bool
 	usedAt          time.Time
+	// carried says that the attachment is only the client's word so far.
+	carried bool
 	// abandoned says that the client has been told that the attachment is over, and the cell has not.
 	abandoned bool
 	// declared is the description that the cell is known to have had from this node.
@@ -64,6 +66,10 @@ type session struct {
 	// certified is the controller with its key prefixes, and renewal the last that came to this node.
 	certified atomic.Pointer[wire.Controller]
 	renewal   atomic.Uint64
+	// guest is set while the session is only renewed here, and served by another node.
+	guest atomic.Bool
+	// unverified counts the links that are carried.
+	unverified atomic.Int32
 
 	mu        sync.Mutex
 	closed    bool
@@ -121,28 +127,30 @@ func (s *session) resume(request *kestrelv1.OpenSessionRequest) {
 	s.mu.Lock()
 	defer s.unlock()
 	s.renewedAt, s.capacity, s.draining = time.Now(), int(request.Capacity), request.Draining
+	s.guest.Store(request.Guest)
 	s.replaceEvents(nil)
 	for _, l := range s.links {
 		l.delivered, l.sequence, l.barrier, l.news = 0, 0, 0, true
 		// Another node may have spoken for the session meanwhile.
 		l.declared, l.exact = nil, false
 	}
-	for _, cursor := range request.Cursors {
+	for _, cursor := range s.credible(request.Cursors) {
 		l := s.link(group.ID(cursor.Cell))
 		if l.abandoned && cursor.Attachment == l.attachment {
 			// The client had left, and has kept up elsewhere.
 			l.attachment, l.goneAt = 0, 0
 		}
 		if cursor.Attachment > l.attachment {
+			l.carried = true
 			s.adopt(l, cursor.Attachment)
 			// What the session holds and has offered there is not known, so assume the most.
 			l.offered, l.heardAt = s.capacity, s.renewedAt
-			s.follow(l, true)
 		}
 		if cursor.Attachment == l.attachment {
 			l.delivered = cursor.Position
 		}
 	}
+	s.verifyCarried()
 	clear(s.moves)
 	for _, home := range request.MovingHomes {
 		s.startMove(home)
@@ -163,7 +171,9 @@ func (s *session) abandoned(now time.Time) bool {
 	return now.Sub(s.renewedAt) > abandonAfter
 }
 
-func (s *session) live(now time.Time) bool { return !s.closed && now.Sub(s.renewedAt) < liveFor }
+func (s *session) live(now time.Time) bool {
+	return !s.closed && !s.guest.Load() && now.Sub(s.renewedAt) < liveFor
+}
 
 // dismiss has the client told that the node is stopping, and reports whether it has yet to hear.
 func (s *session) dismiss() bool {
@@ -190,6 +200,9 @@ func (s *session) attachments() map[group.ID]uint64 {
 // follow has the session renewed with a cell. Once it may hold leases there, that lasts until the
 // attachment ends.
 func (s *session) follow(l *link, holds bool) {
+	if l.carried && !s.server.knows(l.cell) {
+		return
+	}
 	if s.closed || l.abandoned || l.followed && (l.holds || !holds) {
 		return
 	}

@@ -103,6 +103,9 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 	if err := g.checkOpen(who, controller, request); err != nil {
 		return nil, err
 	}
+	if err := g.checkUnverified(who, len(request.Cursors)); err != nil {
+		return nil, err
+	}
 	s, err := g.admit(who, controller)
 	if err != nil {
 		return nil, err
@@ -115,6 +118,7 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 		TtlMs:           controller.TtlMs,
 		RenewalPeriodMs: uint32(limits.RenewalPeriod.Milliseconds()),
 		Alternatives:    g.alternatives(),
+		Neighbours:      g.neighbours(),
 	}, nil
 }
 
@@ -161,7 +165,7 @@ func (g *Server) admit(who caller, controller *wire.Controller) (*session, error
 	}
 	s = newSession(g, who, controller)
 	g.sessions[who.session] = s
-	g.config.Renewals.Open(who.session, s.confirmed)
+	g.config.Renewals.Open(who.session, time.Duration(controller.TtlMs)*time.Millisecond, s.confirmed)
 	return s, nil
 }
 
@@ -202,6 +206,18 @@ func (g *Server) CloseSession(ctx context.Context, request *kestrelv1.CloseSessi
 func (g *Server) alternatives() (addresses []string) {
 	for _, site := range standIns(g.config.Topology(), g.config.Site) {
 		addresses = append(addresses, site.Addr)
+	}
+	return addresses
+}
+
+// neighbours returns the alternatives that are in this node's region. A session that went any farther
+// unasked would keep its records from heirs that are nearer to their cells.
+func (g *Server) neighbours() (addresses []string) {
+	fleet := g.config.Topology()
+	for _, site := range standIns(fleet, g.config.Site) {
+		if fleet.RegionOf(site.Name) == fleet.RegionOf(g.config.Site) {
+			addresses = append(addresses, site.Addr)
+		}
 	}
 	return addresses
 }

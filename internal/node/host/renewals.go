@@ -61,10 +61,10 @@ func (r *Renewals) with(change func()) {
 }
 
 // Open starts a session. The callback gets its confirmations, and must not block.
-func (r *Renewals) Open(session uint64, confirmed func([]*wire.Confirmation)) {
+func (r *Renewals) Open(session uint64, ttl time.Duration, confirmed func([]*wire.Confirmation)) {
 	r.with(func() {
 		r.listeners[session] = confirmed
-		r.node.Open(session)
+		r.node.Open(session, ttl)
 	})
 }
 
@@ -78,9 +78,25 @@ func (r *Renewals) Unfollow(session uint64, cell group.ID) {
 	r.with(func() { r.node.Unfollow(session, cell) })
 }
 
-// Renew passes on a controller's renewal.
-func (r *Renewals) Renew(session, sequence uint64) {
-	r.with(func() { r.node.Renew(session, sequence) })
+// Renew passes on a controller's renewal. A guest's writes go through another node.
+func (r *Renewals) Renew(session, sequence uint64, guest bool) {
+	r.with(func() { r.node.Renew(r.host.now(), session, sequence, guest) })
+}
+
+// UntilBeat is how long controllers should wait with their next renewals.
+func (r *Renewals) UntilBeat() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.node.UntilBeat(r.host.now())
+}
+
+// SetCut names the cells to which this node can get no write through, and so cannot keep leases in.
+func (r *Renewals) SetCut(cells map[group.ID]bool) { r.with(func() { r.node.SetCut(cells) }) }
+
+// Unheard lists the cells with leases that have left this node's renewals unanswered for so long.
+func (r *Renewals) Unheard(wait time.Duration) (cells []group.ID) {
+	r.with(func() { cells = r.node.Unheard(r.host.now(), wait) })
+	return cells
 }
 
 // Close stops renewing a session.

@@ -48,10 +48,12 @@ type core interface {
 
 // runner is the one goroutine that owns a core.
 type runner struct {
-	host              *Host
-	id                group.ID
-	log               *slog.Logger
-	status            atomic.Pointer[wire.ReplicaStatus]
+	host   *Host
+	id     group.ID
+	log    *slog.Logger
+	status atomic.Pointer[wire.ReplicaStatus]
+	// cell is set once a cell has opened. Only its Hear may be called from outside the goroutine.
+	cell              atomic.Pointer[cell.Cell]
 	wake              chan struct{}
 	resigned, stopped chan struct{}
 
@@ -98,11 +100,17 @@ func newRunner(h *Host, id group.ID) *runner {
 }
 
 func (r *runner) deliver(from string, envelope *wire.Envelope, size int) bool {
+	if envelope.Digest != nil {
+		if c := r.cell.Load(); c != nil {
+			c.Hear(r.host.now(), from, envelope.Digest)
+		}
+		return true
+	}
 	const overhead = 256
 	r.mu.Lock()
-	// Renewals and pulses are not crowded out by data.
+	// Pulses and reports are not crowded out by data.
 	limit := max(r.unread.Hold(r.inbox.bytes), 1)
-	if envelope.Pulse != nil || envelope.Digest != nil || envelope.Silence != nil {
+	if envelope.Pulse != nil || envelope.Silence != nil {
 		limit += livenessInboxBytes + r.inbox.largest
 	}
 	fits := r.inbox.bytes < limit
@@ -147,6 +155,7 @@ func (r *runner) run() {
 		return
 	}
 	r.loop()
+	r.cell.Store(nil)
 	r.core.Close()
 	r.host.Network.Keep(r.id.String(), transport.LaneLog, nil)
 	err = disk.Close()
@@ -199,7 +208,10 @@ func (r *runner) open() (*store.Store, error) {
 		WriteBytes: int(budget.Bytes(budget.CellWrites)),
 	}
 	if r.id.IsCell() {
-		r.core, err = cell.New(config, sender{h}, h.now())
+		var c *cell.Cell
+		c, err = cell.New(config, sender{h}, &sync.Mutex{}, h.now())
+		r.core = c
+		r.cell.Store(c)
 	} else {
 		r.core, err = replica.New(config, h.Directory(r.id), h.now())
 	}

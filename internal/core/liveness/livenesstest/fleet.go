@@ -35,9 +35,10 @@ type Shape struct {
 	Direct bool
 	// Sharded has collectors talk to the voters themselves.
 	Sharded bool
-	// Old is the share of nodes that behave as in 0.2.0: a region has one pair of relays, which
-	// answer every renewal and keep no time with each other.
-	Old float64
+	// Holds has controllers hold leases in all their cells, and so renew directly when a confirmation is late.
+	Holds bool
+	// OffBeat has controllers ignore their nodes' beat, as those of 0.3.0 do.
+	OffBeat bool
 	// Pushes is how many grants each cell pushes in a second.
 	Pushes int
 	// Loss and Duplication are shares of the datagrams between regions, Late a share of all.
@@ -77,20 +78,11 @@ type Fleet struct {
 type Cell struct {
 	id       group.ID
 	voters   []string
-	sessions map[lease.SessionID]*lease.Session
 	order    []*lease.Session
 	position uint64
 }
 
-// Session implements liveness.Sessions.
-func (c *Cell) Session(id lease.SessionID) (lease.Session, bool) {
-	if session := c.sessions[id]; session != nil {
-		return *session, true
-	}
-	return lease.Session{}, false
-}
-
-// Sessions implements liveness.Sessions.
+// Sessions visits the cell's sessions.
 func (c *Cell) Sessions(visit func(lease.Session) bool) {
 	for _, session := range c.order {
 		if !visit(*session) {
@@ -107,10 +99,9 @@ func New(shape Shape) *Fleet {
 	for i, region := range layout.Regions {
 		f.layouts = append(f.layouts, relays.Of(layout, region.Name))
 		busy := f.layouts[i].Busy()
-		for j, name := range region.SiteNames() {
+		for _, name := range region.SiteNames() {
 			s := &Site{Name: name, fleet: f, region: i, Session: f.random.Uint64(), sequence: f.Age + f.random.Uint64N(1000)}
-			s.old = f.random.Float64() < f.Old
-			if f.sites, f.byName[name] = append(f.sites, s), s; j < shape.Sites-relays.Lanes && !slices.Contains(busy, name) {
+			if f.sites, f.byName[name] = append(f.sites, s), s; !slices.Contains(busy, name) {
 				f.seats[i] = append(f.seats[i], s)
 			}
 		}
@@ -126,14 +117,14 @@ func New(shape Shape) *Fleet {
 			}
 		}
 		s.Restart()
-		f.every(limits.RenewalPeriod, s.renew)
+		f.after(f.upTo(limits.RenewalPeriod), s.renew)
 	}
 	return f
 }
 
 // addCell spreads a cell's voters 2-2-1, each on a site of its own while there are enough.
 func (f *Fleet) addCell(region, serial int) {
-	cell := &Cell{id: group.Cell(region+1, serial+1), sessions: map[lease.SessionID]*lease.Session{}, position: f.Age}
+	cell := &Cell{id: group.Cell(region+1, serial+1), position: f.Age}
 	for seat := range 5 {
 		seats := f.seats[(region+seat/2)%regions]
 		cell.voters = append(cell.voters, seats[(5*serial+seat)%len(seats)].Name)
@@ -155,7 +146,7 @@ func (f *Fleet) attach(s *Site, cell *Cell) {
 	session := &lease.Session{
 		ID: lease.SessionID(s.Session), TTL: limits.DefaultTTL, Attachment: cell.position, Round: cell.position, Newest: cell.position,
 	}
-	cell.sessions[session.ID], cell.order, s.follows = session, append(cell.order, session), append(s.follows, cell.id)
+	cell.order, s.follows = append(cell.order, session), append(s.follows, cell.id)
 }
 
 // Layout returns a region's roles.
@@ -167,7 +158,7 @@ func (f *Fleet) Named(name string) *Site { return f.byName[name] }
 // All returns every site.
 func (f *Fleet) All() []*Site { return f.sites }
 
-// Site returns a site. The last two of a small region are its relays.
+// Site returns a site.
 func (f *Fleet) Site(region, index int) *Site { return f.sites[region*f.Sites+index] }
 
 // Cell returns a cell's state.
@@ -193,11 +184,13 @@ func (f *Fleet) Run(period time.Duration) {
 	for _, s := range f.sites {
 		s.Load = Load{}
 	}
-	for end := f.Now + period; f.events[0].at <= end; {
+	end := f.Now + period
+	for f.events[0].at <= end {
 		next := heap.Pop(&f.events).(event)
 		f.Now = next.at
 		next.do()
 	}
+	f.Now = end
 }
 
 func (f *Fleet) after(delay time.Duration, do func()) { heap.Push(&f.events, event{f.Now + delay, do}) }

@@ -6,6 +6,8 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/liveness"
 	"example.com/kestrel/internal/core/liveness/relays"
+	"example.com/kestrel/internal/shared/beat"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -37,12 +39,13 @@ type Site struct {
 
 	fleet    *Fleet
 	region   int
-	old      bool
 	sequence uint64
 	follows  []group.ID
 	node     *liveness.Node
 	voters   map[group.ID]*liveness.Voter
-	armed    time.Duration
+	// copied is the position of each cell as its voter here knows it.
+	copied map[group.ID]uint64
+	armed  time.Duration
 }
 
 // Restart makes the node forget all but its controller.
@@ -50,26 +53,32 @@ func (s *Site) Restart() {
 	f := s.fleet
 	layout := f.layouts[s.region]
 	if f.Direct {
-		layout = &relays.Layout{Ring: []string{s.Name}, RelayPairs: 1}
-	} else if s.old {
-		layout = &relays.Layout{Ring: []string{f.Site(s.region, f.Sites-1).Name, f.Site(s.region, f.Sites-2).Name}, RelayPairs: 1}
+		layout = &relays.Layout{Ring: []string{s.Name}, RelayCount: 1}
 	}
 	s.node = liveness.NewNode(s, f, s.Name, func() *relays.Layout { return layout })
-	s.voters, s.armed = map[group.ID]*liveness.Voter{}, liveness.Never
-	s.node.Open(s.Session)
+	s.voters, s.copied, s.armed = map[group.ID]*liveness.Voter{}, map[group.ID]uint64{}, liveness.Never
+	s.node.Open(s.Session, limits.DefaultTTL)
 	for _, cell := range s.follows {
-		s.node.Follow(s.Session, cell, false)
+		s.node.Follow(s.Session, cell, f.Holds)
 	}
 }
 
 // Votes reports whether the site has heard a digest as a voter.
 func (s *Site) Votes() bool { return len(s.voters) > 0 }
 
+// renew is a controller on a busy machine, whose renewals reach its node up to 10 ms late.
 func (s *Site) renew() {
-	if s.sequence++; s.fleet.Renewed != nil {
-		s.fleet.Renewed(s.Session, s.sequence)
+	f, wait := s.fleet, limits.RenewalPeriod
+	if !f.OffBeat {
+		wait = beat.Wait(0, s.node.UntilBeat(f.Now))
 	}
-	s.step(func() { s.node.Renew(s.Session, s.sequence) })
+	f.after(wait, s.renew)
+	f.after(f.upTo(10*time.Millisecond), func() {
+		if s.sequence++; f.Renewed != nil {
+			f.Renewed(s.Session, s.sequence)
+		}
+		s.step(func() { s.node.Renew(f.Now, s.Session, s.sequence, false) })
+	})
 }
 
 func (s *Site) step(do func()) {
@@ -94,10 +103,14 @@ func (s *Site) ToVoter(site string, envelope *wire.Envelope) {
 		must(envelope.UnmarshalVTUnsafe(payload))
 		id := group.ID(envelope.Group)
 		if to.voters[id] == nil {
-			to.voters[id] = liveness.NewVoter(s.fleet.cells[id], 0, 0, s.fleet.Now)
+			to.voters[id] = liveness.NewVoter(0, 0, s.fleet.Now)
 		}
 		to.voters[id].SetTime(s.fleet.Now, true)
-		ack := &wire.DigestAck{Cell: envelope.Group, View: s.fleet.Age, Quorum: quorum, Applied: s.fleet.cells[id].position, Relayed: true}
+		if cell := s.fleet.cells[id]; to.copied[id] != cell.position {
+			to.copied[id] = cell.position
+			to.voters[id].Copy(cell.Sessions)
+		}
+		ack := &wire.DigestAck{Cell: envelope.Group, View: s.fleet.Age, Quorum: quorum, Applied: s.fleet.cells[id].position, Relayed: envelope.Digest.Relayed}
 		to.voters[id].Hear(envelope.Digest, true, ack, func(part *wire.DigestAck) { to.ToNode(s.Name, &wire.RenewalMessage{Ack: part}) })
 		if s.fleet.Heard != nil {
 			s.fleet.Heard(to, id, to.voters[id])
@@ -107,20 +120,11 @@ func (s *Site) ToVoter(site string, envelope *wire.Envelope) {
 
 // ToNode implements liveness.Network.
 func (s *Site) ToNode(site string, message *wire.RenewalMessage) {
-	if s.old && message.Beat {
-		return
-	}
 	s.send(site, message, func(to *Site, payload []byte) {
 		message := &wire.RenewalMessage{}
 		must(message.UnmarshalVT(payload))
-		if to.old || s.fleet.Sharded {
-			message.Lane = 0
-		}
-		if to.old || s.old {
-			message.Beat = false
-			for _, renewal := range message.Renewals {
-				renewal.Quiet = false
-			}
+		if s.fleet.Sharded {
+			message.Collect, message.Collected = false, message.FromRelay
 		}
 		for _, confirmation := range to.node.Receive(s.fleet.Now, s.Name, message) {
 			if s.fleet.Confirmed != nil {

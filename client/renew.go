@@ -1,0 +1,241 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/shared/beat"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/sleep"
+)
+
+const (
+	// After so many renewals in a row that its node has not confirmed, a session renews through a
+	// neighbour as well, until as many in a row have been.
+	neighbourAfter = 2
+	// After so many it moves to another node. That is longer than a blip, and less than the time for
+	// which a neighbour's word keeps it alive.
+	moveAfter = 7
+)
+
+type keepAliveStream = grpc.BidiStreamingClient[kestrelv1.RenewRequest, kestrelv1.RenewResponse]
+
+// renewing is how renewals fare on one link. The session's lock guards it.
+type renewing struct {
+	// due fires when the next renewal should go.
+	due *time.Timer
+	// The renewals sent since the node last said anything, and since it last confirmed a newer one
+	// than confirmed.
+	unanswered, unconfirmed int
+	confirmed               uint64
+}
+
+// keepAlive renews over a link until that should end, and returns the addresses to go on with.
+func (s *Session) keepAlive(l *link, recovered <-chan *node) (moveTo []string) {
+	var second *neighbour
+	defer func() { second.stop() }()
+	for first, onTime := true, 0; ; first = false {
+		sequence, late := s.nextRenewal(l)
+		others := s.otherNodes(l.node)
+		if late > moveAfter && len(others) > 0 {
+			l.stop()
+			s.client.leave(l.node)
+			return others
+		}
+		request := &kestrelv1.RenewRequest{Sequence: sequence}
+		if first {
+			request.Session = s.token
+		}
+		if l.keepAlive.Send(request) != nil {
+			return nil
+		}
+		if onTime++; late > 0 {
+			onTime = 0
+		}
+		if second == nil && late >= neighbourAfter && len(others) > 0 {
+			second = s.callNeighbour(others)
+		} else if onTime > neighbourAfter {
+			second.stop()
+			second = nil
+		}
+		second.renew(sequence)
+
+		select {
+		case <-l.due.C:
+		case addrs := <-l.moveTo:
+			s.client.leave(l.node)
+			// The user's own list comes before a node's advice.
+			if len(s.client.listed) > 1 {
+				return others
+			}
+			return addrs
+		case n := <-recovered:
+			return []string{n.addr}
+		case <-l.life.Done():
+			// A node that fails every link at once must not make the session spin.
+			if first {
+				sleep.For(s.life, redialPause)
+			}
+			return nil
+		}
+	}
+}
+
+// otherNodes lists where else the session can be served, in the order to try: the user's addresses or, if
+// that is only one, that node and the neighbours that it named.
+func (s *Session) otherNodes(than *node) []string {
+	all := s.client.listed
+	if len(all) == 1 {
+		s.mu.Lock()
+		all = slices.Concat(all, s.neighbours)
+		s.unlock()
+	}
+	at := slices.Index(all, than.addr)
+	return slices.Concat(all[at+1:], all[:max(at, 0)])
+}
+
+// nextRenewal numbers a renewal that is about to be sent, and says how many before it are late.
+func (s *Session) nextRenewal(l *link) (sequence uint64, late int) {
+	s.mu.Lock()
+	defer s.unlock()
+	if len(s.leases)+len(s.claims) == 0 {
+		l.unconfirmed = 0
+	}
+	late = max(l.unanswered, l.unconfirmed)
+	l.unanswered++
+	l.unconfirmed++
+	l.due.Reset(limits.RenewalPeriod)
+	return s.renewals.next(time.Now()), late
+}
+
+func (s *Session) readConfirmations(l *link) {
+	follow(s, l, l.keepAlive.Recv, func(response *kestrelv1.RenewResponse) {
+		l.unanswered = 0
+		for _, confirmation := range response.Confirmations {
+			if s.confirm(confirmation); confirmation.Sequence > l.confirmed {
+				l.confirmed, l.unconfirmed = confirmation.Sequence, 0
+			}
+		}
+		if sent, known := s.renewals.sentAt(s.renewals.last); known && response.NextRenewalUs > 0 {
+			l.due.Reset(beat.Wait(time.Since(sent), time.Duration(response.NextRenewalUs)*time.Microsecond))
+		}
+		select {
+		case <-s.standingBy:
+		default:
+			if response.StandingBy {
+				close(s.standingBy)
+			}
+		}
+		if len(response.MoveTo) > 0 && len(l.moveTo) == 0 {
+			l.moveTo <- response.MoveTo
+		}
+	})
+}
+
+// neighbour renews a session through a second node, which does nothing else for it. A nil one does nothing.
+type neighbour struct {
+	cancel context.CancelFunc
+	// sequences holds the newest renewal that has yet to be sent.
+	sequences chan uint64
+}
+
+func (n *neighbour) stop() {
+	if n != nil {
+		n.cancel()
+	}
+}
+
+func (n *neighbour) renew(sequence uint64) {
+	if n != nil {
+		select {
+		case <-n.sequences:
+		default:
+		}
+		n.sequences <- sequence
+	}
+}
+
+// callNeighbour renews through each of the nodes in turn, for as long as that one answers.
+func (s *Session) callNeighbour(addrs []string) *neighbour {
+	ctx, cancel := context.WithCancel(s.life)
+	second := &neighbour{cancel, make(chan uint64, 1)}
+	go func() {
+		for i := 0; ctx.Err() == nil; i++ {
+			if n, err := s.client.node(addrs[i%len(addrs)]); err == nil {
+				s.renewAsGuest(ctx, n, second.sequences)
+			}
+			sleep.For(ctx, redialPause)
+		}
+	}()
+	return second
+}
+
+func (s *Session) renewAsGuest(ctx context.Context, n *node, sequences <-chan uint64) {
+	const patience = (neighbourAfter + 1) * limits.RenewalPeriod
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silent := time.AfterFunc(patience, cancel)
+	defer silent.Stop()
+
+	api, request := kestrelv1.NewOwnershipClient(n.control), s.openRequest()
+	request.Guest, request.Capacity, request.MovingHomes = true, 0, nil
+	if _, err := api.OpenSession(ctx, request); err != nil {
+		return
+	}
+	stream, err := api.KeepAlive(ctx, grpc.ForceCodecV2(kestrelv1.Codec{}))
+	if err != nil {
+		return
+	}
+	go func() {
+		defer cancel()
+		for response, err := stream.Recv(); err == nil; response, err = stream.Recv() {
+			silent.Reset(patience)
+			s.mu.Lock()
+			for _, confirmation := range response.Confirmations {
+				s.confirm(confirmation)
+			}
+			s.unlock()
+		}
+	}()
+	for err == nil {
+		select {
+		case sequence := <-sequences:
+			err = stream.Send(&kestrelv1.RenewRequest{Session: s.token, Sequence: sequence})
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// reconnect returns a new link, or nil once the session is over. It takes the first node that is ready,
+// of those to move to and then of all that it knows, so none that is silent holds it up.
+func (s *Session) reconnect(moveTo []string) *link {
+	s.client.mu.Lock()
+	current := s.client.current
+	s.client.mu.Unlock()
+	addrs := slices.Concat(moveTo, []string{current.addr}, s.otherNodes(current))
+	for began := time.Now(); ; {
+		// Each further node is called only when those before it have had a moment.
+		for i, addr := range addrs[:min(len(addrs), 1+int(time.Since(began)/redialPause))] {
+			n, err := s.client.node(addr)
+			if err != nil || !connected(n.data) {
+				continue
+			}
+			if l, err := s.connect(s.life, n); err == nil {
+				s.client.mu.Lock()
+				s.client.current = n
+				s.client.mu.Unlock()
+				return l
+			}
+			addrs = append(slices.Delete(addrs, i, i+1), addr)
+			break
+		}
+		if !sleep.For(s.life, redialPause/2) {
+			return nil
+		}
+	}
+}

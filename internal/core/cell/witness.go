@@ -1,0 +1,99 @@
+package cell
+
+import (
+	"time"
+
+	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/core/liveness"
+	"example.com/kestrel/internal/wire"
+)
+
+// Acknowledger carries a voter's answers to digests.
+type Acknowledger interface {
+	ToNode(site string, message *wire.RenewalMessage)
+}
+
+// Guard keeps Hear apart from the few moments in which the rest of the cell uses its voter.
+type Guard interface {
+	Lock()
+	Unlock()
+}
+
+// witness is the part of a cell that answers renewals, so that they wait for no write. It speaks for
+// the replica as that was at the end of its last turn. A replica acknowledges an entry only in a later
+// turn than the one in which it took it, so the witness knows of every barrier that can have committed.
+type witness struct {
+	Guard
+	acks  Acknowledger
+	voter *liveness.Voter
+	stance
+}
+
+// stance is what a witness knows of its replica.
+type stance struct {
+	seated, inTouch, vouching   bool
+	applied, view, membersIndex uint64
+	quorum                      int
+	voters                      []string
+}
+
+// Hear answers a digest. It is the one method that may be called from any thread, at any time.
+func (c *Cell) Hear(now time.Duration, from string, digest *wire.Digest) {
+	w := &c.witness
+	w.Lock()
+	defer w.Unlock()
+	ack := &wire.DigestAck{Cell: uint64(c.Group), Applied: w.applied, Relayed: digest.Relayed, View: w.view, Quorum: uint32(w.quorum)}
+	if w.seated {
+		w.voter.SetTime(now, w.inTouch)
+		w.voter.Hear(digest, w.vouching, ack, func(part *wire.DigestAck) { w.acks.ToNode(from, &wire.RenewalMessage{Ack: part}) })
+	}
+	if digest.MembersIndex < w.membersIndex {
+		w.acks.ToNode(from, &wire.RenewalMessage{Voters: []*wire.CellVoters{{Cell: ack.Cell, MembersIndex: w.membersIndex, Voters: w.voters}}})
+	}
+}
+
+// brief brings the witness up to date with the replica.
+func (c *Cell) brief() {
+	next := stance{seated: c.Seated(), inTouch: c.InTouch(), applied: c.Applied()}
+	next.voters, next.membersIndex = c.Voters()
+	next.view, next.quorum = c.Vouching()
+	if next.vouching = next.quorum > 0 && c.cleared; next.quorum == 0 {
+		next.quorum = len(next.voters)/2 + 1
+	}
+	w := &c.witness
+	w.Lock()
+	defer w.Unlock()
+	w.stance = next
+	if c.state.TakeSessionsChanged() {
+		w.voter.Copy(c.state.Sessions)
+	}
+	if shifted := c.Shifted(); shifted != c.shifted {
+		c.shifted = shifted
+		w.voter.Restart()
+	}
+	if c.Leader() == "" {
+		w.voter.Leaderless()
+	}
+}
+
+func (w *witness) setTime(now, overdue time.Duration, inTouch bool) {
+	w.Lock()
+	defer w.Unlock()
+	w.voter.SetTime(now, inTouch)
+	w.voter.Overdue(overdue)
+}
+
+// report is the voter's report, and the time at which it was made.
+func (w *witness) report(now time.Duration) (report *wire.Silence, at time.Duration, isNew bool, wait time.Duration) {
+	w.Lock()
+	defer w.Unlock()
+	at = w.voter.SetTime(now, w.inTouch)
+	report, isNew, wait = w.voter.Report()
+	return report, at, isNew, wait
+}
+
+func (w *witness) heardWithin(session lease.SessionID, period time.Duration) bool {
+	w.Lock()
+	defer w.Unlock()
+	return w.voter.HeardWithin(session, period)
+}

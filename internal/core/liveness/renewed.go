@@ -1,0 +1,159 @@
+package liveness
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// rememberedRenewals covers the longest TTL; an answer to an older one cannot be timely.
+const rememberedRenewals = uint64(limits.MaximumTTL/period) + 1
+
+// renewed is what a site knows of one of its sessions.
+type renewed struct {
+	ttl        time.Duration
+	sequence   uint64
+	due, guest bool
+	came       [rememberedRenewals]arrival
+	// cells is in the order of their IDs.
+	cells []*followed
+}
+
+type arrival struct {
+	sequence uint64
+	at       time.Duration
+}
+
+// followed is a cell with which a session is renewed.
+type followed struct {
+	cell  group.ID
+	holds bool
+	// answered is the newest renewal that a majority has answered, and answeredAt when it last did so
+	// in good time. askedAt is the time of the first renewal since then, or Never.
+	answered            uint64
+	answeredAt, askedAt time.Duration
+	lateUntil           time.Duration
+	// direct adds up the answers that bypass the relays.
+	direct tally
+	// told, sequence and goneAt are the latest that has been passed on.
+	told             standing
+	sequence, goneAt uint64
+}
+
+func (f *followed) waited(now time.Duration) time.Duration { return now - min(f.askedAt, now) }
+
+func (s *renewed) newest() arrival { return s.came[s.sequence%rememberedRenewals] }
+
+// lateSince is when the session began its longest wait for a cell with leases, among the waits that
+// are late and not yet hopeless, or Never.
+func (s *renewed) lateSince(now time.Duration) time.Duration {
+	since := Never
+	for _, f := range s.cells {
+		if waited := f.waited(now); f.holds && lateAfter < waited && waited < repeatUntil {
+			since = min(since, f.askedAt)
+		}
+	}
+	return since
+}
+
+func (s *renewed) find(cell group.ID) (int, bool) {
+	return slices.BinarySearchFunc(s.cells, cell, func(f *followed, cell group.ID) int { return cmp.Compare(f.cell, cell) })
+}
+
+// followed is nil if the session is, or does not follow the cell.
+func (s *renewed) followed(cell uint64) *followed {
+	if s != nil {
+		if i, found := s.find(group.ID(cell)); found {
+			return s.cells[i]
+		}
+	}
+	return nil
+}
+
+// block returns the session's cells in a block, and the hash of its standings there.
+func (s *renewed) block(block uint64) ([]*followed, uint64) {
+	first, _ := s.find(group.ID(block * blockCells))
+	var known standings
+	end := first
+	for ; end < len(s.cells) && uint64(s.cells[end].cell)/blockCells == block; end++ {
+		known.add(s.cells[end].cell, s.cells[end].told)
+	}
+	return s.cells[first:end], known.hash()
+}
+
+// renewals returns what goes to the relays, and adds to the digests that go to voters directly.
+func (s *renewed) renewals(now time.Duration, id uint64, cut map[group.ID]bool, direct map[group.ID][]row) []*wire.Renewal {
+	var renewals []*wire.Renewal
+	for rest := s.cells; len(rest) > 0; {
+		block := uint64(rest[0].cell) / blockCells
+		cells, known := s.block(block)
+		renewal := &wire.Renewal{Session: id, Sequence: s.sequence, Block: block, Known: known}
+		for _, f := range cells {
+			f.askedAt = min(f.askedAt, now)
+			waited := f.waited(now)
+			unproven := s.guest || cut[f.cell] || waited > unprovenAfter || now-f.answeredAt > s.ttl+unprovenAfter
+			if renewal.Cells |= bitOf(f.cell); unproven {
+				renewal.Unproven |= bitOf(f.cell)
+			}
+			if waited > lateAfter {
+				f.lateUntil = now + lateFor
+			}
+			renewal.Late = renewal.Late || now < f.lateUntil
+			if f.holds && s.due && waited > directAfter {
+				direct[f.cell] = append(direct[f.cell], row{session: id, sequence: s.sequence, weak: unproven})
+			}
+		}
+		renewals, rest = append(renewals, renewal), rest[len(cells):]
+	}
+	return renewals
+}
+
+// expand appends those of a brief's confirmations that are news. If the standings have changed
+// since the renewal that the brief answers, it counts as lost.
+func (s *renewed) expand(confirmations []*wire.Confirmation, brief *wire.Brief) []*wire.Confirmation {
+	cells, known := s.block(brief.Block)
+	if known != brief.Known || len(brief.Cells) != len(brief.Sequences) {
+		return confirmations
+	}
+	for _, f := range cells {
+		for i, sequence := range brief.Sequences {
+			if brief.Cells[i]&bitOf(f.cell) != 0 && sequence > f.sequence {
+				confirmations = append(confirmations, &wire.Confirmation{
+					Session: brief.Session, Cell: uint64(f.cell), Sequence: sequence,
+					Attachment: f.told.attachment, Newest: f.told.newest, Barrier: f.told.barrier,
+				})
+			}
+		}
+	}
+	return confirmations
+}
+
+// take notes a confirmation, and reports whether it holds news for the controller.
+func (s *renewed) take(now time.Duration, c *wire.Confirmation) bool {
+	f := s.followed(c.Cell)
+	if f == nil {
+		return false
+	}
+	if answered := max(c.Sequence, c.Echo); answered > f.answered {
+		f.answered = answered
+		if came := s.came[answered%rememberedRenewals]; came.sequence == answered && now-came.at < max(s.ttl-period, alwaysTimely) {
+			f.answeredAt, f.askedAt = now, Never
+		}
+	}
+	if c.Attachment > f.told.attachment {
+		f.told, f.sequence, f.goneAt = standing{attachment: c.Attachment}, 0, 0
+	}
+	isNews := c.GoneAt > f.goneAt
+	f.goneAt = max(f.goneAt, c.GoneAt)
+	if c.Attachment < f.told.attachment {
+		return isNews
+	}
+	isNews = isNews || c.Sequence > f.sequence || c.Newest > f.told.newest
+	f.sequence = max(f.sequence, c.Sequence)
+	f.told.merge(standing{c.Attachment, c.Newest, c.Barrier})
+	return isNews
+}

@@ -1,0 +1,89 @@
+package liveness
+
+import (
+	"time"
+
+	"example.com/kestrel/internal/shared/limits"
+)
+
+// Never is later than any time.
+const Never = time.Duration(1<<63 - 1)
+
+// longAgo is a time before any other that differences with it cannot overflow.
+const longAgo = -Never / 2
+
+// The protocol's durations. TestTimings holds the inequalities between them.
+const (
+	period = limits.RenewalPeriod
+
+	// A sender aims to arrive beatLead before the next hop's beat. It corrects an error of up to
+	// beatTolerance by beatNudge a period, and a larger one at once when it has proved steady.
+	beatLead      = 20 * time.Millisecond
+	beatTolerance = 10 * time.Millisecond
+	beatNudge     = 2 * time.Millisecond
+	// gatherFor is how long a renewal that should not wait for the beat waits for company.
+	gatherFor = 5 * time.Millisecond
+	// A collector waits this long for the slowest relay, and then answers a site with what it has.
+	answerPatience = 75 * time.Millisecond
+
+	// As a site's wait for a confirmation grows, it renews through a second relay too, and keeps that
+	// one for lateFor. Next it renews directly with a cell that holds its leases, and then its
+	// renewals are unproven.
+	lateAfter     = 7 * period / 4
+	lateFor       = 3 * time.Second
+	directAfter   = 11 * period / 4
+	unprovenAfter = 7 * period / 2
+	// An answer is timely if the controller can still act on it, or if it is no older than this.
+	alwaysTimely = time.Second
+	// An outage that lasts from repeatFrom to repeatUntil may end just in time to save a lease. So
+	// then sites and relays repeat themselves every repeatGap.
+	repeatFrom  = 750 * time.Millisecond
+	repeatUntil = 1500 * time.Millisecond
+	repeatGap   = 40 * time.Millisecond
+
+	// A renewal rides in every digest for this long, so one lost digest loses nothing.
+	rideFor = 9 * period / 4
+	// A voter that has not answered a roll for this long is sent it with every call. That is less
+	// than a blip, so the first digest to get through after one needs no other.
+	rollTrustedFor = 4 * period
+	// Relays, collectors and voters forget what has not been named for this long.
+	forgetAfter = 3 * time.Second
+	// A region's first relay gives the others the beat this often.
+	beatEvery = time.Second
+
+	// MostHold is how much sooner than its TTL a session is reported when its relay has fallen silent
+	// too. A short TTL gets only one part in holdShare.
+	MostHold  = 0 * time.Millisecond
+	holdShare = 6
+	// Unproven renewals keep a session until unprovenLife after its last proven one, and are taken
+	// for leastTrust even if its TTL is longer than that.
+	unprovenLife = 3500 * time.Millisecond
+	leastTrust   = 500 * time.Millisecond
+	// No site can get a write through while its cell has no leader. So a session that is still heard
+	// is reported only once there has been one for this long.
+	settleFor = 3 * time.Second
+	// A session gets this much longer to be heard after a voter starts, and after its first leases
+	// arrive from another cell, because its controller must first find the way here.
+	grace = 3 * time.Second
+	// A longer gap between two looks at the clock was a pause, and counts as only this much silence.
+	maxStep = 300 * time.Millisecond
+
+	// A voter's wake-up is on time if it is no later than this.
+	punctual = 25 * time.Millisecond
+	// Lateness is forgiven at this share of real time, and means nothing below slightDebt, so one
+	// slow step or one pause delays no expiry.
+	forgivenShare = 8
+	slightDebt    = maxStep
+	// Each unit of further debt buys sessions this many of extra silence, up to maxAllowance.
+	allowancePerDebt = 6
+	maxAllowance     = 3400 * time.Millisecond
+	maxDebt          = slightDebt + 2*maxAllowance/allowancePerDebt
+)
+
+// repeatAt is when to repeat something that was last sent at a time, and has been unanswered since another.
+func repeatAt(sentAt, since time.Duration) time.Duration {
+	if at := max(sentAt+repeatGap, since+repeatFrom); since != Never && at < since+repeatUntil {
+		return at
+	}
+	return Never
+}
