@@ -39,7 +39,7 @@ const (
 	// then sites and relays repeat themselves every repeatGap.
 	repeatFrom  = 750 * time.Millisecond
 	repeatUntil = 1500 * time.Millisecond
-	repeatGap   = 40 * time.Millisecond
+	repeatGap   = 25 * time.Millisecond
 
 	// A renewal rides in every digest for this long, so one lost digest loses nothing.
 	rideFor = 9 * period / 4

@@ -22,7 +22,7 @@ const (
 	CellSessions   = 8192 // Sessions attached to one cell.
 	ListRecords    = 1000 // Records in one page of a list.
 	MinimumTTL     = 500 * time.Millisecond
-	DefaultTTL     = 1550 * time.Millisecond
+	DefaultTTL     = 1600 * time.Millisecond
 	MaximumTTL     = 10 * time.Second
 	RenewalPeriod  = 200 * time.Millisecond
 	RequestTimeout = 14 * time.Second
