@@ -28,7 +28,9 @@ func TestABundleIsHeldBackUntilItIsWhole(t *testing.T) {
 		s.holds(len(s.session.Leases())+len(sizes) == 0, "part of the bundle is in use")
 		s.a.push(at(1, 10, 3), bundled("home/3", 9, 0, false))
 		s.told(client.Granted, client.Granted, client.Granted)
-		s.holds(<-sizes == 3 && <-sizes == 3 && <-sizes == 3, "work began on part of the bundle")
+		for range 3 {
+			s.holds(<-sizes == 3, "work began on part of the bundle")
+		}
 	})
 }
 

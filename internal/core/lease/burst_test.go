@@ -66,3 +66,24 @@ func BenchmarkBurstWrites(b *testing.B) {
 		require.EqualValues(b, 1, c.read("h/0000000").Version)
 	}
 }
+
+// BenchmarkBurstPushes times the pages that carry a burst's grants, from values that were read ahead.
+func BenchmarkBurstPushes(b *testing.B) {
+	c, deals := darkCell(b)
+	for key, r := range c.records {
+		c.ok(write(&wire.Mutation{Key: key, Fence: uint64(r.fence), Value: make([]byte, 1024)}))
+	}
+	c.Save()
+	for owner := range SessionID(burstOwners) {
+		c.Preload(1+owner, burstRecords)
+	}
+	c.applyAll(deals)
+	for b.Loop() {
+		bytes := 0
+		for heir := range uint64(burstHeirs) {
+			page, _, _ := c.Follow(wire.Encode(&wire.Query{Kind: &wire.Query_Stream{Stream: &wire.StreamQuery{Session: 100 + heir}}}))
+			bytes += len(page)
+		}
+		require.Greater(b, bytes, burstRecords<<10)
+	}
+}
