@@ -154,12 +154,12 @@ func TestAStreamSaysWhenABundleGoesOn(t *testing.T) {
 	for _, key := range chain {
 		c.ok(write(&wire.Mutation{Key: key, Fence: c.read(key).Fence, Value: make([]byte, pageBytes/2)}))
 	}
-	c.take(1, "h/4")
+	c.ok(createBundle(1, "other", "h/4"))
 	heir := c.ok(standBy(2, 4))
 	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(2)})
 	first, _ := c.streamed(2, heir.Attachment, 0)
 	second, _ := c.streamed(2, heir.Attachment, first.Position)
-	require.Len(t, first.Grants, 2)
+	require.True(t, first.More)
 	var follows []bool
 	for _, grant := range append(first.Grants, second.Grants...) {
 		follows = append(follows, grant.BundleFollows)

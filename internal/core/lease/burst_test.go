@@ -2,6 +2,7 @@ package lease
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,6 +41,7 @@ func BenchmarkBurstDeals(b *testing.B) {
 	for b.Loop() {
 		b.StopTimer()
 		c, deals := darkCell(b)
+		runtime.GC()
 		b.StartTimer()
 		c.applyAll(deals)
 		require.Equal(b, burstRecords/burstHeirs+1, c.held(100))
@@ -61,6 +63,7 @@ func BenchmarkBurstWrites(b *testing.B) {
 				entries, command = append(entries, wire.Encode(command)), &wire.Command{}
 			}
 		}
+		runtime.GC()
 		b.StartTimer()
 		c.applyAll(entries)
 		require.EqualValues(b, 1, c.read("h/0000000").Version)

@@ -24,16 +24,6 @@ type heir struct {
 
 // deal gives the records of ended sessions to whoever is queued for them, and the rest to heirs.
 func (s *State) deal(named []*wire.Deal_Heir) {
-	for budget := DealRecords; budget > 0 && len(s.ended) > 0; {
-		if r, found := s.ended[0].records.Min(); found {
-			held := s.ended[0].records.Len()
-			s.settle(r)
-			budget -= held - s.ended[0].records.Len()
-		} else {
-			s.ended = s.ended[1:]
-		}
-	}
-
 	heirs := map[string][]heir{}
 	for _, h := range named {
 		if c := s.sessions[SessionID(h.Session)]; c != nil {
@@ -41,12 +31,38 @@ func (s *State) deal(named []*wire.Deal_Heir) {
 		}
 	}
 	budget := DealRecords
+	for left := DealRecords; left > 0 && len(s.ended) > 0; {
+		owned := s.ended[0].records
+		switch r, found := owned.Min(); {
+		case !found:
+			s.ended = s.ended[1:]
+		case s.dealDirectly(r, heirs[r.pool]):
+			left, budget = left-1, budget-1
+		default:
+			before := owned.Len()
+			s.settle(r)
+			left -= before - owned.Len()
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(heirs)) {
-		if p := s.pools[name]; p != nil {
+		if p := s.pools[name]; p != nil && budget > 0 {
 			budget -= s.dealPool(p, heirs[name], budget)
 		}
 	}
 	s.effort += (DealRecords - budget) * dealtRecordEffort
+}
+
+// dealDirectly gives an ended session's record to an heir, if nothing else has a say in where it goes.
+// That spares it a stay among the orphans.
+func (s *State) dealDirectly(r *record, heirs []heir) bool {
+	if r.bundle != "" || len(r.queue) > 0 || r.next.to != 0 || s.legacy() {
+		return false
+	}
+	to := s.choose(heirs, []*record{r}, nil)
+	if to != nil {
+		s.grant(r, claim{session: to}, inherited)
+	}
+	return to != nil
 }
 
 // TakeEffort implements replica.Gradual.

@@ -3,8 +3,6 @@ package lease
 import (
 	"strings"
 
-	"github.com/gammazero/deque"
-
 	"example.com/kestrel/internal/wire"
 )
 
@@ -30,47 +28,57 @@ func (e event) size() int { return len(e.value) + eventOverheadBytes }
 // eventLog bounds the events of all homes together. Each home holds its own, the last of which
 // has the home's revision.
 type eventLog struct {
-	order deque.Deque[eventPlace]
+	order fifo[eventRun]
 	bytes int
 	// volume is how many bytes of commands have been applied.
 	volume int
 }
 
-type eventPlace struct {
-	home   *home
-	volume int
+// eventRun is some events of one home and one command that follow each other.
+type eventRun struct {
+	home          *home
+	volume, count int
 }
 
 func (s *State) emit(kind wire.Event_Kind, r *record, value []byte) {
 	h, log := r.home, &s.events
 	e := event{kind: kind, key: r.key, owner: r.ownerName(), value: value, version: r.version, fence: r.fence}
 	h.Revision++
-	h.events.PushBack(e)
-	log.order.PushBack(eventPlace{h, log.volume})
+	h.events.push(e)
 	log.bytes += e.size()
-	s.changed[homeTopic(h.Name)] = struct{}{}
-	for log.bytes > maxEventBytes || log.volume-log.order.Front().volume >= maxPinnedBytes {
+	if last := log.order.len() - 1; last >= 0 && log.order.at(last).home == h && log.order.at(last).volume == log.volume {
+		log.order.at(last).count++
+	} else {
+		log.order.push(eventRun{h, log.volume, 1})
+		// No query is answered in the middle of a command, so once for each run is enough.
+		s.changed[homeTopic(h.Name)] = struct{}{}
+	}
+	for log.bytes > maxEventBytes || log.volume-log.order.at(0).volume >= maxPinnedBytes {
 		log.dropOldest()
 	}
 }
 
 func (log *eventLog) dropOldest() {
-	if oldest := log.order.PopFront().home; oldest.events.Len() > 0 {
-		log.bytes -= oldest.events.PopFront().size()
+	oldest := log.order.at(0)
+	if oldest.home.events.len() > 0 {
+		log.bytes -= oldest.home.events.pop().size()
+	}
+	if oldest.count--; oldest.count == 0 {
+		log.order.pop()
 	}
 }
 
 // held is about how much memory the events keep, in themselves or in their log entries.
 func (log *eventLog) held() int {
-	if log.order.Len() == 0 {
+	if log.order.len() == 0 {
 		return 0
 	}
-	return max(log.bytes, log.order.Back().volume-log.order.Front().volume)
+	return max(log.bytes, log.order.at(log.order.len()-1).volume-log.order.at(0).volume)
 }
 
 func (log *eventLog) forget(h *home) {
-	for e := range h.events.IterPopFront() {
-		log.bytes -= e.size()
+	for h.events.len() > 0 {
+		log.bytes -= h.events.pop().size()
 	}
 }
 
@@ -84,14 +92,14 @@ func (s *State) watch(query *wire.WatchQuery, maxBytes int) (*wire.Answer, bool)
 	if query.After >= h.Revision {
 		return &wire.Answer{Position: query.After}, false
 	}
-	before := h.Revision - uint64(h.events.Len())
+	before := h.Revision - uint64(h.events.len())
 	if query.After < before {
 		return &wire.Answer{Code: wire.Code_COMPACTED, Position: before}, true
 	}
 	answer := &wire.Answer{Position: query.After}
 	p, first := page{answer: answer, limit: maxBytes}, int(query.After-before)
-	for i := first; i < h.events.Len(); i++ {
-		e := h.events.At(i)
+	for i := first; i < h.events.len(); i++ {
+		e := h.events.at(i)
 		wanted := strings.HasPrefix(e.key, query.Prefix)
 		if answer.More = i-first == maxScanned || wanted && !p.fits(e.size()+len(e.key)+len(e.owner)); answer.More {
 			break
@@ -104,5 +112,5 @@ func (s *State) watch(query *wire.WatchQuery, maxBytes int) (*wire.Answer, bool)
 	}
 	s.effort += int(answer.Position-query.After) * scannedEffort
 	// A watcher of a quiet prefix in a busy home is moved on before its place is forgotten.
-	return answer, len(answer.Events) > 0 || answer.More || answer.Position-query.After >= uint64(min(256, h.events.Len()/4))
+	return answer, len(answer.Events) > 0 || answer.More || answer.Position-query.After >= uint64(min(256, h.events.len()/4))
 }

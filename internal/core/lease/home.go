@@ -3,7 +3,6 @@ package lease
 import (
 	"strings"
 
-	"github.com/gammazero/deque"
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/internal/shared/limits"
@@ -15,7 +14,7 @@ type home struct {
 	*wire.HomeState
 	// bundles holds the records of each bundle in key order.
 	bundles map[string][]*record
-	events  deque.Deque[event]
+	events  fifo[event]
 }
 
 func (h *home) serving() bool { return h.Phase == wire.HomeState_SERVING }

@@ -196,6 +196,6 @@ func TestEventsDoNotPinRefusedWrites(t *testing.T) {
 	for range 2 * maxPinnedBytes / limits.ValueBytes {
 		c.all(write(refused), write(&wire.Mutation{Key: "h/1", Fence: fence, Value: []byte("v")}))
 	}
-	require.LessOrEqual(t, c.homes["h"].events.Len(), maxPinnedBytes/limits.ValueBytes)
-	require.NotZero(t, c.homes["h"].events.Len())
+	require.LessOrEqual(t, c.homes["h"].events.len(), maxPinnedBytes/limits.ValueBytes)
+	require.NotZero(t, c.homes["h"].events.len())
 }

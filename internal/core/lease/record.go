@@ -71,6 +71,12 @@ func byKey() *recordTree {
 	return btree.NewG(treeDegree, func(a, b *record) bool { return a.key < b.key })
 }
 
+// byFence puts each new grant at the end, where a key would land among records that are out of cache.
+// Homes that have moved here may repeat fences.
+func byFence() *recordTree {
+	return btree.NewG(treeDegree, func(a, b *record) bool { return a.fence < b.fence || a.fence == b.fence && a.key < b.key })
+}
+
 func (r *record) held() bool { return r.owner.session != nil && !r.owner.ended }
 
 func (r *record) displaced() bool { return r.origin != "" && r.held() && r.owner.name != r.origin }
@@ -161,7 +167,7 @@ func (s *State) link(r *record) {
 	}
 	if r.displaced() {
 		if s.displaced[r.origin] == nil {
-			s.displaced[r.origin] = byKey()
+			s.displaced[r.origin] = byFence()
 		}
 		s.displaced[r.origin].ReplaceOrInsert(r)
 	}
@@ -186,7 +192,7 @@ func (s *State) unlink(r *record) {
 			delete(s.pools, r.pool)
 		}
 	}
-	if r.origin == "" {
+	if r.origin == "" || r.owner.session == nil || r.owner.name == r.origin {
 		return
 	}
 	if displaced := s.displaced[r.origin]; displaced != nil {
