@@ -134,7 +134,7 @@ func TestReceiptsHorizon(t *testing.T) {
 	require.Equal(t, []uint64{2}, c.ok(numbered).Versions)
 
 	flood(1)
-	require.LessOrEqual(t, len(c.receipts.results), maxReceiptBlocks*receiptsPerBlock)
+	require.LessOrEqual(t, len(c.receipts.places), maxReceiptBlocks*receiptsPerBlock)
 	c.expect(wire.Code_TOO_OLD, bare)
 	c.expect(wire.Code_TOO_OLD, numbered)
 	numbered.Since, numbered.Retry = c.last, true

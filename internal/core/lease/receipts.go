@@ -11,25 +11,41 @@ import (
 const (
 	receiptsPerBlock = 512
 	maxReceiptBlocks = 64
+	// Results are encoded into pieces of memory of this size.
+	receiptRoomBytes = 4 << 10
 )
 
 type receipts struct {
-	results map[uint64][]byte
-	blocks  []*wire.SavedReceipts
+	// places holds each receipt's block number times receiptsPerBlock, plus its place in the block.
+	// Without pointers it costs the collector nothing.
+	places map[uint64]uint64
+	blocks []*wire.SavedReceipts
 	// first numbers the oldest block, and the blocks from unsaved on have changed.
 	first, unsaved uint64
+	// room is where the next results are encoded.
+	room []byte
 }
 
 func (r *receipts) find(id uint64) *wire.Result {
-	encoded, found := r.results[id]
+	place, found := r.places[id]
 	if !found {
 		return nil
 	}
 	var result wire.Result
-	if err := result.UnmarshalVT(encoded); err != nil {
+	if err := result.UnmarshalVT(r.blocks[place/receiptsPerBlock-r.first].Results[place%receiptsPerBlock]); err != nil {
 		panic("lease: a receipt is corrupt")
 	}
 	return &result
+}
+
+func (r *receipts) encode(result *wire.Result) (encoded []byte) {
+	size := result.SizeVT()
+	if size > len(r.room) {
+		r.room = make([]byte, max(size, receiptRoomBytes))
+	}
+	encoded, r.room = r.room[:size:size], r.room[size:]
+	_, _ = result.MarshalToSizedBufferVT(encoded) // Generated encoders do not fail.
+	return encoded
 }
 
 // cancelledIn is the receipt of an acquire that was cancelled before it arrived. It moves with its
@@ -54,21 +70,21 @@ func (r *receipts) matching(result *wire.Result) []uint64 {
 
 func (s *State) keepReceipt(id uint64, result *wire.Result) {
 	r := &s.receipts
-	if _, found := r.results[id]; found {
+	if _, found := r.places[id]; found {
 		return
 	}
 	if n := len(r.blocks); n == 0 || len(r.blocks[n-1].Ids) == receiptsPerBlock {
 		r.blocks = append(r.blocks, &wire.SavedReceipts{Ids: make([]uint64, 0, receiptsPerBlock), Results: make([][]byte, 0, receiptsPerBlock)})
 	}
-	block, encoded := r.blocks[len(r.blocks)-1], wire.Encode(result)
-	block.Ids, block.Results, block.LastIndex = append(block.Ids, id), append(block.Results, encoded), s.index
-	r.results[id] = encoded
-	r.unsaved = min(r.unsaved, r.first+uint64(len(r.blocks))-1)
+	block, number := r.blocks[len(r.blocks)-1], r.first+uint64(len(r.blocks))-1
+	r.places[id] = number*receiptsPerBlock + uint64(len(block.Ids))
+	block.Ids, block.Results, block.LastIndex = append(block.Ids, id), append(block.Results, r.encode(result)), s.index
+	r.unsaved = min(r.unsaved, number)
 
 	if len(r.blocks) > maxReceiptBlocks {
 		oldest := r.blocks[0]
 		for _, id := range oldest.Ids {
-			delete(r.results, id)
+			delete(r.places, id)
 		}
 		s.saved.Horizon = oldest.LastIndex
 		s.table.Delete(numberedKey(receiptPrefix, r.first))

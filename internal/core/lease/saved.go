@@ -157,7 +157,7 @@ func (s *State) Load(table replica.Table, scan replica.Scanner) error {
 		table: table, format: replica.CurrentFormat, saved: &wire.SavedCell{}, ordered: byKey(),
 		homes: map[string]*home{}, records: map[string]*record{}, sessions: map[SessionID]*session{}, pools: map[string]*pool{},
 		displaced: map[string]*recordTree{}, changed: map[string]struct{}{},
-		receipts: receipts{results: map[uint64][]byte{}, unsaved: math.MaxUint64},
+		receipts: receipts{places: map[uint64]uint64{}, unsaved: math.MaxUint64},
 		unsaved:  unsaved{sessions: map[SessionID]struct{}{}},
 	}
 	// The order matters: records refer to the cell's counter, to homes and to sessions.
@@ -259,16 +259,16 @@ func (s *State) loadReceipts(key string, value []byte) error {
 	if err := errors.Join(err, block.UnmarshalVT(value)); err != nil {
 		return err
 	}
-	if len(block.Ids) != len(block.Results) {
-		return fmt.Errorf("receipt block %d is inconsistent", number)
-	}
 	r := &s.receipts
 	if len(r.blocks) == 0 {
 		r.first = number
 	}
+	if len(block.Ids) != len(block.Results) || len(block.Ids) > receiptsPerBlock || number != r.first+uint64(len(r.blocks)) || number > math.MaxUint64/receiptsPerBlock/2 {
+		return fmt.Errorf("receipt block %d is inconsistent", number)
+	}
 	r.blocks = append(r.blocks, block)
 	for i, id := range block.Ids {
-		r.results[id] = block.Results[i]
+		r.places[id] = number*receiptsPerBlock + uint64(i)
 	}
 	return nil
 }

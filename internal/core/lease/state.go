@@ -24,6 +24,8 @@ const (
 	stepRecords = 16384
 
 	treeDegree = 16
+	// usualResultBytes is about what a write adds to an answer.
+	usualResultBytes = 8
 )
 
 // State is a cell's state. It implements replica.Machine.
@@ -49,6 +51,8 @@ type State struct {
 	// displaced holds, by the controller that they return to, the records that another one holds.
 	displaced map[string]*recordTree
 
+	// written is the result of the last write that applied. Each is encoded before the next.
+	written   wire.Result
 	receipts  receipts
 	events    eventLog
 	unsaved   unsaved
@@ -80,11 +84,14 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 	if command.UnmarshalVTUnsafe(encoded) != nil {
 		return nil
 	}
-	var results wire.Results
+	var answer []byte
+	if wantAnswer {
+		answer = make([]byte, 0, len(command.Operations)*usualResultBytes)
+	}
 	for _, operation := range command.Operations {
 		result := s.execute(operation)
 		if wantAnswer {
-			results.Results = append(results.Results, s.complete(operation, result))
+			answer = appendResult(answer, s.complete(operation, result))
 		}
 	}
 	if command.Shortage != nil {
@@ -108,10 +115,16 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 			s.recall(r, succession{to: SessionID(recall.Successor), inherits: recall.Bequeathed})
 		}
 	}
-	if !wantAnswer {
-		return nil
-	}
-	return wire.Encode(&results)
+	return answer
+}
+
+// appendResult adds to an encoded wire.Results: protobuf messages that follow each other merge.
+func appendResult(answer []byte, result *wire.Result) []byte {
+	one := wire.Results{Results: []*wire.Result{result}}
+	start, size := len(answer), one.SizeVT()
+	answer = slices.Grow(answer, size)[:start+size]
+	_, _ = one.MarshalToSizedBufferVT(answer[start:]) // Generated encoders do not fail.
+	return answer
 }
 
 // IsBarrier reports whether the command freezes a home. From the moment that a voter has it, the

@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -23,22 +22,40 @@ func checkMutations(h *home, mutations []*wire.Mutation) error {
 	if len(mutations) > limits.BatchRecords {
 		return fmt.Errorf("the batch has %d records; the limit is %d", len(mutations), limits.BatchRecords)
 	}
-	size, named := 0, make(map[string]struct{}, len(mutations))
+	size := 0
+	var named map[string]struct{}
+	if len(mutations) > 1 {
+		named = make(map[string]struct{}, len(mutations))
+	}
 	for i, m := range mutations {
-		name, err := limits.Home(m.Key)
-		if err = errors.Join(err, limits.Value(m.Value)); err != nil {
+		if err := limits.Value(m.Value); err != nil {
 			return err
 		}
-		if name != h.Name {
-			return fmt.Errorf("the batch spans the homes %q and %q", h.Name, name)
-		}
-		if named[m.Key] = struct{}{}; len(named) == i {
-			return fmt.Errorf("the batch names %q twice", m.Key)
+		// The first key is the one that gave the home.
+		if i > 0 {
+			named[mutations[i-1].Key] = struct{}{}
+			if err := checkLaterKey(h, m.Key, named); err != nil {
+				return err
+			}
 		}
 		size += len(m.Value)
 	}
 	if size > limits.BatchBytes {
 		return fmt.Errorf("the batch has %d bytes of values; the limit is %d", size, limits.BatchBytes)
+	}
+	return nil
+}
+
+func checkLaterKey(h *home, key string, earlier map[string]struct{}) error {
+	name, err := limits.Home(key)
+	if err != nil {
+		return err
+	}
+	if name != h.Name {
+		return fmt.Errorf("the batch spans the homes %q and %q", h.Name, name)
+	}
+	if _, twice := earlier[key]; twice {
+		return fmt.Errorf("the batch names %q twice", key)
 	}
 	return nil
 }
@@ -78,7 +95,8 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 
 	// A write that is refused uses up its sequence numbers too: it can then never apply, and the
 	// writes behind it need not wait.
-	versions := make([]uint64, len(mutations))
+	versions := append(s.written.Versions[:0], make([]uint64, len(mutations))...)
+	s.written.Versions = versions
 	for i, r := range records {
 		if r == nil {
 			continue
@@ -106,7 +124,7 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 			s.put(r, m.Value)
 		}
 	}
-	return &wire.Result{Versions: versions}
+	return &s.written
 }
 
 func (s *State) put(r *record, value []byte) {
