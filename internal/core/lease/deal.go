@@ -1,8 +1,10 @@
 package lease
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"example.com/kestrel/internal/wire"
 )
@@ -22,47 +24,89 @@ type heir struct {
 	tier uint32
 }
 
+// dealer gives out the records of one pool in one deal.
+type dealer struct {
+	*State
+	heirs []heir
+	// last is the heir whose run has runLeft records to go.
+	last         *session
+	run, runLeft int
+}
+
 // deal gives the records of ended sessions to whoever is queued for them, and the rest to heirs.
 func (s *State) deal(named []*wire.Deal_Heir) {
-	heirs := map[string][]heir{}
+	dealers := map[string]*dealer{}
 	for _, h := range named {
 		if c := s.sessions[SessionID(h.Session)]; c != nil {
-			heirs[c.Controller.Pool] = append(heirs[c.Controller.Pool], heir{c, h.Tier})
+			d := cmp.Or(dealers[c.Controller.Pool], &dealer{State: s})
+			d.heirs, dealers[c.Controller.Pool] = append(d.heirs, heir{c, h.Tier}), d
 		}
+	}
+	for _, d := range dealers {
+		d.run = s.runLength(len(d.heirs))
 	}
 	budget := DealRecords
-	for left := DealRecords; left > 0 && len(s.ended) > 0; {
-		owned := s.ended[0].records
-		switch r, found := owned.Min(); {
-		case !found:
-			s.ended = s.ended[1:]
-		case s.dealDirectly(r, heirs[r.pool]):
-			left, budget = left-1, budget-1
-		default:
-			before := owned.Len()
+	for _, r := range s.unsettled() {
+		// Unless something else has a say in where it goes, a record is spared a stay among the orphans.
+		plain := r.bundle == "" && len(r.queue) == 0 && r.next.to == 0 && !r.held() && r.owner.session != nil && !s.legacy()
+		if d := dealers[r.pool]; plain && d != nil && d.give([]*record{r}, nil) {
+			budget--
+		} else {
 			s.settle(r)
-			left -= before - owned.Len()
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(heirs)) {
+	s.ended = slices.DeleteFunc(s.ended, func(c *session) bool { return c.records.Len() == 0 })
+	for _, name := range slices.Sorted(maps.Keys(dealers)) {
 		if p := s.pools[name]; p != nil && budget > 0 {
-			budget -= s.dealPool(p, heirs[name], budget)
+			budget -= dealers[name].dealOrphans(p, budget)
 		}
 	}
 	s.effort += (DealRecords - budget) * dealtRecordEffort
 }
 
-// dealDirectly gives an ended session's record to an heir, if nothing else has a say in where it goes.
-// That spares it a stay among the orphans.
-func (s *State) dealDirectly(r *record, heirs []heir) bool {
-	if r.bundle != "" || len(r.queue) > 0 || r.next.to != 0 || s.legacy() {
-		return false
+// unsettled lists one deal's worth of the records of ended sessions, each session's in key order.
+func (s *State) unsettled() []*record {
+	count, _ := s.Backlog()
+	records, left := make([]*record, 0, min(count, DealRecords)), DealRecords
+	seen := map[lotName]bool{}
+	for _, c := range s.ended {
+		start := len(records)
+		c.records.Ascend(func(r *record) bool {
+			if left <= 0 {
+				return false
+			}
+			if r.bundle == "" || s.legacy() {
+				records, left = append(records, r), left-1
+			} else if name := r.lotName(); !seen[name] {
+				// To settle one record of a lot settles all.
+				seen[name] = true
+				records, left = append(records, r), left-len(s.heldLot(r))
+			}
+			return true
+		})
+		if !s.legacy() {
+			slices.SortFunc(records[start:], func(a, b *record) int { return strings.Compare(a.key, b.key) })
+		}
 	}
-	to := s.choose(heirs, []*record{r}, nil)
-	if to != nil {
-		s.grant(r, claim{session: to}, inherited)
+	return records
+}
+
+// give grants a lot to the keeper, or goes on with the last heir's run, or starts another's.
+func (d *dealer) give(lot []*record, keeper *session) bool {
+	to := d.last
+	if keeper != nil || d.runLeft <= 0 || to.room() < len(lot) || !d.mayHold(to, lot...) {
+		if to = d.choose(d.heirs, lot, keeper); to == nil {
+			return false
+		}
 	}
-	return to != nil
+	if to != d.last || d.runLeft <= 0 {
+		d.last, d.runLeft = to, d.run
+	}
+	for _, r := range lot {
+		d.grant(r, claim{session: to}, inherited)
+	}
+	d.runLeft -= len(lot)
+	return true
 }
 
 // TakeEffort implements replica.Gradual.
@@ -72,9 +116,9 @@ func (s *State) TakeEffort() int {
 	return effort
 }
 
-// dealPool returns how many records it gave out.
-func (s *State) dealPool(p *pool, heirs []heir, budget int) int {
-	room := 0
+// dealOrphans returns how many records it gave out.
+func (d *dealer) dealOrphans(p *pool, budget int) int {
+	s, heirs, room := d.State, d.heirs, 0
 	for _, h := range heirs {
 		room += h.room()
 	}
@@ -95,9 +139,7 @@ func (s *State) dealPool(p *pool, heirs []heir, budget int) int {
 		}
 		return listed < budget && room > 0
 	})
-	// The run of the last heir goes on until runEnd records have been dealt.
-	var last *session
-	dealt, runEnd, run := 0, 0, s.runLength(len(heirs))
+	dealt := 0
 	tried := map[*record]bool{}
 	for _, r := range orphans {
 		if !r.orphan || dealt >= budget {
@@ -112,16 +154,7 @@ func (s *State) dealPool(p *pool, heirs []heir, budget int) int {
 			}
 			lot, keeper = s.orphanedLot(r)
 		}
-		if keeper == nil && dealt < runEnd {
-			keeper = last
-		}
-		if to := s.choose(heirs, lot, keeper); to != nil {
-			if to != last || dealt >= runEnd {
-				last, runEnd = to, dealt+run
-			}
-			for _, mate := range lot {
-				s.grant(mate, claim{session: to}, inherited)
-			}
+		if d.give(lot, keeper) {
 			dealt += len(lot)
 		}
 	}

@@ -95,8 +95,8 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 
 	// A write that is refused uses up its sequence numbers too: it can then never apply, and the
 	// writes behind it need not wait.
-	versions := append(s.written.Versions[:0], make([]uint64, len(mutations))...)
-	s.written.Versions = versions
+	s.written.Versions = append(s.written.Versions[:0], make([]uint64, len(mutations))...)
+	versions := s.written.Versions
 	for i, r := range records {
 		if r == nil {
 			continue
