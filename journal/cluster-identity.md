@@ -35,11 +35,16 @@ Release 0.3.0 stamped nothing, and its disks must open whole.
 | Accept them if the mark in shared memory proves them | Built. It covers the ordinary upgrade, a restart of the process |
 | Otherwise use them only if the group needs a ballot | Built. A replica without proof has no vote anyway, so a group that finds a leader loses nothing when it starts again from empty |
 
-Until then a replica takes no entries, dismisses nobody and names no voters, and the disk's maps are kept out of the cache. What is left is a foreign
-disk among voters that were *all but two* rebooted into the upgrade. Nothing distinguishes it there, and its log may win the ballot.
+Until then a replica takes no entries, dismisses nobody and names no voters, and the disk's maps are kept out of the cache. "Needs a ballot" was at first
+too generous: after a power cut the foreign log, with its higher term, would have won one against four stamped disks. So pulses say whether a disk
+is confirmed, and a majority of those ends the probation too. What is left is a foreign disk in a group of which most voters were rebooted into the
+upgrade. Nothing distinguishes it there.
 
 Our first version still took addresses from such maps, as "harmless hints". The test's two clusters had different ports, and the node
 stayed cut off for good. But a fleet whose topology files are stale needs those addresses after a power cut. They now take turns with the file's.
+
+We upgraded six nodes of 0.3.0 one by one under five writers, four times: by restarts, by reboots, by both, and with a foreign disk of 0.3.0
+at the first site. Every acknowledged write (345, 313, 324 and 433) was read back. Those rebooted after their groups had moved on copied their replicas again.
 
 ## Hearsay
 

@@ -121,17 +121,29 @@ func TestForeignDisks(t *testing.T) {
 
 	// A site that was set up by 0.3.0 cannot refuse such a disk. It must use none of it.
 	require.NoError(t, site.Backdate())
-	f.startOn(site, unstamped)
-	launchtest.WaitReady(t, f.Cluster)
-	f.await("three replicas to be set aside", func() bool {
-		aside, _ := filepath.Glob(filepath.Join(site.DataDir, "*.unconfirmed", "state"))
-		return len(aside) == 3
-	})
-	for _, f.At = range f.Sites {
-		f.Expect(0, "saved", "get", "r0-s0/key")
-		output, _ := f.Run("locate", "past/key")
-		require.Contains(t, output, "home")
-		require.NotContains(t, output, "cell-")
+	for _, powerCut := range []bool{false, true} {
+		if powerCut {
+			for _, other := range f.Sites {
+				require.NoError(t, other.Reboot())
+			}
+		}
+		f.startOn(site, unstamped)
+		for _, other := range f.Sites[:4] {
+			if powerCut {
+				require.NoError(t, other.Start())
+			}
+		}
+		launchtest.WaitReady(t, f.Cluster)
+		f.await("three replicas to be set aside", func() bool {
+			aside, _ := filepath.Glob(filepath.Join(site.DataDir, "*.unconfirmed", "state"))
+			return len(aside) == 3
+		})
+		for _, f.At = range f.Sites {
+			f.Expect(0, "saved", "get", "r0-s0/key")
+			output, _ := f.Run("locate", "past/key")
+			require.Contains(t, output, "home")
+			require.NotContains(t, output, "cell-")
+		}
 	}
 }
 

@@ -1100,6 +1100,8 @@ type Pulse struct {
 	Eager bool `protobuf:"varint,17,opt,name=eager,proto3" json:"eager,omitempty"`
 	// The sender's Identity.kept, while its log is below its floor.
 	Kept uint64 `protobuf:"fixed64,30,opt,name=kept,proto3" json:"kept,omitempty"`
+	// Nothing shows yet that the sender's files are this cluster's.
+	Unconfirmed bool `protobuf:"varint,50,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The sender follows a leader that it hears on time. Two such pulse each other seldom.
 	Content bool `protobuf:"varint,40,opt,name=content,proto3" json:"content,omitempty"`
 	// The sender leads, and its log's connections to a majority have been silent for a while.
@@ -1264,6 +1266,13 @@ func (x *Pulse) GetKept() uint64 {
 		return x.Kept
 	}
 	return 0
+}
+
+func (x *Pulse) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 func (x *Pulse) GetContent() bool {
@@ -2507,7 +2516,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
 	"\bstanding\x18\x03 \x01(\bR\bstanding\x12\x1b\n" +
-	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\"\xe7\x04\n" +
+	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\"\x89\x05\n" +
 	"\x05Pulse\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2530,7 +2539,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\vsaved_index\x18\x10 \x01(\x04R\n" +
 	"savedIndex\x12\x14\n" +
 	"\x05eager\x18\x11 \x01(\bR\x05eager\x12\x12\n" +
-	"\x04kept\x18\x1e \x01(\x06R\x04kept\x12\x18\n" +
+	"\x04kept\x18\x1e \x01(\x06R\x04kept\x12 \n" +
+	"\vunconfirmed\x182 \x01(\bR\vunconfirmed\x12\x18\n" +
 	"\acontent\x18( \x01(\bR\acontent\x12\x1a\n" +
 	"\bstalling\x18) \x01(\bR\bstalling\x122\n" +
 	"\bshortage\x18\x1f \x01(\v2\x16.kestrel.wire.ShortageR\bshortageJ\x04\b\x12\x10\x13\"\x9d\x01\n" +

@@ -65,7 +65,7 @@ func (o *operator) nextFence(key string) client.Fence {
 // requireClosed fails if a record can be read or held.
 func (o *operator) requireClosed(key string) {
 	o.T.Helper()
-	o.Expect(4, "", "get", key, "--timeout", "1s")
+	o.Expect(4, "closed until it is restored", "get", key, "--timeout", "3s")
 	ctx, cancel := context.WithTimeout(o.T.Context(), time.Second)
 	defer cancel()
 	_, err := o.session(client.Controller{Name: "early"}).TryAcquire(ctx, key)

@@ -15,6 +15,7 @@ type HomeSearch struct {
 	// lead is where a cell said that the home is going or has gone, and is tried before the map.
 	lead   *wire.HomeState
 	misses int
+	closed bool
 }
 
 // Cell is where to look next.
@@ -31,6 +32,7 @@ func (s *HomeSearch) Cell(known Map) (group.ID, bool) {
 // whoever was to tell the old cell may have died.
 func (s *HomeSearch) Miss(known Map, state *wire.HomeState) time.Duration {
 	s.misses++
+	s.closed = state.GetRestoring()
 	s.Lost = state == nil && s.lead == nil
 	s.lead = nil
 	if state.GetTarget() != 0 && (state.Phase == wire.HomeState_MOVED || state.Phase == wire.HomeState_FROZEN) {
@@ -43,6 +45,14 @@ func (s *HomeSearch) Miss(known Map, state *wire.HomeState) time.Duration {
 		}
 	}
 	return min(time.Duration(s.misses-1)*2*grain, maxMovePause)
+}
+
+// Obstacle says why the home was not served, after a Miss.
+func (s *HomeSearch) Obstacle() string {
+	if s.closed {
+		return "is closed until it is restored from a backup"
+	}
+	return "is moving between cells"
 }
 
 // Found records the lead, once it is known to be right.

@@ -191,7 +191,7 @@ func (c *Caller) expire(op *Operation) bool {
 	case op.cell == 0:
 		c.fail(op, "the operation could not be sent in time")
 	case op.search.misses > 0:
-		c.fail(op, "the home is moving between cells")
+		c.fail(op, "the home "+op.search.Obstacle())
 	default:
 		c.fail(op, op.cell.String()+" has no reachable majority, or did not answer in time")
 	}

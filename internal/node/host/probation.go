@@ -21,25 +21,32 @@ const (
 // stamped none, and two clusters' logs have the same terms and indexes, so Raft would take one for
 // the other.
 //
-// Without proof the replica has no vote anyway. If its group finds a leader without it, it sets its
-// files aside and catches up as an empty disk does. Only a ballot, which the group holds when it
-// cannot do without such replicas, confirms them. Until then the replica takes no entries, dismisses
-// nobody and tells nobody who votes.
+// Without proof the replica has no vote anyway. If its group finds a leader without it, or has a
+// majority of disks that are known to be its own, the replica sets its files aside and catches up as
+// an empty disk does. Only a ballot that cannot do without such replicas confirms them. Until then
+// the replica takes no entries, dismisses nobody and tells nobody who votes.
 type probation struct {
 	sender
 	// stamp is unconfirmed for as long as the probation lasts.
 	stamp datadir.Stamp
 	end   func()
-	// unreported is set until the host has been told that the files are confirmed.
+	// unreported is set until more than a ballot under way speaks for the files.
 	unreported bool
 	// ledSince is when a peer first spoke of a leader, or zero.
 	ledSince time.Duration
+	// known says of each site that has pulsed whether its disk is known to have the group's state.
+	known map[string]bool
+	// unneeded is set when the group does without the files.
+	unneeded bool
 }
 
 // Send implements replica.Network.
 func (p *probation) Send(to string, path replica.Path, envelope *wire.Envelope) {
+	if envelope.Pulse != nil && p.unreported {
+		envelope.Pulse.Unconfirmed = true
+	}
 	if p.stamp.Unconfirmed {
-		if envelope.DismissedAt != 0 {
+		if envelope.DismissedAt != 0 || p.unneeded {
 			return
 		}
 		if envelope.Pledge != nil || envelope.Ballot != nil {
@@ -86,28 +93,47 @@ func (r *runner) endProbation() {
 	}
 }
 
-// review confirms the files of a replica that leads, since they are now the group's.
+// review confirms the files of a replica that leads, since they are now the group's. One that has
+// followed a ballot's winner is of the group too, but that says nothing of the rest of its disk.
 func (r *runner) review(status *wire.ReplicaStatus) {
-	if status.Leading {
+	if p := &r.probation; status.Leading {
 		r.endProbation()
 		r.reportConfirmed()
+	} else if !p.stamp.Unconfirmed && status.Standing && status.Leader != "" {
+		p.unreported = false
 	}
 }
 
 // screen sees each message before the replica does.
-func (r *runner) screen(envelope *wire.Envelope, now time.Duration) {
+func (r *runner) screen(from string, envelope *wire.Envelope, now time.Duration) {
 	p := &r.probation
 	if !p.stamp.Unconfirmed {
 		return
 	}
-	envelope.Raft, envelope.Consignments = nil, nil
+	if pulse := envelope.Pulse; pulse.GetNamesYou() {
+		p.known[from] = pulse.HasState && !pulse.Unconfirmed
+	}
+	known := 0
+	voters, _ := r.core.Voters()
+	for _, site := range voters {
+		if p.known[site] {
+			known++
+		}
+	}
+	// A ballot takes all voters but one, so the replica can wait to hear that many.
+	if envelope.Raft, envelope.Consignments = nil, nil; len(p.known) < len(voters)-2 {
+		envelope.Ballot = nil
+	}
 	switch {
+	case known > len(voters)/2:
+		p.unneeded = true
 	case !envelope.Pulse.GetLed():
 	case p.ledSince == 0 || now-p.ledSince > 2*ledFor:
 		p.ledSince = now
 	case now-p.ledSince >= ledFor:
-		r.stop, r.unneeded = true, true
+		p.unneeded = true
 	}
+	r.stop = r.stop || p.unneeded
 }
 
 // setAsideUnconfirmed keeps the files, which may be the last copy of something in another cluster.

@@ -68,12 +68,10 @@ type runner struct {
 	core          core
 	tenant        *tenant
 	stop, discard bool
-	// unneeded is set when the group has done without a replica on probation.
-	unneeded     bool
-	probation    probation
-	tombstone    *wire.Tombstone
-	membersIndex uint64
-	statusAt     time.Duration
+	probation     probation
+	tombstone     *wire.Tombstone
+	membersIndex  uint64
+	statusAt      time.Duration
 }
 
 type inbox struct {
@@ -93,8 +91,7 @@ func newRunner(h *Host, id group.ID) *runner {
 		host: h, id: id, log: h.Logger.With("group", id.String()), tenant: newTenant(h), unread: budget.Account{Ledger: h.room.inbox},
 		wake: make(chan struct{}, 1), resigned: make(chan struct{}), stopped: make(chan struct{}),
 	}
-	r.probation.sender = sender{h}
-	r.probation.end = r.endProbation
+	r.probation = probation{sender: sender{h}, end: r.endProbation, known: map[string]bool{}}
 	r.status.Store(&wire.ReplicaStatus{Group: uint64(id), Opening: true})
 	return r
 }
@@ -159,11 +156,11 @@ func (r *runner) run() {
 	r.core.Close()
 	r.host.Network.Keep(r.id.String(), transport.LaneLog, nil)
 	err = disk.Close()
-	if err == nil && r.discard {
+	if err == nil && r.probation.stamp.Unconfirmed && (r.discard || r.probation.unneeded) {
+		err = r.setAsideUnconfirmed()
+	} else if err == nil && r.discard {
 		r.log.Info("replica removed")
 		err = r.host.discard(r.id, r.tombstone)
-	} else if err == nil && r.unneeded {
-		err = r.setAsideUnconfirmed()
 	}
 	if err != nil {
 		r.fail(err)
@@ -277,7 +274,7 @@ func (r *runner) loop() {
 			call()
 		}
 		for _, m := range taken.messages {
-			r.screen(m.envelope, now)
+			r.screen(m.from, m.envelope, now)
 			r.core.Receive(m.from, m.envelope)
 		}
 		clear(taken.calls)

@@ -118,7 +118,7 @@ func (c *Caller) QueryHome(ctx context.Context, home string, query CellQuery) (*
 		select {
 		case <-time.After(search.Miss(c.config.Table, answer.Home)):
 		case <-ctx.Done():
-			return nil, 0, stream.Failure(false, "home %q is moving between cells", home)
+			return nil, 0, stream.Failure(false, "home %q %s", home, search.Obstacle())
 		}
 	}
 }
