@@ -19,6 +19,9 @@ const dealtRecordEffort = 1 << 10
 // short that each heir gets about runsPerHeir of what is left, which keeps the shares even.
 const runsPerHeir, longestRun = 32, 512
 
+// largeBurst is about as many records as are read ahead of a failover. More are read as they are granted.
+const largeBurst = 16 * DealRecords
+
 type heir struct {
 	*session
 	tier uint32
@@ -45,8 +48,12 @@ func (s *State) deal(named []*wire.Deal_Heir) {
 	for _, d := range dealers {
 		d.run = s.runLength(len(d.heirs))
 	}
-	budget := DealRecords
-	for _, r := range s.unsettled() {
+	budget, records := DealRecords, s.unsettled()
+	// Where owners' keys alternate, a large burst has runs only among the orphans.
+	if left, _ := s.Backlog(); left > largeBurst && !s.legacy() && !s.adjoin(records) {
+		clear(dealers)
+	}
+	for _, r := range records {
 		// Unless something else has a say in where it goes, a record is spared a stay among the orphans.
 		plain := r.bundle == "" && len(r.queue) == 0 && r.next.to == 0 && !r.held() && r.owner.session != nil && !s.legacy()
 		if d := dealers[r.pool]; plain && d != nil && d.give([]*record{r}, nil) {

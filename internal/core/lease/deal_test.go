@@ -159,3 +159,52 @@ func TestAHomeKnowsItsBytes(t *testing.T) {
 	c.restart()
 	require.EqualValues(t, 120, c.homes["h"].Bytes)
 }
+
+// countedTable counts the values that are got one by one, and reads ahead all that it is asked to.
+type countedTable struct {
+	memoryTable
+	gets int
+}
+
+func (t *countedTable) Get(key string) ([]byte, bool) {
+	t.gets++
+	return t.memoryTable.Get(key)
+}
+
+func (t *countedTable) ReadAhead(string, string, int) map[string][]byte { return t.memoryTable }
+
+func TestALargeBurstIsReadInRunsAlthoughItsOwnersAlternate(t *testing.T) {
+	const owners, records, heirs = 8, 4 * largeBurst, 2
+	c := newCell(t)
+	for i := 0; i < records; i += owners {
+		var acquires, writes []*wire.Operation
+		for j := range owners {
+			acquires = append(acquires, acquire(uint64(1+j), fmt.Sprintf("h/%06d", i+j)))
+		}
+		for _, result := range c.all(acquires...) {
+			writes = append(writes, write(&wire.Mutation{Key: result.Grant.Key, Fence: result.Grant.Fence, Value: []byte(result.Grant.Key)}))
+		}
+		c.all(writes...)
+	}
+	c.all(standBy(owners+1, records), standBy(owners+2, records))
+	for owner := range owners {
+		c.command(&wire.Command{Expire: c.expiry(uint64(1 + owner))})
+	}
+	c.Save()
+	table := &countedTable{memoryTable: c.memory}
+	c.table = table
+	for unsettled, orphans := c.Backlog(); unsettled+orphans > 0; unsettled, orphans = c.Backlog() {
+		c.command(&wire.Command{Deal: deal(owners+1, owners+2)})
+	}
+	granted := 0
+	for heir := range heirs {
+		for page := (&wire.Answer{More: true}); page.More; granted += len(page.Grants) {
+			page, _ = c.stream(&wire.StreamQuery{Session: uint64(owners + 1 + heir), After: page.Position})
+			for _, grant := range page.Grants {
+				require.Equal(t, grant.Key, string(grant.Value))
+			}
+		}
+	}
+	require.Equal(t, records, granted)
+	require.Less(t, table.gets, records/4)
+}

@@ -239,6 +239,7 @@ func (s *State) stream(query *wire.StreamQuery) (*wire.Answer, bool) {
 	}
 	size, skipped := 0, 0
 	var previous *record
+	values := runReader{State: s}
 	c.records.AscendGreaterOrEqual(&record{position: query.After + 1}, func(r *record) bool {
 		if r.quiet {
 			if skipped++; skipped == maxScanned && r.position < c.Newest {
@@ -255,7 +256,7 @@ func (s *State) stream(query *wire.StreamQuery) (*wire.Answer, bool) {
 		}
 		previous = r
 		noticesBefore(r.position)
-		grant := s.streamedGrant(r, query.BriefRepeats)
+		grant := values.streamedGrant(r, query.BriefRepeats, pageBytes-size)
 		answer.Grants, answer.Position = append(answer.Grants, grant), r.position
 		size += grant.SizeVT()
 		return true
@@ -269,11 +270,11 @@ func (s *State) stream(query *wire.StreamQuery) (*wire.Answer, bool) {
 
 // streamedGrant can be brief about a repeat. A session takes a lease from one only if it is the
 // answer to an acquire, and has had that answer if it has written since.
-func (s *State) streamedGrant(r *record, brief bool) *wire.Grant {
+func (p *runReader) streamedGrant(r *record, brief bool, room int) *wire.Grant {
 	if brief && r.repeated && (r.owner.acquire == 0 || r.sequence > 0) {
 		return &wire.Grant{Key: r.key, Fence: uint64(r.fence), Recalled: r.recalled, Repeated: true}
 	}
-	return s.describeGrant(r)
+	return r.grantWith(p.read(r, room))
 }
 
 func (s *State) stats() *wire.Stats {

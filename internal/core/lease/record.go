@@ -282,9 +282,11 @@ func (s *State) settle(r *record) {
 	}
 }
 
-func (s *State) describeGrant(r *record) *wire.Grant {
+func (s *State) describeGrant(r *record) *wire.Grant { return r.grantWith(s.value(r)) }
+
+func (r *record) grantWith(value []byte) *wire.Grant {
 	return &wire.Grant{
-		Key: r.key, Fence: uint64(r.fence), Value: s.value(r), Version: r.version, Bundle: r.bundle,
+		Key: r.key, Fence: uint64(r.fence), Value: value, Version: r.version, Bundle: r.bundle,
 		Acquire: r.owner.acquire, Recalled: r.recalled, Repeated: r.repeated,
 	}
 }

@@ -1,0 +1,67 @@
+package lease
+
+import "example.com/kestrel/internal/core/replica"
+
+const (
+	// A run is worth one pass over the table if it has so many records, and ends at so many of others in a row.
+	shortestRead = 32
+	longestGap   = 4
+)
+
+// runReader reads the values of one page of a session's grants. To get a value costs a look into each
+// table on disk, so it reads runs of neighbouring keys in one pass.
+type runReader struct {
+	*State
+	values map[string][]byte
+	// The last run that was looked at has the keys from first to last.
+	first, last string
+}
+
+// read returns a record's value. The page has room for about so many more bytes.
+func (p *runReader) read(r *record, room int) []byte {
+	if _, preloaded := p.preloaded.values[r]; preloaded || r.written != nil || r.version == 0 {
+		return p.value(r)
+	}
+	if r.key < p.first || r.key > p.last {
+		p.readRun(r, room)
+	}
+	if value := p.values[r.valueKey]; value != nil {
+		return value
+	}
+	return p.value(r)
+}
+
+func (p *runReader) readRun(first *record, room int) {
+	table, ordered := p.table.(replica.Ordered)
+	if !ordered {
+		return
+	}
+	p.first, p.last, p.values = first.key, first.key, nil
+	count, gap, seen, bytes := 0, 0, 0, 0
+	p.ordered.AscendGreaterOrEqual(first, func(r *record) bool {
+		seen += len(r.valueKey) + int(r.size)
+		if gap++; r.owner.session == first.owner.session && r.position >= first.position && !r.quiet {
+			count, gap, bytes, p.last = count+1, 0, seen, r.key
+		}
+		return gap < longestGap && seen < room
+	})
+	if count >= shortestRead {
+		p.values = table.ReadAhead(valuePrefix, first.valueKey, bytes)
+	}
+}
+
+// adjoin reports whether some records are likely to be a run, by those in their middle.
+func (s *State) adjoin(records []*record) bool {
+	rest := records[len(records)/2:]
+	rest = rest[:min(len(rest), longestGap)]
+	if len(rest) > 0 {
+		s.ordered.AscendGreaterOrEqual(rest[0], func(r *record) bool {
+			if r != rest[0] {
+				return false
+			}
+			rest = rest[1:]
+			return len(rest) > 0
+		})
+	}
+	return len(rest) == 0
+}
