@@ -31,7 +31,7 @@ check ballot 0 N=3 TERMS=3 STANDS=7 ROLLED=1 WIPED=1 &
 check ballot 0 N=5 TERMS=3 STANDS=12 ROLLED=1 WIPED=0 REBOOTS=0 &
 searches=$(jobs -p)
 
-for broken in 1 2 3; do check expiry $broken N=3 RESTARTING=1; done
+for broken in 1 2 3 4; do check expiry $broken N=3 RESTARTING=1; done
 
 check ballot 0 N=5 TERMS=2 STANDS=12 ROLLED=1 WIPED=0
 check ballot 0 N=5 TERMS=2 STANDS=4 ROLLED=1 WIPED=16

@@ -707,7 +707,11 @@ type Reply struct {
 	Answered uint64 `protobuf:"varint,15,opt,name=answered,proto3" json:"answered,omitempty"`
 	Window   uint64 `protobuf:"varint,16,opt,name=window,proto3" json:"window,omitempty"`
 	// In a push: the query that continues after it. The last push has none.
-	Next          []byte `protobuf:"bytes,17,opt,name=next,proto3" json:"next,omitempty"`
+	Next []byte `protobuf:"bytes,17,opt,name=next,proto3" json:"next,omitempty"`
+	// Nobody may learn of this reply until so long after it was sent.
+	HoldUs uint64 `protobuf:"varint,40,opt,name=hold_us,json=holdUs,proto3" json:"hold_us,omitempty"`
+	// From a leader: how long ago it last knew that it could commit.
+	StalledMs     uint32 `protobuf:"varint,41,opt,name=stalled_ms,json=stalledMs,proto3" json:"stalled_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -861,6 +865,20 @@ func (x *Reply) GetNext() []byte {
 	return nil
 }
 
+func (x *Reply) GetHoldUs() uint64 {
+	if x != nil {
+		return x.HoldUs
+	}
+	return 0
+}
+
+func (x *Reply) GetStalledMs() uint32 {
+	if x != nil {
+		return x.StalledMs
+	}
+	return 0
+}
+
 // Wish names the sites that should vote, the preferred leader first.
 type Wish struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -937,7 +955,9 @@ type ReplicaStatus struct {
 	// Why the group should not grow, as this replica sees its voters.
 	Shortage *Shortage `protobuf:"bytes,23,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	// The cell's records are changing owners after an expiry, or are about to.
-	FailingOver   bool `protobuf:"varint,24,opt,name=failing_over,json=failingOver,proto3" json:"failing_over,omitempty"`
+	FailingOver bool `protobuf:"varint,24,opt,name=failing_over,json=failingOver,proto3" json:"failing_over,omitempty"`
+	// From a leader: an owner has gone unheard, and a move of its home would put off its expiry.
+	ExpiryNear    bool `protobuf:"varint,40,opt,name=expiry_near,json=expiryNear,proto3" json:"expiry_near,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1066,6 +1086,13 @@ func (x *ReplicaStatus) GetShortage() *Shortage {
 func (x *ReplicaStatus) GetFailingOver() bool {
 	if x != nil {
 		return x.FailingOver
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetExpiryNear() bool {
+	if x != nil {
+		return x.ExpiryNear
 	}
 	return false
 }
@@ -1984,7 +2011,9 @@ type Proposal struct {
 	// Which meaning the command has: a replica.Format.
 	Format uint32 `protobuf:"varint,7,opt,name=format,proto3" json:"format,omitempty"`
 	// Unix time by the proposer's clock. It is only for history, and decides nothing.
-	AtMs          int64 `protobuf:"varint,8,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	AtMs int64 `protobuf:"varint,8,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	// Nobody may learn of the command's effects until so long after it was proposed.
+	HoldUs        uint64 `protobuf:"varint,40,opt,name=hold_us,json=holdUs,proto3" json:"hold_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2071,6 +2100,13 @@ func (x *Proposal) GetFormat() uint32 {
 func (x *Proposal) GetAtMs() int64 {
 	if x != nil {
 		return x.AtMs
+	}
+	return 0
+}
+
+func (x *Proposal) GetHoldUs() uint64 {
+	if x != nil {
+		return x.HoldUs
 	}
 	return 0
 }
@@ -2465,7 +2501,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\bprogress\x18\r \x01(\x04R\bprogress\x12\x1c\n" +
 	"\tsubscribe\x18\x0e \x01(\bR\tsubscribe\x12\x16\n" +
 	"\x06credit\x18\x0f \x01(\x04R\x06credit\x12\x18\n" +
-	"\apatient\x18\x10 \x01(\bR\apatient\"\xb6\x04\n" +
+	"\apatient\x18\x10 \x01(\bR\apatient\"\xee\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x125\n" +
@@ -2484,7 +2520,10 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x05taken\x18\x0e \x01(\x04R\x05taken\x12\x1a\n" +
 	"\banswered\x18\x0f \x01(\x04R\banswered\x12\x16\n" +
 	"\x06window\x18\x10 \x01(\x04R\x06window\x12\x12\n" +
-	"\x04next\x18\x11 \x01(\fR\x04next\"V\n" +
+	"\x04next\x18\x11 \x01(\fR\x04next\x12\x17\n" +
+	"\ahold_us\x18( \x01(\x04R\x06holdUs\x12\x1d\n" +
+	"\n" +
+	"stalled_ms\x18) \x01(\rR\tstalledMs\"V\n" +
 	"\aOutcome\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x01\x12\b\n" +
@@ -2495,7 +2534,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\aINVALID\x10\x05\"2\n" +
 	"\x04Wish\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xbe\x04\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xdf\x04\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -2511,7 +2550,9 @@ const file_wire_group_proto_rawDesc = "" +
 	"last_index\x18\x15 \x01(\x04R\tlastIndex\x12\x18\n" +
 	"\aopening\x18\x16 \x01(\bR\aopening\x122\n" +
 	"\bshortage\x18\x17 \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\x12!\n" +
-	"\ffailing_over\x18\x18 \x01(\bR\vfailingOver\x1ai\n" +
+	"\ffailing_over\x18\x18 \x01(\bR\vfailingOver\x12\x1f\n" +
+	"\vexpiry_near\x18( \x01(\bR\n" +
+	"expiryNear\x1ai\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
@@ -2609,7 +2650,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\alineage\x18\b \x01(\x06R\alineage\x12\x12\n" +
 	"\x04kept\x18\t \x01(\x06R\x04kept\x12\x16\n" +
 	"\x06hollow\x18\n" +
-	" \x01(\bR\x06hollow\"\xd7\x01\n" +
+	" \x01(\bR\x06hollow\"\xf0\x01\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -2618,7 +2659,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04wish\x18\x05 \x01(\v2\x12.kestrel.wire.WishR\x04wish\x12\x18\n" +
 	"\acommand\x18\x06 \x01(\fR\acommand\x12\x16\n" +
 	"\x06format\x18\a \x01(\rR\x06format\x12\x13\n" +
-	"\x05at_ms\x18\b \x01(\x03R\x04atMs\"\xa4\x02\n" +
+	"\x05at_ms\x18\b \x01(\x03R\x04atMs\x12\x17\n" +
+	"\ahold_us\x18( \x01(\x04R\x06holdUs\"\xa4\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +

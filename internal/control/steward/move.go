@@ -11,6 +11,7 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -54,7 +55,7 @@ func (s *Steward) Move(ctx context.Context, home string, from, to group.ID) erro
 	}
 
 	epoch := state.Epoch + 1
-	if !s.prepare(ctx, from, target) {
+	if !s.prepare(ctx, from, target) || !s.awaitExpiry(ctx, from) {
 		return fmt.Errorf("%w: the time ran out before the move began", route.ErrRefused)
 	}
 	result, err := s.moveStep(ctx, from, &wire.MoveStep{
@@ -141,4 +142,17 @@ func (s *Steward) homeState(ctx context.Context, cell group.ID, home string) (*w
 		return nil, fmt.Errorf("%w: %v does not know home %s", route.ErrRefused, cell, home)
 	}
 	return stats.Homes[at], nil
+}
+
+// awaitExpiry waits while an owner in a cell is unheard, and reports whether ctx still lasts. A home's
+// new cell times its owners afresh, so a dead one would keep its records for up to twice its TTL.
+func (s *Steward) awaitExpiry(ctx context.Context, cell group.ID) bool {
+	deadline := time.Now().Add(limits.MaximumTTL + slackPatience)
+	for live := true; live; _, live = pause(ctx, outcomePeriod, nil) {
+		response, err := s.Caller.Call(ctx, route.Request{Group: cell, Body: &wire.Request{}})
+		if err == nil && !response.Status.GetExpiryNear() || time.Now().After(deadline) {
+			return true
+		}
+	}
+	return false
 }

@@ -96,7 +96,7 @@ func (c *Cell) advance() time.Duration {
 	// A voter that is copying the state would not see its request applied.
 	if !c.cleared && c.now >= c.clearAt && c.Leader() != "" && !c.Fetching() {
 		c.clearAt, busy = c.now+clearRetry, true
-		c.propose(&wire.Command{KeepAll: true}, func(applied bool) { c.cleared = c.cleared || applied })
+		c.propose(&wire.Command{KeepAll: true}, 0, func(applied bool) { c.cleared = c.cleared || applied })
 	}
 	c.report()
 	if c.Leading() && c.judge() {
@@ -115,8 +115,8 @@ func (c *Cell) advance() time.Duration {
 	return min(next, c.scanAt)
 }
 
-func (c *Cell) propose(command *wire.Command, done func(applied bool)) {
-	c.Propose(wire.Encode(command), done)
+func (c *Cell) propose(command *wire.Command, heldUntil time.Duration, done func(applied bool)) {
+	c.Propose(wire.Encode(command), heldUntil, done)
 }
 
 // report sends this voter's report to the leader or, while there is none, to every voter, so that

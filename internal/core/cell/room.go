@@ -14,6 +14,6 @@ func (c *Cell) ration() bool {
 		return false
 	}
 	c.rationing = true
-	c.propose(&wire.Command{Shortage: cmp.Or(now, &wire.Shortage{})}, func(bool) { c.rationing = false })
+	c.propose(&wire.Command{Shortage: cmp.Or(now, &wire.Shortage{})}, 0, func(bool) { c.rationing = false })
 	return true
 }

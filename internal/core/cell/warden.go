@@ -176,7 +176,11 @@ func (c *Cell) submit(command *wire.Command) {
 		c.deals++
 	}
 	c.recalling = c.recalling || len(command.Recalls) > 0
-	c.propose(command, func(bool) {
+	heldUntil := time.Duration(0)
+	for _, named := range command.Expire {
+		heldUntil = max(heldUntil, c.beliefEnds(c.cases[lease.SessionID(named.Session)]))
+	}
+	c.propose(command, heldUntil, func(bool) {
 		// If the command was lost, the repeated reports open its cases again.
 		for _, named := range slices.Concat(command.Expire, command.Keep) {
 			if found := c.cases[lease.SessionID(named.Session)]; found != nil {

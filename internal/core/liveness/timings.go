@@ -51,14 +51,14 @@ const (
 	// A region's first relay gives the others the beat this often.
 	beatEvery = time.Second
 
-	// MostHold is how much sooner than its TTL a session is reported when its relay has fallen silent
-	// too. A short TTL gets only one part in holdShare.
-	MostHold  = 0 * time.Millisecond
-	holdShare = 6
-	// Unproven renewals keep a session until unprovenLife after its last proven one, and are taken
-	// for leastTrust even if its TTL is longer than that.
+	// A session whose relay has fallen silent too is reported up to mostHold before its TTL is over, but
+	// no more than one part in holdShare of that.
+	mostHold  = limits.MostHold
+	holdShare = 5
+	// Unproven renewals keep a session until unprovenLife after its last proven one. The first of a new
+	// attachment cannot be proven, and are taken for firstTrust even if its TTL is longer than that.
 	unprovenLife = 3500 * time.Millisecond
-	leastTrust   = 500 * time.Millisecond
+	firstTrust   = 500 * time.Millisecond
 	// No site can get a write through while its cell has no leader. So a session that is still heard
 	// is reported only once there has been one for this long.
 	settleFor = 3 * time.Second

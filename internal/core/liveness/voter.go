@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -118,7 +119,7 @@ func (v *Voter) Copy(sessions func(visit func(lease.Session) bool)) {
 func (v *Voter) update(session lease.Session) *timer {
 	t := v.timers[session.ID]
 	if t == nil || t.Attachment != session.Attachment {
-		t = &timer{deadline: longAgo, namedAt: v.clock, provenAt: v.clock, heardAt: v.now, distrustedAt: longAgo}
+		t = &timer{deadline: longAgo, namedAt: v.clock, provenAt: v.clock + firstTrust, heardAt: v.now, distrustedAt: longAgo}
 		t.TTL, v.timers[session.ID] = session.TTL, t
 		if v.allow(t, 0); session.Attachment <= v.known {
 			t.heardAt = longAgo
@@ -165,7 +166,7 @@ func (v *Voter) hear(renewal row, vouching bool, kept **timer) row {
 	}
 	switch {
 	case renewal.sequence <= t.sequence:
-	case v.clock-t.provenAt > max(unprovenLife-t.TTL, leastTrust)+v.lateness.allowance(t.TTL):
+	case v.clock-t.provenAt > max(unprovenLife-t.TTL, 0)+v.lateness.allowance(t.TTL):
 		t.distrustedAt = v.now
 		return answer
 	default:
@@ -200,7 +201,7 @@ func (v *Voter) hearCall(call *wire.RollCall, vouching bool, acks *acknowledger)
 // its whole TTL. When the relay is silent too, the whole region has likely gone, and the records can
 // be on their way while the rest of the TTL runs out.
 func (t *timer) reportAt() time.Duration {
-	return min(t.deadline, max(t.deadline, t.namedAt+t.TTL)-min(MostHold, t.TTL/holdShare))
+	return min(t.deadline, max(t.deadline, t.namedAt+t.TTL)-min(mostHold, t.TTL/holdShare))
 }
 
 // Report returns what the leader should know, whether any of it is new, and how soon more may be.
@@ -219,7 +220,7 @@ func (v *Voter) Report() (report *wire.Silence, isNew bool, next time.Duration) 
 		case left <= 0:
 			isNew, t.reported = isNew || t.reported != t.Round, t.Round
 			report.Silent, report.SilentRounds = append(report.Silent, uint64(t.ID)), append(report.SilentRounds, t.Round)
-			report.SilentLeftUs = append(report.SilentLeftUs, uint64(max(t.deadline-v.clock+time.Microsecond-1, 0)/time.Microsecond))
+			report.SilentLeftUs = append(report.SilentLeftUs, replica.Microseconds(t.deadline-v.clock))
 		case t.reported == t.Round:
 			report.Heard, report.HeardRounds = append(report.Heard, uint64(t.ID)), append(report.HeardRounds, t.Round)
 		default:

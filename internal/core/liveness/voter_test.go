@@ -215,7 +215,7 @@ func TestAVoterThatKeepsRunningLateWaitsLonger(t *testing.T) {
 				}
 			}
 			left, _ := v.believedFor()
-			require.InDelta(t, test.silence, v.now+left, float64(MostHold))
+			require.InDelta(t, test.silence, v.now+left, float64(mostHold))
 			require.GreaterOrEqual(t, v.now+left, test.ttl)
 			v.Overdue(time.Hour)
 			v.Overdue(time.Hour)
@@ -226,16 +226,18 @@ func TestAVoterThatKeepsRunningLateWaitsLonger(t *testing.T) {
 
 func TestUnprovenRenewalsKeepASessionOnlySoLong(t *testing.T) {
 	for ttl, kept := range map[time.Duration]time.Duration{
-		limits.MinimumTTL: unprovenLife, limits.DefaultTTL: unprovenLife, limits.MaximumTTL: limits.MaximumTTL + leastTrust,
+		limits.MinimumTTL: unprovenLife, limits.DefaultTTL: unprovenLife, limits.MaximumTTL: limits.MaximumTTL,
 	} {
 		v := startVoter(0)
 		v.session.TTL, v.session.Attachment = ttl, 6
 		sequence := uint64(1)
+		v.sync()
+		v.pass(firstTrust, true)
 		for v.acknowledges(sequence); !v.reports(); v.vouches(sequence, true) {
 			v.pass(100*time.Millisecond, true)
 			sequence++
 		}
-		require.InDelta(t, kept, v.now, float64(100*time.Millisecond), "TTL %v", ttl)
+		require.InDelta(t, kept, v.now-firstTrust, float64(100*time.Millisecond), "TTL %v", ttl)
 	}
 }
 
@@ -261,13 +263,27 @@ func TestNoGraceTakesASilencePastTheLongestTTL(t *testing.T) {
 
 func TestTimings(t *testing.T) {
 	const blip, roundTrip = time.Second, 100 * time.Millisecond
-	require.Less(t, period+blip+repeatGap, limits.DefaultTTL-MostHold, "a blip gets no session reported")
+	require.Less(t, period+blip+repeatGap, limits.DefaultTTL-mostHold, "a blip gets no session reported")
 	require.Less(t, 2*beatLead+period+roundTrip/2+blip+repeatGap+roundTrip+repeatGap, limits.DefaultTTL*31/32, "nor put in doubt")
 	require.Less(t, repeatFrom+period, blip, "repeats have begun when a blip ends")
 	require.Greater(t, repeatUntil, period+blip+roundTrip)
 	require.Greater(t, unprovenLife-limits.DefaultTTL, 2*period+blip+2*roundTrip, "renewals are still taken after a blip")
 	require.Less(t, rollTrustedFor, blip)
-	require.Greater(t, rideFor, MostHold+beatLead, "a controller that falls silent alone has its whole TTL")
+	require.Greater(t, rideFor, mostHold+beatLead, "a controller that falls silent alone has its whole TTL")
 	require.Less(t, lateAfter, directAfter)
 	require.Less(t, directAfter, unprovenAfter)
+}
+
+func TestASessionIsReportedEarlyOnlyIfItsRelayIsSilentToo(t *testing.T) {
+	for repeats, early := range []time.Duration{mostHold, mostHold - period, 0} {
+		v := startVoter(0)
+		v.acknowledges(1)
+		for range repeats {
+			v.pass(period, true)
+			v.acknowledges(1)
+		}
+		v.untilReport()
+		left, _ := v.believedFor()
+		require.Equal(t, []time.Duration{ttl - early, early}, []time.Duration{v.now, left}, "%d repeats", repeats)
+	}
 }

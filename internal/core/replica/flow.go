@@ -18,18 +18,18 @@ type flow struct {
 
 func (r *Replica) clogged(p *peer) bool { return p.watched && r.now-p.provenAt > cloggedAfter }
 
-// Stalled is for how long a leader has not been able to show that it can commit.
-func (r *Replica) Stalled() time.Duration {
-	stalled := cloggedAfter
+// flowedAt is the last time at which the connections to a majority are known to have worked, unless that
+// is before another.
+func (r *Replica) flowedAt(at time.Duration) time.Duration {
+	if r.flowsWithin(0) {
+		return r.now
+	}
 	for _, p := range r.peers {
-		if age := r.now - p.provenAt; age < stalled && r.flowsWithin(age) {
-			stalled = age
+		if p.provenAt > at && r.flowsWithin(r.now-p.provenAt) {
+			at = p.provenAt
 		}
 	}
-	if r.flowsWithin(0) {
-		return 0
-	}
-	return stalled
+	return at
 }
 
 func (r *Replica) flowsWithin(age time.Duration) bool {

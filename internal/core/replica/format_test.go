@@ -33,7 +33,7 @@ func (l *loner) offer(format Format) {
 func TestEachEntryIsAppliedInItsOwnFormat(t *testing.T) {
 	l, machine := newLoner(t), &versioned{}
 	l.core.machine = machine
-	l.core.Propose([]byte("x"), func(bool) {})
+	l.core.Propose([]byte("x"), 0, func(bool) {})
 	l.run(3, time.Millisecond)
 	l.offer(Format030)
 	l.offer(Format040)

@@ -219,8 +219,16 @@ func (r *Replica) noteBarriers(entries []*raftpb.Entry) {
 		r.barrier = min(r.barrier, entries[0].GetIndex()-1)
 	}
 	for _, entry := range entries {
-		if entry.GetType() != raftpb.EntryNormal || decodeProposal(entry).Barrier {
+		if entry.GetType() != raftpb.EntryNormal {
 			r.barrier = entry.GetIndex()
+			continue
+		}
+		proposal := decodeProposal(entry)
+		if proposal.Barrier {
+			r.barrier = entry.GetIndex()
+		}
+		if proposal.HoldUs > 0 {
+			r.hold.add(r.now, entry.GetIndex(), time.Duration(proposal.HoldUs)*time.Microsecond)
 		}
 	}
 }

@@ -190,7 +190,12 @@ func (r *Replica) slack(distance time.Duration) time.Duration {
 
 func (r *Replica) sendStream(p *peer) {
 	if !r.consign(p) {
-		r.send(p.site, PathLog, &wire.Envelope{Raft: messagesToWire(p.stream), Unordered: p.consigned != 0})
+		envelope := &wire.Envelope{Raft: messagesToWire(p.stream), Unordered: p.consigned != 0}
+		if r.awaitsSeat(p) {
+			// The append is for an identity that the peer takes only on a pulse, which must not come later.
+			envelope.Pulse = r.pulseFor(p)
+		}
+		r.send(p.site, PathLog, envelope)
 	}
 	clear(p.stream)
 	p.stream, p.streamBytes, p.urgent = p.stream[:0], 0, false

@@ -56,6 +56,7 @@ type Replica struct {
 	appended uint64
 	// barrier is the index of the last entry that must be applied before sessions are vouched for.
 	barrier uint64
+	hold    hold
 	appends []*pendingAppend
 	held    *pendingAppend
 	// volume is how many bytes the replica has loaded and applied.
@@ -179,6 +180,7 @@ func (r *Replica) load() error {
 	r.applied, r.appliedTerm, r.barrier = checkpoint.Index, checkpoint.Term, 0
 	r.identity.Commit = max(r.identity.Commit, checkpoint.Index)
 	r.identity.Term = max(r.identity.Term, checkpoint.Term)
+	r.holdCheckpoint()
 	r.setMembership(checkpoint.Membership)
 	r.shiftedAt = r.membership.VotersIndex
 	if err := r.machine.Load(&r.table, r.scanner(view)); err != nil {

@@ -101,6 +101,9 @@ func (r *Replica) newReply(c caller, outcome wire.Reply_Outcome, body []byte) *w
 		Leader: r.Leader(), Term: r.identity.Term, Applied: r.applied, MembersIndex: r.membership.Index,
 		Origin: c.origin, Sequence: c.sequence, Progress: c.progress,
 	}
+	if r.noteHold(reply); r.role == raft.StateLeader {
+		reply.StalledMs = uint32((r.now - r.steering.flowedAt).Milliseconds())
+	}
 	r.streams.Describe(reply, r.credit())
 	if c.membersIndex < r.membership.Index {
 		reply.Voters = r.membership.voterSites

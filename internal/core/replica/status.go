@@ -14,6 +14,7 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 		Group: uint64(r.Group), Leader: r.Leader(), Leading: r.Leading(), Standing: r.seated() && r.mayVote() && !m.joining(r.identity.Replica),
 		Term: r.identity.Term, Applied: r.applied, MembersIndex: m.Index, Wish: m.Wish, Shortage: r.Shortage(),
 	}
+	status.ExpiryNear = status.Leading && r.steering.expiryNear
 	status.LastTerm, status.LastIndex = r.log.last()
 	sites := slices.Clone(m.voterSites)
 	for _, learner := range m.Learners {

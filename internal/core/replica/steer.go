@@ -29,6 +29,9 @@ const (
 // replaces identities that have lost their disks, and moves the leadership towards the writers.
 type steering struct {
 	ledSince, changedAt time.Duration
+	// flowedAt and expiryNear are as of the last tick.
+	flowedAt   time.Duration
+	expiryNear bool
 	// yieldedAt is when the next change of voters first waited for an expiry, or zero.
 	yieldedAt time.Duration
 	// called is the index of the entry that the next voters must acknowledge, or zero.
@@ -69,6 +72,7 @@ func (r *Replica) Resign() {
 
 func (r *Replica) steer() {
 	s := &r.steering
+	s.flowedAt, s.expiryNear = r.flowedAt(s.flowedAt), r.expiryNear()
 	if _, last := r.log.last(); last <= r.applied || !r.inTouch() {
 		s.progressAt = r.now
 	}
@@ -89,7 +93,7 @@ func (r *Replica) steer() {
 		// A transfer that loses a message holds up the log for seconds, and another leader would not
 		// have kept the log that follows a snapshot.
 		copies := func(p *peer) bool { return r.snapshots.readBy(p.site) > p.pulse.LastIndex }
-		if !r.expiryNear() && !slices.ContainsFunc(r.peers, copies) {
+		if !s.expiryNear && !slices.ContainsFunc(r.peers, copies) {
 			r.followWriters()
 		}
 		s.countedSince, s.commands = r.now, nil

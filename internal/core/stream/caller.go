@@ -40,8 +40,9 @@ type Surroundings interface {
 	Neighbours() []string
 	// Resolve asks the directory for a home, and later leads to a call of [Caller.Resolved].
 	Resolve(home string, known bool)
-	// Served says that a group's leader has just been heard, directly or through a proxy.
-	Served(id group.ID)
+	// Served says that a group's leader has just been heard, directly or through a proxy, and how long
+	// ago it last knew that it could commit.
+	Served(id group.ID, ago time.Duration)
 }
 
 // Config is everything that a Caller is given.
@@ -149,6 +150,7 @@ func (c *Caller) reached(at time.Time) bool {
 func (c *Caller) sweep() {
 	c.dueAt, c.sweptAt = time.Time{}, c.now
 	for _, g := range c.groups {
+		c.releaseHeld(g)
 		c.expireStream(g)
 		c.review(g)
 	}
@@ -183,12 +185,8 @@ func (c *Caller) Receive(from string, reply *wire.Reply) {
 	}
 }
 
-// receive takes a reply from a site, which came through a proxy if via is set.
-func (c *Caller) receive(site, via string, reply *wire.Reply) {
-	g := c.byID[group.ID(reply.Group)]
-	if g == nil {
-		return
-	}
+// take acts on a reply that need no longer be held.
+func (c *Caller) take(g *groupState, site, via string, reply *wire.Reply) {
 	// The names are kept, and must not keep a large body alive with them.
 	if reply.Leader == g.leader {
 		reply.Leader = g.leader
@@ -206,7 +204,7 @@ func (c *Caller) receive(site, via string, reply *wire.Reply) {
 		return
 	}
 	if reply.Leader == site {
-		c.Surroundings.Served(g.id)
+		c.Surroundings.Served(g.id, time.Duration(reply.StalledMs)*time.Millisecond)
 	}
 	news := c.observe(g, site, via, reply, a)
 	switch {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gammazero/deque"
+
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/wire"
 )
@@ -50,6 +52,7 @@ func (v *voter) way() string { return cmp.Or(v.via, v.door) }
 
 // groupState is the caller's view of one group, and what waits for it.
 type groupState struct {
+	held   deque.Deque[heldReply]
 	id     group.ID
 	known  Members
 	voters []*voter // Nearest first.

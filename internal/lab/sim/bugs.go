@@ -19,6 +19,8 @@ const (
 	trustsOldDisk bug = "voting from an old disk"
 	// countsStaleSilence has a report of silence come again, and count in later rounds.
 	countsStaleSilence bug = "a stale silence report"
+	// ignoresHold has callers learn of an expiry as soon as it is applied.
+	ignoresHold bug = "heirs that do not wait"
 )
 
 // tamper changes a message on its way into a replica, to the same effect as a planted bug in there.

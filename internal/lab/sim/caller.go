@@ -107,7 +107,11 @@ func (c *caller) requestAt(target string, cell int, request *wire.Request, done 
 			if reply.Outcome == wire.Reply_OK && request.Query != nil && !request.Stale && reply.Applied < committed {
 				w.fail(readsAreCurrent, "%s answered a read at index %d after %d had been applied", target, reply.Applied, committed)
 			}
-			c.run(func() { finish(reply) })
+			if reply.HoldUs == 0 {
+				c.run(func() { finish(reply) })
+			} else {
+				c.after(time.Duration(reply.HoldUs)*time.Microsecond, func() { finish(reply) })
+			}
 		}
 		s.Send(target, replica.PathRequest, envelope)
 	})

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -63,7 +65,9 @@ type modelRecord struct {
 	highest          uint64
 	holder, sequence uint64
 	// seized lists the fences of leases that were ended over their holders' heads.
-	seized  []uint64
+	seized []uint64
+	// expired has, by fence, when each lease expired that no caller has learnt to have ended.
+	expired map[uint64]time.Duration
 	history []datedFact
 }
 
@@ -84,7 +88,7 @@ func (w *world) newModel() model {
 		issued: map[uint64]*operation{}, commands: map[uint64]*commandFate{}, requests: map[[2]uint64]*commandFate{},
 	}
 	for _, key := range keys {
-		m.records[key] = &modelRecord{history: []datedFact{{}}}
+		m.records[key] = &modelRecord{history: []datedFact{{}}, expired: map[uint64]time.Duration{}}
 	}
 	for i, home := range homes {
 		m.servedBy[home] = i % cellCount
@@ -118,14 +122,15 @@ func (m *model) apply(l *ledger, index uint64, encoded []byte) {
 			m.takeEffect(op, results[i])
 		}
 	}
-	for _, home := range homes {
-		m.observe(l, home)
-	}
 	for _, session := range threatened {
 		if _, attached := l.state.Session(session.ID); !attached {
 			w.counts.Expiries++
 			w.checkExpiry(l.cell, session)
+			m.noteExpiry(l.cell, uint64(session.ID))
 		}
+	}
+	for _, home := range homes {
+		m.observe(l, home)
 	}
 	for _, c := range w.controllers {
 		m.checkBeliefs(c)
@@ -160,6 +165,15 @@ func (m *model) checkReply(from *site, reply *wire.Reply) {
 				m.w.fail(answersAreTrue, "%s answered a command with %q", from, body)
 			}
 		})
+	}
+}
+
+func (m *model) noteExpiry(cell int, session uint64) {
+	for _, key := range keys {
+		servedBy, served := m.servedBy[homeOf(key)]
+		if r := m.records[key]; r.owned && r.holder == session && served && servedBy == cell {
+			r.expired[r.fence] = m.w.now
+		}
 	}
 }
 
@@ -296,6 +310,7 @@ func (m *model) checkRead(key string, began time.Duration, answer *wire.Answer) 
 		read = fact{string(r.Value), r.Version, r.Fence, r.Owner != ""}
 	}
 	m.w.counts.Reads++
+	m.reveal(key, read)
 	for _, past := range slices.Backward(m.records[key].history) {
 		if past.fact == read {
 			return
@@ -312,6 +327,7 @@ func (m *model) checkRead(key string, began time.Duration, answer *wire.Answer) 
 func (m *model) checkGrant(grant *wire.Grant) {
 	given := fact{string(grant.Value), grant.Version, grant.Fence, true}
 	r := m.records[grant.Key]
+	m.reveal(grant.Key, given)
 	// A lease that began and ended within one entry leaves no history.
 	if slices.ContainsFunc(r.history, func(past datedFact) bool { return past.fence == grant.Fence && past.owned }) &&
 		!slices.ContainsFunc(r.history, func(past datedFact) bool { return past.fact == given }) || grant.Fence > r.highest {
@@ -319,7 +335,18 @@ func (m *model) checkGrant(grant *wire.Grant) {
 	}
 }
 
-// checkBeliefs is stricter than "never two believers": a belief must end before its lease does.
+// reveal notes that a caller has learnt how a record stands, and so of the end of any lease before that.
+func (m *model) reveal(key string, seen fact) {
+	maps.DeleteFunc(m.records[key].expired, func(fence uint64, _ time.Duration) bool {
+		return fence < seen.fence || fence == seen.fence && !seen.owned
+	})
+	for _, c := range m.w.controllers {
+		m.checkBeliefs(c)
+	}
+}
+
+// checkBeliefs is stricter than "never two believers": a belief must end before its lease does. Only an
+// expiry may come up to a hold sooner, and then the belief must end before any grant or read shows it.
 func (m *model) checkBeliefs(c *controller) {
 	if !m.w.saneClocks() || !c.up {
 		return
@@ -327,7 +354,8 @@ func (m *model) checkBeliefs(c *controller) {
 	for _, h := range c.holdings {
 		r := m.records[h.key]
 		live := r.owned && r.fence == h.fence && r.holder == c.session
-		if !live && c.believes(h) && !slices.Contains(r.seized, h.fence) {
+		expiredAt, unseen := r.expired[h.fence]
+		if !live && c.believes(h) && !slices.Contains(r.seized, h.fence) && (!unseen || m.w.now-expiredAt > limits.MostHold) {
 			m.w.fail(oneBeliever, "%v believes in %s under fence %d; it is %+v", c, h.key, h.fence, r.fact)
 		}
 	}

@@ -127,4 +127,4 @@ func (r *router) Resolve(home string, _ bool) {
 }
 
 // Served implements stream.Surroundings.
-func (r *router) Served(group.ID) {}
+func (r *router) Served(group.ID, time.Duration) {}

@@ -93,6 +93,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		skipsFenceCheck:        oldFenceFails,
 		acknowledgesBeforeSync: savedByMajority,
 		trustsOldDisk:          replicasAgree,
+		ignoresHold:            oneBeliever,
 		countsStaleSilence:     oneBeliever,
 	} {
 		t.Run(string(planted), func(t *testing.T) {

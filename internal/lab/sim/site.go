@@ -180,7 +180,9 @@ func (s *site) Send(to string, path replica.Path, envelope *wire.Envelope) {
 
 // Reply implements replica.Network.
 func (s *site) Reply(to string, path replica.Path, reply *wire.Reply) {
-	s.w.model.checkReply(s, reply)
+	if s.w.model.checkReply(s, reply); s.w.bug == ignoresHold {
+		reply.HoldUs = 0
+	}
 	s.w.network.send(s, to, path, transport.KindReply, wire.Encode(reply))
 }
 

@@ -133,7 +133,7 @@ func TestLaggingVoterDismissesNobodyThatALaterMembershipNames(t *testing.T) {
 	scriptIn(t, threeVoters(), 1, func(s scene) {
 		s.network.split(s.at("C1"), s.sites)
 		s.operator = s.addOperator(s.byName["A2"])
-		s.operator.wish(0, []string{"A1", "B2", "C1"})
+		s.operator.requestAt("A1", 0, &wire.Request{Wish: &wire.Wish{Epoch: 1, Sites: []string{"A1", "B2", "C1"}}}, func(*wire.Reply) {})
 		emptied := s.byName["B2"]
 		s.await(10*time.Second, "the change", func() bool { return s.byName["B1"].tombstones[0] != nil })
 		emptied.crash()

@@ -118,7 +118,8 @@ func (c *cluster) start(fleet *topology.Topology, site string, listener net.List
 	n := &testNode{caller: caller, addr: listener.Addr().String()}
 	n.Server = gateway.New(gateway.Config{
 		Site: site, Network: network, Topology: layout, Caller: caller, Renewals: replicas.Renewals(),
-		Codec: &n.codec, ReadBytes: 16 << 20, WatchBytes: 8 << 20,
+		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("site", site),
+		Codec:  &n.codec, ReadBytes: 16 << 20, WatchBytes: 8 << 20,
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

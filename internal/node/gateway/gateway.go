@@ -13,6 +13,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,6 +58,7 @@ type Config struct {
 	Caller   *route.Caller
 	Renewals Renewals
 	Metrics  prometheus.Registerer
+	Logger   *slog.Logger
 	// Codec is the one that the gRPC server uses.
 	Codec *Codec
 	// ReadBytes and WatchBytes, if set, replace those shares of the node's memory.
@@ -70,6 +72,7 @@ type Server struct {
 	metrics  *metrics
 	surveyor *surveyor
 	reporter reporter
+	reach    reach
 	// leaving ends when the node starts to stop.
 	leaving context.Context
 	leave   context.CancelFunc
@@ -117,8 +120,8 @@ func (g *Server) Run(ctx context.Context) error {
 	for {
 		var again <-chan time.Time
 		now, sessions := time.Now(), g.allSessions()
-		if len(sessions) > 0 {
-			again = time.After(sleep.ToBeat(upkeepPeriod))
+		if within := g.watchReach(sessions, now); len(sessions) > 0 {
+			again = time.After(sleep.ToBeat(within))
 		}
 		for _, s := range sessions {
 			if s.abandoned(now) {

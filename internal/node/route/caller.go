@@ -128,7 +128,8 @@ func (c *Caller) Sighting(id group.ID) Sighting {
 // Leader is the site that last was said to lead a group, or empty.
 func (c *Caller) Leader(id group.ID) string { return c.Sighting(id).Leader }
 
-// ServedAt is when a group's leader was last heard over a connection, or zero. It takes no lock.
+// ServedAt is when a group's leader was last able to commit, as far as it has said over a
+// connection, or zero. It takes no lock.
 func (c *Caller) ServedAt(id group.ID) time.Time {
 	if at, found := c.served.Load(id); found {
 		return c.started.Add(time.Duration(at.(*atomic.Int64).Load()))

@@ -75,11 +75,11 @@ func (c *Caller) resolveHome(ctx context.Context, home string, known bool) error
 	return nil
 }
 
-func (p ports) Served(id group.ID) {
+func (p ports) Served(id group.ID, ago time.Duration) {
 	at, found := p.served.Load(id)
 	if !found {
 		at = new(atomic.Int64)
 		defer p.served.Store(id, at)
 	}
-	at.(*atomic.Int64).Store(int64(time.Since(p.started)))
+	at.(*atomic.Int64).Store(int64(time.Since(p.started) - ago))
 }

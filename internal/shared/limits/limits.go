@@ -28,6 +28,9 @@ const (
 	RequestTimeout = 14 * time.Second
 )
 
+// MostHold is how much sooner than its TTL a session's records may start on their way to its heirs.
+const MostHold = 300 * time.Millisecond
+
 // LargeAnswerBytes is the size from which an answer in JSON must be read within a minute.
 const LargeAnswerBytes = 64 << 10
 
