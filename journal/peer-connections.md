@@ -46,3 +46,20 @@ costs a socket and needs no agreement.
 16 KiB TLS records and those into one `write` of up to 64 KiB. Go's TLS would make a system call
 for each record. Buffers are borrowed for a batch, so an idle connection holds none. With 256 messages of 1 KiB
 in flight, one there and back takes 4.5 µs on two cores (`BenchmarkEcho`).
+
+## Handshakes take turns
+
+Healthy controllers were evicted while their node, a relay held to 0.15 of a core, made its first 230 handshakes. All of them were ready
+to run at once, and every datagram queued behind them in Go's scheduler.
+
+We measured one transport under that limit, on one thread, echoing a datagram every 25 ms while it shook hands with 230 others on loopback. The
+table has the worst echo of each run, in milliseconds.
+
+| Design | It dials | It is dialled |
+|---|---|---|
+| All at once | 1,398, 1,260, 1,538 | 657, 934, 939 |
+| One computes at a time, with a rest after every 2 ms | 237, 320, 344, 345, 356 | 65, 102, 72 |
+| The same, and dials count as work | 97, 152, 76 | |
+
+All 230 took 1.6 to 2.8 s in every design, and without the limit 0.16 to 0.29 s. A handshake gives up its turn whenever it waits for its peer.
+A limit on whole handshakes would have let a few dark sites block all others.

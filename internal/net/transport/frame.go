@@ -129,6 +129,8 @@ type corkedConn struct {
 	// mu is needed because TLS also writes while reading, to send an alert or answer a key update.
 	mu   sync.Mutex
 	held *bufio.Writer
+	// pacer is set during the TLS handshake.
+	pacer *pacer
 }
 
 func (c *corkedConn) cork(buffer *bufio.Writer) {

@@ -35,6 +35,7 @@ func (l *link) dial() error {
 	}
 	fleet := t.options.Topology()
 	roundTrip := fleet.RoundTrip(fleet.RegionOf(t.options.Site), fleet.RegionOf(l.peer.name))
+	t.pacer.admitDial()
 	raw, err := t.connect(addr, roundTrip*5/4+hedgeSlack)
 	if err != nil {
 		return err
@@ -152,7 +153,7 @@ func (t *Transport) handshake(conn *tls.Conn, socket *corkedConn, finish func(*s
 }
 
 func (t *Transport) authenticate(conn *tls.Conn, socket *corkedConn) (*stream, error) {
-	if err := conn.Handshake(); isOutage(err) {
+	if err := t.pacer.run(socket, conn.Handshake); isOutage(err) {
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", errRefused, err)

@@ -62,6 +62,7 @@ type Transport struct {
 	// queued is the bytes that wait in all of a lane's queues.
 	queued [laneCount]atomic.Int64
 	turns  *semaphore.Weighted
+	pacer  pacer
 	// rekeys limits the handshakes that unauthenticated packets can cause.
 	rekeys   *rate.Limiter
 	warnings *rate.Limiter
@@ -96,6 +97,7 @@ func Listen(options Options) (*Transport, error) {
 		lookup:   net.DefaultResolver.LookupNetIP,
 		kept:     map[keeper][]*link{},
 		turns:    semaphore.NewWeighted(allTurns),
+		pacer:    pacer{turn: make(chan struct{}, 1)},
 		rekeys:   rate.NewLimiter(rekeysPerSecond, rekeysPerSecond),
 		warnings: rate.NewLimiter(rate.Every(warningInterval), warningBurst),
 	}
