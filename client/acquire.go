@@ -222,16 +222,17 @@ func (w *waiter) send(key string) *claim {
 		Key: key, Queue: w.queue, Bundle: w.bundle, RequestId: c.id, IfExists: w.existing, Recall: w.recall, Create: w.create,
 	}
 	s.submit(&operation{
-		bytes:    w.create.SizeVT(),
-		once:     true,
-		deadline: earlier(w.ctx, deadline),
-		request: functions{
+		Home:     limits.HomeOf(key),
+		Bytes:    w.create.SizeVT() + limits.AcquireWeight,
+		Once:     true,
+		Deadline: earlier(w.ctx, deadline),
+		Request: functions{
 			encoder: func(uint64, bool) *kestrelv1.Operation {
 				return &kestrelv1.Operation{Kind: &kestrelv1.Operation_Acquire{Acquire: request}}
 			},
 			finisher: func(result *kestrelv1.OperationResult, err error) { c.answered(result.GetAcquire(), err, sent) },
 		},
-	})
+	}, sent)
 	return c
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/shared/limits"
 )
 
 // bundleName is a label within its home.
@@ -40,7 +41,7 @@ func (l *Lease) Mates() []*Lease {
 	return mates
 }
 
-func (l *Lease) bundleName() bundleName { return bundleName{homeOf(l.key), l.bundle} }
+func (l *Lease) bundleName() bundleName { return bundleName{limits.HomeOf(l.key), l.bundle} }
 
 // others lists the rest of the bundle that the controller holds.
 func (l *Lease) others() (others []*Lease) {
@@ -70,7 +71,7 @@ func (l *Lease) leaveBundle() {
 
 // streamed takes a grant from a cell's stream, and holds it back until the rest of its bundle has come.
 func (s *Session) streamed(a *attachment, grant *kestrelv1.Grant) {
-	if len(a.lot) > 0 && (a.lot[0].Bundle != grant.GetBundle() || homeOf(a.lot[0].Key) != homeOf(grant.Key)) {
+	if len(a.lot) > 0 && (a.lot[0].Bundle != grant.GetBundle() || limits.HomeOf(a.lot[0].Key) != limits.HomeOf(grant.Key)) {
 		s.takeLot(a)
 	}
 	if grant.GetBundle() == "" {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"example.com/kestrel/internal/shared/pipeline"
 )
 
 // Lease is a session's ownership of one record under one fence.
@@ -34,11 +36,9 @@ type Lease struct {
 	working, worked bool
 	ctx             *leaseContext
 
-	value    []byte
-	version  uint64
-	sequence uint64
-	// writes holds the unfinished writes in order.
-	writes []*write
+	value   []byte
+	version uint64
+	writes  pipeline.Chain[request]
 	// whenIdle runs once there are no unfinished writes.
 	whenIdle func()
 	// departure is the release or handoff that has ended the lease, if one has.
@@ -158,7 +158,7 @@ func (l *Lease) join(line *lifeline) {
 // review takes whatever step the lease's state calls for. It may be called at any time.
 func (l *Lease) review() {
 	s := l.session
-	if l.whenIdle != nil && len(l.writes) == 0 {
+	if l.whenIdle != nil && l.writes.Len() == 0 {
 		go l.whenIdle()
 		l.whenIdle = nil
 	}
@@ -185,7 +185,7 @@ func (l *Lease) review() {
 	case l.working:
 	case l.recalled && !l.recallUnseen:
 		l.leaveToPool()
-	case !l.recalled && !l.doubted && !l.worked && len(l.writes) == 0 && s.controller.Work != nil:
+	case !l.recalled && !l.doubted && !l.worked && l.writes.Len() == 0 && s.controller.Work != nil:
 		// Work waits for earlier writes, so that it starts from their value.
 		l.working, l.worked = true, true
 		go l.work(l.context(nil))

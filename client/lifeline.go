@@ -43,8 +43,6 @@ type lifeline struct {
 	leases map[*Lease]struct{}
 	// queued holds the claims whose places in a queue last as long as the leases do.
 	queued map[*claim]struct{}
-	// quickest is the least time that a write of these leases has taken.
-	quickest least
 }
 
 func newLifeline(s *Session) *lifeline {

@@ -8,6 +8,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/pipeline"
 	"example.com/kestrel/internal/shared/sleep"
 )
 
@@ -23,6 +24,7 @@ const (
 // link is a session's streams to one node. If any of them fails, the session starts a new link.
 type link struct {
 	node      *node
+	number    pipeline.Link
 	life      context.Context
 	stop      context.CancelFunc
 	keepAlive keepAliveStream
@@ -121,7 +123,8 @@ func (s *Session) run(l *link) {
 // serve renews over a link until it fails, and returns the addresses that its node recommends.
 func (s *Session) serve(l *link) (moveTo []string) {
 	s.mu.Lock()
-	s.pipeline.link = l
+	s.pipeline.links++
+	s.pipeline.link, l.number = l, s.pipeline.links
 	s.unlock()
 	for _, stream := range []func(*link){s.readConfirmations, s.readEvents, s.readResults} {
 		go stream(l)

@@ -1,30 +1,22 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/shared/buffers"
 	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/pipeline"
 	"example.com/kestrel/internal/shared/sleep"
 )
 
 const (
-	// A session refuses a write at once if it has this many operations, or bytes, unfinished.
-	maxUnfinished      = 1 << 16
-	maxUnfinishedBytes = 256 << 20
-	// maxSent is how many operations the node has at once. The rest wait here.
-	maxSent = 1 << 14
-	// messageBytes is where a message to the node is cut; a larger operation goes alone.
-	messageBytes = 256 << 10
-	// answerTime is kept back from the node's time limit, so that its refusal arrives in time.
-	answerTime = 300 * time.Millisecond
-	retryPause = 50 * time.Millisecond
+	// expiryGrain is how far past its deadline an operation may last, so that many end together.
+	expiryGrain = 100 * time.Millisecond
+	retryPause  = pipeline.RetryPause
 )
 
 // encoder makes the message for one attempt at an operation.
@@ -32,57 +24,37 @@ type encoder func(id uint64, retry bool) *kestrelv1.Operation
 
 // request is what an operation does. Its methods are called under the session's lock.
 type request interface {
-	// encode makes the message for one attempt, which lasts until the sender takes more operations.
-	encode(id uint64, retry bool) *kestrelv1.Operation
+	// encode makes the message for one attempt, which lasts until the link's sender takes more operations.
+	encode(l *link, attempt pipeline.Attempt) *kestrelv1.Operation
 	// finish is called once.
 	finish(*kestrelv1.OperationResult, error)
 }
 
+// operation is a request on the session's stream, on whichever node the session has.
+type operation = pipeline.Operation[request]
+
 // functions is a request of any kind but a write.
 type functions struct {
+	id       uint64
 	encoder  encoder
 	finisher func(*kestrelv1.OperationResult, error)
 }
 
-func (f functions) encode(id uint64, retry bool) *kestrelv1.Operation   { return f.encoder(id, retry) }
-func (f functions) finish(result *kestrelv1.OperationResult, err error) { f.finisher(result, err) }
-
-// operation is a request on the session's stream. It is repeated under one ID, on whichever node
-// the session has, until it has a definite outcome or its deadline passes.
-type operation struct {
-	request
-	deadline time.Time
-	bytes    int
-	// once forbids a second attempt.
-	once bool
-
-	id uint64
-	// order is the operation's place among all that the session has made.
-	order uint64
-	// link, tag and sentAt describe the attempt in flight, if there is one.
-	link   *link
-	tag    uint64
-	sentAt time.Time
-	// uncertain is set once an attempt has ended without a definite answer.
-	uncertain bool
-	finished  bool
+func (f functions) encode(_ *link, attempt pipeline.Attempt) *kestrelv1.Operation {
+	return f.encoder(f.id, attempt.Retry)
 }
 
-// pipeline holds a session's unfinished operations.
-type pipeline struct {
-	// link is nil while the session has no node.
-	link    *link
-	waiting []*operation
-	// resting holds the operations that wait a moment before their next attempt.
-	resting []*operation
-	sent    map[uint64]*operation
-	counter uint64
-	pace    pace
+func (f functions) finish(result *kestrelv1.OperationResult, err error) { f.finisher(result, err) }
+
+// operations is a session's unfinished operations, and what the pipeline needs to send and expire them.
+type operations struct {
+	pipeline.Pipeline[request]
+	// link is nil while the session has no node, and links counts those that it has had.
+	link  *link
+	links pipeline.Link
 	// expiry looks for overdue operations at expiryAt, unless that is zero.
 	expiry   *time.Timer
 	expiryAt time.Time
-
-	unfinished, unfinishedBytes int
 }
 
 func newRequestID() uint64 { return rand.Uint64() | 1 }
@@ -95,75 +67,84 @@ func earlier(ctx context.Context, deadline time.Time) time.Time {
 	return deadline
 }
 
-func (p *pipeline) all() []*operation {
-	all := slices.Concat(p.resting, p.waiting)
-	for _, o := range p.sent {
-		all = append(all, o)
-	}
-	return all
-}
-
-func (p *pipeline) enqueue(operations ...*operation) {
-	p.waiting = append(p.waiting, operations...)
-	if p.link != nil {
+// rouse wakes the sender if it has work.
+func (p *operations) rouse() {
+	if p.link != nil && p.Waiting() {
 		p.link.signal()
 	}
 }
 
-// withdraw stops waiting for the attempt in flight, if there is one.
-func (p *pipeline) withdraw(o *operation) (wasSent bool) {
-	if o.link == nil {
-		return false
-	}
-	delete(p.sent, o.tag)
-	o.link, o.uncertain = nil, true
-	return true
-}
-
-func (s *Session) submit(o *operation) {
-	p := &s.pipeline
-	p.counter++
-	o.id, o.order = newRequestID(), p.counter
-	p.unfinished++
-	p.unfinishedBytes += o.bytes
+func (s *Session) submit(o *operation, now time.Time) {
+	s.pipeline.Submit(o, now)
 	if s.life.Err() != nil {
 		s.giveUp(o, errSessionClosed)
 		return
 	}
-	s.expireBy(o.deadline)
-	p.enqueue(o)
+	s.expireBy(o.Deadline)
+	s.pipeline.rouse()
 }
 
-func (s *Session) finish(o *operation, result *kestrelv1.OperationResult, err error) {
-	o.finished = true
-	s.pipeline.unfinished--
-	s.pipeline.unfinishedBytes -= o.bytes
-	o.finish(result, err)
+// end finishes an operation. A failure is unknown instead if an attempt may yet apply.
+func (s *Session) end(o *operation, verdict pipeline.Verdict, result *kestrelv1.OperationResult, err error) {
+	s.pipeline.End(o, verdict)
+	if err != nil && o.Uncertain() && !errors.Is(err, ErrUnknown) {
+		err = failf(ErrUnknown, "an attempt got no definite answer; then %v", err)
+	}
+	o.Request.finish(result, err)
+	s.pipeline.rouse()
 }
 
-// giveUp fails an operation with a refusal, or as unknown if an attempt may yet apply.
+// giveUp fails an operation that the node has not answered, unless it has ended.
 func (s *Session) giveUp(o *operation, refusal error) {
-	if o.finished {
+	if !o.Ended() {
+		s.end(o, pipeline.Unanswered, nil, refusal)
+	}
+}
+
+// giveUpBy fails the operations whose deadline is no later than a time, and returns the next deadline.
+func (s *Session) giveUpBy(at time.Time, refusal error) time.Time {
+	overdue, next := s.pipeline.Overdue(at)
+	for _, o := range overdue {
+		s.giveUp(o, refusal)
+	}
+	return next
+}
+
+// expireBy makes sure of a look for overdue operations soon after a deadline.
+func (s *Session) expireBy(deadline time.Time) {
+	p, at := &s.pipeline, deadline.Add(expiryGrain)
+	if !p.expiryAt.IsZero() && !at.Before(p.expiryAt) {
 		return
 	}
-	if !s.pipeline.withdraw(o) {
-		// The queue still holds it, and its values.
-		s.expireBy(time.Now())
+	if p.expiryAt = at; p.expiry == nil {
+		p.expiry = time.AfterFunc(time.Until(at), s.expireOperations)
+	} else {
+		p.expiry.Reset(time.Until(at))
 	}
-	if o.uncertain {
-		refusal = failf(ErrUnknown, "an attempt got no definite answer; then %v", refusal)
+}
+
+var (
+	errNotTaken   = failf(ErrRefused, "the node did not take the request in time")
+	errOverloaded = failf(ErrRefused, "the session writes faster than the record's cell can save")
+)
+
+func (s *Session) expireOperations() {
+	s.mu.Lock()
+	defer s.unlock()
+	s.pipeline.expiryAt = time.Time{}
+	if next := s.giveUpBy(time.Now(), errNotTaken); !next.IsZero() {
+		s.expireBy(next)
 	}
-	s.finish(o, nil, refusal)
 }
 
 // do makes an operation and waits for its outcome. Only the session's end interrupts it.
 func (s *Session) do(encode encoder) error {
-	outcome := make(chan error, 1)
+	outcome, now := make(chan error, 1), time.Now()
 	s.mu.Lock()
 	s.submit(&operation{
-		request:  functions{encode, func(_ *kestrelv1.OperationResult, err error) { outcome <- err }},
-		deadline: time.Now().Add(s.client.timeout),
-	})
+		Request:  functions{newRequestID(), encode, func(_ *kestrelv1.OperationResult, err error) { outcome <- err }},
+		Deadline: now.Add(s.client.timeout),
+	}, now)
 	s.unlock()
 	return <-outcome
 }
@@ -179,7 +160,7 @@ func (s *Session) insist(encode encoder) {
 	}
 }
 
-// sendOperations sends whatever has gathered while the previous message was on its way.
+// sendOperations sends whatever has credit, and has gathered while the previous message was on its way.
 func (s *Session) sendOperations(l *link) {
 	request := &kestrelv1.OperateRequest{Session: s.token}
 	for {
@@ -205,54 +186,37 @@ func (s *Session) sendOperations(l *link) {
 func (s *Session) takeOperations(l *link, request *kestrelv1.OperateRequest) (current bool) {
 	s.mu.Lock()
 	defer s.unlock()
-	p := &s.pipeline
 	// An operation must not be marked as sent on a link whose reader has already cleaned up.
-	if p.link != l || l.life.Err() != nil {
+	if s.pipeline.link != l || l.life.Err() != nil {
 		return false
 	}
-	if len(p.waiting) == 0 {
+	if !s.pipeline.Waiting() {
 		return true
 	}
-	now, size, taken := time.Now(), 0, 0
-	if wait := p.hold(now); wait > 0 {
-		l.later.Reset(wait)
-		return true
+	now := time.Now()
+	for _, o := range s.pipeline.Shed(now) {
+		s.giveUp(o, errOverloaded)
 	}
-	for _, o := range p.waiting {
-		if len(p.sent) >= maxSent || size > 0 && size+o.bytes > messageBytes {
-			break
-		}
-		taken++
-		left := o.deadline.Sub(now)
-		if o.finished {
-			continue
-		}
-		p.counter++
-		o.link, o.tag, o.sentAt, p.pace.sentAt = l, p.counter, now, now
-		p.sent[o.tag] = o
-		message := o.encode(o.id, o.uncertain)
-		message.Tag = o.tag
-		message.TimeoutMs = uint32(max(1, min(max(left-answerTime, left/2), limits.RequestTimeout).Milliseconds()))
+	again := s.pipeline.Take(l.number, now, func(o *operation, attempt pipeline.Attempt) {
+		message := o.Request.encode(l, attempt)
+		message.Tag, message.TimeoutMs = attempt.Tag, uint32(max(1, attempt.Timeout.Milliseconds()))
 		request.Operations = append(request.Operations, message)
-		size += o.bytes + limits.NameBytes
+	})
+	if !again.IsZero() {
+		l.later.Reset(again.Sub(now))
 	}
-	p.waiting = slices.Delete(p.waiting, 0, taken)
 	return true
 }
 
 // readResults finishes operations until the link fails, and then passes the rest to the next link.
 func (s *Session) readResults(l *link) {
-	p := &s.pipeline
 	for response := new(kestrelv1.OperateResponse); l.operate.RecvMsg(response) == nil; {
 		s.mu.Lock()
+		now := time.Now()
 		for _, result := range response.Results {
-			if o := p.sent[result.Tag]; o != nil {
-				s.answered(o, result)
-			}
+			s.answered(l, result, now)
 		}
-		if len(p.waiting) > 0 {
-			p.enqueue()
-		}
+		s.pipeline.rouse()
 		s.unlock()
 		*response = kestrelv1.OperateResponse{Results: buffers.Emptied(response.Results)}
 	}
@@ -260,63 +224,38 @@ func (s *Session) readResults(l *link) {
 
 	s.mu.Lock()
 	defer s.unlock()
-	for _, o := range p.all() {
-		switch {
-		case o.link != l:
-		case o.once:
-			s.giveUp(o, failf(ErrRefused, "the connection to the node broke"))
-		default:
-			p.withdraw(o)
-			p.enqueue(o)
-		}
+	for _, o := range s.pipeline.Break(l.number) {
+		s.giveUp(o, failf(ErrRefused, "the connection to the node broke"))
 	}
-	slices.SortFunc(p.waiting, func(a, b *operation) int { return cmp.Compare(a.order, b.order) })
+	s.pipeline.rouse()
 }
 
-func (s *Session) answered(o *operation, result *kestrelv1.OperationResult) {
-	from := o.link
-	delete(s.pipeline.sent, o.tag)
-	o.link = nil
-	if result.Failure == nil {
-		s.finish(o, result, nil)
-		return
+func (s *Session) answered(from *link, result *kestrelv1.OperationResult, now time.Time) {
+	verdict := verdictOf(result.Failure)
+	if verdict == pipeline.NoSession && from == s.pipeline.link {
+		from.stop()
 	}
-	err := failureError(result.Failure)
-	again := false
-	switch result.Failure.Reason {
-	case kestrelv1.Failure_FENCED, kestrelv1.Failure_VERSION_MISMATCH:
-		// Only the cell says these, and to a repeat only from its receipt.
-		o.uncertain = false
-	case kestrelv1.Failure_NO_SESSION:
-		again = true
-		if from == s.pipeline.link {
-			from.stop()
-		}
-	case kestrelv1.Failure_UNKNOWN:
-		o.uncertain, again = true, !result.Failure.Fenced
-	case kestrelv1.Failure_REFUSED:
-		// It speaks of this attempt only.
-		again = o.uncertain
-	}
-	switch {
-	case again && !o.once && time.Until(o.deadline) > 2*answerTime:
-		s.rest(o)
-	case errors.Is(err, ErrUnknown):
-		s.finish(o, nil, err)
+	switch o := s.pipeline.Answer(result.Tag, verdict, int(result.Credit), now); {
+	case o == nil:
+	case result.Failure == nil:
+		s.end(o, verdict, result, nil)
 	default:
-		s.giveUp(o, err)
+		s.end(o, verdict, nil, failureError(result.Failure))
 	}
 }
 
-// rest sends an operation again after a pause.
-func (s *Session) rest(o *operation) {
-	p := &s.pipeline
-	if p.resting = append(p.resting, o); len(p.resting) == 1 {
-		time.AfterFunc(retryPause, func() {
-			s.mu.Lock()
-			defer s.unlock()
-			p.enqueue(p.resting...)
-			p.resting = nil
-		})
+func verdictOf(failure *kestrelv1.Failure) pipeline.Verdict {
+	switch reason := failure.GetReason(); {
+	case failure == nil, reason == kestrelv1.Failure_FENCED, reason == kestrelv1.Failure_VERSION_MISMATCH:
+		return pipeline.Decided
+	case reason == kestrelv1.Failure_NO_SESSION:
+		return pipeline.NoSession
+	case reason == kestrelv1.Failure_UNKNOWN && failure.Fenced:
+		return pipeline.Lost
+	case reason == kestrelv1.Failure_UNKNOWN:
+		return pipeline.Unknown
+	case reason == kestrelv1.Failure_REFUSED:
+		return pipeline.Refused
 	}
+	return pipeline.Rejected
 }

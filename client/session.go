@@ -48,7 +48,7 @@ type Session struct {
 	// discarded holds the highest fence under which each key was lately given back.
 	discarded         map[string]Fence
 	renewals          renewals
-	pipeline          pipeline
+	pipeline          operations
 	events            []Event
 	notifying         bool
 	draining, closing bool
@@ -77,7 +77,6 @@ func (c *Client) Open(ctx context.Context, controller Controller) (*Session, err
 		attachments: map[uint64]*attachment{},
 		moving:      map[string]*lifeline{},
 		discarded:   map[string]Fence{},
-		pipeline:    pipeline{sent: map[uint64]*operation{}},
 	}
 	s.life, s.stop = context.WithCancel(c.life)
 	ctx, cancel := c.bound(ctx)
@@ -244,7 +243,7 @@ func (s *Session) quiet() bool {
 	s.mu.Lock()
 	defer s.unlock()
 	for _, l := range s.leases {
-		if l.ended == nil || len(l.writes) > 0 {
+		if l.ended == nil || l.writes.Len() > 0 {
 			return false
 		}
 	}
@@ -259,9 +258,7 @@ func (s *Session) shutDown() {
 	for _, l := range s.leases {
 		l.drop()
 	}
-	for _, o := range s.pipeline.all() {
-		s.giveUp(o, errSessionClosed)
-	}
+	s.giveUpBy(time.Now().Add(math.MaxInt64), errSessionClosed)
 	if s.pipeline.expiry != nil {
 		s.pipeline.expiry.Stop()
 	}

@@ -2,16 +2,15 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/pipeline"
 )
 
 // Put saves a value and returns the record's new version. The lease's writes apply in the order in
@@ -64,6 +63,8 @@ func (s *Session) Write(ctx context.Context, batch ...Mutation) (versions []uint
 	default:
 		s.mu.Lock()
 		s.giveUp(&w.operation, failf(ErrRefused, "the caller gave up: %v", cause))
+		// Its lane may still hold it, and its values.
+		s.expireBy(time.Now())
 		s.unlock()
 	}
 	<-ended
@@ -89,12 +90,12 @@ func only(versions []uint64, err error) (uint64, error) {
 	return versions[0], nil
 }
 
-// write is an unfinished batch. It is in the list of each lease that it names.
+// write is an unfinished batch. It is in the chain of each lease that it names.
 type write struct {
 	operation
 	session   *Session
 	mutations []Mutation
-	sequences []uint64
+	id        uint64
 	// done runs once versions and err are set and the session's lock is free. next is the write after it.
 	done     func(firstVersion uint64, err error)
 	versions []uint64
@@ -103,7 +104,7 @@ type write struct {
 
 	// A batch of one record needs no other memory.
 	firstMutation [1]Mutation
-	firstSequence [1]uint64
+	firstPlace    [1]pipeline.Place[request]
 }
 
 // startWrite takes a write that has its mutations and done, and copies its values.
@@ -113,8 +114,11 @@ func (s *Session) startWrite(ctx context.Context, w *write) error {
 	if err != nil {
 		return failf(ErrInvalid, "%v", err)
 	}
-	w.session, w.sequences = s, w.firstSequence[:0]
-	w.operation = operation{request: w, bytes: size, deadline: earlier(ctx, time.Now().Add(s.client.timeout))}
+	now := time.Now()
+	w.session, w.id = s, newRequestID()
+	w.operation = operation{
+		Request: w, Home: limits.HomeOf(batch[0].Lease.key), Bytes: size, Deadline: earlier(ctx, now.Add(s.client.timeout)), Places: w.firstPlace[:0],
+	}
 	for i := range batch {
 		batch[i].Value = bytes.Clone(batch[i].Value)
 		if expected := batch[i].IfVersion; expected != nil {
@@ -132,20 +136,22 @@ func (s *Session) startWrite(ctx context.Context, w *write) error {
 	if s.life.Err() != nil {
 		return errSessionClosed
 	}
-	if p := &s.pipeline; p.unfinished >= maxUnfinished || p.unfinishedBytes+size > maxUnfinishedBytes {
-		return failf(ErrRefused, "the session has %d operations of %d bytes unfinished", p.unfinished, p.unfinishedBytes)
+	if s.pipeline.Full(size) {
+		return errBacklog
 	}
 	for _, m := range batch {
-		m.Lease.sequence++
-		w.sequences = append(w.sequences, m.Lease.sequence)
-		m.Lease.writes = append(m.Lease.writes, w)
+		w.Places = append(w.Places, pipeline.Place[request]{Chain: &m.Lease.writes})
+	}
+	s.submit(&w.operation, now)
+	for _, m := range batch {
 		if m.Delete {
 			m.Lease.end(ErrReleased)
 		}
 	}
-	s.submit(&w.operation)
 	return nil
 }
+
+var errBacklog = failf(ErrRefused, "the session has too many operations unfinished")
 
 func (s *Session) checkBatch(batch []Mutation) (size int, err error) {
 	if len(batch) == 0 || len(batch) > limits.BatchRecords {
@@ -158,7 +164,7 @@ func (s *Session) checkBatch(batch []Mutation) (size int, err error) {
 		if err := limits.Value(m.Value); err != nil {
 			return 0, err
 		}
-		if homeOf(m.Lease.key) != homeOf(batch[0].Lease.key) {
+		if limits.HomeOf(m.Lease.key) != limits.HomeOf(batch[0].Lease.key) {
 			return 0, fmt.Errorf("a batch stays within one home, but has %q and %q", batch[0].Lease.key, m.Lease.key)
 		}
 		if slices.ContainsFunc(batch[:i], func(other Mutation) bool { return other.Lease.key == m.Lease.key }) {
@@ -170,21 +176,6 @@ func (s *Session) checkBatch(batch []Mutation) (size int, err error) {
 		return 0, fmt.Errorf("batch is %d bytes; the limit is %d", size, limits.BatchBytes)
 	}
 	return size, nil
-}
-
-func homeOf(key string) string {
-	home, _, _ := strings.Cut(key, "/")
-	return home
-}
-
-func (w *write) sequenceFor(l *Lease) uint64 {
-	return w.sequences[slices.IndexFunc(w.mutations, func(m Mutation) bool { return m.Lease == l })]
-}
-
-// placeIn finds the write in a lease's list, which may be long.
-func (w *write) placeIn(l *Lease) int {
-	place, _ := slices.BinarySearchFunc(l.writes, w.order, func(other *write, order uint64) int { return cmp.Compare(other.order, order) })
-	return place
 }
 
 // draft is the message for an attempt at a write, with room for one mutation.
@@ -207,21 +198,18 @@ func (l *link) newDraft() *draft {
 	return &l.drafts[len(l.drafts)-1]
 }
 
-func (w *write) encode(id uint64, retry bool) *kestrelv1.Operation {
-	d := w.link.newDraft()
+func (w *write) encode(l *link, attempt pipeline.Attempt) *kestrelv1.Operation {
+	d := l.newDraft()
 	d.message.Kind, d.variant.Batch = &d.variant, &d.batch
-	d.batch.RequestId, d.batch.Retry, d.batch.Mutations = id, retry, d.mutations[:0]
-	d.batch.LastAttempt = w.deadline.Sub(w.sentAt) <= limits.RequestTimeout
+	d.batch.RequestId, d.batch.Retry, d.batch.LastAttempt, d.batch.Mutations = w.id, attempt.Retry, attempt.Last, d.mutations[:0]
 	for i, m := range w.mutations {
-		l, mutation := m.Lease, &d.first
+		place, mutation := w.Places[i], &d.first
 		if i > 0 {
 			mutation = &kestrelv1.Mutation{}
 		}
 		*mutation = kestrelv1.Mutation{
-			Key: l.key, Fence: uint64(l.fence), Value: m.Value, Delete: m.Delete, ExpectedVersion: m.IfVersion, Sequence: w.sequences[i],
-		}
-		if place := w.placeIn(l); place > 0 {
-			mutation.After = l.writes[place-1].sequenceFor(l)
+			Key: m.Lease.key, Fence: uint64(m.Lease.fence), Value: m.Value, Delete: m.Delete, ExpectedVersion: m.IfVersion,
+			Sequence: place.Sequence, After: place.After(&w.operation),
 		}
 		d.batch.Mutations = append(d.batch.Mutations, mutation)
 	}
@@ -234,19 +222,9 @@ func (w *write) finish(result *kestrelv1.OperationResult, err error) {
 	if err == nil && len(versions) != len(w.mutations) {
 		err = failf(ErrUnknown, "the node answered %d mutations with %d versions", len(w.mutations), len(versions))
 	}
-	if line := w.mutations[0].Lease.line; err == nil && line != nil {
-		now := time.Now()
-		s.pipeline.pace.observe(now.Sub(w.sentAt), &line.quickest, now)
-	}
 	fenced := errors.Is(err, ErrFenced) || errors.Is(err, errNowFenced)
 	for i, m := range w.mutations {
 		l := m.Lease
-		place := w.placeIn(l)
-		if place == 0 && len(l.writes) > 1 {
-			l.writes[0], l.writes = nil, l.writes[1:]
-		} else {
-			l.writes = slices.Delete(l.writes, place, place+1)
-		}
 		switch {
 		case fenced && len(w.mutations) == 1:
 			l.drop()
@@ -257,13 +235,6 @@ func (w *write) finish(result *kestrelv1.OperationResult, err error) {
 			l.settle(err, true, true)
 		case err == nil && versions[i] > l.version:
 			l.value, l.version = m.Value, versions[i]
-		}
-		// The next write waits at the node for this one, whose sequence the cell may never reach.
-		if err != nil && l.line != nil && place < len(l.writes) {
-			next := &l.writes[place].operation
-			if !errors.Is(err, ErrVersionMismatch) && s.pipeline.withdraw(next) {
-				s.pipeline.enqueue(next)
-			}
 		}
 		l.review()
 	}

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// acquireWeight allows for the value that comes back.
-	acquireWeight = 8 << 10
 	// A session with no more than modestWeight in progress is modest, as long as its identity has no
 	// more than modestPartyWeight of such work.
 	modestWeight      = 64 << 10
@@ -23,10 +21,11 @@ const (
 
 // Weight is what an operation counts for against credit.
 func Weight(operation *wire.Operation) int {
+	weight := limits.OperationWeight + operation.SizeVT()
 	if operation.GetAcquire() != nil {
-		return acquireWeight + operation.SizeVT()
+		weight += limits.AcquireWeight
 	}
-	return limits.OperationWeight + operation.SizeVT()
+	return weight
 }
 
 // class is an operation's priority. The lowest goes first.

@@ -163,7 +163,7 @@ func (c *caller) submit(op *operation) {
 			c.finish(op, result, errors.Is(err, stream.ErrRefused))
 		}
 	}
-	c.route(op, op.body, timeout, finish)
+	c.route(op, &stream.Operation{Body: op.body}, timeout, finish)
 	// A connection to a node that has died breaks, and one that is paused answers too late.
 	r, deadline := c.site.router, c.clock()+timeout+answerTime
 	var watch func()
@@ -178,9 +178,9 @@ func (c *caller) submit(op *operation) {
 }
 
 // route gives one attempt at an operation to the node. Done does not run if the node dies.
-func (c *caller) route(op *operation, body *wire.Operation, timeout time.Duration, done func(*wire.Result, error)) {
+func (c *caller) route(op *operation, routed *stream.Operation, timeout time.Duration, done func(*wire.Result, error)) {
 	r := c.site.router
-	routed := &stream.Operation{Body: body, Home: op.home, Cell: cellID(op.cell), LastAttempt: true}
+	routed.Home, routed.Cell = op.home, cellID(op.cell)
 	routed.Sending = func(cell group.ID) {
 		if op.cell = cellOf(uint64(cell)); op.sending != nil && !op.finished {
 			op.sending(op.cell)

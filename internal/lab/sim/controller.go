@@ -30,6 +30,7 @@ type controller struct {
 	// past lists the leases that it has given up or lost.
 	past    []*holding
 	written int
+	writer
 }
 
 // link is the session's standing in one cell.
@@ -116,6 +117,7 @@ func (c *controller) renew() {
 		c.readStream(cell)
 		c.standBy(cell)
 	}
+	c.sendWrites()
 	for _, m := range c.moves {
 		c.pursue(m)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/shared/pipeline"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -17,8 +18,7 @@ type holding struct {
 	deadline time.Duration
 	// disputed says that two cells have pushed it, in an order that need not be that of its moves.
 	disputed bool
-	// sequence numbers its writes, and unfinished is the last one if that is still under way.
-	sequence, unfinished uint64
+	writes   pipeline.Chain[*write]
 }
 
 // claim is an acquire that has not been granted.

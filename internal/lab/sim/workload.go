@@ -80,39 +80,6 @@ func (c *controller) nextValue() []byte {
 	return fmt.Appendf(nil, "%d.%d", c.session, c.written)
 }
 
-// write sends one batch, behind whatever writes of its leases are still under way.
-func (c *controller) write(deletes bool, batch ...*holding) *operation {
-	write := &wire.Write{}
-	for _, h := range batch {
-		h.sequence++
-		mutation := &wire.Mutation{Key: h.key, Fence: h.fence, Sequence: h.sequence, After: h.unfinished, Delete: deletes}
-		if h.unfinished = h.sequence; deletes {
-			c.drop(h)
-		} else {
-			mutation.Value = c.nextValue()
-		}
-		if !c.w.quiet && c.w.chance(0.15) {
-			mutation.ExpectedVersion = new(h.version)
-		}
-		write.Mutations = append(write.Mutations, mutation)
-	}
-	op := &operation{body: &wire.Operation{Session: c.session, Kind: &wire.Operation_Write{Write: write}}, home: homeOf(batch[0].key)}
-	op.done = func(_ int, result *wire.Result) {
-		for i, h := range batch {
-			if h.unfinished == write.Mutations[i].Sequence {
-				h.unfinished = 0
-			}
-			if result != nil && result.Code == wire.Code_OK {
-				h.version = max(h.version, result.Versions[i])
-			} else if deletes {
-				c.release(h, &wire.Release{})
-			}
-		}
-	}
-	c.submit(op)
-	return op
-}
-
 func (c *controller) writeUnderOldFence() {
 	if len(c.past) > 0 {
 		h := pick(c.w, c.past...)

@@ -10,6 +10,8 @@ import (
 const (
 	// OperationWeight is what an operation counts for besides its size: about the bytes that cost as much to handle.
 	OperationWeight = 1 << 10
+	// AcquireWeight allows besides for the value that comes back.
+	AcquireWeight = 8 << 10
 	// messagesInFlight is how many messages may be unanswered before work gathers.
 	messagesInFlight = 8
 )

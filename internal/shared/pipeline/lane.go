@@ -1,0 +1,132 @@
+package pipeline
+
+import (
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/shared/limits"
+)
+
+const (
+	// firstCredit is what an idle lane may send at once, so that an heir's first writes wait for no answer.
+	firstCredit = 8 << 20
+	// Past maxIdleLanes, a lane is forgotten as soon as it is idle.
+	maxIdleLanes = 1024
+)
+
+// lane is the operations for one home.
+type lane[T any] struct {
+	home       string
+	unfinished int
+	// waiting is in order, and may hold operations that have ended. Listed says that the pipeline knows of it.
+	waiting       []*Operation[T]
+	waitingWeight int
+	listed        bool
+	restUntil     time.Time
+	// weight is that of the operations in flight.
+	weight, credit int
+	// messages runs from the oldest that is unanswered, whose number is oldest. Open counts the unanswered.
+	messages []message
+	oldest   uint64
+	open     int
+}
+
+type message struct {
+	sentAt     time.Time
+	unanswered int
+}
+
+func (p *Pipeline[T]) laneOf(home string) *lane[T] {
+	l := p.lanes[home]
+	if l == nil {
+		if l = (&lane[T]{home: home, credit: firstCredit}); p.lanes == nil {
+			p.lanes = map[string]*lane[T]{}
+		}
+		p.lanes[home] = l
+	}
+	return l
+}
+
+// leave notes that one of a lane's operations has ended.
+func (p *Pipeline[T]) leave(l *lane[T]) {
+	if l.unfinished--; l.unfinished > 0 {
+		return
+	}
+	if l.credit = firstCredit; len(p.lanes) > maxIdleLanes {
+		delete(p.lanes, l.home)
+	}
+}
+
+// enqueue puts an operation in its place in its lane.
+func (p *Pipeline[T]) enqueue(o *Operation[T]) {
+	l, at := o.lane, len(o.lane.waiting)
+	if at > 0 && l.waiting[at-1].order > o.order {
+		at, _ = slices.BinarySearchFunc(l.waiting, o, byOrder)
+	}
+	l.waiting, l.waitingWeight = slices.Insert(l.waiting, at, o), l.waitingWeight+o.weight()
+	p.list(l)
+}
+
+func (p *Pipeline[T]) list(l *lane[T]) {
+	if !l.listed {
+		l.listed, p.ready = true, append(p.ready, l)
+	}
+}
+
+// unlist reports whether the lane should leave the list of those in which operations wait.
+func (l *lane[T]) unlist() bool {
+	l.listed = len(l.waiting) > 0
+	return !l.listed
+}
+
+func (l *lane[T]) pop() {
+	l.waitingWeight -= l.waiting[0].weight()
+	if l.waiting[0] = nil; len(l.waiting) == 1 {
+		l.waiting = l.waiting[:0]
+	} else {
+		l.waiting = l.waiting[1:]
+	}
+}
+
+func (l *lane[T]) drop(gone func(*Operation[T]) bool) {
+	l.waiting = slices.DeleteFunc(l.waiting, func(o *Operation[T]) bool {
+		if !gone(o) {
+			return false
+		}
+		l.waitingWeight -= o.weight()
+		return true
+	})
+}
+
+// dueAt is when the lane's operations should leave, if it has credit for them.
+func (l *lane[T]) dueAt() (at time.Time, open bool) {
+	if l.open > 0 && l.waitingWeight < messageWeight {
+		at = limits.NextMessageAt(l.open, l.messages[0].sentAt, l.messages[len(l.messages)-1].sentAt)
+	}
+	if at.Before(l.restUntil) {
+		at = l.restUntil
+	}
+	return at, l.weight < l.credit
+}
+
+// launch counts an operation as in flight, and returns the number of its message.
+func (l *lane[T]) launch(weight int, now time.Time, newMessage bool) uint64 {
+	if l.weight += weight; newMessage {
+		l.messages = append(l.messages, message{sentAt: now})
+		l.open++
+	}
+	l.messages[len(l.messages)-1].unanswered++
+	return l.oldest + uint64(len(l.messages)-1)
+}
+
+func (l *lane[T]) land(weight int, number uint64) {
+	m := &l.messages[number-l.oldest]
+	if l.weight, m.unanswered = l.weight-weight, m.unanswered-1; m.unanswered > 0 {
+		return
+	}
+	answered := 0
+	for answered < len(l.messages) && l.messages[answered].unanswered == 0 {
+		answered++
+	}
+	l.messages, l.oldest, l.open = slices.Delete(l.messages, 0, answered), l.oldest+uint64(answered), l.open-1
+}

@@ -1,0 +1,140 @@
+package pipeline_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/pipeline"
+)
+
+type operation = pipeline.Operation[struct{}]
+
+type attempt struct {
+	*operation
+	pipeline.Attempt
+	after uint64
+}
+
+// session has one lease in each home.
+type session struct {
+	pipeline.Pipeline[struct{}]
+	now    time.Time
+	link   pipeline.Link
+	chains map[string]*pipeline.Chain[struct{}]
+}
+
+func newSession() *session {
+	return &session{now: time.Now(), link: 1, chains: map[string]*pipeline.Chain[struct{}]{"east": {}, "west": {}}}
+}
+
+func (s *session) write(home string, count, bytes int) {
+	for range count {
+		places := []pipeline.Place[struct{}]{{Chain: s.chains[home]}}
+		s.Submit(&operation{Home: home, Bytes: bytes, Deadline: s.now.Add(limits.RequestTimeout), Places: places}, s.now)
+	}
+}
+
+// send takes every message that may leave now.
+func (s *session) send() (sent []attempt, messages int) {
+	for ; ; messages++ {
+		before := len(sent)
+		s.Take(s.link, s.now, func(o *operation, a pipeline.Attempt) { sent = append(sent, attempt{o, a, o.Places[0].After(o)}) })
+		if len(sent) == before {
+			return sent, messages
+		}
+	}
+}
+
+func (s *session) answer(a attempt, verdict pipeline.Verdict, credit int) {
+	if o := s.Answer(a.Tag, verdict, credit, s.now); o != nil {
+		s.End(o, verdict)
+	}
+}
+
+const mebibyte = 1<<20 - limits.OperationWeight
+
+func TestAnIdleLaneSendsABurstAtOnceAndThenKeepsToItsCredit(t *testing.T) {
+	s := newSession()
+	s.write("east", 20, mebibyte)
+	burst, _ := s.send()
+	require.Len(t, burst, 8)
+	for _, a := range burst[:7] {
+		s.answer(a, pipeline.Decided, 2<<20)
+	}
+	next, _ := s.send()
+	require.Len(t, next, 1)
+}
+
+func TestADeadCellHoldsUpNoOtherHome(t *testing.T) {
+	s := newSession()
+	s.write("east", 100, mebibyte)
+	s.send()
+	s.write("west", 1, mebibyte)
+	sent, _ := s.send()
+	require.Len(t, sent, 1)
+	require.Equal(t, "west", sent[0].Home)
+}
+
+func TestWritesGatherWhileAnswersAreSlowAndNoneIsSentTwice(t *testing.T) {
+	s := newSession()
+	writes, messages := 0, 0
+	for range 1000 {
+		s.now = s.now.Add(time.Millisecond)
+		s.write("east", 1, 100)
+		sent, count := s.send()
+		writes, messages = writes+len(sent), messages+count
+	}
+	require.Less(t, messages, 50)
+	s.now = s.now.Add(time.Second)
+	rest, _ := s.send()
+	require.Equal(t, 1000, writes+len(rest))
+}
+
+func TestABreakSendsTheTailAgainInOrder(t *testing.T) {
+	s := newSession()
+	s.write("east", 3, 100)
+	s.send()
+	s.write("east", 1, 100)
+	require.Empty(t, s.Break(s.link))
+	s.link++
+	sent, _ := s.send()
+	require.Len(t, sent, 4)
+	for i, a := range sent {
+		require.EqualValues(t, i, a.after)
+		require.Equal(t, i < 3, a.Retry)
+	}
+}
+
+func TestTheWriteBehindARefusedOneIsSentAgainOnlyToANodeThatWouldHoldIt(t *testing.T) {
+	for credit, copies := range map[int]int{0: 1, 1 << 20: 0} {
+		s := newSession()
+		s.write("east", 2, 100)
+		sent, _ := s.send()
+		s.answer(sent[0], pipeline.Refused, credit)
+		again, _ := s.send()
+		require.Len(t, again, copies)
+	}
+}
+
+func TestABacklogShedsWhatItWouldSendTooLate(t *testing.T) {
+	s := newSession()
+	s.write("east", 30, mebibyte)
+	sent, _ := s.send()
+	s.now = s.now.Add(limits.RequestTimeout * 7 / 8)
+	s.write("east", 10, mebibyte)
+	for _, a := range sent {
+		s.answer(a, pipeline.Decided, 4<<20)
+	}
+	shed := s.Shed(s.now)
+	require.Len(t, shed, 22)
+	for _, o := range shed {
+		s.End(o, pipeline.Unanswered)
+		require.False(t, o.Uncertain())
+	}
+	fresh, _ := s.send()
+	require.Len(t, fresh, 4)
+	require.Zero(t, fresh[0].after)
+}
