@@ -299,6 +299,7 @@ func (r *Replica) onRaft(from string, message *raftpb.Message) {
 	case raftpb.MsgAppResp:
 		sender.provenAt = r.now
 		sender.answered(r.now, message)
+		sender.timeAnswer(r.now, message)
 	case raftpb.MsgSnap:
 		r.startFetch(from, message)
 		return

@@ -38,6 +38,10 @@ type outbox struct {
 	waitsUntil time.Duration
 	// hold is how long the peer's entries may wait.
 	hold time.Duration
+	// answersIn is about the least time in which the peer has lately saved an append, or zero. The
+	// append that is being timed ends at index timed.
+	answersIn, timedAt time.Duration
+	timed              uint64
 
 	pulseDue              bool
 	pulsedAt, announcedAt time.Duration
@@ -172,7 +176,9 @@ func (r *Replica) planHolds() {
 	needed := len(r.membership.voterSites) / 2
 	r.steering.quorumRoundTrip = 0
 	if needed > 0 && len(voters) >= needed && len(r.membership.Outgoing) == 0 {
-		r.steering.quorumRoundTrip = r.distance(voters[needed-1].site)
+		// Sites may be nearer than the topology says, as on one machine. Nothing should wait for that.
+		decider := voters[needed-1]
+		r.steering.quorumRoundTrip = min(r.distance(decider.site), cmp.Or(decider.answersIn, never))
 	}
 	for _, p := range r.peers {
 		p.hold = maxHold
@@ -188,7 +194,21 @@ func (r *Replica) slack(distance time.Duration) time.Duration {
 	return min(max(r.steering.quorumRoundTrip-distance, 0)*2/3, maxHold)
 }
 
+// timeAnswer takes a follower's answer to an append.
+func (o *outbox) timeAnswer(now time.Duration, answer *raftpb.Message) {
+	switch {
+	case answer.GetReject():
+		o.timed = 0
+	case o.timed != 0 && answer.GetIndex() >= o.timed:
+		took := max(now-o.timedAt, time.Microsecond)
+		o.answersIn, o.timed = min(took, cmp.Or(o.answersIn+o.answersIn/8, took)), 0
+	}
+}
+
 func (r *Replica) sendStream(p *peer) {
+	if last := p.stream[len(p.stream)-1]; len(last.Entries) > 0 && p.timed == 0 {
+		p.timed, p.timedAt = last.GetIndex()+uint64(len(last.Entries)), r.now
+	}
 	if !r.consign(p) {
 		envelope := &wire.Envelope{Raft: messagesToWire(p.stream), Unordered: p.consigned != 0}
 		if r.awaitsSeat(p) {

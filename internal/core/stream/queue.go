@@ -171,8 +171,8 @@ func release(op *Operation) {
 	}
 }
 
-// rebuild puts operations that were sent back in their places, and drops all that keep does not want.
-func (q *queue) rebuild(all []*Operation, keep func(*Operation) bool) {
+// restore puts operations that were sent back in their places.
+func (q *queue) restore(all []*Operation) {
 	for op := q.peek(); op != nil; op = q.peek() {
 		q.pop(op)
 		release(op)
@@ -180,10 +180,40 @@ func (q *queue) rebuild(all []*Operation, keep func(*Operation) bool) {
 	}
 	slices.SortFunc(all, bySubmission)
 	for _, op := range all {
-		if keep(op) {
-			q.push(op)
+		q.push(op)
+	}
+}
+
+// drop takes out the operations that end.
+func (q *queue) drop(ends func(*Operation) bool) {
+	stays := func(op *Operation) bool {
+		if !ends(op) {
+			return true
+		}
+		op.flow.queued[op.class]--
+		q.weight -= op.weight
+		release(op)
+		return false
+	}
+	for i := range q.urgent {
+		filter(&q.urgent[i], stays)
+	}
+	q.flowsWaiting = 0
+	filter(&q.turns, func(p *party) bool {
+		left := filter(&p.turns, func(f *flow) bool { return filter(&f.waiting, stays) })
+		q.flowsWaiting += p.turns.Len()
+		return left
+	})
+}
+
+// filter keeps some items, in order, and reports whether there are any.
+func filter[T any](items *deque.Deque[T], keep func(T) bool) bool {
+	for range items.Len() {
+		if item := items.PopFront(); keep(item) {
+			items.PushBack(item)
 		}
 	}
+	return items.Len() > 0
 }
 
 // tidy forgets the flows that have nothing in progress.

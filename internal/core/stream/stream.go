@@ -251,7 +251,7 @@ func (c *Caller) requeue(g *groupState, lost func(*frame) bool) {
 		return true
 	})
 	if len(again) > 0 {
-		g.queue.rebuild(again, func(*Operation) bool { return true })
+		g.queue.restore(again)
 	}
 }
 
@@ -369,7 +369,7 @@ func (c *Caller) expireStream(g *groupState) {
 	for _, f := range s.frames {
 		f.drop(expired)
 	}
-	g.queue.rebuild(nil, func(op *Operation) bool { return !expired(op) })
+	g.queue.drop(expired)
 	if s.expiryAt.IsZero() {
 		s.formerID, s.former = 0, nil
 	} else if soonest := c.now.Add(restTime); s.expiryAt.Before(soonest) && g.queue.weight > burstWeight {

@@ -1,10 +1,14 @@
 package gateway
 
 import (
+	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/shared/limits"
 )
 
@@ -16,21 +20,90 @@ const (
 	// up, and refusals, need no room in the pool either. Past maxFreeBytes of all these, it is not read.
 	freeBytes    = 2*valueCost + 16<<10
 	maxFreeBytes = 4 << 20
-	// A stream waits for room in the pool, looking every roomPoll, until its cell has done nothing for it
-	// for stallAfter. It is then refused at once, so that it can go on with its other cells.
+	// Streams wait for room in the pool, and look every roomPoll for what other identities have freed.
+	// Once their cell has saved nothing for stallAfter they are refused, and go on with their other cells.
 	stallAfter = 3 * time.Second
 	roomPoll   = 20 * time.Millisecond
 )
 
 const noRoom = "this node has too many operations in progress"
 
+// room is the node's memory for operations in progress. Each identity has a fair share for each cell.
+type room struct {
+	*budget.Pool
+	// maxCredit is the most that a client is invited to use.
+	maxCredit int
+
+	mu     sync.Mutex
+	shares map[string]*writeShare
+}
+
+func newRoom(bytes int64) *room {
+	return &room{Pool: budget.NewPool(bytes), maxCredit: int(bytes / 2), shares: map[string]*writeShare{}}
+}
+
+// writeShare is where one identity's streams take turns at its room for one cell.
+type writeShare struct {
+	owner string
+	// streams is guarded by the room's lock.
+	streams int
+	// turn is held by the stream that is first in line, and waiting counts the line.
+	turn    chan struct{}
+	waiting atomic.Int32
+	freed   signal
+	// blockedAt is when a stream began to wait, unless an operation has succeeded since.
+	blockedAt atomic.Pointer[time.Time]
+}
+
+func ownerName(who caller, cell group.ID) string { return cell.String() + " " + who.name }
+
+func (r *room) join(owner string) *writeShare {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := r.shares[owner]
+	if s == nil {
+		s = &writeShare{owner: owner, turn: make(chan struct{}, 1), freed: newSignal()}
+		r.shares[owner] = s
+	}
+	s.streams++
+	return s
+}
+
+func (r *room) leave(s *writeShare) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if s.streams--; s.streams == 0 {
+		delete(r.shares, s.owner)
+	}
+}
+
+// await takes room in its turn. It reports false if the cell has stalled, or ctx has ended.
+func (r *room) await(ctx context.Context, s *writeShare, bytes int) bool {
+	s.waiting.Add(1)
+	defer s.waiting.Add(-1)
+	s.turn <- struct{}{}
+	defer func() { <-s.turn }()
+	for !r.Take(s.owner, int64(bytes)) {
+		now := time.Now()
+		if since := s.blockedAt.Load(); since == nil {
+			s.blockedAt.Store(&now)
+		} else if now.Sub(*since) > stallAfter {
+			return false
+		}
+		select {
+		case <-s.freed:
+		case <-time.After(roomPoll):
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
 // account is what one stream has in progress for one cell.
 type account struct {
-	// owner names the identity and the cell, among which the pool is shared.
-	owner string
+	*writeShare
 	spent int
-	// servedAt is when an operation last succeeded, or began after a time with none in progress.
-	servedAt time.Time
 }
 
 // charge is what an operation holds from when it is read until its result is sent.
@@ -69,66 +142,74 @@ func (g *Server) cost(op *kestrelv1.Operation) (bytes int, cell group.ID, shedda
 }
 
 // admitCall charges for a unary call, which is refused at once if there is no room. Calls have a
-// share apart from their identity's streams, which would take all room as it came free.
-func (g *Server) admitCall(who caller, op *kestrelv1.Operation) charge {
+// share apart from their identity's streams, which would take all room as it came free. A get is
+// charged as a read instead.
+func (g *Server) admitCall(who caller, op *kestrelv1.Operation) (held charge, release func()) {
 	bytes, cell, sheddable := g.cost(op)
-	if !sheddable {
-		return charge{}
+	if !sheddable || op.GetGet() != nil {
+		return charge{}, func() {}
 	}
-	a := &account{owner: "calls " + ownerName(who, cell)}
-	taken := g.room.Take(a.owner, int64(bytes))
-	return charge{account: a, bytes: bytes, pooled: taken, refused: !taken}
+	owner := "calls " + ownerName(who, cell)
+	if !g.room.Take(owner, int64(bytes)) {
+		return charge{refused: true}, func() {}
+	}
+	return charge{}, func() { g.room.Give(owner, int64(bytes)) }
 }
 
-func ownerName(who caller, cell group.ID) string { return cell.String() + " " + who.name }
-
-func (g *Server) giveRoom(c charge) {
-	if c.pooled {
-		g.room.Give(c.account.owner, int64(c.bytes))
-	}
-}
-
-// admit charges for a stream's operation, or reports that the stream must wait. The caller holds the lock.
-func (p *pipeline) admit(who caller, op *kestrelv1.Operation, now time.Time) (c charge, admitted bool) {
+// reserve charges for a stream's operation. Before it waits for room, which slows the client down, it calls flush.
+func (p *pipeline) reserve(ctx context.Context, who caller, op *kestrelv1.Operation, flush func()) (charge, error) {
 	bytes, cell, sheddable := p.server.cost(op)
-	a := p.accounts[cell]
+	room, a := p.server.room, p.accounts[cell]
 	if a == nil {
-		a = &account{owner: ownerName(who, cell)}
+		a = &account{writeShare: room.join(ownerName(who, cell))}
 		p.accounts[cell] = a
 	}
-	if a.servedAt.IsZero() {
-		a.servedAt = now
+	c := charge{account: a, bytes: bytes}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if sheddable && (a.spent+bytes > freeBytes || p.free >= maxFreeBytes) {
+		if c.pooled = a.waiting.Load() == 0 && room.Take(a.owner, int64(bytes)); !c.pooled {
+			p.mu.Unlock()
+			flush()
+			c.pooled = room.await(ctx, a.writeShare, bytes)
+			p.mu.Lock()
+		}
+		if !c.pooled {
+			c.bytes, c.refused = limits.OperationWeight, true
+		}
 	}
-	c = charge{account: a, bytes: bytes}
-	switch {
-	case a.spent+bytes <= freeBytes && p.free < maxFreeBytes:
-	case p.server.room.Take(a.owner, int64(bytes)):
-		c.pooled = true
-	case p.free >= maxFreeBytes, sheddable && now.Sub(a.servedAt) < stallAfter:
-		return c, false
-	case sheddable:
-		c.bytes, c.refused = limits.OperationWeight, true
+	for !c.pooled && p.free >= maxFreeBytes && ctx.Err() == nil {
+		p.mu.Unlock()
+		flush()
+		select {
+		case <-p.freed:
+		case <-ctx.Done():
+		}
+		p.mu.Lock()
+	}
+	if !c.pooled && ctx.Err() != nil {
+		return c, ctx.Err()
 	}
 	if a.spent, p.unfinished = a.spent+c.bytes, p.unfinished+1; !c.pooled {
 		p.free += c.bytes
 	}
-	return c, true
+	return c, nil
 }
 
 // settle ends the charges of results that have been sent. The caller holds the lock.
 func (p *pipeline) settle(results []chargedResult) {
-	now := time.Now()
 	for _, result := range results {
 		a := result.account
-		if a.spent, p.unfinished = a.spent-result.bytes, p.unfinished-1; !result.pooled {
+		a.spent, p.unfinished = a.spent-result.bytes, p.unfinished-1
+		if result.pooled {
+			p.server.room.Give(a.owner, int64(result.bytes))
+			a.freed.notify()
+		} else {
 			p.free -= result.bytes
 		}
-		p.server.giveRoom(result.charge)
-		switch reason := result.Failure.GetReason(); {
-		case a.spent == 0 && !result.refused:
-			a.servedAt = time.Time{}
-		case reason != kestrelv1.Failure_REFUSED && reason != kestrelv1.Failure_UNKNOWN:
-			a.servedAt = now
+		if f := result.Failure; f == nil || f.Reason != kestrelv1.Failure_REFUSED && f.Reason != kestrelv1.Failure_UNKNOWN {
+			a.blockedAt.Store(nil)
 		}
 	}
+	p.freed.notify()
 }

@@ -81,9 +81,7 @@ type Server struct {
 	// reads is the memory of gets and lists, and watches that of watches and their feeds.
 	reads   shares
 	watches *watches
-	// room is the memory for operations in progress, and maxCredit the most of it that a client is invited to use.
-	room      *budget.Pool
-	maxCredit int
+	room    *room
 	// changed tells Run that the sessions or their cells have changed.
 	changed signal
 
@@ -102,8 +100,7 @@ func New(config Config) *Server {
 		sessions:    map[uint64]*session{},
 		invitations: map[uint64]chan *wire.InvitationAnswer{},
 	}
-	room := budget.Bytes(budget.ClientWrites)
-	g.room, g.maxCredit = budget.NewPool(room), int(room/2)
+	g.room = newRoom(budget.Bytes(budget.ClientWrites))
 	g.leaving, g.leave = context.WithCancel(context.Background())
 	g.metrics = newMetrics(config.Metrics, func() int { return len(g.allSessions()) })
 	g.surveyor = newSurveyor(config)

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"sync"
 	"time"
 
@@ -25,11 +24,12 @@ type chargedResult struct {
 
 // pipeline is the operations in progress on one Operate stream.
 type pipeline struct {
-	server      *Server
-	ready, room signal
-
-	mu       sync.Mutex
+	server       *Server
+	ready, freed signal
+	// accounts belongs to the goroutine that receives.
 	accounts map[group.ID]*account
+
+	mu sync.Mutex
 	// free is how much the unfinished operations hold outside the node's pool.
 	unfinished, free int
 	results          []chargedResult
@@ -42,9 +42,12 @@ type pipeline struct {
 
 // Operate implements kestrelv1.OwnershipServer.
 func (g *Server) Operate(stream kestrelv1.Ownership_OperateServer) error {
-	p := &pipeline{server: g, ready: newSignal(), room: newSignal(), accounts: map[group.ID]*account{}}
+	p := &pipeline{server: g, ready: newSignal(), freed: newSignal(), accounts: map[group.ID]*account{}}
 	go func() {
 		err := endOfInput(g.receive(stream, p))
+		for _, a := range p.accounts {
+			g.room.leave(a.writeShare)
+		}
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.ended = &err
@@ -73,7 +76,6 @@ func (g *Server) Operate(stream kestrelv1.Ownership_OperateServer) error {
 		ended, idle := p.ended, p.unfinished == 0
 		p.mu.Unlock()
 		results = buffers.Emptied(results)
-		p.room.notify()
 		if err != nil {
 			return err
 		}
@@ -117,7 +119,7 @@ func (g *Server) receive(stream kestrelv1.Ownership_OperateServer, p *pipeline) 
 		}
 		now := time.Now()
 		for _, op := range request.Operations {
-			held, err := p.reserve(stream.Context(), who, op, now, flush)
+			held, err := p.reserve(stream.Context(), who, op, flush)
 			if err != nil {
 				return err
 			}
@@ -127,25 +129,6 @@ func (g *Server) receive(stream kestrelv1.Ownership_OperateServer, p *pipeline) 
 			}
 		}
 		flush()
-	}
-}
-
-// reserve charges for an operation. Before it waits for room, which slows the client down, it calls flush.
-func (p *pipeline) reserve(ctx context.Context, who caller, op *kestrelv1.Operation, now time.Time, flush func()) (charge, error) {
-	for ; ; now = time.Now() {
-		p.mu.Lock()
-		held, admitted := p.admit(who, op, now)
-		p.mu.Unlock()
-		if admitted {
-			return held, nil
-		}
-		flush()
-		select {
-		case <-p.room:
-		case <-time.After(roomPoll):
-		case <-ctx.Done():
-			return charge{}, ctx.Err()
-		}
 	}
 }
 

@@ -108,8 +108,8 @@ func (g *Server) run(ctx context.Context, token string, op *kestrelv1.Operation)
 	deadline, _ := bounded.Deadline()
 	who := newCaller(ctx, token)
 	results := make(awaited, 1)
-	held := g.admitCall(who, op)
-	defer g.giveRoom(held)
+	held, release := g.admitCall(who, op)
+	defer release()
 	if routed := g.begin(who, op, deadline, results, held); routed != nil {
 		g.config.Caller.Submit(routed)
 	}

@@ -54,7 +54,7 @@ func beginWrite(t task, who caller, request *kestrelv1.BatchRequest, deadline ti
 
 func (w *write) done(_ group.ID, result *wire.Result, err error) {
 	w.result.Versions = result.GetVersions()
-	w.result.Credit = uint32(min(w.routed.Credit, w.server.maxCredit))
+	w.result.Credit = uint32(min(w.routed.Credit, w.server.room.maxCredit))
 	w.finish(&w.result, resultError(result, err, w.first.Key))
 }
 
