@@ -90,6 +90,9 @@ func scenarioCommand(scenario drill.Scenario) *cobra.Command {
 	if scenario.Name == "region-dark" {
 		flags.BoolVar(&o.Repair, "repair", false, "stay dark until every group has five voters again, and time that")
 	}
+	if scenario.HasTargets {
+		flags.BoolVar(&o.Targets, "targets", false, "fail if a target for throughput or latency is missed; give the drill idle cores")
+	}
 	flags.Uint64Var(&o.Seed, "seed", o.Seed, "draws the faults that are random")
 	flags.StringVar(&o.Dir, "dir", "", "a new `directory` for data, logs and histories, which is kept (default: a temporary one)")
 	flags.StringSliceVar(&o.Profile, "profile", nil, "`sites` whose nodes' CPU profiles are written to --dir")

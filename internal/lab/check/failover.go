@@ -64,6 +64,7 @@ func (r *record) measureFailovers() {
 		r.summary.WriteGap.Add(since(fault.At, write))
 		if grant != nil {
 			r.summary.RecordsMoved++
+			r.summary.addTransfer(r.leases[owner].grant.Controller, grant.Controller, Transfer{1, since(fault.At, grant), since(fault.At, write)})
 			r.summary.slice(grant.End).Granted++
 		}
 		if write != nil {

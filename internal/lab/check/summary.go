@@ -59,6 +59,8 @@ type Summary struct {
 	WriteGap   tally.Durations `json:"write_gap"`
 	FirstWrite tally.Durations `json:"first_write"`
 	HandoffGap tally.Durations `json:"handoff_gap"`
+	// Transfers has the same records by their old owner, and then by their heir.
+	Transfers map[int32]map[int32]Transfer `json:"transfers"`
 	// CalmAcknowledged counts the writes acknowledged before the first fault.
 	CalmAcknowledged int64 `json:"calm_acknowledged"`
 	// CalmWrites is the latency of the writes that were due before it.
@@ -87,6 +89,25 @@ type Example struct {
 	Operations []string `json:"operations"`
 }
 
+// Transfer is the records that one heir got from one owner, and the longest of their gaps.
+type Transfer struct {
+	Records  int64         `json:"records"`
+	GrantGap time.Duration `json:"grant_gap"`
+	WriteGap time.Duration `json:"write_gap"`
+}
+
+func (s *Summary) addTransfer(owner, heir int32, more Transfer) {
+	if s.Transfers[owner] == nil {
+		s.Transfers[owner] = map[int32]Transfer{}
+	}
+	s.Transfers[owner][heir] = s.Transfers[owner][heir].Plus(more)
+}
+
+// Plus takes two transfers together.
+func (t Transfer) Plus(other Transfer) Transfer {
+	return Transfer{t.Records + other.Records, max(t.GrantGap, other.GrantGap), max(t.WriteGap, other.WriteGap)}
+}
+
 // Slice is what happened in one short stretch of time.
 type Slice struct {
 	Granted   int64           `json:"granted,omitempty"`
@@ -103,6 +124,7 @@ func newSummary(run Run) *Summary {
 	return &Summary{
 		Run: run, Violations: map[Rule]int64{}, Examples: map[Rule][]Example{},
 		Others: map[string]tally.Durations{}, Probes: map[string]int64{}, Timeline: map[int]*Slice{},
+		Transfers: map[int32]map[int32]Transfer{},
 	}
 }
 
@@ -114,11 +136,23 @@ func (s *Summary) ViolationCount() (total int64) {
 	return total
 }
 
+// MergeFindings adds the verdict on other records, but not their measurements.
+func (s *Summary) MergeFindings(other *Summary) {
+	s.Operations += other.Operations
+	s.FalseFailovers += other.FalseFailovers
+	for rule, count := range other.Violations {
+		s.Violations[rule] += count
+	}
+	for rule, examples := range other.Examples {
+		room := examplesPerRule - len(s.Examples[rule])
+		s.Examples[rule] = append(s.Examples[rule], examples[:min(room, len(examples))]...)
+	}
+}
+
 // Merge adds the summary of other records of the same run.
 func (s *Summary) Merge(other *Summary) {
 	s.Records += other.Records
-	s.Operations += other.Operations
-	s.FalseFailovers += other.FalseFailovers
+	s.MergeFindings(other)
 	s.RecordsAffected += other.RecordsAffected
 	s.RecordsMoved += other.RecordsMoved
 	s.WritesFailed += other.WritesFailed
@@ -132,19 +166,17 @@ func (s *Summary) Merge(other *Summary) {
 	s.OverQuorum.Merge(other.OverQuorum)
 	s.Stall.Merge(other.Stall)
 	s.AcquiresRefused.Merge(other.AcquiresRefused)
-	for rule, count := range other.Violations {
-		s.Violations[rule] += count
-	}
 	for outcome, count := range other.Probes {
 		s.Probes[outcome] += count
-	}
-	for rule, examples := range other.Examples {
-		room := examplesPerRule - len(s.Examples[rule])
-		s.Examples[rule] = append(s.Examples[rule], examples[:min(room, len(examples))]...)
 	}
 	for kind, latencies := range other.Others {
 		latencies.Merge(s.Others[kind])
 		s.Others[kind] = latencies
+	}
+	for owner, heirs := range other.Transfers {
+		for heir, transfer := range heirs {
+			s.addTransfer(owner, heir, transfer)
+		}
 	}
 	for index, from := range other.Timeline {
 		to := s.sliceAt(index)

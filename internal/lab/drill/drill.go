@@ -47,18 +47,21 @@ type Drill struct {
 	abort context.CancelCauseFunc
 
 	// network is nil on loopback.
-	network   *testnet.Network
-	cluster   *launch.Cluster
-	workers   []*worker
-	searchers []*searcher
-	helpers   sync.WaitGroup
-	disks     []*testdisk.Disk
+	network *testnet.Network
+	cluster *launch.Cluster
+	// workers run the sites' controllers. processes has them and any greedy ones.
+	workers, processes []*worker
+	searchers          []*searcher
+	helpers            sync.WaitGroup
+	disks              []*testdisk.Disk
 	// groups limits each site's node, or is nil.
 	groups map[string]*confine.Group
 	// With clocksApart, started counts the processes.
 	clocksApart bool
 	started     atomic.Int64
 
+	// spells are the stretches of an overload drill that are measured.
+	spells []spell
 	run    check.Run
 	result Result
 }
@@ -110,12 +113,12 @@ func (d *Drill) perform(scenario Scenario) error {
 	d.expect(d.step(load.TryOldFences, d.workers))
 	d.run.Stop = history.Now()
 	d.stopSearch()
-	d.expect(d.step(load.StopTraffic, d.workers))
-	d.expect(d.step(load.Settle, d.workers))
+	d.expect(d.step(load.StopTraffic, d.processes))
+	d.expect(d.step(load.Settle, d.processes))
 	d.awaitQuiet()
 	d.Progress("reading everything back")
-	d.expect(d.step(load.ReadBack, d.workers))
-	d.expect(d.step(load.Finish, d.workers))
+	d.expect(d.step(load.ReadBack, d.processes))
+	d.expect(d.step(load.Finish, d.processes))
 	d.helpers.Wait()
 	d.noteNetwork()
 	return context.Cause(d.ctx)
@@ -222,7 +225,7 @@ func (d *Drill) startIn(region int, cmd *exec.Cmd) error {
 func (d *Drill) tearDown() (err error) {
 	d.abort(nil)
 	d.stopSearch()
-	for _, w := range d.workers {
+	for _, w := range d.processes {
 		w.signal(syscall.SIGKILL)
 		<-w.exited
 	}
@@ -318,6 +321,9 @@ func (d *Drill) judge(scenario Scenario) (*Result, error) {
 		return nil, err
 	}
 	summary := check.Check(d.run, ops)
+	if err := d.judgeOverload(summary, ops); err != nil {
+		return nil, err
+	}
 	if scenario.Demand != nil {
 		if err := scenario.Demand(summary); err != nil {
 			d.result.Problems = append(d.result.Problems, err.Error())

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/internal/lab/confine"
 	"example.com/kestrel/internal/lab/launch/launchtest"
 	"example.com/kestrel/internal/lab/testdisk"
 )
@@ -38,9 +39,12 @@ func TestDrills(t *testing.T) {
 			if o.Workload.Reads, o.Workload.Deletes = 50, 5; !scenario.NeedsItsLoad {
 				o.Workload.Records, o.Workload.Writes = 600, 150
 			}
+			if scenario.HasTargets {
+				o.FaultFor = 3 * time.Second
+			}
 			o.Workload.Creates = max(o.Workload.Creates, 5)
 			result, err := Run(t.Context(), scenario, o)
-			if errors.Is(err, ErrNeedsNetwork) || errors.Is(err, ErrNeedsClocks) || errors.Is(err, testdisk.ErrUnavailable) {
+			if errors.Is(err, ErrNeedsNetwork) || errors.Is(err, ErrNeedsClocks) || errors.Is(err, testdisk.ErrUnavailable) || errors.Is(err, confine.ErrUnavailable) {
 				t.Skip(err)
 			}
 			require.NoError(t, err)

@@ -66,7 +66,7 @@ func conduct(ctx context.Context, f Fleet, from netip.Addr) (*Result, error) {
 
 	reports := c.play(ctx)
 	everywhere(ctx, c, readBackStep, 2*c.StepLimit, same(history.Now().Add(movesEnd)))
-	milestones := everywhere(ctx, c, stopStep, c.StepLimit, same(none{}))
+	milestones := slices.Concat(slices.Collect(maps.Values(everywhere(ctx, c, stopStep, c.StepLimit, same(none{}))))...)
 	c.figures.Clocks = compareClocks(before, c.readClocks(ctx))
 	c.run.ClockError = c.ClockError + c.figures.Clocks.drift
 
@@ -80,8 +80,8 @@ func conduct(ctx context.Context, f Fleet, from netip.Addr) (*Result, error) {
 	}
 	result.Usage = c.usage(reports)
 	result.fill(summary, c.plan.layout, c.plan.Workload)
-	result.Breakdown = c.plan.breakDown(summary, slices.Concat(slices.Collect(maps.Values(milestones))...), c.plan.Workload, c.plan.survivorsRoundTrip())
-	err = c.weigh(summary, reports)
+	result.Breakdown = c.plan.breakDown(summary, milestones, c.plan.Workload, c.plan.survivorsRoundTrip())
+	err = errors.Join(c.weigh(summary, reports), c.traceCells(summary, milestones))
 	everywhere(ctx, c, verdictStep, 0, same(result.Passed))
 	if err != nil {
 		c.Progress("the machines' readings were not kept: %v", err)

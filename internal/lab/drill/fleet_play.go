@@ -99,7 +99,7 @@ func (m *member) heal() (err error) {
 
 // measure reads the machine at each end of the calm, and often in the fault. Without /proc it finds nothing.
 func (m *member) measure(ctx context.Context, p programme) (readings meter.Readings, nodes map[string]nodeUsage) {
-	gauge := meter.Meter{Addr: m.addrs[m.Host], Load: []int{m.load.cmd.Process.Pid}}
+	gauge := meter.Meter{Addr: m.addrs[m.Host], Dir: m.Dir, Load: []int{m.load.cmd.Process.Pid}}
 	for _, node := range m.cluster.Sites {
 		gauge.Nodes = append(gauge.Nodes, node.PID())
 	}

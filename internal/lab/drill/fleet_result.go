@@ -1,9 +1,8 @@
 package drill
 
 import (
-	"encoding/json"
+	"cmp"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -15,8 +14,8 @@ import (
 	"example.com/kestrel/internal/lab/tally"
 )
 
-// machinesFile has each machine's figures and readings, in the conductor's directory.
-const machinesFile = "machines.json"
+// In the conductor's directory, these have each machine's figures and readings, and each lost cell's failover.
+const machinesFile, cellsFile = "machines.json", "cells.json"
 
 // burstLead is how long before the first grant the burst is taken to begin.
 const burstLead = 300 * time.Millisecond
@@ -56,8 +55,8 @@ func (u *MachinesUse) add(host string, rate meter.Use, machines int) {
 }
 
 func (u MachinesUse) String() string {
-	return fmt.Sprintf("%.2f cores busy (nodes %.2f, load %.2f, stolen %.2f), %.0f packets/s and %.1f Mbit/s out; at most %.2f (%s), %.0f and %.1f",
-		u.Mean.Busy, u.Mean.Nodes, u.Mean.Load, u.Mean.Stolen, u.Mean.PacketsOut, u.Mean.BytesOut*8/1e6,
+	return fmt.Sprintf("%.2f cores busy (nodes %.2f, load %.2f, stolen %.2f), %.0f disk writes/s, %.0f packets/s and %.1f Mbit/s out; at most %.2f (%s), %.0f and %.1f",
+		u.Mean.Busy, u.Mean.Nodes, u.Mean.Load, u.Mean.Stolen, u.Mean.DiskWrites, u.Mean.PacketsOut, u.Mean.BytesOut*8/1e6,
 		u.Most.Busy, u.Busiest, u.Most.PacketsOut, u.Most.BytesOut*8/1e6)
 }
 
@@ -96,11 +95,35 @@ func (c *conductor) weigh(summary *check.Summary, reports map[string]played) err
 			f.Burst[c.plan.regionName(region)] = burst
 		}
 	}
-	text, err := json.Marshal(machines)
-	if err != nil {
-		return err
+	return writeJSON(filepath.Join(c.Dir, machinesFile), machines)
+}
+
+type cellFigures struct {
+	Voters     []string    `json:"voters"`
+	Milestones []milestone `json:"milestones"`
+	// Heirs has what each site inherited from the cell's sites.
+	Heirs map[string]check.Transfer `json:"heirs"`
+}
+
+// traceCells saves how each lost cell failed over, with times from the fault.
+func (c *conductor) traceCells(summary *check.Summary, milestones []milestone) error {
+	fault, cells := c.run.Faults[0], map[string]*cellFigures{}
+	for _, owner := range fault.Silenced {
+		cell := c.plan.cellOf[c.plan.fleet[owner].Name]
+		figures := cmp.Or(cells[cell.ID.String()], &cellFigures{Voters: cell.Voters, Heirs: map[string]check.Transfer{}})
+		cells[cell.ID.String()] = figures
+		for heir, transfer := range summary.Transfers[owner] {
+			name := c.plan.fleet[heir].Name
+			figures.Heirs[name] = figures.Heirs[name].Plus(transfer)
+		}
 	}
-	return os.WriteFile(filepath.Join(c.Dir, machinesFile), text, 0o600)
+	for _, m := range milestones {
+		if figures := cells[m.Cell]; figures != nil && m.At > fault.At && m.At < fault.Healed {
+			m.At -= fault.At
+			figures.Milestones = append(figures.Milestones, m)
+		}
+	}
+	return writeJSON(filepath.Join(c.Dir, cellsFile), cells)
 }
 
 func (c *conductor) usage(reports map[string]played) *Usage {

@@ -48,6 +48,8 @@ type Options struct {
 	FaultFor time.Duration
 	// Repair keeps a dark region away until every group has five voters again.
 	Repair bool
+	// Targets makes an overload drill fail if it misses one. Otherwise it only says so.
+	Targets bool
 	// Seed draws the faults of scenarios that have random ones.
 	Seed uint64
 

@@ -88,8 +88,7 @@ func WritePlan(dir string, shape Shape, plan Plan) error {
 	if err != nil {
 		return err
 	}
-	text, err := json.MarshalIndent(plan, "", "  ")
-	return errors.Join(err, cluster.Close(), os.WriteFile(filepath.Join(dir, planFile), text, 0o644))
+	return errors.Join(cluster.Close(), writeJSON(filepath.Join(dir, planFile), plan))
 }
 
 // ReadPlan reads the plan in dir.
@@ -107,6 +106,14 @@ func ReadPlan(dir string) (*Plan, error) {
 	}
 	plan.layout = newLayout(fleet)
 	return plan, nil
+}
+
+func writeJSON(path string, value any) error {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o644)
 }
 
 func readJSON(path string, into any) error {

@@ -61,6 +61,7 @@ type Result struct {
 	SetUpSeconds      float64        `json:"set_up_s,omitempty"`
 	FiveVotersSeconds float64        `json:"five_voters_s,omitempty"`
 	Balance           *Balance       `json:"balance,omitempty"`
+	Overload          *Overload      `json:"overload,omitempty"`
 	Usage             *Usage         `json:"usage,omitempty"`
 	Network           *testnet.Stats `json:"network,omitempty"`
 	Fleet             *FleetResult   `json:"fleet,omitempty"`
@@ -122,6 +123,7 @@ func (r *Result) Rows() (rows []Row) {
 	spread("Acquires refused after", r.AcquiresRefused)
 	add(r.FiveVotersSeconds > 0, "Five voters again", "%v s", r.FiveVotersSeconds)
 	rows = append(rows, r.Balance.rows()...)
+	rows = append(rows, r.Overload.rows()...)
 	add(true, "Writes", "%.0f a second; %v", r.WritesPerSecond, r.Write)
 	spread("  beyond the quorum's round trip", r.OverQuorum)
 	for _, kind := range slices.Sorted(maps.Keys(r.Others)) {

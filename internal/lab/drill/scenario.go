@@ -15,6 +15,8 @@ type Scenario struct {
 	NeedsNetwork bool
 	// NeedsItsLoad says that it shows nothing with fewer writes than its default.
 	NeedsItsLoad bool
+	// HasTargets says that it measures an overload against targets.
+	HasTargets bool
 	// Tune changes the default options.
 	Tune func(*Options)
 	// Prepare changes the machine before any node starts.
@@ -29,7 +31,7 @@ type Scenario struct {
 
 // Scenarios lists every drill.
 func Scenarios() []Scenario {
-	return slices.Concat(regionScenarios, linkScenarios, siteScenarios, diskScenarios, failingDiskScenarios, clockScenarios, plannedScenarios, balanceScenarios, searchScenarios)
+	return slices.Concat(regionScenarios, burstScenarios, linkScenarios, siteScenarios, diskScenarios, failingDiskScenarios, clockScenarios, plannedScenarios, balanceScenarios, searchScenarios, overloadScenarios)
 }
 
 // Defaults are the scenario's options where no flag says otherwise.

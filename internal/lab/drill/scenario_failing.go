@@ -90,9 +90,11 @@ func largeValues(o *Options) {
 
 func lastSite(l *layout) sites { return l.all()[len(l.fleet)-1:] }
 
-func (d *Drill) mountDisks() error {
-	for _, node := range d.nodes(d.region(0)) {
-		disk, err := testdisk.Mount(node.DataDir, ownDiskBytes)
+func (d *Drill) mountDisks() error { return d.giveDisks(d.region(0), ownDiskBytes) }
+
+func (d *Drill) giveDisks(set sites, bytes int64) error {
+	for _, node := range d.nodes(set) {
+		disk, err := testdisk.Mount(node.DataDir, bytes)
 		if err != nil {
 			return err
 		}

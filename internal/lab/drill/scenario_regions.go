@@ -1,9 +1,6 @@
 package drill
 
 import (
-	"errors"
-	"slices"
-
 	"example.com/kestrel/internal/lab/check"
 )
 
@@ -18,35 +15,6 @@ var regionScenarios = []Scenario{
 			fault.awaitFailover()
 			if d.Repair {
 				fault.awaitRepair()
-			}
-			restore()
-			fault.end()
-		},
-	},
-	{
-		Name:    "heirs-die",
-		Summary: "A region goes dark, and the first heirs die as they take over",
-		Demand:  someFailover,
-		Play: func(d *Drill) {
-			fault := d.begin(check.Fault{Name: "region r0 goes dark", Silenced: d.region(0)})
-			restore := d.darken(0)
-			first := -1
-			d.await(pastDeadline, func() bool {
-				first = slices.IndexFunc(fault.survivors, func(w *worker) bool { return w.latest.Load().Inherited > 0 })
-				return first >= 0
-			})
-			if first < 0 {
-				d.expect(errors.New("nobody inherited a record"))
-			} else {
-				heirs := fault.survivors[first].Controllers
-				second := d.begin(check.Fault{Name: "the first heirs die", Silenced: slices.Concat(d.region(0), heirs)})
-				d.pauseControllers(heirs)
-				second.owed = fault.owed
-				second.awaitFailover()
-				d.resumeControllers(heirs)
-				// The dark region's records count once, from the first fault.
-				second.fault().Silenced = heirs
-				second.end()
 			}
 			restore()
 			fault.end()

@@ -112,7 +112,11 @@ func pause(name, summary string, node, controller bool) Scenario {
 // parentMajorities picks the first cell's leader, and a majority of the root and of the first
 // region's quorum from the voters that cells need least.
 func parentMajorities(l *layout) sites {
-	victims := l.firstLeader()
+	return l.leastMissed(l.firstLeader(), l.parents[0], l.parents[1])
+}
+
+// leastMissed adds to the victims until they are a majority of each group.
+func (l *layout) leastMissed(victims sites, groups ...placement.Group) sites {
 	harm := func(site int32) (worst int) {
 		for _, cell := range l.cells {
 			if slices.Contains(l.voters(cell), site) {
@@ -121,9 +125,9 @@ func parentMajorities(l *layout) sites {
 		}
 		return worst
 	}
-	for _, parent := range []placement.Group{l.parents[0], l.parents[1]} {
-		for l.votersAmong(parent, victims) < majority {
-			victims = append(victims, slices.MinFunc(without(l.voters(parent), victims), func(a, b int32) int {
+	for _, group := range groups {
+		for l.votersAmong(group, victims) < majority {
+			victims = append(victims, slices.MinFunc(without(l.voters(group), victims), func(a, b int32) int {
 				return cmp.Compare(harm(a), harm(b))
 			}))
 		}

@@ -90,18 +90,20 @@ func (d *Drill) startWorkers(victims sites) error {
 			groups = append(groups, apart)
 		}
 		for _, group := range groups {
-			if err := d.startWorker(region, group); err != nil {
+			w, err := d.startWorker(region, "load-"+d.siteName(group), load.Config{Workload: d.Workload, Fleet: d.fleet, Controllers: group})
+			if err != nil {
 				return fmt.Errorf("start a load process: %w", err)
 			}
+			d.workers = append(d.workers, w)
 		}
 	}
 	return nil
 }
 
-func (d *Drill) startWorker(region int, controllers sites) error {
-	path := filepath.Join(d.Dir, "load-"+d.fleet[controllers[0]].Name)
+func (d *Drill) startWorker(region int, name string, config load.Config) (*worker, error) {
+	path := filepath.Join(d.Dir, name)
 	w := &worker{
-		Assignment: Assignment{Config: load.Config{Workload: d.Workload, Fleet: d.fleet, Controllers: controllers}, History: path + ".history"},
+		Assignment: Assignment{Config: config, History: path + ".history"},
 		cmd:        exec.Command(d.Binary, "drill", "worker"),
 		results:    make(chan error, 1), exited: make(chan struct{}),
 	}
@@ -111,7 +113,7 @@ func (d *Drill) startWorker(region int, controllers sites) error {
 	w.latest.Store(&load.Status{})
 	log, err := os.Create(path + ".log")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer log.Close()
 	w.cmd.Stderr = log
@@ -120,19 +122,19 @@ func (d *Drill) startWorker(region int, controllers sites) error {
 	in, inErr := w.cmd.StdinPipe()
 	out, outErr := w.cmd.StdoutPipe()
 	if err := errors.Join(inErr, outErr); err != nil {
-		return err
+		return nil, err
 	}
 	if err := d.startIn(region, w.cmd); err != nil {
-		return err
+		return nil, err
 	}
 	setNiceness(w.cmd.Process.Pid, workerNiceness)
-	d.workers, w.steps = append(d.workers, w), json.NewEncoder(in)
+	d.processes, w.steps = append(d.processes, w), json.NewEncoder(in)
 	go func() {
 		w.listen(json.NewDecoder(out))
 		d.abort(errors.Join(fmt.Errorf("a load process ended; see %s", log.Name()), w.cmd.Wait()))
 		close(w.exited)
 	}()
-	return w.steps.Encode(w.Assignment)
+	return w, w.steps.Encode(w.Assignment)
 }
 
 func (w *worker) listen(updates *json.Decoder) {
@@ -161,13 +163,17 @@ func (d *Drill) workersOf(controllers sites) []*worker {
 }
 
 // step takes the load processes through one step together.
-func (d *Drill) step(step load.Step, workers []*worker) (err error) {
+func (d *Drill) step(step load.Step, workers []*worker) error {
+	return d.order(load.Order{Step: step}, workers)
+}
+
+func (d *Drill) order(order load.Order, workers []*worker) (err error) {
 	// A worker has room for one result, which an aborted drill may not have collected.
 	if d.ctx.Err() != nil {
 		return context.Cause(d.ctx)
 	}
 	for _, w := range workers {
-		if err := w.steps.Encode(step); err != nil {
+		if err := w.steps.Encode(order); err != nil {
 			return err
 		}
 	}

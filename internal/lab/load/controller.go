@@ -14,10 +14,12 @@ import (
 	"example.com/kestrel/internal/node/threads"
 )
 
-// name is that of every controller, and of their pool.
-const name = "drill"
+// name is that of the site's controller, and of its pool.
+func (s Site) name() string { return cmp.Or(s.Controller, "drill") }
 
-func ownerName(site Site) string { return name + "@" + site.Name }
+func (s Site) home() string { return cmp.Or(s.Home, s.Name) }
+
+func ownerName(site Site) string { return site.name() + "@" + site.Name }
 
 // controller is one site's session.
 type controller struct {
@@ -33,7 +35,7 @@ type controller struct {
 }
 
 func (c *controller) open(ctx context.Context) (err error) {
-	w := c.load.Workload
+	w, name := c.load.Workload, c.load.Fleet[c.id].name()
 	c.session, err = c.client.Open(ctx, client.Controller{
 		Name: name, Pool: name, TTL: w.TTL, Notify: c.notice,
 		Capacity: cmp.Or(w.Capacity, defaultRoom*(w.Records/len(c.load.Fleet)+1)),
@@ -139,13 +141,14 @@ func (c *controller) inherit(held *lease) {
 }
 
 // read records one linearizable read.
-func (c *controller) read(ctx context.Context, record uint32, due history.Time) {
-	op := c.load.begin(history.Op{Kind: history.Read, Record: record, Due: due, Flags: history.Steady})
+func (c *controller) read(ctx context.Context, record uint32, due history.Time) error {
+	op := c.load.begin(history.Op{Kind: history.Read, Record: record, Due: due, Flags: steadyIf(due)})
 	found, err := c.client.Get(ctx, c.load.keys.key(record))
 	if errors.Is(err, client.ErrNotFound) {
 		found, err = client.Record{}, nil
 	}
 	c.load.end(c.load.sighting(op, found), err)
+	return err
 }
 
 // sighting adds what a read found to its operation.

@@ -31,7 +31,7 @@ func TestAcquiringAnInheritedRecordRecordsOneGrant(t *testing.T) {
 	<-l.news
 	inherited, err := l.controllers[1].acquire(t.Context(), record, 0)
 	require.NoError(t, err)
-	require.NoError(t, l.Do(t.Context(), Finish))
+	require.NoError(t, l.obey(t.Context(), Order{Step: Finish}))
 
 	grants := 0
 	require.NoError(t, history.Scan(&out, func(op history.Op) {

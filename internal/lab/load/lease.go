@@ -71,11 +71,20 @@ func (l *lease) next(kind history.Kind, due history.Time) history.Op {
 // write writes even while the lease is in doubt, as a careless controller would. Without a due time
 // it is the lease's first write, which is repeated until one is acknowledged.
 func (l *lease) write(due history.Time) {
+	l.put(due, func(err error) {
+		if err != nil && due == 0 && !errors.Is(err, client.ErrFenced) {
+			time.AfterFunc(retryPause, func() { l.write(0) })
+		}
+	})
+}
+
+// put tries one write, unless the lease is being given up, and reports whether it did.
+func (l *lease) put(due history.Time, done func(error)) bool {
 	load := l.controller.load
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.yielding || l.state.Load() == ended {
-		return
+		return false
 	}
 	scratch := scratchValues.Get().(*[]byte)
 	defer scratchValues.Put(scratch)
@@ -91,13 +100,12 @@ func (l *lease) write(due history.Time) {
 			if l.state.CompareAndSwap(unwritten, written) && load.keys.initial(l.record) {
 				load.written.Add(1)
 			}
-			return
+		} else {
+			load.fails.Add(1)
 		}
-		load.fails.Add(1)
-		if due == 0 && !errors.Is(err, client.ErrFenced) {
-			time.AfterFunc(retryPause, func() { l.write(0) })
-		}
+		done(err)
 	})
+	return true
 }
 
 func (l *lease) awaitFirstWrite(ctx context.Context) error {
@@ -106,8 +114,13 @@ func (l *lease) awaitFirstWrite(ctx context.Context) error {
 
 // yield ends the lease by a call such as a handoff or delete, and reports whether it may have.
 func (l *lease) yield(kind history.Kind, due history.Time, call func() error) bool {
+	return l.state.Load() == written && l.giveUp(kind, due, call)
+}
+
+// giveUp is yield for a lease that need not have been written.
+func (l *lease) giveUp(kind history.Kind, due history.Time, call func() error) bool {
 	l.mutex.Lock()
-	if l.yielding || l.state.Load() != written {
+	if l.yielding || l.state.Load() == ended {
 		l.mutex.Unlock()
 		return false
 	}

@@ -31,9 +31,17 @@ const (
 	stepTimePerRecord = 200 * time.Microsecond
 )
 
-// Do takes one step.
-func (l *Load) Do(ctx context.Context, step Step) error {
-	return l.doWithin(ctx, step, l.stepLimit())
+// Order is a step or a flood.
+type Order struct {
+	Step  Step   `json:"step,omitempty"`
+	Flood *Flood `json:"flood,omitempty"`
+}
+
+func (l *Load) obey(ctx context.Context, order Order) error {
+	if order.Flood != nil {
+		return l.flood(ctx, *order.Flood)
+	}
+	return l.doWithin(ctx, order.Step, l.stepLimit())
 }
 
 func (l *Load) stepLimit() time.Duration {
@@ -65,17 +73,17 @@ type Update struct {
 	Error string `json:"error,omitempty"`
 }
 
-// Follow takes the steps that arrive as JSON until there are no more, and sends updates meanwhile.
+// Follow takes the orders that arrive as JSON until there are no more, and sends updates meanwhile.
 func (l *Load) Follow(ctx context.Context, steps *json.Decoder, updates *json.Encoder) error {
 	results, ended := make(chan error), make(chan error, 1)
 	go func() {
 		for {
-			var step Step
-			if err := steps.Decode(&step); err != nil {
+			var order Order
+			if err := steps.Decode(&order); err != nil {
 				ended <- err
 				return
 			}
-			go func() { results <- l.Do(ctx, step) }()
+			go func() { results <- l.obey(ctx, order) }()
 		}
 	}()
 	ticker := time.NewTicker(statusPeriod)

@@ -92,7 +92,7 @@ func (l *Load) StartTraffic() {
 	ctx, l.stopTraffic = context.WithCancel(context.Background())
 	l.traffic.Go(func() { l.writeOnSchedule(ctx) })
 	l.repeat(ctx, l.Workload.Reads, l.read)
-	l.repeat(ctx, l.Workload.Creates, func(due history.Time) { l.anyController().create(due) })
+	l.repeat(ctx, l.Workload.Creates, func(due history.Time) { _, _ = l.anyController().create(due) })
 	l.repeat(ctx, l.Workload.Deletes, func(due history.Time) { l.deleteAndCreate(ctx, due) })
 	l.repeat(ctx, l.Workload.Handoffs, l.handOff)
 }
@@ -143,12 +143,12 @@ func (l *Load) read(due history.Time) {
 	if latest := l.schedule.latest.Load(); latest != nil && rand.IntN(remoteReads) != 0 {
 		record = latest.record
 	}
-	l.anyController().read(context.Background(), record, due)
+	_ = l.anyController().read(context.Background(), record, due) // The history has the outcome.
 }
 
 // create tries once to acquire a new record. The history has the outcome.
-func (c *controller) create(due history.Time) {
-	_, _ = c.acquire(context.Background(), c.load.keys.created(c.id, int(c.creates.Add(1)-1)), due)
+func (c *controller) create(due history.Time) (*lease, error) {
+	return c.acquire(context.Background(), c.load.keys.created(c.id, int(c.creates.Add(1)-1)), due)
 }
 
 // deleteAndCreate brings the record back, so that its fences are checked across the delete.

@@ -107,6 +107,9 @@ type Site struct {
 	Addr   string `json:"addr"`
 	// Weight is the site's share of the records.
 	Weight int `json:"weight"`
+	// Controller and Home are set for a controller that is not the site's usual one, or keeps its records elsewhere.
+	Controller string `json:"controller,omitempty"`
+	Home       string `json:"home,omitempty"`
 }
 
 // keyspace gives each record a home and a rate of writes, the same in every process. Records below
@@ -192,12 +195,12 @@ func (k *keyspace) key(record uint32) string {
 	return k.prefix(int32(site)) + strconv.FormatUint(uint64(record), 10)
 }
 
-const keyMark = "/drill-"
-
-func (k *keyspace) prefix(site int32) string { return k.fleet[site].Name + keyMark }
+func (k *keyspace) prefix(site int32) string {
+	return k.fleet[site].home() + "/" + k.fleet[site].name() + "-"
+}
 
 func recordOf(key string) (uint32, error) {
-	_, number, _ := strings.Cut(key, keyMark)
+	number := key[strings.LastIndex(key, "-")+1:]
 	record, err := strconv.ParseUint(number, 10, 32)
 	if err != nil {
 		return 0, fmt.Errorf("the drill has no record %q", key)

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"github.com/prometheus/procfs/blockdevice"
+	"golang.org/x/sys/unix"
 
 	"example.com/kestrel/internal/lab/history"
 )
@@ -29,6 +31,8 @@ type Use struct {
 	// Datagrams are the UDP among the packets out, and Resent the TCP segments that were sent again.
 	Datagrams float64 `json:"datagrams_out"`
 	Resent    float64 `json:"segments_resent"`
+	// DiskWrites counts the requests to write or flush.
+	DiskWrites float64 `json:"disk_writes"`
 }
 
 // Plus adds a multiple of other.
@@ -48,7 +52,7 @@ func (u Use) Max(other Use) Use {
 }
 
 func (u *Use) fields() []*float64 {
-	return []*float64{&u.Busy, &u.Stolen, &u.Nodes, &u.Load, &u.PacketsIn, &u.PacketsOut, &u.BytesIn, &u.BytesOut, &u.Datagrams, &u.Resent}
+	return []*float64{&u.Busy, &u.Stolen, &u.Nodes, &u.Load, &u.PacketsIn, &u.PacketsOut, &u.BytesIn, &u.BytesOut, &u.Datagrams, &u.Resent, &u.DiskWrites}
 }
 
 // Reading is the totals at one time.
@@ -84,6 +88,8 @@ func (r Readings) at(t history.Time) Use {
 type Meter struct {
 	// Addr picks the network device.
 	Addr netip.Addr
+	// Dir picks the disk.
+	Dir string
 	// Nodes and Load are process IDs.
 	Nodes, Load []int
 
@@ -113,6 +119,7 @@ func (m *Meter) Read() (Reading, error) {
 		PacketsIn: float64(device.RxPackets), PacketsOut: float64(device.TxPackets),
 		BytesIn: float64(device.RxBytes), BytesOut: float64(device.TxBytes),
 		Datagrams: *cmp.Or(snmp.Udp.OutDatagrams, new(float64)), Resent: *cmp.Or(snmp.RetransSegs, new(float64)),
+		DiskWrites: diskWrites(m.Dir),
 	}}, errors.Join(statErr, devicesErr, snmpErr)
 }
 
@@ -132,6 +139,22 @@ func ProcessorTime(pids []int) (seconds float64) {
 		seconds += stat.CPUTime()
 	}
 	return seconds
+}
+
+// diskWrites is zero for a file system that has no block device.
+func diskWrites(dir string) float64 {
+	var stat unix.Stat_t
+	disks, err := blockdevice.NewDefaultFS()
+	if err != nil || unix.Stat(dir, &stat) != nil {
+		return 0
+	}
+	all, _ := disks.ProcDiskstats()
+	for _, disk := range all {
+		if unix.Mkdev(disk.MajorNumber, disk.MinorNumber) == uint64(stat.Dev) { //nolint:unconvert // Its type differs between systems.
+			return float64(disk.WriteIOs)
+		}
+	}
+	return 0
 }
 
 // deviceOf names the device whose network holds an address, or is empty.
