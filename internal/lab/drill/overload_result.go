@@ -93,6 +93,7 @@ func (o *Overload) judge(s spell, figures Spell) {
 	}
 	if share := figures.ShareOfPeak; s.times > 1 {
 		note(&o.Missed, share < leastShareOfPeak, "%.0f%% of the peak was saved", 100*share)
+		note(&o.Missed, figures.Offered < leastShareOfPeak*s.times*figures.Done, "the program could offer only %.1f times what was saved", figures.Offered/figures.Done)
 		note(&o.broken, share < collapsedBelow, "throughput collapsed")
 	}
 	if b := figures.Bystanders; b != nil {

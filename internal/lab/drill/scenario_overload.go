@@ -28,7 +28,7 @@ const (
 
 // In these drills a greedy program shares a node and a cell with the first site's controller.
 var overloadScenarios = []Scenario{
-	beyondCapacity("overload", "small", load.Workload{Records: 2000, ValueBytes: 256}, 4000),
+	beyondCapacity("overload", "small", load.Workload{Records: 2000, ValueBytes: 1024}, 8000),
 	beyondCapacity("overload-large", "large", load.Workload{Records: 64, ValueBytes: mebibyte / 4}, 64),
 	{
 		Name: "greedy-readers", Summary: "One program floods its node with reads, lists, watches and creates: others must not notice", HasTargets: true,
@@ -117,14 +117,14 @@ var overloadScenarios = []Scenario{
 func beyondCapacity(name, size string, workload load.Workload, callers int) Scenario {
 	return Scenario{
 		Name: name, Summary: "One program offers 2, 5 and 10 times the " + size + " writes that slow nodes can save", HasTargets: true,
-		Tune: func(o *Options) { o.SiteLimits.CPU = slowCPU },
+		Tune: func(o *Options) { o.SiteLimits.CPU, o.Workload.Writes = slowCPU, 150 },
 		Play: func(d *Drill) {
 			fault := d.begin(check.Fault{Name: "a program is greedy"})
 			s := spell{name: "at capacity", times: 1, greedy: d.startGreedy(0, 0, workload), bystanders: d.all()}
 			capacity := d.flood(s, load.Flood{Kind: load.Writes, Callers: callers})
 			for _, s.times = range []float64{2, 5, 10} {
 				s.name = fmt.Sprintf("at %v times capacity", s.times)
-				d.flood(s, load.Flood{Kind: load.Writes, Rate: s.times * capacity})
+				capacity = max(capacity, d.flood(s, load.Flood{Kind: load.Writes, Rate: s.times * capacity}))
 			}
 			fault.end()
 			d.watchRecovery("the floods")
