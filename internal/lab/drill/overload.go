@@ -30,6 +30,8 @@ type spell struct {
 	times float64
 	// bystanders must not notice the spell.
 	bystanders sites
+	// victims are the nodes that were stopped on purpose.
+	victims sites
 	// recovery says that a cause ended as the spell began.
 	recovery bool
 }
@@ -70,12 +72,24 @@ func (d *Drill) flood(s spell, flood load.Flood) (saved float64) {
 	greedy, began := []*worker{s.greedy}, time.Now()
 	before := status(greedy).Writes
 	d.during(s, func() { d.expect(d.order(load.Order{Flood: &flood}, greedy)) })
+	d.expectRunning(s.victims)
 	return float64(status(greedy).Writes-before) / time.Since(began).Seconds()
+}
+
+// expectRunning fails the drill for each other node that has ended, and starts it again.
+func (d *Drill) expectRunning(but sites) {
+	for _, node := range d.nodes(without(d.all(), but)) {
+		if !node.Running() {
+			d.expect(fmt.Errorf("node %s ended; see %s", node.Name, node.LogFile))
+			d.must(node.Start())
+		}
+	}
 }
 
 // watchRecovery measures how soon latency is as in the calm again.
 func (d *Drill) watchRecovery(cause string) {
 	d.during(spell{name: "after " + cause, recovery: true}, func() { d.sleep(afterSpell) })
+	d.expectRunning(nil)
 }
 
 // setCPU changes the share of a core that some nodes may use.

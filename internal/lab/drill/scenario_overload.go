@@ -147,7 +147,7 @@ func floodDeadCell(d *Drill) {
 	fault := d.begin(check.Fault{Name: "cell " + dead.ID.String() + " loses its majority", Excused: without(d.all(), bystanders)})
 	greedy := d.startGreedy(bystanders[0], d.number[dead.Homes[0]], load.Workload{Records: 2000, ValueBytes: 4096})
 	d.killNodes(victims)
-	d.flood(spell{name: "writes to a dead cell", greedy: greedy, bystanders: bystanders}, load.Flood{Kind: load.Writes, Rate: 6000})
+	d.flood(spell{name: "writes to a dead cell", greedy: greedy, bystanders: bystanders, victims: victims}, load.Flood{Kind: load.Writes, Rate: 6000})
 	d.startNodes(victims)
 	d.expect(d.awaitReady(victims))
 	fault.end()
