@@ -15,8 +15,8 @@ import (
 	"example.com/kestrel/internal/shared/sleep"
 )
 
-// A machine is read this often, from the fault until it is undone or a failover is overdue.
-const readingPeriod = 200 * time.Millisecond
+// From the fault on, a machine is read this often, and for this long at most.
+const readingPeriod, readFor = 200 * time.Millisecond, 30 * time.Second
 
 func sleepUntil(ctx context.Context, t history.Time) bool {
 	return sleep.For(ctx, time.Until(t.Instant()))
@@ -113,7 +113,7 @@ func (m *member) measure(ctx context.Context, p programme) (readings meter.Readi
 	before, _ := readNodes(m.cluster.Sites, nil)
 	read(p.Fault)
 	nodes, _ = readNodes(m.cluster.Sites, before)
-	for at := p.Fault.Add(readingPeriod); at < min(p.Heal, p.Fault.Add(pastDeadline)); at = at.Add(readingPeriod) {
+	for at := p.Fault.Add(readingPeriod); at < min(p.Stop, p.Fault.Add(readFor)); at = at.Add(readingPeriod) {
 		read(at)
 	}
 	return readings, nodes

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,8 @@ type lease struct {
 	controller *controller
 	record     uint32
 	state      atomic.Int32
+	// waiter is closed when the state is no longer unwritten.
+	waiter atomic.Pointer[chan struct{}]
 
 	// mutex makes the sequence the order in which the library gets the calls.
 	mutex    sync.Mutex
@@ -100,6 +103,7 @@ func (l *lease) put(due history.Time, done func(error)) bool {
 			if l.state.CompareAndSwap(unwritten, written) && load.keys.initial(l.record) {
 				load.written.Add(1)
 			}
+			l.wakeWaiter()
 		} else {
 			load.fails.Add(1)
 		}
@@ -108,8 +112,24 @@ func (l *lease) put(due history.Time, done func(error)) bool {
 	return true
 }
 
+// awaitFirstWrite must not poll: hundreds wait at once, in a process that outranks the nodes on its machine.
 func (l *lease) awaitFirstWrite(ctx context.Context) error {
-	return await(ctx, "a first write", func() bool { return l.state.Load() != unwritten })
+	done := make(chan struct{})
+	if l.waiter.Store(&done); l.state.Load() != unwritten {
+		return nil
+	}
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("waiting for a first write: %w", context.Cause(ctx))
+	}
+}
+
+func (l *lease) wakeWaiter() {
+	if done := l.waiter.Swap(nil); done != nil {
+		close(*done)
+	}
 }
 
 // yield ends the lease by a call such as a handoff or delete, and reports whether it may have.
@@ -188,4 +208,5 @@ func (l *lease) finish() {
 	if load := l.controller.load; l.state.Swap(ended) == written && load.keys.initial(l.record) {
 		load.written.Add(-1)
 	}
+	l.wakeWaiter()
 }
