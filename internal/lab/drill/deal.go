@@ -2,63 +2,86 @@ package drill
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/placement"
 )
 
-// Rough costs in percent of a core, under the fleet workload. Only their proportions matter.
+// Rough costs in percent of a core, with the packets, as measured on the small fleet. Only their proportions matter.
 const (
-	siteCost, costPerWeight = 3, 1
-	followerCost            = 5
-	leaderCost              = 16
-	roleCost                = 10
-	// After the loss of a region, its cells' likeliest successors and their other voters take a burst.
-	successorCost, survivorCost = 60, 30
+	siteCost, roleCost = 2, 12
+	// These are for each site's worth of records: its own, or those of a cell.
+	ownerCost, leaderCost, followerCost = 4, 3, 0.8
+	// After the loss of a region, its cells' new leaders and other voters take a burst. The other sites
+	// share the heirs' part, and the roles have more to do.
+	successorCost, survivorCost, heirCost = 11, 3, 6
 	// Voters of one group that shared a machine would replicate over no network.
 	sameGroupCost = 100
 )
 
-const calm = "calm"
-
 // burden is what a site or machine has to do at each occasion: in the calm, after the loss of one
 // region, or for one group. Two sites get in each other's way only at the occasions that they share.
-type burden map[string]int
+type burden map[string]float64
 
-func (b burden) overlap(other burden) (sum int) {
-	for occasion, cost := range b {
-		sum += cost * other[occasion]
+func (b burden) overlap(other burden) (sum float64) {
+	// In order, so that rounding cannot make two plans differ.
+	for _, occasion := range slices.Sorted(maps.Keys(b)) {
+		sum += b[occasion] * other[occasion]
 	}
 	return sum
 }
 
-func burdens(fleet *topology.Topology) map[string]burden {
-	bySite := map[string]burden{}
+// worths gives each site's share of the records, where the mean is one.
+func worths(fleet *topology.Topology) map[string]float64 {
+	bySite, total := map[string]float64{}, 0.0
 	for site := range fleet.Sites() {
-		bySite[site.Name] = burden{calm: siteCost + costPerWeight*max(int(site.Weight), 1)}
+		bySite[site.Name] = float64(max(site.Weight, 1))
+		total += bySite[site.Name]
+	}
+	for site := range bySite {
+		bySite[site] *= float64(len(bySite)) / total
+	}
+	return bySite
+}
+
+func burdens(fleet *topology.Topology) map[string]burden {
+	worth, calm, roles, bySite := worths(fleet), map[string]float64{}, map[string]float64{}, map[string]burden{}
+	for site, share := range worth {
+		calm[site], bySite[site] = siteCost+ownerCost*share, burden{}
 	}
 	for _, region := range fleet.Regions {
 		for _, site := range placement.RolesOf(fleet, region.Name).All() {
-			bySite[site][calm] += roleCost
+			roles[site] += roleCost
 		}
 	}
+	// losses has, for each region, the occasions at which it takes a burst.
+	losses := map[string]map[string]bool{}
 	for _, group := range placement.Genesis(fleet) {
-		burst := successorCost
+		size, burst := 0.0, float64(successorCost)
+		for _, home := range group.Homes {
+			size += worth[home]
+		}
 		for rank, voter := range group.Voters {
-			b := bySite[voter]
-			b["group "+group.ID.String()] = sameGroupCost
-			switch {
-			case !group.ID.IsCell():
-			case rank == 0:
-				b[calm] += leaderCost
-			case fleet.RegionOf(voter) == group.Region:
-				b[calm] += followerCost
-			default:
-				b[calm] += followerCost
-				b["loss of "+group.Region] += burst
+			bySite[voter]["group "+group.ID.String()] = sameGroupCost
+			if calm[voter] += size * followerCost; rank == 0 {
+				calm[voter] += size * (leaderCost - followerCost)
+			}
+			if region, loss := fleet.RegionOf(voter), "loss of "+group.Region; region != group.Region && size > 0 {
+				if losses[region] == nil {
+					losses[region] = map[string]bool{}
+				}
+				losses[region][loss] = true
+				bySite[voter][loss] += size * burst
 				burst = survivorCost
 			}
+		}
+	}
+	for site, b := range bySite {
+		b["calm"] = calm[site] + roles[site]
+		for loss := range losses[fleet.RegionOf(site)] {
+			b[loss] = b["calm"] + cmp.Or(b[loss]+roles[site], heirCost)
 		}
 	}
 	return bySite
@@ -74,7 +97,7 @@ type seat struct {
 // they would not in a real fleet, so each goes, the busiest first, where it is least in the way.
 func deal(fleet *topology.Topology, machines [][]string) map[string]seat {
 	bySite, seats := burdens(fleet), map[string]seat{}
-	size := func(site topology.Site) int { return bySite[site.Name].overlap(bySite[site.Name]) }
+	size := func(site topology.Site) float64 { return bySite[site.Name].overlap(bySite[site.Name]) }
 	for r, region := range fleet.Regions {
 		loads, counts := map[string]burden{}, map[string]int{}
 		for _, host := range machines[r] {
@@ -82,7 +105,11 @@ func deal(fleet *topology.Topology, machines [][]string) map[string]seat {
 		}
 		for _, site := range slices.SortedStableFunc(slices.Values(region.Sites), func(a, b topology.Site) int { return cmp.Compare(size(b), size(a)) }) {
 			own := bySite[site.Name]
-			host := slices.MinFunc(machines[r], func(a, b string) int { return cmp.Compare(own.overlap(loads[a]), own.overlap(loads[b])) })
+			crowding := map[string]float64{}
+			for host, load := range loads {
+				crowding[host] = own.overlap(load)
+			}
+			host := slices.MinFunc(machines[r], func(a, b string) int { return cmp.Compare(crowding[a], crowding[b]) })
 			seats[site.Name] = seat{host, counts[host]}
 			counts[host]++
 			for occasion, cost := range own {

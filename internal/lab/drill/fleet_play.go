@@ -16,7 +16,7 @@ import (
 )
 
 // From the fault on, a machine is read this often, and for this long at most.
-const readingPeriod, readFor = 200 * time.Millisecond, 30 * time.Second
+const readingPeriod, readFor = 400 * time.Millisecond, 30 * time.Second
 
 func sleepUntil(ctx context.Context, t history.Time) bool {
 	return sleep.For(ctx, time.Until(t.Instant()))
