@@ -97,6 +97,11 @@ func (s *Session) takeLot(a *attachment) {
 			askers[c.id] = c
 		}
 	}
+	unwanted := func(grant *kestrelv1.Grant) bool { return s.isNew(grant) && !s.wants(grant, askers[grant.RequestId]) }
+	if slices.ContainsFunc(lot, unwanted) {
+		s.refuseLot(a, lot, askers)
+		return
+	}
 	var answers []*kestrelv1.Grant
 	for _, grant := range lot {
 		if c := askers[grant.RequestId]; c != nil && c.key == grant.Key {
@@ -110,6 +115,23 @@ func (s *Session) takeLot(a *attachment) {
 	}
 	if len(answers) == 0 {
 		s.markWhole(told)
+	}
+}
+
+// refuseLot gives back all that is new in a lot, since the controller could have only part of it.
+func (s *Session) refuseLot(a *attachment, lot []*kestrelv1.Grant, askers map[uint64]*claim) {
+	for _, c := range askers {
+		c.restart()
+	}
+	for _, grant := range lot {
+		if !s.isNew(grant) {
+			s.take(a, grant, nil)
+			continue
+		}
+		if l := s.leases[grant.Key]; l != nil {
+			l.drop()
+		}
+		s.discard(grant.Key, Fence(grant.Fence))
 	}
 }
 

@@ -58,6 +58,15 @@ func TestABundleIsNotBelievedAfterItsRequestWasWithdrawn(t *testing.T) {
 	})
 }
 
+func TestNoPartOfABundleIsTakenWithoutTheRest(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		const withdrawnRequest = 99
+		s.a.push(at(1, 10, 2), bundled("home/1", 7, 0, true), bundled("home/2", 8, withdrawnRequest, false))
+		s.holds(s.a.next().GetRelease().GetFence()+s.a.next().GetRelease().GetFence() == 7+8, "a grant was kept")
+		s.told()
+	})
+}
+
 func TestAHandoffWaitsForTheWritesOfTheWholeBundle(t *testing.T) {
 	playAlone(t, func(s *scene) {
 		pair := s.inheritPair()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/shared/limits"
 )
 
 // applyEvents applies the next part of one cell's stream, unless it skips or repeats something.
@@ -21,6 +22,10 @@ func (s *Session) applyEvents(response *kestrelv1.EventsResponse) (inOrder bool)
 		s.takeLot(a)
 	}
 	for _, event := range response.Events {
+		if event.Kind == kestrelv1.SessionEvent_MOVING && len(a.lot) > 0 && limits.HomeOf(a.lot[0].Key) == event.Home {
+			// The rest has left this stream. The home's next cell repeats it all.
+			a.lot = nil
+		}
 		if event.Kind != kestrelv1.SessionEvent_GRANTED {
 			s.takeLot(a)
 		}
@@ -66,16 +71,12 @@ func (s *Session) take(a *attachment, grant *kestrelv1.Grant, asker *claim) {
 		l.drop()
 	}
 
-	c := s.claims[grant.GetKey()]
-	asked := asker != nil && !asker.concluded
-	// An unknown lease that comes as recalled or repeated may be one that was just released or lost,
-	// so it must never be believed.
-	pushed := grant.GetRequestId() == 0 && !grant.GetRecalled() && !grant.GetRepeated()
-	if s.closing || !asked && (!pushed || c.shuns()) || fence <= s.discarded[grant.GetKey()] {
+	c, asked := s.claims[grant.GetKey()], asker != nil
+	if !s.wants(grant, asker) {
 		s.discard(grant.GetKey(), fence)
 		return
 	}
-	l := &Lease{session: s, key: strings.Clone(grant.Key), bundle: strings.Clone(grant.Bundle), fence: fence, pushed: pushed, value: slices.Clip(grant.Value), version: grant.Version}
+	l := &Lease{session: s, key: strings.Clone(grant.Key), bundle: strings.Clone(grant.Bundle), fence: fence, pushed: !asked, value: slices.Clip(grant.Value), version: grant.Version}
 	s.leases[l.key] = l
 	l.enterBundle()
 	if asked {
@@ -90,6 +91,24 @@ func (s *Session) take(a *attachment, grant *kestrelv1.Grant, asker *claim) {
 	if grant.Recalled {
 		l.recall()
 	}
+}
+
+func (s *Session) isNew(grant *kestrelv1.Grant) bool {
+	l := s.leases[grant.GetKey()]
+	return l == nil || l.fence < Fence(grant.GetFence())
+}
+
+// wants reports whether a new grant may become a lease.
+func (s *Session) wants(grant *kestrelv1.Grant, asker *claim) bool {
+	switch {
+	case s.closing || Fence(grant.GetFence()) <= s.discarded[grant.GetKey()]:
+		return false
+	case asker != nil:
+		return !asker.concluded
+	}
+	// An unknown lease that comes as recalled or repeated may be one that was just released or lost,
+	// so it must never be believed.
+	return grant.GetRequestId() == 0 && !grant.GetRecalled() && !grant.GetRepeated() && !s.claims[grant.GetKey()].shuns()
 }
 
 func (s *Session) revoked(key string, fence Fence) {

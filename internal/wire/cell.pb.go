@@ -3429,7 +3429,9 @@ type SavedRecord struct {
 	// The size of the value. Absent from the records that 0.3.0 saved.
 	ValueBytes *uint32 `protobuf:"varint,23,opt,name=value_bytes,json=valueBytes,proto3,oneof" json:"value_bytes,omitempty"`
 	// The episode in which the record left its last owner, until it has another.
-	Episode       uint64 `protobuf:"varint,25,opt,name=episode,proto3" json:"episode,omitempty"`
+	Episode uint64 `protobuf:"varint,25,opt,name=episode,proto3" json:"episode,omitempty"`
+	// The lease began in one step with others of its bundle.
+	Together      bool `protobuf:"varint,26,opt,name=together,proto3" json:"together,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3637,6 +3639,13 @@ func (x *SavedRecord) GetEpisode() uint64 {
 		return x.Episode
 	}
 	return 0
+}
+
+func (x *SavedRecord) GetTogether() bool {
+	if x != nil {
+		return x.Together
+	}
+	return false
 }
 
 type SavedSession struct {
@@ -4694,7 +4703,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"attachment\x12\x16\n" +
 	"\x06bundle\x18\x06 \x01(\tR\x06bundle\x12\x1a\n" +
 	"\bexisting\x18\a \x01(\bR\bexisting\x12\x16\n" +
-	"\x06recall\x18\b \x01(\bR\x06recall\"\xdc\x05\n" +
+	"\x06recall\x18\b \x01(\bR\x06recall\"\xf8\x05\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -4725,7 +4734,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06handed\x18\x18 \x01(\bR\x06handed\x12$\n" +
 	"\vvalue_bytes\x18\x17 \x01(\rH\x00R\n" +
 	"valueBytes\x88\x01\x01\x12\x18\n" +
-	"\aepisode\x18\x19 \x01(\x04R\aepisodeB\x0e\n" +
+	"\aepisode\x18\x19 \x01(\x04R\aepisode\x12\x1a\n" +
+	"\btogether\x18\x1a \x01(\bR\btogetherB\x0e\n" +
 	"\f_value_bytes\"\xfc\x03\n" +
 	"\fSavedSession\x128\n" +
 	"\n" +

@@ -103,6 +103,7 @@ func (s *State) createWhole(h *home, acquire *wire.Acquire, to claim, result *wi
 		s.setBundle(r, acquire.Bundle)
 		s.grant(r, to, how)
 		s.put(r, m.Value)
+		r.together = how == passed
 		if how == acquired {
 			result.Grant = &wire.Grant{Fence: uint64(r.fence)}
 		}
@@ -175,40 +176,53 @@ func (s *State) cancel(id SessionID, h *home, cancel *wire.Cancel) *wire.Result 
 		return &wire.Result{}
 	}
 	s.dequeue(r, func(w waiter) bool { return w.claim == cancelled })
-	if !s.legacy() {
-		for _, mate := range slices.Clone(r.mates()) {
-			s.undo(mate, id, cancel.Acquire)
+	if s.legacy() {
+		if r.owner == cancelled {
+			s.vacate(r, true)
 		}
-	} else if r.owner == cancelled {
-		s.vacate(r, true)
+		return &wire.Result{}
+	}
+	granted := matching(slices.Clone(r.mates()), func(mate *record) bool { return s.undo(mate, id, cancel.Acquire) })
+	if len(granted) > 0 {
+		if granted[0].together {
+			// The rest of the lot may have come without an acquire, or in answer to another.
+			for _, mate := range s.heldLot(granted[0]) {
+				if !slices.Contains(granted, mate) {
+					s.recallOne(mate, succession{})
+				}
+			}
+		}
+		s.giveUp(granted)
 	}
 	return &wire.Result{}
 }
 
 // undo takes back what an acquire did to a record, even if its lease has ended since. Its caller
-// was told that it failed, so neither failback nor the pool may bring the record to it.
-func (s *State) undo(r *record, caller SessionID, acquire uint64) {
+// was told that it failed, so neither failback nor the pool may bring the record to it. The result
+// says that the acquire's own lease has yet to be ended.
+func (s *State) undo(r *record, caller SessionID, acquire uint64) (granted bool) {
 	if r.originAcquire() != acquire || r.owner.acquire == acquire && r.owner.id != caller {
-		return
+		return false
 	}
-	s.settle(r)
-	if r.originAcquire() != acquire {
-		return
+	if s.settle(r); r.originAcquire() != acquire {
+		return false
 	}
-	granted, returned, toPool := r.owner.acquire == acquire, r.held() && r.owner.id == caller, !r.provisional
+	granted = r.owner.acquire == acquire
+	returned, free := r.held() && r.owner.id == caller, r.provisional
 	s.reindex(r, func() {
 		if r.origin, r.acquired, r.provisional = "", 0, false; r.next.to == caller {
 			r.next = succession{}
 		}
-		if returned && !toPool {
+		if returned && free {
 			r.pool = ""
 		}
 	})
 	switch {
-	case granted || r.orphan && !toPool:
-		s.vacate(r, toPool)
-	case returned:
+	case r.orphan && free:
+		s.vacate(r, false)
+	case returned && !granted:
 		// The grant may be on its way, and a client does not take up one that comes recalled.
 		s.recall(r, succession{})
 	}
+	return granted
 }

@@ -119,6 +119,14 @@ func (s *State) gather(mates []*record, from SessionID) bool {
 	return true
 }
 
+// arrived follows the grants of a lot.
+func (s *State) arrived(lot []*record) {
+	for _, r := range lot {
+		r.together = len(lot) > 1 && r.held() && !s.legacy()
+		s.heedRequests(r)
+	}
+}
+
 // regather is called with the function that ends a lease by itself, for which others may have waited.
 func (s *State) regather(r *record, end func()) {
 	if !r.recalled || r.bundle == "" || r.owner.session == nil {

@@ -199,6 +199,27 @@ func TestRequests(t *testing.T) {
 	require.Equal(t, 3, c.Orphans("pool"))
 }
 
+func TestALotThatIsGivenBackPiecemealStaysWhole(t *testing.T) {
+	for name, giveBack := range map[string]func(*testCell, *wire.Operation){
+		"released":  func(c *testCell, _ *wire.Operation) { c.letGo("h/2") },
+		"cancelled": func(c *testCell, queued *wire.Operation) { c.ok(cancel(2, "h/2", queued.Id)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, queued := chainCell(t), acquire(2, "h/2")
+			c.all(queued, standBy(3, 3), standBy(4, 3))
+			c.ok(release(1, &wire.Release{Key: "h/1", Fence: 1, To: "c", BundleFences: []uint64{2, 3}}))
+			c.restart()
+			giveBack(c, queued)
+			for _, key := range []string{"h/1", "h/3"} {
+				c.command(&wire.Command{Deal: deal(3)})
+				c.letGo(key)
+			}
+			c.command(&wire.Command{Deal: deal(4)})
+			c.chainIsAt("e@site")
+		})
+	}
+}
+
 func TestTenantsWithTheSameNamesDoNotBlockEachOther(t *testing.T) {
 	c := newCell(t)
 	for i := range limits.BundleRecords {

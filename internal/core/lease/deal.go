@@ -112,6 +112,7 @@ func (d *dealer) give(lot []*record, keeper *session) bool {
 	for _, r := range lot {
 		d.grant(r, claim{session: to}, inherited)
 	}
+	d.arrived(lot)
 	d.runLeft -= len(lot)
 	return true
 }

@@ -61,7 +61,7 @@ func TestEntriesOfAnOldReleaseKeepTheirMeaning(t *testing.T) {
 		// A replica that saved these entries before its upgrade has none of what later formats keep.
 		for _, r := range c.records {
 			require.Zero(t, r.acquired+uint64(r.lastOwner), r.key)
-			require.False(t, r.provisional || r.gathering || r.next.handed || r.next.inherits, r.key)
+			require.False(t, r.provisional || r.gathering || r.together || r.next.handed || r.next.inherits, r.key)
 		}
 	}
 }

@@ -41,6 +41,8 @@ type record struct {
 	quiet, repeated, inherited, recalled, orphan bool
 	// gathering says that the record has been released, and waits for the rest of its bundle.
 	gathering bool
+	// together says that the lease began in one step with others of its bundle.
+	together bool
 	// provisional says that the record is in a pool only because of its last acquire.
 	provisional bool
 
@@ -247,7 +249,7 @@ func (s *State) disown(r *record) {
 			r.lastOwner = r.owner.id
 		}
 	}
-	r.owner, r.recalled, r.inherited = claim{}, false, false
+	r.owner, r.recalled, r.inherited, r.together = claim{}, false, false, false
 }
 
 // vacate ends the lease. The record goes to the first in the queue, or else waits for an heir if

@@ -47,6 +47,10 @@ func (s *State) release(operation *wire.Operation, release *wire.Release) *wire.
 			s.unsaved.record(mate)
 		}
 	}
+	if release.ToPool && r.together && r.sequence == 0 {
+		// A client gives back the grants that it cannot use one by one.
+		s.recall(r, succession{})
+	}
 	if release.To == "" && !r.recalled && len(release.BundleFences) == 0 {
 		s.vacate(r, release.ToPool)
 	} else {
@@ -109,9 +113,7 @@ func (s *State) passOn(lot []*record) {
 			s.pass(r, claim{session: successor})
 		}
 	}
-	for _, r := range lot {
-		s.heedRequests(r)
-	}
+	s.arrived(lot)
 }
 
 // grantLot answers one acquire with a bundle, less what others were queued for or it may not hold.
@@ -123,9 +125,7 @@ func (s *State) grantLot(lot []*record, to claim) {
 			s.vacate(r, true)
 		}
 	}
-	for _, r := range lot {
-		s.heedRequests(r)
-	}
+	s.arrived(lot)
 }
 
 func (s *State) revoke(operation *wire.Operation, revoke *wire.Revoke) *wire.Result {

@@ -80,7 +80,11 @@ func (s *session) join(ctx context.Context, cells []group.ID) {
 		}
 	}
 	s.unlock()
-	ctx, cancel := context.WithTimeout(ctx, joinPatience)
+	patience := joinPatience
+	if deadline, set := ctx.Deadline(); set {
+		patience = min(patience, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for range cells {
 		select {
