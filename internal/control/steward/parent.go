@@ -73,7 +73,7 @@ func (p *parent) round(ctx context.Context) error {
 		return err
 	}
 	leaders := map[group.ID]*wire.ReplicaStatus{}
-	for _, sighting := range p.Prober.InspectAll(ctx, own.Quorums) {
+	for _, sighting := range p.Prober.InspectAll(ctx, p.likeliestFirst(own.Quorums)) {
 		if status := sighting.Status; status.GetLeading() {
 			leaders[group.ID(status.Group)] = status
 		}
@@ -113,6 +113,21 @@ func (p *parent) round(ctx context.Context) error {
 		p.instruct(ctx, own, leaders)
 	}
 	return nil
+}
+
+// likeliestFirst has the prober begin with each cell's successor if the region quorum is itself led
+// from abroad. The region is then likely lost, and its cells' bursts leave no time for a handshake with every voter.
+func (p *parent) likeliestFirst(quorums []*wire.Quorum) []*wire.Quorum {
+	fleet, home := p.Topology(), directory.Region(p.Maps.Atlas().Root(), p.id).GetName()
+	if home == "" || home == fleet.RegionOf(p.Site) {
+		return quorums
+	}
+	reordered := make([]*wire.Quorum, len(quorums))
+	for i, quorum := range quorums {
+		abroad := slices.DeleteFunc(slices.Clone(quorum.Wish), func(site string) bool { return fleet.RegionOf(site) == home })
+		reordered[i] = &wire.Quorum{Group: quorum.Group, Wish: append(abroad, quorum.Wish...), Voters: quorum.Voters}
+	}
+	return reordered
 }
 
 // readStats refreshes the cells' statistics when they are due, and lets the balancer see them.

@@ -114,6 +114,7 @@ func (g *Server) Run(ctx context.Context) error {
 	surveying.Go(func() { g.surveyor.run(ctx) })
 	defer surveying.Wait()
 	var kept []string
+	var paths renewalPaths
 	for {
 		var again <-chan time.Time
 		now, sessions := time.Now(), g.allSessions()
@@ -127,6 +128,7 @@ func (g *Server) Run(ctx context.Context) error {
 		}
 		g.report(sessions, now)
 		kept = g.keepConnections(sessions, kept)
+		paths.keep(g.config)
 		g.config.Caller.KeepDoors(len(sessions) > 0)
 		select {
 		case <-ctx.Done():
