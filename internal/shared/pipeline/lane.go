@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 const (
 	// firstCredit is what an idle lane may send at once, so that an heir's first writes wait for no answer.
 	firstCredit = 8 << 20
+	// standingWait is the longest that a write waits in a lane that is overloaded.
+	standingWait = 2 * time.Second
 	// Past maxIdleLanes, a lane is forgotten as soon as it is idle.
 	maxIdleLanes = 1024
 )
@@ -23,6 +26,9 @@ type lane[T any] struct {
 	waitingWeight int
 	listed        bool
 	restUntil     time.Time
+	// standing is what waited when the oldest had first waited for standingWait, or zero.
+	standing   int
+	overloaded bool
 	// weight is that of the operations in flight.
 	weight, credit int
 	// messages runs from the oldest that is unanswered, whose number is oldest. Open counts the unanswered.
@@ -75,7 +81,9 @@ func (p *Pipeline[T]) list(l *lane[T]) {
 
 // unlist reports whether the lane should leave the list of those in which operations wait.
 func (l *lane[T]) unlist() bool {
-	l.listed = len(l.waiting) > 0
+	if l.listed = len(l.waiting) > 0; !l.listed {
+		l.standing, l.overloaded = 0, false
+	}
 	return !l.listed
 }
 
@@ -96,6 +104,27 @@ func (l *lane[T]) drop(gone func(*Operation[T]) bool) {
 		l.waitingWeight -= o.weight()
 		return true
 	})
+}
+
+// judge takes a lane for overloaded, until it is empty, once a backlog that has stood goes on growing.
+// The backlog of one large burst shrinks, and that of callers who wait for their answers is level.
+func (l *lane[T]) judge(now time.Time, overflowed bool) {
+	if now.Sub(l.waiting[0].submittedAt) <= standingWait {
+		l.standing = 0
+		return
+	}
+	l.standing = cmp.Or(l.standing, l.waitingWeight)
+	l.overloaded = l.overloaded || l.waitingWeight > l.standing+firstCredit || overflowed && l.waitingWeight > l.credit
+}
+
+// sheds reports whether the oldest waiting operation should be refused. An overloaded lane keeps its
+// backlog short, so that the overload ends with its cause. It spares a lease's first write.
+func (l *lane[T]) sheds(o *Operation[T], now time.Time) bool {
+	if len(o.Places) == 0 {
+		return false
+	}
+	return l.overloaded && o.Places[0].Sequence > 1 && now.Sub(o.submittedAt) > standingWait ||
+		l.waitingWeight > l.credit && limits.Hopeless(o.submittedAt, o.Deadline, now)
 }
 
 // dueAt is when the lane's operations should leave, if it has credit for them.

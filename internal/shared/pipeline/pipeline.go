@@ -84,11 +84,15 @@ type Pipeline[T any] struct {
 	credited Link
 
 	unfinished, unfinishedBytes int
+	// overflowed says that a write has found the pipeline full since the last call of Shed.
+	overflowed bool
 }
 
 // Full reports whether a write of some size should be refused at once.
 func (p *Pipeline[T]) Full(bytes int) bool {
-	return p.unfinished >= maxUnfinished || p.unfinishedBytes+bytes > maxUnfinishedBytes
+	full := p.unfinished >= maxUnfinished || p.unfinishedBytes+bytes > maxUnfinishedBytes
+	p.overflowed = p.overflowed || full
+	return full
 }
 
 // Waiting reports whether any operation has yet to be sent.
@@ -111,15 +115,13 @@ func (p *Pipeline[T]) Submit(o *Operation[T], now time.Time) {
 // them, and then Take at the same time.
 func (p *Pipeline[T]) Shed(now time.Time) (shed []*Operation[T]) {
 	for _, l := range p.ready {
-		for ; l.weight < l.credit && l.waitingWeight > l.credit; l.pop() {
-			if o := l.waiting[0]; o.ended {
-				continue
-			} else if len(o.Places) == 0 || !limits.Hopeless(o.submittedAt, o.Deadline, now) {
-				break
+		for l.judge(now, p.overflowed); len(l.waiting) > 0 && (l.waiting[0].ended || l.sheds(l.waiting[0], now)); l.pop() {
+			if !l.waiting[0].ended {
+				shed = append(shed, l.waiting[0])
 			}
-			shed = append(shed, l.waiting[0])
 		}
 	}
+	p.overflowed = false
 	p.ready = slices.DeleteFunc(p.ready, (*lane[T]).unlist)
 	return shed
 }

@@ -138,3 +138,38 @@ func TestABacklogShedsWhatItWouldSendTooLate(t *testing.T) {
 	require.Len(t, fresh, 4)
 	require.Zero(t, fresh[0].after)
 }
+
+// serve saves ten writes a second for a time, offering some more in each step, and returns how many were shed.
+func (s *session) serve(period time.Duration, offered int) (shed int, longestWait time.Duration) {
+	for until := s.now.Add(period); s.now.Before(until); {
+		s.write("east", offered, mebibyte)
+		for _, o := range s.Shed(s.now) {
+			s.End(o, pipeline.Unanswered)
+			shed++
+		}
+		sent, _ := s.send()
+		s.now = s.now.Add(time.Duration(max(len(sent), 1)) * 100 * time.Millisecond)
+		for _, a := range sent {
+			longestWait = max(longestWait, limits.RequestTimeout-a.Deadline.Sub(s.now))
+			s.answer(a, pipeline.Decided, 1<<20)
+		}
+	}
+	return shed, longestWait
+}
+
+func TestOnlyABacklogThatGoesOnGrowingIsCutShort(t *testing.T) {
+	for name, offered := range map[string]int{"one burst": 0, "callers that wait": 1} {
+		s := newSession()
+		s.write("east", 70, mebibyte)
+		shed, _ := s.serve(20*time.Second, offered)
+		require.Zero(t, shed, name)
+	}
+	s := newSession()
+	s.write("east", 10, mebibyte)
+	s.serve(10*time.Second, 5)
+	shed, longestWait := s.serve(10*time.Second, 5)
+	require.Equal(t, 400, shed)
+	require.Less(t, longestWait, 3*time.Second)
+	s.serve(3*time.Second, 0)
+	require.False(t, s.Waiting())
+}
