@@ -35,6 +35,8 @@ type Cell struct {
 	clearAt time.Duration
 	// shifted is the last change of the voters that the timers have been restarted for.
 	shifted uint64
+	// committingAt is when the cell was last seen to have a working leader.
+	committingAt time.Duration
 	// reportedTo is the leader that last got this voter's report.
 	reportedTo       string
 	scanAt, repeatAt time.Duration

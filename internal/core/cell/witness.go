@@ -5,6 +5,7 @@ import (
 
 	"example.com/kestrel/internal/core/lease"
 	"example.com/kestrel/internal/core/liveness"
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -71,7 +72,9 @@ func (c *Cell) brief() {
 		c.shifted = shifted
 		w.voter.Restart()
 	}
-	if c.Leader() == "" {
+	if c.Commits() {
+		c.committingAt = c.now
+	} else if c.now-c.committingAt > replica.HeardFor {
 		w.voter.Leaderless()
 	}
 }

@@ -62,8 +62,8 @@ const (
 	// No site can get a write through while its cell has no leader. So a session that is still heard
 	// is reported only once there has been one for this long.
 	settleFor = 3 * time.Second
-	// A session gets this much longer to be heard after a voter starts, and after its first leases
-	// arrive from another cell, because its controller must first find the way here.
+	// A session gets this much longer to be heard for the first time, and after its first leases arrive
+	// from another cell, because its renewals must first find the way here, through new connections.
 	grace = 3 * time.Second
 	// A longer gap between two looks at the clock was a pause, and counts as only this much silence.
 	maxStep = 300 * time.Millisecond

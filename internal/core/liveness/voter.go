@@ -78,7 +78,7 @@ func (v *Voter) SetTime(now time.Duration, inTouch bool) time.Duration {
 // Overdue tells the voter that it was woken so much later than it had asked to be.
 func (v *Voter) Overdue(by time.Duration) { v.lateness.add(by) }
 
-// Leaderless tells the voter that its cell has no leader now.
+// Leaderless tells the voter that its cell has no leader that can commit.
 func (v *Voter) Leaderless() { v.leaderlessAt = v.now }
 
 // Restart gives every session a full TTL again. Acknowledgements made under one set of voters are
@@ -121,9 +121,8 @@ func (v *Voter) update(session lease.Session) *timer {
 	if t == nil || t.Attachment != session.Attachment {
 		t = &timer{deadline: longAgo, namedAt: v.clock, provenAt: v.clock + firstTrust, heardAt: v.now, distrustedAt: longAgo}
 		t.TTL, v.timers[session.ID] = session.TTL, t
-		if v.allow(t, 0); session.Attachment <= v.known {
+		if v.allow(t, grace); session.Attachment <= v.known {
 			t.heardAt = longAgo
-			v.allow(t, grace)
 		}
 	}
 	if t.AdoptedAt != session.AdoptedAt {

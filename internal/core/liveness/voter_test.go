@@ -88,7 +88,7 @@ func TestWhatCountsAsSilence(t *testing.T) {
 		"a pause":             {func(v *testVoter) { v.SetTime(v.now+time.Hour, true) }, ttl - time.Second - maxStep},
 		"losing touch":        {func(v *testVoter) { v.pass(time.Minute, false) }, ttl - time.Second + lag},
 		"new voters":          {func(v *testVoter) { v.Restart() }, ttl},
-		"a new attachment":    {func(v *testVoter) { v.session.Attachment++ }, ttl},
+		"a new attachment":    {func(v *testVoter) { v.session.Attachment++ }, ttl + grace},
 		"a home arriving":     {func(v *testVoter) { v.session.AdoptedAt, v.session.ArrivedAt = 9, 9 }, ttl + grace},
 		"a further home":      {func(v *testVoter) { v.session.AdoptedAt = 9 }, ttl},
 	} {
@@ -232,12 +232,12 @@ func TestUnprovenRenewalsKeepASessionOnlySoLong(t *testing.T) {
 		v.session.TTL, v.session.Attachment = ttl, 6
 		sequence := uint64(1)
 		v.sync()
-		v.pass(firstTrust, true)
+		v.pass(grace, true)
 		for v.acknowledges(sequence); !v.reports(); v.vouches(sequence, true) {
 			v.pass(100*time.Millisecond, true)
 			sequence++
 		}
-		require.InDelta(t, kept, v.now-firstTrust, float64(100*time.Millisecond), "TTL %v", ttl)
+		require.InDelta(t, kept, v.now-grace, float64(100*time.Millisecond), "TTL %v", ttl)
 	}
 }
 

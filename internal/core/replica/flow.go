@@ -18,6 +18,14 @@ type flow struct {
 
 func (r *Replica) clogged(p *peer) bool { return p.watched && r.now-p.provenAt > cloggedAfter }
 
+// Commits reports whether the group has a leader that, as far as this replica knows, can commit.
+func (r *Replica) Commits() bool {
+	if p := r.peer(r.Leader()); p != nil {
+		return !p.pulse.Stalling
+	}
+	return r.Leading() && r.now-r.steering.flowedAt < stallingAfter
+}
+
 // flowedAt is the last time at which the connections to a majority are known to have worked, unless that
 // is before another.
 func (r *Replica) flowedAt(at time.Duration) time.Duration {
@@ -75,7 +83,7 @@ func (r *Replica) noteClogs() {
 	for _, p := range r.peers {
 		if !r.clogged(p) {
 			p.clogLogged = false
-		} else if !p.clogLogged && r.hears(p) && p.pulse.HearsYou && r.now-p.soundSince > cloggedAfter {
+		} else if !p.clogLogged && r.now-p.heardAt < TickPeriod && p.pulse.HearsYou && r.now-p.soundSince > cloggedAfter {
 			p.clogLogged = true
 			r.Logger.Warn("datagrams pass but TCP does not, or only late; check firewalls and the path's MTU", "peer", p.site)
 		}

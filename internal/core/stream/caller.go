@@ -40,9 +40,6 @@ type Surroundings interface {
 	Neighbours() []string
 	// Resolve asks the directory for a home, and later leads to a call of [Caller.Resolved].
 	Resolve(home string, known bool)
-	// Served says that a group's leader has just been heard, directly or through a proxy, and how long
-	// ago it last knew that it could commit.
-	Served(id group.ID, ago time.Duration)
 }
 
 // Config is everything that a Caller is given.
@@ -204,7 +201,7 @@ func (c *Caller) take(g *groupState, site, via string, reply *wire.Reply) {
 		return
 	}
 	if reply.Leader == site {
-		c.Surroundings.Served(g.id, time.Duration(reply.StalledMs)*time.Millisecond)
+		g.servedAt = c.now.Add(-time.Duration(reply.StalledMs) * time.Millisecond)
 	}
 	news := c.observe(g, site, via, reply, a)
 	switch {

@@ -70,6 +70,9 @@ func (s *stream) expireBy(deadline time.Time) {
 // pump does what is due for a cell's stream, and sends all that has credit.
 func (c *Caller) pump(g *groupState) {
 	s := &g.stream
+	if len(s.frames)+g.queue.weight > 0 {
+		g.wait(c.now)
+	}
 	if len(s.frames) > 0 {
 		c.watch(g)
 	}
@@ -292,7 +295,7 @@ func (s *stream) refusedLate(reply *wire.Reply) { s.former = refuseFrom(s.former
 // acknowledged takes the leader's answer to a frame or to an inquiry.
 func (c *Caller) acknowledged(g *groupState, reply *wire.Reply) {
 	s := &g.stream
-	s.heardAt, s.term = c.now, max(s.term, reply.Term)
+	s.heardAt, s.term, g.waitingSince = c.now, max(s.term, reply.Term), time.Time{}
 	i := slices.IndexFunc(s.frames, func(f *frame) bool { return f.sequence == reply.Sequence })
 	// A busy site may have answered without asking its replica, and then says nothing of other frames.
 	missing := reply.Outcome != wire.Reply_BUSY && reply.Taken < max(reply.Progress, reply.Sequence)

@@ -29,6 +29,8 @@ const (
 	earlyFor = 3 * time.Second
 	// maxMovePause is the longest pause between two looks for a home that is moving.
 	maxMovePause = 200 * time.Millisecond
+	// idleAfter is how long a stream must have had no work for its wait for an answer to be over.
+	idleAfter = maxPingPause + pingPeriod
 	// freshFor is how long a reply's leader and log index are relied on, and an idle stream is kept.
 	freshFor = 5 * time.Second
 	// farFor is how long a stream or a subscription stays on a longer way before it looks for the best.

@@ -52,6 +52,7 @@ func (v *voter) way() string { return cmp.Or(v.via, v.door) }
 
 // groupState is the caller's view of one group, and what waits for it.
 type groupState struct {
+	service
 	held   deque.Deque[heldReply]
 	id     group.ID
 	known  Members

@@ -125,6 +125,3 @@ func (r *router) Resolve(home string, _ bool) {
 		r.with(func() { r.core.Resolved(home, nil) })
 	})
 }
-
-// Served implements stream.Surroundings.
-func (r *router) Served(group.ID, time.Duration) {}

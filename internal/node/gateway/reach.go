@@ -3,12 +3,12 @@ package gateway
 import (
 	"cmp"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"time"
 
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/node/route"
 )
 
 const (
@@ -20,84 +20,82 @@ const (
 	cutAfter      = 3900 * time.Millisecond
 	// Past hopelessAfter, asking once in each upkeep will do.
 	hopelessAfter = 15 * time.Second
-	// unheardAfter is how long renewals may go unanswered before the log says so.
-	unheardAfter = 5 * time.Second
+	// The log tells of a way that has been cut, or of renewals that have gone unanswered, for this long.
+	logAfter = 2 * time.Second
 )
 
 // reach finds out whether the node can get writes through to its sessions' cells, which their renewals
 // do not show. Paths fail for a site or a region, so one leader of each region answers for all of them.
 type reach struct {
-	// since is when the node came to need each region, and cut holds the cells that it has given up on.
-	since map[string]time.Time
-	cut   map[group.ID]bool
-	// deaf is whether the log last said that datagrams do not pass.
-	deaf bool
+	// cutAt holds when each cell that is cut became so.
+	cutAt    map[group.ID]time.Time
+	lookedAt time.Time
+	// These say what the log has been told.
+	toldCut, toldDeaf bool
 }
 
 // watchReach probes, tells the renewer, and returns how soon it should run again at the latest.
 func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Duration) {
-	r, caller, again := &g.reach, g.config.Caller, upkeepPeriod
-	since, cut := map[string]time.Time{}, map[group.ID]bool{}
-	for region, cells := range g.cellsByLeader(sessions) {
-		if since[region] = r.since[region]; since[region].IsZero() {
-			since[region] = now
-		}
-		best := slices.MaxFunc(cells, func(a, b group.ID) int { return caller.ServedAt(a).Compare(caller.ServedAt(b)) })
-		silence := min(now.Sub(since[region]), now.Sub(caller.ServedAt(best)))
-		switch {
-		case silence > worriedAfter+upkeepPeriod/2:
-			for _, cell := range cells {
-				if caller.Probe(cell); silence > cutAfter {
-					cut[cell] = true
-				}
+	r, again := &g.reach, upkeepPeriod
+	// A node that has not run has not asked, and cannot blame the way.
+	late := !r.lookedAt.IsZero() && now.Sub(r.lookedAt) > upkeepPeriod*3/2
+	cutAt, cut := map[group.ID]time.Time{}, map[group.ID]bool{}
+	for _, ways := range g.waysByRegion(sessions) {
+		best := slices.MaxFunc(ways, func(a, b route.Way) int { return a.ServedAt.Compare(b.ServedAt) })
+		silence := now.Sub(best.ServedAt)
+		for _, way := range ways {
+			if silence > cutAfter || silence > probeAfter && way.Group == best.Group {
+				g.config.Caller.Probe(way.Group)
 			}
-		case silence > probeAfter:
-			caller.Probe(best)
-		}
-		if silence > worriedAfter && silence < hopelessAfter {
-			again = worriedPeriod
+			// Over a way that loses most packets some probe gets through, and no write does.
+			blocked, since := max(silence, way.Unanswered), r.cutAt[way.Group]
+			if blocked > cutAfter && (!late || !since.IsZero()) {
+				cutAt[way.Group], cut[way.Group] = cmp.Or(since, now), true
+			}
+			if blocked > worriedAfter && now.Sub(cmp.Or(since, now)) < hopelessAfter {
+				again = worriedPeriod
+			}
 		}
 	}
-	if len(cut) > 0 && len(r.cut) == 0 {
-		g.config.Logger.Warn("no leader answers over TCP, so this node's controllers will lose their leases if that lasts", "cells", names(maps.Keys(cut)))
-	}
-	if !maps.Equal(cut, r.cut) {
+	if !maps.Equal(cutAt, r.cutAt) {
 		g.config.Renewals.SetCut(cut)
 	}
-	r.since, r.cut = since, cut
-	g.logDeafness()
+	if r.cutAt, r.lookedAt = cutAt, now; len(sessions) == 0 {
+		r.lookedAt = time.Time{}
+	}
+	g.logReach(now)
 	return again
 }
 
-// cellsByLeader groups the cells to which sessions are attached by the region that they are led from.
-func (g *Server) cellsByLeader(sessions []*session) map[string][]group.ID {
+// waysByRegion groups the cells to which sessions are attached by the region that they are led from.
+func (g *Server) waysByRegion(sessions []*session) map[string][]route.Way {
 	attached := map[group.ID]uint64{}
 	for _, s := range sessions {
 		if !s.guest.Load() {
 			maps.Copy(attached, s.attachments())
 		}
 	}
-	regions := map[string][]group.ID{}
-	for _, cell := range slices.Sorted(maps.Keys(attached)) {
-		if voters, _ := g.config.Caller.Table().Voters(cell); len(voters) > 0 {
-			region := g.config.Topology().RegionOf(cmp.Or(g.config.Caller.Leader(cell), voters[0]))
-			regions[region] = append(regions[region], cell)
+	regions := map[string][]route.Way{}
+	for _, way := range g.config.Caller.Ways(slices.Sorted(maps.Keys(attached))) {
+		if voters, _ := g.config.Caller.Table().Voters(way.Group); len(voters) > 0 {
+			region := g.config.Topology().RegionOf(cmp.Or(way.Leader, voters[0]))
+			regions[region] = append(regions[region], way)
 		}
 	}
 	return regions
 }
 
-func (g *Server) logDeafness() {
-	unheard := slices.DeleteFunc(g.config.Renewals.Unheard(unheardAfter), func(cell group.ID) bool { return g.reach.cut[cell] })
-	if len(unheard) > 0 && !g.reach.deaf {
-		g.config.Logger.Warn("renewals get no timely answer; check that UDP datagrams pass to and from the peer port", "cells", names(slices.Values(unheard)))
+func (g *Server) logReach(now time.Time) {
+	r := &g.reach
+	warn := func(told *bool, cells []group.ID, message string) {
+		const mostNamed = 4
+		if len(cells) > 0 && !*told {
+			g.config.Logger.Warn(message, "cells", fmt.Sprint(cells[:min(len(cells), mostNamed)]))
+		}
+		*told = len(cells) > 0
 	}
-	g.reach.deaf = len(unheard) > 0
-}
-
-// names lists a few cells for the log.
-func names(cells iter.Seq[group.ID]) string {
-	const most = 4
-	sorted := slices.Sorted(cells)
-	return fmt.Sprint(sorted[:min(len(sorted), most)])
+	cut := slices.DeleteFunc(slices.Sorted(maps.Keys(r.cutAt)), func(cell group.ID) bool { return now.Sub(r.cutAt[cell]) < logAfter })
+	warn(&r.toldCut, cut, "no leader answers over TCP, so controllers cannot keep their leases through this node")
+	unheard := slices.DeleteFunc(g.config.Renewals.Unheard(logAfter), func(cell group.ID) bool { return !r.cutAt[cell].IsZero() })
+	warn(&r.toldDeaf, unheard, "renewals get no timely answer; check that UDP datagrams pass to and from the peer port")
 }

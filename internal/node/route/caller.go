@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/internal/config/topology"
@@ -30,8 +29,6 @@ type Caller struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 	lookups sync.WaitGroup
-	// served holds, by group, an *atomic.Int64 with the time since started at which its leader was last heard.
-	served sync.Map
 
 	mu    sync.Mutex
 	core  *stream.Caller
@@ -128,15 +125,21 @@ func (c *Caller) Sighting(id group.ID) Sighting {
 // Leader is the site that last was said to lead a group, or empty.
 func (c *Caller) Leader(id group.ID) string { return c.Sighting(id).Leader }
 
-// ServedAt is when a group's leader was last able to commit, as far as it has said over a
-// connection, or zero. It takes no lock.
-func (c *Caller) ServedAt(id group.ID) time.Time {
-	if at, found := c.served.Load(id); found {
-		return c.started.Add(time.Duration(at.(*atomic.Int64).Load()))
+// Way is how the way to a group's leader fares.
+type Way = stream.Way
+
+// Ways describes the ways to some groups.
+func (c *Caller) Ways(ids []group.ID) []Way {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.core.SetTime(time.Now())
+	ways := make([]Way, len(ids))
+	for i, id := range ids {
+		ways[i] = c.core.Way(id)
 	}
-	return time.Time{}
+	return ways
 }
 
 // Probe takes one step towards hearing from a group's leader, whoever that is by now, and never
-// blocks. Repeat it until ServedAt moves.
+// blocks. Repeat it until its way's ServedAt moves.
 func (c *Caller) Probe(id group.ID) { c.soon(func() { c.core.Probe(id) }) }

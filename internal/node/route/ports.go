@@ -3,10 +3,8 @@ package route
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
-	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/net/transport"
 )
@@ -73,13 +71,4 @@ func (c *Caller) resolveHome(ctx context.Context, home string, known bool) error
 		return stream.Failure(false, "cannot find home %q: the directory did not answer (%v)", home, err)
 	}
 	return nil
-}
-
-func (p ports) Served(id group.ID, ago time.Duration) {
-	at, found := p.served.Load(id)
-	if !found {
-		at = new(atomic.Int64)
-		defer p.served.Store(id, at)
-	}
-	at.(*atomic.Int64).Store(int64(time.Since(p.started) - ago))
 }
