@@ -14,6 +14,7 @@ import (
 
 var commandTests = map[string]func(user){
 	"hold-put-get":     holdPutGet,
+	"hold-whole":       holdCreatesWholeRecords,
 	"paused-owner":     pausedOwnerIsFenced,
 	"values":           valuesOfEveryKind,
 	"bad-commands":     badCommandsChangeNothing,
@@ -65,6 +66,15 @@ func holdPutGet(u user) {
 	u.kestrel(0, "put", u.key, "late", "--fence", fence).exits(3)
 	second.signal(syscall.SIGINT).exits(0)
 	require.Empty(u, u.kestrel(0, "get", u.key).exits(0).next()["owner"])
+}
+
+func holdCreatesWholeRecords(u user) {
+	u.kestrel(0, "hold", u.key, "--if-exists").exits(6)
+	u.kestrel(0, "hold", u.key, "--create", "whole", "--wait").exits(2)
+	creator, _ := u.hold(0, "--create", "whole")
+	creator.signal(syscall.SIGTERM).exits(0)
+	u.kestrel(1, "hold", u.key, "--create", "again").exits(4)
+	require.Equal(u, "whole", u.kestrel(2, "hold", u.key, "--if-exists").event("granted")["value"])
 }
 
 func pausedOwnerIsFenced(u user) {

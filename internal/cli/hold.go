@@ -73,8 +73,7 @@ func holdCommand() *cobra.Command {
 		},
 	}
 	controller := controllerFlags(command)
-	wait := command.Flags().Bool("wait", false, "if the record is held, queue for it without a time limit")
-	bundle := command.Flags().String("bundle", "", "a label; records of a home that share it pass to the same heir")
+	terms := holdFlags(command)
 	return clientCommand(command, func(ctx context.Context, c *connection, args []string) (err error) {
 		h := &holder{connection: c, record: args[0], events: make(chan client.Event, eventBuffer), closeTime: controller.TTL}
 		controller.Notify = h.notify
@@ -95,7 +94,7 @@ func holdCommand() *cobra.Command {
 				command.SetOut(command.ErrOrStderr())
 			}
 		}
-		return h.run(ctx, *controller, *wait, *bundle)
+		return h.run(ctx, *controller, terms)
 	})
 }
 
@@ -133,19 +132,14 @@ func (h *holder) work(_ context.Context, lease *client.Lease) {
 	}
 }
 
-func (h *holder) run(ctx context.Context, controller client.Controller, wait bool, bundle string) error {
+func (h *holder) run(ctx context.Context, controller client.Controller, terms *holdTerms) error {
 	bounded, cancel := context.WithTimeout(ctx, h.timeout)
 	defer cancel()
 	session, err := h.Open(bounded, controller)
 	if err != nil {
 		return err
 	}
-	var lease *client.Lease
-	if wait {
-		lease, err = session.Acquire(ctx, h.record, client.InBundle(bundle))
-	} else {
-		lease, err = session.TryAcquire(bounded, h.record, client.InBundle(bundle))
-	}
+	lease, err := terms.take(ctx, bounded, session, h.record)
 	if err != nil {
 		_ = h.close(session, farewellTime)
 		if ctx.Err() != nil && h.program == nil {

@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"example.com/kestrel/client"
+)
+
+// holdTerms is how hold comes by its lease.
+type holdTerms struct {
+	command        *cobra.Command
+	wait, ifExists bool
+	bundle, value  string
+}
+
+func holdFlags(command *cobra.Command) *holdTerms {
+	t, flags := &holdTerms{command: command}, command.Flags()
+	flags.BoolVar(&t.wait, "wait", false, "if the record is held, queue for it without a time limit")
+	flags.BoolVar(&t.ifExists, "if-exists", false, "exit with 6 rather than create the record")
+	flags.StringVar(&t.value, "create", "", "create the record with this `value`, and exit with 4 if it exists")
+	flags.StringVar(&t.bundle, "bundle", "", "a label; records of a home that share it pass to the same heir")
+	command.MarkFlagsMutuallyExclusive("create", "wait")
+	command.MarkFlagsMutuallyExclusive("create", "if-exists")
+	return t
+}
+
+// take waits in a queue for as long as ctx lasts, and for anything else within the bound.
+func (t *holdTerms) take(ctx, bounded context.Context, session *client.Session, key string) (*client.Lease, error) {
+	options := []client.AcquireOption{client.InBundle(t.bundle)}
+	if t.ifExists {
+		options = append(options, client.IfExists())
+	}
+	switch {
+	case t.command.Flags().Changed("create"):
+		return session.Create(bounded, key, []byte(t.value), options...)
+	case t.wait:
+		return session.Acquire(ctx, key, options...)
+	}
+	return session.TryAcquire(bounded, key, options...)
+}
