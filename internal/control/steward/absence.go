@@ -14,7 +14,7 @@ const (
 	// awayAfter is the silence after which a voter is replaced. It outlasts a pause or a restart.
 	awayAfter = 20 * time.Second
 	// missedAfter takes its place in a group with no voter to spare, which one more reboot would stall.
-	missedAfter = 4 * time.Second
+	missedAfter = 5 * time.Second
 	// The steward must itself have seen an absence for so long. That gives voters that return
 	// together, as after a split, time to all be heard.
 	confirmAway, confirmMissed = 3 * time.Second, 1500 * time.Millisecond

@@ -32,7 +32,7 @@ const (
 	improving urgency = iota
 	// repairing replaces voters that are away or drained.
 	repairing
-	// rescuing gives back a voter to spare.
+	// rescuing gives back a voter to spare, or calls that off.
 	rescuing
 )
 
@@ -41,13 +41,16 @@ const (
 type repairer struct {
 	scout    scout
 	absences absences
+	// beforeRescue holds the former wishes of the groups that are being rescued.
+	beforeRescue map[group.ID][]string
+	plannedAt    time.Time
 	// versions is the sum of all maps' versions, which has been the same since calmSince.
 	versions  uint64
 	calmSince time.Time
 }
 
 func newRepairer() *repairer {
-	return &repairer{scout: newScout()}
+	return &repairer{scout: newScout(), beforeRescue: map[group.ID][]string{}}
 }
 
 // view is what one round of a steward has to go on.
@@ -112,7 +115,8 @@ func (r *repairer) plan(v *view) []*wire.Quorum {
 	})
 	r.absences = findAbsences(v, led, r.absences, &r.scout)
 	r.noteCalm(v)
-	changing := 0
+	changing, rescues := 0, r.rescuesDue(v)
+	r.plannedAt = v.now
 	for _, quorum := range led {
 		if !settled(v, quorum) {
 			changing++
@@ -122,12 +126,16 @@ func (r *repairer) plan(v *view) []*wire.Quorum {
 	var changed []*wire.Quorum
 	for _, quorum := range led {
 		status, wasSettled := v.leaders[group.ID(quorum.Group)], settled(v, quorum)
+		if wasSettled {
+			delete(r.beforeRescue, group.ID(quorum.Group))
+		}
 		wish, why := r.wish(v, quorum)
 		switch {
 		case slices.Equal(wish, quorum.Wish):
 		case why != improving && !wasSettled:
-		case why == rescuing,
-			why == repairing && changing < max(repairsAtOnce, len(led)/groupsPerRepair),
+		case why == rescuing && rescues > 0:
+			changing, rescues, r.beforeRescue[group.ID(quorum.Group)] = changing+1, rescues-1, quorum.Wish
+		case why == repairing && changing < max(repairsAtOnce, len(led)/groupsPerRepair),
 			why == improving && changing < max(improvementsAtOnce, len(led)/groupsPerImprovement):
 			changing++
 		default:
@@ -154,6 +162,9 @@ func (r *repairer) wish(v *view, quorum *wire.Quorum) ([]string, urgency) {
 	if slices.ContainsFunc(current, func(site string) bool { return !keep(site) }) {
 		why = repairing
 	}
+	if before := r.reprieve(v, quorum); before != nil {
+		return before, rescuing
+	}
 	if rescued := r.rescue(v, quorum); rescued != nil {
 		return rescued, rescuing
 	}
@@ -176,37 +187,6 @@ func (r *repairer) wish(v *view, quorum *wire.Quorum) ([]string, urgency) {
 		return choose(false, func(site string) bool { return r.scout.answers(v.now, site) }), why
 	}
 	return choose(v.now.Sub(r.calmSince) >= calmFor, func(site string) bool { return r.scout.steady(v.now, site, v.staying.RegionOf(site)) }), why
-}
-
-// rescue returns a wish with one new site if the present one leaves the group no voter to spare, and
-// otherwise nil. One is enough for now, and copying waits for a failover that needs the same links.
-func (r *repairer) rescue(v *view, quorum *wire.Quorum) []string {
-	id, current := group.ID(quorum.Group), quorum.Wish
-	keep := func(site string) bool { return !r.absences.missed(v.now, seat{id, site}) }
-	kept := len(slices.DeleteFunc(slices.Clone(current), func(site string) bool { return !keep(site) }))
-	if kept == len(current) || kept > len(current)/2+1 || v.leaders[id].FailingOver {
-		return nil
-	}
-	r.scout.explore(v, id)
-	// There is no time to probe. A site whose region is up is likely up too, or is soon missed in its turn.
-	up := map[string]bool{}
-	for _, site := range probe.Able(v.leaders[id]) {
-		up[v.staying.RegionOf(site)] = true
-	}
-	likely := func(site string) bool {
-		return r.scout.answers(v.now, site) || up[v.staying.RegionOf(site)] && !r.scout.doubts(v.now, site)
-	}
-	whole := v.planner.Voters(id, v.home(id), current, v.usable(current, keep, likely))
-	first := slices.IndexFunc(whole, func(site string) bool { return !slices.Contains(current, site) })
-	if first < 0 {
-		return nil
-	}
-	one := v.planner.Voters(id, v.home(id), current, v.usable(current, keep, func(site string) bool { return site == whole[first] }))
-	if slices.Equal(one, current) {
-		// The other absent voter is leaving the fleet, and cannot keep its seat.
-		return whole
-	}
-	return one
 }
 
 // usable says which sites may vote in a group: those of its present ones to keep, and open candidates.

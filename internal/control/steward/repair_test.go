@@ -28,7 +28,7 @@ func TestPausesAndRestartsChangeNothing(t *testing.T) {
 		clear(f.downSince)
 		f.run(4 * time.Second)
 		f.stopRegion("r0")
-		f.run(missedAfter)
+		f.run(missedAfter - roundPeriod/2)
 		clear(f.downSince)
 		f.run(4 * time.Second)
 	}
@@ -54,6 +54,20 @@ func TestEveryGroupIsSoonWishedAVoterToSpare(t *testing.T) {
 		f.run(catchUpTime + roundPeriod)
 		f.requireVoters(4)
 	}
+}
+
+func TestARescueIsCalledOffWhenTheVotersReturn(t *testing.T) {
+	f := newFleet(t, topologytest.Reference(3, 10))
+	g := f.groups[firstCell]
+	founders := g.voters
+	f.stopRegion("r0")
+	f.run(missedAfter + roundPeriod)
+	require.NotEqual(t, founders, g.wish)
+	clear(f.downSince)
+	f.run(roundPeriod)
+	require.Equal(t, founders, g.wish)
+	f.requireRest()
+	require.Zero(t, g.index)
 }
 
 func TestARescueWaitsForTheFailover(t *testing.T) {

@@ -1,0 +1,71 @@
+package steward
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/control/probe"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// A parent begins to rescue its groups evenly over so long, because together they copy as much as a failover.
+	rescueSpread = 1500 * time.Millisecond
+	// A voter that has been heard this lately is back.
+	backWithin = time.Second
+)
+
+// rescuesDue is how many groups may begin a rescue in this round.
+func (r *repairer) rescuesDue(v *view) int {
+	share := min(v.now.Sub(r.plannedAt), rescueSpread).Seconds() / rescueSpread.Seconds()
+	return int(math.Ceil(share * float64(len(v.own.Quorums))))
+}
+
+// rescue returns a wish with one new site if the present one leaves the group no voter to spare, and
+// otherwise nil. One is enough for now, and copying waits for a failover that needs the same links.
+func (r *repairer) rescue(v *view, quorum *wire.Quorum) []string {
+	id, current := group.ID(quorum.Group), quorum.Wish
+	keep := func(site string) bool { return !r.absences.missed(v.now, seat{id, site}) }
+	kept := len(slices.DeleteFunc(slices.Clone(current), func(site string) bool { return !keep(site) }))
+	if kept == len(current) || kept > len(current)/2+1 || v.leaders[id].FailingOver {
+		return nil
+	}
+	r.scout.explore(v, id)
+	// There is no time to probe. A site whose region is up is likely up too, or is soon missed in its turn.
+	up := map[string]bool{}
+	for _, site := range probe.Able(v.leaders[id]) {
+		up[v.staying.RegionOf(site)] = true
+	}
+	likely := func(site string) bool {
+		return r.scout.answers(v.now, site) || up[v.staying.RegionOf(site)] && !r.scout.doubts(v.now, site)
+	}
+	whole := v.planner.Voters(id, v.home(id), current, v.usable(current, keep, likely))
+	first := slices.IndexFunc(whole, func(site string) bool { return !slices.Contains(current, site) })
+	if first < 0 {
+		return nil
+	}
+	one := v.planner.Voters(id, v.home(id), current, v.usable(current, keep, func(site string) bool { return site == whole[first] }))
+	if slices.Equal(one, current) {
+		// The other absent voter is leaving the fleet, and cannot keep its seat.
+		return whole
+	}
+	return one
+}
+
+// reprieve returns the wish from before a rescue that is still under way if the voters are all back,
+// and otherwise nil. A region that returns has enough to copy, and would soon get its seats back anyway.
+func (r *repairer) reprieve(v *view, quorum *wire.Quorum) []string {
+	id := group.ID(quorum.Group)
+	before, status := r.beforeRescue[id], v.leaders[id]
+	if !sameSites(before, probe.Voters(status)) {
+		return nil
+	}
+	for _, peer := range status.Peers {
+		if peer.Voter && (!v.open[peer.Site] || time.Duration(peer.SilentMs)*time.Millisecond > backWithin) {
+			return nil
+		}
+	}
+	return before
+}
