@@ -47,7 +47,7 @@ func (c *central) Report(reports []gossip.Report, given clock.Epoch, born, now c
 		size = 1
 	}
 	for part := range slices.Chunk(rows, size) {
-		offer := &searchwire.Offer{Batch: &searchwire.Batch{Rows: table.Encode(part, now)}}
+		offer := &searchwire.Offer{Batch: &searchwire.Batch{Parts: [][]byte{table.Encode(part, now)}}}
 		c.Send(collector, c.stamp(collector, &searchwire.Message{Offer: offer}, now))
 	}
 	return nil
@@ -64,7 +64,7 @@ func (c *central) Deliver(from string, payload []byte, now clock.Time) {
 	switch m := c.open(from, payload, now); {
 	case m.Offer != nil:
 		if m.YourEpoch == epoch {
-			c.store(from, must(table.Decode(m.Offer.Batch.Rows, clock.FromMicroseconds(m.YourReading))))
+			c.store(from, must(table.Decode(m.Offer.Batch.Parts[0], clock.FromMicroseconds(m.YourReading))))
 		}
 		// A reading now and then keeps the site's ages tight.
 		if !c.perHost || m.YourEpoch != epoch || c.Random.IntN(50) == 0 {

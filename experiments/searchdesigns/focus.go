@@ -55,10 +55,10 @@ func startFocus() func(searchsim.Boot) searchsim.Node {
 	return func(boot searchsim.Boot) searchsim.Node {
 		layout := groups.NewLayout(boot.Fleet, boot.Self)
 		if members[layout.Region] == nil {
-			members[layout.Region] = make([][]string, len(layout.Groups))
+			members[layout.Region] = make([][]string, len(layout.Own.Groups))
 		}
 		return &focus{
-			peer: newPeer(boot), layout: layout, members: members, rumours: make([][]rumour, len(layout.Groups)),
+			peer: newPeer(boot), layout: layout, members: members, rumours: make([][]rumour, len(layout.Own.Groups)),
 			nextRound: boot.Now.Add(time.Duration(boot.Random.Int64N(int64(roundInterval)))), seen: map[uint64]bool{},
 		}
 	}
@@ -68,11 +68,11 @@ func (f *focus) Report(reports []gossip.Report, given clock.Epoch, born, now clo
 	if given != epoch {
 		return gossip.ErrStaleClock
 	}
-	holds := make([]bool, len(f.layout.Groups))
+	holds := make([]bool, len(f.layout.Own.Groups))
 	rows := dated(reports, f.Self, born)
 	for i := range rows {
-		for attribute := range f.layout.Attributes {
-			holds[f.layout.GroupOf(attribute, &rows[i]).Index] = true
+		for _, group := range f.layout.Own.Groups {
+			holds[group.Index] = holds[group.Index] || group.Holds(&rows[i])
 		}
 	}
 	f.rows = toBlocks(rows, now)
@@ -111,7 +111,7 @@ func (f *focus) spread(a *asked, regions []string, now clock.Time) {
 	request := &searchwire.Request{Id: a.id, Search: a.query.Request, Regions: []string{f.Self}}
 	message := f.stamp("", &searchwire.Message{Request: request}, now)
 	for _, region := range regions {
-		for _, group := range f.layout.Plan(a.query, make([]int, len(f.layout.Groups))).Cover {
+		for _, group := range slices.DeleteFunc(slices.Clone(f.layout.Own.Groups), func(g *groups.Group) bool { return !g.MayMatch(a.query) }) {
 			members := f.members[region][group.Index]
 			for _, member := range members {
 				if a.query.MayMatchSite(member, region) {

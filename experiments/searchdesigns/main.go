@@ -20,7 +20,6 @@ import (
 
 var designs = map[string]func(*searchsim.Config){
 	"kestrel":          func(*searchsim.Config) {},
-	"grid":             useGrid,
 	"central":          func(c *searchsim.Config) { c.Start = startCentral(false) },
 	"central-per-host": func(c *searchsim.Config) { c.Start = startCentral(true) },
 	"focus":            func(c *searchsim.Config) { c.Start = startFocus() },
@@ -36,6 +35,7 @@ func main() {
 	hosts := flag.Int("hosts", 50_000, "hosts in the fleet")
 	queries := flag.Float64("queries", 1700, "queries a second in the fleet")
 	period := flag.Duration("for", 4*time.Second, "how long to measure the calm, and the split")
+	groups := flag.Int("groups", 0, "groups in each shard, if not the default")
 	flap := flag.Bool("flap", false, "make half the hosts cross an edge every second")
 	flag.Parse()
 	if designs[*design] == nil || *regions < 3 {
@@ -43,6 +43,7 @@ func main() {
 	}
 	trips := testnet.Reference(*regions)
 	fleet := topologytest.Fleet(slices.Repeat([]int{*sites}, *regions), func(a, b int) time.Duration { return trips[a][b] })
+	fleet.Search.Groups = *groups
 	config := searchsim.Config{Seed: 1, Fleet: fleet, Hosts: *hosts, Queries: *queries}
 	designs[*design](&config)
 	s := searchsim.New(config)
@@ -61,13 +62,14 @@ func measure(s *searchsim.Sim, period time.Duration) {
 	}
 	start := s.Now()
 	s.Run(period)
-	var bytes, messages, busiest int64
+	var bytes, messages, busiest, mostMessages int64
 	for _, site := range s.Sites {
 		bytes, messages, busiest = bytes+site.Received, messages+site.Messages, max(busiest, site.Received)
+		mostMessages = max(mostMessages, site.Messages)
 	}
 	seconds := period.Seconds()
-	fmt.Printf("fleet: %.1f MB/s in %.0f messages/s; busiest node: %.0f kB/s\n",
-		float64(bytes)/seconds/1e6, float64(messages)/seconds, float64(busiest)/seconds/1e3)
+	fmt.Printf("fleet: %.1f MB/s in %.0f messages/s; busiest node: %.0f kB/s, %.0f messages/s\n",
+		float64(bytes)/seconds/1e6, float64(messages)/seconds, float64(busiest)/seconds/1e3, float64(mostMessages)/seconds)
 
 	split := s.Now()
 	for _, site := range s.Sites {

@@ -13,22 +13,25 @@ import (
 const (
 	defaultSearchMembers = 3
 	maxSearchMembers     = 9
-	defaultSitesPerShard = 100
+	defaultSitesPerShard = 256
 	maxSitesPerShard     = 1000
-	maxSearchGroups      = 64
+	maxSearchRanges      = 64
+	maxSearchGroups      = 16
 )
 
 // Search is the topology file's search section. Its zero value selects the defaults.
 type Search struct {
-	// Attributes are the ones that have gossip groups. Any other can still be filtered on.
+	// Attributes are the ones that gossip groups are cut by. Any other can still be filtered on.
 	Attributes []SearchAttribute `yaml:"attributes,omitempty"`
-	// Members is how many nodes hold the groups of each shard while it is lightly loaded.
+	// Groups is how many each shard has, if there are edges enough. Zero follows the shard's size.
+	Groups int `yaml:"groups,omitempty"`
+	// Members is how many nodes hold each group while it is lightly loaded.
 	Members int `yaml:"members,omitempty"`
 	// SitesPerShard is the most sites whose hosts one member holds.
 	SitesPerShard int `yaml:"sites_per_shard,omitempty"`
 }
 
-// SearchAttribute divides an attribute's values into ranges, each of which is a gossip group.
+// SearchAttribute says where an attribute's values may be cut into ranges.
 type SearchAttribute struct {
 	Name string `yaml:"name"`
 	// Edges rise, and each starts a range. Their unit is the attribute's.
@@ -74,7 +77,10 @@ func (s Search) validate() error {
 	if s.SitesPerShard < 0 || s.SitesPerShard > maxSitesPerShard {
 		return fmt.Errorf("sites_per_shard is %d: it must be from 1 to %d", s.SitesPerShard, maxSitesPerShard)
 	}
-	groups := 0
+	if s.Groups < 0 || s.Groups > maxSearchGroups {
+		return fmt.Errorf("groups is %d: it must be from 1 to %d", s.Groups, maxSearchGroups)
+	}
+	ranges := 0
 	for i, attribute := range s.Attributes {
 		if err := table.CheckName(attribute.Name); err != nil {
 			return fmt.Errorf("attributes: %w", err)
@@ -85,10 +91,10 @@ func (s Search) validate() error {
 		if _, _, err := attribute.Values(); err != nil {
 			return fmt.Errorf("attribute %s: %w", attribute.Name, err)
 		}
-		groups += len(attribute.Edges) + 1
+		ranges += len(attribute.Edges) + 1
 	}
-	if groups > maxSearchGroups {
-		return fmt.Errorf("the attributes have %d ranges in all: the limit is %d", groups, maxSearchGroups)
+	if ranges > maxSearchRanges {
+		return fmt.Errorf("the attributes have %d ranges in all: the limit is %d", ranges, maxSearchRanges)
 	}
 	return nil
 }

@@ -14,7 +14,7 @@ import (
 type Roles struct {
 	// Relays pass renewals to voters. In a large region they get them from Collectors.
 	Relays, Collectors []string
-	// SearchMembers hold the hosts of shards, and SearchRelays carry queries to other regions.
+	// SearchMembers hold the hosts of gossip groups or carry batches to them, and SearchRelays carry queries to other regions.
 	SearchMembers, SearchRelays []string
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"syscall"
 
 	"example.com/kestrel/internal/core/search/groups"
@@ -47,10 +48,10 @@ var searchScenarios = []Scenario{
 		d.setWeather(d.all(), searchload.Weather{})
 		fault.end()
 	}),
-	searchScenario("search-members-die", "Every member of a shard dies, and comes back empty", func(d *Drill) {
-		search := d.searchLayout()
-		victims := d.numbers(search.Own.Candidates[:min(search.Members, len(search.Own.Sites))]...)
-		fault := d.begin(check.Fault{Name: "the members of a shard of r0 die", Excused: victims})
+	searchScenario("search-members-die", "Every member of a group and its porters die, and come back empty", func(d *Drill) {
+		shard := d.searchLayout().Own
+		victims := d.numbers(slices.Concat(shard.Groups[0].Usual(), shard.Porters.Usual())...)
+		fault := d.begin(check.Fault{Name: "the members of a group of r0 and its porters die", Excused: victims})
 		d.killNodes(victims)
 		fault.last(longPause)
 		d.startNodes(victims)
@@ -59,7 +60,8 @@ var searchScenarios = []Scenario{
 	}),
 	searchScenario("search-pauses", "Two members and a relay, then hosts and askers, freeze for 10 s", func(d *Drill) {
 		search := d.searchLayout()
-		victims := d.numbers(search.Own.Candidates[0], search.Own.Candidates[min(1, len(search.Own.Sites)-1)], search.Relays[0])
+		members := search.Own.Groups[0].Candidates
+		victims := d.numbers(members[0], members[min(1, len(members)-1)], search.Relays[0])
 		fault := d.begin(check.Fault{Name: "two members and a relay of r0 freeze", Excused: victims})
 		d.pauseNodes(victims)
 		fault.last(longPause)
@@ -108,7 +110,9 @@ func (l *layout) searchLayout() *groups.Layout { return groups.NewLayout(l.topol
 
 func (l *layout) numbers(names ...string) (found sites) {
 	for _, name := range names {
-		found = append(found, l.number[name])
+		if !slices.Contains(found, l.number[name]) {
+			found = append(found, l.number[name])
+		}
 	}
 	return found
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"strings"
 	"sync"
 	"time"
 
@@ -113,7 +114,7 @@ func (c *checker) check(a *Answer) {
 		c.violate(Understated, a, "its ages are as of a moment outside the call")
 	}
 	for _, group := range a.Pulled {
-		if slices.Contains(c.query.Spares, group) {
+		if slices.ContainsFunc(strings.Split(group, ", "), func(name string) bool { return slices.Contains(c.query.Spares, name) }) {
 			c.violate(Overreach, a, "%s", group)
 		}
 	}

@@ -35,7 +35,7 @@ type Query struct {
 	Limit   int
 	MaxAge  time.Duration
 	Count   bool
-	// Spares lists the default groups that cannot hold a match, and so must not be pulled.
+	// Spares lists the default ranges that cannot hold a match. No group within one may be pulled.
 	Spares []string
 
 	OrderBy    string
@@ -48,12 +48,12 @@ type Query struct {
 var Mix = []Query{
 	{
 		Class: Broad, Weight: 300, Limit: 100, Where: "cpu < 50% and ram_free > 4GB",
-		Spares:  []string{"cpu 50%-75%", "cpu >=75%"},
+		Spares:  []string{"cpu >=50%", "cpu 50%-75%", "cpu >=75%"},
 		Matches: func(r *Report) bool { return r.CPU < 50 && r.RAMFree > 4e9 },
 	},
 	{
 		Class: Broad, Weight: 200, Limit: 100, Where: "ram_free >= 16 GiB AND arch = amd64",
-		Spares:  []string{"ram_free <4GiB", "ram_free 4GiB-16GiB"},
+		Spares:  []string{"ram_free <16GiB", "ram_free <4GiB", "ram_free 4GiB-16GiB"},
 		Matches: func(r *Report) bool { return r.RAMFree >= 16*GiB && r.Arch == "amd64" },
 	},
 	{
@@ -63,12 +63,15 @@ var Mix = []Query{
 	},
 	{
 		Class: Broad, Weight: 30, Limit: 10, MaxAge: 3 * time.Second, Where: "not (cpu >= 25 or exists gpu)",
-		Spares:  []string{"cpu 25%-50%", "cpu 50%-75%", "cpu >=75%"},
+		Spares:  []string{"cpu >=50%", "cpu 25%-50%", "cpu 50%-75%", "cpu >=75%"},
 		Matches: func(r *Report) bool { return r.CPU < 25 && r.GPU == "" },
 	},
 	{
 		Class: Rare, Weight: 50, Where: "cpu > 90 and ram_free < 1.2GiB and arch = arm64",
-		Spares:  []string{"cpu <25%", "cpu 25%-50%", "cpu 50%-75%", "ram_free 4GiB-16GiB", "ram_free 16GiB-64GiB", "ram_free >=64GiB"},
+		Spares: []string{
+			"cpu <50%", "ram_free >=16GiB",
+			"cpu <25%", "cpu 25%-50%", "cpu 50%-75%", "ram_free 4GiB-16GiB", "ram_free 16GiB-64GiB", "ram_free >=64GiB",
+		},
 		Matches: func(r *Report) bool { return r.CPU > 90 && r.RAMFree < 1.2*GiB && r.Arch == "arm64" },
 	},
 	{
@@ -87,7 +90,7 @@ var Mix = []Query{
 	},
 	{
 		Class: Ordered, Weight: 30, Limit: 10, Where: "cpu < 50", OrderBy: "ram_free", Descending: true,
-		Spares:  []string{"cpu 50%-75%", "cpu >=75%"},
+		Spares:  []string{"cpu >=50%", "cpu 50%-75%", "cpu >=75%"},
 		Matches: func(r *Report) bool { return r.CPU < 50 }, Rank: func(r *Report) float64 { return -r.RAMFree },
 	},
 	{
@@ -97,7 +100,7 @@ var Mix = []Query{
 	},
 	{
 		Class: FleetWide, Weight: 40, Limit: 1000, Where: "gpus >= 2 and ram_free > 16GiB",
-		Spares:  []string{"ram_free <4GiB", "ram_free 4GiB-16GiB"},
+		Spares:  []string{"ram_free <16GiB", "ram_free <4GiB", "ram_free 4GiB-16GiB"},
 		Matches: func(r *Report) bool { return r.GPUs >= 2 && r.RAMFree > 16*GiB },
 	},
 	{

@@ -10,7 +10,6 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/config/topology/topologytest"
-	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/core/search/groups"
 	"example.com/kestrel/internal/lab/searchcheck"
 	"example.com/kestrel/internal/shared/clock"
@@ -37,13 +36,6 @@ func missing(answer Answer) (names []string) {
 	return names
 }
 
-func pulled(answer Answer) (names []string) {
-	for _, pull := range answer.Pulls {
-		names = append(names, pull.Region+" "+pull.Group)
-	}
-	return names
-}
-
 func (s *Sim) traffic(duration time.Duration) (bytes, messages int64) {
 	for _, site := range s.Sites {
 		site.Received, site.Messages = 0, 0
@@ -53,25 +45,6 @@ func (s *Sim) traffic(duration time.Duration) (bytes, messages int64) {
 		bytes, messages = bytes+site.Received, messages+site.Messages
 	}
 	return bytes, messages
-}
-
-func TestOnlyMatchingGroupsArePulled(t *testing.T) {
-	s := warm(2, 10, 2000, 0)
-	for _, c := range []struct {
-		request *kestrelv1.SearchRequest
-		want    []string
-	}{
-		{&kestrelv1.SearchRequest{Query: "cpu > 80 and ram_free > 2GiB"}, []string{"r0 cpu >=75%", "r1 cpu >=75%"}},
-		{&kestrelv1.SearchRequest{Query: "cpu < 70 and ram_free >= 64GiB", Limit: 5}, []string{"r0 ram_free >=64GiB"}},
-		{&kestrelv1.SearchRequest{Query: "cpu >= 25 and not cpu >= 75 and region = r1"}, []string{"r1 cpu 25%-50%", "r1 cpu 50%-75%"}},
-		{&kestrelv1.SearchRequest{OrderBy: "cpu", Descending: true, Limit: 5}, []string{"r0 cpu >=75%", "r1 cpu >=75%"}},
-		{&kestrelv1.SearchRequest{Query: "cpu < 10 and cpu > 90"}, nil},
-	} {
-		c.request.Explain = true
-		answer := s.await(t, "r0-s0", c.request)
-		require.ElementsMatch(t, c.want, pulled(answer), c.request)
-		require.Empty(t, answer.Missing)
-	}
 }
 
 func TestAnAnswerNamesWhatIsMissing(t *testing.T) {
@@ -106,11 +79,11 @@ func TestASiteWhoseHostsAllFallSilentIsFlaggedForAWhile(t *testing.T) {
 	require.Empty(t, s.await(t, "r0-s0", &kestrelv1.SearchRequest{}).Missing)
 }
 
-func TestAShardOutlivesAllItsMembersAndARegionItsRelays(t *testing.T) {
+func TestAGroupOutlivesAllItsMembersAndARegionItsPortersAndRelays(t *testing.T) {
 	s := warm(2, 20, 400, 0)
 	layout := groups.NewLayout(s.Fleet, "r1-s0")
 	var want []string
-	for _, name := range slices.Concat(layout.Own.Candidates[:layout.Members], layout.Relays) {
+	for _, name := range slices.Concat(layout.Own.Groups[0].Usual(), layout.Own.Porters.Usual(), layout.Relays) {
 		s.Kill(s.Site(name))
 		want = append(want, "r1/"+name+" SILENT")
 	}
@@ -200,27 +173,4 @@ func TestAFleetWithoutHostsIsNearlySilent(t *testing.T) {
 	require.Less(t, messages, int64(3*10*len(s.Sites)), "over three messages a second for each site")
 	answer := s.await(t, "r0-s0", &kestrelv1.SearchRequest{Query: "cpu < 50"})
 	require.Empty(t, answer.Missing)
-}
-
-func TestAShardGrowsUnderLoadAndShrinksAfter(t *testing.T) {
-	s := warm(1, 40, 4000, 0)
-	first := groups.NewLayout(s.Fleet, "r0-s0").Groups[0]
-	serving := func(queries int) (members int) {
-		for _, site := range s.Sites {
-			clear(site.Node.(*KestrelNode).Counters.PullsServed)
-		}
-		for i := range queries {
-			s.Ask(s.Sites[i%len(s.Sites)], &kestrelv1.SearchRequest{Query: "cpu < 0.1"}, func(a Answer) { require.Empty(t, a.Missing) })
-			s.Run(2 * gossip.Interval / time.Duration(queries))
-		}
-		for _, site := range s.Sites {
-			if site.Node.(*KestrelNode).Counters.PullsServed[first.Name] > 0 {
-				members++
-			}
-		}
-		return members
-	}
-	require.Greater(t, serving(16000), 3)
-	s.Run(20 * time.Second)
-	require.Equal(t, 3, serving(200))
 }

@@ -11,6 +11,7 @@ import (
 
 	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/core/search/gossip"
+	"example.com/kestrel/internal/core/search/query"
 	"example.com/kestrel/internal/lab/searchcheck"
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/table"
@@ -27,6 +28,7 @@ const warmUp = 6 * time.Second
 func small(seed uint64) Config {
 	sizes := [][]int{{8, 5, 2}, {16, 1}, {6}, {4, 4, 4, 4}}[seed%4]
 	fleet := topologytest.Fleet(sizes, func(a, b int) time.Duration { return time.Duration(60*(a+b)) * time.Millisecond })
+	fleet.Search.Groups = []int{0, 4, 0, 6, 3, 0, 4}[seed%7]
 	fleet.Search.SitesPerShard = []int{100, 4, 8, 100, 3}[seed%5]
 	// With few hosts some sites are vacant.
 	return Config{Seed: seed, Fleet: fleet, Hosts: []int{200, 200, 10}[seed%3], Queries: 25}
@@ -66,16 +68,27 @@ func batchesOf(message *searchwire.Message) []*searchwire.Batch {
 	if message.Offer != nil {
 		return []*searchwire.Batch{message.Offer.Batch}
 	}
-	return message.Gossip.GetBatches()
+	return append(message.Gossip.GetBatches(), message.Delivery.GetBatches()...)
 }
 
-// dropHosts takes the hosts of one range out of the batches.
-func dropHosts(node *gossip.Node, message *searchwire.Message, now clock.Time) {
-	for _, batch := range batchesOf(message) {
-		rows, err := table.Decode(batch.Rows, now)
-		must(err)
-		batch.Rows = table.Encode(slices.DeleteFunc(rows, func(row table.Row) bool { return node.Layout().GroupOf(0, &row).Index == 2 }), now)
+// dropHosts plants a bug that takes some hosts out of the parts of offers.
+func dropHosts(drop func(node *gossip.Node, part int, row *table.Row) bool) Tamper {
+	return func(node *gossip.Node, message *searchwire.Message, now clock.Time) {
+		for i, part := range message.Offer.GetBatch().GetParts() {
+			rows, err := table.Decode(part, now)
+			must(err)
+			message.Offer.Batch.Parts[i] = table.Encode(slices.DeleteFunc(rows, func(row table.Row) bool { return drop(node, i, &row) }), now)
+		}
 	}
+}
+
+func inOneRange(_ *gossip.Node, _ int, row *table.Row) bool {
+	return query.Range{Attribute: table.Attribute("cpu"), Low: 50, High: 75}.Holds(row)
+}
+
+func lingering(node *gossip.Node, part int, row *table.Row) bool {
+	groups := node.Layout().Own.Groups
+	return part < len(groups) && !groups[part].Holds(row)
 }
 
 func TestTheCheckerNoticesPlantedBugs(t *testing.T) {
@@ -88,7 +101,7 @@ func TestTheCheckerNoticesPlantedBugs(t *testing.T) {
 			m.YourReading = node.Reading(now).Microseconds()
 		}},
 		"no last cut":     {rule: searchcheck.Stale, skipCut: true},
-		"a range is lost": {rule: searchcheck.Hidden, tamper: dropHosts},
+		"a range is lost": {rule: searchcheck.Hidden, tamper: dropHosts(inOneRange)},
 		"never partial": {rule: searchcheck.Hidden, tamper: func(_ *gossip.Node, m *searchwire.Message, _ clock.Time) {
 			for _, batch := range batchesOf(m) {
 				batch.Partial = false

@@ -37,11 +37,17 @@ func (s *Sim) crash(site *Site) {
 	s.awhile(func() { s.Restart(site) })
 }
 
-// killMembers kills some or all of the members of a site's shard.
+// fleetMembers is the default size of a group.
+const fleetMembers = 3
+
+// killMembers kills some or all of the members of a group of a site's shard, or of its porters.
 func (s *Sim) killMembers(site *Site) {
-	layout := groups.NewLayout(s.Fleet, site.Name)
-	candidates := layout.Own.Candidates
-	for _, name := range candidates[:min(len(candidates), 1+s.random.IntN(layout.Members))] {
+	shard := groups.NewLayout(s.Fleet, site.Name).Own
+	team := shard.Porters
+	if i := s.random.IntN(len(shard.Groups) + 1); i < len(shard.Groups) {
+		team = shard.Groups[i].Team
+	}
+	for _, name := range team.Candidates[:min(len(team.Candidates), 1+s.random.IntN(fleetMembers))] {
 		s.crash(s.byName[name])
 	}
 }
@@ -91,12 +97,13 @@ func (s *Sim) holdAwhile(site *Site) {
 	}
 }
 
-// changeGroups moves an edge and resizes the shards, as an operator might.
+// changeGroups moves an edge and resizes the groups and the shards, as an operator might.
 func (s *Sim) changeGroups(*Site) {
 	fleet := topology.New(s.Fleet.Regions)
 	fleet.Search = topology.Search{}.WithDefaults()
 	fleet.Search.Attributes[0].Edges[1] = []string{"40%", "50%", "60%"}[s.random.IntN(3)]
 	fleet.Search.SitesPerShard = []int{3, 5, 100}[s.random.IntN(3)]
+	fleet.Search.Groups = []int{0, 4, 7}[s.random.IntN(3)]
 	s.spread(fleet)
 }
 

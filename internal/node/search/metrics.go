@@ -48,10 +48,13 @@ func describe(name, help string, labels ...string) *prometheus.Desc {
 var (
 	hostsMetric   = describe("hosts", "Hosts that report to this site.")
 	groupsMetric  = describe("groups", "Gossip groups that this node holds.")
+	heldMetric    = describe("group_hosts", "Hosts that this node holds as a member.", "group")
+	relayedMetric = describe("relayed_total", "Queries carried to other regions as a relay.")
+	carriedMetric = describe("batches_carried_total", "Batches taken as a porter.")
 	pullsMetric   = describe("pulls_total", "Groups pulled from this node as a member.", "group")
 	reportsMetric = describe("reports_total", "Reports taken from hosts.")
-	offeredMetric = describe("batches_offered_total", "Batches handed to members, retries included.")
-	adoptedMetric = describe("batches_adopted_total", "Batches taken as a member.")
+	offeredMetric = describe("batches_offered_total", "Batches handed to porters, retries included.")
+	adoptedMetric = describe("batches_adopted_total", "Parts of batches taken as a member.")
 	foreignMetric = describe("foreign_batches_total", "Messages with batches from another region, which were dropped.")
 	scannedMetric = describe("rows_scanned_total", "Rows filtered as a member.")
 	hedgesMetric  = describe("hedges_total", "Requests sent to a second node, because the first was slow, refused or lacked sites.")
@@ -68,27 +71,31 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 func (c collector) Collect(out chan<- prometheus.Metric) {
 	type snapshot struct {
 		gossip.Counters
-		hosts, groups int
+		hosts int
+		held  map[string]int
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	now, err := await(ctx, c.Service, c.upkeep, func(_ clock.Time, done func(snapshot)) {
 		counters := c.node.Counters
 		counters.PullsServed = maps.Clone(counters.PullsServed)
-		done(snapshot{counters, c.node.Hosts(), c.node.Memberships()})
+		done(snapshot{counters, c.node.Hosts(), c.node.Held()})
 	})
 	if err != nil {
 		return
 	}
 	out <- prometheus.MustNewConstMetric(hostsMetric, prometheus.GaugeValue, float64(now.hosts))
-	out <- prometheus.MustNewConstMetric(groupsMetric, prometheus.GaugeValue, float64(now.groups))
+	out <- prometheus.MustNewConstMetric(groupsMetric, prometheus.GaugeValue, float64(len(now.held)))
+	for group, hosts := range now.held {
+		out <- prometheus.MustNewConstMetric(heldMetric, prometheus.GaugeValue, float64(hosts), group)
+	}
 	for group, pulls := range now.PullsServed {
 		out <- prometheus.MustNewConstMetric(pullsMetric, prometheus.CounterValue, float64(pulls), group)
 	}
 	for metric, count := range map[*prometheus.Desc]uint64{
 		reportsMetric: now.Reports, offeredMetric: now.BatchesOffered, adoptedMetric: now.BatchesAdopted,
 		foreignMetric: now.ForeignBatches, scannedMetric: now.RowsScanned, hedgesMetric: now.Hedges, pausesMetric: now.Pauses,
-		leapsMetric: now.Leaps,
+		leapsMetric: now.Leaps, relayedMetric: now.Relayed, carriedMetric: now.BatchesCarried,
 	} {
 		out <- prometheus.MustNewConstMetric(metric, prometheus.CounterValue, float64(count))
 	}

@@ -32,7 +32,7 @@ const (
 	Answer_WORKING Answer_Status = 1
 	// A long answer follows.
 	Answer_LONG Answer_Status = 2
-	// The node is overloaded, or does not know the shard or a region.
+	// The node is overloaded, or cannot read the request.
 	Answer_REFUSED Answer_Status = 3
 )
 
@@ -76,7 +76,7 @@ func (x Answer_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Status.Descriptor instead.
 func (Answer_Status) EnumDescriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{7, 0}
+	return file_wire_search_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // Message has at most one body. One without a body asks for a reply, or is one.
@@ -94,13 +94,16 @@ type Message struct {
 	Reply bool `protobuf:"varint,6,opt,name=reply,proto3" json:"reply,omitempty"`
 	// The roll of the last batch that the sender, as a member, had from the receiver's site.
 	YourRoll *uint64 `protobuf:"fixed64,12,opt,name=your_roll,json=yourRoll,proto3,oneof" json:"your_roll,omitempty"`
-	// The message only brings the sender's time, and gets no reply.
-	Heartbeat     bool     `protobuf:"varint,13,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	Offer         *Offer   `protobuf:"bytes,7,opt,name=offer,proto3" json:"offer,omitempty"`
-	Receipt       *Receipt `protobuf:"bytes,8,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	Gossip        *Gossip  `protobuf:"bytes,9,opt,name=gossip,proto3" json:"gossip,omitempty"`
-	Request       *Request `protobuf:"bytes,10,opt,name=request,proto3" json:"request,omitempty"`
-	Answer        *Answer  `protobuf:"bytes,11,opt,name=answer,proto3" json:"answer,omitempty"`
+	// The message needs no reply.
+	Heartbeat bool `protobuf:"varint,13,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	// The sender dropped a delivery, which had no reading of its clock.
+	Undated       bool      `protobuf:"varint,14,opt,name=undated,proto3" json:"undated,omitempty"`
+	Offer         *Offer    `protobuf:"bytes,7,opt,name=offer,proto3" json:"offer,omitempty"`
+	Receipt       *Receipt  `protobuf:"bytes,8,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Delivery      *Delivery `protobuf:"bytes,15,opt,name=delivery,proto3" json:"delivery,omitempty"`
+	Gossip        *Gossip   `protobuf:"bytes,9,opt,name=gossip,proto3" json:"gossip,omitempty"`
+	Request       *Request  `protobuf:"bytes,10,opt,name=request,proto3" json:"request,omitempty"`
+	Answer        *Answer   `protobuf:"bytes,11,opt,name=answer,proto3" json:"answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +194,13 @@ func (x *Message) GetHeartbeat() bool {
 	return false
 }
 
+func (x *Message) GetUndated() bool {
+	if x != nil {
+		return x.Undated
+	}
+	return false
+}
+
 func (x *Message) GetOffer() *Offer {
 	if x != nil {
 		return x.Offer
@@ -201,6 +211,13 @@ func (x *Message) GetOffer() *Offer {
 func (x *Message) GetReceipt() *Receipt {
 	if x != nil {
 		return x.Receipt
+	}
+	return nil
+}
+
+func (x *Message) GetDelivery() *Delivery {
+	if x != nil {
+		return x.Delivery
 	}
 	return nil
 }
@@ -226,7 +243,7 @@ func (x *Message) GetAnswer() *Answer {
 	return nil
 }
 
-// Batch is the full set of one site's hosts.
+// Batch is the full set of one site's hosts, or of those that are in one group.
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -238,8 +255,9 @@ type Batch struct {
 	Partial  bool   `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
 	// The names of attributes and labels that the site has seen lately.
 	Names string `protobuf:"bytes,6,opt,name=names,proto3" json:"names,omitempty"`
-	// A table whose ages count back from when the batch was made.
-	Rows []byte `protobuf:"bytes,7,opt,name=rows,proto3" json:"rows,omitempty"`
+	// Tables whose ages count back from when the batch was made. An offer has one for each group of
+	// the shard, and other messages only that of their own group.
+	Parts [][]byte `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
 	// A hash of the hosts that the site expects. It is absent while a restarted site waits for them.
 	Roll *uint64 `protobuf:"fixed64,8,opt,name=roll,proto3,oneof" json:"roll,omitempty"`
 	// One of so many expected hosts whose silence makes the batch partial.
@@ -321,9 +339,9 @@ func (x *Batch) GetNames() string {
 	return ""
 }
 
-func (x *Batch) GetRows() []byte {
+func (x *Batch) GetParts() [][]byte {
 	if x != nil {
-		return x.Rows
+		return x.Parts
 	}
 	return nil
 }
@@ -349,12 +367,13 @@ func (x *Batch) GetSilentHosts() uint32 {
 	return 0
 }
 
-// Offer hands a member its sender's batch.
+// Offer hands a porter its sender's batch.
 type Offer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch *Batch                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	// Otherwise only a refusal is answered.
-	WantsReceipt  bool `protobuf:"varint,2,opt,name=wants_receipt,json=wantsReceipt,proto3" json:"wants_receipt,omitempty"`
+	WantsReceipt  bool   `protobuf:"varint,2,opt,name=wants_receipt,json=wantsReceipt,proto3" json:"wants_receipt,omitempty"`
+	Grid          uint64 `protobuf:"fixed64,3,opt,name=grid,proto3" json:"grid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +420,13 @@ func (x *Offer) GetWantsReceipt() bool {
 		return x.WantsReceipt
 	}
 	return false
+}
+
+func (x *Offer) GetGrid() uint64 {
+	if x != nil {
+		return x.Grid
+	}
+	return 0
 }
 
 type Receipt struct {
@@ -455,29 +481,31 @@ func (x *Receipt) GetAccepted() bool {
 	return false
 }
 
-// Shard names a part of a region's sites by its place, and by a hash of their names.
-type Shard struct {
+// Group names a gossip group by its place, and by hashes of its shard's sites and ranges.
+type Group struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Roster        uint64                 `protobuf:"fixed64,3,opt,name=roster,proto3" json:"roster,omitempty"`
+	Grid          uint64                 `protobuf:"fixed64,4,opt,name=grid,proto3" json:"grid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Shard) Reset() {
-	*x = Shard{}
+func (x *Group) Reset() {
+	*x = Group{}
 	mi := &file_wire_search_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Shard) String() string {
+func (x *Group) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Shard) ProtoMessage() {}
+func (*Group) ProtoMessage() {}
 
-func (x *Shard) ProtoReflect() protoreflect.Message {
+func (x *Group) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_search_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -489,29 +517,113 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Shard.ProtoReflect.Descriptor instead.
-func (*Shard) Descriptor() ([]byte, []int) {
+// Deprecated: Use Group.ProtoReflect.Descriptor instead.
+func (*Group) Descriptor() ([]byte, []int) {
 	return file_wire_search_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Shard) GetIndex() uint32 {
+func (x *Group) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Group) GetIndex() uint32 {
 	if x != nil {
 		return x.Index
 	}
 	return 0
 }
 
-func (x *Shard) GetHash() uint64 {
+func (x *Group) GetRoster() uint64 {
 	if x != nil {
-		return x.Hash
+		return x.Roster
 	}
 	return 0
+}
+
+func (x *Group) GetGrid() uint64 {
+	if x != nil {
+		return x.Grid
+	}
+	return 0
+}
+
+// Delivery pushes a group's parts of some batches to a member.
+type Delivery struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   *Group                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Batches []*Batch               `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
+	// The sender is a porter, and the other members are yet to be told.
+	PassOn        bool `protobuf:"varint,3,opt,name=pass_on,json=passOn,proto3" json:"pass_on,omitempty"`
+	WantsReceipt  bool `protobuf:"varint,4,opt,name=wants_receipt,json=wantsReceipt,proto3" json:"wants_receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delivery) Reset() {
+	*x = Delivery{}
+	mi := &file_wire_search_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delivery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delivery) ProtoMessage() {}
+
+func (x *Delivery) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_search_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
+func (*Delivery) Descriptor() ([]byte, []int) {
+	return file_wire_search_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Delivery) GetGroup() *Group {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *Delivery) GetBatches() []*Batch {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+func (x *Delivery) GetPassOn() bool {
+	if x != nil {
+		return x.PassOn
+	}
+	return false
+}
+
+func (x *Delivery) GetWantsReceipt() bool {
+	if x != nil {
+		return x.WantsReceipt
+	}
+	return false
 }
 
 // Gossip is one of the three steps of an exchange: a digest, batches and a digest, batches.
 type Gossip struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Shard *Shard                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Group *Group                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	// The tag and the age of the batch held for each site of the shard, a byte each.
 	Digest        []byte   `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	Batches       []*Batch `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
@@ -521,7 +633,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_wire_search_proto_msgTypes[5]
+	mi := &file_wire_search_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +645,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[5]
+	mi := &file_wire_search_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,12 +658,12 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{5}
+	return file_wire_search_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Gossip) GetShard() *Shard {
+func (x *Gossip) GetGroup() *Group {
 	if x != nil {
-		return x.Shard
+		return x.Group
 	}
 	return nil
 }
@@ -570,12 +682,12 @@ func (x *Gossip) GetBatches() []*Batch {
 	return nil
 }
 
-// Request pulls a shard's matching groups from a member, or has a relay search other regions.
+// Request pulls a group from a member, or has a relay search other regions.
 type Request struct {
 	state  protoimpl.MessageState   `protogen:"open.v1"`
 	Id     uint64                   `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Search *kestrelv1.SearchRequest `protobuf:"bytes,2,opt,name=search,proto3" json:"search,omitempty"`
-	Shard  *Shard                   `protobuf:"bytes,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	Group  *Group                   `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
 	// Over how many members the sender spreads its pulls.
 	Width         uint32   `protobuf:"varint,4,opt,name=width,proto3" json:"width,omitempty"`
 	Regions       []string `protobuf:"bytes,5,rep,name=regions,proto3" json:"regions,omitempty"`
@@ -586,7 +698,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_wire_search_proto_msgTypes[6]
+	mi := &file_wire_search_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +710,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[6]
+	mi := &file_wire_search_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +723,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{6}
+	return file_wire_search_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Request) GetId() uint64 {
@@ -628,9 +740,9 @@ func (x *Request) GetSearch() *kestrelv1.SearchRequest {
 	return nil
 }
 
-func (x *Request) GetShard() *Shard {
+func (x *Request) GetGroup() *Group {
 	if x != nil {
-		return x.Shard
+		return x.Group
 	}
 	return nil
 }
@@ -668,17 +780,21 @@ type Answer struct {
 	Pulls    []*kestrelv1.GroupPull `protobuf:"bytes,7,rep,name=pulls,proto3" json:"pulls,omitempty"`
 	// The member lacks some sites that another member may have.
 	Unsettled bool `protobuf:"varint,8,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
-	// How many members the shard's load calls for.
+	// How many members the group's load calls for.
 	Width uint32 `protobuf:"varint,9,opt,name=width,proto3" json:"width,omitempty"`
 	// How late the sender's timers run.
-	LatenessMs    uint32 `protobuf:"varint,10,opt,name=lateness_ms,json=latenessMs,proto3" json:"lateness_ms,omitempty"`
+	LatenessMs uint32 `protobuf:"varint,10,opt,name=lateness_ms,json=latenessMs,proto3" json:"lateness_ms,omitempty"`
+	// How many hosts the group has.
+	Hosts uint32 `protobuf:"varint,11,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// The tag of the batch that the member holds of the receiver's site.
+	YourTag       *uint32 `protobuf:"varint,12,opt,name=your_tag,json=yourTag,proto3,oneof" json:"your_tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_wire_search_proto_msgTypes[7]
+	mi := &file_wire_search_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +806,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[7]
+	mi := &file_wire_search_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +819,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{7}
+	return file_wire_search_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -776,11 +892,25 @@ func (x *Answer) GetLatenessMs() uint32 {
 	return 0
 }
 
+func (x *Answer) GetHosts() uint32 {
+	if x != nil {
+		return x.Hosts
+	}
+	return 0
+}
+
+func (x *Answer) GetYourTag() uint32 {
+	if x != nil && x.YourTag != nil {
+		return *x.YourTag
+	}
+	return 0
+}
+
 var File_wire_search_proto protoreflect.FileDescriptor
 
 const file_wire_search_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\x85\x04\n" +
+	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\xda\x04\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\aR\x05epoch\x12\x18\n" +
@@ -790,49 +920,59 @@ const file_wire_search_proto_rawDesc = "" +
 	"\fyour_reading\x18\x05 \x01(\x03R\vyourReading\x12\x14\n" +
 	"\x05reply\x18\x06 \x01(\bR\x05reply\x12 \n" +
 	"\tyour_roll\x18\f \x01(\x06H\x00R\byourRoll\x88\x01\x01\x12\x1c\n" +
-	"\theartbeat\x18\r \x01(\bR\theartbeat\x120\n" +
+	"\theartbeat\x18\r \x01(\bR\theartbeat\x12\x18\n" +
+	"\aundated\x18\x0e \x01(\bR\aundated\x120\n" +
 	"\x05offer\x18\a \x01(\v2\x1a.kestrel.wire.search.OfferR\x05offer\x126\n" +
-	"\areceipt\x18\b \x01(\v2\x1c.kestrel.wire.search.ReceiptR\areceipt\x123\n" +
+	"\areceipt\x18\b \x01(\v2\x1c.kestrel.wire.search.ReceiptR\areceipt\x129\n" +
+	"\bdelivery\x18\x0f \x01(\v2\x1d.kestrel.wire.search.DeliveryR\bdelivery\x123\n" +
 	"\x06gossip\x18\t \x01(\v2\x1b.kestrel.wire.search.GossipR\x06gossip\x126\n" +
 	"\arequest\x18\n" +
 	" \x01(\v2\x1c.kestrel.wire.search.RequestR\arequest\x123\n" +
 	"\x06answer\x18\v \x01(\v2\x1b.kestrel.wire.search.AnswerR\x06answerB\f\n" +
 	"\n" +
-	"_your_roll\"\x8b\x02\n" +
+	"_your_roll\"\x8d\x02\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\rR\x03tag\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\rR\x05ageMs\x12\x1b\n" +
 	"\tbehind_ms\x18\x04 \x01(\rR\bbehindMs\x12\x18\n" +
 	"\apartial\x18\x05 \x01(\bR\apartial\x12\x14\n" +
-	"\x05names\x18\x06 \x01(\tR\x05names\x12\x12\n" +
-	"\x04rows\x18\a \x01(\fR\x04rows\x12\x17\n" +
+	"\x05names\x18\x06 \x01(\tR\x05names\x12\x14\n" +
+	"\x05parts\x18\a \x03(\fR\x05parts\x12\x17\n" +
 	"\x04roll\x18\b \x01(\x06H\x00R\x04roll\x88\x01\x01\x12\x1f\n" +
 	"\vsilent_host\x18\t \x01(\tR\n" +
 	"silentHost\x12!\n" +
 	"\fsilent_hosts\x18\n" +
 	" \x01(\rR\vsilentHostsB\a\n" +
-	"\x05_roll\"^\n" +
+	"\x05_roll\"r\n" +
 	"\x05Offer\x120\n" +
 	"\x05batch\x18\x01 \x01(\v2\x1a.kestrel.wire.search.BatchR\x05batch\x12#\n" +
-	"\rwants_receipt\x18\x02 \x01(\bR\fwantsReceipt\"7\n" +
+	"\rwants_receipt\x18\x02 \x01(\bR\fwantsReceipt\x12\x12\n" +
+	"\x04grid\x18\x03 \x01(\x06R\x04grid\"7\n" +
 	"\aReceipt\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\rR\x03tag\x12\x1a\n" +
-	"\baccepted\x18\x02 \x01(\bR\baccepted\"1\n" +
-	"\x05Shard\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\x88\x01\n" +
+	"\baccepted\x18\x02 \x01(\bR\baccepted\"_\n" +
+	"\x05Group\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x16\n" +
+	"\x06roster\x18\x03 \x01(\x06R\x06roster\x12\x12\n" +
+	"\x04grid\x18\x04 \x01(\x06R\x04grid\"\xb0\x01\n" +
+	"\bDelivery\x120\n" +
+	"\x05group\x18\x01 \x01(\v2\x1a.kestrel.wire.search.GroupR\x05group\x124\n" +
+	"\abatches\x18\x02 \x03(\v2\x1a.kestrel.wire.search.BatchR\abatches\x12\x17\n" +
+	"\apass_on\x18\x03 \x01(\bR\x06passOn\x12#\n" +
+	"\rwants_receipt\x18\x04 \x01(\bR\fwantsReceipt\"\x88\x01\n" +
 	"\x06Gossip\x120\n" +
-	"\x05shard\x18\x01 \x01(\v2\x1a.kestrel.wire.search.ShardR\x05shard\x12\x16\n" +
+	"\x05group\x18\x01 \x01(\v2\x1a.kestrel.wire.search.GroupR\x05group\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x124\n" +
 	"\abatches\x18\x03 \x03(\v2\x1a.kestrel.wire.search.BatchR\abatches\"\xcb\x01\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06search\x18\x02 \x01(\v2\x19.kestrel.v1.SearchRequestR\x06search\x120\n" +
-	"\x05shard\x18\x03 \x01(\v2\x1a.kestrel.wire.search.ShardR\x05shard\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\v2\x1a.kestrel.wire.search.GroupR\x05group\x12\x14\n" +
 	"\x05width\x18\x04 \x01(\rR\x05width\x12\x18\n" +
 	"\aregions\x18\x05 \x03(\tR\aregions\x12\x1b\n" +
-	"\tbudget_ms\x18\x06 \x01(\rR\bbudgetMs\"\x88\x03\n" +
+	"\tbudget_ms\x18\x06 \x01(\rR\bbudgetMs\"\xcb\x03\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\x06status\x18\x02 \x01(\x0e2\".kestrel.wire.search.Answer.StatusR\x06status\x12\x12\n" +
@@ -845,12 +985,15 @@ const file_wire_search_proto_rawDesc = "" +
 	"\x05width\x18\t \x01(\rR\x05width\x12\x1f\n" +
 	"\vlateness_ms\x18\n" +
 	" \x01(\rR\n" +
-	"latenessMs\"6\n" +
+	"latenessMs\x12\x14\n" +
+	"\x05hosts\x18\v \x01(\rR\x05hosts\x12\x1e\n" +
+	"\byour_tag\x18\f \x01(\rH\x00R\ayourTag\x88\x01\x01\"6\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\v\n" +
 	"\aWORKING\x10\x01\x12\b\n" +
 	"\x04LONG\x10\x02\x12\v\n" +
-	"\aREFUSED\x10\x03B.Z,example.com/kestrel/internal/wire/searchwireb\x06proto3"
+	"\aREFUSED\x10\x03B\v\n" +
+	"\t_your_tagB.Z,example.com/kestrel/internal/wire/searchwireb\x06proto3"
 
 var (
 	file_wire_search_proto_rawDescOnce sync.Once
@@ -865,40 +1008,44 @@ func file_wire_search_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_search_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_search_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_wire_search_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_wire_search_proto_goTypes = []any{
 	(Answer_Status)(0),              // 0: kestrel.wire.search.Answer.Status
 	(*Message)(nil),                 // 1: kestrel.wire.search.Message
 	(*Batch)(nil),                   // 2: kestrel.wire.search.Batch
 	(*Offer)(nil),                   // 3: kestrel.wire.search.Offer
 	(*Receipt)(nil),                 // 4: kestrel.wire.search.Receipt
-	(*Shard)(nil),                   // 5: kestrel.wire.search.Shard
-	(*Gossip)(nil),                  // 6: kestrel.wire.search.Gossip
-	(*Request)(nil),                 // 7: kestrel.wire.search.Request
-	(*Answer)(nil),                  // 8: kestrel.wire.search.Answer
-	(*kestrelv1.SearchRequest)(nil), // 9: kestrel.v1.SearchRequest
-	(*kestrelv1.Coverage)(nil),      // 10: kestrel.v1.Coverage
-	(*kestrelv1.GroupPull)(nil),     // 11: kestrel.v1.GroupPull
+	(*Group)(nil),                   // 5: kestrel.wire.search.Group
+	(*Delivery)(nil),                // 6: kestrel.wire.search.Delivery
+	(*Gossip)(nil),                  // 7: kestrel.wire.search.Gossip
+	(*Request)(nil),                 // 8: kestrel.wire.search.Request
+	(*Answer)(nil),                  // 9: kestrel.wire.search.Answer
+	(*kestrelv1.SearchRequest)(nil), // 10: kestrel.v1.SearchRequest
+	(*kestrelv1.Coverage)(nil),      // 11: kestrel.v1.Coverage
+	(*kestrelv1.GroupPull)(nil),     // 12: kestrel.v1.GroupPull
 }
 var file_wire_search_proto_depIdxs = []int32{
 	3,  // 0: kestrel.wire.search.Message.offer:type_name -> kestrel.wire.search.Offer
 	4,  // 1: kestrel.wire.search.Message.receipt:type_name -> kestrel.wire.search.Receipt
-	6,  // 2: kestrel.wire.search.Message.gossip:type_name -> kestrel.wire.search.Gossip
-	7,  // 3: kestrel.wire.search.Message.request:type_name -> kestrel.wire.search.Request
-	8,  // 4: kestrel.wire.search.Message.answer:type_name -> kestrel.wire.search.Answer
-	2,  // 5: kestrel.wire.search.Offer.batch:type_name -> kestrel.wire.search.Batch
-	5,  // 6: kestrel.wire.search.Gossip.shard:type_name -> kestrel.wire.search.Shard
-	2,  // 7: kestrel.wire.search.Gossip.batches:type_name -> kestrel.wire.search.Batch
-	9,  // 8: kestrel.wire.search.Request.search:type_name -> kestrel.v1.SearchRequest
-	5,  // 9: kestrel.wire.search.Request.shard:type_name -> kestrel.wire.search.Shard
-	0,  // 10: kestrel.wire.search.Answer.status:type_name -> kestrel.wire.search.Answer.Status
-	10, // 11: kestrel.wire.search.Answer.coverage:type_name -> kestrel.v1.Coverage
-	11, // 12: kestrel.wire.search.Answer.pulls:type_name -> kestrel.v1.GroupPull
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 2: kestrel.wire.search.Message.delivery:type_name -> kestrel.wire.search.Delivery
+	7,  // 3: kestrel.wire.search.Message.gossip:type_name -> kestrel.wire.search.Gossip
+	8,  // 4: kestrel.wire.search.Message.request:type_name -> kestrel.wire.search.Request
+	9,  // 5: kestrel.wire.search.Message.answer:type_name -> kestrel.wire.search.Answer
+	2,  // 6: kestrel.wire.search.Offer.batch:type_name -> kestrel.wire.search.Batch
+	5,  // 7: kestrel.wire.search.Delivery.group:type_name -> kestrel.wire.search.Group
+	2,  // 8: kestrel.wire.search.Delivery.batches:type_name -> kestrel.wire.search.Batch
+	5,  // 9: kestrel.wire.search.Gossip.group:type_name -> kestrel.wire.search.Group
+	2,  // 10: kestrel.wire.search.Gossip.batches:type_name -> kestrel.wire.search.Batch
+	10, // 11: kestrel.wire.search.Request.search:type_name -> kestrel.v1.SearchRequest
+	5,  // 12: kestrel.wire.search.Request.group:type_name -> kestrel.wire.search.Group
+	0,  // 13: kestrel.wire.search.Answer.status:type_name -> kestrel.wire.search.Answer.Status
+	11, // 14: kestrel.wire.search.Answer.coverage:type_name -> kestrel.v1.Coverage
+	12, // 15: kestrel.wire.search.Answer.pulls:type_name -> kestrel.v1.GroupPull
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_wire_search_proto_init() }
@@ -908,13 +1055,14 @@ func file_wire_search_proto_init() {
 	}
 	file_wire_search_proto_msgTypes[0].OneofWrappers = []any{}
 	file_wire_search_proto_msgTypes[1].OneofWrappers = []any{}
+	file_wire_search_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_search_proto_rawDesc), len(file_wire_search_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,7 +3,6 @@ package gossip
 import (
 	"time"
 
-	"example.com/kestrel/internal/core/search/groups"
 	"example.com/kestrel/internal/core/search/query"
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/handover"
@@ -11,7 +10,7 @@ import (
 	"example.com/kestrel/internal/wire/searchwire"
 )
 
-// batch is the full set of one site's hosts.
+// batch is the full set of one site's hosts. It has a part for each group, or at a member only one.
 type batch struct {
 	site string
 	tag  uint8
@@ -21,13 +20,12 @@ type batch struct {
 	partial  bool
 	silent   handover.Silent
 	names    query.Vocabulary
-	encoded  []byte
+	parts    [][]byte
 	// roll is nil while the site waits for the hosts of its last run.
 	roll *uint64
 
-	// A member decodes the rows, and files those of each block by group.
+	// A member decodes the rows.
 	blocks []table.Block
-	filed  []table.Set
 	// shared has the members that are not sent the batch again before sharedUntil.
 	shared      []string
 	sharedUntil clock.Time
@@ -36,29 +34,33 @@ type batch struct {
 func decodeBatch(coded *searchwire.Batch, base clock.Time) *batch {
 	return &batch{
 		site: coded.Site, tag: uint8(coded.Tag), made: base.Back(coded.AgeMs), behindMs: coded.BehindMs,
-		partial: coded.Partial, names: query.Vocabulary(coded.Names), encoded: coded.Rows, roll: coded.Roll,
+		partial: coded.Partial, names: query.Vocabulary(coded.Names), parts: coded.Parts, roll: coded.Roll,
 		silent: handover.Silent{Host: coded.SilentHost, Hosts: coded.SilentHosts},
 	}
 }
 
-func (b *batch) encode(now clock.Time) *searchwire.Batch {
+func (b *batch) encode(now clock.Time, parts [][]byte) *searchwire.Batch {
 	return &searchwire.Batch{
 		Site: b.site, Tag: uint32(b.tag), AgeMs: now.AgeMs(b.made), BehindMs: b.behindMs,
-		Partial: b.partial, Names: string(b.names), Rows: b.encoded, Roll: b.roll,
+		Partial: b.partial, Names: string(b.names), Parts: parts, Roll: b.roll,
 		SilentHost: b.silent.Host, SilentHosts: b.silent.Hosts,
 	}
 }
 
-// file makes a batch ready for pulls. One that cannot be read becomes partial.
-func (b *batch) file(layout *groups.Layout) {
+// read makes a member's batch ready for pulls. One that cannot be read becomes partial.
+func (b *batch) read() {
 	var err error
-	if b.blocks, err = table.DecodeBlocks(b.encoded, b.made); err != nil {
-		b.partial, b.encoded = true, nil
+	if b.blocks, err = table.DecodeBlocks(b.parts[0], b.made); err != nil {
+		b.partial, b.parts = true, [][]byte{nil}
 	}
-	b.filed = make([]table.Set, 0, len(b.blocks)*len(layout.Groups))
-	for i := range b.blocks {
-		b.filed = layout.File(b.filed, &b.blocks[i])
+}
+
+// hosts counts the rows of a batch that has been read, or of nil.
+func (b *batch) hosts() int {
+	if b == nil || len(b.blocks) == 0 {
+		return 0
 	}
+	return (len(b.blocks)-1)*table.BlockRows + b.blocks[len(b.blocks)-1].All.Len()
 }
 
 // An age travels in digests as one byte: a count of steps, or a mark.

@@ -22,18 +22,20 @@ const (
 	widthMemory = 10 * time.Second
 )
 
-// width is the number of members that a shard's load called for.
-type width struct {
+// advice is what a member last said of its group.
+type advice struct {
+	hosts int
+	// members is how many the group's load called for.
 	members int
 	until   clock.Time
 }
 
-// call is a job's request for one shard, or through a relay for some regions. If the node that it tries is slow
+// call is a job's request for one group, or through a relay for some regions. If the node that it tries is slow
 // it tries another as well, and takes the first answer.
 type call struct {
 	id      uint64
 	job     *job
-	shard   *groups.Shard
+	group   *groups.Group
 	regions []string
 
 	tried   []string
@@ -69,12 +71,12 @@ func (n *Node) open(c *call) {
 	}
 }
 
-// width is over how many members the node spreads its pulls of a shard.
-func (n *Node) width(shard *groups.Shard) int {
-	if advice, ok := n.asker.widths[shard.Hash]; ok && n.now < advice.until {
-		return max(n.layout.Members, advice.members)
+// width is over how many members the node spreads its pulls of a group.
+func (n *Node) width(group *groups.Group) int {
+	if advice, ok := n.asker.advice[group]; ok && n.now < advice.until {
+		return max(group.Size, advice.members)
 	}
-	return n.layout.Members
+	return group.Size
 }
 
 // attempt sends a call to one more node, if there is one to try.
@@ -84,8 +86,8 @@ func (n *Node) attempt(c *call) bool {
 		return false
 	}
 	request := &searchwire.Request{Id: c.id, Search: c.job.query.Request}
-	if c.shard != nil {
-		request.Shard, request.Width = shardName(c.shard), uint32(n.width(c.shard))
+	if c.group != nil {
+		request.Group, request.Width = groupName(c.group), uint32(n.width(c.group))
 	} else {
 		request.Regions = c.regions
 		request.BudgetMs = uint32(max(c.job.deadline.Sub(n.now)-hopMargin, minBudget).Milliseconds())
@@ -99,13 +101,13 @@ func (n *Node) attempt(c *call) bool {
 
 // next picks the node for a call's next attempt, or none.
 func (n *Node) next(c *call) string {
-	candidates, width := n.layout.Relays, 1
-	if c.shard != nil {
-		candidates, width = c.shard.Candidates, n.width(c.shard)
+	candidates, width, size := n.layout.Relays, 1, standIns
+	if c.group != nil {
+		candidates, width, size = c.group.Candidates, n.width(c.group), c.group.Size
 	}
 	if c.answered {
 		// Only the usual members can know more than the one that has answered.
-		usual := n.team(candidates, n.layout.Members, nil)
+		usual := n.team(candidates, size, nil)
 		candidates, width = usual, len(usual)
 	}
 	if len(c.tried) == callAttempts {
@@ -115,7 +117,7 @@ func (n *Node) next(c *call) string {
 	switch {
 	case to != "" || c.answered:
 		return to
-	case c.shard == nil || c.shard == n.layout.Own:
+	case c.group == nil || c.group.Shard == n.layout.Own:
 		// A node that reaches no candidate is its own relay, and holds its own batch.
 		if !slices.Contains(c.tried, n.layout.Self) && len(n.team(candidates, width, nil)) == 0 {
 			return n.layout.Self
@@ -127,12 +129,12 @@ func (n *Node) next(c *call) string {
 	return ""
 }
 
-// hedge tries another node. A far shard has time for few rounds, so two of its members are tried.
+// hedge tries another node. A far group has time for few rounds, so two of its members are tried.
 func (n *Node) hedge(c *call) {
 	c.hedgeAt = clock.Forever
 	if !n.attempt(c) && c.answered {
 		c.end()
-	} else if c.shard != nil && c.shard.Region != n.layout.Region {
+	} else if c.group != nil && c.group.Shard.Region != n.layout.Region {
 		n.attempt(c)
 	}
 }
@@ -184,11 +186,16 @@ func (n *Node) absorb(c *call, base clock.Time, answer *searchwire.Answer) bool 
 	if covers := handover.DecodeCovers(answer.Coverage, base); !c.answered || gaps(covers) <= gaps(c.covers) {
 		c.covers, c.answered = covers, true
 	}
-	if c.shard == nil {
+	if c.group == nil {
 		return true
 	}
-	if int(answer.Width) >= n.width(c.shard) {
-		n.asker.widths[c.shard.Hash] = width{int(answer.Width), n.now.Add(widthMemory)}
+	heard := n.asker.advice[c.group]
+	if heard.hosts = int(answer.Hosts); int(answer.Width) >= n.width(c.group) {
+		heard.members, heard.until = int(answer.Width), n.now.Add(widthMemory)
+	}
+	n.asker.advice[c.group] = heard
+	if answer.YourTag != nil && uint8(*answer.YourTag) == n.site.last.tag {
+		n.site.seen = true
 	}
 	return true
 }

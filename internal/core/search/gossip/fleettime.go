@@ -36,6 +36,10 @@ func (n *Node) catchUp(reading clock.Time) {
 		n.Counters.Leaps++
 		n.time.nextHeartbeat = reading
 	}
+	// A leap is not time in which hosts could have been heard.
+	if n.now < n.site.partialUntil {
+		n.site.partialUntil = n.site.partialUntil.Add(leap)
+	}
 	n.passTo(reading)
 }
 

@@ -29,6 +29,8 @@ const (
 	headStart = patience + 50*time.Millisecond
 	// freshMargin is the life that a row must have left to count towards a limit.
 	freshMargin = 100 * time.Millisecond
+	// One draw of a group in blindDraws ignores the sizes, which may have changed.
+	blindDraws = 16
 	// maxHeldRows bounds the rows of all jobs together. A job that would pass it is truncated.
 	maxHeldRows = 2 * query.MaxLimit
 )
@@ -53,8 +55,7 @@ type asker struct {
 	lastID   uint64
 	heldRows int
 	retries  retries
-	// widths are what members last said of each shard, by its hash.
-	widths map[uint64]width
+	advice   map[*groups.Group]advice
 }
 
 // job is one query at one node.
@@ -65,8 +66,8 @@ type job struct {
 	positions map[string]int
 
 	started, widenAt, deadline clock.Time
-	// shards are those that the job has yet to pull, and regions those that it has yet to ask a relay for.
-	shards  []*groups.Shard
+	// groups are those that the job has yet to pull, and regions those that it has yet to ask a relay for.
+	groups  []*groups.Group
 	regions []string
 	calls   []*call
 
@@ -86,6 +87,7 @@ func (n *Node) Search(q *query.Query, now clock.Time, done func(Result)) bool {
 
 // serveRegions takes a query as a relay.
 func (n *Node) serveRegions(from string, request *searchwire.Request, q *query.Query) {
+	n.Counters.Relayed++
 	budget := min(time.Duration(request.BudgetMs)*time.Millisecond, Deadline)
 	if n.start(&job{query: q, parent: from, parentID: request.Id}, request.Regions, budget) {
 		n.signal(from, request.Id, searchwire.Answer_WORKING)
@@ -103,9 +105,6 @@ func (n *Node) start(j *job, regions []string, budget time.Duration) bool {
 	if j.Unknown = j.query.Custom(n.layout); j.Unknown != 0 {
 		j.Unknown &^= knownIn(j.query, j.Unknown, n.vocabulary())
 	}
-	if len(regions) == 0 {
-		j.Unknown = 0
-	}
 	for _, region := range regions {
 		if j.done != nil && region != n.layout.Region {
 			j.regions = append(j.regions, region)
@@ -116,19 +115,43 @@ func (n *Node) start(j *job, regions []string, budget time.Duration) bool {
 			j.miss([]string{region})
 		}
 		for _, shard := range shards {
-			if shard.InScope(j.query) {
-				j.shards = append(j.shards, shard)
-			}
+			j.groups = shard.Matching(j.groups, j.query)
 		}
 	}
-	// Any one shard of the node's own region may meet the limit.
-	if j.done != nil && j.stopsAtLimit() && len(j.shards) > 1 {
-		first := n.random.IntN(len(j.shards))
-		n.pull(j, j.shards[first])
-		j.shards = slices.Delete(j.shards, first, first+1)
+	// A query that no host can match has no name that could be misspelt.
+	if !j.unasked() {
+		j.Unknown = 0
+	}
+	// Any one group of the node's own region may meet the limit.
+	if j.done != nil && j.stopsAtLimit() && len(j.groups) > 1 {
+		first := n.draw(j.groups)
+		n.pull(j, j.groups[first])
+		j.groups = slices.Delete(j.groups, first, first+1)
 	}
 	n.advance(j)
 	return true
+}
+
+// draw picks one of some groups in proportion to their hosts, so that those of a small group are not
+// favoured and an empty one is seldom asked first. A group that has never been asked goes first.
+func (n *Node) draw(candidates []*groups.Group) int {
+	start, total := n.random.IntN(len(candidates)), 0
+	for turn := range candidates {
+		i := (start + turn) % len(candidates)
+		heard, ok := n.asker.advice[candidates[i]]
+		if !ok {
+			return i
+		}
+		total += heard.hosts
+	}
+	if total == 0 || n.random.IntN(blindDraws) == 0 {
+		return start
+	}
+	ticket := n.random.IntN(total)
+	return slices.IndexFunc(candidates, func(group *groups.Group) bool {
+		ticket -= n.asker.advice[group].hosts
+		return ticket < 0
+	})
 }
 
 // stopsAtLimit reports whether any matches will do, so that the search can end before all answer.
@@ -162,10 +185,10 @@ func (n *Node) advance(j *job) {
 		j.widenAt, eager = clock.Forever, eager || n.excess() == 0 && n.mayRetry()
 	}
 	if eager || !j.waiting() {
-		for _, shard := range j.shards {
-			n.pull(j, shard)
+		for _, group := range j.groups {
+			n.pull(j, group)
 		}
-		j.shards = nil
+		j.groups = nil
 	}
 	if len(j.regions) > 0 && (eager || !j.waiting()) {
 		// A starved region that falls short for its own gaps must not pass its queries on to all others.
@@ -181,12 +204,12 @@ func (n *Node) advance(j *job) {
 	}
 }
 
-func (j *job) unasked() bool { return len(j.shards)+len(j.regions) > 0 }
+func (j *job) unasked() bool { return len(j.groups)+len(j.regions) > 0 }
 
 func (j *job) waiting() bool { return slices.ContainsFunc(j.calls, (*call).waiting) }
 
-func (n *Node) pull(j *job, shard *groups.Shard) {
-	n.open(&call{job: j, shard: shard, regions: []string{shard.Region}})
+func (n *Node) pull(j *job, group *groups.Group) {
+	n.open(&call{job: j, group: group, regions: []string{group.Shard.Region}})
 }
 
 // merge adds rows to a job. Of two reports of a host it keeps the younger.
@@ -214,8 +237,8 @@ func (n *Node) merge(j *job, rows []table.Row) {
 // expire ends a job with what it has, and names the rest as missing.
 func (n *Node) expire(j *job) {
 	j.miss(j.regions)
-	for _, shard := range j.shards {
-		j.miss([]string{shard.Region})
+	for _, group := range j.groups {
+		j.miss([]string{group.Shard.Region})
 	}
 	for _, c := range j.calls {
 		if c.waiting() {

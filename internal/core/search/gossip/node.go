@@ -1,14 +1,15 @@
 // Package gossip is one node's part in search, as a state machine without goroutines, clocks or I/O.
 //
-// A node plays up to four roles. As a site it takes its hosts' reports and hands one member a batch
-// of them every interval. As a member it spreads a shard's batches by push-pull gossip, files their
-// hosts in groups, and answers pulls. As an asker it pulls one member of each shard of its region.
+// A node plays up to five roles. As a site it takes its hosts' reports, and every interval hands one
+// porter a batch of them, with a part for each group of ranges. As a porter it gathers the parts of
+// many sites, and sends each group its own. As a member it holds and gossips one group's parts, and
+// answers pulls. As an asker it pulls one member of each group of its region that can hold a match.
 // As a relay it does that in other regions.
 //
 // Guarantees: every time that the package returns is a lower bound, so no report looks younger than
 // it is; and a result's covers name every site whose batch was missing. Both hold under any loss,
 // delay, duplication, pause, restart or split, because neither depends on who is a member.
-// Membership is only a preference: any node that is offered a batch or pulled serves the shard,
+// Membership is only a preference: any node that is sent a part or pulled serves the group,
 // starting with no coverage. Nothing is saved to disk.
 package gossip
 
@@ -52,10 +53,10 @@ type Node struct {
 	due      clock.Time
 	loopback []*searchwire.Message
 
-	strain strain
-	peers  map[string]*peer
-	site   site
-	// members has an entry for each shard of the region, nil unless the node serves it.
+	strain    strain
+	peers     map[string]*peer
+	site      site
+	porters   []*porter
 	members   []*member
 	asker     asker
 	queries   query.Cache
@@ -64,12 +65,12 @@ type Node struct {
 
 // Counters count what a node has done.
 type Counters struct {
-	Reports, BatchesOffered, BatchesAdopted uint64
+	Reports, BatchesOffered, BatchesCarried, BatchesAdopted uint64
 	// ForeignBatches came from another region, which must never happen.
 	ForeignBatches uint64
 	// PullsServed is by group name.
-	PullsServed                 map[string]uint64
-	RowsScanned, Hedges, Pauses uint64
+	PullsServed                          map[string]uint64
+	RowsScanned, Relayed, Hedges, Pauses uint64
 	// Leaps are the times that the node found its clock well behind the fleet's.
 	Leaps uint64
 }
@@ -111,12 +112,23 @@ func (n *Node) SetTopology(fleet *topology.Topology, now clock.Time) {
 }
 
 func (n *Node) relayout(layout *groups.Layout) {
-	old, shards := n.members, layout.Shards(layout.Region)
-	n.layout, n.members, n.asker.widths = layout, make([]*member, len(shards)), map[uint64]width{}
-	for i, m := range old[:min(len(old), len(shards))] {
-		if m != nil {
-			n.members[i] = m
-			m.relayout(layout, shards[i])
+	if n.layout != nil && n.layout.Own.Grid != layout.Own.Grid {
+		n.forgetGroups()
+	}
+	members := n.members
+	n.layout, n.members, n.asker.advice = layout, nil, map[*groups.Group]advice{}
+	for _, m := range members {
+		if group := n.named(groupName(m.group)); group != nil && n.memberOf(group) == nil {
+			m.relayout(group)
+			n.members = append(n.members, m)
+		}
+	}
+	porters := n.porters
+	n.porters = nil
+	for _, p := range porters {
+		if group := n.named(groupName(p.shard.Groups[0])); group != nil && n.porterOf(group.Shard) == nil {
+			p.shard = group.Shard
+			n.porters = append(n.porters, p)
 		}
 	}
 }
@@ -126,6 +138,7 @@ func (n *Node) Tick(now clock.Time) {
 	n.begin(now)
 	defer n.end()
 	n.tickSite()
+	n.tickPorters()
 	n.tickMembers()
 	n.tickJobs()
 	n.tickHeartbeat()
@@ -176,7 +189,7 @@ func (n *Node) end() {
 		}
 	}
 	n.strain.lastStep = n.now
-	n.due = max(n.now, min(n.site.due(), n.membersDue(), n.jobsDue(), n.strain.sampleAt, n.heartbeatDue()))
+	n.due = max(n.now, min(n.site.due(), n.portersDue(), n.membersDue(), n.jobsDue(), n.strain.sampleAt, n.heartbeatDue()))
 }
 
 // arrival is a message's sender and the time that its ages count back from.
@@ -208,10 +221,14 @@ func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 	}
 	inRegion := n.layout.Fleet.RegionOf(from) == n.layout.Region
 	switch {
-	case (message.Offer != nil || message.Gossip != nil) && !inRegion:
+	case (message.Offer != nil || message.Delivery != nil || message.Gossip != nil) && !inRegion:
 		n.Counters.ForeignBatches++
 	case message.Offer != nil:
 		n.onOffer(at, message.Offer)
+	case message.Delivery != nil:
+		n.onDelivery(at, message.Delivery)
+	case message.Undated:
+		n.onUndated(from)
 	case message.Gossip != nil:
 		n.onGossip(at, message.Gossip, message.Reply)
 	case message.Receipt != nil:

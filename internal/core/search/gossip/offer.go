@@ -13,13 +13,8 @@ import (
 	"example.com/kestrel/internal/wire/searchwire"
 )
 
-const (
-	// resendDelay follows a refusal, and the moment at which a member that has not answered is suspect.
-	resendDelay = 10 * time.Millisecond
-	// A member that has answered anything within trustTime is asked for no receipt. It is shorter than
-	// the interval, so a receipt does not excuse the next.
-	trustTime = Interval * 9 / 10
-)
+// resendDelay follows a refusal, and the moment at which a porter that has not answered is suspect.
+const resendDelay = 10 * time.Millisecond
 
 func (s *site) due() clock.Time { return min(s.nextBatch, s.offerAt) }
 
@@ -30,24 +25,26 @@ func (n *Node) tickSite() {
 		s.last = n.makeBatch()
 		s.heard, s.nextBatch = 0, n.now.Add(longestInterval)
 		s.offeredTo = ""
-		n.offer(false)
+		// A batch that a member has been seen to hold excuses the next from a receipt.
+		n.offer(!s.seen)
+		s.seen = false
 	} else if n.now >= s.offerAt {
 		n.offer(true)
 	}
 }
 
-// offer hands the last batch to a member. A node that reaches none holds it itself.
-func (n *Node) offer(again bool) {
+// offer hands the last batch to a porter. A node that reaches none is its own.
+func (n *Node) offer(wantsReceipt bool) {
 	s := &n.site
-	to := cmp.Or(n.favourite(n.team(n.layout.Own.Candidates, n.layout.Members, nil)), n.layout.Self)
-	// A member that is only slow has the batch on its way.
+	to := cmp.Or(n.favourite(n.team(n.layout.Own.Porters.Candidates, n.layout.Own.Porters.Size, nil)), n.layout.Self)
+	// A porter that is only slow has the batch on its way.
 	if to == s.offeredTo {
 		s.offerAt = clock.Forever
 		return
 	}
 	s.offeredTo = to
-	offer := &searchwire.Offer{Batch: s.last.encode(n.now)}
-	offer.WantsReceipt = again || s.last.roll == nil || n.now.Sub(n.peer(to).replied) > trustTime
+	offer := &searchwire.Offer{Batch: s.last.encode(n.now, s.last.parts), Grid: s.grid}
+	offer.WantsReceipt = wantsReceipt || n.now.Sub(n.peer(to).heard) > readingLife
 	if s.offerAt = clock.Forever; offer.WantsReceipt {
 		s.offerAt = n.ask(to, &searchwire.Message{Offer: offer}).Add(resendDelay)
 	} else {
@@ -62,7 +59,7 @@ func (n *Node) onReceipt(receipt *searchwire.Receipt) {
 	case receipt.Accepted:
 		s.offerAt = clock.Forever
 	default:
-		// The offer had no reading of the member's clock, which the receipt has brought.
+		// The offer had no reading of the porter's clock, which the receipt has brought.
 		s.offerAt, s.offeredTo = n.now.Add(resendDelay), ""
 	}
 }
@@ -96,7 +93,8 @@ func (n *Node) makeBatch() *batch {
 	s := &n.site
 	s.batches++
 	b := &batch{site: n.layout.Self, tag: uint8(s.batches), made: n.now, partial: n.now < s.partialUntil, names: n.vocabulary()}
-	rows := make([]table.Row, 0, len(s.hosts))
+	parts := make([][]table.Row, len(n.layout.Own.Groups))
+	s.grid, s.vacant = n.layout.Own.Grid, true
 	var behind time.Duration
 	var roll uint64
 	for _, h := range s.hosts {
@@ -112,7 +110,8 @@ func (n *Node) makeBatch() *batch {
 			b.partial, b.silent = true, handover.Silent{Host: cmp.Or(b.silent.Host, h.id), Hosts: b.silent.Hosts + 1}
 		}
 		if lag <= handover.Window && h.row.Site != "" {
-			rows = append(rows, h.row)
+			n.file(h, parts)
+			s.vacant = false
 		}
 	}
 	if n.now >= s.recallUntil || !b.partial && (s.firstRun || slices.Equal(s.recalled, []uint64{roll})) {
@@ -120,6 +119,9 @@ func (n *Node) makeBatch() *batch {
 	} else {
 		b.partial = true
 	}
-	b.behindMs, b.encoded = n.now.AgeMs(n.now.Add(-behind)), table.Encode(rows, n.now)
+	b.behindMs = n.now.AgeMs(n.now.Add(-behind))
+	for _, rows := range parts {
+		b.parts = append(b.parts, table.Encode(rows, n.now))
+	}
 	return b
 }

@@ -14,6 +14,8 @@ const (
 	patience = 200 * time.Millisecond
 	// A node that has sent anything within aliveTime is at worst slow, and gets no stand-in.
 	aliveTime = 1500 * time.Millisecond
+	// standIns is how many further candidates are taken on at a time.
+	standIns = 3
 	// probeInterval spaces the messages that ask whether a silent node is back.
 	probeInterval = 2 * time.Second
 )
@@ -72,7 +74,7 @@ func (n *Node) responsive(name string) bool {
 func (n *Node) team(candidates []string, width int, tried []string) []string {
 	var found, slow []string
 	for i, name := range candidates {
-		if len(found)+len(slow) > 0 && i >= width && (i-width)%n.layout.Members == 0 {
+		if len(found)+len(slow) > 0 && i >= width && (i-width)%standIns == 0 {
 			break
 		}
 		if n.responsive(name) && !slices.Contains(tried, name) {

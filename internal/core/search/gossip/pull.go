@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// memberCapacity is the work a second, in rows scanned, past which a shard gains a member: about
-	// a quarter of a core. A pull and a returned row cost as much as so many rows scanned.
-	memberCapacity = 8_000_000
+	// memberCapacity is the work a second, in rows scanned, past which a group gains a member: about
+	// an eighth of a core. A pull and a returned row cost as much as so many rows scanned.
+	memberCapacity = 4_000_000
 	pullWork       = 2000
 	returnWork     = 10
 
@@ -31,14 +31,14 @@ const (
 	maxAnswerBytes = 12 << 20
 )
 
-// load estimates the work of a whole shard from one member's share of it.
+// load estimates the work of a whole group from one member's share of it.
 type load struct {
 	since          clock.Time
 	current, total int
 }
 
 // add counts a pull by an asker that spreads its pulls over width members, and returns the
-// number of members that the shard needs.
+// number of members that the group needs.
 func (l *load) add(work, width int, now clock.Time) int {
 	if elapsed := now.Sub(l.since); elapsed >= time.Second {
 		*l = load{since: now, total: int(float64(l.current) / elapsed.Seconds())}
@@ -52,8 +52,8 @@ func (n *Node) onRequest(from string, request *searchwire.Request, inRegion bool
 	switch {
 	case err != nil || request.Search == nil:
 		n.refuse(from, request.Id)
-	case request.Shard != nil:
-		n.servePull(from, request, q, n.join(n.named(request.Shard), true))
+	case request.Group != nil:
+		n.servePull(from, request, q)
 	case inRegion:
 		n.serveRegions(from, request, q)
 	default:
@@ -78,39 +78,39 @@ func (n *Node) answer(to string, answer *searchwire.Answer, rows []table.Row) {
 	n.reply(to, &searchwire.Message{Answer: answer})
 }
 
-func (n *Node) servePull(from string, request *searchwire.Request, q *query.Query, m *member) {
-	plan := n.layout.Plan(q, m.sizes)
-	found := n.search(m, q, plan)
-	answer := &searchwire.Answer{
-		Id: request.Id, Truncated: found.truncated, Known: uint64(q.Custom(n.layout)),
-		LatenessMs: uint32(n.lateness().Milliseconds()),
+func (n *Node) servePull(from string, request *searchwire.Request, q *query.Query) {
+	answer := &searchwire.Answer{Id: request.Id, LatenessMs: uint32(n.lateness().Milliseconds())}
+	// Nodes that disagree on a shard's ranges or sites cannot tell what is missing.
+	unknown := handover.Cover{Region: n.layout.Region, Gap: kestrelv1.Coverage_SILENT}
+	group := n.named(request.Group)
+	if group == nil {
+		answer.Coverage = handover.EncodeCovers([]handover.Cover{unknown}, n.now)
+		n.answer(from, answer, nil)
+		return
 	}
-	var covers []handover.Cover
-	// A query that no host can match needs no site, and has no name that could be misspelt.
-	if len(plan.Cover) > 0 {
-		covers, answer.Known = n.covers(m, q), uint64(n.known(m, q))
-		answer.Unsettled = !m.settled(n.now) && slices.ContainsFunc(covers, func(c handover.Cover) bool { return c.Site != "" })
-	}
-	if request.Shard.Hash != m.shard.Hash {
-		covers = append(covers, handover.Cover{Region: n.layout.Region, Gap: kestrelv1.Coverage_SILENT})
+	m := n.join(group, true)
+	found, covers := n.scan(m, q), n.covers(m, q)
+	answer.Truncated, answer.Known, answer.Hosts = found.truncated, uint64(n.known(m, q)), uint32(m.hosts)
+	answer.Unsettled = !m.settled(n.now) && slices.ContainsFunc(covers, func(c handover.Cover) bool { return c.Site != "" })
+	if request.Group.Roster != group.Shard.Roster {
+		covers = append(covers, unknown)
 	}
 	if found.tooOld {
 		covers = append(covers, handover.Cover{Region: n.layout.Region, Gap: kestrelv1.Coverage_TOO_OLD})
 	}
 	answer.Coverage = handover.EncodeCovers(covers, n.now)
-	scanned := 0
-	for _, pull := range found.pulls {
-		scanned += pull.scanned
-		n.Counters.PullsServed[pull.group.Name]++
-		if q.Request.Explain {
-			answer.Pulls = append(answer.Pulls, &kestrelv1.GroupPull{
-				Region: n.layout.Region, Group: pull.group.Name, Member: n.layout.Self,
-				Scanned: uint32(pull.scanned), Returned: uint32(found.returnedFrom(n.layout, pull.group)),
-			})
-		}
+	if position, ok := group.Shard.Position(from); ok && m.batches[position] != nil {
+		answer.YourTag = new(uint32(m.batches[position].tag))
 	}
-	n.Counters.RowsScanned += uint64(scanned)
-	answer.Width = uint32(m.load.add(pullWork+scanned+returnWork*len(found.rows), int(request.Width), n.now))
+	if q.Request.Explain {
+		answer.Pulls = []*kestrelv1.GroupPull{{
+			Region: n.layout.Region, Group: group.Name, Member: n.layout.Self,
+			Scanned: uint32(found.scanned), Returned: uint32(len(found.rows)),
+		}}
+	}
+	n.Counters.PullsServed[group.Name]++
+	n.Counters.RowsScanned += uint64(found.scanned)
+	answer.Width = uint32(m.load.add(pullWork+found.scanned+returnWork*len(found.rows), int(request.Width), n.now))
 	// On a machine that is short of CPU, more members would only be more work.
 	if n.excess() > 0 {
 		answer.Width = min(answer.Width, request.Width)
@@ -129,20 +129,23 @@ func (n *Node) covers(m *member, q *query.Query) []handover.Cover {
 	var covers []handover.Cover
 	rest := handover.Cover{Region: n.layout.Region, Cut: clock.Forever}
 	everySite := !q.NamesSites()
-	for position, b := range m.batches {
-		cover := handover.Cover{Region: n.layout.Region, Site: m.shard.Sites[position]}
-		switch {
-		case !everySite && !q.MayMatchSite(cover.Site, cover.Region):
+	for position, whole := range m.whole {
+		site := m.group.Shard.Sites[position]
+		if !everySite && !q.MayMatchSite(site, n.layout.Region) {
 			continue
+		}
+		if n.now.Sub(whole) <= doubtful {
+			rest.Cut = min(rest.Cut, whole)
+			continue
+		}
+		cover := handover.Cover{Region: n.layout.Region, Site: site}
+		switch b := m.batches[position]; {
 		case b == nil || n.now.Sub(b.made) > handover.Covered:
 			cover.Gap = kestrelv1.Coverage_SILENT
 		case b.partial:
 			cover.Gap, cover.Silent = kestrelv1.Coverage_PARTIAL, b.silent
 		default:
-			if cover.Cut = b.made.Back(b.behindMs); n.now.Sub(cover.Cut) <= doubtful {
-				rest.Cut = min(rest.Cut, cover.Cut)
-				continue
-			}
+			cover.Cut = whole
 		}
 		covers = append(covers, cover)
 	}

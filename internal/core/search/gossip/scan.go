@@ -2,10 +2,8 @@ package gossip
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
-	"example.com/kestrel/internal/core/search/groups"
 	"example.com/kestrel/internal/core/search/query"
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/handover"
@@ -15,35 +13,12 @@ import (
 // matches is what a member finds for one query.
 type matches struct {
 	rows              []table.Row
-	pulls             []pull
+	scanned           int
 	truncated, tooOld bool
-}
-
-type pull struct {
-	group   *groups.Group
-	scanned int
 }
 
 // keptRows bounds the array that a node reuses for its matches.
 const keptRows = 512
-
-// search pulls the groups of a plan. Its rows must be recycled before the next search.
-func (n *Node) search(m *member, q *query.Query, plan groups.Plan) matches {
-	var tried []pull
-	if plan.Best != nil {
-		found := n.scan(m, q, []*groups.Group{plan.Best})
-		// The first group also holds hosts without its attribute, which come after all others.
-		if len(found.rows) == q.Wanted() && !math.IsInf(q.Rank(&found.rows[len(found.rows)-1]), 1) {
-			found.truncated = true
-			return found
-		}
-		tried = found.pulls
-		n.recycle(found.rows)
-	}
-	found := n.scan(m, q, plan.Cover)
-	found.pulls = append(tried, found.pulls...)
-	return found
-}
 
 // recycle takes back the rows of a search, which must not keep old batches alive.
 func (n *Node) recycle(rows []table.Row) {
@@ -54,26 +29,12 @@ func (n *Node) recycle(rows []table.Row) {
 	}
 }
 
-// returnedFrom counts the rows that belong to a group.
-func (f *matches) returnedFrom(layout *groups.Layout, group *groups.Group) (count int) {
-	for i := range f.rows {
-		for attribute := range layout.Attributes {
-			if layout.GroupOf(attribute, &f.rows[i]) == group {
-				count++
-			}
-		}
-	}
-	return count
-}
-
-// scan filters some groups of one attribute on exact values. It takes the sites in a random order
-// and each from a random row, so that an answer that stops at its limit is a different sample every time.
-func (n *Node) scan(m *member, q *query.Query, cover []*groups.Group) matches {
+// scan filters a group on exact values. It takes the sites in a random order and each from a random
+// row, so that an answer that stops at its limit is a different sample every time. The rows must be
+// recycled before the next scan.
+func (n *Node) scan(m *member, q *query.Query) matches {
 	s := scanner{query: q, now: n.now, region: n.layout.Region, wanted: q.Wanted(), best: shortlist{query: q}}
 	s.rows = n.spareRows
-	for _, group := range cover {
-		s.pulls = append(s.pulls, pull{group: group})
-	}
 	everySite := !q.NamesSites()
 	for i := range m.order {
 		drawn := i + n.random.IntN(len(m.order)-i)
@@ -98,18 +59,13 @@ type scanner struct {
 	best   shortlist
 }
 
-// scanBatch goes round a batch's rows in the pulled groups, and reports whether more are wanted.
+// scanBatch goes round a batch's rows, and reports whether more are wanted.
 func (s *scanner) scanBatch(b *batch, draw int) bool {
-	groups, first := len(b.filed)/len(b.blocks), draw%len(b.blocks)
+	first := draw % len(b.blocks)
 	for turn := range b.blocks {
-		index := (first + turn) % len(b.blocks)
-		var rows table.Set
-		for i := range s.pulls {
-			filed := b.filed[index*groups+s.pulls[i].group.Index]
-			rows |= filed
-			s.pulls[i].scanned += filed.Len()
-		}
-		block := &b.blocks[index]
+		block := &b.blocks[(first+turn)%len(b.blocks)]
+		rows := block.All
+		s.scanned += rows.Len()
 		if s.best.truncated {
 			rows = s.query.RankedUpTo(block, rows, s.best.entries[s.wanted-1].rank)
 		}

@@ -51,6 +51,7 @@ type host struct {
 	expectedUntil clock.Time
 	// batched is the number of the last batch before the row came.
 	batched uint64
+	stays   []stay
 }
 
 type site struct {
@@ -74,13 +75,16 @@ type site struct {
 	// offerAt is when to offer the last batch again, unless a receipt comes.
 	offerAt   clock.Time
 	offeredTo string
+	// grid is that of the last batch's parts. The batch had no host if vacant, and has reached a member if seen.
+	grid         uint64
+	vacant, seen bool
 }
 
 func newSite(now clock.Time, random *rand.Rand) site {
 	return site{
 		byID: map[string]*host{}, names: map[table.Entry]clock.Time{},
 		partialUntil: now.Add(handover.Covered), recallUntil: now.Add(SilenceLimit),
-		last: &batch{made: now}, batches: uint64(random.Uint32()) + 1, offerAt: clock.Forever,
+		last: &batch{made: now}, batches: uint64(random.Uint32()) + 1, offerAt: clock.Forever, vacant: true,
 		// A random phase keeps a region's sites from sending at once.
 		nextBatch: now.Add(time.Duration(random.Int64N(int64(Interval)))),
 	}
@@ -127,7 +131,7 @@ func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time)
 	if s.heard >= len(s.hosts) && len(reports) > 0 {
 		s.nextBatch = min(s.nextBatch, max(now, s.last.made.Add(shortestInterval)))
 	}
-	if len(s.last.encoded) == 0 && len(reports) > 0 || len(s.names) > names {
+	if s.vacant && len(reports) > 0 || len(s.names) > names {
 		s.nextBatch = min(s.nextBatch, now.Add(earlyBatchDelay))
 	}
 	n.tickSite()

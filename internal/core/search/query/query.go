@@ -133,23 +133,33 @@ func (q *Query) rank(number float64, ok bool) float64 {
 // old on the way.
 func (q *Query) Wanted() int { return q.Limit + q.Limit/32 + 2 }
 
-// MayMatchRange is false only if no host with low <= attribute < high can match.
-func (q *Query) MayMatchRange(attribute string, low, high float64) bool {
-	last := math.Nextafter(high, math.Inf(-1))
-	return q.root.suppose(func(term *condition) verdict {
-		switch {
-		case term.name != attribute:
-			return undecided
-		case term.op == opIn:
-			return verdict{slices.ContainsFunc(term.numbers, func(n float64) bool { return low <= n && n < high }), true}
-		}
-		return verdict{term.low <= last && low <= term.high, low < term.low || term.high < last}
-	}).canHold
+// Range is the hosts with Low <= attribute < High. The lowest also has those without the attribute.
+type Range struct {
+	Attribute table.Word
+	Low, High float64
 }
 
-// MayMatchWithout is false only if no host that lacks the attribute can match.
-func (q *Query) MayMatchWithout(attribute string) bool {
-	return q.root.suppose(func(term *condition) verdict { return verdict{term.name != attribute, true} }).canHold
+func (r Range) lowest() bool { return math.IsInf(r.Low, -1) }
+
+// Holds reports whether a report is in the range.
+func (r Range) Holds(row *table.Row) bool {
+	value, ok := row.Number(r.Attribute)
+	return ok && r.Low <= value && value < r.High || !ok && r.lowest()
+}
+
+// MayMatchRanges is false only if no host that is in all of some ranges can match.
+func (q *Query) MayMatchRanges(ranges []Range) bool {
+	return q.root.suppose(func(term *condition) verdict {
+		i := slices.IndexFunc(ranges, func(r Range) bool { return r.Attribute == term.attribute })
+		if i < 0 {
+			return undecided
+		}
+		r, last := ranges[i], math.Nextafter(ranges[i].High, math.Inf(-1))
+		if term.op == opIn {
+			return verdict{slices.ContainsFunc(term.numbers, func(n float64) bool { return r.Low <= n && n <= last }), true}
+		}
+		return verdict{term.low <= last && r.Low <= term.high, r.lowest() || r.Low < term.low || term.high < last}
+	}).canHold
 }
 
 // MayMatchSite is false only if no host of the site can match.

@@ -117,9 +117,9 @@ func FuzzCompile(f *testing.F) {
 			return
 		}
 		if matches(t, q, cpu) && math.Abs(cpu) < math.MaxFloat64 {
-			require.True(t, q.MayMatchRange("cpu", cpu, math.Inf(1)))
-			require.True(t, q.MayMatchRange("cpu", math.Inf(-1), math.Nextafter(cpu, math.Inf(1))))
-			require.True(t, q.MayMatchWithout("gpus"))
+			lacking := Range{table.Attribute("gpus"), math.Inf(-1), 1}
+			require.True(t, q.MayMatchRanges([]Range{{table.Attribute("cpu"), cpu, math.Inf(1)}, lacking}))
+			require.True(t, q.MayMatchRanges([]Range{{table.Attribute("cpu"), math.Inf(-1), math.Nextafter(cpu, math.Inf(1))}, lacking}))
 			require.True(t, q.MayMatchSite("s1", "r1"))
 		}
 	})

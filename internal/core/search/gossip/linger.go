@@ -1,0 +1,44 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/core/search/groups"
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/handover"
+	"example.com/kestrel/internal/shared/table"
+)
+
+// lingerTime is how long a host stays in a group that it has left, with its current report.
+//
+// A query may pull one group that has a site's newest batch and another that has an older one. A
+// host that crossed from the first to the second between the two would be in neither. But an answer
+// is flagged unless all its batches were made within Covered of each other, so the group that held
+// the host in the oldest of them still holds it in all the later ones.
+const lingerTime = handover.Covered + 100*time.Millisecond
+
+// stay is a host's place in a group. It ends by the machine's clock, which no leap can hurry.
+type stay struct {
+	group int
+	until clock.Time
+}
+
+// file adds a host to the part of its group, and of those that it has lately left.
+func (n *Node) file(h *host, parts [][]table.Row) {
+	group := slices.IndexFunc(n.layout.Own.Groups, func(g *groups.Group) bool { return g.Holds(&h.row) })
+	h.stays = slices.DeleteFunc(h.stays, func(s stay) bool { return s.group == group || s.until < n.time.local })
+	h.stays = append(h.stays, stay{group, n.time.local.Add(lingerTime)})
+	for _, s := range h.stays {
+		parts[s.group] = append(parts[s.group], h.row)
+	}
+}
+
+// forgetGroups follows a change of ranges. The old ones may come back while members still hold
+// batches cut by them, and hosts would not have lingered, so the site is partial until those expire.
+func (n *Node) forgetGroups() {
+	for _, h := range n.site.hosts {
+		h.stays = nil
+	}
+	n.markPartial()
+}
