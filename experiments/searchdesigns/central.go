@@ -53,7 +53,7 @@ func (c *central) Report(reports []gossip.Report, given clock.Epoch, born, now c
 	return nil
 }
 
-func (c *central) Search(q *query.Query, now clock.Time, done func(gossip.Result)) bool {
+func (c *central) Search(_ string, q *query.Query, now clock.Time, done func(gossip.Result)) bool {
 	a := c.ask(q, now, done)
 	a.waiting[collector] = true
 	c.Send(collector, c.stamp(collector, &searchwire.Message{Request: &searchwire.Request{Id: a.id, Search: q.Request}}, now))

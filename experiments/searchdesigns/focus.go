@@ -85,7 +85,7 @@ func (f *focus) Report(reports []gossip.Report, given clock.Epoch, born, now clo
 	return nil
 }
 
-func (f *focus) Search(q *query.Query, now clock.Time, done func(gossip.Result)) bool {
+func (f *focus) Search(_ string, q *query.Query, now clock.Time, done func(gossip.Result)) bool {
 	a := f.ask(q, now, done)
 	a.unasked = f.layout.Scope(q)
 	if own := slices.Index(a.unasked, f.layout.Region); own >= 0 && q.Order() == "" && q.Request.Limit > 0 && q.Limit <= 100 {

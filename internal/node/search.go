@@ -9,7 +9,7 @@ import (
 )
 
 func (n *Node) startSearch() error {
-	service := search.New(n.Site.Name, n.Topology, n.Network, n.Metrics)
+	service := search.New(n.Site.Name, n.Topology, n.Network, &n.codec, n.Metrics)
 	if os.Getenv(config.NewSiteVariable) != "" {
 		service.FirstRun()
 	}

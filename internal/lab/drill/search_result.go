@@ -43,6 +43,9 @@ type SearchCounters struct {
 	BytesPerSecond        float64            `json:"bytes_per_s"`
 	BusiestBytesPerSecond float64            `json:"busiest_node_bytes_per_s"`
 	PullsPerSecond        map[string]float64 `json:"pulls_per_s"`
+	// Members counts the nodes of all regions that served pulls of each group, and Pulled those that served any.
+	Members map[string]int `json:"members"`
+	Pulled  int            `json:"nodes_pulled"`
 	// ForeignBatches counts, since the nodes started, batches that left their region.
 	ForeignBatches float64 `json:"foreign_batches"`
 }
@@ -98,6 +101,10 @@ func (s *SearchResult) rows() (rows []Row) {
 	if c := s.Counters; c != nil {
 		add("  between nodes", "%.0f kB/s, %.0f kB/s into the busiest; %.0f batches left their region",
 			c.BytesPerSecond/1000, c.BusiestBytesPerSecond/1000, c.ForeignBatches)
+		for _, group := range slices.Sorted(maps.Keys(c.Members)) {
+			add("  "+group, "%.0f pulls a second, from %d nodes", c.PullsPerSecond[group], c.Members[group])
+		}
+		add("  nodes ever pulled", "%d", c.Pulled)
 	}
 	if s.FlappingTraffic > 0 {
 		add("  while hosts flap", "%.2f times the bytes", s.FlappingTraffic)
@@ -164,7 +171,7 @@ func (d *Drill) countSearch() *SearchCounters {
 	began := time.Now()
 	before := d.scrapeAll()
 	d.sleep(countingTime - time.Since(began))
-	c := &SearchCounters{PullsPerSecond: map[string]float64{}}
+	c := &SearchCounters{PullsPerSecond: map[string]float64{}, Members: map[string]int{}}
 	for i, after := range d.scrapeAll() {
 		seconds := after.at.Sub(before[i].at).Seconds()
 		bytes := math.Round((after.counts("received_bytes")[""] - before[i].counts("received_bytes")[""]) / seconds)
@@ -172,7 +179,9 @@ func (d *Drill) countSearch() *SearchCounters {
 		c.ForeignBatches += after.counts("foreign_batches")[""]
 		for group, pulls := range after.counts("pulls") {
 			c.PullsPerSecond[group] += math.Round((pulls - before[i].counts("pulls")[group]) / seconds)
+			c.Members[group]++
 		}
+		c.Pulled += min(len(after.counts("pulls")), 1)
 	}
 	return c
 }

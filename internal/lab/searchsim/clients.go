@@ -98,7 +98,7 @@ func (s *Sim) Ask(site *Site, request *kestrelv1.SearchRequest, done func(Answer
 	sent := s.read(&site.client)
 	s.after(localDelay, &site.server, func() {
 		s.step(site, func(arrived clock.Time) {
-			site.Node.Search(q, arrived, func(result gossip.Result) {
+			site.Node.Search("asker", q, arrived, func(result gossip.Result) {
 				now := s.read(&site.server)
 				rows, covers := table.Encode(result.Rows, now), handover.EncodeCovers(result.Covers, now)
 				s.after(localDelay, &site.client, func() {

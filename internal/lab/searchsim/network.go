@@ -1,10 +1,12 @@
 package searchsim
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
 	"example.com/kestrel/internal/core/search/gossip"
+	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/wire"
 	"example.com/kestrel/internal/wire/searchwire"
@@ -15,6 +17,9 @@ const (
 	localDelay = 500 * time.Microsecond
 	// longestDelay is the worst that Weather.Late holds a message.
 	longestDelay = 10 * time.Second
+
+	plenty  = 64 << 20
+	maxJobs = 1024
 )
 
 // Weather is the state of the links between nodes. Each share is of messages.
@@ -60,7 +65,7 @@ func (s *Sim) lag() time.Duration {
 func (s *Sim) Restart(site *Site) {
 	site.server, site.wakeAt = s.newProcess(), clock.Forever
 	site.Node = s.Start(Boot{
-		Fleet: s.Fleet, Self: site.Name, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Now: s.read(&site.server),
+		Memory: s.Memory, Fleet: s.Fleet, Self: site.Name, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Now: s.read(&site.server),
 		FirstRun: s.now == 0, Send: func(to string, payload []byte) { s.send(site, to, payload) },
 	})
 	s.step(site, func(clock.Time) {})
@@ -104,7 +109,9 @@ type Tamper func(node *gossip.Node, message *searchwire.Message, now clock.Time)
 // Kestrel makes the nodes of the product. tamper may be nil.
 func Kestrel(tamper Tamper) func(Boot) Node {
 	return func(boot Boot) Node {
-		node := gossip.NewNode(boot.Fleet, boot.Self, boot.Random, output(boot.Send), boot.Now)
+		jobs := cmp.Or(boot.JobBytes, plenty)
+		memory := gossip.Memory{Jobs: budget.NewPool(int64(jobs)), JobBytes: int64(jobs / maxJobs), BatchBytes: cmp.Or(boot.BatchBytes, plenty)}
+		node := gossip.NewNode(boot.Fleet, boot.Self, memory, boot.Random, output(boot.Send), boot.Now)
 		if boot.FirstRun {
 			node.FirstRun()
 		}

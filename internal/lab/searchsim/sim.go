@@ -26,12 +26,16 @@ type Node interface {
 	Tick(now clock.Time)
 	SetTopology(fleet *topology.Topology, now clock.Time)
 	Report(reports []gossip.Report, epoch clock.Epoch, born, now clock.Time) error
-	Search(q *query.Query, now clock.Time, done func(gossip.Result)) bool
+	Search(identity string, q *query.Query, now clock.Time, done func(gossip.Result)) bool
 	Deliver(from string, payload []byte, now clock.Time)
 }
 
+// Memory is what each node has for all its queries, and for batches. Zero is plenty.
+type Memory struct{ JobBytes, BatchBytes int }
+
 // Boot is what a starting node is given.
 type Boot struct {
+	Memory
 	Fleet    *topology.Topology
 	Self     string
 	Random   *rand.Rand
@@ -46,6 +50,7 @@ type Config struct {
 	Fleet   *topology.Topology
 	Hosts   int
 	Queries float64
+	Memory  Memory
 	// Start makes a node. It is [Kestrel] unless set.
 	Start func(Boot) Node
 	// SkipLastCut plants a bug: askers trust the ages and flags as of when the node answered.

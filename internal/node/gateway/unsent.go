@@ -39,12 +39,22 @@ type Codec struct {
 // Marshal implements encoding.CodecV2.
 func (c *Codec) Marshal(message any) (mem.BufferSlice, error) {
 	switch message.(type) {
-	case *kestrelv1.GetResponse, *kestrelv1.ListResponse, *kestrelv1.WatchResponse:
+	case *kestrelv1.GetResponse, *kestrelv1.ListResponse, *kestrelv1.WatchResponse, *kestrelv1.SearchPage:
 		if sent, awaited := c.awaited.LoadAndDelete(message); awaited {
 			return marshalAwaited(message.(readAnswer), sent.(func()))
 		}
 	}
 	return c.Codec.Marshal(message)
+}
+
+// Await has sent called once the last message of a call has left the node, or is lost.
+func (c *Codec) Await(call context.Context, message any, sent func()) {
+	c.awaited.Store(message, sent)
+	context.AfterFunc(call, func() {
+		if _, unsent := c.awaited.LoadAndDelete(message); unsent {
+			sent()
+		}
+	})
 }
 
 func marshalAwaited(message readAnswer, sent func()) (mem.BufferSlice, error) {
@@ -122,12 +132,7 @@ func (r reader) answer(call context.Context, response readAnswer, claim *budget.
 		context.AfterFunc(call, claim.Release)
 		return
 	}
-	r.codec.awaited.Store(response, claim.Release)
-	context.AfterFunc(call, func() {
-		if _, unsent := r.codec.awaited.LoadAndDelete(response); unsent {
-			claim.Release()
-		}
-	})
+	r.codec.Await(call, response, claim.Release)
 }
 
 // send returns once a stream's message has left the node.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -29,11 +30,13 @@ const (
 	// rationsPerSecond takes the place of MaxQueriesPerSecond on a machine that is short of CPU.
 	rationsPerSecond = 16
 	rationWait       = 250 * time.Millisecond
-	maxStreamedRows  = 2 * query.MaxLimit
 )
 
-// pageRows keeps a page of the largest reports under gRPC's default limit of 4 MiB.
-const pageRows = 2000
+// pageRows keeps a page of the largest reports to about half a megabyte.
+const pageRows = 500
+
+// What an answer costs in memory with no rows, and a row that is spelled out in maps.
+const leastAnswerBytes, spelledRowBytes = 2 << 10, 1 << 10
 
 var (
 	errStopping = status.Error(codes.Unavailable, "the node is stopping")
@@ -43,6 +46,12 @@ var (
 )
 
 func invalid(err error) error { return status.Error(codes.InvalidArgument, err.Error()) }
+
+// identity names a caller apart from every other, and from every node.
+func identity(ctx context.Context) string {
+	caller := auth.From(ctx)
+	return string(caller.Role) + " " + caller.Name
+}
 
 // Report takes all of a request's reports or none.
 func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) (*kestrelv1.ReportResponse, error) {
@@ -59,7 +68,7 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 			return nil, err
 		}
 	}
-	if !s.reportRate.AllowN(time.Now(), max(len(rows), 1)) {
+	if !s.reportRate.allow(identity(ctx), max(len(rows), 1), time.Now()) {
 		s.refusedReports.Store(true)
 		return nil, status.Errorf(codes.ResourceExhausted, "the node takes at most %d reports a second", MaxReportsPerSecond)
 	}
@@ -122,11 +131,10 @@ func readReports(request *kestrelv1.ReportRequest) ([]gossip.Report, error) {
 func (s *Service) Search(request *kestrelv1.SearchRequest, stream grpc.ServerStreamingServer[kestrelv1.SearchPage]) error {
 	arrived := clock.Now()
 	q, result, err := s.search(stream.Context(), request)
+	release := func() {}
+	defer func() { release() }()
 	if err == nil {
-		defer s.streamedRows.Add(-int64(len(result.Rows)))
-		if s.streamedRows.Add(int64(len(result.Rows))) > maxStreamedRows {
-			err = errTooBusy
-		}
+		release, err = s.hold(identity(stream.Context()), request, result.Rows)
 	}
 	if err != nil {
 		outcome := "refused"
@@ -146,12 +154,34 @@ func (s *Service) Search(request *kestrelv1.SearchRequest, stream grpc.ServerStr
 		page.WaitedUs = now.Sub(arrived).Microseconds()
 		if rows = rows[len(part):]; len(rows) == 0 {
 			page.Summary = s.summarise(q, &result, cut, now)
+			// A page over HTTP has left when Send returns.
+			if grpc.ServerTransportStreamFromContext(stream.Context()) != nil {
+				s.departures.Await(stream.Context(), page, release)
+				release = func() {}
+			}
 			return stream.Send(page)
 		}
 		if err := stream.Send(page); err != nil {
 			return err
 		}
 	}
+}
+
+// hold counts an answer against its caller's share until it is released.
+func (s *Service) hold(owner string, request *kestrelv1.SearchRequest, rows []table.Row) (release func(), err error) {
+	bytes := int64(gossip.RowBytes * len(rows))
+	if !request.Compact && !request.Count {
+		bytes += int64(spelledRowBytes * min(len(rows), pageRows))
+	}
+	// Taken in one piece, a long answer could overdraw the pool and shut everyone out.
+	if !s.answers.Take(owner, leastAnswerBytes) {
+		return func() {}, errTooBusy
+	}
+	if !s.answers.Take(owner, bytes) {
+		s.answers.Give(owner, leastAnswerBytes)
+		return func() {}, errTooBusy
+	}
+	return sync.OnceFunc(func() { s.answers.Give(owner, leastAnswerBytes+bytes) }), nil
 }
 
 func (s *Service) search(ctx context.Context, request *kestrelv1.SearchRequest) (*query.Query, gossip.Result, error) {
@@ -162,7 +192,7 @@ func (s *Service) search(ctx context.Context, request *kestrelv1.SearchRequest) 
 	if err := auth.From(ctx).MaySearch(); err != nil {
 		return nil, gossip.Result{}, err
 	}
-	if !s.queryRate.Allow() {
+	if !s.queryRate.allow(identity(ctx), 1, time.Now()) {
 		return nil, gossip.Result{}, errTooOften
 	}
 	if err := s.ration(ctx); err != nil {
@@ -177,7 +207,7 @@ func (s *Service) search(ctx context.Context, request *kestrelv1.SearchRequest) 
 	}
 	queued := clock.Now()
 	found, err := await(ctx, s, s.queries, func(now clock.Time, done func(outcome)) {
-		if now.Sub(queued) > gossip.Deadline || !s.node.Search(q, now, func(result gossip.Result) {
+		if now.Sub(queued) > gossip.Deadline || !s.node.Search(identity(ctx), q, now, func(result gossip.Result) {
 			if result.Misspelling != nil {
 				done(outcome{err: invalid(result.Misspelling)})
 			} else {
@@ -196,7 +226,7 @@ func (s *Service) search(ctx context.Context, request *kestrelv1.SearchRequest) 
 // ration leaves a strained machine's CPU to renewals and writes. A caller who asks one query at a
 // time is slowed, and a flood is refused.
 func (s *Service) ration(ctx context.Context) error {
-	if s.rations.Allow() {
+	if s.rations.allow(identity(ctx), 1, time.Now()) {
 		return nil
 	}
 	s.pressed.Store(true)
@@ -205,7 +235,7 @@ func (s *Service) ration(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, rationWait)
 	defer cancel()
-	if s.rations.Wait(ctx) != nil {
+	if s.rations.wait(ctx, identity(ctx)) != nil {
 		return errStrained
 	}
 	return nil

@@ -8,7 +8,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -18,13 +17,14 @@ import (
 	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/net/transport/transporttest"
+	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/shared/table"
 )
 
 func start(t *testing.T) (*Service, context.Context) {
 	hub, fleet := transporttest.NewHub(), topologytest.Reference(1, 1)
 	t.Cleanup(hub.Close)
-	s := New("r0-s0", func() *topology.Topology { return fleet }, hub.Join("r0-s0"), prometheus.NewRegistry())
+	s := New("r0-s0", func() *topology.Topology { return fleet }, hub.Join("r0-s0"), nil, prometheus.NewRegistry())
 	go func() { _ = s.Run(t.Context()) }()
 	return s, auth.With(t.Context(), auth.Anyone)
 }
@@ -76,7 +76,7 @@ func TestCallsPastALimitAreRefused(t *testing.T) {
 	_, _, err := s.search(agent, &kestrelv1.SearchRequest{})
 	require.Equal(t, codes.PermissionDenied, status.Code(err))
 
-	s.queryRate, s.reportRate = rate.NewLimiter(0, 0), rate.NewLimiter(0, 1)
+	s.queryRate, s.reportRate = newFairRate(0, 0), newFairRate(0, 1)
 	require.Equal(t, codes.ResourceExhausted, report(ctx, reports(0, 1)))
 	_, _, err = s.search(ctx, &kestrelv1.SearchRequest{})
 	require.Equal(t, codes.ResourceExhausted, status.Code(err))
@@ -106,4 +106,25 @@ func TestACompactReportIsCheckedLikeAnyOther(t *testing.T) {
 	}
 	agent := auth.With(ctx, auth.Identity{Role: auth.RoleAgent, Name: "other"})
 	require.Equal(t, codes.PermissionDenied, status.Code(report(agent, whole)))
+}
+
+func TestUnreadAnswersCountAgainstTheirOwnCallerOnly(t *testing.T) {
+	s, _ := start(t)
+	s.answers = budget.NewPool(1 << 20)
+	request, rows := &kestrelv1.SearchRequest{}, make([]table.Row, 100)
+	var unread []func()
+	for {
+		release, err := s.hold("greedy", request, rows)
+		if err != nil {
+			require.Equal(t, codes.ResourceExhausted, status.Code(err))
+			break
+		}
+		unread = append(unread, release)
+	}
+	release, err := s.hold("modest", request, rows)
+	require.NoError(t, err)
+	for _, release := range append(unread, release, release) {
+		release()
+	}
+	require.Zero(t, s.answers.Used())
 }

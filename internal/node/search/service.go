@@ -11,13 +11,13 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/core/search/groups"
 	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/wire"
 	"example.com/kestrel/internal/wire/searchwire"
@@ -27,10 +27,18 @@ const (
 	// queueLength bounds each queue. A message that finds its queue full is dropped, as the
 	// network might have dropped it; a caller of the API waits.
 	queueLength = 512
+	// smallMessageBytes is the size up to which the length of the queues is bound enough.
+	smallMessageBytes = 512
 	// maxQueueDelay is the wait after which another node's request is refused rather than served.
 	maxQueueDelay = 150 * time.Millisecond
 	// upkeepShare is how many batches, answers and reports may pass a waiting query.
 	upkeepShare = 16
+
+	// The node's memory for search is split in sixteenths: among queries and their answers, batches
+	// that it holds as a member and as a porter, and messages that wait in the queues.
+	jobParts, batchParts, queueParts = 6, 4, 2
+	// maxJobs is how many queries under way would fill their memory with no rows at all.
+	maxJobs = 1536
 )
 
 // Service is a node's search. It implements the HostSearch API.
@@ -47,39 +55,50 @@ type Service struct {
 	upkeep, queries chan event
 	stopped         chan struct{}
 
-	queryRate, reportRate *rate.Limiter
+	queryRate, reportRate *fairRate
 	// strain has the bits of [gossip.Node.Strain]. That share of queries must wait for a ration.
 	strain  atomic.Uint64
-	rations *rate.Limiter
+	rations *fairRate
 	// pressed says that queries have outrun the rations.
 	pressed, refusedReports atomic.Bool
-	// streamedRows counts the rows of answers that clients have yet to read.
-	streamedRows atomic.Int64
+	// answers has queries until their clients have read them, by identity, and queued has messages by node.
+	answers, queued *budget.Pool
+	departures      Departures
 
 	// Only Run's goroutine uses these.
 	node *gossip.Node
 	seen *topology.Topology
 }
 
+// Departures tells when answers have left the node, which gRPC does not.
+type Departures interface {
+	// Await has sent called once a message that is about to be sent on a call has left, or is lost.
+	Await(call context.Context, message any, sent func())
+}
+
 // event is a message from another node, or else work for the API.
 type event struct {
 	from    string
 	message *searchwire.Message
+	bytes   int64
 	arrived clock.Time
 	work    func(now clock.Time)
 }
 
 // New makes the service of a site. fleet returns the current topology and must be cheap.
-func New(self string, fleet func() *topology.Topology, network transport.Network, registry prometheus.Registerer) *Service {
+func New(self string, fleet func() *topology.Topology, network transport.Network, departures Departures, registry prometheus.Registerer) *Service {
+	part := budget.Bytes(budget.Search) / (jobParts + 2*batchParts + queueParts)
 	s := &Service{
 		network: network, fleet: fleet, seen: fleet(), stopped: make(chan struct{}),
 		upkeep: make(chan event, queueLength), queries: make(chan event, queueLength),
-		queryRate:  rate.NewLimiter(MaxQueriesPerSecond, MaxQueriesPerSecond),
-		rations:    rate.NewLimiter(rationsPerSecond, 2*rationsPerSecond),
-		reportRate: rate.NewLimiter(MaxReportsPerSecond, MaxReportsPerSecond),
+		answers: budget.NewPool(jobParts * part), queued: budget.NewPool(queueParts * part), departures: departures,
+		queryRate:  newFairRate(MaxQueriesPerSecond, MaxQueriesPerSecond),
+		rations:    newFairRate(rationsPerSecond, 2*rationsPerSecond),
+		reportRate: newFairRate(MaxReportsPerSecond, MaxReportsPerSecond),
 	}
 	s.metrics = newMetrics(s, registry)
-	s.node = gossip.NewNode(s.seen, self, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), sender{s}, clock.Now())
+	memory := gossip.Memory{Jobs: s.answers, JobBytes: jobParts * part / maxJobs, BatchBytes: int(batchParts * part)}
+	s.node = gossip.NewNode(s.seen, self, memory, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), sender{s}, clock.Now())
 	s.epoch = s.node.Epoch()
 	s.publishLayout()
 	network.Handle(transport.KindSearch, s.receive)
@@ -155,6 +174,7 @@ func (s *Service) noteRefusals(now clock.Time) {
 }
 
 func (s *Service) step(e event) {
+	defer s.dequeue(e)
 	switch now := clock.Now(); {
 	case e.work != nil:
 		s.noteRefusals(now)
@@ -170,7 +190,10 @@ func (s *Service) step(e event) {
 func (s *Service) receive(from string, payload []byte) {
 	s.metrics.received.Add(float64(len(payload)))
 	e, queue := event{from: from, message: &searchwire.Message{}}, s.upkeep
-	if e.message.UnmarshalVTUnsafe(payload) != nil {
+	if len(payload) > smallMessageBytes {
+		e.bytes = int64(len(payload))
+	}
+	if e.message.UnmarshalVTUnsafe(payload) != nil || !s.queued.Take(from, e.bytes) {
 		s.metrics.dropped.Inc()
 		return
 	}
@@ -180,7 +203,14 @@ func (s *Service) receive(from string, payload []byte) {
 	select {
 	case queue <- e:
 	default:
+		s.dequeue(e)
 		s.metrics.dropped.Inc()
+	}
+}
+
+func (s *Service) dequeue(e event) {
+	if e.bytes > 0 {
+		s.queued.Give(e.from, e.bytes)
 	}
 }
 

@@ -174,11 +174,15 @@ func (n *Node) onAnswer(at arrival, answer *searchwire.Answer) {
 
 // absorb adds an answer to its job, and reports whether it could be read.
 func (n *Node) absorb(c *call, base clock.Time, answer *searchwire.Answer) bool {
+	j := c.job
+	if !n.charge(j, tableBytes(answer.Rows)) {
+		j.Covers = append(j.Covers, handover.Cover{Gap: kestrelv1.Coverage_CUT_SHORT})
+		answer.Rows = nil
+	}
 	rows, err := table.Decode(answer.Rows, base)
 	if err != nil {
 		return false
 	}
-	j := c.job
 	n.merge(j, rows)
 	j.Truncated = j.Truncated || answer.Truncated
 	j.Unknown &^= query.NameSet(answer.Known)

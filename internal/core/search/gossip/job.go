@@ -18,8 +18,6 @@ const (
 	Deadline = time.Second
 	// LongDeadline takes its place once a long answer is on its way.
 	LongDeadline = 2500 * time.Millisecond
-	// MaxJobs bounds the queries that a node works on, its own and relayed. It refuses more.
-	MaxJobs = 1024
 
 	// hopMargin is the part of a budget that is kept for passing the answer back.
 	hopMargin = 40 * time.Millisecond
@@ -31,8 +29,6 @@ const (
 	freshMargin = 100 * time.Millisecond
 	// One draw of a group in blindDraws ignores the sizes, which may have changed.
 	blindDraws = 16
-	// maxHeldRows bounds the rows of all jobs together. A job that would pass it is truncated.
-	maxHeldRows = 2 * query.MaxLimit
 )
 
 // Result is an answer before its last cut.
@@ -50,18 +46,20 @@ type Result struct {
 }
 
 type asker struct {
-	jobs     []*job
-	calls    map[uint64]*call
-	lastID   uint64
-	heldRows int
-	retries  retries
-	advice   map[*groups.Group]advice
+	jobs    []*job
+	calls   map[uint64]*call
+	lastID  uint64
+	retries retries
+	advice  map[*groups.Group]advice
 }
 
 // job is one query at one node.
 type job struct {
 	Result
 	query *query.Query
+	// owner has been charged so many bytes for the job.
+	owner   string
+	charged int64
 	// positions finds a host in Rows.
 	positions map[string]int
 
@@ -77,19 +75,19 @@ type job struct {
 	parentID uint64
 }
 
-// Search starts a query, and reports false if the node has too many. The node calls done once,
+// Search starts an identity's query, and reports false if it has too many. The node calls done once,
 // from this or a later method, within [LongDeadline] of running time. done must not call the node.
-func (n *Node) Search(q *query.Query, now clock.Time, done func(Result)) bool {
+func (n *Node) Search(identity string, q *query.Query, now clock.Time, done func(Result)) bool {
 	n.begin(now)
 	defer n.end()
-	return n.start(&job{query: q, done: done}, n.layout.Scope(q), Deadline)
+	return n.start(&job{query: q, owner: identity, done: done}, n.layout.Scope(q), Deadline)
 }
 
 // serveRegions takes a query as a relay.
 func (n *Node) serveRegions(from string, request *searchwire.Request, q *query.Query) {
 	n.Counters.Relayed++
 	budget := min(time.Duration(request.BudgetMs)*time.Millisecond, Deadline)
-	if n.start(&job{query: q, parent: from, parentID: request.Id}, request.Regions, budget) {
+	if n.start(&job{query: q, owner: from, parent: from, parentID: request.Id}, request.Regions, budget) {
 		n.signal(from, request.Id, searchwire.Answer_WORKING)
 	} else {
 		n.refuse(from, request.Id)
@@ -97,7 +95,7 @@ func (n *Node) serveRegions(from string, request *searchwire.Request, q *query.Q
 }
 
 func (n *Node) start(j *job, regions []string, budget time.Duration) bool {
-	if len(n.asker.jobs) == MaxJobs {
+	if !n.charge(j, n.memory.JobBytes) {
 		return false
 	}
 	n.asker.jobs = append(n.asker.jobs, j)
@@ -214,9 +212,6 @@ func (n *Node) pull(j *job, group *groups.Group) {
 
 // merge adds rows to a job. Of two reports of a host it keeps the younger.
 func (n *Node) merge(j *job, rows []table.Row) {
-	if room := maxHeldRows - n.asker.heldRows; len(rows) > room {
-		rows, j.Truncated = rows[:room], true
-	}
 	if j.positions == nil {
 		j.positions = make(map[string]int, len(rows))
 		// Most jobs have one answer, whose rows can stay where they are.
@@ -227,7 +222,6 @@ func (n *Node) merge(j *job, rows []table.Row) {
 		if position, held := j.positions[row.ID]; !held {
 			j.positions[row.ID] = len(j.Rows)
 			j.Rows = append(j.Rows, row)
-			n.asker.heldRows++
 		} else if row.Born > j.Rows[position].Born {
 			j.Rows[position] = row
 		}
@@ -256,7 +250,7 @@ func (j *job) miss(regions []string) {
 
 func (n *Node) finish(j *job) {
 	n.asker.jobs = slices.DeleteFunc(n.asker.jobs, func(other *job) bool { return other == j })
-	n.asker.heldRows -= len(j.Rows)
+	n.memory.Jobs.Give(j.owner, j.charged)
 	for _, c := range j.calls {
 		delete(n.asker.calls, c.id)
 	}

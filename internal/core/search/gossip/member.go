@@ -23,8 +23,8 @@ type member struct {
 	// batches has the group's part of the youngest batch of each site of the shard, or nil.
 	batches []*batch
 	// whole says as of when each site is covered, or Never. Most pulls then need not touch the batches.
-	whole []clock.Time
-	hosts int
+	whole        []clock.Time
+	hosts, bytes int
 	// order has the places of the batches, as the last scan left them shuffled.
 	order []int
 	// rolls outlast the batches, for a site that restarts.
@@ -72,8 +72,8 @@ func (n *Node) join(group *groups.Group, active bool) *member {
 			joined: n.now, lastExchange: clock.Never, lastDelivery: clock.Never, activeUntil: clock.Never, nextRound: n.now,
 			rolls: map[string]*uint64{},
 		}
-		m.relayout(group)
 		n.members = append(n.members, m)
+		n.regroup(m, group)
 	}
 	m.keepUntil = n.now.Add(tenure)
 	if active {
@@ -91,30 +91,37 @@ func (n *Node) Held() map[string]int {
 	return held
 }
 
-// relayout follows a change of the shard's sites.
-func (m *member) relayout(group *groups.Group) {
+// regroup follows a change of the shard's sites.
+func (n *Node) regroup(m *member, group *groups.Group) {
 	held, sites := m.batches, len(group.Shard.Sites)
-	m.group, m.batches, m.hosts = group, make([]*batch, sites), 0
+	m.group, m.batches, m.hosts, m.bytes = group, make([]*batch, sites), 0, 0
 	m.whole, m.order = slices.Repeat([]clock.Time{clock.Never}, sites), make([]int, sites)
 	for i := range m.order {
 		m.order[i] = i
 	}
 	for _, b := range held {
 		if b != nil {
-			m.adopt(b)
+			n.adopt(m, b)
 		}
 	}
 }
 
 // adopt keeps a batch if it is younger than the one held. Counters would not do: a site's starts
 // again when its node does.
-func (m *member) adopt(b *batch) bool {
+func (n *Node) adopt(m *member, b *batch) bool {
 	position, ok := m.group.Shard.Position(b.site)
 	if !ok || len(b.parts) != 1 || m.batches[position] != nil && b.made <= m.batches[position].made {
 		return false
 	}
 	// The name that came with the batch would keep its whole message in memory.
 	b.site = m.group.Shard.Sites[position]
+	held := -m.batches[position].bytes()
+	for _, other := range n.members {
+		held += other.bytes
+	}
+	if !n.fits(batchWeight*held, batchWeight*b.bytes(), len(m.batches)) {
+		b.partial, b.parts = true, [][]byte{nil}
+	}
 	b.read()
 	if m.put(position, b); b.roll != nil {
 		m.rolls[b.site] = b.roll
@@ -123,6 +130,7 @@ func (m *member) adopt(b *batch) bool {
 }
 
 func (m *member) put(position int, b *batch) {
+	m.bytes += b.bytes() - m.batches[position].bytes()
 	m.hosts += b.hosts() - m.batches[position].hosts()
 	m.batches[position], m.whole[position] = b, clock.Never
 	if b != nil && !b.partial {
@@ -143,7 +151,7 @@ func (m *member) settled(now clock.Time) bool {
 func (n *Node) adoptAll(m *member, at arrival, batches []*searchwire.Batch) (news []*batch) {
 	for _, coded := range batches {
 		b := decodeBatch(coded, at.base)
-		if n.now.Sub(b.made) >= handover.Window || !m.adopt(b) {
+		if n.now.Sub(b.made) >= handover.Window || !n.adopt(m, b) {
 			continue
 		}
 		news = append(news, b)

@@ -44,6 +44,7 @@ type Node struct {
 	Counters Counters
 
 	layout *groups.Layout
+	memory Memory
 	output Output
 	random *rand.Rand
 	epoch  clock.Epoch
@@ -76,9 +77,9 @@ type Counters struct {
 }
 
 // NewNode starts the node of a site of the fleet. random must differ between runs.
-func NewNode(fleet *topology.Topology, self string, random *rand.Rand, output Output, now clock.Time) *Node {
+func NewNode(fleet *topology.Topology, self string, memory Memory, random *rand.Rand, output Output, now clock.Time) *Node {
 	n := &Node{
-		output: output, random: random, epoch: clock.Epoch(random.Uint32() | 1),
+		memory: memory, output: output, random: random, epoch: clock.Epoch(random.Uint32() | 1),
 		time:  fleetTime{local: now, ahead: -now.Sub(0)},
 		peers: map[string]*peer{}, Counters: Counters{PullsServed: map[string]uint64{}},
 	}
@@ -119,8 +120,8 @@ func (n *Node) relayout(layout *groups.Layout) {
 	n.layout, n.members, n.asker.advice = layout, nil, map[*groups.Group]advice{}
 	for _, m := range members {
 		if group := n.named(groupName(m.group)); group != nil && n.memberOf(group) == nil {
-			m.relayout(group)
 			n.members = append(n.members, m)
+			n.regroup(m, group)
 		}
 	}
 	porters := n.porters

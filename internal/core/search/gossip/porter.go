@@ -77,6 +77,13 @@ func (n *Node) onOffer(at arrival, offer *searchwire.Offer) {
 		}
 		p.waiting = slices.Delete(p.waiting, i, i+1)
 	}
+	held := 0
+	for _, other := range p.waiting {
+		held += other.bytes()
+	}
+	if !n.fits(held, b.bytes(), len(shard.Sites)) {
+		b.partial, b.parts = true, make([][]byte, len(b.parts))
+	}
 	p.count++
 	p.waiting = append(p.waiting, numbered{b, p.count})
 	n.Counters.BatchesCarried++

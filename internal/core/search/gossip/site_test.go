@@ -15,11 +15,18 @@ import (
 	"example.com/kestrel/internal/shared/table"
 )
 
+type unbounded struct{}
+
+func (unbounded) Take(string, int64) bool { return true }
+func (unbounded) Give(string, int64)      {}
+
+var plenty = Memory{Jobs: unbounded{}, BatchBytes: 1 << 30}
+
 // lone is the only node of a fleet, and so sends nothing.
 type lone struct{ *Node }
 
 func newLone() lone {
-	n := lone{NewNode(topologytest.Reference(1, 1), "r0-s0", rand.New(rand.NewPCG(1, 1)), nil, 0)}
+	n := lone{NewNode(topologytest.Reference(1, 1), "r0-s0", plenty, rand.New(rand.NewPCG(1, 1)), nil, 0)}
 	n.FirstRun()
 	n.run(5 * time.Second)
 	return n
@@ -37,7 +44,7 @@ func (n lone) flagged(t *testing.T) bool {
 	q, err := query.Compile(&kestrelv1.SearchRequest{})
 	require.NoError(t, err)
 	var verdict *handover.Verdict
-	n.Search(q, n.now, func(result Result) {
+	n.Search("", q, n.now, func(result Result) {
 		verdict = new(handover.NewCut(q.Request).Judge(result.Covers, result.Truncated, n.now))
 	})
 	for _, cover := range verdict.Missing {

@@ -16,7 +16,7 @@ type nowhere struct{}
 func (nowhere) Send(string, *searchwire.Message) {}
 
 func TestStrainFollowsLateTimersAndNotOnePause(t *testing.T) {
-	n := NewNode(topologytest.Reference(1, 1), "r0-s0", rand.New(rand.NewPCG(1, 1)), nowhere{}, 0)
+	n := NewNode(topologytest.Reference(1, 1), "r0-s0", plenty, rand.New(rand.NewPCG(1, 1)), nowhere{}, 0)
 	run := func(ticks int, late time.Duration) float64 {
 		for range ticks {
 			n.Tick(n.Due().Add(late))
