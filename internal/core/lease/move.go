@@ -5,7 +5,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -265,11 +264,7 @@ func (s *State) export(query *wire.ExportQuery) *wire.Answer {
 		return s.wrongCell(query.GetHome())
 	}
 	page := &wire.ExportPage{After: query.After, Fence: s.saved.Fence, Revision: h.Revision, Source: h.Source}
-	// To get a value costs more with each table on disk, and so the more records there are.
-	var ahead map[string][]byte
-	if table, ok := s.table.(replica.Ordered); ok {
-		ahead = table.ReadAhead(valuePrefix+h.Name+"/", valuePrefix+query.After+"\x00", exportPageBytes)
-	}
+	values := run{state: s, left: exportPageBytes}
 	size := 0
 	s.ascend(h.Name+"/", query.After, func(r *record) bool {
 		if size >= exportPageBytes {
@@ -277,9 +272,7 @@ func (s *State) export(query *wire.ExportQuery) *wire.Answer {
 			return false
 		}
 		saved := r.save()
-		if saved.Key, saved.Value = r.key, ahead[r.valueKey]; saved.Value == nil || r.written != nil || r.version == 0 {
-			saved.Value = s.value(r)
-		}
+		saved.Key, saved.Value = r.key, values.value(r)
 		page.Records = append(page.Records, saved)
 		size += saved.SizeVT()
 		return true

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -140,6 +141,7 @@ func (s *State) list(query *wire.ListQuery, maxBytes int) *wire.Answer {
 		limit = min(limit, int(query.Limit))
 	}
 	p, scanned, last := page{answer: answer, limit: maxBytes}, 0, ""
+	values := run{state: s, left: min(cmp.Or(maxBytes, pageBytes), pageBytes)}
 	s.candidates(query, func(r *record) bool {
 		if answer.More = scanned == maxScanned; answer.More {
 			return false
@@ -148,7 +150,10 @@ func (s *State) list(query *wire.ListQuery, maxBytes int) *wire.Answer {
 			if answer.More = len(answer.Records) == limit || p.bytes >= pageBytes; answer.More {
 				return false
 			}
-			described := s.describe(r, query.GetValues())
+			described := s.describe(r, false)
+			if query.GetValues() {
+				described.Value = values.value(r)
+			}
 			if answer.More = !p.fits(described.SizeVT()); answer.More {
 				return false
 			}

@@ -20,8 +20,8 @@ const (
 	maxViews = 8
 )
 
-// snapshots copies the state between replicas. The receiver pulls one chunk at a time into the
-// next generation on its disk, so memory stays bounded and its old state stays whole until the
+// snapshots copies the state between replicas. The receiver pulls one chunk while it writes the
+// last into the next generation on its disk, so memory stays bounded and its old state stays whole until the
 // one write that switches generations.
 type snapshots struct {
 	views []*openView
@@ -45,6 +45,8 @@ type fetch struct {
 	// writing is set while a chunk is on its way to the disk, staged from the last chunk on, and
 	// installing once Raft has accepted the snapshot.
 	writing, staged, installing bool
+	// early is the next chunk, if it came before the last was written.
+	early *wire.SnapshotChunk
 }
 
 func (s *snapshots) founding() bool { return s.fetch != nil && s.fetch.site == "" }
@@ -148,9 +150,13 @@ func (r *Replica) askForChunk() {
 
 func (r *Replica) onChunk(from string, chunk *wire.SnapshotChunk) {
 	f := r.snapshots.fetch
-	if f == nil || f.writing || f.staged || from != f.site || !bytes.Equal(chunk.From, f.request.From) ||
+	if f == nil || f.staged || from != f.site || !bytes.Equal(chunk.From, f.request.From) ||
 		f.request.View != 0 && f.request.View != chunk.View ||
 		len(chunk.Keys) != len(chunk.Values) || chunk.GetCheckpoint().GetMembership() == nil || !r.reads(chunk.Checkpoint.Format) {
+		return
+	}
+	if f.writing {
+		f.early = chunk
 		return
 	}
 	write := StateWrite{Generation: r.identity.Generation + 1, Clear: len(chunk.From) == 0}
@@ -160,15 +166,18 @@ func (r *Replica) onChunk(from string, chunk *wire.SnapshotChunk) {
 	f.writing, f.staged = true, len(chunk.Next) == 0
 	if f.staged {
 		write.Checkpoint = chunk.Checkpoint
+	} else {
+		f.request = &wire.SnapshotRequest{View: chunk.View, From: chunk.Next}
+		r.askForChunk()
 	}
 	r.Disk.Save(write, func() {
 		f.writing, f.heardAt = false, r.now
 		if f.staged {
 			r.offerSnapshot(chunk.Checkpoint)
-			return
+		} else if early := f.early; early != nil {
+			f.early = nil
+			r.onChunk(from, early)
 		}
-		f.request = &wire.SnapshotRequest{View: chunk.View, From: chunk.Next}
-		r.askForChunk()
 	})
 }
 

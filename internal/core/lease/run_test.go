@@ -1,0 +1,56 @@
+package lease
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// countingTable counts reads of the table, and the values that they fetch.
+type countingTable struct {
+	memoryTable
+	reads, fetched int
+}
+
+func (t *countingTable) Get(key string) ([]byte, bool) {
+	t.reads, t.fetched = t.reads+1, t.fetched+1
+	return t.memoryTable.Get(key)
+}
+
+func (t *countingTable) ReadAhead(prefix, from string, bytes int) map[string][]byte {
+	values := map[string][]byte{}
+	_ = t.scan(prefix, func(key string, value []byte) error {
+		if key >= from && bytes > 0 {
+			values[key], bytes = value, bytes-len(key)-len(value)
+		}
+		return nil
+	})
+	t.reads, t.fetched = t.reads+1, t.fetched+len(values)
+	return values
+}
+
+func TestAListReadsRunsOfValuesOnlyWhereTheyLieTogether(t *testing.T) {
+	const records, size = 1000, 900
+	c := newCell(t)
+	for i := range records {
+		key := fmt.Sprintf("h/%04d", i)
+		c.ok(write(&wire.Mutation{Key: key, Fence: c.take(uint64(1+min(i%20, 1)), key), Value: fmt.Appendf(nil, "%*s", size, key)}))
+	}
+	c.restart()
+	list := func(query *wire.ListQuery, want int) *countingTable {
+		table := &countingTable{memoryTable: c.memory}
+		c.table, query.Prefix, query.Values = table, "h/", true
+		answer, _ := c.ask(&wire.Query{Kind: &wire.Query_List{List: query}})
+		require.Len(t, answer.Records, want)
+		for _, record := range answer.Records {
+			require.Equal(t, fmt.Sprintf("%*s", size, record.Key), string(record.Value))
+		}
+		return table
+	}
+	require.Less(t, list(&wire.ListQuery{}, records).reads, 20)
+	require.Equal(t, 5, list(&wire.ListQuery{Limit: 5}, 5).fetched)
+	require.Less(t, list(&wire.ListQuery{Owner: "b"}, records/20).fetched, records/5)
+}
