@@ -23,7 +23,6 @@ const (
 	// checkpoints' worth of log. Fewer and larger ones cost much less for each write.
 	minCheckpointGap     = 5 * time.Second
 	maxCheckpointsJoined = 24
-	maxExpectedChanges   = 1 << 18
 	// A small state is saved sooner, so that its log does not dwarf it, but not for less log than this.
 	// So is one that has lost this much, and this part of its size, so that the disk gets the space back.
 	minCheckpointBytes = 1 << 20
@@ -34,100 +33,6 @@ const (
 	// For a follower that is catching up it keeps this much. Past that the follower starts a new snapshot.
 	defaultHeldLogBytes = 1 << 30
 )
-
-// table is the saved state with the changes since the last checkpoint laid over it.
-type table struct {
-	disk       Disk
-	generation uint64
-	changes    changeSet
-	// saving holds the changes of a checkpoint that is being written.
-	saving *changeSet
-
-	saved *wire.Checkpoint
-	// unsavedBytes is the log since the newest checkpoint, and savingBytes the log that one covers
-	// while it is being written.
-	unsavedBytes, savingBytes int
-	takenAt                   time.Duration
-	// waiting runs after the next checkpoint.
-	waiting []func()
-}
-
-// changeSet is the last change to each key, in a form that a checkpoint takes with no work for each.
-type changeSet struct {
-	list  []Change
-	place map[string]int
-	// expected spares a busy table from growing both anew for each checkpoint.
-	expected int
-}
-
-func (c *changeSet) set(key string, value []byte) {
-	if i, changed := c.place[key]; changed {
-		c.list[i].Value = value
-		return
-	}
-	if c.place == nil {
-		c.place, c.list = make(map[string]int, c.expected), make([]Change, 0, c.expected)
-	}
-	c.place[key], c.list = len(c.list), append(c.list, Change{key, value})
-}
-
-func (t *table) Get(key string) ([]byte, bool) {
-	if value, changed := t.change(key); changed {
-		return value, value != nil
-	}
-	return t.disk.Get(t.generation, key)
-}
-
-// change finds what the disk may not know yet of a key. A nil value is a deletion.
-func (t *table) change(key string) (value []byte, changed bool) {
-	for _, set := range [...]*changeSet{&t.changes, t.saving} {
-		if set == nil {
-			continue
-		}
-		if i, changed := set.place[key]; changed {
-			return set.list[i].Value, true
-		}
-	}
-	return nil, false
-}
-
-// ReadAhead implements Ordered.
-func (t *table) ReadAhead(prefix, from string, bytes int) map[string][]byte {
-	view, values := t.disk.View(t.generation), map[string][]byte{}
-	defer view.Close()
-	view.Scan(max(prefix, from), func(key string, value []byte) bool {
-		if !strings.HasPrefix(key, prefix) {
-			return false
-		}
-		if _, changed := t.change(key); !changed {
-			values[key] = append([]byte{}, value...)
-		}
-		bytes -= len(key) + len(value)
-		return bytes > 0
-	})
-	return values
-}
-
-func (t *table) Set(key string, value []byte) {
-	if value == nil {
-		value = []byte{}
-	}
-	t.changes.set(key, value)
-}
-
-func (t *table) Delete(key string) { t.changes.set(key, nil) }
-
-// take starts a checkpoint, and returns its changes in no order.
-func (t *table) take() []Change {
-	t.savingBytes = t.unsavedBytes
-	t.saving, t.changes, t.unsavedBytes = new(t.changes), changeSet{expected: min(len(t.changes.list), maxExpectedChanges)}, 0
-	return t.saving.list
-}
-
-// finish ends a checkpoint.
-func (t *table) finish(checkpoint *wire.Checkpoint) {
-	t.saving, t.savingBytes, t.saved = nil, 0, checkpoint
-}
 
 func (r *Replica) scanner(view View) Scanner {
 	return func(prefix string, visit func(string, []byte) error) (err error) {

@@ -16,6 +16,12 @@ type Ordered interface {
 	ReadAhead(prefix, from string, bytes int) map[string][]byte
 }
 
+// Selective is a Table that takes a change for less if it need not find it again.
+type Selective interface {
+	// ReadsOnly promises that until the next Load only keys with the prefix are read.
+	ReadsOnly(prefix string)
+}
+
 // Scanner calls visit, in key order, for each saved key with the prefix. The value is valid
 // only during the call.
 type Scanner func(prefix string, visit func(key string, value []byte) error) error

@@ -100,7 +100,7 @@ type StateWrite struct {
 	Generation uint64
 	// Clear first drops all of the generation.
 	Clear bool
-	// Changes names each key once, in any order.
+	// Changes is in no order of keys. Of two changes to a key the later counts.
 	Changes []Change
 	// Checkpoint, if set, describes the generation after the changes.
 	Checkpoint *wire.Checkpoint

@@ -40,9 +40,7 @@ func (r *Replica) salvageView() View {
 		}
 	}
 	machine.Save()
-	changes := scratch.take()
-	slices.SortFunc(changes, func(a, b Change) int { return strings.Compare(a.Key, b.Key) })
-	return overlay{view, changes}
+	return overlay{view, Sorted(scratch.take())}
 }
 
 // overlay is a view with changes, in key order, laid over it.

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -31,9 +29,7 @@ func (s *Store) writeState(writes []replica.StateWrite) {
 		for _, change := range write.Changes {
 			bytes += len(change.Key) + len(change.Value)
 		}
-		// The replica still reads its own list.
-		changes := slices.Clone(write.Changes)
-		slices.SortFunc(changes, func(a, b replica.Change) int { return strings.Compare(a.Key, b.Key) })
+		changes := replica.Sorted(write.Changes)
 		var paths []string
 		for len(paths) == 0 || len(changes) > 0 {
 			// A file that a crash left under this name is unlinked, never overwritten.

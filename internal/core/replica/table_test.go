@@ -39,3 +39,14 @@ func TestReadAheadLeavesOutWhatHasChanged(t *testing.T) {
 	require.Equal(t, map[string][]byte{"b/2": old, "b/6": old}, saved.ReadAhead("b/", "b/2", 1000))
 	require.Equal(t, map[string][]byte{"b/1": old}, saved.ReadAhead("b/", "", 1))
 }
+
+func TestTheLastChangeToAnUnreadKeyCounts(t *testing.T) {
+	saved := &table{}
+	saved.ReadsOnly("v/")
+	for _, key := range []string{"v/1", "r/2", "r/1"} {
+		saved.Set(key, []byte("first"))
+		saved.Delete(key)
+	}
+	saved.Set("r/1", []byte("last"))
+	require.Equal(t, []Change{{"r/1", []byte("last")}, {"r/2", nil}, {"v/1", nil}}, Sorted(saved.take()))
+}
