@@ -160,19 +160,6 @@ func TestAHomeKnowsItsBytes(t *testing.T) {
 	require.EqualValues(t, 120, c.homes["h"].Bytes)
 }
 
-// countedTable counts the values that are got one by one, and reads ahead all that it is asked to.
-type countedTable struct {
-	memoryTable
-	gets int
-}
-
-func (t *countedTable) Get(key string) ([]byte, bool) {
-	t.gets++
-	return t.memoryTable.Get(key)
-}
-
-func (t *countedTable) ReadAhead(string, string, int) map[string][]byte { return t.memoryTable }
-
 func TestALargeBurstIsReadInRunsAlthoughItsOwnersAlternate(t *testing.T) {
 	const owners, records, heirs = 8, 4 * largeBurst, 2
 	c := newCell(t)
@@ -191,7 +178,7 @@ func TestALargeBurstIsReadInRunsAlthoughItsOwnersAlternate(t *testing.T) {
 		c.command(&wire.Command{Expire: c.expiry(uint64(1 + owner))})
 	}
 	c.Save()
-	table := &countedTable{memoryTable: c.memory}
+	table := &countingTable{memoryTable: c.memory}
 	c.table = table
 	for unsettled, orphans := c.Backlog(); unsettled+orphans > 0; unsettled, orphans = c.Backlog() {
 		c.command(&wire.Command{Deal: deal(owners+1, owners+2)})
@@ -206,5 +193,5 @@ func TestALargeBurstIsReadInRunsAlthoughItsOwnersAlternate(t *testing.T) {
 		}
 	}
 	require.Equal(t, records, granted)
-	require.Less(t, table.gets, records/4)
+	require.Less(t, table.reads, records/4)
 }

@@ -264,7 +264,7 @@ func (s *State) export(query *wire.ExportQuery) *wire.Answer {
 		return s.wrongCell(query.GetHome())
 	}
 	page := &wire.ExportPage{After: query.After, Fence: s.saved.Fence, Revision: h.Revision, Source: h.Source}
-	values := run{state: s, left: exportPageBytes}
+	values := runReader{State: s, wants: func(_, r *record) bool { return r.home == h }}
 	size := 0
 	s.ascend(h.Name+"/", query.After, func(r *record) bool {
 		if size >= exportPageBytes {
@@ -272,7 +272,7 @@ func (s *State) export(query *wire.ExportQuery) *wire.Answer {
 			return false
 		}
 		saved := r.save()
-		saved.Key, saved.Value = r.key, values.value(r)
+		saved.Key, saved.Value = r.key, values.read(r, exportPageBytes-size)
 		page.Records = append(page.Records, saved)
 		size += saved.SizeVT()
 		return true

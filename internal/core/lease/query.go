@@ -141,7 +141,9 @@ func (s *State) list(query *wire.ListQuery, maxBytes int) *wire.Answer {
 		limit = min(limit, int(query.Limit))
 	}
 	p, scanned, last := page{answer: answer, limit: maxBytes}, 0, ""
-	values := run{state: s, left: min(cmp.Or(maxBytes, pageBytes), pageBytes)}
+	values := runReader{State: s, most: limit, wants: func(_, r *record) bool {
+		return strings.HasPrefix(r.key, query.Prefix) && r.matches(query)
+	}}
 	s.candidates(query, func(r *record) bool {
 		if answer.More = scanned == maxScanned; answer.More {
 			return false
@@ -152,7 +154,7 @@ func (s *State) list(query *wire.ListQuery, maxBytes int) *wire.Answer {
 			}
 			described := s.describe(r, false)
 			if query.GetValues() {
-				described.Value = values.value(r)
+				described.Value = values.read(r, min(cmp.Or(maxBytes, pageBytes), pageBytes)-p.bytes)
 			}
 			if answer.More = !p.fits(described.SizeVT()); answer.More {
 				return false
@@ -244,7 +246,9 @@ func (s *State) stream(query *wire.StreamQuery) (*wire.Answer, bool) {
 	}
 	size, skipped := 0, 0
 	var previous *record
-	values := runReader{State: s}
+	values := runReader{State: s, wants: func(earlier, r *record) bool {
+		return r.owner.session == c && r.position >= earlier.position && !r.quiet
+	}}
 	c.records.AscendGreaterOrEqual(&record{position: query.After + 1}, func(r *record) bool {
 		if r.quiet {
 			if skipped++; skipped == maxScanned && r.position < c.Newest {

@@ -8,10 +8,15 @@ const (
 	longestGap   = 4
 )
 
-// runReader reads the values of one page of a session's grants. To get a value costs a look into each
+// runReader reads the values of one page of grants or records. To get a value costs a look into each
 // table on disk, so it reads runs of neighbouring keys in one pass.
 type runReader struct {
 	*State
+	// wants reports whether the page will have a record, if it has an earlier one and room.
+	wants func(earlier, r *record) bool
+	// most bounds the records of a page, unless it is zero.
+	most int
+
 	values map[string][]byte
 	// The last run that was looked at has the keys from first to last.
 	first, last string
@@ -40,10 +45,10 @@ func (p *runReader) readRun(first *record, room int) {
 	count, gap, seen, bytes := 0, 0, 0, 0
 	p.ordered.AscendGreaterOrEqual(first, func(r *record) bool {
 		seen += len(r.valueKey) + int(r.size)
-		if gap++; r.owner.session == first.owner.session && r.position >= first.position && !r.quiet {
+		if gap++; p.wants(first, r) {
 			count, gap, bytes, p.last = count+1, 0, seen, r.key
 		}
-		return gap < longestGap && seen < room
+		return gap < longestGap && seen < room && (p.most == 0 || count < p.most)
 	})
 	if count >= shortestRead {
 		p.values = table.ReadAhead(valuePrefix, first.valueKey, bytes)

@@ -2,6 +2,9 @@ package lease
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +15,7 @@ import (
 // countingTable counts reads of the table, and the values that they fetch.
 type countingTable struct {
 	memoryTable
+	keys           []string
 	reads, fetched int
 }
 
@@ -22,12 +26,13 @@ func (t *countingTable) Get(key string) ([]byte, bool) {
 
 func (t *countingTable) ReadAhead(prefix, from string, bytes int) map[string][]byte {
 	values := map[string][]byte{}
-	_ = t.scan(prefix, func(key string, value []byte) error {
-		if key >= from && bytes > 0 {
-			values[key], bytes = value, bytes-len(key)-len(value)
-		}
-		return nil
-	})
+	if t.keys == nil {
+		t.keys = slices.Sorted(maps.Keys(t.memoryTable))
+	}
+	for i, _ := slices.BinarySearch(t.keys, from); i < len(t.keys) && strings.HasPrefix(t.keys[i], prefix) && bytes > 0; i++ {
+		key := t.keys[i]
+		values[key], bytes = t.memoryTable[key], bytes-len(key)-len(t.memoryTable[key])
+	}
 	t.reads, t.fetched = t.reads+1, t.fetched+len(values)
 	return values
 }
