@@ -41,6 +41,9 @@ func (s *State) Confine(room replica.Room) {
 	}
 }
 
+// Rereads implements replica.Selective.
+func (*State) Rereads() string { return valuePrefix }
+
 // Shortage is the one that the log last named, or nil.
 func (s *State) Shortage() *wire.Shortage { return s.saved.Shortage }
 

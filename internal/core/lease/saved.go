@@ -160,9 +160,6 @@ func (s *State) Load(table replica.Table, scan replica.Scanner) error {
 		receipts: receipts{places: map[uint64]uint64{}, unsaved: math.MaxUint64},
 		unsaved:  unsaved{sessions: map[SessionID]struct{}{}},
 	}
-	if selective, ok := table.(replica.Selective); ok {
-		selective.ReadsOnly(valuePrefix)
-	}
 	// The order matters: records refer to the cell's counter, to homes and to sessions.
 	err := errors.Join(
 		scan(cellKey, func(_ string, value []byte) error { return s.saved.UnmarshalVT(value) }),

@@ -16,12 +16,6 @@ type Ordered interface {
 	ReadAhead(prefix, from string, bytes int) map[string][]byte
 }
 
-// Selective is a Table that takes a change for less if it need not find it again.
-type Selective interface {
-	// ReadsOnly promises that until the next Load only keys with the prefix are read.
-	ReadsOnly(prefix string)
-}
-
 // Scanner calls visit, in key order, for each saved key with the prefix. The value is valid
 // only during the call.
 type Scanner func(prefix string, visit func(key string, value []byte) error) error
@@ -45,6 +39,12 @@ type Gradual interface {
 	// TakeEffort returns the work since the last call that the commands' sizes do not show, in bytes
 	// of ordinary commands.
 	TakeEffort() int
+}
+
+// Selective is a Machine that reads only some of its keys again. Changes to the others cost less.
+type Selective interface {
+	// Rereads is the prefix of all keys that are read after Load.
+	Rereads() string
 }
 
 // Topical is a Machine that can say which waiting queries a command concerns, so that the others

@@ -164,6 +164,9 @@ func (r *Replica) load() error {
 	view := r.Disk.View(r.identity.Generation)
 	defer view.Close()
 	r.table = table{disk: r.Disk, generation: r.identity.Generation}
+	if selective, ok := r.machine.(Selective); ok {
+		r.table.reread = selective.Rereads()
+	}
 	r.log.MemoryStorage = raft.NewMemoryStorage()
 	checkpoint := view.Checkpoint()
 	if !r.reads(checkpoint.GetFormat()) {

@@ -54,9 +54,6 @@ func (t *table) set(key string, value []byte) {
 	c.list = append(c.list, Change{key, value})
 }
 
-// ReadsOnly implements Selective.
-func (t *table) ReadsOnly(prefix string) { t.reread = prefix }
-
 // Sorted returns the last change to each key, in key order. It leaves its argument as it is.
 func Sorted(changes []Change) []Change {
 	type numbered struct {

@@ -41,8 +41,7 @@ func TestReadAheadLeavesOutWhatHasChanged(t *testing.T) {
 }
 
 func TestTheLastChangeToAnUnreadKeyCounts(t *testing.T) {
-	saved := &table{}
-	saved.ReadsOnly("v/")
+	saved := &table{reread: "v/"}
 	for _, key := range []string{"v/1", "r/2", "r/1"} {
 		saved.Set(key, []byte("first"))
 		saved.Delete(key)

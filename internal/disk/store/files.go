@@ -22,26 +22,29 @@ type tableFS struct {
 	node *Shared
 }
 
-func (fs tableFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
-	create := func() (err error) {
-		file, err = fs.FS.Create(name, category)
-		return err
+func (fs tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := patiently(fs.node, func() (vfs.File, error) { return fs.FS.Create(name, category) })
+	if err != nil {
+		return nil, err
 	}
 	// A compaction that waited would hold on to the last free space. It fails, and is tried again.
 	if category == compactionCategory {
-		err = create()
 		file = scratchFile{file, fs.node}
 	} else {
-		err = fs.node.whenRoom(create)
 		file = patientFile{file, fs.node}
-	}
-	if err != nil {
-		return nil, err
 	}
 	if !strings.HasSuffix(name, ".sst") {
 		return file, nil
 	}
 	return tableFile{file, bufio.NewWriterSize(file, tableWriteBytes)}, nil
+}
+
+func (fs tableFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return patiently(fs.node, func() (vfs.File, error) { return fs.FS.Open(name, options...) })
+}
+
+func (fs tableFS) OpenDir(name string) (vfs.File, error) {
+	return patiently(fs.node, func() (vfs.File, error) { return fs.FS.OpenDir(name) })
 }
 
 func (fs tableFS) Link(from, to string) error {

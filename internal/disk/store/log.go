@@ -56,7 +56,7 @@ func (s *spans) firstNeeded(checkpoint uint64) wal.Segment {
 }
 
 func (s *Store) truncateLog(checkpoint uint64) {
-	s.check(s.log.Remove(s.spans.firstNeeded(checkpoint)))
+	s.check(s.Shared.whenRoom(func() error { return s.log.Remove(s.spans.firstNeeded(checkpoint)) }))
 }
 
 // newSeal draws the secret of the segments that one run writes.

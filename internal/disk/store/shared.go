@@ -142,15 +142,26 @@ func (n *Shared) restLeft() time.Duration { return time.Until(*n.restUntil.Load(
 
 func isFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
 
-// whenRoom repeats a write for as long as the disk is full. Its replica meanwhile withdraws from its
-// group, as for any stalled disk, and the node goes on serving its clients through the other voters.
-func (n *Shared) whenRoom(write func() error) error {
-	err := write()
-	if isFull(err) {
-		n.log.Error("the disk is full; a replica waits for room", "error", err)
+func lacksRoom(err error) bool { return isFull(err) || errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) }
+
+// whenRoom repeats a call for as long as the disk is full or no descriptor is free. Its replica meanwhile
+// withdraws from its group, as for any stalled disk, and the node serves its clients through the other voters.
+func (n *Shared) whenRoom(call func() error) error {
+	err := call()
+	if lacksRoom(err) {
+		n.log.Error("a replica waits for room", "error", err)
 	}
-	for isFull(err) && sleep.For(n.ctx, fullRetry) {
-		err = write()
+	for lacksRoom(err) && sleep.For(n.ctx, fullRetry) {
+		err = call()
 	}
 	return err
+}
+
+// patiently is whenRoom for a call with a result.
+func patiently[T any](n *Shared, call func() (T, error)) (result T, err error) {
+	err = n.whenRoom(func() (err error) {
+		result, err = call()
+		return err
+	})
+	return result, err
 }

@@ -57,7 +57,7 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Log appends records. One goroutine uses it; Remove and the methods about spare files may run beside that one.
 type Log struct {
-	// WhenRoom runs each write, and may repeat one that found the disk full.
+	// WhenRoom runs each step of an append, and may repeat one that found the disk full.
 	WhenRoom func(write func() error) error
 
 	dir     string
@@ -223,8 +223,10 @@ func (l *Log) startSegment() (err error) {
 	}); err != nil {
 		return err
 	}
-	return Sync(l.dir)
+	return l.syncDir()
 }
+
+func (l *Log) syncDir() error { return l.WhenRoom(func() error { return Sync(l.dir) }) }
 
 // Idle is how long ago the log last needed another file.
 func (l *Log) Idle() time.Duration { return time.Since(*l.startedAt.Load()) }
@@ -255,7 +257,7 @@ func (l *Log) Remove(before Segment) error {
 		case len(l.retired) < maxRetired:
 			err = l.retire(segment)
 		default:
-			err = errors.Join(os.Remove(l.path(segment)), Sync(l.dir))
+			err = errors.Join(os.Remove(l.path(segment)), l.syncDir())
 		}
 	}
 	return err
@@ -263,14 +265,11 @@ func (l *Log) Remove(before Segment) error {
 
 func (l *Log) retire(segment Segment) error {
 	path := l.retiredPath(segment)
-	if err := errors.Join(os.Rename(l.path(segment), path), Sync(l.dir)); err != nil {
+	if err := errors.Join(os.Rename(l.path(segment), path), l.syncDir()); err != nil {
 		return err
 	}
 	file, err := openSynced(path, 0)
-	if err != nil {
-		return err
-	}
-	if errors.Join(writeSynced(file, aligned(blockBytes)[:blockBytes], 0), file.Close()) != nil {
+	if err != nil || errors.Join(writeSynced(file, aligned(blockBytes)[:blockBytes], 0), file.Close()) != nil {
 		// A file system that copies on write may have no room for that.
 		return os.Remove(path)
 	}
