@@ -829,8 +829,11 @@ type GroupStatus struct {
 	// Totals since the cell was founded: sessions that expired holding leases, and their records.
 	Failovers       float64 `protobuf:"fixed64,16,opt,name=failovers,proto3" json:"failovers,omitempty"`
 	FailoverRecords float64 `protobuf:"fixed64,17,opt,name=failover_records,json=failoverRecords,proto3" json:"failover_records,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The voter for whose sake the cell refuses growth, if any.
+	ShortOfDisk   string `protobuf:"bytes,18,opt,name=short_of_disk,json=shortOfDisk,proto3" json:"short_of_disk,omitempty"`
+	ShortOfMemory string `protobuf:"bytes,19,opt,name=short_of_memory,json=shortOfMemory,proto3" json:"short_of_memory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
@@ -980,6 +983,20 @@ func (x *GroupStatus) GetFailoverRecords() float64 {
 		return x.FailoverRecords
 	}
 	return 0
+}
+
+func (x *GroupStatus) GetShortOfDisk() string {
+	if x != nil {
+		return x.ShortOfDisk
+	}
+	return ""
+}
+
+func (x *GroupStatus) GetShortOfMemory() string {
+	if x != nil {
+		return x.ShortOfMemory
+	}
+	return ""
 }
 
 type Incident struct {
@@ -2149,7 +2166,7 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\fNO_LARGE_UDP\x10\x02\x12\n" +
 	"\n" +
 	"\x06NO_TCP\x10\x03B\x06\n" +
-	"\x04_bbr\"\xa9\x04\n" +
+	"\x04_bbr\"\xf5\x04\n" +
 	"\vGroupStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1c.kestrel.v1.GroupStatus.KindR\x04kind\x12\x16\n" +
@@ -2169,7 +2186,9 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\bsessions\x18\x0e \x01(\rR\bsessions\x12\x18\n" +
 	"\aorphans\x18\x0f \x01(\rR\aorphans\x12\x1c\n" +
 	"\tfailovers\x18\x10 \x01(\x01R\tfailovers\x12)\n" +
-	"\x10failover_records\x18\x11 \x01(\x01R\x0ffailoverRecords\"7\n" +
+	"\x10failover_records\x18\x11 \x01(\x01R\x0ffailoverRecords\x12\"\n" +
+	"\rshort_of_disk\x18\x12 \x01(\tR\vshortOfDisk\x12&\n" +
+	"\x0fshort_of_memory\x18\x13 \x01(\tR\rshortOfMemory\"7\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04ROOT\x10\x01\x12\n" +

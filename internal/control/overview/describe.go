@@ -47,6 +47,14 @@ func describeGroup(g surveyed, homes []string) *kestrelv1.GroupStatus {
 	out.Joining = slices.DeleteFunc(slices.Clone(g.Wish), func(site string) bool { return slices.Contains(out.Voters, site) })
 	out.Slack = int32(len(out.Voters) - len(out.Absent) - majority(out))
 
+	if short := g.Status.GetShortage(); short != nil && g.Status.Leading && g.ID.IsCell() {
+		if short.Disk != wire.Shortage_ENOUGH {
+			out.ShortOfDisk = short.Site
+		}
+		if short.Memory {
+			out.ShortOfMemory = short.Site
+		}
+	}
 	if stats := g.stats; stats != nil {
 		out.HasCounts, out.Homes = true, nil
 		out.Records, out.Sessions, out.Orphans = uint32(stats.Records), uint32(stats.Sessions), uint32(stats.Orphans)

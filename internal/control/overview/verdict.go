@@ -63,7 +63,7 @@ func judge(status *kestrelv1.StatusResponse, fleet *topology.Topology) {
 	if cells == 0 || len(down) > 0 {
 		status.Health, status.SurvivesSites = kestrelv1.StatusResponse_UNAVAILABLE, -1
 	}
-	status.Warnings = slices.Concat(siteWarnings(status.Regions), groupWarnings(status.Groups))
+	status.Warnings = slices.Concat(siteWarnings(status.Regions), groupWarnings(status.Groups), roomWarnings(status.Groups))
 }
 
 func siteWarnings(regions []*kestrelv1.RegionStatus) (warnings []string) {
@@ -118,6 +118,23 @@ func groupWarnings(groups []*kestrelv1.GroupStatus) (warnings []string) {
 	if len(moving) > 0 {
 		warnings = append(warnings, fmt.Sprintf("%s frozen for a move: %s.", Count(len(moving), "home"), list(moving)))
 	}
+	return warnings
+}
+
+func roomWarnings(groups []*kestrelv1.GroupStatus) (warnings []string) {
+	warn := func(format string, siteOf func(*kestrelv1.GroupStatus) string) {
+		var cells, sites []string
+		for _, g := range groups {
+			if site := siteOf(g); site != "" {
+				cells, sites = append(cells, g.Name), append(sites, site)
+			}
+		}
+		if slices.Sort(sites); len(cells) > 0 {
+			warnings = append(warnings, fmt.Sprintf(format, list(slices.Compact(sites)), list(cells)))
+		}
+	}
+	warn("Disk is short on %s, so growth is refused in %s: add space, or delete records.", (*kestrelv1.GroupStatus).GetShortOfDisk)
+	warn("Memory is short on %s, so new records are refused in %s: add memory, or delete records.", (*kestrelv1.GroupStatus).GetShortOfMemory)
 	return warnings
 }
 

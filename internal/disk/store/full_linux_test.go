@@ -81,6 +81,11 @@ func TestAFillingDiskRefusesGrowthUntilDeletesFreeIt(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrRefused)
 	require.ErrorContains(t, err, "disk of site r0-s0 is nearly full")
 	require.Greater(t, len(keys)*size, 16<<20)
+	// The refusal may come and go until checkpoints have caught up with the log.
+	await(t, "the status to name the cause", func() bool {
+		status, _ := exec.CommandContext(t.Context(), launchtest.Binary(t), "status", "--addr", site.Addr).CombinedOutput()
+		return grow() != nil && strings.Contains(string(status), "Disk is short on r0-s0")
+	})
 
 	// Overwrites of more than the whole disk take no room for good.
 	for i := range 2 * 96 << 20 / size {

@@ -142,7 +142,9 @@ func (n *Shared) restLeft() time.Duration { return time.Until(*n.restUntil.Load(
 
 func isFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
 
-func lacksRoom(err error) bool { return isFull(err) || errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) }
+func lacksRoom(err error) bool {
+	return isFull(err) || errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE)
+}
 
 // whenRoom repeats a call for as long as the disk is full or no descriptor is free. Its replica meanwhile
 // withdraws from its group, as for any stalled disk, and the node serves its clients through the other voters.
