@@ -15,9 +15,6 @@ const (
 	treeGreed = 4
 	// SmallBytes is what an owner that holds nothing is given even by a full Tree.
 	SmallBytes = 32 << 10
-	// A window grows by its own size for each windowPeriod that its owner's quickest claim took from
-	// grant to parking, so that distance costs no throughput.
-	windowPeriod = 10 * time.Millisecond
 	// An owner that holds nothing and has waited this long evicts the claims that have been parked
 	// for as long in its way.
 	evictAfter = 2 * time.Second
@@ -43,9 +40,8 @@ type branch struct {
 	users int
 	held  int64
 	// Only a leaf uses the rest. active is the part of held that is not parked.
-	active   int64
-	quickest time.Duration
-	queue    deque.Deque[*Claim]
+	active int64
+	queue  deque.Deque[*Claim]
 }
 
 // Ask describes a claim.
@@ -65,10 +61,10 @@ type Claim struct {
 	leaf    *branch
 	granted chan struct{}
 
-	bytes               int64
-	grantedAt, parkedAt time.Time
-	evict               func()
-	released            bool
+	bytes    int64
+	parkedAt time.Time
+	evict    func()
+	released bool
 }
 
 // NewTree returns an empty tree.
@@ -133,9 +129,6 @@ func (c *Claim) Park(bytes int64, evict func()) {
 	defer t.mu.Unlock()
 	c.resize(0)
 	c.parkedAt, c.evict, t.parked[c] = time.Now(), evict, struct{}{}
-	if took := c.parkedAt.Sub(c.grantedAt); c.ask.Window > 0 && (c.leaf.quickest == 0 || took < c.leaf.quickest) {
-		c.leaf.quickest = took
-	}
 	c.resize(bytes)
 	t.serve()
 }
@@ -200,16 +193,19 @@ func (t *Tree) room(b *branch) int64 {
 // value may be larger than its whole share.
 func (t *Tree) grant(c *Claim) bool {
 	leaf, ask := c.leaf, c.ask
-	room, held := t.room(leaf), leaf.held
-	if window := ask.Window * int64(1+leaf.quickest/windowPeriod); window > 0 && max(window-leaf.active, 0) < room {
-		room, held = window-leaf.active, leaf.active
-	}
+	room := t.room(leaf)
 	if ask.Least > room && (leaf.held > 0 || ask.Least > SmallBytes && t.room(leaf.parent) <= 0) {
 		return false
 	}
-	// Only the first half of a share goes in large helpings, so that many small ones always fit.
-	c.resize(max(ask.Least, min(ask.Most, (room-held)/2)))
-	c.grantedAt = time.Now()
+	// Only the first half of a share or window goes in large helpings, so that many small ones always fit.
+	helping := min(ask.Most, (room-leaf.held)/2)
+	if ask.Window > 0 {
+		if leaf.active > 0 && leaf.active+ask.Least > ask.Window {
+			return false
+		}
+		helping = min(helping, ask.Window/2-leaf.active)
+	}
+	c.resize(max(ask.Least, helping))
 	return true
 }
 

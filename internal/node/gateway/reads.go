@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -19,13 +20,15 @@ const (
 	callBytes = 16 << 10
 	// A cell is allowed an answer of between these sizes, as the client's share has room. The larger
 	// fits any record.
-	leastAnswerBytes = 8 << 10
+	leastAnswerBytes = 4 << 10
 	mostAnswerBytes  = limits.ValueBytes + 128<<10
 	// A reader that is known to want much waits for room for this, since small pages cost more work.
 	leastPageBytes = 256 << 10
-	// readWindow bounds the answers of one kind that one client has asked a near cell for. It is as
-	// much as that client can put ahead of others, on this node and at the replica.
-	readWindow = 2 * mostAnswerBytes
+	// A client may have asked a cell for this many bytes of answers of one kind, and as many again
+	// for each windowDistance to the cell's majority. What it can put ahead of others, on this node and
+	// at the replica, is so in proportion to what their calls take anyway.
+	windowBytes    = 512 << 10
+	windowDistance = 10 * time.Millisecond
 )
 
 // shares is the memory of one kind of read. Each part is fair among cells, so that a dead one holds
@@ -48,13 +51,32 @@ type read struct {
 	server *Server
 	shares shares
 	// path names the call's share.
-	path []string
+	path   []string
+	window int
 }
 
 // newRead keeps the kinds of a client's calls apart, so that its gets do not wait for its lists.
 func (g *Server) newRead(from shares, to reader, kind, home string) *read {
 	cell, _ := g.config.Caller.Table().Home(home)
-	return &read{reader: to, server: g, shares: from, path: []string{cell.String(), to.identity, kind + " " + to.connection}}
+	return &read{
+		reader: to, server: g, shares: from, path: []string{cell.String(), to.identity, kind + " " + to.connection},
+		window: windowBytes * int(1+g.distance(cell)/windowDistance),
+	}
+}
+
+// distance is the round trip within which a majority of a cell's voters lie.
+func (g *Server) distance(cell group.ID) time.Duration {
+	fleet := g.config.Topology()
+	voters, _ := g.config.Caller.Table().Voters(cell)
+	if len(voters) == 0 {
+		return 0
+	}
+	trips := make([]time.Duration, len(voters))
+	for i, site := range voters {
+		trips[i] = fleet.RoundTrip(fleet.RegionOf(g.config.Site), fleet.RegionOf(site))
+	}
+	slices.Sort(trips)
+	return trips[len(trips)/2]
 }
 
 // admit takes a place among the calls in progress.
@@ -69,7 +91,7 @@ func (r *read) admit() (*budget.Claim, error) {
 // it says that it needs that. The claim is nil exactly if there is an error.
 func (r *read) within(ctx context.Context, least int, ask func(maxBytes int) (needs int, err error)) (*budget.Claim, error) {
 	for {
-		claim, err := r.shares.answers.Take(ctx, budget.Ask{Path: r.path, Least: r.cost(least), Most: r.cost(mostAnswerBytes), Window: r.cost(readWindow)})
+		claim, err := r.shares.answers.Take(ctx, budget.Ask{Path: r.path, Least: r.cost(least), Most: r.cost(mostAnswerBytes), Window: r.cost(r.window)})
 		if err != nil {
 			return nil, failf(kestrelv1.Failure_REFUSED, "earlier reads, or answers that have not been read, fill this client's share of the node's memory")
 		}
