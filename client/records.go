@@ -116,7 +116,8 @@ type listPage struct {
 // readPage starts to read the page after one, or with nil the first.
 func (c *Client) readPage(ctx context.Context, filter Filter, previous *kestrelv1.ListResponse) <-chan listPage {
 	request := &kestrelv1.ListRequest{
-		Prefix: filter.Prefix, Owner: filter.Owner, Values: filter.Values, After: previous.GetNext(), ReadAt: previous.GetReadAt(),
+		Prefix: filter.Prefix, Owner: filter.Owner, Values: filter.Values, Waiting: filter.Waiting,
+		After: previous.GetNext(), ReadAt: previous.GetReadAt(),
 	}
 	read := make(chan listPage, 1)
 	go func() {

@@ -110,6 +110,8 @@ type Filter struct {
 	Owner string
 	// Values asks for the records' values too.
 	Values bool
+	// Waiting keeps only the records whose owner is gone and that wait for an heir.
+	Waiting bool
 }
 
 // Change is one step in the history of a home.

@@ -90,6 +90,7 @@ func listCommand() *cobra.Command {
 	var filter client.Filter
 	command := &cobra.Command{Use: "list [PREFIX]", Short: "List records by prefix or owner", Args: cobra.MaximumNArgs(1)}
 	command.Flags().StringVar(&filter.Owner, "owner", "", "only records held by this controller, as name or name@site")
+	command.Flags().BoolVar(&filter.Waiting, "waiting", false, "only records whose owner is gone and that wait for an heir")
 	command.Flags().BoolVar(&filter.Values, "values", false, "print the values too")
 	limit := command.Flags().Uint("limit", 0, "stop after this many records (default all)")
 	return clientCommand(command, func(ctx context.Context, c *connection, args []string) error {

@@ -875,9 +875,7 @@ type Controller struct {
 	// Whether records that this name@site lost should gradually return to it.
 	Failback bool `protobuf:"varint,5,opt,name=failback,proto3" json:"failback,omitempty"`
 	// The session inherits, and is handed, only keys with one of these prefixes. Empty means any key.
-	Prefixes []string `protobuf:"bytes,6,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
-	// How many records it may inherit in all cells together. The cell only reports it.
-	Capacity      uint32 `protobuf:"varint,7,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Prefixes      []string `protobuf:"bytes,6,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,13 +950,6 @@ func (x *Controller) GetPrefixes() []string {
 		return x.Prefixes
 	}
 	return nil
-}
-
-func (x *Controller) GetCapacity() uint32 {
-	if x != nil {
-		return x.Capacity
-	}
-	return 0
 }
 
 // Acquire creates the record and attaches the session if need be. A direct grant comes only in
@@ -1198,7 +1189,9 @@ type Attach struct {
 	// If set, the operation fails like any other unless the cell serves this home.
 	Home string `protobuf:"bytes,2,opt,name=home,proto3" json:"home,omitempty"`
 	// If set, how many records the session may inherit in this cell.
-	Capacity      *uint32 `protobuf:"varint,3,opt,name=capacity,proto3,oneof" json:"capacity,omitempty"`
+	Capacity *uint32 `protobuf:"varint,3,opt,name=capacity,proto3,oneof" json:"capacity,omitempty"`
+	// With a capacity: that of all cells together, which this one only reports.
+	TotalCapacity uint32 `protobuf:"varint,4,opt,name=total_capacity,json=totalCapacity,proto3" json:"total_capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1250,6 +1243,13 @@ func (x *Attach) GetHome() string {
 func (x *Attach) GetCapacity() uint32 {
 	if x != nil && x.Capacity != nil {
 		return *x.Capacity
+	}
+	return 0
+}
+
+func (x *Attach) GetTotalCapacity() uint32 {
+	if x != nil {
+		return x.TotalCapacity
 	}
 	return 0
 }
@@ -3666,6 +3666,7 @@ type SavedSession struct {
 	// As in Drain.
 	Successor     uint64 `protobuf:"fixed64,12,opt,name=successor,proto3" json:"successor,omitempty"`
 	Chosen        bool   `protobuf:"varint,13,opt,name=chosen,proto3" json:"chosen,omitempty"`
+	TotalCapacity uint32 `protobuf:"varint,14,opt,name=total_capacity,json=totalCapacity,proto3" json:"total_capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3789,6 +3790,13 @@ func (x *SavedSession) GetChosen() bool {
 		return x.Chosen
 	}
 	return false
+}
+
+func (x *SavedSession) GetTotalCapacity() uint32 {
+	if x != nil {
+		return x.TotalCapacity
+	}
+	return 0
 }
 
 type SavedCell struct {
@@ -4028,6 +4036,7 @@ type Stats_Attached struct {
 	Room          uint32          `protobuf:"varint,5,opt,name=room,proto3" json:"room,omitempty"`
 	Draining      bool            `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	Samples       []*Stats_Sample `protobuf:"bytes,7,rep,name=samples,proto3" json:"samples,omitempty"`
+	TotalCapacity uint32          `protobuf:"varint,8,opt,name=total_capacity,json=totalCapacity,proto3" json:"total_capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4109,6 +4118,13 @@ func (x *Stats_Attached) GetSamples() []*Stats_Sample {
 		return x.Samples
 	}
 	return nil
+}
+
+func (x *Stats_Attached) GetTotalCapacity() uint32 {
+	if x != nil {
+		return x.TotalCapacity
+	}
+	return 0
 }
 
 type Stats_Pool struct {
@@ -4423,7 +4439,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x10expected_version\x18\x05 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05after\x18\a \x01(\x04R\x05afterB\x13\n" +
-	"\x11_expected_version\"\xb3\x01\n" +
+	"\x11_expected_version\"\x97\x01\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -4431,8 +4447,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x03 \x01(\rR\x05ttlMs\x12\x12\n" +
 	"\x04pool\x18\x04 \x01(\tR\x04pool\x12\x1a\n" +
 	"\bfailback\x18\x05 \x01(\bR\bfailback\x12\x1a\n" +
-	"\bprefixes\x18\x06 \x03(\tR\bprefixes\x12\x1a\n" +
-	"\bcapacity\x18\a \x01(\rR\bcapacity\"\xe7\x01\n" +
+	"\bprefixes\x18\x06 \x03(\tR\bprefixes\"\xe7\x01\n" +
 	"\aAcquire\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\bR\x05queue\x12\x16\n" +
@@ -4451,13 +4466,14 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x17\n" +
 	"\ato_pool\x18\x04 \x01(\bR\x06toPool\x12#\n" +
-	"\rbundle_fences\x18\x05 \x03(\x04R\fbundleFences\"\x84\x01\n" +
+	"\rbundle_fences\x18\x05 \x03(\x04R\fbundleFences\"\xab\x01\n" +
 	"\x06Attach\x128\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
 	"controller\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12\x1f\n" +
-	"\bcapacity\x18\x03 \x01(\rH\x00R\bcapacity\x88\x01\x01B\v\n" +
+	"\bcapacity\x18\x03 \x01(\rH\x00R\bcapacity\x88\x01\x01\x12%\n" +
+	"\x0etotal_capacity\x18\x04 \x01(\rR\rtotalCapacityB\v\n" +
 	"\t_capacity\"_\n" +
 	"\x06Detach\x12\x1e\n" +
 	"\n" +
@@ -4602,7 +4618,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\t\n" +
-	"\x05OWNER\x10\x02\"\x8c\b\n" +
+	"\x05OWNER\x10\x02\"\xb3\b\n" +
 	"\x05Stats\x12-\n" +
 	"\x05homes\x18\x01 \x03(\v2\x17.kestrel.wire.HomeStateR\x05homes\x12.\n" +
 	"\x05pools\x18\x02 \x03(\v2\x18.kestrel.wire.Stats.PoolR\x05pools\x12\x1a\n" +
@@ -4617,7 +4633,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	" \x03(\v2\x15.kestrel.wire.EpisodeR\bepisodes\x1a,\n" +
 	"\x06Sample\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
-	"\x03lot\x18\x02 \x01(\rR\x03lot\x1a\xf6\x01\n" +
+	"\x03lot\x18\x02 \x01(\rR\x03lot\x1a\x9d\x02\n" +
 	"\bAttached\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x128\n" +
 	"\n" +
@@ -4627,7 +4643,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tinherited\x18\x04 \x01(\rR\tinherited\x12\x12\n" +
 	"\x04room\x18\x05 \x01(\rR\x04room\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x124\n" +
-	"\asamples\x18\a \x03(\v2\x1a.kestrel.wire.Stats.SampleR\asamples\x1a\xda\x02\n" +
+	"\asamples\x18\a \x03(\v2\x1a.kestrel.wire.Stats.SampleR\asamples\x12%\n" +
+	"\x0etotal_capacity\x18\b \x01(\rR\rtotalCapacity\x1a\xda\x02\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x18\n" +
@@ -4736,7 +4753,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"valueBytes\x88\x01\x01\x12\x18\n" +
 	"\aepisode\x18\x19 \x01(\x04R\aepisode\x12\x1a\n" +
 	"\btogether\x18\x1a \x01(\bR\btogetherB\x0e\n" +
-	"\f_value_bytes\"\xfc\x03\n" +
+	"\f_value_bytes\"\xa3\x04\n" +
 	"\fSavedSession\x128\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
@@ -4755,7 +4772,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	" \x01(\x04R\adropped\x12\x18\n" +
 	"\arenewal\x18\v \x01(\x04R\arenewal\x12\x1c\n" +
 	"\tsuccessor\x18\f \x01(\x06R\tsuccessor\x12\x16\n" +
-	"\x06chosen\x18\r \x01(\bR\x06chosen\x1aO\n" +
+	"\x06chosen\x18\r \x01(\bR\x06chosen\x12%\n" +
+	"\x0etotal_capacity\x18\x0e \x01(\rR\rtotalCapacity\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
 	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\x9a\x02\n" +

@@ -167,6 +167,7 @@ func (c *Cell) verdicts() (command *wire.Command, held int) {
 }
 
 func (c *Cell) submit(command *wire.Command) {
+	c.explain(command.Expire)
 	_, orphansBefore := c.state.Backlog()
 	failovers := c.state.Failovers()
 	if held, sites := c.owners(command.Expire); held > 0 {

@@ -54,7 +54,7 @@ func (s *State) Query(encoded []byte) ([]byte, bool) {
 	case *wire.Query_Watch:
 		answer, news = s.watch(kind.Watch, int(query.MaxBytes))
 	case *wire.Query_Stats:
-		answer = &wire.Answer{Stats: s.stats()}
+		answer = &wire.Answer{Stats: s.census(kind.Stats, s.stats())}
 	case *wire.Query_Export:
 		answer = s.export(kind.Export)
 	}
@@ -171,6 +171,9 @@ func (s *State) list(query *wire.ListQuery, maxBytes int) *wire.Answer {
 }
 
 func (r *record) matches(query *wire.ListQuery) bool {
+	if query.GetWaiting() && !r.orphan && (r.owner.session == nil || !r.owner.ended || r.pool == "") {
+		return false
+	}
 	return query.GetOwner() == "" || r.held() && r.owner.named(query.Owner)
 }
 

@@ -205,6 +205,7 @@ func (s *State) detach(operation *wire.Operation, detach *wire.Detach) *wire.Res
 			c.Successor, c.Chosen = detach.Successor, false
 		}
 		s.leaveTo(c)
+		s.noteEnd(c, nil)
 		s.end(c)
 	}
 	return &wire.Result{}

@@ -37,6 +37,8 @@ type record struct {
 	lastOwner SessionID
 	// acquired is the acquire that gave the record its origin, once that lease has ended.
 	acquired uint64
+	// episode is the one in which the record left its last owner, until it has found its place.
+	episode *episode
 
 	quiet, repeated, inherited, recalled, orphan bool
 	// gathering says that the record has been released, and waits for the rest of its bundle.
@@ -102,6 +104,7 @@ func (s *State) remove(r *record) {
 	s.setBundle(r, "")
 	delete(s.records, r.key)
 	r.removed = true
+	r.noteRemoved()
 	s.ordered.Delete(r)
 	r.home.Records--
 	s.sizes.keys -= len(r.key)
@@ -222,6 +225,7 @@ func (s *State) grant(r *record, to claim, how way) {
 		if s.disown(r); to.acquire != 0 || how == passed && to.name != r.origin {
 			r.acquired, r.provisional = 0, to.acquire != 0 && r.pool == "" && !s.legacy()
 		}
+		s.notePlaced(r, to.session)
 		r.owner, r.fence, r.sequence, r.lastOwner = to, s.nextFence(), 0, 0
 		r.quiet, r.inherited = how == acquired, how == inherited
 		r.repeated, r.orphan, r.gathering, r.next = false, false, false, succession{}
@@ -241,6 +245,7 @@ func (s *State) grant(r *record, to claim, how way) {
 
 // disown clears the owner of a record that is being reindexed, and keeps what must be known of it.
 func (s *State) disown(r *record) {
+	s.noteLeaving(r)
 	if r.owner.session != nil && !s.legacy() {
 		if r.origin != "" || r.provisional {
 			r.acquired = r.originAcquire()
@@ -267,6 +272,7 @@ func (s *State) vacate(r *record, toPool bool) {
 			s.disown(r)
 			if r.orphan, r.gathering, r.next = toPool, false, (succession{}); !toPool {
 				r.pool, r.origin, r.acquired, r.provisional = "", "", 0, false
+				s.notePlaced(r, nil)
 			}
 		})
 		s.emit(wire.Event_OWNER, r, nil)

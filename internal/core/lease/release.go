@@ -141,6 +141,7 @@ func (s *State) revoke(operation *wire.Operation, revoke *wire.Revoke) *wire.Res
 	}
 	result := &wire.Result{Owner: r.owner.name}
 	if revoke.Force {
+		s.notePlanned(r, wire.Episode_REVOKE)
 		s.revoked(r.owner.session, r)
 		s.vacate(r, true)
 	} else {

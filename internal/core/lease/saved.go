@@ -15,6 +15,7 @@ import (
 // The keys of the table.
 const (
 	cellKey       = "c"
+	episodePrefix = "e/"
 	homePrefix    = "h/"
 	recordPrefix  = "r/"
 	sessionPrefix = "s/"
@@ -75,7 +76,9 @@ func (s *State) SaveSome() bool {
 func (s *State) saveRecords(records []*record) {
 	for _, r := range records {
 		if !r.removed {
-			s.table.Set(recordPrefix+r.key, wire.Encode(r.save()))
+			saved := r.save()
+			saved.Episode = r.episode.savedNumber()
+			s.table.Set(recordPrefix+r.key, wire.Encode(saved))
 			if r.written != nil {
 				s.table.Set(r.valueKey, r.written)
 			}
@@ -104,6 +107,7 @@ func (s *State) Save() {
 		}
 	}
 	s.receipts.unsaved = math.MaxUint64
+	s.saveHistory()
 	s.saved.Index = s.index
 	s.table.Set(cellKey, wire.Encode(s.saved))
 }
@@ -160,10 +164,10 @@ func (s *State) Load(table replica.Table, scan replica.Scanner) error {
 		receipts: receipts{places: map[uint64]uint64{}, unsaved: math.MaxUint64},
 		unsaved:  unsaved{sessions: map[SessionID]struct{}{}},
 	}
-	// The order matters: records refer to the cell's counter, to homes and to sessions.
+	// The order matters: records refer to the cell's counter, to homes, sessions and episodes.
 	err := errors.Join(
 		scan(cellKey, func(_ string, value []byte) error { return s.saved.UnmarshalVT(value) }),
-		scan(homePrefix, s.loadHome), scan(sessionPrefix, s.loadSession),
+		scan(homePrefix, s.loadHome), scan(sessionPrefix, s.loadSession), scan(episodePrefix, s.loadEpisode),
 		scan(recordPrefix, s.loadRecord), scan(receiptPrefix, s.loadReceipts),
 	)
 	if err == nil && len(s.unsaved.records) > 0 {
@@ -212,6 +216,7 @@ func (s *State) loadRecord(key string, value []byte) error {
 	if s.resize(r, int(saved.GetValueBytes())); saved.ValueBytes == nil && saved.Version > 0 {
 		s.unsaved.record(r)
 	}
+	r.episode = s.history.find(saved.Episode)
 	if s.restore(r, saved); !h.serving() {
 		return nil
 	}
@@ -248,7 +253,7 @@ func (s *State) claimant(owner *wire.Claim) *session {
 		return s.ended[i]
 	}
 	c := newSession(sought.id, sought.SavedSession)
-	c.ended = true
+	c.ended, c.episode = true, s.history.endOf(c)
 	s.addEnded(c)
 	return c
 }

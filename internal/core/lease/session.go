@@ -29,6 +29,8 @@ type session struct {
 	// described holds the fields of a Session that never change, since every renewal asks for them.
 	described Session
 	ended     bool
+	// episode is that of its end.
+	episode *episode
 	// records is ordered by position.
 	records *recordTree
 	waits   map[*record]struct{}
@@ -148,7 +150,7 @@ func (s *State) offer(operation *wire.Operation, attach *wire.Attach) *wire.Resu
 		if operation.Renewal < c.Renewal {
 			return superseded()
 		}
-		c.Capacity, c.Renewal = *attach.Capacity, operation.Renewal
+		c.Capacity, c.TotalCapacity, c.Renewal = *attach.Capacity, attach.TotalCapacity, operation.Renewal
 		s.unsaved.session(c.id)
 	}
 	result.Count = uint64(c.inherited)
@@ -220,6 +222,7 @@ func (s *State) expire(expired []*wire.SessionRound) {
 				s.saved.Failovers++
 				s.saved.FailoverRecords += uint64(held)
 			}
+			s.noteEnd(c, named)
 			s.end(c)
 		}
 	}

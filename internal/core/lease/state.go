@@ -54,6 +54,7 @@ type State struct {
 	// written is the result of the last write that applied. Each is encoded before the next.
 	written   wire.Result
 	receipts  receipts
+	history   history
 	events    eventLog
 	unsaved   unsaved
 	preloaded preloaded

@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/kestrel/internal/wire"
 )
 
 // Format says what a log entry means. Each entry names the format of the release that proposed it,
@@ -31,6 +33,12 @@ type Versioned interface {
 	SetFormat(format Format)
 }
 
+// Dated is a Machine that keeps a history.
+type Dated interface {
+	// SetWallTime gives the Unix time at which the next commands were proposed, or zero.
+	SetWallTime(unixMs int64)
+}
+
 // Halted returns why the replica can go no further, if so. Its process must then stop.
 func (r *Replica) Halted() error { return r.halted }
 
@@ -51,10 +59,13 @@ func (r *Replica) readsEntries(entries []*raftpb.Entry) bool {
 	return r.halted == nil
 }
 
-// applyAs executes a command with the meaning that it has in a format.
-func applyAs(machine Machine, format uint32, index uint64, command []byte, wantAnswer bool) []byte {
+// applyAs executes a proposal's command with the meaning that it has in its format.
+func applyAs(machine Machine, proposal *wire.Proposal, index uint64, wantAnswer bool) []byte {
 	if versioned, ok := machine.(Versioned); ok {
-		versioned.SetFormat(Format(format))
+		versioned.SetFormat(Format(proposal.Format))
 	}
-	return machine.Apply(index, command, wantAnswer)
+	if dated, ok := machine.(Dated); ok {
+		dated.SetWallTime(proposal.AtMs)
+	}
+	return machine.Apply(index, proposal.Command, wantAnswer)
 }

@@ -20,6 +20,8 @@ type Config struct {
 	Geography Geography
 	Random    *rand.Rand
 	Logger    *slog.Logger
+	// WallTime, if set, reads the Unix time in milliseconds. It dates entries, and decides nothing.
+	WallTime func() int64
 	// Tombstone is what the site's last dismissed replica of the group left, or nil.
 	Tombstone *wire.Tombstone
 	// ExpiryNear, if set, reports whether a change of voters would now put off a session's expiry.

@@ -105,6 +105,9 @@ func (r *Replica) propose() time.Duration {
 			}
 			s.number++
 			p.Origin, p.Number, p.Term, p.Format = r.origin, s.number, r.identity.Term, uint32(CurrentFormat)
+			if r.WallTime != nil {
+				p.AtMs = r.WallTime()
+			}
 			data := wire.Encode(p)
 			entries = append(entries, &raftpb.Entry{Data: data})
 			size += p.size
@@ -144,7 +147,7 @@ func (r *Replica) applyProposal(entry *raftpb.Entry) {
 	if content.Wish != nil {
 		r.applyWish(content.Wish)
 	} else {
-		answer = applyAs(r.machine, content.Format, r.applied, content.Command, own != nil)
+		answer = applyAs(r.machine, content, r.applied, own != nil)
 	}
 	if own != nil {
 		r.finish(own, wire.Reply_OK, answer)

@@ -140,7 +140,7 @@ func (r *Replica) Found(voters []string, commands [][]byte, done func()) {
 		founding.Voters = append(founding.Voters, uint64(i+1))
 	}
 	for _, command := range commands {
-		applyAs(r.machine, uint32(CurrentFormat), 1, command, false)
+		applyAs(r.machine, &wire.Proposal{Format: uint32(CurrentFormat), Command: command}, 1, false)
 	}
 	r.machine.Save()
 	checkpoint := &wire.Checkpoint{Index: 1, Term: 1, Membership: founding, Format: uint32(CurrentFormat)}

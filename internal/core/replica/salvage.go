@@ -36,7 +36,7 @@ func (r *Replica) salvageView() View {
 			continue
 		}
 		if proposal := decodeProposal(entry); proposal.Term == entry.GetTerm() && proposal.Wish == nil {
-			applyAs(machine, proposal.Format, entry.GetIndex(), proposal.Command, false)
+			applyAs(machine, proposal, entry.GetIndex(), false)
 		}
 	}
 	machine.Save()

@@ -79,9 +79,10 @@ type Server struct {
 	// busy counts the operations and renewal streams that a stopping node waits for.
 	busy atomic.Int64
 	// reads is the memory of gets and lists, and watches that of watches and their feeds.
-	reads   shares
-	watches *watches
-	room    *room
+	reads     shares
+	watches   *watches
+	distances distances
+	room      *room
 	// changed tells Run that the sessions or their cells have changed.
 	changed signal
 

@@ -137,7 +137,7 @@ func (g *Server) listAll(ctx context.Context, request *kestrelv1.ListRequest, pr
 	for i, prefix := range prefixes {
 		asking.Go(func() {
 			home, _, _ := strings.Cut(prefix, "/")
-			query := listQuery(&wire.ListQuery{Prefix: prefix, Owner: request.Owner, After: request.After, Limit: uint32(limit), Values: request.Values})
+			query := listQuery(&wire.ListQuery{Prefix: prefix, Owner: request.Owner, After: request.After, Limit: uint32(limit), Values: request.Values, Waiting: request.Waiting})
 			query.MaxBytes = uint32(maxBytes)
 			answers[i], errs[i] = g.listHome(ctx, home, query, request.ReadAt)
 		})

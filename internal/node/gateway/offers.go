@@ -93,7 +93,7 @@ func (s *session) setOffer(l *link, capacity int) {
 		l.heardAt = time.Now()
 	}
 	l.adjusting, l.exact, l.offered = true, false, max(l.offered, capacity)
-	s.attach(&route.Operation{Cell: l.cell}, &wire.Attach{Capacity: new(uint32(capacity))}, func(_ *link, result *wire.Result, err error) {
+	s.attach(&route.Operation{Cell: l.cell}, &wire.Attach{Capacity: new(uint32(capacity)), TotalCapacity: uint32(s.capacity)}, func(_ *link, result *wire.Result, err error) {
 		if err == nil && result.Code == wire.Code_OK && l.attached() && result.Attachment == l.attachment {
 			l.offered, l.inherited, l.exact, l.heardAt = capacity, int(result.Count), true, time.Now()
 		}

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -25,7 +24,7 @@ const (
 	// A reader that is known to want much waits for room for this, since small pages cost more work.
 	leastPageBytes = 256 << 10
 	// A client may have asked a cell for this many bytes of answers of one kind, and as many again
-	// for each windowDistance to the cell's majority. What it can put ahead of others, on this node and
+	// for each windowDistance that its quickest read took. What it can put ahead of others, on this node and
 	// at the replica, is so in proportion to what their calls take anyway.
 	windowBytes    = 512 << 10
 	windowDistance = 10 * time.Millisecond
@@ -60,23 +59,8 @@ func (g *Server) newRead(from shares, to reader, kind, home string) *read {
 	cell, _ := g.config.Caller.Table().Home(home)
 	return &read{
 		reader: to, server: g, shares: from, path: []string{cell.String(), to.identity, kind + " " + to.connection},
-		window: windowBytes * int(1+g.distance(cell)/windowDistance),
+		window: windowBytes * int(1+g.distances.to(cell)/windowDistance),
 	}
-}
-
-// distance is the round trip within which a majority of a cell's voters lie.
-func (g *Server) distance(cell group.ID) time.Duration {
-	fleet := g.config.Topology()
-	voters, _ := g.config.Caller.Table().Voters(cell)
-	if len(voters) == 0 {
-		return 0
-	}
-	trips := make([]time.Duration, len(voters))
-	for i, site := range voters {
-		trips[i] = fleet.RoundTrip(fleet.RegionOf(g.config.Site), fleet.RegionOf(site))
-	}
-	slices.Sort(trips)
-	return trips[len(trips)/2]
 }
 
 // admit takes a place among the calls in progress.
@@ -115,9 +99,13 @@ type found struct {
 
 // query reads the cell that serves a home.
 func (g *Server) query(ctx context.Context, home string, query route.CellQuery) (found, error) {
+	started := time.Now()
 	answer, cell, err := g.config.Caller.QueryHome(ctx, home, query)
 	if err != nil {
 		return found{}, asFailure(err)
+	}
+	if !query.Stale {
+		g.distances.observe(cell, g.config.Caller.Leader(cell), time.Since(started))
 	}
 	return found{answer, cell}, nil
 }

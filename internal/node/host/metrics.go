@@ -10,6 +10,7 @@ import (
 
 type metrics struct {
 	renewalDatagrams, renewalBytes prometheus.Counter
+	failoverTimes                  prometheus.Histogram
 }
 
 func newMetrics(h *Host) *metrics {
@@ -36,6 +37,11 @@ func newMetrics(h *Host) *metrics {
 		}
 	}))
 	return &metrics{
+		failoverTimes: factory.NewHistogram(prometheus.HistogramOpts{
+			Name:    "kestrel_failover_duration_seconds",
+			Help:    "From a controller's last renewal until its last record in a cell that this node leads had an heir.",
+			Buckets: []float64{1, 1.5, 1.75, 2, 2.5, 3, 5, 10, 15, 60, 600},
+		}),
 		renewalDatagrams: factory.NewCounter(prometheus.CounterOpts{
 			Name: "kestrel_renewal_datagrams_total", Help: "Renewals, digests and their answers sent.",
 		}),

@@ -201,7 +201,8 @@ func (r *runner) open() (*store.Store, error) {
 	config := replica.Config{
 		Group: r.id, Site: h.Site, Network: &r.probation, Disk: disk, Geography: h,
 		Random: rand.New(rand.NewChaCha8(seed)), Logger: r.log, Tombstone: tombstone,
-		Room: r.tenant.holds, InflightBytes: int(budget.Bytes(budget.Transport) / windowParts),
+		WallTime: func() int64 { return time.Now().UnixMilli() },
+		Room:     r.tenant.holds, InflightBytes: int(budget.Bytes(budget.Transport) / windowParts),
 		WriteBytes: int(budget.Bytes(budget.CellWrites)),
 	}
 	if r.id.IsCell() {
@@ -317,6 +318,11 @@ func (r *runner) publish() {
 		}
 	}
 	r.review(status)
+	if c, isCell := r.core.(*cell.Cell); isCell {
+		for _, took := range c.TakeFailoverTimes() {
+			r.host.metrics.failoverTimes.Observe(took.Seconds())
+		}
+	}
 	voters, index := r.core.Voters()
 	if index == r.membersIndex || r.probation.stamp.Unconfirmed {
 		return
