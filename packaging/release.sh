@@ -30,7 +30,7 @@ done
 for platform in "${platforms[@]}"; do
 	os=${platform%/*} arch=${platform#*/}
 	GOOS=$os GOARCH=$arch go build -tags grpcnotrace -trimpath -o "$stage/kestrel" \
-		-ldflags "-s -w -X $(go list -m)/internal/cli.release=$version" ./cmd/kestrel
+		-ldflags "-s -w -X $(go list -m)/internal/shared/release.packaged=$version" ./cmd/kestrel
 	notices "$os" >"$stage/THIRD-PARTY"
 	tar -C dist -czf "dist/kestrel_${version}_${os}_$arch.tar.gz" kestrel
 	if [ "$os" = linux ]; then

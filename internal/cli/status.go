@@ -3,43 +3,78 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/client"
 	"example.com/kestrel/internal/control/overview"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 func init() { commands = append(commands, statusCommand) }
 
+// The exit codes of a status that is checked.
+var healthCodes = map[kestrelv1.StatusResponse_Health]int{kestrelv1.StatusResponse_DEGRADED: 7, kestrelv1.StatusResponse_UNAVAILABLE: 8}
+
+// statusPause is the time between two looks of a status that waits.
+const statusPause = 500 * time.Millisecond
+
 func statusCommand() *cobra.Command {
 	var region string
-	var all bool
+	var all, check bool
+	var wait time.Duration
 	command := clientCommand(&cobra.Command{
 		Use:   "status",
 		Short: "Show the hierarchy, and what the cluster can survive right now",
 		Args:  cobra.NoArgs,
 	}, func(ctx context.Context, c *connection, _ []string) error {
-		ctx, cancel := context.WithTimeout(ctx, c.timeout)
-		defer cancel()
-		status, err := kestrelv1.NewAdminClient(c.Conn()).Status(ctx, &kestrelv1.StatusRequest{Region: region})
+		if wait < 0 {
+			return usagef("--wait takes a time of 0 or more, not %v", wait)
+		}
+		status, err := c.awaitHealth(ctx, region, time.Now().Add(wait))
 		if err != nil {
 			return err
 		}
 		var text strings.Builder
 		writeStatus(&text, status, region, all)
-		return c.printMessage(status, "%s", strings.TrimRight(text.String(), "\n"))
+		if err := c.printMessage(status, "%s", strings.TrimRight(text.String(), "\n")); err != nil {
+			return err
+		}
+		if code := healthCodes[status.Health]; code != 0 && (check || c.command.Flags().Changed("wait")) {
+			return codedError{code, fmt.Errorf("the cluster is %s", lower(status.Health))}
+		}
+		return nil
 	})
 	command.Flags().StringVar(&region, "region", "", "probe and list every site of this region, and list only its groups")
 	command.Flags().BoolVar(&all, "all", false, "in a large fleet, list every group and not only those worst off")
+	command.Flags().BoolVar(&check, "check", false, "exit with 7 if the cluster is degraded, and with 8 if it is unavailable")
+	command.Flags().DurationVar(&wait, "wait", 0, "wait up to this long for the cluster to be healthy, then exit as with --check")
 	return command
+}
+
+// awaitHealth returns the first status that is healthy, or else the last by the deadline. It outwaits
+// a node that is starting, but not a request that is wrong.
+func (c *connection) awaitHealth(ctx context.Context, region string, deadline time.Time) (*kestrelv1.StatusResponse, error) {
+	for {
+		look, cancel := context.WithTimeout(ctx, c.timeout)
+		status, err := kestrelv1.NewAdminClient(c.Conn()).Status(look, &kestrelv1.StatusRequest{Region: region})
+		cancel()
+		read := client.ReadError(err)
+		hopeless := errors.Is(read, client.ErrNotFound) || errors.Is(read, client.ErrInvalid) || errors.Is(read, client.ErrDenied)
+		if status.GetHealth() == kestrelv1.StatusResponse_HEALTHY || hopeless || !time.Now().Before(deadline) || !sleep.For(ctx, statusPause) {
+			return status, err
+		}
+	}
 }
 
 // printMessage is print for an answer of the API, which keeps its field names.
@@ -56,9 +91,12 @@ func writeStatus(out io.Writer, status *kestrelv1.StatusResponse, only string, a
 	for _, warning := range status.Warnings {
 		fmt.Fprintln(out, "! "+warning)
 	}
+	if versions := overview.Versions(status.Regions); len(versions) == 1 {
+		fmt.Fprintf(out, "Release %s.\n", versions[0])
+	}
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	defer table.Flush()
-	fmt.Fprintln(table, "\nREGION\tSITES\tUP\tSILENT\tQUORUM\tSTATE")
+	fmt.Fprintln(table, "\nREGION\tSITES\tUP\tSILENT\tQUORUM\tSTATE\tIF IT DIED NOW")
 	for _, region := range status.Regions {
 		state := "up"
 		if region.Dark {
@@ -67,16 +105,18 @@ func writeStatus(out io.Writer, status *kestrelv1.StatusResponse, only string, a
 		if region.Retiring {
 			state += ", retiring"
 		}
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\n", region.Name, len(region.Sites),
-			overview.CountSites(region, kestrelv1.SiteStatus_UP), overview.CountSites(region, kestrelv1.SiteStatus_SILENT), region.Quorum, state)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%s\n", region.Name, len(region.Sites),
+			overview.CountSites(region, kestrelv1.SiteStatus_UP), overview.CountSites(region, kestrelv1.SiteStatus_SILENT), region.Quorum, state, region.HeirsDetail)
 	}
+	writePools(table, status.Pools)
 	writeGroups(table, status.Groups, only, all)
 
-	header := "\nSITE\tREACH\tDUTY\tREPLICAS\tLEADS\n"
+	header := "\nSITE\tREACH\tDUTY\tREPLICAS\tLEADS\tRELEASE\n"
 	for _, region := range status.Regions {
 		for _, site := range region.Sites {
 			if region.Name == only || site.Duty != kestrelv1.SiteStatus_ACTIVE {
-				fmt.Fprintf(table, "%s%s\t%s\t%s\t%d\t%d\n", header, site.Name, lower(site.Reach), lower(site.Duty), site.Replicas, site.Leads)
+				fmt.Fprintf(table, "%s%s\t%s\t%s\t%d\t%d\t%s\n", header, site.Name, lower(site.Reach), lower(site.Duty), site.Replicas, site.Leads,
+					orDash(site.Version, site.Version != ""))
 				header = ""
 			}
 		}

@@ -13,16 +13,22 @@ import (
 const silentMs = 1000
 
 func describe(s *survey) *kestrelv1.StatusResponse {
-	status := &kestrelv1.StatusResponse{Cluster: s.fleet.Cluster}
+	status := &kestrelv1.StatusResponse{Cluster: s.fleet.Cluster, Site: s.site}
 	homes := map[uint64][]string{}
 	for _, home := range s.atlas.Homes() {
 		homes[home.Group] = append(homes[home.Group], home.Name)
 	}
+	var cells []census
 	for _, g := range s.groups {
-		status.Groups = append(status.Groups, describeGroup(g, homes[g.Group]))
+		described := describeGroup(g, homes[g.Group])
+		if status.Groups = append(status.Groups, described); g.ID.IsCell() && !g.Creating {
+			cells = append(cells, census{g.stats, described.Name, described.Voters})
+		}
 	}
 	status.Regions = describeRegions(s, status.Groups)
 	judge(status, s.fleet)
+	describeRecords(status, cells, s.fleet)
+	status.Warnings = append(status.Warnings, closedHomes(cells)...)
 	return status
 }
 
@@ -89,15 +95,18 @@ func describeRegions(s *survey, groups []*kestrelv1.GroupStatus) (regions []*kes
 		switch site := sites[name]; {
 		case site == nil:
 		case echo != nil:
-			site.Reach, site.Bbr = kestrelv1.SiteStatus_UP, &echo.Bbr
+			site.Reach, site.Bbr, site.Version = kestrelv1.SiteStatus_UP, &echo.Bbr, echo.Version
 		case up:
 			site.Reach = kestrelv1.SiteStatus_UP
 		case site.Reach == kestrelv1.SiteStatus_UNASKED:
 			site.Reach = kestrelv1.SiteStatus_SILENT
 		}
 	}
-	for name, echo := range s.echoes {
-		heard(name, false, echo)
+	for name, paths := range s.paths {
+		heard(name, paths.Datagrams || paths.LargeDatagrams, paths.Echo)
+		if site := sites[name]; site != nil {
+			site.Path = brokenPath(paths)
+		}
 	}
 	for i, g := range s.groups {
 		for _, name := range groups[i].Voters {
@@ -116,6 +125,18 @@ func describeRegions(s *survey, groups []*kestrelv1.GroupStatus) (regions []*kes
 		region.Dark = CountSites(region, kestrelv1.SiteStatus_UP) == 0
 	}
 	return regions
+}
+
+func brokenPath(paths probe.Paths) kestrelv1.SiteStatus_Path {
+	switch anyDatagram := paths.Datagrams || paths.LargeDatagrams; {
+	case paths.Echo == nil && anyDatagram:
+		return kestrelv1.SiteStatus_NO_TCP
+	case paths.Echo == nil || paths.LargeDatagrams:
+		return kestrelv1.SiteStatus_OPEN
+	case anyDatagram:
+		return kestrelv1.SiteStatus_NO_LARGE_UDP
+	}
+	return kestrelv1.SiteStatus_NO_UDP
 }
 
 // CountSites counts a region's sites with this reach.

@@ -35,17 +35,16 @@ type Observer struct {
 	Caller   *route.Caller
 
 	looks singleflight.Group
-	mu    sync.Mutex
-	diary diary
 }
 
 // survey is everything that one look found.
 type survey struct {
+	site   string
 	atlas  directory.Atlas
 	fleet  *topology.Topology
 	groups []surveyed
-	// echoes has a nil for each probed site that did not answer.
-	echoes map[string]*wire.Echo
+	// paths holds how each probed site answered.
+	paths map[string]probe.Paths
 }
 
 type surveyed struct {
@@ -58,25 +57,19 @@ type surveyed struct {
 // share one look and its result, which must not be modified.
 func (o *Observer) Status(region string) *kestrelv1.StatusResponse {
 	status, _, _ := o.looks.Do(region, func() (any, error) {
-		started := time.Now()
-		status := describe(o.look(region))
-		status.Site = o.Site
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		status.Incidents = o.diary.note(started, status.Groups)
-		return status, nil
+		return describe(o.look(region)), nil
 	})
 	return status.(*kestrelv1.StatusResponse)
 }
 
 func (o *Observer) look(region string) *survey {
-	s := &survey{atlas: o.Atlas(), fleet: o.Topology(), echoes: map[string]*wire.Echo{}}
+	s := &survey{site: o.Site, atlas: o.Atlas(), fleet: o.Topology(), paths: map[string]probe.Paths{}}
 	started := time.Now()
 	var first sync.WaitGroup
 	first.Go(func() { s.groups = o.inspect(s.atlas, firstLook) })
 	sites := sample(s.fleet, region)
-	for i, echo := range o.Prober.ProbeAll(context.Background(), sites) {
-		s.echoes[sites[i]] = echo
+	for i, paths := range o.Prober.TryPaths(context.Background(), sites) {
+		s.paths[sites[i]] = paths
 	}
 	first.Wait()
 	// Waiting for silent sites takes longer than an election, so what the groups said may be old by now.
@@ -96,7 +89,7 @@ func (o *Observer) inspect(atlas directory.Atlas, timeout time.Duration) []surve
 		all.Go(func() {
 			g := surveyed{Placed: p, Sighting: o.Prober.Inspect(ctx, p.Quorum)}
 			if p.ID.IsCell() && g.Status.GetLeading() {
-				g.stats, _ = o.Caller.Stats(ctx, p.ID, g.Status.Leader)
+				g.stats, _ = o.Caller.Census(ctx, p.ID, g.Status.Leader, &wire.StatsQuery{Controllers: true, Episodes: shownEpisodes})
 			}
 			groups[i] = g
 		})

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config/topology"
@@ -19,11 +18,11 @@ func surveyOf(fleet *topology.Topology, prefixes ...string) *survey {
 	down := func(site string) bool {
 		return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(site, prefix) })
 	}
-	s := &survey{fleet: fleet, echoes: map[string]*wire.Echo{}}
+	s := &survey{fleet: fleet, paths: map[string]probe.Paths{}}
 	s.atlas, _ = s.atlas.With(directory.Founding(fleet)...)
 	for _, site := range sample(fleet, "") {
-		if s.echoes[site] = nil; !down(site) {
-			s.echoes[site] = &wire.Echo{Bbr: site != "r2-s4"}
+		if s.paths[site] = (probe.Paths{}); !down(site) {
+			s.paths[site] = probe.Paths{Echo: &wire.Echo{Bbr: site != "r2-s4"}, Datagrams: true, LargeDatagrams: true}
 		}
 	}
 	for _, placed := range s.atlas.Groups() {
@@ -35,7 +34,7 @@ func surveyOf(fleet *topology.Topology, prefixes ...string) *survey {
 			}
 		}
 		status.Leading = probe.Slack(status) >= 0
-		s.groups = append(s.groups, surveyed{Placed: placed, Sighting: probe.Sighting{Status: status, Echoes: echoes}})
+		s.groups = append(s.groups, surveyed{Placed: placed, Sighting: probe.Sighting{Status: status, Echoes: echoes}, stats: &wire.Stats{}})
 	}
 	return s
 }
@@ -60,25 +59,5 @@ func TestTheVerdictSaysWhatRecordsCanSurvive(t *testing.T) {
 		if status.Health != test.health || slices.ContainsFunc(test.says, func(part string) bool { return !strings.Contains(text, part) }) {
 			t.Errorf("%+v: %v %s", test, status.Health, text)
 		}
-	}
-}
-
-func TestTheDiaryReportsEachFailoverOnce(t *testing.T) {
-	var d diary
-	var incidents []*kestrelv1.Incident
-	for second, g := range []*kestrelv1.GroupStatus{
-		{Leader: "a", HasCounts: true, Failovers: 5, FailoverRecords: 50},
-		{},
-		{Leader: "b", HasCounts: true, Failovers: 7, FailoverRecords: 51},
-		{Leader: "b", HasCounts: true, Failovers: 7, FailoverRecords: 51},
-	} {
-		incidents = d.note(time.Unix(int64(second), 0), []*kestrelv1.GroupStatus{g})
-	}
-	var got []string
-	for _, incident := range incidents {
-		got = append(got, incident.What)
-	}
-	if want := []string{"failover of 2 sessions with 1 record", "now led by b", "lost its leader a"}; !slices.Equal(got, want) {
-		t.Fatal(got)
 	}
 }

@@ -32,13 +32,7 @@ func judge(status *kestrelv1.StatusResponse, fleet *topology.Topology) {
 			continue
 		}
 		status.SurvivesSites = min(status.SurvivesSites, g.Slack)
-		votes := map[string]int32{}
-		for _, site := range g.Voters {
-			if !slices.Contains(g.Absent, site) {
-				votes[fleet.RegionOf(site)]++
-			}
-		}
-		for region, count := range votes {
+		for region, count := range votes(g, fleet) {
 			if count > g.Slack && !slices.Contains(status.CriticalRegions, region) {
 				status.CriticalRegions = append(status.CriticalRegions, region)
 			}
@@ -64,6 +58,62 @@ func judge(status *kestrelv1.StatusResponse, fleet *topology.Topology) {
 		status.Health, status.SurvivesSites = kestrelv1.StatusResponse_UNAVAILABLE, -1
 	}
 	status.Warnings = slices.Concat(siteWarnings(status.Regions), groupWarnings(status.Groups), roomWarnings(status.Groups))
+	degrade(status, pathWarnings(status)...)
+}
+
+// degrade puts warnings first. With any, the cluster is not healthy.
+func degrade(status *kestrelv1.StatusResponse, warnings ...string) {
+	if len(warnings) > 0 {
+		status.Health, status.Warnings = max(status.Health, kestrelv1.StatusResponse_DEGRADED), slices.Concat(warnings, status.Warnings)
+	}
+}
+
+// votes counts a group's working voters by region.
+func votes(g *kestrelv1.GroupStatus, fleet *topology.Topology) map[string]int32 {
+	counts := map[string]int32{}
+	for _, site := range g.Voters {
+		if !slices.Contains(g.Absent, site) {
+			counts[fleet.RegionOf(site)]++
+		}
+	}
+	return counts
+}
+
+// The words take the site that looked, and those that it has trouble with.
+var pathWords = []string{
+	kestrelv1.SiteStatus_NO_UDP:       "TCP passes but UDP does not between %s and %s. Leases are renewed by UDP: open the nodes' peer port for it.",
+	kestrelv1.SiteStatus_NO_LARGE_UDP: "Small UDP datagrams pass but full ones do not between %s and %s. Check the path's MTU.",
+	kestrelv1.SiteStatus_NO_TCP:       "UDP passes but TCP does not between %s and %s. Writes travel by TCP: open the nodes' peer port for it.",
+}
+
+func pathWarnings(status *kestrelv1.StatusResponse) (warnings []string) {
+	broken := make([][]string, len(pathWords))
+	for _, region := range status.Regions {
+		for _, site := range region.Sites {
+			broken[site.Path] = append(broken[site.Path], site.Name)
+		}
+	}
+	for path, sites := range broken {
+		if pathWords[path] != "" && len(sites) > 0 {
+			warnings = append(warnings, fmt.Sprintf(pathWords[path], status.Site, list(sites)))
+		}
+	}
+	return warnings
+}
+
+func closedHomes(cells []census) (warnings []string) {
+	var closed []string
+	for _, cell := range cells {
+		for _, home := range cell.GetHomes() {
+			if home.Restoring {
+				closed = append(closed, home.Name)
+			}
+		}
+	}
+	if len(closed) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("%s closed until restored from a backup, or given up with admin open-home: %s.", Count(len(closed), "home"), list(closed))}
 }
 
 func siteWarnings(regions []*kestrelv1.RegionStatus) (warnings []string) {
@@ -89,6 +139,9 @@ func siteWarnings(regions []*kestrelv1.RegionStatus) (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("%s without BBR in the kernel: %s. Packet loss will slow their failovers.",
 			Count(len(withoutBBR), "site"), list(withoutBBR)))
 	}
+	if versions := Versions(regions); len(versions) > 1 {
+		warnings = append(warnings, fmt.Sprintf("The nodes run different releases: %s.", list(versions)))
+	}
 	if len(regions) > 0 && len(regions) < 3 {
 		warnings = append(warnings, "It takes three regions to survive the loss of any one.")
 	}
@@ -97,10 +150,8 @@ func siteWarnings(regions []*kestrelv1.RegionStatus) (warnings []string) {
 
 func groupWarnings(groups []*kestrelv1.GroupStatus) (warnings []string) {
 	var moving, stopped []string
-	orphans := 0
 	for _, g := range groups {
 		moving = append(moving, g.MovingHomes...)
-		orphans += int(g.Orphans)
 		switch {
 		case g.Leader != "" || g.Creating:
 		case g.Kind == kestrelv1.GroupStatus_ROOT:
@@ -111,9 +162,6 @@ func groupWarnings(groups []*kestrelv1.GroupStatus) (warnings []string) {
 	}
 	if len(stopped) > 0 {
 		warnings = append(warnings, fmt.Sprintf("No leader in the region quorum of %s. Records do not need one, but the cells there are not repaired.", list(stopped)))
-	}
-	if orphans > 0 {
-		warnings = append(warnings, fmt.Sprintf("%s without an owner or an heir: add capacity to the pool.", Count(orphans, "record")))
 	}
 	if len(moving) > 0 {
 		warnings = append(warnings, fmt.Sprintf("%s frozen for a move: %s.", Count(len(moving), "home"), list(moving)))

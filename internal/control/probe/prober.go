@@ -11,6 +11,7 @@ import (
 
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/shared/release"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -30,6 +31,7 @@ type Prober struct {
 	roster   group.Roster
 	replicas func() []*wire.ReplicaStatus
 	bbr      bool
+	version  string
 
 	mu      sync.Mutex
 	waiting map[uint64]chan *wire.Echo
@@ -39,15 +41,18 @@ type Prober struct {
 // New returns a prober that is fed by Receive, and tells others of these local replicas.
 func New(network transport.Network, roster group.Roster, replicas func() []*wire.ReplicaStatus, bbr bool) *Prober {
 	return &Prober{
-		network: network, roster: roster, replicas: replicas, bbr: bbr,
+		network: network, roster: roster, replicas: replicas, bbr: bbr, version: release.Name(),
 		waiting: map[uint64]chan *wire.Echo{}, leaders: map[group.ID]string{},
 	}
 }
 
 // Receive handles the probe or echo in a message.
 func (p *Prober) Receive(from string, message *wire.DirectoryMessage) {
-	if probe := message.Probe; probe != nil {
-		echo := &wire.Echo{Id: probe.Id, Bbr: p.bbr}
+	if probe := message.Probe; probe.GetDatagram() {
+		echo := &wire.Echo{Id: probe.Id, Padding: probe.Padding}
+		p.network.Send(from, transport.LaneDatagram, transport.KindDirectory, wire.Encode(&wire.DirectoryMessage{Echo: echo}))
+	} else if probe != nil {
+		echo := &wire.Echo{Id: probe.Id, Bbr: p.bbr, Version: p.version}
 		for _, status := range p.replicas() {
 			if status.Group == probe.Group {
 				echo.Status = status
@@ -78,17 +83,22 @@ func (p *Prober) AskPast(ctx context.Context, site string, id group.ID) wire.Ech
 	return p.ask(ctx, site, &wire.Probe{Group: uint64(id), Past: true}).GetPast()
 }
 
-func (p *Prober) ask(ctx context.Context, site string, probe *wire.Probe) *wire.Echo {
-	answer := make(chan *wire.Echo, 1)
-	probe.Id = rand.Uint64()
+// await numbers a probe, and returns where its echo will come.
+func (p *Prober) await(probe *wire.Probe) (answer chan *wire.Echo, forget func()) {
+	answer, probe.Id = make(chan *wire.Echo, 1), rand.Uint64()
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	p.waiting[probe.Id] = answer
-	p.mu.Unlock()
-	defer func() {
+	return answer, func() {
 		p.mu.Lock()
+		defer p.mu.Unlock()
 		delete(p.waiting, probe.Id)
-		p.mu.Unlock()
-	}()
+	}
+}
+
+func (p *Prober) ask(ctx context.Context, site string, probe *wire.Probe) *wire.Echo {
+	answer, forget := p.await(probe)
+	defer forget()
 	if !p.network.Send(site, transport.LaneRequest, transport.KindDirectory, wire.Encode(&wire.DirectoryMessage{Probe: probe})) {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package statuspage
 
 import (
+	"cmp"
 	"fmt"
 	"net/url"
 	"slices"
@@ -18,6 +19,8 @@ const (
 		`<i class="up drained"></i> drained <i class="unasked"></i> not asked: open the region`
 	groupHeadings = `<th>Group</th><th>Region</th><th class="number">Slack</th><th>Voters (<b>leader</b>, <s>absent</s>, +joining)</th>` +
 		`<th class="number">Homes</th><th class="number">Records</th><th class="number">Failed over</th>`
+	poolHeadings = `<th>Pool</th><th class="number">Controllers</th><th class="number">Records</th>` +
+		`<th class="number">Awaiting an heir</th><th class="number">Spare capacity</th>`
 )
 
 func lower(value fmt.Stringer) string { return strings.ToLower(value.String()) }
@@ -34,7 +37,8 @@ func (v *view) live() Node {
 	return Group{
 		v.verdict(),
 		Section(H2(Text("Regions "), Span(Class("legend"), Raw(siteLegend))), Div(ID("regions"), Map(v.Regions, v.regionCard))),
-		Div(Class("columns"), v.groups(), v.incidents()),
+		Div(Class("columns"), v.groups(), v.failovers()),
+		Iff(len(v.Pools) > 0, v.pools),
 		Map(v.Regions, func(r *kestrelv1.RegionStatus) Node {
 			return Iff(r.Name == v.Region, func() Node {
 				return Section(ID("sites"), H2(Text("Sites of "+r.Name)), Ul(Class("card"), Map(r.Sites, siteLine)))
@@ -53,6 +57,7 @@ func (v *view) verdict() Node {
 			fact("Records", v.Totals.Records),
 			fact("Awaiting an heir", v.Totals.Orphans),
 			fact("Failed over, ever", overview.Count(v.Totals.FailoverRecords, "record")),
+			fact("Release", cmp.Or(strings.Join(overview.Versions(v.Regions), ", "), "unknown")),
 			fact("Seen from", v.Site),
 		),
 	)
@@ -72,13 +77,17 @@ func (v *view) regionCard(r *kestrelv1.RegionStatus) Node {
 		Div(Class("sites"), Map(r.Sites, func(s *kestrelv1.SiteStatus) Node {
 			return I(Class(dot(s)+when(s.Duty != 0, " drained")), Title(s.Name))
 		})),
+		If(r.Held > 0, P(Class("heirs "+heirsMood[r.Heirs]), Text("If it died now: "+r.HeirsDetail+"."))),
 	)
 }
+
+var heirsMood = map[kestrelv1.RegionStatus_Heirs]string{kestrelv1.RegionStatus_DELAYED: "warn", kestrelv1.RegionStatus_LACKING: "bad"}
 
 func dot(s *kestrelv1.SiteStatus) string { return lower(s.Reach) + when(s.Leads > 0, " lead") }
 
 func siteLine(s *kestrelv1.SiteStatus) Node {
-	state := lower(s.Reach) + when(s.Duty != 0, ", "+lower(s.Duty)) + when(s.Replicas > 0, fmt.Sprint(", votes in ", s.Replicas))
+	state := lower(s.Reach) + when(s.Duty != 0, ", "+lower(s.Duty)) + when(s.Replicas > 0, fmt.Sprint(", votes in ", s.Replicas)) +
+		when(s.Version != "", ", "+s.Version)
 	return Li(I(Class(dot(s))), Text(" "+s.Name+" "), Span(Class("quiet"), Text(state)))
 }
 
@@ -122,12 +131,23 @@ func groupRow(g *kestrelv1.GroupStatus) Node {
 	)
 }
 
-func (v *view) incidents() Node {
-	return Section(ID("incidents"), H2(Text("Failovers and elections")), Div(Class("card"),
-		If(len(v.Incidents) == 0, P(Class("quiet"), Text("None since this node first showed the status."))),
-		If(len(v.Incidents) > 0, Ol(Map(v.Incidents, func(incident *kestrelv1.Incident) Node {
-			_, clock, _ := strings.Cut(incident.SeenAt, "T")
-			return Li(Time(DateTime(incident.SeenAt), Text(clock)), Textf(" %s: %s", incident.Group, incident.What))
+func (v *view) failovers() Node {
+	return Section(ID("failovers"), H2(Text("Latest failovers and planned moves")), Div(Class("card"),
+		If(len(v.Failovers) == 0, P(Class("quiet"), Text("None."))),
+		If(len(v.Failovers) > 0, Ol(Map(v.Failovers, func(f *kestrelv1.Failover) Node {
+			second, _, _ := strings.Cut(f.At, ".")
+			return Li(Class(when(f.Planned, "quiet")+when(f.Waiting > 0, " bad")),
+				Time(DateTime(f.At), Text(strings.Replace(second, "T", " ", 1)+" UTC")), Text(" "+overview.Sentence(f)))
 		}))),
 	))
+}
+
+func (v *view) pools() Node {
+	return Section(ID("pools"), H2(Text("Pools")), Div(Class("card scroll"), Table(
+		Tr(Raw(poolHeadings)),
+		Map(v.Pools, func(p *kestrelv1.PoolStatus) Node {
+			return Tr(Td(Text(p.Name)), number(p.Controllers), number(p.Records),
+				Td(Class("number "+when(p.Waiting > 0, "bad")), Textf("%d", p.Waiting)), number(int64(p.Spare)))
+		}),
+	)))
 }

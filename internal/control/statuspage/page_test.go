@@ -41,6 +41,9 @@ func (f *fleet) Status(context.Context, *kestrelv1.StatusRequest) (*kestrelv1.St
 	status := &kestrelv1.StatusResponse{Cluster: "carrier", Site: "r3-s7", Health: kestrelv1.StatusResponse_HEALTHY, Verdict: "All is well."}
 	if dark {
 		status.Health, status.Verdict, status.Warnings = kestrelv1.StatusResponse_DEGRADED, "No voter to spare.", []string{"Region r0 is dark."}
+		status.Failovers = []*kestrelv1.Failover{{
+			At: "2030-01-01T12:00:02.000Z", Controller: "region r0", Controllers: []string{"a", "b"}, Records: 6500, Heirs: []string{markup}, TookMs: 1800,
+		}}
 	}
 	sites := map[string]*kestrelv1.SiteStatus{}
 	for r := range 15 {
@@ -66,7 +69,6 @@ func (f *fleet) Status(context.Context, *kestrelv1.StatusRequest) (*kestrelv1.St
 		}
 		if dark && g.HasCounts && g.Region == "r0" {
 			g.FailoverRecords = 6500
-			status.Incidents = append(status.Incidents, &kestrelv1.Incident{SeenAt: "2030-01-01T12:00:02Z", Group: g.Name, What: "failover of 10 sessions with 6500 records"})
 		}
 		status.Groups = append(status.Groups, g)
 	}
@@ -168,7 +170,7 @@ func browse(t *testing.T, address string) string {
 
 func TestABrowserSeesARegionGoDark(t *testing.T) {
 	page := browse(t, serve(t, auth.Anyone, 100)+lookups)
-	requireText(t, page, true, "Region r0 is dark", "failover of 10 sessions", "4711", `role="alert" hidden`, "<title>carrier")
+	requireText(t, page, true, "Region r0 is dark", "region r0 went dark with 2 controllers: 6500 records went to &lt;img", "4711", `role="alert" hidden`, "<title>carrier")
 	requireText(t, page, false, "All is well")
 }
 

@@ -15,8 +15,8 @@ const (
 	maxPlannedMoves = 256
 	// An episode names this many heirs, and sums up the rest.
 	maxHeirsNamed = 64
-	// A session's planned moves of one cause are one episode until they pause for EpisodePause, or
-	// have gone on for maxEpisode.
+	// EpisodePause ends an episode of planned moves, and so does reaching maxEpisode. Until then a
+	// session's moves of one cause are one episode.
 	EpisodePause = 5 * time.Second
 	maxEpisode   = 10 * time.Minute
 )

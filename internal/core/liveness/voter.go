@@ -229,6 +229,14 @@ func (v *Voter) Report() (report *wire.Silence, isNew bool, next time.Duration) 
 	return report, isNew, next
 }
 
+// Unheard is how long ago the session attached or renewed, or zero if this voter does not know.
+func (v *Voter) Unheard(session lease.SessionID) time.Duration {
+	if t := v.timers[session]; t != nil && t.heardAt != longAgo {
+		return v.now - t.heardAt
+	}
+	return 0
+}
+
 // HeardWithin reports whether the session attached or renewed that recently.
 func (v *Voter) HeardWithin(session lease.SessionID, period time.Duration) bool {
 	t := v.timers[session]

@@ -9,7 +9,12 @@ import (
 
 // Stats reads a cell's statistics: linearizably, or as one site's replica has them if it is named.
 func (c *Caller) Stats(ctx context.Context, cell group.ID, site string) (*wire.Stats, error) {
-	request := CellQuery{Query: &wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{}}}, Stale: site != ""}.Request(cell)
+	return c.Census(ctx, cell, site, &wire.StatsQuery{})
+}
+
+// Census is Stats with the further parts that a query asks for.
+func (c *Caller) Census(ctx context.Context, cell group.ID, site string, query *wire.StatsQuery) (*wire.Stats, error) {
+	request := CellQuery{Query: &wire.Query{Kind: &wire.Query_Stats{Stats: query}}, Stale: site != ""}.Request(cell)
 	request.Site = site
 	response, err := c.Call(ctx, request)
 	if err != nil {
