@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -115,7 +116,12 @@ func (s *State) serve(h *home) {
 		s.unsaved.session(c.id)
 		return claim{c, parked.Acquire}
 	}
-	for _, r := range s.recordsOf(h, maxRecords) {
+	records := s.recordsOf(h, maxRecords)
+	if len(h.bundles) > 0 && !s.legacy() {
+		// A stream has a bundle's grants next to each other.
+		slices.SortStableFunc(records, func(a, b *record) int { return strings.Compare(a.bundle, b.bundle) })
+	}
+	for _, r := range records {
 		s.reindex(r, func() {
 			parked := r.parked
 			r.parked, r.owner = nil, adopt(parked.owner)
