@@ -13,8 +13,11 @@ import (
 const (
 	// awayAfter is the silence after which a voter is replaced. It outlasts a pause or a restart.
 	awayAfter = 20 * time.Second
-	// missedAfter takes its place in a group with no voter to spare, which one more reboot would stall.
-	missedAfter = 5 * time.Second
+	// missedAfter takes its place in a group with no voter to spare, which one more loss would stall.
+	// Only a light group is that quick. Copying the others would drag out the failovers around them.
+	missedAfter, lightMissedAfter = 10 * time.Second, 5 * time.Second
+	// A site that has been heard this lately is there.
+	heardWithin = 2 * time.Second
 	// The steward must itself have seen an absence for so long. That gives voters that return
 	// together, as after a split, time to all be heard.
 	confirmAway, confirmMissed = 3 * time.Second, 1500 * time.Millisecond
@@ -32,8 +35,8 @@ type absence struct {
 	// since is when that was first seen, and awaySince when its silence was first seen past awayAfter.
 	since, awaySince time.Time
 	silence          time.Duration
-	// exposes says that the group has no voter to spare.
-	exposes bool
+	// exposes says that the group has no voter to spare, and light that it has little to copy.
+	exposes, light bool
 }
 
 type absences map[seat]absence
@@ -49,7 +52,7 @@ func findAbsences(v *view, led []*wire.Quorum, old absences, scout *scout) absen
 				continue
 			}
 			s := seat{group.ID(quorum.Group), site}
-			a := absence{since: cmp.Or(old[s].since, v.now), exposes: probe.Slack(status) == 0}
+			a := absence{since: cmp.Or(old[s].since, v.now), exposes: probe.Slack(status) == 0, light: v.light(s.id)}
 			if at := slices.IndexFunc(status.Peers, func(p *wire.ReplicaStatus_Peer) bool { return p.Site == site }); at >= 0 {
 				a.silence = time.Duration(status.Peers[at].SilentMs) * time.Millisecond
 			} else if scout.watch(site); !scout.answers(v.now, site) {
@@ -76,13 +79,13 @@ func (all absences) away(now time.Time, s seat) bool {
 
 func (all absences) missed(now time.Time, s seat) bool {
 	a := all[s]
-	return a.silence >= missedAfter && now.Sub(a.since) >= confirmMissed
+	return (a.silence >= missedAfter || a.light && a.silence >= lightMissedAfter) && now.Sub(a.since) >= confirmMissed
 }
 
 // pressing reports whether some group may need a rescue in the next moments.
 func (all absences) pressing(now time.Time) bool {
 	for _, a := range all {
-		if a.exposes && now.Sub(a.since) < missedAfter+roundPeriod {
+		if a.exposes && a.light && now.Sub(a.since) < lightMissedAfter+roundPeriod {
 			return true
 		}
 	}

@@ -122,7 +122,7 @@ func (b *balancer) plan(cells []group.ID, expected map[string]float64) []planned
 		}
 		sizes.add(home, slices.Repeat([]float64{size(home)}, balancePeriods))
 		loads.add(home, home.rates)
-		if home.burst() <= largestMove && !b.observedAt.Before(home.restUntil) {
+		if burstOf(home.HomeState) <= largestMove && !b.observedAt.Before(home.restUntil) {
 			movable[home.cell] = append(movable[home.cell], home)
 		}
 	}

@@ -12,7 +12,8 @@ import (
 )
 
 // catchUpTime is how long a model group takes to seat a new voter.
-const catchUpTime = 6 * time.Second
+// One that is down to three of five does without a voter that has been silent for droppedAfter.
+const catchUpTime, droppedAfter = 6 * time.Second, 4 * time.Second
 
 // fleet is a model of a cluster on a fake clock: real maps and planning, and groups that follow
 // their wishes while they have a majority.
@@ -24,6 +25,8 @@ type fleet struct {
 	groups    map[group.ID]*modelGroup
 	repairers map[group.ID]*repairer
 	downSince map[string]time.Time
+	// records is how many each cell has.
+	records uint64
 	// commits counts the changes to maps, and mostChanging the most groups of one parent that were
 	// ever changing voters at once.
 	commits, mostChanging int
@@ -96,9 +99,24 @@ func (f *fleet) run(duration time.Duration) {
 
 func (f *fleet) follow(id group.ID) {
 	g := f.groups[id]
-	joining := func(site string) bool { return !slices.Contains(g.voters, site) && !f.up(site) }
-	if f.hasMajority(id) && f.now.Sub(g.wishedAt) >= catchUpTime && !sameSites(g.voters, g.wish) && !slices.ContainsFunc(g.wish, joining) {
-		g.voters = g.wish
+	if !f.hasMajority(id) {
+		return
+	}
+	next := slices.Clone(g.voters)
+	for _, site := range g.wish {
+		if f.now.Sub(g.wishedAt) >= catchUpTime && f.up(site) && !slices.Contains(next, site) {
+			if leaving := slices.IndexFunc(next, func(site string) bool { return !slices.Contains(g.wish, site) }); leaving >= 0 {
+				next = slices.Delete(next, leaving, leaving+1)
+			}
+			next = append(next, site)
+		}
+	}
+	silent := slices.IndexFunc(next, func(site string) bool { return !f.up(site) && f.now.Sub(f.downSince[site]) >= droppedAfter })
+	if sameSites(next, g.voters) && len(next) == 5 && len(f.able(id)) == 3 && silent >= 0 {
+		next = slices.Delete(next, silent, silent+1)
+	}
+	if !sameSites(next, g.voters) {
+		g.voters = next
 		g.index++
 	}
 }
@@ -106,8 +124,9 @@ func (f *fleet) follow(id group.ID) {
 func (f *fleet) status(id group.ID) *wire.ReplicaStatus {
 	g := f.groups[id]
 	status := &wire.ReplicaStatus{Group: uint64(id), Leading: true, FailingOver: g.failingOver, MembersIndex: g.index, Wish: &wire.Wish{Sites: g.wish}}
-	for _, site := range g.voters {
-		peer := &wire.ReplicaStatus_Peer{Site: site, Voter: true, Standing: f.up(site)}
+	for _, site := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.voters, g.wish)))) {
+		votes := slices.Contains(g.voters, site)
+		peer := &wire.ReplicaStatus_Peer{Site: site, Voter: votes, Standing: votes && f.up(site)}
 		if !f.up(site) {
 			peer.SilentMs = uint64(f.now.Sub(f.downSince[site]).Milliseconds())
 		}
@@ -121,12 +140,14 @@ func (f *fleet) round(id group.ID) {
 		f.repairers[id] = newRepairer()
 	}
 	r, own, leaders := f.repairers[id], f.atlas.Map(id), map[group.ID]*wire.ReplicaStatus{}
+	stats := map[group.ID]*wire.Stats{}
 	for _, quorum := range own.Quorums {
 		if child := group.ID(quorum.Group); f.groups[child] != nil && f.hasMajority(child) {
 			leaders[child] = f.status(child)
+			stats[child] = &wire.Stats{Homes: []*wire.HomeState{{Phase: wire.HomeState_INSTALLING, Records: f.records}}}
 		}
 	}
-	change := r.planChange(newView(f.now, f.atlas, own, f.base, leaders), nil)
+	change := r.planChange(newView(f.now, f.atlas, own, f.base, leaders), stats)
 	for _, site := range r.scout.due(f.now) {
 		r.scout.record(f.now, site, f.base.RegionOf(site), f.up(site))
 	}
@@ -139,7 +160,7 @@ func (f *fleet) round(id group.ID) {
 			if !slices.Equal(g.wish, quorum.Wish) {
 				g.wish, g.wishedAt = quorum.Wish, f.now
 			}
-			if !sameSites(g.voters, g.wish) {
+			if slices.ContainsFunc(g.wish, func(site string) bool { return f.up(site) && !slices.Contains(g.voters, site) }) {
 				changing++
 			}
 			f.checkSpread(group.ID(quorum.Group))

@@ -61,7 +61,7 @@ func (s *Steward) tendParent(ctx context.Context, id group.ID, wake <-chan struc
 }
 
 func (p *parent) period() time.Duration {
-	if p.repairer.absences.pressing(time.Now()) || len(p.repairer.beforeRescue) > 0 && time.Since(p.repairer.calmSince) < awayAfter {
+	if p.repairer.absences.pressing(time.Now()) {
 		return quickPeriod
 	}
 	return roundPeriod

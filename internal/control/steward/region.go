@@ -11,8 +11,8 @@ import (
 // foundedAtOnce is how many cells a region creates together: as many as one round of probes finds sites for.
 const foundedAtOnce = hopefulProbes / 2
 
-// planRegion works out a region quorum's next change from its view and its cells' latest statistics.
-func (r *repairer) planRegion(v *view, stats map[group.ID]*wire.Stats) *wire.Change {
+// planRegion works out a region quorum's next change.
+func (r *repairer) planRegion(v *view) *wire.Change {
 	change := &wire.Change{Version: v.own.Version}
 	entry := directory.Region(v.atlas.Root(), group.ID(v.own.Group))
 	switch {
@@ -31,7 +31,7 @@ func (r *repairer) planRegion(v *view, stats map[group.ID]*wire.Stats) *wire.Cha
 	}
 	change.Quorums = r.plan(v)
 	complete := r.addCells(v, change)
-	recordMoves(v, stats, change)
+	recordMoves(v, change)
 	// A new region waits for all its cells, or the first would get every home.
 	if complete || len(v.own.Homes) > 0 {
 		assignHomes(v, change)
@@ -118,10 +118,10 @@ func (r *repairer) addCells(v *view, change *wire.Change) bool {
 }
 
 // recordMoves enters the homes that the region's cells serve under a newer epoch.
-func recordMoves(v *view, stats map[group.ID]*wire.Stats, change *wire.Change) {
+func recordMoves(v *view, change *wire.Change) {
 	known := homesByName(v.own)
 	for _, quorum := range v.own.Quorums {
-		for _, home := range stats[group.ID(quorum.Group)].GetHomes() {
+		for _, home := range v.stats[group.ID(quorum.Group)].GetHomes() {
 			if home.Phase == wire.HomeState_SERVING && newer(home.Epoch, known[home.Name]) {
 				known[home.Name] = &wire.HomeEntry{Name: home.Name, Group: quorum.Group, Epoch: home.Epoch}
 				change.Homes = append(change.Homes, known[home.Name])

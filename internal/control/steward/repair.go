@@ -17,11 +17,6 @@ const (
 	// calmFor is how long no map must have changed before a voter moves just to even out sites.
 	// Loads are in flux until other moves are over.
 	calmFor = 15 * time.Second
-
-	// A parent has at most so many groups copying state, to regain a voter and to merely improve, or
-	// one in so many of its groups if that is more. Groups with no voter to spare do not wait.
-	repairsAtOnce, groupsPerRepair           = 8, 2
-	improvementsAtOnce, groupsPerImprovement = 2, 8
 )
 
 // urgency is why a group should have other voters.
@@ -36,6 +31,15 @@ const (
 	rescuing
 )
 
+// atOnce is how many of a parent's groups may be copying state before another has to wait. All of
+// them together would copy more than a failover does.
+func atOnce(why urgency, groups int) int {
+	if why == improving {
+		return max(2, groups/8)
+	}
+	return max(3, groups/4)
+}
+
 // repairer decides which voters a parent's groups should have. It is pure, and remembers only
 // timers, so a new steward takes over with nothing lost but a few seconds.
 type repairer struct {
@@ -43,7 +47,6 @@ type repairer struct {
 	absences absences
 	// beforeRescue holds the former wishes of the groups that are being rescued.
 	beforeRescue map[group.ID][]string
-	plannedAt    time.Time
 	// versions is the sum of all maps' versions, which has been the same since calmSince.
 	versions  uint64
 	calmSince time.Time
@@ -61,6 +64,9 @@ type view struct {
 	own *wire.Map
 	// leaders holds the status of each of its groups that has a leader with a majority.
 	leaders map[group.ID]*wire.ReplicaStatus
+
+	// stats holds the latest statistics of its cells.
+	stats map[group.ID]*wire.Stats
 
 	staying *topology.Topology
 	planner *placement.Planner
@@ -104,7 +110,8 @@ func (r *repairer) planChange(v *view, stats map[group.ID]*wire.Stats) *wire.Cha
 	if v.isRoot() {
 		return r.planRoot(v)
 	}
-	return r.planRegion(v, stats)
+	v.stats = stats
+	return r.planRegion(v)
 }
 
 // plan returns the entries of the parent's groups that should change.
@@ -115,38 +122,37 @@ func (r *repairer) plan(v *view) []*wire.Quorum {
 	})
 	r.absences = findAbsences(v, led, r.absences, &r.scout)
 	r.noteCalm(v)
-	changing, rescues := 0, r.rescuesDue(v)
-	r.plannedAt = v.now
+	changing := 0
 	for _, quorum := range led {
-		if !settled(v, quorum) {
+		if r.changing(v, quorum) {
 			changing++
 		}
 	}
 
 	var changed []*wire.Quorum
 	for _, quorum := range led {
-		status, wasSettled := v.leaders[group.ID(quorum.Group)], settled(v, quorum)
-		if wasSettled {
-			delete(r.beforeRescue, group.ID(quorum.Group))
+		id := group.ID(quorum.Group)
+		status, wasChanging := v.leaders[id], r.changing(v, quorum)
+		if !wasChanging {
+			delete(r.beforeRescue, id)
 		}
 		wish, why := r.wish(v, quorum)
 		switch {
 		case slices.Equal(wish, quorum.Wish):
-		case why != improving && !wasSettled:
-		case why == rescuing && rescues > 0:
-			changing, rescues, r.beforeRescue[group.ID(quorum.Group)] = changing+1, rescues-1, quorum.Wish
-		case why == repairing && changing < max(repairsAtOnce, len(led)/groupsPerRepair),
-			why == improving && changing < max(improvementsAtOnce, len(led)/groupsPerImprovement):
-			changing++
+		case why != improving && wasChanging:
+		case why == rescuing && v.light(id), changing < atOnce(why, len(led)):
+			if changing++; why == rescuing {
+				r.beforeRescue[id] = quorum.Wish
+			}
 		default:
 			wish = quorum.Wish
 		}
 		voters := probe.Voters(status)
 		// Voters are recorded only when a change ends or begins, because every node fetches each new map.
-		newVoters := wasSettled && !sameSites(voters, quorum.Voters)
+		newVoters := !wasChanging && (!within(voters, quorum.Voters) || settled(v, quorum) && len(voters) != len(quorum.Voters))
 		if status.MembersIndex >= quorum.MembersIndex && (quorum.Creating || newVoters || !slices.Equal(wish, quorum.Wish)) {
-			v.planner.Remove(group.ID(quorum.Group), quorum.Wish)
-			v.planner.Add(group.ID(quorum.Group), wish)
+			v.planner.Remove(id, quorum.Wish)
+			v.planner.Add(id, wish)
 			r.calmSince = v.now
 			changed = append(changed, &wire.Quorum{Group: quorum.Group, Voters: voters, MembersIndex: status.MembersIndex, Wish: wish})
 		}
@@ -214,6 +220,18 @@ func settled(v *view, quorum *wire.Quorum) bool {
 	return sameSites(probe.Voters(v.leaders[group.ID(quorum.Group)]), quorum.Wish)
 }
 
-func sameSites(a, b []string) bool {
-	return len(a) == len(b) && !slices.ContainsFunc(a, func(site string) bool { return !slices.Contains(b, site) })
+// changing reports whether a group is on its way to the wished voters. One that does without a
+// silent voter for now is not.
+func (r *repairer) changing(v *view, quorum *wire.Quorum) bool {
+	id := group.ID(quorum.Group)
+	voters := probe.Voters(v.leaders[id])
+	return !within(voters, quorum.Wish) || slices.ContainsFunc(quorum.Wish, func(site string) bool {
+		return !slices.Contains(voters, site) && r.absences[seat{id, site}].silence < heardWithin
+	})
 }
+
+func within(some, all []string) bool {
+	return !slices.ContainsFunc(some, func(site string) bool { return !slices.Contains(all, site) })
+}
+
+func sameSites(a, b []string) bool { return len(a) == len(b) && within(a, b) }

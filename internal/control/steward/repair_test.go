@@ -28,7 +28,7 @@ func TestPausesAndRestartsChangeNothing(t *testing.T) {
 		clear(f.downSince)
 		f.run(4 * time.Second)
 		f.stopRegion("r0")
-		f.run(missedAfter - roundPeriod/2)
+		f.run(lightMissedAfter - roundPeriod/2)
 		clear(f.downSince)
 		f.run(4 * time.Second)
 	}
@@ -37,14 +37,14 @@ func TestPausesAndRestartsChangeNothing(t *testing.T) {
 	}
 }
 
-func TestEveryGroupIsSoonWishedAVoterToSpare(t *testing.T) {
+func TestEveryLightGroupIsSoonWishedAVoterToSpare(t *testing.T) {
 	for _, regions := range []int{3, 5} {
 		f := newFleet(t, topologytest.Reference(regions, 100))
 		f.stopRegion("r0")
-		f.run(missedAfter + roundPeriod)
+		f.run(lightMissedAfter + roundPeriod)
 		copies := map[string]int{}
 		for id, g := range f.groups {
-			newcomers := slices.DeleteFunc(slices.Clone(g.wish), func(site string) bool { return slices.Contains(g.voters, site) })
+			newcomers := slices.DeleteFunc(slices.Clone(g.wish), func(site string) bool { return slices.Contains(g.voters, site) || !f.up(site) })
 			require.Len(t, newcomers, max(4-len(f.able(id)), 0), "%v has %v", id, g.voters)
 			for _, site := range newcomers {
 				copies[site]++
@@ -61,22 +61,23 @@ func TestARescueIsCalledOffWhenTheVotersReturn(t *testing.T) {
 	g := f.groups[firstCell]
 	founders := g.voters
 	f.stopRegion("r0")
-	f.run(missedAfter + roundPeriod)
+	f.run(lightMissedAfter + roundPeriod)
 	require.NotEqual(t, founders, g.wish)
 	clear(f.downSince)
 	f.run(roundPeriod)
 	require.Equal(t, founders, g.wish)
-	f.requireRest()
-	require.Zero(t, g.index)
+	f.run(time.Minute)
+	require.ElementsMatch(t, founders, g.voters)
 }
 
 func TestARescueWaitsForTheFailover(t *testing.T) {
 	f := newFleet(t, topologytest.Reference(3, 10))
 	g := f.groups[firstCell]
+	founders := g.voters
 	g.failingOver = true
 	f.stopRegion("r0")
 	f.run(awayAfter)
-	require.Equal(t, g.voters, g.wish)
+	require.Equal(t, founders, g.wish)
 	// A failover that never ends does not keep the voters from being replaced.
 	f.run(awayAfter)
 	f.requireVoters(4)
@@ -86,9 +87,9 @@ func TestARescuerThatIsDownIsSoonReplaced(t *testing.T) {
 	f := newFleet(t, topologytest.Reference(3, 10))
 	g := f.groups[firstCell]
 	f.stopRegion("r0")
-	f.run(missedAfter + roundPeriod)
+	f.run(lightMissedAfter + roundPeriod)
 	f.stop(slices.DeleteFunc(slices.Clone(g.wish), func(site string) bool { return slices.Contains(g.voters, site) })...)
-	f.run(missedAfter + catchUpTime + 2*roundPeriod)
+	f.run(lightMissedAfter + catchUpTime + 2*roundPeriod)
 	require.Len(t, f.able(firstCell), 4)
 }
 
@@ -98,11 +99,12 @@ func TestFiveVotersSoonAfterALostRegionAndBackWhenItReturns(t *testing.T) {
 	for id := range f.groups {
 		founded[id] = f.regions(id)
 	}
+	f.records = 3250
 	f.stopRegion("r0")
 	f.run(time.Minute)
 	f.requireVoters(5)
-	if got := fmt.Sprint(f.regions(firstCell)); got != "[r1 r1 r2 r2 r3]" {
-		t.Fatalf("voters in %s", got)
+	if got := fmt.Sprint(f.regions(firstCell)); got != "[r1 r1 r2 r2 r3]" || f.mostChanging > atOnce(repairing, f.base.Settings.Cells(120)) {
+		t.Fatalf("voters in %s; %d groups changed at once", got, f.mostChanging)
 	}
 
 	clear(f.downSince)
@@ -119,7 +121,7 @@ func TestFiveVotersSoonAfterALostRegionAndBackWhenItReturns(t *testing.T) {
 			t.Fatalf("%v has voters in %s, not in %s", id, got, want)
 		}
 	}
-	if f.mostChanging > f.base.Settings.Cells(120)/groupsPerImprovement {
+	if f.mostChanging > atOnce(improving, f.base.Settings.Cells(120)) {
 		t.Fatalf("%d groups changed at once", f.mostChanging)
 	}
 	f.requireRest()

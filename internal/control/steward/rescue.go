@@ -1,7 +1,6 @@
 package steward
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -10,17 +9,16 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-const (
-	// A parent begins to rescue its groups evenly over so long, because together they copy as much as a failover.
-	rescueSpread = 1500 * time.Millisecond
-	// A voter that has been heard this lately is back.
-	backWithin = time.Second
-)
+// lightBurst is the size up to which a cell is copied in a moment, and so need not wait for its turn.
+const lightBurst = 1 << 20
 
-// rescuesDue is how many groups may begin a rescue in this round.
-func (r *repairer) rescuesDue(v *view) int {
-	share := min(v.now.Sub(r.plannedAt), rescueSpread).Seconds() / rescueSpread.Seconds()
-	return int(math.Ceil(share * float64(len(v.own.Quorums))))
+// light reports whether a group is known to have next to nothing to copy.
+func (v *view) light(id group.ID) bool {
+	burst := uint64(0)
+	for _, home := range v.stats[id].GetHomes() {
+		burst += burstOf(home)
+	}
+	return !id.IsCell() || v.stats[id] != nil && burst <= lightBurst
 }
 
 // rescue returns a wish with one new site if the present one leaves the group no voter to spare, and
@@ -59,11 +57,11 @@ func (r *repairer) rescue(v *view, quorum *wire.Quorum) []string {
 func (r *repairer) reprieve(v *view, quorum *wire.Quorum) []string {
 	id := group.ID(quorum.Group)
 	before, status := r.beforeRescue[id], v.leaders[id]
-	if !sameSites(before, probe.Voters(status)) {
+	if before == nil || !within(probe.Voters(status), before) {
 		return nil
 	}
 	for _, peer := range status.Peers {
-		if peer.Voter && (!v.open[peer.Site] || time.Duration(peer.SilentMs)*time.Millisecond > backWithin) {
+		if slices.Contains(before, peer.Site) && (!v.open[peer.Site] || time.Duration(peer.SilentMs)*time.Millisecond >= heardWithin) {
 			return nil
 		}
 	}

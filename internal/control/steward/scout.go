@@ -18,7 +18,7 @@ const (
 	shunFor = 30 * time.Second
 
 	// In each round that needs sites, a steward probes in each of a group's best regions the sites
-	// that should be chosen first (more, if it has more groups than that), and a few of those that did not answer last time.
+	// that should be chosen first (more, if it repairs many groups at once), and a few of those that did not answer last time.
 	exploredRegions = 6
 	hopefulProbes   = 12
 	retriedProbes   = 4
@@ -69,7 +69,7 @@ func (s *scout) explore(v *view, id group.ID) {
 			}
 		}
 		slices.SortStableFunc(failed, func(a, b string) int { return s.sites[a].probed.Compare(s.sites[b].probed) })
-		for _, site := range slices.Concat(hopeful[:min(len(hopeful), max(hopefulProbes, len(v.own.Quorums)/groupsPerRepair))], failed[:min(len(failed), retriedProbes)]) {
+		for _, site := range slices.Concat(hopeful[:min(len(hopeful), max(hopefulProbes, 2*atOnce(repairing, len(v.own.Quorums))))], failed[:min(len(failed), retriedProbes)]) {
 			s.watch(site)
 		}
 	}

@@ -1,6 +1,10 @@
 package steward
 
-import "math"
+import (
+	"math"
+
+	"example.com/kestrel/internal/wire"
+)
 
 const (
 	// cellBurst is what a cell should have to send and take back when all its owners are lost: its
@@ -20,10 +24,10 @@ const (
 	largestHome = 2
 )
 
-func (h *homeLoad) burst() uint64 { return h.Bytes + h.Records*recordBurst }
+func burstOf(home *wire.HomeState) uint64 { return home.Bytes + home.Records*recordBurst }
 
 // size is the part of a cell that the home fills.
-func (h *homeLoad) size() float64 { return min(float64(h.burst())/cellBurst, largestHome) }
+func (h *homeLoad) size() float64 { return min(float64(burstOf(h.HomeState))/cellBurst, largestHome) }
 
 // cellsWanted is how many cells a region should have, which is never fewer than it has.
 func (b *balancer) cellsWanted(cells, sites int) int {
