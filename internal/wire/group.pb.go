@@ -23,6 +23,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Trust is what speaks for a replica's disk being current.
+type Trust int32
+
+const (
+	// It holds no seat's state.
+	Trust_NO_TRUST Trust = 0
+	// It has state, and nothing shows that to be current.
+	Trust_UNPROVEN Trust = 1
+	Trust_VOUCHED  Trust = 2
+	// It votes.
+	Trust_PROVEN Trust = 3
+)
+
+// Enum value maps for Trust.
+var (
+	Trust_name = map[int32]string{
+		0: "NO_TRUST",
+		1: "UNPROVEN",
+		2: "VOUCHED",
+		3: "PROVEN",
+	}
+	Trust_value = map[string]int32{
+		"NO_TRUST": 0,
+		"UNPROVEN": 1,
+		"VOUCHED":  2,
+		"PROVEN":   3,
+	}
+)
+
+func (x Trust) Enum() *Trust {
+	p := new(Trust)
+	*p = x
+	return p
+}
+
+func (x Trust) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Trust) Descriptor() protoreflect.EnumDescriptor {
+	return file_wire_group_proto_enumTypes[0].Descriptor()
+}
+
+func (Trust) Type() protoreflect.EnumType {
+	return &file_wire_group_proto_enumTypes[0]
+}
+
+func (x Trust) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Trust.Descriptor instead.
+func (Trust) EnumDescriptor() ([]byte, []int) {
+	return file_wire_group_proto_rawDescGZIP(), []int{0}
+}
+
 type Reply_Outcome int32
 
 const (
@@ -71,11 +127,11 @@ func (x Reply_Outcome) String() string {
 }
 
 func (Reply_Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_wire_group_proto_enumTypes[0].Descriptor()
+	return file_wire_group_proto_enumTypes[1].Descriptor()
 }
 
 func (Reply_Outcome) Type() protoreflect.EnumType {
-	return &file_wire_group_proto_enumTypes[0]
+	return &file_wire_group_proto_enumTypes[1]
 }
 
 func (x Reply_Outcome) Number() protoreflect.EnumNumber {
@@ -126,11 +182,11 @@ func (x Shortage_Disk) String() string {
 }
 
 func (Shortage_Disk) Descriptor() protoreflect.EnumDescriptor {
-	return file_wire_group_proto_enumTypes[1].Descriptor()
+	return file_wire_group_proto_enumTypes[2].Descriptor()
 }
 
 func (Shortage_Disk) Type() protoreflect.EnumType {
-	return &file_wire_group_proto_enumTypes[1]
+	return &file_wire_group_proto_enumTypes[2]
 }
 
 func (x Shortage_Disk) Number() protoreflect.EnumNumber {
@@ -535,7 +591,9 @@ type Request struct {
 	Subscribe bool   `protobuf:"varint,14,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
 	Credit    uint64 `protobuf:"varint,15,opt,name=credit,proto3" json:"credit,omitempty"`
 	// The frame holds only routine writes, and may wait to share a round of replication with others.
-	Patient       bool `protobuf:"varint,16,opt,name=patient,proto3" json:"patient,omitempty"`
+	Patient bool `protobuf:"varint,16,opt,name=patient,proto3" json:"patient,omitempty"`
+	// With a ping: an operator says that the replica's disk is the one that it last wrote.
+	Vouch         bool `protobuf:"varint,40,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -678,6 +736,13 @@ func (x *Request) GetCredit() uint64 {
 func (x *Request) GetPatient() bool {
 	if x != nil {
 		return x.Patient
+	}
+	return false
+}
+
+func (x *Request) GetVouch() bool {
+	if x != nil {
+		return x.Vouch
 	}
 	return false
 }
@@ -945,7 +1010,7 @@ type ReplicaStatus struct {
 	Applied      uint64 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
 	MembersIndex uint64 `protobuf:"varint,7,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
 	Wish         *Wish  `protobuf:"bytes,8,opt,name=wish,proto3" json:"wish,omitempty"`
-	// Voters and learners, this replica included.
+	// Voters, learners and the other sites of the wish, this replica included.
 	Peers []*ReplicaStatus_Peer `protobuf:"bytes,9,rep,name=peers,proto3" json:"peers,omitempty"`
 	// The last entry of the log on disk.
 	LastTerm  uint64 `protobuf:"varint,20,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
@@ -957,7 +1022,8 @@ type ReplicaStatus struct {
 	// The cell's records are changing owners after an expiry, or are about to.
 	FailingOver bool `protobuf:"varint,24,opt,name=failing_over,json=failingOver,proto3" json:"failing_over,omitempty"`
 	// From a leader: an owner has gone unheard, and a move of its home would put off its expiry.
-	ExpiryNear    bool `protobuf:"varint,40,opt,name=expiry_near,json=expiryNear,proto3" json:"expiry_near,omitempty"`
+	ExpiryNear    bool  `protobuf:"varint,40,opt,name=expiry_near,json=expiryNear,proto3" json:"expiry_near,omitempty"`
+	Trust         Trust `protobuf:"varint,41,opt,name=trust,proto3,enum=kestrel.wire.Trust" json:"trust,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1097,6 +1163,13 @@ func (x *ReplicaStatus) GetExpiryNear() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetTrust() Trust {
+	if x != nil {
+		return x.Trust
+	}
+	return Trust_NO_TRUST
+}
+
 // Pulse is what each replica tells each other one several times a second.
 type Pulse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1135,6 +1208,7 @@ type Pulse struct {
 	Stalling bool `protobuf:"varint,41,opt,name=stalling,proto3" json:"stalling,omitempty"`
 	// Set while the sender's node is short of room.
 	Shortage      *Shortage `protobuf:"bytes,31,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	Trust         Trust     `protobuf:"varint,42,opt,name=trust,proto3,enum=kestrel.wire.Trust" json:"trust,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1323,6 +1397,13 @@ func (x *Pulse) GetShortage() *Shortage {
 	return nil
 }
 
+func (x *Pulse) GetTrust() Trust {
+	if x != nil {
+		return x.Trust
+	}
+	return Trust_NO_TRUST
+}
+
 // Shortage says what a node lacks. With nothing set, it lacks nothing.
 type Shortage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1460,6 +1541,7 @@ type Pledge struct {
 	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Replica       uint64                 `protobuf:"fixed64,2,opt,name=replica,proto3" json:"replica,omitempty"`
 	HasState      bool                   `protobuf:"varint,3,opt,name=has_state,json=hasState,proto3" json:"has_state,omitempty"`
+	Trust         Trust                  `protobuf:"varint,4,opt,name=trust,proto3,enum=kestrel.wire.Trust" json:"trust,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1513,6 +1595,13 @@ func (x *Pledge) GetHasState() bool {
 		return x.HasState
 	}
 	return false
+}
+
+func (x *Pledge) GetTrust() Trust {
+	if x != nil {
+		return x.Trust
+	}
+	return Trust_NO_TRUST
 }
 
 type SnapshotRequest struct {
@@ -2483,7 +2572,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\tTombstone\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xce\x03\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xe4\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
 	"\rmembers_index\x18\x02 \x01(\x04R\fmembersIndex\x12\x18\n" +
@@ -2501,7 +2590,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\bprogress\x18\r \x01(\x04R\bprogress\x12\x1c\n" +
 	"\tsubscribe\x18\x0e \x01(\bR\tsubscribe\x12\x16\n" +
 	"\x06credit\x18\x0f \x01(\x04R\x06credit\x12\x18\n" +
-	"\apatient\x18\x10 \x01(\bR\apatient\"\xee\x04\n" +
+	"\apatient\x18\x10 \x01(\bR\apatient\x12\x14\n" +
+	"\x05vouch\x18( \x01(\bR\x05vouch\"\xee\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x125\n" +
@@ -2534,7 +2624,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\aINVALID\x10\x05\"2\n" +
 	"\x04Wish\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xdf\x04\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\x8a\x05\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -2552,12 +2642,13 @@ const file_wire_group_proto_rawDesc = "" +
 	"\bshortage\x18\x17 \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\x12!\n" +
 	"\ffailing_over\x18\x18 \x01(\bR\vfailingOver\x12\x1f\n" +
 	"\vexpiry_near\x18( \x01(\bR\n" +
-	"expiryNear\x1ai\n" +
+	"expiryNear\x12)\n" +
+	"\x05trust\x18) \x01(\x0e2\x13.kestrel.wire.TrustR\x05trust\x1ai\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
 	"\bstanding\x18\x03 \x01(\bR\bstanding\x12\x1b\n" +
-	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\"\x89\x05\n" +
+	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\"\xb4\x05\n" +
 	"\x05Pulse\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2584,7 +2675,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\vunconfirmed\x182 \x01(\bR\vunconfirmed\x12\x18\n" +
 	"\acontent\x18( \x01(\bR\acontent\x12\x1a\n" +
 	"\bstalling\x18) \x01(\bR\bstalling\x122\n" +
-	"\bshortage\x18\x1f \x01(\v2\x16.kestrel.wire.ShortageR\bshortageJ\x04\b\x12\x10\x13\"\x9d\x01\n" +
+	"\bshortage\x18\x1f \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\x12)\n" +
+	"\x05trust\x18* \x01(\x0e2\x13.kestrel.wire.TrustR\x05trustJ\x04\b\x12\x10\x13\"\x9d\x01\n" +
 	"\bShortage\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12/\n" +
 	"\x04disk\x18\x02 \x01(\x0e2\x1b.kestrel.wire.Shortage.DiskR\x04disk\x12\x16\n" +
@@ -2600,11 +2692,12 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x04 \x01(\x04R\tlastIndex\"U\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\"\x80\x01\n" +
 	"\x06Pledge\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x06R\areplica\x12\x1b\n" +
-	"\thas_state\x18\x03 \x01(\bR\bhasState\"9\n" +
+	"\thas_state\x18\x03 \x01(\bR\bhasState\x12)\n" +
+	"\x05trust\x18\x04 \x01(\x0e2\x13.kestrel.wire.TrustR\x05trust\"9\n" +
 	"\x0fSnapshotRequest\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x04R\x04view\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\"\xb1\x01\n" +
@@ -2684,7 +2777,13 @@ const file_wire_group_proto_rawDesc = "" +
 	"\bidentity\x18\x01 \x01(\v2\x16.kestrel.wire.IdentityR\bidentity\x12\x14\n" +
 	"\x05clear\x18\x02 \x01(\bR\x05clear\x12-\n" +
 	"\aentries\x18\x03 \x03(\v2\x13.kestrel.wire.EntryR\aentries\x12\x12\n" +
-	"\x04seal\x18\x04 \x01(\x06R\x04sealB#Z!example.com/kestrel/internal/wireb\x06proto3"
+	"\x04seal\x18\x04 \x01(\x06R\x04seal*<\n" +
+	"\x05Trust\x12\f\n" +
+	"\bNO_TRUST\x10\x00\x12\f\n" +
+	"\bUNPROVEN\x10\x01\x12\v\n" +
+	"\aVOUCHED\x10\x02\x12\n" +
+	"\n" +
+	"\x06PROVEN\x10\x03B#Z!example.com/kestrel/internal/wireb\x06proto3"
 
 var (
 	file_wire_group_proto_rawDescOnce sync.Once
@@ -2698,73 +2797,77 @@ func file_wire_group_proto_rawDescGZIP() []byte {
 	return file_wire_group_proto_rawDescData
 }
 
-var file_wire_group_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_wire_group_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_wire_group_proto_goTypes = []any{
-	(Reply_Outcome)(0),         // 0: kestrel.wire.Reply.Outcome
-	(Shortage_Disk)(0),         // 1: kestrel.wire.Shortage.Disk
-	(*Envelope)(nil),           // 2: kestrel.wire.Envelope
-	(*LogProbe)(nil),           // 3: kestrel.wire.LogProbe
-	(*Consignment)(nil),        // 4: kestrel.wire.Consignment
-	(*Tombstone)(nil),          // 5: kestrel.wire.Tombstone
-	(*Request)(nil),            // 6: kestrel.wire.Request
-	(*Reply)(nil),              // 7: kestrel.wire.Reply
-	(*Wish)(nil),               // 8: kestrel.wire.Wish
-	(*ReplicaStatus)(nil),      // 9: kestrel.wire.ReplicaStatus
-	(*Pulse)(nil),              // 10: kestrel.wire.Pulse
-	(*Shortage)(nil),           // 11: kestrel.wire.Shortage
-	(*Ballot)(nil),             // 12: kestrel.wire.Ballot
-	(*Pledge)(nil),             // 13: kestrel.wire.Pledge
-	(*SnapshotRequest)(nil),    // 14: kestrel.wire.SnapshotRequest
-	(*SnapshotChunk)(nil),      // 15: kestrel.wire.SnapshotChunk
-	(*Member)(nil),             // 16: kestrel.wire.Member
-	(*Membership)(nil),         // 17: kestrel.wire.Membership
-	(*Checkpoint)(nil),         // 18: kestrel.wire.Checkpoint
-	(*Identity)(nil),           // 19: kestrel.wire.Identity
-	(*Proposal)(nil),           // 20: kestrel.wire.Proposal
-	(*RaftMessage)(nil),        // 21: kestrel.wire.RaftMessage
-	(*Entry)(nil),              // 22: kestrel.wire.Entry
-	(*LogRecord)(nil),          // 23: kestrel.wire.LogRecord
-	(*ReplicaStatus_Peer)(nil), // 24: kestrel.wire.ReplicaStatus.Peer
-	(*Digest)(nil),             // 25: kestrel.wire.Digest
-	(*Silence)(nil),            // 26: kestrel.wire.Silence
+	(Trust)(0),                 // 0: kestrel.wire.Trust
+	(Reply_Outcome)(0),         // 1: kestrel.wire.Reply.Outcome
+	(Shortage_Disk)(0),         // 2: kestrel.wire.Shortage.Disk
+	(*Envelope)(nil),           // 3: kestrel.wire.Envelope
+	(*LogProbe)(nil),           // 4: kestrel.wire.LogProbe
+	(*Consignment)(nil),        // 5: kestrel.wire.Consignment
+	(*Tombstone)(nil),          // 6: kestrel.wire.Tombstone
+	(*Request)(nil),            // 7: kestrel.wire.Request
+	(*Reply)(nil),              // 8: kestrel.wire.Reply
+	(*Wish)(nil),               // 9: kestrel.wire.Wish
+	(*ReplicaStatus)(nil),      // 10: kestrel.wire.ReplicaStatus
+	(*Pulse)(nil),              // 11: kestrel.wire.Pulse
+	(*Shortage)(nil),           // 12: kestrel.wire.Shortage
+	(*Ballot)(nil),             // 13: kestrel.wire.Ballot
+	(*Pledge)(nil),             // 14: kestrel.wire.Pledge
+	(*SnapshotRequest)(nil),    // 15: kestrel.wire.SnapshotRequest
+	(*SnapshotChunk)(nil),      // 16: kestrel.wire.SnapshotChunk
+	(*Member)(nil),             // 17: kestrel.wire.Member
+	(*Membership)(nil),         // 18: kestrel.wire.Membership
+	(*Checkpoint)(nil),         // 19: kestrel.wire.Checkpoint
+	(*Identity)(nil),           // 20: kestrel.wire.Identity
+	(*Proposal)(nil),           // 21: kestrel.wire.Proposal
+	(*RaftMessage)(nil),        // 22: kestrel.wire.RaftMessage
+	(*Entry)(nil),              // 23: kestrel.wire.Entry
+	(*LogRecord)(nil),          // 24: kestrel.wire.LogRecord
+	(*ReplicaStatus_Peer)(nil), // 25: kestrel.wire.ReplicaStatus.Peer
+	(*Digest)(nil),             // 26: kestrel.wire.Digest
+	(*Silence)(nil),            // 27: kestrel.wire.Silence
 }
 var file_wire_group_proto_depIdxs = []int32{
-	21, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
-	10, // 1: kestrel.wire.Envelope.pulse:type_name -> kestrel.wire.Pulse
-	6,  // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
-	12, // 3: kestrel.wire.Envelope.ballot:type_name -> kestrel.wire.Ballot
-	13, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
-	14, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
-	15, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
-	25, // 7: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
-	26, // 8: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
-	5,  // 9: kestrel.wire.Envelope.tombstone:type_name -> kestrel.wire.Tombstone
-	4,  // 10: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
-	3,  // 11: kestrel.wire.Envelope.probe:type_name -> kestrel.wire.LogProbe
-	21, // 12: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
-	8,  // 13: kestrel.wire.Request.wish:type_name -> kestrel.wire.Wish
-	14, // 14: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
-	0,  // 15: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
-	9,  // 16: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
-	8,  // 17: kestrel.wire.ReplicaStatus.wish:type_name -> kestrel.wire.Wish
-	24, // 18: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
-	11, // 19: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
-	11, // 20: kestrel.wire.Pulse.shortage:type_name -> kestrel.wire.Shortage
-	1,  // 21: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
-	18, // 22: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
-	16, // 23: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
-	8,  // 24: kestrel.wire.Membership.wish:type_name -> kestrel.wire.Wish
-	17, // 25: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
-	8,  // 26: kestrel.wire.Proposal.wish:type_name -> kestrel.wire.Wish
-	22, // 27: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
-	19, // 28: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
-	22, // 29: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	22, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
+	11, // 1: kestrel.wire.Envelope.pulse:type_name -> kestrel.wire.Pulse
+	7,  // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
+	13, // 3: kestrel.wire.Envelope.ballot:type_name -> kestrel.wire.Ballot
+	14, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
+	15, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
+	16, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
+	26, // 7: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
+	27, // 8: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
+	6,  // 9: kestrel.wire.Envelope.tombstone:type_name -> kestrel.wire.Tombstone
+	5,  // 10: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
+	4,  // 11: kestrel.wire.Envelope.probe:type_name -> kestrel.wire.LogProbe
+	22, // 12: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
+	9,  // 13: kestrel.wire.Request.wish:type_name -> kestrel.wire.Wish
+	15, // 14: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
+	1,  // 15: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
+	10, // 16: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
+	9,  // 17: kestrel.wire.ReplicaStatus.wish:type_name -> kestrel.wire.Wish
+	25, // 18: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
+	12, // 19: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
+	0,  // 20: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
+	12, // 21: kestrel.wire.Pulse.shortage:type_name -> kestrel.wire.Shortage
+	0,  // 22: kestrel.wire.Pulse.trust:type_name -> kestrel.wire.Trust
+	2,  // 23: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
+	0,  // 24: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
+	19, // 25: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
+	17, // 26: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
+	9,  // 27: kestrel.wire.Membership.wish:type_name -> kestrel.wire.Wish
+	18, // 28: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
+	9,  // 29: kestrel.wire.Proposal.wish:type_name -> kestrel.wire.Wish
+	23, // 30: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
+	20, // 31: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
+	23, // 32: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_wire_group_proto_init() }
@@ -2778,7 +2881,7 @@ func file_wire_group_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_group_proto_rawDesc), len(file_wire_group_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,

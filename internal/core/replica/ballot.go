@@ -20,7 +20,7 @@ const stragglerWait = 500 * time.Millisecond
 //
 // It needs more votes: every voter, or all but one if they all have state. Then at least one
 // intact copy of each committed entry is among them even if a minority is absent, empty or rolled
-// back, and the winner's log is as good as that copy.
+// back, and the winner's log is as good as that copy. A bare majority does only on an operator's word.
 //
 // A pledge binds more than a vote, until the replica's log reaches the ballot's term. One that has
 // lost its identity votes in nothing but another ballot. One that has not votes only for a
@@ -46,21 +46,52 @@ type ballot struct {
 	pledgedTo uint64
 }
 
+// disk is what a site has said of itself, if it has answered.
+type disk struct {
+	answered, hasState bool
+	trust              wire.Trust
+}
+
 // enough reports whether the sites that answered can hold a ballot.
-func (m membership) enough(answer func(site string) (answered, hasState bool)) (enough, all bool) {
+func (m membership) enough(of func(site string) disk) (enough, all bool) {
 	all = true
 	for _, half := range m.halves() {
-		answered := m.count(half, func(_ uint64, site string) bool { yes, _ := answer(site); return yes })
-		withState := m.count(half, func(_ uint64, site string) bool { yes, state := answer(site); return yes && state })
-		n := len(half)
+		count := func(counts func(disk) bool) int {
+			return m.count(half, func(_ uint64, site string) bool { d := of(site); return d.answered && counts(d) })
+		}
+		n, answered, withState := len(half), count(func(disk) bool { return true }), count(func(d disk) bool { return d.hasState })
 		// Below four voters, all but one are no more than a bare majority.
 		allButOne := n >= 4 && withState >= n-1
-		if !allButOne && (answered < n || withState <= n/2) {
+		// Disks that have forgotten nothing are as good as in any election.
+		vouched := count(func(d disk) bool { return d.trust == wire.Trust_VOUCHED }) > 0 &&
+			count(func(d disk) bool { return d.trust >= wire.Trust_VOUCHED }) > n/2
+		if !allButOne && !vouched && (answered < n || withState <= n/2) {
 			return false, false
 		}
 		all = all && answered == n
 	}
 	return true, all
+}
+
+// trust is what speaks for this replica's disk.
+func (r *Replica) trust() wire.Trust {
+	switch {
+	case !r.remembers() || r.membership.seat(r.Site) == 0:
+		return wire.Trust_NO_TRUST
+	case r.membership.votes(r.identity.Replica) && r.mayVote():
+		return wire.Trust_PROVEN
+	case r.vouched:
+		return wire.Trust_VOUCHED
+	}
+	return wire.Trust_UNPROVEN
+}
+
+// vouch takes an operator's word for the disk. That lasts until the replica stops or votes again.
+func (r *Replica) vouch() {
+	if r.trust() == wire.Trust_UNPROVEN {
+		r.vouched = true
+		r.Logger.Warn("an operator vouches that the disk is current")
+	}
 }
 
 // atRest reports whether the Raft node can be replaced.
@@ -104,6 +135,7 @@ func (r *Replica) willPledge(p *peer) bool {
 
 func (r *Replica) tickBallot() {
 	b := &r.ballot
+	r.vouched = r.vouched && r.trust() == wire.Trust_VOUCHED
 	if r.heedsLeader() || r.redeeming() || r.membership.seat(r.Site) == 0 {
 		*b = ballot{pledgedTo: b.pledgedTo}
 		return
@@ -123,11 +155,11 @@ func (r *Replica) tickBallot() {
 // ballotDue reports whether only a ballot can bring a leader, and it is this replica's turn.
 func (r *Replica) ballotDue() bool {
 	b := &r.ballot
-	enough, all := r.membership.enough(func(site string) (bool, bool) {
+	enough, all := r.membership.enough(func(site string) disk {
 		if p := r.peer(site); p != nil {
-			return r.willPledge(p), p.pulse.HasState
+			return disk{r.willPledge(p), p.pulse.HasState, p.pulse.Trust}
 		}
-		return true, r.remembers()
+		return disk{true, r.remembers(), r.trust()}
 	})
 	needless := slices.ContainsFunc(r.peers, func(p *peer) bool {
 		// A peer that counts the votes of an older membership may never be able to win.
@@ -176,7 +208,7 @@ func (r *Replica) canvass() {
 
 func (r *Replica) onBallot(from string, candidate *wire.Ballot) {
 	answer := func() {
-		pledge := &wire.Pledge{Nonce: candidate.Nonce, Replica: r.identity.Replica, HasState: r.remembers()}
+		pledge := &wire.Pledge{Nonce: candidate.Nonce, Replica: r.identity.Replica, HasState: r.remembers(), Trust: r.trust()}
 		if from == r.Site {
 			r.onPledge(from, pledge)
 		} else {
@@ -224,8 +256,8 @@ func (r *Replica) onPledge(from string, pledge *wire.Pledge) {
 // countPledges makes the replica the leader of the ballot's term if it has enough of them.
 func (r *Replica) countPledges() {
 	b := &r.ballot
-	enough, _ := r.membership.enough(func(site string) (bool, bool) {
-		return b.pledges[site] != nil, b.pledges[site].GetHasState()
+	enough, _ := r.membership.enough(func(site string) disk {
+		return disk{b.pledges[site] != nil, b.pledges[site].GetHasState(), b.pledges[site].GetTrust()}
 	})
 	// A pledge that comes after the count costs its replica the long way round, as a learner.
 	patient := len(b.pledges) < len(b.asked) && r.now < b.endsAt-2*TickPeriod

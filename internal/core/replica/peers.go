@@ -132,7 +132,7 @@ func (r *Replica) pulseFor(p *peer) *wire.Pulse {
 		Standing: r.mayVote(), Leading: r.Leading(), Led: r.led() || r.redeeming(), InTouch: r.inTouch() && !r.resigned,
 		HearsYou: r.hears(p), HasState: r.remembers(), NamesYou: r.membership.names(p.site), Eager: r.now < r.queries.eagerUntil,
 		Shortage: r.footprint.Shortage,
-		Content:  r.content(), Stalling: r.role == raft.StateLeader && !r.flowsWithin(stallingAfter),
+		Trust:    r.trust(), Content: r.content(), Stalling: r.role == raft.StateLeader && !r.flowsWithin(stallingAfter),
 	}
 	p.toldContent = pulse.Content
 	if !r.hasState() {

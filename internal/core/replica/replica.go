@@ -77,8 +77,8 @@ type Replica struct {
 	carrying  carrying
 	snapshots snapshots
 
-	resigned, dismissed bool
-	halted              error
+	resigned, dismissed, vouched bool
+	halted                       error
 }
 
 // New starts a replica from whatever its disk holds. Times are readings of one monotonic clock.

@@ -35,7 +35,9 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 	case request.Subscribe:
 		r.onSubscribe(c, request)
 	case request.Command == nil && request.Query == nil && request.Wish == nil && request.Snapshot == nil:
-		r.noteAsker(c)
+		if r.noteAsker(c); request.Vouch {
+			r.vouch()
+		}
 		reply := r.newReply(c, wire.Reply_OK, nil)
 		reply.Status = r.Status()
 		r.Network.Reply(from, c.path, reply)

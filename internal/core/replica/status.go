@@ -14,13 +14,14 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 		Group: uint64(r.Group), Leader: r.Leader(), Leading: r.Leading(), Standing: r.seated() && r.mayVote() && !m.joining(r.identity.Replica),
 		Term: r.identity.Term, Applied: r.applied, MembersIndex: m.Index, Wish: m.Wish, Shortage: r.Shortage(),
 	}
-	status.ExpiryNear = status.Leading && r.steering.expiryNear
+	status.Trust, status.ExpiryNear = r.trust(), status.Leading && r.steering.expiryNear
 	status.LastTerm, status.LastIndex = r.log.last()
 	sites := slices.Clone(m.voterSites)
 	for _, learner := range m.Learners {
-		if site := m.site(learner); !slices.Contains(sites, site) {
-			sites = append(sites, site)
-		}
+		sites = appendNew(sites, m.site(learner))
+	}
+	for _, site := range m.GetWish().GetSites() {
+		sites = appendNew(sites, site)
 	}
 	for _, site := range sites {
 		seat := m.seat(site)
@@ -31,6 +32,13 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 		status.Peers = append(status.Peers, described)
 	}
 	return status
+}
+
+func appendNew(sites []string, site string) []string {
+	if slices.Contains(sites, site) {
+		return sites
+	}
+	return append(sites, site)
 }
 
 // Voters returns the voting sites in rank order, and the log index of that membership.

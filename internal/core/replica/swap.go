@@ -33,6 +33,9 @@ func (r *Replica) swapVoters(called uint64) {
 	if !reseats {
 		next = r.planMoves()
 	}
+	if len(next.changes) == 0 {
+		next = r.planBench()
+	}
 	switch {
 	case !r.prudent(next):
 	case !reseats && r.yieldsToExpiry():
@@ -77,6 +80,22 @@ func (r *Replica) planMoves() swap {
 	}
 	for len(next.voters) > len(m.Wish.Sites) {
 		next.remove(r.mostDispensable(next.voters, ""))
+	}
+	return next
+}
+
+// planBench takes the vote from one silent voter of five when only three are left. It comes back as a
+// learner when it is heard again. Four still commit with three, which are in two regions at least. But
+// three of four can hold a ballot, so the group now outlives a reboot of any of them, with nothing copied.
+func (r *Replica) planBench() swap {
+	m := r.membership
+	next := swap{voters: slices.Clone(m.Voters)}
+	silent := slices.DeleteFunc(slices.Clone(m.voterSites), func(site string) bool {
+		p := r.peer(site)
+		return p == nil || r.ran-p.heardRan < benchAfter
+	})
+	if len(m.Voters) == 5 && len(silent) == 2 {
+		next.remove(m.seat(silent[1]))
 	}
 	return next
 }

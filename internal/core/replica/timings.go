@@ -32,6 +32,9 @@ const (
 	// A leader that has committed nothing of its log for this long gives way.
 	stuckAfter = 5 * time.Second
 
+	// A group with no voter to spare does without one that has been silent for this long, by when a
+	// failover's burst is over.
+	benchAfter = 4 * time.Second
 	// A site outside the membership is answered for this long after it last named this one.
 	strangerFor = 5 * time.Second
 	// An empty replica that nobody has named for this long was created by a stray message.

@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// threeRegions has cell 0's voters at A1, B1, C1, A2 and B2, in that rank.
+func threeRegions() shape {
+	fleet := plainShape()
+	fleet.regions, fleet.chunkBytes = 3, largeChunks
+	return fleet
+}
+
+// loseRegion darkens region A under an owner elsewhere, which has written.
+func (s scene) loseRegion() (owner *controller, h *holding, heal func()) {
+	owner, h = s.owner("C2", 0)
+	s.write(owner, h)
+	return owner, h, s.network.split(s.region(0), s.sites)
+}
+
+func (s scene) writesWithin(limit time.Duration, owner *controller, h *holding) bool {
+	op := owner.write(false, h)
+	return s.runUntil(limit, func() bool {
+		if op.finished && op.result == nil {
+			op = owner.write(false, h)
+		}
+		return op.result != nil && op.result.Code == wire.Code_OK
+	})
+}
+
+func (s scene) vouch(site string) {
+	s.operator.requestAt(site, 0, &wire.Request{Vouch: true}, func(*wire.Reply) {})
+}
+
+func TestACellThatHasLostARegionOutlivesAReboot(t *testing.T) {
+	for _, victim := range []string{"B1", "B2", "C1"} {
+		for _, old := range []bool{false, true} {
+			scriptIn(t, threeRegions(), 1, func(s scene) {
+				site := s.byName[victim]
+				site.takeBackup()
+				owner, h, heal := s.loseRegion()
+				s.runFor(7 * time.Second)
+				s.write(owner, h)
+				if site.reboot(); old {
+					site.damageDisk(rolledBack)
+				}
+				site.start()
+				require.True(t, s.writesWithin(6*time.Second, owner, h), "%s, with an old disk: %v", victim, old)
+				require.Zero(t, s.counts.Expiries)
+				heal()
+				s.await(10*time.Second, "five voters", func() bool { return len(s.cell.voters()) == 5 && len(s.cell.halves()) == 1 })
+			})
+		}
+	}
+}
+
+func TestAnOperatorsWordRevivesABareMajority(t *testing.T) {
+	for name, rebooted := range map[string][]string{"one reboot in mid-failover": {"C1"}, "a power cut": {"B1", "B2", "C1"}} {
+		scriptIn(t, threeRegions(), 1, func(s scene) {
+			owner, h, _ := s.loseRegion()
+			s.runFor(2 * time.Second)
+			s.powerCut(s.at(rebooted...)...)
+			for _, site := range rebooted {
+				require.False(t, s.writesWithin(20*time.Second, owner, h), "%s: served before anyone vouched for %s", name, site)
+				s.vouch(site)
+			}
+			require.True(t, s.writesWithin(5*time.Second, owner, h), name)
+			s.healAll()
+		})
+	}
+}
+
+func TestNobodyCanVouchForAnEmptyDisk(t *testing.T) {
+	scriptIn(t, threeRegions(), 1, func(s scene) {
+		owner, h, _ := s.loseRegion()
+		emptied := s.byName["C1"]
+		emptied.reboot()
+		emptied.damageDisk(wiped)
+		emptied.start()
+		s.runFor(2 * time.Second)
+		s.vouch("C1")
+		require.False(t, s.writesWithin(20*time.Second, owner, h))
+	})
+}
+
+// The survivor that is nearest to the old leader has the longest log.
+func TestTheBestRankedSurvivorWinsWhateverItsLog(t *testing.T) {
+	for seed := range uint64(12) {
+		scriptIn(t, threeRegions(), seed, func(s scene) {
+			owner, h := s.owner("A2", 0)
+			for range 10 {
+				owner.write(false, h)
+				s.runFor(30 * time.Millisecond)
+			}
+			s.network.split(s.region(0), s.sites)
+			s.await(3*time.Second, "a new leader", func() bool { return s.cell.leader() != nil && s.cell.leader().region != 0 })
+			require.Equal(t, "B1", s.cell.leader().name, "seed %d", seed)
+		})
+	}
+}
+
+func TestAnIdleLeaderWithoutTCPGivesWayToOneThatHasIt(t *testing.T) {
+	for _, clogged := range [][]string{{"A1"}, {"A1", "B1"}} {
+		script(t, func(s scene) {
+			for _, site := range s.at(clogged...) {
+				s.clog(site, time.Minute)
+			}
+			s.runFor(6 * time.Second)
+			leader := s.cell.leader()
+			require.NotNil(t, leader)
+			require.NotContains(t, clogged, leader.name)
+			require.False(t, s.runUntil(30*time.Second, func() bool { return s.cell.leader() != leader }), "the leadership went back")
+		})
+	}
+}
