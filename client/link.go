@@ -47,6 +47,9 @@ type link struct {
 func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 	l := &link{node: n, wake: make(chan struct{}, 1), moveTo: make(chan []string, 1)}
 	l.later = time.AfterFunc(0, l.signal)
+	s.mu.Lock()
+	l.confirmed = s.renewals.last
+	s.unlock()
 	l.due = time.NewTimer(limits.RenewalPeriod)
 	l.life, l.stop = context.WithCancel(s.life)
 	ctx, cancel := context.WithTimeout(ctx, 2*connectPatience)

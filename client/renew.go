@@ -14,12 +14,15 @@ import (
 )
 
 const (
-	// After so many renewals in a row that its node has not confirmed, a session renews through a
-	// neighbour as well, until as many in a row have been.
+	// After so many renewals in a row that its node has not answered, or one more that it has not
+	// confirmed, a session renews through a neighbour as well, until as many in a row have been.
 	neighbourAfter = 2
 	// After so many it moves to another node. That is longer than a blip, and less than the time for
 	// which a neighbour's word keeps it alive.
 	moveAfter = 7
+	// If its node answers and a neighbour does no better, the fault is likely the cells', and it
+	// only tries another now and then.
+	tryAnotherAfter = 50
 )
 
 type keepAliveStream = grpc.BidiStreamingClient[kestrelv1.RenewRequest, kestrelv1.RenewResponse]
@@ -39,9 +42,9 @@ func (s *Session) keepAlive(l *link, recovered <-chan *node) (moveTo []string) {
 	var second *neighbour
 	defer func() { second.stop() }()
 	for first, onTime := true, 0; ; first = false {
-		sequence, late := s.nextRenewal(l)
+		sequence, late, better := s.nextRenewal(l)
 		others := s.otherNodes(l.node)
-		if late > moveAfter && len(others) > 0 {
+		if len(others) > 0 && (late >= moveAfter && better || late >= tryAnotherAfter) {
 			l.stop()
 			s.client.leave(l.node)
 			return others
@@ -98,18 +101,19 @@ func (s *Session) otherNodes(than *node) []string {
 	return slices.Concat(all[at+1:], all[:max(at, 0)])
 }
 
-// nextRenewal numbers a renewal that is about to be sent, and says how many before it are late.
-func (s *Session) nextRenewal(l *link) (sequence uint64, late int) {
+// nextRenewal numbers a renewal that is about to be sent. It says how many before it are late, and
+// whether another node is likely to do better.
+func (s *Session) nextRenewal(l *link) (sequence uint64, late int, better bool) {
 	s.mu.Lock()
 	defer s.unlock()
 	if len(s.leases)+len(s.claims) == 0 {
 		l.unconfirmed = 0
 	}
-	late = max(l.unanswered, l.unconfirmed)
+	late, better = max(l.unanswered, l.unconfirmed-1), l.unanswered >= neighbourAfter || s.guestConfirmed > l.confirmed+neighbourAfter
 	l.unanswered++
 	l.unconfirmed++
 	l.due.Reset(limits.RenewalPeriod)
-	return s.renewals.next(time.Now()), late
+	return s.renewals.next(time.Now()), late, better
 }
 
 func (s *Session) readConfirmations(l *link) {
@@ -197,6 +201,7 @@ func (s *Session) renewAsGuest(ctx context.Context, n *node, sequences <-chan ui
 			s.mu.Lock()
 			for _, confirmation := range response.Confirmations {
 				s.confirm(confirmation)
+				s.guestConfirmed = max(s.guestConfirmed, confirmation.Sequence)
 			}
 			s.unlock()
 		}

@@ -41,8 +41,10 @@ type Session struct {
 	claims           map[string]*claim
 	bundles          map[bundleName][]*Lease
 	attachments      map[uint64]*attachment
-	// neighbours are the nodes that the first listed one has named.
-	neighbours []string
+	// neighbours are the nodes that the first listed one has named, and guestConfirmed the newest
+	// renewal that was confirmed through a second node.
+	neighbours     []string
+	guestConfirmed uint64
 	// moving holds what the session has in each home that is between cells.
 	moving map[string]*lifeline
 	// discarded holds the highest fence under which each key was lately given back.

@@ -68,9 +68,11 @@ func (c *Collector) Collect(now time.Duration, from string, renewals []*wire.Ren
 	}
 	site.seenAt, site.waitUs = now, c.beat.waitUs(now)
 	for _, renewal := range renewals {
-		if c.passAt = min(c.passAt, c.beat.next(now)); renewal.Late || c.beat.since(now) < beatLead/2 {
-			// One that has only just missed the beat can still make the relay's.
+		// One that has only just missed the beat can still make the relay's.
+		if c.passAt = min(c.passAt, c.beat.next(now)); c.beat.since(now) < beatLead/2 {
 			c.passAt = min(c.passAt, max(now+gatherFor, c.passedAt+2*gatherFor))
+		} else if last := c.sessions[renewal.Session]; renewal.Late && (last.site == nil || now-last.seenAt > gapAfter) {
+			c.passAt = min(c.passAt, max(now+gatherFor, c.passedAt+2*repeatGap))
 		}
 		if len(site.renewals) == 0 {
 			c.waiting = append(c.waiting, site)

@@ -132,14 +132,13 @@ func TestUnconfirmedOwnerGoesDirectAndThenIsUnproven(t *testing.T) {
 	n.renew(1)
 	require.False(t, n.proven(), "a site that a session has just come to knows nothing of its way to the cell")
 	n.echoed(n.sequence)
-	n.renew(3)
+	n.renew(4)
 	require.Empty(t, n.digests)
-	n.renew(1)
-	require.Len(t, n.digests, len(voters))
-	require.Equal(t, []uint64{n.sequence}, n.digests[0].Sequences)
 	require.True(t, n.proven())
 
 	n.renew(1)
+	require.Len(t, n.digests, len(voters))
+	require.Equal(t, []uint64{n.sequence}, n.digests[0].Sequences)
 	require.Equal(t, []bool{true}, n.digests[0].Unproven)
 	require.False(t, n.proven())
 	n.echoed(n.sequence)
@@ -181,6 +180,21 @@ func TestACellOfTheLastBlockIsRenewedOnce(t *testing.T) {
 	n.Follow(1, group.ID(math.MaxUint64), true)
 	n.renew(1)
 	require.Len(t, n.messages["r1"][0].Renewals, 2)
+}
+
+func TestDirectRenewalsAreFewAndTakeTurns(t *testing.T) {
+	n := following(true)
+	for serial := range 3 * maxDirectCells {
+		n.Follow(1, cell+group.ID(serial), true)
+	}
+	n.renew(4)
+	for range 3 {
+		n.renew(1)
+		require.Len(t, n.digests, maxDirectCells*len(voters))
+	}
+	for _, f := range n.Renewer.sessions[1].cells {
+		require.NotZero(t, f.directAt)
+	}
 }
 
 func TestStandbyNeverGoesDirect(t *testing.T) {
@@ -282,7 +296,7 @@ func TestOnlyTheBestRelayThatAnswersIsAsked(t *testing.T) {
 
 func TestARelayThatAnswersButConfirmsNothingGetsCompany(t *testing.T) {
 	n := following(false)
-	for _, asked := range []int{1, 1, 2} {
+	for _, asked := range []int{1, 1, 1, 2} {
 		n.renew(1)
 		require.Len(t, n.messages, asked)
 		n.Receive(n.now, "r1", &wire.RenewalMessage{FromRelay: true})

@@ -27,9 +27,31 @@ type Relay struct {
 	flushAt, earlyAt time.Duration
 	// pacedAt is when another relay last gave the beat, and gaveBeatAt when this one did.
 	pacedAt, gaveBeatAt time.Duration
-	// owed holds each site's renewals that the next Advance answers, and owedTo those sites in order.
-	owed   map[string]renewals
-	owedTo []string
+	// fresh holds the renewals that the next Advance notes and answers, and overdue those that it answers again.
+	fresh, overdue bySite
+}
+
+// bySite holds renewals by the site that they came from.
+type bySite struct {
+	sites    []string
+	renewals map[string]renewals
+}
+
+func (b *bySite) add(site string, renewal *wire.Renewal) {
+	own := b.renewals[site]
+	if len(own) == 0 {
+		b.sites = append(b.sites, site)
+	}
+	own.add(renewal)
+	b.renewals[site] = own
+}
+
+func (b *bySite) drain(visit func(site string, renewals renewals)) {
+	for _, site := range b.sites {
+		visit(site, b.renewals[site])
+		delete(b.renewals, site)
+	}
+	b.sites = b.sites[:0]
 }
 
 type relayedCell struct {
@@ -41,6 +63,10 @@ type relayedCell struct {
 	sentAt   time.Duration
 	// hurried is set when a renewal that should not wait for the beat has come since then.
 	hurried bool
+	// awaited is set from a digest that could not wait until a majority has answered, which the sites then hear at once.
+	awaited bool
+	// unanswered counts the beats since a majority last answered.
+	unanswered int
 	// A majority had last answered at answeredAt, and answering are the voters that have since.
 	answeredAt time.Duration
 	answering  []string
@@ -51,6 +77,9 @@ type relayed struct {
 	session, renewal uint64
 	unproven         bool
 	seenAt           time.Duration
+	// last is the renewal as it came, and from the site that sent it.
+	last *wire.Renewal
+	from string
 	// called is set while a call stands for the renewal in the digest being made.
 	called bool
 }
@@ -61,7 +90,11 @@ func (e *relayed) due(now time.Duration) bool { return now-e.seenAt <= rideFor }
 // earlyAt is when the cell's digests are due regardless of the beat.
 func (c *relayedCell) earlyAt() time.Duration {
 	if c.hurried {
-		return c.sentAt + repeatGap/2
+		return c.sentAt + 2*repeatGap
+	}
+	// A relay that is short of processor time has missed beats, and must not take that for an outage.
+	if c.unanswered < int(repeatFrom/period) {
+		return Never
 	}
 	return repeatAt(c.sentAt, c.answeredAt)
 }
@@ -70,7 +103,7 @@ func (c *relayedCell) earlyAt() time.Duration {
 func NewRelay(network Network, roster group.Roster, site string, layout func() *relays.Layout) *Relay {
 	return &Relay{
 		network: network, roster: roster, site: site, layout: layout, earlyAt: Never, gaveBeatAt: longAgo,
-		cells: map[group.ID]*relayedCell{}, owed: map[string]renewals{},
+		cells: map[group.ID]*relayedCell{}, fresh: bySite{renewals: map[string]renewals{}}, overdue: bySite{renewals: map[string]renewals{}},
 	}
 }
 
@@ -82,18 +115,16 @@ func (r *Relay) Receive(now time.Duration, from string, message *wire.RenewalMes
 		}
 	}
 	if ack := message.Ack; ack != nil && wellFormed(ack) {
-		if cell := r.cells[group.ID(ack.Cell)]; cell != nil {
-			cell.take(now, from, ack)
+		if cell := r.cells[group.ID(ack.Cell)]; cell != nil && cell.take(now, from, ack) {
+			for _, entry := range cell.order {
+				if entry.due(now) {
+					r.overdue.add(entry.from, entry.last)
+				}
+			}
 		}
 	}
-	if owed := r.owed[from]; len(message.Renewals) > 0 {
-		if len(owed) == 0 {
-			r.owedTo = append(r.owedTo, from)
-		}
-		for _, renewal := range message.Renewals {
-			owed.add(renewal)
-		}
-		r.owed[from] = owed
+	for _, renewal := range message.Renewals {
+		r.fresh.add(from, renewal)
 	}
 	if message.Beat {
 		r.pacedAt = now
@@ -101,7 +132,8 @@ func (r *Relay) Receive(now time.Duration, from string, message *wire.RenewalMes
 	}
 }
 
-func (c *relayedCell) take(now time.Duration, voter string, ack *wire.DigestAck) {
+// take takes a voter's answer, and reports whether that makes the majority that the sites await.
+func (c *relayedCell) take(now time.Duration, voter string, ack *wire.DigestAck) (awaited bool) {
 	for i, session := range ack.Sessions {
 		if entry := c.sessions[session]; entry != nil {
 			entry.add(voter, ack, listed(ack, i))
@@ -112,24 +144,25 @@ func (c *relayedCell) take(now time.Duration, voter string, ack *wire.DigestAck)
 	}
 	if !slices.Contains(c.answering, voter) {
 		if c.answering = append(c.answering, voter); len(c.answering) >= int(ack.Quorum) {
-			c.answeredAt, c.answering = now, c.answering[:0]
+			awaited = c.awaited
+			c.answeredAt, c.answering, c.unanswered, c.awaited = now, c.answering[:0], 0, false
 		}
 	}
+	return awaited
 }
 
 // Owes reports whether Advance has work before the time that it last returned.
-func (r *Relay) Owes() bool { return len(r.owedTo) > 0 }
+func (r *Relay) Owes() bool { return len(r.fresh.sites)+len(r.overdue.sites) > 0 }
 
-// renew notes a site's renewals, and answers with what the voters said of the earlier ones.
-func (r *Relay) renew(now time.Duration, site string, renewals renewals) {
-	answer := wire.RenewalMessage{WaitUs: r.beat.waitUs(now)}
+// answer tells a site what the voters have said of the sessions that it renews.
+func (r *Relay) answer(now time.Duration, site string, renewals renewals, waitUs uint32) {
+	answer := wire.RenewalMessage{WaitUs: waitUs}
 	for _, renewal := range renewals {
 		var entries [blockCells]*relayed
 		var known standings
 		for id := range cellsOf(renewal) {
 			cell := r.cell(now, id)
 			entry := cell.entry(renewal.Session)
-			r.note(now, cell, entry, renewal)
 			if cell.unknown && len(entry.votes) == 0 && len(answer.UnknownCells) < maxUnknownCells && !slices.Contains(answer.UnknownCells, uint64(id)) {
 				answer.UnknownCells = append(answer.UnknownCells, uint64(id))
 			}
@@ -151,17 +184,18 @@ func (r *Relay) renew(now time.Duration, site string, renewals renewals) {
 	sendAnswer(r.network, site, &answer)
 }
 
-func (r *Relay) note(now time.Duration, cell *relayedCell, entry *relayed, renewal *wire.Renewal) {
+func (r *Relay) note(now time.Duration, from string, cell *relayedCell, renewal *wire.Renewal) {
+	entry := cell.entry(renewal.Session)
 	if renewal.Sequence < entry.renewal {
 		return
 	}
-	if renewal.Late && now-entry.seenAt > lateAfter {
+	if renewal.Late && now-entry.seenAt > gapAfter {
 		cell.hurried = true
 		r.earlyAt = min(r.earlyAt, max(cell.earlyAt(), now+gatherFor))
 	}
 	// A neighbour's unproven copy of a renewal takes nothing from the proof of the session's own site.
 	entry.unproven = renewal.Unproven&bitOf(cell.id) != 0 && (entry.unproven || renewal.Sequence > entry.renewal)
-	entry.renewal, entry.seenAt = renewal.Sequence, now
+	entry.renewal, entry.seenAt, entry.last, entry.from = renewal.Sequence, now, renewal, from
 }
 
 func (r *Relay) cell(now time.Duration, id group.ID) *relayedCell {
@@ -188,11 +222,15 @@ func (c *relayedCell) entry(session uint64) *relayed {
 
 // Advance answers the sites, sends the digests when they are due, and returns when to call it next.
 func (r *Relay) Advance(now time.Duration) time.Duration {
-	for _, site := range r.owedTo {
-		r.renew(now, site, r.owed[site])
-		delete(r.owed, site)
-	}
-	r.owedTo = r.owedTo[:0]
+	r.fresh.drain(func(site string, renewals renewals) {
+		for _, renewal := range renewals {
+			for id := range cellsOf(renewal) {
+				r.note(now, site, r.cell(now, id), renewal)
+			}
+		}
+		r.answer(now, site, renewals, r.beat.waitUs(now))
+	})
+	r.overdue.drain(func(site string, renewals renewals) { r.answer(now, site, renewals, 0) })
 	if len(r.order) > 0 && now >= min(r.flushAt, r.earlyAt) {
 		r.flush(now)
 	}
@@ -210,7 +248,10 @@ func (r *Relay) flush(now time.Duration) {
 		r.giveBeat(now)
 	}
 	r.order = slices.DeleteFunc(r.order, func(cell *relayedCell) bool {
-		if onBeat || now >= cell.earlyAt() {
+		if early := now >= cell.earlyAt(); onBeat || early {
+			if cell.awaited = cell.awaited || early; onBeat {
+				cell.unanswered++
+			}
 			r.sendDigests(now, cell)
 		}
 		if len(cell.order) == 0 {

@@ -36,7 +36,8 @@ type followed struct {
 	// in good time. askedAt is the time of the first renewal since then, or Never.
 	answered            uint64
 	answeredAt, askedAt time.Duration
-	lateUntil           time.Duration
+	// It is renewed through a second relay until lateUntil, and was last renewed directly at directAt.
+	lateUntil, directAt time.Duration
 	// direct adds up the answers that bypass the relays.
 	direct tally
 	// told, sequence and goneAt are the latest that has been passed on.
@@ -47,18 +48,6 @@ type followed struct {
 func (f *followed) waited(now time.Duration) time.Duration { return now - min(f.askedAt, now) }
 
 func (s *renewed) newest() arrival { return s.came[s.sequence%rememberedRenewals] }
-
-// lateSince is when the session began its longest wait for a cell with leases, among the waits that
-// are late and not yet hopeless, or Never.
-func (s *renewed) lateSince(now time.Duration) time.Duration {
-	since := Never
-	for _, f := range s.cells {
-		if waited := f.waited(now); f.holds && lateAfter < waited && waited < repeatUntil {
-			since = min(since, f.askedAt)
-		}
-	}
-	return since
-}
 
 func (s *renewed) find(cell group.ID) (int, bool) {
 	return slices.BinarySearchFunc(s.cells, cell, func(f *followed, cell group.ID) int { return cmp.Compare(f.cell, cell) })
@@ -85,9 +74,14 @@ func (s *renewed) block(block uint64) ([]*followed, uint64) {
 	return s.cells[first:end], known.hash()
 }
 
-// renewals returns what goes to the relays, and adds to the digests that go to voters directly.
-func (s *renewed) renewals(now time.Duration, id uint64, cut map[group.ID]bool, direct map[group.ID][]row) []*wire.Renewal {
-	var renewals []*wire.Renewal
+// directRenewal is a renewal that should go to a cell's voters directly as well.
+type directRenewal struct {
+	*followed
+	row row
+}
+
+// renewals appends what goes to the relays, and what should go to voters directly.
+func (s *renewed) renewals(now time.Duration, id uint64, cut map[group.ID]bool, renewals []*wire.Renewal, direct []directRenewal) ([]*wire.Renewal, []directRenewal) {
 	for rest := s.cells; len(rest) > 0; {
 		block := uint64(rest[0].cell) / blockCells
 		cells, known := s.block(block)
@@ -104,12 +98,12 @@ func (s *renewed) renewals(now time.Duration, id uint64, cut map[group.ID]bool, 
 			}
 			renewal.Late = renewal.Late || now < f.lateUntil
 			if f.holds && s.due && waited > directAfter {
-				direct[f.cell] = append(direct[f.cell], row{session: id, sequence: s.sequence, weak: unproven})
+				direct = append(direct, directRenewal{f, row{session: id, sequence: s.sequence, weak: unproven}})
 			}
 		}
 		renewals, rest = append(renewals, renewal), rest[len(cells):]
 	}
-	return renewals
+	return renewals, direct
 }
 
 // expand appends those of a brief's confirmations that are news. If the standings have changed

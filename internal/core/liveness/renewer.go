@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -9,6 +10,9 @@ import (
 	"example.com/kestrel/internal/core/liveness/relays"
 	"example.com/kestrel/internal/wire"
 )
+
+// maxDirectCells is how many cells a site renews with directly in one send.
+const maxDirectCells = 2
 
 // Renewer renews the sessions of one site's controllers with their cells.
 type Renewer struct {
@@ -30,16 +34,15 @@ type Renewer struct {
 	// due counts the sessions with a renewal to send, and dueSince is when the first of them came.
 	due              int
 	dueSince, sentAt time.Duration
-	// silentSince is when the site began to wait for any relay at all, and lateSince the same for the
-	// cell with leases that was the latest at the last send. Each may be Never.
-	silentSince, lateSince time.Duration
+	// silentSince is when the site began to wait for any relay at all, or Never.
+	silentSince time.Duration
 }
 
 // NewRenewer returns a renewer with no sessions.
 func NewRenewer(network Network, roster group.Roster, site string, layout func() *relays.Layout) *Renewer {
 	return &Renewer{
 		network: network, roster: roster, site: site, layout: layout,
-		relays: choice{}, sessions: map[uint64]*renewed{}, sentAt: longAgo, silentSince: Never, lateSince: Never,
+		relays: choice{}, sessions: map[uint64]*renewed{}, sentAt: longAgo, silentSince: Never,
 	}
 }
 
@@ -113,14 +116,10 @@ func (r *Renewer) Unheard(now, wait time.Duration) (cells []group.ID) {
 	return slices.Compact(cells)
 }
 
-func (r *Renewer) repeatAt() time.Duration {
-	return min(repeatAt(r.sentAt, r.silentSince), repeatAt(r.sentAt, r.lateSince))
-}
-
 // sendAt is when the next send is due. Controllers that keep the beat come together, and the others lose
 // nothing by waiting for it.
 func (r *Renewer) sendAt() time.Duration {
-	again := r.repeatAt()
+	again := repeatAt(r.sentAt, r.silentSince)
 	switch {
 	case r.due == 0:
 		return again
@@ -138,28 +137,43 @@ func (r *Renewer) Advance(now time.Duration) time.Duration {
 		return r.sendAt()
 	}
 	var renewals []*wire.Renewal
-	direct := map[group.ID][]row{}
-	repeats := now >= r.repeatAt()
-	r.lateSince = Never
+	var direct []directRenewal
+	repeats := now >= repeatAt(r.sentAt, r.silentSince)
 	for _, id := range slices.Sorted(maps.Keys(r.sessions)) {
 		s := r.sessions[id]
-		lateSince := s.lateSince(now)
-		if s.due || repeats && now-s.newest().at < lateAfter && min(lateSince, r.silentSince) != Never {
-			renewals = append(renewals, s.renewals(now, id, r.cut, direct)...)
+		if s.due || repeats && now-s.newest().at < gapAfter {
+			renewals, direct = s.renewals(now, id, r.cut, renewals, direct)
 		}
-		s.due, r.lateSince = false, min(r.lateSince, lateSince)
+		s.due = false
 	}
 	r.due, r.sentAt = 0, now
 	if len(renewals) > 0 {
 		r.send(now, renewals)
 	}
-	for _, cell := range slices.Sorted(maps.Keys(direct)) {
+	r.sendDirectly(now, direct)
+	return r.sendAt()
+}
+
+// sendDirectly goes round the relays, to the few cells that have gone longest without. If the cause is a
+// region's want of processor time, all its sites do so at once.
+func (r *Renewer) sendDirectly(now time.Duration, direct []directRenewal) {
+	slices.SortStableFunc(direct, func(a, b directRenewal) int { return cmp.Compare(a.directAt, b.directAt) })
+	var cells []group.ID
+	rows := map[group.ID][]row{}
+	for _, d := range direct {
+		if rows[d.cell] == nil && len(cells) < maxDirectCells {
+			cells = append(cells, d.cell)
+		} else if rows[d.cell] == nil {
+			continue
+		}
+		d.directAt, rows[d.cell] = now, append(rows[d.cell], d.row)
+	}
+	for _, cell := range cells {
 		voters, index := r.roster.Voters(cell)
 		for _, site := range voters {
-			sendDigest(r.network, site, cell, &wire.Digest{MembersIndex: index}, direct[cell], nil)
+			sendDigest(r.network, site, cell, &wire.Digest{MembersIndex: index}, rows[cell], nil)
 		}
 	}
-	return r.sendAt()
 }
 
 // send gives all the renewals to the best relay that answers, and the late ones to the next as well.

@@ -26,19 +26,20 @@ const (
 	// A collector waits this long for the slowest relay, and then answers a site with what it has.
 	answerPatience = 75 * time.Millisecond
 
+	// A renewal that follows a longer gap than this may be one that a lease cannot wait for.
+	gapAfter = 7 * period / 4
 	// As a site's wait for a confirmation grows, it renews through a second relay too, and keeps that
-	// one for lateFor. Next it renews directly with a cell that holds its leases, and then its
-	// renewals are unproven.
-	lateAfter     = 7 * period / 4
+	// one for lateFor. Next its renewals are unproven, and it sends some directly to cells with its leases.
+	lateAfter     = 11 * period / 4
 	lateFor       = 3 * time.Second
-	directAfter   = 11 * period / 4
 	unprovenAfter = 7 * period / 2
+	directAfter   = unprovenAfter
 	// An answer is timely if the controller can still act on it, or if it is no older than this.
 	alwaysTimely = time.Second
 	// An outage that lasts from repeatFrom to repeatUntil may end just in time to save a lease. So
-	// then sites and relays repeat themselves every repeatGap.
+	// then a site that no relay answers, and a relay that no majority does, repeat themselves every repeatGap.
 	repeatFrom  = 750 * time.Millisecond
-	repeatUntil = 1500 * time.Millisecond
+	repeatUntil = 1350 * time.Millisecond
 	repeatGap   = 25 * time.Millisecond
 
 	// A renewal rides in every digest for this long, so one lost digest loses nothing.

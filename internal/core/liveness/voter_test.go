@@ -271,7 +271,7 @@ func TestTimings(t *testing.T) {
 	require.Less(t, rollTrustedFor, blip)
 	require.Greater(t, rideFor, mostHold+beatLead, "a controller that falls silent alone has its whole TTL")
 	require.Less(t, lateAfter, directAfter)
-	require.Less(t, directAfter, unprovenAfter)
+	require.Less(t, period+lateAfter+period+3*roundTrip, limits.DefaultTTL-mostHold, "a second relay is heard in time, handshakes and all")
 }
 
 func TestASessionIsReportedEarlyOnlyIfItsRelayIsSilentToo(t *testing.T) {
