@@ -75,7 +75,7 @@ func (x StatusResponse_Health) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StatusResponse_Health.Descriptor instead.
 func (StatusResponse_Health) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{2, 0}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type RegionStatus_Heirs int32
@@ -131,7 +131,7 @@ func (x RegionStatus_Heirs) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RegionStatus_Heirs.Descriptor instead.
 func (RegionStatus_Heirs) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{3, 0}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type SiteStatus_Reach int32
@@ -181,7 +181,7 @@ func (x SiteStatus_Reach) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SiteStatus_Reach.Descriptor instead.
 func (SiteStatus_Reach) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{4, 0}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type SiteStatus_Duty int32
@@ -230,7 +230,7 @@ func (x SiteStatus_Duty) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SiteStatus_Duty.Descriptor instead.
 func (SiteStatus_Duty) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{4, 1}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{5, 1}
 }
 
 type SiteStatus_Path int32
@@ -283,7 +283,7 @@ func (x SiteStatus_Path) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SiteStatus_Path.Descriptor instead.
 func (SiteStatus_Path) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{4, 2}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{5, 2}
 }
 
 type GroupStatus_Kind int32
@@ -335,7 +335,51 @@ func (x GroupStatus_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupStatus_Kind.Descriptor instead.
 func (GroupStatus_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{5, 0}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{6, 0}
+}
+
+type VouchSiteRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchSiteRequest) Reset() {
+	*x = VouchSiteRequest{}
+	mi := &file_kestrel_v1_admin_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchSiteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchSiteRequest) ProtoMessage() {}
+
+func (x *VouchSiteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_admin_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchSiteRequest.ProtoReflect.Descriptor instead.
+func (*VouchSiteRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *VouchSiteRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 type Progress struct {
@@ -349,7 +393,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[0]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +405,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[0]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +418,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{0}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Progress) GetDone() bool {
@@ -401,7 +445,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[1]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +457,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[1]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +470,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StatusRequest) GetRegion() string {
@@ -464,7 +508,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[2]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +520,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[2]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +533,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -600,7 +644,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[3]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +656,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[3]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +669,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RegionStatus) GetName() string {
@@ -717,7 +761,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[4]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +773,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[4]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +786,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SiteStatus) GetName() string {
@@ -838,7 +882,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[5]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +894,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[5]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +907,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupStatus) GetName() string {
@@ -1011,7 +1055,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[6]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1067,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[6]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1080,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Incident) GetSeenAt() string {
@@ -1072,7 +1116,7 @@ type FailoversRequest struct {
 
 func (x *FailoversRequest) Reset() {
 	*x = FailoversRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1128,7 @@ func (x *FailoversRequest) String() string {
 func (*FailoversRequest) ProtoMessage() {}
 
 func (x *FailoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[7]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1141,7 @@ func (x *FailoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoversRequest.ProtoReflect.Descriptor instead.
 func (*FailoversRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FailoversRequest) GetLimit() uint32 {
@@ -1126,7 +1170,7 @@ type FailoversResponse struct {
 
 func (x *FailoversResponse) Reset() {
 	*x = FailoversResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1182,7 @@ func (x *FailoversResponse) String() string {
 func (*FailoversResponse) ProtoMessage() {}
 
 func (x *FailoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[8]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1195,7 @@ func (x *FailoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoversResponse.ProtoReflect.Descriptor instead.
 func (*FailoversResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FailoversResponse) GetFailovers() []*Failover {
@@ -1196,7 +1240,7 @@ type Failover struct {
 
 func (x *Failover) Reset() {
 	*x = Failover{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1252,7 @@ func (x *Failover) String() string {
 func (*Failover) ProtoMessage() {}
 
 func (x *Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[9]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1265,7 @@ func (x *Failover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failover.ProtoReflect.Descriptor instead.
 func (*Failover) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Failover) GetAt() string {
@@ -1309,7 +1353,7 @@ type ControllersRequest struct {
 
 func (x *ControllersRequest) Reset() {
 	*x = ControllersRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1365,7 @@ func (x *ControllersRequest) String() string {
 func (*ControllersRequest) ProtoMessage() {}
 
 func (x *ControllersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[10]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1378,7 @@ func (x *ControllersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllersRequest.ProtoReflect.Descriptor instead.
 func (*ControllersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 type ControllersResponse struct {
@@ -1350,7 +1394,7 @@ type ControllersResponse struct {
 
 func (x *ControllersResponse) Reset() {
 	*x = ControllersResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1406,7 @@ func (x *ControllersResponse) String() string {
 func (*ControllersResponse) ProtoMessage() {}
 
 func (x *ControllersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[11]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1419,7 @@ func (x *ControllersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllersResponse.ProtoReflect.Descriptor instead.
 func (*ControllersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ControllersResponse) GetControllers() []*ControllerStatus {
@@ -1416,7 +1460,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1472,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[12]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1485,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ControllerStatus) GetName() string {
@@ -1515,7 +1559,7 @@ type PoolStatus struct {
 
 func (x *PoolStatus) Reset() {
 	*x = PoolStatus{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1571,7 @@ func (x *PoolStatus) String() string {
 func (*PoolStatus) ProtoMessage() {}
 
 func (x *PoolStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[13]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1584,7 @@ func (x *PoolStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolStatus.ProtoReflect.Descriptor instead.
 func (*PoolStatus) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PoolStatus) GetName() string {
@@ -1592,7 +1636,7 @@ type ApplyTopologyRequest struct {
 
 func (x *ApplyTopologyRequest) Reset() {
 	*x = ApplyTopologyRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1648,7 @@ func (x *ApplyTopologyRequest) String() string {
 func (*ApplyTopologyRequest) ProtoMessage() {}
 
 func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[14]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1661,7 @@ func (x *ApplyTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ApplyTopologyRequest) GetTopology() []byte {
@@ -1652,7 +1696,7 @@ type ApplyTopologyResponse struct {
 
 func (x *ApplyTopologyResponse) Reset() {
 	*x = ApplyTopologyResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1708,7 @@ func (x *ApplyTopologyResponse) String() string {
 func (*ApplyTopologyResponse) ProtoMessage() {}
 
 func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[15]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1721,7 @@ func (x *ApplyTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyTopologyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ApplyTopologyResponse) GetChanges() []string {
@@ -1705,7 +1749,7 @@ type DrainSiteRequest struct {
 
 func (x *DrainSiteRequest) Reset() {
 	*x = DrainSiteRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1761,7 @@ func (x *DrainSiteRequest) String() string {
 func (*DrainSiteRequest) ProtoMessage() {}
 
 func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[16]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1774,7 @@ func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSiteRequest.ProtoReflect.Descriptor instead.
 func (*DrainSiteRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DrainSiteRequest) GetSite() string {
@@ -1760,7 +1804,7 @@ type RetireSiteRequest struct {
 
 func (x *RetireSiteRequest) Reset() {
 	*x = RetireSiteRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1816,7 @@ func (x *RetireSiteRequest) String() string {
 func (*RetireSiteRequest) ProtoMessage() {}
 
 func (x *RetireSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[17]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1829,7 @@ func (x *RetireSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSiteRequest.ProtoReflect.Descriptor instead.
 func (*RetireSiteRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RetireSiteRequest) GetSite() string {
@@ -1822,7 +1866,7 @@ type RetireRegionRequest struct {
 
 func (x *RetireRegionRequest) Reset() {
 	*x = RetireRegionRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1878,7 @@ func (x *RetireRegionRequest) String() string {
 func (*RetireRegionRequest) ProtoMessage() {}
 
 func (x *RetireRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[18]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1891,7 @@ func (x *RetireRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireRegionRequest.ProtoReflect.Descriptor instead.
 func (*RetireRegionRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RetireRegionRequest) GetRegion() string {
@@ -1884,7 +1928,7 @@ type AddHomeRequest struct {
 
 func (x *AddHomeRequest) Reset() {
 	*x = AddHomeRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +1940,7 @@ func (x *AddHomeRequest) String() string {
 func (*AddHomeRequest) ProtoMessage() {}
 
 func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[19]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +1953,7 @@ func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHomeRequest.ProtoReflect.Descriptor instead.
 func (*AddHomeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AddHomeRequest) GetHome() string {
@@ -1944,7 +1988,7 @@ type GrowRegionRequest struct {
 
 func (x *GrowRegionRequest) Reset() {
 	*x = GrowRegionRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2000,7 @@ func (x *GrowRegionRequest) String() string {
 func (*GrowRegionRequest) ProtoMessage() {}
 
 func (x *GrowRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[20]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2013,7 @@ func (x *GrowRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowRegionRequest.ProtoReflect.Descriptor instead.
 func (*GrowRegionRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GrowRegionRequest) GetRegion() string {
@@ -1997,7 +2041,7 @@ type MoveHomeRequest struct {
 
 func (x *MoveHomeRequest) Reset() {
 	*x = MoveHomeRequest{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2053,7 @@ func (x *MoveHomeRequest) String() string {
 func (*MoveHomeRequest) ProtoMessage() {}
 
 func (x *MoveHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[21]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2066,7 @@ func (x *MoveHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHomeRequest.ProtoReflect.Descriptor instead.
 func (*MoveHomeRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MoveHomeRequest) GetHome() string {
@@ -2050,7 +2094,7 @@ type MoveHomeResponse struct {
 
 func (x *MoveHomeResponse) Reset() {
 	*x = MoveHomeResponse{}
-	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2106,7 @@ func (x *MoveHomeResponse) String() string {
 func (*MoveHomeResponse) ProtoMessage() {}
 
 func (x *MoveHomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_admin_proto_msgTypes[22]
+	mi := &file_kestrel_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2119,7 @@ func (x *MoveHomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHomeResponse.ProtoReflect.Descriptor instead.
 func (*MoveHomeResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_kestrel_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MoveHomeResponse) GetFrom() string {
@@ -2097,7 +2141,9 @@ var File_kestrel_v1_admin_proto protoreflect.FileDescriptor
 const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16kestrel/v1/admin.proto\x12\n" +
-	"kestrel.v1\"6\n" +
+	"kestrel.v1\"&\n" +
+	"\x10VouchSiteRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"6\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\"'\n" +
@@ -2271,7 +2317,7 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\"6\n" +
 	"\x10MoveHomeResponse\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\tR\x02to2\xca\x05\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to2\x8b\x06\n" +
 	"\x05Admin\x12?\n" +
 	"\x06Status\x12\x19.kestrel.v1.StatusRequest\x1a\x1a.kestrel.v1.StatusResponse\x12H\n" +
 	"\tFailovers\x12\x1c.kestrel.v1.FailoversRequest\x1a\x1d.kestrel.v1.FailoversResponse\x12N\n" +
@@ -2284,7 +2330,8 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\aAddHome\x12\x1a.kestrel.v1.AddHomeRequest\x1a\x14.kestrel.v1.Progress\x12A\n" +
 	"\n" +
 	"GrowRegion\x12\x1d.kestrel.v1.GrowRegionRequest\x1a\x14.kestrel.v1.Progress\x12E\n" +
-	"\bMoveHome\x12\x1b.kestrel.v1.MoveHomeRequest\x1a\x1c.kestrel.v1.MoveHomeResponseB#Z!example.com/kestrel/api/kestrelv1b\x06proto3"
+	"\bMoveHome\x12\x1b.kestrel.v1.MoveHomeRequest\x1a\x1c.kestrel.v1.MoveHomeResponse\x12?\n" +
+	"\tVouchSite\x12\x1c.kestrel.v1.VouchSiteRequest\x1a\x14.kestrel.v1.ProgressB#Z!example.com/kestrel/api/kestrelv1b\x06proto3"
 
 var (
 	file_kestrel_v1_admin_proto_rawDescOnce sync.Once
@@ -2299,7 +2346,7 @@ func file_kestrel_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_kestrel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_kestrel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_kestrel_v1_admin_proto_goTypes = []any{
 	(StatusResponse_Health)(0),    // 0: kestrel.v1.StatusResponse.Health
 	(RegionStatus_Heirs)(0),       // 1: kestrel.v1.RegionStatus.Heirs
@@ -2307,68 +2354,71 @@ var file_kestrel_v1_admin_proto_goTypes = []any{
 	(SiteStatus_Duty)(0),          // 3: kestrel.v1.SiteStatus.Duty
 	(SiteStatus_Path)(0),          // 4: kestrel.v1.SiteStatus.Path
 	(GroupStatus_Kind)(0),         // 5: kestrel.v1.GroupStatus.Kind
-	(*Progress)(nil),              // 6: kestrel.v1.Progress
-	(*StatusRequest)(nil),         // 7: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),        // 8: kestrel.v1.StatusResponse
-	(*RegionStatus)(nil),          // 9: kestrel.v1.RegionStatus
-	(*SiteStatus)(nil),            // 10: kestrel.v1.SiteStatus
-	(*GroupStatus)(nil),           // 11: kestrel.v1.GroupStatus
-	(*Incident)(nil),              // 12: kestrel.v1.Incident
-	(*FailoversRequest)(nil),      // 13: kestrel.v1.FailoversRequest
-	(*FailoversResponse)(nil),     // 14: kestrel.v1.FailoversResponse
-	(*Failover)(nil),              // 15: kestrel.v1.Failover
-	(*ControllersRequest)(nil),    // 16: kestrel.v1.ControllersRequest
-	(*ControllersResponse)(nil),   // 17: kestrel.v1.ControllersResponse
-	(*ControllerStatus)(nil),      // 18: kestrel.v1.ControllerStatus
-	(*PoolStatus)(nil),            // 19: kestrel.v1.PoolStatus
-	(*ApplyTopologyRequest)(nil),  // 20: kestrel.v1.ApplyTopologyRequest
-	(*ApplyTopologyResponse)(nil), // 21: kestrel.v1.ApplyTopologyResponse
-	(*DrainSiteRequest)(nil),      // 22: kestrel.v1.DrainSiteRequest
-	(*RetireSiteRequest)(nil),     // 23: kestrel.v1.RetireSiteRequest
-	(*RetireRegionRequest)(nil),   // 24: kestrel.v1.RetireRegionRequest
-	(*AddHomeRequest)(nil),        // 25: kestrel.v1.AddHomeRequest
-	(*GrowRegionRequest)(nil),     // 26: kestrel.v1.GrowRegionRequest
-	(*MoveHomeRequest)(nil),       // 27: kestrel.v1.MoveHomeRequest
-	(*MoveHomeResponse)(nil),      // 28: kestrel.v1.MoveHomeResponse
+	(*VouchSiteRequest)(nil),      // 6: kestrel.v1.VouchSiteRequest
+	(*Progress)(nil),              // 7: kestrel.v1.Progress
+	(*StatusRequest)(nil),         // 8: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),        // 9: kestrel.v1.StatusResponse
+	(*RegionStatus)(nil),          // 10: kestrel.v1.RegionStatus
+	(*SiteStatus)(nil),            // 11: kestrel.v1.SiteStatus
+	(*GroupStatus)(nil),           // 12: kestrel.v1.GroupStatus
+	(*Incident)(nil),              // 13: kestrel.v1.Incident
+	(*FailoversRequest)(nil),      // 14: kestrel.v1.FailoversRequest
+	(*FailoversResponse)(nil),     // 15: kestrel.v1.FailoversResponse
+	(*Failover)(nil),              // 16: kestrel.v1.Failover
+	(*ControllersRequest)(nil),    // 17: kestrel.v1.ControllersRequest
+	(*ControllersResponse)(nil),   // 18: kestrel.v1.ControllersResponse
+	(*ControllerStatus)(nil),      // 19: kestrel.v1.ControllerStatus
+	(*PoolStatus)(nil),            // 20: kestrel.v1.PoolStatus
+	(*ApplyTopologyRequest)(nil),  // 21: kestrel.v1.ApplyTopologyRequest
+	(*ApplyTopologyResponse)(nil), // 22: kestrel.v1.ApplyTopologyResponse
+	(*DrainSiteRequest)(nil),      // 23: kestrel.v1.DrainSiteRequest
+	(*RetireSiteRequest)(nil),     // 24: kestrel.v1.RetireSiteRequest
+	(*RetireRegionRequest)(nil),   // 25: kestrel.v1.RetireRegionRequest
+	(*AddHomeRequest)(nil),        // 26: kestrel.v1.AddHomeRequest
+	(*GrowRegionRequest)(nil),     // 27: kestrel.v1.GrowRegionRequest
+	(*MoveHomeRequest)(nil),       // 28: kestrel.v1.MoveHomeRequest
+	(*MoveHomeResponse)(nil),      // 29: kestrel.v1.MoveHomeResponse
 }
 var file_kestrel_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: kestrel.v1.StatusResponse.health:type_name -> kestrel.v1.StatusResponse.Health
-	9,  // 1: kestrel.v1.StatusResponse.regions:type_name -> kestrel.v1.RegionStatus
-	11, // 2: kestrel.v1.StatusResponse.groups:type_name -> kestrel.v1.GroupStatus
-	12, // 3: kestrel.v1.StatusResponse.incidents:type_name -> kestrel.v1.Incident
-	15, // 4: kestrel.v1.StatusResponse.failovers:type_name -> kestrel.v1.Failover
-	19, // 5: kestrel.v1.StatusResponse.pools:type_name -> kestrel.v1.PoolStatus
-	10, // 6: kestrel.v1.RegionStatus.sites:type_name -> kestrel.v1.SiteStatus
+	10, // 1: kestrel.v1.StatusResponse.regions:type_name -> kestrel.v1.RegionStatus
+	12, // 2: kestrel.v1.StatusResponse.groups:type_name -> kestrel.v1.GroupStatus
+	13, // 3: kestrel.v1.StatusResponse.incidents:type_name -> kestrel.v1.Incident
+	16, // 4: kestrel.v1.StatusResponse.failovers:type_name -> kestrel.v1.Failover
+	20, // 5: kestrel.v1.StatusResponse.pools:type_name -> kestrel.v1.PoolStatus
+	11, // 6: kestrel.v1.RegionStatus.sites:type_name -> kestrel.v1.SiteStatus
 	1,  // 7: kestrel.v1.RegionStatus.heirs:type_name -> kestrel.v1.RegionStatus.Heirs
 	2,  // 8: kestrel.v1.SiteStatus.reach:type_name -> kestrel.v1.SiteStatus.Reach
 	3,  // 9: kestrel.v1.SiteStatus.duty:type_name -> kestrel.v1.SiteStatus.Duty
 	4,  // 10: kestrel.v1.SiteStatus.path:type_name -> kestrel.v1.SiteStatus.Path
 	5,  // 11: kestrel.v1.GroupStatus.kind:type_name -> kestrel.v1.GroupStatus.Kind
-	15, // 12: kestrel.v1.FailoversResponse.failovers:type_name -> kestrel.v1.Failover
-	18, // 13: kestrel.v1.ControllersResponse.controllers:type_name -> kestrel.v1.ControllerStatus
-	19, // 14: kestrel.v1.ControllersResponse.pools:type_name -> kestrel.v1.PoolStatus
-	7,  // 15: kestrel.v1.Admin.Status:input_type -> kestrel.v1.StatusRequest
-	13, // 16: kestrel.v1.Admin.Failovers:input_type -> kestrel.v1.FailoversRequest
-	16, // 17: kestrel.v1.Admin.Controllers:input_type -> kestrel.v1.ControllersRequest
-	20, // 18: kestrel.v1.Admin.ApplyTopology:input_type -> kestrel.v1.ApplyTopologyRequest
-	22, // 19: kestrel.v1.Admin.DrainSite:input_type -> kestrel.v1.DrainSiteRequest
-	23, // 20: kestrel.v1.Admin.RetireSite:input_type -> kestrel.v1.RetireSiteRequest
-	24, // 21: kestrel.v1.Admin.RetireRegion:input_type -> kestrel.v1.RetireRegionRequest
-	25, // 22: kestrel.v1.Admin.AddHome:input_type -> kestrel.v1.AddHomeRequest
-	26, // 23: kestrel.v1.Admin.GrowRegion:input_type -> kestrel.v1.GrowRegionRequest
-	27, // 24: kestrel.v1.Admin.MoveHome:input_type -> kestrel.v1.MoveHomeRequest
-	8,  // 25: kestrel.v1.Admin.Status:output_type -> kestrel.v1.StatusResponse
-	14, // 26: kestrel.v1.Admin.Failovers:output_type -> kestrel.v1.FailoversResponse
-	17, // 27: kestrel.v1.Admin.Controllers:output_type -> kestrel.v1.ControllersResponse
-	21, // 28: kestrel.v1.Admin.ApplyTopology:output_type -> kestrel.v1.ApplyTopologyResponse
-	6,  // 29: kestrel.v1.Admin.DrainSite:output_type -> kestrel.v1.Progress
-	6,  // 30: kestrel.v1.Admin.RetireSite:output_type -> kestrel.v1.Progress
-	6,  // 31: kestrel.v1.Admin.RetireRegion:output_type -> kestrel.v1.Progress
-	6,  // 32: kestrel.v1.Admin.AddHome:output_type -> kestrel.v1.Progress
-	6,  // 33: kestrel.v1.Admin.GrowRegion:output_type -> kestrel.v1.Progress
-	28, // 34: kestrel.v1.Admin.MoveHome:output_type -> kestrel.v1.MoveHomeResponse
-	25, // [25:35] is the sub-list for method output_type
-	15, // [15:25] is the sub-list for method input_type
+	16, // 12: kestrel.v1.FailoversResponse.failovers:type_name -> kestrel.v1.Failover
+	19, // 13: kestrel.v1.ControllersResponse.controllers:type_name -> kestrel.v1.ControllerStatus
+	20, // 14: kestrel.v1.ControllersResponse.pools:type_name -> kestrel.v1.PoolStatus
+	8,  // 15: kestrel.v1.Admin.Status:input_type -> kestrel.v1.StatusRequest
+	14, // 16: kestrel.v1.Admin.Failovers:input_type -> kestrel.v1.FailoversRequest
+	17, // 17: kestrel.v1.Admin.Controllers:input_type -> kestrel.v1.ControllersRequest
+	21, // 18: kestrel.v1.Admin.ApplyTopology:input_type -> kestrel.v1.ApplyTopologyRequest
+	23, // 19: kestrel.v1.Admin.DrainSite:input_type -> kestrel.v1.DrainSiteRequest
+	24, // 20: kestrel.v1.Admin.RetireSite:input_type -> kestrel.v1.RetireSiteRequest
+	25, // 21: kestrel.v1.Admin.RetireRegion:input_type -> kestrel.v1.RetireRegionRequest
+	26, // 22: kestrel.v1.Admin.AddHome:input_type -> kestrel.v1.AddHomeRequest
+	27, // 23: kestrel.v1.Admin.GrowRegion:input_type -> kestrel.v1.GrowRegionRequest
+	28, // 24: kestrel.v1.Admin.MoveHome:input_type -> kestrel.v1.MoveHomeRequest
+	6,  // 25: kestrel.v1.Admin.VouchSite:input_type -> kestrel.v1.VouchSiteRequest
+	9,  // 26: kestrel.v1.Admin.Status:output_type -> kestrel.v1.StatusResponse
+	15, // 27: kestrel.v1.Admin.Failovers:output_type -> kestrel.v1.FailoversResponse
+	18, // 28: kestrel.v1.Admin.Controllers:output_type -> kestrel.v1.ControllersResponse
+	22, // 29: kestrel.v1.Admin.ApplyTopology:output_type -> kestrel.v1.ApplyTopologyResponse
+	7,  // 30: kestrel.v1.Admin.DrainSite:output_type -> kestrel.v1.Progress
+	7,  // 31: kestrel.v1.Admin.RetireSite:output_type -> kestrel.v1.Progress
+	7,  // 32: kestrel.v1.Admin.RetireRegion:output_type -> kestrel.v1.Progress
+	7,  // 33: kestrel.v1.Admin.AddHome:output_type -> kestrel.v1.Progress
+	7,  // 34: kestrel.v1.Admin.GrowRegion:output_type -> kestrel.v1.Progress
+	29, // 35: kestrel.v1.Admin.MoveHome:output_type -> kestrel.v1.MoveHomeResponse
+	7,  // 36: kestrel.v1.Admin.VouchSite:output_type -> kestrel.v1.Progress
+	26, // [26:37] is the sub-list for method output_type
+	15, // [15:26] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -2379,14 +2429,14 @@ func file_kestrel_v1_admin_proto_init() {
 	if File_kestrel_v1_admin_proto != nil {
 		return
 	}
-	file_kestrel_v1_admin_proto_msgTypes[4].OneofWrappers = []any{}
+	file_kestrel_v1_admin_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_admin_proto_rawDesc), len(file_kestrel_v1_admin_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

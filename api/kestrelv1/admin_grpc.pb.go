@@ -31,6 +31,7 @@ const (
 	Admin_AddHome_FullMethodName       = "/kestrel.v1.Admin/AddHome"
 	Admin_GrowRegion_FullMethodName    = "/kestrel.v1.Admin/GrowRegion"
 	Admin_MoveHome_FullMethodName      = "/kestrel.v1.Admin/MoveHome"
+	Admin_VouchSite_FullMethodName     = "/kestrel.v1.Admin/VouchSite"
 )
 
 // AdminClient is the client API for Admin service.
@@ -61,6 +62,9 @@ type AdminClient interface {
 	GrowRegion(ctx context.Context, in *GrowRegionRequest, opts ...grpc.CallOption) (*Progress, error)
 	// MoveHome moves a home's records and leases to another cell. Fences keep rising.
 	MoveHome(ctx context.Context, in *MoveHomeRequest, opts ...grpc.CallOption) (*MoveHomeResponse, error)
+	// VouchSite says that a rebooted site's disk is the one that it last wrote, so that its replicas count
+	// towards a bare majority. If that is not so, saved writes can be lost.
+	VouchSite(ctx context.Context, in *VouchSiteRequest, opts ...grpc.CallOption) (*Progress, error)
 }
 
 type adminClient struct {
@@ -171,6 +175,16 @@ func (c *adminClient) MoveHome(ctx context.Context, in *MoveHomeRequest, opts ..
 	return out, nil
 }
 
+func (c *adminClient) VouchSite(ctx context.Context, in *VouchSiteRequest, opts ...grpc.CallOption) (*Progress, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Progress)
+	err := c.cc.Invoke(ctx, Admin_VouchSite_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -199,6 +213,9 @@ type AdminServer interface {
 	GrowRegion(context.Context, *GrowRegionRequest) (*Progress, error)
 	// MoveHome moves a home's records and leases to another cell. Fences keep rising.
 	MoveHome(context.Context, *MoveHomeRequest) (*MoveHomeResponse, error)
+	// VouchSite says that a rebooted site's disk is the one that it last wrote, so that its replicas count
+	// towards a bare majority. If that is not so, saved writes can be lost.
+	VouchSite(context.Context, *VouchSiteRequest) (*Progress, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -238,6 +255,9 @@ func (UnimplementedAdminServer) GrowRegion(context.Context, *GrowRegionRequest) 
 }
 func (UnimplementedAdminServer) MoveHome(context.Context, *MoveHomeRequest) (*MoveHomeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method MoveHome not implemented")
+}
+func (UnimplementedAdminServer) VouchSite(context.Context, *VouchSiteRequest) (*Progress, error) {
+	return nil, status.Error(codes.Unimplemented, "method VouchSite not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -440,6 +460,24 @@ func _Admin_MoveHome_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_VouchSite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(VouchSiteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).VouchSite(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_VouchSite_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).VouchSite(ctx, req.(*VouchSiteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -486,6 +524,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "MoveHome",
 			Handler:    _Admin_MoveHome_Handler,
+		},
+		{
+			MethodName: "VouchSite",
+			Handler:    _Admin_VouchSite_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

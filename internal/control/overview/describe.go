@@ -29,6 +29,7 @@ func describe(s *survey) *kestrelv1.StatusResponse {
 	judge(status, s.fleet)
 	describeRecords(status, cells, s.fleet)
 	status.Warnings = append(status.Warnings, closedHomes(cells)...)
+	explainStalls(status, s.groups)
 	return status
 }
 
