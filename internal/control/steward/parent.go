@@ -181,7 +181,8 @@ func (p *parent) balance(ctx context.Context, v *view, healthy, calm bool) {
 	if max(p.wantedCells, v.leastCells()) > len(stats) {
 		return
 	}
-	moves := p.balancer.plan(slices.Sorted(maps.Keys(stats)), expectedSizes(v))
+	roomy := slices.DeleteFunc(slices.Sorted(maps.Keys(stats)), func(cell group.ID) bool { return v.leaders[cell].GetShortage() != nil })
+	moves := p.balancer.plan(roomy, expectedSizes(v))
 	if len(moves) == 0 {
 		return
 	}

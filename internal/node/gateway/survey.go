@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -29,8 +30,10 @@ const (
 	enrolmentLasts = 5 * time.Second
 	// blindAfter is how long a surveyor that hears no cell goes on answering its members.
 	blindAfter = 5 * time.Second
-	// smallFleet is the number of sites up to which all cells are surveyed, however far away.
+	// In a fleet of more sites than smallFleet, a region plans for cells that have no voter in it only
+	// while they have records without an owner. It looks for those once in farPeriod.
 	smallFleet = 640
+	farPeriod  = 5 * time.Second
 )
 
 // enrolment is a pool member as its surveyor knows it.
@@ -62,6 +65,9 @@ type surveyor struct {
 	// heardAt is when a cell last answered, and planFrom when the members of a previous surveyor
 	// have had time to arrive.
 	heardAt, planFrom time.Time
+	// farAt is when far cells were last asked, and farNext the place of the next among them.
+	farAt   time.Time
+	farNext int
 }
 
 func newSurveyor(config Config) *surveyor {
@@ -114,10 +120,10 @@ func (v *surveyor) run(ctx context.Context) {
 		case <-again:
 		}
 		again = nil
-		if cells := v.scope(time.Now()); len(cells) > 0 {
+		if cells, far := v.scope(time.Now()); len(cells) > 0 {
 			again = time.After(surveyPeriod)
 			pause := time.After(surveyPause)
-			v.survey(v.due(cells, time.Now()))
+			v.survey(v.due(cells, far, time.Now()))
 			v.replan(cells)
 			select {
 			case <-ctx.Done():
@@ -127,37 +133,51 @@ func (v *surveyor) run(ctx context.Context) {
 	}
 }
 
-// scope drops the members that have gone, and returns the cells that the others could stand by with.
-func (v *surveyor) scope(now time.Time) []group.ID {
+// scope drops the members that have gone, and returns the cells that the others could stand by
+// with, and those that are too far for now.
+func (v *surveyor) scope(now time.Time) (cells, far []group.ID) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	maps.DeleteFunc(v.members, func(_ uint64, e *enrolment) bool { return now.Sub(e.seenAt) > enrolmentLasts })
 	if len(v.members) == 0 {
 		clear(v.cells)
-		return nil
+		return nil, nil
 	}
-	used := map[group.ID]bool{}
+	used, pools := map[group.ID]bool{}, map[string]bool{}
 	for _, e := range v.members {
-		used[group.ID(e.HomeCell)] = true
+		used[group.ID(e.HomeCell)], pools[e.Pool] = true, true
 		for _, cell := range e.Holding {
 			used[group.ID(cell)] = true
 		}
 	}
 	fleet, table := v.config.Topology(), v.config.Caller.Table()
-	here, cells := fleet.RegionOf(v.config.Site), table.Cells()
-	if fleet.SiteCount() <= smallFleet {
-		return cells
-	}
-	return slices.DeleteFunc(cells, func(cell group.ID) bool {
+	here := fleet.RegionOf(v.config.Site)
+	for _, cell := range table.Cells() {
+		for name, pool := range v.cells[cell].pools {
+			used[cell] = used[cell] || pools[name] && pool.Orphans > 0
+		}
 		voters, _ := table.Voters(cell)
-		return !used[cell] && !slices.ContainsFunc(voters, func(site string) bool { return fleet.RegionOf(site) == here })
-	})
+		if fleet.SiteCount() <= smallFleet || used[cell] || slices.ContainsFunc(voters, func(site string) bool { return fleet.RegionOf(site) == here }) {
+			cells = append(cells, cell)
+		} else {
+			far = append(far, cell)
+		}
+	}
+	return cells, far
 }
 
-func (v *surveyor) due(cells []group.ID, now time.Time) []group.ID {
+// due lists the cells to ask now: those that are not resting, and the far ones whose turn it is.
+func (v *surveyor) due(cells, far []group.ID, now time.Time) []group.ID {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(cells), func(cell group.ID) bool { return len(cells) > manyCells && now.Before(v.cells[cell].restsUntil) })
+	due := slices.DeleteFunc(slices.Clone(cells), func(cell group.ID) bool { return len(cells) > manyCells && now.Before(v.cells[cell].restsUntil) })
+	share := min(now.Sub(v.farAt), 2*surveyPeriod).Seconds() / farPeriod.Seconds()
+	for range int(math.Ceil(share * float64(len(far)))) {
+		v.farNext = (v.farNext + 1) % len(far)
+		due = append(due, far[v.farNext])
+	}
+	v.farAt = now
+	return due
 }
 
 // survey asks the nearest replica of each cell for its pools. A late answer serves the next plan.
