@@ -101,22 +101,22 @@ func (s *State) giveUp(leaving []*record) {
 			r.gathering = true
 		})
 	}
-	if !s.gather(first.mates(), from) {
-		for _, r := range leaving {
+	s.gather(first.mates(), from)
+	for _, r := range leaving {
+		if r.owner.session == nil {
 			s.emit(wire.Event_OWNER, r, nil)
 		}
 	}
 }
 
 // gather passes on what a session has given up of a bundle, unless it has yet to release more.
-func (s *State) gather(mates []*record, from SessionID) bool {
+func (s *State) gather(mates []*record, from SessionID) {
 	if slices.ContainsFunc(mates, func(mate *record) bool { return mate.recalled && mate.owner.session != nil && mate.owner.id == from }) {
-		return false
+		return
 	}
 	if lot := matching(mates, func(mate *record) bool { return mate.gathering && mate.lastOwner == from }); len(lot) > 0 {
 		s.passOn(lot)
 	}
-	return true
 }
 
 // arrived follows the grants of a lot.

@@ -268,6 +268,8 @@ func (s *State) vacate(r *record, toPool bool) {
 			s.heedRequests(r)
 			return
 		}
+		// Watches hear once that a lease has ended, however the record moves on from there.
+		owned := r.owner.session != nil
 		s.reindex(r, func() {
 			s.disown(r)
 			if r.orphan, r.gathering, r.next = toPool, false, (succession{}); !toPool {
@@ -275,7 +277,9 @@ func (s *State) vacate(r *record, toPool bool) {
 				s.notePlaced(r, nil)
 			}
 		})
-		s.emit(wire.Event_OWNER, r, nil)
+		if owned {
+			s.emit(wire.Event_OWNER, r, nil)
+		}
 	})
 }
 
