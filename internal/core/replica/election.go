@@ -18,6 +18,8 @@ type election struct {
 	// lostAt is when the wait for a candidate's turn began.
 	lostAt time.Duration
 	termAt time.Duration
+	// terms counts those that have begun since there was a leader.
+	terms int
 	// greeted is the last leader that was believed on Raft's word alone, before its first pulse.
 	greeted uint64
 	// An attempt runs until endsAt, and repeats its requests at retryAt.
@@ -34,7 +36,7 @@ type election struct {
 
 func (e *election) heardLeader(now time.Duration, site string) {
 	e.ledAt, e.lostAt, e.leaderSite = now, now+suspectAfter, site
-	e.endsAt, e.warmed = 0, false
+	e.endsAt, e.warmed, e.terms = 0, false, 0
 }
 
 // Leading reports whether the replica is the leader and is in touch with a majority.
@@ -83,6 +85,7 @@ func (r *Replica) Leader() string {
 func (r *Replica) onNewTerm() {
 	e := &r.election
 	e.termAt, e.greeted = r.now, 0
+	e.terms++
 	if r.node.BasicStatus().RaftState == raft.StateFollower {
 		// Someone else is standing; give it time to win.
 		e.ledAt, e.endsAt, e.lostAt = longAgo, 0, r.now+r.attemptTime()
@@ -95,7 +98,7 @@ func (r *Replica) onNewTerm() {
 func (r *Replica) onRole(role raft.StateType, leader uint64) {
 	if role == raft.StateLeader && r.role != raft.StateLeader {
 		r.steering = steering{ledSince: r.now, flowedAt: r.now, progressAt: r.now, countedSince: r.now}
-		r.election.endsAt = 0
+		r.election.endsAt, r.election.terms = 0, 0
 		r.Logger.Info("became leader", "term", r.node.BasicStatus().GetTerm())
 		for _, p := range r.peers {
 			p.pulseDue, p.hold, p.carriage = true, 0, carriage{}
@@ -107,7 +110,8 @@ func (r *Replica) onRole(role raft.StateType, leader uint64) {
 	r.role, r.leader = role, leader
 }
 
-// attemptTime is long enough for a pre-vote and a vote with the farthest live voter.
+// attemptTime is long enough for a pre-vote and a vote with the farthest live voter. It grows with
+// each term that found no leader, or voters whose disks are slow would outbid each other for ever.
 func (r *Replica) attemptTime() time.Duration {
 	farthest := time.Duration(0)
 	for _, p := range r.peers {
@@ -115,7 +119,7 @@ func (r *Replica) attemptTime() time.Duration {
 			farthest = max(farthest, r.distance(p.site))
 		}
 	}
-	return 3*farthest + 2*TickPeriod
+	return 3*farthest + attemptSlack[min(r.election.terms, len(attemptSlack)-1)]
 }
 
 // compareLog is positive if the peer's log is better than this replica's.

@@ -40,3 +40,7 @@ const (
 	// An empty replica that nobody has named for this long was created by a stray message.
 	abandonedAfter = time.Minute
 )
+
+// attemptSlack is what a candidate's attempt allows for disks and busy machines, by the number of
+// terms that have begun since there was a leader.
+var attemptSlack = [...]time.Duration{2 * TickPeriod, 2 * TickPeriod, 8 * TickPeriod, 2 * stallAfter}

@@ -118,3 +118,14 @@ func TestAnIdleLeaderWithoutTCPGivesWayToOneThatHasIt(t *testing.T) {
 		})
 	}
 }
+
+func TestSurvivorsWithSlowDisksElectALeader(t *testing.T) {
+	for seed := range uint64(20) {
+		scriptIn(t, threeRegions(), seed, func(s scene) {
+			s.loseRegion()
+			s.syncTime = 1500 * time.Millisecond
+			s.runFor(2 * time.Second)
+			s.await(8*time.Second, "a leader", func() bool { l := s.cell.leader(); return l != nil && l.name[0] != 'A' })
+		})
+	}
+}
