@@ -13,10 +13,6 @@ import (
 
 const (
 	defaultWriteBytes = 48 << 20
-	// A leader's credit keeps its quorum's round trip full at pipelineRate, in weight a second. More
-	// would only stand in queues, in front of everyone's writes.
-	pipelineRate = 128 << 20
-	leastCredit  = 4 << 20
 	// Past maxAskers, a site learns of a new leader only by asking again.
 	maxAskers = 1024
 )
@@ -24,6 +20,7 @@ const (
 // streams is the replica's end of the nodes' streams.
 type streams struct {
 	stream.Intake
+	budget stream.Budget
 	// askers are told when the leader is no longer the one last named.
 	askers []asker
 	leader string
@@ -40,9 +37,8 @@ func (r *Replica) credit() int {
 	if r.tooBusyFor(largeCommandBytes + 1) {
 		return 0
 	}
-	pipeline := max(int(r.steering.quorumRoundTrip.Seconds()*pipelineRate), leastCredit)
 	// Each stream may end a frame beyond its credit, so only half of any room is offered.
-	return min(pipeline, r.WriteBytes/2, (r.logRoom()+r.proposals.bytes)/2)
+	return min(r.streams.budget.At(r.now, r.steering.quorumRoundTrip), r.WriteBytes/2, (r.logRoom()+r.proposals.bytes)/2)
 }
 
 // tooBusyFor reports whether a command of some size must be refused. Streams that keep to their
@@ -65,9 +61,12 @@ func (r *Replica) onFrame(c caller, frame *wire.Request) {
 		return
 	}
 	r.countWriter(cmp.Or(c.origin, c.site), frame.Command)
-	hungry := frame.Hungry
+	hungry, arrivedAt := frame.Hungry, r.now
 	p := r.submit(&wire.Proposal{Command: frame.Command}, func(outcome wire.Reply_Outcome, answer []byte) {
 		r.streams.Finish(inlet, c.sequence, hungry, outcome == wire.Reply_OK)
+		if hungry {
+			r.streams.budget.Observe(arrivedAt, r.now, r.steering.quorumRoundTrip)
+		}
 		r.reply(c, outcome, answer)
 	})
 	p.inlet, p.patient = inlet, frame.Patient

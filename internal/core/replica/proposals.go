@@ -18,7 +18,7 @@ const (
 	proposalTimeout = 15 * time.Second
 	// A busy leader starts a round of replication at most every batchWindow, or roundsPerRoundTrip times
 	// in its quorum's round trip if that is more often. Each round costs packets, wake-ups and a sync.
-	batchWindow        = 24 * time.Millisecond
+	batchWindow        = 20 * time.Millisecond
 	roundsPerRoundTrip = 3
 	// What a failover or a handoff waits for is held for only this share of the window.
 	hastyShare = 8
