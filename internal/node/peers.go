@@ -8,6 +8,7 @@ import (
 
 	"example.com/kestrel/internal/net/pki"
 	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/shared/sleep"
 )
 
@@ -25,6 +26,7 @@ func (n *Node) openPeers() error {
 		Site:       n.Site.Name,
 		Addr:       bindAddr(n.Config.Listen.PeerAddr, n.Site.PeerAddr),
 		Keyring:    keyring,
+		QueueBytes: int(budget.Bytes(budget.Transport)),
 		Membership: n.membership,
 		Topology:   n.Topology,
 		Log:        n.Log,

@@ -2189,7 +2189,7 @@ func (x *ListQuery) GetWaiting() bool {
 type StreamQuery struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
-	// Zero waits for whichever attachment the session has or gets. Older replicas answer NOT_FOUND.
+	// Zero waits for whichever attachment the session has or gets.
 	Attachment uint64 `protobuf:"varint,2,opt,name=attachment,proto3" json:"attachment,omitempty"`
 	After      uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	// A repeated grant that cannot start a lease then has only its key, fence and flags.

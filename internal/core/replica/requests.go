@@ -13,6 +13,8 @@ import (
 const (
 	// MaxCommandBytes is the largest command that a group takes.
 	MaxCommandBytes = 6 << 20
+	// A read's answer of this size travels apart, so that no grant or write's result waits behind it.
+	bulkAnswerBytes = 256 << 10
 	maxVoters       = 9
 )
 
@@ -116,6 +118,9 @@ func (r *Replica) newReply(c caller, outcome wire.Reply_Outcome, body []byte) *w
 func (r *Replica) reply(c caller, outcome wire.Reply_Outcome, body []byte) {
 	if r.turns.spent += len(body); outcome == wire.Reply_UNAVAILABLE {
 		r.noteAsker(c)
+	}
+	if c.sequence == 0 && len(body) >= bulkAnswerBytes {
+		c.path = PathBulk
 	}
 	r.Network.Reply(c.site, c.path, r.newReply(c, outcome, body))
 }

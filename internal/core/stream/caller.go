@@ -49,6 +49,8 @@ type Config struct {
 	Map          Map
 	Surroundings Surroundings
 	Random       *rand.Rand
+	// PushBytes is what the node can spare for one subscription's unread pushes.
+	PushBytes int
 }
 
 // Caller is one node's dealings with all groups. One thread at a time calls SetTime, then any other

@@ -48,7 +48,7 @@ func (c *Caller) probe(g *groupState, doubted *voter) {
 	if doubted != nil {
 		c.ping(g, doubted)
 		if doubted.site == g.leader {
-			c.detour(g, doubted)
+			c.detourLeader(g, doubted)
 		}
 	}
 	for _, v := range g.voters {
@@ -60,7 +60,9 @@ func (c *Caller) probe(g *groupState, doubted *voter) {
 		}
 	}
 	for _, v := range g.voters {
-		c.detour(g, v)
+		if c.mayDetour(v) && c.now.Sub(v.missedAt) > missedAfter {
+			c.tryNeighbour(g, v)
+		}
 	}
 }
 
@@ -95,25 +97,35 @@ func (c *Caller) asked(v *voter) {
 	c.reached(v.lateAt(c.now))
 }
 
-// detour pings a silent site through proxies, and the first to bring an answer becomes its way. A
-// leader is tried through the other voters, of which most must reach it. After a while any site is
-// tried through a neighbour, another one for each second of silence.
-func (c *Caller) detour(g *groupState, v *voter) {
-	if v.askedAt.IsZero() || !c.reached(v.silentAt()) || c.now.Before(v.detouredAt.Add(v.pause(c.now))) {
+// mayDetour reports whether it is time to ping a site through proxies. The first to bring an answer
+// becomes its way.
+func (c *Caller) mayDetour(v *voter) bool {
+	return !v.askedAt.IsZero() && c.reached(v.silentAt()) && !c.now.Before(v.detouredAt.Add(v.pause(c.now)))
+}
+
+// detourLeader tries a silent leader through a voter that has heard it since, and then through all the
+// others. Without such a voter it is likely dead, and detours would only add handshakes to a failover.
+func (c *Caller) detourLeader(g *groupState, leader *voter) {
+	vouches := func(v *voter) bool { return v != leader && v.heardLeaderAt.After(leader.askedAt) }
+	if !slices.ContainsFunc(g.voters, vouches) || !c.mayDetour(leader) {
 		return
 	}
-	v.detouredAt = c.now
-	isProxy := func(site string) bool { return site != c.Site && site != v.site }
-	for _, other := range g.voters {
-		if v.site == g.leader && isProxy(other.site) && other.usable(c.now) && other.via == "" {
-			c.sendPing(g, v, other.site)
+	again := leader.detouredAt.After(leader.askedAt)
+	for _, v := range g.voters {
+		if (vouches(v) || again) && v != leader && v.site != c.Site && v.usable(c.now) && v.via == "" {
+			c.sendPing(g, leader, v.site)
 		}
 	}
-	if tries := int(c.now.Sub(v.askedAt) / missedAfter); tries > 0 {
-		neighbours := slices.DeleteFunc(c.Surroundings.Neighbours(), func(site string) bool { return !isProxy(site) })
-		if len(neighbours) > 0 {
-			c.sendPing(g, v, neighbours[(tries-1)%len(neighbours)])
-		}
+	leader.detouredAt = c.now
+	c.tryNeighbour(g, leader)
+}
+
+// tryNeighbour pings a site through a node of this region, another one for each second of silence.
+func (c *Caller) tryNeighbour(g *groupState, v *voter) {
+	neighbours := slices.DeleteFunc(c.Surroundings.Neighbours(), func(site string) bool { return site == c.Site || site == v.site })
+	if tries := int(c.now.Sub(v.askedAt) / missedAfter); tries > 0 && len(neighbours) > 0 {
+		v.detouredAt = c.now
+		c.sendPing(g, v, neighbours[(tries-1)%len(neighbours)])
 	}
 }
 

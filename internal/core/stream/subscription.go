@@ -9,8 +9,11 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// pushWindow is how many bytes a replica may push beyond what the subscriber has consumed.
-const pushWindow = 4 << 20
+// A replica may push Config.PushBytes beyond what the subscriber has consumed, within these bounds.
+const (
+	leastPushWindow = 1 << 20
+	mostPushWindow  = 4 << 20
+)
 
 // Subscription has the nearest replica of a cell push a stale query's news, without being asked
 // for each. It moves to another replica when it must, and goes on there from the last push.
@@ -19,8 +22,8 @@ type Subscription struct {
 	// query continues after the last push.
 	query []byte
 	push  func(Response)
-	// unread is how many bytes the subscriber has been given and has not consumed.
-	unread uint64
+	// unread is how many bytes the subscriber has been given and has not consumed, and window how many it may be.
+	unread, window uint64
 
 	// The rest describes its stay at one replica. Voter is nil between two, and left is the last one.
 	id               uint64
@@ -35,7 +38,7 @@ type Subscription struct {
 
 // Subscribe starts a subscription. It lasts until Unsubscribe, or a push that has no Next.
 func (c *Caller) Subscribe(cell group.ID, query []byte, push func(Response)) *Subscription {
-	u := &Subscription{group: c.group(cell), query: query, push: push}
+	u := &Subscription{group: c.group(cell), query: query, push: push, window: uint64(min(max(c.PushBytes, leastPushWindow), mostPushWindow))}
 	u.group.subscriptions = append(u.group.subscriptions, u)
 	c.tend(u)
 	return u
@@ -49,7 +52,7 @@ func (c *Caller) Unsubscribe(u *Subscription) {
 
 // Consumed gives back the credit of so many bytes of pushes.
 func (c *Caller) Consumed(u *Subscription, bytes int) {
-	if u.unread -= uint64(bytes); u.voter != nil && u.allowance() >= u.credit+pushWindow/2 {
+	if u.unread -= uint64(bytes); u.voter != nil && u.allowance() >= u.credit+u.window/2 {
 		c.renew(u)
 	}
 }
@@ -64,7 +67,7 @@ func (c *Caller) Nudge(u *Subscription) {
 }
 
 // allowance is how far the replica may push.
-func (u *Subscription) allowance() uint64 { return u.received + pushWindow - min(u.unread, pushWindow) }
+func (u *Subscription) allowance() uint64 { return u.received + u.window - min(u.unread, u.window) }
 
 // tend does what is due for a subscription.
 func (c *Caller) tend(u *Subscription) {

@@ -30,6 +30,8 @@ type voter struct {
 	askedAt, pingedAt, detouredAt time.Time
 	// missedAt is when another replica last said that it does not hear this one either.
 	heardAt, missedAt time.Time
+	// heardLeaderAt is when this replica, by its last status, had last heard the leader.
+	heardLeaderAt time.Time
 	// unfit says that the replica has no leader, is catching up or does not exist.
 	unfit     bool
 	restUntil time.Time
@@ -149,6 +151,12 @@ func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *
 	v := g.voter(site)
 	if v == nil {
 		return news
+	}
+	if reply.Status != nil && reply.Leader != "" {
+		v.heardLeaderAt = now.Add(-v.roundTrip / 2)
+		if i := slices.IndexFunc(reply.Status.Peers, func(p *wire.ReplicaStatus_Peer) bool { return p.Site == reply.Leader }); i >= 0 {
+			v.heardLeaderAt = v.heardLeaderAt.Add(-time.Duration(reply.Status.Peers[i].SilentMs) * time.Millisecond)
+		}
 	}
 	wasUsable, wasWay := v.usable(now), v.way()
 	if v.heardAt = now; via == "" {

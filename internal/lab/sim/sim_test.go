@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -93,7 +94,6 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		skipsFenceCheck:        oldFenceFails,
 		acknowledgesBeforeSync: savedByMajority,
 		trustsOldDisk:          replicasAgree,
-		ignoresHold:            oneBeliever,
 		countsStaleSilence:     oneBeliever,
 	} {
 		t.Run(string(planted), func(t *testing.T) {
@@ -108,5 +108,31 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			require.NotZero(t, caught.Load())
 			t.Logf("caught by seed %d", caught.Load())
 		})
+	}
+}
+
+// Few random runs lose a whole region among voters that are near enough to each other for this bug to show.
+func TestHeirsThatDoNotWaitAreCaught(t *testing.T) {
+	for planted, expected := range map[bug]rule{"": "", ignoresHold: oneBeliever} {
+		w := newWorld(1, story(t))
+		w.shape, w.quiet, w.bug = plainShape(), true, planted
+		w.regions = 3
+		var broken violation
+		err := w.play(func() {
+			w.found()
+			for _, row := range w.network.roundTrips {
+				for i := range row {
+					row[i] = min(row[i], 40*time.Millisecond)
+				}
+			}
+			s := scene{w, t, w.ledgers[0], w.addOperator(w.sites[len(w.sites)-1])}
+			s.await(5*time.Second, "the cells to start", func() bool { return w.unsettled() == "" })
+			s.owner("C2", 0)
+			heir := s.waiter("A1")
+			s.network.split(s.region(2), s.except(s.region(2)...))
+			s.take(heir)
+		}).Err
+		require.Equal(t, planted != "", errors.As(err, &broken), "%v", err)
+		require.Equal(t, expected, broken.rule)
 	}
 }

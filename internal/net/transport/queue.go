@@ -7,12 +7,14 @@ import (
 )
 
 const (
-	// maxQueueBytes bounds what waits for one lane of one site. Past it, Send refuses.
-	maxQueueBytes = 64 << 20
-	// maxLaneBytes bounds one lane over all sites, but never refuses a queue below smallQueueBytes:
-	// dead peers cannot crowd out a live one.
-	maxLaneBytes    = 512 << 20
-	smallQueueBytes = 64 << 10
+	// A lane holds Options.QueueBytes over all sites, and no more than half of that or maxQueueBytes
+	// for one. Past either, Send refuses, but never for a queue below smallQueueBytes: dead peers
+	// cannot crowd out a live one.
+	defaultLaneBytes = 512 << 20
+	maxQueueBytes    = 64 << 20
+	smallQueueBytes  = 64 << 10
+	// Messages up to smallMessageBytes, such as acknowledgements, may take a quarter more.
+	smallMessageBytes = 4 << 10
 	// messageOverhead is about what a queued message takes besides its payload.
 	messageOverhead = 32
 	// maxSpareMessages bounds the array that a queue reuses, so that a burst's is freed.
@@ -26,19 +28,29 @@ type message struct {
 
 func (m message) cost() int { return len(m.payload) + messageOverhead }
 
+// laneTotal is the bytes that wait in all of a lane's queues.
+type laneTotal struct {
+	atomic.Int64
+	limit int
+}
+
 // queue holds the messages that wait for one lane of one site. Its methods need mu held.
 type queue struct {
 	mu      sync.Mutex
 	waiting []message
 	// bytes counts the waiting messages, and those taken but not yet released.
 	bytes int
-	total *atomic.Int64
+	total *laneTotal
 	// busy is set while a goroutine is at work to empty the queue: delivering it, or dialling for it.
 	busy bool
 }
 
 func (q *queue) push(m message) bool {
-	if q.bytes+m.cost() > maxQueueBytes || q.bytes > smallQueueBytes && q.total.Load() > maxLaneBytes {
+	laneLimit, limit := q.total.limit, min(q.total.limit/2, maxQueueBytes)
+	if len(m.payload) <= smallMessageBytes {
+		laneLimit, limit = laneLimit+laneLimit/4, limit+limit/4
+	}
+	if q.bytes > smallQueueBytes && (q.bytes+m.cost() > limit || q.total.Load() > int64(laneLimit)) {
 		return false
 	}
 	q.waiting = append(q.waiting, m)

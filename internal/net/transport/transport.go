@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -44,6 +45,8 @@ type Options struct {
 	// Topology gives the current addresses of the other sites.
 	Topology func() *topology.Topology
 	Log      *slog.Logger
+	// QueueBytes bounds the messages that wait on each lane. Zero chooses the default.
+	QueueBytes int
 }
 
 // Transport is the Network of a real node. It is also a Prometheus collector.
@@ -59,10 +62,9 @@ type Transport struct {
 	peers    sync.Map // From a site's name to its *peer.
 	stamps   atomic.Uint64
 	local    [laneCount]queue
-	// queued is the bytes that wait in all of a lane's queues.
-	queued [laneCount]atomic.Int64
-	turns  *semaphore.Weighted
-	pacer  pacer
+	queued   [laneCount]laneTotal
+	turns    *semaphore.Weighted
+	pacer    pacer
 	// rekeys limits the handshakes that unauthenticated packets can cause.
 	rekeys   *rate.Limiter
 	warnings *rate.Limiter
@@ -107,7 +109,7 @@ func Listen(options Options) (*Transport, error) {
 	t.stamps.Store(rand.Uint64())
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	for lane := range t.local {
-		t.local[lane].total = &t.queued[lane]
+		t.local[lane].total, t.queued[lane].limit = &t.queued[lane], cmp.Or(options.QueueBytes, defaultLaneBytes)
 	}
 	return t, nil
 }

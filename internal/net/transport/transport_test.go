@@ -9,7 +9,6 @@ import (
 	"net/netip"
 	"path/filepath"
 	"strconv"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -143,7 +142,7 @@ func TestFullLaneRefusesAndSparesTheOthers(t *testing.T) {
 }
 
 func TestABacklogIsTakenInOrderAndInPieces(t *testing.T) {
-	q := queue{total: new(atomic.Int64)}
+	q := queue{total: &laneTotal{limit: defaultLaneBytes}}
 	for _, size := range []int{4, 5, 6, 20, 1, 2} {
 		require.True(t, q.push(message{payload: make([]byte, size)}))
 	}
@@ -295,4 +294,18 @@ func TestOnlyTheNamedNodeIsAPeer(t *testing.T) {
 		conn.Close()
 	}
 	require.Empty(t, a.inbox)
+}
+
+func TestAFullLaneStillTakesAcknowledgementsAndAnIdlePeersMessage(t *testing.T) {
+	lane := &laneTotal{limit: 8 << 20}
+	large, small := message{payload: make([]byte, 1<<20-messageOverhead)}, message{payload: make([]byte, 100)}
+	stuck := []*queue{{total: lane}, {total: lane}, {total: lane}}
+	for _, q := range stuck {
+		for q.push(large) {
+			require.LessOrEqual(t, q.bytes, lane.limit/2)
+		}
+	}
+	require.Less(t, int(lane.Load()), lane.limit+2*large.cost())
+	require.True(t, stuck[0].push(small))
+	require.True(t, (&queue{total: lane}).push(message{payload: make([]byte, MaxMessage)}))
 }

@@ -10,6 +10,7 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -46,7 +47,7 @@ func NewCaller(config Config) *Caller {
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.core = stream.New(stream.Config{
 		Site: config.Site, Network: ports{c}, Map: config.Table, Surroundings: ports{c},
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), PushBytes: int(budget.Bytes(budget.ClientWrites) / 8),
 	})
 	c.timer = time.AfterFunc(time.Hour, func() { c.with(func() { c.armed = time.Time{} }) })
 	c.timer.Stop()
