@@ -31,8 +31,13 @@ func receiveFrom(fd uintptr, buffer []byte) (int, netip.Addr, error) {
 	}
 }
 
-func write(fd uintptr, data []byte) (int, error) {
-	return call(unix.SYS_SENDTO, fd, data, unix.MSG_NOSIGNAL, nil, 0)
+// write keeps the kernel from joining later data to this, if it is to go alone.
+func write(fd uintptr, data []byte, alone bool) (int, error) {
+	flags := uintptr(unix.MSG_NOSIGNAL)
+	if alone {
+		flags |= unix.MSG_EOR
+	}
+	return call(unix.SYS_SENDTO, fd, data, flags, nil, 0)
 }
 
 func sendTo(fd uintptr, packet []byte, target netip.AddrPort, ipv4 bool) (err error) {

@@ -23,7 +23,7 @@ func receiveFrom(fd uintptr, buffer []byte) (n int, from netip.Addr, err error) 
 	return n, from, err
 }
 
-func write(fd uintptr, data []byte) (int, error) { return syscall.Write(int(fd), data) }
+func write(fd uintptr, data []byte, _ bool) (int, error) { return syscall.Write(int(fd), data) }
 
 func sendTo(fd uintptr, packet []byte, target netip.AddrPort, ipv4 bool) error {
 	if ipv4 {

@@ -23,6 +23,8 @@ type transfer struct {
 	step   func(fd uintptr) bool
 	buffer []byte
 	done   int
+	// packet, if set, is the most that is written at a time, in a packet of its own.
+	packet int
 	err    error
 }
 
@@ -50,6 +52,13 @@ func (c *Conn) Write(data []byte) (int, error) {
 	return c.writer.run("write", c.writer.raw.Write, data)
 }
 
+// LimitPackets keeps what is written from now on to so many bytes a packet. Zero lifts the limit.
+func (c *Conn) LimitPackets(bytes int) {
+	c.writer.mu.Lock()
+	defer c.writer.mu.Unlock()
+	c.writer.packet = bytes
+}
+
 func (t *transfer) run(name string, wait func(func(uintptr) bool) error, buffer []byte) (int, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -72,7 +81,11 @@ func (t *transfer) readOnce(fd uintptr) bool {
 
 func (t *transfer) writeAll(fd uintptr) bool {
 	for t.done < len(t.buffer) {
-		n, err := write(fd, t.buffer[t.done:])
+		end := len(t.buffer)
+		if t.packet > 0 {
+			end = min(end, t.done-t.done%t.packet+t.packet)
+		}
+		n, err := write(fd, t.buffer[t.done:end], t.packet > 0)
 		if err != nil {
 			return t.settle(err)
 		}

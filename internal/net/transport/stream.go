@@ -71,6 +71,9 @@ func (s *stream) serve() {
 	t := s.link.transport
 	t.connections.Add(1)
 	defer t.connections.Add(-1)
+	if s.link.peer.path.connected() {
+		t.warn("large packets seem not to reach a peer, so smaller ones are sent; check the path's MTU", "peer", s.link.peer.name)
+	}
 	written := make(chan struct{})
 	go func() {
 		defer close(written)
@@ -79,12 +82,14 @@ func (s *stream) serve() {
 			err = errors.Join(s.conn.CloseWrite(), s.conn.SetReadDeadline(time.Now().Add(lingerTimeout)))
 		}
 		if err != nil {
+			s.link.peer.path.ended(err)
 			s.abort()
 		}
 	}()
 	err := s.readLoop()
 	broken := !errors.Is(err, io.EOF)
 	if broken {
+		s.link.peer.path.ended(err)
 		s.abort()
 	}
 	s.link.mu.Lock()
@@ -166,6 +171,7 @@ func (s *stream) writeLoop() error {
 
 func (s *stream) write(batch []message, padding bool) error {
 	s.active.Store(true)
+	s.socket.LimitPackets(s.link.peer.path.packetBytes())
 	turn := s.turnWeight(batch)
 	if sparing := padding || turn > 0; sparing != s.sparing {
 		limit := unsentBytes

@@ -90,6 +90,7 @@ type peer struct {
 	name  string
 	links [laneCount]link
 	keys  keys
+	path  narrowing
 }
 
 // Listen binds the peer port. Nothing is accepted until Start.
