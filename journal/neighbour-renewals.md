@@ -1,0 +1,27 @@
+# Renewing through a neighbour
+
+## The problem
+
+A node that got no processor time for a TTL cost its healthy controllers their leases. On the small fleet it happened to a relay in the middle of its first 230 handshakes. A controller with several addresses did
+move, but only after its node had been silent for most of the TTL, and the move itself (opening, attaching to every cell, resending) is more work for machines that are already short.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Always renew through two nodes | Doubles the edge's packets, in the calm, for ever |
+| The neighbour renews *for* a controller whose node is silent | A hung controller would keep its leases |
+| Move the session at the first late confirmation | Every blip would move every session of the fleet |
+| **Renew as a guest of a neighbour when two confirmations are late, and move only after seven** | Chosen |
+
+A node names neighbours of its own region when a session opens, so one address is enough. A guest's node does nothing but pass renewals on: it takes no grants and offers no capacity. It cannot get
+the session's writes through, so its renewals are [unproven](proof-of-liveness.md), and keep a session for 3.5 s at most. By then the session has moved or deserves to end.
+
+Neighbours are always of the same region. One across a split would keep a cut-off region's sessions alive, and put off every failover.
+
+## What went wrong
+
+The first version moved whenever confirmations stayed late. When the *cell* was at fault, every session then hopped between nodes every 1.6 s, and resent its unanswered writes at each hop. It now moves
+only if its node does not answer at all, or the neighbour's confirmations are newer. Otherwise it tries another node every 10 s.
+
+The `pause-leader` drill used to show a controller losing its leases to a hung node. It now keeps them.

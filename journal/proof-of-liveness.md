@@ -1,0 +1,57 @@
+# An owner that can get no write through is unreachable
+
+## The problem
+
+Heartbeats passed where nothing useful did, and 0.3.0 then never failed over:
+
+| Fault | 0.3.0 | Cause |
+|---|---|---|
+| A region can send but not hear | 17.7 s with four addresses | Each node gave up after 4 s, and the client took its session to the next, which started again |
+| 2 s of delay, or 90% loss | Nobody could act for a minute | Renewals arrived, and their confirmations came too late to act on |
+| A leader, or a region, loses TCP and keeps UDP | No grant in 60 s | Pulses and renewals are datagrams |
+
+The first cause is the general one: the *node* judged whether its session deserved to live, and a session can change nodes.
+
+## The rule
+
+The judge is now the voter, which sees every node. A renewal is **proven** if its site has lately had *timely* answers from the cell and can get writes through to it.
+A voter takes unproven renewals for 3.5 s after the last proven one, wherever they come from. After that it only echoes them, so that a site that has recovered can prove itself again.
+
+"Can get writes through" costs nothing on a busy stream, whose replies show it. An idle node probes one leader in each region, since paths fail by site or region and
+a probe for every cell would undo the [savings in packets](renewal-beat.md).
+
+A leader probes its log's connections in the same way, and gives way after 3.5 s without a majority of them. While a cell has no leader that commits, nobody can get a write through,
+so voters report no session that they still hear until there has been one for 3 s. Without that, the owners paid for their leader's fault.
+
+| Fault | Now, to the next grant |
+|---|---|
+| Send but not hear, four addresses | 4.7 s |
+| 2 s of delay | 4.7 s |
+| A leader without TCP | 4.0 s |
+| 90% loss | At most 13.0 s in ten runs |
+| A TTL of 10 s, with a home's move, a reboot or a drain | 10.0 to 10.1 s, from 20 |
+
+## 90% loss took three tries
+
+1. Probes alone: 17.7 s. Now and then one small probe gets through, and each bought the session 3.5 s more.
+2. Distrust of a way that had just relapsed: 15.6 s at worst, and one more timer. Deleted.
+3. **A write that has waited 3.9 s for its answer means that the way is cut**, whatever the probes say. That is the promise's own wording.
+
+## Paths that drop only large packets
+
+The independent check then dropped packets of over 1,400 bytes into one region. A handshake's flights fit one small packet and so do probes, so each connection came up, looked healthy,
+wedged at its first large message, and timed out 4 s later. Healthy owners were evicted again and again, and one grant took 18 s.
+
+| Option | Verdict |
+|---|---|
+| Pad the probes | It would call the path cut, although it can carry everything |
+| Always use a small segment size | Every healthy link pays, and packets are what small machines are short of |
+| `TCP_MAXSEG` on the next dial | The peer may dial first. The kernel's own probing is a setting of the whole machine |
+| **Send small packets for ten minutes, once a connection has timed out and the peer has answered straight afterwards** | Chosen. `MSG_EOR` keeps the kernel from joining them, on whichever connection there is |
+
+A path too narrow for a handshake is simply cut, and the rule above applies.
+
+## A session's first renewal
+
+A new attachment cannot be proven, and its first renewal may need handshakes that take seconds on a busy machine. It gets 3 s more, once. A move no longer restarts a long TTL:
+the old cell lets a silent session expire before the home leaves.
