@@ -41,7 +41,9 @@ type branch struct {
 	held  int64
 	// Only a leaf uses the rest. active is the part of held that is not parked.
 	active int64
-	queue  deque.Deque[*Claim]
+	// bookedUntil is when the work that Book was told of will have been done.
+	bookedUntil time.Time
+	queue       deque.Deque[*Claim]
 }
 
 // Ask describes a claim.
@@ -120,6 +122,20 @@ func (t *Tree) Used() int64 {
 
 // Bytes is what the claim was given.
 func (c *Claim) Bytes() int64 { return c.bytes }
+
+// Book counts work against the claim's owner, if that has more claims than a crowd. It returns how
+// far ahead of the clock the owner's work then is.
+func (c *Claim) Book(work time.Duration, crowd int) (ahead time.Duration) {
+	c.tree.mu.Lock()
+	defer c.tree.mu.Unlock()
+	if c.leaf.users <= crowd {
+		return 0
+	}
+	now := time.Now()
+	ahead = max(c.leaf.bookedUntil.Sub(now), 0)
+	c.leaf.bookedUntil = now.Add(ahead + work)
+	return ahead
+}
 
 // Park says that the claim now holds so many bytes, and only waits for somebody outside to take
 // them. If that takes long and starves another owner, evict is called and must see to its release.

@@ -98,3 +98,17 @@ func TestOnlyAStarvedOwnerEvictsAndOnlyItsNearestHoarders(t *testing.T) {
 		require.Empty(t, evicted)
 	})
 }
+
+func TestOnlyACrowdsWorkIsBooked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tree := NewTree(mib)
+		crowd, alone := takeAll(tree, "crowd"), tree.Try(ask("alone"))
+		for i, c := range crowd {
+			require.Equal(t, time.Duration(i)*time.Second, c.Book(time.Second, 2))
+			require.Zero(t, alone.Book(time.Second, 2))
+		}
+		time.Sleep(time.Hour)
+		require.Zero(t, crowd[0].Book(time.Second, 2))
+		require.Equal(t, time.Second, crowd[0].Book(time.Second, 2), "idle time is not saved up")
+	})
+}

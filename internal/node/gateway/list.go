@@ -50,6 +50,8 @@ func (g *Server) List(ctx context.Context, request *kestrelv1.ListRequest) (resp
 	}
 	first, _, _ := strings.Cut(prefixes[0], "/")
 	r := g.newRead(g.reads, g.readerOf(ctx, who), "list", first)
+	// The window lets so few pages through at once that they crowd nobody out.
+	r.unpaced = true
 	place, err := r.admit()
 	if err != nil {
 		return nil, err

@@ -52,6 +52,9 @@ type read struct {
 	// path names the call's share.
 	path   []string
 	window int
+	// place is set once the call is admitted.
+	place   *budget.Claim
+	unpaced bool
 }
 
 // newRead keeps the kinds of a client's calls apart, so that its gets do not wait for its lists.
@@ -65,8 +68,8 @@ func (g *Server) newRead(from shares, to reader, kind, home string) *read {
 
 // admit takes a place among the calls in progress.
 func (r *read) admit() (*budget.Claim, error) {
-	if place := r.shares.calls.Try(budget.Ask{Path: r.path, Least: callBytes}); place != nil {
-		return place, nil
+	if r.place = r.shares.calls.Try(budget.Ask{Path: r.path, Least: callBytes}); r.place != nil {
+		return r.place, nil
 	}
 	return nil, failf(kestrelv1.Failure_REFUSED, "this client has as many such reads in progress as its share of the node's memory allows")
 }
@@ -74,6 +77,7 @@ func (r *read) admit() (*budget.Claim, error) {
 // within waits for room and calls ask with a bound for its answer, and again with a larger one if
 // it says that it needs that. The claim is nil exactly if there is an error.
 func (r *read) within(ctx context.Context, least int, ask func(maxBytes int) (needs int, err error)) (*budget.Claim, error) {
+	r.pace(ctx, readPace)
 	for {
 		claim, err := r.shares.answers.Take(ctx, budget.Ask{Path: r.path, Least: r.cost(least), Most: r.cost(mostAnswerBytes), Window: r.cost(r.window)})
 		if err != nil {

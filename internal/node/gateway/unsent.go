@@ -116,8 +116,10 @@ func (r reader) cost(bytes int) int64 {
 // room is the size of answer that a claim covers.
 func (r reader) room(claim *budget.Claim) int { return int(claim.Bytes() / r.cost(1)) }
 
-func (r reader) park(message readAnswer, claim *budget.Claim) {
-	claim.Park(r.cost(max(message.SizeVT(), leastBufferBytes)), func() {
+func (r *read) park(message readAnswer, claim *budget.Claim) {
+	size := message.SizeVT()
+	r.spend(size)
+	claim.Park(r.cost(max(size, leastBufferBytes)), func() {
 		if r.socket != nil {
 			r.socket.Close()
 			claim.Release()
@@ -126,7 +128,7 @@ func (r reader) park(message readAnswer, claim *budget.Claim) {
 }
 
 // answer keeps a claim until the response that the call is about to return has left the node.
-func (r reader) answer(call context.Context, response readAnswer, claim *budget.Claim) {
+func (r *read) answer(call context.Context, response readAnswer, claim *budget.Claim) {
 	if r.park(response, claim); r.codec == nil {
 		// An HTTP request ends once its response is written.
 		context.AfterFunc(call, claim.Release)
@@ -136,7 +138,7 @@ func (r reader) answer(call context.Context, response readAnswer, claim *budget.
 }
 
 // send returns once a stream's message has left the node.
-func (r reader) send(stream grpc.ServerStream, message readAnswer, claim *budget.Claim) error {
+func (r *read) send(stream grpc.ServerStream, message readAnswer, claim *budget.Claim) error {
 	if r.park(message, claim); r.codec == nil {
 		return stream.SendMsg(message)
 	}

@@ -57,6 +57,7 @@ func (g *Server) Watch(request *kestrelv1.WatchRequest, stream kestrelv1.Ownersh
 }
 
 func (w *watcher) run(ctx context.Context, after *uint64) error {
+	w.pace(ctx, readPace)
 	now, err := w.server.position(ctx, w.home)
 	if err != nil {
 		return err
@@ -108,6 +109,7 @@ func (w *watcher) follow(ctx context.Context, f *feed) error {
 // deliver sends changes from the feed. It picks them only once it has room: a watcher that waits
 // must not keep alive what the feed drops meanwhile.
 func (w *watcher) deliver(ctx context.Context, f *feed, firstBytes int) error {
+	w.pace(ctx, messagePace)
 	claim, err := w.shares.answers.Take(ctx, budget.Ask{Path: w.path, Least: w.cost(firstBytes), Most: w.cost(watchMessageBytes)})
 	if err != nil {
 		return err
