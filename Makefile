@@ -3,7 +3,7 @@ PROTOS := $(shell find proto -name '*.proto' | sort)
 # A pooled message keeps its byte fields' memory, so none of these may have one.
 POOLED := Command Operation Write
 
-.PHONY: audit build fixture generate release
+.PHONY: audit audit-short audit-program build fixture generate release
 
 # gRPC's debug pages use templates, for which the linker keeps every exported method.
 build:
@@ -27,30 +27,55 @@ generate:
 fixture:
 	go test ./internal/disk/store -count=1 -run '^TestReleasedFolderOpens$$' -rewrite-fixture
 
-# The audit upgrades from each of these.
-RELEASES := 0.1.0 0.2.0
+# The audit checks the promises from outside; see audit/README.md. It needs root, and three cores for each job.
+# Each run is a target: audit-NAME has the flags in AUDIT_NAME.
+SMALL := -fleet 2,2,2 -pace 100ms
+EVERYONE := -whole -holds -python $(CURDIR)/python
+AUDIT_mixed := -seed 1 -rounds 6 -fleet 3,3,3 -pace 100ms
+AUDIT_whole := -seed 21 -rounds 8 $(SMALL) $(EVERYONE) -guests
+AUDIT_protocols := -seed 30 -rounds 6 $(SMALL) $(EVERYONE) -varied -lasting -overlap 1 -faults tcp-cut,udp-cut,large-packets
+AUDIT_slow-links := -seed 32 -rounds 6 $(SMALL) $(EVERYONE) -varied -lasting -overlap 1 -faults long-delay,heavy-loss,one-way-region
+AUDIT_identity := -seed 31 -rounds 8 $(SMALL) -overlap 3 -faults renumber,foreign-disk,kill,reboot
+AUDIT_outsiders := -seed 33 -rounds 8 $(SMALL) $(EVERYONE) -overlap 3 -faults python,hold,controller,pause,dark-region,majority,move-home
+AUDIT_starved := -seed 34 -rounds 8 $(SMALL) -overlap 1 -faults starve,pause,kill
+AUDIT_greedy := -seed 35 -rounds 6 $(SMALL) -overlap 2 -site-cpu 0.3 -site-memory 256 -faults greedy
+AUDIT_0.3.0 = -seed 8 -rounds 4 $(SMALL) -large 20 $(call FROM,0.3.0)
+AUDIT_links := -seed 600 -rounds 6 $(SMALL) -overlap 1 -bulk 4 -large 20 -faults leader-link,follower-link,region-link
+SHORT := mixed whole protocols slow-links identity outsiders starved greedy 0.3.0 links
+
+AUDIT_seeds := -seeds 6
+AUDIT_stutter := -seed 7 -faults stutter,controller,kill,reboot,move-home
+AUDIT_bulk := -seed 10 -bulk 8 -faults neighbour,follower-link,leader-link,failover-link,reboot-and-kill,move-home
+AUDIT_crowd := -seed 11 -bulk 24 -crowd -guests
+AUDIT_bystanders := -seed 12 -bystanders 104 -guests -faults bystanders,controller,kill,pause,reboot-and-kill,isolate-site
+AUDIT_leader-link := -seed 600 -rounds 10 -overlap 1 -bulk 4 -large 20 -faults leader-link
+AUDIT_four-voters := -seed 602 -rounds 10 -overlap 1 -fleet 2,2,1 -faults reboot-at-four
+AUDIT_0.2.0 = -seed 8 -seeds 2 -large 20 $(call FROM,0.2.0)
+AUDIT_0.1.0 = -seed 8 -seeds 2 -large 20 $(call FROM,0.1.0) -excuse-silent-hosts
+LONG := seeds stutter bulk crowd bystanders leader-link four-voters 0.2.0 0.1.0
+
 COMMIT_0.1.0 := 7e6adda
-AUDIT_0.1.0 := -excuse-silent-hosts
 COMMIT_0.2.0 := 34b8e35
+COMMIT_0.3.0 := b846b12
+FROM = -from $(CURDIR)/bin/released/$(1)/kestrel -old-actor $(CURDIR)/bin/released/0.3.0/audit
 
-# Checks the promises from outside; see audit/README.md. Needs root.
-audit: $(RELEASES:%=audit-from-%)
-	go test ./audit/verdict
+audit-short: $(SHORT:%=audit-%)
+
+audit: audit-short $(LONG:%=audit-%)
+	go test ./audit/... -count 1
 	go test ./audit -count 1 -shapes 1x1,1x3,2x3,3x1,3x2,3x5
-	go run ./audit -seeds 6
-	go run ./audit -seed 7 -faults stutter,controller,kill,reboot,move-home
-	go run ./audit -seed 10 -bulk 8 -faults neighbour,follower-link,leader-link,failover-link,reboot-and-kill,move-home
-	go run ./audit -seed 11 -bulk 24 -crowd -guests
-	go run ./audit -seed 12 -bystanders 104 -guests -faults bystanders,controller,kill,pause,reboot-and-kill,isolate-site
-	go run ./audit -seed 600 -rounds 10 -overlap 1 -bulk 4 -large 20 -faults leader-link
-	go run ./audit -seed 602 -rounds 10 -overlap 1 -fleet 2,2,1 -faults reboot-at-four
 
-audit-from-%: bin/released/%/kestrel
-	go run ./audit -seed 8 -seeds 2 -large 20 -from $(CURDIR)/$< $(AUDIT_$*)
+audit-program: build
+	go build -o bin/audit ./audit
+
+$(SHORT:%=audit-%) $(LONG:%=audit-%): audit-%: audit-program
+	bin/audit -binary $(CURDIR)/bin/kestrel $(AUDIT_$*)
+
+audit-0.3.0 audit-0.2.0 audit-0.1.0: audit-%: bin/released/%/kestrel bin/released/0.3.0/kestrel
 
 .PRECIOUS: bin/released/%/kestrel
 bin/released/%/kestrel:
 	mkdir -p $(@D)/_source
 	git archive $(COMMIT_$*) | tar -x -C $(@D)/_source
-	go build -C $(@D)/_source -buildvcs=false -o ../kestrel ./cmd/kestrel
+	go build -C $(@D)/_source -buildvcs=false -o ../ ./cmd/kestrel ./audit
 	rm -r $(@D)/_source

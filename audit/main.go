@@ -56,7 +56,15 @@ func run() error {
 	flag.DurationVar(&options.Pace, "pace", 50*time.Millisecond, "the mean pause in each client loop; less is more load")
 	flag.BoolVar(&options.Small, "small", false, "five sites on loopback with brief faults, which needs no root")
 	flag.StringVar(&options.Binary, "binary", "", "the kestrel command; by default it is built from this checkout")
-	flag.StringVar(&options.From, "from", "", "the kestrel command of an earlier release: start on it, and upgrade a region before each round")
+	flag.StringVar(&options.From, "from", "", "the kestrel command of an earlier release: start on it, and upgrade under load")
+	flag.StringVar(&options.OldActor, "old-actor", "", "the audit program of an earlier release: its actors, with its client library, replace half of these")
+	flag.BoolVar(&options.Whole, "whole", false, "also create records with values, ask for bundles, use a key space and drain to a successor")
+	flag.BoolVar(&options.Varied, "varied", false, "give some actors every node's address, and some a TTL of 4 or 10 s")
+	flag.StringVar(&options.Python, "python", "", "the `folder` of the Python client: each region gets a controller that uses it")
+	flag.BoolVar(&options.Holds, "holds", false, "have each site queue to run a program under kestrel hold")
+	flag.Float64Var(&options.Limits.CPU, "site-cpu", 0, "the most `cores` that a node may use")
+	megabytes := flag.Int64("site-memory", 0, "the most `MB` that a node may use")
+	flag.BoolVar(&options.Lasting, "lasting", false, "let every round's faults outlast the promised 15 s")
 	flag.BoolVar(&options.ExcuseSilentHosts, "excuse-silent-hosts", false, "while a node runs the -from release; 0.1.0 made no promise about them")
 	flag.IntVar(&options.Large, "large", 200, "one write in this many has a value of up to 250 kB")
 	flag.IntVar(&options.Bulk, "bulk", 0, "more records for each site, to which every write is of up to 16 kB")
@@ -64,6 +72,10 @@ func run() error {
 	flag.BoolVar(&options.Guests, "guests", false, "hand records to short-lived controllers that have used no cell")
 	flag.BoolVar(&options.Crowd, "crowd", false, "put the -bulk in one cell, and start the faults once its homes move by themselves")
 	flag.Parse()
+	options.Limits.MemoryBytes = *megabytes * 1_000_000
+	if options.Whole && options.OldActor != "" {
+		return errors.New("an -old-actor would not keep to the rules of -whole")
+	}
 	if options.Crowd && options.Bulk == 0 {
 		return errors.New("-crowd needs -bulk")
 	}
@@ -81,6 +93,14 @@ func run() error {
 	}
 	if *only != "" {
 		options.Faults = strings.Split(*only, ",")
+	}
+	for _, name := range options.Faults {
+		if !slices.Contains(chaos.Names(), name) {
+			return fmt.Errorf("there is no fault %q", name)
+		}
+		if (name == "python" && options.Python == "") || (name == "hold" && !options.Holds) {
+			return errors.New("the faults python and hold need -python and -holds")
+		}
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -139,6 +159,10 @@ func judge(out io.Writer, dir string) error {
 		}
 		fmt.Fprintf(out, "  BROKEN %s: %s\n", v.Rule, v.Text)
 		for _, e := range v.Evidence {
+			if e.Claims != nil {
+				fmt.Fprintf(out, "    the round from %.3f, with all its faults from %.3f to %.3f\n", e.Call.Seconds(), e.Claims.From.Seconds(), e.Claims.Until.Seconds())
+				continue
+			}
 			line, _ := json.Marshal(e)
 			fmt.Fprintf(out, "    %.900s\n", line)
 		}
@@ -147,7 +171,7 @@ func judge(out io.Writer, dir string) error {
 		return nil
 	}
 	for _, e := range history {
-		if e.Kind == record.Fault {
+		if e.Kind == record.Fault && !strings.HasSuffix(e.Detail, "ended: signal: killed") {
 			fmt.Fprintf(out, "  %.3f %.200s\n", e.Call.Seconds(), e.Detail)
 		}
 	}

@@ -44,6 +44,13 @@ type Config struct {
 	Bulk int
 	// Inns are the nodes at which the actor starts guests. With none it hands nothing to a guest.
 	Inns []Inn
+	// TTL is the session's, or zero for the default.
+	TTL time.Duration
+	// Whole adds the calls that create records with values, ask for bundles and drain to a successor.
+	Whole bool
+	// Role, unless empty, makes the process one of the lesser clients, which use Key.
+	Role Role
+	Key  string
 }
 
 // Process names the actor's history.
@@ -73,13 +80,43 @@ func Main() {
 	a := &actor{driven: map[*client.Lease]bool{}}
 	err := json.Unmarshal([]byte(text), &a.Config)
 	if err == nil {
-		err = a.run()
+		a.random = rand.New(rand.NewPCG(a.Seed, uint64(a.Index<<16+a.Incarnation)))
+		err = a.play()
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 	os.Exit(0)
+}
+
+// Role is what a process does in place of an actor's work.
+type Role string
+
+// The first two run under "kestrel hold". The others are greedy.
+const (
+	Program      Role = "program"
+	Descendant   Role = "descendant"
+	SmallWriter  Role = "small-writer"
+	LargeWriter  Role = "large-writer"
+	GreedyReader Role = "greedy-reader"
+)
+
+func (a *actor) play() error {
+	switch a.Role {
+	case "":
+		return a.run()
+	case Program, Descendant:
+		return a.work()
+	}
+	return a.flood()
+}
+
+// Environment is that of a process that is to be this actor.
+func (c Config) Environment() []string {
+	text, err := json.Marshal(c)
+	must(err)
+	return append(os.Environ(), Variable+"="+string(text), "GOMAXPROCS=2")
 }
 
 func (a *actor) dial(addrs []string, way *gate) (*client.Client, error) {
@@ -98,7 +135,6 @@ func (a *actor) run() (err error) {
 	defer stop()
 	a.traffic, stop = signal.NotifyContext(life, syscall.SIGUSR1)
 	defer stop()
-	a.random = rand.New(rand.NewPCG(a.Seed, uint64(a.Index<<16+a.Incarnation)))
 	if a.Log, err = record.Create(a.Dir, a.Process()); err != nil {
 		return err
 	}
@@ -125,7 +161,7 @@ func (a *actor) run() (err error) {
 	}
 
 	a.name = a.Sites[a.Index]
-	controller := client.Controller{Name: a.name, Pool: "audit", Capacity: 5000, Failback: true, Notify: a.notice}
+	controller := client.Controller{Name: a.name, TTL: a.TTL, Pool: "audit", Capacity: 5000, Failback: true, Notify: a.notice}
 	for {
 		if a.session, err = a.Client.Open(life, controller); err == nil {
 			break
@@ -140,6 +176,12 @@ func (a *actor) run() (err error) {
 	}
 	go a.repeat(2, a.contend)
 	go a.repeat(2, a.contend)
+	if a.Whole {
+		go a.foundChain()
+		go a.repeat(2, a.contendMade)
+		go a.repeat(20, a.requestChain)
+		go a.repeat(20, a.leave)
+	}
 	go a.repeat(20, func() { _ = a.acquire(pick(a, a.Sites)+"/once-"+a.Log.Unique(), false, a.patience()) })
 	for third := range 3 {
 		key := a.Sites[(a.Index+third*len(a.Sites)/3)%len(a.Sites)] + "/queued-0"
@@ -217,6 +259,9 @@ func (a *actor) notice(event client.Event) {
 	if event.Kind == client.Granted {
 		value, version := lease.Value()
 		e.Value, e.Version, e.Owner = decode(value), version, a.name
+		if mates := lease.Mates(); lease.Err() == nil {
+			e.Mates = len(mates)
+		}
 		a.mu.Lock()
 		a.driven[lease] = false
 		a.mu.Unlock()

@@ -21,13 +21,13 @@ func (a *actor) contend() {
 	}
 }
 
-func (a *actor) acquire(key string, queue bool, limit time.Duration) (err error) {
-	if slices.ContainsFunc(a.session.Leases(), func(l *client.Lease) bool { return l.Key() == key }) {
-		return nil
-	}
+func (a *actor) acquire(key string, queue bool, limit time.Duration) error {
 	var options []client.AcquireOption
-	if _, class := record.Split(key); class == record.Bundled {
+	switch _, class := record.Split(key); class {
+	case record.Bundled:
 		options = append(options, client.InBundle("pair"))
+	case record.Made:
+		options = append(options, client.IfExists())
 	}
 	call, entry := a.session.TryAcquire, record.Entry{Kind: record.Acquire, Key: key}
 	if queue {
@@ -36,10 +36,18 @@ func (a *actor) acquire(key string, queue bool, limit time.Duration) (err error)
 			entry.Detail = record.Waiting
 		}
 	}
+	return a.ask(entry, limit, func(ctx context.Context) (*client.Lease, error) { return call(ctx, key, options...) })
+}
+
+// ask records a call for a lease, unless the session has that already.
+func (a *actor) ask(entry record.Entry, limit time.Duration, call func(context.Context) (*client.Lease, error)) (err error) {
+	if slices.ContainsFunc(a.session.Leases(), func(l *client.Lease) bool { return l.Key() == entry.Key }) {
+		return nil
+	}
 	within(limit, func(ctx context.Context) {
 		e := a.Log.Begin(entry)
 		var lease *client.Lease
-		if lease, err = call(ctx, key, options...); err == nil {
+		if lease, err = call(ctx); err == nil {
 			e.Fence, e.Pushed = uint64(lease.Fence()), lease.Pushed()
 		}
 		a.Log.End(e, err)
@@ -50,7 +58,12 @@ func (a *actor) acquire(key string, queue bool, limit time.Duration) (err error)
 // drive uses a lease until it ends, in doubt too, and then tries its fence once more.
 func (a *actor) drive(lease *client.Lease) {
 	_, class := record.Split(lease.Key())
-	ending := map[string]int{record.Hot: 25, record.Wild: 15, record.Queued: 1, record.Once: 100}[class]
+	ending := map[string]int{record.Hot: 25, record.Wild: 15, record.Queued: 1, record.Once: 100, record.Made: 25}[class]
+	if strings.HasSuffix(lease.Key(), record.ChainHandle) {
+		ending = 2
+	} else if class == record.Left && lease.Pushed() {
+		ending = 100
+	}
 	for !errors.Is(lease.Err(), client.ErrLost) && !errors.Is(lease.Err(), client.ErrReleased) && a.traffic.Err() == nil {
 		within(a.patience(), func(ctx context.Context) {
 			if a.draw(100) < ending {
@@ -76,7 +89,8 @@ func (a *actor) drive(lease *client.Lease) {
 func (a *actor) value(e *record.Entry) (value []byte) {
 	defer func() { e.Size = len(value) }()
 	e.Value = a.Log.Unique()
-	if a.draw(a.Large) == 0 {
+	// A chain must fit in one page of a list.
+	if _, class := record.Split(e.Key); a.draw(a.Large) == 0 && class != record.Chain {
 		return encode(e.Value, a.draw(20_000))
 	}
 	if strings.Contains(e.Key, bulky) {
@@ -171,12 +185,12 @@ func (a *actor) batch(ctx context.Context, first *client.Lease) {
 
 func (a *actor) end(ctx context.Context, lease *client.Lease, class string) {
 	switch choice := a.draw(3); {
-	case choice == 0 && (class == record.Hot || class == record.Wild):
+	case choice == 0 && (class == record.Hot || class == record.Wild || class == record.Made), class == record.Left:
 		e := a.Log.Begin(under(record.Delete, lease))
 		a.Log.End(e, lease.Delete(ctx))
 	case choice == 1 && (class == record.Hot || class == record.Wild) && len(a.Inns) > 0 && a.draw(2) == 0:
 		a.handToGuest(ctx, lease)
-	case choice == 1 && class != record.Once:
+	case choice == 1 && class != record.Once, class == record.Chain:
 		entry := under(record.Handoff, lease)
 		if entry.Owner = pick(a, a.Sites); a.draw(2) == 0 {
 			a.prepare(ctx, lease, entry.Owner)

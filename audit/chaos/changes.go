@@ -21,23 +21,6 @@ func (r *run) command(binary string, arguments ...string) error {
 	return nil
 }
 
-// install gives the site the earlier release, and a disk that it formatted.
-func (r *run) install(site *launch.Site) error {
-	site.Argv[0] = r.From
-	return errors.Join(site.Backdate(), os.RemoveAll(site.DataDir), r.command(r.From, append([]string{"format"}, site.Argv[2:]...)...))
-}
-
-// upgrade restarts one region on the new build, in order or by a crash that leaves its logs unfinished.
-func (o *round) upgrade(region int) {
-	sites := o.region(region)
-	for _, site := range sites {
-		site.Argv[0] = o.Binary
-	}
-	o.say("upgrade region %d", region)
-	o.start, o.stop = 0, o.upTo(time.Second)
-	o.stopNodes([]string{"stop", "kill", "reboot"}[(int(o.Seed)+region)%3], sites...)
-}
-
 // replaceAuthority follows docs/security.md beside a round's faults. It excuses nothing.
 func (r *run) replaceAuthority() {
 	// A node looks at its files every 2 s.

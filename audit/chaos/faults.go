@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,7 +17,6 @@ import (
 	"example.com/kestrel/audit/record"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/launch"
-	"example.com/kestrel/internal/lab/testnet"
 )
 
 // Names lists the faults.
@@ -56,6 +54,17 @@ var faults = map[string]struct {
 	"reboot-and-kill": {0, false, (*round).rebootAndKill},
 	"bystanders":      {0, false, (*round).stopBystanders},
 	"bystander-links": {0, true, (*round).splitBystanders},
+	"tcp-cut":         {0, true, func(o *round) { o.filter("meta l4proto tcp") }},
+	"udp-cut":         {0, true, func(o *round) { o.filter("meta l4proto udp") }},
+	"large-packets":   {0, true, (*round).dropLargePackets},
+	"heavy-loss":      {0, true, (*round).loseMost},
+	"long-delay":      {0, true, (*round).delay},
+	"renumber":        {0, true, (*round).renumber},
+	"foreign-disk":    {0, false, (*round).swapDisk},
+	"greedy":          {0, false, (*round).flood},
+	"starve":          {0, false, (*round).starve},
+	"python":          {0, false, (*round).stopPython},
+	"hold":            {0, false, (*round).stopHold},
 	"isolate-site":    {2, true, func(o *round) { o.isolate("isolate", o.site()) }},
 	"dark-region":     {3, true, func(o *round) { o.isolate("isolate", o.region(o.site().RegionIndex)...) }},
 	"one-way-site":    {2, true, func(o *round) { o.isolate(choose(o.run, []string{"deafen", "mute"}), o.site()) }},
@@ -207,16 +216,20 @@ func (o *round) loseDisk(old bool) {
 	}, func() { o.check(site.Start()) })
 }
 
+func (o *round) signal() syscall.Signal {
+	return choose(o.run, []syscall.Signal{syscall.SIGSTOP, syscall.SIGSTOP, syscall.SIGKILL, syscall.SIGTERM})
+}
+
 func (o *round) stopActor(p *process) {
-	signal := choose(o.run, []syscall.Signal{syscall.SIGSTOP, syscall.SIGSTOP, syscall.SIGKILL, syscall.SIGTERM})
-	if o.takenActors[p.site.Name] {
+	signal, name := o.signal(), p.prefix+p.site.Name
+	if o.takenActors[name] {
 		return
 	}
-	o.takenActors[p.site.Name] = true
+	o.takenActors[name] = true
 	var pause *record.Entry
-	o.during(fmt.Sprintf("controller %s %v", p.site.Name, signal), func() {
+	o.during(fmt.Sprintf("controller %s %v", name, signal), func() {
 		if signal == syscall.SIGSTOP {
-			pause = o.log.Begin(record.Entry{Kind: record.Pause, Detail: p.config.Process()})
+			pause = o.log.Begin(record.Entry{Kind: record.Pause, Detail: p.name()})
 		}
 		p.signal(signal)
 	}, func() {
@@ -287,17 +300,13 @@ func (o *round) drainSite() {
 	o.last = append(o.last, func() { o.errand("undo drain site", drain(true)) })
 }
 
-func address(site *launch.Site) netip.Addr { return testnet.SiteAddr(site.RegionIndex, site.Index) }
-
 func (o *round) isolate(manner string, sites ...*launch.Site) {
 	o.sever(manner, sites, o.cluster.Sites)
 }
 
 // sever cuts the sites from the others, both ways or one.
 func (o *round) sever(manner string, sites, others []*launch.Site) {
-	for _, site := range sites {
-		o.impaired[site.Name] = true
-	}
+	o.impair(sites)
 	o.cutLinks(manner, sites, others)
 }
 
@@ -306,13 +315,13 @@ func (o *round) cutLinks(manner string, sites, others []*launch.Site) {
 	o.cut = true
 	others = slices.DeleteFunc(slices.Clone(others), func(s *launch.Site) bool { return slices.Contains(sites, s) })
 	cut := func() {
-		for _, site := range sites {
-			for _, other := range others {
+		for _, site := range o.addresses(sites...) {
+			for _, other := range o.addresses(others...) {
 				if manner != "deafen" {
-					o.check(o.network.CutSitesOneWay(address(site), address(other)))
+					o.check(o.network.CutSitesOneWay(site, other))
 				}
 				if manner != "mute" {
-					o.check(o.network.CutSitesOneWay(address(other), address(site)))
+					o.check(o.network.CutSitesOneWay(other, site))
 				}
 			}
 		}

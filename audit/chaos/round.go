@@ -23,6 +23,8 @@ type round struct {
 	// last runs after the steps, and cuts are those now in force.
 	last []func()
 	cuts []*func()
+	// slowed has the delays now in force.
+	slowed []*delay
 	// start and stop bound the fault that is being planned.
 	start, stop time.Duration
 
@@ -75,6 +77,9 @@ func (r *run) round(number int, status *kestrelv1.StatusResponse) {
 	// Brief faults race with elections and expiries, longer ones outlast the promised 15 s, and
 	// the longest make the parents replace voters.
 	hold := choose(r, []time.Duration{0, 0, 0, 0, 0, 16 * time.Second, 16 * time.Second, 16 * time.Second, 32 * time.Second})
+	if r.Lasting {
+		hold = max(hold, 16*time.Second)
+	}
 	spread := 4 * time.Second
 	if r.Small {
 		hold, spread = 0, 1500*time.Millisecond
@@ -155,7 +160,7 @@ func (o *round) derive(claims *record.Claims, faultCount int) {
 	if o.together && faultCount == 1 {
 		claims.Safe = o.names
 	} else if !o.lossy {
-		claims.Safe = untouched
+		claims.Safe = slices.Concat(untouched, o.carriedOver())
 	}
 	// A home that moves is owed what every group could give it.
 	served, safe := len(untouched) > 0, true
@@ -183,6 +188,20 @@ func (o *round) derive(claims *record.Claims, faultCount int) {
 	if safe {
 		claims.SafeHomes = slices.AppendSeq(claims.SafeHomes, maps.Keys(o.moved))
 	}
+}
+
+// carriedOver names the controller whose node alone has a fault, if it can go on through another.
+func (o *round) carriedOver() (names []string) {
+	for _, p := range o.actors {
+		addrs := p.config.Addrs
+		elsewhere := slices.ContainsFunc(addrs, func(addr string) bool { return addr != addrs[0] }) ||
+			(len(addrs) == 1 && len(o.region(p.site.RegionIndex)) > 1)
+		if name := p.site.Name; o.impaired[name] && len(o.impaired) == 1 && !o.cut && !o.takenActors[name] && elsewhere && p.argv == nil {
+			o.say("controller %s must outlive its node", name)
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 func count(names []string, set map[string]bool) (n int) {

@@ -4,13 +4,12 @@ package chaos
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -22,6 +21,7 @@ import (
 	"example.com/kestrel/audit/record"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/lab/confine"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/testnet"
 )
@@ -30,9 +30,10 @@ import (
 type Options struct {
 	Seed        uint64
 	Dir, Binary string
-	// From, unless empty, is an earlier release. The cluster starts on it, and one region is
-	// upgraded before each round.
+	// From, unless empty, is an earlier release. The cluster starts on it, and is upgraded before the first round.
 	From string
+	// OldActor, unless empty, is the audit of an earlier release. All actors start as its, and half stay so.
+	OldActor string
 	// ExcuseSilentHosts says that From makes no promise about hosts that fall silent.
 	ExcuseSilentHosts bool
 	Rounds            int
@@ -51,6 +52,18 @@ type Options struct {
 	Guests bool
 	// Crowd gives bulk to the first region alone, whose homes start in one cell. The faults start once they move by themselves.
 	Crowd bool
+	// Whole adds the calls that create records with values, ask for bundles and drain to a successor.
+	Whole bool
+	// Varied gives some actors every node's address, and some a long TTL.
+	Varied bool
+	// Python, unless empty, is the folder of the Python client. Each region then has a controller that uses it.
+	Python string
+	// Holds has each site queue for one record with "kestrel hold".
+	Holds bool
+	// Limits are those of each node's machine.
+	Limits confine.Limits
+	// Lasting has every round's faults outlast the promised 15 s.
+	Lasting bool
 	// Faults, unless empty, names the only faults to draw from.
 	Faults []string
 	// Small runs five sites on loopback, with brief faults only.
@@ -60,6 +73,9 @@ type Options struct {
 // flagLimit is how long answers may be flagged once all hosts behave: a host is forgotten after
 // 15 s, and the batch before that counts for 3 s and is made up to 1.1 s early.
 const flagLimit = 20 * time.Second
+
+// longestTTL is the most that a controller may ask for.
+const longestTTL = 10 * time.Second
 
 // recoveryLimit is how long a cluster may take to be healthy once every fault is undone.
 const recoveryLimit = 90 * time.Second
@@ -75,8 +91,17 @@ type run struct {
 	names      []string
 	bystanders []*launch.Site
 	actors     []*process
-	reader     actor.Reader
-	admin      kestrelv1.AdminClient
+	pythons    []*process
+	holds      []*hold
+	trips      testnet.Matrix
+	// book is nil unless the sites are known by host names.
+	book *addressBook
+	// machines is empty unless the nodes are confined.
+	machines map[string]*confine.Group
+	// twin is another cluster with this one's topology, which has stopped.
+	twin   *launch.Cluster
+	reader actor.Reader
+	admin  kestrelv1.AdminClient
 	// images are old copies of each site's disk.
 	images map[*launch.Site][]string
 	// errands are the operator's calls in progress.
@@ -104,7 +129,11 @@ func Run(ctx context.Context, options Options) (err error) {
 	if r.network != nil {
 		defer r.network.Close()
 	}
-	if r.cluster, err = launch.Create(spec); err != nil {
+	defer r.freeMachines()
+	if err := errors.Join(r.confineNodes(spec), r.runTwin(spec)); err != nil {
+		return err
+	}
+	if r.cluster, err = r.create(spec); err != nil {
 		return err
 	}
 	defer r.cluster.Close()
@@ -125,22 +154,21 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := errors.Join(r.err, r.cluster.Start()); err != nil {
 		return err
 	}
-	observer, err := client.Dial(addrs, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
-		return spec.Dial(ctx, "tcp", addr)
-	}))
+	observer, err := client.Dial(addrs, client.WithDialer(r.dial))
 	if err != nil {
 		return err
 	}
 	defer observer.Close()
 	r.reader, r.admin = actor.Reader{Client: observer, Log: r.log}, kestrelv1.NewAdminClient(observer.Conn())
-	if r.awaitHealth() != nil {
+	if r.awaitHealth() != nil && r.addHomes() && r.awaitHealth() != nil {
 		r.exercise()
 	}
 	return errors.Join(r.err, ctx.Err())
 }
 
 func (r *run) fleet() (spec launch.Spec, err error) {
-	spec = launch.Spec{Dir: filepath.Join(r.Dir, "cluster"), Binary: r.Binary, Sites: []int{2, 2, 1}, Dial: new(net.Dialer).DialContext}
+	spec = launch.Spec{Dir: filepath.Join(r.Dir, "cluster"), Binary: r.Binary, Sites: []int{2, 2, 1}, Start: r.startNode,
+		Dial: func(ctx context.Context, _, addr string) (net.Conn, error) { return r.dial(ctx, addr) }}
 	if r.Small {
 		return spec, nil
 	}
@@ -160,11 +188,36 @@ func (r *run) fleet() (spec launch.Spec, err error) {
 	if r.network, err = testnet.New(trips); err != nil {
 		return spec, err
 	}
-	spec.RoundTrips, spec.Dial = trips, r.network.DialContext
+	spec.RoundTrips, r.trips = trips, trips
 	spec.Host = func(region, site int) string { return testnet.SiteAddr(region, site).String() }
 	spec.Port = func(int, int) int { return 7400 }
-	spec.Start = func(site *launch.Site, cmd *exec.Cmd) error { return r.network.Start(site.RegionIndex, cmd) }
+	if r.draws("renumber") {
+		r.book, spec.Host = &addressBook{file: filepath.Join(r.Dir, "hosts"), addrs: map[string]netip.Addr{}}, hostName
+	}
 	return spec, nil
+}
+
+// draws reports whether the run names a fault, which may need something to be set up.
+func (r *run) draws(fault string) bool { return slices.Contains(r.Faults, fault) }
+
+// addHomes makes the homes that belong to no site.
+func (r *run) addHomes() bool {
+	var requests []*kestrelv1.AddHomeRequest
+	if r.Whole {
+		requests = append(requests, &kestrelv1.AddHomeRequest{Home: string(actor.Space), Space: true})
+	}
+	for _, region := range r.cluster.Topology.Regions {
+		if r.draws("greedy") {
+			requests = append(requests, &kestrelv1.AddHomeRequest{Home: greedyHome(region.Name), Region: region.Name})
+		}
+	}
+	for _, request := range requests {
+		ctx, cancel := context.WithTimeout(r.ctx, recoveryLimit)
+		_, err := r.admin.AddHome(ctx, request)
+		cancel()
+		r.check(err)
+	}
+	return r.err == nil
 }
 
 func (r *run) exercise() {
@@ -176,7 +229,10 @@ func (r *run) exercise() {
 		site := r.cluster.Site(name)
 		watches.Go(func() { r.reader.Watch(watching, site.Name, 0) })
 		p := &process{site: site, config: actor.Config{Dir: History(r.Dir), Seed: r.Seed, Incarnation: -1,
-			Sites: r.names, Index: i, Addrs: []string{site.Addr}, Source: "127.0.0.1", Pace: r.Pace, Large: r.Large, Bulk: r.Bulk, Inns: r.inns(site)}}
+			Sites: r.names, Index: i, Addrs: []string{site.Addr}, Source: "127.0.0.1", Pace: r.Pace, Large: r.Large, Bulk: r.Bulk, Inns: r.inns(site), Whole: r.Whole}}
+		if r.OldActor != "" {
+			p.argv = []string{r.OldActor}
+		}
 		if r.Crowd && site.RegionIndex != 0 {
 			p.config.Bulk = 0
 		}
@@ -186,22 +242,20 @@ func (r *run) exercise() {
 		for range 2 * r.random.IntN(2) {
 			p.config.Addrs = append(p.config.Addrs, choose(r, r.cluster.Sites).Addr)
 		}
+		if r.Varied {
+			r.vary(p)
+		}
 		r.actors = append(r.actors, p)
 		r.startActor(p)
 		defer p.end(syscall.SIGKILL)
 	}
+	defer r.startOutsiders()()
 	calm := 6 * time.Second
 	if r.Small {
 		calm = 2 * time.Second
 	}
-	// outdated counts the regions that start on the earlier release.
-	var outdated int
-	var upgrade *record.Entry
 	if r.From != "" {
-		if outdated = len(r.cluster.Topology.Regions); r.ExcuseSilentHosts {
-			upgrade = r.log.Begin(record.Entry{Kind: record.Upgrade})
-		}
-		r.sleep(4 * calm)
+		r.upgrade()
 	}
 	r.sleep(calm)
 	if r.Crowd {
@@ -209,15 +263,6 @@ func (r *run) exercise() {
 	}
 	for round := 0; ; round++ {
 		status := r.awaitHealth()
-		if status != nil && round < outdated {
-			o := r.newRound(status)
-			o.upgrade(round)
-			o.play(1)
-			r.sleep(calm / 2)
-			if status = r.awaitHealth(); round == outdated-1 && upgrade != nil {
-				r.log.End(upgrade, nil)
-			}
-		}
 		if status == nil {
 			return
 		}
@@ -227,7 +272,7 @@ func (r *run) exercise() {
 		for _, home := range r.names {
 			r.errands.Go(func() { r.reader.List(r.ctx, home, record.Bundled, record.Census) })
 		}
-		if round == max(outdated, r.Rounds/2) && !r.Small {
+		if round == r.Rounds/2 && !r.Small {
 			r.errands.Go(r.replaceAuthority)
 		}
 		r.round(round, status)
@@ -236,11 +281,18 @@ func (r *run) exercise() {
 	for _, p := range r.actors {
 		p.signal(syscall.SIGUSR1)
 	}
+	r.check(os.WriteFile(actor.Quiet(History(r.Dir)), nil, 0o644))
 	quiet := time.Now()
-	r.sleep(calm)
+	if r.sleep(calm); r.Varied {
+		r.sleep(longestTTL - calm)
+	}
 	r.readBack()
+	for _, name := range r.names {
+		r.errands.Go(func() { r.keepLease(r.cluster.Site(name)) })
+	}
 	r.sleep(calm / 2)
-	for !r.Small && r.Rounds >= outdated && r.ctx.Err() == nil {
+	r.errands.Wait()
+	for !r.Small && r.ctx.Err() == nil {
 		overdue := time.Since(quiet) > flagLimit
 		if q := (&record.Query{MaxCPU: 100, MinRAM: -1}); r.reader.Search(r.ctx, q) {
 			break
@@ -250,6 +302,22 @@ func (r *run) exercise() {
 		}
 		r.sleep(200 * time.Millisecond)
 	}
+}
+
+// vary may give an actor every node's address, its own region's first, and may give it a long TTL.
+func (r *run) vary(p *process) {
+	if r.random.IntN(2) == 0 {
+		p.config.Addrs = p.config.Addrs[:1]
+		for _, near := range []bool{true, false} {
+			for _, other := range r.cluster.Sites {
+				if other != p.site && (other.RegionIndex == p.site.RegionIndex) == near {
+					p.config.Addrs = append(p.config.Addrs, other.Addr)
+				}
+			}
+		}
+	}
+	p.config.TTL = choose(r, []time.Duration{0, 0, 4 * time.Second, longestTTL})
+	r.say("controller %s knows %d nodes, and has a TTL of %v", p.site.Name, len(p.config.Addrs), p.config.TTL)
 }
 
 // inns are the nodes at which a site's actor starts guests: its own, and its region's bystanders.
@@ -289,9 +357,9 @@ func (r *run) awaitHealth() *kestrelv1.StatusResponse {
 				return nil
 			}
 		}
-		for _, p := range r.actors {
+		for _, p := range slices.Concat(r.actors, r.pythons) {
 			if !p.running() {
-				r.fail("no-crash", "controller %s exited: %v", p.config.Process(), p.cmd.ProcessState)
+				r.fail("no-crash", "controller %s exited: %v", p.name(), p.cmd.ProcessState)
 				return nil
 			}
 		}
@@ -333,52 +401,3 @@ func (r *run) sleep(d time.Duration) {
 }
 
 func choose[T any](r *run, from []T) T { return from[r.random.IntN(len(from))] }
-
-// process is a site's actor, through all its incarnations.
-type process struct {
-	site   *launch.Site
-	config actor.Config
-	cmd    *exec.Cmd
-	exited chan struct{}
-}
-
-func (r *run) startActor(p *process) {
-	p.config.Incarnation++
-	config, err := json.Marshal(p.config)
-	r.check(err)
-	self, err := os.Executable()
-	r.check(err)
-	cmd, exited := exec.CommandContext(r.ctx, self), make(chan struct{})
-	cmd.Env, cmd.Stderr = append(os.Environ(), actor.Variable+"="+string(config), "GOMAXPROCS=2"), os.Stderr
-	if r.network != nil {
-		r.check(r.network.Start(p.site.RegionIndex, cmd))
-	} else {
-		r.check(cmd.Start())
-	}
-	p.cmd, p.exited = cmd, exited
-	name := p.config.Process()
-	go func() {
-		r.say("controller %s ended: %v", name, cmd.Wait())
-		close(exited)
-	}()
-}
-
-func (p *process) running() bool {
-	select {
-	case <-p.exited:
-		return false
-	default:
-		return true
-	}
-}
-
-func (p *process) signal(signal syscall.Signal) {
-	if p.cmd.Process != nil {
-		_ = p.cmd.Process.Signal(signal)
-	}
-}
-
-func (p *process) end(signal syscall.Signal) {
-	p.signal(signal)
-	<-p.exited
-}

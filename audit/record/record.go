@@ -27,6 +27,8 @@ const (
 	Search  Kind = "search"
 	// Prepare readies a handoff, which need not follow.
 	Prepare Kind = "prepare"
+	// DrainTo gives a session's one record to the controller in Owner.
+	DrainTo Kind = "drain-to"
 	// Announce and Retire name a host that starts or stops reporting.
 	Announce Kind = "announce"
 	Retire   Kind = "retire"
@@ -47,6 +49,8 @@ const (
 	Upgrade Kind = "upgrade"
 	// Stall says that the process did not run from Call to Return. It excuses nothing.
 	Stall Kind = "stall"
+	// Flood counts, in Size, the writes that a greedy client had saved.
+	Flood Kind = "flood"
 	// Fault describes a step of the schedule in Detail.
 	Fault Kind = "fault"
 	// Round carries what a set of overlapping faults must leave working.
@@ -66,6 +70,7 @@ const (
 	Held     Outcome = "held"
 	NotFound Outcome = "not-found"
 	Mismatch Outcome = "mismatch"
+	Exists   Outcome = "exists"
 	Invalid  Outcome = "invalid"
 	Refused  Outcome = "refused"
 	// Unclassified is an error that matches none of the documented ones, or several.
@@ -79,6 +84,10 @@ const (
 	Forged = "forged"
 	// Waiting marks an acquire with no time limit.
 	Waiting = "waiting"
+	// Created marks the value of a create, as a put. It has a fence only if the call succeeded.
+	Created = "created"
+	// Worker starts the name of a process that runs under "kestrel hold", which may freeze it at any time.
+	Worker = "worker"
 	// Guest starts the name of a guest's process, which ends with that of the actor that runs it.
 	// It also marks a handoff to one.
 	Guest = "guest"
@@ -100,6 +109,20 @@ const (
 	Queued = "queued"
 	// Once records are named in a single acquire.
 	Once = "once"
+	// Made records are like Hot ones, but are only ever created with a value.
+	Made = "made"
+	// Chain records are created as one bundle of ChainLength, which is asked for and handed on by its ChainHandle.
+	Chain = "chain"
+	// Left records are created by a guest, and drained to the actor that runs it.
+	Left = "left"
+	// Guarded records are queued for by "kestrel hold" alone.
+	Guarded = "guarded"
+)
+
+// The size of a chain, and the name of its middle record.
+const (
+	ChainLength = 3
+	ChainHandle = Chain + "-1"
 )
 
 // Entry is one line of the history.
@@ -122,6 +145,8 @@ type Entry struct {
 	Owner    string  `json:",omitempty"`
 	Expected *uint64 `json:",omitempty"`
 	Pushed   bool    `json:",omitempty"`
+	// Mates is the size of the lease's bundle at its grant, if the lease could still be acted on.
+	Mates int `json:",omitempty"`
 	// Sequence orders the writes that one goroutine made under a lease.
 	Sequence uint64 `json:",omitempty"`
 	// Batch is shared by the writes of one batch.
@@ -213,6 +238,8 @@ func Classify(err error) Outcome {
 		return Unclassified
 	case errors.Is(err, client.ErrVersionMismatch):
 		return Mismatch
+	case errors.Is(err, client.ErrExists):
+		return Exists
 	}
 	return found
 }

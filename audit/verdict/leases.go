@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"example.com/kestrel/audit/record"
@@ -40,10 +41,10 @@ func (t *timeline) leases() map[uint64]*lease {
 			l.grant = e
 		case e.Kind == record.Event && e.Detail == "lost":
 			l.lost = e
-		case e.Kind == record.Release, e.Kind == record.Handoff, e.Kind == record.Delete, e.Kind == record.Event && e.Detail == "recalled":
+		case e.Kind == record.Release, e.Kind == record.Handoff, e.Kind == record.Delete, e.Kind == record.Event && e.Detail == "recalled", goesWithItsChain(e):
 			l.given = true
 		}
-		if e.Owner != "" && e.Kind != record.Handoff {
+		if e.Owner != "" && e.Kind != record.Handoff && e.Kind != record.DrainTo {
 			if l.owner != nil && l.owner.Owner != e.Owner {
 				t.broken("fences-rise", "one fence has two owners", e, l.owner)
 			}
@@ -65,7 +66,9 @@ func (t *timeline) checkLeases() {
 		}
 	}
 	for fence, l := range leases {
-		if l.grant != nil && !l.grant.Pushed && !l.acquired && !slices.ContainsFunc(t.entries, func(e *record.Entry) bool {
+		// The rest of a chain comes with its handle, which checkChains demands.
+		unasked := class == record.Chain && !strings.HasSuffix(t.key, record.ChainHandle)
+		if l.grant != nil && !l.grant.Pushed && !l.acquired && !unasked && !slices.ContainsFunc(t.entries, func(e *record.Entry) bool {
 			return e.Kind == record.Acquire && e.Process == l.grant.Process && e.Outcome == ""
 		}) {
 			t.broken("failed-acquire", "a controller became owner though its acquires had failed", l.grant)
@@ -94,7 +97,7 @@ func (t *timeline) checkLeases() {
 		}
 		if l := leases[e.Fence]; e.Owner != "" && (l.belief == nil || l.belief.Call < e.Call) && !t.superseded(e) {
 			t.broken("settles", "the record's owner does not know that it is", e, l.grant, l.belief, l.lost)
-		} else if e.Owner == "" && alwaysOwned(class) && !t.superseded(e) && class != record.Queued {
+		} else if e.Owner == "" && alwaysOwned(class) && !t.superseded(e) && class != record.Queued && class != record.Guarded {
 			t.broken("settles", "the record has no owner, though heirs stand by", e)
 		}
 	}
@@ -106,7 +109,7 @@ func (t *timeline) superseded(read *record.Entry) bool {
 }
 
 func alwaysOwned(class string) bool {
-	return class == record.Kept || class == record.Bundled || class == record.Queued
+	return slices.Contains([]string{record.Kept, record.Bundled, record.Queued, record.Chain, record.Guarded}, class)
 }
 
 // checkRounds holds each round to its claims.
@@ -132,10 +135,10 @@ func (c *checker) checkRounds() {
 }
 
 // checkFailover demands that, whoever owned the record and whatever became of it, somebody may act
-// on it and has written to it in the last seconds of the promised time.
+// on it in the last seconds of the promised time, has written to it by then, and still can.
 func (t *timeline) checkFailover(round *record.Entry) {
 	from, to := round.Claims.From+promised-5*time.Second, round.Claims.From+promised
-	var believed, written bool
+	var believed, written, writable bool
 	var last *record.Entry
 	for _, e := range t.entries {
 		if e.Kind == record.Event && e.Call < to {
@@ -145,17 +148,24 @@ func (t *timeline) checkFailover(round *record.Entry) {
 			}
 		}
 		believed = believed || (e.Kind == record.Belief && from <= e.Call && e.Call <= to)
-		written = written || (e.Kind == record.Put && e.Outcome == record.OK && e.Call > round.Claims.From && e.Return <= to)
+		if e.Kind == record.Put && e.Outcome == record.OK && e.Call > round.Claims.From {
+			written, writable = written || e.Return <= to, writable || (from <= e.Return && e.Return <= round.Claims.Until)
+		}
 	}
 	if !believed && t.unwanted(round.Claims, from, to) {
 		t.Counts["records that nobody waited for"]++
 		return
 	}
 	t.Counts["records judged for failover"]++
-	if !believed {
+	switch _, class := record.Split(t.key); {
+	case !believed:
 		t.broken("failover", t.key+" had no working owner 15 s after the faults", round, last)
-	} else if !written {
+	case class == record.Guarded:
+		// Its program writes without a session, so only through its own site's node.
+	case !written:
 		t.broken("keeps-serving", t.key+" was not written in the 15 s after the faults", round, last)
+	case !writable:
+		t.broken("keeps-serving", t.key+" has an owner that gets no more writes through", round, last)
 	}
 }
 
@@ -237,7 +247,7 @@ func (t *timeline) checkEvictions(round *record.Entry) {
 				t.Counts["healthy leases judged"]++
 			}
 			believed[e.Fence] = e
-		case e.Kind == record.Release || e.Kind == record.Handoff || e.Kind == record.Delete:
+		case e.Kind == record.Release || e.Kind == record.Handoff || e.Kind == record.Delete || goesWithItsChain(e):
 			delete(believed, e.Fence)
 		case e.Kind == record.Event && e.Detail == "lost" && believed[e.Fence] != nil:
 			t.broken("no-eviction", "a healthy controller lost its lease", e, believed[e.Fence], round)

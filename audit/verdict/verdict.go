@@ -28,7 +28,7 @@ type Violation struct {
 
 // Timed reports whether a machine too busy to run the processes could have broken the rule.
 func (v Violation) Timed() bool {
-	return slices.Contains([]string{"failover", "keeps-serving", "goes-round", "answers-in-time", "no-eviction", "settles", "watch-catches-up", "search-handover", "search-settles"}, v.Rule)
+	return slices.Contains([]string{"failover", "keeps-serving", "goes-round", "answers-in-time", "no-eviction", "settles", "watch-catches-up", "search-handover", "search-settles", "rejoins", "drains-to"}, v.Rule)
 }
 
 // Result is the verdict. Counts say how much each rule had to judge.
@@ -62,6 +62,15 @@ func Check(history []*record.Entry) Result {
 		if e.Detail == record.Guest && e.Outcome == record.OK {
 			c.Counts["handoffs to guests"]++
 		}
+		if e.Kind == record.Flood {
+			c.Counts["greedy writes"] += e.Size
+		}
+		if e.Outcome == record.OK && e.Detail == record.Created {
+			c.Counts["created with a value"]++
+		}
+		if kind, _, _ := strings.Cut(e.Controller(), "-"); e.Kind == record.Belief && (kind == record.Worker || kind == "python") {
+			c.Counts["beliefs of "+kind]++
+		}
 		if e.Key != "" {
 			if c.keys[e.Key] == nil {
 				c.keys[e.Key] = &timeline{checker: c, key: e.Key}
@@ -79,10 +88,14 @@ func Check(history []*record.Entry) Result {
 	}
 	for _, t := range c.keys {
 		t.gather()
+		t.fenceCreations()
 		t.checkValues()
 		t.checkOrder()
 		t.checkLeases()
+		t.checkCreations()
 	}
+	c.checkChains()
+	c.checkDrains()
 	c.checkBatches()
 	c.checkBundles()
 	c.checkCalls()
@@ -117,7 +130,8 @@ func (c *checker) checkCalls() {
 			c.broken("error-kinds", "a well-formed request was called invalid", e)
 		}
 		span := slices.Contains([]record.Kind{record.Pause, record.Down, record.Hold, record.Upgrade}, e.Kind)
-		if e.Outcome != "" && !span && e.Detail != record.Waiting && e.Return-e.Call > promised && !c.paused(e.Process, e.Call, e.Return) {
+		untimed := span || e.Detail == record.Waiting || e.Controller() == record.Worker
+		if e.Outcome != "" && !untimed && e.Return-e.Call > promised && !c.paused(e.Process, e.Call, e.Return) {
 			c.broken("answers-in-time", fmt.Sprint("the call took ", e.Return-e.Call), e)
 		}
 		if e.Detail == record.Final && e.Outcome != record.OK && e.Outcome != record.NotFound {
@@ -140,8 +154,8 @@ func (c *checker) checkBatches() {
 	}
 }
 
-// checkBundles allows a bundle to be apart at one census, since a planned move releases its
-// records one by one, but not under the same fences at the next.
+// checkBundles is for records that joined their bundle one by one. It allows them to be apart at one
+// census, but not under the same fences at the next.
 func (c *checker) checkBundles() {
 	first, apart := map[string]*record.Entry{}, map[string]*record.Entry{}
 	for _, e := range c.kinds[record.Get] {

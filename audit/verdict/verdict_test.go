@@ -43,6 +43,7 @@ func legal() story {
 	s.add("stale", "a#0", record.Put, 7, 7.1, entry{Outcome: record.Fenced, Fence: 5, Value: "s"})
 	s.add("put z", "b#0", record.Put, 8, 8.1, entry{Outcome: ok, Fence: 8, Value: "z", Version: 4, Batch: "1"})
 	s.add("put other", "b#0", record.Put, 8, 8.1, entry{Outcome: ok, Key: "g/hot-0", Fence: 7, Value: "o", Version: 1, Batch: "1"})
+	s.add("put late", "b#0", record.Put, 16, 16.1, entry{Outcome: ok, Fence: 8, Value: "l", Version: 5})
 	s.add("belief b", "b#0", record.Belief, 17, 17, entry{Fence: 8, Until: at(18)})
 	s.add("delete", "b#0", record.Delete, 21, 21.1, entry{Outcome: ok, Fence: 8})
 	s.add("gone", "a#0", record.Get, 22, 22.1, entry{Outcome: record.NotFound, Key: key})
@@ -60,7 +61,8 @@ func legal() story {
 		{Detail: "put", Fence: 5, Owner: "a", Value: "u", Version: 3},
 		{Detail: "owner", Fence: 8, Owner: "b", Version: 3},
 		{Detail: "put", Fence: 8, Owner: "b", Value: "z", Version: 4},
-		{Detail: "delete", Fence: 8, Owner: "b", Version: 5},
+		{Detail: "put", Fence: 8, Owner: "b", Value: "l", Version: 5},
+		{Detail: "delete", Fence: 8, Owner: "b", Version: 6},
 		{Detail: "owner", Fence: 9, Owner: "a"},
 	} {
 		change.Watch, change.Revision = "w", uint64(i+1)
@@ -90,6 +92,7 @@ func TestLegalHistoryPasses(t *testing.T) { require.Empty(t, legal().rules()) }
 // abandon has b release the record during the round, while a controller waits for it.
 func (s story) abandon(waiter string) {
 	delete(s, "belief b")
+	delete(s, "put late")
 	s.add("release", "b#0", record.Release, 9, 9.1, record.Entry{Outcome: record.OK, Fence: 8})
 	s.add("waiting", waiter, record.Acquire, 8.5, 0, record.Entry{Key: key, Detail: record.Waiting})
 }
@@ -182,7 +185,8 @@ func TestPlantedErrorsAreNoticed(t *testing.T) {
 			s.abandon("a#0")
 			s.add("dead", "runner", record.Get, 10, 10.1, entry{Outcome: record.OK, Fence: 9, Owner: "a", Value: "z", Version: 4})
 		}},
-		{"no write after it", "keeps-serving", func(s story) { s["put z"].Outcome = record.Unknown }},
+		{"no write after it", "keeps-serving", func(s story) { s["put z"].Outcome, s["put late"].Outcome = record.Unknown, record.Unknown }},
+		{"an owner believes on while its writes fail", "keeps-serving", func(s story) { s["put late"].Outcome = record.Unknown }},
 		{"a broken link fails a write", "goes-round", func(s story) {
 			s["round"].Claims.Detour = true
 			s.add("stuck", "b#0", record.Put, 9, 20, entry{Outcome: record.Unknown, Fence: 8, Value: "k"})
@@ -201,8 +205,8 @@ func TestPlantedErrorsAreNoticed(t *testing.T) {
 		}},
 		{"a watch skips a write", "watch-complete", func(s story) { delete(s, "change 3") }},
 		{"a watch skips a grant", "watch-complete", func(s story) { delete(s, "change 5") }},
-		{"a watch stops early", "watch-catches-up", func(s story) { delete(s, "change 8") }},
-		{"a watch repeats", "watch-order", func(s story) { s.add("repeat", "runner", record.Change, 24.5, 24.5, *s["change 8"]) }},
+		{"a watch stops early", "watch-catches-up", func(s story) { delete(s, "change 9") }},
+		{"a watch repeats", "watch-order", func(s story) { s.add("repeat", "runner", record.Change, 24.5, 24.5, *s["change 9"]) }},
 		{"watches differ", "watch-agrees", func(s story) {
 			s.add("other", "b#0", record.Change, 24, 24, entry{Watch: "v", Detail: "owner", Fence: 5, Owner: "a", Revision: 2})
 		}},
