@@ -79,14 +79,18 @@ func (a *actor) floodRecord(life context.Context, key string) {
 func (a *actor) floodReads(life context.Context) {
 	for range 4 {
 		go func() {
-			for range a.Client.Watch(life, a.Key, client.Now) {
-				<-life.Done()
+			for _, err := range a.Client.Watch(life, a.Key, client.Now) {
+				if err == nil {
+					<-life.Done()
+				}
 			}
 		}()
 	}
 	for sleep(life, time.Millisecond) {
-		for range a.Client.List(life, client.Filter{Prefix: a.Key, Values: true}) {
-			continue
+		for _, err := range a.Client.List(life, client.Filter{Prefix: a.Key, Values: true}) {
+			if err != nil {
+				break
+			}
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/kestrel/audit/record"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/testnet"
@@ -18,6 +19,9 @@ import (
 
 // spareAddresses is where the sites' second addresses start in a region's plan.
 const spareAddresses = 1000
+
+// hostsCached is how long a Go program may keep what it has read from /etc/hosts.
+const hostsCached = 5 * time.Second
 
 // addressBook gives host names their addresses, in a file that each process sees as /etc/hosts.
 type addressBook struct {
@@ -102,7 +106,8 @@ func bind(cluster *launch.Cluster, site *launch.Site, addr netip.Addr) error {
 	return os.WriteFile(path, fmt.Appendf(nil, "%slisten: {addr: %q, peer_addr: %q, http_addr: %q}\n", rest, at(site.Addr), at(site.PeerAddr), at(site.HTTPAddr)), 0o600)
 }
 
-// renumber restarts a node at its other address. Its name follows only at the end of the fault.
+// renumber restarts a node at its other address. Its name follows only at the end of the fault,
+// and until then its hosts report to the old one.
 func (o *round) renumber() {
 	site := o.site()
 	if len(o.take(site)) == 0 {
@@ -114,10 +119,16 @@ func (o *round) renumber() {
 	if o.book.lookUp(hostName(site.RegionIndex, site.Index)) == next {
 		next = addrs[1]
 	}
+	var astray *record.Entry
 	o.whileDown([]*launch.Site{site}, fmt.Sprint("renumber ", site.Name, " to ", next), func() {
+		astray = o.log.Begin(record.Entry{Kind: record.Hold, Detail: site.Name})
 		site.Kill()
 		o.check(errors.Join(bind(o.cluster, site, next), site.Start()))
-	}, func() { o.check(o.book.publish(site, next)) })
+	}, func() {
+		o.check(o.book.publish(site, next))
+		astray.Return = record.Now() + hostsCached
+		o.log.Add(astray)
+	})
 }
 
 // keepLease demands that a controller that can reach only this site's node gets a record, and stays out of doubt.

@@ -43,7 +43,7 @@ const (
 	Pause Kind = "pause"
 	// Down says that the node of the site in Detail did not exist for some of that time.
 	Down Kind = "down"
-	// Hold says that nothing from the host in Detail reached its node in that time.
+	// Hold says that nothing from the host in Detail, or the hosts of that site, reached their node in that time.
 	Hold Kind = "hold"
 	// Upgrade says that some nodes ran a release that makes no promise about silent hosts.
 	Upgrade Kind = "upgrade"

@@ -47,8 +47,10 @@ func (c *checker) gatherHosts() map[string]*host {
 		}
 	}
 	for _, e := range c.kinds[record.Hold] {
-		if h := hosts[e.Detail]; h != nil {
-			h.holds = append(h.holds, e)
+		for _, h := range hosts {
+			if h.id == e.Detail || h.site == e.Detail {
+				h.holds = append(h.holds, e)
+			}
 		}
 	}
 	return hosts
