@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -86,7 +87,7 @@ func (c *controller) held() (held []*lease) {
 }
 
 // ask makes one call about the lease's record or its home. Only lists and watches end with ctx.
-func (l *lease) ask(ctx context.Context, kind FloodKind) (err error) {
+func (l *lease) ask(ctx context.Context, kind FloodKind) error {
 	c := l.controller
 	prefix := c.load.keys.prefix(c.id)
 	switch kind {
@@ -105,18 +106,23 @@ func (l *lease) ask(ctx context.Context, kind FloodKind) (err error) {
 		}
 		return created.awaitFirstWrite(ctx)
 	case Lists:
-		for _, err = range c.client.List(ctx, client.Filter{Prefix: prefix, Values: true}) {
-		}
+		return consume(c.client.List(ctx, client.Filter{Prefix: prefix, Values: true}))
 	case Scans:
-		for _, err = range c.client.List(ctx, client.Filter{Prefix: prefix, Owner: "nobody"}) {
-		}
+		return consume(c.client.List(ctx, client.Filter{Prefix: prefix, Owner: "nobody"}))
 	case Watches:
-		for _, err = range c.client.Watch(ctx, c.load.Fleet[c.id].home()+"/", client.Now) {
-		}
+		return consume(c.client.Watch(ctx, c.load.Fleet[c.id].home()+"/", client.Now))
 	default:
 		return fmt.Errorf("no such flood: %q", kind)
 	}
-	return err
+}
+
+func consume[T any](stream iter.Seq2[T, error]) error {
+	for _, err := range stream {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // deleteForGood also deletes a record whose first write was never saved.
