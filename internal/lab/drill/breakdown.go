@@ -77,15 +77,15 @@ func (l *layout) breakDown(summary *check.Summary, milestones []milestone, workl
 		return times.Spread()
 	}
 	ttl := cmp.Or(workload.TTL, limits.DefaultTTL)
-	floor := func(roundTrips int) tally.Millis {
-		// The last renewal may have left a whole period before the fault.
-		return tally.ToMillis((ttl - limits.RenewalPeriod + time.Duration(roundTrips)*roundTrip).Microseconds())
-	}
+	// The last renewal may have left a whole period before the fault. A cell may deal early, but heirs must wait.
+	over := ttl - limits.RenewalPeriod + roundTrip
+	dealt := over - limits.MostHold
+	delivered := max(over, dealt+roundTrip)
 	return []Stage{
 		{"election", overCells(loggedLeader), 0},
-		{"detection", overCells(loggedSilent), floor(1)},
-		{"expiry committed", overCells(loggedExpired), floor(2)},
-		{"values delivered", summary.GrantGap.Spread(), floor(2)},
-		{"first write", summary.WriteGap.Spread(), floor(3)},
+		{"detection", overCells(loggedSilent), millis(dealt)},
+		{"expiry committed", overCells(loggedExpired), millis(dealt + roundTrip)},
+		{"values delivered", summary.GrantGap.Spread(), millis(delivered)},
+		{"first write", summary.WriteGap.Spread(), millis(delivered + roundTrip)},
 	}
 }
