@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/placement"
@@ -11,14 +12,15 @@ import (
 
 // Rough costs in percent of a core, with the packets, as measured on the small fleet. Only their proportions matter.
 const (
-	siteCost, roleCost = 2, 12
+	siteCost, searchCost, renewalsCost = 2, 5, 12
 	// These are for each site's worth of records: its own, or those of a cell.
 	ownerCost, leaderCost, followerCost = 4, 3, 0.8
 	// After the loss of a region, its cells' new leaders and other voters take a burst. The other sites
-	// share the heirs' part, and the roles have more to do.
+	// share the heirs' part, and relays and collectors have twice the work.
 	successorCost, survivorCost, heirCost = 11, 3, 6
 	// Voters of one group that shared a machine would replicate over no network.
 	sameGroupCost = 100
+	groupOccasion = "group "
 )
 
 // burden is what a site or machine has to do at each occasion: in the calm, after the loss of one
@@ -31,6 +33,16 @@ func (b burden) overlap(other burden) (sum float64) {
 		sum += b[occasion] * other[occasion]
 	}
 	return sum
+}
+
+// size is the work at the busiest occasion.
+func (b burden) size() (most float64) {
+	for occasion, cost := range b {
+		if !strings.HasPrefix(occasion, groupOccasion) {
+			most = max(most, cost)
+		}
+	}
+	return most
 }
 
 // worths gives each site's share of the records, where the mean is one.
@@ -52,8 +64,12 @@ func burdens(fleet *topology.Topology) map[string]burden {
 		calm[site], bySite[site] = siteCost+ownerCost*share, burden{}
 	}
 	for _, region := range fleet.Regions {
-		for _, site := range placement.RolesOf(fleet, region.Name).All() {
-			roles[site] += roleCost
+		of := placement.RolesOf(fleet, region.Name)
+		for _, site := range slices.Concat(of.Relays, of.Collectors) {
+			roles[site] += renewalsCost
+		}
+		for _, site := range slices.Concat(of.SearchMembers, of.SearchRelays) {
+			calm[site] += searchCost
 		}
 	}
 	// losses has, for each region, the occasions at which it takes a burst.
@@ -64,7 +80,7 @@ func burdens(fleet *topology.Topology) map[string]burden {
 			size += worth[home]
 		}
 		for rank, voter := range group.Voters {
-			bySite[voter]["group "+group.ID.String()] = sameGroupCost
+			bySite[voter][groupOccasion+group.ID.String()] = sameGroupCost
 			if calm[voter] += size * followerCost; rank == 0 {
 				calm[voter] += size * (leaderCost - followerCost)
 			}
@@ -97,7 +113,7 @@ type seat struct {
 // they would not in a real fleet, so each goes, the busiest first, where it is least in the way.
 func deal(fleet *topology.Topology, machines [][]string) map[string]seat {
 	bySite, seats := burdens(fleet), map[string]seat{}
-	size := func(site topology.Site) float64 { return bySite[site.Name].overlap(bySite[site.Name]) }
+	size := func(site topology.Site) float64 { return bySite[site.Name].size() }
 	for r, region := range fleet.Regions {
 		loads, counts := map[string]burden{}, map[string]int{}
 		for _, host := range machines[r] {
