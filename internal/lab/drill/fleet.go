@@ -50,7 +50,7 @@ func DefaultFleetPlan() FleetPlan {
 	return FleetPlan{
 		Shape: o.Shape, Plan: Plan{Workload: o.Workload, Port: 7000}, Fault: Dark,
 		Warmup: 5 * time.Second, Calm: 10 * time.Second, FaultFor: pastDeadline, Recovery: 8 * time.Second,
-		ClockError: 20 * time.Millisecond, JoinLimit: time.Minute, StepLimit: 2 * time.Minute,
+		ClockError: 20 * time.Millisecond, JoinLimit: time.Minute, StepLimit: time.Minute,
 	}
 }
 

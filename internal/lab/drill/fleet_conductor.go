@@ -65,7 +65,7 @@ func conduct(ctx context.Context, f Fleet, from netip.Addr) (*Result, error) {
 	result.SetUpSeconds = time.Since(began).Round(100 * time.Millisecond).Seconds()
 
 	reports := c.play(ctx)
-	everywhere(ctx, c, readBackStep, 2*c.StepLimit, same(history.Now().Add(movesEnd)))
+	everywhere(ctx, c, readBackStep, 3*c.StepLimit, same(history.Now().Add(movesEnd)))
 	milestones := slices.Concat(slices.Collect(maps.Values(everywhere(ctx, c, stopStep, c.StepLimit, same(none{}))))...)
 	c.figures.Clocks = compareClocks(before, c.readClocks(ctx))
 	c.run.ClockError = c.ClockError + c.figures.Clocks.drift

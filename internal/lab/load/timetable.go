@@ -23,6 +23,10 @@ const (
 	MomentEnd      Moment = "end"
 )
 
+// afterFailure bounds the steps of a load that has failed its drill already, so that a cluster that has
+// collapsed soon gets its verdict. It outlasts any request.
+const afterFailure = 20 * time.Second
+
 // Timetable takes the place of a drill's steps for load processes on many machines.
 type Timetable struct {
 	// When is asked for each moment once, as soon as the load is ready for it.
@@ -37,8 +41,12 @@ type Timetable struct {
 // so that the history is whole.
 func (l *Load) Keep(ctx context.Context, times Timetable) (problems error) {
 	take := func(step Step) {
+		limit := cmp.Or(times.StepLimit, l.stepLimit())
+		if problems != nil && step != ReadBack {
+			limit = min(limit, afterFailure)
+		}
 		if ctx.Err() == nil {
-			err := l.doWithin(ctx, step, cmp.Or(times.StepLimit, l.stepLimit()))
+			err := l.doWithin(ctx, step, limit)
 			times.Done(step, err)
 			problems = errors.Join(problems, err)
 		}
