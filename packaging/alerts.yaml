@@ -36,7 +36,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} records of {{ $labels.group }} have no owner. Add controllers or capacity to their pool."
+          summary: "{{ $value }} records of {{ $labels.group }} have no owner. Run kestrel status for the cause."
 
       - alert: KestrelHomeFrozen
         expr: max by (group) (kestrel_cell_frozen_homes) > 0
