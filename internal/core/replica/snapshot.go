@@ -155,6 +155,10 @@ func (r *Replica) onChunk(from string, chunk *wire.SnapshotChunk) {
 		len(chunk.Keys) != len(chunk.Values) || chunk.GetCheckpoint().GetMembership() == nil || !r.reads(chunk.Checkpoint.Format) {
 		return
 	}
+	// The node's other replicas need what is left of its disk. The copy starts again, and frees its part.
+	if r.footprint.Shortage.GetDisk() == wire.Shortage_EXHAUSTED {
+		return
+	}
 	if f.writing {
 		f.early = chunk
 		return
