@@ -62,6 +62,8 @@ type attempt struct {
 	lateAt, resendAt time.Time
 	// lost says that the connection to the replica broke while the attempt was open.
 	lost bool
+	// hub is the site that it went through to save a handshake, if any.
+	hub string
 }
 
 // Start sends a request. Done is called once, by the deadline.
@@ -116,6 +118,10 @@ func (c *Caller) advance(k *Call) {
 // hopeless reports whether an attempt is no longer worth waiting for.
 func (c *Caller) hopeless(a *attempt) bool {
 	k, g, v := a.call, a.call.group, a.voter
+	if a.hub != "" && c.reached(a.lateAt) {
+		c.shunned[a.hub] = c.now.Add(busyWithin)
+		return true
+	}
 	deposed := a.term != 0 && a.term != g.term && v.site != g.leader && !k.Body.Stale
 	return a.lost || c.reached(a.resendAt) || k.Site == "" && (deposed || v.silent(c.now))
 }
@@ -125,7 +131,7 @@ func (c *Caller) choose(k *Call) *voter {
 	g := k.group
 	best := c.nearest(g, func(v *voter) (tries int) {
 		for _, a := range k.open {
-			if a.voter == v {
+			if a.voter == v && a.hub == "" {
 				tries++
 			}
 		}
@@ -149,7 +155,7 @@ func (c *Caller) choose(k *Call) *voter {
 // dispatch makes a new attempt if some replica is of use.
 func (c *Caller) dispatch(k *Call) bool {
 	g, v := k.group, c.choose(k)
-	if v == nil {
+	if v == nil || len(k.open) > 0 && v.via == "" && !c.mayDial(v.site) {
 		return false
 	}
 	// A query that is parked at a farther replica soon ends, so that its successor returns to the nearest.
@@ -159,8 +165,12 @@ func (c *Caller) dispatch(k *Call) bool {
 	// A door may be dead, so it gets only the first attempt.
 	a, via := &attempt{id: c.newID(), call: k, voter: v}, v.via
 	if k.Body.Id = a.id; len(k.open) == 0 {
-		via = c.enter(g, v)
+		if via = c.enter(g, v); via == "" {
+			a.hub = c.hub(k, v)
+			via = a.hub
+		}
 	}
+	due := c.dialling(v, via).Add(time.Duration(k.Body.WaitMs) * time.Millisecond)
 	if !c.send(g, v.site, via, k.Bulk, k.Body) {
 		v.restUntil = c.now.Add(restTime)
 		return false
@@ -172,7 +182,6 @@ func (c *Caller) dispatch(k *Call) bool {
 	if k.Bulk {
 		patience = resendBulkAfter
 	}
-	due := c.now.Add(time.Duration(k.Body.WaitMs) * time.Millisecond)
 	a.lateAt, a.resendAt = v.lateAt(due), due.Add(v.roundTrip+patience<<min(len(k.open), 2))
 	c.attempts[a.id] = a
 	k.open, k.current = append(k.open, a), a

@@ -15,6 +15,8 @@ type Network interface {
 	// ToReplica sends an encoded wire.Envelope, and ToProxy an encoded wire.Forward.
 	ToReplica(site string, bulk bool, envelope []byte) bool
 	ToProxy(site string, bulk bool, forward []byte) bool
+	// Connected reports whether a message would leave for the site without a handshake.
+	Connected(site string) bool
 }
 
 // Members is who is known to vote in a group as of a log index, and who else may.
@@ -38,6 +40,8 @@ type Surroundings interface {
 	RoundTrip(site string) time.Duration
 	// Neighbours are the sites of the node's region that detours go through.
 	Neighbours() []string
+	// Hub is the site of the region that carries its rare calls to a group, or empty.
+	Hub(id group.ID) string
 	// Resolve asks the directory for a home, and later leads to a call of [Caller.Resolved].
 	Resolve(home string, known bool)
 }
@@ -66,6 +70,9 @@ type Caller struct {
 	attempts      map[uint64]*attempt
 	subscriptions map[uint64]*Subscription
 	backlog
+	// dialledAt is how far the budget for dials is spent, and shunned says until when a hub is not used.
+	dialledAt      time.Time
+	shunned        map[string]time.Time
 	dueAt, sweptAt time.Time
 	callbacks      Callbacks
 }
@@ -99,6 +106,7 @@ func New(config Config) *Caller {
 		attempts:      map[uint64]*attempt{},
 		subscriptions: map[uint64]*Subscription{},
 		backlog:       newBacklog(),
+		shunned:       map[string]time.Time{},
 	}
 }
 
@@ -273,7 +281,7 @@ func (c *Caller) Introduce(id group.ID, seen Sighting, door func(site string) st
 	}
 	c.refreshVoters(g)
 	for _, v := range g.voters {
-		if v.door == "" && c.now.Sub(v.heardAt) > KeptFor {
+		if v.door == "" && (c.now.Sub(v.heardAt) > KeptFor || !c.Network.Connected(v.site)) {
 			v.door, v.knocked = door(v.site), false
 		}
 	}

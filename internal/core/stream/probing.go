@@ -76,7 +76,7 @@ func (v *voter) pause(now time.Time) time.Duration {
 
 // ping asks one voter for a sign of life, unless it has just been asked.
 func (c *Caller) ping(g *groupState, v *voter) {
-	if c.now.Before(v.pingedAt.Add(v.pause(c.now))) {
+	if c.now.Before(v.pingedAt.Add(v.pause(c.now))) || c.now.Before(v.askedAt) || v.askedAt.IsZero() && v.via == "" && !c.mayDial(v.site) {
 		return
 	}
 	c.sendPing(g, v, "")
@@ -92,7 +92,7 @@ func (c *Caller) sendPing(g *groupState, v *voter, via string) bool {
 
 func (c *Caller) asked(v *voter) {
 	if v.pingedAt = c.now; v.askedAt.IsZero() {
-		v.askedAt = c.now
+		v.askedAt = c.dialling(v, v.via)
 	}
 	c.reached(v.lateAt(c.now))
 }
@@ -112,7 +112,7 @@ func (c *Caller) detourLeader(g *groupState, leader *voter) {
 	}
 	again := leader.detouredAt.After(leader.askedAt)
 	for _, v := range g.voters {
-		if (vouches(v) || again) && v != leader && v.site != c.Site && v.usable(c.now) && v.via == "" {
+		if (vouches(v) || again) && v != leader && v.site != c.Site && v.usable(c.now) && v.via == "" && c.mayDial(v.site) {
 			c.sendPing(g, leader, v.site)
 		}
 	}
@@ -124,8 +124,11 @@ func (c *Caller) detourLeader(g *groupState, leader *voter) {
 func (c *Caller) tryNeighbour(g *groupState, v *voter) {
 	neighbours := slices.DeleteFunc(c.Surroundings.Neighbours(), func(site string) bool { return site == c.Site || site == v.site })
 	if tries := int(c.now.Sub(v.askedAt) / missedAfter); tries > 0 && len(neighbours) > 0 {
-		v.detouredAt = c.now
-		c.sendPing(g, v, neighbours[(tries-1)%len(neighbours)])
+		// The neighbour will dial in its turn, so this counts even if it is connected.
+		if neighbour := neighbours[(tries-1)%len(neighbours)]; c.spendDial() {
+			v.detouredAt = c.now
+			c.sendPing(g, v, neighbour)
+		}
 	}
 }
 

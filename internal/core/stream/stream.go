@@ -139,7 +139,7 @@ func (c *Caller) open(g *groupState) bool {
 	if via := c.enter(g, leader); s.id == 0 || s.closed || s.to != leader || s.via != via || c.now.Sub(s.heardAt) > freshFor {
 		s.id, s.closed, s.to, s.via, s.sent, s.openedAt = c.newID(), false, leader, via, 0, c.now
 	}
-	s.term, s.heardAt = g.term, c.now
+	s.term, s.heardAt = g.term, c.dialling(leader, s.via)
 	return true
 }
 
@@ -295,7 +295,11 @@ func (s *stream) refusedLate(reply *wire.Reply) { s.former = refuseFrom(s.former
 // acknowledged takes the leader's answer to a frame or to an inquiry.
 func (c *Caller) acknowledged(g *groupState, reply *wire.Reply) {
 	s := &g.stream
-	s.heardAt, s.term, g.waitingSince = c.now, max(s.term, reply.Term), time.Time{}
+	s.heardAt, g.waitingSince = c.now, time.Time{}
+	// A deposed leader that still answers has the new term too, and its stream must be left.
+	if reply.Leader == s.to.site {
+		s.term = max(s.term, reply.Term)
+	}
 	i := slices.IndexFunc(s.frames, func(f *frame) bool { return f.sequence == reply.Sequence })
 	// A busy site may have answered without asking its replica, and then says nothing of other frames.
 	missing := reply.Outcome != wire.Reply_BUSY && reply.Taken < max(reply.Progress, reply.Sequence)

@@ -167,7 +167,7 @@ func (g *groupState) mayLead(v *voter) bool {
 // renew gives the replica its credit. It answers after whatever it has to push.
 func (c *Caller) renew(u *Subscription) {
 	if u.renewedAt, u.credit = c.now, u.allowance(); u.askedAt.IsZero() {
-		u.askedAt = c.now
+		u.askedAt = c.dialling(u.voter, u.via)
 	}
 	request := &wire.Request{Id: u.id, Query: u.query, Stale: true, Subscribe: true, Progress: u.received, Credit: u.credit}
 	c.send(u.group, u.voter.site, u.via, false, request)

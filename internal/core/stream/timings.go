@@ -23,6 +23,11 @@ const (
 	// The time doubles with each attempt that is still open.
 	resendAfter     = 1500 * time.Millisecond
 	resendBulkAfter = 10 * time.Second
+	// dialSlack, on top of two round trips, is what a connection may take to be made.
+	dialSlack = 500 * time.Millisecond
+	// dialPeriod and busyWithin limit dials; see dials.go. A hub that has let a call down is not used for busyWithin.
+	dialPeriod = 250 * time.Millisecond
+	busyWithin = 10 * time.Second
 	// bulkPatience is the most that a silent replica is given because its pings may wait behind values.
 	bulkPatience = 3 * time.Second
 	// earlyFor is how long a write waits for an earlier one that has not reached the cell.

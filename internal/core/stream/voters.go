@@ -25,7 +25,7 @@ type voter struct {
 	// and knocked says that this has begun.
 	door    string
 	knocked bool
-	// askedAt is when the oldest unanswered ping left, pingedAt the newest, and detouredAt the newest
+	// askedAt is when the oldest unanswered ping left, or will have if it waits for a dial. PingedAt is the newest, and detouredAt the newest
 	// through proxies.
 	askedAt, pingedAt, detouredAt time.Time
 	// missedAt is when another replica last said that it does not hear this one either.
@@ -64,6 +64,9 @@ type groupState struct {
 	// applied is a log index that a replica with a leader reported at ledAt.
 	applied uint64
 	ledAt   time.Time
+	// called counts the calls since calledAt that found no connection.
+	called   int
+	calledAt time.Time
 
 	queue         queue
 	stream        stream

@@ -19,6 +19,8 @@ type router struct {
 	core  *stream.Caller
 	homes map[string]homePlace
 	armed time.Time
+	// dialled holds, for each site, the run of its node to which this one has a connection.
+	dialled map[string]*router
 }
 
 type homePlace struct {
@@ -30,7 +32,7 @@ type homePlace struct {
 func instant(clock time.Duration) time.Time { return time.Unix(1<<30, 0).Add(clock) }
 
 func (s *site) newRouter() *router {
-	r := &router{roster: &s.roster, site: s, homes: map[string]homePlace{}}
+	r := &router{roster: &s.roster, site: s, homes: map[string]homePlace{}, dialled: map[string]*router{}}
 	for i, home := range homes {
 		r.homes[home] = homePlace{cell: cellID(i % cellCount)}
 	}
@@ -70,12 +72,14 @@ func pathOf(bulk bool) replica.Path {
 
 // ToReplica implements stream.Network.
 func (r *router) ToReplica(to string, bulk bool, envelope []byte) bool {
+	r.dial(to)
 	r.site.Send(to, pathOf(bulk), decode[wire.Envelope](envelope))
 	return true
 }
 
 // ToProxy implements stream.Network.
 func (r *router) ToProxy(to string, bulk bool, forward []byte) bool {
+	r.dial(to)
 	r.site.w.network.send(r.site, to, pathOf(bulk), transport.KindForward, forward)
 	return true
 }
@@ -124,4 +128,22 @@ func (r *router) Resolve(home string, _ bool) {
 		}
 		r.with(func() { r.core.Resolved(home, nil) })
 	})
+}
+
+// Connected implements stream.Network. A connection is made by the first message, and ends with either process.
+func (r *router) Connected(to string) bool {
+	other := r.site.w.byName[to]
+	return other == r.site || other != nil && other.up && r.dialled[to] == other.router
+}
+
+// Hub implements stream.Surroundings.
+func (r *router) Hub(id group.ID) string {
+	neighbours := r.Neighbours()
+	return neighbours[cellOf(uint64(id))%len(neighbours)]
+}
+
+func (r *router) dial(to string) {
+	if other := r.site.w.byName[to]; other != nil && r.site.w.network.linked(r.site, other) {
+		r.dialled[to] = other.router
+	}
 }

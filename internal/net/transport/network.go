@@ -58,6 +58,8 @@ type Network interface {
 	// Keep holds a lane to each of the sites open, redialling as needed, until the next call
 	// with the same owner and lane replaces the list. Other connections close when idle.
 	Keep(owner string, lane Lane, sites []string)
+	// Connected reports whether a message on LaneRequest would leave for the site without a handshake.
+	Connected(to string) bool
 	// Warm sends about so many bytes of padding, behind any real traffic, so that the
 	// connection's congestion window is open before a burst. The window stays open, so it costs
 	// nothing to ask again: a connection is padded once for each larger amount.

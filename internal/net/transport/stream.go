@@ -172,10 +172,9 @@ func (s *stream) writeLoop() error {
 func (s *stream) write(batch []message, padding bool) error {
 	s.active.Store(true)
 	s.socket.LimitPackets(s.link.peer.path.packetBytes())
-	turn := s.turnWeight(batch)
-	if sparing := padding || turn > 0; sparing != s.sparing {
+	if padding != s.sparing {
 		limit := unsentBytes
-		if s.sparing = sparing; sparing {
+		if s.sparing = padding; padding {
 			limit = paddingChunk
 		}
 		setUnsentLimit(s.socket.TCPConn, limit)
@@ -183,9 +182,6 @@ func (s *stream) write(batch []message, padding bool) error {
 	// Bulk transfers care for throughput alone, and should let BBR measure their path.
 	if s.link.lane != LaneBulk && time.Since(s.restarted) > restartInterval && restartBBR(s.socket.TCPConn) {
 		s.restarted = time.Now()
-	}
-	if turn > 0 {
-		return s.writeInTurn(batch, turn)
 	}
 	return writeFrames(s.conn, s.socket, batch)
 }

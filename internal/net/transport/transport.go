@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"example.com/kestrel/internal/config/topology"
@@ -63,7 +62,6 @@ type Transport struct {
 	stamps   atomic.Uint64
 	local    [laneCount]queue
 	queued   [laneCount]laneTotal
-	turns    *semaphore.Weighted
 	pacer    pacer
 	// rekeys limits the handshakes that unauthenticated packets can cause.
 	rekeys   *rate.Limiter
@@ -99,7 +97,6 @@ func Listen(options Options) (*Transport, error) {
 		options:  options,
 		lookup:   net.DefaultResolver.LookupNetIP,
 		kept:     map[keeper][]*link{},
-		turns:    semaphore.NewWeighted(allTurns),
 		pacer:    pacer{turn: make(chan struct{}, 1)},
 		rekeys:   rate.NewLimiter(rekeysPerSecond, rekeysPerSecond),
 		warnings: rate.NewLimiter(rate.Every(warningInterval), warningBurst),
@@ -206,6 +203,18 @@ func (t *Transport) Keep(owner string, lane Lane, sites []string) {
 	if len(links) == 0 {
 		delete(t.kept, keeper{owner, lane})
 	}
+}
+
+// Connected implements Network.
+func (t *Transport) Connected(to string) bool {
+	known, found := t.peers.Load(to)
+	if !found {
+		return to == t.options.Site
+	}
+	l := &known.(*peer).links[LaneRequest]
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.current != nil
 }
 
 // Warm implements Network.

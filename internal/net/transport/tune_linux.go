@@ -3,7 +3,6 @@ package transport
 import (
 	"net"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -80,26 +79,6 @@ func control(conn *net.TCPConn, use func(fd int)) {
 
 func setUnsentLimit(conn *net.TCPConn, bytes int) {
 	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
-}
-
-// shortestRoundTrip is the least that the kernel has lately measured on a connection.
-func shortestRoundTrip(conn *net.TCPConn) (roundTrip time.Duration, known bool) {
-	control(conn, func(fd int) {
-		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			roundTrip, known = time.Duration(info.Min_rtt)*time.Microsecond, true
-		}
-	})
-	return roundTrip, known
-}
-
-// awaitSent returns once the kernel holds less unsent data than its limit, or the connection has failed.
-func awaitSent(conn *net.TCPConn) {
-	if raw, err := conn.SyscallConn(); err == nil {
-		_ = raw.Write(func(fd uintptr) bool {
-			ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
-			return ready > 0 || err != nil
-		})
-	}
 }
 
 // restartBBR returns BBR to its start-up phase with its window intact, which puts off the probe

@@ -4,7 +4,6 @@ package transport
 
 import (
 	"net"
-	"time"
 )
 
 // HasBBR is false on other systems, which serve for development and keep their defaults.
@@ -13,9 +12,5 @@ func HasBBR() bool { return false }
 func tuneStream(int) {}
 
 func setUnsentLimit(*net.TCPConn, int) {}
-
-func shortestRoundTrip(*net.TCPConn) (roundTrip time.Duration, known bool) { return 0, false }
-
-func awaitSent(*net.TCPConn) {}
 
 func restartBBR(*net.TCPConn) (done bool) { return true }

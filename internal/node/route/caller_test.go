@@ -300,3 +300,15 @@ func TestABrokenConnectionsCommandsAreSentAgainAtOnceAndInOrder(t *testing.T) {
 		require.Equal(t, []uint64{f.seen[0].Id, f.seen[1].Id}, []uint64{f.seen[2].Id, f.seen[3].Id})
 	})
 }
+
+func TestAStreamLeavesADeposedLeaderThatStillAnswersPings(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.stalled = true
+		done := f.start(1, 0)
+		time.Sleep(2 * time.Second)
+		f.change(func() { f.leader, f.term, f.stalled = newLeader, 2, false })
+		elected := time.Now()
+		require.NoError(t, (<-done).err)
+		require.Less(t, time.Since(elected), 500*time.Millisecond)
+	})
+}

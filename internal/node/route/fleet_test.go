@@ -67,20 +67,45 @@ type fleet struct {
 	silent     string
 	intakes    map[string]*stream.Intake
 	window     int
+	// stalled has frames taken and never answered.
+	stalled bool
 	// delay is how late the old leader's replies leave, and late holds them in order.
 	delay time.Duration
 	late  []func()
 }
 
-func withFleet(t *testing.T, test func(*fleet)) {
+// coldNetwork is connected only to the sites that it has heard from.
+type coldNetwork struct {
+	transport.Network
+	heard *sync.Map
+}
+
+func (n coldNetwork) Connected(to string) bool {
+	_, heard := n.heard.Load(to)
+	return heard
+}
+
+func (n coldNetwork) Handle(kind transport.Kind, handler transport.Handler) {
+	n.Network.Handle(kind, func(from string, payload []byte) {
+		n.heard.Store(from, true)
+		handler(from, payload)
+	})
+}
+
+func withFleet(t *testing.T, test func(*fleet)) { withFleetOf(t, 4, false, test) }
+
+func withFleetOf(t *testing.T, regionSites int, cold bool, test func(*fleet)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fleet{t: t, hub: transporttest.NewHub(), networks: map[string]transport.Network{}, leader: oldLeader, term: 1, applied: 100}
 		f.intakes, f.window = map[string]*stream.Intake{}, 8<<20
 		f.result = func(delivery) *wire.Result { return &wire.Result{} }
 		defer f.hub.Close()
-		layout := topologytest.Reference(3, 4)
+		layout := topologytest.Reference(3, regionSites)
 		for site := range layout.Sites() {
 			network, table := f.hub.Join(site.Name), route.NewTable()
+			if cold {
+				network = coldNetwork{network, &sync.Map{}}
+			}
 			caller := route.NewCaller(route.Config{Site: site.Name, Network: network, Topology: func() *topology.Topology { return layout }, Table: table})
 			defer caller.Close()
 			f.networks[site.Name], f.intakes[site.Name] = network, &stream.Intake{}
@@ -113,6 +138,9 @@ func (f *fleet) serve(network transport.Network, site, from string, payload []by
 		if !f.query(site) {
 			return
 		}
+	case len(command.Operations) > 0 && f.stalled:
+		f.intakes[site].Take(request, f.term, 0)
+		return
 	case len(command.Operations) == 0:
 		reply.Status = &wire.ReplicaStatus{Standing: true}
 	case f.outcome != wire.Reply_OK:

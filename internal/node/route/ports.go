@@ -5,6 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/net/transport"
 )
@@ -34,6 +37,8 @@ func (p ports) ToProxy(site string, bulk bool, forward []byte) bool {
 	return p.config.Network.Send(site, lane(bulk), transport.KindForward, forward)
 }
 
+func (p ports) Connected(site string) bool { return p.config.Network.Connected(site) }
+
 func (p ports) RoundTrip(site string) time.Duration {
 	fleet := p.config.Topology()
 	return fleet.RoundTrip(fleet.RegionOf(p.config.Site), fleet.RegionOf(site))
@@ -50,6 +55,15 @@ func (p ports) Neighbours() (sites []string) {
 		sites = append(sites, site.Name)
 	}
 	return sites
+}
+
+// Hub is one of the neighbours. In a small region they would save few connections.
+func (p ports) Hub(id group.ID) string {
+	fleet := p.config.Topology()
+	if region, _ := fleet.Region(fleet.RegionOf(p.config.Site)); len(region.Sites) < 2*detourSites {
+		return ""
+	}
+	return p.Neighbours()[xxhash.Sum64String(id.String())%detourSites]
 }
 
 func (p ports) Resolve(home string, known bool) {

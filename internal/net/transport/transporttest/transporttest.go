@@ -129,4 +129,5 @@ func (e *endpoint) Send(to string, lane transport.Lane, kind transport.Kind, pay
 }
 
 func (*endpoint) Keep(string, transport.Lane, []string) {}
+func (*endpoint) Connected(string) bool                 { return true }
 func (*endpoint) Warm(string, transport.Lane, int)      {}

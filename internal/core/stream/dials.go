@@ -1,0 +1,56 @@
+package stream
+
+import "time"
+
+// In a large fleet most sites have no connection to most voters, and a handshake costs as much as
+// a hundred requests. So a rare call shares another node's connection, nothing is late while its
+// connection is being made, and lateness may cause only a few handshakes a second.
+const (
+	// A group that is called this often within busyWithin is worth a connection of the node's own.
+	busyCalls = 3
+	// Lateness may cause dialBurst dials at once, and then one for each dialPeriod.
+	dialBurst = 16
+)
+
+// dialling is when an answer's time starts to run for a message that leaves now for a site, or through it.
+func (c *Caller) dialling(v *voter, via string) time.Time {
+	if via == "" && c.Network.Connected(v.site) {
+		return c.now
+	}
+	// A proxy may have to dial too.
+	if via != "" && via == v.via && c.Network.Connected(via) {
+		return c.now
+	}
+	return c.now.Add(2*v.roundTrip + dialSlack)
+}
+
+// mayDial reports whether something may be sent to a site only because an answer is late.
+func (c *Caller) mayDial(site string) bool { return c.Network.Connected(site) || c.spendDial() }
+
+func (c *Caller) spendDial() bool {
+	if fullAt := c.now.Add(-dialBurst * dialPeriod); c.dialledAt.Before(fullAt) {
+		c.dialledAt = fullAt
+	}
+	if !c.reached(c.dialledAt.Add(dialPeriod)) {
+		return false
+	}
+	c.dialledAt = c.dialledAt.Add(dialPeriod)
+	return true
+}
+
+// hub returns the site of this region through which a call's first attempt should go, if any. All
+// the region's nodes have the same one for a group, so that they need one connection between them.
+func (c *Caller) hub(k *Call, v *voter) string {
+	g := k.group
+	if k.Bulk || k.Site != "" || c.Network.Connected(v.site) {
+		return ""
+	}
+	if c.now.Sub(g.calledAt) > busyWithin {
+		g.calledAt, g.called = c.now, 0
+	}
+	hub := c.Surroundings.Hub(g.id)
+	if g.called++; g.called >= busyCalls || hub == c.Site || hub == v.site || c.now.Before(c.shunned[hub]) {
+		return ""
+	}
+	return hub
+}
