@@ -88,8 +88,11 @@ type claim struct {
 	mates []*Lease
 	// waits says that the caller is willing to queue, and withdrawn that it has been told of a failure.
 	waits, withdrawn bool
-	// whole says that the caller asks for the whole bundle.
+	// whole says that the lease is the last of a bundle that comes as one.
 	whole bool
+	// firm says that the caller gets its lease even if that is recalled first, rather than ask again:
+	// a creation cannot be repeated, and requests could give way to each other for ever.
+	firm bool
 	// Events can overtake the answer. These record the ones that would make it out of date.
 	revoked   Fence
 	overtaken bool
@@ -211,7 +214,10 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 
 func (w *waiter) send(key string) *claim {
 	s := w.session
-	c := &claim{session: s, key: key, id: newRequestID(), waits: w.queue, whole: w.recall, outcome: make(chan error, 1), cleared: make(chan struct{})}
+	c := &claim{
+		session: s, key: key, id: newRequestID(), waits: w.queue, whole: w.recall, firm: w.recall || w.create != nil,
+		outcome: make(chan error, 1), cleared: make(chan struct{}),
+	}
 	s.claims[key] = c
 	sent := time.Now()
 	deadline := w.deadline

@@ -32,7 +32,8 @@ func (s *Session) CreateBundle(ctx context.Context, label string, values map[str
 }
 
 // Mates returns the session's leases of this one's bundle, itself included, in the order of their
-// keys. A bundle that comes from another owner is whole before its first event or Work.
+// keys. A bundle that comes from another owner is whole before its first event or Work, and
+// one that is recalled stays whole until the last Work on it has returned.
 func (l *Lease) Mates() []*Lease {
 	l.session.mu.Lock()
 	defer l.session.unlock()
@@ -51,6 +52,29 @@ func (l *Lease) others() (others []*Lease) {
 		}
 	}
 	return others
+}
+
+// releaseRecalled gives up the recalled leases of a bundle once the controller has finished with them
+// all. Until then its work on one of them may write to the others.
+func (l *Lease) releaseRecalled() {
+	if !l.recalled {
+		return
+	}
+	lot := []*Lease{l}
+	if l.bundle != "" {
+		lot = l.session.bundles[l.bundleName()]
+	}
+	held := func(mate *Lease) bool { return mate.claim == nil && mate.ended == nil }
+	if slices.ContainsFunc(lot, func(mate *Lease) bool {
+		return held(mate) && (mate.recalled && (mate.working || mate.recallUnseen) || !mate.recalled && mate.recallDue)
+	}) {
+		return
+	}
+	for _, mate := range lot {
+		if held(mate) && mate.recalled {
+			mate.leaveToPool()
+		}
+	}
 }
 
 func (l *Lease) enterBundle() {
@@ -96,6 +120,9 @@ func (s *Session) takeLot(a *attachment) {
 		if c := s.claims[grant.Key]; c != nil && c.awaits(grant.RequestId) {
 			askers[c.id] = c
 		}
+		if l := s.leases[grant.Key]; l != nil && grant.Recalled && l.fence == Fence(grant.Fence) {
+			l.recallDue = true
+		}
 	}
 	unwanted := func(grant *kestrelv1.Grant) bool { return s.isNew(grant) && !s.wants(grant, askers[grant.RequestId]) }
 	if slices.ContainsFunc(lot, unwanted) {
@@ -109,6 +136,9 @@ func (s *Session) takeLot(a *attachment) {
 		} else {
 			s.take(a, grant, c)
 		}
+	}
+	if len(answers) > 0 && len(lot) > 1 {
+		askers[answers[len(answers)-1].RequestId].whole = true
 	}
 	for _, grant := range answers {
 		s.take(a, grant, askers[grant.RequestId])

@@ -58,6 +58,43 @@ func TestABundleIsNotBelievedAfterItsRequestWasWithdrawn(t *testing.T) {
 	})
 }
 
+func TestACreationThatIsRecalledAtOnceHasSucceeded(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		outcome := start(func() error {
+			_, err := s.session.CreateBundle(s.Context(), "chain", map[string][]byte{"home/1": nil, "home/2": nil})
+			return err
+		})
+		request := s.a.next()
+		request.queue(at(1, 10, 0))
+		id := request.GetAcquire().RequestId
+		first, second := bundled("home/1", 7, id, true), bundled("home/2", 8, id, false)
+		first.Grant.Recalled, second.Grant.Recalled = true, true
+		s.a.push(at(1, 10, 2), first, second)
+		s.is(<-outcome, nil)
+	})
+}
+
+func TestARecalledBundleStaysWholeWhileWorkOnItGoesOn(t *testing.T) {
+	var finish chan struct{}
+	work := func(_ context.Context, lease *client.Lease) {
+		if lease.Key() == "home/2" {
+			<-finish
+		}
+	}
+	play(t, client.Controller{Work: work}, []string{"a:1"}, func(s *scene) {
+		finish = make(chan struct{})
+		pair := s.inheritPair()
+		first, second := bundled("home/1", 7, 0, true), bundled("home/2", 8, 0, false)
+		first.Grant.Recalled, second.Grant.Recalled = true, true
+		s.a.push(at(1, 10, 4), first, second)
+		s.told(client.Recalled, client.Recalled)
+		s.a.expectNothing()
+		s.holds(len(pair[1].Mates()) == 2, "the bundle has fallen apart")
+		close(finish)
+		s.told(client.Released, client.Released)
+	})
+}
+
 func TestNoPartOfABundleIsTakenWithoutTheRest(t *testing.T) {
 	playAlone(t, func(s *scene) {
 		const withdrawnRequest = 99

@@ -30,7 +30,7 @@ type Lease struct {
 	// doubted is whether the controller was last told of doubt.
 	doubted                bool
 	recalled, recallUnseen bool
-	// recallDue says that the lease was recalled while it was hidden.
+	// recallDue says that a recall has come, which waits while the lease is hidden.
 	recallDue bool
 	// working is whether Work runs, and worked whether it has started since the last interruption.
 	working, worked bool
@@ -183,8 +183,8 @@ func (l *Lease) review() {
 	}
 	switch {
 	case l.working:
-	case l.recalled && !l.recallUnseen:
-		l.leaveToPool()
+	case l.recalled:
+		l.releaseRecalled()
 	case !l.recalled && !l.doubted && !l.worked && l.writes.Len() == 0 && s.controller.Work != nil:
 		// Work waits for earlier writes, so that it starts from their value.
 		l.working, l.worked = true, true
@@ -198,6 +198,7 @@ func (l *Lease) work(ctx context.Context) {
 		defer l.session.unlock()
 		l.working = false
 		l.review()
+		l.releaseRecalled()
 	}()
 	l.session.controller.Work(ctx, l)
 }
@@ -205,8 +206,7 @@ func (l *Lease) work(ctx context.Context) {
 // recall asks the controller to finish with the lease.
 func (l *Lease) recall() {
 	if l.claim != nil {
-		// Requests that gave way to each other unanswered could do so for ever.
-		if l.recallDue = true; !l.claim.whole || l.session.closing {
+		if l.recallDue = true; !l.claim.firm || l.session.closing {
 			l.drop()
 		}
 		return

@@ -199,6 +199,9 @@ func (s *Session) Close(ctx context.Context) error {
 	}
 	s.closing = true
 	for _, l := range s.leases {
+		l.recallDue = true
+	}
+	for _, l := range s.leases {
 		l.recall()
 	}
 	s.unlock()
@@ -293,7 +296,7 @@ func (s *Session) notify() {
 			if event.Kind == Recalled {
 				s.mu.Lock()
 				event.Lease.recallUnseen = false
-				event.Lease.review()
+				event.Lease.releaseRecalled()
 				s.unlock()
 			}
 		}

@@ -966,7 +966,9 @@ type Acquire struct {
 	// Asks for the record's whole bundle, and recalls it from an owner of the same pool.
 	Recall bool `protobuf:"varint,6,opt,name=recall,proto3" json:"recall,omitempty"`
 	// Keys and values of records that must not exist yet, this one first.
-	Create        []*Mutation `protobuf:"bytes,7,rep,name=create,proto3" json:"create,omitempty"`
+	Create []*Mutation `protobuf:"bytes,7,rep,name=create,proto3" json:"create,omitempty"`
+	// The session has a capacity, and so expects records that it has not asked for.
+	Heir          bool `protobuf:"varint,8,opt,name=heir,proto3" json:"heir,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1048,6 +1050,13 @@ func (x *Acquire) GetCreate() []*Mutation {
 		return x.Create
 	}
 	return nil
+}
+
+func (x *Acquire) GetHeir() bool {
+	if x != nil {
+		return x.Heir
+	}
+	return false
 }
 
 // Cancel undoes an acquire, whether it has been granted, is queued or has yet to arrive.
@@ -3301,6 +3310,7 @@ type Claim struct {
 	Bundle        string `protobuf:"bytes,6,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	Existing      bool   `protobuf:"varint,7,opt,name=existing,proto3" json:"existing,omitempty"`
 	Recall        bool   `protobuf:"varint,8,opt,name=recall,proto3" json:"recall,omitempty"`
+	Heir          bool   `protobuf:"varint,9,opt,name=heir,proto3" json:"heir,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3387,6 +3397,13 @@ func (x *Claim) GetExisting() bool {
 func (x *Claim) GetRecall() bool {
 	if x != nil {
 		return x.Recall
+	}
+	return false
+}
+
+func (x *Claim) GetHeir() bool {
+	if x != nil {
+		return x.Heir
 	}
 	return false
 }
@@ -4447,7 +4464,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x03 \x01(\rR\x05ttlMs\x12\x12\n" +
 	"\x04pool\x18\x04 \x01(\tR\x04pool\x12\x1a\n" +
 	"\bfailback\x18\x05 \x01(\bR\bfailback\x12\x1a\n" +
-	"\bprefixes\x18\x06 \x03(\tR\bprefixes\"\xe7\x01\n" +
+	"\bprefixes\x18\x06 \x03(\tR\bprefixes\"\xfb\x01\n" +
 	"\aAcquire\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\bR\x05queue\x12\x16\n" +
@@ -4457,7 +4474,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"controller\x12\x1a\n" +
 	"\bexisting\x18\x05 \x01(\bR\bexisting\x12\x16\n" +
 	"\x06recall\x18\x06 \x01(\bR\x06recall\x12.\n" +
-	"\x06create\x18\a \x03(\v2\x16.kestrel.wire.MutationR\x06create\"4\n" +
+	"\x06create\x18\a \x03(\v2\x16.kestrel.wire.MutationR\x06create\x12\x12\n" +
+	"\x04heir\x18\b \x01(\bR\x04heir\"4\n" +
 	"\x06Cancel\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aacquire\x18\x02 \x01(\x06R\aacquire\"\x7f\n" +
@@ -4707,7 +4725,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tsuccessor\x18\x03 \x01(\x06R\tsuccessor\x12\x1e\n" +
 	"\n" +
 	"bequeathed\x18\x04 \x01(\bR\n" +
-	"bequeathed\"\xfd\x01\n" +
+	"bequeathed\"\x91\x02\n" +
 	"\x05Claim\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
 	"\aacquire\x18\x02 \x01(\x06R\aacquire\x128\n" +
@@ -4720,7 +4738,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"attachment\x12\x16\n" +
 	"\x06bundle\x18\x06 \x01(\tR\x06bundle\x12\x1a\n" +
 	"\bexisting\x18\a \x01(\bR\bexisting\x12\x16\n" +
-	"\x06recall\x18\b \x01(\bR\x06recall\"\xf8\x05\n" +
+	"\x06recall\x18\b \x01(\bR\x06recall\x12\x12\n" +
+	"\x04heir\x18\t \x01(\bR\x04heir\"\xf8\x05\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

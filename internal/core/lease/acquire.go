@@ -13,8 +13,8 @@ import (
 // waiter is a place in a record's queue, with what its acquire asked for.
 type waiter struct {
 	claim
-	bundle           string
-	existing, recall bool
+	bundle                 string
+	existing, recall, heir bool
 }
 
 func (s *State) acquire(operation *wire.Operation, h *home, acquire *wire.Acquire) *wire.Result {
@@ -25,7 +25,7 @@ func (s *State) acquire(operation *wire.Operation, h *home, acquire *wire.Acquir
 	if c == nil {
 		return result
 	}
-	mine := waiter{claim: claim{c, operation.Id}, existing: acquire.Existing, recall: acquire.Recall}
+	mine := waiter{claim: claim{c, operation.Id}, existing: acquire.Existing, recall: acquire.Recall, heir: acquire.Heir}
 	if len(acquire.Create) > 0 {
 		s.createWhole(h, acquire, mine.claim, result)
 		return result
@@ -38,13 +38,17 @@ func (s *State) acquire(operation *wire.Operation, h *home, acquire *wire.Acquir
 	switch {
 	case r.owner == mine.claim:
 		result.Grant = &wire.Grant{Fence: uint64(r.fence)}
-	case r.gathering && (mine.recall || len(r.queue) > 0), r.held():
+	case r.held(), r.gathering && (mine.recall || awaited(r) || mine.inherits(r)):
 		if !s.legacy() {
 			mine.bundle = strings.Clone(acquire.Bundle)
 		}
 		s.enqueue(r, mine, acquire.Queue, result)
 	case mine.recall && r.bundle != "":
 		s.grantLot(r.unownedLot(), mine.claim)
+		result.Code = wire.Code_QUEUED
+	case acquire.Queue && r.orphan && cmp.Or(acquire.Bundle, r.bundle) == r.bundle && s.takesWhole(mine, r.unownedLot()):
+		s.reindex(r, func() { r.queue = append(r.queue, mine) })
+		s.passLot(r.unownedLot(), c)
 		result.Code = wire.Code_QUEUED
 	default:
 		if acquire.Bundle != "" && acquire.Bundle != r.bundle {
@@ -130,6 +134,9 @@ func (s *State) enqueue(r *record, mine waiter, queue bool, result *wire.Result)
 func (w waiter) recalls(r *record) bool {
 	return w.recall && w.Controller.Pool != "" && w.Controller.Pool == r.owner.Controller.Pool
 }
+
+// inherits reports whether the waiter is one of a record's heirs.
+func (w waiter) inherits(r *record) bool { return w.heir && r.pool == w.Controller.Pool }
 
 // heedRequests recalls a record if someone in its queue asks for that. Should they all withdraw,
 // the record returns to its owner.

@@ -27,6 +27,11 @@ func request(session uint64, key string) *wire.Operation {
 	return operation
 }
 
+func asHeir(operation *wire.Operation) *wire.Operation {
+	operation.GetAcquire().Heir = true
+	return operation
+}
+
 func drainTo(session, successor uint64, chosen bool) *wire.Operation {
 	return &wire.Operation{Session: session, Kind: &wire.Operation_Drain{Drain: &wire.Drain{Successor: successor, Chosen: chosen}}}
 }
@@ -197,6 +202,32 @@ func TestRequests(t *testing.T) {
 	c.chainIsAt("c@site")
 	c.ok(cancel(2, "h/2", late.Id))
 	require.Equal(t, 3, c.Orphans("pool"))
+}
+
+func TestAQueuedHeirGetsTheWholeBundle(t *testing.T) {
+	queue := func(c *testCell) { c.expect(wire.Code_QUEUED, asHeir(acquire(2, "h/2"))); c.restart() }
+	expire := func(c *testCell) { c.command(&wire.Command{Expire: c.expiry(1), Deal: deal()}) }
+	for name, move := range map[string]func(*testCell){
+		"failover":           func(c *testCell) { queue(c); expire(c) },
+		"after the failover": func(c *testCell) { expire(c); queue(c) },
+		"with a rival":       func(c *testCell) { c.all(asHeir(acquire(3, "h/3"))); queue(c); expire(c) },
+		"recall":             func(c *testCell) { queue(c); c.ok(revoke("h/1", false)); c.letGo(chain...) },
+		"during the recall":  func(c *testCell) { c.ok(revoke("h/1", false)); c.letGo("h/2"); queue(c); c.letGo("h/1", "h/3") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := chainCell(t)
+			c.ok(standBy(4, 3))
+			move(c)
+			c.command(&wire.Command{Deal: deal(4)})
+			c.chainIsAt("c@site")
+		})
+	}
+
+	t.Log("any other controller gets only what it asks for")
+	c := chainCell(t)
+	c.all(acquire(2, "h/2"), standBy(4, 3))
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(4)})
+	require.Equal(t, []string{"e@site", "c@site", "e@site"}, c.owners(chain...))
 }
 
 func TestALotThatIsGivenBackPiecemealStaysWhole(t *testing.T) {

@@ -98,6 +98,10 @@ func (s *State) passOn(lot []*record) {
 		s.grantLot(lot, lot[i].queue[0].claim)
 		return
 	}
+	if i := slices.IndexFunc(lot, func(r *record) bool { return awaited(r) && s.takesWhole(r.queue[0], lot) }); i >= 0 && !lot[i].next.handed {
+		s.passLot(lot, lot[i].queue[0].session)
+		return
+	}
 	successor := s.sessions[lot[0].next.to]
 	if successor != nil && !s.mayHold(successor, lot...) {
 		successor = nil
@@ -111,6 +115,18 @@ func (s *State) passOn(lot []*record) {
 			s.grant(r, claim{session: successor}, inherited)
 		default:
 			s.pass(r, claim{session: successor})
+		}
+	}
+	s.arrived(lot)
+}
+
+// passLot gives a bundle to an heir that waits for part of it. The rest comes as in a handoff.
+func (s *State) passLot(lot []*record, to *session) {
+	for _, r := range lot {
+		if !awaited(r) || s.takesWhole(r.queue[0], lot) {
+			s.pass(r, claim{session: to})
+		} else {
+			s.vacate(r, true)
 		}
 	}
 	s.arrived(lot)

@@ -35,7 +35,7 @@ func drawCommand(t *rapid.T, c *testCell) *wire.Command {
 		{Session: session, Kind: &wire.Operation_Drain{Drain: &wire.Drain{Undo: flag}}},
 		request(session, key), createBundle(session, "bundle", "h/3", "h/4"), createBundle(session, "bundle", key), drainTo(session, 27, flag),
 		release(session, &wire.Release{Key: key, Fence: fence, To: "b", BundleFences: []uint64{fence - 1, fence + 1}}),
-		within(standBy(session, 2), "h/1", "h/3"),
+		within(standBy(session, 2), "h/1", "h/3"), asHeir(acquire(session, key)),
 		{Session: session, Kind: &wire.Operation_Detach{Detach: &wire.Detach{Attachment: found.Attachment, Successor: 27}}},
 		moveStep(wire.MoveStep_FREEZE, c.homes["h"].Epoch+1, nil), moveStep(wire.MoveStep_THAW, c.homes["h"].Epoch, nil),
 	}

@@ -31,7 +31,7 @@ func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish f
 	body.Renewal = s.renewal.Load()
 	body.Kind = &wire.Operation_Acquire{Acquire: &wire.Acquire{
 		Key: request.Key, Queue: request.Queue, Bundle: request.Bundle, Controller: s.certified.Load(),
-		Existing: request.IfExists, Recall: request.Recall, Create: created,
+		Existing: request.IfExists, Recall: request.Recall, Create: created, Heir: s.hasCapacity(),
 	}}
 	return s.attaching(&route.Operation{Body: body, Home: home}, true, func(l *link, result *wire.Result, err error) {
 		var response *kestrelv1.AcquireResponse
@@ -96,4 +96,10 @@ func cancel(who caller, request *kestrelv1.CancelRequest, finish finisher) (*rou
 		return nil, invalidf("a cancel needs the acquire's session and request ID")
 	}
 	return simple(cancellation(who, request.Key, request.RequestId), home, request.Key, finish), nil
+}
+
+func (s *session) hasCapacity() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.capacity > 0
 }
