@@ -13,12 +13,12 @@ build:
 release:
 	packaging/release.sh
 
-# Needs protoc; the plugins are tools of the Go module.
+# Needs protoc; the plugins are tools of the Go module, and of proto/tools.mod.
 generate:
 	protoc -I proto \
 		--plugin=protoc-gen-go=$$(go tool -n protoc-gen-go) \
 		--plugin=protoc-gen-go-grpc=$$(go tool -n protoc-gen-go-grpc) \
-		--plugin=protoc-gen-go-vtproto=$$(go tool -n protoc-gen-go-vtproto) \
+		--plugin=protoc-gen-go-vtproto=$$(go tool -modfile=proto/tools.mod -n protoc-gen-go-vtproto) \
 		--go_out=module=$(MODULE):. --go-grpc_out=module=$(MODULE):. \
 		--go-vtproto_out=module=$(MODULE),features=marshal+unmarshal+unmarshal_unsafe+size+pool:. \
 		$(POOLED:%=--go-vtproto_opt=pool=$(MODULE)/internal/wire.%) $(PROTOS)

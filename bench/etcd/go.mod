@@ -1,6 +1,6 @@
 module example.com/kestrel/bench/etcd
 
-go 1.26.8
+go 1.26.0
 
 require (
 	example.com/kestrel v0.0.0
