@@ -12,6 +12,7 @@ import (
 	"example.com/kestrel/internal/disk/datadir"
 	"example.com/kestrel/internal/net/pki"
 	"example.com/kestrel/internal/node"
+	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/node/threads"
 )
 
@@ -44,6 +45,7 @@ func nodeCommand() *cobra.Command {
 		defer cancel()
 		// The other commands and their flags are a tenth of a small node's heap.
 		command.Root().ResetCommands()
+		budget.LimitHeap()
 		go threads.Govern(ctx)
 		return node.Run(ctx, cfg, log)
 	})

@@ -35,7 +35,7 @@ var rules = []struct {
 	{
 		name:      "the node holds no test code and no client",
 		packages:  `internal/node`,
-		forbidden: `internal/lab(/.*)?|internal/.*test|client|github\.com/stretchr/.*`,
+		forbidden: `internal/lab(/.*)?|internal/.*test|client|kestreltest|github\.com/stretchr/.*`,
 	},
 	{
 		name:      "the checker shares no code with what it checks",

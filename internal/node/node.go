@@ -4,6 +4,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"os"
@@ -20,7 +21,6 @@ import (
 	"example.com/kestrel/internal/disk/datadir"
 	"example.com/kestrel/internal/net/pki"
 	"example.com/kestrel/internal/net/transport"
-	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/node/gateway"
 	"example.com/kestrel/internal/node/host"
 	"example.com/kestrel/internal/node/jsonapi"
@@ -85,9 +85,12 @@ type Node struct {
 	topology   atomic.Pointer[topology.Topology]
 }
 
+// ErrClusterStops, as the cause that ends Run's context, says that there is no other node to send
+// controllers to.
+var ErrClusterStops = errors.New("the whole cluster stops")
+
 // Run serves a site until ctx ends or a part fails.
 func Run(ctx context.Context, cfg *config.Config, log *slog.Logger) error {
-	budget.LimitHeap()
 	fleet, site, err := cfg.LoadTopology()
 	if err != nil {
 		return err
@@ -138,7 +141,9 @@ func Run(ctx context.Context, cfg *config.Config, log *slog.Logger) error {
 	select {
 	case <-ctx.Done():
 		n.Log.Info("node stopping")
-		n.leave()
+		if !errors.Is(context.Cause(ctx), ErrClusterStops) {
+			n.leave()
+		}
 		return nil
 	case err := <-n.failed:
 		return err
