@@ -1,56 +1,73 @@
-// Subscribers is a complete controller. It meters the subscribers named on its command line, and
-// takes over those of any other copy that dies.
-//
-//	subscribers ADDR NAME [KEY...]
+// Subscribers is a complete controller, of which each site runs a copy. It steers subscribers'
+// traffic through their service chains and meters it. A subscriber's session follows them from site
+// to site, and outlives the copy that serves it. docs/client.md walks through it.
 package main
 
 import (
 	"context"
-	"log"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
 	"os"
 	"os/signal"
-	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
 	"example.com/kestrel/client"
 )
 
+const headerTimeout = 10 * time.Second
+
 func main() {
-	if len(os.Args) < 3 {
-		log.Fatal("usage: subscribers ADDR NAME [KEY...]")
+	if err := run(); err != nil {
+		slog.Error(err.Error())
+		os.Exit(1)
 	}
+}
+
+func run() error {
+	settings := Settings{SavePeriod: time.Second}
+	addrs := flag.String("addr", os.Getenv("KESTREL_ADDR"), "the site's node as host:port, and perhaps others after commas")
+	identity := flag.String("identity", os.Getenv("KESTREL_IDENTITY"), "the `folder` of a certificate with the prefix "+subscribers.Prefix())
+	listen := flag.String("listen", "127.0.0.1:8080", "where to serve HTTP, without authentication")
+	flag.StringVar(&settings.Name, "name", "subscribers", "the controller's name")
+	flag.IntVar(&settings.Capacity, "capacity", 10_000, "how many records it may inherit")
+	flag.Parse()
+
+	var options []client.Option
+	if *identity != "" {
+		config, err := client.LoadIdentity(*identity)
+		if err != nil {
+			return err
+		}
+		options = append(options, client.WithTLS(config))
+	}
+	kestrel, err := client.Dial(strings.Split(*addrs, ","), options...)
+	if err != nil {
+		return err
+	}
+	defer kestrel.Close()
+	listener, err := net.Listen("tcp", *listen)
+	if err != nil {
+		return err
+	}
+
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	kestrel, err := client.Dial([]string{os.Args[1]})
-	check(err)
-	session, err := kestrel.Open(ctx, client.Controller{Name: os.Args[2], Pool: "subscribers", Capacity: 10_000, Work: meter})
-	check(err)
-	for _, key := range os.Args[3:] {
-		if _, err := session.TryAcquire(ctx, key); err != nil {
-			log.Printf("%s: %v", key, err)
-		}
-	}
-	<-ctx.Done()
-	check(session.Close(context.Background())) // The other copies carry on at once.
-}
-
-// meter runs for each subscriber that this controller owns, acquired or inherited, until ctx says
-// that it no longer may. A write after that is harmless: the fence rejects it.
-func meter(ctx context.Context, subscriber *client.Lease) {
-	saved, _ := subscriber.Value()
-	units, _ := strconv.Atoi(string(saved)) // A new record is empty, and starts at zero.
-	log.Printf("serving %s from %d units under fence %d", subscriber.Key(), units, subscriber.Fence())
-	for tick := time.Tick(100 * time.Millisecond); ctx.Err() == nil; <-tick {
-		units++
-		if _, err := subscriber.Put(ctx, []byte(strconv.Itoa(units))); err != nil {
-			log.Printf("%s: %v", subscriber.Key(), err)
-		}
-	}
-}
-
-func check(err error) {
+	controller, err := Open(ctx, kestrel, simulator{}, settings)
 	if err != nil {
-		log.Fatal(err)
+		return err
 	}
+	server := &http.Server{Handler: api(controller), ReadHeaderTimeout: headerTimeout}
+	context.AfterFunc(ctx, func() { server.Close() })
+	// From here on an older copy at this site may be stopped.
+	fmt.Printf("ready at http://%s\n", listener.Addr())
+	if err = server.Serve(listener); errors.Is(err, http.ErrServerClosed) {
+		err = nil
+	}
+	return errors.Join(err, controller.Close(context.Background()))
 }

@@ -6,9 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,11 +14,10 @@ import (
 )
 
 var languageTests = map[string]func(user){
-	"curl":      func(u user) { acquirePutSearch(u, u.curl()) },
-	"grpcurl":   func(u user) { acquirePutSearch(u, u.grpcurl()) },
-	"bad-json":  badJSONChangesNothing,
-	"python":    pythonClient,
-	"subscribe": exampleControllersTakeOver,
+	"curl":     func(u user) { acquirePutSearch(u, u.curl()) },
+	"grpcurl":  func(u user) { acquirePutSearch(u, u.grpcurl()) },
+	"bad-json": badJSONChangesNothing,
+	"python":   pythonClient,
 }
 
 // caller makes one call with a command-line tool, and returns the messages that it prints.
@@ -119,30 +116,4 @@ func pythonClient(u user) {
 	output, err := tests.CombinedOutput()
 	require.NoError(u, err, "%s", output)
 	require.Regexp(u, `Ran [1-9]\d* tests`, string(output))
-}
-
-func exampleControllersTakeOver(u user) {
-	program := buildOutside(u.T)
-	c := u.dial(4)
-	// meters waits until a controller has counted past a number of units, and returns its count.
-	meters := func(name string, past int) (units int) {
-		u.eventually(name+" meters the subscriber", func() bool {
-			record := u.record(c, u.key)
-			units, _ = strconv.Atoi(string(record.Value))
-			if strings.HasPrefix(record.Owner, name+"@") {
-				require.GreaterOrEqual(u, units, past, "units were lost")
-				return units > past+2
-			}
-			return false
-		})
-		return units
-	}
-	first := u.start(program, u.Sites[0].Addr, "first", u.key)
-	units := meters("first", 0)
-	second := u.start(program, u.Sites[2].Addr, "second")
-	first.signal(syscall.SIGKILL)
-	units = meters("second", units)
-	u.start(program, u.Sites[1].Addr, "third")
-	second.signal(syscall.SIGTERM).exits(0)
-	meters("third", units)
 }

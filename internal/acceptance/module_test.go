@@ -12,46 +12,76 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// outsideModule copies the example controller into a Go module of its own, and returns a function
-// that runs the go command there.
-func outsideModule(t *testing.T) func(args ...string) string {
-	t.Helper()
-	checkout, err := filepath.Abs(root)
-	require.NoError(t, err)
-	folder := t.TempDir()
-	for _, name := range []string{"examples/subscribers/main.go", "go.mod", "go.sum"} {
-		content, err := os.ReadFile(filepath.Join(checkout, name))
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(filepath.Join(folder, filepath.Base(name)), content, 0o600))
-	}
-	run := func(args ...string) string {
+// remote is where the outside module believes Kestrel to be. Git is told to look in a folder instead.
+const remote = "git.example.com/edge/kestrel.git"
+
+// runIn returns a function that runs programs in a folder, and returns what they print.
+func runIn(t *testing.T, folder string, env ...string) func(program string, args ...string) string {
+	return func(program string, args ...string) string {
 		t.Helper()
 		var complaint strings.Builder
-		command := exec.Command("go", args...)
-		command.Dir, command.Stderr, command.Env = folder, &complaint, append(os.Environ(), "GOPROXY=off")
+		command := exec.Command(program, args...)
+		command.Dir, command.Stderr, command.Env = folder, &complaint, append(os.Environ(), env...)
 		output, err := command.Output()
-		require.NoError(t, err, "%s", &complaint)
-		return string(output)
+		require.NoError(t, err, "%s: %s", command, &complaint)
+		return strings.TrimSpace(string(output))
 	}
-	// The module keeps the checkout's versions, so that the test needs no network.
-	run("mod", "edit", "-module=outside.example/controller", "-require=example.com/kestrel@v0.0.0", "-replace=example.com/kestrel="+checkout)
+}
+
+// publish commits what the client is built from to a new repository, and tags it.
+func publish(t *testing.T, tag string) string {
+	repository := t.TempDir()
+	for _, name := range []string{"api", "client", "fence", "internal/net", "internal/shared"} {
+		require.NoError(t, os.CopyFS(filepath.Join(repository, name), os.DirFS(filepath.Join(root, name))))
+	}
+	copyFile(t, repository, "go.mod")
+	git := runIn(t, repository, "GIT_CONFIG_GLOBAL="+os.DevNull)
+	git("git", "init")
+	git("git", "add", ".")
+	git("git", "-c", "user.name=test", "-c", "user.email=test@example.com", "commit", "-m", "Publish")
+	git("git", "tag", tag)
+	return repository
+}
+
+func copyFile(t *testing.T, to, name string) {
+	content, err := os.ReadFile(filepath.Join(root, name))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(to, filepath.Base(name)), content, 0o600))
+}
+
+// outsideModule copies the example controller into a module of its own, which gets Kestrel from git
+// as docs/client.md says. It needs no network: this checkout's modules stand in for the proxy.
+func outsideModule(t *testing.T) func(program string, args ...string) string {
+	const tag = "v0.4.0"
+	folder, proxy := t.TempDir(), filepath.Join(runIn(t, root)("go", "env", "GOMODCACHE"), "cache", "download")
+	sources, err := filepath.Glob(filepath.Join(root, "examples/subscribers/*.go"))
+	require.NoError(t, err)
+	for _, source := range sources {
+		if !strings.HasSuffix(source, "_test.go") {
+			copyFile(t, folder, strings.TrimPrefix(source, root))
+		}
+	}
+	run := runIn(t, folder, "GOPRIVATE=git.example.com", "GOPROXY=file://"+proxy, "GOSUMDB=off", "GOTOOLCHAIN=local",
+		"GOMODCACHE="+t.TempDir(), "GOFLAGS=-modcacherw -buildvcs=false", "GIT_ALLOW_PROTOCOL=https:file",
+		"GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=url.file://"+publish(t, tag)+".insteadOf", "GIT_CONFIG_VALUE_0=https://"+strings.TrimSuffix(remote, ".git"))
+	require.NoError(t, os.WriteFile(filepath.Join(folder, "go.mod"), []byte("module outside.example/controller\n\ngo 1.26.0\n"), 0o600))
+	run("go", "mod", "edit", "-require=example.com/kestrel@"+tag, "-replace=example.com/kestrel="+remote+"@"+tag)
+	// A build would compile gRPC afresh. This resolves every import as one would.
+	run("go", "list", "-mod=mod", "-deps", ".", "example.com/kestrel/fence")
 	return run
 }
 
-func buildOutside(t *testing.T) string {
-	t.Helper()
-	program := filepath.Join(t.TempDir(), "subscribers")
-	outsideModule(t)("build", "-o", program)
-	return program
-}
-
-func TestAnOutsideModuleCompilesNothingOfTheServer(t *testing.T) {
+func TestAnOutsideModule(t *testing.T) {
 	t.Parallel()
-	packages := strings.Fields(outsideModule(t)("list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".", "example.com/kestrel/fence"))
+	user{T: t}.needs("git")
+	run := outsideModule(t)
+	require.Equal(t, "1.26.0", run("go", "list", "-m", "-f", "{{.GoVersion}}"), "the client asks for a patch release of Go")
+
+	packages := strings.Fields(run("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".", "example.com/kestrel/fence"))
 	require.Contains(t, packages, "example.com/kestrel/client")
 	allowed := regexp.MustCompile(`^(outside\.example/|google\.golang\.org/|golang\.org/x/|github\.com/(planetscale/vtprotobuf|google/renameio)/` +
 		`|example\.com/kestrel/(client|fence|api/.*|internal/(shared/.*|net/(auth|pki|socket)))$)`)
 	for _, name := range packages {
-		assert.Regexp(t, allowed, name)
+		assert.Regexp(t, allowed, name, "this is part of the server")
 	}
 }

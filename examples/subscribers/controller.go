@@ -1,0 +1,166 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"example.com/kestrel/client"
+)
+
+// Controller serves the subscribers that attach at its site, and those that it inherits.
+type Controller struct {
+	kestrel *client.Client
+	session *client.Session
+	plane   Dataplane
+	// savePeriod bounds how much usage a crash leaves uncharged.
+	savePeriod time.Duration
+}
+
+// Settings are what differs between controllers.
+type Settings struct {
+	// Name stays the same across restarts and upgrades, so that the records follow it.
+	Name string
+	// Capacity is how many records it may inherit: one for each session and one for each hop.
+	Capacity   int
+	TTL        time.Duration
+	SavePeriod time.Duration
+}
+
+// Open joins the pool. Work on inherited subscribers may begin before it returns.
+func Open(ctx context.Context, kestrel *client.Client, plane Dataplane, settings Settings) (c *Controller, err error) {
+	c = &Controller{kestrel: kestrel, plane: plane, savePeriod: settings.SavePeriod}
+	c.session, err = kestrel.Open(ctx, client.Controller{
+		Name: settings.Name, Pool: "subscribers", Capacity: settings.Capacity, TTL: settings.TTL, Failback: true, Work: c.work,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c, c.session.WaitStandby(ctx)
+}
+
+// Provision adds a subscriber, or fails with [client.ErrExists].
+func (c *Controller) Provision(ctx context.Context, id ID, profile Profile) error {
+	lease, err := c.session.Create(ctx, id.profileKey(), encode(profile))
+	if err != nil {
+		return err
+	}
+	return lease.Release(ctx)
+}
+
+// Change replaces a subscriber's profile, for its next session. A mistyped ID creates nothing.
+func (c *Controller) Change(ctx context.Context, id ID, profile Profile) error {
+	lease, err := c.session.Acquire(ctx, id.profileKey(), client.IfExists())
+	if err != nil {
+		return err
+	}
+	_, err = lease.Put(ctx, encode(profile))
+	// Whatever the error of a release, the lease ends.
+	_ = lease.Release(ctx)
+	return err
+}
+
+// Attach serves a subscriber who has turned up at this site. It takes the session and its chain over
+// from whichever site has them, or else starts them.
+func (c *Controller) Attach(ctx context.Context, id ID) error {
+	for {
+		if _, err := c.session.Request(ctx, id.sessionKey()); !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+		// Another site may start the session first, and is then asked for it.
+		if err := c.start(ctx, id); !errors.Is(err, client.ErrExists) {
+			return err
+		}
+	}
+}
+
+// start creates a session and its hops in one step, so that no heir gets half of them.
+func (c *Controller) start(ctx context.Context, id ID) error {
+	record, err := c.kestrel.Get(ctx, id.profileKey())
+	if err != nil {
+		return err
+	}
+	profile, err := decode[Profile](record.Value)
+	if err != nil {
+		return fmt.Errorf("%s: %w", record.Key, err)
+	}
+	values := map[string][]byte{id.sessionKey(): encode(Session{Subscriber: id})}
+	for i, hop := range profile.Chain {
+		values[id.hopKey(i)] = encode(hop)
+	}
+	_, err = c.session.CreateBundle(ctx, string(id), values)
+	return err
+}
+
+// Detach ends a subscriber's session, wherever it is served.
+func (c *Controller) Detach(ctx context.Context, id ID) error {
+	lease, err := c.session.Request(ctx, id.sessionKey())
+	if err != nil {
+		return err
+	}
+	var batch []client.Mutation
+	for _, mate := range lease.Mates() {
+		batch = append(batch, client.Mutation{Lease: mate, Delete: true})
+	}
+	_, err = c.session.Write(ctx, batch...)
+	return err
+}
+
+// Retire gives all subscribers, a few at a time, to another controller at this site.
+func (c *Controller) Retire(ctx context.Context, successor string) error {
+	return c.session.DrainTo(ctx, successor)
+}
+
+// Close passes the subscribers to a newer controller of the same name, or else to the pool.
+func (c *Controller) Close(ctx context.Context) error { return c.session.Close(ctx) }
+
+// work runs for each record that the controller owns, however it came, until ctx says to stop.
+func (c *Controller) work(ctx context.Context, lease *client.Lease) {
+	var err error
+	switch {
+	case isSession(lease.Key()):
+		err = c.serve(ctx, lease)
+	case lease.Bundle() == "" && lease.Pushed():
+		// Its last owner died while it changed this profile.
+		err = lease.Release(ctx)
+	}
+	if err != nil {
+		slog.Error("cannot serve a record", "key", lease.Key(), "error", err)
+	}
+}
+
+// serve carries one subscriber's traffic, and saves how much that was.
+func (c *Controller) serve(ctx context.Context, lease *client.Lease) error {
+	session, chain, err := readBundle(lease)
+	// A bundle that has been lost meanwhile may have been read in part.
+	if err != nil || ctx.Err() != nil {
+		return err
+	}
+	flow := c.plane.Install(session.Subscriber, lease.Fence(), chain)
+	before := session.UsedBytes
+	save := func(ctx context.Context) error {
+		// A total, unlike an increment, is right whether or not the last write applied.
+		session.UsedBytes = before + flow.UsedBytes()
+		_, err := lease.Put(ctx, encode(session))
+		return err
+	}
+	for tick := time.Tick(c.savePeriod); ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+		case <-tick:
+			if err := save(ctx); err != nil && ctx.Err() == nil {
+				slog.Warn("usage is not saved", "subscriber", session.Subscriber, "error", err)
+			}
+		}
+	}
+	flow.Remove()
+	// After a recall the next owner waits for this write. In doubt, the fence decides.
+	if cause := context.Cause(ctx); errors.Is(cause, client.ErrRecalled) || errors.Is(cause, client.ErrDoubt) {
+		if err := save(context.WithoutCancel(ctx)); !errors.Is(err, client.ErrFenced) {
+			return err
+		}
+	}
+	return nil
+}

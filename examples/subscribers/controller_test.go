@@ -1,0 +1,216 @@
+package main
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/client"
+	"example.com/kestrel/kestreltest"
+)
+
+const (
+	alice = ID("123456789")
+	// A busy test machine ends no session of this TTL by accident.
+	ttl      = 3 * time.Second
+	patience = 30 * time.Second
+	// usedPerFlow is what a subscriber uses between each Install and Remove.
+	usedPerFlow = 100
+)
+
+var profile = Profile{Chain: []Hop{{Service: "nat"}, {Service: "firewall", Rules: "deny 25"}, {Service: "shaper"}}}
+
+// fleet is the equipment of all sites. It fails the test if a chain is incomplete or installed twice.
+type fleet struct {
+	*kestreltest.Cluster
+	t *testing.T
+
+	mu    sync.Mutex
+	flows map[ID]*flow
+	// installs lists who has installed chains, in order.
+	installs []string
+}
+
+// site is one controller with its part of the equipment.
+type site struct {
+	*Controller
+	fleet   *fleet
+	machine *kestreltest.Machine
+	owner   string
+}
+
+type flow struct {
+	*site
+	id ID
+}
+
+func (s *site) Install(id ID, _ client.Fence, chain []Hop) Flow {
+	f := s.fleet
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	assert.Equal(f.t, profile.Chain, chain)
+	assert.Nil(f.t, f.flows[id], "%s installs a chain that is installed", s.owner)
+	f.flows[id], f.installs = &flow{s, id}, append(f.installs, s.owner)
+	return f.flows[id]
+}
+
+func (f *flow) UsedBytes() uint64 { return usedPerFlow }
+
+func (f *flow) Remove() {
+	f.fleet.mu.Lock()
+	defer f.fleet.mu.Unlock()
+	delete(f.fleet.flows, f.id)
+}
+
+// newFleet has alice attached at its first site.
+func newFleet(t *testing.T) (*fleet, *site) {
+	t.Parallel()
+	f := &fleet{Cluster: kestreltest.Start(t, subscribers), t: t, flows: map[ID]*flow{}}
+	first := f.open("subscribers", "r0-s0")
+	require.NoError(t, first.Provision(t.Context(), alice, profile))
+	require.NoError(t, first.Attach(t.Context(), alice))
+	first.serves(alice)
+	return f, first
+}
+
+func (f *fleet) open(name, at string) *site {
+	s := &site{fleet: f, machine: f.Machine(at, subscribers.Prefix()), owner: name + "@" + at}
+	var err error
+	// Usage is saved only when a chain is removed, which makes the totals exact.
+	s.Controller, err = Open(f.t.Context(), s.machine.Client, s, Settings{Name: name, Capacity: 100, TTL: ttl, SavePeriod: time.Hour})
+	require.NoError(f.t, err)
+	return s
+}
+
+// servedBy is nil for a subscriber whose chain is not installed.
+func (f *fleet) servedBy(id ID) *site {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.flows[id] == nil {
+		return nil
+	}
+	return f.flows[id].site
+}
+
+func (f *fleet) awaitServer(id ID, want *site) {
+	f.t.Helper()
+	require.Eventually(f.t, func() bool { return f.servedBy(id) == want }, patience, 10*time.Millisecond)
+}
+
+func (s *site) serves(id ID) {
+	s.fleet.t.Helper()
+	s.fleet.awaitServer(id, s)
+}
+
+func (s *site) lease(id ID) *client.Lease {
+	leases := s.session.Leases()
+	return leases[slices.IndexFunc(leases, func(l *client.Lease) bool { return l.Key() == id.sessionKey() })]
+}
+
+func (f *fleet) usedBytes(id ID) int {
+	record, err := f.Operator.Get(f.t.Context(), id.sessionKey())
+	require.NoError(f.t, err)
+	session, err := decode[Session](record.Value)
+	require.NoError(f.t, err)
+	return int(session.UsedBytes)
+}
+
+func TestASessionFollowsItsSubscriber(t *testing.T) {
+	f, first := newFleet(t)
+	second := f.open("subscribers", "r1-s0")
+	require.NoError(t, second.Attach(t.Context(), alice))
+	second.serves(alice)
+	require.Equal(t, usedPerFlow, f.usedBytes(alice), "the old site saves before it lets go")
+
+	require.NoError(t, first.Detach(t.Context(), alice))
+	f.awaitServer(alice, nil)
+	for record, err := range f.Operator.List(t.Context(), client.Filter{Prefix: subscribers.Prefix()}) {
+		require.NoError(t, err)
+		require.Equal(t, alice.profileKey(), record.Key)
+	}
+}
+
+func TestSitesThatRaceStartOneSession(t *testing.T) {
+	f, first := newFleet(t)
+	const bob = ID("2")
+	require.NoError(t, first.Provision(t.Context(), bob, profile))
+	var attaching sync.WaitGroup
+	for _, s := range []*site{first, f.open("subscribers", "r1-s0"), f.open("subscribers", "r2-s0")} {
+		attaching.Go(func() { assert.NoError(t, s.Attach(t.Context(), bob)) })
+	}
+	attaching.Wait()
+	require.Eventually(t, func() bool { return f.servedBy(bob) != nil }, patience, 10*time.Millisecond)
+}
+
+func TestAChainIsInheritedWholeAndFailsBack(t *testing.T) {
+	f, first := newFleet(t)
+	heir := f.open("subscribers", "r1-s0")
+	first.machine.Crash()
+	heir.serves(alice)
+	f.open("subscribers", "r0-s0").serves(alice)
+	require.Equal(t, usedPerFlow, f.usedBytes(alice))
+}
+
+func TestNothingIsServedInDoubt(t *testing.T) {
+	f, first := newFleet(t)
+	resume := first.machine.Doubt(first.lease(alice))
+	f.awaitServer(alice, nil)
+	resume()
+	first.serves(alice)
+	require.Equal(t, usedPerFlow, f.usedBytes(alice))
+}
+
+func TestALostChainComesBackWhole(t *testing.T) {
+	f, first := newFleet(t)
+	f.open("subscribers", "r1-s0")
+	lost := first.lease(alice)
+	first.machine.Lose(lost)
+	first.serves(alice)
+	require.Greater(t, first.lease(alice).Fence(), lost.Fence())
+}
+
+func TestAnUpgradeStaysAtItsSite(t *testing.T) {
+	f, old := newFleet(t)
+	f.open("subscribers", "r1-s0")
+	upgraded := f.open("subscribers", "r0-s0")
+	require.NoError(t, old.Close(t.Context()))
+	upgraded.serves(alice)
+
+	renamed := f.open("renamed", "r0-s0")
+	require.NoError(t, upgraded.Retire(t.Context(), "renamed"))
+	renamed.serves(alice)
+	require.Equal(t, []string{old.owner, upgraded.owner, renamed.owner}, f.installs)
+	require.Equal(t, 2*usedPerFlow, f.usedBytes(alice))
+}
+
+func TestAPI(t *testing.T) {
+	_, first := newFleet(t)
+	body := string(encode(profile))
+	for _, step := range []struct {
+		method, path, body string
+		status             int
+	}{
+		{"PUT", "/subscribers/7", body, http.StatusNotFound},
+		{"PUT", "/sessions/7", "", http.StatusNotFound},
+		{"POST", "/subscribers/7", "{", http.StatusBadRequest},
+		{"POST", "/subscribers/7%2Fhop", body, http.StatusBadRequest},
+		{"POST", "/subscribers/7", "{}", http.StatusNoContent},
+		{"POST", "/subscribers/7", body, http.StatusConflict},
+		{"PUT", "/subscribers/7", body, http.StatusNoContent},
+		{"PUT", "/sessions/7", "", http.StatusNoContent},
+		{"DELETE", "/sessions/7", "", http.StatusNoContent},
+		{"DELETE", "/sessions/7", "", http.StatusNotFound},
+		{"POST", "/retire/nobody", "", http.StatusServiceUnavailable},
+	} {
+		response := httptest.NewRecorder()
+		api(first.Controller).ServeHTTP(response, httptest.NewRequest(step.method, step.path, strings.NewReader(step.body)))
+		require.Equal(t, step.status, response.Code, "%v: %s", step, response.Body)
+	}
+}
