@@ -55,6 +55,8 @@ func Growth(ctx context.Context, options Options, records int) error {
 			{"restart the old leader", func(ctx context.Context) error { return errors.Join(g.Start(), g.WaitReady(ctx)) }},
 			{"move home", g.move},
 			{"read back", g.readBack},
+			// The first read shares the machine with the checkpoints that follow the move.
+			{"read back again", g.readBack},
 		} {
 			if err := g.measure(ctx, step.name, step.do); err != nil {
 				return fmt.Errorf("%s: %w", step.name, errors.Join(err, context.Cause(ctx)))
