@@ -62,7 +62,7 @@ func TestErrorsNameTheCause(t *testing.T) {
 		{"# A comment.", "version: 2", "this release reads version 1"},
 		{"\nregions:", "---\nregions:", "more than one YAML document"},
 		{"sites_per_cell", "sites_per_cel", `line 4: unknown setting "sites_per_cel"`},
-		{"sites_per_cell: 4", "sites_per_cell: 0", "at least 1"},
+		{"sites_per_cell: 4", "sites_per_cell: -1", "at least 1"},
 		{"sites_per_cell: 4", "sites_per_cell: many", "should be a whole number"},
 		{"sites_per_cell: 4", "voter_spread: 3-2", "at most 2 in a region"},
 		{"80ms", "80", "line 9: the value `80` should be a duration with a unit"},

@@ -8,9 +8,12 @@ import (
 )
 
 const (
-	defaultCluster      = "kestrel"
-	defaultSitesPerCell = 5
-	defaultVoterSpread  = "2-2-1"
+	defaultCluster     = "kestrel"
+	defaultVoterSpread = "2-2-1"
+
+	// By default a region's first sites get small cells, so that its burst is shared by several
+	// leaders. Further cells are larger, because every node of a large fleet comes to deal with many of them.
+	firstSites, sitesPerFirstCell, sitesPerFurtherCell = 20, 5, 10
 
 	voters          = 5
 	votersPerRegion = 2
@@ -18,7 +21,7 @@ const (
 
 // Settings are the fleet-wide choices about placement.
 type Settings struct {
-	// SitesPerCell is how many sites' homes one cell stores.
+	// SitesPerCell is how many sites' homes one cell stores. Zero leaves it to the size of the region.
 	SitesPerCell int `yaml:"sites_per_cell,omitempty"`
 	// VoterSpread counts a quorum's voters in its own region and then in each backup region.
 	VoterSpread string `yaml:"voter_spread,omitempty"`
@@ -26,13 +29,18 @@ type Settings struct {
 
 // WithDefaults fills in the settings that are unset.
 func (s Settings) WithDefaults() Settings {
-	s.SitesPerCell = cmp.Or(s.SitesPerCell, defaultSitesPerCell)
 	s.VoterSpread = cmp.Or(s.VoterSpread, defaultVoterSpread)
 	return s
 }
 
 // Cells is how many cells a region with so many sites should have.
-func (s Settings) Cells(sites int) int { return max(1, (sites+s.SitesPerCell-1)/s.SitesPerCell) }
+func (s Settings) Cells(sites int) int {
+	cellsOf := func(sites, each int) int { return (sites + each - 1) / each }
+	if s.SitesPerCell > 0 {
+		return max(1, cellsOf(sites, s.SitesPerCell))
+	}
+	return max(1, cellsOf(min(sites, firstSites), sitesPerFirstCell)+cellsOf(max(sites-firstSites, 0), sitesPerFurtherCell))
+}
 
 // Spread is VoterSpread as numbers, or nil if it is not five voters with at most two in a region.
 func (s Settings) Spread() []int {
@@ -53,8 +61,8 @@ func (s Settings) Spread() []int {
 }
 
 func (s Settings) validate() error {
-	if s.SitesPerCell < 1 {
-		return fmt.Errorf("sites_per_cell is %d: it must be at least 1", s.SitesPerCell)
+	if s.SitesPerCell < 0 {
+		return fmt.Errorf("sites_per_cell is %d: it must be at least 1, or 0 for the default", s.SitesPerCell)
 	}
 	if s.Spread() == nil {
 		return fmt.Errorf("voter_spread is %q: it must add up to %d voters with at most %d in a region, such as %s",

@@ -151,10 +151,10 @@ func TestCellsStaySmallAsTheyGrow(t *testing.T) {
 		want           []int
 	}{
 		"small":               {100, 100 << 10, 30, []int{20}},
-		"by bytes":            {10, 1600 << 10, 30, []int{5, 5, 5, 5}},
-		"by records":          {1600, 0, 0, []int{5, 5, 5, 5}},
+		"by bytes":            {10, 3200 << 10, 30, []int{5, 5, 5, 5}},
+		"by records":          {3200, 0, 0, []int{5, 5, 5, 5}},
 		"by rate":             {10, 0, 400, []int{5, 5, 5, 5}},
-		"more than is of use": {6500, 9 << 20, 30, slices.Repeat([]int{2}, 10)},
+		"more than is of use": {6500, 12 << 20, 30, slices.Repeat([]int{2}, 10)},
 	} {
 		r := newLoadedRegion(times(20, test.rate))
 		r.sites = 20
@@ -172,7 +172,7 @@ func TestSmallHomesLeaveAHugeOneItsCell(t *testing.T) {
 	r := newLoadedRegion(times(5, 1), times(5, 1), times(5, 1), times(5, 1))
 	r.sites = 20
 	for _, h := range r.homes {
-		h.records = 1300
+		h.records = 2600
 	}
 	r.homes["0-0"].records = 650_000
 	r.run(time.Hour, 0)
@@ -195,7 +195,7 @@ func TestSizeAndLoadDoNotUndoEachOther(t *testing.T) {
 	for range 20 {
 		r := newLoadedRegion(times(12, 0), times(4, 0), times(4, 0), nil)
 		for _, name := range slices.Sorted(maps.Keys(r.homes)) {
-			r.homes[name].rate, r.homes[name].records = 200*random.ExpFloat64(), uint64(3000*random.ExpFloat64())
+			r.homes[name].rate, r.homes[name].records = 200*random.ExpFloat64(), uint64(6000*random.ExpFloat64())
 		}
 		r.run(time.Hour, 0)
 		require.Empty(t, r.run(time.Hour, 0))

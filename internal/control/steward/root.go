@@ -47,7 +47,7 @@ func (r *repairer) revisedSettings(v *view) *wire.PlacementSettings {
 	if settings.SitesPerCell == formerSitesPerCell {
 		settings.SitesPerCell = 0
 	}
-	return directory.SettingsEntry(settings.WithDefaults())
+	return directory.SettingsEntry(settings)
 }
 
 // vacated reports whether a retiring region's cells have been adopted and its sites hold no replicas.

@@ -8,8 +8,8 @@ import (
 
 const (
 	// cellBurst is what a cell should have to send and take back when all its owners are lost: its
-	// values, and recordBurst for the work on each record. Small machines do that in half a second.
-	cellBurst   = 8 << 20
+	// values, and recordBurst for the work on each record. Small machines do that in about a second.
+	cellBurst   = 16 << 20
 	recordBurst = 1 << 10
 	// cellRate is how many events a second a cell should have.
 	cellRate = 2000

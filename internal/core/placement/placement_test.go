@@ -154,6 +154,7 @@ func TestARegionsCellsShareOutTheirSuccessorsByRoom(t *testing.T) {
 		fleet := topologytest.Fleet(test.sites, func(a, b int) time.Duration {
 			return reference.RoundTrip(reference.Regions[a].Name, reference.Regions[b].Name)
 		})
+		fleet.Settings.SitesPerCell = 5
 		got := map[string]int{}
 		for _, g := range placement.Genesis(fleet) {
 			if leads, succeeds := placement.Succession(fleet, g.Voters); g.ID.IsCell() && leads == "r0" {

@@ -101,7 +101,7 @@ func (s Shape) Validate() error {
 		return fmt.Errorf("each region needs 2 to %d sites", mostSites/s.Regions)
 	case s.RoundTrip < 0:
 		return errors.New("a round trip cannot be negative")
-	case s.Settings.SitesPerCell < 1:
+	case s.Settings.SitesPerCell < 0:
 		return errors.New("a cell needs at least one site")
 	case s.Settings.Spread() == nil:
 		return fmt.Errorf("the voter spread %q is not five voters with at most two in a region", s.Settings.VoterSpread)

@@ -19,10 +19,14 @@ const (
 	reportPeriod = 2 * time.Second
 	// surveyorPatience is how long a surveyor may take to answer before the next one is tried.
 	surveyorPatience = 1900 * time.Millisecond
-	// surveyorCandidates is how many nodes of the region are tried before a node surveys for itself,
-	// and soloFor how long it does so before it tries them again.
+	// A node surveys for itself after it has tried surveyorCandidates nodes of its region. In a region
+	// of more than crowdedRegion sites, which would swamp the cells, it tries all instead. There the
+	// region's arrival makes each next one late too, so its patience doubles, up to mostDoublings times.
 	surveyorCandidates = 3
-	soloFor            = time.Minute
+	crowdedRegion      = 32
+	mostDoublings      = 3
+	// After so long a node tries the first surveyor again, so that a region comes back to one.
+	standInFor = time.Minute
 )
 
 // reporter is a node's standing with its surveyor.
@@ -31,6 +35,7 @@ type reporter struct {
 	// surveyor is empty until one is chosen, and choice is its place among the candidates.
 	surveyor                  string
 	choice                    int
+	patience                  time.Duration
 	chosenAt, sentAt, askedAt time.Time
 	sessions                  []uint64
 }
@@ -49,16 +54,18 @@ func (g *Server) report(sessions []*session, now time.Time) {
 	r := &g.reporter
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	due := !slices.Equal(ids, r.sessions) || now.Sub(r.sentAt) > reportPeriod-upkeepPeriod/2 || !r.askedAt.IsZero()
-	if r.sessions = ids; len(members) == 0 || !due {
+	due := !slices.Equal(ids, r.sessions) || now.Sub(r.sentAt) > reportPeriod-upkeepPeriod/2
+	r.sessions = ids
+	switch {
+	case len(members) == 0:
 		r.askedAt = time.Time{}
 		return
-	}
-	switch {
-	case r.surveyor == "" || r.choice >= surveyorCandidates && now.Sub(r.chosenAt) > soloFor:
+	case r.surveyor == "" || r.choice > 0 && now.Sub(r.chosenAt) > standInFor:
 		r.choose(g, 0, now)
-	case !r.askedAt.IsZero() && now.Sub(r.askedAt) > surveyorPatience:
-		r.choose(g, (r.choice+1)%(surveyorCandidates+1), now)
+	case !r.askedAt.IsZero() && now.Sub(r.askedAt) > r.patience:
+		r.choose(g, r.choice+1, now)
+	case !due:
+		return
 	}
 	if r.sentAt = now; r.askedAt.IsZero() {
 		r.askedAt = now
@@ -70,26 +77,28 @@ func (g *Server) report(sessions []*session, now time.Time) {
 // disagreement costs only some evenness.
 func (r *reporter) choose(g *Server, choice int, now time.Time) {
 	fleet, table := g.config.Topology(), g.config.Caller.Table()
-	// A node that holds a replica is sized for many connections.
-	small := map[string]int{}
 	region, _ := fleet.Region(fleet.RegionOf(g.config.Site))
-	var candidates []string
-	for _, site := range region.Sites {
-		candidates, small[site.Name] = append(candidates, site.Name), 1
+	// A leader's neighbour is sized for many connections, and has little else to do.
+	unfit := map[string]int{}
+	candidates := region.SiteNames()
+	for _, site := range candidates {
+		unfit[site] = 1
 	}
 	for _, cell := range table.Cells() {
-		voters, _ := table.Voters(cell)
-		for _, site := range voters {
-			delete(small, site)
+		if voters, _ := table.Voters(cell); len(voters) > 1 {
+			delete(unfit, voters[1])
 		}
 	}
 	slices.SortFunc(candidates, func(a, b string) int {
-		return cmp.Or(small[a]-small[b], cmp.Compare(crc32.ChecksumIEEE([]byte(a)), crc32.ChecksumIEEE([]byte(b))))
+		return cmp.Or(unfit[a]-unfit[b], cmp.Compare(crc32.ChecksumIEEE([]byte(a)), crc32.ChecksumIEEE([]byte(b))))
 	})
-	r.surveyor, r.choice, r.chosenAt, r.askedAt = g.config.Site, choice, now, time.Time{}
-	if choice < min(surveyorCandidates, len(candidates)) {
-		r.surveyor = candidates[choice]
+	doublings := min(choice+1, mostDoublings)
+	if len(candidates) <= crowdedRegion {
+		doublings, candidates = 0, append(candidates[:min(surveyorCandidates, len(candidates))], g.config.Site)
 	}
+	r.choice = choice % len(candidates)
+	r.surveyor, r.patience = candidates[r.choice], surveyorPatience<<doublings
+	r.chosenAt, r.askedAt = now, time.Time{}
 }
 
 // planned takes a surveyor's answer.

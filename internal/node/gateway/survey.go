@@ -20,11 +20,12 @@ const (
 	// slowest before it plans with what it has.
 	surveyPeriod = time.Second
 	surveyWait   = 400 * time.Millisecond
+	answerWait   = 3 * surveyPeriod
 	// In a survey of more than manyCells, those that other regions lead and succeed are asked only
 	// every restPeriod, for as long as all their records have owners.
 	manyCells  = 16
 	restPeriod = 3 * surveyPeriod
-	// surveyPause is the least time between two surveys, when new members keep arriving.
+	// surveyPause is the least time between two surveys, when new members keep arriving. It grows with the cells.
 	surveyPause = 200 * time.Millisecond
 	// enrolmentLasts is how long a member that is no longer reported stays in the plans.
 	enrolmentLasts = 5 * time.Second
@@ -58,6 +59,8 @@ type census struct {
 type surveyor struct {
 	config  Config
 	arrival signal
+	// awaited holds the cells that have been asked and have yet to answer.
+	awaited sync.Map
 
 	mu      sync.Mutex
 	members map[uint64]*enrolment
@@ -122,7 +125,7 @@ func (v *surveyor) run(ctx context.Context) {
 		again = nil
 		if cells, far := v.scope(time.Now()); len(cells) > 0 {
 			again = time.After(surveyPeriod)
-			pause := time.After(surveyPause)
+			pause := time.After(min(surveyPause*time.Duration(1+len(cells)/manyCells), surveyPeriod))
 			v.survey(v.due(cells, far, time.Now()))
 			v.replan(cells)
 			select {
@@ -184,9 +187,17 @@ func (v *surveyor) due(cells, far []group.ID, now time.Time) []group.ID {
 func (v *surveyor) survey(cells []group.ID) {
 	answers := make(chan struct{}, len(cells))
 	query := route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{}}}, Stale: true}
+	// A cell that is slow to answer is not asked again meanwhile.
+	cells = slices.DeleteFunc(cells, func(cell group.ID) bool {
+		_, awaited := v.awaited.LoadOrStore(cell, true)
+		return awaited
+	})
 	for _, cell := range cells {
-		v.config.Caller.Start(query.Request(cell), time.Now().Add(2*surveyPeriod), func(response route.Response, err error) {
-			defer func() { answers <- struct{}{} }()
+		v.config.Caller.Start(query.Request(cell), time.Now().Add(answerWait), func(response route.Response, err error) {
+			defer func() {
+				v.awaited.Delete(cell)
+				answers <- struct{}{}
+			}()
 			if err != nil {
 				return
 			}

@@ -15,17 +15,20 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-func TestAFarRegionOfALargeFleetFindsRecordsWithoutAnHeir(t *testing.T) {
-	const site = "r4-s0"
-	fleet, table, hub := topologytest.Reference(5, smallFleet/4), route.NewTable(), transporttest.NewHub()
-	defer hub.Close()
+func newSurveyConfig(t *testing.T, fleet *topology.Topology, site string) Config {
+	table, hub := route.NewTable(), transporttest.NewHub()
+	t.Cleanup(hub.Close)
 	for _, g := range placement.Genesis(fleet) {
 		table.Learn(g.ID, g.Voters, 0)
 	}
 	config := Config{Site: site, Network: hub.Join(site), Topology: func() *topology.Topology { return fleet }}
 	config.Caller = route.NewCaller(route.Config{Site: site, Network: config.Network, Topology: config.Topology, Table: table})
-	defer config.Caller.Close()
-	v, now := newSurveyor(config), time.Now()
+	t.Cleanup(config.Caller.Close)
+	return config
+}
+
+func TestAFarRegionOfALargeFleetFindsRecordsWithoutAnHeir(t *testing.T) {
+	v, now := newSurveyor(newSurveyConfig(t, topologytest.Reference(5, smallFleet/4), "r4-s0")), time.Now()
 	v.members[1] = &enrolment{PoolMember: &wire.PoolMember{Pool: "pool"}, seenAt: now}
 
 	cells, far := v.scope(now)
@@ -41,4 +44,17 @@ func TestAFarRegionOfALargeFleetFindsRecordsWithoutAnHeir(t *testing.T) {
 	}
 	wider, _ := v.scope(now)
 	require.ElementsMatch(t, append(cells, group.Cell(1, 1)), wider)
+}
+
+func TestALargeRegionWithLateSurveyorsDoesNotSurveyFromEveryNode(t *testing.T) {
+	for sites, wantSolo := range map[int]bool{crowdedRegion: true, 200: false} {
+		fleet := topologytest.Reference(3, sites)
+		g, waited := &Server{config: newSurveyConfig(t, fleet, "r0-s5")}, time.Duration(0)
+		for choice := 0; waited < standInFor && g.reporter.surveyor != g.config.Site; choice++ {
+			g.reporter.choose(g, choice, time.Now())
+			waited += g.reporter.patience
+		}
+		require.Equal(t, wantSolo, g.reporter.surveyor == g.config.Site, "%d sites", sites)
+		require.Less(t, g.reporter.choice, 7)
+	}
 }
