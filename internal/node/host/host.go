@@ -27,6 +27,9 @@ import (
 // bring this one back.
 const droppedFor = 2 * time.Minute
 
+// A voter that lags goes on naming a site that has been dismissed, and each start opens a database.
+const dismissedFor = 2 * time.Second
+
 // Config is what a host needs of its node.
 type Config struct {
 	Site, DataDir, MarkDir string
@@ -57,14 +60,15 @@ type Host struct {
 
 	mu      sync.RWMutex
 	runners map[group.ID]*runner
-	dropped map[group.ID]time.Time
+	// barred holds until when a group may not be started again.
+	barred  map[group.ID]time.Time
 	closed  bool
 	running sync.WaitGroup
 }
 
 // New starts the replicas that the data directory holds.
 func New(config Config) (*Host, error) {
-	h := &Host{Config: config, started: time.Now(), runners: map[group.ID]*runner{}, dropped: map[group.ID]time.Time{}}
+	h := &Host{Config: config, started: time.Now(), runners: map[group.ID]*runner{}, barred: map[group.ID]time.Time{}}
 	saved, err := h.savedGroups()
 	if err != nil {
 		return nil, err
@@ -90,7 +94,7 @@ func (h *Host) now() time.Duration { return time.Since(h.started) }
 func (h *Host) start(id group.ID) *runner {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.runners[id] == nil && !h.closed && id != 0 && time.Since(h.dropped[id]) > droppedFor {
+	if h.runners[id] == nil && !h.closed && id != 0 && time.Now().After(h.barred[id]) {
 		r := newRunner(h, id)
 		h.runners[id] = r
 		h.running.Go(func() {
@@ -98,6 +102,9 @@ func (h *Host) start(id group.ID) *runner {
 			h.mu.Lock()
 			defer h.mu.Unlock()
 			delete(h.runners, id)
+			if until := time.Now().Add(dismissedFor); r.discard && until.After(h.barred[id]) {
+				h.barred[id] = until
+			}
 		})
 	}
 	return h.runners[id]
@@ -172,7 +179,7 @@ func (h *Host) Drop(id group.ID) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if r := h.runners[id]; r != nil {
-		h.dropped[id] = time.Now()
+		h.barred[id] = time.Now().Add(droppedFor)
 		r.do(func() { r.stop = true; h.logRetired(id) })
 	}
 }

@@ -233,7 +233,7 @@ func (r *runner) refuse(cause error) {
 	err := fmt.Errorf("cannot open the replica of %v in %s, and left it as it is: %w", r.id, h.replicaDir(r.id), cause)
 	r.log.Error("the replica cannot start", "error", err)
 	h.mu.Lock()
-	h.dropped[r.id] = time.Now()
+	h.barred[r.id] = time.Now().Add(droppedFor)
 	h.mu.Unlock()
 	if h.Failed != nil {
 		h.Failed(err)

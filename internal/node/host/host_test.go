@@ -1,0 +1,42 @@
+package host
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/net/transport/transporttest"
+	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/wire"
+)
+
+func TestADismissedReplicaRestsBeforeAStalePulseStartsItAgain(t *testing.T) {
+	hub, fleet := transporttest.NewHub(), topologytest.Reference(3, 2)
+	defer hub.Close()
+	h, err := New(Config{
+		Site: "r0-s0", DataDir: t.TempDir(), MarkDir: t.TempDir(), Network: hub.Join("r0-s0"), Roster: route.NewTable(),
+		Topology: func() *topology.Topology { return fleet }, Retired: func(group.ID) bool { return false },
+		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+	})
+	require.NoError(t, err)
+	defer h.Close()
+	cell := uint64(group.Cell(1, 1))
+	await := func(replicas int, envelope *wire.Envelope) {
+		require.Eventually(t, func() bool {
+			h.receive("r1-s0", wire.Encode(envelope))
+			return len(h.Replicas()) == replicas
+		}, 30*time.Second, 10*time.Millisecond)
+	}
+	stale := &wire.Envelope{Group: cell, Pulse: &wire.Pulse{Replica: 1, MembersIndex: 1, NamesYou: true}}
+	await(1, stale)
+	before := time.Now()
+	await(0, &wire.Envelope{Group: cell, DismissedAt: 2})
+	await(1, stale)
+	require.GreaterOrEqual(t, time.Since(before), dismissedFor)
+}
