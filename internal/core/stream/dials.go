@@ -25,13 +25,23 @@ func (c *Caller) dialling(v *voter, via string) time.Time {
 }
 
 // mayDial reports whether something may be sent to a site only because an answer is late.
-func (c *Caller) mayDial(site string) bool { return c.Network.Connected(site) || c.spendDial() }
+func (c *Caller) mayDial(site string) bool { return c.Network.Connected(site) || c.spendDial(0) }
 
-func (c *Caller) spendDial() bool {
+// mayPing is mayDial for a ping. One that only repeats another leaves half the budget to first ones,
+// since a dead site is never connected, but is not put off for longer than busyWithin.
+func (c *Caller) mayPing(v *voter) bool {
+	if v.askedAt.IsZero() {
+		return v.via != "" || c.mayDial(v.site)
+	}
+	return c.Network.Connected(v.site) || c.now.Sub(v.pingedAt) > busyWithin || c.spendDial(dialBurst/2)
+}
+
+// spendDial takes one dial from the budget, if that leaves so many.
+func (c *Caller) spendDial(reserve int) bool {
 	if fullAt := c.now.Add(-dialBurst * dialPeriod); c.dialledAt.Before(fullAt) {
 		c.dialledAt = fullAt
 	}
-	if !c.reached(c.dialledAt.Add(dialPeriod)) {
+	if !c.reached(c.dialledAt.Add(time.Duration(reserve+1) * dialPeriod)) {
 		return false
 	}
 	c.dialledAt = c.dialledAt.Add(dialPeriod)

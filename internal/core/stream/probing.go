@@ -43,6 +43,10 @@ func (c *Caller) overdue(v *voter) bool {
 // probe finds out how a group stands. It pings the voter in doubt, if any, and the others nearest
 // first until one may be of help: that one will say who leads, and each further one may cost a handshake.
 func (c *Caller) probe(g *groupState, doubted *voter) {
+	if g.held.Len() > 0 {
+		// The answers may all be here already.
+		return
+	}
 	c.refreshVoters(g)
 	c.reached(c.now.Add(pingPeriod))
 	if doubted != nil {
@@ -76,7 +80,7 @@ func (v *voter) pause(now time.Time) time.Duration {
 
 // ping asks one voter for a sign of life, unless it has just been asked.
 func (c *Caller) ping(g *groupState, v *voter) {
-	if c.now.Before(v.pingedAt.Add(v.pause(c.now))) || c.now.Before(v.askedAt) || v.askedAt.IsZero() && v.via == "" && !c.mayDial(v.site) {
+	if c.now.Before(v.pingedAt.Add(v.pause(c.now))) || c.now.Before(v.askedAt) || !c.mayPing(v) {
 		return
 	}
 	c.sendPing(g, v, "")
@@ -125,7 +129,7 @@ func (c *Caller) tryNeighbour(g *groupState, v *voter) {
 	neighbours := slices.DeleteFunc(c.Surroundings.Neighbours(), func(site string) bool { return site == c.Site || site == v.site })
 	if tries := int(c.now.Sub(v.askedAt) / missedAfter); tries > 0 && len(neighbours) > 0 {
 		// The neighbour will dial in its turn, so this counts even if it is connected.
-		if neighbour := neighbours[(tries-1)%len(neighbours)]; c.spendDial() {
+		if neighbour := neighbours[(tries-1)%len(neighbours)]; c.spendDial(0) {
 			v.detouredAt = c.now
 			c.sendPing(g, v, neighbour)
 		}

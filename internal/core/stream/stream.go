@@ -216,7 +216,7 @@ func (c *Caller) watch(g *groupState) {
 		c.abandon(g)
 		return
 	}
-	if c.reached(s.to.lateAt(s.inquiredAt)) {
+	if c.reached(s.to.lateAt(s.inquiredAt)) && (s.via != "" || c.mayPing(s.to)) {
 		c.inquire(g)
 	}
 	c.suspect(g, s.to)

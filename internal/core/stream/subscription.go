@@ -79,12 +79,17 @@ func (c *Caller) tend(u *Subscription) {
 		return
 	}
 	v := u.voter
-	unasked := !u.nudgedAt.IsZero() && u.renewedAt.Before(u.nudgedAt)
-	if unasked && c.reached(u.nudgedAt.Add(v.roundTrip+restTime)) {
-		c.renew(u)
+	if !u.nudgedAt.IsZero() && c.reached(u.nudgedAt.Add(v.roundTrip+restTime)) {
+		if u.renewedAt.Before(u.nudgedAt) {
+			c.renew(u)
+		}
+		// A grant is waiting, so the other replicas are asked at once whether this one lives.
+		if v.heardAt.Before(u.nudgedAt) {
+			c.probe(g, v)
+		}
 	}
 	if !u.askedAt.IsZero() && c.reached(u.askedAt.Add(v.roundTrip+restTime)) {
-		if c.reached(u.renewedAt.Add(missedAfter)) {
+		if c.reached(u.renewedAt.Add(missedAfter)) && (u.via != "" || c.mayPing(v)) {
 			c.renew(u)
 		}
 		c.suspect(g, v)
@@ -95,7 +100,7 @@ func (c *Caller) tend(u *Subscription) {
 func (c *Caller) forsaken(u *Subscription) bool {
 	v, nudged := u.voter, !u.nudgedAt.IsZero()
 	switch {
-	case u.group.voter(v.site) != v:
+	case u.group.voter(v.site) != v, nudged && v.missedAt.After(u.nudgedAt) && v.heardAt.Before(u.nudgedAt):
 		return true
 	case u.askedAt.IsZero():
 		return nudged && !u.renewedAt.Before(u.nudgedAt) && c.reached(v.lateAt(u.renewedAt))
@@ -106,7 +111,7 @@ func (c *Caller) forsaken(u *Subscription) bool {
 	}
 	// Answers wait behind the values, so a replica that is busy with a failover seems silent, and
 	// moving would send the whole burst again. The group's other replicas know better.
-	return v.missedAt.After(u.askedAt) || u.via != "" && v.way() != u.via || c.reached(u.askedAt.Add(bulkPatience))
+	return u.via != "" && v.way() != u.via || c.reached(u.askedAt.Add(bulkPatience))
 }
 
 // settleAtNearest moves a subscription to the best replica, or renews it there, and reports whether it has one.

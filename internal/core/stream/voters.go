@@ -148,7 +148,7 @@ func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *
 	}
 	for _, peer := range reply.Status.GetPeers() {
 		if v := g.voter(peer.Site); v != nil && time.Duration(peer.SilentMs)*time.Millisecond > missedAfter {
-			v.missedAt = now
+			v.missedAt, news = now, news || now.Sub(v.missedAt) > missedAfter
 		}
 	}
 	v := g.voter(site)
