@@ -1207,8 +1207,11 @@ type Pulse struct {
 	// The sender leads, and its log's connections to a majority have been silent for a while.
 	Stalling bool `protobuf:"varint,41,opt,name=stalling,proto3" json:"stalling,omitempty"`
 	// Set while the sender's node is short of room.
-	Shortage      *Shortage `protobuf:"bytes,31,opt,name=shortage,proto3" json:"shortage,omitempty"`
-	Trust         Trust     `protobuf:"varint,42,opt,name=trust,proto3,enum=kestrel.wire.Trust" json:"trust,omitempty"`
+	Shortage *Shortage `protobuf:"bytes,31,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	Trust    Trust     `protobuf:"varint,42,opt,name=trust,proto3,enum=kestrel.wire.Trust" json:"trust,omitempty"`
+	// A leader names the sites that it does not hear, and is told which of them others do.
+	Misses        []string `protobuf:"bytes,43,rep,name=misses,proto3" json:"misses,omitempty"`
+	Finds         []string `protobuf:"bytes,44,rep,name=finds,proto3" json:"finds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1402,6 +1405,20 @@ func (x *Pulse) GetTrust() Trust {
 		return x.Trust
 	}
 	return Trust_NO_TRUST
+}
+
+func (x *Pulse) GetMisses() []string {
+	if x != nil {
+		return x.Misses
+	}
+	return nil
+}
+
+func (x *Pulse) GetFinds() []string {
+	if x != nil {
+		return x.Finds
+	}
+	return nil
 }
 
 // Shortage says what a node lacks. With nothing set, it lacks nothing.
@@ -2474,7 +2491,9 @@ type ReplicaStatus_Peer struct {
 	// Whether the site's current replica is the one that the membership names, and can vote.
 	Standing bool `protobuf:"varint,3,opt,name=standing,proto3" json:"standing,omitempty"`
 	// How long this replica has not heard the site, counted while it ran.
-	SilentMs      uint64 `protobuf:"varint,4,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
+	SilentMs uint64 `protobuf:"varint,4,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
+	// Whether another peer hears the site that this leader does not.
+	BeyondLink    bool `protobuf:"varint,5,opt,name=beyond_link,json=beyondLink,proto3" json:"beyond_link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2535,6 +2554,13 @@ func (x *ReplicaStatus_Peer) GetSilentMs() uint64 {
 		return x.SilentMs
 	}
 	return 0
+}
+
+func (x *ReplicaStatus_Peer) GetBeyondLink() bool {
+	if x != nil {
+		return x.BeyondLink
+	}
+	return false
 }
 
 var File_wire_group_proto protoreflect.FileDescriptor
@@ -2624,7 +2650,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\aINVALID\x10\x05\"2\n" +
 	"\x04Wish\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"\x8a\x05\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xac\x05\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -2643,12 +2669,14 @@ const file_wire_group_proto_rawDesc = "" +
 	"\ffailing_over\x18\x18 \x01(\bR\vfailingOver\x12\x1f\n" +
 	"\vexpiry_near\x18( \x01(\bR\n" +
 	"expiryNear\x12)\n" +
-	"\x05trust\x18) \x01(\x0e2\x13.kestrel.wire.TrustR\x05trust\x1ai\n" +
+	"\x05trust\x18) \x01(\x0e2\x13.kestrel.wire.TrustR\x05trust\x1a\x8a\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
 	"\bstanding\x18\x03 \x01(\bR\bstanding\x12\x1b\n" +
-	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\"\xb4\x05\n" +
+	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\x12\x1f\n" +
+	"\vbeyond_link\x18\x05 \x01(\bR\n" +
+	"beyondLink\"\xe2\x05\n" +
 	"\x05Pulse\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2676,7 +2704,9 @@ const file_wire_group_proto_rawDesc = "" +
 	"\acontent\x18( \x01(\bR\acontent\x12\x1a\n" +
 	"\bstalling\x18) \x01(\bR\bstalling\x122\n" +
 	"\bshortage\x18\x1f \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\x12)\n" +
-	"\x05trust\x18* \x01(\x0e2\x13.kestrel.wire.TrustR\x05trustJ\x04\b\x12\x10\x13\"\x9d\x01\n" +
+	"\x05trust\x18* \x01(\x0e2\x13.kestrel.wire.TrustR\x05trust\x12\x16\n" +
+	"\x06misses\x18+ \x03(\tR\x06misses\x12\x14\n" +
+	"\x05finds\x18, \x03(\tR\x05findsJ\x04\b\x12\x10\x13\"\x9d\x01\n" +
 	"\bShortage\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12/\n" +
 	"\x04disk\x18\x02 \x01(\x0e2\x1b.kestrel.wire.Shortage.DiskR\x04disk\x12\x16\n" +

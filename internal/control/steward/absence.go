@@ -54,7 +54,9 @@ func findAbsences(v *view, led []*wire.Quorum, old absences, scout *scout) absen
 			s := seat{group.ID(quorum.Group), site}
 			a := absence{since: cmp.Or(old[s].since, v.now), exposes: probe.Slack(status) == 0, light: v.light(s.id)}
 			if at := slices.IndexFunc(status.Peers, func(p *wire.ReplicaStatus_Peer) bool { return p.Site == site }); at >= 0 {
-				a.silence = time.Duration(status.Peers[at].SilentMs) * time.Millisecond
+				if peer := status.Peers[at]; !peer.BeyondLink {
+					a.silence = time.Duration(peer.SilentMs) * time.Millisecond
+				}
 			} else if scout.watch(site); !scout.answers(v.now, site) {
 				a.silence = v.now.Sub(a.since)
 			}

@@ -33,6 +33,7 @@ type witness struct {
 // stance is what a witness knows of its replica.
 type stance struct {
 	seated, inTouch, vouching   bool
+	cutFromLeader               bool
 	applied, view, membersIndex uint64
 	quorum                      int
 	voters                      []string
@@ -46,7 +47,9 @@ func (c *Cell) Hear(now time.Duration, from string, digest *wire.Digest) {
 	ack := &wire.DigestAck{Cell: uint64(c.Group), Applied: w.applied, Relayed: digest.Relayed, View: w.view, Quorum: uint32(w.quorum)}
 	if w.seated {
 		w.voter.SetTime(now, w.inTouch)
-		w.voter.Hear(digest, w.vouching, ack, func(part *wire.DigestAck) { w.acks.ToNode(from, &wire.RenewalMessage{Ack: part}) })
+		w.voter.Strand(w.cutFromLeader)
+		outdated := w.cutFromLeader && digest.MembersIndex > w.membersIndex
+		w.voter.Hear(digest, w.vouching && !outdated, ack, func(part *wire.DigestAck) { w.acks.ToNode(from, &wire.RenewalMessage{Ack: part}) })
 	}
 	if digest.MembersIndex < w.membersIndex {
 		w.acks.ToNode(from, &wire.RenewalMessage{Voters: []*wire.CellVoters{{Cell: ack.Cell, MembersIndex: w.membersIndex, Voters: w.voters}}})
@@ -55,7 +58,7 @@ func (c *Cell) Hear(now time.Duration, from string, digest *wire.Digest) {
 
 // brief brings the witness up to date with the replica.
 func (c *Cell) brief() {
-	next := stance{seated: c.Seated(), inTouch: c.InTouch(), applied: c.Applied()}
+	next := stance{seated: c.Seated(), inTouch: c.InTouch(), cutFromLeader: c.CutFromLeader(), applied: c.Applied()}
 	next.voters, next.membersIndex = c.Voters()
 	next.view, next.quorum = c.Vouching()
 	if next.vouching = next.quorum > 0 && c.cleared; next.quorum == 0 {

@@ -187,7 +187,8 @@ func TestDirectRenewalsAreFewAndTakeTurns(t *testing.T) {
 	for serial := range 3 * maxDirectCells {
 		n.Follow(1, cell+group.ID(serial), true)
 	}
-	n.renew(4)
+	n.renew(int(firstAnswerTime/period) + 1)
+	require.Empty(t, n.digests, "a cell's first answer may take a while")
 	for range 3 {
 		n.renew(1)
 		require.Len(t, n.digests, maxDirectCells*len(voters))
@@ -296,6 +297,7 @@ func TestOnlyTheBestRelayThatAnswersIsAsked(t *testing.T) {
 
 func TestARelayThatAnswersButConfirmsNothingGetsCompany(t *testing.T) {
 	n := following(false)
+	n.Renewer.sessions[1].cells[0].answeredAt = 0
 	for _, asked := range []int{1, 1, 1, 2} {
 		n.renew(1)
 		require.Len(t, n.messages, asked)

@@ -93,11 +93,13 @@ func (s *renewed) renewals(now time.Duration, id uint64, cut map[group.ID]bool, 
 			if renewal.Cells |= bitOf(f.cell); unproven {
 				renewal.Unproven |= bitOf(f.cell)
 			}
-			if waited > lateAfter {
+			// A new cell's first answer may take handshakes, and more ways to it would only take more of them.
+			expected := f.answeredAt != longAgo || waited > firstAnswerTime
+			if expected && waited > lateAfter {
 				f.lateUntil = now + lateFor
 			}
 			renewal.Late = renewal.Late || now < f.lateUntil
-			if f.holds && s.due && waited > directAfter {
+			if expected && f.holds && s.due && waited > directAfter {
 				direct = append(direct, directRenewal{f, row{session: id, sequence: s.sequence, weak: unproven}})
 			}
 		}

@@ -34,6 +34,8 @@ const (
 	lateFor       = 3 * time.Second
 	unprovenAfter = 7 * period / 2
 	directAfter   = unprovenAfter
+	// A cell that has never answered is not late before firstAnswerTime.
+	firstAnswerTime = grace / 2
 	// An answer is timely if the controller can still act on it, or if it is no older than this.
 	alwaysTimely = time.Second
 	// An outage that lasts from repeatFrom to repeatUntil may end just in time to save a lease. So

@@ -28,6 +28,7 @@ type Voter struct {
 	// known is the applied index at which the voter started; sessions from before it get grace.
 	known    uint64
 	lateness lateness
+	stranded bool
 }
 
 type heldRoll struct {
@@ -80,6 +81,10 @@ func (v *Voter) Overdue(by time.Duration) { v.lateness.add(by) }
 
 // Leaderless tells the voter that its cell has no leader that can commit.
 func (v *Voter) Leaderless() { v.leaderlessAt = v.now }
+
+// Strand says whether the voter is cut off from a leader that works. What it cannot vouch for then stays so,
+// and it does not echo that: the session would count as proven, although its controller is never confirmed.
+func (v *Voter) Strand(stranded bool) { v.stranded = stranded }
 
 // Restart gives every session a full TTL again. Acknowledgements made under one set of voters are
 // no promise about another, so the new set must outwait them.
@@ -160,6 +165,10 @@ func (v *Voter) hear(renewal row, vouching bool, kept **timer) row {
 		return answer
 	}
 	answer.standing, t.namedAt = standing{t.Attachment, t.Newest, t.Barrier}, v.clock
+	unable := !vouching || t.reported == t.Round
+	if unable && v.stranded {
+		answer.sequence = 0
+	}
 	if !renewal.weak && renewal.sequence >= t.sequence {
 		t.provenAt = max(t.provenAt, v.clock)
 	}
@@ -171,7 +180,7 @@ func (v *Voter) hear(renewal row, vouching bool, kept **timer) row {
 	default:
 		t.sequence, t.deadline, t.heardAt = renewal.sequence, v.clock+t.TTL, v.now
 	}
-	answer.weak = !vouching || t.reported == t.Round
+	answer.weak = unable
 	return answer
 }
 

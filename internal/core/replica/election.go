@@ -60,8 +60,8 @@ func (r *Replica) content() bool {
 // unseat a working leader.
 func (r *Replica) heedsLeader() bool { return r.Leading() || r.now-r.election.ledAt < heedFor }
 
-// cutFromLeader reports whether the group has a leader that this replica cannot exchange messages with.
-func (r *Replica) cutFromLeader() bool {
+// CutFromLeader reports whether the group has a leader that this replica cannot exchange messages with.
+func (r *Replica) CutFromLeader() bool {
 	if leader := r.Leader(); leader != "" {
 		p := r.peer(leader)
 		return p != nil && r.hears(p) && p.pulse.Leading && !p.pulse.HearsYou

@@ -55,6 +55,12 @@ func (r *Replica) hears(p *peer) bool {
 	return r.now-p.heardAt < HeardFor || p.pulse.Content && r.now-p.heardAt < restPeriod+HeardFor && r.now-r.election.ledAt < HeardFor
 }
 
+// beyondLink reports whether another peer hears one that this leader does not. Then only a link is broken,
+// and the controllers beyond it need that voter for their majority.
+func (r *Replica) beyondLink(p *peer) bool {
+	return slices.ContainsFunc(r.peers, func(other *peer) bool { return r.hears(other) && slices.Contains(other.pulse.Finds, p.site) })
+}
+
 // sound reports whether a voter is this replica, or exchanges pulses with it and may vote.
 func (r *Replica) sound(replica uint64, site string) bool {
 	if site == r.Site {
@@ -135,6 +141,13 @@ func (r *Replica) pulseFor(p *peer) *wire.Pulse {
 		Trust:    r.trust(), Content: r.content(), Stalling: r.role == raft.StateLeader && !r.flowsWithin(stallingAfter),
 	}
 	p.toldContent = pulse.Content
+	for _, other := range r.peers {
+		if heard := r.hears(other); !heard && pulse.Leading {
+			pulse.Misses = append(pulse.Misses, other.site)
+		} else if heard && slices.Contains(p.pulse.Misses, other.site) {
+			pulse.Finds = append(pulse.Finds, other.site)
+		}
+	}
 	if !r.hasState() {
 		// A dismissed site may be the last to know that the change which dismissed it was committed.
 		pulse.SavedTerm, pulse.SavedIndex = r.Tombstone.GetTerm(), r.Tombstone.GetIndex()

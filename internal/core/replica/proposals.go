@@ -181,7 +181,7 @@ func (r *Replica) abandonProposals() {
 
 func (r *Replica) expireProposals() {
 	// What was passed to a leader that cannot be reached is better sent again through another voter.
-	lost := r.cutFromLeader()
+	lost := r.CutFromLeader()
 	r.failPending(wire.Reply_UNKNOWN, func(p *proposal) bool { return lost || r.now-p.since > proposalTimeout })
 	r.refuseQueued(func(p *proposal) bool { return r.now-p.since > leaderWait })
 }

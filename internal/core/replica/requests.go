@@ -48,7 +48,7 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 		r.onSnapshotRequest(c, request.Snapshot, true)
 	case !r.seated() || r.stalled() || r.resigned && r.role != raft.StateLeader && r.hasLeader():
 		r.reply(c, wire.Reply_UNAVAILABLE, nil)
-	case !request.Stale && r.cutFromLeader():
+	case !request.Stale && r.CutFromLeader():
 		r.reply(c, wire.Reply_UNAVAILABLE, nil)
 	case len(request.Command) > MaxCommandBytes:
 		r.reply(c, wire.Reply_INVALID, fmt.Appendf(nil, "command is %d bytes; the limit is %d", len(request.Command), MaxCommandBytes))

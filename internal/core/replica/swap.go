@@ -92,7 +92,7 @@ func (r *Replica) planBench() swap {
 	next := swap{voters: slices.Clone(m.Voters)}
 	silent := slices.DeleteFunc(slices.Clone(m.voterSites), func(site string) bool {
 		p := r.peer(site)
-		return p == nil || r.ran-p.heardRan < benchAfter
+		return p == nil || r.ran-p.heardRan < benchAfter || r.beyondLink(p)
 	})
 	if len(m.Voters) == 5 && len(silent) == 2 {
 		next.remove(m.seat(silent[1]))

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -128,4 +129,27 @@ func TestSurvivorsWithSlowDisksElectALeader(t *testing.T) {
 			s.await(8*time.Second, "a leader", func() bool { l := s.cell.leader(); return l != nil && l.name[0] != 'A' })
 		})
 	}
+}
+
+func TestABrokenLinkCostsNoVoterItsVote(t *testing.T) {
+	scriptIn(t, threeRegions(), 1, func(s scene) {
+		owner, h := s.owner("B2", 0)
+		s.network.split(s.region(0), s.region(1))
+		s.runFor(20 * time.Second)
+		require.Len(t, s.cell.voters(), 5)
+		s.keeps(owner, h)
+	})
+}
+
+func TestAnOwnerLeftWithAnOutdatedVoterIsConfirmedOrReplaced(t *testing.T) {
+	scriptIn(t, threeRegions(), 1, func(s scene) {
+		owner, _ := s.owner("B2", 0)
+		waiter := s.waiter("A2")
+		s.network.split(s.region(0), s.region(1))
+		s.runFor(3 * time.Second)
+		s.operator.wish(0, []string{"A1", "A2", "C1", "C2", "B1"})
+		s.await(10*time.Second, "the change of voters", func() bool { return slices.Contains(s.cell.voters(), s.byName["C2"]) })
+		s.runFor(3 * time.Second)
+		s.await(12*time.Second, "someone to act", func() bool { return owner.holds(key) || waiter.holds(key) })
+	})
 }

@@ -17,7 +17,8 @@ type renewalPaths struct {
 }
 
 // keep agrees on keys along the renewals' way from the node's start on. A relay would otherwise
-// shake hands with hundreds of voters just when the first sessions need it.
+// shake hands with hundreds of voters just when the first sessions need it, and its stand-in just when
+// the region is short of processor time.
 func (p *renewalPaths) keep(config Config) {
 	fleet, table := config.Topology(), config.Caller.Table()
 	here := fleet.RegionOf(config.Site)
@@ -27,15 +28,18 @@ func (p *renewalPaths) keep(config Config) {
 	if len(p.layout.Ring) == 0 {
 		return
 	}
-	sites := p.layout.ForSite(config.Site)[:1]
+	sites := firstTwo(p.layout.ForSite(config.Site))
 	if slices.Contains(p.layout.Collectors(), config.Site) {
 		sites = append(sites, p.layout.Relays()...)
 	}
-	if slices.Contains(p.layout.Relays(), config.Site) {
+	if slices.Contains(p.layout.Ring, config.Site) {
 		for _, cell := range table.Cells() {
-			voters, _ := table.Voters(cell)
-			serves := p.layout.CollectorCount == 0 || p.layout.ForBlock(uint64(cell) / relays.BlockCells)[0] == config.Site
-			if serves && slices.ContainsFunc(voters, func(site string) bool { return fleet.RegionOf(site) == here }) {
+			serving := p.layout.ForSite(config.Site)
+			if p.layout.CollectorCount > 0 {
+				serving = p.layout.ForBlock(uint64(cell) / relays.BlockCells)
+			}
+			if slices.Contains(firstTwo(serving), config.Site) {
+				voters, _ := table.Voters(cell)
 				sites = append(sites, voters...)
 			}
 		}
@@ -46,3 +50,5 @@ func (p *renewalPaths) keep(config Config) {
 		config.Network.Keep("renewals", transport.LaneDatagram, sites)
 	}
 }
+
+func firstTwo(sites []string) []string { return sites[:min(2, len(sites))] }

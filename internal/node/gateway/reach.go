@@ -30,6 +30,7 @@ type reach struct {
 	// cutAt holds when each cell that is cut became so.
 	cutAt    map[group.ID]time.Time
 	lookedAt time.Time
+	turn     int
 	// These say what the log has been told.
 	toldCut, toldDeaf bool
 }
@@ -43,8 +44,9 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 	for _, ways := range g.waysByRegion(sessions) {
 		best := slices.MaxFunc(ways, func(a, b route.Way) int { return a.ServedAt.Compare(b.ServedAt) })
 		silence := now.Sub(best.ServedAt)
-		for _, way := range ways {
-			if silence > cutAfter || silence > probeAfter && way.Group == best.Group {
+		for i, way := range ways {
+			// If the fault is that leader's alone, another shows it. They take turns, since each may cost handshakes.
+			if silence > worriedAfter && i == r.turn%len(ways) || silence > probeAfter && way.Group == best.Group {
 				g.config.Caller.Probe(way.Group)
 			}
 			// Over a way that loses most packets some probe gets through, and no write does.
@@ -63,6 +65,7 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 	if r.cutAt, r.lookedAt = cutAt, now; len(sessions) == 0 {
 		r.lookedAt = time.Time{}
 	}
+	r.turn++
 	g.logReach(now)
 	return again
 }
