@@ -15,9 +15,9 @@ const (
 	siteCost, searchCost, renewalsCost = 2, 5, 12
 	// These are for each site's worth of records: its own, or those of a cell.
 	ownerCost, leaderCost, followerCost = 4, 3, 0.8
-	// After the loss of a region, its cells' new leaders and other voters take a burst. The other sites
-	// share the heirs' part, and relays and collectors have twice the work.
-	successorCost, survivorCost, heirCost = 11, 3, 6
+	// After the loss of a region, its cells' new leaders, the followers that send the values and the
+	// last voters take a burst. The other sites share the heirs' part, and relays and collectors have twice the work.
+	successorCost, senderCost, survivorCost, heirCost = 10, 8, 3, 6
 	// Voters of one group that shared a machine would replicate over no network.
 	sameGroupCost = 100
 	groupOccasion = "group "
@@ -75,7 +75,7 @@ func burdens(fleet *topology.Topology) map[string]burden {
 	// losses has, for each region, the occasions at which it takes a burst.
 	losses := map[string]map[string]bool{}
 	for _, group := range placement.Genesis(fleet) {
-		size, burst := 0.0, float64(successorCost)
+		size, bursts := 0.0, []float64{successorCost, senderCost}
 		for _, home := range group.Homes {
 			size += worth[home]
 		}
@@ -89,8 +89,8 @@ func burdens(fleet *topology.Topology) map[string]burden {
 					losses[region] = map[string]bool{}
 				}
 				losses[region][loss] = true
-				bySite[voter][loss] += size * burst
-				burst = survivorCost
+				bySite[voter][loss] += size * bursts[0]
+				bursts = append(bursts[1:], survivorCost)
 			}
 		}
 	}
