@@ -1271,6 +1271,7 @@ type Detach struct {
 	IfIdle     bool                   `protobuf:"varint,2,opt,name=if_idle,json=ifIdle,proto3" json:"if_idle,omitempty"`
 	// As in Drain.
 	Successor     uint64 `protobuf:"fixed64,3,opt,name=successor,proto3" json:"successor,omitempty"`
+	Delivered     uint64 `protobuf:"varint,4,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1322,6 +1323,13 @@ func (x *Detach) GetIfIdle() bool {
 func (x *Detach) GetSuccessor() uint64 {
 	if x != nil {
 		return x.Successor
+	}
+	return 0
+}
+
+func (x *Detach) GetDelivered() uint64 {
+	if x != nil {
+		return x.Delivered
 	}
 	return 0
 }
@@ -1389,8 +1397,10 @@ type Drain struct {
 	Undo       bool   `protobuf:"varint,3,opt,name=undo,proto3" json:"undo,omitempty"`
 	// An attached session that comes before the pool's other heirs. If it has the same name, or was
 	// chosen by the controller, it takes the session's place and needs no room.
-	Successor     uint64 `protobuf:"fixed64,4,opt,name=successor,proto3" json:"successor,omitempty"`
-	Chosen        bool   `protobuf:"varint,5,opt,name=chosen,proto3" json:"chosen,omitempty"`
+	Successor uint64 `protobuf:"fixed64,4,opt,name=successor,proto3" json:"successor,omitempty"`
+	Chosen    bool   `protobuf:"varint,5,opt,name=chosen,proto3" json:"chosen,omitempty"`
+	// For a session's own: how far its stream has reached the client.
+	Delivered     uint64 `protobuf:"varint,6,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1458,6 +1468,13 @@ func (x *Drain) GetChosen() bool {
 		return x.Chosen
 	}
 	return false
+}
+
+func (x *Drain) GetDelivered() uint64 {
+	if x != nil {
+		return x.Delivered
+	}
+	return 0
 }
 
 // AddHome creates an empty home. It does nothing if the cell has ever known the name.
@@ -1711,7 +1728,9 @@ type Result struct {
 	Owner string `protobuf:"bytes,10,opt,name=owner,proto3" json:"owner,omitempty"`
 	// For an attach by home: the session's acquires that are in the home's queues. A session that
 	// expired on the way has lost its places, and may have attached again since.
-	Waiting       []uint64 `protobuf:"fixed64,11,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`
+	Waiting []uint64 `protobuf:"fixed64,11,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`
+	// For a drain or detach: the homes that have taken the session's leases along since `delivered`.
+	Moving        []string `protobuf:"bytes,12,rep,name=moving,proto3" json:"moving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1819,6 +1838,13 @@ func (x *Result) GetOwner() string {
 func (x *Result) GetWaiting() []uint64 {
 	if x != nil {
 		return x.Waiting
+	}
+	return nil
+}
+
+func (x *Result) GetMoving() []string {
+	if x != nil {
+		return x.Moving
 	}
 	return nil
 }
@@ -4492,16 +4518,17 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12\x1f\n" +
 	"\bcapacity\x18\x03 \x01(\rH\x00R\bcapacity\x88\x01\x01\x12%\n" +
 	"\x0etotal_capacity\x18\x04 \x01(\rR\rtotalCapacityB\v\n" +
-	"\t_capacity\"_\n" +
+	"\t_capacity\"}\n" +
 	"\x06Detach\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x01 \x01(\x04R\n" +
 	"attachment\x12\x17\n" +
 	"\aif_idle\x18\x02 \x01(\bR\x06ifIdle\x12\x1c\n" +
-	"\tsuccessor\x18\x03 \x01(\x06R\tsuccessor\"0\n" +
+	"\tsuccessor\x18\x03 \x01(\x06R\tsuccessor\x12\x1c\n" +
+	"\tdelivered\x18\x04 \x01(\x04R\tdelivered\"0\n" +
 	"\x06Revoke\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\x85\x01\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\xa3\x01\n" +
 	"\x05Drain\x12\x1e\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\tR\n" +
@@ -4509,7 +4536,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
 	"\x04undo\x18\x03 \x01(\bR\x04undo\x12\x1c\n" +
 	"\tsuccessor\x18\x04 \x01(\x06R\tsuccessor\x12\x16\n" +
-	"\x06chosen\x18\x05 \x01(\bR\x06chosen\"3\n" +
+	"\x06chosen\x18\x05 \x01(\bR\x06chosen\x12\x1c\n" +
+	"\tdelivered\x18\x06 \x01(\x04R\tdelivered\"3\n" +
 	"\aAddHome\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\"#\n" +
@@ -4534,7 +4562,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04THAW\x10\x05\x12\v\n" +
 	"\aRESTORE\x10\x06\"9\n" +
 	"\aResults\x12.\n" +
-	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xd0\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xe8\x02\n" +
 	"\x06Result\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
@@ -4549,7 +4577,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05count\x18\t \x01(\x04R\x05count\x12\x14\n" +
 	"\x05owner\x18\n" +
 	" \x01(\tR\x05owner\x12\x18\n" +
-	"\awaiting\x18\v \x03(\x06R\awaiting\"\xcc\x02\n" +
+	"\awaiting\x18\v \x03(\x06R\awaiting\x12\x16\n" +
+	"\x06moving\x18\f \x03(\tR\x06moving\"\xcc\x02\n" +
 	"\x05Grant\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.kestrel.wire.Grant.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +

@@ -211,8 +211,13 @@ func TestAQueuedHeirGetsTheWholeBundle(t *testing.T) {
 		"failover":           func(c *testCell) { queue(c); expire(c) },
 		"after the failover": func(c *testCell) { expire(c); queue(c) },
 		"with a rival":       func(c *testCell) { c.all(asHeir(acquire(3, "h/3"))); queue(c); expire(c) },
-		"recall":             func(c *testCell) { queue(c); c.ok(revoke("h/1", false)); c.letGo(chain...) },
-		"during the recall":  func(c *testCell) { c.ok(revoke("h/1", false)); c.letGo("h/2"); queue(c); c.letGo("h/1", "h/3") },
+		"after a move": func(c *testCell) {
+			queue(c)
+			c.all(moveStep(wire.MoveStep_FREEZE, 1, nil), moveStep(wire.MoveStep_THAW, 1, nil))
+			expire(c)
+		},
+		"recall":            func(c *testCell) { queue(c); c.ok(revoke("h/1", false)); c.letGo(chain...) },
+		"during the recall": func(c *testCell) { c.ok(revoke("h/1", false)); c.letGo("h/2"); queue(c); c.letGo("h/1", "h/3") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := chainCell(t)
@@ -320,4 +325,16 @@ func TestAnUpgradedHeirStillGivesRecordsBack(t *testing.T) {
 	c.ok(standBy(27, 0))
 	c.obey(28, 10)
 	require.Equal(t, 3, c.held(27))
+}
+
+func TestALeavingSessionHearsOfHomesThatHaveSetOut(t *testing.T) {
+	c := chainCell(t)
+	c.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))
+	require.Equal(t, []string{"h"}, c.ok(drainTo(1, 0, false)).Moving)
+	require.EqualValues(t, 3, c.ok(&wire.Operation{Kind: &wire.Operation_Drain{Drain: &wire.Drain{Controller: "b"}}}).Count)
+	informed := drainTo(1, 0, false)
+	informed.GetDrain().Delivered = c.sessions[1].Newest
+	require.Empty(t, c.ok(informed).Moving)
+	detach := &wire.Operation_Detach{Detach: &wire.Detach{Attachment: c.sessions[1].Attachment}}
+	require.Equal(t, []string{"h"}, c.ok(&wire.Operation{Session: 1, Kind: detach}).Moving)
 }

@@ -82,7 +82,7 @@ func (s *State) freeze(h *home, step *wire.MoveStep) {
 			parked := &parkedClaims{owner: park(r.owner)}
 			for _, waiter := range r.queue {
 				place := park(waiter.claim)
-				place.Bundle, place.Existing, place.Recall = waiter.bundle, waiter.existing, waiter.recall
+				place.Bundle, place.Existing, place.Recall, place.Heir = waiter.bundle, waiter.existing, waiter.recall, waiter.heir
 				parked.queue = append(parked.queue, place)
 			}
 			r.owner, r.queue, r.parked = claim{}, nil, parked

@@ -176,10 +176,17 @@ func (p *plan) roomsIn(pool string) []*room {
 
 func (s *State) drain(own SessionID, drain *wire.Drain) *wire.Result {
 	name, site := drain.GetController(), drain.GetSite()
+	named := func(c *wire.Controller) bool {
+		return name+site != "" && (name == "" || name == c.Name || name == fullName(c)) && (site == "" || site == c.Site)
+	}
 	result := &wire.Result{}
+	if name+site == "" {
+		result.Moving = s.movedSince(s.sessions[own], drain.GetDelivered())
+	} else {
+		result.Count = s.countFrozen(named)
+	}
 	for _, c := range s.attached {
-		matches := (name == "" || c.named(name)) && (site == "" || c.Controller.Site == site)
-		if matches && (name != "" || site != "" || c.id == own) {
+		if named(c.Controller) || name+site == "" && c.id == own {
 			if c.Draining = !drain.GetUndo(); !c.Draining || drain.GetSuccessor() != 0 {
 				c.Successor, c.Chosen = drain.GetSuccessor(), drain.GetChosen()
 			}
@@ -188,6 +195,34 @@ func (s *State) drain(own SessionID, drain *wire.Drain) *wire.Result {
 		}
 	}
 	return result
+}
+
+// movedSince lists the homes that have left with a session's claims after a position in its stream.
+func (s *State) movedSince(c *session, position uint64) (homes []string) {
+	if c == nil || s.legacy() {
+		return nil
+	}
+	for _, notice := range c.Notices {
+		if notice.Position > position && notice.Grant.Kind == wire.Grant_MOVING {
+			homes = append(homes, notice.Grant.Key)
+		}
+	}
+	return homes
+}
+
+// countFrozen counts the records that some controllers hold in homes that are on their way out.
+func (s *State) countFrozen(owner func(*wire.Controller) bool) (count uint64) {
+	for _, h := range s.homes {
+		if h.Phase != wire.HomeState_FROZEN || s.legacy() {
+			continue
+		}
+		for _, r := range s.recordsOf(h, maxRecords) {
+			if r.parked != nil && r.parked.owner.GetController() != nil && owner(r.parked.owner.Controller) {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 func (s *State) detach(operation *wire.Operation, detach *wire.Detach) *wire.Result {
@@ -207,6 +242,9 @@ func (s *State) detach(operation *wire.Operation, detach *wire.Detach) *wire.Res
 		s.leaveTo(c)
 		s.noteEnd(c, nil)
 		s.end(c)
+		if !detach.IfIdle {
+			return &wire.Result{Moving: s.movedSince(c, detach.Delivered)}
+		}
 	}
 	return &wire.Result{}
 }

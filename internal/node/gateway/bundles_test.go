@@ -173,6 +173,24 @@ func TestControllersThatAllRequestAChainTakeTurns(t *testing.T) {
 	}
 }
 
+func TestAnUpgradeWaitsForAHomeThatIsMoving(t *testing.T) {
+	for name, leave := range map[string]func(*controller, context.Context) error{"close": (*controller).Close, "drain": (*controller).Drain} {
+		t.Run(name, func(t *testing.T) {
+			c, spec := newCluster(t), client.Controller{Name: "meter", Pool: "pool", Failback: true}
+			old := c.open(c.nodes["r0-s1"].addr, spec)
+			old.createChain("east/chain", 1)
+			upgraded, left := c.open(c.nodes["r0-s1"].addr, spec), make(chan error, 1)
+			c.move("east", east, west, 1, func() {
+				go func() { left <- leave(old, c.ctx) }()
+				require.Never(t, func() bool { return len(left) > 0 }, 500*time.Millisecond, 10*time.Millisecond)
+			})
+			require.NoError(t, <-left)
+			require.Empty(t, old.Leases())
+			upgraded.awaitChain()
+		})
+	}
+}
+
 func TestAnUpgradeGoesThroughNoOtherSite(t *testing.T) {
 	for name, test := range map[string]struct {
 		successor string

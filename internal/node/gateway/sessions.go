@@ -180,28 +180,6 @@ func (g *Server) forget(s *session) {
 	}
 }
 
-// CloseSession implements kestrelv1.OwnershipServer.
-func (g *Server) CloseSession(ctx context.Context, request *kestrelv1.CloseSessionRequest) (*kestrelv1.CloseSessionResponse, error) {
-	s, err := g.session(newCaller(ctx, request.Session))
-	if err != nil {
-		return nil, err
-	}
-	// Without a name there is no error.
-	successor, _ := g.prepareSuccessor(ctx, s, "", slices.Collect(maps.Keys(s.attachments())))
-	attachments := s.attachments()
-	g.forget(s)
-	g.changed.notify()
-	_, err = g.toCells(ctx, slices.Collect(maps.Keys(attachments)), func(cell group.ID) *wire.Operation {
-		op := s.who.operation(0)
-		op.Kind = &wire.Operation_Detach{Detach: &wire.Detach{Attachment: attachments[cell], Successor: successor}}
-		return op
-	})
-	if err != nil {
-		return nil, failf(kestrelv1.Failure_UNKNOWN, "some leases will end only when the session expires: %v", err)
-	}
-	return &kestrelv1.CloseSessionResponse{}, nil
-}
-
 // alternatives returns the addresses to which this node's sessions can go.
 func (g *Server) alternatives() (addresses []string) {
 	for _, site := range standIns(g.config.Topology(), g.config.Site) {

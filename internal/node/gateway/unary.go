@@ -4,6 +4,8 @@ import (
 	"context"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/node/route"
@@ -79,76 +81,77 @@ func (g *Server) Drain(ctx context.Context, request *kestrelv1.DrainRequest) (*k
 	if err := g.checkDrainTo(who, request); err != nil {
 		return nil, err
 	}
-	cells, err := g.cellsToDrain(who, request)
+	held, err := g.toDrain(who, request)
 	if err != nil {
 		return nil, asFailure(err)
 	}
-	successor, err := g.drainSuccessor(ctx, who, request, cells)
+	successor, err := g.drainSuccessor(ctx, who, request, held.cells())
 	if err != nil {
 		return nil, err
 	}
-	remaining, err := g.toCells(ctx, cells, func(group.ID) *wire.Operation {
+	left, err := g.toCells(ctx, held.cells(), func(cell group.ID) *wire.Operation {
 		body := who.operation(0)
 		body.Kind = &wire.Operation_Drain{Drain: &wire.Drain{
 			Controller: request.Controller, Site: request.Site, Undo: request.Undo, Successor: successor, Chosen: request.To != "",
+			Delivered: held.cursors[cell].GetPosition(),
 		}}
 		return body
 	})
 	if err != nil {
 		return nil, failf(kestrelv1.Failure_UNKNOWN, "not every cell was reached; repeat the call: %v", err)
 	}
-	return &kestrelv1.DrainResponse{Remaining: remaining}, nil
+	// A home that is between cells counts as one record, until its next cell can say better.
+	return &kestrelv1.DrainResponse{Remaining: left.Count + uint64(len(held.moving)+len(left.Moving))}, nil
 }
 
-func (g *Server) cellsToDrain(who caller, request *kestrelv1.DrainRequest) ([]group.ID, error) {
+func (g *Server) toDrain(who caller, request *kestrelv1.DrainRequest) (held holdings, _ error) {
 	named := 0
 	for _, name := range []string{request.Session, request.Controller, request.Site} {
 		named += min(len(name), 1)
 	}
 	if named != 1 {
-		return nil, invalidf("a drain names exactly one of a session, a controller and a site")
+		return held, invalidf("a drain names exactly one of a session, a controller and a site")
 	}
 	if request.Session != "" {
 		s, err := g.session(who)
 		if err != nil {
-			return nil, err
+			return held, err
 		}
-		return s.drain(!request.Undo), nil
+		s.setDraining(!request.Undo)
+		return s.holdings(), nil
 	}
 	if err := who.MayAdminister(); err != nil {
-		return nil, err
+		return held, err
 	}
 	name, site, _ := strings.Cut(request.Controller, "@")
 	if err := checkInput(limits.Name("controller name", name), limits.Name("site", site+request.Site)); err != nil {
-		return nil, err
+		return held, err
 	}
 	if _, known := g.config.Topology().Site(request.Site); request.Site != "" && !known {
-		return nil, invalidf("unknown site %q", request.Site)
+		return held, invalidf("unknown site %q", request.Site)
 	}
-	return g.config.Caller.Table().Cells(), nil
+	held.cursors = map[group.ID]*kestrelv1.Cursor{}
+	for _, cell := range g.config.Caller.Table().Cells() {
+		held.cursors[cell] = nil
+	}
+	return held, nil
 }
 
-// drain sets whether the session is being drained, and returns the cells that must be told.
-func (s *session) drain(draining bool) (cells []group.ID) {
+func (s *session) setDraining(draining bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.draining = draining
-	for cell, l := range s.links {
-		if l.attached() {
-			cells = append(cells, cell)
-		}
-	}
-	return cells
 }
 
-// toCells sends an operation to each cell, and returns the sum of their counts or one of their errors.
-func (g *Server) toCells(ctx context.Context, cells []group.ID, operation func(group.ID) *wire.Operation) (total uint64, err error) {
+// toCells sends an operation to each cell, and returns their counts and moving homes together,
+// and one of their errors.
+func (g *Server) toCells(ctx context.Context, cells []group.ID, operation func(group.ID) *wire.Operation) (total *wire.Result, err error) {
 	ctx, cancel := bound(ctx)
 	defer cancel()
 	deadline, _ := ctx.Deadline()
 	type outcome struct {
-		count uint64
-		err   error
+		result *wire.Result
+		err    error
 	}
 	outcomes := make(chan outcome, len(cells))
 	for _, cell := range cells {
@@ -156,12 +159,14 @@ func (g *Server) toCells(ctx context.Context, cells []group.ID, operation func(g
 			if result.GetCode() != wire.Code_NOT_FOUND {
 				err = resultError(result, err, cell.String())
 			}
-			outcomes <- outcome{result.GetCount(), err}
+			outcomes <- outcome{proto.CloneOf(result), err}
 		}})
 	}
+	total = &wire.Result{}
 	for range cells {
 		o := <-outcomes
-		if total += o.count; o.err != nil {
+		total.Count, total.Moving = total.Count+o.result.GetCount(), append(total.Moving, o.result.GetMoving()...)
+		if o.err != nil {
 			err = o.err
 		}
 	}

@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/wire"
+)
+
+// holdings is where a session that drains or closes may have leases, at one moment. A home that sets
+// out later is named by its old cell, since the news of that has not been delivered.
+type holdings struct {
+	cursors map[group.ID]*kestrelv1.Cursor
+	moving  []string
+}
+
+func (s *session) holdings() holdings {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h := holdings{map[group.ID]*kestrelv1.Cursor{}, slices.Collect(maps.Keys(s.moves))}
+	for cell, l := range s.links {
+		if l.attached() {
+			h.cursors[cell] = cursor(cell, l.attachment, l.delivered)
+		}
+	}
+	return h
+}
+
+func (h holdings) cells() []group.ID { return slices.Collect(maps.Keys(h.cursors)) }
+
+// CloseSession implements kestrelv1.OwnershipServer.
+func (g *Server) CloseSession(ctx context.Context, request *kestrelv1.CloseSessionRequest) (*kestrelv1.CloseSessionResponse, error) {
+	s, err := g.session(newCaller(ctx, request.Session))
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := bound(ctx)
+	defer cancel()
+	// Without a name there is no error.
+	successor, _ := g.prepareSuccessor(ctx, s, "", s.holdings().cells())
+	held := s.holdings()
+	g.forget(s)
+	g.changed.notify()
+	for {
+		left, detachErr := g.toCells(ctx, held.cells(), func(cell group.ID) *wire.Operation {
+			op, at := s.who.operation(0), held.cursors[cell]
+			op.Kind = &wire.Operation_Detach{Detach: &wire.Detach{Attachment: at.Attachment, Successor: successor, Delivered: at.Position}}
+			return op
+		})
+		var followErr error
+		held, followErr = g.followHomes(ctx, s, append(held.moving, left.Moving...))
+		if err = errors.Join(err, detachErr, followErr); len(held.cursors) == 0 {
+			break
+		}
+		successor, _ = g.prepareSuccessor(ctx, s, "", held.cells())
+	}
+	if err != nil {
+		return nil, failf(kestrelv1.Failure_UNKNOWN, "some leases will end only when the session expires: %v", err)
+	}
+	return &kestrelv1.CloseSessionResponse{}, nil
+}
+
+// followHomes waits until homes are served again, and finds a closed session's attachments there.
+func (g *Server) followHomes(ctx context.Context, s *session, homes []string) (found holdings, err error) {
+	found.cursors = map[group.ID]*kestrelv1.Cursor{}
+	deadline, _ := ctx.Deadline()
+	for _, home := range slices.Compact(slices.Sorted(slices.Values(homes))) {
+		body, done := s.who.operation(0), make(chan error, 1)
+		body.Kind = &wire.Operation_Attach{Attach: &wire.Attach{Controller: s.certified.Load(), Home: home}}
+		g.config.Caller.Submit(&route.Operation{Body: body, Home: home, Deadline: deadline, Done: func(cell group.ID, result *wire.Result, err error) {
+			if err = resultError(result, err, home); err == nil && found.cursors[cell] == nil {
+				found.cursors[cell] = cursor(cell, result.Attachment, result.Newest)
+			}
+			done <- err
+		}})
+		err = errors.Join(err, <-done)
+	}
+	return found, err
+}
