@@ -14,8 +14,8 @@ class ClusterCase(unittest.TestCase):
         self.client = kestrel.Client(os.environ["KESTREL_HTTP"])
         self.key = f"{os.environ['KESTREL_HOME']}/{self.id()}"
 
-    def session(self, name: str, client: kestrel.Client | None = None) -> kestrel.Session:
-        session = kestrel.Session(client or self.client, name, ttl=5)
+    def session(self, name: str, client: kestrel.Client | None = None, pool: str = "") -> kestrel.Session:
+        session = kestrel.Session(client or self.client, name, ttl=5, pool=pool)
         self.addCleanup(session.close)
         return session
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/launch/launchtest"
 	"example.com/kestrel/internal/shared/limits"
 )
@@ -15,6 +16,7 @@ import (
 var commandTests = map[string]func(user){
 	"hold-put-get":     holdPutGet,
 	"hold-whole":       holdCreatesWholeRecords,
+	"request":          holdRequestsAWholeBundle,
 	"paused-owner":     pausedOwnerIsFenced,
 	"values":           valuesOfEveryKind,
 	"bad-commands":     badCommandsChangeNothing,
@@ -75,6 +77,24 @@ func holdCreatesWholeRecords(u user) {
 	creator.signal(syscall.SIGTERM).exits(0)
 	u.kestrel(1, "hold", u.key, "--create", "again").exits(4)
 	require.Equal(u, "whole", u.kestrel(2, "hold", u.key, "--if-exists").event("granted")["value"])
+}
+
+func holdRequestsAWholeBundle(u user) {
+	c := u.dial(0)
+	owner := u.open(c, client.Controller{Name: "owner", Pool: "requested"})
+	_, err := owner.CreateBundle(u.Context(), "requested", map[string][]byte{u.key: []byte("session"), u.key + "/hop": nil})
+	require.NoError(u, err)
+	u.kestrel(2, "hold", u.key, "--request").exits(3)
+	u.kestrel(2, "hold", u.key+"/none", "--request", "--pool", "requested").exits(6)
+	u.kestrel(2, "hold", u.key, "--request", "--create", "x").exits(2)
+	asker := u.kestrel(2, "hold", u.key, "--request", "--pool", "requested", "--ttl", longTTL)
+	require.Equal(u, "session", asker.event("granted")["value"])
+	require.Equal(u, u.record(c, u.key).Owner, u.record(c, u.key+"/hop").Owner)
+
+	lease, err := owner.Request(u.Context(), u.key+"/hop")
+	require.NoError(u, err)
+	require.Len(u, lease.Mates(), 2)
+	asker.exits(3)
 }
 
 func pausedOwnerIsFenced(u user) {

@@ -14,10 +14,11 @@ import (
 )
 
 var languageTests = map[string]func(user){
-	"curl":     func(u user) { acquirePutSearch(u, u.curl()) },
-	"grpcurl":  func(u user) { acquirePutSearch(u, u.grpcurl()) },
-	"bad-json": badJSONChangesNothing,
-	"python":   pythonClient,
+	"curl":       func(u user) { acquirePutSearch(u, u.curl()) },
+	"grpcurl":    func(u user) { acquirePutSearch(u, u.grpcurl()) },
+	"curl-whole": createAndRequestOverHTTP,
+	"bad-json":   badJSONChangesNothing,
+	"python":     pythonClient,
 }
 
 // caller makes one call with a command-line tool, and returns the messages that it prints.
@@ -85,6 +86,28 @@ func acquirePutSearch(u user, call caller) {
 		call("HostSearch/Report", object{"clock": clock, "hosts": []object{{"id": name, "attrs": object{"cpu": 12}}}})
 		return strings.Contains(fmt.Sprint(call("HostSearch/Search", object{"query": "cpu < 50"})), "id:"+name)
 	})
+}
+
+func createAndRequestOverHTTP(u user) {
+	call := u.curl()
+	open := func(name, pool string) func(object) []object {
+		session := call("Ownership/OpenSession", object{"name": name, "pool": pool, "ttl_ms": longTTL.Milliseconds()})[0]["session"]
+		return func(terms object) []object {
+			terms["session"], terms["key"] = session, u.key
+			return call("Ownership/Acquire", terms)
+		}
+	}
+	first, second, stranger := open("first", "http"), open("second", "http"), open("stranger", "")
+	create, request := object{"create": object{"value": []byte("whole")}}, object{"recall": true, "queue": true, "request_id": 1}
+	require.Equal(u, "NOT_FOUND", reason(first(object{"if_exists": true})))
+	require.Equal(u, "INVALID", reason(first(object{"if_exists": true, "create": object{}})))
+	grant := first(create)[0]["grant"].(object)
+	require.Equal(u, []any{"d2hvbGU=", "1"}, []any{grant["value"], grant["version"]})
+	require.Equal(u, "EXISTS", reason(second(create)))
+	require.Equal(u, "HELD", reason(stranger(request)))
+	require.Contains(u, second(request)[0], "cursor")
+	require.Empty(u, call("Ownership/Release", object{"key": u.key, "fence": grant["fence"]})[0])
+	require.Equal(u, "second@"+u.Sites[1].Name, u.record(u.dial(0), u.key).Owner)
 }
 
 func badJSONChangesNothing(u user) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
@@ -120,8 +121,9 @@ func (h *holder) notify(event client.Event) {
 	switch {
 	case event.Lease.Key() == h.record:
 		h.events <- event
-	case event.Kind == client.Granted:
-		// Someone has handed this process another record, which it has no use for.
+	case event.Kind == client.Granted && !slices.ContainsFunc(event.Lease.Mates(), func(mate *client.Lease) bool { return mate.Key() == h.record }):
+		// Someone has handed this process another record, which it has no use for. The rest of its own
+		// record's bundle it keeps, to pass on whole.
 		go func() { _ = event.Lease.Release(context.Background()) }()
 	}
 }

@@ -10,19 +10,22 @@ import (
 
 // holdTerms is how hold comes by its lease.
 type holdTerms struct {
-	command        *cobra.Command
-	wait, ifExists bool
-	bundle, value  string
+	command                 *cobra.Command
+	wait, ifExists, request bool
+	bundle, value           string
 }
 
 func holdFlags(command *cobra.Command) *holdTerms {
 	t, flags := &holdTerms{command: command}, command.Flags()
 	flags.BoolVar(&t.wait, "wait", false, "if the record is held, queue for it without a time limit")
 	flags.BoolVar(&t.ifExists, "if-exists", false, "exit with 6 rather than create the record")
+	flags.BoolVar(&t.request, "request", false, "recall the record, with its bundle, from an owner in the same --pool")
 	flags.StringVar(&t.value, "create", "", "create the record with this `value`, and exit with 4 if it exists")
-	flags.StringVar(&t.bundle, "bundle", "", "a label; records of a home that share it pass to the same heir")
+	flags.StringVar(&t.bundle, "bundle", "", "a label; records of a home that share it move as one")
 	command.MarkFlagsMutuallyExclusive("create", "wait")
 	command.MarkFlagsMutuallyExclusive("create", "if-exists")
+	command.MarkFlagsMutuallyExclusive("request", "create")
+	command.MarkFlagsMutuallyExclusive("request", "bundle")
 	return t
 }
 
@@ -35,6 +38,8 @@ func (t *holdTerms) take(ctx, bounded context.Context, session *client.Session, 
 	switch {
 	case t.command.Flags().Changed("create"):
 		return session.Create(bounded, key, []byte(t.value), options...)
+	case t.request:
+		return session.Request(ctx, key)
 	case t.wait:
 		return session.Acquire(ctx, key, options...)
 	}

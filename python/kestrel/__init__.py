@@ -1,8 +1,9 @@
 """A client for Kestrel's HTTP/JSON API that needs only the standard library."""
 
-from .client import Answer, Change, Client, Host, Record
-from .errors import Denied, Error, Fenced, Held, Invalid, NotFound, Refused, Unknown, VersionMismatch
-from .session import Lease, Session
+from .client import Answer, Change, Client, Host, Record, space_key
+from .errors import Denied, Error, Exists, Fenced, Held, Invalid, NotFound, Refused, Unknown, VersionMismatch
+from .lease import Lease
+from .session import Session
 
 __all__ = [
     "Answer",
@@ -10,6 +11,7 @@ __all__ = [
     "Client",
     "Denied",
     "Error",
+    "Exists",
     "Fenced",
     "Held",
     "Host",
@@ -21,4 +23,5 @@ __all__ = [
     "Session",
     "Unknown",
     "VersionMismatch",
+    "space_key",
 ]

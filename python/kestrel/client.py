@@ -2,6 +2,7 @@
 
 import ssl
 import time
+import zlib
 from base64 import b64decode, b64encode
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
@@ -12,6 +13,7 @@ from .transport import Message, Transport
 _FRESH_MS = 5000
 _DRIFT = 1.011  # Two clocks may differ in rate by this factor.
 _COVERED_MS = 3000
+_SPACE_HOMES = 64
 
 
 @dataclass(frozen=True)
@@ -50,6 +52,11 @@ class Answer:
     incomplete: bool
     missing: list[str]
     limit_reached: bool
+
+
+def space_key(space: str, name: str) -> str:
+    """Return the key of an ID in a key space. Keys that begin with it are in the same home."""
+    return f"{space}.{zlib.crc32(name.encode()) % _SPACE_HOMES:02}/{name}"
 
 
 def _record(fields: Message) -> Record:

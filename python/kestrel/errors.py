@@ -35,11 +35,15 @@ class VersionMismatch(Refused):
     """The record is not at the expected version."""
 
 
+class Exists(Refused):
+    """A record that was to be created exists."""
+
+
 class Denied(Refused):
     """The certificate does not allow the request."""
 
 
-# Each of the API's failure reasons has a gRPC status code of its own.
+# Each of the API's failure reasons has a gRPC status code of its own, but for EXISTS.
 _BY_CODE: dict[int, type[Error]] = {
     3: Invalid,
     5: NotFound,
@@ -55,4 +59,6 @@ _BY_CODE: dict[int, type[Error]] = {
 
 def from_status(status: dict[str, Any]) -> Error:
     """Return the error for a google.rpc.Status."""
-    return _BY_CODE.get(status.get("code", 2), Unknown)(status.get("message", ""))
+    exists = any(detail.get("reason") == "EXISTS" for detail in status.get("details", ()))
+    kind = Exists if exists else _BY_CODE.get(status.get("code", 2), Unknown)
+    return kind(status.get("message", ""))

@@ -10,89 +10,23 @@ import threading
 import time
 from base64 import b64decode, b64encode
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from http.client import HTTPConnection
 
 from .client import Client
 from .errors import Error, Fenced, Held, Invalid, NotFound, Refused, Unknown
+from .lease import Attachment, Lease
 from .transport import SILENCE_SECONDS, Message, call_on, stream_on
 
 _RETRY_SECONDS = 0.2
 _REMEMBERED_RENEWALS = 100
+# A node's wish may stretch a renewal period by this much, or shorten it to no less than this.
+_STRETCH_SECONDS = 0.003
+_SHORTEST_SECONDS = 0.02
 # The share of the TTL that a lease is believed; the rest allows for clock drift.
 _BELIEVED = 31 / 32
-
-
-@dataclass
-class _Attachment:
-    """One span of time for which a cell times the session."""
-
-    number: int
-    position: int = 0
-    deadline: float = 0.0
-    ended: bool = False
-
-
-@dataclass(eq=False)
-class Lease:
-    """A session's ownership of one record, with the value that it had when granted."""
-
-    key: str
-    fence: int
-    value: bytes
-    version: int
-    _session: "Session" = field(repr=False)
-    _attachment: _Attachment = field(repr=False)
-    _ended: bool = False
-    _sequence: int = 0
-    _writing: threading.Lock = field(default_factory=threading.Lock, repr=False)
-    recalled: bool = False
-
-    @property
-    def lost(self) -> bool:
-        """Whether the lease is over for good."""
-        return self._ended or self._attachment.ended
-
-    @property
-    def held(self) -> bool:
-        """Whether the controller may act now: not lost, not in doubt and not asked to release."""
-        return not self.lost and not self.recalled and time.monotonic() < self._attachment.deadline
-
-    def put(self, value: bytes, *, if_version: int | None = None) -> int:
-        """Save a value and return the new version. After Unknown it never overtakes a later put."""
-        with self._writing:
-            self._sequence += 1
-            mutation = {
-                "key": self.key,
-                "fence": self.fence,
-                "value": b64encode(value).decode(),
-                "expected_version": if_version,
-                "sequence": self._sequence,
-            }
-            try:
-                return int(self._session._call("Batch", mutations=[mutation])["versions"][0])
-            except Fenced:
-                with self._session._changed:
-                    self._session._drop(self)
-                raise
-
-    def release(self) -> None:
-        """Give the record up. After an error the session keeps trying."""
-        with self._session._changed:
-            self._session._drop(self)
-            self._session._begin_undo(self.key)
-        try:
-            self._session._insist("Release", self.key, fence=self.fence, to_pool=self.recalled)
-        finally:
-            self._session._end_undo(self.key)
-
-    def __enter__(self) -> "Lease":
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.release()
 
 
 @dataclass
@@ -100,16 +34,28 @@ class _Claim:
     """An acquire that has not returned."""
 
     key: str
+    terms: Message
     lease: Lease | None = None
+    mates: list[Lease] = field(default_factory=list)
+    accepted: bool = False
     disturbed: bool = False
     # Whether the session has given up a grant of the key meanwhile, which the request may have run into.
     crossed: bool = False
+
+    @property
+    def firm(self) -> bool:
+        """Whether a lease that is recalled at once is the outcome, since asking again would not help."""
+        return "create" in self.terms or "recall" in self.terms
+
+    @property
+    def leases(self) -> list[Lease]:
+        return [self.lease, *self.mates] if self.lease else self.mates
 
 
 class Session:
     """A running controller. Two threads renew it and read its events until it is closed.
 
-    The ttl is how many seconds it may be silent before it loses its leases. By default the node chooses.
+    The ttl is how many seconds it may be silent before it loses its leases. The default is 1.6.
     """
 
     def __init__(self, client: Client, name: str, *, ttl: float | None = None, pool: str = "") -> None:
@@ -119,7 +65,7 @@ class Session:
         self._closed = threading.Event()
         self._stream: HTTPConnection | None = None
         self._changed = threading.Condition()
-        self._attachments: dict[str, _Attachment] = {}
+        self._attachments: dict[str, Attachment] = {}
         self._leases: dict[str, Lease] = {}
         self._claims: dict[int, _Claim] = {}
         # For each key, how many releases and cancels the cell has yet to take.
@@ -131,15 +77,40 @@ class Session:
         for loop in self._renew, self._read_events:
             threading.Thread(target=loop, daemon=True).start()
 
-    def acquire(self, key: str, *, wait: bool = False) -> Lease:
+    def acquire(self, key: str, *, wait: bool = False, if_exists: bool = False) -> Lease:
         """Take a record's lease, or raise Held. With wait, queue for it without a time limit.
 
-        Held is also raised while this session has a lease of the record that is not lost. After any
-        other error the caller is not the owner and will not become it.
+        With if_exists, raise NotFound rather than create the record. Held is also raised while this
+        session has a lease of the record that is not lost. After any other error the caller is not the
+        owner and will not become it.
         """
+        return self._acquire(key, {"queue": wait, "if_exists": if_exists})
+
+    def create(self, key: str, value: bytes) -> Lease:
+        """Make a record with a value and take its lease, or raise Exists. After Unknown it may exist."""
+        return self._acquire(key, {"create": {"value": b64encode(value).decode()}})
+
+    def create_bundle(self, label: str, values: Mapping[str, bytes]) -> Lease:
+        """Create records of one home that move as one, all or none. The rest are the first one's mates."""
+        if not label or not values:
+            raise Invalid("a bundle needs a label and at least one record")
+        first, *mates = ({"key": key, "value": b64encode(value).decode()} for key, value in values.items())
+        return self._acquire(
+            first["key"], {"bundle": label, "create": {"value": first["value"], "mates": mates}}
+        )
+
+    def request(self, key: str) -> Lease:
+        """Take an existing record over with its bundle, without a time limit.
+
+        An owner in this session's pool has it recalled. With any other, Held is raised.
+        """
+        return self._acquire(key, {"queue": True, "if_exists": True, "recall": True})
+
+    def _acquire(self, key: str, terms: Message) -> Lease:
+        wait = terms.get("queue", False)
         deadline = None if wait else time.monotonic() + self._transport.timeout
         while True:
-            request_id, claim = secrets.randbits(63) | 1, _Claim(key)
+            request_id, claim = secrets.randbits(63) | 1, _Claim(key, terms)
             with self._changed:
                 self._await_turn(key, deadline)
                 self._claims[request_id] = claim
@@ -148,21 +119,25 @@ class Session:
                 if lease := self._attempt(request_id, claim, deadline):
                     undo = False
                     return lease
+                if "create" in terms:
+                    raise Unknown(f"{key!r} may have been created, but its lease has ended")
             except Error as error:
-                undo = isinstance(error, Unknown) or claim.lease is not None
+                undo = isinstance(error, Unknown) or bool(claim.leases) or claim.accepted
+                if "create" in terms and claim.accepted and not isinstance(error, Unknown):
+                    raise Unknown(f"{key!r} was created, but {error}") from error
                 if not isinstance(error, Held):
                     raise
                 if (own := self._leases.get(key)) and own is not claim.lease and not own.lost:
                     raise
                 # A queue refuses only the owner, so the cell still counts a lease that is over here.
-                if not wait and not claim.crossed:
+                if (not wait or claim.firm) and not claim.crossed:
                     raise
             finally:
                 with self._changed:
                     del self._claims[request_id]
                     if undo:
-                        if claim.lease:
-                            self._drop(claim.lease)
+                        for granted in claim.leases:
+                            self._drop(granted)
                         self._undo_later("Cancel", key, request_id=request_id)
             time.sleep(_RETRY_SECONDS)
 
@@ -198,8 +173,9 @@ class Session:
     def _attempt(self, request_id: int, claim: _Claim, deadline: float | None) -> Lease | None:
         """Return the lease once it is held, or None if the request must be made again."""
         sent = time.monotonic()
-        answer = self._call("Acquire", key=claim.key, queue=deadline is None, request_id=request_id)
+        answer = self._call("Acquire", key=claim.key, request_id=request_id, **claim.terms)
         with self._changed:
+            claim.accepted = True
             attachment = self._attachment(answer["cursor"])
             if attachment is None:
                 return None
@@ -209,10 +185,15 @@ class Session:
                 claim.lease = self._lease(answer["grant"], attachment)
 
             def held() -> Lease | None:
-                return claim.lease if claim.lease and claim.lease.held and not claim.disturbed else None
+                if not claim.lease or claim.disturbed or attachment.partial:
+                    return None
+                if any(lease.lost or lease.recalled and not claim.firm for lease in claim.leases):
+                    return None
+                claim.lease.mates = claim.mates
+                return claim.lease if time.monotonic() < attachment.deadline else None
 
             def decided() -> bool:
-                lost = claim.lease is not None and claim.lease.lost
+                lost = any(lease.lost for lease in claim.leases)
                 return bool(held()) or lost or claim.disturbed or attachment.ended
 
             if not self._wait_for(decided, deadline):
@@ -222,10 +203,13 @@ class Session:
     def _call(self, method: str, **request: object) -> Message:
         return self._transport.call(f"Ownership/{method}", {"session": self._token, **request})
 
-    def _insist(self, method: str, key: str, **request: object) -> None:
+    def _insist(self, method: str, key: str, **request: object) -> bool:
+        """Return whether the lease was still there to end."""
         try:
-            with suppress(Fenced, NotFound):
-                self._call(method, key=key, **request)
+            self._call(method, key=key, **request)
+            return True
+        except (Fenced, NotFound):
+            return False
         except (Refused, Unknown):
             self._undo_later(method, key, **request)
             raise
@@ -268,21 +252,22 @@ class Session:
         request = {"session": self._token, "cursors": cursors, **self._description}
         call_on(connection, "Ownership/OpenSession", request)
 
-    def _attachment(self, cursor: Message) -> _Attachment | None:
+    def _attachment(self, cursor: Message) -> Attachment | None:
         """Return the attachment that a message names, or None if it has ended."""
         number, known = int(cursor["attachment"]), self._attachments.get(cursor["cell"])
         if known is None or known.number < number:
             if known:
                 known.ended = True
-            known = self._attachments[cursor["cell"]] = _Attachment(number)
+            known = self._attachments[cursor["cell"]] = Attachment(number)
         return known if known.number == number and not known.ended and not self._closed.is_set() else None
 
-    def _extend(self, attachment: _Attachment, sent: float) -> None:
+    def _extend(self, attachment: Attachment, sent: float) -> None:
         attachment.deadline = max(attachment.deadline, sent + self._ttl * _BELIEVED)
 
-    def _lease(self, grant: Message, attachment: _Attachment) -> Lease:
+    def _lease(self, grant: Message, attachment: Attachment) -> Lease:
         value = b64decode(grant["value"])
         lease = Lease(grant["key"], int(grant["fence"]), value, int(grant["version"]), self, attachment)
+        lease.recalled = grant["recalled"]
         known = self._leases.get(lease.key)
         if known and known.fence > lease.fence:
             lease._ended = True
@@ -309,9 +294,19 @@ class Session:
                     sent[sequence] = time.monotonic()
                     sent.pop(sequence - _REMEMBERED_RENEWALS, None)
                     request = {"session": self._token, "sequence": sequence}
-                    self._confirm(call_on(connection, "Ownership/Renew", request)["confirmations"], sent)
-                    self._closed.wait(sent[sequence] + self._renewal_period - time.monotonic())
+                    answer = call_on(connection, "Ownership/Renew", request)
+                    self._confirm(answer["confirmations"], sent)
+                    age = time.monotonic() - sent[sequence]
+                    self._closed.wait(self._pause(age, answer.get("next_renewal_us", 0) / 1e6))
             self._closed.wait(self._renewal_period)
+
+    def _pause(self, age: float, wished: float) -> float:
+        """Return how long the next renewal waits, given the age of the last and the node's wish."""
+        if not wished:
+            return self._renewal_period - age
+        if age + wished < _SHORTEST_SECONDS:
+            wished += self._renewal_period
+        return min(wished, self._renewal_period + _STRETCH_SECONDS - age)
 
     def _confirm(self, confirmations: list[Message], sent: dict[int, float]) -> None:
         with self._changed:
@@ -350,6 +345,8 @@ class Session:
                         self._home_moving(event["home"] + "/")
                     elif "grant" in event:
                         self._grant_changed(event["grant"], event["kind"] == "REVOKED", attachment)
+                last = page["events"][-1] if page["events"] else {}
+                attachment.partial = last.get("grant", {}).get("bundle_follows", False)
                 attachment.position = max(attachment.position, int(page["cursor"]["position"]))
             self._changed.notify_all()
 
@@ -360,7 +357,7 @@ class Session:
             self._drop(lease)
             self._undo_later("Release", lease.key, fence=lease.fence, to_pool=True)
 
-    def _grant_changed(self, grant: Message, revoked: bool, attachment: _Attachment) -> None:
+    def _grant_changed(self, grant: Message, revoked: bool, attachment: Attachment) -> None:
         key, fence = grant["key"], int(grant["fence"])
         lease, claim = self._leases.get(key), self._claims.get(int(grant["request_id"]))
         if lease and lease.fence < fence:
@@ -370,13 +367,16 @@ class Session:
         if revoked or grant["recalled"] or handed:
             # The event may have overtaken the answer to the acquire, or have used up its place in the queue.
             for pending in self._claims.values():
-                pending.disturbed |= pending.key == key and (
-                    not pending.lease or pending.lease.fence == fence
-                )
+                if revoked or not (pending is claim and pending.firm):
+                    pending.disturbed |= pending.key == key and (
+                        not pending.lease or pending.lease.fence == fence
+                    )
         if lease and known:
             lease.recalled |= grant["recalled"]
             if revoked:
                 self._drop(lease)
+        elif not revoked and claim and claim.key != key:
+            claim.mates.append(self._lease(grant, attachment))
         elif not revoked and claim and not claim.lease:
             claim.lease = self._lease(grant, attachment)
         elif not revoked:

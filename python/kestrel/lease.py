@@ -1,0 +1,94 @@
+"""A session's ownership of one record."""
+
+import threading
+import time
+from base64 import b64encode
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING
+
+from .errors import Fenced
+
+if TYPE_CHECKING:
+    from .session import Session
+
+
+@dataclass
+class Attachment:
+    """One span of time for which a cell times the session."""
+
+    number: int
+    position: int = 0
+    deadline: float = 0.0
+    ended: bool = False
+    # Whether the events so far end in the middle of a bundle.
+    partial: bool = False
+
+
+@dataclass(eq=False)
+class Lease:
+    """A session's ownership of one record, with the value that it had when granted."""
+
+    key: str
+    fence: int
+    value: bytes
+    version: int
+    _session: "Session" = field(repr=False)
+    _attachment: Attachment = field(repr=False)
+    _ended: bool = False
+    _sequence: int = 0
+    _writing: threading.Lock = field(default_factory=threading.Lock, repr=False)
+    recalled: bool = False
+    # The rest of a bundle that came with this lease. Releasing it releases them.
+    mates: list["Lease"] = field(default_factory=list, repr=False)
+
+    @property
+    def lost(self) -> bool:
+        """Whether the lease is over for good."""
+        return self._ended or self._attachment.ended
+
+    @property
+    def held(self) -> bool:
+        """Whether the controller may act now: not lost, not in doubt and not asked to release."""
+        return not self.lost and not self.recalled and time.monotonic() < self._attachment.deadline
+
+    def put(self, value: bytes, *, if_version: int | None = None) -> int:
+        """Save a value and return the new version. After Unknown it never overtakes a later put."""
+        with self._writing:
+            self._sequence += 1
+            mutation = {
+                "key": self.key,
+                "fence": self.fence,
+                "value": b64encode(value).decode(),
+                "expected_version": if_version,
+                "sequence": self._sequence,
+            }
+            try:
+                return int(self._session._call("Batch", mutations=[mutation])["versions"][0])
+            except Fenced:
+                with self._session._changed:
+                    self._session._drop(self)
+                raise
+
+    def release(self) -> None:
+        """Give the record up. With mates, all pass to their pool. After an error the session keeps trying."""
+        session = self._session
+        with session._changed:
+            mates = [mate for mate in self.mates if not mate.lost]
+            for lease in self, *mates:
+                session._drop(lease)
+                session._begin_undo(lease.key)
+        terms = {"to_pool": self.recalled or bool(mates), "bundle_fences": [mate.fence for mate in mates]}
+        taken = False
+        try:
+            taken = session._insist("Release", self.key, fence=self.fence, **terms)
+        finally:
+            for mate in [] if taken else mates:
+                session._undo_later("Release", mate.key, fence=mate.fence, **terms)
+            for lease in self, *mates:
+                session._end_undo(lease.key)
+
+    def __enter__(self) -> "Lease":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.release()
