@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs a Debian package of Kestrel, runs a one-site cluster under its unit, and removes it.
+# Installs a Debian package of Kestrel, runs a one-site cluster and an agent under their units, and removes it.
 # Run it as root on a machine or container that has systemd and can be thrown away.
 set -euo pipefail
 package=$(realpath "$1")
@@ -22,12 +22,15 @@ fails() { ! "$@"; }
 holds() { [ "$(kestrel get here/a --raw)" = "$1" ]; }
 write() { kestrel hold here/a --wait -- sh -c "kestrel put here/a $1 --fence \$KESTREL_FENCE"; }
 logged() { [ "$(journalctl -u kestrel | grep -c "$2")" -eq "$1" ]; }
+finds() { kestrel search "$2" | grep "$1"; }
 install_site() { tar -C fleet/sites/here -c . | tar -C /etc/kestrel -x && chown -R kestrel: /etc/kestrel; }
 
 dpkg -i "$package"
-[ -z "$(systemd-analyze verify /lib/systemd/system/kestrel.service 2>&1)" ]
-systemd-analyze security --threshold 20 kestrel | tail -n 1
-fails systemctl start kestrel
+for unit in kestrel kestrel-agent; do
+	[ -z "$(systemd-analyze verify "/lib/systemd/system/$unit.service" 2>&1)" ]
+	systemd-analyze security --threshold 20 "$unit" | tail -n 1
+	fails systemctl start "$unit"
+done
 
 echo 'regions: [{name: only, sites: [{name: here, host: 127.0.0.1}]}]' >topology.yaml
 kestrel init topology.yaml
@@ -53,8 +56,14 @@ install_site
 eventually journalctl -u kestrel --grep 'certificates reloaded'
 write two
 
+kestrel cert issue agent/host-1 --out host-1
+cp host-1/* /etc/kestrel-agent && chown -R kestrel-agent: /etc/kestrel-agent
+echo 'KESTREL_AGENT_ARGS=--id host-1 gpus=2' >>/etc/default/kestrel-agent
+systemctl enable --now kestrel-agent
+eventually finds host-1 'gpus > 1 and ram_total > 0'
+
 dpkg --purge kestrel
-fails systemctl is-active kestrel
+fails systemctl is-active kestrel kestrel-agent
 [ -d /var/lib/kestrel/here ]
 [ -f /etc/kestrel/tls.key ]
 echo "The service works."

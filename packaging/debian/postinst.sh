@@ -4,6 +4,8 @@ set -e
 
 getent passwd kestrel >/dev/null ||
 	adduser --quiet --system --group --no-create-home --home /var/lib/kestrel kestrel
+getent passwd kestrel-agent >/dev/null ||
+	adduser --quiet --system --group --no-create-home --home /nonexistent kestrel-agent
 install -d -m 700 -o kestrel -g kestrel /var/lib/kestrel
 
 # A running node is not restarted: the operator upgrades one region at a time.

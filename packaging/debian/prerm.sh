@@ -2,5 +2,5 @@
 # Data and certificates stay, even on a purge.
 set -e
 if [ "$1" = remove ] && [ -d /run/systemd/system ]; then
-	systemctl disable --now kestrel
+	systemctl disable --now kestrel-agent kestrel
 fi
