@@ -35,7 +35,15 @@ A recall goes to the whole lot. Each released record is *gathering*, unowned but
 - A handoff by the Go client does name the mates' fences, so it is one entry and can be refused whole. It names them because
   a flag would let the cell end a lease that the client has yet to hear of.
 
-An `Acquire` that is queued for one record still gets just that. Programs of 0.3.0 would not know what to do with the rest.
+A controller that is queued for one record was the last way in which a failover split a lot:
+
+| The waiter | Verdict |
+|---|---|
+| Waits on, while an heir gets the lot | Not built: the queue is promised to come before the pool |
+| Gets the lot if it is in the lot's pool | Built, and withdrawn before it landed. `hold` and Python join pools but give back what they did not ask for, so by their code the rest would leave the pool, or circle |
+| Gets the lot if it is in the pool and has a capacity | Kept. Such a program expects pushed grants, and 0.3.0's library takes these as a handoff |
+
+Any other waiter takes its one record. So does a `TryAcquire` of an orphan, whose grant comes in the answer and not in the stream.
 
 ## Knowing that it is all there
 
@@ -47,6 +55,11 @@ while the home moved and 2% of requests were lost. In the first run 20 of 2,189 
 The client had discarded one grant of a lot, which answered a withdrawn request, and kept the others; and a cancel passed records
 on one at a time. Now the client takes or refuses a lot whole, and the cell recalls the rest of a lot when part is given back
 unused. 30 runs since had none (`TestChainsStayWholeUnderChurn`).
+
+Writing the example controller found two more, both when three sites raced to attach one subscriber. A creation that was recalled
+before its caller had seen it was given up and tried again, which could only end as unknown. And the library released each recalled
+record when its own `Work` had returned, so work on a chain's first record could find the others gone. The cell waits for the
+last one anyway, so the library now does too.
 
 ## Requests
 
@@ -79,3 +92,8 @@ by default, since capacity is a promise to them; `DrainTo` says that it is meant
 | `Drain` | 974, 977, 984 | 0 | 1.47, 1.04, 1.09 s | 1.45, 1.27, 1.28 s |
 
 A drain is no quicker: it is held to 128 open recalls either way.
+
+**A home that was moving hid its leases from both.** Its old cell no longer counted them, and the session was not yet attached to the
+new one. The audit saw `DrainTo` return while a record was held. To let the client wait for its own leases would have mended one library,
+and neither `Close` nor an operator's drain. A drain or detach now says how far the session's stream has been delivered, and the cell
+answers with the homes that have left since. A close follows them.
