@@ -86,6 +86,28 @@ Two drills of 40 real nodes, starved with 300,000 hosts and 8,000 queries a seco
 violation. They flagged 70% and 99.9% of their answers, and 1,570 others were checked for completeness. 600 seeds of storms pass.
 We did not repeat the run on 15 cores, and never learnt the kind of the 34 violations of another run.
 
+## Clocks that stand still
+
+A paused virtual machine's clock may stop with it. After a region froze for 26 s, its reports looked a second old, and were returned unflagged. Then its peers'
+tightest readings were 26 s ahead of its clocks, and 1% of drift would have taken 40 minutes to wear that off, so their messages could not be dated.
+
+| Option | Outcome |
+|---|---|
+| Watch the wall clock | It stops too, and a step in it would cost answers |
+| A peer's bound on our clock is ahead of it: start a new epoch | Needs a peer that knew us before, and does not tell the frozen neighbours. Rejected on paper |
+| Advance the clock to such a bound | A node that has caught up then overestimates those that never froze, and two nodes push each other on for ever. Rejected on paper |
+| Keep ages on a time that leaps to the latest reading in any message | Chosen |
+
+Only a node's own reading is adopted, never an estimate, so the fleet's time runs no faster than its fastest clock. A leap looks like a pause, which was already handled,
+and it brings the clock to where the peers expect it, which is the whole recovery. It works on a stranger's first message, and spreads through the region by itself. A node starts
+at zero, so a restart disturbs nobody. The cost is that one broken, fast clock now ages everyone's reports.
+
+A region that nobody asks would hear nothing, so the regions form a ring, and each member is sent a heartbeat a second from the one before. What remains cannot be seen from inside:
+the moment between the thaw and the first message from outside. The simulator's test excuses the frozen sites' own queries for those 3 ms, and no others. All its cases
+fail with the leap taken out. We have not frozen a real machine.
+
+The library had two siblings of the fault. A refused report was dated again by a newer reading, which hid a freeze of its host; and a bound on a node that had lost time was kept for ever.
+
 ## Counting
 
 Members could count for themselves, but a host that has moved is at two sites for a while, and reports expire
@@ -103,4 +125,4 @@ answer is empty and complete.
 Every report of the load follows from a seed, so the log holds one entry per site and second, and the
 checker recomputes the values. It expects a host whenever its reports were *sent* regularly, acknowledged
 or not. Excusing unacknowledged reports would have excused exactly the paused and restarted nodes.
-Six bugs planted in the simulated protocol and eleven in histories are each noticed.
+Seven bugs planted in the simulated protocol and eleven in histories are each noticed.

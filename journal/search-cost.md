@@ -10,7 +10,9 @@ process whose caches are cold. We have had three layouts. Messages a second in t
 |---|---|---|---|---|---|
 | Three members for each range; sites send to each | 32,100 | 29 | 2.12 s | 324 kB/s | Before "Send batches through porters" |
 | The same through porters, which regroup batches by range | 16,600 | 35 | 2.26 s | 346 kB/s | 80a1cf0 |
-| Three members for each shard of 100 sites, holding all ranges (chosen) | 10,600 | 12 | 1.24 s | 191 kB/s | 37af9cf onwards |
+| Three members for each shard of 100 sites, holding all ranges | 10,600 | 12 | 1.24 s | 191 kB/s | 37af9cf to 6cb1ba3 |
+
+A fourth, [a grid of real groups](search-groups.md), has since replaced the shards.
 
 With porters, 500 nodes could not serve 150,000 hosts and 5,000 queries a second on 32 cores. A profile of the whole
 machine (`perf record -a`) had no peak: of 20.6 cores, 6.0 were system calls, 2.7 the runtime's monitor thread, 1.5 the

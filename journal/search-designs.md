@@ -12,7 +12,8 @@ hosts and queries, with the same messages, row encoding and checker. None broke 
 time there, so latency is the network's and the timers' (1 to 2 ms for a round trip inside a region), and
 bytes are payloads. One seed each; the run is deterministic.
 
-- **kestrel**: the product. Three members hold all the groups of 100 sites, and are pulled.
+- **kestrel**: the product as of 0.3.0. Three members hold all the groups of 100 sites, and are pulled. [search-groups.md](search-groups.md)
+  says what replaced it. The rows below were measured before that, and `-design grid` last ran at 6cb1ba3.
 - **per range**: three members for each range of each attribute, as at 80a1cf0.
 - **grid**: one group for each of 4 x 4 ranges of CPU and memory, on either layout.
 - **focus**: FOCUS's form as we understand it from its slides. Reports stay at their sites, every site
