@@ -47,5 +47,5 @@ func TestCost(t *testing.T) {
 func TestGrowth(t *testing.T) {
 	options, results := collect(t)
 	require.NoError(t, Growth(t.Context(), options, 3000))
-	require.Len(t, results, 7)
+	require.Len(t, results, 8)
 }
