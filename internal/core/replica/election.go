@@ -32,6 +32,10 @@ type election struct {
 	abandoned   bool
 	warmed      bool
 	warmAt      time.Duration
+	// A leader in the region stalled has lately been unable to reach its majority. Until blamedUntil
+	// its voters stand last, since their links are likely as bad.
+	stalled     string
+	blamedUntil time.Duration
 }
 
 func (e *election) heardLeader(now time.Duration, site string) {
@@ -144,6 +148,26 @@ func (r *Replica) ahead(eligible func(*peer) bool) int {
 	return n
 }
 
+// place is how many voters should stand before this one.
+func (r *Replica) place() int {
+	e, n := &r.election, 0
+	blamed := func(site string) bool { return r.now < e.blamedUntil && r.Geography.RegionOf(site) == e.stalled }
+	for _, p := range r.peers {
+		first := blamed(r.Site)
+		if blamed(p.site) == first {
+			first = r.precedes(p)
+		}
+		if first && r.couldLead(p) && p.site != e.leaderSite {
+			n++
+		}
+	}
+	return n
+}
+
+func (r *Replica) blame(leader string) {
+	r.election.stalled, r.election.blamedUntil = r.Geography.RegionOf(leader), r.now+blameFor
+}
+
 // driveElection stands for leader when it is this replica's turn, and returns when to look again.
 func (r *Replica) driveElection() time.Duration {
 	e := &r.election
@@ -160,7 +184,7 @@ func (r *Replica) driveElection() time.Duration {
 	if e.endsAt != 0 {
 		e.endsAt, e.lostAt = 0, r.now+time.Duration(r.Random.Int64N(int64(attempt)))
 	}
-	place := r.ahead(func(p *peer) bool { return r.couldLead(p) && p.site != e.leaderSite })
+	place := r.place()
 	if place == 0 && !e.warmed && e.ledAt != longAgo {
 		e.warmed = true
 		r.warm(e.leaderSite)

@@ -93,6 +93,9 @@ func (r *Replica) onPulse(from string, pulse *wire.Pulse) {
 	if pulse.Leading && pulse.Term >= r.identity.Term {
 		r.election.heardLeader(r.now, from)
 	}
+	if pulse.Stalling {
+		r.blame(from)
+	}
 	if pulse.PledgedReplica == r.identity.Replica {
 		r.takeSeat(pulse)
 	}
@@ -140,7 +143,9 @@ func (r *Replica) pulseFor(p *peer) *wire.Pulse {
 		Shortage: r.footprint.Shortage,
 		Trust:    r.trust(), Content: r.content(), Stalling: r.role == raft.StateLeader && !r.flowsWithin(stallingAfter),
 	}
-	p.toldContent = pulse.Content
+	if p.toldContent = pulse.Content; pulse.Stalling {
+		r.blame(r.Site)
+	}
 	for _, other := range r.peers {
 		if heard := r.hears(other); !heard && pulse.Leading {
 			pulse.Misses = append(pulse.Misses, other.site)

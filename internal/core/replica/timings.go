@@ -25,6 +25,8 @@ const (
 	probeEvery    = time.Second
 	stallingAfter = 2 * time.Second
 	cloggedAfter  = 3500 * time.Millisecond
+	// The region of a leader that has warned so is passed over in elections for this long.
+	blameFor = 10 * time.Second
 	// firstProbeTime is how long a connection that was not being watched has to show that it works.
 	firstProbeTime = 2 * time.Second
 	// A replica whose oldest write is this late withdraws until its disk catches up.

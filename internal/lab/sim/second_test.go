@@ -153,3 +153,19 @@ func TestAnOwnerLeftWithAnOutdatedVoterIsConfirmedOrReplaced(t *testing.T) {
 		s.await(12*time.Second, "someone to act", func() bool { return owner.holds(key) || waiter.holds(key) })
 	})
 }
+
+func TestALeaderThatCouldNotReachItsMajorityIsSucceededInAnotherRegion(t *testing.T) {
+	for stalls, successor := range map[bool]string{false: "A2", true: "B1"} {
+		scriptIn(t, threeRegions(), 1, func(s scene) {
+			s.operator.wish(0, []string{"A1", "A2", "B1", "B2", "C1"})
+			s.runFor(3 * time.Second)
+			if leader := s.byName["A1"]; stalls {
+				leader.cloggedUntil = s.now + time.Minute
+			} else {
+				leader.reboot()
+			}
+			s.await(8*time.Second, "a successor", func() bool { l := s.cell.leader(); return l != nil && l.name != "A1" })
+			require.Equal(t, successor, s.cell.leader().name)
+		})
+	}
+}

@@ -72,7 +72,7 @@ func (s *stream) serve() {
 	t.connections.Add(1)
 	defer t.connections.Add(-1)
 	if s.link.peer.path.connected() {
-		t.warn("large packets seem not to reach a peer, so smaller ones are sent; check the path's MTU", "peer", s.link.peer.name)
+		t.warn("a connection timed out although the peer answers, so smaller packets are sent; check the path's MTU and loss", "peer", s.link.peer.name)
 	}
 	written := make(chan struct{})
 	go func() {
