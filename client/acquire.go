@@ -30,7 +30,8 @@ func (s *Session) Acquire(ctx context.Context, key string, options ...AcquireOpt
 }
 
 // Create makes a record with a value, at version 1, and takes its lease, or fails with [ErrExists].
-// Nobody ever sees the record empty. After [ErrUnknown] it may exist, and pass to the session's pool.
+// Nobody ever sees the record empty. It is attempted once: after [ErrUnknown] the record may exist,
+// and pass to the session's pool.
 func (s *Session) Create(ctx context.Context, key string, value []byte, options ...AcquireOption) (*Lease, error) {
 	return s.acquire(ctx, key, terms{create: &kestrelv1.Creation{Value: value}}.with(options))
 }
@@ -105,7 +106,7 @@ type claim struct {
 }
 
 // errRestart concludes a claim that must be cancelled and made again.
-var errRestart = errors.New("the request must be made again")
+var errRestart = errors.New("its lease or its place in the queue ended first")
 
 func (s *Session) acquire(ctx context.Context, key string, wanted terms) (*Lease, error) {
 	if err := wanted.check(key); err != nil {
@@ -128,6 +129,9 @@ func (s *Session) acquire(ctx context.Context, key string, wanted terms) (*Lease
 				failure = ErrUnknown
 			}
 			return nil, fmt.Errorf("%w: %q was not granted, and the request is withdrawn: %w", failure, key, w.cause())
+		case w.create != nil && (errors.Is(err, ErrUnknown) || errors.Is(err, errRestart)):
+			// An heir may have deleted what this request created, and another would bring that back.
+			return nil, failf(ErrUnknown, "%q may have been created, but was not granted: %v", key, err)
 		case errors.Is(err, ErrUnknown), errors.Is(err, errRestart) && !w.patient:
 			failure = ErrUnknown
 		case errors.Is(err, errRestart), errors.Is(err, errNoSession):

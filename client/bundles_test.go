@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
@@ -93,6 +94,31 @@ func TestARecalledBundleStaysWholeWhileWorkOnItGoesOn(t *testing.T) {
 		close(finish)
 		s.told(client.Released, client.Released)
 	})
+}
+
+func TestACreationIsNeverSentTwice(t *testing.T) {
+	for name, disturb := range map[string]func(*scene, request){
+		"unknown": func(_ *scene, r request) { r.fail(kestrelv1.Failure_UNKNOWN) },
+		"revoked": func(s *scene, r request) {
+			r.queue(at(1, 10, 0))
+			synctest.Wait()
+			s.a.push(at(1, 10, 1), &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_REVOKED, Grant: &kestrelv1.Grant{Key: key, Fence: 7}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playAlone(t, func(s *scene) {
+				outcome := start(func() error {
+					_, err := s.session.CreateBundle(s.Context(), "chain", map[string][]byte{key: nil, key + "/hop": nil})
+					return err
+				})
+				request := s.a.next()
+				disturb(s, request)
+				s.cancelOf(request).succeed()
+				s.is(<-outcome, client.ErrUnknown)
+				s.a.expectNothing()
+			})
+		})
+	}
 }
 
 func TestNoPartOfABundleIsTakenWithoutTheRest(t *testing.T) {

@@ -69,8 +69,8 @@ func (c *Controller) Attach(ctx context.Context, id ID) error {
 		if _, err := c.session.Request(ctx, id.sessionKey()); !errors.Is(err, client.ErrNotFound) {
 			return err
 		}
-		// Another site may start the session first, and is then asked for it.
-		if err := c.start(ctx, id); !errors.Is(err, client.ErrExists) {
+		// If the session exists after all, whoever has it is asked for it.
+		if err := c.start(ctx, id); !errors.Is(err, client.ErrExists) && !errors.Is(err, client.ErrUnknown) {
 			return err
 		}
 	}
