@@ -67,7 +67,7 @@ const (
 	settleFor = 3 * time.Second
 	// A session gets this much longer to be heard for the first time, and after its first leases arrive
 	// from another cell, because its renewals must first find the way here, through new connections.
-	grace = 3 * time.Second
+	grace = 2 * time.Second
 	// A longer gap between two looks at the clock was a pause, and counts as only this much silence.
 	maxStep = 300 * time.Millisecond
 
