@@ -114,6 +114,9 @@ func (s *Session) startWrite(ctx context.Context, w *write) error {
 	if err != nil {
 		return failf(ErrInvalid, "%v", err)
 	}
+	if size >= costlyCopyBytes && s.full(size) {
+		return errBacklog
+	}
 	now := time.Now()
 	w.session, w.id = s, newRequestID()
 	w.operation = operation{
@@ -149,6 +152,15 @@ func (s *Session) startWrite(ctx context.Context, w *write) error {
 		}
 	}
 	return nil
+}
+
+// costlyCopyBytes is the size from which a write that will be refused is worth finding out before it is copied.
+const costlyCopyBytes = 16 << 10
+
+func (s *Session) full(bytes int) bool {
+	s.mu.Lock()
+	defer s.unlock()
+	return s.pipeline.Full(bytes)
 }
 
 var errBacklog = failf(ErrRefused, "the session has too many operations unfinished")
