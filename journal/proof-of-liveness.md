@@ -47,8 +47,9 @@ wedged at its first large message, and timed out 4 s later. Healthy owners were 
 | Pad the probes | It would call the path cut, although it can carry everything |
 | Always use a small segment size | Every healthy link pays, and packets are what small machines are short of |
 | `TCP_MAXSEG` on the next dial | The peer may dial first. The kernel's own probing is a setting of the whole machine |
-| **Send small packets for ten minutes, once a connection has timed out and the peer has answered straight afterwards** | Chosen. `MSG_EOR` keeps the kernel from joining them, on whichever connection there is |
+| **Send small packets for a while, once a connection has timed out and the peer has answered straight afterwards** | Chosen. `MSG_EOR` keeps the kernel from joining them, on whichever connection there is |
 
+Our first sign also fitted a paused process, which reads all its timeouts as it wakes, and so shrank every packet of a region that had just returned. The timeout must now follow a large write by no more than 6 s.
 A path too narrow for a handshake is simply cut, and the rule above applies.
 
 ## A session's first renewal

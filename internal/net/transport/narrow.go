@@ -10,8 +10,11 @@ import (
 const (
 	// A site that answers within narrowSign of a connection's timing out was never out of reach.
 	narrowSign = 1500 * time.Millisecond
-	// narrowFor is how long small packets are sent before full ones are tried again.
-	narrowFor = 10 * time.Minute
+	// A connection times out about this long after a write. One that seems to do so later was paused.
+	timesOutWithin = 6 * time.Second
+	// Small packets are sent for trialFor, since heavy loss gives the same sign, and for narrowFor
+	// if it comes again within that long.
+	trialFor, narrowFor = 30 * time.Second, 10 * time.Minute
 	// The payload of a small packet is halved at each sign, down to less than a handshake needs.
 	widestNarrow, narrowest = 1024, 512
 )
@@ -19,9 +22,23 @@ const (
 // narrowing notices a path that drops large packets without a word, and goes round the fault by
 // sending small ones. Such a path passes handshakes and probes, so nothing else would call it cut.
 type narrowing struct {
-	mu                 sync.Mutex
-	timedOutAt, endsAt time.Time
-	bytes              int
+	mu                               sync.Mutex
+	wroteLargeAt, timedOutAt, endsAt time.Time
+	bytes                            int
+}
+
+// wrote notes a write of so many bytes to the site, and returns the most that a packet should carry, or 0.
+func (n *narrowing) wrote(bytes int) int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	now := time.Now()
+	if bytes > narrowest {
+		n.wroteLargeAt = now
+	}
+	if now.After(n.endsAt) {
+		return 0
+	}
+	return n.bytes
 }
 
 // ended notes why a connection to the site has ended.
@@ -29,7 +46,9 @@ func (n *narrowing) ended(err error) {
 	if errors.Is(err, syscall.ETIMEDOUT) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.timedOutAt = time.Now()
+		if time.Since(n.wroteLargeAt) < timesOutWithin {
+			n.timedOutAt = time.Now()
+		}
 	}
 }
 
@@ -40,19 +59,14 @@ func (n *narrowing) connected() bool {
 	if time.Since(n.timedOutAt) > narrowSign {
 		return false
 	}
-	if n.bytes = narrowest; time.Now().After(n.endsAt) {
-		n.bytes = widestNarrow
+	switch lapsed := time.Since(n.endsAt); {
+	case lapsed < 0:
+		n.bytes, n.endsAt = narrowest, time.Now().Add(narrowFor)
+	case lapsed < narrowFor:
+		n.endsAt = time.Now().Add(narrowFor)
+	default:
+		n.bytes, n.endsAt = widestNarrow, time.Now().Add(trialFor)
 	}
-	n.timedOutAt, n.endsAt = time.Time{}, time.Now().Add(narrowFor)
+	n.timedOutAt = time.Time{}
 	return true
-}
-
-// packetBytes is the most that a packet should carry, or 0 for no limit.
-func (n *narrowing) packetBytes() int {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.bytes > 0 && time.Now().After(n.endsAt) {
-		n.bytes = 0
-	}
-	return n.bytes
 }

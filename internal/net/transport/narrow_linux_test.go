@@ -40,6 +40,6 @@ func TestLargeMessagesCrossAPathThatDropsLargePackets(t *testing.T) {
 		for string(f.next(b).payload) != large { //nolint:revive // Skips what reach sent.
 		}
 	}
-	require.Equal(t, widestNarrow, a.peer("b").path.packetBytes())
-	require.Zero(t, b.peer("a").path.packetBytes())
+	require.Equal(t, widestNarrow, a.peer("b").path.wrote(0))
+	require.Zero(t, b.peer("a").path.wrote(0))
 }

@@ -171,7 +171,11 @@ func (s *stream) writeLoop() error {
 
 func (s *stream) write(batch []message, padding bool) error {
 	s.active.Store(true)
-	s.socket.LimitPackets(s.link.peer.path.packetBytes())
+	bytes := 0
+	for _, m := range batch {
+		bytes += len(m.payload)
+	}
+	s.socket.LimitPackets(s.link.peer.path.wrote(bytes))
 	if padding != s.sparing {
 		limit := unsentBytes
 		if s.sparing = padding; padding {
