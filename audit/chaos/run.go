@@ -334,12 +334,16 @@ func (r *run) inns(site *launch.Site) (inns []actor.Inn) {
 func (r *run) readBack() {
 	history, err := record.Load(History(r.Dir))
 	r.check(err)
-	keys := map[string]bool{}
+	keys, atOnce := map[string]bool{}, 500
+	// A small node refuses a client's reads beyond their share of its memory.
+	if r.Limits.MemoryBytes > 0 {
+		atOnce = 50
+	}
 	for _, e := range history {
 		if e.Kind == record.Acquire && !keys[e.Key] {
 			keys[e.Key] = true
 			r.errands.Go(func() { _, _ = r.reader.Get(r.ctx, e.Key, record.Final) })
-			if len(keys)%500 == 0 {
+			if len(keys)%atOnce == 0 {
 				r.errands.Wait()
 			}
 		}
