@@ -51,6 +51,8 @@ type Config struct {
 	// Role, unless empty, makes the process one of the lesser clients, which use Key.
 	Role Role
 	Key  string
+	// Runner is the process of the run, which no program may outlive if "kestrel hold" fails to end it.
+	Runner int
 }
 
 // Process names the actor's history.

@@ -36,7 +36,8 @@ func (a *actor) work() error {
 	} else if err := a.startWork(client.Fence(fence)); err != nil {
 		return err
 	}
-	for end := time.Now().Add(time.Duration(2+a.draw(30)) * time.Second); a.Role == Descendant || a.quiet() || time.Now().Before(end); time.Sleep(period) {
+	end := time.Now().Add(time.Duration(2+a.draw(30)) * time.Second)
+	for ; syscall.Kill(a.Runner, 0) == nil && (a.Role == Descendant || a.quiet() || time.Now().Before(end)); time.Sleep(period) {
 		a.Log.Note(record.Entry{Kind: record.Belief, Key: a.Key, Fence: fence})
 	}
 	return nil

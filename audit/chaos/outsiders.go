@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"strings"
 	"sync"
@@ -42,7 +43,7 @@ func (r *run) startOutsiders() (end func()) {
 		}
 		if r.Holds {
 			h, config, self := &hold{actor: beside}, beside.config, r.self()
-			config.Role, config.Key, config.Addrs = actor.Program, r.guardedKey(), config.Addrs[:1]
+			config.Role, config.Key, config.Addrs, config.Runner = actor.Program, r.guardedKey(), config.Addrs[:1], os.Getpid()
 			r.holds = append(r.holds, h)
 			keepers.Go(func() {
 				for ; ctx.Err() == nil; r.sleep(100 * time.Millisecond) {
