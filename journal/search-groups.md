@@ -87,3 +87,17 @@ A change of ranges forgets who lingers, so it flags sites for 3 s.
 Fixed counts of jobs and rows allowed hundreds of megabytes on any machine, first come first served. Queries, their rows and unread answers now draw on one pool, by
 identity or asking node; batches and queued messages have shares too. Dropped rows had only marked an answer truncated, so an ordered answer could meet its limit with the wrong hosts
 and no flag. They now flag it. Rates are shared likewise: an identity under its equal part of a second is served on the others' credit.
+
+## Slow dials
+
+A fleet of 3,000 sites collapsed under handshakes as it started, and search was among the suspects. The simulator's connections had cost no time, so we gave them some.
+A first contact that took over 200 ms counted as silence. A site then tried every porter, and each of those every member. Pairs of nodes connected, for 320 sites:
+
+| A dial takes | Only reports | With queries |
+|---|---|---|
+| No time | 404 | 1,950 |
+| 0.5 s; 2.5 s | 926; 3,673 | 5,018; 9,992 |
+| The same, if a first contact may take twice as long as the node's last did | 422; 448 | 2,028; 2,079 |
+
+A fixed allowance would have slowed every change to a stand-in, which is always a first contact. A site still needs one connection for each group that it asks,
+so groups cost about twice the shards' connections.

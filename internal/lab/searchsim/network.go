@@ -28,18 +28,23 @@ type Weather struct {
 	Lost, Doubled, Late float64
 	// Lag is the most that a node waits for a processor, for each message and timer.
 	Lag time.Duration
+	// Dial is how long two nodes take to connect.
+	Dial time.Duration
 	// OneWay lets a split's higher side be heard by the lower.
 	OneWay bool
 }
 
 func (s *Sim) send(from *Site, to string, payload []byte) {
 	target := s.byName[to]
-	s.Links[[2]string{min(from.Name, to), max(from.Name, to)}] = true
+	pair := [2]string{min(from.Name, to), max(from.Name, to)}
+	if _, dialled := s.Links[pair]; !dialled {
+		s.Links[pair] = s.now + s.Dial
+	}
 	if from.Side != target.Side && (!s.OneWay || from.Side < target.Side) || s.random.Float64() < s.Lost {
 		return
 	}
 	for copies := true; copies; copies = s.random.Float64() < s.Doubled {
-		delay := localDelay + s.upTo(localDelay) + s.Fleet.RoundTrip(from.Region, target.Region)/2
+		delay := max(s.Links[pair]-s.now, 0) + localDelay + s.upTo(localDelay) + s.Fleet.RoundTrip(from.Region, target.Region)/2
 		if s.random.Float64() < s.Late {
 			delay += s.upTo(longestDelay)
 		}

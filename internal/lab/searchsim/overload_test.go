@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/config/topology/topologytest"
 )
 
 // A machine that is short of CPU must not be given more work for it: no more messages, and few more
@@ -33,5 +36,26 @@ func TestLatenessDoesNotFeedItself(t *testing.T) {
 			require.Empty(t, summary.Examples)
 			require.Zero(t, summary.Calm.Incomplete)
 		})
+	}
+}
+
+// Connections are slow to make when a whole fleet starts. Taking that for silence would make more.
+func TestSlowDialsDoNotCauseMoreDials(t *testing.T) {
+	run := func(dial time.Duration) (idle, busy int) {
+		s := New(Config{Seed: 1, Fleet: topologytest.Reference(2, 60), Hosts: 120})
+		s.Dial = dial
+		s.Run(12 * time.Second)
+		idle, s.Queries = len(s.Links), 150
+		s.askNext()
+		s.Run(12 * time.Second)
+		require.Empty(t, s.Check(0, 0).Examples)
+		return idle, len(s.Links)
+	}
+	quickIdle, quickBusy := run(0)
+	for _, dial := range []time.Duration{500 * time.Millisecond, 2500 * time.Millisecond} {
+		idle, busy := run(dial)
+		t.Log(dial, "idle", quickIdle, idle, "busy", quickBusy, busy)
+		assert.Less(t, idle, quickIdle*12/10, dial)
+		assert.Less(t, busy, quickBusy*12/10, dial)
 	}
 }

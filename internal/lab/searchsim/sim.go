@@ -64,8 +64,8 @@ type Sim struct {
 	World   searchcheck.World
 	History searchcheck.History
 	Sites   []*Site
-	// Links has the pairs of nodes that have needed a connection.
-	Links map[[2]string]bool
+	// Links has the pairs of nodes that have needed a connection, and when it was made.
+	Links map[[2]string]time.Duration
 
 	now    time.Duration
 	events agenda
@@ -114,7 +114,7 @@ func (s *Sim) read(p *process) clock.Time {
 // New starts every node, and its hosts and askers.
 func New(config Config) *Sim {
 	s := &Sim{Config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), byName: map[string]*Site{}, trace: xxhash.New()}
-	s.Links = map[[2]string]bool{}
+	s.Links = map[[2]string]time.Duration{}
 	if s.Start == nil {
 		s.Start = Kestrel(nil)
 	}

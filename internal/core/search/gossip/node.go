@@ -54,6 +54,8 @@ type Node struct {
 	due      clock.Time
 	loopback []*searchwire.Message
 
+	// dialTime is how long a new connection may take.
+	dialTime  time.Duration
 	strain    strain
 	peers     map[string]*peer
 	site      site
@@ -80,8 +82,8 @@ type Counters struct {
 func NewNode(fleet *topology.Topology, self string, memory Memory, random *rand.Rand, output Output, now clock.Time) *Node {
 	n := &Node{
 		memory: memory, output: output, random: random, epoch: clock.Epoch(random.Uint32() | 1),
-		time:  fleetTime{local: now, ahead: -now.Sub(0)},
-		peers: map[string]*peer{}, Counters: Counters{PullsServed: map[string]uint64{}},
+		time:     fleetTime{local: now, ahead: -now.Sub(0)},
+		dialTime: longestDial, peers: map[string]*peer{}, Counters: Counters{PullsServed: map[string]uint64{}},
 	}
 	n.strain.sampleAt = clock.Forever
 	n.asker = asker{calls: map[uint64]*call{}, lastID: uint64(random.Uint32())}
@@ -209,12 +211,9 @@ func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 	if message.Version != wireVersion || !n.layout.HasSite(from) {
 		return
 	}
-	p := n.peer(from)
 	n.catchUp(clock.FromMicroseconds(message.Reading))
+	p := n.hear(from, message.Reply)
 	p.clock.Observe(clock.Epoch(message.Epoch), clock.FromMicroseconds(message.Reading), n.time.local)
-	if p.heard = n.now; message.Reply {
-		p.overdue, p.replied = clock.Forever, n.now
-	}
 	n.site.recall(message.YourRoll)
 	at := arrival{from, clock.FromMicroseconds(message.YourReading)}
 	if clock.Epoch(message.YourEpoch) != n.epoch || at.base > n.now {

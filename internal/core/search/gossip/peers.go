@@ -14,6 +14,9 @@ const (
 	patience = 200 * time.Millisecond
 	// A node that has sent anything within aliveTime is at worst slow, and gets no stand-in.
 	aliveTime = 1500 * time.Millisecond
+	// A peer that has been silent for coldAfter may need a connection first. That is allowed twice as
+	// long as the node's last took, up to longestDial. Otherwise slow dials would cause more dials.
+	coldAfter, longestDial = time.Minute, 3 * time.Second
 	// standIns is how many further candidates are taken on at a time.
 	standIns = 3
 	// probeInterval spaces the messages that ask whether a silent node is back.
@@ -27,12 +30,14 @@ type peer struct {
 	// overdue is when the oldest unanswered message makes the peer suspect.
 	overdue                   clock.Time
 	nextProbe, heard, replied clock.Time
+	// dialled is when a cold peer was first asked, and Never once it has been heard.
+	dialled clock.Time
 }
 
 func (n *Node) peer(name string) *peer {
 	p := n.peers[name]
 	if p == nil {
-		p = &peer{overdue: clock.Forever, nextProbe: clock.Never, heard: clock.Never, replied: clock.Never}
+		p = &peer{overdue: clock.Forever, nextProbe: clock.Never, heard: clock.Never, replied: clock.Never, dialled: clock.Never}
 		n.peers[name] = p
 	}
 	return p
@@ -40,11 +45,26 @@ func (n *Node) peer(name string) *peer {
 
 // ask sends a message that calls for a reply, and returns when to stop waiting for it.
 func (n *Node) ask(to string, message *searchwire.Message) clock.Time {
-	deadline := n.now.Add(patience + n.layout.RoundTrip(to))
 	p := n.peer(to)
+	if to != n.layout.Self && n.now.Sub(max(p.heard, p.dialled)) > coldAfter {
+		p.dialled = n.now
+	}
+	deadline := max(n.now, p.dialled.Add(n.dialTime)).Add(patience + n.layout.RoundTrip(to))
 	p.overdue = min(p.overdue, deadline)
 	n.send(to, message)
 	return deadline
+}
+
+// hear notes a message from a peer.
+func (n *Node) hear(name string, isReply bool) *peer {
+	p := n.peer(name)
+	if p.dialled != clock.Never && n.layout.RoundTrip(name) == 0 {
+		n.dialTime = min(2*n.now.Sub(p.dialled), longestDial)
+	}
+	if p.heard, p.dialled = n.now, clock.Never; isReply {
+		p.overdue, p.replied = clock.Forever, n.now
+	}
+	return p
 }
 
 // responsive reports whether a node is not suspect, and otherwise probes it now and then.
