@@ -7,7 +7,7 @@ first writes, through one leader. Smaller cells share that burst among more lead
 But each has fewer writes to put in a round of replication, and its own pulses and renewals to hear,
 all day long.
 
-## The options
+## On one large machine
 
 All runs are on a 32-core virtual machine, three for each row, and all passed.
 
@@ -34,12 +34,56 @@ A whole reference region, with each drill alone on the machine and the sizes tak
 The 5.34 s was the first drill on a fresh machine, and cells of 10 never ran first, so it is no evidence
 for either size ([etcd.md](etcd.md) has another like it).
 
+There, halving the cell took 0.1 to 0.3 s off the gap and made each write cost 30 to 40% more, so 0.3.0 chose 20. That machine hid
+what matters at the edge: a leader that has only one core, or one narrow link.
+
+## On small machines
+
+60 one-core machines with three sites each, one run for each row. A packet costs about 100 µs there, and the host withholds up to 40% of
+a busy machine's time, so p99 follows the two or three unluckiest machines.
+
+| Build | Sites a cell | Write gap p50 / p99, s | Calm: mean / busiest machine | Packets a second for each machine |
+|---|---|---|---|---|
+| 0.3.0 | 20 | 4.13 / 6.75 | 32 / 71% | 1,104 |
+| `5c129e4`, before the successor won its elections | 8 | 2.83 / 5.56 | 46 / 85% | 1,298 |
+| | 5 | 2.88 / 4.71 | 50 / 88% | 1,458 |
+| | 3 | 2.89 / 6.08, and false failovers in the set-up | 60 / 94% | 1,829 |
+| `cbda852`, with longer batches and one lane of renewals | 8 | 2.42 / 3.23 | 34 / 66% | |
+| | 5, two runs | 2.13 / 3.37, 2.12 / 2.93 | 39 / 72% | |
+
+Three regions of 20 sites on four shared cores, with 100 Mbit/s for each site (`77b4286`, the sizes taking turns):
+
+    kestrel drill region-dark --regions 3 --sites 20 --records 39000 --writes 600 --site-bandwidth 100Mbit --sites-per-cell 10
+
+| Sites a cell | Write gap p50, s | p99, s | Calm cores | Datagrams a second between regions |
+|---|---|---|---|---|
+| 20 | 3.78, 3.93, 3.67 | 4.11, 4.19, 4.75 | 1.18, 1.08, 1.06 | 590 |
+| 10 | 3.22, 3.15, 3.00 | 3.57, 3.41, 3.21 | 1.43, 1.19, 1.38 | 980 |
+| 5 | 2.72, 2.58, 2.60 | 3.35, 3.09, 3.48 | 1.53, 1.50, 1.68 | 1,820 |
+
+## Five everywhere lost
+
+We first made 5 the default for every region (`f1817b7`). A fleet of 3,000 sites then had 600 cells, and collapsed before any fault: reads,
+handoffs and surveys from any site to any cell made 19,000 handshakes a second, and every reaction to lateness added more. We had counted
+what a cell costs by itself, and not what it costs each node that deals with it. With 10 sites a cell and [fewer dials](peer-connections.md),
+750 sites on 250 one-core machines passed with a gap of 2.37 / 3.53 s, against 11 s for 0.3.0. Only each lost cell's leader and its
+neighbour were full, so the gap still follows the cell's size.
+
 ## The choice
 
-In the undisturbed runs, halving the cell takes 0.1 to 0.3 s off the gap and makes each write cost 30 to
-40% more processor time. Halving it again gains 0.1 s for another 30%. The cost is paid always and the
-gain on the day a region fails, so the default is 20.
+A region's first 20 sites get a cell for every 5, and the rest one for every 10 (`2079b4c`). A small region needs small cells to have
+several leaders at all, and its fleet can afford them. A large one has many leaders anyway, and pays for each cell at every node.
 
-It is a close call. At 20 the gap of a whole region sits on its target of 3 s, not under it, and when
-the machine was short of processors (the first round of the first table) small cells suffered far less.
-A fleet with processors to spare can set `sites_per_cell: 10`. We did not measure cells above 20 here.
+## Cells that grow
+
+Sites are only a guess at a cell's size. So a region also measures each home's *burst*: its values, and 1 KiB a record for the work of dealing it.
+When its cells average 1.5 times the 16 MiB that they should have, it adds cells, and the balancer that evens rates evens sizes too.
+
+- **Two balancers can undo each other.** A move for size may therefore not make the busier of its two cells busier. The sorted rates then
+  never rise, so the moves end. Letting idle cells fill up to the rate at which a cell counts as busy would, by our sums, have undone the drill `skewed-load`.
+- **An upgraded fleet with few records** would keep its cells of 20, because 0.3.0 saved its default as if it had been chosen. The root replaces
+  a saved 20 once, and a site's home counts as no smaller than its share of the weights. A fleet of 33 sites founded by 0.3.0 went from 3 cells
+  to 9 and moved 21 homes within 75 s of its restart, while 3,450 writes ran with no failure or doubt.
+- **Under load**, a region of 25,000 records and 375 writes a second split its one cell into three and moved six homes in 10 s: no failed write,
+  no doubt, and the slowest write took 0.64 s. The threshold was half as high then.
+- Cells are never merged, and a region has at most one for two sites.

@@ -56,3 +56,20 @@ of 20 sites. The other drained every site of a region and put them back: the slo
   dozen sites probed first qualified, so every parent piled onto them. The 30 s now apply to the region.
 - Status waited 2 s for dead sites and then printed what the groups had said before the wait: no
   leader, although the election was over. It now asks the groups again.
+
+## A voter to spare within seconds
+
+With two voters lost, a group waited 23 s and then for its turn among eight. Now a group with no slack is *rescued*: it gets one new voter, in a region
+that one of its live voters vouches for, with no probe first, and not while its cell is failing over.
+
+| Rescue | Result |
+|---|---|
+| All groups at once, after 4 s (`899b54a`) | Every group had slack 6.1 to 8.4 s after the fault, in one run of 40 sites. On 60 one-core machines it copied 24 cells just after the burst, and they went from 48 to 65% busy |
+| After 5 s, spread over 1.5 s, and called off if the voters return (`2764e19`) | Calling off works, but a region that returns after 5 s still met rescues that had just begun |
+| **After 10 s, a quarter of the groups at a time** (`4a24f9d`) | Five voters in every group after 33.6 s, with four regions of 10 sites |
+
+Groups with under 1 MiB to copy keep the quick way. For the others **the target of a spare voter within 10 s is missed on purpose**. The
+[leader's own step](second-failure.md) covers a reboot meanwhile, but not a second voter that stays away.
+
+We first blamed the rescues for false failovers after a region's return. On four overloaded cores a build with rescues put off had them too, and on the 60 machines one with rescues but
+from before the renewals' beat had none. They added load; late renewals that fed on themselves did the evicting.

@@ -52,3 +52,16 @@ for them, or it would spread its first three members over every cell.
   without a majority can never confirm that, so a member with a capacity of one could have been of no
   use to a healthy cell. After 3 s of silence the share is written off: exceeding a capacity after a
   double fault is the lesser harm.
+
+## With many small cells
+
+- **One cell of each region for a member, not three.** Cells of equal size need no finer division, and each attachment is renewed five times a second.
+  In the model above a member now has 2 cells, not 6, and the busiest still has the mean.
+- **A third region stands by only if the successor lacks room or has under three heirs.** Every region that is attached to a cell sends its five voters
+  digests. The price is a survey or two more when all of a cell's heirs die with its owners. We did not measure the saving by itself.
+- **Holding a lease somewhere no longer changes a plan.** Each handoff used to add a cell to it, and so divided the member's capacity anew in all its cells.
+- **Members are planned by their key prefixes.** With few heirs for each cell, all of them could belong to a tenant that may not hold its records.
+- **Far cells are watched, not ignored.** Past 32 cells a region used to ignore those with no voter in it, and small cells would have brought that limit down to
+  160 sites. Past 640 sites it now asks them every 5 s, and stands by while they have orphans.
+- **Surveying alone was a stampede.** A node whose three surveyors were each 2 s late surveyed all cells itself. When 3,000 sites were short of processors,
+  that was open to every node at once. In a region of over 32 sites a node now only moves on to the next candidate, with doubling patience.

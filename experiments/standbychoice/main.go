@@ -55,7 +55,7 @@ func planned(members int, random *rand.Rand) [][]int {
 	var demands []standby.Demand
 	for cell := range 2 * cellsPerRegion {
 		region := fmt.Sprint(cell / cellsPerRegion)
-		demands = append(demands, standby.Demand{Cell: group.ID(cell), Region: region, Role: standby.Succeeds, Records: cellRecords})
+		demands = append(demands, standby.Demand{Cell: group.Cell(1, cell), Region: region, Role: standby.Succeeds, Records: cellRecords})
 	}
 	pool := make([]standby.Member, members)
 	for i := range pool {
@@ -64,7 +64,7 @@ func planned(members int, random *rand.Rand) [][]int {
 	choices := make([][]int, members)
 	for i, plan := range standby.Plans(pool, demands) {
 		for cell := range plan {
-			choices[i] = append(choices[i], int(cell))
+			choices[i] = append(choices[i], cell.Serial())
 		}
 	}
 	return choices
