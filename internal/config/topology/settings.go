@@ -13,7 +13,7 @@ const (
 
 	// By default a region's first sites get small cells, so that its burst is shared by several
 	// leaders. Further cells are larger, because every node of a large fleet comes to deal with many of them.
-	firstSites, sitesPerFirstCell, sitesPerFurtherCell = 20, 5, 10
+	firstSites, sitesPerFirstCell, sitesPerFurtherCell = 20, 5, 7
 
 	voters          = 5
 	votersPerRegion = 2

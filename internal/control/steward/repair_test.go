@@ -267,6 +267,6 @@ func TestAnUpgradedFleetGetsTheLayoutOfANewOne(t *testing.T) {
 			replicas[site]++
 		}
 	}
-	require.Equal(t, map[string]int{"r1": 4, "r2": 4}, successors)
-	require.GreaterOrEqual(t, len(replicas), 38, "of 40 replicas that fail over together")
+	require.Equal(t, map[string]int{"r1": 5, "r2": 5}, successors)
+	require.GreaterOrEqual(t, len(replicas), 47, "of 50 replicas that fail over together")
 }
