@@ -65,14 +65,21 @@ Three regions of 20 sites on four shared cores, with 100 Mbit/s for each site (`
 
 We first made 5 the default for every region (`f1817b7`). A fleet of 3,000 sites then had 600 cells, and collapsed before any fault: reads,
 handoffs and surveys from any site to any cell made 19,000 handshakes a second, and every reaction to lateness added more. We had counted
-what a cell costs by itself, and not what it costs each node that deals with it. With 10 sites a cell and [fewer dials](peer-connections.md),
-750 sites on 250 one-core machines passed with a gap of 2.37 / 3.53 s, against 11 s for 0.3.0. Only each lost cell's leader and its
-neighbour were full, so the gap still follows the cell's size.
+what a cell costs by itself, and not what it costs each node that deals with it. Nodes now dial far less, and we tried again on 250 one-core machines: 750 uneven sites in eight regions, 50 of them dark, one run each.
+
+| Sites a cell | Write gap p50 / p99, s | Mean machine in the calm |
+|---|---|---|
+| 0.3.0, with 20 | 2.93 / 3.68 | 42% |
+| 10 | 2.37 / 3.53 | 40% |
+| 5 for a region's first 20 sites, then 10 (`2079b4c`): about 7 in the dark region | 2.28 / 2.94 | 41% |
+| 5 | 2.32 / 2.81 | 45% |
+
+Only each lost cell's leader and its neighbour were full, so the gap follows the cell's size.
 
 ## The choice
 
-A region's first 20 sites get a cell for every 5, and the rest one for every 10 (`2079b4c`). A small region needs small cells to have
-several leaders at all, and its fleet can afford them. A large one has many leaders anyway, and pays for each cell at every node.
+A region's first 20 sites get a cell for every 5, and the rest one for every 7 (`864dfb3`). A small region needs small cells to have
+several leaders at all. A large one has many leaders anyway, and its fleet pays for each cell at every node. With 10, a region of 200 sites would have had cells of 9 and missed 3 s.
 
 ## Cells that grow
 
