@@ -10,7 +10,7 @@ A controller's hardest code runs when a lease is doubted, lost or inherited, and
 |---|---|
 | A fake node | Not built: it would be a second implementation, and a controller could pass against it alone |
 | The `kestrel` program, as the project's own tests do | Not built: a user's test would have to find or build it |
-| Three real nodes in the test's process | Kept. Six starts on three cores took 1.22 to 1.70 s, with or without a key space |
+| Three real nodes in the test's process | Kept. Twelve starts on three cores took 1.01 to 1.70 s, with or without a key space; six more on a busy machine, up to 3.2 s |
 
 Clients need certificates there, because a pool whose heirs' prefixes are too narrow is the mistake that a test should catch.
 The node's limit on Go's heap moved to its command, so that a test keeps its own.
