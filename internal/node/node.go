@@ -85,7 +85,7 @@ type Node struct {
 	topology   atomic.Pointer[topology.Topology]
 }
 
-// ErrClusterStops, as the cause that ends Run's context, says that there is no other node to send
+// ErrClusterStops is a cause for ending Run's context. It says that there is no other node to send
 // controllers to.
 var ErrClusterStops = errors.New("the whole cluster stops")
 
