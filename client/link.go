@@ -48,7 +48,7 @@ func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 	l := &link{node: n, wake: make(chan struct{}, 1), moveTo: make(chan []string, 1)}
 	l.later = time.AfterFunc(0, l.signal)
 	s.mu.Lock()
-	l.confirmed = s.renewals.last
+	l.confirmed, l.answeredAt = s.renewals.last, time.Now()
 	s.unlock()
 	l.due = time.NewTimer(limits.RenewalPeriod)
 	l.life, l.stop = context.WithCancel(s.life)
@@ -119,7 +119,7 @@ func (s *Session) openRequest() *kestrelv1.OpenSessionRequest {
 func (s *Session) run(l *link) {
 	defer s.shutDown()
 	for l != nil {
-		l = s.reconnect(s.serve(l))
+		l = s.move(l, s.serve(l))
 	}
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -23,6 +24,9 @@ const (
 	// If its node answers and a neighbour does no better, the fault is likely the cells', and it
 	// only tries another now and then.
 	tryAnotherAfter = 50
+	// moveTime is how long after a node's last answer a session keeps its leases while it finds another.
+	// Nodes that are all short of processor time take seconds to open one.
+	moveTime = 5 * time.Second
 )
 
 type keepAliveStream = grpc.BidiStreamingClient[kestrelv1.RenewRequest, kestrelv1.RenewResponse]
@@ -35,20 +39,18 @@ type renewing struct {
 	// than confirmed.
 	unanswered, unconfirmed int
 	confirmed               uint64
+	answeredAt              time.Time
+	// guestOf is the neighbour through which the session was renewing when the link ended, if any.
+	guestOf *node
 }
 
 // keepAlive renews over a link until that should end, and returns the addresses to go on with.
 func (s *Session) keepAlive(l *link, recovered <-chan *node) (moveTo []string) {
 	var second *neighbour
-	defer func() { second.stop() }()
+	defer func() { l.guestOf = second.stop() }()
 	for first, onTime := true, 0; ; first = false {
-		sequence, late, better := s.nextRenewal(l)
+		sequence, late, better, moving := s.nextRenewal(l)
 		others := s.otherNodes(l.node)
-		if len(others) > 0 && (late >= moveAfter && better || late >= tryAnotherAfter) {
-			l.stop()
-			s.client.leave(l.node)
-			return others
-		}
 		request := &kestrelv1.RenewRequest{Sequence: sequence}
 		if first {
 			request.Session = s.token
@@ -65,7 +67,12 @@ func (s *Session) keepAlive(l *link, recovered <-chan *node) (moveTo []string) {
 			second.stop()
 			second = nil
 		}
-		second.renew(sequence)
+		second.renew(&kestrelv1.RenewRequest{Session: s.token, Sequence: sequence, Moving: moving})
+		if len(others) > 0 && (late >= moveAfter && better || late >= tryAnotherAfter) {
+			l.stop()
+			s.client.leave(l.node)
+			return others
+		}
 
 		select {
 		case <-l.due.C:
@@ -101,24 +108,25 @@ func (s *Session) otherNodes(than *node) []string {
 	return slices.Concat(all[at+1:], all[:max(at, 0)])
 }
 
-// nextRenewal numbers a renewal that is about to be sent. It says how many before it are late, and
-// whether another node is likely to do better.
-func (s *Session) nextRenewal(l *link) (sequence uint64, late int, better bool) {
+// nextRenewal numbers a renewal that is about to be sent. It says how many before it are late,
+// whether another node is likely to do better, and whether its own has just fallen silent.
+func (s *Session) nextRenewal(l *link) (sequence uint64, late int, better, moving bool) {
 	s.mu.Lock()
 	defer s.unlock()
 	if len(s.leases)+len(s.claims) == 0 {
 		l.unconfirmed = 0
 	}
 	late, better = max(l.unanswered, l.unconfirmed-1), l.unanswered >= neighbourAfter || s.guestConfirmed > l.confirmed+neighbourAfter
+	moving = l.unanswered >= neighbourAfter && time.Since(l.answeredAt) < moveTime
 	l.unanswered++
 	l.unconfirmed++
 	l.due.Reset(limits.RenewalPeriod)
-	return s.renewals.next(time.Now()), late, better
+	return s.renewals.next(time.Now()), late, better, moving
 }
 
 func (s *Session) readConfirmations(l *link) {
 	follow(s, l, l.keepAlive.Recv, func(response *kestrelv1.RenewResponse) {
-		l.unanswered = 0
+		l.unanswered, l.answeredAt = 0, time.Now()
 		for _, confirmation := range response.Confirmations {
 			if s.confirm(confirmation); confirmation.Sequence > l.confirmed {
 				l.confirmed, l.unconfirmed = confirmation.Sequence, 0
@@ -143,34 +151,38 @@ func (s *Session) readConfirmations(l *link) {
 // neighbour renews a session through a second node, which does nothing else for it. A nil one does nothing.
 type neighbour struct {
 	cancel context.CancelFunc
-	// sequences holds the newest renewal that has yet to be sent.
-	sequences chan uint64
+	// renewals holds the newest that has yet to be sent.
+	renewals chan *kestrelv1.RenewRequest
+	host     atomic.Pointer[node]
 }
 
-func (n *neighbour) stop() {
-	if n != nil {
-		n.cancel()
+// stop returns the node at which the session was last a guest, if any.
+func (n *neighbour) stop() *node {
+	if n == nil {
+		return nil
 	}
+	n.cancel()
+	return n.host.Load()
 }
 
-func (n *neighbour) renew(sequence uint64) {
+func (n *neighbour) renew(request *kestrelv1.RenewRequest) {
 	if n != nil {
 		select {
-		case <-n.sequences:
+		case <-n.renewals:
 		default:
 		}
-		n.sequences <- sequence
+		n.renewals <- request
 	}
 }
 
 // callNeighbour renews through each of the nodes in turn, for as long as that one answers.
 func (s *Session) callNeighbour(addrs []string) *neighbour {
 	ctx, cancel := context.WithCancel(s.life)
-	second := &neighbour{cancel, make(chan uint64, 1)}
+	second := &neighbour{cancel: cancel, renewals: make(chan *kestrelv1.RenewRequest, 1)}
 	go func() {
 		for i := 0; ctx.Err() == nil; i++ {
 			if n, err := s.client.node(addrs[i%len(addrs)]); err == nil {
-				s.renewAsGuest(ctx, n, second.sequences)
+				s.renewAsGuest(ctx, n, second)
 			}
 			sleep.For(ctx, redialPause)
 		}
@@ -178,7 +190,7 @@ func (s *Session) callNeighbour(addrs []string) *neighbour {
 	return second
 }
 
-func (s *Session) renewAsGuest(ctx context.Context, n *node, sequences <-chan uint64) {
+func (s *Session) renewAsGuest(ctx context.Context, n *node, second *neighbour) {
 	const patience = (neighbourAfter + 1) * limits.RenewalPeriod
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -190,6 +202,7 @@ func (s *Session) renewAsGuest(ctx context.Context, n *node, sequences <-chan ui
 	if _, err := api.OpenSession(ctx, request); err != nil {
 		return
 	}
+	second.host.Store(n)
 	stream, err := api.KeepAlive(ctx, grpc.ForceCodecV2(kestrelv1.Codec{}))
 	if err != nil {
 		return
@@ -208,39 +221,10 @@ func (s *Session) renewAsGuest(ctx context.Context, n *node, sequences <-chan ui
 	}()
 	for err == nil {
 		select {
-		case sequence := <-sequences:
-			err = stream.Send(&kestrelv1.RenewRequest{Session: s.token, Sequence: sequence})
+		case request := <-second.renewals:
+			err = stream.Send(request)
 		case <-ctx.Done():
 			return
-		}
-	}
-}
-
-// reconnect returns a new link, or nil once the session is over. It takes the first node that is ready,
-// of those to move to and then of all that it knows, so none that is silent holds it up.
-func (s *Session) reconnect(moveTo []string) *link {
-	s.client.mu.Lock()
-	current := s.client.current
-	s.client.mu.Unlock()
-	addrs := slices.Concat(moveTo, []string{current.addr}, s.otherNodes(current))
-	for began := time.Now(); ; {
-		// Each further node is called only when those before it have had a moment.
-		for i, addr := range addrs[:min(len(addrs), 1+int(time.Since(began)/redialPause))] {
-			n, err := s.client.node(addr)
-			if err != nil || !connected(n.data) {
-				continue
-			}
-			if l, err := s.connect(s.life, n); err == nil {
-				s.client.mu.Lock()
-				s.client.current = n
-				s.client.mu.Unlock()
-				return l
-			}
-			addrs = append(slices.Delete(addrs, i, i+1), addr)
-			break
-		}
-		if !sleep.For(s.life, redialPause/2) {
-			return nil
 		}
 	}
 }

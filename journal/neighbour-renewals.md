@@ -15,7 +15,7 @@ move, but only after its node had been silent for most of the TTL, and the move 
 | **Renew as a guest of a neighbour when two confirmations are late, and move only after seven** | Chosen |
 
 A node names neighbours of its own region when a session opens, so one address is enough. A guest's node does nothing but pass renewals on: it takes no grants and offers no capacity. It cannot get
-the session's writes through, so its renewals are [unproven](proof-of-liveness.md), and keep a session for 3.5 s at most. By then the session has moved or deserves to end.
+the session's writes through, so its renewals are [unproven](proof-of-liveness.md), and keep a session only for a few seconds. By then it has moved or deserves to end.
 
 Neighbours are always of the same region. One across a split would keep a cut-off region's sessions alive, and put off every failover.
 
@@ -25,3 +25,7 @@ The first version moved whenever confirmations stayed late. When the *cell* was 
 only if its node does not answer at all, or the neighbour's confirmations are newer. Otherwise it tries another node every 10 s.
 
 The `pause-leader` drill used to show a controller losing its leases to a hung node. It now keeps them.
+
+With every node held to a tenth of a core, healthy controllers were still evicted, and we first suspected late confirmations. The voters' reports showed plain silence, starting at the move: the library
+stopped renewing while it opened the session on the next starved node. It now goes on renewing with both nodes that know it. And for 5 s after its own node's last answer, a guest's renewals count as proven.
+A broken network never looks like that, since there the own node answers at once. One of two runs had evicted before, and none of two after, which is thin evidence.

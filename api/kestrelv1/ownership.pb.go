@@ -601,7 +601,10 @@ type RenewRequest struct {
 	// On a stream, only the first message needs it.
 	Session string `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	// Starts at 1 and rises by one with each renewal, also across nodes.
-	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// A guest's own node has just fallen silent, and it is looking for another. Its renewals then keep its
+	// leases although it cannot write, so say this for a few seconds at most.
+	Moving        bool `protobuf:"varint,3,opt,name=moving,proto3" json:"moving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,6 +651,13 @@ func (x *RenewRequest) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *RenewRequest) GetMoving() bool {
+	if x != nil {
+		return x.Moving
+	}
+	return false
 }
 
 type RenewResponse struct {
@@ -3539,10 +3549,11 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\falternatives\x18\x05 \x03(\tR\falternatives\x12\x1e\n" +
 	"\n" +
 	"neighbours\x18\x06 \x03(\tR\n" +
-	"neighbours\"D\n" +
+	"neighbours\"\\\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xd6\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
+	"\x06moving\x18\x03 \x01(\bR\x06moving\"\xd6\x01\n" +
 	"\rRenewResponse\x12>\n" +
 	"\rconfirmations\x18\x01 \x03(\v2\x18.kestrel.v1.ConfirmationR\rconfirmations\x12\x17\n" +
 	"\amove_to\x18\x02 \x03(\tR\x06moveTo\x12#\n" +

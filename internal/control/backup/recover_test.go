@@ -179,7 +179,15 @@ func (o *operator) loseReplicas(cell group.ID, sites ...*launch.Site) {
 		require.NoError(o.T, os.RemoveAll(filepath.Join(site.DataDir, "replicas-v1", strconv.Itoa(int(cell)))))
 	}
 	require.NoError(o.T, o.Start())
-	o.await("the other groups", func() bool { _, exit := o.Run("list", "r2-s0/"); return exit == 0 })
+	o.await("the other groups", func() bool {
+		for name, g := range o.groups() {
+			if g.Leader == "" && name != cell.String() {
+				return false
+			}
+		}
+		_, exit := o.Run("list", "r2-s0/")
+		return exit == 0
+	})
 }
 
 // The crash comes when the first pages have arrived. Wherever the move is by then, no record may be

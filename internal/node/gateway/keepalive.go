@@ -17,7 +17,7 @@ func (g *Server) Renew(ctx context.Context, request *kestrelv1.RenewRequest) (*k
 	if err != nil {
 		return nil, err
 	}
-	if err := s.renew(request.Sequence); err != nil {
+	if err := s.renew(request); err != nil {
 		return nil, err
 	}
 	s.mu.Lock()
@@ -50,7 +50,7 @@ func (g *Server) KeepAlive(stream kestrelv1.Ownership_KeepAliveServer) error {
 	go func() {
 		var err error
 		for err == nil {
-			if err = s.renew(request.Sequence); err != nil {
+			if err = s.renew(request); err != nil {
 				break
 			}
 			if len(quiet) > 0 {
@@ -93,11 +93,12 @@ func endOfInput(err error) error {
 }
 
 // renew passes on a renewal, and does the session's upkeep.
-func (s *session) renew(sequence uint64) error {
+func (s *session) renew(request *kestrelv1.RenewRequest) error {
+	sequence := request.Sequence
 	if sequence == 0 {
 		return invalidf("a renewal's sequence starts at 1")
 	}
-	s.server.config.Renewals.Renew(s.who.session, sequence, s.guest.Load())
+	s.server.config.Renewals.Renew(s.who.session, sequence, s.guest.Load() && !request.Moving)
 	s.mu.Lock()
 	defer s.unlock()
 	if s.closed {

@@ -1,0 +1,72 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/sleep"
+)
+
+// move replaces a link that has ended. Until it has, the session goes on renewing with the nodes that know it.
+func (s *Session) move(from *link, moveTo []string) *link {
+	s.mu.Lock()
+	ctx, cancel := context.WithDeadline(s.life, from.answeredAt.Add(moveTime))
+	s.unlock()
+	defer cancel()
+	go func() {
+		for sleep.For(ctx, limits.RenewalPeriod) {
+			s.mu.Lock()
+			request := &kestrelv1.RenewRequest{Session: s.token, Sequence: s.renewals.next(time.Now()), Moving: true}
+			s.unlock()
+			for _, n := range []*node{from.node, from.guestOf} {
+				if n != nil {
+					go s.renewOnce(n, request)
+				}
+			}
+		}
+	}()
+	return s.reconnect(moveTo)
+}
+
+func (s *Session) renewOnce(n *node, request *kestrelv1.RenewRequest) {
+	ctx, cancel := context.WithTimeout(s.life, connectPatience)
+	defer cancel()
+	response, _ := kestrelv1.NewOwnershipClient(n.control).Renew(ctx, request)
+	s.mu.Lock()
+	defer s.unlock()
+	for _, confirmation := range response.GetConfirmations() {
+		s.confirm(confirmation)
+	}
+}
+
+// reconnect returns a new link, or nil once the session is over. It takes the first node that is ready,
+// of those to move to and then of all that it knows, so none that is silent holds it up.
+func (s *Session) reconnect(moveTo []string) *link {
+	s.client.mu.Lock()
+	current := s.client.current
+	s.client.mu.Unlock()
+	addrs := slices.Concat(moveTo, []string{current.addr}, s.otherNodes(current))
+	for began := time.Now(); ; {
+		// Each further node is called only when those before it have had a moment.
+		for i, addr := range addrs[:min(len(addrs), 1+int(time.Since(began)/redialPause))] {
+			n, err := s.client.node(addr)
+			if err != nil || !connected(n.data) {
+				continue
+			}
+			if l, err := s.connect(s.life, n); err == nil {
+				s.client.mu.Lock()
+				s.client.current = n
+				s.client.mu.Unlock()
+				return l
+			}
+			addrs = append(slices.Delete(addrs, i, i+1), addr)
+			break
+		}
+		if !sleep.For(s.life, redialPause/2) {
+			return nil
+		}
+	}
+}
