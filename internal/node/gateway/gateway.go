@@ -82,6 +82,7 @@ type Server struct {
 	reads     shares
 	watches   *watches
 	distances distances
+	company   company
 	room      *room
 	// changed tells Run that the sessions or their cells have changed.
 	changed signal

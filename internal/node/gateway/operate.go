@@ -118,6 +118,7 @@ func (g *Server) receive(stream kestrelv1.Ownership_OperateServer, p *pipeline) 
 			who = newCaller(stream.Context(), request.Session)
 		}
 		now := time.Now()
+		g.company.call(who.connection, now)
 		for _, op := range request.Operations {
 			held, err := p.reserve(stream.Context(), who, op, flush)
 			if err != nil {

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"strconv"
 	"strings"
 	"time"
 
@@ -170,7 +169,7 @@ func (g *Server) get(who caller, key string, deadline time.Time, finish finisher
 	if err != nil {
 		return err
 	}
-	r := g.newRead(g.reads, reader{identity: who.name, connection: strconv.FormatUint(who.session, 16)}, "get", home)
+	r := g.newRead(g.reads, reader{identity: who.name, connection: who.connection}, "get", home)
 	place, err := r.admit()
 	if err != nil {
 		return err

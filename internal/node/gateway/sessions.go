@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -37,6 +38,8 @@ type caller struct {
 	auth.Identity
 	name  string
 	token string
+	// connection is the address that the call came from.
+	connection string
 	// session is derived from the identity and the token, so that nobody can use another's.
 	session uint64
 	// mask keeps the request IDs of different sessions apart.
@@ -46,6 +49,9 @@ type caller struct {
 func newCaller(ctx context.Context, token string) caller {
 	identity := auth.From(ctx)
 	who := caller{Identity: identity, name: identity.String(), token: token}
+	if from, known := peer.FromContext(ctx); known {
+		who.connection = from.Addr.String()
+	}
 	if token != "" {
 		sum := sha256.Sum256([]byte(who.name + "\x00" + token))
 		who.session, who.mask = binary.LittleEndian.Uint64(sum[:])|1, binary.LittleEndian.Uint64(sum[8:])

@@ -94,12 +94,11 @@ type reader struct {
 }
 
 func (g *Server) readerOf(ctx context.Context, who caller) reader {
-	to := reader{identity: who.name, json: grpc.ServerTransportStreamFromContext(ctx) == nil}
+	to := reader{identity: who.name, connection: who.connection, json: grpc.ServerTransportStreamFromContext(ctx) == nil}
 	if !to.json {
 		to.codec = g.config.Codec
 	}
 	if from, known := peer.FromContext(ctx); known {
-		to.connection = from.Addr.String()
 		to.socket, _ = from.LocalAddr.(io.Closer)
 	}
 	return to
