@@ -283,6 +283,7 @@ func (s *State) export(query *wire.ExportQuery) *wire.Answer {
 		size += saved.SizeVT()
 		return true
 	})
+	values.end(page.Next != "")
 	if page.Next == "" && !h.serving() {
 		page.Cancelled = s.receipts.matching(cancelledIn(h))
 	}

@@ -58,8 +58,10 @@ type State struct {
 	events    eventLog
 	unsaved   unsaved
 	preloaded preloaded
-	sizes     sizes
-	changed   map[string]struct{}
+	// spareCopies is the memory in which the last page of a long read had its values.
+	spareCopies []byte
+	sizes       sizes
+	changed     map[string]struct{}
 	// pushed is set when a session's stream has grown.
 	pushed bool
 	effort int
