@@ -13,6 +13,9 @@ const (
 	blipRounds  = 4
 	blipSites   = 10
 	recoveryFor = 4 * time.Second
+	// The links are as bad as in "kestrel drill blips".
+	blipLoss   = 0.01
+	blipJitter = 20 * time.Millisecond
 )
 
 type blipResult struct {
@@ -24,6 +27,9 @@ type blipResult struct {
 // measureBlips cuts off, under load and by turns, some owners alone and the leader's whole region.
 // Only a change of owner counts against etcd; it may change its leader as it likes.
 func measureBlips(ctx context.Context, t *trial) (any, error) {
+	if err := errors.Join(t.network.SetLoss(max(t.Loss, blipLoss)), t.network.SetJitter(blipJitter)); err != nil {
+		return nil, err
+	}
 	t.startLoad(ctx)
 	isolateOwners := func() (err error) {
 		for _, s := range t.sites[:min(blipSites, t.Sites)] {

@@ -40,7 +40,7 @@ func (r handmadeRecipe) own(ctx context.Context, s *site) (*owner, <-chan time.T
 	if err != nil {
 		return nil, nil, err
 	}
-	go keepRenewing(ctx, func() { _, _ = sender.WriteTo([]byte{0}, receiver.LocalAddr()) })
+	go keepRenewing(ctx, time.Duration(r.BeatMs)*time.Millisecond, func() { _, _ = sender.WriteTo([]byte{0}, receiver.LocalAddr()) })
 	detected := make(chan time.Time, 1)
 	go func() {
 		var err error

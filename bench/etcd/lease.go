@@ -34,7 +34,7 @@ func (r *leaseRecipe) own(ctx context.Context, s *site) (*owner, <-chan time.Tim
 		return nil, nil, fmt.Errorf("etcd raised the TTL to %d s to suit its election timeout", lease.TTL)
 	}
 	// The library's own keep-alive renews only once a second, and waits behind a stuck renewal.
-	go keepRenewing(ctx, func() {
+	go keepRenewing(ctx, renewEvery, func() {
 		attempt, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
 		_, _ = s.client.KeepAliveOnce(attempt, lease.ID) // An expiry shows in the watch.

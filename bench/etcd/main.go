@@ -38,6 +38,7 @@ type settings struct {
 	ElectionMs  int     `json:"election_ms"`
 	LeaseTTLS   int     `json:"lease_ttl_s"`
 	SilenceMs   int     `json:"silence_ms"`
+	BeatMs      int     `json:"beat_ms"`
 	TuneTCP     bool    `json:"tune_tcp"`
 	MemberCores int     `json:"member_cores"`
 	MemberFlags string  `json:"member_flags,omitempty"`
@@ -67,7 +68,8 @@ func main() {
 	flag.IntVar(&s.RoundTripMs, "round-trip-ms", 0, "round trip of every link (default: the reference's)")
 	flag.IntVar(&s.ElectionMs, "election-ms", 500, "etcd's election timeout; its heartbeat is a tenth")
 	flag.IntVar(&s.LeaseTTLS, "lease-ttl-s", 2, "TTL of an owner's lease")
-	flag.IntVar(&s.SilenceMs, "silence-ms", 1700, "silence after which the hand-made standby takes over")
+	flag.IntVar(&s.SilenceMs, "silence-ms", 1150, "silence after which the hand-made standby takes over")
+	flag.IntVar(&s.BeatMs, "beat-ms", 40, "time between the hand-made owner's datagrams")
 	flag.BoolVar(&s.TuneTCP, "tune-tcp", true, "raise the kernel's TCP buffer limits to 64 MiB")
 	flag.IntVar(&s.MemberCores, "member-cores", 0, "GOMAXPROCS of each member (default 8, and 2 for cost)")
 	flag.StringVar(&s.MemberFlags, "member-flags", "", "more flags for each member, separated by spaces")
@@ -86,7 +88,7 @@ func main() {
 }
 
 func run(ctx context.Context, s settings, names []string) error {
-	if min(s.Sites, s.Writes, s.Batch, s.LeaseTTLS, s.SilenceMs) < 1 || s.MemberCores < 0 || s.ElectionMs < 10 {
+	if min(s.Sites, s.Writes, s.Batch, s.LeaseTTLS, s.SilenceMs, s.BeatMs) < 1 || s.MemberCores < 0 || s.ElectionMs < 10 {
 		return errors.New("counts and times must be positive, and the election timeout at least 10 ms")
 	}
 	if s.Sites > maxSites || s.Records < s.Sites || s.Writes > s.Records*maxWritesPerKey {

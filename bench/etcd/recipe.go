@@ -63,8 +63,8 @@ func (t *trial) falseFailovers() (count int) {
 }
 
 // keepRenewing calls renew on a steady beat of random phase, never waiting for the last call.
-func keepRenewing(ctx context.Context, renew func()) {
-	for due := time.Now().Add(rand.N(renewEvery)); sleep(ctx, time.Until(due)) == nil; due = due.Add(renewEvery) {
+func keepRenewing(ctx context.Context, period time.Duration, renew func()) {
+	for due := time.Now().Add(rand.N(period)); sleep(ctx, time.Until(due)) == nil; due = due.Add(period) {
 		go renew()
 	}
 }
