@@ -32,6 +32,7 @@ On the small fleet, with the [successor's election](successor-election.md) in th
 as many packets as 0.3.0 did with a quarter of the cells. We did not measure the beat there by itself.
 
 A relay serves a block of cells. Blocks of 16 spread the work better, but a scattered fleet then sent 2.8 times a tidy one's bytes, against a target of two. They are 32.
+That has a price. In 0.3.0 a region's busiest node did about the same work at 400 sites as at 100. With more cells it now grows until a relay has a full block: from 662 to 1,716 datagrams a second, at 8 sites a cell.
 
 ## Turned down on paper
 

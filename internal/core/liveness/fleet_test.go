@@ -12,6 +12,7 @@ import (
 	"example.com/kestrel/internal/core/lease"
 	"example.com/kestrel/internal/core/liveness"
 	"example.com/kestrel/internal/core/liveness/livenesstest"
+	"example.com/kestrel/internal/core/liveness/relays"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
@@ -120,9 +121,10 @@ func TestFirstDigestAfterABlipIsUnderstood(t *testing.T) {
 	require.GreaterOrEqual(t, len(heard), fleet.Attachments()*2/3)
 }
 
+// The busiest node's work grows with its region until a relay has a full block of cells, and then no further.
 func TestBusiestNodeOfALargerRegionHandlesLittleMore(t *testing.T) {
-	busiest := func(sites int) (datagrams int) {
-		fleet := livenesstest.New(livenesstest.Shape{Sites: sites, Cells: sites / 2})
+	busiest := func(sites, cells int) (datagrams int) {
+		fleet := livenesstest.New(livenesstest.Shape{Sites: sites, Cells: cells})
 		fleet.Run(settled)
 		fleet.Run(time.Second)
 		for _, site := range fleet.All() {
@@ -130,7 +132,7 @@ func TestBusiestNodeOfALargerRegionHandlesLittleMore(t *testing.T) {
 		}
 		return datagrams
 	}
-	require.Less(t, busiest(140), busiest(70)*5/4)
+	require.Less(t, busiest(400, 56), busiest(100, relays.BlockCells)*5/4)
 }
 
 // longestWait returns the longest time for which a cell confirms nothing to a site that is not cut off.

@@ -215,7 +215,7 @@ func TestAVoterThatKeepsRunningLateWaitsLonger(t *testing.T) {
 				}
 			}
 			left, _ := v.believedFor()
-			require.InDelta(t, test.silence, v.now+left, float64(mostHold))
+			require.Equal(t, test.silence-min(mostHold, test.ttl/holdShare), v.now)
 			require.GreaterOrEqual(t, v.now+left, test.ttl)
 			v.Overdue(time.Hour)
 			v.Overdue(time.Hour)
