@@ -101,3 +101,11 @@ A first contact that took over 200 ms counted as silence. A site then tried ever
 
 A fixed allowance would have slowed every change to a stand-in, which is always a first contact. A site still needs one connection for each group that it asks,
 so groups cost about twice the shards' connections.
+
+## At the edge of the CPU
+
+The six search drills fill 85% of two cores before any fault. All passed twice. In a third round (b83e45e) two failed, both starved before their fault, one with 50 false
+failovers and no violation. Under `search-flood` the groups flagged 1%, 52%, 76%, 80% and 84% of their answers in five runs, and the shards 1% and 24% in two. The machine's speed
+varied widely, but a query that costs more reaches the cliff sooner, and rationing did not keep every lease out of doubt there.
+
+Slower gossip had also left members with two timers a second to measure their lateness by, in place of five. A member that is pulled now sets one every 200 ms. We did not measure what that gains.

@@ -88,6 +88,8 @@ func (n *Node) servePull(from string, request *searchwire.Request, q *query.Quer
 		n.answer(from, answer, nil)
 		return
 	}
+	// Askers ration by what members tell them, and a member has too few timers of its own to tell by.
+	n.watch()
 	m := n.join(group, true)
 	found, covers := n.scan(m, q), n.covers(m, q)
 	answer.Truncated, answer.Known, answer.Hosts = found.truncated, uint64(n.known(m, q)), uint32(m.hosts)

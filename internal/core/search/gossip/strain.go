@@ -57,8 +57,10 @@ func (s *strain) hear(lateness time.Duration, now clock.Time) {
 func (n *Node) Watch(now clock.Time) {
 	n.begin(now)
 	defer n.end()
-	n.strain.sampleAt = min(n.strain.sampleAt, n.now.Add(sampleDelay))
+	n.watch()
 }
+
+func (n *Node) watch() { n.strain.sampleAt = min(n.strain.sampleAt, n.now.Add(sampleDelay)) }
 
 // lateness is how late the node's timers have lately run.
 func (n *Node) lateness() time.Duration {
