@@ -70,6 +70,17 @@ func (c *Caller) probe(g *groupState, doubted *voter) {
 	}
 }
 
+// hail is probe for a group that is only unknown. Its first ping is no sign of lateness, and so needs no budget.
+func (c *Caller) hail(g *groupState) {
+	if c.refreshVoters(g); len(g.voters) > 0 {
+		if v := g.voters[0]; v.askedAt.IsZero() && c.now.Sub(v.pingedAt) > freshFor {
+			c.sendPing(g, v, v.via)
+			c.asked(v)
+		}
+	}
+	c.probe(g, nil)
+}
+
 // pause is how long after one ping of a voter the next may follow.
 func (v *voter) pause(now time.Time) time.Duration {
 	if v.askedAt.IsZero() {

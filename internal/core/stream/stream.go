@@ -124,7 +124,7 @@ func (c *Caller) open(g *groupState) bool {
 	// Operations need a recent log index. The ping that brings one also finds the leader, so that
 	// nothing ambiguous is sent to a cell that has none.
 	if !g.fresh(c.now) {
-		c.probe(g, nil)
+		c.hail(g)
 		return false
 	}
 	leader := g.voter(g.leader)

@@ -86,3 +86,16 @@ func TestLatenessCausesOnlyAFewDialsASecond(t *testing.T) {
 		require.LessOrEqual(t, len(dialled()), 6+16+4*4)
 	})
 }
+
+func TestAFirstWriteToEachOfManyCellsWaitsForNoBudget(t *testing.T) {
+	withFleetOf(t, largeRegion, true, func(f *fleet) {
+		began := time.Now()
+		for _, id := range f.farCells() {
+			op, done := write(1, 0, nil)
+			op.Home, op.Cell = "", id
+			f.Submit(op)
+			require.NoError(t, (<-done).err)
+		}
+		require.Zero(t, time.Since(began))
+	})
+}
