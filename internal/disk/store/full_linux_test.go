@@ -90,7 +90,7 @@ func TestAFillingDiskRefusesGrowthUntilDeletesFreeIt(t *testing.T) {
 	// Overwrites of more than the whole disk take no room for good.
 	for i := range 2 * 96 << 20 / size {
 		_, err := leases[i%len(keys)].Put(t.Context(), value(keys[i%len(keys)], size))
-		require.NoError(t, err)
+		require.NoError(t, err, "%v", logOnError{site})
 	}
 	requireValues(t, site, keys, size)
 	for _, lease := range leases {
@@ -230,3 +230,8 @@ func runWithOwnMounts(t *testing.T) {
 		t.Skip(output.String())
 	}
 }
+
+// logOnError prints as the end of a node's log, which it reads only then.
+type logOnError struct{ site *launch.Site }
+
+func (l logOnError) String() string { return l.site.LogTail() }

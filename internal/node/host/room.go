@@ -51,7 +51,10 @@ func newRoom(h *Host, replicas int) *room {
 // hush is called while a failover is near.
 func (m *room) hush(now time.Duration) {
 	if until := m.hushedUntil.Load(); (until == 0 || now > time.Duration(until)+hushFor) && m.hushedUntil.CompareAndSwap(until, int64(now+hushFor)) {
-		m.disk.Rest(hushFor)
+		// On a short disk checkpoints wait for compactions, and the failover's writes for checkpoints.
+		if m.disk.Space().Shortage == wire.Shortage_ENOUGH {
+			m.disk.Rest(hushFor)
+		}
 	}
 }
 
