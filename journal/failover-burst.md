@@ -30,7 +30,7 @@ from the cache before the next heir came for it.
 | **More threads for the burst** (`a7391b4`) | See [threads.md](threads.md). The replica's own goroutine is only half of its work |
 
 On 24 cores, with other work on the rest, the write gap at p99 was 2.77 s in two runs with the threads alone, and 2.55
-and 2.41 s with all three. [The manual](../docs/performance.md) has the alternating runs.
+and 2.41 s with all three. [Past runs](past-runs.md#against-earlier-builds) has the alternating runs.
 
 The load processes got threads in the same change. Four of them stand for the successor's 200 controllers, and on one
 thread each they needed 0.8 s for the burst, which no fleet would. So part of the gain over earlier commits is the

@@ -31,7 +31,7 @@ We read this off the code and confirmed it only by its cure; no single handoff w
 A flag on the release would have been smaller, but an older node ignores a field that it does not know, and would
 have ended a lease that the controller still believed in.
 
-The figures are in [docs/operation-performance.md](../docs/operation-performance.md#handoffs). Preparing does not make the whole
+The figures are in [past runs](past-runs.md#handoffs). Preparing does not make the whole
 handoff quicker: the handshakes still happen, and one to a known controller takes a commit more. It moves them out of the pause.
 
 What remains is distance. A controller 250 ms from the leader needs 330 ms for any write, so no handoff to it

@@ -3,7 +3,7 @@
 ## The problem
 
 On one machine every node competes for the same cores, so a collapse says little about the design. We wanted the fleet's
-3,000 sites on about 480 cores, and then on 1,000 machines. [The figures](../docs/fleet-performance.md) are in the manual; this is what broke.
+3,000 sites on about 480 cores, and then on 1,000 machines. [The figures](past-runs.md#performance-across-machines) are among the past runs; this is what broke.
 
 ## On 59 two-core machines
 

@@ -1,4 +1,4 @@
-# release.sh stages the files in dist/kestrel and sets the variables.
+# release.sh stages the files in dist/kestrel and dist/manual, and sets the variables.
 name: kestrel
 version: ${VERSION}
 arch: ${ARCH}
@@ -23,10 +23,7 @@ contents:
   - {src: dist/kestrel/completions/kestrel.fish, dst: /usr/share/fish/vendor_completions.d/kestrel.fish}
   - {src: LICENSE, dst: /usr/share/doc/kestrel/copyright}
   - {src: dist/kestrel/THIRD-PARTY, dst: /usr/share/doc/kestrel/THIRD-PARTY}
-  - {src: dist/kestrel/*.md, dst: /usr/share/doc/kestrel/}
-  - {src: dist/kestrel/three-regions.yaml, dst: /usr/share/doc/kestrel/three-regions.yaml}
-  - {src: packaging/alerts.yaml, dst: /usr/share/doc/kestrel/alerts.yaml}
-  - {src: docs, dst: /usr/share/doc/kestrel/docs, type: tree}
+  - {src: dist/manual, dst: /usr/share/doc/kestrel, type: tree}
   - {dst: /etc/kestrel, type: dir}
   - {dst: /etc/kestrel-agent, type: dir}
 scripts:

@@ -22,7 +22,8 @@ notices() {
 rm -rf dist
 stage=dist/kestrel
 mkdir -p "$stage/completions"
-cp -R LICENSE ./*.md docs packaging/system packaging/alerts.yaml examples/topology/three-regions.yaml "$stage"
+packaging/manual.sh dist/manual
+cp -R LICENSE dist/manual/* packaging/system "$stage"
 for shell in bash zsh fish; do
 	go run ./cmd/kestrel completion "$shell" >"$stage/completions/kestrel.$shell"
 done
@@ -38,6 +39,6 @@ for platform in "${platforms[@]}"; do
 	fi
 done
 
-rm -r "$stage"
+rm -r "$stage" dist/manual
 cd dist
 shasum -a 256 kestrel_* | tee SHA256SUMS

@@ -1,0 +1,12 @@
+#!/usr/bin/env bash
+# Copies the manual into a directory, with all that it links to, at the same relative paths.
+set -euo pipefail
+mkdir -p "$1"
+target=$(cd "$1" && pwd)
+cd "$(dirname "$0")/.."
+
+tar -cf - ./*.md docs journal examples proto/kestrel packaging/alerts.yaml \
+	audit/README.md bench/etcd/README.md internal/lab/README.md internal/lab/sim/README.md models/README.md |
+	tar -xf - -C "$target"
+# The deployment guide starts from these.
+cp examples/topology/three-regions.yaml packaging/alerts.yaml "$target"
