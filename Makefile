@@ -41,7 +41,7 @@ AUDIT_starved := -seed 34 -rounds 8 $(SMALL) -overlap 1 -faults starve,pause,kil
 AUDIT_greedy := -seed 35 -rounds 6 $(SMALL) -overlap 2 -site-cpu 0.3 -site-memory 256 -faults greedy
 AUDIT_0.3.0 = -seed 8 -rounds 4 $(SMALL) -large 20 $(call FROM,0.3.0)
 AUDIT_links := -seed 600 -rounds 6 $(SMALL) -overlap 1 -bulk 4 -large 20 -faults leader-link,follower-link,region-link
-SHORT := mixed whole protocols slow-links identity outsiders starved greedy 0.3.0 links
+SHORT := identity mixed links outsiders whole protocols slow-links starved 0.3.0 greedy
 
 AUDIT_seeds := -seeds 6
 AUDIT_stutter := -seed 7 -faults stutter,controller,kill,reboot,move-home

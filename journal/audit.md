@@ -40,3 +40,8 @@ Against 0.3.0's nodes and `hold`, two rounds of the new faults broke `refuses-fo
   with no fault at all.
 - A renumbered site's hosts were first owed to every answer. They report to the old address until the name follows, so they are held up.
 - The last read of all records made 500 calls at once, which a node of 256 MB rightly refuses.
+
+## Not solved
+
+On `6117a0a` seed 32 (`make audit-slow-links`) still breaks `keeps-serving`. The leadership now leaves the lossy region, but its
+controllers keep their leases for 13 s in which none of their writes is answered.
