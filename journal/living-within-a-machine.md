@@ -96,3 +96,20 @@ Only the 48 MB looked better, and the second series shows noise as large as its 
 None was kept. In the small fleet's profile of the burst, collection and page faults are each 3% of the busiest machines' time.
 
 Checkpoints and compactions do wait for 4 s, on all of a node's replicas, once one sees a failover coming. We did not measure that alone.
+
+## Ten times the records
+
+In 0.3.0 a dead leader's restart and a read of all records took over 20 times as long with 650,000 records as with 65,000
+(`kestrel bench growth`). Nine nodes shared the four cores, and the machine's speed varied threefold, so only causes and rough ratios are sure.
+
+**The restart was not a restart.** The failover before it took 30 s, longer than repair waits, so the voter had been replaced, and the step
+timed its successor's copy of the whole cell: 13.1 s. We had guessed at the replay of its log. The failover now takes 11 to 18 s, and the
+restart took 2.6, 3.3, 3.8, 4.6 and 8.6 s in five runs, against about 0.8 s with 65,000. We also tried keeping more log for an absent voter,
+and dropped that: the log had not been the cause. A snapshot now asks for its next chunk while it writes the last.
+
+**The read had two causes.** A list got each value by itself, with a seek in every table; it now reads runs. And the step starts just after the
+move, while ten replicas save or delete 650,000 records each, which at 65,000 is over before the read begins. Two thirds of that checkpoint's
+time on the replica's loop went to indexing changes, half of them to keys that nobody reads again. Those now skip the index.
+
+That did **not** shorten the step: 17.7, 18.7 and 23.4 s, against 18.1 s for 0.3.0. A second read, after the checkpoints, took 11.0 and 18.6 s,
+against 1.8 and 1.9 s with 65,000. In its profile reading values is 17% of the node's time, and the collector, which marks every record, is 41%.

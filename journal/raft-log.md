@@ -49,5 +49,10 @@ format, which the previous release could not open. Instead:
 | After the last record | Every append ends with a header of zeros |
 | After a power cut that tears those zeros off | Each record counts the replica's writes, and one that is not the next ends the segment |
 
-The last rule would accept a stored value that imitates the very next record, count and all, at exactly the byte where the
-append was torn. We accepted that.
+The last rule accepted a stored value that imitates the very next record, count and all, at exactly the byte where the
+append was torn. We first put up with that, believing that any cure needs a new format. It does not: each record now carries a
+random seal, drawn at each start, and a record whose seal differs from its segment's first ends the segment. No client can
+know the seal, and the segments of 0.3.0 have the seal zero throughout. A salt in the checksum would have needed a header and a
+second reader, and clearing reused files would have written every byte twice again.
+
+Segments are now 2 MiB, and spare ones are deleted once a log is idle ([living-within-a-machine.md](living-within-a-machine.md)).
