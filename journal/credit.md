@@ -33,23 +33,25 @@ Grants are a subscription at the nearest replica, which pushes pages against a c
 plain cause, by reading: the node dropped the voter from its list, and so ignored the refusals that came from it. A replica now tells
 its subscribers as it leaves, and the node moves as soon as it knows.
 
-The simulator runs both cores, the node's and the client's, where it had models. 1,500 further seeds passed at `9422e13`.
+The simulator runs both cores, the node's and the client's, where it had models. 1,500 further seeds passed at `9422e13`. Of 2,000 at `162b7f2`,
+two (5585 and 6395) left a cell without a leader, after two disks were emptied during a change of voters.
 
 ## Old against new
 
-Real processes on five cores of a shared machine, on whose other cores the load varied widely. Each figure is one run. "Old" is how the
-fault was reported on 0.3.0, and was not run again here.
+Real processes on five cores of a shared machine, on whose other cores the load varied widely. Each figure is one run. The first row was run on
+both builds. In the others, "old" is how the fault was reported on 0.3.0.
 
 | Case | Old | New |
 |---|---|---|
-| 150 and then 750 writes of 1 MiB a second: saved | Falls to zero | 105 and 66; with the old client 88 and 52 |
-| 70,000 small writes a second, 45 s after the nodes were starved | Collapsed | All saved |
-| 16 MB/s through repeated leader crashes | May stop for good | Full rate 8 s after each, with either client |
+| 150 and then 750 writes of 1 MiB a second: saved | 94 and 12 | 98 and 81; with the old client 88 and 59 |
+| 70,000 small writes a second, 45 s after the nodes were starved: share saved | Collapsed | 1.02, 0.92, 1.00. The cores are 90% busy in the calm |
+| 16 MB/s through 30 leader crashes | May stop for good | Full rate 8 s after each; so too through 8 with the old client |
 | Beside a dead cell: failed writes, and the slowest | Refused | None; 0.2 s |
 | Eight writers of 1 MiB under a cap of 512 MB | All voters killed | None; peak 226 MB (with the memory budget) |
 
-The fall from 105 to 66 misses the target of 80%. We suspect compaction on the shared disk, since the cores were a quarter idle, and did not
-confirm it. In `drill overload` and `overload-large` the worst step saved 96% and 83% of the peak.
+The old client misses the target of 80% of the peak. Its backlog from the first step may still be draining in the second; we did not check.
+The new one saved 105 and 66 until it cut its backlog short and stopped copying values that it would refuse.
+In `drill overload` and `overload-large`, with whole cores, the worst step saved 96% and 83% of the peak.
 
 ## What each part gains
 
@@ -97,4 +99,5 @@ now waits while its log grows. With the cell of 13,000 at 100 Mbit/s: 5.38 and 5
 - **Cold connections looked like trouble.** With 600 cells nearly every far read meets one. It seemed late, so the node pinged the next voter,
   which was cold too. 3,000 sites made 27,000 handshakes a second and collapsed with no fault. Rare calls now share a hub's connection, a dial's time
   is not lateness, and lateness may cause four dials a second (`9422e13`). On 250 machines a fleet with five sites a cell, which had collapsed
-  in its set-up, then passed, though with other fixes too.
+  in its set-up, then passed, though with other fixes too. At first the budget also held back the first ping to a new cell, which may be why one
+  handoff took 5 s (`f67559f`).
