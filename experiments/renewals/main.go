@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/kestrel/internal/core/liveness/livenesstest"
+	"example.com/kestrel/internal/lab/renewalsim"
 )
 
 func main() {
-	shape := livenesstest.Shape{Seed: 1, Holds: true, Age: 1_000_000}
+	shape := renewalsim.Shape{Seed: 1, Holds: true, Age: 1_000_000}
 	flag.IntVar(&shape.Sites, "sites", 200, "sites in each of the three regions")
 	flag.IntVar(&shape.Cells, "cells", 0, "cells in each region (default one for 20 sites)")
 	flag.IntVar(&shape.Pushes, "pushes", 0, "grants that each cell pushes in a second")
@@ -33,14 +33,14 @@ func main() {
 	}
 }
 
-func traffic(shape livenesstest.Shape, period time.Duration) {
+func traffic(shape renewalsim.Shape, period time.Duration) {
 	fmt.Println("for each site and second: datagrams, bytes, bytes between regions, CPU µs")
 	fmt.Println("then the most of any node in a second: datagrams in and out, CPU ms, and CPU ms among those that do not vote")
-	var counts [2]livenesstest.Counts
+	var counts [2]renewalsim.Counts
 	perSiteSecond := 3 * float64(shape.Sites) * period.Seconds()
 	for i, name := range []string{"tidy", "scattered"} {
 		shape.Scattered = i == 1
-		fleet := livenesstest.New(shape)
+		fleet := renewalsim.New(shape)
 		fleet.Run(8 * time.Second)
 		fleet.Run(period)
 		var datagrams int

@@ -10,7 +10,7 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/lease"
 	"example.com/kestrel/internal/core/liveness"
-	"example.com/kestrel/internal/core/liveness/livenesstest"
+	"example.com/kestrel/internal/lab/renewalsim"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -35,9 +35,9 @@ type watch struct {
 	heardAt map[hearing]time.Duration
 }
 
-func newWatch(fleet *livenesstest.Fleet) *watch {
+func newWatch(fleet *renewalsim.Fleet) *watch {
 	w := &watch{into: &samples{}, heardAt: map[hearing]time.Duration{}}
-	fleet.Heard = func(_ *livenesstest.Site, cell group.ID, voter *liveness.Voter) {
+	fleet.Heard = func(_ *renewalsim.Site, cell group.ID, voter *liveness.Voter) {
 		fleet.Cell(cell).Sessions(func(session lease.Session) bool {
 			if key := (hearing{voter, session.ID}); voter.HeardWithin(session.ID, 0) {
 				w.into.silence, w.heardAt[key] = append(w.into.silence, fleet.Now-w.heardAt[key]), fleet.Now
@@ -55,7 +55,7 @@ func newWatch(fleet *livenesstest.Fleet) *watch {
 }
 
 // lastFromAfar returns, for each voter that stopped hearing sessions at a split, when it heard the last.
-func (w *watch) lastFromAfar(fleet *livenesstest.Fleet, splitAt time.Duration) []time.Duration {
+func (w *watch) lastFromAfar(fleet *renewalsim.Fleet, splitAt time.Duration) []time.Duration {
 	last := map[*liveness.Voter]time.Duration{}
 	for key, at := range w.heardAt {
 		if old, found := last[key.voter]; at < fleet.Now-time.Second/2 && (!found || at-splitAt > old) {
@@ -67,13 +67,13 @@ func (w *watch) lastFromAfar(fleet *livenesstest.Fleet, splitAt time.Duration) [
 
 // timing takes each fleet through a calm, a second without the links between regions, a second
 // without a tenth of its sites, the death of those sites, and a lasting split.
-func timing(shape livenesstest.Shape, fleets int) {
+func timing(shape renewalsim.Shape, fleets int) {
 	var calm, split, blip samples
 	var lastHeard, lastOfRegion []time.Duration
 	for shape.Seed = range uint64(fleets) {
-		fleet := livenesstest.New(shape)
+		fleet := renewalsim.New(shape)
 		w := newWatch(fleet)
-		victims := map[lease.SessionID]*livenesstest.Site{}
+		victims := map[lease.SessionID]*renewalsim.Site{}
 		for i, site := range fleet.All() {
 			if i%10 == 0 && i%shape.Sites < shape.Sites-2 && !slices.Contains(fleet.Layout(i/shape.Sites).Busy(), site.Name) {
 				victims[lease.SessionID(site.Session)] = site

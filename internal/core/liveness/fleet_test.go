@@ -11,8 +11,8 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/lease"
 	"example.com/kestrel/internal/core/liveness"
-	"example.com/kestrel/internal/core/liveness/livenesstest"
 	"example.com/kestrel/internal/core/liveness/relays"
+	"example.com/kestrel/internal/lab/renewalsim"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
@@ -24,9 +24,9 @@ const settled = 6 * time.Second
 type pair struct{ session, cell uint64 }
 
 func TestScatteredFleetSendsAtMostTwiceWhatATidyOneDoes(t *testing.T) {
-	var counts []livenesstest.Counts
+	var counts []renewalsim.Counts
 	for _, scattered := range []bool{false, true} {
-		fleet := livenesstest.New(livenesstest.Shape{Sites: 200, Cells: 20, Scattered: scattered, Age: 1_000_000})
+		fleet := renewalsim.New(renewalsim.Shape{Sites: 200, Cells: 20, Scattered: scattered, Age: 1_000_000})
 		fleet.Run(settled)
 		confirmed := map[pair]bool{}
 		fleet.Confirmed = func(c *wire.Confirmation) { confirmed[pair{c.Session, c.Cell}] = true }
@@ -42,20 +42,20 @@ func TestScatteredFleetSendsAtMostTwiceWhatATidyOneDoes(t *testing.T) {
 // that stood when the first of them did.
 func TestAbbreviationsConfirmOnlyWhatWasHeard(t *testing.T) {
 	for seed := range uint64(9) {
-		shape := livenesstest.Shape{
+		shape := renewalsim.Shape{
 			Seed: seed, Sites: 30, Cells: 2, Scattered: true, Pushes: 4, Loss: 0.2, Duplication: 0.1, Late: 0.05, Age: seed % 2 << 63,
 		}
 		// The last fleets have collectors.
 		if seed >= 6 {
 			shape.Sites, shape.Cells, shape.NearLoss, shape.OffBeat = 101, 1, 0.05, seed == 8
 		}
-		fleet, sites := livenesstest.New(shape), shape.Sites
-		heard, barriers := map[pair]map[*livenesstest.Site]uint64{}, map[pair]map[uint64]uint64{}
-		fleet.Heard = func(site *livenesstest.Site, cell group.ID, voter *liveness.Voter) {
+		fleet, sites := renewalsim.New(shape), shape.Sites
+		heard, barriers := map[pair]map[*renewalsim.Site]uint64{}, map[pair]map[uint64]uint64{}
+		fleet.Heard = func(site *renewalsim.Site, cell group.ID, voter *liveness.Voter) {
 			fleet.Cell(cell).Sessions(func(session lease.Session) bool {
 				key, sequence := pair{uint64(session.ID), uint64(cell)}, voter.Heard(session.ID)
 				if heard[key] == nil {
-					heard[key], barriers[key] = map[*livenesstest.Site]uint64{}, map[uint64]uint64{}
+					heard[key], barriers[key] = map[*renewalsim.Site]uint64{}, map[uint64]uint64{}
 				}
 				heard[key][site] = max(heard[key][site], sequence)
 				if _, found := barriers[key][sequence]; !found {
@@ -94,7 +94,7 @@ func TestAbbreviationsConfirmOnlyWhatWasHeard(t *testing.T) {
 }
 
 func TestFirstDigestAfterABlipIsUnderstood(t *testing.T) {
-	fleet := livenesstest.New(livenesstest.Shape{Sites: 30, Cells: 2, Scattered: true})
+	fleet := renewalsim.New(renewalsim.Shape{Sites: 30, Cells: 2, Scattered: true})
 	fleet.Run(3 * time.Second)
 	for _, cut := range []bool{true, false} {
 		for site := range 10 {
@@ -108,7 +108,7 @@ func TestFirstDigestAfterABlipIsUnderstood(t *testing.T) {
 		}
 	}
 	heard := map[pair]bool{}
-	fleet.Heard = func(_ *livenesstest.Site, cell group.ID, voter *liveness.Voter) {
+	fleet.Heard = func(_ *renewalsim.Site, cell group.ID, voter *liveness.Voter) {
 		fleet.Cell(cell).Sessions(func(session lease.Session) bool {
 			if voter.Heard(session.ID) > 0 {
 				heard[pair{uint64(session.ID), uint64(cell)}] = true
@@ -124,7 +124,7 @@ func TestFirstDigestAfterABlipIsUnderstood(t *testing.T) {
 // The busiest node's work grows with its region until a relay has a full block of cells, and then no further.
 func TestBusiestNodeOfALargerRegionHandlesLittleMore(t *testing.T) {
 	busiest := func(sites, cells int) (datagrams int) {
-		fleet := livenesstest.New(livenesstest.Shape{Sites: sites, Cells: cells})
+		fleet := renewalsim.New(renewalsim.Shape{Sites: sites, Cells: cells})
 		fleet.Run(settled)
 		fleet.Run(time.Second)
 		for _, site := range fleet.All() {
@@ -136,7 +136,7 @@ func TestBusiestNodeOfALargerRegionHandlesLittleMore(t *testing.T) {
 }
 
 // longestWait returns the longest time for which a cell confirms nothing to a site that is not cut off.
-func longestWait(fleet *livenesstest.Fleet, period time.Duration) (longest time.Duration) {
+func longestWait(fleet *renewalsim.Fleet, period time.Duration) (longest time.Duration) {
 	last := map[pair]time.Duration{}
 	fleet.Confirmed = func(c *wire.Confirmation) { last[pair{c.Session, c.Cell}] = fleet.Now }
 	fleet.Run(3 * limits.RenewalPeriod)
@@ -156,7 +156,7 @@ func longestWait(fleet *livenesstest.Fleet, period time.Duration) (longest time.
 
 func TestRenewalsOutliveAnyRelayOrCollector(t *testing.T) {
 	for _, sites := range []int{10, 101} {
-		fleet := livenesstest.New(livenesstest.Shape{Sites: sites, Cells: 1})
+		fleet := renewalsim.New(renewalsim.Shape{Sites: sites, Cells: 1})
 		fleet.Run(2 * time.Second)
 		// A pair of relays, and the pair that one site sends to, die one after another.
 		for _, victim := range slices.Concat(fleet.Layout(0).Ring[:2], fleet.Layout(0).ForSite("r0-s0")[:2]) {
@@ -167,7 +167,7 @@ func TestRenewalsOutliveAnyRelayOrCollector(t *testing.T) {
 }
 
 func TestAPairThatStaysDownInterruptsNothingAgain(t *testing.T) {
-	fleet := livenesstest.New(livenesstest.Shape{Sites: 10, Cells: 1})
+	fleet := renewalsim.New(renewalsim.Shape{Sites: 10, Cells: 1})
 	for _, relay := range fleet.Layout(0).Relays() {
 		fleet.Named(relay).Cut = true
 	}
@@ -178,7 +178,7 @@ func TestAPairThatStaysDownInterruptsNothingAgain(t *testing.T) {
 // The ages are those of a controller's newest confirmed renewal as it gets a newer one.
 func TestABlipAtAnyMomentCausesNoDoubt(t *testing.T) {
 	for _, sites := range []int{10, 70} {
-		fleet := livenesstest.New(livenesstest.Shape{Sites: sites, Cells: 1, Holds: true})
+		fleet := renewalsim.New(renewalsim.Shape{Sites: sites, Cells: 1, Holds: true})
 		sentAt, confirmedAt, oldest := map[pair]time.Duration{}, map[pair]time.Duration{}, time.Duration(0)
 		fleet.Renewed = func(session, sequence uint64) { sentAt[pair{session, sequence}] = fleet.Now }
 		fleet.Confirmed = func(c *wire.Confirmation) {
@@ -203,7 +203,7 @@ func TestABlipAtAnyMomentCausesNoDoubt(t *testing.T) {
 
 // BenchmarkScatteredFleet is one second of a fleet's renewals.
 func BenchmarkScatteredFleet(b *testing.B) {
-	fleet := livenesstest.New(livenesstest.Shape{Sites: 200, Cells: 10, Scattered: true})
+	fleet := renewalsim.New(renewalsim.Shape{Sites: 200, Cells: 10, Scattered: true})
 	fleet.Run(3 * time.Second)
 	for b.Loop() {
 		fleet.Run(time.Second)

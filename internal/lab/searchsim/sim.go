@@ -4,7 +4,6 @@
 package searchsim
 
 import (
-	"container/heap"
 	"math/rand/v2"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/core/search/query"
+	"example.com/kestrel/internal/lab/agenda"
 	"example.com/kestrel/internal/lab/history"
 	"example.com/kestrel/internal/lab/searchcheck"
 	"example.com/kestrel/internal/shared/clock"
@@ -68,8 +68,7 @@ type Sim struct {
 	Links map[[2]string]time.Duration
 
 	now    time.Duration
-	events agenda
-	serial uint64
+	events agenda.Agenda[event]
 	random *rand.Rand
 	byName map[string]*Site
 	trace  *xxhash.Digest
@@ -148,9 +147,9 @@ func (s *Sim) Trace() uint64 { return s.trace.Sum64() }
 // Run lets time pass.
 func (s *Sim) Run(duration time.Duration) {
 	end := s.now + duration
-	for len(s.events) > 0 && s.events[0].at <= end {
-		e := heap.Pop(&s.events).(*event)
-		if s.now = e.at; e.process != nil && e.process.pausedUntil > s.now {
+	for s.events.Due(end) {
+		at, e := s.events.Next()
+		if s.now = at; e.process != nil && e.process.pausedUntil > s.now {
 			// A process that wakes finds its timers and its sockets ready in no particular order.
 			s.after(e.process.pausedUntil-s.now+s.upTo(time.Millisecond), e.process, e.do)
 		} else {
@@ -189,30 +188,11 @@ func (s *Sim) step(site *Site, act func(now clock.Time)) {
 }
 
 type event struct {
-	at      time.Duration
-	serial  uint64
 	process *process
 	do      func()
 }
 
 // after runs do once the delay has passed and the process, if any, is not paused.
 func (s *Sim) after(delay time.Duration, p *process, do func()) {
-	s.serial++
-	heap.Push(&s.events, &event{s.now + delay, s.serial, p, do})
-}
-
-type agenda []*event
-
-func (a agenda) Len() int      { return len(a) }
-func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
-func (a *agenda) Push(e any)   { *a = append(*a, e.(*event)) }
-
-func (a agenda) Less(i, j int) bool {
-	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].serial < a[j].serial
-}
-
-func (a *agenda) Pop() any {
-	last := (*a)[len(*a)-1]
-	*a = (*a)[:len(*a)-1]
-	return last
+	s.events.Add(s.now+delay, event{p, do})
 }

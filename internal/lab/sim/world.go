@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"example.com/kestrel/internal/lab/agenda"
 )
 
 // world is everything in one run. Its time is true time, which no process can read.
@@ -14,7 +16,7 @@ type world struct {
 	shape
 	random *rand.Rand
 	now    time.Duration
-	agenda agenda
+	agenda agenda.Agenda[func()]
 	// trace is nil unless the run is being told; digest sums up every message either way.
 	trace  io.Writer
 	digest *xxhash.Digest
@@ -56,7 +58,7 @@ func (w *world) tell(format string, arguments ...any) {
 }
 
 func (w *world) after(delay time.Duration, action func()) {
-	w.agenda.push(w.now+delay, action)
+	w.agenda.Add(w.now+delay, action)
 }
 
 // runUntil runs for at most the limit, and reports whether the condition came true. A nil
@@ -64,10 +66,10 @@ func (w *world) after(delay time.Duration, action func()) {
 func (w *world) runUntil(limit time.Duration, condition func() bool) bool {
 	for end := w.now + limit; w.now < end; {
 		pause := min(end, w.now+50*time.Millisecond)
-		for len(w.agenda.events) > 0 && w.agenda.events[0].at <= pause {
-			next := w.agenda.pop()
-			w.now = next.at
-			next.action()
+		for w.agenda.Due(pause) {
+			at, action := w.agenda.Next()
+			w.now = at
+			action()
 		}
 		w.now = pause
 		w.noteTrouble()
@@ -113,45 +115,6 @@ func (w *world) doOneOf(choices []weighted) {
 			choice.action()
 			return
 		}
-	}
-}
-
-type event struct {
-	at     time.Duration
-	number uint64
-	action func()
-}
-
-func (e event) before(other event) bool {
-	return e.at < other.at || e.at == other.at && e.number < other.number
-}
-
-// agenda is a binary heap of events. container/heap would allocate for each of them.
-type agenda struct {
-	events []event
-	pushed uint64
-}
-
-func (a *agenda) push(at time.Duration, action func()) {
-	a.pushed++
-	a.events = append(a.events, event{at, a.pushed, action})
-	for i := len(a.events) - 1; i > 0 && a.events[i].before(a.events[(i-1)/2]); i = (i - 1) / 2 {
-		a.events[i], a.events[(i-1)/2] = a.events[(i-1)/2], a.events[i]
-	}
-}
-
-func (a *agenda) pop() event {
-	first, last := a.events[0], len(a.events)-1
-	a.events[0], a.events = a.events[last], a.events[:last]
-	for i := 0; ; {
-		child := 2*i + 1
-		if child+1 < last && a.events[child+1].before(a.events[child]) {
-			child++
-		}
-		if child >= last || !a.events[child].before(a.events[i]) {
-			return first
-		}
-		a.events[i], a.events[child], i = a.events[child], a.events[i], child
 	}
 }
 

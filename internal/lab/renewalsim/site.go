@@ -1,4 +1,4 @@
-package livenesstest
+package renewalsim
 
 import (
 	"time"

@@ -1,9 +1,8 @@
-// Package livenesstest runs the renewers, relays and voters of a whole fleet on one thread and a
+// Package renewalsim runs the renewers, relays and voters of a whole fleet on one thread and a
 // virtual clock, and counts what they send.
-package livenesstest
+package renewalsim
 
 import (
-	"container/heap"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"example.com/kestrel/internal/core/lease"
 	"example.com/kestrel/internal/core/liveness"
 	"example.com/kestrel/internal/core/liveness/relays"
+	"example.com/kestrel/internal/lab/agenda"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -64,7 +64,7 @@ type Fleet struct {
 	Counts
 
 	random  *rand.Rand
-	events  events
+	events  agenda.Agenda[func()]
 	sites   []*Site
 	layouts []*relays.Layout
 	// seats has each region's sites that carry no renewals.
@@ -185,15 +185,15 @@ func (f *Fleet) Run(period time.Duration) {
 		s.Load = Load{}
 	}
 	end := f.Now + period
-	for f.events[0].at <= end {
-		next := heap.Pop(&f.events).(event)
-		f.Now = next.at
-		next.do()
+	for f.events.Due(end) {
+		at, do := f.events.Next()
+		f.Now = at
+		do()
 	}
 	f.Now = end
 }
 
-func (f *Fleet) after(delay time.Duration, do func()) { heap.Push(&f.events, event{f.Now + delay, do}) }
+func (f *Fleet) after(delay time.Duration, do func()) { f.events.Add(f.Now+delay, do) }
 
 func (f *Fleet) upTo(most time.Duration) time.Duration {
 	return time.Duration(f.random.Int64N(int64(most)))
@@ -207,22 +207,4 @@ func (f *Fleet) every(period time.Duration, do func()) {
 		f.after(period, tick)
 	}
 	f.after(f.upTo(period), tick)
-}
-
-type event struct {
-	at time.Duration
-	do func()
-}
-
-type events []event
-
-func (e events) Len() int           { return len(e) }
-func (e events) Less(i, j int) bool { return e[i].at < e[j].at }
-func (e events) Swap(i, j int)      { e[i], e[j] = e[j], e[i] }
-func (e *events) Push(item any)     { *e = append(*e, item.(event)) }
-
-func (e *events) Pop() any {
-	last := (*e)[len(*e)-1]
-	*e = (*e)[:len(*e)-1]
-	return last
 }
