@@ -37,6 +37,9 @@ so voters report no session that they still hear until there has been one for 3 
 2. Distrust of a way that had just relapsed: 15.6 s at worst, and one more timer. Deleted.
 3. **A write that has waited 3.9 s for its answer means that the way is cut**, whatever the probes say. That is the promise's own wording.
 
+At 70% loss the independent check found the same mistake in the leader. Its probes passed now and then, so it stayed for 10 s, seemed able to commit, and answered its own region's inquiries, which kept
+those sessions proven. It was then succeeded by its equally lossy neighbour. A leader now also counts as stalling when its log has not moved, its answers then prove nothing, and its region stands last in the next election.
+
 ## Paths that drop only large packets
 
 The independent check then dropped packets of over 1,400 bytes into one region. A handshake's flights fit one small packet and so do probes, so each connection came up, looked healthy,

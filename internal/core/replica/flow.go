@@ -23,7 +23,13 @@ func (r *Replica) Commits() bool {
 	if p := r.peer(r.Leader()); p != nil {
 		return !p.pulse.Stalling
 	}
-	return r.Leading() && r.now-r.steering.flowedAt < stallingAfter
+	return r.Leading() && r.stalledFor() < stallingAfter
+}
+
+// stalledFor is how long ago a leader last knew that it could commit. Over links that lose most packets
+// a probe gets through now and then, and no entry does.
+func (r *Replica) stalledFor() time.Duration {
+	return r.now - min(r.steering.flowedAt, r.steering.progressAt)
 }
 
 // flowedAt is the last time at which the connections to a majority are known to have worked, unless that

@@ -141,7 +141,7 @@ func (r *Replica) pulseFor(p *peer) *wire.Pulse {
 		Standing: r.mayVote(), Leading: r.Leading(), Led: r.led() || r.redeeming(), InTouch: r.inTouch() && !r.resigned,
 		HearsYou: r.hears(p), HasState: r.remembers(), NamesYou: r.membership.names(p.site), Eager: r.now < r.queries.eagerUntil,
 		Shortage: r.footprint.Shortage,
-		Trust:    r.trust(), Content: r.content(), Stalling: r.role == raft.StateLeader && !r.flowsWithin(stallingAfter),
+		Trust:    r.trust(), Content: r.content(), Stalling: r.role == raft.StateLeader && r.stalledFor() > stallingAfter,
 	}
 	if p.toldContent = pulse.Content; pulse.Stalling {
 		r.blame(r.Site)

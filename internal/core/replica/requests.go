@@ -106,7 +106,7 @@ func (r *Replica) newReply(c caller, outcome wire.Reply_Outcome, body []byte) *w
 		Origin: c.origin, Sequence: c.sequence, Progress: c.progress,
 	}
 	if r.noteHold(reply); r.role == raft.StateLeader {
-		reply.StalledMs = uint32((r.now - r.steering.flowedAt).Milliseconds())
+		reply.StalledMs = uint32(r.stalledFor().Milliseconds())
 	}
 	r.streams.Describe(reply, r.credit())
 	if c.membersIndex < r.membership.Index {

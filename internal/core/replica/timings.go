@@ -32,7 +32,7 @@ const (
 	// A replica whose oldest write is this late withdraws until its disk catches up.
 	stallAfter = 2 * time.Second
 	// A leader that has committed nothing of its log for this long gives way.
-	stuckAfter = 5 * time.Second
+	stuckAfter = 4 * time.Second
 
 	// A group with no voter to spare does without one that has been silent for this long, by when a
 	// failover's burst is over.

@@ -105,7 +105,10 @@ func (s *stream) refusedLate(reply *wire.Reply) { s.former = refuseFrom(s.former
 // acknowledged takes the leader's answer to a frame or to an inquiry.
 func (c *Caller) acknowledged(g *groupState, reply *wire.Reply) {
 	s := &g.stream
-	s.heardAt, g.waitingSince = c.now, time.Time{}
+	// A leader that answers and cannot commit has let nothing through.
+	if s.heardAt = c.now; time.Duration(reply.StalledMs)*time.Millisecond < idleAfter {
+		g.waitingSince = time.Time{}
+	}
 	// A deposed leader that still answers has the new term too, and its stream must be left.
 	if reply.Leader == s.to.site {
 		s.term = max(s.term, reply.Term)
