@@ -1,14 +1,25 @@
 package drill
 
 import (
+	"context"
 	"errors"
+	"regexp"
 	"slices"
+	"strings"
+	"time"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/lab/check"
 	"example.com/kestrel/internal/lab/launch"
 )
 
-// In these drills the second failure comes in the middle of the first one's burst.
+const (
+	// By rebootAfter into a fault, cells must be able to lose the memory of one more voter.
+	rebootAfter    = 7 * time.Second
+	advicePatience = 10 * time.Second
+)
+
+// In these drills a second failure follows the loss of a region.
 var burstScenarios = []Scenario{
 	{
 		Name:    "heirs-die",
@@ -16,29 +27,76 @@ var burstScenarios = []Scenario{
 		Demand:  someFailover,
 		Play:    func(d *Drill) { d.loseFirstHeirs(func() {}) },
 	},
-	voterFailsInBurst("burst-crash", "crashes", func(node *launch.Site) error { node.Kill(); return nil }),
-	voterFailsInBurst("burst-reboot", "reboots", (*launch.Site).Reboot),
+	underHeavyLoad("burst-crash", "in mid-burst the first heirs die, and a voter of two cells crashes", func(d *Drill) {
+		d.loseFirstHeirs(func() {
+			d.killNodes(d.lastVoters())
+			d.supervise(restartPause)
+		})
+	}),
+	underHeavyLoad("burst-reboot", "in mid-burst the first heirs die, and a voter of two cells reboots; an operator does as the status says", func(d *Drill) {
+		d.loseFirstHeirs(func() {
+			d.rebootNodes(d.lastVoters())
+			d.vouchAsAdvised()
+		})
+	}),
+	underHeavyLoad("dark-then-reboot", "after 7 s a voter of two cells reboots, and then a controller freezes: no operator is needed", func(d *Drill) {
+		fault := d.begin(check.Fault{Name: "region r0 goes dark", Silenced: d.region(0)})
+		restore := d.darken(0)
+		fault.awaitFailover()
+		d.sleep(rebootAfter - fault.age())
+		d.rebootNodes(d.lastVoters())
+		heirs := d.workersOf(d.region(1))[0].Controllers
+		second := d.begin(check.Fault{Name: "some heirs freeze", Silenced: slices.Concat(d.region(0), heirs)})
+		fault.followWith(second, heirs, func() {})
+		restore()
+		fault.end()
+	}),
 }
 
-// voterFailsInBurst leaves two cells of the dark region without a majority until a voter of each is
-// back: in one the voter is the likely new leader, and in the other a follower.
-func voterFailsInBurst(name, verb string, fail func(*launch.Site) error) Scenario {
+func underHeavyLoad(name, summary string, play func(*Drill)) Scenario {
 	return Scenario{
-		Name: name, Summary: "A region goes dark under a heavy load; in mid-burst the first heirs die, and a voter of two cells " + verb,
-		NeedsItsLoad: true, Demand: someFailover,
+		Name: name, Summary: "A region goes dark under a heavy load; " + summary, NeedsItsLoad: true, Demand: someFailover, Play: play,
 		Tune: func(o *Options) {
 			o.Sites, o.Settings.SitesPerCell = []int{6}, 3
 			o.Workload.Records, o.Workload.Writes, o.Workload.SpareNode = 24_000, 1800, true
 		},
-		Play: func(d *Drill) {
-			survivors := func(cell int) sites { return without(d.voters(d.cells[cell]), d.region(0)) }
-			victims := slices.Compact(sites{survivors(0)[0], survivors(1)[majority-1]})
-			d.loseFirstHeirs(func() {
-				d.eachNode(victims, fail)
-				d.supervise(restartPause)
-			})
-		},
 	}
+}
+
+// lastVoters picks one of the three voters that each of two cells has without the first region: the
+// likely new leader of one, and a follower of the other. Neither cell has a majority without its own.
+func (l *layout) lastVoters() sites {
+	survivors := func(cell int) sites { return without(l.voters(l.cells[cell]), l.region(0)) }
+	return slices.Compact(sites{survivors(0)[0], survivors(min(1, len(l.cells)-1))[majority-1]})
+}
+
+func (d *Drill) rebootNodes(set sites) {
+	d.eachNode(set, (*launch.Site).Reboot)
+	d.supervise(restartPause)
+}
+
+var vouchAdvice = regexp.MustCompile(`kestrel admin vouch (.+)`)
+
+// vouchAsAdvised waits until the status asks for an operator's word, and gives it.
+func (d *Drill) vouchAsAdvised() {
+	var err error
+	d.await(advicePatience, func() bool {
+		err = d.administer(func(ctx context.Context, admin kestrelv1.AdminClient) error {
+			status, err := admin.Status(ctx, &kestrelv1.StatusRequest{})
+			advice := vouchAdvice.FindStringSubmatch(strings.Join(status.GetWarnings(), "\n"))
+			if advice == nil {
+				return errors.Join(errors.New("the status does not say why the cells have stopped"), err)
+			}
+			for site := range strings.FieldsSeq(advice[1]) {
+				d.Progress("vouching for %s", site)
+				_, refusal := admin.VouchSite(ctx, &kestrelv1.VouchSiteRequest{Site: site})
+				err = errors.Join(err, refusal)
+			}
+			return err
+		})
+		return err == nil
+	})
+	d.expect(err)
 }
 
 // loseFirstHeirs darkens the first region, and at the first grant freezes its heirs and does more harm.
@@ -55,15 +113,20 @@ func (d *Drill) loseFirstHeirs(harm func()) {
 	} else {
 		heirs := fault.survivors[first].Controllers
 		second := d.begin(check.Fault{Name: "the first heirs die", Silenced: slices.Concat(d.region(0), heirs)})
-		d.pauseControllers(heirs)
-		harm()
-		second.owed = fault.owed
-		second.awaitFailover()
-		d.resumeControllers(heirs)
-		// The dark region's records count once, from the first fault.
-		second.fault().Silenced = heirs
-		second.end()
+		fault.followWith(second, heirs, harm)
 	}
 	restore()
 	fault.end()
+}
+
+// followWith plays a second outage, in which some heirs of this one freeze, and their records must move again.
+func (o outage) followWith(second outage, heirs sites, harm func()) {
+	o.pauseControllers(heirs)
+	harm()
+	second.owed = o.owed
+	second.awaitFailover()
+	o.resumeControllers(heirs)
+	// The dark region's records count once, from the first fault.
+	second.fault().Silenced = heirs
+	second.end()
 }
