@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,9 +13,12 @@ import (
 )
 
 const (
-	clockReadings = 8
-	// Readings are spread at random over so much time for each machine, so that they seldom queue.
-	clockTimePerMachine = 600 * time.Microsecond
+	// Clocks are read in passes. Each after the first is for those whose quickest round trip was longer by
+	// more than clockSlack than the quickest to their region: it had queued, and perhaps one way only.
+	clockPasses, readingsPerPass = 5, 4
+	clockSlack                   = 4 * time.Millisecond
+	// A pass spreads its readings at random over so much time for each machine.
+	clockTimePerMachine = 2 * time.Millisecond
 )
 
 // clock is a machine's clock as the conductor read it in the quickest of some round trips.
@@ -34,26 +38,47 @@ func (c *conductor) readClocks(ctx context.Context) map[string]clock {
 	c.Progress("reading the clocks")
 	ctx, cancel := context.WithTimeout(ctx, c.JoinLimit)
 	defer cancel()
-	var reading sync.WaitGroup
-	hosts, clocks := c.hosts(), map[string]clock{}
-	for _, host := range hosts {
-		reading.Go(func() {
-			for range clockReadings {
-				sleep.For(ctx, rand.N(time.Duration(len(hosts))*clockTimePerMachine))
-				asked := history.Unshifted()
-				answer, err := clockStep.call(ctx, c.peers, host, none{})
-				roundTrip := history.Unshifted().Sub(asked)
-				c.mutex.Lock()
-				if best, found := clocks[host]; err == nil && (!found || roundTrip < best.roundTrip) {
-					clocks[host] = clock{answer.Out.Sub(asked) - roundTrip/2, roundTrip}
-				}
-				c.mutex.Unlock()
-			}
-		})
+	unsure, clocks := c.hosts(), map[string]clock{}
+	for range clockPasses {
+		var reading sync.WaitGroup
+		for _, host := range unsure {
+			reading.Go(func() { c.readClock(ctx, host, time.Duration(len(unsure))*clockTimePerMachine, clocks) })
+		}
+		reading.Wait()
+		unsure = slices.DeleteFunc(unsure, wellRead(c.plan.Machines, c.Host, clocks))
 	}
-	reading.Wait()
 	clocks[c.Host] = clock{}
 	return clocks
+}
+
+func (c *conductor) readClock(ctx context.Context, host string, spread time.Duration, clocks map[string]clock) {
+	for range readingsPerPass {
+		sleep.For(ctx, rand.N(spread))
+		asked := history.Unshifted()
+		answer, err := clockStep.call(ctx, c.peers, host, none{})
+		roundTrip := history.Unshifted().Sub(asked)
+		c.mutex.Lock()
+		if best, found := clocks[host]; err == nil && (!found || roundTrip < best.roundTrip) {
+			clocks[host] = clock{answer.Out.Sub(asked) - roundTrip/2, roundTrip}
+		}
+		c.mutex.Unlock()
+	}
+}
+
+// wellRead tells the clocks that need no more readings.
+func wellRead(regions [][]string, self string, clocks map[string]clock) func(host string) bool {
+	good := map[string]bool{self: true}
+	for _, hosts := range regions {
+		hosts = slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return host == self || clocks[host] == clock{} })
+		quickest := tally.Never
+		for _, host := range hosts {
+			quickest = min(quickest, clocks[host].roundTrip)
+		}
+		for _, host := range hosts {
+			good[host] = clocks[host].roundTrip-quickest <= clockSlack
+		}
+	}
+	return func(host string) bool { return good[host] }
 }
 
 func compareClocks(before, after map[string]clock) Clocks {

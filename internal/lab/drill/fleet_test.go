@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -118,4 +119,11 @@ func TestClocksAreComparedByTheirDifferences(t *testing.T) {
 	before := map[string]clock{"a": {}, "b": {ahead: 40 * ms}, "c": {ahead: -30 * ms}, "lost": {ahead: 10 * ms}}
 	after := map[string]clock{"a": {}, "b": {ahead: 42 * ms}, "c": {ahead: -33 * ms}}
 	require.Equal(t, Clocks{Apart: 70, Drift: 5, drift: 5 * ms}, compareClocks(before, after))
+}
+
+func TestAClockWhoseReadingsQueuedIsReadAgain(t *testing.T) {
+	const ms = time.Millisecond
+	clocks := map[string]clock{"far": {roundTrip: 250 * ms}, "queued": {roundTrip: 290 * ms}, "near": {roundTrip: 9 * ms}, "self": {roundTrip: 1}}
+	regions := [][]string{{"far", "queued", "mute"}, {"near", "self"}}
+	require.Equal(t, []string{"queued", "mute"}, slices.DeleteFunc(slices.Concat(regions...), wellRead(regions, "self", clocks)))
 }
