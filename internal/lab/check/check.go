@@ -43,6 +43,8 @@ type Fault struct {
 	Silenced []int32 `json:"silenced,omitempty"`
 	// Excused controllers may lose leases, and need not.
 	Excused []int32 `json:"excused,omitempty"`
+	// Stalled is how long cells then waited for an operator. Promise 3 needs a majority, so that time does not count.
+	Stalled time.Duration `json:"stalled,omitempty"`
 	// NoMajority says that no cell has a majority, so nothing may succeed.
 	NoMajority bool `json:"no_majority,omitempty"`
 }

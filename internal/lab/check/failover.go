@@ -51,7 +51,7 @@ func (r *record) measureFailovers() {
 				grant, write = firstEnded(grant, later.grant), firstEnded(write, later.firstWrite)
 			}
 		}
-		slow := min(since(fault.At, grant), fault.Healed.Sub(fault.At)) > Deadline+r.run.ClockError
+		slow := min(since(fault.At, grant), fault.Healed.Sub(fault.At)) > Deadline+fault.Stalled+r.run.ClockError
 		if slow && !r.leftInTime(owner, fault.At) {
 			r.violate(SlowFailover, r.leases[owner].grant, grant)
 		}

@@ -53,7 +53,7 @@ func (o outage) last(usual time.Duration) { o.sleep(cmp.Or(o.FaultFor, usual) - 
 func (o outage) awaitFailover() {
 	moved := func() bool { return status(o.survivors).Written >= o.owed }
 	// A record between a delete and its return, or in a handoff, hides the end of the failover.
-	if o.await(pastDeadline-o.age(), moved) {
+	if o.await(pastDeadline+o.fault().Stalled-o.age(), moved) {
 		o.Progress("the heirs have written every record")
 	}
 	o.last(shortFault)

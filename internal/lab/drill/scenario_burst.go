@@ -35,8 +35,12 @@ var burstScenarios = []Scenario{
 	}),
 	underHeavyLoad("burst-reboot", "in mid-burst the first heirs die, and a voter of two cells reboots; an operator does as the status says", func(d *Drill) {
 		d.loseFirstHeirs(func() {
+			rebooted := time.Now()
 			d.rebootNodes(d.lastVoters())
 			d.vouchAsAdvised()
+			for i := range d.run.Faults {
+				d.run.Faults[i].Stalled = time.Since(rebooted)
+			}
 		})
 	}),
 	underHeavyLoad("dark-then-reboot", "after 7 s a voter of two cells reboots, and then a controller freezes: no operator is needed", func(d *Drill) {
