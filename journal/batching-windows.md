@@ -39,3 +39,12 @@ A site writes every 30 ms, so no window that the target allows would gather much
 and then spread about eight over a round trip, however long that is. A plain limit of eight would send them in a bunch and then wait.
 
 Not built: a node could hold its writes for free until just before the leader's next round, if it knew the phase. By arithmetic that saves about a quarter of its frames.
+
+## Catching up on a full machine
+
+On 1,000 machines, healthy sites were evicted 5 to 10 s after a dark region returned. Every leader with a voter there sent its backlog or a snapshot
+at full speed, from machines that were already full. A leader whose ticks keep coming late now sends a peer that its quorum does not need only
+400 KiB/s and a quarter more than the log grows, for up to a minute. A fixed rate would slow the repair of large cells on idle machines.
+
+At first one late tick was enough. In the simulator, where nodes often pause once, 2 of 133 runs then lost a majority for good, against none
+before or with two late ticks. So few may be chance. The simulator shows the pacing; what it gains on a fleet had not been measured when it was added.

@@ -99,11 +99,13 @@ func (r *Replica) enqueue(message *raftpb.Message) {
 		p.streamBytes += len(entry.Data) + 1
 	}
 	p.urgent = p.urgent || message.GetType() != raftpb.MsgApp
-	if n := len(p.stream); n == 0 || !merge(p.stream[n-1], message) {
+	if n := len(p.stream); n == 0 || r.paces(p) && p.streamBytes >= maxHeldBytes || !merge(p.stream[n-1], message) {
 		p.stream = append(p.stream, message)
 	}
-	if p.streamBytes >= maxHeldBytes {
-		r.sendStream(p)
+	if p.streamBytes >= maxHeldBytes && !r.paces(p) {
+		if r.sendBacklog(p); len(p.stream) > 0 {
+			r.sendStream(p)
+		}
 	}
 }
 
@@ -141,7 +143,14 @@ func (r *Replica) flush() time.Duration {
 			r.send(p.site, PathDatagram, &wire.Envelope{Pulse: r.pulseFor(p), Raft: messagesToWire(p.small[:n])})
 			p.small, p.pulseDue, p.pulsedAt = p.small[n:], false, r.now
 		}
-		if len(p.stream) == 0 {
+		if p.wanted != nil {
+			r.onChunkRequest(p.site, p.wanted)
+		}
+		if r.paces(p) {
+			next = min(next, r.sendPaced(p))
+			continue
+		}
+		if r.sendBacklog(p); len(p.stream) == 0 {
 			continue
 		}
 		if due := r.streamDue(p); due <= r.now {
@@ -180,6 +189,7 @@ func (r *Replica) planHolds() {
 		decider := voters[needed-1]
 		r.steering.quorumRoundTrip = min(r.distance(decider.site), cmp.Or(decider.answersIn, never))
 	}
+	r.planCatchUp(len(voters) >= needed && len(r.membership.Outgoing) == 0)
 	for _, p := range r.peers {
 		p.hold = maxHold
 		if place := slices.Index(voters, p); place < needed || len(r.membership.Outgoing) > 0 {

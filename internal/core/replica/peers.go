@@ -30,6 +30,7 @@ type peer struct {
 	flow
 	outbox
 	carriage
+	catchUp
 }
 
 func (r *Replica) peer(site string) *peer {

@@ -74,6 +74,7 @@ type Replica struct {
 	pushes    pushes
 	turns     turns
 	applying  applying
+	strain    strain
 	carrying  carrying
 	snapshots snapshots
 
@@ -244,9 +245,7 @@ func (r *Replica) Receive(from string, envelope *wire.Envelope) {
 	case envelope.Pledge != nil:
 		r.onPledge(from, envelope.Pledge)
 	case envelope.SnapshotRequest != nil:
-		if chunk := r.readChunk(from, envelope.SnapshotRequest, false); chunk != nil {
-			r.send(from, PathBulk, &wire.Envelope{SnapshotChunk: chunk})
-		}
+		r.onChunkRequest(from, envelope.SnapshotRequest)
 	case envelope.SnapshotChunk != nil:
 		r.onChunk(from, envelope.SnapshotChunk)
 	case envelope.DismissedAt != 0 && envelope.DismissedAt >= r.namedAt() && !r.needed(from):
@@ -297,6 +296,7 @@ func (r *Replica) nextTick() time.Duration {
 
 func (r *Replica) tick() {
 	r.ran += min(r.now-r.lastTick, 2*TickPeriod)
+	r.noteStrain(r.now - r.lastTick)
 	r.lastTick = r.now
 	r.tickPeers()
 	r.watchFlows()
