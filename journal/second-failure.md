@@ -31,6 +31,8 @@ In the simulator, with three regions, each of the three survivors was rebooted w
 
 Any change of voters has its own risk, that a split falls in the middle of it. In 2,000 random seeds that stalled 9 runs without dropping and 6 with it, so dropping adds none that we can see. The slowest grant was 11.8 and 12.5 s.
 
+One seed in 2,000 showed a cost that we had missed: five voters outlive two lost disks, and four did not. But two of four meet every majority, so a ballot now goes ahead when all four answer and two have state. As with five, that is safe while no more than two disks are damaged.
+
 We could drop the voter with the new leader's first entry, and have a window of under 2 s. But a busy machine is often silent that long, and each such change is one more chance for a split.
 
 ## What remains

@@ -129,7 +129,7 @@ inline hear(from) {
 }
 
 #define ENOUGH (N >= 4 && COUNT(withState[self]) >= N - 1 || \
-	(COUNT(support[self]) == N || BROKEN == 2) && COUNT(withState[self]) > N / 2)
+	(COUNT(support[self]) == N || BROKEN == 2) && 2 * COUNT(withState[self]) >= N)
 
 proctype site(byte self) {
 end:	do

@@ -65,7 +65,8 @@ func (m membership) enough(of func(site string) disk) (enough, all bool) {
 		// Disks that have forgotten nothing are as good as in any election.
 		vouched := count(func(d disk) bool { return d.trust == wire.Trust_VOUCHED }) > 0 &&
 			count(func(d disk) bool { return d.trust >= wire.Trust_VOUCHED }) > n/2
-		if !allButOne && !vouched && (answered < n || withState <= n/2) {
+		// Two of four meet every majority, so a group that has dropped a voter still outlives two lost disks.
+		if !allButOne && !vouched && (answered < n || 2*withState < n) {
 			return false, false
 		}
 		all = all && answered == n

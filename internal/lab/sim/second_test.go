@@ -169,3 +169,18 @@ func TestALeaderThatCouldNotReachItsMajorityIsSucceededInAnotherRegion(t *testin
 		})
 	}
 }
+
+func TestACellThatHasDroppedAVoterOutlivesTwoLostDisks(t *testing.T) {
+	scriptIn(t, threeRegions(), 1, func(s scene) {
+		owner, h, heal := s.loseRegion()
+		s.runFor(7 * time.Second)
+		s.write(owner, h)
+		for _, site := range s.at("B1", "C1") {
+			site.reboot()
+			site.damageDisk(wiped)
+			site.start()
+		}
+		heal()
+		require.True(t, s.writesWithin(15*time.Second, owner, h))
+	})
+}
