@@ -1210,8 +1210,11 @@ type Pulse struct {
 	Shortage *Shortage `protobuf:"bytes,31,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	Trust    Trust     `protobuf:"varint,42,opt,name=trust,proto3,enum=kestrel.wire.Trust" json:"trust,omitempty"`
 	// A leader names the sites that it does not hear, and is told which of them others do.
-	Misses        []string `protobuf:"bytes,43,rep,name=misses,proto3" json:"misses,omitempty"`
-	Finds         []string `protobuf:"bytes,44,rep,name=finds,proto3" json:"finds,omitempty"`
+	Misses []string `protobuf:"bytes,43,rep,name=misses,proto3" json:"misses,omitempty"`
+	Finds  []string `protobuf:"bytes,44,rep,name=finds,proto3" json:"finds,omitempty"`
+	// Counts the sender's pulses to the receiver. The sender has lately missed most of the receiver's.
+	Number        uint64 `protobuf:"varint,45,opt,name=number,proto3" json:"number,omitempty"`
+	Lossy         bool   `protobuf:"varint,46,opt,name=lossy,proto3" json:"lossy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1419,6 +1422,20 @@ func (x *Pulse) GetFinds() []string {
 		return x.Finds
 	}
 	return nil
+}
+
+func (x *Pulse) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Pulse) GetLossy() bool {
+	if x != nil {
+		return x.Lossy
+	}
+	return false
 }
 
 // Shortage says what a node lacks. With nothing set, it lacks nothing.
@@ -2676,7 +2693,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\bstanding\x18\x03 \x01(\bR\bstanding\x12\x1b\n" +
 	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\x12\x1f\n" +
 	"\vbeyond_link\x18\x05 \x01(\bR\n" +
-	"beyondLink\"\xe2\x05\n" +
+	"beyondLink\"\x90\x06\n" +
 	"\x05Pulse\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2706,7 +2723,9 @@ const file_wire_group_proto_rawDesc = "" +
 	"\bshortage\x18\x1f \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\x12)\n" +
 	"\x05trust\x18* \x01(\x0e2\x13.kestrel.wire.TrustR\x05trust\x12\x16\n" +
 	"\x06misses\x18+ \x03(\tR\x06misses\x12\x14\n" +
-	"\x05finds\x18, \x03(\tR\x05findsJ\x04\b\x12\x10\x13\"\x9d\x01\n" +
+	"\x05finds\x18, \x03(\tR\x05finds\x12\x16\n" +
+	"\x06number\x18- \x01(\x04R\x06number\x12\x14\n" +
+	"\x05lossy\x18. \x01(\bR\x05lossyJ\x04\b\x12\x10\x13\"\x9d\x01\n" +
 	"\bShortage\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12/\n" +
 	"\x04disk\x18\x02 \x01(\x0e2\x1b.kestrel.wire.Shortage.DiskR\x04disk\x12\x16\n" +

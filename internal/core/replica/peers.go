@@ -27,6 +27,7 @@ type peer struct {
 	sharedTo uint64
 	// toldContent is what the last pulse to the peer said.
 	toldContent, clogLogged bool
+	loss                    loss
 	flow
 	outbox
 	carriage
@@ -90,6 +91,7 @@ func (r *Replica) onPulse(from string, pulse *wire.Pulse) {
 	// The answer to a peer that has just appeared, or that does not hear this replica, goes at once.
 	p.pulseDue = p.pulseDue || !r.hears(p)
 	p.pulse, p.heardAt, p.heardRan = pulse, r.now, r.ran
+	p.loss.take(pulse.Number)
 	r.probe(p)
 	if pulse.Leading && pulse.Term >= r.identity.Term {
 		r.election.heardLeader(r.now, from)
@@ -134,7 +136,9 @@ func (r *Replica) learnCommit(term, index uint64) {
 
 func (r *Replica) pulseFor(p *peer) *wire.Pulse {
 	lastTerm, lastIndex := r.log.last()
+	p.loss.sent++
 	pulse := &wire.Pulse{
+		Number: p.loss.sent, Lossy: p.loss.heavy(),
 		Replica: r.identity.Replica, Term: r.identity.Term, LastTerm: lastTerm, LastIndex: lastIndex,
 		// The saved index, because a promotion relies on the learner never forgetting that it was added.
 		MembersIndex: r.table.saved.Membership.Index,

@@ -73,7 +73,7 @@ func (r *Replica) Resign() {
 func (r *Replica) steer() {
 	s := &r.steering
 	s.flowedAt, s.expiryNear = r.flowedAt(s.flowedAt), r.expiryNear()
-	if _, last := r.log.last(); last <= r.applied || !r.inTouch() {
+	if _, last := r.log.last(); !r.limps() && (last <= r.applied || !r.inTouch()) {
 		s.progressAt = r.now
 	}
 	if r.now-s.caughtUpAt > time.Second {

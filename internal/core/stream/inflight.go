@@ -105,10 +105,7 @@ func (s *stream) refusedLate(reply *wire.Reply) { s.former = refuseFrom(s.former
 // acknowledged takes the leader's answer to a frame or to an inquiry.
 func (c *Caller) acknowledged(g *groupState, reply *wire.Reply) {
 	s := &g.stream
-	// A leader that answers and cannot commit has let nothing through.
-	if s.heardAt = c.now; time.Duration(reply.StalledMs)*time.Millisecond < idleAfter {
-		g.waitingSince = time.Time{}
-	}
+	s.heardAt = c.now
 	// A deposed leader that still answers has the new term too, and its stream must be left.
 	if reply.Leader == s.to.site {
 		s.term = max(s.term, reply.Term)
@@ -117,6 +114,10 @@ func (c *Caller) acknowledged(g *groupState, reply *wire.Reply) {
 	// A busy site may have answered without asking its replica, and then says nothing of other frames.
 	missing := reply.Outcome != wire.Reply_BUSY && reply.Taken < max(reply.Progress, reply.Sequence)
 	s.closed = s.closed || missing
+	// Nothing has got through to a leader that lacks the frames, or that cannot commit them.
+	if !missing && time.Duration(reply.StalledMs)*time.Millisecond < idleAfter {
+		g.waitingSince = time.Time{}
+	}
 	lost := func(f *frame) bool { return f.sequence <= reply.Answered || missing && f.sequence > reply.Taken }
 	switch {
 	case i < 0:

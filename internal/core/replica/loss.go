@@ -1,0 +1,34 @@
+package replica
+
+import (
+	"math/bits"
+)
+
+// Loss is judged by this many of a peer's latest pulses. A gap as long is an outage, which says nothing of the link now.
+const lossWindow = 16
+
+// loss is how many of a peer's pulses go missing. They are numbered, so a peer that is merely slow loses none.
+type loss struct {
+	sent, newest uint64
+	missed       uint16
+}
+
+func (l *loss) take(number uint64) {
+	if gap := number - l.newest; gap > lossWindow {
+		l.missed = 0
+	} else if gap > 0 {
+		l.missed = l.missed<<gap | (1<<gap - 2)
+	}
+	l.newest = number
+}
+
+func (l *loss) heavy() bool { return bits.OnesCount16(l.missed) > lossWindow/2 }
+
+// limps reports whether a leader's links to every majority lose most packets. It then commits now and
+// then, while the writers beyond those links get nothing through.
+func (r *Replica) limps() bool {
+	return !r.Majority(func(site string) bool {
+		p := r.peer(site)
+		return p == nil || !p.loss.heavy() && !p.pulse.Lossy
+	})
+}
