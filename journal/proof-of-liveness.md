@@ -39,6 +39,8 @@ so voters report no session that they still hear until there has been one for 3 
 
 At 70% loss the independent check found the same mistake in the leader. Its probes passed now and then, so it stayed for 10 s, seemed able to commit, and answered its own region's inquiries, which kept
 those sessions proven. It was then succeeded by its equally lossy neighbour. A leader now also counts as stalling when its log has not moved, its answers then prove nothing, and its region stands last in the next election.
+That was not enough: one commit every few seconds kept it for 9 s. So pulses are now numbered, and a leader that loses over half of them to every majority gives way, whatever it commits.
+We did not apply such a rule to owners. A full machine drops packets too, and its healthy controllers would be evicted.
 
 ## Paths that drop only large packets
 

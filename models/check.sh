@@ -35,6 +35,8 @@ for broken in 1 2 3 4; do check expiry $broken N=3 RESTARTING=1; done
 
 check ballot 0 N=5 TERMS=2 STANDS=12 ROLLED=1 WIPED=0
 check ballot 0 N=5 TERMS=2 STANDS=4 ROLLED=1 WIPED=16
+check ballot 0 N=4 TERMS=2 STANDS=12 ROLLED=0 WIPED=3
+check ballot 0 N=4 TERMS=2 STANDS=12 ROLLED=1 WIPED=2
 for broken in 1 2; do check ballot $broken N=3 TERMS=3 STANDS=7 ROLLED=1 WIPED=1; done
 check ballot 3 N=5 TERMS=2 STANDS=12 ROLLED=1 WIPED=0
 check ballot 4 N=5 TERMS=2 STANDS=4 ROLLED=1 WIPED=16
