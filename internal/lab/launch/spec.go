@@ -119,7 +119,7 @@ func (s Spec) site(region, index int, ports *portRange) (topology.Site, error) {
 // and a collector worker for every core. The caller's own settings come later, and so win.
 func (s Spec) environment(nodes int) []string {
 	const oversubscription, fewest, most = 4, 3, 8
-	threads := min(max(oversubscription*runtime.GOMAXPROCS(0)/max(nodes, 1), fewest), most)
+	threads := min(max(oversubscription*runtime.GOMAXPROCS(0)/max(nodes, 1), fewest), most, runtime.NumCPU())
 	env := []string{"GOMAXPROCS=" + strconv.Itoa(threads)}
 	// Only Site.Start may say that a site is new.
 	return slices.DeleteFunc(slices.Concat(env, os.Environ(), s.Env), func(setting string) bool {
