@@ -283,7 +283,6 @@ func (s *State) export(query *wire.ExportQuery) *wire.Answer {
 		size += saved.SizeVT()
 		return true
 	})
-	values.end(page.Next != "")
 	if page.Next == "" && !h.serving() {
 		page.Cancelled = s.receipts.matching(cancelledIn(h))
 	}

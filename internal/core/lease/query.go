@@ -164,7 +164,6 @@ func (s *State) list(query *wire.ListQuery, maxBytes int) *wire.Answer {
 		last = r.key
 		return true
 	})
-	values.end(answer.More)
 	if s.effort += scanned * scannedEffort; answer.More {
 		answer.Next = last
 	}
@@ -274,7 +273,6 @@ func (s *State) stream(query *wire.StreamQuery) (*wire.Answer, bool) {
 		size += grant.SizeVT()
 		return true
 	})
-	values.end(answer.More || len(s.ended) > 0)
 	if s.effort += skipped * scannedEffort; !answer.More {
 		noticesBefore(c.Newest + 1)
 		answer.Position = c.Newest

@@ -1,10 +1,6 @@
 package lease
 
-import (
-	"slices"
-
-	"example.com/kestrel/internal/core/replica"
-)
+import "example.com/kestrel/internal/core/replica"
 
 const (
 	// A run is worth one pass over the table if it has so many records, and ends at so many of others in a row.
@@ -21,9 +17,7 @@ type runReader struct {
 	// most bounds the records of a page, unless it is zero.
 	most int
 
-	// values is the last run, and copies holds the bytes of all the page's runs.
 	values map[string][]byte
-	copies []byte
 	// The last run that was looked at has the keys from first to last.
 	first, last string
 }
@@ -56,27 +50,8 @@ func (p *runReader) readRun(first *record, room int) {
 		}
 		return gap < longestGap && seen < room && (p.most == 0 || count < p.most)
 	})
-	if count < shortestRead {
-		return
-	}
-	if p.copies == nil {
-		p.copies = p.spareCopies[:0]
-	}
-	p.values, p.copies = make(map[string][]byte, count), slices.Grow(p.copies, bytes)
-	table.ReadAhead(valuePrefix, first.valueKey, bytes, func(key string, value []byte) {
-		start := len(p.copies)
-		p.copies = append(p.copies, value...)
-		p.values[key] = p.copies[start:]
-	})
-}
-
-// end leaves the page's memory to the next page, if one follows, so the page must be encoded first.
-// In a large cell that spares collections, each of which visits every record.
-func (p *runReader) end(more bool) {
-	if p.copies != nil {
-		if p.spareCopies = nil; more {
-			p.spareCopies = p.copies
-		}
+	if count >= shortestRead {
+		p.values = table.ReadAhead(valuePrefix, first.valueKey, bytes)
 	}
 }
 

@@ -24,16 +24,17 @@ func (t *countingTable) Get(key string) ([]byte, bool) {
 	return t.memoryTable.Get(key)
 }
 
-func (t *countingTable) ReadAhead(prefix, from string, bytes int, visit func(string, []byte)) {
+func (t *countingTable) ReadAhead(prefix, from string, bytes int) map[string][]byte {
+	values := map[string][]byte{}
 	if t.keys == nil {
 		t.keys = slices.Sorted(maps.Keys(t.memoryTable))
 	}
 	for i, _ := slices.BinarySearch(t.keys, from); i < len(t.keys) && strings.HasPrefix(t.keys[i], prefix) && bytes > 0; i++ {
 		key := t.keys[i]
-		visit(key, t.memoryTable[key])
-		t.fetched, bytes = t.fetched+1, bytes-len(key)-len(t.memoryTable[key])
+		values[key], bytes = t.memoryTable[key], bytes-len(key)-len(t.memoryTable[key])
 	}
-	t.reads++
+	t.reads, t.fetched = t.reads+1, t.fetched+len(values)
+	return values
 }
 
 func TestAListReadsRunsOfValuesOnlyWhereTheyLieTogether(t *testing.T) {

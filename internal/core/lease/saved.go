@@ -90,7 +90,6 @@ func (s *State) saveRecords(records []*record) {
 // Save writes what has changed to the table.
 func (s *State) Save() {
 	s.saveRecords(s.unsaved.records)
-	s.spareCopies = nil
 	for id := range s.unsaved.sessions {
 		if c := s.sessions[id]; c != nil {
 			s.table.Set(numberedKey(sessionPrefix, uint64(id)), wire.Encode(c.SavedSession))

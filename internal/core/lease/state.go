@@ -58,10 +58,8 @@ type State struct {
 	events    eventLog
 	unsaved   unsaved
 	preloaded preloaded
-	// spareCopies is the memory in which the last page of a long read had its values.
-	spareCopies []byte
-	sizes       sizes
-	changed     map[string]struct{}
+	sizes     sizes
+	changed   map[string]struct{}
 	// pushed is set when a session's stream has grown.
 	pushed bool
 	effort int

@@ -11,9 +11,9 @@ type Table interface {
 
 // Ordered is a Table that reads a run of keys for much less than it takes to get each.
 type Ordered interface {
-	// ReadAhead visits what Get would return for some keys with the prefix: those from a key on that
-	// are on disk, up to about so many bytes. A value is valid only during its visit.
-	ReadAhead(prefix, from string, bytes int, visit func(key string, value []byte))
+	// ReadAhead returns what Get would for some keys with the prefix: those from a key on that are
+	// on disk, up to about so many bytes.
+	ReadAhead(prefix, from string, bytes int) map[string][]byte
 }
 
 // Scanner calls visit, in key order, for each saved key with the prefix. The value is valid

@@ -95,19 +95,20 @@ func (t *table) change(key string) (value []byte, changed bool) {
 }
 
 // ReadAhead implements Ordered.
-func (t *table) ReadAhead(prefix, from string, bytes int, visit func(key string, value []byte)) {
-	view := t.disk.View(t.generation)
+func (t *table) ReadAhead(prefix, from string, bytes int) map[string][]byte {
+	view, values := t.disk.View(t.generation), map[string][]byte{}
 	defer view.Close()
 	view.Scan(max(prefix, from), func(key string, value []byte) bool {
 		if !strings.HasPrefix(key, prefix) {
 			return false
 		}
 		if _, changed := t.change(key); !changed {
-			visit(key, value)
+			values[key] = append([]byte{}, value...)
 		}
 		bytes -= len(key) + len(value)
 		return bytes > 0
 	})
+	return values
 }
 
 func (t *table) Set(key string, value []byte) {
