@@ -118,3 +118,37 @@ benchmark measures one region's cluster.
   1 s they helped only the cost.
 - An earlier estimate for the hand-made recipe, 1.6 to 1.9 s, came from 100-byte writes with no read,
   a shorter timeout and a proxy without slow start. Real values and real TCP more than double it.
+
+## Tuned again, to the blip alone
+
+The hand-made recipe had waited 1.7 s only because Kestrel did. Giving it Kestrel's new 1.6 s would have been as unfair: Kestrel's TTL also keeps owners from *doubt*, and this recipe's owner has no deadline
+to miss. It needs only to outlast the blip. So it now sends a datagram every 40 ms, and its blips have the drill's 1% loss and 20 ms of jitter.
+
+| Silence | Of 200 sites, wrongly deposed in eight blips, three runs |
+|---|---|
+| 1.10 s | 0, 0, 1 |
+| **1.15 s** | 0, 0, 0 |
+
+The lease recipe's TTL stays 2 s, the least whole number above a blip. With the loss and jitter, and only one or two threads for a member, `lease-blips` did not finish in four tries of 105 to 200 s. We did not find out why.
+
+The write gap's p99 in seconds, in turn on 32 idle cores (`7d4d27f`). Every run moved all 130,000 records, and none wrongly.
+
+| System | Detection | Grant gap | Write gap |
+|---|---|---|---|
+| Lease recipe | 6.91, 6.81, 7.17 | 6.92, 6.82, 7.18 | 7.03, 6.95, 7.34 |
+| Hand-made, election timeout 300 ms | 1.19 | 2.04, 1.57, 1.59 | 4.24, 3.24, 3.50 |
+| Hand-made, **500 ms** | 1.19 | 1.68, 1.60, 1.92 | 3.18, 3.30, 3.57 |
+| Kestrel | 1.33, 1.32, 1.38 | 1.81, 1.83, 2.08 | 2.03, 2.10, 2.43 |
+
+By medians Kestrel takes 0.30 of the lease recipe's time and 0.64 of the hand-made one's. **It misses both aims**, 1.9 s and half of the best recipe. Half would be 1.65 s, and no heir may act before 1.6 s and then needs a round trip to write.
+The hand-made recipe has the values sooner, since it does not wait for the old owner to stop believing, and loses on the first writes. Kestrel's own time goes to the election (1.33 s), the expiry's commit (0.19), the values (0.31) and the first write (0.25).
+The host withheld the most processor time in Kestrel's third run. A calm write's median is 85 ms on etcd and 98 ms on Kestrel, which gathers writes.
+
+Writes per core-second in the same runs, on 20 cores, with `kestrel bench growth` on the other 12:
+
+| | etcd | Kestrel | Ratio of each pair |
+|---|---|---|---|
+| Single | 3,068, 3,652, 3,241 | 12,905, 12,353, 12,429 | 4.2, 3.4, 3.8 |
+| Batched | 6,430, 7,015, 9,831 | 26,466, 24,620, 25,513 | 4.1, 3.5, **2.6** |
+
+etcd's batched figure varies widely, and its best ever, 12,803, would make the ratio 2.

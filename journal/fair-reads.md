@@ -55,6 +55,7 @@ the same node to the same cell, in ms, in three alternating runs of 12 s. Its ca
 | 2,000 watchers | 15, 14, 11; 123, 160, 127 | 10, 4, 5; 137, 126, 90 | 125,000 and 47,000 changes a second | 945 (47) |
 | 64 lists with values | 9, 7, 6; 27, 123, 92 | 3, 6, 21; 40, 25, 104 | | 293 (66) |
 
-Pacing brings the median back to about the calm's, and costs the crowd 60%. It showed no clear gain for lists, which are left unpaced. No run had a doubt or a failed call.
+Pacing brings the median back to about the calm's, and costs the crowd 60%. So it now applies only if another connection has called the node in the last 5 s:
+[operation-gaps.md](operation-gaps.md) has the figures. It showed no clear gain for lists, which are left unpaced. No run had a doubt or a failed call.
 **The aim of a p99 within twice the calm's is not met** on a network without delay. With about 120 writes in a run, the p99 is the second slowest.
 The watchers' slowest moments were unchanged by pacing. I suspected the opening of 2,000 streams at once, and paced that too; one run then gave 73 ms, and 149 ms for another cell.
