@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/internal/config/topology"
@@ -112,6 +113,15 @@ func (n *Node) startDirectory() error {
 	n.Go("steward", func(ctx context.Context) error { n.Steward.Run(ctx); return nil })
 	started := time.Now()
 	n.Ready("replicas", func() error { return n.replicasReady(time.Since(started) < parentPatience) })
+	var whole atomic.Bool
+	n.Ready("groups", func() error {
+		if whole.Load() {
+			return nil
+		}
+		err := n.groupsWhole()
+		whole.Store(err == nil && n.replicasReady(false) == nil)
+		return err
+	})
 	n.Ready("home", n.homeReady)
 	return nil
 }
@@ -133,6 +143,26 @@ func (n *Node) replicasReady(patient bool) error {
 		if slices.Contains(voters, n.Site.Name) && slices.Contains(placed.Wish, n.Site.Name) && (patient || placed.ID.IsCell()) &&
 			!slices.ContainsFunc(replicas, func(s *wire.ReplicaStatus) bool { return s.Group == placed.Group }) {
 			return fmt.Errorf("there is no replica of %v yet", placed.ID)
+		}
+	}
+	return nil
+}
+
+// groupsWhole holds up a starting node while one of its groups is getting back a voter that it did without.
+// Until then the group may not outlive the next region's restart.
+func (n *Node) groupsWhole() error {
+	const awayAfter = 5 * time.Second
+	for _, status := range n.Host.Replicas() {
+		voters, returning := 0, false
+		for _, peer := range status.Peers {
+			if peer.Voter {
+				voters++
+			} else if time.Duration(peer.SilentMs)*time.Millisecond < awayAfter {
+				returning = true
+			}
+		}
+		if returning && status.Leader != "" && voters < len(status.Wish.GetSites()) {
+			return fmt.Errorf("%v is getting a voter back", group.ID(status.Group))
 		}
 	}
 	return nil

@@ -20,7 +20,7 @@ func judge(status *kestrelv1.StatusResponse, fleet *topology.Topology) {
 		if g.Creating {
 			continue
 		}
-		if len(g.Absent) > 0 || g.Leader == "" {
+		if len(g.Absent) > 0 || g.Leader == "" || len(g.Joining) > 0 && len(g.Voters)%2 == 0 {
 			status.Health = kestrelv1.StatusResponse_DEGRADED
 		}
 		if g.Kind != kestrelv1.GroupStatus_CELL {

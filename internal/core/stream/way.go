@@ -28,6 +28,16 @@ func (s *service) wait(now time.Time) {
 	s.waitedAt = now
 }
 
+// answer notes a word from the leader. While more waits it makes up for only so much of the wait, or one
+// lucky packet on a way that loses most would pass for its recovery.
+func (s *service) answer(now time.Time, more bool) {
+	if more && !s.waitingSince.IsZero() && now.Sub(s.waitingSince) > answerWorth {
+		s.waitingSince = s.waitingSince.Add(answerWorth)
+	} else {
+		s.waitingSince = time.Time{}
+	}
+}
+
 // Way describes the way to a group's leader.
 func (c *Caller) Way(id group.ID) Way {
 	way := Way{Group: id}

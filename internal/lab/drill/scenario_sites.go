@@ -63,9 +63,21 @@ var siteScenarios = []Scenario{
 			}
 		},
 	},
-	pause("pause-owner", "A controller freezes for 10 s, and is fenced when it wakes", false, true),
-	pause("pause-leader", "A node that leads a cell freezes for 10 s under its running controller", true, false),
-	pause("pause-site", "A leader's node and its controller freeze for 10 s", true, true),
+	pause("pause-owner", "A controller freezes for 10 s, and is fenced when it wakes", false),
+	{
+		Name:    "pause-leader",
+		Summary: "A node that leads a cell freezes for 10 s under a controller that knows no other: nothing may move",
+		Demand:  noWriteFails,
+		Play: func(d *Drill) {
+			victim := d.firstLeader()
+			fault := d.begin(check.Fault{Name: "a pause at " + d.siteName(victim)})
+			d.pauseNodes(victim)
+			fault.last(longPause)
+			d.resumeNodes(victim)
+			fault.end()
+		},
+	},
+	pause("pause-site", "A leader's node and its controller freeze for 10 s", true),
 	{
 		Name:    "parents-stopped",
 		Summary: "The root and the region quorum lose their majorities as sites die: failover still works",
@@ -89,7 +101,7 @@ var siteScenarios = []Scenario{
 	},
 }
 
-func pause(name, summary string, node, controller bool) Scenario {
+func pause(name, summary string, node bool) Scenario {
 	return Scenario{
 		Name: name, Summary: summary, Victims: (*layout).firstLeader, Demand: someFailover,
 		Play: func(d *Drill) {
@@ -98,9 +110,7 @@ func pause(name, summary string, node, controller bool) Scenario {
 			if node {
 				d.pauseNodes(victim)
 			}
-			if controller {
-				d.pauseControllers(victim)
-			}
+			d.pauseControllers(victim)
 			fault.last(longPause)
 			d.resumeNodes(victim)
 			d.resumeControllers(victim)
