@@ -35,7 +35,7 @@ const (
 	unprovenAfter = 7 * period / 2
 	directAfter   = unprovenAfter
 	// A cell that has never answered is not late before firstAnswerTime.
-	firstAnswerTime = grace / 2
+	firstAnswerTime = grace / 3
 	// An answer is timely if the controller can still act on it, or if it is no older than this.
 	alwaysTimely = time.Second
 	// An outage that lasts from repeatFrom to repeatUntil may end just in time to save a lease. So
@@ -67,7 +67,7 @@ const (
 	settleFor = 3 * time.Second
 	// A session gets this much longer to be heard for the first time, and after its first leases arrive
 	// from another cell, because its renewals must first find the way here, through new connections.
-	grace = 2 * time.Second
+	grace = 3 * time.Second
 	// A longer gap between two looks at the clock was a pause, and counts as only this much silence.
 	maxStep = 300 * time.Millisecond
 
