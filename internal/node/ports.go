@@ -78,6 +78,7 @@ func (n *Node) openPorts() (err error) {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: math.MaxInt64}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	))
+	n.GRPC.Lower(budget.Bytes(budget.Arriving))
 	if n.ports.grpc = n.GRPC.Listener(n.ports.grpc); !n.Config.Lab.PlainClients {
 		n.ports.grpc = n.gate.Listener(n.ports.grpc)
 		n.ports.http = tls.NewListener(n.gate.Listener(n.ports.http), n.gate.Config("h2", "http/1.1"))

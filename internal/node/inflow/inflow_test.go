@@ -209,6 +209,27 @@ func TestStalledStreamsAreBoundedAndLeaveRoomForOrdinaryMessages(t *testing.T) {
 	})
 }
 
+func TestSmallNodeHoldsLessButTakesTheLargestRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := serve(t)
+		f.Lower(1 << 20)
+		api := f.dial(t, func(int) {})
+		largest := &kestrelv1.PutRequest{Value: make([]byte, MaxRequestBytes-16)}
+		_, err := api.Put(t.Context(), largest)
+		require.NoError(t, err)
+
+		// Others' requests take the room of one more.
+		f.arriving.Add(2 << 20)
+		_, err = api.Put(t.Context(), largest)
+		require.Equal(t, codes.ResourceExhausted, status.Code(err))
+		require.EqualValues(t, 1, f.sink.served.Load())
+
+		f.streaming.Add(MaxRequestBytes)
+		err = operate(t, api, &kestrelv1.OperateRequest{Session: strings.Repeat("s", 2<<20)})
+		require.Equal(t, codes.ResourceExhausted, status.Code(err))
+	})
+}
+
 func TestRequestWithTooManyFieldsIsNotDecoded(t *testing.T) {
 	f := serve(t)
 	api := f.dial(t, func(int) {})

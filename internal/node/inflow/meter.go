@@ -8,6 +8,7 @@
 package inflow
 
 import (
+	"cmp"
 	"container/list"
 	"io"
 	"net"
@@ -22,23 +23,33 @@ import (
 const (
 	// MaxRequestBytes bounds one message of the gRPC API.
 	MaxRequestBytes = 16 << 20
-	// MaxArrivingBytes bounds the requests that a node has received only part of.
+	// MaxArrivingBytes bounds the requests that a node has received only part of, however much memory it has.
 	MaxArrivingBytes = 128 << 20
+	// leastArrivingBytes lets the largest request arrive, with its framing, however little it has.
+	leastArrivingBytes = MaxRequestBytes + 1<<20
 	// smallBytes is what a connection may always hold, so that others' floods refuse no renewal.
 	smallBytes = 64 << 10
 )
 
 var refusal = kestrelv1.Failure_REFUSED.Status("this node is receiving too many large requests at once")
 
-// ErrFull refuses a request that came while the node held [MaxArrivingBytes].
+// ErrFull refuses a request that came while the node held its limit of them.
 var ErrFull = refusal.Err()
 
 // Meter counts the requests that are arriving on all of a node's ports. The zero value is ready.
-type Meter struct{ arriving atomic.Int64 }
+type Meter struct {
+	arriving atomic.Int64
+	lowered  int64
+}
+
+// Lower fits the limit to a share of memory. It must be called before any request arrives.
+func (m *Meter) Lower(share int64) { m.lowered = min(max(share, leastArrivingBytes), MaxArrivingBytes) }
+
+func (m *Meter) limit() int64 { return cmp.Or(m.lowered, MaxArrivingBytes) }
 
 // charge adds to the count, and reports whether a source that then holds so much may go on.
 func (m *Meter) charge(added int, held int64) bool {
-	return m.arriving.Add(int64(added)) <= MaxArrivingBytes || held <= smallBytes
+	return m.arriving.Add(int64(added)) <= m.limit() || held <= smallBytes
 }
 
 // ReadAll reads the body of an HTTP request, or fails with [ErrFull]. The bytes count until release.

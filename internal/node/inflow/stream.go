@@ -98,5 +98,5 @@ func (s *clientStream) receive(message any) error {
 // charge adds to the counts, and reports whether the stream may go on.
 func (s *clientStream) charge(added int64) bool {
 	all, own := s.server.streaming.Add(added), s.conn.streaming.Add(added)
-	return all <= MaxArrivingBytes || own <= ordinaryBytes
+	return all <= s.server.limit() || own <= ordinaryBytes
 }
