@@ -203,7 +203,7 @@ type Envelope struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Group           uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Raft            []*RaftMessage         `protobuf:"bytes,2,rep,name=raft,proto3" json:"raft,omitempty"`
-	Pulse           *Pulse                 `protobuf:"bytes,3,opt,name=pulse,proto3" json:"pulse,omitempty"`
+	Heartbeat       *Heartbeat             `protobuf:"bytes,3,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	Request         *Request               `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
 	Ballot          *Ballot                `protobuf:"bytes,5,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	Pledge          *Pledge                `protobuf:"bytes,6,opt,name=pledge,proto3" json:"pledge,omitempty"`
@@ -267,9 +267,9 @@ func (x *Envelope) GetRaft() []*RaftMessage {
 	return nil
 }
 
-func (x *Envelope) GetPulse() *Pulse {
+func (x *Envelope) GetHeartbeat() *Heartbeat {
 	if x != nil {
-		return x.Pulse
+		return x.Heartbeat
 	}
 	return nil
 }
@@ -1170,8 +1170,8 @@ func (x *ReplicaStatus) GetTrust() Trust {
 	return Trust_NO_TRUST
 }
 
-// Pulse is what each replica tells each other one several times a second.
-type Pulse struct {
+// Heartbeat is what each replica tells each other one several times a second. Raft's own pass only from a leader.
+type Heartbeat struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Replica      uint64                 `protobuf:"fixed64,1,opt,name=replica,proto3" json:"replica,omitempty"`
 	Term         uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
@@ -1202,7 +1202,7 @@ type Pulse struct {
 	Kept uint64 `protobuf:"fixed64,30,opt,name=kept,proto3" json:"kept,omitempty"`
 	// Nothing shows yet that the sender's files are this cluster's.
 	Unconfirmed bool `protobuf:"varint,50,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
-	// The sender follows a leader that it hears on time. Two such pulse each other seldom.
+	// The sender follows a leader that it hears on time. Two such exchange heartbeats seldom.
 	Content bool `protobuf:"varint,40,opt,name=content,proto3" json:"content,omitempty"`
 	// The sender leads, and its log's connections to a majority have been silent for a while.
 	Stalling bool `protobuf:"varint,41,opt,name=stalling,proto3" json:"stalling,omitempty"`
@@ -1212,27 +1212,27 @@ type Pulse struct {
 	// A leader names the sites that it does not hear, and is told which of them others do.
 	Misses []string `protobuf:"bytes,43,rep,name=misses,proto3" json:"misses,omitempty"`
 	Finds  []string `protobuf:"bytes,44,rep,name=finds,proto3" json:"finds,omitempty"`
-	// Counts the sender's pulses to the receiver. The sender has lately missed most of the receiver's.
+	// Counts the sender's heartbeats to the receiver. The sender has lately missed most of the receiver's.
 	Number        uint64 `protobuf:"varint,45,opt,name=number,proto3" json:"number,omitempty"`
 	Lossy         bool   `protobuf:"varint,46,opt,name=lossy,proto3" json:"lossy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Pulse) Reset() {
-	*x = Pulse{}
+func (x *Heartbeat) Reset() {
+	*x = Heartbeat{}
 	mi := &file_wire_group_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Pulse) String() string {
+func (x *Heartbeat) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Pulse) ProtoMessage() {}
+func (*Heartbeat) ProtoMessage() {}
 
-func (x *Pulse) ProtoReflect() protoreflect.Message {
+func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_group_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1244,194 +1244,194 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
-func (*Pulse) Descriptor() ([]byte, []int) {
+// Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
+func (*Heartbeat) Descriptor() ([]byte, []int) {
 	return file_wire_group_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Pulse) GetReplica() uint64 {
+func (x *Heartbeat) GetReplica() uint64 {
 	if x != nil {
 		return x.Replica
 	}
 	return 0
 }
 
-func (x *Pulse) GetTerm() uint64 {
+func (x *Heartbeat) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Pulse) GetLastTerm() uint64 {
+func (x *Heartbeat) GetLastTerm() uint64 {
 	if x != nil {
 		return x.LastTerm
 	}
 	return 0
 }
 
-func (x *Pulse) GetLastIndex() uint64 {
+func (x *Heartbeat) GetLastIndex() uint64 {
 	if x != nil {
 		return x.LastIndex
 	}
 	return 0
 }
 
-func (x *Pulse) GetMembersIndex() uint64 {
+func (x *Heartbeat) GetMembersIndex() uint64 {
 	if x != nil {
 		return x.MembersIndex
 	}
 	return 0
 }
 
-func (x *Pulse) GetStanding() bool {
+func (x *Heartbeat) GetStanding() bool {
 	if x != nil {
 		return x.Standing
 	}
 	return false
 }
 
-func (x *Pulse) GetLeading() bool {
+func (x *Heartbeat) GetLeading() bool {
 	if x != nil {
 		return x.Leading
 	}
 	return false
 }
 
-func (x *Pulse) GetLed() bool {
+func (x *Heartbeat) GetLed() bool {
 	if x != nil {
 		return x.Led
 	}
 	return false
 }
 
-func (x *Pulse) GetHearsYou() bool {
+func (x *Heartbeat) GetHearsYou() bool {
 	if x != nil {
 		return x.HearsYou
 	}
 	return false
 }
 
-func (x *Pulse) GetHasState() bool {
+func (x *Heartbeat) GetHasState() bool {
 	if x != nil {
 		return x.HasState
 	}
 	return false
 }
 
-func (x *Pulse) GetNamesYou() bool {
+func (x *Heartbeat) GetNamesYou() bool {
 	if x != nil {
 		return x.NamesYou
 	}
 	return false
 }
 
-func (x *Pulse) GetPledgedReplica() uint64 {
+func (x *Heartbeat) GetPledgedReplica() uint64 {
 	if x != nil {
 		return x.PledgedReplica
 	}
 	return 0
 }
 
-func (x *Pulse) GetSeat() uint64 {
+func (x *Heartbeat) GetSeat() uint64 {
 	if x != nil {
 		return x.Seat
 	}
 	return 0
 }
 
-func (x *Pulse) GetInTouch() bool {
+func (x *Heartbeat) GetInTouch() bool {
 	if x != nil {
 		return x.InTouch
 	}
 	return false
 }
 
-func (x *Pulse) GetSavedTerm() uint64 {
+func (x *Heartbeat) GetSavedTerm() uint64 {
 	if x != nil {
 		return x.SavedTerm
 	}
 	return 0
 }
 
-func (x *Pulse) GetSavedIndex() uint64 {
+func (x *Heartbeat) GetSavedIndex() uint64 {
 	if x != nil {
 		return x.SavedIndex
 	}
 	return 0
 }
 
-func (x *Pulse) GetEager() bool {
+func (x *Heartbeat) GetEager() bool {
 	if x != nil {
 		return x.Eager
 	}
 	return false
 }
 
-func (x *Pulse) GetKept() uint64 {
+func (x *Heartbeat) GetKept() uint64 {
 	if x != nil {
 		return x.Kept
 	}
 	return 0
 }
 
-func (x *Pulse) GetUnconfirmed() bool {
+func (x *Heartbeat) GetUnconfirmed() bool {
 	if x != nil {
 		return x.Unconfirmed
 	}
 	return false
 }
 
-func (x *Pulse) GetContent() bool {
+func (x *Heartbeat) GetContent() bool {
 	if x != nil {
 		return x.Content
 	}
 	return false
 }
 
-func (x *Pulse) GetStalling() bool {
+func (x *Heartbeat) GetStalling() bool {
 	if x != nil {
 		return x.Stalling
 	}
 	return false
 }
 
-func (x *Pulse) GetShortage() *Shortage {
+func (x *Heartbeat) GetShortage() *Shortage {
 	if x != nil {
 		return x.Shortage
 	}
 	return nil
 }
 
-func (x *Pulse) GetTrust() Trust {
+func (x *Heartbeat) GetTrust() Trust {
 	if x != nil {
 		return x.Trust
 	}
 	return Trust_NO_TRUST
 }
 
-func (x *Pulse) GetMisses() []string {
+func (x *Heartbeat) GetMisses() []string {
 	if x != nil {
 		return x.Misses
 	}
 	return nil
 }
 
-func (x *Pulse) GetFinds() []string {
+func (x *Heartbeat) GetFinds() []string {
 	if x != nil {
 		return x.Finds
 	}
 	return nil
 }
 
-func (x *Pulse) GetNumber() uint64 {
+func (x *Heartbeat) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
 	}
 	return 0
 }
 
-func (x *Pulse) GetLossy() bool {
+func (x *Heartbeat) GetLossy() bool {
 	if x != nil {
 		return x.Lossy
 	}
@@ -2584,11 +2584,11 @@ var File_wire_group_proto protoreflect.FileDescriptor
 
 const file_wire_group_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x13wire/liveness.proto\"\xd9\x05\n" +
+	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x13wire/liveness.proto\"\xe5\x05\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12-\n" +
-	"\x04raft\x18\x02 \x03(\v2\x19.kestrel.wire.RaftMessageR\x04raft\x12)\n" +
-	"\x05pulse\x18\x03 \x01(\v2\x13.kestrel.wire.PulseR\x05pulse\x12/\n" +
+	"\x04raft\x18\x02 \x03(\v2\x19.kestrel.wire.RaftMessageR\x04raft\x125\n" +
+	"\theartbeat\x18\x03 \x01(\v2\x17.kestrel.wire.HeartbeatR\theartbeat\x12/\n" +
 	"\arequest\x18\x04 \x01(\v2\x15.kestrel.wire.RequestR\arequest\x12,\n" +
 	"\x06ballot\x18\x05 \x01(\v2\x14.kestrel.wire.BallotR\x06ballot\x12,\n" +
 	"\x06pledge\x18\x06 \x01(\v2\x14.kestrel.wire.PledgeR\x06pledge\x12H\n" +
@@ -2693,8 +2693,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\bstanding\x18\x03 \x01(\bR\bstanding\x12\x1b\n" +
 	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\x12\x1f\n" +
 	"\vbeyond_link\x18\x05 \x01(\bR\n" +
-	"beyondLink\"\x90\x06\n" +
-	"\x05Pulse\x12\x18\n" +
+	"beyondLink\"\x94\x06\n" +
+	"\tHeartbeat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -2860,7 +2860,7 @@ var file_wire_group_proto_goTypes = []any{
 	(*Reply)(nil),              // 8: kestrel.wire.Reply
 	(*Wish)(nil),               // 9: kestrel.wire.Wish
 	(*ReplicaStatus)(nil),      // 10: kestrel.wire.ReplicaStatus
-	(*Pulse)(nil),              // 11: kestrel.wire.Pulse
+	(*Heartbeat)(nil),          // 11: kestrel.wire.Heartbeat
 	(*Shortage)(nil),           // 12: kestrel.wire.Shortage
 	(*Ballot)(nil),             // 13: kestrel.wire.Ballot
 	(*Pledge)(nil),             // 14: kestrel.wire.Pledge
@@ -2880,7 +2880,7 @@ var file_wire_group_proto_goTypes = []any{
 }
 var file_wire_group_proto_depIdxs = []int32{
 	22, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
-	11, // 1: kestrel.wire.Envelope.pulse:type_name -> kestrel.wire.Pulse
+	11, // 1: kestrel.wire.Envelope.heartbeat:type_name -> kestrel.wire.Heartbeat
 	7,  // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
 	13, // 3: kestrel.wire.Envelope.ballot:type_name -> kestrel.wire.Ballot
 	14, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
@@ -2900,8 +2900,8 @@ var file_wire_group_proto_depIdxs = []int32{
 	25, // 18: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
 	12, // 19: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
 	0,  // 20: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
-	12, // 21: kestrel.wire.Pulse.shortage:type_name -> kestrel.wire.Shortage
-	0,  // 22: kestrel.wire.Pulse.trust:type_name -> kestrel.wire.Trust
+	12, // 21: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
+	0,  // 22: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
 	2,  // 23: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
 	0,  // 24: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
 	19, // 25: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint

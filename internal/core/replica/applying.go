@@ -10,7 +10,7 @@ import (
 const maxTurnsQueued = 32
 
 // applying spreads committed entries over calls of Advance. A replica that applied a failover's
-// burst in one would, on a busy machine, miss its pulses and be voted out in the middle of it.
+// burst in one would, on a busy machine, miss its heartbeats and be voted out in the middle of it.
 type applying struct {
 	// batches holds Raft's MsgStorageApply messages, and done counts the first one's applied entries.
 	batches []*raftpb.Message

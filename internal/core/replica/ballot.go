@@ -110,8 +110,8 @@ func (r *Replica) bound() bool {
 // quotePledge lets a request for a vote prove that it was made after the voter's pledge. A
 // candidate makes all its requests at once, and repeats them unchanged.
 func quotePledge(request *raftpb.Message, voter *peer) {
-	if voter.pulse.Kept != 0 {
-		request.Context = binary.BigEndian.AppendUint64(nil, voter.pulse.Kept)
+	if voter.heartbeat.Kept != 0 {
+		request.Context = binary.BigEndian.AppendUint64(nil, voter.heartbeat.Kept)
 	}
 }
 
@@ -131,7 +131,7 @@ func (r *Replica) ballotTime() time.Duration { return r.attemptTime() + 2*TickPe
 
 // willPledge is false for a peer with a better log: the attempt would only spoil that peer's own.
 func (r *Replica) willPledge(p *peer) bool {
-	return r.hears(p) && p.pulse.HearsYou && !r.clogged(p) && r.compareLog(p) <= 0
+	return r.hears(p) && p.heartbeat.HearsYou && !r.clogged(p) && r.compareLog(p) <= 0
 }
 
 func (r *Replica) tickBallot() {
@@ -158,13 +158,13 @@ func (r *Replica) ballotDue() bool {
 	b := &r.ballot
 	enough, all := r.membership.enough(func(site string) disk {
 		if p := r.peer(site); p != nil {
-			return disk{r.willPledge(p), p.pulse.HasState, p.pulse.Trust}
+			return disk{r.willPledge(p), p.heartbeat.HasState, p.heartbeat.Trust}
 		}
 		return disk{true, r.remembers(), r.trust()}
 	})
 	needless := slices.ContainsFunc(r.peers, func(p *peer) bool {
 		// A peer that counts the votes of an older membership may never be able to win.
-		return r.hears(p) && (p.pulse.Led || p.pulse.InTouch && p.pulse.MembersIndex >= r.membership.Index)
+		return r.hears(p) && (p.heartbeat.Led || p.heartbeat.InTouch && p.heartbeat.MembersIndex >= r.membership.Index)
 	})
 	if !enough || needless || r.inTouch() {
 		b.turnsFrom = 0
@@ -184,10 +184,10 @@ func (r *Replica) openBallot() {
 	b.asked, b.pledges = map[string]uint64{r.Site: r.identity.Replica}, map[string]*wire.Pledge{}
 	for _, p := range r.peers {
 		if r.hears(p) {
-			term = max(term, p.pulse.Term)
+			term = max(term, p.heartbeat.Term)
 		}
 		if r.willPledge(p) && r.membership.seat(p.site) != 0 {
-			b.asked[p.site] = p.pulse.Replica
+			b.asked[p.site] = p.heartbeat.Replica
 		}
 	}
 	lastTerm, lastIndex := r.log.last()
@@ -287,11 +287,11 @@ func (r *Replica) countPledges() {
 }
 
 // takeSeat resumes the identity that the winner of the ballot knows this site by.
-func (r *Replica) takeSeat(pulse *wire.Pulse) {
-	if pulse.Seat == 0 || pulse.Term != r.identity.Floor || !r.atRest() || pulse.Term != r.identity.Term {
+func (r *Replica) takeSeat(heartbeat *wire.Heartbeat) {
+	if heartbeat.Seat == 0 || heartbeat.Term != r.identity.Floor || !r.atRest() || heartbeat.Term != r.identity.Term {
 		return
 	}
-	r.identity.Replica, r.identity.Kept = pulse.Seat, 0
+	r.identity.Replica, r.identity.Kept = heartbeat.Seat, 0
 	r.startRaft(r.identity.Term)
 	r.append(LogWrite{}, nil)
 }

@@ -52,7 +52,7 @@ func (r *Replica) noteStrain(elapsed time.Duration) {
 // planCatchUp takes whether a quorum works without the peers that lag.
 func (r *Replica) planCatchUp(quorate bool) {
 	for _, p := range r.peers {
-		lags := !r.caughtUp(p.pulse.Replica)
+		lags := !r.caughtUp(p.heartbeat.Replica)
 		if !lags || !r.hears(p) || p.keptUpAt == 0 {
 			p.keptUpAt = r.now
 		}

@@ -147,7 +147,7 @@ func (r *Replica) logNeeded() (wanted, awaited uint64) {
 		if progress.Match != p.matched {
 			p.matched, p.matchedAt = progress.Match, r.now
 		}
-		// The follower need not be heard: it sends no pulse while it loads a large snapshot.
+		// The follower need not be heard: it sends no heartbeat while it loads a large snapshot.
 		if copied := r.snapshots.readBy(p.site); copied > progress.Match && copied+1 >= first {
 			awaited = min(awaited, copied)
 		} else if r.hears(p) && progress.Match+1 >= first {

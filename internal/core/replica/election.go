@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// election replaces Raft's random timeouts. Every voter knows from the pulses which live voter
+// election replaces Raft's random timeouts. Every voter knows from the heartbeats which live voter
 // has the best log and rank, so one stands at once and the others only if it fails.
 type election struct {
 	// ledAt is when a leader with a majority was last heard, and leaderSite which.
@@ -20,7 +20,7 @@ type election struct {
 	termAt time.Duration
 	// terms counts those that have begun since there was a leader.
 	terms int
-	// greeted is the last leader that was believed on Raft's word alone, before its first pulse.
+	// greeted is the last leader that was believed on Raft's word alone, before its first heartbeat.
 	greeted uint64
 	// An attempt runs until endsAt, and repeats its requests at retryAt.
 	endsAt, retryAt time.Duration
@@ -48,14 +48,14 @@ func (r *Replica) Leading() bool {
 	if r.role != raft.StateLeader || r.stalled() || r.now-r.steering.progressAt > stuckAfter {
 		return false
 	}
-	// Followers that voted a moment ago may not have pulsed yet.
+	// Followers that voted a moment ago may not have sent a heartbeat yet.
 	return r.now-r.steering.ledSince < HeardFor || r.inTouch()
 }
 
 // led reports whether the replica leads, or has just heard a leader that has a majority.
 func (r *Replica) led() bool { return r.Leading() || r.now-r.election.ledAt < HeardFor }
 
-// content reports whether the replica is a follower whose leader's pulses come on time.
+// content reports whether the replica is a follower whose leader's heartbeats come on time.
 func (r *Replica) content() bool {
 	return r.role != raft.StateLeader && r.now-r.election.ledAt < lateAfter
 }
@@ -68,10 +68,10 @@ func (r *Replica) heedsLeader() bool { return r.Leading() || r.now-r.election.le
 func (r *Replica) CutFromLeader() bool {
 	if leader := r.Leader(); leader != "" {
 		p := r.peer(leader)
-		return p != nil && r.hears(p) && p.pulse.Leading && !p.pulse.HearsYou
+		return p != nil && r.hears(p) && p.heartbeat.Leading && !p.heartbeat.HearsYou
 	}
 	return r.role != raft.StateLeader && slices.ContainsFunc(r.peers, func(p *peer) bool {
-		return r.hears(p) && p.pulse.Led && p.pulse.Term == r.identity.Term && p.heardAt > r.election.lostAt
+		return r.hears(p) && p.heartbeat.Led && p.heartbeat.Term == r.identity.Term && p.heardAt > r.election.lostAt
 	})
 }
 
@@ -105,7 +105,7 @@ func (r *Replica) onRole(role raft.StateType, leader uint64) {
 		r.election.endsAt, r.election.terms = 0, 0
 		r.Logger.Info("became leader", "term", r.node.BasicStatus().GetTerm())
 		for _, p := range r.peers {
-			p.pulseDue, p.hold, p.carriage = true, 0, carriage{}
+			p.heartbeatDue, p.hold, p.carriage = true, 0, carriage{}
 		}
 	} else if site := r.siteOf(leader); role != raft.StateLeader && leader != r.election.greeted && site != "" {
 		r.election.greeted = leader
@@ -129,7 +129,7 @@ func (r *Replica) attemptTime() time.Duration {
 // compareLog is positive if the peer's log is better than this replica's.
 func (r *Replica) compareLog(p *peer) int {
 	term, index := r.log.last()
-	return cmp.Or(cmp.Compare(p.pulse.LastTerm, term), cmp.Compare(p.pulse.LastIndex, index))
+	return cmp.Or(cmp.Compare(p.heartbeat.LastTerm, term), cmp.Compare(p.heartbeat.LastIndex, index))
 }
 
 // precedes reports whether the peer has a better log, or the same log and a better rank.

@@ -8,7 +8,7 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// flow is whether the log's connection to a peer carries anything. Pulses are datagrams, and can pass
+// flow is whether the log's connection to a peer carries anything. Heartbeats are datagrams, and can pass
 // where it does not. A leader always watches its flows; the others do so while they may need a new one.
 type flow struct {
 	watched bool
@@ -21,7 +21,7 @@ func (r *Replica) clogged(p *peer) bool { return p.watched && r.now-p.provenAt >
 // Commits reports whether the group has a leader that, as far as this replica knows, can commit.
 func (r *Replica) Commits() bool {
 	if p := r.peer(r.Leader()); p != nil {
-		return !p.pulse.Stalling
+		return !p.heartbeat.Stalling
 	}
 	return r.Leading() && r.stalledFor() < stallingAfter
 }
@@ -56,7 +56,7 @@ func (r *Replica) flowsWithin(age time.Duration) bool {
 // watchFlows probes the connections that have been idle.
 func (r *Replica) watchFlows() {
 	leader := r.peer(r.election.leaderSite)
-	needed := r.role == raft.StateLeader || r.now-r.election.ledAt > missedAfter || leader != nil && leader.pulse.Stalling
+	needed := r.role == raft.StateLeader || r.now-r.election.ledAt > missedAfter || leader != nil && leader.heartbeat.Stalling
 	for _, p := range r.peers {
 		switch {
 		case needed && !p.watched:
@@ -89,7 +89,7 @@ func (r *Replica) noteClogs() {
 	for _, p := range r.peers {
 		if !r.clogged(p) {
 			p.clogLogged = false
-		} else if !p.clogLogged && r.now-p.heardAt < TickPeriod && p.pulse.HearsYou && r.now-p.soundSince > cloggedAfter {
+		} else if !p.clogLogged && r.now-p.heardAt < TickPeriod && p.heartbeat.HearsYou && r.now-p.soundSince > cloggedAfter {
 			p.clogLogged = true
 			r.Logger.Warn("datagrams pass but TCP does not, or only late; check firewalls and the path's MTU", "peer", p.site)
 		}

@@ -294,7 +294,7 @@ func (r *Replica) onRaft(from string, message *raftpb.Message) {
 		}
 	case raftpb.MsgHeartbeat, raftpb.MsgApp:
 		// A leader that has lost its majority may still send, and must not end every attempt to
-		// replace it. One that has a majority says so in its pulse, which ends the attempt.
+		// replace it. One that has a majority says so in its heartbeat, which ends the attempt.
 		if r.role == raft.StatePreCandidate && r.now < r.election.endsAt && message.GetTerm() == r.identity.Term {
 			return
 		}

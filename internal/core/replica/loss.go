@@ -4,10 +4,10 @@ import (
 	"math/bits"
 )
 
-// Loss is judged by this many of a peer's latest pulses. A gap as long is an outage, which says nothing of the link now.
+// Loss is judged by this many of a peer's latest heartbeats. A gap as long is an outage, which says nothing of the link now.
 const lossWindow = 16
 
-// loss is how many of a peer's pulses go missing. They are numbered, so a peer that is merely slow loses none.
+// loss is how many of a peer's heartbeats go missing. They are numbered, so a peer that is merely slow loses none.
 type loss struct {
 	sent, newest uint64
 	missed       uint16
@@ -29,6 +29,6 @@ func (l *loss) heavy() bool { return bits.OnesCount16(l.missed) > lossWindow/2 }
 func (r *Replica) limps() bool {
 	return !r.Majority(func(site string) bool {
 		p := r.peer(site)
-		return p == nil || !p.loss.heavy() && !p.pulse.Lossy
+		return p == nil || !p.loss.heavy() && !p.heartbeat.Lossy
 	})
 }

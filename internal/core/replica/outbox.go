@@ -25,7 +25,7 @@ const (
 
 // outbox is what waits to be sent to one peer.
 type outbox struct {
-	// small travels in datagrams, so that votes and heartbeats never queue behind entries.
+	// small travels in datagrams, so that votes and Raft's heartbeats never queue behind entries.
 	small []*raftpb.Message
 	// stream travels in order on the log's connection.
 	stream      []*raftpb.Message
@@ -43,8 +43,8 @@ type outbox struct {
 	answersIn, timedAt time.Duration
 	timed              uint64
 
-	pulseDue              bool
-	pulsedAt, announcedAt time.Duration
+	heartbeatDue             bool
+	heartbeatAt, announcedAt time.Duration
 }
 
 // Hurry sends the followers what is being held back, for the sake of clients that wait on them.
@@ -60,7 +60,7 @@ func (r *Replica) siteOf(replica uint64) string {
 		return site
 	}
 	for _, p := range r.peers {
-		if p.pulse.Replica == replica && replica != 0 {
+		if p.heartbeat.Replica == replica && replica != 0 {
 			return p.site
 		}
 	}
@@ -138,10 +138,10 @@ func merge(first, second *raftpb.Message) bool {
 func (r *Replica) flush() time.Duration {
 	next := r.releaseHeld()
 	for _, p := range r.peers {
-		for p.pulseDue || len(p.small) > 0 {
+		for p.heartbeatDue || len(p.small) > 0 {
 			n := min(len(p.small), maxRaftPerDatagram)
-			r.send(p.site, PathDatagram, &wire.Envelope{Pulse: r.pulseFor(p), Raft: messagesToWire(p.small[:n])})
-			p.small, p.pulseDue, p.pulsedAt = p.small[n:], false, r.now
+			r.send(p.site, PathDatagram, &wire.Envelope{Heartbeat: r.heartbeatFor(p), Raft: messagesToWire(p.small[:n])})
+			p.small, p.heartbeatDue, p.heartbeatAt = p.small[n:], false, r.now
 		}
 		if p.wanted != nil {
 			r.onChunkRequest(p.site, p.wanted)
@@ -164,7 +164,7 @@ func (r *Replica) flush() time.Duration {
 
 func (r *Replica) streamDue(p *peer) time.Duration {
 	switch {
-	case p.urgent, r.role != raft.StateLeader, r.appliedTerm < r.identity.Term, r.now < p.waitsUntil, p.pulse.Eager:
+	case p.urgent, r.role != raft.StateLeader, r.appliedTerm < r.identity.Term, r.now < p.waitsUntil, p.heartbeat.Eager:
 		return r.now
 	case p.streamBytes == 0:
 		return p.heldSince + commitDelay
@@ -176,7 +176,7 @@ func (r *Replica) streamDue(p *peer) time.Duration {
 func (r *Replica) planHolds() {
 	var voters []*peer
 	for _, site := range r.membership.voterSites {
-		if p := r.peer(site); p != nil && r.sound(r.membership.seat(site), site) && r.caughtUp(p.pulse.Replica) {
+		if p := r.peer(site); p != nil && r.sound(r.membership.seat(site), site) && r.caughtUp(p.heartbeat.Replica) {
 			voters = append(voters, p)
 		}
 	}
@@ -222,8 +222,8 @@ func (r *Replica) sendStream(p *peer) {
 	if !r.consign(p) {
 		envelope := &wire.Envelope{Raft: messagesToWire(p.stream), Unordered: p.consigned != 0}
 		if r.awaitsSeat(p) {
-			// The append is for an identity that the peer takes only on a pulse, which must not come later.
-			envelope.Pulse = r.pulseFor(p)
+			// The append is for an identity that the peer takes only on a heartbeat, which must not come later.
+			envelope.Heartbeat = r.heartbeatFor(p)
 		}
 		r.send(p.site, PathLog, envelope)
 	}

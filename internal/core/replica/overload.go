@@ -8,7 +8,7 @@ import (
 
 const (
 	// A replica answers about this much between two calls of Advance. A crowd that reads large
-	// values would otherwise keep it from its appends and pulses.
+	// values would otherwise keep it from its appends and heartbeats.
 	answerBytesPerTurn = 1 << 20
 	// A query that has waited this long for its turn is answered "busy", before its caller repeats it.
 	turnWait = time.Second

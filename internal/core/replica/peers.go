@@ -11,9 +11,9 @@ import (
 
 // peer is what a replica knows of another site of its group.
 type peer struct {
-	site  string
-	pulse *wire.Pulse
-	// heardAt is the time of the last pulse, and heardRan how long this replica had run by then.
+	site      string
+	heartbeat *wire.Heartbeat
+	// heardAt is the time of the last heartbeat, and heardRan how long this replica had run by then.
 	heardAt, heardRan time.Duration
 	// soundSince is when the peer's current spell of being heard and able to vote began.
 	soundSince time.Duration
@@ -25,7 +25,7 @@ type peer struct {
 	matchedAt time.Duration
 	// sharedTo is the last index that this replica has sent the peer in a silent leader's stead.
 	sharedTo uint64
-	// toldContent is what the last pulse to the peer said.
+	// toldContent is what the last heartbeat to the peer said.
 	toldContent, clogLogged bool
 	loss                    loss
 	flow
@@ -46,7 +46,7 @@ func (r *Replica) peer(site string) *peer {
 func (r *Replica) addPeer(site string) *peer {
 	p := r.peer(site)
 	if p == nil && site != r.Site {
-		p = &peer{site: site, pulse: &wire.Pulse{}, heardAt: longAgo, heardRan: r.ran, flow: flow{provenAt: longAgo, probedAt: longAgo}}
+		p = &peer{site: site, heartbeat: &wire.Heartbeat{}, heardAt: longAgo, heardRan: r.ran, flow: flow{provenAt: longAgo, probedAt: longAgo}}
 		r.peers = append(r.peers, p)
 	}
 	return p
@@ -54,56 +54,56 @@ func (r *Replica) addPeer(site string) *peer {
 
 // hears takes a resting peer to be there for as long as the leader is.
 func (r *Replica) hears(p *peer) bool {
-	return r.now-p.heardAt < HeardFor || p.pulse.Content && r.now-p.heardAt < restPeriod+HeardFor && r.now-r.election.ledAt < HeardFor
+	return r.now-p.heardAt < HeardFor || p.heartbeat.Content && r.now-p.heardAt < restPeriod+HeardFor && r.now-r.election.ledAt < HeardFor
 }
 
 // beyondLink reports whether another peer hears one that this leader does not. Then only a link is broken,
 // and the controllers beyond it need that voter for their majority.
 func (r *Replica) beyondLink(p *peer) bool {
-	return slices.ContainsFunc(r.peers, func(other *peer) bool { return r.hears(other) && slices.Contains(other.pulse.Finds, p.site) })
+	return slices.ContainsFunc(r.peers, func(other *peer) bool { return r.hears(other) && slices.Contains(other.heartbeat.Finds, p.site) })
 }
 
-// sound reports whether a voter is this replica, or exchanges pulses with it and may vote.
+// sound reports whether a voter is this replica, or exchanges heartbeats with it and may vote.
 func (r *Replica) sound(replica uint64, site string) bool {
 	if site == r.Site {
 		return replica == r.identity.Replica && r.mayVote()
 	}
 	p := r.peer(site)
-	return p != nil && r.hears(p) && p.pulse.HearsYou && p.pulse.Standing && p.pulse.Replica == replica && !r.clogged(p)
+	return p != nil && r.hears(p) && p.heartbeat.HearsYou && p.heartbeat.Standing && p.heartbeat.Replica == replica && !r.clogged(p)
 }
 
 func (r *Replica) inTouch() bool { return r.hasState() && r.membership.majority(r.sound) }
 
-func (r *Replica) onPulse(from string, pulse *wire.Pulse) {
+func (r *Replica) onHeartbeat(from string, heartbeat *wire.Heartbeat) {
 	if from == r.Site {
 		return
 	}
-	if r.hasState() && !r.membership.names(from) && pulse.MembersIndex <= r.membership.Index {
+	if r.hasState() && !r.membership.names(from) && heartbeat.MembersIndex <= r.membership.Index {
 		r.send(from, PathDatagram, &wire.Envelope{
 			DismissedAt: r.membership.Index, Tombstone: &wire.Tombstone{Term: r.appliedTerm, Index: r.applied},
 		})
 		return
 	}
 	p := r.addPeer(from)
-	if !r.hears(p) || !pulse.Standing || pulse.Replica != p.pulse.Replica {
+	if !r.hears(p) || !heartbeat.Standing || heartbeat.Replica != p.heartbeat.Replica {
 		p.soundSince = r.now
 	}
 	// The answer to a peer that has just appeared, or that does not hear this replica, goes at once.
-	p.pulseDue = p.pulseDue || !r.hears(p)
-	p.pulse, p.heardAt, p.heardRan = pulse, r.now, r.ran
-	p.loss.take(pulse.Number)
+	p.heartbeatDue = p.heartbeatDue || !r.hears(p)
+	p.heartbeat, p.heardAt, p.heardRan = heartbeat, r.now, r.ran
+	p.loss.take(heartbeat.Number)
 	r.probe(p)
-	if pulse.Leading && pulse.Term >= r.identity.Term {
+	if heartbeat.Leading && heartbeat.Term >= r.identity.Term {
 		r.election.heardLeader(r.now, from)
 	}
-	if pulse.Stalling {
+	if heartbeat.Stalling {
 		r.blame(from)
 	}
-	if pulse.PledgedReplica == r.identity.Replica {
-		r.takeSeat(pulse)
+	if heartbeat.PledgedReplica == r.identity.Replica {
+		r.takeSeat(heartbeat)
 	}
-	if (pulse.MembersIndex > r.membership.Index || !pulse.HasState && pulse.SavedIndex > 0) && !r.heedsLeader() {
-		r.learnCommit(pulse.SavedTerm, pulse.SavedIndex)
+	if (heartbeat.MembersIndex > r.membership.Index || !heartbeat.HasState && heartbeat.SavedIndex > 0) && !r.heedsLeader() {
+		r.learnCommit(heartbeat.SavedTerm, heartbeat.SavedIndex)
 	}
 }
 
@@ -112,8 +112,8 @@ func (r *Replica) onPulse(from string, pulse *wire.Pulse) {
 func (r *Replica) namedAt() uint64 {
 	index := r.membership.Index
 	for _, p := range r.peers {
-		if r.hears(p) && p.pulse.NamesYou {
-			index = max(index, p.pulse.MembersIndex)
+		if r.hears(p) && p.heartbeat.NamesYou {
+			index = max(index, p.heartbeat.MembersIndex)
 		}
 	}
 	return index
@@ -134,10 +134,10 @@ func (r *Replica) learnCommit(term, index uint64) {
 	}
 }
 
-func (r *Replica) pulseFor(p *peer) *wire.Pulse {
+func (r *Replica) heartbeatFor(p *peer) *wire.Heartbeat {
 	lastTerm, lastIndex := r.log.last()
 	p.loss.sent++
-	pulse := &wire.Pulse{
+	heartbeat := &wire.Heartbeat{
 		Number: p.loss.sent, Lossy: p.loss.heavy(),
 		Replica: r.identity.Replica, Term: r.identity.Term, LastTerm: lastTerm, LastIndex: lastIndex,
 		// The saved index, because a promotion relies on the learner never forgetting that it was added.
@@ -148,47 +148,47 @@ func (r *Replica) pulseFor(p *peer) *wire.Pulse {
 		Shortage: r.footprint.Shortage,
 		Trust:    r.trust(), Content: r.content(), Stalling: r.role == raft.StateLeader && r.stalledFor() > stallingAfter,
 	}
-	if p.toldContent = pulse.Content; pulse.Stalling {
+	if p.toldContent = heartbeat.Content; heartbeat.Stalling {
 		r.blame(r.Site)
 	}
 	for _, other := range r.peers {
-		if heard := r.hears(other); !heard && pulse.Leading {
-			pulse.Misses = append(pulse.Misses, other.site)
-		} else if heard && slices.Contains(p.pulse.Misses, other.site) {
-			pulse.Finds = append(pulse.Finds, other.site)
+		if heard := r.hears(other); !heard && heartbeat.Leading {
+			heartbeat.Misses = append(heartbeat.Misses, other.site)
+		} else if heard && slices.Contains(p.heartbeat.Misses, other.site) {
+			heartbeat.Finds = append(heartbeat.Finds, other.site)
 		}
 	}
 	if !r.hasState() {
 		// A dismissed site may be the last to know that the change which dismissed it was committed.
-		pulse.SavedTerm, pulse.SavedIndex = r.Tombstone.GetTerm(), r.Tombstone.GetIndex()
+		heartbeat.SavedTerm, heartbeat.SavedIndex = r.Tombstone.GetTerm(), r.Tombstone.GetIndex()
 	}
 	if r.bound() {
-		pulse.Kept = r.identity.Kept
+		heartbeat.Kept = r.identity.Kept
 	}
 	if r.awaitsSeat(p) {
-		pulse.PledgedReplica, pulse.Seat = p.pledged, r.membership.seat(p.site)
+		heartbeat.PledgedReplica, heartbeat.Seat = p.pledged, r.membership.seat(p.site)
 	}
-	return pulse
+	return heartbeat
 }
 
 // awaitsSeat reports whether the peer pledged to this leader, and can and should still take its old
 // identity. Any other peer comes back as a learner.
 func (r *Replica) awaitsSeat(p *peer) bool {
-	return r.role == raft.StateLeader && p.pledged != 0 && p.pledged == p.pulse.Replica && p.pulse.Term <= r.identity.Term &&
+	return r.role == raft.StateLeader && p.pledged != 0 && p.pledged == p.heartbeat.Replica && p.heartbeat.Term <= r.identity.Term &&
 		r.membership.seat(p.site) != 0 && !r.membership.votes(p.pledged)
 }
 
 func (r *Replica) tickPeers() {
 	r.peers = slices.DeleteFunc(r.peers, func(p *peer) bool {
-		return !r.membership.names(p.site) && (!p.pulse.NamesYou || r.now-p.heardAt > strangerFor)
+		return !r.membership.names(p.site) && (!p.heartbeat.NamesYou || r.now-p.heardAt > strangerFor)
 	})
 	for _, p := range r.peers {
-		// A pulse that rode on a recent heartbeat's answer will do.
+		// One that rode on a recent answer to Raft's own heartbeat will do.
 		pause := TickPeriod * 3 / 4
-		if r.content() && p.pulse.Content && p.toldContent && r.now-p.soundSince > restPeriod {
+		if r.content() && p.heartbeat.Content && p.toldContent && r.now-p.soundSince > restPeriod {
 			pause = restPeriod - TickPeriod
 		}
-		p.pulseDue = p.pulseDue || r.now-p.pulsedAt > pause || p.toldContent != r.content()
+		p.heartbeatDue = p.heartbeatDue || r.now-p.heartbeatAt > pause || p.toldContent != r.content()
 	}
 	if !r.hasState() && len(r.peers) == 0 && r.ran > abandonedAfter && r.snapshots.fetch == nil {
 		r.dismissed = true

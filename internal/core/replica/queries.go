@@ -68,7 +68,7 @@ func (r *Replica) onQuery(c caller, request *wire.Request) {
 	}
 	if request.Eager {
 		if leader := r.peer(r.Leader()); leader != nil && r.now >= q.eagerUntil {
-			leader.pulseDue = true
+			leader.heartbeatDue = true
 		}
 		q.eagerUntil = max(q.eagerUntil, r.now+min(time.Duration(request.WaitMs)*time.Millisecond, maxWait)+TickPeriod)
 	}

@@ -222,8 +222,8 @@ func (r *Replica) SetTime(now time.Duration) { r.now = now }
 
 // Receive takes a message from an authenticated site. The replica keeps parts of the envelope.
 func (r *Replica) Receive(from string, envelope *wire.Envelope) {
-	if envelope.Pulse != nil {
-		r.onPulse(from, envelope.Pulse)
+	if envelope.Heartbeat != nil {
+		r.onHeartbeat(from, envelope.Heartbeat)
 	}
 	for _, message := range envelope.Raft {
 		if envelope.Unordered && message.Type == int32(raftpb.MsgApp) {
@@ -282,7 +282,7 @@ func (r *Replica) Advance() time.Duration {
 	return min(next, r.flush(), r.nextTick())
 }
 
-// tickDue lets a follower tick as its leader's pulse comes, which saves it a wake-up and a datagram.
+// tickDue lets a follower tick as its leader's heartbeat comes, which saves it a wake-up and a datagram.
 func (r *Replica) tickDue() bool {
 	return r.now >= r.nextTick() || r.content() && r.election.ledAt == r.now && r.now-r.lastTick > TickPeriod*3/4
 }
@@ -302,7 +302,7 @@ func (r *Replica) tick() {
 	r.watchFlows()
 	r.noteClogs()
 	if r.role == raft.StateLeader {
-		// Only the leader ticks Raft, for its heartbeats. Elections follow the pulses instead.
+		// Only the leader ticks Raft, for Raft's own heartbeats. Elections follow ours instead.
 		r.node.Tick()
 		r.steer()
 		r.planHolds()
@@ -321,7 +321,7 @@ func (r *Replica) needed(despite string) bool {
 		return true
 	}
 	return slices.ContainsFunc(r.peers, func(p *peer) bool {
-		return p.site != despite && r.hears(p) && p.pulse.Leading && p.pulse.NamesYou
+		return p.site != despite && r.hears(p) && p.heartbeat.Leading && p.heartbeat.NamesYou
 	})
 }
 

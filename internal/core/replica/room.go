@@ -123,7 +123,7 @@ func (r *Replica) keptLimit() int {
 func (r *Replica) Shortage() *wire.Shortage {
 	of := func(site string) *wire.Shortage {
 		if p := r.peer(site); p != nil {
-			return p.pulse.Shortage
+			return p.heartbeat.Shortage
 		}
 		return r.footprint.Shortage
 	}

@@ -62,7 +62,7 @@ func (r *Replica) countWriter(site string, command []byte) {
 func (r *Replica) Resign() {
 	// The others are told at once, so that they do not pick this replica as their successor.
 	for _, p := range r.peers {
-		p.pulseDue = p.pulseDue || !r.resigned
+		p.heartbeatDue = p.heartbeatDue || !r.resigned
 	}
 	r.resigned = true
 	if r.role == raft.StateLeader {
@@ -92,7 +92,7 @@ func (r *Replica) steer() {
 	if r.now-s.countedSince >= countPeriod {
 		// A transfer that loses a message holds up the log for seconds, and another leader would not
 		// have kept the log that follows a snapshot.
-		copies := func(p *peer) bool { return r.snapshots.readBy(p.site) > p.pulse.LastIndex }
+		copies := func(p *peer) bool { return r.snapshots.readBy(p.site) > p.heartbeat.LastIndex }
 		if !s.expiryNear && !slices.ContainsFunc(r.peers, copies) {
 			r.followWriters()
 		}
@@ -113,13 +113,13 @@ func (r *Replica) changeMembers() {
 	}
 	for _, learner := range m.Learners {
 		p := r.peer(m.site(learner))
-		if p == nil || !m.wished(p.site) || r.hears(p) && p.pulse.Replica != learner {
+		if p == nil || !m.wished(p.site) || r.hears(p) && p.heartbeat.Replica != learner {
 			r.proposeChange(raftpb.ConfChangeTransitionAuto, change(raftpb.ConfChangeRemoveNode, learner), nil)
 			return
 		}
 	}
 	for _, p := range r.peers {
-		if id := p.pulse.Replica; m.wished(p.site) && r.hears(p) && m.site(id) == "" && !r.awaitsSeat(p) && id != 0 {
+		if id := p.heartbeat.Replica; m.wished(p.site) && r.hears(p) && m.site(id) == "" && !r.awaitsSeat(p) && id != 0 {
 			added := &wire.Membership{Members: []*wire.Member{{Replica: id, Site: p.site}}}
 			r.proposeChange(raftpb.ConfChangeTransitionAuto, change(raftpb.ConfChangeAddLearnerNode, id), added)
 			return
@@ -170,7 +170,7 @@ func (r *Replica) followWriters() {
 func (r *Replica) handOver(proven time.Duration, suitable func(site string) bool) bool {
 	for _, site := range r.membership.voterSites {
 		seat := r.membership.seat(site)
-		if p := r.peer(site); p != nil && suitable(site) && r.caughtUp(seat) && p.pulse.InTouch && r.now-p.soundSince >= proven {
+		if p := r.peer(site); p != nil && suitable(site) && r.caughtUp(seat) && p.heartbeat.InTouch && r.now-p.soundSince >= proven {
 			r.node.TransferLeader(seat)
 			p.waitsUntil = r.now + transferTicks*TickPeriod
 			return true
@@ -188,5 +188,5 @@ func (r *Replica) Resigned() bool {
 
 // couldLead reports whether a peer is a sound voter that has a majority and has not resigned.
 func (r *Replica) couldLead(p *peer) bool {
-	return p.pulse.InTouch && r.membership.votes(p.pulse.Replica) && r.sound(p.pulse.Replica, p.site)
+	return p.heartbeat.InTouch && r.membership.votes(p.heartbeat.Replica) && r.sound(p.heartbeat.Replica, p.site)
 }

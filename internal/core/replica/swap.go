@@ -48,7 +48,7 @@ func (r *Replica) swapVoters(called uint64) {
 }
 
 func (r *Replica) promotable(learner uint64) bool {
-	return r.caughtUp(learner) && r.peer(r.membership.site(learner)).pulse.MembersIndex >= r.membership.Index
+	return r.caughtUp(learner) && r.peer(r.membership.site(learner)).heartbeat.MembersIndex >= r.membership.Index
 }
 
 // planReseat gives one site's seat to its new identity. A site fills only one of its two seats in
@@ -129,7 +129,7 @@ func (r *Replica) outliveRegions(sites []string, voters int) bool {
 
 // callVoters appends an empty entry, and from then on reports whether a majority of the voters has
 // it. The old voters alone commit a change and cannot take it back, so the new ones must be known
-// to answer now. Pulses do not show that: a site that wakes deaf reads old ones, and says that it hears.
+// to answer now. Heartbeats do not show that: a site that wakes deaf reads old ones, and says that it hears.
 func (r *Replica) callVoters(voters []uint64, called uint64) bool {
 	if called == 0 {
 		if r.node.Propose(nil) == nil {

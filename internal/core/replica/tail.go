@@ -23,22 +23,22 @@ func (r *Replica) shareTail() {
 		return
 	}
 	survivor := func(p *peer) bool {
-		return p.site != r.election.leaderSite && p.heardAt > r.election.ledAt+TickPeriod && p.pulse.Term == term &&
-			r.membership.votes(p.pulse.Replica) && r.sound(p.pulse.Replica, p.site)
+		return p.site != r.election.leaderSite && p.heardAt > r.election.ledAt+TickPeriod && p.heartbeat.Term == term &&
+			r.membership.votes(p.heartbeat.Replica) && r.sound(p.heartbeat.Replica, p.site)
 	}
 	if slices.ContainsFunc(r.peers, func(p *peer) bool { return survivor(p) && r.precedes(p) }) {
 		return
 	}
 	for _, p := range r.peers {
-		from := p.pulse.LastIndex
-		if own, err := r.log.Term(from); err != nil || own != p.pulse.LastTerm || from >= last || from < p.sharedTo || !survivor(p) {
+		from := p.heartbeat.LastIndex
+		if own, err := r.log.Term(from); err != nil || own != p.heartbeat.LastTerm || from >= last || from < p.sharedTo || !survivor(p) {
 			continue
 		}
 		if entries, err := r.log.Entries(from+1, last+1, maxTailBytes); err == nil {
 			p.sharedTo = from + uint64(len(entries))
 			r.send(p.site, PathLog, &wire.Envelope{Raft: messagesToWire([]*raftpb.Message{{
-				Type: raftpb.MsgApp.Enum(), From: new(r.leader), To: new(p.pulse.Replica), Term: &term,
-				LogTerm: new(p.pulse.LastTerm), Index: &from, Entries: entries, Commit: new(r.identity.Commit),
+				Type: raftpb.MsgApp.Enum(), From: new(r.leader), To: new(p.heartbeat.Replica), Term: &term,
+				LogTerm: new(p.heartbeat.LastTerm), Index: &from, Entries: entries, Commit: new(r.identity.Commit),
 			}})})
 		}
 	}

@@ -4,18 +4,18 @@ import "time"
 
 // The durations by which replicas judge each other. TestTimings holds the inequalities between them.
 const (
-	// TickPeriod is how often a replica pulses its peers and looks at its timeouts.
+	// TickPeriod is how often a replica sends its peers a heartbeat and looks at its timeouts.
 	TickPeriod = 200 * time.Millisecond
-	// HeardFor is how long a peer counts as heard after a pulse. It rides out two lost in a row.
+	// HeardFor is how long a peer counts as heard after a heartbeat. It rides out two lost in a row.
 	HeardFor = 3*TickPeriod + TickPeriod/2
-	// Followers that hear their leader pulse each other only this often. They stop resting when its
-	// pulse is late, and prepare to replace it when it has missed two.
+	// Followers that hear their leader exchange heartbeats only this often. They stop resting when its
+	// heartbeat is late, and prepare to replace it when it has missed two.
 	restPeriod  = 2 * time.Second
 	lateAfter   = TickPeriod + TickPeriod/2
 	missedAfter = 2*TickPeriod + TickPeriod/4
 	// A leader that has not been heard to have a majority for this long is replaced.
 	suspectAfter = 1100 * time.Millisecond
-	// Voters entertain a candidate a little sooner, since they did not all hear the last pulse at once.
+	// Voters entertain a candidate a little sooner, since they did not all hear the last heartbeat at once.
 	heedFor = suspectAfter - 2*TickPeriod
 	// Votes are datagrams, so a candidate repeats its requests.
 	voteRetry = 100 * time.Millisecond

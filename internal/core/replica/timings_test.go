@@ -9,7 +9,7 @@ import (
 
 func TestTimings(t *testing.T) {
 	const oneWay = 125 * time.Millisecond
-	require.Less(t, lateAfter+TickPeriod+oneWay, HeardFor, "followers that stop resting stay in touch though a pulse is lost")
+	require.Less(t, lateAfter+TickPeriod+oneWay, HeardFor, "followers that stop resting stay in touch though a heartbeat is lost")
 	require.Less(t, missedAfter+TickPeriod+2*oneWay, suspectAfter, "logs are evened out before anyone stands")
 	require.Less(t, probeEvery+TickPeriod+2*oneWay, stallingAfter, "an idle leader does not seem to stall")
 	require.Less(t, stallingAfter+TickPeriod+firstProbeTime, cloggedAfter+suspectAfter, "a follower that is clogged too knows it before it stands")

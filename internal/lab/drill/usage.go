@@ -38,7 +38,7 @@ type Usage struct {
 	// Renewals are what all nodes send to renew sessions: relayed, direct and acknowledging.
 	RenewalsPerSecond     float64 `json:"renewal_messages_per_s"`
 	RenewalBytesPerSecond float64 `json:"renewal_bytes_per_s"`
-	// Datagrams between regions are renewals, their acknowledgements and the voters' pulses.
+	// Datagrams between regions are renewals, their acknowledgements and the voters' heartbeats.
 	DatagramsPerSecond     float64 `json:"datagrams_per_s"`
 	DatagramBytesPerSecond float64 `json:"datagram_bytes_per_s"`
 	StreamBytesPerSecond   float64 `json:"stream_bytes_per_s"`

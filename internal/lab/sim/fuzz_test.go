@@ -17,7 +17,7 @@ import (
 func FuzzEnvelope(f *testing.F) {
 	for _, envelope := range []*wire.Envelope{
 		{Raft: []*wire.RaftMessage{{Type: 3, Term: 2, Index: 1}}},
-		{Pulse: &wire.Pulse{Replica: 3, Term: 2, Standing: true, HearsYou: true, MembersIndex: 9, SavedTerm: 2, SavedIndex: 4, PledgedReplica: 2, Seat: 1}},
+		{Heartbeat: &wire.Heartbeat{Replica: 3, Term: 2, Standing: true, HearsYou: true, MembersIndex: 9, SavedTerm: 2, SavedIndex: 4, PledgedReplica: 2, Seat: 1}},
 		{Request: &wire.Request{Id: 1, Command: foundingCommands(1)[0]}},
 		{Request: &wire.Request{Query: wire.Encode(&wire.Query{Kind: &wire.Query_Get{Get: key}}), Stale: true, WaitMs: 100}},
 		{Request: &wire.Request{Wish: &wire.Wish{Epoch: 1, Sites: []string{"A2", "B1", "nowhere"}}}},

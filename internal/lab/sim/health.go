@@ -35,7 +35,7 @@ func (w *world) blameless(c *controller, cell int) bool {
 	reaches := func(from *site, counts func(*site, int) bool) bool {
 		return l.majority(func(s *site) bool { return counts(s, cell) && n.linked(from, s) })
 	}
-	// A pulse that straggles in from before a split tells a voter that it is still in touch.
+	// A heartbeat that straggles in from before a split tells a voter that it is still in touch.
 	haunted := n.ghostAt != 0 && w.now-n.ghostAt < replica.HeardFor
 	headless := !haunted && !slices.ContainsFunc(voters, func(s *site) bool { return s.running() && reaches(s, (*site).present) })
 	return headless || reaches(c.site, (*site).working) || !slices.ContainsFunc(voters, func(s *site) bool { return s.running() && !n.linked(c.site, s) })

@@ -149,7 +149,7 @@ func (s *site) toMember(p packet) {
 	s.w.tamper(p, envelope)
 	cell := cellOf(envelope.Group)
 	s.w.model.noteRequest(envelope.Request)
-	if s.members[cell] == nil && envelope.GetPulse().GetNamesYou() {
+	if s.members[cell] == nil && envelope.GetHeartbeat().GetNamesYou() {
 		s.startMember(cell)
 	}
 	if m := s.members[cell]; m != nil {

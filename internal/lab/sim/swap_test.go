@@ -11,7 +11,7 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// B2 wakes deaf, reads the pulses that had waited for it, and says that it hears the leader.
+// B2 wakes deaf, reads the heartbeats that had waited for it, and says that it hears the leader.
 func TestNoVoteMovesToASiteThatOnlySeemsToHear(t *testing.T) {
 	scriptIn(t, threeVoters(), 1, func(s scene) {
 		// The change waits for this owner's expiry.
@@ -57,7 +57,7 @@ func TestNoStepOfAChangeLetsOneRegionOutvoteTheRest(t *testing.T) {
 	})
 }
 
-// D1's last pulses are still fresh when A1 is ready for its seat. A ballot of the other three could
+// D1's last heartbeats are still fresh when A1 is ready for its seat. A ballot of the other three could
 // commit that change, and then nothing more: it would need A1 under both its identities.
 func TestFourVotersReseatNobodyWithoutAMajority(t *testing.T) {
 	fleet := plainShape()

@@ -129,10 +129,10 @@ func (h *Host) receive(from string, payload []byte) {
 		h.Drop(id)
 		return
 	}
-	if r == nil && envelope.Pulse != nil && h.Retired(id) {
+	if r == nil && envelope.Heartbeat != nil && h.Retired(id) {
 		// A voter that returns hears this sooner than it can fetch the maps or win an election.
 		sender{h}.Send(from, replica.PathDatagram, &wire.Envelope{Group: envelope.Group, DismissedAt: math.MaxUint64})
-	} else if r == nil && envelope.GetPulse().GetNamesYou() {
+	} else if r == nil && envelope.GetHeartbeat().GetNamesYou() {
 		r = h.start(id)
 	}
 	outcome := wire.Reply_NO_REPLICA

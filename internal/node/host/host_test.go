@@ -16,7 +16,7 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-func TestADismissedReplicaRestsBeforeAStalePulseStartsItAgain(t *testing.T) {
+func TestADismissedReplicaRestsBeforeAStaleHeartbeatStartsItAgain(t *testing.T) {
 	hub, fleet := transporttest.NewHub(), topologytest.Reference(3, 2)
 	defer hub.Close()
 	h, err := New(Config{
@@ -33,7 +33,7 @@ func TestADismissedReplicaRestsBeforeAStalePulseStartsItAgain(t *testing.T) {
 			return len(h.Replicas()) == replicas
 		}, 30*time.Second, 10*time.Millisecond)
 	}
-	stale := &wire.Envelope{Group: cell, Pulse: &wire.Pulse{Replica: 1, MembersIndex: 1, NamesYou: true}}
+	stale := &wire.Envelope{Group: cell, Heartbeat: &wire.Heartbeat{Replica: 1, MembersIndex: 1, NamesYou: true}}
 	await(1, stale)
 	before := time.Now()
 	await(0, &wire.Envelope{Group: cell, DismissedAt: 2})

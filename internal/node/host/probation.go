@@ -34,7 +34,7 @@ type probation struct {
 	unreported bool
 	// ledSince is when a peer first spoke of a leader, or zero.
 	ledSince time.Duration
-	// known says of each site that has pulsed whether its disk is known to have the group's state.
+	// known says of each site that has sent a heartbeat whether its disk is known to have the group's state.
 	known map[string]bool
 	// unneeded is set when the group does without the files.
 	unneeded bool
@@ -42,8 +42,8 @@ type probation struct {
 
 // Send implements replica.Network.
 func (p *probation) Send(to string, path replica.Path, envelope *wire.Envelope) {
-	if envelope.Pulse != nil && p.unreported {
-		envelope.Pulse.Unconfirmed = true
+	if envelope.Heartbeat != nil && p.unreported {
+		envelope.Heartbeat.Unconfirmed = true
 	}
 	if p.stamp.Unconfirmed {
 		if envelope.DismissedAt != 0 || p.unneeded {
@@ -110,8 +110,8 @@ func (r *runner) screen(from string, envelope *wire.Envelope, now time.Duration)
 	if !p.stamp.Unconfirmed {
 		return
 	}
-	if pulse := envelope.Pulse; pulse.GetNamesYou() {
-		p.known[from] = pulse.HasState && !pulse.Unconfirmed
+	if heartbeat := envelope.Heartbeat; heartbeat.GetNamesYou() {
+		p.known[from] = heartbeat.HasState && !heartbeat.Unconfirmed
 	}
 	known := 0
 	voters, _ := r.core.Voters()
@@ -127,7 +127,7 @@ func (r *runner) screen(from string, envelope *wire.Envelope, now time.Duration)
 	switch {
 	case known > len(voters)/2:
 		p.unneeded = true
-	case !envelope.Pulse.GetLed():
+	case !envelope.Heartbeat.GetLed():
 	case p.ledSince == 0 || now-p.ledSince > 2*ledFor:
 		p.ledSince = now
 	case now-p.ledSince >= ledFor:

@@ -24,7 +24,7 @@ import (
 )
 
 // Past its part of the inboxes' share a replica drops messages, and answers requests "busy". Renewals and
-// pulses have this much more.
+// heartbeats have this much more.
 const livenessInboxBytes = 2 << 20
 
 // Up to this many bytes of commands wait in the inbox for a leader's next round.
@@ -105,9 +105,9 @@ func (r *runner) deliver(from string, envelope *wire.Envelope, size int) bool {
 	}
 	const overhead = 256
 	r.mu.Lock()
-	// Pulses and reports are not crowded out by data.
+	// Heartbeats and reports are not crowded out by data.
 	limit := max(r.unread.Hold(r.inbox.bytes), 1)
-	if envelope.Pulse != nil || envelope.Silence != nil {
+	if envelope.Heartbeat != nil || envelope.Silence != nil {
 		limit += livenessInboxBytes + r.inbox.largest
 	}
 	fits := r.inbox.bytes < limit
