@@ -474,7 +474,7 @@ has the figures at scale.
 | Clocks are seconds apart, or wall clocks step by hours | Nothing | A failover still takes 1.9 s | `clocks-apart`; `TestWallClocksStep` in `internal/lab/drill` |
 | Every node crashes, or loses power | Leases are in doubt and writes wait. The cluster recovers with no operator | 2 to 6 s after the nodes start | `crash-all`, `power-cut` |
 | Disks are formatted again by mistake | As for empty disks. No group is founded while any of its first voters is away or remembers it | A few seconds | `TestFormattedFoundersWaitForTheLast` in `internal/acceptance` |
-| A split comes while rebooted replicas recover | Nothing more, if a majority did not reboot | An election | `TestSplitDuringABallotLeavesTheMajority` in `internal/lab/sim` |
+| A split comes while rebooted replicas recover | Nothing more, if a majority did not reboot | An election | `TestSplitDuringARecoveryElectionLeavesTheMajority` in `internal/lab/sim` |
 | A split comes while a group changes its voters | If no side has a majority of both the old and the new voters, as for no majority | Until it heals | The simulator |
 | A replica falls far behind | Nothing. It copies a snapshot, while the leader keeps up to 1 GiB of log for it in memory. Past that it starts again | Until writes let it finish | `TestSnapshotOutlastsManyCheckpoints` in `internal/lab/sim` |
 | Nodes are short of processor time | Slower writes, doubts and later failovers: see overload | While it lasts | The [audit's](../audit/README.md) `stutter` |

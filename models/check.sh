@@ -27,20 +27,20 @@ check() {
 
 # The three long searches run beside the rest, and take about 1 GB each.
 check expiry 0 N=3 RESTARTING=1 &
-check ballot 0 N=3 TERMS=3 STANDS=7 ROLLED=1 WIPED=1 &
-check ballot 0 N=5 TERMS=3 STANDS=12 ROLLED=1 WIPED=0 REBOOTS=0 &
+check recovery 0 N=3 TERMS=3 STANDS=7 ROLLED=1 WIPED=1 &
+check recovery 0 N=5 TERMS=3 STANDS=12 ROLLED=1 WIPED=0 REBOOTS=0 &
 searches=$(jobs -p)
 
 for broken in 1 2 3 4; do check expiry $broken N=3 RESTARTING=1; done
 
-check ballot 0 N=5 TERMS=2 STANDS=12 ROLLED=1 WIPED=0
-check ballot 0 N=5 TERMS=2 STANDS=4 ROLLED=1 WIPED=16
-check ballot 0 N=4 TERMS=2 STANDS=12 ROLLED=0 WIPED=3
-check ballot 0 N=4 TERMS=2 STANDS=12 ROLLED=1 WIPED=2
-for broken in 1 2; do check ballot $broken N=3 TERMS=3 STANDS=7 ROLLED=1 WIPED=1; done
-check ballot 3 N=5 TERMS=2 STANDS=12 ROLLED=1 WIPED=0
-check ballot 4 N=5 TERMS=2 STANDS=4 ROLLED=1 WIPED=16
-for broken in 5 6; do check ballot $broken N=5 TERMS=3 STANDS=12 ROLLED=1 WIPED=0 REBOOTS=0; done
+check recovery 0 N=5 TERMS=2 STANDS=12 ROLLED=1 WIPED=0
+check recovery 0 N=5 TERMS=2 STANDS=4 ROLLED=1 WIPED=16
+check recovery 0 N=4 TERMS=2 STANDS=12 ROLLED=0 WIPED=3
+check recovery 0 N=4 TERMS=2 STANDS=12 ROLLED=1 WIPED=2
+for broken in 1 2; do check recovery $broken N=3 TERMS=3 STANDS=7 ROLLED=1 WIPED=1; done
+check recovery 3 N=5 TERMS=2 STANDS=12 ROLLED=1 WIPED=0
+check recovery 4 N=5 TERMS=2 STANDS=4 ROLLED=1 WIPED=16
+for broken in 5 6; do check recovery $broken N=5 TERMS=3 STANDS=12 ROLLED=1 WIPED=0 REBOOTS=0; done
 
 # A set of voters has one bit for each site.
 check voters 0 N=5 FIRST=7 SECOND=13 THIRD=25

@@ -23,7 +23,7 @@ import (
 const (
 	// readyTimeout is how long a readiness check waits for the cell of the site's home.
 	readyTimeout = 900 * time.Millisecond
-	// addressTurn is long enough for a group to hold a ballot.
+	// addressTurn is long enough for a group to hold a recovery election.
 	addressTurn = 10 * time.Second
 )
 

@@ -200,15 +200,15 @@ func (Shortage_Disk) EnumDescriptor() ([]byte, []int) {
 
 // Envelope is the payload of every message for a replica. Its group is encoded first.
 type Envelope struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Group           uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Raft            []*RaftMessage         `protobuf:"bytes,2,rep,name=raft,proto3" json:"raft,omitempty"`
-	Heartbeat       *Heartbeat             `protobuf:"bytes,3,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	Request         *Request               `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
-	Ballot          *Ballot                `protobuf:"bytes,5,opt,name=ballot,proto3" json:"ballot,omitempty"`
-	Pledge          *Pledge                `protobuf:"bytes,6,opt,name=pledge,proto3" json:"pledge,omitempty"`
-	SnapshotRequest *SnapshotRequest       `protobuf:"bytes,7,opt,name=snapshot_request,json=snapshotRequest,proto3" json:"snapshot_request,omitempty"`
-	SnapshotChunk   *SnapshotChunk         `protobuf:"bytes,8,opt,name=snapshot_chunk,json=snapshotChunk,proto3" json:"snapshot_chunk,omitempty"`
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Group            uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Raft             []*RaftMessage         `protobuf:"bytes,2,rep,name=raft,proto3" json:"raft,omitempty"`
+	Heartbeat        *Heartbeat             `protobuf:"bytes,3,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	Request          *Request               `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
+	RecoveryElection *RecoveryElection      `protobuf:"bytes,5,opt,name=recovery_election,json=recoveryElection,proto3" json:"recovery_election,omitempty"`
+	Pledge           *Pledge                `protobuf:"bytes,6,opt,name=pledge,proto3" json:"pledge,omitempty"`
+	SnapshotRequest  *SnapshotRequest       `protobuf:"bytes,7,opt,name=snapshot_request,json=snapshotRequest,proto3" json:"snapshot_request,omitempty"`
+	SnapshotChunk    *SnapshotChunk         `protobuf:"bytes,8,opt,name=snapshot_chunk,json=snapshotChunk,proto3" json:"snapshot_chunk,omitempty"`
 	// Tells a site that the membership at this log index does not name it.
 	DismissedAt uint64   `protobuf:"varint,9,opt,name=dismissed_at,json=dismissedAt,proto3" json:"dismissed_at,omitempty"`
 	Digest      *Digest  `protobuf:"bytes,10,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -281,9 +281,9 @@ func (x *Envelope) GetRequest() *Request {
 	return nil
 }
 
-func (x *Envelope) GetBallot() *Ballot {
+func (x *Envelope) GetRecoveryElection() *RecoveryElection {
 	if x != nil {
-		return x.Ballot
+		return x.RecoveryElection
 	}
 	return nil
 }
@@ -1180,15 +1180,15 @@ type Heartbeat struct {
 	MembersIndex uint64                 `protobuf:"varint,5,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
 	Standing     bool                   `protobuf:"varint,6,opt,name=standing,proto3" json:"standing,omitempty"`
 	Leading      bool                   `protobuf:"varint,7,opt,name=leading,proto3" json:"leading,omitempty"`
-	// Whether the sender hears a leader that has a majority, or copies the state of a ballot's winner.
+	// Whether the sender hears a leader that has a majority, or copies the state of a recovery election's winner.
 	Led bool `protobuf:"varint,8,opt,name=led,proto3" json:"led,omitempty"`
 	// Whether the sender hears the receiver.
 	HearsYou bool `protobuf:"varint,9,opt,name=hears_you,json=hearsYou,proto3" json:"hears_you,omitempty"`
-	// Whether the sender's disk counts in a ballot as one that remembers.
+	// Whether the sender's disk counts in a recovery election as one that remembers.
 	HasState bool `protobuf:"varint,10,opt,name=has_state,json=hasState,proto3" json:"has_state,omitempty"`
 	// Whether the sender's membership names the receiver.
 	NamesYou bool `protobuf:"varint,11,opt,name=names_you,json=namesYou,proto3" json:"names_you,omitempty"`
-	// The winner of a ballot tells the replica that pledged to take the identity of its seat.
+	// The winner of a recovery election tells the replica that pledged to take the identity of its seat.
 	PledgedReplica uint64 `protobuf:"fixed64,12,opt,name=pledged_replica,json=pledgedReplica,proto3" json:"pledged_replica,omitempty"`
 	Seat           uint64 `protobuf:"fixed64,13,opt,name=seat,proto3" json:"seat,omitempty"`
 	// Whether the sender exchanges messages with a majority.
@@ -1500,8 +1500,8 @@ func (x *Shortage) GetMemory() bool {
 	return false
 }
 
-// Ballot stands for leader when too few replicas can prove their disks current.
-type Ballot struct {
+// RecoveryElection stands for leader when too few replicas can prove their disks current.
+type RecoveryElection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
@@ -1511,20 +1511,20 @@ type Ballot struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Ballot) Reset() {
-	*x = Ballot{}
+func (x *RecoveryElection) Reset() {
+	*x = RecoveryElection{}
 	mi := &file_wire_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Ballot) String() string {
+func (x *RecoveryElection) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Ballot) ProtoMessage() {}
+func (*RecoveryElection) ProtoMessage() {}
 
-func (x *Ballot) ProtoReflect() protoreflect.Message {
+func (x *RecoveryElection) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1536,40 +1536,40 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
-func (*Ballot) Descriptor() ([]byte, []int) {
+// Deprecated: Use RecoveryElection.ProtoReflect.Descriptor instead.
+func (*RecoveryElection) Descriptor() ([]byte, []int) {
 	return file_wire_group_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *Ballot) GetNonce() uint64 {
+func (x *RecoveryElection) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
 	}
 	return 0
 }
 
-func (x *Ballot) GetTerm() uint64 {
+func (x *RecoveryElection) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Ballot) GetLastTerm() uint64 {
+func (x *RecoveryElection) GetLastTerm() uint64 {
 	if x != nil {
 		return x.LastTerm
 	}
 	return 0
 }
 
-func (x *Ballot) GetLastIndex() uint64 {
+func (x *RecoveryElection) GetLastIndex() uint64 {
 	if x != nil {
 		return x.LastIndex
 	}
 	return 0
 }
 
-// Pledge is a synced vote for a ballot.
+// Pledge is a synced vote for a recovery election.
 type Pledge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -2001,7 +2001,7 @@ type Identity struct {
 	Term    uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Vote    uint64                 `protobuf:"fixed64,3,opt,name=vote,proto3" json:"vote,omitempty"`
 	Commit  uint64                 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
-	// The term of the last ballot pledged to. Until its log reaches it, the replica votes only as kept allows.
+	// The term of the last recovery election pledged to. Until its log reaches it, the replica votes only as kept allows.
 	Floor uint64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
 	// Counts synced writes. The proof of a current disk compares it with the mark in memory.
 	Writes uint64 `protobuf:"varint,6,opt,name=writes,proto3" json:"writes,omitempty"`
@@ -2009,7 +2009,7 @@ type Identity struct {
 	Generation uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Drawn anew at each start without proof, so that writes is never compared across two histories.
 	Lineage uint64 `protobuf:"fixed64,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	// The nonce of that ballot, if the replica could vote when it pledged and has the same identity
+	// The nonce of that recovery election, if the replica could vote when it pledged and has the same identity
 	// still. It may then vote for a candidate that quotes the nonce.
 	Kept uint64 `protobuf:"fixed64,9,opt,name=kept,proto3" json:"kept,omitempty"`
 	// The disk started empty, and may still lack what an earlier disk of the site acknowledged.
@@ -2584,13 +2584,13 @@ var File_wire_group_proto protoreflect.FileDescriptor
 
 const file_wire_group_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x13wire/liveness.proto\"\xe5\x05\n" +
+	"\x10wire/group.proto\x12\fkestrel.wire\x1a\x13wire/liveness.proto\"\x84\x06\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12-\n" +
 	"\x04raft\x18\x02 \x03(\v2\x19.kestrel.wire.RaftMessageR\x04raft\x125\n" +
 	"\theartbeat\x18\x03 \x01(\v2\x17.kestrel.wire.HeartbeatR\theartbeat\x12/\n" +
-	"\arequest\x18\x04 \x01(\v2\x15.kestrel.wire.RequestR\arequest\x12,\n" +
-	"\x06ballot\x18\x05 \x01(\v2\x14.kestrel.wire.BallotR\x06ballot\x12,\n" +
+	"\arequest\x18\x04 \x01(\v2\x15.kestrel.wire.RequestR\arequest\x12K\n" +
+	"\x11recovery_election\x18\x05 \x01(\v2\x1e.kestrel.wire.RecoveryElectionR\x10recoveryElection\x12,\n" +
 	"\x06pledge\x18\x06 \x01(\v2\x14.kestrel.wire.PledgeR\x06pledge\x12H\n" +
 	"\x10snapshot_request\x18\a \x01(\v2\x1d.kestrel.wire.SnapshotRequestR\x0fsnapshotRequest\x12B\n" +
 	"\x0esnapshot_chunk\x18\b \x01(\v2\x1b.kestrel.wire.SnapshotChunkR\rsnapshotChunk\x12!\n" +
@@ -2735,8 +2735,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06ENOUGH\x10\x00\x12\a\n" +
 	"\x03LOW\x10\x01\x12\b\n" +
 	"\x04FULL\x10\x02\x12\r\n" +
-	"\tEXHAUSTED\x10\x03\"n\n" +
-	"\x06Ballot\x12\x14\n" +
+	"\tEXHAUSTED\x10\x03\"x\n" +
+	"\x10RecoveryElection\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -2862,7 +2862,7 @@ var file_wire_group_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),      // 10: kestrel.wire.ReplicaStatus
 	(*Heartbeat)(nil),          // 11: kestrel.wire.Heartbeat
 	(*Shortage)(nil),           // 12: kestrel.wire.Shortage
-	(*Ballot)(nil),             // 13: kestrel.wire.Ballot
+	(*RecoveryElection)(nil),   // 13: kestrel.wire.RecoveryElection
 	(*Pledge)(nil),             // 14: kestrel.wire.Pledge
 	(*SnapshotRequest)(nil),    // 15: kestrel.wire.SnapshotRequest
 	(*SnapshotChunk)(nil),      // 16: kestrel.wire.SnapshotChunk
@@ -2882,7 +2882,7 @@ var file_wire_group_proto_depIdxs = []int32{
 	22, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
 	11, // 1: kestrel.wire.Envelope.heartbeat:type_name -> kestrel.wire.Heartbeat
 	7,  // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
-	13, // 3: kestrel.wire.Envelope.ballot:type_name -> kestrel.wire.Ballot
+	13, // 3: kestrel.wire.Envelope.recovery_election:type_name -> kestrel.wire.RecoveryElection
 	14, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
 	15, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
 	16, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk

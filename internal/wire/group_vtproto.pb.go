@@ -149,8 +149,8 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x32
 	}
-	if m.Ballot != nil {
-		size, err := m.Ballot.MarshalToSizedBufferVT(dAtA[:i])
+	if m.RecoveryElection != nil {
+		size, err := m.RecoveryElection.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1300,7 +1300,7 @@ func (m *Shortage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Ballot) MarshalVT() (dAtA []byte, err error) {
+func (m *RecoveryElection) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1313,12 +1313,12 @@ func (m *Ballot) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Ballot) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RecoveryElection) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Ballot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RecoveryElection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2173,8 +2173,8 @@ func (m *Envelope) SizeVT() (n int) {
 		l = m.Request.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Ballot != nil {
-		l = m.Ballot.SizeVT()
+	if m.RecoveryElection != nil {
+		l = m.RecoveryElection.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Pledge != nil {
@@ -2651,7 +2651,7 @@ func (m *Shortage) SizeVT() (n int) {
 	return n
 }
 
-func (m *Ballot) SizeVT() (n int) {
+func (m *RecoveryElection) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3155,7 +3155,7 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ballot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryElection", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3182,10 +3182,10 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Ballot == nil {
-				m.Ballot = &Ballot{}
+			if m.RecoveryElection == nil {
+				m.RecoveryElection = &RecoveryElection{}
 			}
-			if err := m.Ballot.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.RecoveryElection.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6240,7 +6240,7 @@ func (m *Shortage) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Ballot) UnmarshalVT(dAtA []byte) error {
+func (m *RecoveryElection) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6263,10 +6263,10 @@ func (m *Ballot) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Ballot: wiretype end group for non-group")
+			return fmt.Errorf("proto: RecoveryElection: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Ballot: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RecoveryElection: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -8536,7 +8536,7 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ballot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryElection", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8563,10 +8563,10 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Ballot == nil {
-				m.Ballot = &Ballot{}
+			if m.RecoveryElection == nil {
+				m.RecoveryElection = &RecoveryElection{}
 			}
-			if err := m.Ballot.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.RecoveryElection.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -11653,7 +11653,7 @@ func (m *Shortage) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Ballot) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *RecoveryElection) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -11676,10 +11676,10 @@ func (m *Ballot) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Ballot: wiretype end group for non-group")
+			return fmt.Errorf("proto: RecoveryElection: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Ballot: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RecoveryElection: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -123,7 +123,7 @@ func checkGone(a *account) (silent []string, err error) {
 			withState++
 		}
 	}
-	// The last two are the cases in which replicas without proof hold a ballot.
+	// The last two are the cases in which replicas without proof hold a recovery election.
 	if n := len(voters); standing > n/2 || n >= 4 && withState >= n-1 || len(silent) == 0 && 2*withState >= n {
 		return nil, refusef("%d of the %d voters of %v answer with their disks, so it can elect a leader", withState, n, a.ID)
 	}

@@ -62,7 +62,7 @@ func (s *Steward) Genesis(ctx context.Context, dataDir string, founding []*wire.
 
 // isNew waits, without a limit, until one founder says that the group is in use, or all say that it
 // is not and a majority would found it. A replaced disk that was formatted by mistake must stay
-// empty: with the founding state it would count in a ballot as a disk that remembers.
+// empty: with the founding state it would count in a recovery election as a disk that remembers.
 func (s *Steward) isNew(ctx context.Context, charter directory.Charter) (bool, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

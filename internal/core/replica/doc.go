@@ -13,7 +13,7 @@
 //
 // A replica whose disk is not proven current takes a new identity, which no membership names, so
 // to Raft its former self has crashed for good. The leader adds it as a learner and swaps it in.
-// When too few replicas have proof to elect a leader, they hold a ballot instead (see ballot.go).
+// When too few replicas have proof to elect a leader, they hold a recovery election instead (see recovery.go).
 //
 // # What is saved
 //

@@ -17,7 +17,7 @@ type peer struct {
 	heardAt, heardRan time.Duration
 	// soundSince is when the peer's current spell of being heard and able to vote began.
 	soundSince time.Duration
-	// pledged is the identity under which the peer pledged to the ballot that this leader won.
+	// pledged is the identity under which the peer pledged to the recovery election that this leader won.
 	pledged uint64
 	// matched is how much of its log the leader knew the peer to have at the last checkpoint, and
 	// matchedAt when that last changed.
@@ -121,7 +121,7 @@ func (r *Replica) namedAt() uint64 {
 
 // learnCommit applies as much of the log as a peer's checkpoint shows to be committed. With no
 // leader to tell them, replicas would otherwise disagree for ever on who votes, and each would wait
-// for an election or a ballot that the others do not see.
+// for an election or a recovery election that the others do not see.
 func (r *Replica) learnCommit(term, index uint64) {
 	if !r.hasState() || r.role == raft.StateLeader || !r.atRest() {
 		return

@@ -66,7 +66,7 @@ type Replica struct {
 	table     table
 	footprint footprint
 	election  election
-	ballot    ballot
+	recovery  recoveryElection
 	steering  steering
 	proposals proposals
 	streams   streams
@@ -128,7 +128,7 @@ func New(config Config, machine Machine, now time.Duration) (*Replica, error) {
 }
 
 // Found gives an empty replica the state that every founder of the group starts from, and calls
-// done once that is saved. The founders then hold a ballot, just as after a power cut. A replica
+// done once that is saved. The founders then hold a recovery election, just as after a power cut. A replica
 // that has state or has seen a term does nothing.
 func (r *Replica) Found(voters []string, commands [][]byte, done func()) {
 	if r.hasState() || r.identity.Term > 0 || r.snapshots.fetch != nil || r.table.saving != nil {
@@ -240,8 +240,8 @@ func (r *Replica) Receive(from string, envelope *wire.Envelope) {
 		r.onProbe(from, envelope.Probe)
 	case envelope.Request != nil:
 		r.onRequest(from, envelope.Request)
-	case envelope.Ballot != nil:
-		r.onBallot(from, envelope.Ballot)
+	case envelope.RecoveryElection != nil:
+		r.onRecovery(from, envelope.RecoveryElection)
 	case envelope.Pledge != nil:
 		r.onPledge(from, envelope.Pledge)
 	case envelope.SnapshotRequest != nil:
@@ -308,7 +308,7 @@ func (r *Replica) tick() {
 		r.planHolds()
 	}
 	r.keepWarm()
-	r.tickBallot()
+	r.tickRecovery()
 	r.expireProposals()
 	r.tickStreams()
 	r.expireQueries()
@@ -344,9 +344,9 @@ func (r *Replica) send(to string, path Path, envelope *wire.Envelope) {
 
 func (r *Replica) hasState() bool { return r.applied > 0 }
 
-// remembers reports whether the disk counts in a ballot as one with state. One that started empty
+// remembers reports whether the disk counts in a recovery election as one with state. One that started empty
 // does so only once it has caught up, which a snapshot alone does not show: it must have applied the
-// entry that added it, or have reached the term of the ballot that seated it.
+// entry that added it, or have reached the term of the recovery election that seated it.
 func (r *Replica) remembers() bool {
 	return r.hasState() && (!r.identity.Hollow || r.membership.site(r.identity.Replica) != "" && (!r.bound() || r.identity.Kept != 0))
 }

@@ -26,7 +26,7 @@ func (s *swap) remove(voter uint64) {
 
 // swapVoters promotes learners that have caught up. A site that takes its own place keeps every
 // working majority whole, so that goes first and alone. Only among an even number of voters
-// does it call them: a ballot of all but one could commit the change and then have no majority.
+// does it call them: a recovery election of all but one could commit the change and then have no majority.
 func (r *Replica) swapVoters(called uint64) {
 	next := r.planReseat()
 	reseats := r.prudent(next)
@@ -52,7 +52,7 @@ func (r *Replica) promotable(learner uint64) bool {
 }
 
 // planReseat gives one site's seat to its new identity. A site fills only one of its two seats in
-// a joint membership, so two at once and an absent site would leave a ballot's winner no majority.
+// a joint membership, so two at once and an absent site would leave a recovery election's winner no majority.
 func (r *Replica) planReseat() swap {
 	m := r.membership
 	next := swap{voters: slices.Clone(m.Voters)}
@@ -86,7 +86,7 @@ func (r *Replica) planMoves() swap {
 
 // planBench takes the vote from one silent voter of five when only three are left. It comes back as a
 // learner when it is heard again. Four still commit with three, which are in two regions at least. But
-// three of four can hold a ballot, so the group now outlives a reboot of any of them, with nothing copied.
+// three of four can hold a recovery election, so the group now outlives a reboot of any of them, with nothing copied.
 func (r *Replica) planBench() swap {
 	m := r.membership
 	next := swap{voters: slices.Clone(m.Voters)}

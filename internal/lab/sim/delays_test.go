@@ -38,8 +38,8 @@ func TestChangeOfVotersWaitsOnlySoLong(t *testing.T) {
 	})
 }
 
-// Only C1 hears both others, and its log lags. Its ballots would raise terms and win nothing.
-func TestNoBallotIsHeldThatABetterLogWouldRefuse(t *testing.T) {
+// Only C1 hears both others, and its log lags. Its recovery elections would raise terms and win nothing.
+func TestNoRecoveryElectionIsHeldThatABetterLogWouldRefuse(t *testing.T) {
 	scriptIn(t, threeVoters(), 1, func(s scene) {
 		owner, h := s.owner("A2", 0)
 		s.network.split(s.at("C1"), s.sites)

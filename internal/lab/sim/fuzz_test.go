@@ -22,7 +22,7 @@ func FuzzEnvelope(f *testing.F) {
 		{Request: &wire.Request{Query: wire.Encode(&wire.Query{Kind: &wire.Query_Get{Get: key}}), Stale: true, WaitMs: 100}},
 		{Request: &wire.Request{Wish: &wire.Wish{Epoch: 1, Sites: []string{"A2", "B1", "nowhere"}}}},
 		{Request: &wire.Request{Snapshot: &wire.SnapshotRequest{}}},
-		{Ballot: &wire.Ballot{Nonce: 1, Term: 5, LastTerm: 4, LastIndex: 9}},
+		{RecoveryElection: &wire.RecoveryElection{Nonce: 1, Term: 5, LastTerm: 4, LastIndex: 9}},
 		{Pledge: &wire.Pledge{Nonce: 1, Replica: 2, HasState: true}},
 		{SnapshotRequest: &wire.SnapshotRequest{From: []byte("h/")}},
 		{SnapshotChunk: &wire.SnapshotChunk{View: 1, Keys: [][]byte{{'c'}}, Values: [][]byte{{}}, Checkpoint: &wire.Checkpoint{Index: 9}}},

@@ -21,7 +21,7 @@ func (s scene) lagBehind(sites ...*site) {
 	s.network.heal()
 }
 
-func TestBallotOutlastsALongSnapshot(t *testing.T) {
+func TestRecoveryElectionOutlastsALongSnapshot(t *testing.T) {
 	scriptIn(t, threeVoters(), 1, func(s scene) {
 		s.lagBehind(s.byName["B1"])
 		s.byName["C1"].crash()

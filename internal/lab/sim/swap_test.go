@@ -57,7 +57,7 @@ func TestNoStepOfAChangeLetsOneRegionOutvoteTheRest(t *testing.T) {
 	})
 }
 
-// D1's last heartbeats are still fresh when A1 is ready for its seat. A ballot of the other three could
+// D1's last heartbeats are still fresh when A1 is ready for its seat. A recovery election of the other three could
 // commit that change, and then nothing more: it would need A1 under both its identities.
 func TestFourVotersReseatNobodyWithoutAMajority(t *testing.T) {
 	fleet := plainShape()

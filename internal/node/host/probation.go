@@ -23,14 +23,14 @@ const (
 //
 // Without proof the replica has no vote anyway. If its group finds a leader without it, or has a
 // majority of disks that are known to be its own, the replica sets its files aside and catches up as
-// an empty disk does. Only a ballot that cannot do without such replicas confirms them. Until then
+// an empty disk does. Only a recovery election that cannot do without such replicas confirms them. Until then
 // the replica takes no entries, dismisses nobody and tells nobody who votes.
 type probation struct {
 	sender
 	// stamp is unconfirmed for as long as the probation lasts.
 	stamp datadir.Stamp
 	end   func()
-	// unreported is set until more than a ballot under way speaks for the files.
+	// unreported is set until more than a recovery election under way speaks for the files.
 	unreported bool
 	// ledSince is when a peer first spoke of a leader, or zero.
 	ledSince time.Duration
@@ -49,7 +49,7 @@ func (p *probation) Send(to string, path replica.Path, envelope *wire.Envelope) 
 		if envelope.DismissedAt != 0 || p.unneeded {
 			return
 		}
-		if envelope.Pledge != nil || envelope.Ballot != nil {
+		if envelope.Pledge != nil || envelope.RecoveryElection != nil {
 			p.end()
 		}
 	}
@@ -94,7 +94,7 @@ func (r *runner) endProbation() {
 }
 
 // review confirms the files of a replica that leads, since they are now the group's. One that has
-// followed a ballot's winner is of the group too, but that says nothing of the rest of its disk.
+// followed a recovery election's winner is of the group too, but that says nothing of the rest of its disk.
 func (r *runner) review(status *wire.ReplicaStatus) {
 	if p := &r.probation; status.Leading {
 		r.endProbation()
@@ -120,9 +120,9 @@ func (r *runner) screen(from string, envelope *wire.Envelope, now time.Duration)
 			known++
 		}
 	}
-	// A ballot takes all voters but one, so the replica can wait to hear that many.
+	// A recovery election takes all voters but one, so the replica can wait to hear that many.
 	if envelope.Raft, envelope.Consignments = nil, nil; len(p.known) < len(voters)-2 {
-		envelope.Ballot = nil
+		envelope.RecoveryElection = nil
 	}
 	switch {
 	case known > len(voters)/2:

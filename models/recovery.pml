@@ -1,5 +1,5 @@
 /*
- * Coming back: internal/core/replica/replica.go (New) and internal/core/replica/ballot.go.
+ * Coming back: internal/core/replica/replica.go (New) and internal/core/replica/recovery.go.
  *
  * N sites, and terms up to TERMS. Each leader appends one entry, so a log is the set of terms whose
  * entries it holds. Site 1 starts as the leader of term 1, with its entry not yet replicated. A vote,
@@ -16,11 +16,11 @@
  * Promises: a term has one leader, and every later leader holds each committed entry.
  *
  * BROKEN 1: a site keeps its identity through a reboot.
- * BROKEN 2: a bare majority wins a ballot.
+ * BROKEN 2: a bare majority wins a recovery election.
  * BROKEN 3: a pledge sets no floor.
  * BROKEN 4: a pledge from an empty disk counts like any other.
  * BROKEN 5: a site that pledged with proof votes for a candidate that stood before the pledge.
- * BROKEN 6: a ballot counts an identity that is newer than itself.
+ * BROKEN 6: a recovery election counts an identity that is newer than itself.
  */
 #define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1))
 #ifndef REBOOTS
@@ -28,7 +28,7 @@
 #endif
 #define ME (1 << self)
 
-mtype = { follower, candidate, balloting, leader };
+mtype = { follower, candidate, inRecoveryElection, leader };
 
 /* On disk. Entry t is bit t of the log, and bit 0 is the founding state, so a better log is a
    greater number. */
@@ -42,7 +42,7 @@ byte support[N];   /* Who has voted, pledged or acknowledged. */
 byte withState[N]; /* Who had state when it pledged. */
 byte invited[N];   /* Who pledged and still has the identity that it pledged under. */
 byte quoted[N];    /* Whose pledge a candidate knew of when it stood. */
-byte reborn[N];    /* Who has rebooted since a ballot began. */
+byte reborn[N];    /* Who has rebooted since a recovery election began. */
 
 byte imageTerm = 1, imageLog = 1, imageFloor;
 
@@ -85,7 +85,7 @@ inline reboot() {
 	kept[self] = false;
 	for (i : 0 .. N - 1) {
 		invited[i] = invited[i] & ~ME; quoted[i] = quoted[i] & ~ME;
-		reborn[i] = reborn[i] | (role[i] == balloting && BROKEN != 6 -> ME : 0)
+		reborn[i] = reborn[i] | (role[i] == inRecoveryElection && BROKEN != 6 -> ME : 0)
 	}
 	skip
 }
@@ -94,7 +94,7 @@ inline pledge(to) {
 	kept[self] = MAY_VOTE;
 	floor[self] = term[self];
 	for (i : 0 .. N - 1) { quoted[i] = quoted[i] & ~ME }
-	/* A seat's identity is always old enough, even one that another ballot has just given back. */
+	/* A seat's identity is always old enough, even one that another recovery election has just given back. */
 	if
 	:: seated[self] || !(reborn[to] & ME) ->
 		support[to] = support[to] | ME;
@@ -114,7 +114,7 @@ inline hear(from) {
 			:: !voted[self] && log[from] >= log[self] -> voted[self] = true; support[from] = support[from] | ME
 			:: else
 			fi
-		:: role[from] == balloting && term[from] > term[self] && log[from] >= log[self] ->
+		:: role[from] == inRecoveryElection && term[from] > term[self] && log[from] >= log[self] ->
 			adopt(term[from]); pledge(from)
 		:: role[from] == leader && invited[from] & ME && floor[self] == term[from] ->
 			seated[self] = true; invited[from] = invited[from] & ~ME
@@ -138,8 +138,8 @@ end:	do
 		for (i : 0 .. N - 1) { quoted[self] = quoted[self] | (kept[i] && i != self -> 1 << i : 0) }
 		skip }
 	:: d_step { role[self] == candidate && COUNT(support[self]) > N / 2 -> lead() }
-	:: d_step { STANDS & ME && log[self] > 0 && term[self] < TERMS -> adopt(term[self] + 1); role[self] = balloting; pledge(self) }
-	:: d_step { role[self] == balloting && ENOUGH -> lead(); invited[self] = invited[self] & ~ME }
+	:: d_step { STANDS & ME && log[self] > 0 && term[self] < TERMS -> adopt(term[self] + 1); role[self] = inRecoveryElection; pledge(self) }
+	:: d_step { role[self] == inRecoveryElection && ENOUGH -> lead(); invited[self] = invited[self] & ~ME }
 	:: d_step { role[self] == leader && COUNT(support[self]) > N / 2 -> committed = committed | 1 << term[self]; check() }
 	:: hear(0)
 	:: hear(1)

@@ -23,23 +23,23 @@ func (s scene) awaitLeader(limit time.Duration) {
 	s.await(limit, "a leader", func() bool { return s.cell.leader() != nil })
 }
 
-// failBallot has A1 and B1, which have proof, pledge to a ballot that D1 and E1 then desert. C1, the
+// failRecovery has A1 and B1, which have proof, pledge to a recovery election that D1 and E1 then desert. C1, the
 // third with proof, is cut off.
-func (s scene) failBallot() {
+func (s scene) failRecovery() {
 	floor := s.identity("A1").Floor
 	s.network.split(s.at("C1"), s.sites)
 	s.byName["A1"].crash()
 	s.powerCut(s.at("D1", "E1")...)
 	s.byName["A1"].start()
-	s.await(5*time.Second, "a ballot", func() bool { return s.identity("A1").Floor > floor })
+	s.await(5*time.Second, "a recovery election", func() bool { return s.identity("A1").Floor > floor })
 	s.network.split(s.at("D1", "E1"), s.sites)
 	s.await(time.Second, "a pledge", func() bool { return s.identity("B1").Floor > floor })
 }
 
-func TestSplitDuringABallotLeavesTheMajority(t *testing.T) {
+func TestSplitDuringARecoveryElectionLeavesTheMajority(t *testing.T) {
 	script(t, func(s scene) {
 		s.runFor(2 * time.Second)
-		s.failBallot()
+		s.failRecovery()
 		s.network.heal()
 		s.network.split(s.at("D1", "E1"), s.sites)
 		s.awaitLeader(3 * time.Second)
@@ -47,11 +47,11 @@ func TestSplitDuringABallotLeavesTheMajority(t *testing.T) {
 	})
 }
 
-// A candidate from before the pledge may hold a vote that a disk in the ballot has forgotten.
+// A candidate from before the pledge may hold a vote that a disk in the recovery election has forgotten.
 func TestPledgedVoterVotesOnlyForALaterCandidate(t *testing.T) {
 	script(t, func(s scene) {
 		s.runFor(2 * time.Second)
-		s.failBallot()
+		s.failRecovery()
 		pledged := s.identity("B1")
 		vote := func(term, quoted uint64) uint64 {
 			request := &wire.RaftMessage{Type: int32(raftpb.MsgVote), From: 3, To: 2, Term: term, LogTerm: pledged.Floor - 1, Index: 1000}
@@ -69,12 +69,12 @@ func TestPledgedVoterVotesOnlyForALaterCandidate(t *testing.T) {
 	})
 }
 
-// A disk that goes back during a ballot may have voted since the other pledges were made.
-func TestBallotCountsOnlyIdentitiesOlderThanItself(t *testing.T) {
+// A disk that goes back during a recovery election may have voted since the other pledges were made.
+func TestRecoveryElectionCountsOnlyIdentitiesOlderThanItself(t *testing.T) {
 	for _, reborn := range []uint64{0, 1} {
 		script(t, func(s scene) {
 			s.runFor(2 * time.Second)
-			s.failBallot()
+			s.failRecovery()
 			s.runFor(150 * time.Millisecond)
 			for site, change := range []uint64{0, reborn} {
 				name := []string{"D1", "E1"}[site]
@@ -118,28 +118,28 @@ func TestHalfFilledDiskCountsAsEmpty(t *testing.T) {
 }
 
 // B1 stands in the same term as A1, and C1 pledges to B1, so neither can win that term.
-func TestRivalBallotsAreSettledAtOnce(t *testing.T) {
+func TestRivalRecoveryElectionsAreSettledAtOnce(t *testing.T) {
 	script(t, func(s scene) {
 		s.runFor(2 * time.Second)
 		floor := s.identity("A1").Floor
 		s.powerCut(s.sites...)
-		// The rival must come while A1's ballot is on its way, which is less than one step of await.
+		// The rival must come while A1's recovery election is on its way, which is less than one step of await.
 		for until := s.now + 5*time.Second; s.identity("A1").Floor == floor; s.runFor(time.Millisecond) {
-			require.Less(t, s.now, until, "A1 holds no ballot")
+			require.Less(t, s.now, until, "A1 holds no recovery election")
 		}
 		require.Equal(t, floor, s.identity("C1").Floor)
 		status := s.byName["A1"].members[0].core.Status()
-		rival := &wire.Ballot{Nonce: 1, Term: status.Term, LastTerm: status.LastTerm, LastIndex: status.LastIndex}
+		rival := &wire.RecoveryElection{Nonce: 1, Term: status.Term, LastTerm: status.LastTerm, LastIndex: status.LastIndex}
 		for _, site := range s.at("A1", "C1", "D1") {
-			site.members[0].receive("B1", &wire.Envelope{Ballot: rival})
+			site.members[0].receive("B1", &wire.Envelope{RecoveryElection: rival})
 		}
 		s.awaitLeader(600 * time.Millisecond)
 		require.Equal(t, rival.Term+1, s.cell.leader().members[0].core.Term())
 	})
 }
 
-// The voters' timers take up to 9 s after a power cut, on the slowest clocks, so the ballot must be brief.
-func TestBallotIsBriefDespiteLossAndWildClocks(t *testing.T) {
+// The voters' timers take up to 9 s after a power cut, on the slowest clocks, so the recovery election must be brief.
+func TestRecoveryElectionIsBriefDespiteLossAndWildClocks(t *testing.T) {
 	for seed := range uint64(60) {
 		scriptIn(t, plainShape(), seed, func(s scene) {
 			s.runFor(2 * time.Second)

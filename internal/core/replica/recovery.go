@@ -12,37 +12,37 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// A ballot waits this long for the last voter before it goes ahead without it.
+// A recovery election waits this long for the last voter before it goes ahead without it.
 const stragglerWait = 500 * time.Millisecond
 
-// ballot is an election for when too few replicas can prove their disks current. It differs from
+// recoveryElection is for when too few replicas can prove their disks current. It differs from
 // Raft's in three ways.
 //
 // It needs more votes: every voter, or all but one if they all have state. Then at least one
 // intact copy of each committed entry is among them even if a minority is absent, empty or rolled
 // back, and the winner's log is as good as that copy. A bare majority does only on an operator's word.
 //
-// A pledge binds more than a vote, until the replica's log reaches the ballot's term. One that has
-// lost its identity votes in nothing but another ballot. One that has not votes only for a
-// candidate that stood after the pledge. The ballot counts only identities that are older than
+// A pledge binds more than a vote, until the replica's log reaches the recovery election's term. One that has
+// lost its identity votes in nothing but another recovery election. One that has not votes only for a
+// candidate that stood after the pledge. The recovery election counts only identities that are older than
 // itself, so such a candidate holds no vote that one of its rolled-back disks has forgotten. And a
-// ballot that fails leaves a majority with proof able to elect a leader.
+// recovery election that fails leaves a majority with proof able to elect a leader.
 //
-// Replicas take back their old identities only once the ballot is won, so no leader of an earlier
+// Replicas take back their old identities only once the recovery election is won, so no leader of an earlier
 // term ever deals with a replica that has forgotten what it acknowledged.
-type ballot struct {
-	// turnsFrom is when the wait for this replica's turn began, or zero while no ballot is needed.
+type recoveryElection struct {
+	// turnsFrom is when the wait for this replica's turn began, or zero while no recovery election is needed.
 	turnsFrom time.Duration
-	// tried is set once a ballot has been held, so that the next does not wait for stragglers again.
+	// tried is set once a recovery election has been held, so that the next does not wait for stragglers again.
 	tried bool
 	// outranks is set when a lesser rival has stood in the same term.
 	outranks bool
-	own      *wire.Ballot
+	own      *wire.RecoveryElection
 	endsAt   time.Duration
-	// asked holds the identity that each site had when the ballot began.
+	// asked holds the identity that each site had when the recovery election began.
 	asked   map[string]uint64
 	pledges map[string]*wire.Pledge
-	// pledgedTo is the nonce of the last ballot that this run pledged to.
+	// pledgedTo is the nonce of the last recovery election that this run pledged to.
 	pledgedTo uint64
 }
 
@@ -52,7 +52,7 @@ type disk struct {
 	trust              wire.Trust
 }
 
-// enough reports whether the sites that answered can hold a ballot.
+// enough reports whether the sites that answered can hold a recovery election.
 func (m membership) enough(of func(site string) disk) (enough, all bool) {
 	all = true
 	for _, half := range m.halves() {
@@ -101,7 +101,7 @@ func (r *Replica) atRest() bool {
 	return len(r.appends) == 0 && (r.snapshots.fetch == nil || !r.snapshots.fetch.staged)
 }
 
-// bound reports whether the replica has pledged to a ballot whose term its log has not reached.
+// bound reports whether the replica has pledged to a recovery election whose term its log has not reached.
 func (r *Replica) bound() bool {
 	term, _ := r.log.last()
 	return term < r.identity.Floor
@@ -121,41 +121,41 @@ func (r *Replica) pledgeAllows(request *raftpb.Message) bool {
 }
 
 // redeeming reports whether the replica is copying the state that will give it back the vote that it
-// pledged. The ballot's winner may have no majority until then, and another ballot would not help.
+// pledged. The recovery election's winner may have no majority until then, and another recovery election would not help.
 func (r *Replica) redeeming() bool {
 	return r.bound() && r.Fetching() && r.snapshots.fetch.term == r.identity.Term
 }
 
-// ballotTime is how long a ballot stays open, which is enough to ask several times.
-func (r *Replica) ballotTime() time.Duration { return r.attemptTime() + 2*TickPeriod }
+// recoveryTime is how long a recovery election stays open, which is enough to ask several times.
+func (r *Replica) recoveryTime() time.Duration { return r.attemptTime() + 2*TickPeriod }
 
 // willPledge is false for a peer with a better log: the attempt would only spoil that peer's own.
 func (r *Replica) willPledge(p *peer) bool {
 	return r.hears(p) && p.heartbeat.HearsYou && !r.clogged(p) && r.compareLog(p) <= 0
 }
 
-func (r *Replica) tickBallot() {
-	b := &r.ballot
+func (r *Replica) tickRecovery() {
+	e := &r.recovery
 	r.vouched = r.vouched && r.trust() == wire.Trust_VOUCHED
 	if r.heedsLeader() || r.redeeming() || r.membership.seat(r.Site) == 0 {
-		*b = ballot{pledgedTo: b.pledgedTo}
+		*e = recoveryElection{pledgedTo: e.pledgedTo}
 		return
 	}
-	open := b.own != nil && r.now < b.endsAt && b.own.Term == r.identity.Term
+	open := e.own != nil && r.now < e.endsAt && e.own.Term == r.identity.Term
 	if !open {
-		b.own, b.outranks = nil, false
+		e.own, e.outranks = nil, false
 	}
-	if (!open || b.outranks) && r.ballotDue() {
-		r.openBallot()
+	if (!open || e.outranks) && r.recoveryDue() {
+		r.openRecovery()
 	}
-	if b.own != nil {
+	if e.own != nil {
 		r.canvass()
 	}
 }
 
-// ballotDue reports whether only a ballot can bring a leader, and it is this replica's turn.
-func (r *Replica) ballotDue() bool {
-	b := &r.ballot
+// recoveryDue reports whether only a recovery election can bring a leader, and it is this replica's turn.
+func (r *Replica) recoveryDue() bool {
+	e := &r.recovery
 	enough, all := r.membership.enough(func(site string) disk {
 		if p := r.peer(site); p != nil {
 			return disk{r.willPledge(p), p.heartbeat.HasState, p.heartbeat.Trust}
@@ -167,47 +167,47 @@ func (r *Replica) ballotDue() bool {
 		return r.hears(p) && (p.heartbeat.Led || p.heartbeat.InTouch && p.heartbeat.MembersIndex >= r.membership.Index)
 	})
 	if !enough || needless || r.inTouch() {
-		b.turnsFrom = 0
+		e.turnsFrom = 0
 		return false
 	}
-	b.turnsFrom = cmp.Or(b.turnsFrom, r.now)
+	e.turnsFrom = cmp.Or(e.turnsFrom, r.now)
 	place := r.ahead(func(p *peer) bool { return r.membership.seat(p.site) != 0 })
 	wait := TickPeriod + time.Duration(place)*r.attemptTime()/2
-	if !all && !b.tried {
+	if !all && !e.tried {
 		wait += stragglerWait
 	}
-	return (b.outranks || r.now-b.turnsFrom >= wait) && r.atRest()
+	return (e.outranks || r.now-e.turnsFrom >= wait) && r.atRest()
 }
 
-func (r *Replica) openBallot() {
-	b, term := &r.ballot, r.identity.Term
-	b.asked, b.pledges = map[string]uint64{r.Site: r.identity.Replica}, map[string]*wire.Pledge{}
+func (r *Replica) openRecovery() {
+	e, term := &r.recovery, r.identity.Term
+	e.asked, e.pledges = map[string]uint64{r.Site: r.identity.Replica}, map[string]*wire.Pledge{}
 	for _, p := range r.peers {
 		if r.hears(p) {
 			term = max(term, p.heartbeat.Term)
 		}
 		if r.willPledge(p) && r.membership.seat(p.site) != 0 {
-			b.asked[p.site] = p.heartbeat.Replica
+			e.asked[p.site] = p.heartbeat.Replica
 		}
 	}
 	lastTerm, lastIndex := r.log.last()
-	b.own = &wire.Ballot{Nonce: r.randomID(), Term: term + 1, LastTerm: lastTerm, LastIndex: lastIndex}
-	b.endsAt, b.outranks = r.now+r.ballotTime(), false
-	r.onBallot(r.Site, b.own)
+	e.own = &wire.RecoveryElection{Nonce: r.randomID(), Term: term + 1, LastTerm: lastTerm, LastIndex: lastIndex}
+	e.endsAt, e.outranks = r.now+r.recoveryTime(), false
+	r.onRecovery(r.Site, e.own)
 	// Two candidates that cannot hear each other must not stand in step for ever.
-	b.turnsFrom = b.endsAt + time.Duration(r.Random.Int64N(int64(r.attemptTime())))
+	e.turnsFrom = e.endsAt + time.Duration(r.Random.Int64N(int64(r.attemptTime())))
 }
 
 func (r *Replica) canvass() {
 	for _, site := range r.membership.voterSites {
-		if site != r.Site && r.ballot.asked[site] != 0 && r.ballot.pledges[site] == nil {
-			r.send(site, PathDatagram, &wire.Envelope{Ballot: r.ballot.own})
+		if site != r.Site && r.recovery.asked[site] != 0 && r.recovery.pledges[site] == nil {
+			r.send(site, PathDatagram, &wire.Envelope{RecoveryElection: r.recovery.own})
 		}
 	}
 	r.countPledges()
 }
 
-func (r *Replica) onBallot(from string, candidate *wire.Ballot) {
+func (r *Replica) onRecovery(from string, candidate *wire.RecoveryElection) {
 	answer := func() {
 		pledge := &wire.Pledge{Nonce: candidate.Nonce, Replica: r.identity.Replica, HasState: r.remembers(), Trust: r.trust()}
 		if from == r.Site {
@@ -217,14 +217,14 @@ func (r *Replica) onBallot(from string, candidate *wire.Ballot) {
 		}
 	}
 	// Rivals split the pledges. The better one stands again at once, and the other then pledges to it.
-	if own := r.ballot.own; own != nil && own.Term == candidate.Term && cmp.Or(
+	if own := r.recovery.own; own != nil && own.Term == candidate.Term && cmp.Or(
 		cmp.Compare(own.LastTerm, candidate.LastTerm), cmp.Compare(own.LastIndex, candidate.LastIndex), cmp.Compare(own.Nonce, candidate.Nonce)) > 0 {
-		r.ballot.outranks = true
+		r.recovery.outranks = true
 	}
 	if r.heedsLeader() || !r.atRest() {
 		return
 	}
-	if candidate.Nonce == r.ballot.pledgedTo && candidate.Term == r.identity.Term {
+	if candidate.Nonce == r.recovery.pledgedTo && candidate.Term == r.identity.Term {
 		answer()
 		return
 	}
@@ -237,7 +237,7 @@ func (r *Replica) onBallot(from string, candidate *wire.Ballot) {
 	if candidate.Term <= r.identity.Term || behind(lastTerm, lastIndex) || behind(r.Tombstone.GetTerm(), r.Tombstone.GetIndex()) {
 		return
 	}
-	r.ballot.pledgedTo, r.ballot.tried, r.ballot.turnsFrom = candidate.Nonce, true, r.now+r.ballotTime()
+	r.recovery.pledgedTo, r.recovery.tried, r.recovery.turnsFrom = candidate.Nonce, true, r.now+r.recoveryTime()
 	kept := uint64(0)
 	if r.mayVote() {
 		kept = candidate.Nonce
@@ -248,26 +248,26 @@ func (r *Replica) onBallot(from string, candidate *wire.Ballot) {
 }
 
 func (r *Replica) onPledge(from string, pledge *wire.Pledge) {
-	if b := &r.ballot; b.own != nil && pledge.Nonce == b.own.Nonce && pledge.Replica == b.asked[from] {
-		b.pledges[from] = pledge
+	if e := &r.recovery; e.own != nil && pledge.Nonce == e.own.Nonce && pledge.Replica == e.asked[from] {
+		e.pledges[from] = pledge
 		r.countPledges()
 	}
 }
 
-// countPledges makes the replica the leader of the ballot's term if it has enough of them.
+// countPledges makes the replica the leader of the recovery election's term if it has enough of them.
 func (r *Replica) countPledges() {
-	b := &r.ballot
+	e := &r.recovery
 	enough, _ := r.membership.enough(func(site string) disk {
-		return disk{b.pledges[site] != nil, b.pledges[site].GetHasState(), b.pledges[site].GetTrust()}
+		return disk{e.pledges[site] != nil, e.pledges[site].GetHasState(), e.pledges[site].GetTrust()}
 	})
 	// A pledge that comes after the count costs its replica the long way round, as a learner.
-	patient := len(b.pledges) < len(b.asked) && r.now < b.endsAt-2*TickPeriod
-	if !enough || patient || b.pledges[r.Site] == nil || !r.atRest() || b.own.Term != r.identity.Term || r.leader != 0 {
+	patient := len(e.pledges) < len(e.asked) && r.now < e.endsAt-2*TickPeriod
+	if !enough || patient || e.pledges[r.Site] == nil || !r.atRest() || e.own.Term != r.identity.Term || r.leader != 0 {
 		return
 	}
-	term := b.own.Term
-	b.own = nil
-	r.Logger.Info("won a ballot among replicas without proof", "term", term)
+	term := e.own.Term
+	e.own = nil
+	r.Logger.Info("won a recovery election among replicas without proof", "term", term)
 	if seat := r.membership.seat(r.Site); seat != r.identity.Replica {
 		r.identity.Replica, r.identity.Kept = seat, 0
 	}
@@ -276,17 +276,17 @@ func (r *Replica) countPledges() {
 	r.startRaft(term - 1)
 	r.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
 	for _, member := range r.membership.Members {
-		if b.pledges[member.Site] != nil {
+		if e.pledges[member.Site] != nil {
 			r.step(&raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), From: new(member.Replica), Term: &term})
 		}
 	}
 	r.drain()
 	for _, p := range r.peers {
-		p.pledged = b.pledges[p.site].GetReplica()
+		p.pledged = e.pledges[p.site].GetReplica()
 	}
 }
 
-// takeSeat resumes the identity that the winner of the ballot knows this site by.
+// takeSeat resumes the identity that the winner of the recovery election knows this site by.
 func (r *Replica) takeSeat(heartbeat *wire.Heartbeat) {
 	if heartbeat.Seat == 0 || heartbeat.Term != r.identity.Floor || !r.atRest() || heartbeat.Term != r.identity.Term {
 		return
