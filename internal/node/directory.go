@@ -140,7 +140,7 @@ func (n *Node) replicasReady(patient bool) error {
 	}
 	for _, placed := range n.Maps.Atlas().GroupsAt(n.Site.Name) {
 		voters, _ := n.Routes.Voters(placed.ID)
-		if slices.Contains(voters, n.Site.Name) && slices.Contains(placed.Wish, n.Site.Name) && (patient || placed.ID.IsCell()) &&
+		if slices.Contains(voters, n.Site.Name) && slices.Contains(placed.Desired, n.Site.Name) && (patient || placed.ID.IsCell()) &&
 			!slices.ContainsFunc(replicas, func(s *wire.ReplicaStatus) bool { return s.Group == placed.Group }) {
 			return fmt.Errorf("there is no replica of %v yet", placed.ID)
 		}
@@ -161,7 +161,7 @@ func (n *Node) groupsWhole() error {
 				returning = true
 			}
 		}
-		if returning && status.Leader != "" && voters < len(status.Wish.GetSites()) {
+		if returning && status.Leader != "" && voters < len(status.Desired.GetSites()) {
 			return fmt.Errorf("%v is getting a voter back", group.ID(status.Group))
 		}
 	}

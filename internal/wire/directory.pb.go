@@ -487,7 +487,7 @@ type Quorum struct {
 	Voters       []string `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
 	MembersIndex uint64   `protobuf:"varint,3,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
 	// The voters that the parent asks for, the preferred leader first.
-	Wish []string `protobuf:"bytes,4,rep,name=wish,proto3" json:"wish,omitempty"`
+	Desired []string `protobuf:"bytes,4,rep,name=desired,proto3" json:"desired,omitempty"`
 	// The voters may still found the group. It is given nothing to keep until this is cleared.
 	Creating bool `protobuf:"varint,5,opt,name=creating,proto3" json:"creating,omitempty"`
 	// The first map of a region quorum that is being created.
@@ -547,9 +547,9 @@ func (x *Quorum) GetMembersIndex() uint64 {
 	return 0
 }
 
-func (x *Quorum) GetWish() []string {
+func (x *Quorum) GetDesired() []string {
 	if x != nil {
-		return x.Wish
+		return x.Desired
 	}
 	return nil
 }
@@ -1506,12 +1506,12 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x06target\x18\x02 \x01(\x04R\x06target\x12\x16\n" +
 	"\x06source\x18\x03 \x01(\x06R\x06source\x12\x14\n" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x12\x14\n" +
-	"\x05sites\x18\x05 \x03(\tR\x05sites\"\xba\x01\n" +
+	"\x05sites\x18\x05 \x03(\tR\x05sites\"\xc0\x01\n" +
 	"\x06Quorum\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12#\n" +
-	"\rmembers_index\x18\x03 \x01(\x04R\fmembersIndex\x12\x12\n" +
-	"\x04wish\x18\x04 \x03(\tR\x04wish\x12\x1a\n" +
+	"\rmembers_index\x18\x03 \x01(\x04R\fmembersIndex\x12\x18\n" +
+	"\adesired\x18\x04 \x03(\tR\adesired\x12\x1a\n" +
 	"\bcreating\x18\x05 \x01(\bR\bcreating\x12-\n" +
 	"\bfounding\x18\x06 \x01(\v2\x11.kestrel.wire.MapR\bfounding\"K\n" +
 	"\tHomeEntry\x12\x12\n" +

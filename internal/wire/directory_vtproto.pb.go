@@ -309,11 +309,11 @@ func (m *Quorum) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if len(m.Wish) > 0 {
-		for iNdEx := len(m.Wish) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Wish[iNdEx])
-			copy(dAtA[i:], m.Wish[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Wish[iNdEx])))
+	if len(m.Desired) > 0 {
+		for iNdEx := len(m.Desired) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Desired[iNdEx])
+			copy(dAtA[i:], m.Desired[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Desired[iNdEx])))
 			i--
 			dAtA[i] = 0x22
 		}
@@ -1333,8 +1333,8 @@ func (m *Quorum) SizeVT() (n int) {
 	if m.MembersIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembersIndex))
 	}
-	if len(m.Wish) > 0 {
-		for _, s := range m.Wish {
+	if len(m.Desired) > 0 {
+		for _, s := range m.Desired {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2386,7 +2386,7 @@ func (m *Quorum) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Wish", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Desired", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -2414,7 +2414,7 @@ func (m *Quorum) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Wish = append(m.Wish, string(dAtA[iNdEx:postIndex]))
+			m.Desired = append(m.Desired, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
@@ -5485,7 +5485,7 @@ func (m *Quorum) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Wish", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Desired", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -5517,7 +5517,7 @@ func (m *Quorum) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.Wish = append(m.Wish, stringValue)
+			m.Desired = append(m.Desired, stringValue)
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {

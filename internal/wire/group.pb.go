@@ -571,8 +571,8 @@ type Request struct {
 	Stale bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
 	// How long a stale query may wait for something new.
 	WaitMs uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	// The parent's wish for the group's voters. OK means that the wish is committed.
-	Wish *Wish `protobuf:"bytes,7,opt,name=wish,proto3" json:"wish,omitempty"`
+	// The voters that the parent wants. OK means that the list is committed.
+	Desired *DesiredVoters `protobuf:"bytes,7,opt,name=desired,proto3" json:"desired,omitempty"`
 	// Reads a consistent copy of the state; the reply's body is a SnapshotChunk.
 	Snapshot *SnapshotRequest `protobuf:"bytes,8,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// A waiting query wants each commit at once, and not when the leader next has entries to send.
@@ -670,9 +670,9 @@ func (x *Request) GetWaitMs() uint32 {
 	return 0
 }
 
-func (x *Request) GetWish() *Wish {
+func (x *Request) GetDesired() *DesiredVoters {
 	if x != nil {
-		return x.Wish
+		return x.Desired
 	}
 	return nil
 }
@@ -944,30 +944,30 @@ func (x *Reply) GetStalledMs() uint32 {
 	return 0
 }
 
-// Wish names the sites that should vote, the preferred leader first.
-type Wish struct {
+// DesiredVoters names the sites that should vote, the preferred leader first.
+type DesiredVoters struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A wish takes effect only if its epoch is higher than the last one's.
+	// A list takes effect only if its epoch is higher than the last one's.
 	Epoch         uint64   `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Sites         []string `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Wish) Reset() {
-	*x = Wish{}
+func (x *DesiredVoters) Reset() {
+	*x = DesiredVoters{}
 	mi := &file_wire_group_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Wish) String() string {
+func (x *DesiredVoters) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Wish) ProtoMessage() {}
+func (*DesiredVoters) ProtoMessage() {}
 
-func (x *Wish) ProtoReflect() protoreflect.Message {
+func (x *DesiredVoters) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_group_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -979,19 +979,19 @@ func (x *Wish) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Wish.ProtoReflect.Descriptor instead.
-func (*Wish) Descriptor() ([]byte, []int) {
+// Deprecated: Use DesiredVoters.ProtoReflect.Descriptor instead.
+func (*DesiredVoters) Descriptor() ([]byte, []int) {
 	return file_wire_group_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Wish) GetEpoch() uint64 {
+func (x *DesiredVoters) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
 }
 
-func (x *Wish) GetSites() []string {
+func (x *DesiredVoters) GetSites() []string {
 	if x != nil {
 		return x.Sites
 	}
@@ -1005,12 +1005,12 @@ type ReplicaStatus struct {
 	// Whether this replica leads and is in touch with a majority.
 	Leading bool `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
 	// Whether this replica may vote.
-	Standing     bool   `protobuf:"varint,4,opt,name=standing,proto3" json:"standing,omitempty"`
-	Term         uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	Applied      uint64 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
-	MembersIndex uint64 `protobuf:"varint,7,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
-	Wish         *Wish  `protobuf:"bytes,8,opt,name=wish,proto3" json:"wish,omitempty"`
-	// Voters, learners and the other sites of the wish, this replica included.
+	Standing     bool           `protobuf:"varint,4,opt,name=standing,proto3" json:"standing,omitempty"`
+	Term         uint64         `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Applied      uint64         `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
+	MembersIndex uint64         `protobuf:"varint,7,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
+	Desired      *DesiredVoters `protobuf:"bytes,8,opt,name=desired,proto3" json:"desired,omitempty"`
+	// Voters, learners and the other desired voters, this replica included.
 	Peers []*ReplicaStatus_Peer `protobuf:"bytes,9,rep,name=peers,proto3" json:"peers,omitempty"`
 	// The last entry of the log on disk.
 	LastTerm  uint64 `protobuf:"varint,20,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
@@ -1107,9 +1107,9 @@ func (x *ReplicaStatus) GetMembersIndex() uint64 {
 	return 0
 }
 
-func (x *ReplicaStatus) GetWish() *Wish {
+func (x *ReplicaStatus) GetDesired() *DesiredVoters {
 	if x != nil {
-		return x.Wish
+		return x.Desired
 	}
 	return nil
 }
@@ -1838,9 +1838,9 @@ type Membership struct {
 	Members     []*Member `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	Voters      []uint64  `protobuf:"fixed64,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	// The previous voters, during joint consensus.
-	Outgoing      []uint64 `protobuf:"fixed64,5,rep,packed,name=outgoing,proto3" json:"outgoing,omitempty"`
-	Learners      []uint64 `protobuf:"fixed64,6,rep,packed,name=learners,proto3" json:"learners,omitempty"`
-	Wish          *Wish    `protobuf:"bytes,7,opt,name=wish,proto3" json:"wish,omitempty"`
+	Outgoing      []uint64       `protobuf:"fixed64,5,rep,packed,name=outgoing,proto3" json:"outgoing,omitempty"`
+	Learners      []uint64       `protobuf:"fixed64,6,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	Desired       *DesiredVoters `protobuf:"bytes,7,opt,name=desired,proto3" json:"desired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1917,9 +1917,9 @@ func (x *Membership) GetLearners() []uint64 {
 	return nil
 }
 
-func (x *Membership) GetWish() *Wish {
+func (x *Membership) GetDesired() *DesiredVoters {
 	if x != nil {
-		return x.Wish
+		return x.Desired
 	}
 	return nil
 }
@@ -2128,9 +2128,9 @@ type Proposal struct {
 	// knows that its proposal is lost.
 	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// A replica acknowledges no renewal while it holds a barrier that it has not applied.
-	Barrier bool   `protobuf:"varint,4,opt,name=barrier,proto3" json:"barrier,omitempty"`
-	Wish    *Wish  `protobuf:"bytes,5,opt,name=wish,proto3" json:"wish,omitempty"`
-	Command []byte `protobuf:"bytes,6,opt,name=command,proto3" json:"command,omitempty"`
+	Barrier bool           `protobuf:"varint,4,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	Desired *DesiredVoters `protobuf:"bytes,5,opt,name=desired,proto3" json:"desired,omitempty"`
+	Command []byte         `protobuf:"bytes,6,opt,name=command,proto3" json:"command,omitempty"`
 	// Which meaning the command has: a replica.Format.
 	Format uint32 `protobuf:"varint,7,opt,name=format,proto3" json:"format,omitempty"`
 	// Unix time by the proposer's clock. It is only for history, and decides nothing.
@@ -2199,9 +2199,9 @@ func (x *Proposal) GetBarrier() bool {
 	return false
 }
 
-func (x *Proposal) GetWish() *Wish {
+func (x *Proposal) GetDesired() *DesiredVoters {
 	if x != nil {
-		return x.Wish
+		return x.Desired
 	}
 	return nil
 }
@@ -2615,15 +2615,15 @@ const file_wire_group_proto_rawDesc = "" +
 	"\tTombstone\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xe4\x03\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xf3\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
 	"\rmembers_index\x18\x02 \x01(\x04R\fmembersIndex\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\fR\acommand\x12\x14\n" +
 	"\x05query\x18\x04 \x01(\fR\x05query\x12\x14\n" +
 	"\x05stale\x18\x05 \x01(\bR\x05stale\x12\x17\n" +
-	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12&\n" +
-	"\x04wish\x18\a \x01(\v2\x12.kestrel.wire.WishR\x04wish\x129\n" +
+	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x125\n" +
+	"\adesired\x18\a \x01(\v2\x1b.kestrel.wire.DesiredVotersR\adesired\x129\n" +
 	"\bsnapshot\x18\b \x01(\v2\x1d.kestrel.wire.SnapshotRequestR\bsnapshot\x12\x14\n" +
 	"\x05eager\x18\t \x01(\bR\x05eager\x12\x16\n" +
 	"\x06origin\x18\n" +
@@ -2664,10 +2664,10 @@ const file_wire_group_proto_rawDesc = "" +
 	"\n" +
 	"NO_REPLICA\x10\x03\x12\v\n" +
 	"\aUNKNOWN\x10\x04\x12\v\n" +
-	"\aINVALID\x10\x05\"2\n" +
-	"\x04Wish\x12\x14\n" +
+	"\aINVALID\x10\x05\";\n" +
+	"\rDesiredVoters\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xac\x05\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xbb\x05\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -2675,8 +2675,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\bstanding\x18\x04 \x01(\bR\bstanding\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x18\n" +
 	"\aapplied\x18\x06 \x01(\x04R\aapplied\x12#\n" +
-	"\rmembers_index\x18\a \x01(\x04R\fmembersIndex\x12&\n" +
-	"\x04wish\x18\b \x01(\v2\x12.kestrel.wire.WishR\x04wish\x126\n" +
+	"\rmembers_index\x18\a \x01(\x04R\fmembersIndex\x125\n" +
+	"\adesired\x18\b \x01(\v2\x1b.kestrel.wire.DesiredVotersR\adesired\x126\n" +
 	"\x05peers\x18\t \x03(\v2 .kestrel.wire.ReplicaStatus.PeerR\x05peers\x12\x1b\n" +
 	"\tlast_term\x18\x14 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
@@ -2761,7 +2761,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"checkpoint\"6\n" +
 	"\x06Member\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\"\xed\x01\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\"\xfc\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
@@ -2769,8 +2769,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\amembers\x18\x03 \x03(\v2\x14.kestrel.wire.MemberR\amembers\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\boutgoing\x18\x05 \x03(\x06R\boutgoing\x12\x1a\n" +
-	"\blearners\x18\x06 \x03(\x06R\blearners\x12&\n" +
-	"\x04wish\x18\a \x01(\v2\x12.kestrel.wire.WishR\x04wish\"\x88\x01\n" +
+	"\blearners\x18\x06 \x03(\x06R\blearners\x125\n" +
+	"\adesired\x18\a \x01(\v2\x1b.kestrel.wire.DesiredVotersR\adesired\"\x88\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -2792,13 +2792,13 @@ const file_wire_group_proto_rawDesc = "" +
 	"\alineage\x18\b \x01(\x06R\alineage\x12\x12\n" +
 	"\x04kept\x18\t \x01(\x06R\x04kept\x12\x16\n" +
 	"\x06hollow\x18\n" +
-	" \x01(\bR\x06hollow\"\xf0\x01\n" +
+	" \x01(\bR\x06hollow\"\xff\x01\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x18\n" +
-	"\abarrier\x18\x04 \x01(\bR\abarrier\x12&\n" +
-	"\x04wish\x18\x05 \x01(\v2\x12.kestrel.wire.WishR\x04wish\x12\x18\n" +
+	"\abarrier\x18\x04 \x01(\bR\abarrier\x125\n" +
+	"\adesired\x18\x05 \x01(\v2\x1b.kestrel.wire.DesiredVotersR\adesired\x12\x18\n" +
 	"\acommand\x18\x06 \x01(\fR\acommand\x12\x16\n" +
 	"\x06format\x18\a \x01(\rR\x06format\x12\x13\n" +
 	"\x05at_ms\x18\b \x01(\x03R\x04atMs\x12\x17\n" +
@@ -2858,7 +2858,7 @@ var file_wire_group_proto_goTypes = []any{
 	(*Tombstone)(nil),          // 6: kestrel.wire.Tombstone
 	(*Request)(nil),            // 7: kestrel.wire.Request
 	(*Reply)(nil),              // 8: kestrel.wire.Reply
-	(*Wish)(nil),               // 9: kestrel.wire.Wish
+	(*DesiredVoters)(nil),      // 9: kestrel.wire.DesiredVoters
 	(*ReplicaStatus)(nil),      // 10: kestrel.wire.ReplicaStatus
 	(*Heartbeat)(nil),          // 11: kestrel.wire.Heartbeat
 	(*Shortage)(nil),           // 12: kestrel.wire.Shortage
@@ -2892,11 +2892,11 @@ var file_wire_group_proto_depIdxs = []int32{
 	5,  // 10: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
 	4,  // 11: kestrel.wire.Envelope.probe:type_name -> kestrel.wire.LogProbe
 	22, // 12: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
-	9,  // 13: kestrel.wire.Request.wish:type_name -> kestrel.wire.Wish
+	9,  // 13: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
 	15, // 14: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
 	1,  // 15: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
 	10, // 16: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
-	9,  // 17: kestrel.wire.ReplicaStatus.wish:type_name -> kestrel.wire.Wish
+	9,  // 17: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
 	25, // 18: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
 	12, // 19: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
 	0,  // 20: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
@@ -2906,9 +2906,9 @@ var file_wire_group_proto_depIdxs = []int32{
 	0,  // 24: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
 	19, // 25: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
 	17, // 26: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
-	9,  // 27: kestrel.wire.Membership.wish:type_name -> kestrel.wire.Wish
+	9,  // 27: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
 	18, // 28: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
-	9,  // 29: kestrel.wire.Proposal.wish:type_name -> kestrel.wire.Wish
+	9,  // 29: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
 	23, // 30: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
 	20, // 31: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
 	23, // 32: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry

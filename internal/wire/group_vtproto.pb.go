@@ -478,8 +478,8 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x42
 	}
-	if m.Wish != nil {
-		size, err := m.Wish.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Desired != nil {
+		size, err := m.Desired.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -683,7 +683,7 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Wish) MarshalVT() (dAtA []byte, err error) {
+func (m *DesiredVoters) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -696,12 +696,12 @@ func (m *Wish) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Wish) MarshalToVT(dAtA []byte) (int, error) {
+func (m *DesiredVoters) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Wish) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *DesiredVoters) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -916,8 +916,8 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x4a
 		}
 	}
-	if m.Wish != nil {
-		size, err := m.Wish.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Desired != nil {
+		size, err := m.Desired.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1615,8 +1615,8 @@ func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Wish != nil {
-		size, err := m.Wish.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Desired != nil {
+		size, err := m.Desired.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1881,8 +1881,8 @@ func (m *Proposal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x32
 	}
-	if m.Wish != nil {
-		size, err := m.Wish.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Desired != nil {
+		size, err := m.Desired.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2309,8 +2309,8 @@ func (m *Request) SizeVT() (n int) {
 	if m.WaitMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitMs))
 	}
-	if m.Wish != nil {
-		l = m.Wish.SizeVT()
+	if m.Desired != nil {
+		l = m.Desired.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Snapshot != nil {
@@ -2424,7 +2424,7 @@ func (m *Reply) SizeVT() (n int) {
 	return n
 }
 
-func (m *Wish) SizeVT() (n int) {
+func (m *DesiredVoters) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2497,8 +2497,8 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	if m.MembersIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembersIndex))
 	}
-	if m.Wish != nil {
-		l = m.Wish.SizeVT()
+	if m.Desired != nil {
+		l = m.Desired.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Peers) > 0 {
@@ -2793,8 +2793,8 @@ func (m *Membership) SizeVT() (n int) {
 	if len(m.Learners) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Learners)*8)) + len(m.Learners)*8
 	}
-	if m.Wish != nil {
-		l = m.Wish.SizeVT()
+	if m.Desired != nil {
+		l = m.Desired.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2882,8 +2882,8 @@ func (m *Proposal) SizeVT() (n int) {
 	if m.Barrier {
 		n += 2
 	}
-	if m.Wish != nil {
-		l = m.Wish.SizeVT()
+	if m.Desired != nil {
+		l = m.Desired.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Command)
@@ -4070,7 +4070,7 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Wish", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Desired", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4097,10 +4097,10 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Wish == nil {
-				m.Wish = &Wish{}
+			if m.Desired == nil {
+				m.Desired = &DesiredVoters{}
 			}
-			if err := m.Wish.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Desired.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4849,7 +4849,7 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Wish) UnmarshalVT(dAtA []byte) error {
+func (m *DesiredVoters) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4872,10 +4872,10 @@ func (m *Wish) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Wish: wiretype end group for non-group")
+			return fmt.Errorf("proto: DesiredVoters: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Wish: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: DesiredVoters: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5292,7 +5292,7 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Wish", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Desired", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5319,10 +5319,10 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Wish == nil {
-				m.Wish = &Wish{}
+			if m.Desired == nil {
+				m.Desired = &DesiredVoters{}
 			}
-			if err := m.Wish.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Desired.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7162,7 +7162,7 @@ func (m *Membership) UnmarshalVT(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Wish", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Desired", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7189,10 +7189,10 @@ func (m *Membership) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Wish == nil {
-				m.Wish = &Wish{}
+			if m.Desired == nil {
+				m.Desired = &DesiredVoters{}
 			}
-			if err := m.Wish.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Desired.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7667,7 +7667,7 @@ func (m *Proposal) UnmarshalVT(dAtA []byte) error {
 			m.Barrier = bool(v != 0)
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Wish", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Desired", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7694,10 +7694,10 @@ func (m *Proposal) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Wish == nil {
-				m.Wish = &Wish{}
+			if m.Desired == nil {
+				m.Desired = &DesiredVoters{}
 			}
-			if err := m.Wish.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Desired.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -9449,7 +9449,7 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Wish", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Desired", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9476,10 +9476,10 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Wish == nil {
-				m.Wish = &Wish{}
+			if m.Desired == nil {
+				m.Desired = &DesiredVoters{}
 			}
-			if err := m.Wish.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Desired.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10238,7 +10238,7 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Wish) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *DesiredVoters) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -10261,10 +10261,10 @@ func (m *Wish) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Wish: wiretype end group for non-group")
+			return fmt.Errorf("proto: DesiredVoters: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Wish: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: DesiredVoters: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -10693,7 +10693,7 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Wish", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Desired", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -10720,10 +10720,10 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Wish == nil {
-				m.Wish = &Wish{}
+			if m.Desired == nil {
+				m.Desired = &DesiredVoters{}
 			}
-			if err := m.Wish.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Desired.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -12568,7 +12568,7 @@ func (m *Membership) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Wish", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Desired", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -12595,10 +12595,10 @@ func (m *Membership) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Wish == nil {
-				m.Wish = &Wish{}
+			if m.Desired == nil {
+				m.Desired = &DesiredVoters{}
 			}
-			if err := m.Wish.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Desired.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -13073,7 +13073,7 @@ func (m *Proposal) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Barrier = bool(v != 0)
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Wish", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Desired", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -13100,10 +13100,10 @@ func (m *Proposal) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Wish == nil {
-				m.Wish = &Wish{}
+			if m.Desired == nil {
+				m.Desired = &DesiredVoters{}
 			}
-			if err := m.Wish.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Desired.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

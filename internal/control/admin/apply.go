@@ -157,7 +157,7 @@ func checkRetired(atlas directory.Atlas, file *topology.Topology, revive []strin
 func (a *application) addRegion(id group.ID, region topology.Region) {
 	planner, open := placement.NewPlanner(a.file), a.atlas.OpenSites()
 	for _, placed := range a.atlas.Groups() {
-		planner.Add(placed.ID, placed.Wish)
+		planner.Add(placed.ID, placed.Desired)
 	}
 	voters := planner.Voters(id, region.Name, nil, func(site string) bool { return open[site] || a.file.RegionOf(site) == region.Name })
 	if voters == nil {
@@ -166,7 +166,7 @@ func (a *application) addRegion(id group.ID, region topology.Region) {
 	root := a.change(group.Root, "add region %s with %s", region.Name, overview.Count(len(region.Sites), "site"))
 	root.Regions = append(root.Regions, directory.RegionEntry(id, region))
 	root.Quorums = append(root.Quorums, &wire.Quorum{
-		Group: uint64(id), Voters: voters, Wish: voters, Creating: true, Founding: directory.FirstMap(id, region),
+		Group: uint64(id), Voters: voters, Desired: voters, Creating: true, Founding: directory.FirstMap(id, region),
 	})
 }
 

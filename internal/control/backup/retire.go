@@ -85,7 +85,7 @@ func (k *Keeper) retire(ctx context.Context, request *kestrelv1.RetireCellReques
 	if err != nil {
 		return err
 	}
-	sites := slices.Concat(lost.Voters, lost.Wish, plan.SilentSites, slices.Collect(maps.Keys(s.accounts[lost.ID].echoes)))
+	sites := slices.Concat(lost.Voters, lost.Desired, plan.SilentSites, slices.Collect(maps.Keys(s.accounts[lost.ID].echoes)))
 	slices.Sort(sites)
 	return k.Maps.Update(ctx, group.Root, func(root *wire.Map) (*wire.Change, error) {
 		if directory.Retired(root, lost.ID) != nil {

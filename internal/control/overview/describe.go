@@ -51,7 +51,7 @@ func describeGroup(g surveyed, homes []string) *kestrelv1.GroupStatus {
 		able = func(site string) bool { return slices.Contains(probe.Able(g.Status), site) }
 	}
 	out.Absent = slices.DeleteFunc(slices.Clone(out.Voters), able)
-	out.Joining = slices.DeleteFunc(slices.Clone(g.Wish), func(site string) bool { return slices.Contains(out.Voters, site) })
+	out.Joining = slices.DeleteFunc(slices.Clone(g.Desired), func(site string) bool { return slices.Contains(out.Voters, site) })
 	out.Slack = int32(len(out.Voters) - len(out.Absent) - majority(out))
 
 	if short := g.Status.GetShortage(); short != nil && g.Status.Leading && g.ID.IsCell() {

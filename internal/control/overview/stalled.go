@@ -17,7 +17,7 @@ func explainStalls(status *kestrelv1.StatusResponse, groups []surveyed) {
 	unproven := map[string]bool{}
 	for i, g := range groups {
 		described := status.Groups[i]
-		if len(described.Voters) < len(g.Wish) {
+		if len(described.Voters) < len(g.Desired) {
 			status.Health = max(status.Health, kestrelv1.StatusResponse_DEGRADED)
 		}
 		with := func(keep func(wire.Trust) bool) []string {

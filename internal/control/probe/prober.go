@@ -145,7 +145,7 @@ func (p *Prober) Inspect(ctx context.Context, quorum *wire.Quorum) Sighting {
 		}
 	}
 	known, _ := p.roster.Voters(id)
-	sites := slices.Concat(quorum.Wish, quorum.Voters, known)
+	sites := slices.Concat(quorum.Desired, quorum.Voters, known)
 	p.mu.Lock()
 	leader, seen := p.leaders[id]
 	p.mu.Unlock()

@@ -6,20 +6,20 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// Voters lists the sites that vote by a replica's account, in the order of its wish.
+// Voters lists the sites that vote by a replica's account, in the order of its desired voters.
 func Voters(status *wire.ReplicaStatus) []string {
-	var wished, others []string
-	for _, site := range status.GetWish().GetSites() {
+	var desired, others []string
+	for _, site := range status.GetDesired().GetSites() {
 		if slices.ContainsFunc(status.Peers, func(p *wire.ReplicaStatus_Peer) bool { return p.Site == site && p.Voter }) {
-			wished = append(wished, site)
+			desired = append(desired, site)
 		}
 	}
 	for _, peer := range status.GetPeers() {
-		if peer.Voter && !slices.Contains(wished, peer.Site) && !slices.Contains(others, peer.Site) {
+		if peer.Voter && !slices.Contains(desired, peer.Site) && !slices.Contains(others, peer.Site) {
 			others = append(others, peer.Site)
 		}
 	}
-	return append(wished, others...)
+	return append(desired, others...)
 }
 
 // Able lists the voters that a replica hears and that can vote.

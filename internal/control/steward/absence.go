@@ -30,7 +30,7 @@ type seat struct {
 	site string
 }
 
-// absence is a wished site that cannot vote.
+// absence is a desired site that cannot vote.
 type absence struct {
 	// since is when that was first seen, and awaySince when its silence was first seen past awayAfter.
 	since, awaySince time.Time
@@ -47,7 +47,7 @@ func findAbsences(v *view, led []*wire.Quorum, old absences, scout *scout) absen
 	for _, quorum := range led {
 		status := v.leaders[group.ID(quorum.Group)]
 		able := probe.Able(status)
-		for _, site := range quorum.Wish {
+		for _, site := range quorum.Desired {
 			if slices.Contains(able, site) {
 				continue
 			}

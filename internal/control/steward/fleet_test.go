@@ -16,7 +16,7 @@ import (
 const catchUpTime, droppedAfter = 6 * time.Second, 4 * time.Second
 
 // fleet is a model of a cluster on a fake clock: real maps and planning, and groups that follow
-// their wishes while they have a majority.
+// their desired voters while they have a majority.
 type fleet struct {
 	t         *testing.T
 	base      *topology.Topology
@@ -33,10 +33,10 @@ type fleet struct {
 }
 
 type modelGroup struct {
-	voters, wish []string
-	wishedAt     time.Time
-	index        uint64
-	failingOver  bool
+	voters, desired []string
+	desiredAt       time.Time
+	index           uint64
+	failingOver     bool
 }
 
 func newFleet(t *testing.T, base *topology.Topology) *fleet {
@@ -85,7 +85,7 @@ func (f *fleet) run(duration time.Duration) {
 	for end := f.now.Add(duration); f.now.Before(end); f.now = f.now.Add(roundPeriod) {
 		for _, placed := range f.atlas.Groups() {
 			if f.groups[placed.ID] == nil {
-				f.groups[placed.ID] = &modelGroup{voters: placed.Voters, wish: placed.Wish}
+				f.groups[placed.ID] = &modelGroup{voters: placed.Voters, desired: placed.Desired}
 			}
 			f.follow(placed.ID)
 		}
@@ -103,9 +103,9 @@ func (f *fleet) follow(id group.ID) {
 		return
 	}
 	next := slices.Clone(g.voters)
-	for _, site := range g.wish {
-		if f.now.Sub(g.wishedAt) >= catchUpTime && f.up(site) && !slices.Contains(next, site) {
-			if leaving := slices.IndexFunc(next, func(site string) bool { return !slices.Contains(g.wish, site) }); leaving >= 0 {
+	for _, site := range g.desired {
+		if f.now.Sub(g.desiredAt) >= catchUpTime && f.up(site) && !slices.Contains(next, site) {
+			if leaving := slices.IndexFunc(next, func(site string) bool { return !slices.Contains(g.desired, site) }); leaving >= 0 {
 				next = slices.Delete(next, leaving, leaving+1)
 			}
 			next = append(next, site)
@@ -123,8 +123,8 @@ func (f *fleet) follow(id group.ID) {
 
 func (f *fleet) status(id group.ID) *wire.ReplicaStatus {
 	g := f.groups[id]
-	status := &wire.ReplicaStatus{Group: uint64(id), Leading: true, FailingOver: g.failingOver, MembersIndex: g.index, Wish: &wire.Wish{Sites: g.wish}}
-	for _, site := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.voters, g.wish)))) {
+	status := &wire.ReplicaStatus{Group: uint64(id), Leading: true, FailingOver: g.failingOver, MembersIndex: g.index, Desired: &wire.DesiredVoters{Sites: g.desired}}
+	for _, site := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.voters, g.desired)))) {
 		votes := slices.Contains(g.voters, site)
 		peer := &wire.ReplicaStatus_Peer{Site: site, Voter: votes, Standing: votes && f.up(site)}
 		if !f.up(site) {
@@ -157,10 +157,10 @@ func (f *fleet) round(id group.ID) {
 	changing := 0
 	for _, quorum := range f.atlas.Map(id).Quorums {
 		if g := f.groups[group.ID(quorum.Group)]; leaders[group.ID(quorum.Group)] != nil && !own.Sealed {
-			if !slices.Equal(g.wish, quorum.Wish) {
-				g.wish, g.wishedAt = quorum.Wish, f.now
+			if !slices.Equal(g.desired, quorum.Desired) {
+				g.desired, g.desiredAt = quorum.Desired, f.now
 			}
-			if slices.ContainsFunc(g.wish, func(site string) bool { return f.up(site) && !slices.Contains(g.voters, site) }) {
+			if slices.ContainsFunc(g.desired, func(site string) bool { return f.up(site) && !slices.Contains(g.voters, site) }) {
 				changing++
 			}
 			f.checkSpread(group.ID(quorum.Group))
@@ -170,7 +170,7 @@ func (f *fleet) round(id group.ID) {
 }
 
 func (f *fleet) regions(id group.ID) (regions []string) {
-	for _, site := range f.groups[id].wish {
+	for _, site := range f.groups[id].desired {
 		_, region := f.atlas.Site(site)
 		regions = append(regions, region.GetName())
 	}
@@ -179,10 +179,10 @@ func (f *fleet) regions(id group.ID) (regions []string) {
 
 func (f *fleet) checkSpread(id group.ID) {
 	counts := map[string]int{}
-	for _, site := range f.groups[id].wish {
+	for _, site := range f.groups[id].desired {
 		region := f.base.RegionOf(site)
-		if counts[region]++; region != "" && 2*counts[region] > len(f.groups[id].wish) {
-			f.t.Fatalf("%v is wished a majority in %s: %v", id, region, f.groups[id].wish)
+		if counts[region]++; region != "" && 2*counts[region] > len(f.groups[id].desired) {
+			f.t.Fatalf("%v has a majority of its desired voters in %s: %v", id, region, f.groups[id].desired)
 		}
 	}
 }

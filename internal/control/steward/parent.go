@@ -124,8 +124,8 @@ func (p *parent) likeliestFirst(quorums []*wire.Quorum) []*wire.Quorum {
 	}
 	reordered := make([]*wire.Quorum, len(quorums))
 	for i, quorum := range quorums {
-		abroad := slices.DeleteFunc(slices.Clone(quorum.Wish), func(site string) bool { return fleet.RegionOf(site) == home })
-		reordered[i] = &wire.Quorum{Group: quorum.Group, Wish: append(abroad, quorum.Wish...), Voters: quorum.Voters}
+		abroad := slices.DeleteFunc(slices.Clone(quorum.Desired), func(site string) bool { return fleet.RegionOf(site) == home })
+		reordered[i] = &wire.Quorum{Group: quorum.Group, Desired: append(abroad, quorum.Desired...), Voters: quorum.Voters}
 	}
 	return reordered
 }
@@ -219,8 +219,8 @@ func (p *parent) instruct(ctx context.Context, own *wire.Map, leaders map[group.
 		}
 		calls.Go(func() {
 			var err error
-			if !slices.Equal(status.Wish.GetSites(), quorum.Wish) {
-				err = p.Caller.Wish(ctx, id, &wire.Wish{Epoch: status.Wish.GetEpoch() + 1, Sites: quorum.Wish})
+			if !slices.Equal(status.Desired.GetSites(), quorum.Desired) {
+				err = p.Caller.SetDesiredVoters(ctx, id, &wire.DesiredVoters{Epoch: status.Desired.GetEpoch() + 1, Sites: quorum.Desired})
 			}
 			if homes := uncreated(own, id, p.stats[id]); err == nil && id.IsCell() && p.stats[id] != nil && len(homes) > 0 {
 				_, err = p.Caller.Command(ctx, id, directory.AddHomes(homes[:min(len(homes), homesPerCommand)], status.Applied, own.FenceFloor))
@@ -236,8 +236,8 @@ func (p *parent) instruct(ctx context.Context, own *wire.Map, leaders map[group.
 func (p *parent) logChange(before *wire.Map, change *wire.Change) {
 	for _, quorum := range change.Quorums {
 		id := group.ID(quorum.Group)
-		if old := directory.Quorum(before, id); !slices.Equal(old.GetWish(), quorum.Wish) {
-			p.Log.Info("asking for voters", "group", id, "were", old.GetWish(), "voters", quorum.Wish)
+		if old := directory.Quorum(before, id); !slices.Equal(old.GetDesired(), quorum.Desired) {
+			p.Log.Info("asking for voters", "group", id, "were", old.GetDesired(), "voters", quorum.Desired)
 		} else {
 			p.Log.Info("group has its voters", "group", id, "voters", quorum.Voters)
 		}

@@ -108,7 +108,7 @@ func (r *repairer) addCells(v *view, change *wire.Change) bool {
 			break
 		}
 		v.planner.Add(id, voters)
-		change.Quorums = append(change.Quorums, &wire.Quorum{Group: uint64(id), Voters: voters, Wish: voters, Creating: true})
+		change.Quorums = append(change.Quorums, &wire.Quorum{Group: uint64(id), Voters: voters, Desired: voters, Creating: true})
 	}
 	if lacking > 0 {
 		// Only now, so that the sites to probe are those that the next cells should have.

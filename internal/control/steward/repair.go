@@ -45,7 +45,7 @@ func atOnce(why urgency, groups int) int {
 type repairer struct {
 	scout    scout
 	absences absences
-	// beforeRescue holds the former wishes of the groups that are being rescued.
+	// beforeRescue holds the former desired voters of the groups that are being rescued.
 	beforeRescue map[group.ID][]string
 	// versions is the sum of all maps' versions, which has been the same since calmSince.
 	versions  uint64
@@ -78,16 +78,16 @@ func newView(now time.Time, atlas directory.Atlas, own *wire.Map, base *topology
 	v := &view{now: now, atlas: atlas, own: own, leaders: leaders, staying: atlas.Staying(base), open: atlas.OpenSites()}
 	v.planner = placement.NewPlanner(v.staying)
 	for _, placed := range atlas.Groups() {
-		v.planner.Add(placed.ID, placed.Wish)
+		v.planner.Add(placed.ID, placed.Desired)
 	}
 	return v
 }
 
 func (v *view) isRoot() bool { return group.ID(v.own.Group) == group.Root }
 
-// healthy reports whether each of the parent's groups has a leader, and all the voters wished for it.
+// healthy reports whether each of the parent's groups has a leader, and all its desired voters.
 func (v *view) healthy() bool {
-	return !slices.ContainsFunc(v.own.Quorums, func(q *wire.Quorum) bool { return !sameSites(probe.Able(v.leaders[group.ID(q.Group)]), q.Wish) })
+	return !slices.ContainsFunc(v.own.Quorums, func(q *wire.Quorum) bool { return !sameSites(probe.Able(v.leaders[group.ID(q.Group)]), q.Desired) })
 }
 
 // home is the region that one of the parent's groups should be led from.
@@ -136,33 +136,33 @@ func (r *repairer) plan(v *view) []*wire.Quorum {
 		if !wasChanging {
 			delete(r.beforeRescue, id)
 		}
-		wish, why := r.wish(v, quorum)
+		desired, why := r.desiredVoters(v, quorum)
 		switch {
-		case slices.Equal(wish, quorum.Wish):
+		case slices.Equal(desired, quorum.Desired):
 		case why != improving && wasChanging:
 		case why == rescuing && v.light(id), changing < atOnce(why, len(led)):
 			if changing++; why == rescuing {
-				r.beforeRescue[id] = quorum.Wish
+				r.beforeRescue[id] = quorum.Desired
 			}
 		default:
-			wish = quorum.Wish
+			desired = quorum.Desired
 		}
 		voters := probe.Voters(status)
 		// Voters are recorded only when a change ends or begins, because every node fetches each new map.
 		newVoters := !wasChanging && (!within(voters, quorum.Voters) || settled(v, quorum) && len(voters) != len(quorum.Voters))
-		if status.MembersIndex >= quorum.MembersIndex && (quorum.Creating || newVoters || !slices.Equal(wish, quorum.Wish)) {
-			v.planner.Remove(id, quorum.Wish)
-			v.planner.Add(id, wish)
+		if status.MembersIndex >= quorum.MembersIndex && (quorum.Creating || newVoters || !slices.Equal(desired, quorum.Desired)) {
+			v.planner.Remove(id, quorum.Desired)
+			v.planner.Add(id, desired)
 			r.calmSince = v.now
-			changed = append(changed, &wire.Quorum{Group: quorum.Group, Voters: voters, MembersIndex: status.MembersIndex, Wish: wish})
+			changed = append(changed, &wire.Quorum{Group: quorum.Group, Voters: voters, MembersIndex: status.MembersIndex, Desired: desired})
 		}
 	}
 	return changed
 }
 
-// wish says who should vote in a group, and why.
-func (r *repairer) wish(v *view, quorum *wire.Quorum) ([]string, urgency) {
-	id, current := group.ID(quorum.Group), quorum.Wish
+// desiredVoters says who should vote in a group, and why.
+func (r *repairer) desiredVoters(v *view, quorum *wire.Quorum) ([]string, urgency) {
+	id, current := group.ID(quorum.Group), quorum.Desired
 	keep := func(site string) bool { return v.open[site] && !r.absences.away(v.now, seat{id, site}) }
 	why := improving
 	if slices.ContainsFunc(current, func(site string) bool { return !keep(site) }) {
@@ -215,17 +215,17 @@ func (r *repairer) noteCalm(v *view) {
 	}
 }
 
-// settled reports whether a group that has a leader has the voters that its parent wishes.
+// settled reports whether a group that has a leader has the voters that its parent desires.
 func settled(v *view, quorum *wire.Quorum) bool {
-	return sameSites(probe.Voters(v.leaders[group.ID(quorum.Group)]), quorum.Wish)
+	return sameSites(probe.Voters(v.leaders[group.ID(quorum.Group)]), quorum.Desired)
 }
 
-// changing reports whether a group is on its way to the wished voters. One that does without a
+// changing reports whether a group is on its way to the desired voters. One that does without a
 // silent voter for now is not.
 func (r *repairer) changing(v *view, quorum *wire.Quorum) bool {
 	id := group.ID(quorum.Group)
 	voters := probe.Voters(v.leaders[id])
-	return !within(voters, quorum.Wish) || slices.ContainsFunc(quorum.Wish, func(site string) bool {
+	return !within(voters, quorum.Desired) || slices.ContainsFunc(quorum.Desired, func(site string) bool {
 		return !slices.Contains(voters, site) && r.absences[seat{id, site}].silence < heardWithin
 	})
 }

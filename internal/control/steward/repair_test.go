@@ -37,14 +37,14 @@ func TestPausesAndRestartsChangeNothing(t *testing.T) {
 	}
 }
 
-func TestEveryLightGroupIsSoonWishedAVoterToSpare(t *testing.T) {
+func TestEveryLightGroupIsSoonGivenAVoterToSpare(t *testing.T) {
 	for _, regions := range []int{3, 5} {
 		f := newFleet(t, topologytest.Reference(regions, 100))
 		f.stopRegion("r0")
 		f.run(lightMissedAfter + roundPeriod)
 		copies := map[string]int{}
 		for id, g := range f.groups {
-			newcomers := slices.DeleteFunc(slices.Clone(g.wish), func(site string) bool { return slices.Contains(g.voters, site) || !f.up(site) })
+			newcomers := slices.DeleteFunc(slices.Clone(g.desired), func(site string) bool { return slices.Contains(g.voters, site) || !f.up(site) })
 			require.Len(t, newcomers, max(4-len(f.able(id)), 0), "%v has %v", id, g.voters)
 			for _, site := range newcomers {
 				copies[site]++
@@ -62,10 +62,10 @@ func TestARescueIsCalledOffWhenTheVotersReturn(t *testing.T) {
 	founders := g.voters
 	f.stopRegion("r0")
 	f.run(lightMissedAfter + roundPeriod)
-	require.NotEqual(t, founders, g.wish)
+	require.NotEqual(t, founders, g.desired)
 	clear(f.downSince)
 	f.run(roundPeriod)
-	require.Equal(t, founders, g.wish)
+	require.Equal(t, founders, g.desired)
 	f.run(time.Minute)
 	require.ElementsMatch(t, founders, g.voters)
 }
@@ -77,7 +77,7 @@ func TestARescueWaitsForTheFailover(t *testing.T) {
 	g.failingOver = true
 	f.stopRegion("r0")
 	f.run(awayAfter)
-	require.Equal(t, founders, g.wish)
+	require.Equal(t, founders, g.desired)
 	// A failover that never ends does not keep the voters from being replaced.
 	f.run(awayAfter)
 	f.requireVoters(4)
@@ -88,7 +88,7 @@ func TestARescuerThatIsDownIsSoonReplaced(t *testing.T) {
 	g := f.groups[firstCell]
 	f.stopRegion("r0")
 	f.run(lightMissedAfter + roundPeriod)
-	f.stop(slices.DeleteFunc(slices.Clone(g.wish), func(site string) bool { return slices.Contains(g.voters, site) })...)
+	f.stop(slices.DeleteFunc(slices.Clone(g.desired), func(site string) bool { return slices.Contains(g.voters, site) })...)
 	f.run(lightMissedAfter + catchUpTime + 2*roundPeriod)
 	require.Len(t, f.able(firstCell), 4)
 }
@@ -147,16 +147,16 @@ func TestAGroupWithoutAMajorityIsLeftAlone(t *testing.T) {
 	voters := f.groups[firstCell].voters
 	f.stop(voters[:3]...)
 	f.run(15 * time.Minute)
-	if wish := directory.Quorum(f.atlas.Map(group.Region(1)), firstCell).Wish; !slices.Equal(wish, voters) {
-		t.Fatalf("the wish went from %v to %v", voters, wish)
+	if desired := directory.Quorum(f.atlas.Map(group.Region(1)), firstCell).Desired; !slices.Equal(desired, voters) {
+		t.Fatalf("the desired voters went from %v to %v", voters, desired)
 	}
 	// Two voters that return a moment after the third have not stayed away from a working group.
 	delete(f.downSince, voters[0])
 	f.run(roundPeriod)
 	clear(f.downSince)
 	f.run(10 * time.Second)
-	if !slices.Equal(f.groups[firstCell].wish, voters) {
-		t.Fatalf("the wish went from %v to %v", voters, f.groups[firstCell].wish)
+	if !slices.Equal(f.groups[firstCell].desired, voters) {
+		t.Fatalf("the desired voters went from %v to %v", voters, f.groups[firstCell].desired)
 	}
 }
 
@@ -164,10 +164,10 @@ func TestAReplacementThatDiesIsReplaced(t *testing.T) {
 	f := newFleet(t, topologytest.Reference(5, 40))
 	g := f.groups[firstCell]
 	f.stop(g.voters[0])
-	for sameSites(g.wish, g.voters) {
+	for sameSites(g.desired, g.voters) {
 		f.run(roundPeriod)
 	}
-	f.stop(slices.DeleteFunc(slices.Clone(g.wish), func(site string) bool { return slices.Contains(g.voters, site) })...)
+	f.stop(slices.DeleteFunc(slices.Clone(g.desired), func(site string) bool { return slices.Contains(g.voters, site) })...)
 	f.run(time.Minute)
 	f.requireVoters(5)
 }
@@ -261,9 +261,9 @@ func TestAnUpgradedFleetGetsTheLayoutOfANewOne(t *testing.T) {
 
 	successors, replicas := map[string]int{}, map[string]int{}
 	for _, quorum := range f.atlas.Map(group.Region(1)).Quorums {
-		_, successor := placement.Succession(base, quorum.Wish)
+		_, successor := placement.Succession(base, quorum.Desired)
 		successors[successor]++
-		for _, site := range quorum.Wish {
+		for _, site := range quorum.Desired {
 			replicas[site]++
 		}
 	}

@@ -21,10 +21,10 @@ func (v *view) light(id group.ID) bool {
 	return !id.IsCell() || v.stats[id] != nil && burst <= lightBurst
 }
 
-// rescue returns a wish with one new site if the present one leaves the group no voter to spare, and
+// rescue returns desired voters with one new site if the present ones leave the group no voter to spare, and
 // otherwise nil. One is enough for now, and copying waits for a failover that needs the same links.
 func (r *repairer) rescue(v *view, quorum *wire.Quorum) []string {
-	id, current := group.ID(quorum.Group), quorum.Wish
+	id, current := group.ID(quorum.Group), quorum.Desired
 	keep := func(site string) bool { return !r.absences.missed(v.now, seat{id, site}) }
 	kept := len(slices.DeleteFunc(slices.Clone(current), func(site string) bool { return !keep(site) }))
 	if kept == len(current) || kept > len(current)/2+1 || v.leaders[id].FailingOver {
@@ -52,7 +52,7 @@ func (r *repairer) rescue(v *view, quorum *wire.Quorum) []string {
 	return one
 }
 
-// reprieve returns the wish from before a rescue that is still under way if the voters are all back,
+// reprieve returns the desired voters from before a rescue that is still under way if the voters are all back,
 // and otherwise nil. A region that returns has enough to copy, and would soon get its seats back anyway.
 func (r *repairer) reprieve(v *view, quorum *wire.Quorum) []string {
 	id := group.ID(quorum.Group)

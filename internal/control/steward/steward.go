@@ -3,12 +3,12 @@
 // The leader of the root or of a region quorum compares its map with what its groups say, and
 // takes one step towards it in each round: it replaces voters that stay away, returns to the
 // preferred placement, creates cells and homes, records moves and evens out load. It only
-// requests: a wish for voters is committed to the parent's map first and then sent to the group,
+// requests: desired voters are committed to the parent's map first and then sent to the group,
 // whose own log decides, so a group without a majority is never touched. The leader of a cell
 // drives the moves of its frozen homes to their end, with no parent.
 //
 // A steward saves nothing. Two that overlap, as after a split, can waste work but do no harm:
-// maps change by compare-and-swap, and wishes and moves carry epochs.
+// maps change by compare-and-swap, and desired voters and moves carry epochs.
 package steward
 
 import (

@@ -104,9 +104,9 @@ type Placed struct {
 	Region string
 }
 
-// Names reports whether the site votes in the group or is wished to.
+// Names reports whether the site votes in the group or is a desired voter.
 func (p Placed) Names(site string) bool {
-	return slices.Contains(p.Voters, site) || slices.Contains(p.Wish, site)
+	return slices.Contains(p.Voters, site) || slices.Contains(p.Desired, site)
 }
 
 // GroupsAt lists the groups that name a site.

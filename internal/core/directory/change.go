@@ -86,7 +86,7 @@ func checkQuorums(old, next *wire.Map, change *wire.Change) error {
 		switch {
 		case id == 0 || id.IsCell() == (group.ID(old.Group) == group.Root):
 			return fmt.Errorf("%v cannot be the parent of %v", group.ID(old.Group), id)
-		case len(quorum.Voters) == 0 || len(quorum.Wish) == 0:
+		case len(quorum.Voters) == 0 || len(quorum.Desired) == 0:
 			return fmt.Errorf("%v has no voters", id)
 		case before == nil:
 		case quorum.MembersIndex < before.MembersIndex:

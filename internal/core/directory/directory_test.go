@@ -82,9 +82,9 @@ func TestBadChangesChangeNothing(t *testing.T) {
 	for reason, change := range map[string]*wire.Change{
 		"founded once":     {Found: &wire.Map{Version: 9}},
 		"under epoch 0":    {Homes: []*wire.HomeEntry{{Name: "r0-s0", Group: other}}},
-		"founded twice":    {Quorums: []*wire.Quorum{{Group: cell, Voters: sites, Wish: sites, Creating: true}}},
+		"founded twice":    {Quorums: []*wire.Quorum{{Group: cell, Voters: sites, Desired: sites, Creating: true}}},
 		"no voters":        {Quorums: []*wire.Quorum{{Group: cell}}},
-		"the parent of":    {Quorums: []*wire.Quorum{{Group: uint64(group.Root), Voters: sites, Wish: sites}}},
+		"the parent of":    {Quorums: []*wire.Quorum{{Group: uint64(group.Root), Voters: sites, Desired: sites}}},
 		"a retired region": {RemoveQuorums: []uint64{cell}},
 	} {
 		machine := foundedRegion(t, table{})

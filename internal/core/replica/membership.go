@@ -82,19 +82,21 @@ func (m membership) count(half []uint64, counts func(replica uint64, site string
 	return n
 }
 
-func (m membership) wished(site string) bool { return slices.Contains(m.GetWish().GetSites(), site) }
+func (m membership) desires(site string) bool {
+	return slices.Contains(m.GetDesired().GetSites(), site)
+}
 
 // names reports whether the site is, or is meant to become, a member.
 func (m membership) names(site string) bool {
-	return m.wished(site) || slices.ContainsFunc(m.Members, func(member *wire.Member) bool { return member.Site == site })
+	return m.desires(site) || slices.ContainsFunc(m.Members, func(member *wire.Member) bool { return member.Site == site })
 }
 
 // rank orders sites by how much they are preferred as leader, lowest first.
 func (m membership) rank(site string) int {
-	if i := slices.Index(m.GetWish().GetSites(), site); i >= 0 {
+	if i := slices.Index(m.GetDesired().GetSites(), site); i >= 0 {
 		return i
 	}
-	return len(m.GetWish().GetSites())
+	return len(m.GetDesired().GetSites())
 }
 
 func (r *Replica) setMembership(next *wire.Membership) {
@@ -105,7 +107,7 @@ func (r *Replica) setMembership(next *wire.Membership) {
 		}
 		r.addPeer(member.Site)
 	}
-	for _, site := range m.GetWish().GetSites() {
+	for _, site := range m.GetDesired().GetSites() {
 		r.addPeer(site)
 	}
 	slices.SortFunc(m.voterSites, func(a, b string) int { return cmp.Or(m.rank(a)-m.rank(b), cmp.Compare(a, b)) })
@@ -113,12 +115,12 @@ func (r *Replica) setMembership(next *wire.Membership) {
 	r.membership = m
 }
 
-func (r *Replica) applyWish(wish *wire.Wish) {
-	if wish.Epoch <= r.membership.GetWish().GetEpoch() {
+func (r *Replica) applyDesiredVoters(desired *wire.DesiredVoters) {
+	if desired.Epoch <= r.membership.GetDesired().GetEpoch() {
 		return
 	}
 	next := proto.CloneOf(r.membership.Membership)
-	next.Index, next.Wish = r.applied, wish
+	next.Index, next.Desired = r.applied, desired
 	r.setMembership(next)
 }
 
@@ -142,7 +144,7 @@ func (r *Replica) applyChange(entry *raftpb.Entry) {
 
 	old := r.membership
 	next := &wire.Membership{
-		Index: r.applied, VotersIndex: old.VotersIndex, Wish: old.Wish,
+		Index: r.applied, VotersIndex: old.VotersIndex, Desired: old.Desired,
 		Voters: state.Voters, Outgoing: state.VotersOutgoing, Learners: state.Learners,
 	}
 	present := slices.Concat(next.Voters, next.Outgoing, next.Learners)

@@ -144,8 +144,8 @@ func (r *Replica) applyProposal(entry *raftpb.Entry) {
 		}
 	}
 	var answer []byte
-	if content.Wish != nil {
-		r.applyWish(content.Wish)
+	if content.Desired != nil {
+		r.applyDesiredVoters(content.Desired)
 	} else {
 		answer = applyAs(r.machine, content, r.applied, own != nil)
 	}

@@ -135,7 +135,7 @@ func (r *Replica) Found(voters []string, commands [][]byte, done func()) {
 		done()
 		return
 	}
-	founding := &wire.Membership{Index: 1, VotersIndex: 1, Wish: &wire.Wish{Sites: voters}}
+	founding := &wire.Membership{Index: 1, VotersIndex: 1, Desired: &wire.DesiredVoters{Sites: voters}}
 	for i, site := range voters {
 		founding.Members = append(founding.Members, &wire.Member{Replica: uint64(i + 1), Site: site})
 		founding.Voters = append(founding.Voters, uint64(i+1))

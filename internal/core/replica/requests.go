@@ -36,7 +36,7 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 	switch {
 	case request.Subscribe:
 		r.onSubscribe(c, request)
-	case request.Command == nil && request.Query == nil && request.Wish == nil && request.Snapshot == nil:
+	case request.Command == nil && request.Query == nil && request.Desired == nil && request.Snapshot == nil:
 		if r.noteAsker(c); request.Vouch {
 			r.vouch()
 		}
@@ -52,7 +52,7 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 		r.reply(c, wire.Reply_UNAVAILABLE, nil)
 	case len(request.Command) > MaxCommandBytes:
 		r.reply(c, wire.Reply_INVALID, fmt.Appendf(nil, "command is %d bytes; the limit is %d", len(request.Command), MaxCommandBytes))
-	case request.Wish != nil && !validWish(request.Wish.Sites):
+	case request.Desired != nil && !validDesiredVoters(request.Desired.Sites):
 		r.reply(c, wire.Reply_INVALID, fmt.Appendf(nil, "a group has 1 to %d voters, each on its own site", maxVoters))
 	case request.Snapshot != nil:
 		c.path = PathBulk
@@ -65,13 +65,13 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 		r.onFrame(c, request)
 	default:
 		r.countWriter(from, request.Command)
-		r.submit(&wire.Proposal{Command: request.Command, Wish: request.Wish}, func(outcome wire.Reply_Outcome, answer []byte) {
+		r.submit(&wire.Proposal{Command: request.Command, Desired: request.Desired}, func(outcome wire.Reply_Outcome, answer []byte) {
 			r.reply(c, outcome, answer)
 		})
 	}
 }
 
-func validWish(sites []string) bool {
+func validDesiredVoters(sites []string) bool {
 	distinct := slices.Compact(slices.Sorted(slices.Values(sites)))
 	return len(sites) > 0 && len(sites) <= maxVoters && len(distinct) == len(sites) && distinct[0] != ""
 }

@@ -35,7 +35,7 @@ func (r *Replica) salvageView() View {
 			}
 			continue
 		}
-		if proposal := decodeProposal(entry); proposal.Term == entry.GetTerm() && proposal.Wish == nil {
+		if proposal := decodeProposal(entry); proposal.Term == entry.GetTerm() && proposal.Desired == nil {
 			applyAs(machine, proposal, entry.GetIndex(), false)
 		}
 	}

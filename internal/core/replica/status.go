@@ -12,7 +12,7 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 	m := r.membership
 	status := &wire.ReplicaStatus{
 		Group: uint64(r.Group), Leader: r.Leader(), Leading: r.Leading(), Standing: r.seated() && r.mayVote() && !m.joining(r.identity.Replica),
-		Term: r.identity.Term, Applied: r.applied, MembersIndex: m.Index, Wish: m.Wish, Shortage: r.Shortage(),
+		Term: r.identity.Term, Applied: r.applied, MembersIndex: m.Index, Desired: m.Desired, Shortage: r.Shortage(),
 	}
 	status.Trust, status.ExpiryNear = r.trust(), status.Leading && r.steering.expiryNear
 	status.LastTerm, status.LastIndex = r.log.last()
@@ -20,7 +20,7 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 	for _, learner := range m.Learners {
 		sites = appendNew(sites, m.site(learner))
 	}
-	for _, site := range m.GetWish().GetSites() {
+	for _, site := range m.GetDesired().GetSites() {
 		sites = appendNew(sites, site)
 	}
 	for _, site := range sites {

@@ -25,7 +25,7 @@ const (
 	soundFor = 5 * time.Second
 )
 
-// steering is a leader's care of its group: it moves the voters towards the parent's wish,
+// steering is a leader's care of its group: it moves the voters towards the parent's desired ones,
 // replaces identities that have lost their disks, and moves the leadership towards the writers.
 type steering struct {
 	ledSince, changedAt time.Duration
@@ -100,7 +100,7 @@ func (r *Replica) steer() {
 	}
 }
 
-// changeMembers proposes the next step towards the wish. Raft turns a change that it cannot take
+// changeMembers proposes the next step towards the desired voters. Raft turns a change that it cannot take
 // into an empty entry, which is harmless: the next tick looks again.
 func (r *Replica) changeMembers() {
 	m, called := r.membership, r.steering.called
@@ -113,13 +113,13 @@ func (r *Replica) changeMembers() {
 	}
 	for _, learner := range m.Learners {
 		p := r.peer(m.site(learner))
-		if p == nil || !m.wished(p.site) || r.hears(p) && p.heartbeat.Replica != learner {
+		if p == nil || !m.desires(p.site) || r.hears(p) && p.heartbeat.Replica != learner {
 			r.proposeChange(raftpb.ConfChangeTransitionAuto, change(raftpb.ConfChangeRemoveNode, learner), nil)
 			return
 		}
 	}
 	for _, p := range r.peers {
-		if id := p.heartbeat.Replica; m.wished(p.site) && r.hears(p) && m.site(id) == "" && !r.awaitsSeat(p) && id != 0 {
+		if id := p.heartbeat.Replica; m.desires(p.site) && r.hears(p) && m.site(id) == "" && !r.awaitsSeat(p) && id != 0 {
 			added := &wire.Membership{Members: []*wire.Member{{Replica: id, Site: p.site}}}
 			r.proposeChange(raftpb.ConfChangeTransitionAuto, change(raftpb.ConfChangeAddLearnerNode, id), added)
 			return
@@ -162,7 +162,7 @@ func (r *Replica) followWriters() {
 		if total < minCommands {
 			return better
 		}
-		return busiest(site) && !busiest(r.Site) && r.membership.wished(site)
+		return busiest(site) && !busiest(r.Site) && r.membership.desires(site)
 	})
 }
 

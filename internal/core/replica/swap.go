@@ -39,7 +39,7 @@ func (r *Replica) swapVoters(called uint64) {
 	switch {
 	case !r.prudent(next):
 	case !reseats && r.yieldsToExpiry():
-	case !slices.Contains(next.voters, r.identity.Replica) && r.handOver(0, r.membership.wished):
+	case !slices.Contains(next.voters, r.identity.Replica) && r.handOver(0, r.membership.desires):
 	case !reseats && !r.callVoters(next.voters, called):
 	case reseats && len(next.voters)%2 == 0 && !r.callVoters(r.membership.Voters, called):
 	default:
@@ -78,7 +78,7 @@ func (r *Replica) planMoves() swap {
 			next.add(learner)
 		}
 	}
-	for len(next.voters) > len(m.Wish.Sites) {
+	for len(next.voters) > len(m.Desired.Sites) {
 		next.remove(r.mostDispensable(next.voters, ""))
 	}
 	return next
@@ -101,7 +101,7 @@ func (r *Replica) planBench() swap {
 }
 
 // prudent reports whether a swap leaves a sound majority, and one that outlives any region if both
-// the present and the wished voters do. Four voters on the way between three and five would not.
+// the present and the desired voters do. Four voters on the way between three and five would not.
 func (r *Replica) prudent(next swap) bool {
 	m := r.membership
 	if len(next.changes) == 0 || m.count(next.voters, r.sound) <= len(next.voters)/2 {
@@ -115,7 +115,7 @@ func (r *Replica) prudent(next swap) bool {
 		}
 		return sites
 	}
-	return !r.outliveRegions(soundSites(m.Voters), len(m.Voters)) || !r.outliveRegions(m.Wish.Sites, len(m.Wish.Sites)) ||
+	return !r.outliveRegions(soundSites(m.Voters), len(m.Voters)) || !r.outliveRegions(m.Desired.Sites, len(m.Desired.Sites)) ||
 		r.outliveRegions(soundSites(next.voters), len(next.voters))
 }
 
@@ -162,13 +162,13 @@ func (r *Replica) yieldsToExpiry() bool {
 	return r.now-s.yieldedAt < maxYield
 }
 
-// mostDispensable picks an unwished voter: one of the newcomer's region if there is one, so that
+// mostDispensable picks a voter that is not desired: one of the newcomer's region if there is one, so that
 // no region gains a vote on the way, and otherwise one that is not sound.
 func (r *Replica) mostDispensable(voters []uint64, newcomer string) uint64 {
 	best, bestScore := uint64(0), -1
 	for _, voter := range voters {
 		site := r.membership.site(voter)
-		if r.membership.wished(site) {
+		if r.membership.desires(site) {
 			continue
 		}
 		score := 0

@@ -79,7 +79,7 @@ func (c *Caller) Cancel(k *Call) { c.giveUp(k, "had not answered when the caller
 
 // ambiguous reports whether an attempt other than those answered OK may take effect.
 func (k *Call) ambiguous() bool {
-	return (len(k.Body.Command) > 0 || k.Body.Wish != nil) && (k.undecided || len(k.open) > 0)
+	return (len(k.Body.Command) > 0 || k.Body.Desired != nil) && (k.undecided || len(k.open) > 0)
 }
 
 func (c *Caller) end(k *Call, response Response, err error) {

@@ -38,8 +38,8 @@ func TestEndedMembershipCannotBeRevived(t *testing.T) {
 		restored.takeBackup()
 		s.network.split(s.at("B1"), s.sites)
 		s.await(20*time.Second, "A1 to be dismissed", func() bool {
-			if s.cell.membership.Wish.Epoch == 0 {
-				s.operator.wish(0, []string{"C1", "A2", "B1"})
+			if s.cell.membership.Desired.Epoch == 0 {
+				s.operator.desire(0, []string{"C1", "A2", "B1"})
 			}
 			return s.byName["A1"].images[0] == nil
 		})
@@ -61,7 +61,7 @@ func TestEndedMembershipCannotBeRevived(t *testing.T) {
 func TestLeaderLosesItsDiskAsAChangeEnds(t *testing.T) {
 	scriptIn(t, threeVoters(), 1, func(s scene) {
 		leader := s.byName["A1"]
-		s.operator.wish(0, []string{"A1", "C1", "C2"})
+		s.operator.desire(0, []string{"A1", "C1", "C2"})
 		s.await(5*time.Second, "a joint membership", func() bool { return len(s.cell.membership.Outgoing) > 0 })
 		s.await(5*time.Second, "the last entry to arrive", func() bool {
 			im := s.byName["C2"].images[0]
@@ -85,7 +85,7 @@ func TestPowerCutAtAnyMomentOfAChange(t *testing.T) {
 		for _, sites := range [][]string{{"A1", "A2", "B1", "B2", "C1", "C2"}, {"B2", "C2"}, {"C1", "C2"}} {
 			t.Run(fmt.Sprint(moment, sites), func(t *testing.T) {
 				scriptIn(t, threeVoters(), uint64(moment), func(s scene) {
-					s.operator.wish(0, []string{"C2", "A1", "B2"})
+					s.operator.desire(0, []string{"C2", "A1", "B2"})
 					s.await(5*time.Second, "a joint membership to be near", func() bool { return len(s.cell.membership.Learners) > 0 })
 					s.runFor(time.Duration(moment) * 200 * time.Millisecond)
 					s.powerCut(s.at(sites...)...)

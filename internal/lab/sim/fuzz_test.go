@@ -20,7 +20,7 @@ func FuzzEnvelope(f *testing.F) {
 		{Heartbeat: &wire.Heartbeat{Replica: 3, Term: 2, Standing: true, HearsYou: true, MembersIndex: 9, SavedTerm: 2, SavedIndex: 4, PledgedReplica: 2, Seat: 1}},
 		{Request: &wire.Request{Id: 1, Command: foundingCommands(1)[0]}},
 		{Request: &wire.Request{Query: wire.Encode(&wire.Query{Kind: &wire.Query_Get{Get: key}}), Stale: true, WaitMs: 100}},
-		{Request: &wire.Request{Wish: &wire.Wish{Epoch: 1, Sites: []string{"A2", "B1", "nowhere"}}}},
+		{Request: &wire.Request{Desired: &wire.DesiredVoters{Epoch: 1, Sites: []string{"A2", "B1", "nowhere"}}}},
 		{Request: &wire.Request{Snapshot: &wire.SnapshotRequest{}}},
 		{RecoveryElection: &wire.RecoveryElection{Nonce: 1, Term: 5, LastTerm: 4, LastIndex: 9}},
 		{Pledge: &wire.Pledge{Nonce: 1, Replica: 2, HasState: true}},

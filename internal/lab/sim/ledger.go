@@ -147,7 +147,7 @@ func (l *ledger) commit(entry *raftpb.Entry) {
 		l.applyChange(entry)
 	} else if len(entry.Data) == 0 && entry.GetTerm() == l.pages[l.last()].entry.GetTerm() {
 		l.calledAt = l.sentAt[position{entry.GetTerm(), entry.GetIndex()}]
-	} else if proposal := decode[wire.Proposal](entry.Data); proposal.Term == entry.GetTerm() && proposal.Wish == nil {
+	} else if proposal := decode[wire.Proposal](entry.Data); proposal.Term == entry.GetTerm() && proposal.Desired == nil {
 		if w.directories {
 			l.applyEdit(entry.GetIndex(), proposal.Command)
 		} else {

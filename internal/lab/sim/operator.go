@@ -33,7 +33,7 @@ func (o *operator) work() {
 		{6, func() { o.read(pick(w, keys...)) }},
 		{4, o.borrowFence},
 		{some(4), func() { o.freeze(pick(w, homes[cellCount:]...)) }},
-		{some(2), func() { o.changeWish(w.random.IntN(cellCount)) }},
+		{some(2), func() { o.changeDesiredVoters(w.random.IntN(cellCount)) }},
 		{some(1), func() {
 			key := pick(w, keys...)
 			o.submit(&operation{home: homeOf(key), body: &wire.Operation{Kind: &wire.Operation_Revoke{Revoke: &wire.Revoke{Key: key, Force: w.chance(0.5)}}}})
@@ -48,7 +48,7 @@ func (o *operator) work() {
 		}},
 	}
 	if w.directories {
-		choices = []weighted{{12, func() {}}, {some(2), func() { o.changeWish(w.random.IntN(cellCount)) }}}
+		choices = []weighted{{12, func() {}}, {some(2), func() { o.changeDesiredVoters(w.random.IntN(cellCount)) }}}
 	}
 	var next func()
 	next = func() {
@@ -81,10 +81,10 @@ func (o *operator) flood(cell int) {
 	o.request(cell, &wire.Request{Command: wire.Encode(command)}, func(*wire.Reply) {})
 }
 
-// changeWish replaces up to two of a cell's voters, and may change their order or number.
-func (o *operator) changeWish(cell int) {
+// changeDesiredVoters replaces up to two of a cell's voters, and may change their order or number.
+func (o *operator) changeDesiredVoters(cell int) {
 	w := o.w
-	sites := shuffled(w, w.ledgers[cell].membership.GetWish().GetSites())
+	sites := shuffled(w, w.ledgers[cell].membership.GetDesired().GetSites())
 	size := len(sites)
 	if size == 0 {
 		return
@@ -98,12 +98,12 @@ func (o *operator) changeWish(cell int) {
 			sites = append(sites, s.name)
 		}
 	}
-	o.wish(cell, shuffled(w, sites))
+	o.desire(cell, shuffled(w, sites))
 }
 
-func (o *operator) wish(cell int, sites []string) {
-	o.w.tell("an operator wishes %v for cell %d", sites, cell)
-	o.request(cell, &wire.Request{Wish: &wire.Wish{Epoch: uint64(o.w.now), Sites: sites}}, func(*wire.Reply) {})
+func (o *operator) desire(cell int, sites []string) {
+	o.w.tell("an operator desires %v for cell %d", sites, cell)
+	o.request(cell, &wire.Request{Desired: &wire.DesiredVoters{Epoch: uint64(o.w.now), Sites: sites}}, func(*wire.Reply) {})
 }
 
 func (o *operator) step(cell int, step *wire.MoveStep, done func(*wire.Result)) {

@@ -14,7 +14,7 @@ import (
 func TestAGrantIsPromptAfterItsReplicaHasGone(t *testing.T) {
 	for name, remove := range map[string]func(s scene){
 		"drained": func(s scene) {
-			s.operator.wish(0, []string{"A1", "B1", "D1", "E1", "B2"})
+			s.operator.desire(0, []string{"A1", "B1", "D1", "E1", "B2"})
 			s.await(time.Minute, "C1 to be dismissed", func() bool { return s.byName["C1"].members[0] == nil })
 			voters, _ := s.cell.leader().members[0].core.Voters()
 			require.False(s.t, slices.Contains(voters, "C1"))

@@ -194,11 +194,11 @@ func (w *world) healAll() {
 // unsettled says what has yet to come to rest, if anything.
 func (w *world) unsettled() string {
 	for _, l := range w.ledgers {
-		wished := l.membership.GetWish().GetSites()
-		if l.leader() == nil || len(l.membership.Members) != len(wished) {
-			return fmt.Sprintf("cell %d has no leader, or not the members that were wished", l.cell)
+		desired := l.membership.GetDesired().GetSites()
+		if l.leader() == nil || len(l.membership.Members) != len(desired) {
+			return fmt.Sprintf("cell %d has no leader, or not the members that were desired", l.cell)
 		}
-		for _, name := range wished {
+		for _, name := range desired {
 			if s := w.byName[name]; !s.working(l.cell) || !slices.Contains(l.membership.Voters, s.images[l.cell].identity.GetReplica()) {
 				return fmt.Sprintf("%s is not a working voter of cell %d", name, l.cell)
 			}

@@ -147,7 +147,7 @@ func TestAnOwnerLeftWithAnOutdatedVoterIsConfirmedOrReplaced(t *testing.T) {
 		waiter := s.waiter("A2")
 		s.network.split(s.region(0), s.region(1))
 		s.runFor(3 * time.Second)
-		s.operator.wish(0, []string{"A1", "A2", "C1", "C2", "B1"})
+		s.operator.desire(0, []string{"A1", "A2", "C1", "C2", "B1"})
 		s.await(10*time.Second, "the change of voters", func() bool { return slices.Contains(s.cell.voters(), s.byName["C2"]) })
 		s.runFor(3 * time.Second)
 		s.await(12*time.Second, "someone to act", func() bool { return owner.holds(key) || waiter.holds(key) })
@@ -157,7 +157,7 @@ func TestAnOwnerLeftWithAnOutdatedVoterIsConfirmedOrReplaced(t *testing.T) {
 func TestALeaderThatCouldNotReachItsMajorityIsSucceededInAnotherRegion(t *testing.T) {
 	for stalls, successor := range map[bool]string{false: "A2", true: "B1"} {
 		scriptIn(t, threeRegions(), 1, func(s scene) {
-			s.operator.wish(0, []string{"A1", "A2", "B1", "B2", "C1"})
+			s.operator.desire(0, []string{"A1", "A2", "B1", "B2", "C1"})
 			s.runFor(3 * time.Second)
 			if leader := s.byName["A1"]; stalls {
 				leader.cloggedUntil = s.now + time.Minute

@@ -35,7 +35,7 @@ type shape struct {
 	regions, sitesPerRegion, voters int
 	// directories makes both groups directories, not cells.
 	directories bool
-	// resizes lets wishes change the number of voters between three and five.
+	// resizes lets operators change the number of voters between three and five.
 	resizes     bool
 	controllerN int
 	// thinkTime is the mean pause between two actions of a controller.

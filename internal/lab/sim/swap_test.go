@@ -17,7 +17,7 @@ func TestNoVoteMovesToASiteThatOnlySeemsToHear(t *testing.T) {
 		// The change waits for this owner's expiry.
 		owner, _ := s.owner("A2", 5*time.Second)
 		owner.die()
-		s.operator.wish(0, []string{"A1", "B2", "C1"})
+		s.operator.desire(0, []string{"A1", "B2", "C1"})
 		s.runFor(3 * time.Second)
 		require.Len(t, s.cell.membership.Learners, 1)
 		s.byName["B2"].pause(time.Minute)
@@ -34,25 +34,25 @@ func TestNoVoteMovesToASiteThatOnlySeemsToHear(t *testing.T) {
 
 func TestNoStepOfAChangeLetsOneRegionOutvoteTheRest(t *testing.T) {
 	scriptIn(t, threeVoters(), 1, func(s scene) {
-		spread := func(wish []string) func() bool {
+		spread := func(desired []string) func() bool {
 			return func() bool {
 				for _, half := range s.cell.halves() {
 					for region := range s.regions {
 						require.Less(t, 2*count(half, func(site *site) bool { return site.region == region }), len(half), "%v", half)
 					}
 				}
-				return slices.Equal(s.cell.voters(), s.at(wish...)) && s.unsettled() == ""
+				return slices.Equal(s.cell.voters(), s.at(desired...)) && s.unsettled() == ""
 			}
 		}
-		for _, wish := range [][]string{{"A1", "A2", "B1", "B2", "C1"}, {"A1", "B2", "C2"}, {"A1", "A2", "B1", "C1", "C2"}, {"A2", "B1", "C1"}} {
+		for _, desired := range [][]string{{"A1", "A2", "B1", "B2", "C1"}, {"A1", "B2", "C2"}, {"A1", "A2", "B1", "C1", "C2"}, {"A2", "B1", "C1"}} {
 			// Some newcomers are ready before the others.
-			late := slices.DeleteFunc(s.at(wish...), func(site *site) bool { return slices.Contains(s.cell.voters(), site) })
+			late := slices.DeleteFunc(s.at(desired...), func(site *site) bool { return slices.Contains(s.cell.voters(), site) })
 			repair := s.network.split(late[:min(1, len(late))], s.sites)
-			s.operator.wish(0, wish)
-			s.runUntil(5*time.Second, spread(wish))
+			s.operator.desire(0, desired)
+			s.runUntil(5*time.Second, spread(desired))
 			repair()
-			s.operator.wish(0, wish)
-			s.await(20*time.Second, "the wished voters", spread(wish))
+			s.operator.desire(0, desired)
+			s.await(20*time.Second, "the desired voters", spread(desired))
 		}
 	})
 }
@@ -64,7 +64,7 @@ func TestFourVotersReseatNobodyWithoutAMajority(t *testing.T) {
 	fleet.resizes = true
 	for seed := range uint64(8) {
 		scriptIn(t, fleet, seed, func(s scene) {
-			s.operator.wish(0, []string{"B1", "C1", "D1", "A1"})
+			s.operator.desire(0, []string{"B1", "C1", "D1", "A1"})
 			s.await(10*time.Second, "four voters", func() bool { return len(s.cell.voters()) == 4 && s.unsettled() == "" })
 			s.runFor(2 * time.Second)
 			s.powerCut(s.byName["A1"])
@@ -85,7 +85,7 @@ func TestFourVotersLoseOneAtAnyMomentOfAReseat(t *testing.T) {
 		for _, lost := range []string{"B1", "D1"} {
 			t.Run(fmt.Sprint(moment, lost), func(t *testing.T) {
 				scriptIn(t, fleet, uint64(moment), func(s scene) {
-					s.operator.wish(0, []string{"B1", "C1", "D1", "A1"})
+					s.operator.desire(0, []string{"B1", "C1", "D1", "A1"})
 					s.await(10*time.Second, "four voters", func() bool { return len(s.cell.voters()) == 4 && s.unsettled() == "" })
 					s.runFor(2 * time.Second)
 					s.powerCut(s.byName["A1"])
@@ -123,7 +123,7 @@ func TestNewMajorityOutwaitsWhatTheOldAcknowledged(t *testing.T) {
 		s.network.split(s.region(owner.site.region), s.at("D1", "E1"))
 		s.runFor(8 * time.Second)
 		require.True(t, owner.holds(key))
-		s.operator.wish(0, []string{"A1", "D1", "E1"})
+		s.operator.desire(0, []string{"A1", "D1", "E1"})
 		s.take(waiter)
 	})
 }
@@ -133,7 +133,7 @@ func TestLaggingVoterDismissesNobodyThatALaterMembershipNames(t *testing.T) {
 	scriptIn(t, threeVoters(), 1, func(s scene) {
 		s.network.split(s.at("C1"), s.sites)
 		s.operator = s.addOperator(s.byName["A2"])
-		s.operator.requestAt("A1", 0, &wire.Request{Wish: &wire.Wish{Epoch: 1, Sites: []string{"A1", "B2", "C1"}}}, func(*wire.Reply) {})
+		s.operator.requestAt("A1", 0, &wire.Request{Desired: &wire.DesiredVoters{Epoch: 1, Sites: []string{"A1", "B2", "C1"}}}, func(*wire.Reply) {})
 		emptied := s.byName["B2"]
 		s.await(10*time.Second, "the change", func() bool { return s.byName["B1"].tombstones[0] != nil })
 		emptied.crash()
@@ -156,7 +156,7 @@ func TestNewVoterOutwaitsWhatItsPredecessorAcknowledged(t *testing.T) {
 		s.network.split(s.region(owner.site.region), s.at("D1", "E1", "E2"))
 		s.runFor(8 * time.Second)
 		require.True(t, owner.holds(key))
-		s.addOperator(s.byName["A2"]).wish(0, []string{"A1", "B1", "D1", "E1", "E2"})
+		s.addOperator(s.byName["A2"]).desire(0, []string{"A1", "B1", "D1", "E1", "E2"})
 		s.take(waiter)
 	})
 }
@@ -169,7 +169,7 @@ func TestRegionLostAtAnyMomentOfAChange(t *testing.T) {
 		for region := range fleet.regions {
 			t.Run(fmt.Sprint(moment, region), func(t *testing.T) {
 				scriptIn(t, fleet, 1, func(s scene) {
-					s.operator.wish(0, []string{"B2", "B1", "C1", "C2", "D2"})
+					s.operator.desire(0, []string{"B2", "B1", "C1", "C2", "D2"})
 					s.runFor(time.Duration(moment) * 400 * time.Millisecond)
 					s.network.split(s.region(region), s.sites)
 					s.runFor(2 * time.Second)

@@ -68,8 +68,8 @@ func describeMembers(m *wire.Membership) string {
 		}
 		return named
 	}
-	return fmt.Sprintf("members@%d voters%v outgoing%v learners%v wish%v",
-		m.Index, names(m.Voters), names(m.Outgoing), names(m.Learners), m.GetWish().GetSites())
+	return fmt.Sprintf("members@%d voters%v outgoing%v learners%v desired%v",
+		m.Index, names(m.Voters), names(m.Outgoing), names(m.Learners), m.GetDesired().GetSites())
 }
 
 func (l *ledger) describe() string {

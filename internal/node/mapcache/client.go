@@ -52,7 +52,7 @@ func (c *Client) Route() {
 			if id := group.ID(quorum.Group); !quorum.Creating || !id.IsCell() {
 				table.Learn(id, quorum.Voters, quorum.MembersIndex)
 				if !m.Sealed {
-					table.Suggest(id, quorum.Wish)
+					table.Suggest(id, quorum.Desired)
 				}
 			}
 		}

@@ -65,9 +65,9 @@ func (c *Caller) Ping(ctx context.Context, id group.ID) (Response, error) {
 	return c.Call(ctx, Request{Group: id, Body: &wire.Request{}})
 }
 
-// Wish commits the parent's wish for a group's voters.
-func (c *Caller) Wish(ctx context.Context, id group.ID, wish *wire.Wish) error {
-	_, err := c.Call(ctx, Request{Group: id, Body: &wire.Request{Wish: wish}})
+// SetDesiredVoters commits the voters that the parent wants in a group.
+func (c *Caller) SetDesiredVoters(ctx context.Context, id group.ID, desired *wire.DesiredVoters) error {
+	_, err := c.Call(ctx, Request{Group: id, Body: &wire.Request{Desired: desired}})
 	return err
 }
 

@@ -94,7 +94,7 @@ func (t *Table) Learn(id group.ID, sites []string, index uint64) {
 	}
 }
 
-// Suggest names sites that may vote in a group, such as those that its parent wishes for. They are
+// Suggest names sites that may vote in a group, such as those that its parent desires. They are
 // tried beside the learned voters, which may all have been replaced.
 func (t *Table) Suggest(id group.ID, sites []string) {
 	t.mu.Lock()
