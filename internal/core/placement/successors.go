@@ -14,7 +14,7 @@ const (
 	maxSuccessors = 3
 	// A further successor may be this much farther from the first backup than the second backup is,
 	// because the failover pays for that round trip three times.
-	successorDetour = 15 * time.Millisecond
+	successorTolerance = 15 * time.Millisecond
 	// Room is counted in so many parts of the largest successor's, so that a few new sites move no voter.
 	roomParts = 6
 )
@@ -33,7 +33,7 @@ func successors(fleet *topology.Topology, rank []string) []string {
 	largest := 0
 	for _, name := range rank[1:] {
 		region, _ := fleet.Region(name)
-		near := fleet.RoundTrip(rank[1], name) <= fleet.RoundTrip(rank[1], rank[2])+successorDetour
+		near := fleet.RoundTrip(rank[1], name) <= fleet.RoundTrip(rank[1], rank[2])+successorTolerance
 		if near && len(region.Sites) >= 2 && len(candidates) < maxSuccessors {
 			candidates, largest = append(candidates, &candidate{Region: region}), max(largest, len(region.Sites))
 		}

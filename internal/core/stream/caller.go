@@ -12,9 +12,9 @@ import (
 
 // Network sends without blocking. False means that the message will certainly not arrive.
 type Network interface {
-	// ToReplica sends an encoded wire.Envelope, and ToProxy an encoded wire.Forward.
+	// ToReplica sends an encoded wire.Envelope, and ToProxy an encoded wire.Proxied.
 	ToReplica(site string, bulk bool, envelope []byte) bool
-	ToProxy(site string, bulk bool, forward []byte) bool
+	ToProxy(site string, bulk bool, proxied []byte) bool
 	// Connected reports whether a message would leave for the site without a handshake.
 	Connected(site string) bool
 }
@@ -38,7 +38,7 @@ type Map interface {
 // Surroundings is the fleet as seen from the node.
 type Surroundings interface {
 	RoundTrip(site string) time.Duration
-	// Neighbours are the sites of the node's region that detours go through.
+	// Neighbours are the sites of the node's region that serve as proxies.
 	Neighbours() []string
 	// Hub is the site of the region that carries its rare calls to a group, or empty.
 	Hub(id group.ID) string

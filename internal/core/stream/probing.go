@@ -52,7 +52,7 @@ func (c *Caller) probe(g *groupState, doubted *voter) {
 	if doubted != nil {
 		c.ping(g, doubted)
 		if doubted.site == g.leader {
-			c.detourLeader(g, doubted)
+			c.proxyToLeader(g, doubted)
 		}
 	}
 	for _, v := range g.voters {
@@ -64,7 +64,7 @@ func (c *Caller) probe(g *groupState, doubted *voter) {
 		}
 	}
 	for _, v := range g.voters {
-		if c.mayDetour(v) && c.now.Sub(v.missedAt) > missedAfter {
+		if c.mayUseProxy(v) && c.now.Sub(v.missedAt) > missedAfter {
 			c.tryNeighbour(g, v)
 		}
 	}
@@ -112,26 +112,26 @@ func (c *Caller) asked(v *voter) {
 	c.reached(v.lateAt(c.now))
 }
 
-// mayDetour reports whether it is time to ping a site through proxies. The first to bring an answer
+// mayUseProxy reports whether it is time to ping a site through proxies. The first to bring an answer
 // becomes its way.
-func (c *Caller) mayDetour(v *voter) bool {
-	return !v.askedAt.IsZero() && c.reached(v.silentAt()) && !c.now.Before(v.detouredAt.Add(v.pause(c.now)))
+func (c *Caller) mayUseProxy(v *voter) bool {
+	return !v.askedAt.IsZero() && c.reached(v.silentAt()) && !c.now.Before(v.proxiedAt.Add(v.pause(c.now)))
 }
 
-// detourLeader tries a silent leader through a voter that has heard it since, and then through all the
-// others. Without such a voter it is likely dead, and detours would only add handshakes to a failover.
-func (c *Caller) detourLeader(g *groupState, leader *voter) {
+// proxyToLeader tries a silent leader through a voter that has heard it since, and then through all the
+// others. Without such a voter it is likely dead, and proxies would only add handshakes to a failover.
+func (c *Caller) proxyToLeader(g *groupState, leader *voter) {
 	vouches := func(v *voter) bool { return v != leader && v.heardLeaderAt.After(leader.askedAt) }
-	if !slices.ContainsFunc(g.voters, vouches) || !c.mayDetour(leader) {
+	if !slices.ContainsFunc(g.voters, vouches) || !c.mayUseProxy(leader) {
 		return
 	}
-	again := leader.detouredAt.After(leader.askedAt)
+	again := leader.proxiedAt.After(leader.askedAt)
 	for _, v := range g.voters {
 		if (vouches(v) || again) && v != leader && v.site != c.Site && v.usable(c.now) && v.via == "" && c.mayDial(v.site) {
 			c.sendPing(g, leader, v.site)
 		}
 	}
-	leader.detouredAt = c.now
+	leader.proxiedAt = c.now
 	c.tryNeighbour(g, leader)
 }
 
@@ -141,13 +141,13 @@ func (c *Caller) tryNeighbour(g *groupState, v *voter) {
 	if tries := int(c.now.Sub(v.askedAt) / missedAfter); tries > 0 && len(neighbours) > 0 {
 		// The neighbour will dial in its turn, so this counts even if it is connected.
 		if neighbour := neighbours[(tries-1)%len(neighbours)]; c.spendDial(0) {
-			v.detouredAt = c.now
+			v.proxiedAt = c.now
 			c.sendPing(g, v, neighbour)
 		}
 	}
 }
 
-// recheck pings a voter that is passed over or reached by a detour, or traffic would never return to it.
+// recheck pings a voter that is passed over or reached through a proxy, or traffic would never return to it.
 func (c *Caller) recheck(g *groupState, v *voter) {
 	if (!v.usable(c.now) || v.via != "") && c.now.Sub(v.pingedAt) >= missedAfter {
 		c.ping(g, v)

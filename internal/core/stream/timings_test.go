@@ -15,7 +15,7 @@ func TestTimingsFitTogether(t *testing.T) {
 		"a subscription outlives a lost renewal":                   {2 * renewPeriod, KeptFor},
 		"a node leaves an idle stream before its leader does":      {freshFor + limits.RequestTimeout, KeptFor},
 		"pings come before any call is repeated":                   {grain, restTime, 2 * lateAfter, resendAfter, resendBulkAfter},
-		"a request outlasts a slow way, a detour and another try":  {2*bulkPatience + maxPingPause + earlyFor, limits.RequestTimeout},
+		"a request outlasts a slow way, a proxy and another try":   {2*bulkPatience + maxPingPause + earlyFor, limits.RequestTimeout},
 		"peers can miss a replica before its subscribers leave it": {missedAfter + pingPeriod, bulkPatience},
 	} {
 		require.IsNonDecreasing(t, ordered, reason)

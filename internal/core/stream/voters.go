@@ -25,9 +25,9 @@ type voter struct {
 	// and knocked says that this has begun.
 	door    string
 	knocked bool
-	// askedAt is when the oldest unanswered ping left, or will have if it waits for a dial. PingedAt is the newest, and detouredAt the newest
+	// askedAt is when the oldest unanswered ping left, or will have if it waits for a dial. PingedAt is the newest, and proxiedAt the newest
 	// through proxies.
-	askedAt, pingedAt, detouredAt time.Time
+	askedAt, pingedAt, proxiedAt time.Time
 	// missedAt is when another replica last said that it does not hear this one either.
 	heardAt, missedAt time.Time
 	// heardLeaderAt is when this replica, by its last status, had last heard the leader.

@@ -78,9 +78,9 @@ func (r *router) ToReplica(to string, bulk bool, envelope []byte) bool {
 }
 
 // ToProxy implements stream.Network.
-func (r *router) ToProxy(to string, bulk bool, forward []byte) bool {
+func (r *router) ToProxy(to string, bulk bool, proxied []byte) bool {
 	r.dial(to)
-	r.site.w.network.send(r.site, to, pathOf(bulk), transport.KindForward, forward)
+	r.site.w.network.send(r.site, to, pathOf(bulk), transport.KindProxy, proxied)
 	return true
 }
 

@@ -127,7 +127,7 @@ func (s *site) deliver(p packet) {
 			} else {
 				s.router.with(func() { s.router.core.Receive(p.from.name, reply) })
 			}
-		case transport.KindForward:
+		case transport.KindProxy:
 			s.router.with(func() { s.router.core.Proxy(p.from.name, p.payload) })
 		case transport.KindBreak:
 			s.router.with(func() { s.router.core.Broke(p.from.name) })

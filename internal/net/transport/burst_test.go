@@ -64,13 +64,13 @@ func burst(b *testing.B, network *testnet.Network, bandwidth testnet.Bandwidth, 
 	var batches atomic.Int64
 	leader.Handle(KindReply, func(_ string, batch []byte) {
 		if batches.Add(1)%2 == 0 {
-			leader.Send("near", LaneLog, KindForward, batch)
+			leader.Send("near", LaneLog, KindProxy, batch)
 			return
 		}
 		leader.Send("near", LaneLog, KindReply, batch)
 		leader.Send("far", LaneLog, KindReply, batch)
 	})
-	near.Handle(KindForward, func(_ string, batch []byte) {
+	near.Handle(KindProxy, func(_ string, batch []byte) {
 		replicated.Done()
 		near.Send("far", LaneLog, KindReply, batch)
 	})

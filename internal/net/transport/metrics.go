@@ -13,7 +13,7 @@ const countedKinds = 16
 var (
 	laneNames = [laneCount]string{"datagram", "log", "request", "bulk", "search"}
 	kindNames = map[Kind]string{
-		KindGroup: "group", KindReply: "reply", KindForward: "forward", KindRenewal: "renewal",
+		KindGroup: "group", KindReply: "reply", KindProxy: "forward", KindRenewal: "renewal",
 		KindDirectory: "directory", KindSearch: "search", KindStandby: "standby", KindBreak: "break",
 	}
 	verdictNames = [verdictCount]string{"accepted", "malformed", "unknown_key", "forged", "replayed", "other_release"}

@@ -9,7 +9,7 @@ type Kind uint8
 const (
 	KindGroup     Kind = 1 // For one replica on the node.
 	KindReply     Kind = 2 // A replica's answer to a request.
-	KindForward   Kind = 3 // A request or answer that goes round a broken link.
+	KindProxy     Kind = 3 // A request or answer that goes round a broken link.
 	KindRenewal   Kind = 4 // For the node's renewer or relay.
 	KindDirectory Kind = 5
 	KindSearch    Kind = 6

@@ -46,7 +46,7 @@ func TestHandoffDoesNotWaitForTheStrangersOwnAttach(t *testing.T) {
 	lease := c.open(c.nodes["r0-s1"].addr, client.Controller{Name: "owner"}).hold("east/a", "passed")
 	next := c.open(c.nodes["r2-s1"].addr, client.Controller{Name: "next"})
 	c.hub.Drop(func(m transporttest.Message) bool {
-		return m.From == "r2-s1" && (m.Kind == transport.KindGroup || m.Kind == transport.KindForward)
+		return m.From == "r2-s1" && (m.Kind == transport.KindGroup || m.Kind == transport.KindProxy)
 	})
 	require.NoError(t, lease.Handoff(c.ctx, "next@r2-s1"))
 	c.hub.Drop(nil)

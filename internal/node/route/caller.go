@@ -41,7 +41,7 @@ type Caller struct {
 	errands   []func()
 }
 
-// NewCaller starts to handle the node's KindReply, KindForward and KindBreak messages.
+// NewCaller starts to handle the node's KindReply, KindProxy and KindBreak messages.
 func NewCaller(config Config) *Caller {
 	c := &Caller{config: config, started: time.Now()}
 	c.ctx, c.stop = context.WithCancel(context.Background())
@@ -56,7 +56,7 @@ func NewCaller(config Config) *Caller {
 			c.with(func() { c.core.Receive(from, reply) })
 		}
 	})
-	config.Network.Handle(transport.KindForward, func(from string, payload []byte) { c.with(func() { c.core.Proxy(from, payload) }) })
+	config.Network.Handle(transport.KindProxy, func(from string, payload []byte) { c.with(func() { c.core.Proxy(from, payload) }) })
 	config.Network.Handle(transport.KindBreak, func(site string, _ []byte) { c.with(func() { c.core.Broke(site) }) })
 	return c
 }

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// detourSites is how many sites of a region detours go through.
-	detourSites = 6
+	// proxySites is how many sites of a region serve as proxies.
+	proxySites = 6
 	// resolveTimeout is how long the directory is waited for.
 	resolveTimeout = 5 * time.Second
 )
@@ -33,8 +33,8 @@ func (p ports) ToReplica(site string, bulk bool, envelope []byte) bool {
 	return p.config.Network.Send(site, lane(bulk), transport.KindGroup, envelope)
 }
 
-func (p ports) ToProxy(site string, bulk bool, forward []byte) bool {
-	return p.config.Network.Send(site, lane(bulk), transport.KindForward, forward)
+func (p ports) ToProxy(site string, bulk bool, proxied []byte) bool {
+	return p.config.Network.Send(site, lane(bulk), transport.KindProxy, proxied)
 }
 
 func (p ports) Connected(site string) bool { return p.config.Network.Connected(site) }
@@ -44,14 +44,14 @@ func (p ports) RoundTrip(site string) time.Duration {
 	return fleet.RoundTrip(fleet.RegionOf(p.config.Site), fleet.RegionOf(site))
 }
 
-// Neighbours are the same few for all nodes of a region, or each detour would cost two handshakes
+// Neighbours are the same few for all nodes of a region, or each use of a proxy would cost two handshakes
 // just when time is short.
 func (p ports) Neighbours() (sites []string) {
 	fleet := p.config.Topology()
 	region, _ := fleet.Region(fleet.RegionOf(p.config.Site))
 	// In a small region the very last sites relay renewals, and are busy enough.
-	end := max(min(len(region.Sites), detourSites), len(region.Sites)-detourSites)
-	for _, site := range region.Sites[max(0, end-detourSites):end] {
+	end := max(min(len(region.Sites), proxySites), len(region.Sites)-proxySites)
+	for _, site := range region.Sites[max(0, end-proxySites):end] {
 		sites = append(sites, site.Name)
 	}
 	return sites
@@ -60,10 +60,10 @@ func (p ports) Neighbours() (sites []string) {
 // Hub is one of the neighbours. In a small region they would save few connections.
 func (p ports) Hub(id group.ID) string {
 	fleet := p.config.Topology()
-	if region, _ := fleet.Region(fleet.RegionOf(p.config.Site)); len(region.Sites) < 2*detourSites {
+	if region, _ := fleet.Region(fleet.RegionOf(p.config.Site)); len(region.Sites) < 2*proxySites {
 		return ""
 	}
-	return p.Neighbours()[xxhash.Sum64String(id.String())%detourSites]
+	return p.Neighbours()[xxhash.Sum64String(id.String())%proxySites]
 }
 
 func (p ports) Resolve(home string, known bool) {

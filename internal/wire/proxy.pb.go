@@ -4,7 +4,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: wire/forward.proto
+// source: wire/proxy.proto
 
 package wire
 
@@ -23,14 +23,14 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Forward passes between a caller and a neighbour that asks a replica on its behalf.
-type Forward struct {
+// Proxied passes between a caller and a proxy, which asks a replica on its behalf.
+type Proxied struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The replica's site.
 	Site string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	// To the neighbour: an Envelope that holds a request.
+	// To the proxy: an Envelope that holds a request.
 	Envelope []byte `protobuf:"bytes,2,opt,name=envelope,proto3" json:"envelope,omitempty"`
-	// From the neighbour: the replica's Reply.
+	// From the proxy: the replica's Reply.
 	Reply []byte `protobuf:"bytes,3,opt,name=reply,proto3" json:"reply,omitempty"`
 	// Whether the request and its reply belong on the bulk lane.
 	Bulk          bool `protobuf:"varint,4,opt,name=bulk,proto3" json:"bulk,omitempty"`
@@ -38,21 +38,21 @@ type Forward struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Forward) Reset() {
-	*x = Forward{}
-	mi := &file_wire_forward_proto_msgTypes[0]
+func (x *Proxied) Reset() {
+	*x = Proxied{}
+	mi := &file_wire_proxy_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Forward) String() string {
+func (x *Proxied) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Forward) ProtoMessage() {}
+func (*Proxied) ProtoMessage() {}
 
-func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_forward_proto_msgTypes[0]
+func (x *Proxied) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proxy_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -63,67 +63,67 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Forward.ProtoReflect.Descriptor instead.
-func (*Forward) Descriptor() ([]byte, []int) {
-	return file_wire_forward_proto_rawDescGZIP(), []int{0}
+// Deprecated: Use Proxied.ProtoReflect.Descriptor instead.
+func (*Proxied) Descriptor() ([]byte, []int) {
+	return file_wire_proxy_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Forward) GetSite() string {
+func (x *Proxied) GetSite() string {
 	if x != nil {
 		return x.Site
 	}
 	return ""
 }
 
-func (x *Forward) GetEnvelope() []byte {
+func (x *Proxied) GetEnvelope() []byte {
 	if x != nil {
 		return x.Envelope
 	}
 	return nil
 }
 
-func (x *Forward) GetReply() []byte {
+func (x *Proxied) GetReply() []byte {
 	if x != nil {
 		return x.Reply
 	}
 	return nil
 }
 
-func (x *Forward) GetBulk() bool {
+func (x *Proxied) GetBulk() bool {
 	if x != nil {
 		return x.Bulk
 	}
 	return false
 }
 
-var File_wire_forward_proto protoreflect.FileDescriptor
+var File_wire_proxy_proto protoreflect.FileDescriptor
 
-const file_wire_forward_proto_rawDesc = "" +
+const file_wire_proxy_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/forward.proto\x12\fkestrel.wire\"c\n" +
-	"\aForward\x12\x12\n" +
+	"\x10wire/proxy.proto\x12\fkestrel.wire\"c\n" +
+	"\aProxied\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1a\n" +
 	"\benvelope\x18\x02 \x01(\fR\benvelope\x12\x14\n" +
 	"\x05reply\x18\x03 \x01(\fR\x05reply\x12\x12\n" +
 	"\x04bulk\x18\x04 \x01(\bR\x04bulkB#Z!example.com/kestrel/internal/wireb\x06proto3"
 
 var (
-	file_wire_forward_proto_rawDescOnce sync.Once
-	file_wire_forward_proto_rawDescData []byte
+	file_wire_proxy_proto_rawDescOnce sync.Once
+	file_wire_proxy_proto_rawDescData []byte
 )
 
-func file_wire_forward_proto_rawDescGZIP() []byte {
-	file_wire_forward_proto_rawDescOnce.Do(func() {
-		file_wire_forward_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_wire_forward_proto_rawDesc), len(file_wire_forward_proto_rawDesc)))
+func file_wire_proxy_proto_rawDescGZIP() []byte {
+	file_wire_proxy_proto_rawDescOnce.Do(func() {
+		file_wire_proxy_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_wire_proxy_proto_rawDesc), len(file_wire_proxy_proto_rawDesc)))
 	})
-	return file_wire_forward_proto_rawDescData
+	return file_wire_proxy_proto_rawDescData
 }
 
-var file_wire_forward_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
-var file_wire_forward_proto_goTypes = []any{
-	(*Forward)(nil), // 0: kestrel.wire.Forward
+var file_wire_proxy_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_wire_proxy_proto_goTypes = []any{
+	(*Proxied)(nil), // 0: kestrel.wire.Proxied
 }
-var file_wire_forward_proto_depIdxs = []int32{
+var file_wire_proxy_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
 	0, // [0:0] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
@@ -131,26 +131,26 @@ var file_wire_forward_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for field type_name
 }
 
-func init() { file_wire_forward_proto_init() }
-func file_wire_forward_proto_init() {
-	if File_wire_forward_proto != nil {
+func init() { file_wire_proxy_proto_init() }
+func file_wire_proxy_proto_init() {
+	if File_wire_proxy_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_forward_proto_rawDesc), len(file_wire_forward_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proxy_proto_rawDesc), len(file_wire_proxy_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   1,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_wire_forward_proto_goTypes,
-		DependencyIndexes: file_wire_forward_proto_depIdxs,
-		MessageInfos:      file_wire_forward_proto_msgTypes,
+		GoTypes:           file_wire_proxy_proto_goTypes,
+		DependencyIndexes: file_wire_proxy_proto_depIdxs,
+		MessageInfos:      file_wire_proxy_proto_msgTypes,
 	}.Build()
-	File_wire_forward_proto = out.File
-	file_wire_forward_proto_goTypes = nil
-	file_wire_forward_proto_depIdxs = nil
+	File_wire_proxy_proto = out.File
+	file_wire_proxy_proto_goTypes = nil
+	file_wire_proxy_proto_depIdxs = nil
 }

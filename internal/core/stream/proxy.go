@@ -25,7 +25,7 @@ func (c *Caller) post(site, via string, bulk bool, envelope []byte) bool {
 	if via == "" {
 		return c.Network.ToReplica(site, bulk, envelope)
 	}
-	return c.Network.ToProxy(via, bulk, wire.Encode(&wire.Forward{Site: site, Envelope: envelope, Bulk: bulk}))
+	return c.Network.ToProxy(via, bulk, wire.Encode(&wire.Proxied{Site: site, Envelope: envelope, Bulk: bulk}))
 }
 
 // encodeFrame encodes an envelope whose request holds the command, and copies the values only once.
@@ -46,27 +46,27 @@ func appendMessage(out []byte, message interface{ MarshalToSizedBufferVT([]byte)
 	return out
 }
 
-// Proxy takes a wire.Forward: a request to pass on for another node, or the reply to one of this
+// Proxy takes a wire.Proxied: a request to pass on for another node, or the reply to one of this
 // node's own. A proxy keeps nothing, since the request and its reply name their origin.
 func (c *Caller) Proxy(from string, payload []byte) {
-	forward, envelope, reply := &wire.Forward{}, &wire.Envelope{}, &wire.Reply{}
-	if forward.UnmarshalVTUnsafe(payload) != nil || envelope.UnmarshalVTUnsafe(forward.Envelope) != nil || reply.UnmarshalVTUnsafe(forward.Reply) != nil {
+	proxied, envelope, reply := &wire.Proxied{}, &wire.Envelope{}, &wire.Reply{}
+	if proxied.UnmarshalVTUnsafe(payload) != nil || envelope.UnmarshalVTUnsafe(proxied.Envelope) != nil || reply.UnmarshalVTUnsafe(proxied.Reply) != nil {
 		return
 	}
-	site := strings.Clone(forward.Site)
+	site := strings.Clone(proxied.Site)
 	if envelope.Request == nil {
 		c.receive(site, from, reply)
 		return
 	}
 	// Only the request is passed on, so that nobody can vote in this node's name.
 	envelope.Request.Origin = from
-	c.Network.ToReplica(site, forward.Bulk, wire.Encode(&wire.Envelope{Group: envelope.Group, Request: envelope.Request}))
+	c.Network.ToReplica(site, proxied.Bulk, wire.Encode(&wire.Envelope{Group: envelope.Group, Request: envelope.Request}))
 }
 
 func (c *Caller) proxyReply(from string, reply *wire.Reply) {
 	origin := strings.Clone(reply.Origin)
 	reply.Origin = ""
-	c.Network.ToProxy(origin, false, wire.Encode(&wire.Forward{Site: from, Reply: wire.Encode(reply)}))
+	c.Network.ToProxy(origin, false, wire.Encode(&wire.Proxied{Site: from, Reply: wire.Encode(reply)}))
 }
 
 // Refusal is the reply to a request that reached no replica.
