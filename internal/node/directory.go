@@ -23,8 +23,8 @@ import (
 const (
 	// readyTimeout is how long a readiness check waits for the cell of the site's home.
 	readyTimeout = 900 * time.Millisecond
-	// addressTurn is long enough for a group to hold a recovery election.
-	addressTurn = 10 * time.Second
+	// addressPeriod is long enough for a group to hold a recovery election.
+	addressPeriod = 10 * time.Second
 )
 
 // startMaps fills the route table and the topology from disk. It needs no other node.
@@ -48,7 +48,7 @@ func (n *Node) startMaps() (err error) {
 		// Unconfirmed maps may have the only current addresses, or another fleet's. So they take turns
 		// with the known ones, until the node has found its cluster.
 		var known *topology.Topology
-		for turn := time.After(addressTurn); ; {
+		for turn := time.After(addressPeriod); ; {
 			select {
 			case <-ctx.Done():
 				return nil
@@ -56,7 +56,7 @@ func (n *Node) startMaps() (err error) {
 				n.followMaps()
 			case <-turn:
 				if atlas := n.Maps.Unconfirmed(); atlas != nil {
-					if turn = time.After(addressTurn); known == nil {
+					if turn = time.After(addressPeriod); known == nil {
 						known = n.Topology()
 						n.takeTopology(atlas)
 					} else {

@@ -21,7 +21,7 @@ const (
 	pageBytes = 2 << 20
 	// A backup is refused once no home could be saved for this long.
 	stuckAfter = 30 * time.Second
-	roundPause = 100 * time.Millisecond
+	sweepPause = 100 * time.Millisecond
 )
 
 // reading is one backup under way.
@@ -32,7 +32,7 @@ type reading struct {
 	saved   map[string]bool
 }
 
-// Read sends a backup. Each round finds the cell of every home that is still lacking, and copies
+// Read sends a backup. Each sweep finds the cell of every home that is still lacking, and copies
 // the home from a view of that cell unless it has left by then.
 func (k *Keeper) Read(ctx context.Context, request *kestrelv1.ReadBackupRequest, send func(*kestrelv1.BackupFrame) error) error {
 	r := &reading{Keeper: k, send: send, saved: map[string]bool{}, summary: &kestrelv1.BackupSummary{
@@ -53,7 +53,7 @@ func (k *Keeper) Read(ctx context.Context, request *kestrelv1.ReadBackupRequest,
 func (r *reading) readAll(ctx context.Context, salvage bool) error {
 	// The cells say where homes are, so the cached maps will do.
 	_ = r.refreshMaps(ctx)
-	for progressAt := time.Now(); ; time.Sleep(roundPause) {
+	for progressAt := time.Now(); ; time.Sleep(sweepPause) {
 		s, err := r.survey(ctx, salvage)
 		if err != nil && !salvage {
 			return fmt.Errorf("%w; salvage reads what is left of a cell", err)
@@ -62,7 +62,7 @@ func (r *reading) readAll(ctx context.Context, salvage bool) error {
 		}
 		saved := len(r.saved)
 		lacking := func(name string, _ holder) bool { return !r.saved[name] }
-		err = r.round(ctx, s, s.homes(lacking), salvage)
+		err = r.sweep(ctx, s, s.homes(lacking), salvage)
 		left := s.homes(lacking)
 		switch {
 		case err != nil && !errors.Is(err, route.ErrRefused):
@@ -86,7 +86,7 @@ func (r *reading) salvageCell(ctx context.Context, name string) error {
 	for _, home := range plan.Homes {
 		homes = append(homes, home.Name)
 	}
-	if err := r.round(ctx, s, homes, true); err != nil {
+	if err := r.sweep(ctx, s, homes, true); err != nil {
 		return err
 	}
 	if len(r.saved) < len(homes) {
@@ -96,8 +96,8 @@ func (r *reading) salvageCell(ctx context.Context, name string) error {
 	return nil
 }
 
-// round saves those of the homes that it can.
-func (r *reading) round(ctx context.Context, s *survey, homes []string, salvage bool) (failure error) {
+// sweep saves those of the homes that it can.
+func (r *reading) sweep(ctx context.Context, s *survey, homes []string, salvage bool) (failure error) {
 	r.summary.Fence = max(r.summary.Fence, s.fence())
 	byCell, empty := map[group.ID][]string{}, &kestrelv1.BackupSummary{}
 	for _, name := range homes {

@@ -115,7 +115,7 @@ func (k *Keeper) ask(ctx context.Context, a *account, salvage bool) error {
 		if a.echoes, salvage = sighting.Echoes, !sighting.Status.GetLeading(); a.opening() == "" {
 			break
 		}
-		if time.Sleep(roundPause); ctx.Err() != nil {
+		if time.Sleep(sweepPause); ctx.Err() != nil {
 			return refusef("%s is still opening its replica of %v", a.opening(), a.ID)
 		}
 	}

@@ -87,7 +87,7 @@ func (all absences) missed(now time.Time, s seat) bool {
 // pressing reports whether some group may need a rescue in the next moments.
 func (all absences) pressing(now time.Time) bool {
 	for _, a := range all {
-		if a.exposes && a.light && now.Sub(a.since) < lightMissedAfter+roundPeriod {
+		if a.exposes && a.light && now.Sub(a.since) < lightMissedAfter+passPeriod {
 			return true
 		}
 	}

@@ -43,7 +43,7 @@ func (s *Steward) tendCell(ctx context.Context, cell group.ID, wake <-chan struc
 				})
 			}
 		}
-		period := roundPeriod
+		period := passPeriod
 		if time.Now().Before(alertUntil) {
 			period = alertPeriod
 		}

@@ -45,7 +45,7 @@ func newFleet(t *testing.T, base *topology.Topology) *fleet {
 		groups: map[group.ID]*modelGroup{}, repairers: map[group.ID]*repairer{}, downSince: map[string]time.Time{},
 	}
 	f.atlas, _ = f.atlas.With(directory.Founding(base)...)
-	f.run(roundPeriod)
+	f.run(passPeriod)
 	return f
 }
 
@@ -82,7 +82,7 @@ func (f *fleet) commit(id group.ID, change *wire.Change) {
 }
 
 func (f *fleet) run(duration time.Duration) {
-	for end := f.now.Add(duration); f.now.Before(end); f.now = f.now.Add(roundPeriod) {
+	for end := f.now.Add(duration); f.now.Before(end); f.now = f.now.Add(passPeriod) {
 		for _, placed := range f.atlas.Groups() {
 			if f.groups[placed.ID] == nil {
 				f.groups[placed.ID] = &modelGroup{voters: placed.Voters, desired: placed.Desired}
@@ -91,7 +91,7 @@ func (f *fleet) run(duration time.Duration) {
 		}
 		for _, m := range f.atlas {
 			if id := group.ID(m.Group); f.hasMajority(id) && directory.Quorum(f.atlas.Root(), id) != nil {
-				f.round(id)
+				f.pass(id)
 			}
 		}
 	}
@@ -135,7 +135,7 @@ func (f *fleet) status(id group.ID) *wire.ReplicaStatus {
 	return status
 }
 
-func (f *fleet) round(id group.ID) {
+func (f *fleet) pass(id group.ID) {
 	if f.repairers[id] == nil {
 		f.repairers[id] = newRepairer()
 	}

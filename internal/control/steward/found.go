@@ -29,7 +29,7 @@ func (s *Steward) found(ctx context.Context, wake <-chan struct{}) {
 			}
 		}
 		if retry {
-			pause(ctx, roundPeriod, wake)
+			pause(ctx, passPeriod, wake)
 		} else {
 			select {
 			case <-ctx.Done():

@@ -57,5 +57,5 @@ func (s *Steward) Collect(metrics chan<- prometheus.Metric) {
 	}
 }
 
-// leaderless is how many of a parent's groups had no leader in its last round.
+// leaderless is how many of a parent's groups had no leader in its last pass.
 type leaderless int

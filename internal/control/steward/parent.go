@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	// roundGap is the least pause between two rounds, however fast maps change.
-	roundGap = 250 * time.Millisecond
+	// passGap is the least pause between two passes, however fast maps change.
+	passGap = 250 * time.Millisecond
 	// statsPeriod is how often a region reads its cells' statistics when it has no home to create.
 	statsPeriod = 10 * time.Second
-	// stepTimeout bounds each call of a round, so that one sick group delays the others little.
+	// stepTimeout bounds each call of a pass, so that one sick group delays the others little.
 	stepTimeout = 3 * time.Second
 	// moveTimeout is how long the balancer waits for one move.
 	moveTimeout = time.Minute
@@ -39,7 +39,7 @@ type parent struct {
 	balancing, halted atomic.Bool
 	stats             map[group.ID]*wire.Stats
 	statsAt           time.Time
-	// background holds probes and moves, which outlast a round.
+	// background holds probes and moves, which outlast a pass.
 	background sync.WaitGroup
 	probed     chan probeOutcome
 }
@@ -52,11 +52,11 @@ type probeOutcome struct {
 func (s *Steward) tendParent(ctx context.Context, id group.ID, wake <-chan struct{}) {
 	p := &parent{Steward: s, id: id, repairer: newRepairer(), stats: map[group.ID]*wire.Stats{}, probed: make(chan probeOutcome, 16)}
 	defer p.background.Wait()
-	for live := true; live; _, live = pause(ctx, p.period()-roundGap, wake) {
-		if err := p.round(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, directory.ErrStale) {
-			s.Log.Warn("the steward's round failed", "group", id, "error", err)
+	for live := true; live; _, live = pause(ctx, p.period()-passGap, wake) {
+		if err := p.pass(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, directory.ErrStale) {
+			s.Log.Warn("the steward's pass failed", "group", id, "error", err)
 		}
-		pause(ctx, roundGap, nil)
+		pause(ctx, passGap, nil)
 	}
 }
 
@@ -64,10 +64,10 @@ func (p *parent) period() time.Duration {
 	if p.repairer.absences.pressing(time.Now()) {
 		return quickPeriod
 	}
-	return roundPeriod
+	return passPeriod
 }
 
-func (p *parent) round(ctx context.Context) error {
+func (p *parent) pass(ctx context.Context) error {
 	own, err := p.Maps.Read(ctx, p.id)
 	if err != nil || own.Sealed || !p.Maps.Atlas().Complete() {
 		return err

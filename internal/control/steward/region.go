@@ -8,7 +8,7 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// foundedAtOnce is how many cells a region creates together: as many as one round of probes finds sites for.
+// foundedAtOnce is how many cells a region creates together: as many as one pass of probes finds sites for.
 const foundedAtOnce = hopefulProbes / 2
 
 // planRegion works out a region quorum's next change.

@@ -56,7 +56,7 @@ func newRepairer() *repairer {
 	return &repairer{scout: newScout(), beforeRescue: map[group.ID][]string{}}
 }
 
-// view is what one round of a steward has to go on.
+// view is what one pass of a steward has to go on.
 type view struct {
 	now   time.Time
 	atlas directory.Atlas

@@ -28,7 +28,7 @@ func TestPausesAndRestartsChangeNothing(t *testing.T) {
 		clear(f.downSince)
 		f.run(4 * time.Second)
 		f.stopRegion("r0")
-		f.run(lightMissedAfter - roundPeriod/2)
+		f.run(lightMissedAfter - passPeriod/2)
 		clear(f.downSince)
 		f.run(4 * time.Second)
 	}
@@ -41,7 +41,7 @@ func TestEveryLightGroupIsSoonGivenAVoterToSpare(t *testing.T) {
 	for _, regions := range []int{3, 5} {
 		f := newFleet(t, topologytest.Reference(regions, 100))
 		f.stopRegion("r0")
-		f.run(lightMissedAfter + roundPeriod)
+		f.run(lightMissedAfter + passPeriod)
 		copies := map[string]int{}
 		for id, g := range f.groups {
 			newcomers := slices.DeleteFunc(slices.Clone(g.desired), func(site string) bool { return slices.Contains(g.voters, site) || !f.up(site) })
@@ -51,7 +51,7 @@ func TestEveryLightGroupIsSoonGivenAVoterToSpare(t *testing.T) {
 			}
 		}
 		require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(copies))), 2)
-		f.run(catchUpTime + roundPeriod)
+		f.run(catchUpTime + passPeriod)
 		f.requireVoters(4)
 	}
 }
@@ -61,10 +61,10 @@ func TestARescueIsCalledOffWhenTheVotersReturn(t *testing.T) {
 	g := f.groups[firstCell]
 	founders := g.voters
 	f.stopRegion("r0")
-	f.run(lightMissedAfter + roundPeriod)
+	f.run(lightMissedAfter + passPeriod)
 	require.NotEqual(t, founders, g.desired)
 	clear(f.downSince)
-	f.run(roundPeriod)
+	f.run(passPeriod)
 	require.Equal(t, founders, g.desired)
 	f.run(time.Minute)
 	require.ElementsMatch(t, founders, g.voters)
@@ -87,9 +87,9 @@ func TestARescuerThatIsDownIsSoonReplaced(t *testing.T) {
 	f := newFleet(t, topologytest.Reference(3, 10))
 	g := f.groups[firstCell]
 	f.stopRegion("r0")
-	f.run(lightMissedAfter + roundPeriod)
+	f.run(lightMissedAfter + passPeriod)
 	f.stop(slices.DeleteFunc(slices.Clone(g.desired), func(site string) bool { return slices.Contains(g.voters, site) })...)
-	f.run(lightMissedAfter + catchUpTime + 2*roundPeriod)
+	f.run(lightMissedAfter + catchUpTime + 2*passPeriod)
 	require.Len(t, f.able(firstCell), 4)
 }
 
@@ -109,7 +109,7 @@ func TestFiveVotersSoonAfterALostRegionAndBackWhenItReturns(t *testing.T) {
 
 	clear(f.downSince)
 	f.mostChanging = 0
-	f.run(steadyAfter - roundPeriod)
+	f.run(steadyAfter - passPeriod)
 	for id := range f.groups {
 		if slices.Contains(f.regions(id), "r0") {
 			t.Fatalf("%v went back to a region that had only just returned", id)
@@ -152,7 +152,7 @@ func TestAGroupWithoutAMajorityIsLeftAlone(t *testing.T) {
 	}
 	// Two voters that return a moment after the third have not stayed away from a working group.
 	delete(f.downSince, voters[0])
-	f.run(roundPeriod)
+	f.run(passPeriod)
 	clear(f.downSince)
 	f.run(10 * time.Second)
 	if !slices.Equal(f.groups[firstCell].desired, voters) {
@@ -165,7 +165,7 @@ func TestAReplacementThatDiesIsReplaced(t *testing.T) {
 	g := f.groups[firstCell]
 	f.stop(g.voters[0])
 	for sameSites(g.desired, g.voters) {
-		f.run(roundPeriod)
+		f.run(passPeriod)
 	}
 	f.stop(slices.DeleteFunc(slices.Clone(g.desired), func(site string) bool { return slices.Contains(g.voters, site) })...)
 	f.run(time.Minute)
@@ -187,7 +187,7 @@ func TestARetiredSiteLeavesOnlyOnceItHoldsNothing(t *testing.T) {
 	site.State = wire.SiteEntry_RETIRING
 	f.commit(group.Region(1), &wire.Change{Sites: []*wire.SiteEntry{site}})
 	for range 30 {
-		f.run(roundPeriod)
+		f.run(passPeriod)
 		for id, g := range f.groups {
 			if listed, _ := f.atlas.Site(site.Name); listed == nil && slices.Contains(g.voters, site.Name) {
 				t.Fatalf("the site left while it votes in %v", id)
@@ -237,7 +237,7 @@ func TestNewCellsGetNewHomes(t *testing.T) {
 	f.commit(group.Root, &wire.Change{Homes: []*wire.HomeEntry{
 		{Name: "a", Group: uint64(group.Region(1))}, {Name: "b", Group: uint64(group.Region(1))},
 	}})
-	f.run(roundPeriod)
+	f.run(passPeriod)
 	homes := f.atlas.Homes()
 	if got := fmt.Sprint(group.ID(homes["a"].GetGroup()), group.ID(homes["b"].GetGroup())); got != "cell-1-2 cell-1-3" {
 		t.Fatal(got)

@@ -17,7 +17,7 @@ const (
 	// shunFor is how long a site that a group found away is given no replica, even if it answers.
 	shunFor = 30 * time.Second
 
-	// In each round that needs sites, a steward probes in each of a group's best regions the sites
+	// In each pass that needs sites, a steward probes in each of a group's best regions the sites
 	// that should be chosen first (more, if it repairs many groups at once), and a few of those that did not answer last time.
 	exploredRegions = 6
 	hopefulProbes   = 12
@@ -29,7 +29,7 @@ const (
 type scout struct {
 	sites   map[string]siteHealth
 	regions map[string]regionHealth
-	// explored and wanted hold the regions and sites to probe after this round.
+	// explored and wanted hold the regions and sites to probe after this pass.
 	explored, wanted map[string]bool
 	// asked holds when each site was last due.
 	asked map[string]time.Time
@@ -78,9 +78,9 @@ func (s *scout) explore(v *view, id group.ID) {
 // watch asks for a probe of one site.
 func (s *scout) watch(site string) { s.wanted[site] = true }
 
-// due lists the sites to probe, and starts the next round's list. Quick rounds probe no more than others.
+// due lists the sites to probe, and starts the next pass's list. Quick passes probe no more than others.
 func (s *scout) due(now time.Time) []string {
-	sites := slices.DeleteFunc(slices.Sorted(maps.Keys(s.wanted)), func(site string) bool { return now.Sub(s.asked[site]) < roundPeriod })
+	sites := slices.DeleteFunc(slices.Sorted(maps.Keys(s.wanted)), func(site string) bool { return now.Sub(s.asked[site]) < passPeriod })
 	for _, site := range sites {
 		s.asked[site] = now
 	}

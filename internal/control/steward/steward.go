@@ -1,7 +1,7 @@
 // Package steward looks after the hierarchy, on whichever node leads a group.
 //
 // The leader of the root or of a region quorum compares its map with what its groups say, and
-// takes one step towards it in each round: it replaces voters that stay away, returns to the
+// takes one step towards it in each pass: it replaces voters that stay away, returns to the
 // preferred placement, creates cells and homes, records moves and evens out load. It only
 // requests: desired voters are committed to the parent's map first and then sent to the group,
 // whose own log decides, so a group without a majority is never touched. The leader of a cell
@@ -28,11 +28,11 @@ import (
 )
 
 const (
-	// roundPeriod is how often a node looks at what it leads, and a leader at its groups.
-	roundPeriod = 2 * time.Second
+	// passPeriod is how often a node looks at what it leads, and a leader at its groups.
+	passPeriod = 2 * time.Second
 	// quickPeriod takes its place for a node that may come to lead a parent, and for a parent with a
 	// group that has just lost its slack.
-	quickPeriod = roundPeriod / 4
+	quickPeriod = passPeriod / 4
 )
 
 // Host runs the node's replicas.
@@ -108,8 +108,8 @@ func (s *Steward) Run(ctx context.Context) {
 	defer running.Wait()
 	founder := task{wake: make(chan struct{}, 1)}
 	running.Go(func() { s.found(ctx, founder.wake) })
-	round := time.NewTimer(sleep.ToBeat(roundPeriod))
-	defer round.Stop()
+	pass := time.NewTimer(sleep.ToBeat(passPeriod))
+	defer pass.Stop()
 
 	tasks := map[group.ID]task{}
 	for {
@@ -118,13 +118,13 @@ func (s *Steward) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-round.C:
+		case <-pass.C:
 		case moving = <-s.moving:
 		case <-s.news:
 			news = true
 			founder.nudge()
 		}
-		leading, period := map[group.ID]bool{}, roundPeriod
+		leading, period := map[group.ID]bool{}, passPeriod
 		for _, status := range s.Host.Replicas() {
 			id := group.ID(status.Group)
 			if leading[id] = status.Leading; !id.IsCell() {
@@ -141,7 +141,7 @@ func (s *Steward) Run(ctx context.Context) {
 				}
 			}
 		}
-		round.Reset(sleep.ToBeat(period))
+		pass.Reset(sleep.ToBeat(period))
 		for id, t := range tasks {
 			if !leading[id] {
 				t.stop()

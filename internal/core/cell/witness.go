@@ -21,8 +21,8 @@ type Guard interface {
 }
 
 // witness is the part of a cell that answers renewals, so that they wait for no write. It speaks for
-// the replica as that was at the end of its last turn. A replica acknowledges an entry only in a later
-// turn than the one in which it took it, so the witness knows of every barrier that can have committed.
+// the replica as that was at the end of its last cycle. A replica acknowledges an entry only in a later
+// cycle than the one in which it took it, so the witness knows of every barrier that can have committed.
 type witness struct {
 	Guard
 	acks  Acknowledger

@@ -6,8 +6,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// At most this many turns' worth of committed entries wait to be applied.
-const maxTurnsQueued = 32
+// At most this many cycles' worth of committed entries wait to be applied.
+const maxCyclesQueued = 32
 
 // applying spreads committed entries over calls of Advance. A replica that applied a failover's
 // burst in one would, on a busy machine, miss its heartbeats and be voted out in the middle of it.
@@ -17,7 +17,7 @@ type applying struct {
 	done    int
 	// bytes is the size of all the batches' entries.
 	bytes int
-	// spent is this turn's work, in bytes of commands or their equivalent.
+	// spent is this cycle's work, in bytes of commands or their equivalent.
 	spent int
 }
 
@@ -25,19 +25,19 @@ func (a *applying) queue(batch *raftpb.Message) {
 	a.batches, a.bytes = append(a.batches, batch), a.bytes+entriesBytes(batch.Entries)
 }
 
-// goesOn reports whether the turn has work left to do. A long queue ignores the budget: only a
+// goesOn reports whether the cycle has work left to do. A long queue ignores the budget: only a
 // follower's slowness holds its leader back, and its log would otherwise grow without bound.
 func (r *Replica) goesOn(budget int) bool {
-	return r.applying.spent < budget || r.applying.bytes > maxTurnsQueued*r.turnBytes()
+	return r.applying.spent < budget || r.applying.bytes > maxCyclesQueued*r.cycleBytes()
 }
 
-// turnBytes is about how much work one call of Advance does.
-func (r *Replica) turnBytes() int { return r.ChunkBytes / 2 }
+// cycleBytes is about how much work one cycle does, which is one call of Advance.
+func (r *Replica) cycleBytes() int { return r.ChunkBytes / 2 }
 
 // drain carries out all that Raft asks for, until it is at rest.
 func (r *Replica) drain() { r.drainWithin(math.MaxInt) }
 
-// drainWithin leaves committed entries for later once the turn has done so much work.
+// drainWithin leaves committed entries for later once the cycle has done so much work.
 func (r *Replica) drainWithin(budget int) {
 	a := &r.applying
 	for r.takeReady(); len(a.batches) > 0 && r.goesOn(budget); r.takeReady() {
@@ -56,7 +56,7 @@ func (r *Replica) drainWithin(budget int) {
 		r.deliver(batch.Responses)
 		if resumed {
 			// The queries that waited for this batch must not wait for the next as well.
-			a.spent = max(a.spent, r.turnBytes())
+			a.spent = max(a.spent, r.cycleBytes())
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 const (
 	// A replica answers about this much between two calls of Advance. A crowd that reads large
 	// values would otherwise keep it from its appends and heartbeats.
-	answerBytesPerTurn = 1 << 20
+	answerBytesPerCycle = 1 << 20
 	// A query that has waited this long for its turn is answered "busy", before its caller repeats it.
 	turnWait = time.Second
 )
@@ -32,12 +32,12 @@ func (r *Replica) inTurn(c caller, answer func()) {
 	}
 }
 
-func (t *turns) open() bool { return len(t.waiting) == 0 && t.spent < answerBytesPerTurn }
+func (t *turns) open() bool { return len(t.waiting) == 0 && t.spent < answerBytesPerCycle }
 
-// takeTurns ends one turn, and returns when the next is due.
+// takeTurns ends one cycle, and returns when the next is due.
 func (r *Replica) takeTurns() time.Duration {
 	t := &r.turns
-	for len(t.waiting) > 0 && t.spent < answerBytesPerTurn {
+	for len(t.waiting) > 0 && t.spent < answerBytesPerCycle {
 		next := t.waiting[0]
 		t.waiting[0], t.waiting = read{}, t.waiting[1:]
 		if r.now-next.since > turnWait {

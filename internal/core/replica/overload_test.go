@@ -80,7 +80,7 @@ func (l *loner) run(turns int, each time.Duration) {
 func (l *loner) ask(request *wire.Request) { l.core.Receive("b", &wire.Envelope{Request: request}) }
 
 func TestLargeAnswersTakeTurns(t *testing.T) {
-	const perTurn = answerBytesPerTurn >> 20
+	const perTurn = answerBytesPerCycle >> 20
 	for _, stale := range []bool{false, true} {
 		l := newLoner(t)
 		for range 1000 {
@@ -96,7 +96,7 @@ func TestLargeAnswersTakeTurns(t *testing.T) {
 func TestABurstOfCommandsIsAppliedInTurns(t *testing.T) {
 	l := newLoner(t)
 	for range 20 {
-		l.ask(&wire.Request{Command: mebibyte[:l.core.turnBytes()/2]})
+		l.ask(&wire.Request{Command: mebibyte[:l.core.cycleBytes()/2]})
 	}
 	for turn := 0; l.outcomes[wire.Reply_OK] < 20; turn++ {
 		before := l.outcomes[wire.Reply_OK]

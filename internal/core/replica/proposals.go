@@ -33,8 +33,8 @@ type proposals struct {
 	queuedBytes     int
 	// own counts the open proposals that the replica made for itself.
 	own int
-	// roundAt is when the last round began, and window how long after it the next may.
-	roundAt, window time.Duration
+	// replicatedAt is when the last round of replication began, and window how long after it the next may.
+	replicatedAt, window time.Duration
 }
 
 type proposal struct {
@@ -79,7 +79,7 @@ func (r *Replica) hasLeader() bool {
 
 // GathersUntil is a time before which small, patient frames would only wait for the next round. They
 // need not be passed to the replica sooner.
-func (r *Replica) GathersUntil() time.Duration { return r.proposals.roundAt + r.proposals.window }
+func (r *Replica) GathersUntil() time.Duration { return r.proposals.replicatedAt + r.proposals.window }
 
 // propose gives Raft the queued commands, and returns when to try again.
 func (r *Replica) propose() time.Duration {
@@ -90,7 +90,7 @@ func (r *Replica) propose() time.Duration {
 	}
 	due := r.GathersUntil()
 	if slices.ContainsFunc(s.queued, func(p *proposal) bool { return !p.patient }) {
-		due = s.roundAt + s.window/hastyShare
+		due = s.replicatedAt + s.window/hastyShare
 	}
 	if r.now < due && s.queuedBytes < maxHeldBytes {
 		return due
@@ -123,7 +123,7 @@ func (r *Replica) propose() time.Duration {
 		s.queued, s.queuedBytes = slices.Delete(s.queued, 0, len(entries)), s.queuedBytes-size
 	}
 	if r.role == raft.StateLeader {
-		s.roundAt, s.window = r.now, min(batchWindow, r.steering.quorumRoundTrip/roundsPerRoundTrip)
+		s.replicatedAt, s.window = r.now, min(batchWindow, r.steering.quorumRoundTrip/roundsPerRoundTrip)
 	}
 	return never
 }

@@ -83,7 +83,7 @@ func (p *pushes) end(u *subscription) {
 	}
 }
 
-// push sends a turn's worth of news, a page for each subscription in turn, ahead of every read.
+// push sends a cycle's worth of news, a page for each subscription in turn, ahead of every read.
 func (r *Replica) push(changed []string) {
 	p := &r.pushes
 	for _, topic := range changed {
@@ -91,7 +91,7 @@ func (r *Replica) push(changed []string) {
 			p.check(u)
 		}
 	}
-	for pushed := 0; p.due.Len() > 0 && pushed < answerBytesPerTurn; {
+	for pushed := 0; p.due.Len() > 0 && pushed < answerBytesPerCycle; {
 		u := p.due.PopFront()
 		if u.due = false; u.ended {
 			continue

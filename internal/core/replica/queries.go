@@ -24,7 +24,7 @@ const (
 type queries struct {
 	// unasked have no read index on its way yet.
 	unasked []*read
-	rounds  []*readRound
+	batches []*readBatch
 	number  uint64
 	reads   int
 
@@ -43,9 +43,9 @@ type read struct {
 	answer func()
 }
 
-// readRound is the reads that share one read index. Its context is never used twice, or a late
+// readBatch is the reads that share one read index. Its context is never used twice, or a late
 // answer could confirm reads that began after it was given.
-type readRound struct {
+type readBatch struct {
 	number, term, index uint64
 	askedAt             time.Duration
 	reads               []*read
@@ -75,7 +75,7 @@ func (r *Replica) onQuery(c caller, request *wire.Request) {
 	r.inTurn(c, func() { r.answerOrPark(c, request) })
 }
 
-// query asks the machine, and counts its work against the turn.
+// query asks the machine, and counts its work against the cycle.
 func (r *Replica) query(query []byte) (answer []byte, news bool) {
 	answer, news = r.machine.Query(query)
 	if gradual, ok := r.machine.(Gradual); ok {
@@ -131,12 +131,12 @@ func (r *Replica) confirmReadsBy(p *proposal) {
 		return
 	}
 	q.number++
-	round := &readRound{number: q.number, term: r.identity.Term, askedAt: r.now, reads: q.unasked}
-	q.rounds, q.unasked = append(q.rounds, round), nil
+	batch := &readBatch{number: q.number, term: r.identity.Term, askedAt: r.now, reads: q.unasked}
+	q.batches, q.unasked = append(q.batches, batch), nil
 	done := p.done
 	p.done = func(outcome wire.Reply_Outcome, answer []byte) {
 		if outcome == wire.Reply_OK {
-			round.index = r.applied
+			batch.index = r.applied
 		}
 		done(outcome, answer)
 	}
@@ -154,7 +154,7 @@ func (r *Replica) issueReads() time.Duration {
 		return due
 	}
 	q.number++
-	q.rounds = append(q.rounds, &readRound{number: q.number, term: r.identity.Term, askedAt: r.now, reads: q.unasked})
+	q.batches = append(q.batches, &readBatch{number: q.number, term: r.identity.Term, askedAt: r.now, reads: q.unasked})
 	q.unasked = nil
 	r.node.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, r.origin), q.number))
 	return never
@@ -164,11 +164,11 @@ func (r *Replica) onReadIndex(state raft.ReadState) {
 	if len(state.RequestCtx) != 16 || binary.BigEndian.Uint64(state.RequestCtx) != r.origin {
 		return
 	}
-	// An index that is good for one round is good for all that were asked for before it.
+	// An index that is good for one batch is good for all that were asked for before it.
 	number := binary.BigEndian.Uint64(state.RequestCtx[8:])
-	for _, round := range r.queries.rounds {
-		if round.number <= number && round.index == 0 {
-			round.index = state.Index
+	for _, batch := range r.queries.batches {
+		if batch.number <= number && batch.index == 0 {
+			batch.index = state.Index
 		}
 	}
 }
@@ -195,12 +195,12 @@ func (r *Replica) changedTopics() []string {
 func (r *Replica) answerQueries() {
 	q, topics := &r.queries, r.changedTopics()
 	r.push(topics)
-	q.rounds = slices.DeleteFunc(q.rounds, func(round *readRound) bool {
-		if round.index == 0 || round.index > r.applied {
+	q.batches = slices.DeleteFunc(q.batches, func(batch *readBatch) bool {
+		if batch.index == 0 || batch.index > r.applied {
 			return false
 		}
-		q.reads -= len(round.reads)
-		for _, read := range round.reads {
+		q.reads -= len(batch.reads)
+		for _, read := range batch.reads {
 			r.inTurn(read.caller, read.answer)
 		}
 		return true
@@ -243,11 +243,11 @@ func (r *Replica) leaving() bool {
 
 func (r *Replica) expireQueries() {
 	q := &r.queries
-	q.rounds = slices.DeleteFunc(q.rounds, func(round *readRound) bool {
-		if round.term == r.identity.Term && r.now-round.askedAt < readRetry {
+	q.batches = slices.DeleteFunc(q.batches, func(batch *readBatch) bool {
+		if batch.term == r.identity.Term && r.now-batch.askedAt < readRetry {
 			return false
 		}
-		q.unasked = append(q.unasked, round.reads...)
+		q.unasked = append(q.unasked, batch.reads...)
 		return true
 	})
 	q.unasked = slices.DeleteFunc(q.unasked, func(read *read) bool {

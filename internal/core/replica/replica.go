@@ -262,15 +262,15 @@ func (r *Replica) Advance() time.Duration {
 	r.takeEarly()
 	if r.tickDue() {
 		// A leader that has just been deposed must know it before it steers.
-		r.drainWithin(r.turnBytes())
+		r.drainWithin(r.cycleBytes())
 		r.tick()
 	}
 	r.shareTail()
 	next := r.driveElection()
-	r.drainWithin(r.turnBytes())
+	r.drainWithin(r.cycleBytes())
 	next = min(next, r.propose())
 	next = min(next, r.issueReads())
-	r.drainWithin(r.turnBytes())
+	r.drainWithin(r.cycleBytes())
 	r.answerQueries()
 	r.announceLeader()
 	next = min(next, r.takeTurns())

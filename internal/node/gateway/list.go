@@ -105,9 +105,9 @@ func (g *Server) listPage(ctx context.Context, request *kestrelv1.ListRequest, p
 			response.Next = prefixes[0]
 			break
 		}
-		round := prefixes[:min(width, len(prefixes), room/leastAnswerBytes)]
-		prefixes = prefixes[len(round):]
-		answers, err := g.listAll(ctx, request, round, limit-len(response.Records), room/len(round))
+		wave := prefixes[:min(width, len(prefixes), room/leastAnswerBytes)]
+		prefixes = prefixes[len(wave):]
+		answers, err := g.listAll(ctx, request, wave, limit-len(response.Records), room/len(wave))
 		if err != nil {
 			return nil, 0, err
 		}
@@ -125,7 +125,7 @@ func (g *Server) listPage(ctx context.Context, request *kestrelv1.ListRequest, p
 				room -= record.SizeVT()
 			}
 			if answer.More {
-				response.Next = cmp.Or(answer.Next, round[i])
+				response.Next = cmp.Or(answer.Next, wave[i])
 				return response, 0, nil
 			}
 		}

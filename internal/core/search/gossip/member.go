@@ -34,8 +34,8 @@ type member struct {
 	// A member opens exchanges only while porters or askers use it, and keeps its batches while
 	// anyone does. Otherwise members would keep each other in the group for ever.
 	activeUntil, keepUntil clock.Time
-	nextRound              clock.Time
-	round                  int
+	nextExchange           clock.Time
+	exchanges              int
 	load                   load
 }
 
@@ -69,7 +69,7 @@ func (n *Node) join(group *groups.Group, active bool) *member {
 	m := n.memberOf(group)
 	if m == nil {
 		m = &member{
-			joined: n.now, lastExchange: clock.Never, lastDelivery: clock.Never, activeUntil: clock.Never, nextRound: n.now,
+			joined: n.now, lastExchange: clock.Never, lastDelivery: clock.Never, activeUntil: clock.Never, nextExchange: n.now,
 			rolls: map[string]*uint64{},
 		}
 		n.members = append(n.members, m)
@@ -168,9 +168,9 @@ func (n *Node) membersDue() clock.Time {
 	due := clock.Forever
 	for _, m := range n.members {
 		if m.activeUntil > n.now {
-			due = min(due, m.nextRound)
+			due = min(due, m.nextExchange)
 		} else {
-			due = min(due, max(m.nextRound, m.keepUntil))
+			due = min(due, max(m.nextExchange, m.keepUntil))
 		}
 	}
 	return due
@@ -179,10 +179,10 @@ func (n *Node) membersDue() clock.Time {
 func (n *Node) tickMembers() {
 	n.members = slices.DeleteFunc(n.members, func(m *member) bool { return n.now >= m.keepUntil })
 	for _, m := range n.members {
-		if n.now < m.nextRound {
+		if n.now < m.nextExchange {
 			continue
 		}
-		m.nextRound = n.now.Add(n.untilNextExchange(m))
+		m.nextExchange = n.now.Add(n.untilNextExchange(m))
 		for position, b := range m.batches {
 			if b != nil && n.now.Sub(b.made) > handover.Window {
 				m.put(position, nil)

@@ -81,8 +81,8 @@ func (n *Node) openExchange(m *member) {
 		m.lastExchange = n.now
 		return
 	}
-	m.round++
-	n.ask(others[m.round%len(others)], &searchwire.Message{Gossip: n.digest(m)})
+	m.exchanges++
+	n.ask(others[m.exchanges%len(others)], &searchwire.Message{Gossip: n.digest(m)})
 }
 
 func (n *Node) digest(m *member) *searchwire.Gossip {
