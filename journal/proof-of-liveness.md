@@ -59,5 +59,5 @@ A path too narrow for a handshake is simply cut, and the rule above applies.
 
 ## A session's first renewal
 
-A new attachment cannot be proven, and its first renewal may need handshakes that take seconds on a busy machine. It gets 3 s more, once. That is why a record handed over just before its region goes dark can take 5 or 6 s to move. We tried 2 s, and on 1,000 machines three healthy sessions expired. Two were attached by a handoff's sender while their own node was still dialling the cell, and it began to renew only after that; it now begins at once. A move no longer restarts a long TTL:
+A new attachment cannot be proven, and its first renewal may need handshakes that take seconds on a busy machine. It gets 3 s more, once. That is why a record handed over just before its region goes dark can take 5 or 6 s to move. We tried 2 s, and in each of four runs on 1,000 machines one or two healthy sessions expired in a cell that they had just joined, apparently never heard. We guessed that the node began to renew only once it had dialled the cell, but a test showed that it begins at once. The cause is not known. A move no longer restarts a long TTL:
 the old cell lets a silent session expire before the home leaves.

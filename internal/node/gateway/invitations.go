@@ -182,10 +182,6 @@ func (s *session) accept(invitation *wire.Invitation, answer func(*wire.Invitati
 		l.usedAt = now
 		answer(&wire.InvitationAnswer{})
 	default:
-		if cell.IsCell() {
-			// The inviter's copy may apply seconds before this node has a way to the cell, so renewals start now.
-			s.after = append(s.after, func() { op.Sending(cell) })
-		}
 		s.attach(op, &wire.Attach{}, func(*link, *wire.Result, error) {})
 		// With one ID for both copies, a late one cannot bring back an attachment that has ended.
 		op.Body.Id = rand.Uint64() | 1
