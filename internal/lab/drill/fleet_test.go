@@ -46,7 +46,8 @@ func rehearse(t *testing.T, absent string, args ...string) *rehearsal {
 	require.NoError(t, err)
 	t.Cleanup(network.Close)
 	r := &rehearsal{T: t, dir: t.TempDir()}
-	args = append(strings.Fields("drill fleet --json --sites 2 --records 600 --writes 100 --hosts 300 --queries 10 --warmup 1s --calm 1s --recovery 3s"), args...)
+	// With fewer hosts a region has none with a GPU, and rightly refuses a query for one as misspelt.
+	args = append(strings.Fields("drill fleet --json --sites 2 --records 600 --writes 100 --hosts 750 --queries 10 --warmup 1s --calm 1s --recovery 3s"), args...)
 	for region := range regions {
 		args = append(args, "--region", fmt.Sprintf("%v,%v", testnet.SiteAddr(region, 0), testnet.SiteAddr(region, 1)))
 	}
