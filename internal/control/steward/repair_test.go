@@ -94,7 +94,9 @@ func TestARescuerThatIsDownIsSoonReplaced(t *testing.T) {
 }
 
 func TestFiveVotersSoonAfterALostRegionAndBackWhenItReturns(t *testing.T) {
-	f := newFleet(t, topologytest.Reference(5, 120))
+	// Of the 30 cells of a region, so many may copy their state at once.
+	const mostRepairs, mostImprovements = 8, 3
+	f := newFleet(t, topologytest.Reference(5, 200))
 	founded := map[group.ID][]string{}
 	for id := range f.groups {
 		founded[id] = f.regions(id)
@@ -103,7 +105,7 @@ func TestFiveVotersSoonAfterALostRegionAndBackWhenItReturns(t *testing.T) {
 	f.stopRegion("r0")
 	f.run(time.Minute)
 	f.requireVoters(5)
-	if got := fmt.Sprint(f.regions(firstCell)); got != "[r1 r1 r2 r2 r3]" || f.mostChanging > atOnce(repairing, f.base.Settings.Cells(120)) {
+	if got := fmt.Sprint(f.regions(firstCell)); got != "[r1 r1 r2 r2 r3]" || f.mostChanging > mostRepairs {
 		t.Fatalf("voters in %s; %d groups changed at once", got, f.mostChanging)
 	}
 
@@ -121,7 +123,7 @@ func TestFiveVotersSoonAfterALostRegionAndBackWhenItReturns(t *testing.T) {
 			t.Fatalf("%v has voters in %s, not in %s", id, got, want)
 		}
 	}
-	if f.mostChanging > atOnce(improving, f.base.Settings.Cells(120)) {
+	if f.mostChanging > mostImprovements {
 		t.Fatalf("%d groups changed at once", f.mostChanging)
 	}
 	f.requireRest()
