@@ -75,7 +75,8 @@ func (l *Load) Keep(ctx context.Context, times Timetable) (problems error) {
 	take(TryOldFences)
 	await(readBack)
 	take(ReadBack)
-	take(Finish)
 	await(when(MomentEnd))
+	// Only now: a slower process may still read what one of our controllers has just inherited.
+	take(Finish)
 	return errors.Join(problems, context.Cause(ctx))
 }
