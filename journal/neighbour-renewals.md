@@ -29,3 +29,5 @@ The `pause-leader` drill used to show a controller losing its leases to a hung n
 With every node held to a tenth of a core, healthy controllers were still evicted, and we first suspected late confirmations. The voters' reports showed plain silence, starting at the move: the library
 stopped renewing while it opened the session on the next starved node. It now goes on renewing with both nodes that know it. And for 5 s after its own node's last answer, a guest's renewals count as proven.
 A broken network never looks like that, since there the own node answers at once. One of two runs had evicted before, and none of two after, which is thin evidence.
+
+With all nine nodes at 2% of a core for 8 s, one run in two still evicted a controller, after the 3.4 s more that late voters allow. They now allow 7 s, which stays within the longest TTL. Two more runs passed.

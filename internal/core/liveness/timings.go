@@ -79,8 +79,8 @@ const (
 	slightDebt    = maxStep
 	// Each unit of further debt buys sessions this many of extra silence, up to maxAllowance.
 	allowancePerDebt = 6
-	maxAllowance     = 3400 * time.Millisecond
-	maxDebt          = slightDebt + 2*maxAllowance/allowancePerDebt
+	maxAllowance     = 7 * time.Second
+	maxDebt          = slightDebt + 3*maxAllowance/2/allowancePerDebt
 )
 
 // repeatAt is when to repeat something that was last sent at a time, and has been unanswered since another.

@@ -174,7 +174,7 @@ func (v *Voter) hear(renewal row, vouching bool, kept **timer) row {
 	}
 	switch {
 	case renewal.sequence <= t.sequence:
-	case v.clock-t.provenAt > max(unprovenLife-t.TTL, 0)+v.lateness.allowance(t.TTL):
+	case v.clock-t.provenAt > max(unprovenLife-t.TTL, 0)+min(v.lateness.allowance(t.TTL), maxAllowance/2):
 		t.distrustedAt = v.now
 		return answer
 	default:
