@@ -155,7 +155,7 @@ func (n *Node) groupsWhole() error {
 	for _, status := range n.Host.Replicas() {
 		voters, returning := 0, false
 		for _, peer := range status.Peers {
-			if peer.Voter {
+			if peer.Voter && !peer.Joining {
 				voters++
 			} else if time.Duration(peer.SilentMs)*time.Millisecond < awayAfter {
 				returning = true

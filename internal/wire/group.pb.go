@@ -2510,7 +2510,9 @@ type ReplicaStatus_Peer struct {
 	// How long this replica has not heard the site, counted while it ran.
 	SilentMs uint64 `protobuf:"varint,4,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
 	// Whether another peer hears the site that this leader does not.
-	BeyondLink    bool `protobuf:"varint,5,opt,name=beyond_link,json=beyondLink,proto3" json:"beyond_link,omitempty"`
+	BeyondLink bool `protobuf:"varint,5,opt,name=beyond_link,json=beyondLink,proto3" json:"beyond_link,omitempty"`
+	// Whether the change that makes the site a voter has yet to end.
+	Joining       bool `protobuf:"varint,6,opt,name=joining,proto3" json:"joining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2576,6 +2578,13 @@ func (x *ReplicaStatus_Peer) GetSilentMs() uint64 {
 func (x *ReplicaStatus_Peer) GetBeyondLink() bool {
 	if x != nil {
 		return x.BeyondLink
+	}
+	return false
+}
+
+func (x *ReplicaStatus_Peer) GetJoining() bool {
+	if x != nil {
+		return x.Joining
 	}
 	return false
 }
@@ -2667,7 +2676,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\aINVALID\x10\x05\";\n" +
 	"\rDesiredVoters\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xbb\x05\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xd5\x05\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -2686,14 +2695,15 @@ const file_wire_group_proto_rawDesc = "" +
 	"\ffailing_over\x18\x18 \x01(\bR\vfailingOver\x12\x1f\n" +
 	"\vexpiry_near\x18( \x01(\bR\n" +
 	"expiryNear\x12)\n" +
-	"\x05trust\x18) \x01(\x0e2\x13.kestrel.wire.TrustR\x05trust\x1a\x8a\x01\n" +
+	"\x05trust\x18) \x01(\x0e2\x13.kestrel.wire.TrustR\x05trust\x1a\xa4\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
 	"\bstanding\x18\x03 \x01(\bR\bstanding\x12\x1b\n" +
 	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\x12\x1f\n" +
 	"\vbeyond_link\x18\x05 \x01(\bR\n" +
-	"beyondLink\"\x94\x06\n" +
+	"beyondLink\x12\x18\n" +
+	"\ajoining\x18\x06 \x01(\bR\ajoining\"\x94\x06\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +

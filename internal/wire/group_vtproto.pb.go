@@ -760,6 +760,16 @@ func (m *ReplicaStatus_Peer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Joining {
+		i--
+		if m.Joining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.BeyondLink {
 		i--
 		if m.BeyondLink {
@@ -2463,6 +2473,9 @@ func (m *ReplicaStatus_Peer) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilentMs))
 	}
 	if m.BeyondLink {
+		n += 2
+	}
+	if m.Joining {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5091,6 +5104,26 @@ func (m *ReplicaStatus_Peer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BeyondLink = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Joining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Joining = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10488,6 +10521,26 @@ func (m *ReplicaStatus_Peer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.BeyondLink = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Joining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Joining = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

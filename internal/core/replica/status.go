@@ -26,6 +26,7 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 	for _, site := range sites {
 		seat := m.seat(site)
 		described := &wire.ReplicaStatus_Peer{Site: site, Voter: seat != 0, Standing: seat != 0 && r.sound(seat, site) && !m.joining(seat)}
+		described.Joining = seat != 0 && m.joining(seat)
 		if p := r.peer(site); p != nil && (!p.heartbeat.Content || !r.hears(p)) {
 			described.SilentMs, described.BeyondLink = uint64((r.ran - p.heardRan).Milliseconds()), r.beyondLink(p)
 		}

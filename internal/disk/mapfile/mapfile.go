@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
+	"path/filepath"
 
 	"github.com/google/renameio/v2"
 
@@ -28,7 +29,7 @@ func Write(path, clusterID string, maps ...*wire.Map) error {
 		saved.Maps = append(saved.Maps, wire.Encode(m))
 	}
 	saved.Checksum = checksum(saved)
-	return renameio.WriteFile(path, wire.Encode(saved), 0o644)
+	return renameio.WriteFile(path, wire.Encode(saved), 0o644, renameio.WithTempDir(filepath.Dir(path)))
 }
 
 // Read returns a cluster's maps, and whether the file names that cluster. Those of 0.3.0 name none.
