@@ -19,7 +19,7 @@ func (s *Session) move(from *link, moveTo []string) *link {
 	go func() {
 		for sleep.For(ctx, limits.RenewalPeriod) {
 			s.mu.Lock()
-			request := &kestrelv1.RenewRequest{Session: s.token, Sequence: s.renewals.next(time.Now()), Moving: true}
+			request := &kestrelv1.RenewRequest{Session: s.token, Sequence: s.renewals.next(time.Now()), NodeWorks: time.Since(s.blockedAt) > blockedFor}
 			s.unlock()
 			for _, n := range []*node{from.node, from.guestOf} {
 				if n != nil {

@@ -15,18 +15,20 @@ import (
 )
 
 const (
-	// After so many renewals in a row that its node has not answered, or one more that it has not
+	// After so many renewals in a row that its node has not answered, or twice as many that it has not
 	// confirmed, a session renews through a neighbour as well, until as many in a row have been.
 	neighbourAfter = 2
-	// After so many it moves to another node. That is longer than a blip, and less than the time for
-	// which a neighbour's word keeps it alive.
-	moveAfter = 7
+	// After so many unanswered it moves to another node. A move is dear when all nodes are busy, so one that
+	// answers is left only after preferAfter, and for a neighbour that does better.
+	moveAfter, preferAfter = 7, 25
 	// If its node answers and a neighbour does no better, the fault is likely the cells', and it
 	// only tries another now and then.
 	tryAnotherAfter = 50
 	// moveTime is how long after a node's last answer a session keeps its leases while it finds another.
 	// Nodes that are all short of processor time take seconds to open one.
 	moveTime = 5 * time.Second
+	// blockedFor is how long a node's word that no write gets through is believed, of other nodes too.
+	blockedFor = 10 * time.Second
 )
 
 type keepAliveStream = grpc.BidiStreamingClient[kestrelv1.RenewRequest, kestrelv1.RenewResponse]
@@ -49,7 +51,7 @@ func (s *Session) keepAlive(l *link, recovered <-chan *node) (moveTo []string) {
 	var second *neighbour
 	defer func() { l.guestOf = second.stop() }()
 	for first, onTime := true, 0; ; first = false {
-		sequence, late, better, moving := s.nextRenewal(l)
+		sequence, late, leave, works := s.nextRenewal(l)
 		others := s.otherNodes(l.node)
 		request := &kestrelv1.RenewRequest{Sequence: sequence}
 		if first {
@@ -67,8 +69,8 @@ func (s *Session) keepAlive(l *link, recovered <-chan *node) (moveTo []string) {
 			second.stop()
 			second = nil
 		}
-		second.renew(&kestrelv1.RenewRequest{Session: s.token, Sequence: sequence, Moving: moving})
-		if len(others) > 0 && (late >= moveAfter && better || late >= tryAnotherAfter) {
+		second.renew(&kestrelv1.RenewRequest{Session: s.token, Sequence: sequence, NodeWorks: works})
+		if len(others) > 0 && leave {
 			l.stop()
 			s.client.leave(l.node)
 			return others
@@ -109,24 +111,28 @@ func (s *Session) otherNodes(than *node) []string {
 }
 
 // nextRenewal numbers a renewal that is about to be sent. It says how many before it are late,
-// whether another node is likely to do better, and whether its own has just fallen silent.
-func (s *Session) nextRenewal(l *link) (sequence uint64, late int, better, moving bool) {
+// whether to leave the node, and whether that is at worst slow.
+func (s *Session) nextRenewal(l *link) (sequence uint64, late int, leave, works bool) {
 	s.mu.Lock()
 	defer s.unlock()
 	if len(s.leases)+len(s.claims) == 0 {
 		l.unconfirmed = 0
 	}
-	late, better = max(l.unanswered, l.unconfirmed-1), l.unanswered >= neighbourAfter || s.guestConfirmed > l.confirmed+neighbourAfter
-	moving = l.unanswered >= neighbourAfter && time.Since(l.answeredAt) < moveTime
+	better := s.guestConfirmed > l.confirmed+neighbourAfter
+	late = max(l.unanswered, l.unconfirmed-neighbourAfter)
+	leave = l.unanswered >= moveAfter || late >= preferAfter && better || late >= tryAnotherAfter
+	works = time.Since(l.answeredAt) < moveTime && time.Since(s.blockedAt) > blockedFor
 	l.unanswered++
 	l.unconfirmed++
 	l.due.Reset(limits.RenewalPeriod)
-	return s.renewals.next(time.Now()), late, better, moving
+	return s.renewals.next(time.Now()), late, leave, works
 }
 
 func (s *Session) readConfirmations(l *link) {
 	follow(s, l, l.keepAlive.Recv, func(response *kestrelv1.RenewResponse) {
-		l.unanswered, l.answeredAt = 0, time.Now()
+		if l.unanswered, l.answeredAt = 0, time.Now(); response.Blocked {
+			s.blockedAt = l.answeredAt
+		}
 		for _, confirmation := range response.Confirmations {
 			if s.confirm(confirmation); confirmation.Sequence > l.confirmed {
 				l.confirmed, l.unconfirmed = confirmation.Sequence, 0

@@ -45,6 +45,8 @@ type Session struct {
 	// renewal that was confirmed through a second node.
 	neighbours     []string
 	guestConfirmed uint64
+	// blockedAt is when a node last said that it can get no write through.
+	blockedAt time.Time
 	// moving holds what the session has in each home that is between cells.
 	moving map[string]*lifeline
 	// discarded holds the highest fence under which each key was lately given back.

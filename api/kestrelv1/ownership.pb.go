@@ -602,9 +602,9 @@ type RenewRequest struct {
 	Session string `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	// Starts at 1 and rises by one with each renewal, also across nodes.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// A guest's own node has just fallen silent, and it is looking for another. Its renewals then keep its
-	// leases although it cannot write, so say this for a few seconds at most.
-	Moving        bool `protobuf:"varint,3,opt,name=moving,proto3" json:"moving,omitempty"`
+	// A guest's own node is only slow: it has answered in the last few seconds, and has not lately said
+	// that it is blocked. Without this, a guest's renewals keep its leases only for a moment.
+	NodeWorks     bool `protobuf:"varint,3,opt,name=node_works,json=nodeWorks,proto3" json:"node_works,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -653,16 +653,18 @@ func (x *RenewRequest) GetSequence() uint64 {
 	return 0
 }
 
-func (x *RenewRequest) GetMoving() bool {
+func (x *RenewRequest) GetNodeWorks() bool {
 	if x != nil {
-		return x.Moving
+		return x.NodeWorks
 	}
 	return false
 }
 
 type RenewResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Confirmations []*Confirmation        `protobuf:"bytes,1,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node can get no write through to one of the session's cells.
+	Blocked       bool            `protobuf:"varint,20,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	Confirmations []*Confirmation `protobuf:"bytes,1,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
 	// The node is about to stop. Carry the session to one of these addresses now, let operations
 	// in flight here finish, and then close the streams.
 	MoveTo []string `protobuf:"bytes,2,rep,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`
@@ -704,6 +706,13 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
 	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RenewResponse) GetBlocked() bool {
+	if x != nil {
+		return x.Blocked
+	}
+	return false
 }
 
 func (x *RenewResponse) GetConfirmations() []*Confirmation {
@@ -3549,12 +3558,14 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\falternatives\x18\x05 \x03(\tR\falternatives\x12\x1e\n" +
 	"\n" +
 	"neighbours\x18\x06 \x03(\tR\n" +
-	"neighbours\"\\\n" +
+	"neighbours\"c\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06moving\x18\x03 \x01(\bR\x06moving\"\xd6\x01\n" +
-	"\rRenewResponse\x12>\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
+	"\n" +
+	"node_works\x18\x03 \x01(\bR\tnodeWorks\"\xf0\x01\n" +
+	"\rRenewResponse\x12\x18\n" +
+	"\ablocked\x18\x14 \x01(\bR\ablocked\x12>\n" +
 	"\rconfirmations\x18\x01 \x03(\v2\x18.kestrel.v1.ConfirmationR\rconfirmations\x12\x17\n" +
 	"\amove_to\x18\x02 \x03(\tR\x06moveTo\x12#\n" +
 	"\rstandby_cells\x18\x03 \x01(\rR\fstandbyCells\x12\x1f\n" +

@@ -377,9 +377,9 @@ func (m *RenewRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Moving {
+	if m.NodeWorks {
 		i--
-		if m.Moving {
+		if m.NodeWorks {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -431,6 +431,18 @@ func (m *RenewResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Blocked {
+		i--
+		if m.Blocked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.NextRenewalUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextRenewalUs))
@@ -3158,7 +3170,7 @@ func (m *RenewRequest) SizeVT() (n int) {
 	if m.Sequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
-	if m.Moving {
+	if m.NodeWorks {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3191,6 +3203,9 @@ func (m *RenewResponse) SizeVT() (n int) {
 	}
 	if m.NextRenewalUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextRenewalUs))
+	}
+	if m.Blocked {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5156,7 +5171,7 @@ func (m *RenewRequest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Moving", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeWorks", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5173,7 +5188,7 @@ func (m *RenewRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Moving = bool(v != 0)
+			m.NodeWorks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5349,6 +5364,26 @@ func (m *RenewResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Blocked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Blocked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12315,7 +12350,7 @@ func (m *RenewRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Moving", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeWorks", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -12332,7 +12367,7 @@ func (m *RenewRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Moving = bool(v != 0)
+			m.NodeWorks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12512,6 +12547,26 @@ func (m *RenewResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Blocked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Blocked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

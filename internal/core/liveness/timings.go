@@ -29,11 +29,12 @@ const (
 	// A renewal that follows a longer gap than this may be one that a lease cannot wait for.
 	gapAfter = 7 * period / 4
 	// As a site's wait for a confirmation grows, it renews through a second relay too, and keeps that
-	// one for lateFor. Next its renewals are unproven, and it sends some directly to cells with its leases.
+	// one for lateFor. Next it sends some directly to cells with its leases. Only much later are they
+	// unproven, since a busy fleet is often that late.
 	lateAfter     = 11 * period / 4
 	lateFor       = 3 * time.Second
-	unprovenAfter = 7 * period / 2
-	directAfter   = unprovenAfter
+	directAfter   = 7 * period / 2
+	unprovenAfter = 3 * time.Second
 	// A cell that has never answered is not late before firstAnswerTime.
 	firstAnswerTime = grace / 3
 	// An answer is timely if the controller can still act on it, or if it is no older than this.

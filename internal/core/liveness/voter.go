@@ -221,7 +221,7 @@ func (v *Voter) Report() (report *wire.Silence, isNew bool, next time.Duration) 
 		if t.reported != t.Round {
 			left += v.lateness.allowance(t.TTL)
 		}
-		if v.now-t.distrustedAt < unprovenAfter {
+		if v.now-t.distrustedAt < directAfter {
 			left = max(left, v.leaderlessAt+settleFor-v.now)
 		}
 		switch {

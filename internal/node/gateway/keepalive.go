@@ -98,7 +98,7 @@ func (s *session) renew(request *kestrelv1.RenewRequest) error {
 	if sequence == 0 {
 		return invalidf("a renewal's sequence starts at 1")
 	}
-	s.server.config.Renewals.Renew(s.who.session, sequence, s.guest.Load() && !request.Moving)
+	s.server.config.Renewals.Renew(s.who.session, sequence, s.guest.Load() && !request.NodeWorks)
 	s.mu.Lock()
 	defer s.unlock()
 	if s.closed {
@@ -136,8 +136,9 @@ func (s *session) status(everything bool) *kestrelv1.RenewResponse {
 	s.standing = s.standbyStatus()
 	response := &kestrelv1.RenewResponse{StandbyCells: s.standing.cells, StandingBy: s.standing.complete}
 	response.NextRenewalUs = uint32(s.server.config.Renewals.UntilBeat().Microseconds())
-	told := make([]*link, 0, 64)
+	told, cut := make([]*link, 0, 64), s.server.reach.cut.Load()
 	for _, l := range s.links {
+		response.Blocked = response.Blocked || cut != nil && (*cut)[l.cell] && l.attached()
 		if l.attachment != 0 && (l.news || everything) {
 			told = append(told, l)
 		}

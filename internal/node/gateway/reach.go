@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/internal/core/group"
@@ -28,7 +29,9 @@ const (
 // do not show. Paths fail for a site or a region, so one leader of each region answers for all of them.
 type reach struct {
 	// cutAt holds when each cell that is cut became so.
-	cutAt    map[group.ID]time.Time
+	cutAt map[group.ID]time.Time
+	// cut is the same set, for any goroutine.
+	cut      atomic.Pointer[map[group.ID]bool]
 	lookedAt time.Time
 	turn     int
 	// These say what the log has been told.
@@ -61,6 +64,7 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 	}
 	if !maps.Equal(cutAt, r.cutAt) {
 		g.config.Renewals.SetCut(cut)
+		r.cut.Store(&cut)
 	}
 	if r.cutAt, r.lookedAt = cutAt, now; len(sessions) == 0 {
 		r.lookedAt = time.Time{}
