@@ -31,3 +31,21 @@ stopped renewing while it opened the session on the next starved node. It now go
 A broken network never looks like that, since there the own node answers at once. One of two runs had evicted before, and none of two after, which is thin evidence.
 
 With all nine nodes at 2% of a core for 8 s, one run in two still evicted a controller, after the 3.4 s more that late voters allow. They now allow 7 s, which stays within the longest TTL. Two more runs passed.
+
+## The remedy that evicted
+
+Then the reference drill collapsed while it filled its records, three times of three, and 128 machines evicted 90,000 to 350,000 healthy leases after a dark region returned. 0.3.0 passed both. We blamed the
+copying to returning voters, and the number of cells. A run of 600 nodes on 17 cores, with each voter's reasons printed, showed otherwise: 93% of the reports were of sessions that were still *heard*.
+
+On a full machine every session is a little late, so every session became a guest. A guest's unproven renewal then reached the relay before the same one from the session's own node, or before an older one, and
+the proven renewals no longer counted. The sessions that moved reopened and resent everything, which made all others later. The voters' own timers were on time, so they allowed nothing.
+
+Now a guest's renewals are proven unless the session's own node has said that it is blocked, or has been silent for 5 s. A session leaves a node that still answers only after 5 s, and a site waits 3 s for an answer, not 0.7 s,
+before its renewals are unproven. We changed the three together, and have not measured them apart.
+
+| 600 nodes on 17 cores, 26 s into the fill | Records written | Falsely inherited |
+|---|---|---|
+| Before | 122,696 | 26,172 |
+| After | 295,692 | 0 |
+
+The price: a region that cannot hear now fails over in 6.4 s, not 4.7 s.

@@ -31,6 +31,8 @@ so voters report no session that they still hear until there has been one for 3 
 | 90% loss | At most 13.0 s in ten runs |
 | A TTL of 10 s, with a home's move, a reboot or a drain | 10.0 to 10.1 s, from 20 |
 
+The first two have since become 6.4 and 6.9 s, to [spare busy fleets](neighbour-renewals.md#the-remedy-that-evicted).
+
 ## 90% loss took three tries
 
 1. Probes alone: 17.7 s. Now and then one small probe gets through, and each bought the session 3.5 s more.
