@@ -104,10 +104,13 @@ The whole fleet on 1,000 one-core machines. No run had a violation, and every re
 | Cells of five | 2.30 / 4.48 / 11.6 | 1.46 | 1,086 |
 | One thread, `GOGC=300` | 2.40 / 3.68 / 4.65 | 1.37 | 736 |
 | `0e178f4`: the return is paced, and one thread | 2.26 / 3.13 / 3.31 | 0.77 | 494 |
+| The same again | 2.35 / 4.69 / 7.83 | 0.87 | 2 |
+| And again | 2.29 / 6.25 / 6.63 | 0.70 | 1 |
 | The same, cut off alive | 2.37 / 3.96 / 4.00 | 0.80 | 2 |
-MORE1000
+
+**Every run failed, and the median p99 of 4.69 s misses the target of 3 s.**
 
 In the first, eleven sites were evicted 5 to 10 s after the region returned, when 43 of the smallest successor's 100 machines were full with
 backlogs and snapshots. With that paced, the examples of the 494 were at a machine from which the hypervisor withheld 60 to 100%, and one more
-controller lost its first leases in the set-up. The two were handoffs to a controller that had never used the cell: the grant came after 3 s, already in
-doubt, and the session expired. That cause is still open.
+controller lost its first leases in the set-up. The cut run's two were handoffs to a controller that had never used the cell: the grant came after 3 s, already in
+doubt, and the session expired. The other three were single records too, whose histories we did not read. That cause is still open.
