@@ -31,6 +31,17 @@ A run takes 65 s on 60 machines and 131 s on 1,000, of which the check of 11.6 m
 - **Clock readings queued** at the leading machine, and passed for 45 to 59 ms of drift on 1,000 machines. Reading the slow ones again gave 6 ms.
 - **The launcher gave each node three threads** on one core, where a deployed node has one. One thread gave 3.83 s against 4.95, and 2.93 against 3.37 and 3.13.
 - **`burst-reboot` counted the wait for an operator** against promise 3, which needs a majority. That time is now left out. Its gap is 17 s.
+- **A load closes its history after its own read-back,** and goes on inheriting. If records still move then, a slower load reads a value that no history has.
+
+## The small fleet at the end
+
+Three runs of each, alternately, on one set of 60 machines. All six passed.
+
+| Build | Write gap p50, s | p99, s | Stall p99, s | Calm: mean | Busiest |
+|---|---|---|---|---|---|
+| 0.3.0 | 3.21, 3.22, 3.24 | 4.55, 4.02, 4.13 | 0.61, 0.72, 0.62 | 33, 33, 33% | 89, 78, 76% |
+| `95198c1` | 2.60, 2.24, 2.28 | 3.32, 2.89, 2.71 | 0.50, 0.93, 0.35 | 34, 35, 35% | 64, 72, 86% |
+| Target | | 2.5 | | 25% | 45% |
 
 ## Each change on the small fleet
 
@@ -114,3 +125,28 @@ In the first, eleven sites were evicted 5 to 10 s after the region returned, whe
 backlogs and snapshots. With that paced, the examples of the 494 were at a machine from which the hypervisor withheld 60 to 100%, and one more
 controller lost its first leases in the set-up. The cut run's two were handoffs to a controller that had never used the cell: the grant came after 3 s, already in
 doubt, and the session expired. The other three were single records too, whose histories we did not read. That cause is still open.
+
+The whole fleet on 128 machines of four cores:
+
+| Build | Write gap p50 / p99 / max, s | Stall p99, s | Calm | False failovers | Violations |
+|---|---|---|---|---|---|
+| `412c5ef` | 2.31 / 5.50 / 5.83 | 8.22 | 65% | 188,252 | 3 |
+| The same, cut off alive | 2.17 / 3.12 / 3.24 | 5.05 | 61% | 91,782 | 2 |
+
+**Both failed.** Nearly all evictions came 4 to 16 s after the region returned. We guess that the pacing, which waits for a leader's ticks to run late,
+does not begin where the tunnel is full before the cores are. Three violations were records with no grant within 15 s. The other two were one record, read 7 s after
+its owner's history had closed.
+
+## Overload
+
+One run of each drill at `95198c1`, on a machine of eight cores. None had a violation. Ten of the eleven passed.
+
+| Drill | Result |
+|---|---|
+| `overload` | 95 to 100% of the peak saved, though the program could offer only 1.3 to 4 times as much. Bystanders' p99 up to 2.65 times the calm's, against a target of 2 |
+| `overload-large` | 85, 93 and 100% saved. Bystanders' p99 up to 5 times |
+| `greedy-readers`; `dead-cell` | Bystanders' p99 up to 1.7; 2.9 times |
+| `starved-nodes` | **Failed:** while all nine nodes had 2% of a core, one controller's session expired, with 334 leases |
+| `heavy-load-faults` | Calm again within 2.5 s |
+| `memory-cap`, `disks-fill` | No node ended |
+| `burst-crash`; `dark-then-reboot`; `burst-reboot` | Write gap p99 7.6; 6.3; 17.4 s. The last waits for an operator |
