@@ -31,7 +31,7 @@ A run takes 65 s on 60 machines and 131 s on 1,000, of which the check of 11.6 m
 - **Clock readings queued** at the leading machine, and passed for 45 to 59 ms of drift on 1,000 machines. Reading the slow ones again gave 6 ms.
 - **The launcher gave each node three threads** on one core, where a deployed node has one. One thread gave 3.83 s against 4.95, and 2.93 against 3.37 and 3.13.
 - **`burst-reboot` counted the wait for an operator** against promise 3, which needs a majority. That time is now left out. Its gap is 17 s.
-- **A load closes its history after its own read-back,** and goes on inheriting. If records still move then, a slower load reads a value that no history has.
+- **A load closed its history after its own read-back,** and went on inheriting, so a slower load could read a value that no history had. It now waits for all.
 
 ## The small fleet at the end
 
@@ -132,10 +132,14 @@ The whole fleet on 128 machines of four cores:
 |---|---|---|---|---|---|
 | `412c5ef` | 2.31 / 5.50 / 5.83 | 8.22 | 65% | 188,252 | 3 |
 | The same, cut off alive | 2.17 / 3.12 / 3.24 | 5.05 | 61% | 91,782 | 2 |
+| 0.3.0, on the machines of the next two | 3.19 / 3.97 / 4.62 | 0.58 | 62% | None | None |
+| `95198c1`, with histories closed late | 2.30 / 3.66 / 3.78 | 9.87 | 64% | 355,803 | None |
+| `7f83a63`: starved voters wait longer | 2.01 / 9.18 / 9.71 | 3.67 | 61% | 176,473 | None |
 
-**Both failed.** Nearly all evictions came 4 to 16 s after the region returned. We guess that the pacing, which waits for a leader's ticks to run late,
+**0.3.0 passes here, and every run of ours failed: a regression.** It has 152 cells against our 442, and we did not try ours with fewer. The last run's
+grants came within 2.3 s at p99; why its first writes were late is unknown. In the first two, whose logs we have, nearly all evictions came 4 to 16 s after the region returned. We guess that the pacing, which waits for a leader's ticks to run late,
 does not begin where the tunnel is full before the cores are. Three violations were records with no grant within 15 s. The other two were one record, read 7 s after
-its owner's history had closed.
+its owner's history had closed, which probably explains them.
 
 ## Overload
 
@@ -146,7 +150,7 @@ One run of each drill at `95198c1`, on a machine of eight cores. None had a viol
 | `overload` | 95 to 100% of the peak saved, though the program could offer only 1.3 to 4 times as much. Bystanders' p99 up to 2.65 times the calm's, against a target of 2 |
 | `overload-large` | 85, 93 and 100% saved. Bystanders' p99 up to 5 times |
 | `greedy-readers`; `dead-cell` | Bystanders' p99 up to 1.7; 2.9 times |
-| `starved-nodes` | **Failed:** while all nine nodes had 2% of a core, one controller's session expired, with 334 leases |
+| `starved-nodes` | **Failed:** while all nine nodes had 2% of a core, one controller's session expired, with 334 leases. `68f6a19` answers this |
 | `heavy-load-faults` | Calm again within 2.5 s |
 | `memory-cap`, `disks-fill` | No node ended |
 | `burst-crash`; `dark-then-reboot`; `burst-reboot` | Write gap p99 7.6; 6.3; 17.4 s. The last waits for an operator |
