@@ -61,3 +61,11 @@ round trip and 300 ms is followed by the direct ones. A door of 0.2.0 takes the 
 replica of 0.2.0 turns the early question down, so a mixed fleet falls back in the same way.
 
 Alternating with 0.2.0, three runs each, a plain handoff's p99 fell from 2.11 to 2.31 s to between 0.82 and 0.83 s. A prepared one's stayed at 0.62 s.
+
+## A controller that does not answer
+
+The audit handed a bundle into a region that lost 90% of its packets, and it had no writer for 5.2 s: the early invitation, three direct ones 1.5 s apart, and two commits.
+Each direct one waited for the stranger's own attach, which may take that long, so silence could not be told from work. They are now answered like the early one, at once and with the
+operation. A handoff therefore waits only for a message, 1.2 s plus three round trips, which at 100 ms makes about 2.3 s in all. `PrepareHandoff` still waits for the attach.
+
+One handoff of an early drill took 5.1 s and then succeeded, which fits the same three waits. Why its attach was slow we do not know. The budget for dials then still held back the first ping to a cell (`f67559f`).

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -60,16 +61,19 @@ func (g *Server) release(who caller, request *kestrelv1.ReleaseRequest, deadline
 		}
 		go func() {
 			defer early.close()
-			if attach := early.awaitAttach(); attach != nil {
-				// The cell applies the two in order, so nobody waits to hear of the first.
-				ignore := func(group.ID, *wire.Result, error) {}
-				g.config.Caller.Submit(&route.Operation{Body: attach, Home: home, Deadline: deadline, Done: ignore}, attempt(secondTry))
-				return
+			attach := early.awaitAttach()
+			if attach == nil {
+				attach = g.invite(request.To, home, request.Key, deadline, true).GetAttach()
 			}
 			// The second try goes out even if nobody accepted: in a retry it finds the receipt of
 			// a second try that has already applied.
-			g.invite(request.To, home, request.Key, deadline)
-			g.config.Caller.Submit(attempt(secondTry))
+			operations := []*route.Operation{attempt(secondTry)}
+			if attach.GetAttach() != nil {
+				// The cell applies the two in order, so nobody waits to hear of the first.
+				ignore := func(group.ID, *wire.Result, error) {}
+				operations = slices.Insert(operations, 0, &route.Operation{Body: attach, Home: home, Deadline: deadline, Done: ignore})
+			}
+			g.config.Caller.Submit(operations...)
 		}()
 	}
 	return first, nil
@@ -95,7 +99,7 @@ func (g *Server) PrepareHandoff(ctx context.Context, request *kestrelv1.PrepareH
 	}
 	ctx, cancel := bound(ctx)
 	defer cancel()
-	if deadline, _ := ctx.Deadline(); !g.invite(request.To, home, request.Key, deadline) {
+	if deadline, _ := ctx.Deadline(); g.invite(request.To, home, request.Key, deadline, false) == nil {
 		return nil, failf(kestrelv1.Failure_REFUSED, "no running controller named %q has reached the cell of %q", request.To, request.Key)
 	}
 	return &kestrelv1.PrepareHandoffResponse{}, nil

@@ -52,3 +52,17 @@ func TestHandoffDoesNotWaitForTheStrangersOwnAttach(t *testing.T) {
 	c.hub.Drop(nil)
 	require.Greater(t, next.awaitPush().Fence(), lease.Fence())
 }
+
+func TestHandoffPastADeadDoorDoesNotWaitForTheStrangersOwnAttach(t *testing.T) {
+	c := newCluster(t)
+	lease := c.open(c.nodes["r0-s1"].addr, client.Controller{Name: "owner"}).hold("east/a", "passed")
+	next := c.open(c.nodes["r2-s1"].addr, client.Controller{Name: "next"})
+	c.hub.Drop(func(m transporttest.Message) bool {
+		message := &wire.StandbyMessage{}
+		early := m.Kind == transport.KindStandby && message.UnmarshalVT(m.Payload) == nil && message.Invitation.GetEarly()
+		return early || m.From == "r2-s1" && (m.Kind == transport.KindGroup || m.Kind == transport.KindProxy)
+	})
+	require.NoError(t, lease.Handoff(c.ctx, "next@r2-s1"))
+	c.hub.Drop(nil)
+	require.Greater(t, next.awaitPush().Fence(), lease.Fence())
+}

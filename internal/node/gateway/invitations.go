@@ -13,9 +13,12 @@ import (
 )
 
 const (
-	// An invitation is sent up to invitationTries times, invitationPeriod apart.
-	invitationPeriod = 1500 * time.Millisecond
-	invitationTries  = 3
+	// An invitation is sent up to invitationTries times, at even intervals.
+	invitationTries = 3
+	// A handoff waits handoffPatience, on top of a handshake and a round trip, for any answer, since the record
+	// has no writer meanwhile. Its preparation waits preparePatience for the controller to be attached.
+	handoffPatience = 1200 * time.Millisecond
+	preparePatience = 4500 * time.Millisecond
 	// earlySlack, on top of the round trip, is how long the answer to an early invitation is waited for.
 	earlySlack = 300 * time.Millisecond
 )
@@ -58,7 +61,7 @@ func (g *Server) inviteEarly(controller, home, key string) *invitation {
 	if _, known := fleet.Site(site); !known {
 		return i
 	}
-	i.lateAt = time.Now().Add(fleet.RoundTrip(fleet.RegionOf(g.config.Site), fleet.RegionOf(site)) + earlySlack)
+	i.lateAt = time.Now().Add(g.roundTripTo(site) + earlySlack)
 	if door := g.config.Caller.Door(site); door != "" {
 		sendMessage(g.config.Network, door, &wire.StandbyMessage{Invitation: i.Invitation, To: site})
 	} else {
@@ -101,33 +104,45 @@ func (g *Server) whereabouts(controller, home string) []string {
 	})
 }
 
-// invite asks nodes to attach a controller to a key's cell, and reports whether one has.
-func (g *Server) invite(controller, home, key string, deadline time.Time) bool {
-	sites := g.whereabouts(controller, home)
-	i := g.newInvitation(controller, home, key, len(sites)*invitationTries)
+// invite asks nodes to attach a controller to a key's cell, and returns the answer that it is attached, or nil.
+// For a handoff, the operation that will attach it is answer enough.
+func (g *Server) invite(controller, home, key string, deadline time.Time, handoff bool) *wire.InvitationAnswer {
+	sites, patience := g.whereabouts(controller, home), preparePatience
+	if handoff {
+		patience = handoffPatience
+		for _, site := range sites {
+			patience = max(patience, handoffPatience+3*g.roundTripTo(site))
+		}
+	}
+	i := g.newInvitation(controller, home, key, 2*len(sites)*invitationTries)
 	defer i.close()
 	for range invitationTries {
 		for _, site := range sites {
 			sendMessage(g.config.Network, site, &wire.StandbyMessage{Invitation: i.Invitation})
 		}
-		late := time.After(min(invitationPeriod, time.Until(deadline)/2))
-		declined := 0
-		for waiting := true; waiting && declined < len(sites); {
+		late := time.After(min(patience/invitationTries, time.Until(deadline)/2))
+		for declined, waiting := 0, true; waiting; {
+			if declined == len(sites) {
+				return nil
+			}
 			select {
 			case answer := <-i.answers:
-				if answer.Attached {
-					return true
+				if attaching := answer.Attach.GetAttach() != nil; answer.Attached || attaching && handoff {
+					return answer
+				} else if !attaching {
+					declined++
 				}
-				declined++
 			case <-late:
 				waiting = false
 			}
 		}
-		if declined == len(sites) {
-			break
-		}
 	}
-	return false
+	return nil
+}
+
+func (g *Server) roundTripTo(site string) time.Duration {
+	fleet := g.config.Topology()
+	return fleet.RoundTrip(fleet.RegionOf(g.config.Site), fleet.RegionOf(site))
 }
 
 func (g *Server) invitationAnswered(answer *wire.InvitationAnswer) {
@@ -171,24 +186,23 @@ func (s *session) accept(invitation *wire.Invitation, answer func(*wire.Invitati
 	}
 	seen := route.Sighting{Leader: invitation.Leader, Term: invitation.Term, Applied: invitation.Applied}
 	s.after = append(s.after, func() { s.server.config.Caller.Introduce(cell, seen) })
-	op := &route.Operation{Home: home}
-	switch l := s.links[cell]; {
-	case !invitation.Early:
-		s.attach(op, &wire.Attach{}, func(_ *link, result *wire.Result, err error) {
-			answer(&wire.InvitationAnswer{Attached: err == nil && result.Code == wire.Code_OK})
-		})
-	case l != nil && l.attached():
+	if l := s.links[cell]; invitation.Early && l != nil && l.attached() {
 		// Most handoffs end here, and cost the cell nothing more.
 		l.usedAt = now
 		answer(&wire.InvitationAnswer{})
-	default:
-		s.attach(op, &wire.Attach{}, func(*link, *wire.Result, error) {})
-		// With one ID for both copies, a late one cannot bring back an attachment that has ended.
-		op.Body.Id = rand.Uint64() | 1
-		answer(&wire.InvitationAnswer{Attach: op.Body})
-		if cell.IsCell() {
-			s.ask(s.link(cell), 0)
+		return true
+	}
+	op := &route.Operation{Home: home}
+	s.attach(op, &wire.Attach{}, func(_ *link, result *wire.Result, err error) {
+		if !invitation.Early {
+			answer(&wire.InvitationAnswer{Attached: err == nil && result.Code == wire.Code_OK})
 		}
+	})
+	// With one ID for both copies, a late one cannot bring back an attachment that has ended.
+	op.Body.Id = rand.Uint64() | 1
+	answer(&wire.InvitationAnswer{Attach: op.Body})
+	if cell.IsCell() {
+		s.ask(s.link(cell), 0)
 	}
 	return true
 }
