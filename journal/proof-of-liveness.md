@@ -59,6 +59,15 @@ wedged at its first large message, and timed out 4 s later. Healthy owners were 
 Our first sign also fitted a paused process, which reads all its timeouts as it wakes, and so shrank every packet of a region that had just returned. The timeout must now follow a large write by no more than 6 s.
 A path too narrow for a handshake is simply cut, and the rule above applies.
 
+The audit later evicted a healthy owner all the same, and did so again when we repeated its seed. The direct connection was back after 4.3 s, in small packets, but the stream had
+moved to a proxy with the same hole and never returned. Its inquiries through the proxy, one every 400 ms, counted as pings of the leader, so the pause before a *direct* ping never ran out.
+Three changes close that kind of fault, and each has a test that failed before:
+
+- Only a direct ping counts as one, and a broken connection brings the next at once.
+- A ping for a late stream is as large as its frames, up to a full packet. Small pings had chosen the nearest proxy, hole or not, and each wrong choice cost about 1.7 s.
+- The log's probes carry 1 KiB, and go on busy connections too. That is the padding we had turned down, but only up to the size that the transport falls back to. A leader that
+  nothing larger reaches could commit, since acknowledgements are small, and so kept its place while no owner could write.
+
 ## A session's first renewal
 
 A new attachment cannot be proven, and its first renewal may need handshakes that take seconds on a busy machine. It gets 3 s more, once. That is why a record handed over just before its region goes dark can take 5 or 6 s to move. We tried 2 s, and in each of four runs on 1,000 machines one or two healthy sessions expired in a cell that they had just joined, apparently never heard. We guessed that the node began to renew only once it had dialled the cell, but a test showed that it begins at once. The cause is not known. A move no longer restarts a long TTL:

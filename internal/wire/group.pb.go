@@ -362,9 +362,11 @@ func (x *Envelope) GetProbe() *LogProbe {
 type LogProbe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's run, and its clock.
-	Origin        uint64 `protobuf:"fixed64,1,opt,name=origin,proto3" json:"origin,omitempty"`
-	SentAt        int64  `protobuf:"zigzag64,2,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
-	Echo          bool   `protobuf:"varint,3,opt,name=echo,proto3" json:"echo,omitempty"`
+	Origin uint64 `protobuf:"fixed64,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	SentAt int64  `protobuf:"zigzag64,2,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	Echo   bool   `protobuf:"varint,3,opt,name=echo,proto3" json:"echo,omitempty"`
+	// A path may drop only large packets.
+	Padding       []byte `protobuf:"bytes,4,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -418,6 +420,13 @@ func (x *LogProbe) GetEcho() bool {
 		return x.Echo
 	}
 	return false
+}
+
+func (x *LogProbe) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
 }
 
 // Consignment asks a follower to send another one an append of the leader's, with the entries from
@@ -592,6 +601,8 @@ type Request struct {
 	Credit    uint64 `protobuf:"varint,15,opt,name=credit,proto3" json:"credit,omitempty"`
 	// The frame holds only routine writes, and may wait to share a round of replication with others.
 	Patient bool `protobuf:"varint,16,opt,name=patient,proto3" json:"patient,omitempty"`
+	// Makes a ping as large as the frames that are late.
+	Padding []byte `protobuf:"bytes,17,opt,name=padding,proto3" json:"padding,omitempty"`
 	// With a ping: an operator says that the replica's disk is the one that it last wrote.
 	Vouch         bool `protobuf:"varint,40,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -738,6 +749,13 @@ func (x *Request) GetPatient() bool {
 		return x.Patient
 	}
 	return false
+}
+
+func (x *Request) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
 }
 
 func (x *Request) GetVouch() bool {
@@ -2610,11 +2628,12 @@ const file_wire_group_proto_rawDesc = "" +
 	"\ttombstone\x18\f \x01(\v2\x17.kestrel.wire.TombstoneR\ttombstone\x12=\n" +
 	"\fconsignments\x18\r \x03(\v2\x19.kestrel.wire.ConsignmentR\fconsignments\x12\x1c\n" +
 	"\tunordered\x18\x0e \x01(\bR\tunordered\x12,\n" +
-	"\x05probe\x18( \x01(\v2\x16.kestrel.wire.LogProbeR\x05probe\"O\n" +
+	"\x05probe\x18( \x01(\v2\x16.kestrel.wire.LogProbeR\x05probe\"i\n" +
 	"\bLogProbe\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x17\n" +
 	"\asent_at\x18\x02 \x01(\x12R\x06sentAt\x12\x12\n" +
-	"\x04echo\x18\x03 \x01(\bR\x04echo\"\x90\x01\n" +
+	"\x04echo\x18\x03 \x01(\bR\x04echo\x12\x18\n" +
+	"\apadding\x18\x04 \x01(\fR\apadding\"\x90\x01\n" +
 	"\vConsignment\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x121\n" +
 	"\x06append\x18\x02 \x01(\v2\x19.kestrel.wire.RaftMessageR\x06append\x12\x1b\n" +
@@ -2624,7 +2643,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\tTombstone\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xf3\x03\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\x8d\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
 	"\rmembers_index\x18\x02 \x01(\x04R\fmembersIndex\x12\x18\n" +
@@ -2642,7 +2661,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\bprogress\x18\r \x01(\x04R\bprogress\x12\x1c\n" +
 	"\tsubscribe\x18\x0e \x01(\bR\tsubscribe\x12\x16\n" +
 	"\x06credit\x18\x0f \x01(\x04R\x06credit\x12\x18\n" +
-	"\apatient\x18\x10 \x01(\bR\apatient\x12\x14\n" +
+	"\apatient\x18\x10 \x01(\bR\apatient\x12\x18\n" +
+	"\apadding\x18\x11 \x01(\fR\apadding\x12\x14\n" +
 	"\x05vouch\x18( \x01(\bR\x05vouch\"\xee\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +

@@ -8,6 +8,10 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
+// probePadding makes a probe as large as the packets that the transport falls back to. A leader that only smaller ones
+// reach could commit, and yet take no write.
+var probePadding [1024]byte
+
 // flow is whether the log's connection to a peer carries anything. Heartbeats are datagrams, and can pass
 // where it does not. A leader always watches its flows; the others do so while they may need a new one.
 type flow struct {
@@ -53,7 +57,7 @@ func (r *Replica) flowsWithin(age time.Duration) bool {
 	})
 }
 
-// watchFlows probes the connections that have been idle.
+// watchFlows probes the connections, busy ones too: a follower sends nothing else that is large.
 func (r *Replica) watchFlows() {
 	leader := r.peer(r.election.leaderSite)
 	needed := r.role == raft.StateLeader || r.now-r.election.ledAt > missedAfter || leader != nil && leader.heartbeat.Stalling
@@ -69,9 +73,9 @@ func (r *Replica) watchFlows() {
 }
 
 func (r *Replica) probe(p *peer) {
-	if p.watched && r.hears(p) && r.now-max(p.provenAt, p.probedAt) >= probeEvery {
+	if p.watched && r.hears(p) && r.now-p.probedAt >= probeEvery {
 		p.probedAt = r.now
-		r.send(p.site, PathLog, &wire.Envelope{Probe: &wire.LogProbe{Origin: r.origin, SentAt: int64(r.now)}})
+		r.send(p.site, PathLog, &wire.Envelope{Probe: &wire.LogProbe{Origin: r.origin, SentAt: int64(r.now), Padding: probePadding[:]}})
 	}
 }
 

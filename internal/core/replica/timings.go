@@ -20,7 +20,7 @@ const (
 	// Votes are datagrams, so a candidate repeats its requests.
 	voteRetry = 100 * time.Millisecond
 
-	// An idle connection of the log is probed this often. One that has carried nothing for
+	// A connection of the log is probed this often. One that has carried nothing for
 	// stallingAfter makes a leader warn its followers, and for cloggedAfter its peer does not count.
 	probeEvery    = time.Second
 	stallingAfter = 2 * time.Second

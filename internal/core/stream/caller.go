@@ -237,6 +237,10 @@ func (c *Caller) take(g *groupState, site, via string, reply *wire.Reply) {
 func (c *Caller) Broke(site string) {
 	for _, g := range c.groups {
 		v := g.voter(site)
+		if v != nil {
+			// The next connection may work where this one did not.
+			v.pingedAt = time.Time{}
+		}
 		if s := &g.stream; len(s.frames) > 0 && (s.to == v || s.via == site) {
 			c.inquire(g)
 		}

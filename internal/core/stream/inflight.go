@@ -36,8 +36,9 @@ func (c *Caller) watch(g *groupState) {
 func (c *Caller) inquire(g *groupState) {
 	s := &g.stream
 	s.inquiredAt = c.now
-	c.send(g, s.to.site, s.via, false, &wire.Request{Id: s.id, Progress: s.sent})
-	c.asked(s.to)
+	c.send(g, s.to.site, s.via, false, &wire.Request{Id: s.id, Progress: s.sent, Padding: s.padding()})
+	// Through a proxy it must not count as a ping, or the direct way would never be tried again.
+	c.asked(s.to, s.via == "")
 }
 
 // abandon gives the stream up. Its unanswered operations go first in the next.
@@ -127,6 +128,8 @@ func (c *Caller) acknowledged(g *groupState, reply *wire.Reply) {
 		s.frames, s.formerID, s.former = slices.Delete(s.frames, i, i+1), 0, nil
 		if s.land(f); i > 0 {
 			c.requeue(g, lost)
+		} else if len(s.frames) == 0 {
+			s.largest = 0
 		}
 		c.settle(g, f, reply)
 	default:

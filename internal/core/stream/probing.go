@@ -75,7 +75,7 @@ func (c *Caller) hail(g *groupState) {
 	if c.refreshVoters(g); len(g.voters) > 0 {
 		if v := g.voters[0]; v.askedAt.IsZero() && c.now.Sub(v.pingedAt) > freshFor {
 			c.sendPing(g, v, v.via)
-			c.asked(v)
+			c.asked(v, true)
 		}
 	}
 	c.probe(g, nil)
@@ -98,15 +98,28 @@ func (c *Caller) ping(g *groupState, v *voter) {
 	if v.via != "" {
 		c.sendPing(g, v, v.via)
 	}
-	c.asked(v)
+	c.asked(v, true)
 }
 
 func (c *Caller) sendPing(g *groupState, v *voter, via string) bool {
-	return c.send(g, v.site, via, false, &wire.Request{Id: NoticeID})
+	ping := &wire.Request{Id: NoticeID}
+	if v == g.stream.to {
+		ping.Padding = g.stream.padding()
+	}
+	return c.send(g, v.site, via, false, ping)
 }
 
-func (c *Caller) asked(v *voter) {
-	if v.pingedAt = c.now; v.askedAt.IsZero() {
+// fullPacket is as many bytes as an ordinary link takes at once.
+var fullPacket [1500]byte
+
+// padding makes a ping as large as the frames that are late, so that a way which drops large packets does not answer.
+func (s *stream) padding() []byte { return fullPacket[:min(s.largest, len(fullPacket))] }
+
+func (c *Caller) asked(v *voter, directly bool) {
+	if directly {
+		v.pingedAt = c.now
+	}
+	if v.askedAt.IsZero() {
 		v.askedAt = c.dialling(v, v.via)
 	}
 	c.reached(v.lateAt(c.now))

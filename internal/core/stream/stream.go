@@ -51,6 +51,8 @@ type stream struct {
 	frames           []*frame
 	weight, ordinary int
 	window           int
+	// largest is the most bytes in one frame since all were last answered.
+	largest int
 	// heardAt is the time of the last answer, or of the first frame after a time with none in flight.
 	openedAt, sentAt, heardAt, inquiredAt time.Time
 	// expiryAt is no later than the deadline of any operation in the stream or its queue.
@@ -162,7 +164,8 @@ func (c *Caller) sendFrame(g *groupState) bool {
 	s.frames, s.weight, s.ordinary = append(s.frames, f), s.weight+f.weight, s.ordinary+f.ordinary
 	request := wire.Request{Id: s.id, MembersIndex: g.known.Index, Sequence: f.sequence, Hungry: 2*s.ordinary > s.window}
 	request.Patient = !slices.ContainsFunc(f.operations, func(op *Operation) bool { return op.class == first || op.mutations() == nil })
-	if !c.post(s.to.site, s.via, false, encodeFrame(&wire.Envelope{Group: uint64(g.id)}, &request, &command)) {
+	encoded := encodeFrame(&wire.Envelope{Group: uint64(g.id)}, &request, &command)
+	if s.largest = max(s.largest, len(encoded)); !c.post(s.to.site, s.via, false, encoded) {
 		s.sent--
 		f.refuse()
 		c.requeue(g, func(other *frame) bool { return other == f })

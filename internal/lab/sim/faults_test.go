@@ -201,6 +201,17 @@ func TestOwnerThatMissesAMoveStopsBelieving(t *testing.T) {
 	})
 }
 
+// Its appends get out and their acknowledgements are small, so it can commit. But no large write reaches it.
+func TestLeaderThatOnlySmallMessagesReachGivesWay(t *testing.T) {
+	script(t, func(s scene) {
+		owner, h := s.owner("B2", 0)
+		leader := s.cell.leader()
+		leader.widest = 576
+		s.await(7*time.Second, "another leader", func() bool { return s.cell.leader() != nil && s.cell.leader() != leader })
+		s.keeps(owner, h)
+	})
+}
+
 func TestLeaderWithCloggedStreamsGivesWay(t *testing.T) {
 	script(t, func(s scene) {
 		owner, _ := s.owner("B2", 0)

@@ -148,7 +148,8 @@ func (n *network) pump(s *connection) {
 		switch p := s.queue[0]; {
 		case p.due > w.now:
 			wait = p.due - w.now
-		case p.from != p.to && max(p.from.cloggedUntil, p.to.cloggedUntil) > w.now:
+		case p.from != p.to && max(p.from.cloggedUntil, p.to.cloggedUntil) > w.now,
+			p.from != p.to && p.to.widest > 0 && len(p.payload) > p.to.widest:
 			wait = retransmitAfter
 		case n.blocked(p.from, p.to) || n.blocked(p.to, p.from) && w.chance(0.7):
 			if wait = retransmitAfter; w.chance(0.08) {

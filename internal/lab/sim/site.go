@@ -28,9 +28,11 @@ type site struct {
 	roster     roster
 	// A stalled disk finishes no write. A clogged site's streams stand still, while its datagrams pass.
 	stalledUntil, cloggedUntil time.Duration
-	backup                     [cellCount]*image
-	backedUpTombstones         [cellCount]*wire.Tombstone
-	damage                     [cellCount]damage
+	// widest, if set, is the most bytes that reach the site in one message of a stream. A larger one stands still.
+	widest             int
+	backup             [cellCount]*image
+	backedUpTombstones [cellCount]*wire.Tombstone
+	damage             [cellCount]damage
 
 	members  [cellCount]*member
 	renewals *liveness.Node
