@@ -18,8 +18,6 @@ const (
 	callAttempts = 5
 	// refusals is how many overloaded nodes end a call, so that retries cannot feed an overload.
 	refusals = 2
-	// widthMemory is how long an asker follows a member's advice to use more members.
-	widthMemory = 10 * time.Second
 )
 
 // advice is what a member last said of its group.

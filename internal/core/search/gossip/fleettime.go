@@ -7,9 +7,6 @@ import (
 	"example.com/kestrel/internal/wire/searchwire"
 )
 
-// heartbeatInterval spaces the messages that bring a member the time of another region.
-const heartbeatInterval = time.Second
-
 // fleetTime is the clock that a node keeps its ages on. It starts at zero, runs with the machine's
 // clock, and leaps to any later reading that a message brings. A machine that was frozen with its
 // clock so makes up the lost time at the first message of a node that was not, or has made it up,

@@ -13,23 +13,8 @@ import (
 	"example.com/kestrel/internal/wire/searchwire"
 )
 
-const (
-	// Deadline is how long a query waits for the places that have not answered.
-	Deadline = time.Second
-	// LongDeadline takes its place once a long answer is on its way.
-	LongDeadline = 2500 * time.Millisecond
-
-	// hopMargin is the part of a budget that is kept for passing the answer back.
-	hopMargin = 40 * time.Millisecond
-	// minBudget lets a region answer even if the topology overstates its distance.
-	minBudget = 300 * time.Millisecond
-	// headStart is how long the asker's own region has to meet the limit before others are asked.
-	headStart = patience + 50*time.Millisecond
-	// freshMargin is the life that a row must have left to count towards a limit.
-	freshMargin = 100 * time.Millisecond
-	// One draw of a group in blindDraws ignores the sizes, which may have changed.
-	blindDraws = 16
-)
+// One draw of a group in blindDraws ignores the sizes, which may have changed.
+const blindDraws = 16
 
 // Result is an answer before its last cut.
 type Result struct {

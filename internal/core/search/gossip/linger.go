@@ -2,21 +2,11 @@ package gossip
 
 import (
 	"slices"
-	"time"
 
 	"example.com/kestrel/internal/core/search/groups"
 	"example.com/kestrel/internal/shared/clock"
-	"example.com/kestrel/internal/shared/handover"
 	"example.com/kestrel/internal/shared/table"
 )
-
-// lingerTime is how long a host stays in a group that it has left, with its current report.
-//
-// A query may pull one group that has a site's newest batch and another that has an older one. A
-// host that crossed from the first to the second between the two would be in neither. But an answer
-// is flagged unless all its batches were made within Covered of each other, so the group that held
-// the host in the oldest of them still holds it in all the later ones.
-const lingerTime = handover.Covered + 100*time.Millisecond
 
 // stay is a host's place in a group. It ends by the machine's clock, which no leap can hurry.
 type stay struct {

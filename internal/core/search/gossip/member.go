@@ -2,19 +2,11 @@ package gossip
 
 import (
 	"slices"
-	"time"
 
 	"example.com/kestrel/internal/core/search/groups"
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/handover"
 	"example.com/kestrel/internal/wire/searchwire"
-)
-
-const (
-	// tenure is how long a node serves a group after it was last needed.
-	tenure = 15 * time.Second
-	// settleTime is how long a new member takes to learn what the others know.
-	settleTime = Interval + deliveryInterval
 )
 
 // member is a node's copy of one group.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/search/query"
@@ -14,8 +13,6 @@ import (
 )
 
 const (
-	// nameMemory is how long a name that no host reports is still not taken for a misspelling.
-	nameMemory = 10 * time.Minute
 	// maxNames bounds a site's vocabulary. Past it the site's batches vouch for every name.
 	maxNames = 128
 	anyName  = "*"

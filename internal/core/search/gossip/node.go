@@ -27,10 +27,6 @@ import (
 
 const wireVersion = 3
 
-// pauseThreshold is how overdue a timer must be for the node to conclude that it was paused. A
-// pause that goes unnoticed and one interval between reports add up to less than MaxReportGap.
-const pauseThreshold = 400 * time.Millisecond
-
 // Output receives what a node does. It must not call the node.
 type Output interface {
 	// Send may lose the message, which the node does not change afterwards.

@@ -13,9 +13,6 @@ import (
 	"example.com/kestrel/internal/wire/searchwire"
 )
 
-// resendDelay follows a refusal, and the moment at which a porter that has not answered is suspect.
-const resendDelay = 10 * time.Millisecond
-
 func (s *site) due() clock.Time { return min(s.nextBatch, s.offerAt) }
 
 func (n *Node) tickSite() {

@@ -2,26 +2,14 @@ package gossip
 
 import (
 	"slices"
-	"time"
 
 	"example.com/kestrel/internal/core/rendezvous"
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/wire/searchwire"
 )
 
-const (
-	// patience is how long past the round trip a node waits before it tries another.
-	patience = 200 * time.Millisecond
-	// A node that has sent anything within aliveTime is at worst slow, and gets no stand-in.
-	aliveTime = 1500 * time.Millisecond
-	// A peer that has been silent for coldAfter may need a connection first. That is allowed twice as
-	// long as the node's last took, up to longestDial. Otherwise slow dials would cause more dials.
-	coldAfter, longestDial = time.Minute, 3 * time.Second
-	// standIns is how many further candidates are taken on at a time.
-	standIns = 3
-	// probeInterval spaces the messages that ask whether a silent node is back.
-	probeInterval = 2 * time.Second
-)
+// standIns is how many further candidates are taken on at a time.
+const standIns = 3
 
 // peer is what a node knows of another. Suspicion is private and only steers traffic: it never
 // decides what an answer covers.

@@ -3,22 +3,11 @@ package gossip
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"example.com/kestrel/internal/core/search/groups"
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/handover"
 	"example.com/kestrel/internal/wire/searchwire"
-)
-
-const (
-	// deliveryInterval is how long a porter gathers batches. It sends each group one message for
-	// all of them, where every site would have sent each group one.
-	deliveryInterval = 250 * time.Millisecond
-	// receiptInterval is how long a member may go without a word before it is asked for one.
-	receiptInterval = 600 * time.Millisecond
-	// readingLife is how long a reading of a member's clock dates batches. Drift makes them look older.
-	readingLife = 10 * time.Second
 )
 
 // porter hands the parts of one shard's batches to their groups. It never reads them.

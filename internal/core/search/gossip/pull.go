@@ -21,10 +21,6 @@ const (
 	pullWork       = 2000
 	returnWork     = 10
 
-	// doubtful is the age from which a site's batch may expire before the hand-over, so that an
-	// answer lists the site by name.
-	doubtful = 2200 * time.Millisecond
-
 	// longAnswerBytes is the size from which an answer is announced, so that its asker waits longer.
 	longAnswerBytes = 64 << 10
 	// maxAnswerBytes bounds an answer's rows. A longer one is truncated.

@@ -12,23 +12,8 @@ import (
 	"example.com/kestrel/internal/shared/table"
 )
 
-const (
-	// Interval is the time between a site's batches.
-	Interval = time.Second
-	// MaxSiteHosts bounds the hosts of one site. Past it new hosts are refused and the site is partial.
-	MaxSiteHosts = 10_000
-	// MaxReportGap is the longest silence of a host that does not flag its site.
-	MaxReportGap = 2500 * time.Millisecond
-	// SilenceLimit is the silence after which a node takes an expected host to be off. Until then
-	// its reports may be on their way, so the site is partial.
-	SilenceLimit = 15 * time.Second
-
-	// A batch is made as soon as every host has reported since the last, so most need no timer and
-	// their reports are new. These bound the time between two.
-	shortestInterval, longestInterval = Interval * 3 / 4, Interval * 11 / 10
-	// earlyBatchDelay gathers the reports that make a site send its batches ahead of time.
-	earlyBatchDelay = 50 * time.Millisecond
-)
+// MaxSiteHosts bounds the hosts of one site. Past it new hosts are refused and the site is partial.
+const MaxSiteHosts = 10_000
 
 // The errors of [Node.Report].
 var (

@@ -11,14 +11,9 @@ import (
 // A group's members gossip in two ways. One that has news from a porter pushes it to the others at
 // once. And each in turn exchanges digests with another, which repairs losses and feeds the members
 // that load or suspicion has drawn in.
-const (
-	// gossipInterval is the mean time between the exchanges that a member opens, and repairInterval
-	// that of a settled member to which news is pushed.
-	gossipInterval = 200 * time.Millisecond
-	repairInterval = time.Second
-	// maxBatchBytes bounds the batches of one message. The rest wait for the next.
-	maxBatchBytes = 4 << 20
-)
+
+// maxBatchBytes bounds the batches of one message. The rest wait for the next.
+const maxBatchBytes = 4 << 20
 
 func (n *Node) onDelivery(at arrival, delivery *searchwire.Delivery) {
 	undated := at.base == clock.Never

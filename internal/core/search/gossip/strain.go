@@ -7,13 +7,6 @@ import (
 )
 
 const (
-	// sampleDelay spaces the timers that a node sets, when it is watched, only to see how late they are.
-	sampleDelay = 200 * time.Millisecond
-	// longestSample keeps one pause from passing for a lasting shortage.
-	longestSample = 80 * time.Millisecond
-	// Between these two degrees of lateness a node goes from taking every query to rationing them all.
-	strained, starved = 8 * time.Millisecond, 25 * time.Millisecond
-	hearsayLife       = 2 * time.Second
 	// A node whose timers run late waits so many times the excess before it suspects a peer, and
 	// between its exchanges of gossip.
 	forbearingWaits, gossipWaits = 100, 6
