@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"example.com/kestrel/internal/lab/tally"
 )
 
 // Enough transactions at once to keep etcd busy over a round trip, which is where it is most
@@ -21,23 +23,23 @@ const (
 )
 
 type throughput struct {
-	WritesPerS          int       `json:"writes_per_s"`
-	WriteMs             quantiles `json:"write_ms"`
-	WritesPerCoreSecond int       `json:"writes_per_core_second"`
+	WritesPerS          int          `json:"writes_per_s"`
+	WriteMs             tally.Spread `json:"write_ms"`
+	WritesPerCoreSecond int          `json:"writes_per_core_second"`
 }
 
 // observe lets a load settle and then watches it. Each sample stands for batch records.
-func (t *trial) observe(ctx context.Context, latency *samples, batch int, period time.Duration) (throughput, error) {
+func (t *trial) observe(ctx context.Context, latency *tally.Collector, batch int, period time.Duration) (throughput, error) {
 	const settling = 2 * time.Second
 	settleErr := sleep(ctx, settling)
-	latency.drain()
+	latency.Take()
 	began := time.Now()
 	before, beforeErr := t.cpu()
 	sleepErr := sleep(ctx, period)
 	after, afterErr := t.cpu()
 	elapsed := time.Since(began)
-	writeMs, count := latency.drain()
-	writes := float64(count * batch)
+	writeMs := latency.Take()
+	writes := float64(writeMs.Count) * float64(batch)
 	return throughput{
 		WritesPerS:          int(writes / elapsed.Seconds()),
 		WriteMs:             writeMs,
@@ -65,7 +67,7 @@ func measureKestrelCost(ctx context.Context, cores int) error {
 
 func (t *trial) saturate(ctx context.Context, writers, batch int) (throughput, error) {
 	var (
-		latency samples
+		latency tally.Collector
 		running sync.WaitGroup
 	)
 	defer running.Wait()
@@ -77,7 +79,7 @@ func (t *trial) saturate(ctx context.Context, writers, batch int) (throughput, e
 			for ctx.Err() == nil {
 				first, began := rand.N(s.records-batch+1), time.Now()
 				if s.owner.Load().writeUntilSaved(ctx, s, first, first+batch) == nil {
-					latency.add(time.Since(began), 1)
+					latency.Add(time.Since(began), 1)
 				}
 			}
 		})

@@ -9,25 +9,27 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"example.com/kestrel/internal/lab/tally"
 )
 
 // steadyFor is how long the load runs before a fault.
 const steadyFor = 10 * time.Second
 
 type failoverResult struct {
-	WritesPerS          int       `json:"writes_per_s"`
-	WriteMs             quantiles `json:"write_ms"`
-	WritesPerCoreSecond int       `json:"writes_per_core_second"`
+	WritesPerS          int          `json:"writes_per_s"`
+	WriteMs             tally.Spread `json:"write_ms"`
+	WritesPerCoreSecond int          `json:"writes_per_core_second"`
 
-	RecordsAffected   int       `json:"records_affected"`
-	RecordsMoved      int       `json:"records_moved"`
-	NewLeaderRegion   int       `json:"new_leader_region"`
-	ElectionMs        int64     `json:"election_ms"`
-	Terms             uint64    `json:"terms"`
-	DetectionMs       quantiles `json:"detection_ms"`
-	GrantGapMs        quantiles `json:"grant_gap_ms"`
-	WriteGapMs        quantiles `json:"write_gap_ms"`
-	BeyondDetectionMs quantiles `json:"beyond_detection_ms"`
+	RecordsAffected   int          `json:"records_affected"`
+	RecordsMoved      int          `json:"records_moved"`
+	NewLeaderRegion   int          `json:"new_leader_region"`
+	ElectionMs        int64        `json:"election_ms"`
+	Terms             uint64       `json:"terms"`
+	DetectionMs       tally.Spread `json:"detection_ms"`
+	GrantGapMs        tally.Spread `json:"grant_gap_ms"`
+	WriteGapMs        tally.Spread `json:"write_gap_ms"`
+	BeyondDetectionMs tally.Spread `json:"beyond_detection_ms"`
 }
 
 // failover holds each record's times from the fault.
@@ -35,7 +37,7 @@ type failover struct {
 	*trial
 	fault                           time.Time
 	leader                          *member
-	detection, grant, write, beyond samples
+	detection, grant, write, beyond tally.Collector
 }
 
 // measureFailover darkens the leader's region under load. A false failover, a missing record or an
@@ -75,10 +77,11 @@ func measureFailover(ctx context.Context, t *trial) (any, error) {
 		return nil, err
 	}
 	result.Terms = finished.RaftTerm - before.RaftTerm
-	result.DetectionMs, _ = f.detection.drain()
-	result.GrantGapMs, _ = f.grant.drain()
-	result.BeyondDetectionMs, _ = f.beyond.drain()
-	result.WriteGapMs, result.RecordsMoved = f.write.drain()
+	result.DetectionMs = f.detection.Take()
+	result.GrantGapMs = f.grant.Take()
+	result.BeyondDetectionMs = f.beyond.Take()
+	result.WriteGapMs = f.write.Take()
+	result.RecordsMoved = int(result.WriteGapMs.Count)
 
 	return result, t.eachSite(func(s *site) error {
 		stale := owner{client: f.leader.client, fence: deposed[s.index].fence}
@@ -97,7 +100,7 @@ func (f *failover) takeOver(ctx context.Context, s *site) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	f.detection.add(detected.Sub(f.fault), s.records)
+	f.detection.Add(detected.Sub(f.fault), s.records)
 	var heir *owner
 	if err := retry(ctx, func() (err error) {
 		heir, err = f.recipe.inherit(ctx, s, f.heirs[f.leader][s.index%heirConnections])
@@ -112,12 +115,12 @@ func (f *failover) takeOver(ctx context.Context, s *site) error {
 			if err := heir.read(ctx, s, first, end); err != nil {
 				return err
 			}
-			f.grant.add(time.Since(f.fault), end-first)
+			f.grant.Add(time.Since(f.fault), end-first)
 			if err := heir.writeUntilSaved(ctx, s, first, end); err != nil {
 				return err
 			}
-			f.write.add(time.Since(f.fault), end-first)
-			f.beyond.add(time.Since(detected), end-first)
+			f.write.Add(time.Since(f.fault), end-first)
+			f.beyond.Add(time.Since(detected), end-first)
 			return nil
 		})
 	}

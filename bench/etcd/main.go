@@ -22,6 +22,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdmain"
+
+	"example.com/kestrel/internal/lab/demand"
 )
 
 // memberCommand makes this program run as an etcd server.
@@ -91,9 +93,9 @@ func run(ctx context.Context, s settings, names []string) error {
 	if min(s.Sites, s.Writes, s.Batch, s.LeaseTTLS, s.SilenceMs, s.BeatMs) < 1 || s.MemberCores < 0 || s.ElectionMs < 10 {
 		return errors.New("counts and times must be positive, and the election timeout at least 10 ms")
 	}
-	if s.Sites > maxSites || s.Records < s.Sites || s.Writes > s.Records*maxWritesPerKey {
+	if s.Sites > maxSites || s.Records < s.Sites || s.Writes > s.Records*demand.HottestKey {
 		return fmt.Errorf("need at most %d sites, a record for each, and at most %d writes a second for each record",
-			maxSites, maxWritesPerKey)
+			maxSites, demand.HottestKey)
 	}
 	for _, name := range names {
 		if measurements[name] == nil && name != kestrelCost {

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/kestrel/internal/lab/demand"
 	"example.com/kestrel/internal/lab/testnet"
 )
 
@@ -116,10 +117,10 @@ func (t *trial) send(ctx context.Context, kind byte, bytes int) {
 
 func (t *trial) sendSteadily(ctx context.Context) {
 	message := make([]byte, steadyBytes)
-	for due, i := time.Now(), 0; ctx.Err() == nil; i++ {
-		due = due.Add(time.Duration(rand.ExpFloat64() * float64(time.Second) / steadyPerSecond))
-		time.Sleep(time.Until(due))
-		t.links[i%len(t.links)].write(message, kindSteady, due)
+	sent := 0
+	for due := range demand.Arrivals(ctx, steadyPerSecond) {
+		t.links[sent%len(t.links)].write(message, kindSteady, due)
+		sent++
 	}
 }
 

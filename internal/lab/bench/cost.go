@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -68,9 +67,7 @@ type costRun struct {
 	sessions []*client.Session
 	leases   [][]*client.Lease
 	writes   atomic.Int64
-
-	mu      sync.Mutex
-	latency tally.Durations
+	latency  tally.Collector
 }
 
 func (c *costRun) saturate(ctx context.Context, name string, writers, batch int, period time.Duration) error {
@@ -90,9 +87,7 @@ func (c *costRun) saturate(ctx context.Context, name string, writers, batch int,
 					return err
 				}
 				c.writes.Add(int64(batch))
-				c.mu.Lock()
-				c.latency.Add(time.Since(began))
-				c.mu.Unlock()
+				c.latency.Add(time.Since(began), 1)
 			}
 			return nil
 		})
@@ -108,24 +103,17 @@ func (c *costRun) saturate(ctx context.Context, name string, writers, batch int,
 
 func (c *costRun) observe(ctx context.Context, name string, period time.Duration) (Result, error) {
 	sleep.For(ctx, c.Settle)
-	c.takeLatency()
+	c.latency.Take()
 	began, writesBefore := time.Now(), c.writes.Load()
 	before, _, beforeErr := c.usage()
 	sleep.For(ctx, period)
 	after, resident, afterErr := c.usage()
 	writes := float64(c.writes.Load() - writesBefore)
 	result := Result{
-		Name: name + " writes", Ms: c.takeLatency(), ResidentMB: resident,
+		Name: name + " writes", Ms: c.latency.Take(), ResidentMB: resident,
 		PerSecond: int(writes / time.Since(began).Seconds()), PerCoreSecond: int(writes / (after - before).Seconds()),
 	}
 	return result, errors.Join(beforeErr, ctx.Err(), afterErr, c.profile(ctx, name, "profile?seconds=4"))
-}
-
-func (c *costRun) takeLatency() tally.Spread {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	defer clear(c.latency)
-	return c.latency.Spread()
 }
 
 // verify checks that every record has its last acknowledged value, and that each write counts once.

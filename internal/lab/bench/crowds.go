@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"hash/crc32"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/demand"
 	"example.com/kestrel/internal/lab/tally"
 	"example.com/kestrel/internal/shared/limits"
 )
@@ -24,8 +24,7 @@ type crowd struct {
 	size  int
 	lease *client.Lease
 
-	mu        sync.Mutex
-	durations tally.Durations
+	durations tally.Collector
 	began     time.Time
 }
 
@@ -55,27 +54,22 @@ func (o *operations) crowds(ctx context.Context) error {
 		if err := kind.run(c, ctx); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
-		perSecond := float64(c.durations.Count()) / time.Since(c.began).Seconds()
-		o.Report(Result{Name: name, Interface: "go", Ms: c.durations.Spread(), PerSecond: int(perSecond)})
+		spread := c.durations.Take()
+		perSecond := float64(spread.Count) / time.Since(c.began).Seconds()
+		o.Report(Result{Name: name, Interface: "go", Ms: spread, PerSecond: int(perSecond)})
 	}
 	return nil
 }
 
-func (c *crowd) count(began time.Time) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.durations.Add(time.Since(began))
-}
-
 // press has every caller repeat a call for four periods, and make it at least once.
-func (c *crowd) press(call func() error) error {
-	return each(c.size, c.size, func(int) error {
+func (c *crowd) press(ctx context.Context, call func() error) error {
+	return demand.Each(ctx, c.size, c.size, func(int) error {
 		for again := true; again; again = time.Since(c.began) < 4*c.Period {
 			began := time.Now()
 			if err := call(); err != nil {
 				return err
 			}
-			c.count(began)
+			c.durations.Add(time.Since(began), 1)
 		}
 		return nil
 	})
@@ -83,13 +77,14 @@ func (c *crowd) press(call func() error) error {
 
 func (c *crowd) write(ctx context.Context) error {
 	value := randomBytes(recordKiB)
-	var sum atomic.Uint64
-	err := c.press(func() error {
+	var sum, puts atomic.Uint64
+	err := c.press(ctx, func() error {
 		version, err := c.lease.Put(ctx, value)
 		sum.Add(version)
+		puts.Add(1)
 		return err
 	})
-	n := uint64(c.durations.Count())
+	n := puts.Load()
 	return errors.Join(err, expect("the sum of versions", sum.Load(), n*(n+1)/2), expectSaved(ctx, c.witness, c.lease.Key(), int(n), value))
 }
 
@@ -99,7 +94,7 @@ func (c *crowd) read(ctx context.Context) error {
 		return err
 	}
 	c.began = time.Now()
-	return c.press(func() error { return expectSaved(ctx, c.witness, c.lease.Key(), 1, value) })
+	return c.press(ctx, func() error { return expectSaved(ctx, c.witness, c.lease.Key(), 1, value) })
 }
 
 // watch times each watcher from the start of a put until it has the value.
@@ -130,11 +125,12 @@ func (c *crowd) watch(ctx context.Context) error {
 			if err := errors.Join(err, expect("the change", got, seen{c.lease.Key(), version, crc32.ChecksumIEEE(value)})); err != nil {
 				return err
 			}
-			c.count(began)
+			c.durations.Add(time.Since(began), 1)
 		}
 		// The first put waited for the watchers to start.
 		if version == 1 {
-			c.durations, c.began = nil, time.Now()
+			c.durations.Take()
+			c.began = time.Now()
 		}
 	}
 	return nil
@@ -181,7 +177,7 @@ func (c *crowd) queue(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		c.count(began)
+		c.durations.Add(time.Since(began), 1)
 		if err := errors.Join(expect("the next owner", next.name, name), expect("a higher fence", next.lease.Fence() > c.lease.Fence(), true)); err != nil {
 			return err
 		}

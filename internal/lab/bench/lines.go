@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/demand"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/shared/sleep"
 )
@@ -149,7 +150,7 @@ func batch(ctx context.Context, t *trial, size int) error {
 	for i := range keys {
 		keys[i] = numbered(t.prefix, i)
 	}
-	if err := each(len(keys), len(keys), func(i int) error {
+	if err := demand.Each(ctx, len(keys), len(keys), func(i int) error {
 		_, err := t.acquire(ctx, keys[i])
 		return err
 	}); err != nil {

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/demand"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/tally"
 	"example.com/kestrel/internal/lab/testnet"
@@ -228,23 +229,13 @@ func randomBytes(size int) []byte {
 
 func numbered(prefix string, i int) string { return fmt.Sprintf("%s%07d", prefix, i) }
 
-// each calls do for every number below count, so many at once, and stops at the first error.
-func each(count, atOnce int, do func(int) error) error {
-	group, ctx := errgroup.WithContext(context.Background())
-	group.SetLimit(atOnce)
-	for i := 0; i < count && ctx.Err() == nil; i++ {
-		group.Go(func() error { return do(i) })
-	}
-	return group.Wait()
-}
-
 // create has each session acquire so many records under a prefix, and give each a random value.
 func create(ctx context.Context, sessions []*client.Session, prefix string, share, size int) ([][]*client.Lease, error) {
 	leases := make([][]*client.Lease, len(sessions))
 	for i := range leases {
 		leases[i] = make([]*client.Lease, share)
 	}
-	err := each(len(sessions)*share, creators, func(i int) (err error) {
+	err := demand.Each(ctx, len(sessions)*share, creators, func(i int) (err error) {
 		leases[i/share][i%share], err = sessions[i/share].TryAcquire(ctx, numbered(prefix, i))
 		return err
 	})
@@ -252,7 +243,7 @@ func create(ctx context.Context, sessions []*client.Session, prefix string, shar
 		return nil, err
 	}
 	batches := (share + fillBatch - 1) / fillBatch
-	return leases, each(len(sessions)*batches, 2*creators/fillBatch, func(i int) error {
+	return leases, demand.Each(ctx, len(sessions)*batches, 2*creators/fillBatch, func(i int) error {
 		first := i % batches * fillBatch
 		var batch []client.Mutation
 		for _, lease := range leases[i/batches][first:min(first+fillBatch, share)] {

@@ -19,7 +19,7 @@ import (
 const readingPeriod, readFor = 400 * time.Millisecond, 30 * time.Second
 
 func sleepUntil(ctx context.Context, t history.Time) bool {
-	return sleep.For(ctx, time.Until(t.Instant()))
+	return sleep.Until(ctx, t.Instant())
 }
 
 func (m *member) victim() bool { return slices.Contains(m.machine.Machines[0], m.Host) }

@@ -7,9 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/demand"
 	"example.com/kestrel/internal/lab/history"
 	"example.com/kestrel/internal/node/threads"
 )
@@ -45,23 +44,7 @@ func (c *controller) open(ctx context.Context) (err error) {
 
 // parallel calls do for each number below count, within the controller's share of inFlight.
 func (c *controller) parallel(ctx context.Context, count int, do func(int) error) error {
-	return parallel(ctx, count, min(startingWidth, inFlight/len(c.load.controllers)+1), do)
-}
-
-func parallel(ctx context.Context, count, width int, do func(int) error) error {
-	var next atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
-	for range min(count, width) {
-		group.Go(func() error {
-			for i := int(next.Add(1)) - 1; i < count; i = int(next.Add(1)) - 1 {
-				if err := cmp.Or(context.Cause(ctx), do(i)); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	return group.Wait()
+	return demand.Each(ctx, count, min(startingWidth, inFlight/len(c.load.controllers)+1), do)
 }
 
 // acquire tries once. An operation with a due time belongs to the steady traffic.

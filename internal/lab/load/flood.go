@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/demand"
 	"example.com/kestrel/internal/lab/history"
 	"example.com/kestrel/internal/shared/sleep"
 )
@@ -52,7 +53,7 @@ func (l *Load) flood(ctx context.Context, f Flood) error {
 	anyLease := func() *lease { return held[rand.IntN(len(held))] }
 	switch {
 	case f.Kind == Deletes:
-		return parallel(ctx, len(held), f.Callers, func(i int) error { return held[i].deleteForGood(ctx) })
+		return demand.Each(ctx, len(held), f.Callers, func(i int) error { return held[i].deleteForGood(ctx) })
 	case f.Callers == 0:
 		for began, made := time.Now(), 0; sleep.For(ctx, shortestNap); {
 			for ; float64(made) < f.Rate*time.Since(began).Seconds() && ctx.Err() == nil; made++ {

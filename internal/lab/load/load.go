@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/demand"
 	"example.com/kestrel/internal/lab/history"
 	"example.com/kestrel/internal/shared/sleep"
 )
@@ -123,7 +124,7 @@ func (l *Load) SetUp(ctx context.Context) error {
 			return err
 		}
 		first := l.keys.firsts[c.id]
-		return parallel(ctx, int(l.keys.firsts[c.id+1]-first), startingWidth, func(i int) error {
+		return demand.Each(ctx, int(l.keys.firsts[c.id+1]-first), startingWidth, func(i int) error {
 			return retry(ctx, func() error {
 				held, err := c.acquire(ctx, first+uint32(i), 0)
 				if err == nil {

@@ -60,7 +60,7 @@ func (l *Load) Keep(ctx context.Context, times Timetable) (problems error) {
 		problems = errors.Join(problems, err)
 		return at
 	}
-	await := func(at time.Time) { sleep.For(ctx, time.Until(at)) }
+	await := func(at time.Time) { sleep.Until(ctx, at) }
 
 	take(SetUp)
 	start, stop := when(MomentStart), when(MomentStop)

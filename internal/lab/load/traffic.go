@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/demand"
 	"example.com/kestrel/internal/lab/history"
-	"example.com/kestrel/internal/shared/sleep"
 )
 
 const (
@@ -125,11 +125,7 @@ func (l *Load) repeat(ctx context.Context, rate float64, operate func(due histor
 		return
 	}
 	l.traffic.Go(func() {
-		for next := time.Now(); ; {
-			next = next.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second)))
-			if !sleep.For(ctx, time.Until(next)) {
-				return
-			}
+		for next := range demand.Arrivals(ctx, rate) {
 			due := history.At(next)
 			l.traffic.Go(func() { operate(due) })
 		}

@@ -14,14 +14,12 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"example.com/kestrel/internal/lab/demand"
 	"example.com/kestrel/internal/lab/history"
 	"example.com/kestrel/internal/shared/limits"
 )
 
 const (
-	// hottestKey is the most writes a second that one record gets.
-	hottestKey   = 100
-	zipfExponent = 0.99
 	// smallestValue has room for enough random bits that no two writes store the same.
 	smallestValue = 8
 	mostRecords   = 1 << 30
@@ -61,8 +59,8 @@ func (w Workload) Validate() error {
 	switch {
 	case w.Records < 1 || w.Records > mostRecords:
 		return fmt.Errorf("there must be 1 to %d records", mostRecords)
-	case w.Writes > hottestKey*float64(w.Records):
-		return fmt.Errorf("%d records cannot take %v writes a second: no key gets more than %d", w.Records, w.Writes, hottestKey)
+	case w.Writes > demand.HottestKey*float64(w.Records):
+		return fmt.Errorf("%d records cannot take %v writes a second: no key gets more than %d", w.Records, w.Writes, demand.HottestKey)
 	case w.ValueBytes < smallestValue || max(w.ValueBytes, w.MaxValueBytes) > limits.ValueBytes:
 		return fmt.Errorf("values must have %d to %d bytes", smallestValue, limits.ValueBytes)
 	case w.MaxValueBytes != 0 && w.MaxValueBytes < w.ValueBytes:
@@ -119,13 +117,13 @@ type keyspace struct {
 	records int
 	// firsts holds each site's first record, and then the total.
 	firsts []uint32
-	// A record's rank is its number times the stride, and its rate scale/rank^zipfExponent.
+	// A record's rank is its number times the stride.
 	stride uint64
-	scale  float64
+	skew   demand.Skew
 }
 
 func newKeyspace(w Workload, fleet []Site) *keyspace {
-	k := &keyspace{fleet: fleet, records: w.Records, firsts: []uint32{0}}
+	k := &keyspace{fleet: fleet, records: w.Records, firsts: []uint32{0}, skew: demand.NewSkew(w.Records, w.Writes)}
 	total, sum := 0, 0
 	for _, site := range fleet {
 		total += max(site.Weight, 1)
@@ -138,23 +136,8 @@ func newKeyspace(w Workload, fleet []Site) *keyspace {
 	for gcd(k.stride, uint64(w.Records)) != 1 {
 		k.stride++
 	}
-
-	weights := 0.0
-	for rank := w.Records; rank >= 1; rank-- {
-		weights += zipf(rank)
-	}
-	// What the hottest keys cannot take goes to the rest, in proportion.
-	for rank := 1; rank <= w.Records; rank++ {
-		k.scale = (w.Writes - hottestKey*float64(rank-1)) / weights
-		if k.scale*zipf(rank) <= hottestKey {
-			break
-		}
-		weights -= zipf(rank)
-	}
 	return k
 }
-
-func zipf(rank int) float64 { return math.Pow(float64(rank), -zipfExponent) }
 
 func gcd(a, b uint64) uint64 {
 	for b != 0 {
@@ -170,7 +153,7 @@ func (k *keyspace) rate(record uint32) float64 {
 	if !k.initial(record) {
 		return 0
 	}
-	return min(hottestKey, k.scale*zipf(int(uint64(record)*k.stride%uint64(k.records))+1))
+	return k.skew.Rate(int(uint64(record)*k.stride%uint64(k.records)) + 1)
 }
 
 // nextDue is the record's first write after t. Writes are evenly spaced from a phase of the record's

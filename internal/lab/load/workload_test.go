@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/internal/lab/demand"
 	"example.com/kestrel/internal/lab/history"
 )
 
@@ -20,7 +21,7 @@ func TestSchedulesAddUpToTheRateAndSpareHotKeys(t *testing.T) {
 			for due := keys.nextDue(record, start); due <= start.Add(seconds*time.Second); due = keys.nextDue(record, due) {
 				writes++
 			}
-			if total += writes; writes > hottestKey*seconds {
+			if total += writes; writes > demand.HottestKey*seconds {
 				t.Fatalf("%+v: record %d is written %v times", w, record, writes)
 			}
 		}

@@ -13,8 +13,10 @@ import (
 	"time"
 
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/demand"
 	"example.com/kestrel/internal/lab/history"
 	"example.com/kestrel/internal/lab/searchcheck"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 const (
@@ -102,25 +104,13 @@ func (l *Load) Run(ctx context.Context) error {
 	return err
 }
 
-func sleepUntil(ctx context.Context, timer *time.Timer, due time.Time) bool {
-	if wait := time.Until(due); wait > 0 {
-		timer.Reset(wait)
-		select {
-		case <-ctx.Done():
-		case <-timer.C:
-		}
-	}
-	return ctx.Err() == nil
-}
-
 // report sends a round every interval, whether or not the last has been answered.
 func (l *Load) report(ctx context.Context, s *site) {
-	timer := time.NewTimer(time.Hour)
-	if !sleepUntil(ctx, timer, time.Now().Add(rand.N(client.ReportInterval))) || !l.announce(ctx, s, timer) {
+	if !sleep.For(ctx, rand.N(client.ReportInterval)) || !l.announce(ctx, s) {
 		return
 	}
 	due := time.Now()
-	for number := uint32(0); sleepUntil(ctx, timer, due); number++ {
+	for number := uint32(0); sleep.Until(ctx, due); number++ {
 		made := time.Now()
 		due = due.Add((made.Sub(due)/client.ReportInterval + 1) * client.ReportInterval)
 		round := searchcheck.Round{Site: s.index, Number: number, Mood: l.weather.Load().Mood, Made: history.At(made)}
@@ -138,7 +128,7 @@ func (l *Load) report(ctx context.Context, s *site) {
 }
 
 // announce does as an agent does before its first report. Hosts that never get through fail the run.
-func (l *Load) announce(ctx context.Context, s *site, timer *time.Timer) bool {
+func (l *Load) announce(ctx context.Context, s *site) bool {
 	var ids []string
 	for host := s.index; host < l.World.Hosts; host += len(l.World.Sites) {
 		ids = append(ids, searchcheck.HostID(host))
@@ -147,7 +137,7 @@ func (l *Load) announce(ctx context.Context, s *site, timer *time.Timer) bool {
 		if s.unannounced = s.client.Announce(ctx, ids...); s.unannounced == nil {
 			return true
 		}
-		if !sleepUntil(ctx, timer, time.Now().Add(client.ReportInterval)) {
+		if !sleep.For(ctx, client.ReportInterval) {
 			return false
 		}
 	}
@@ -175,15 +165,8 @@ func (l *Load) reports(s *site, round searchcheck.Round, made time.Time) []clien
 func (l *Load) ask(ctx context.Context) {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	rate := l.Queries * float64(len(l.sites)) / float64(len(l.World.Sites))
-	timer := time.NewTimer(time.Hour)
-	for due := time.Now(); ; {
-		gap := random.ExpFloat64() / rate / max(l.weather.Load().Flood, 1)
-		if due = due.Add(time.Duration(min(gap, 1e6) * float64(time.Second))); !sleepUntil(ctx, timer, due) {
-			return
-		}
-		if time.Since(due) > longestCatchUp {
-			due = time.Now()
-		}
+	flooded := func() float64 { return rate * max(l.weather.Load().Flood, 1) }
+	for due := range demand.VaryingArrivals(ctx, flooded, longestCatchUp) {
 		s := l.sites[random.IntN(len(l.sites))]
 		answer := &searchcheck.Answer{Query: searchcheck.Draw(random), Site: s.index, Due: history.At(due)}
 		l.calls.Go(func() {

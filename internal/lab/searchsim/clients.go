@@ -6,6 +6,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/core/search/query"
+	"example.com/kestrel/internal/lab/demand"
 	"example.com/kestrel/internal/lab/searchcheck"
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/handover"
@@ -55,7 +56,7 @@ func (s *Sim) through(site *Site, arrive func()) {
 }
 
 func (s *Sim) askNext() {
-	s.after(time.Duration(s.random.ExpFloat64()/s.Queries*float64(time.Second)), nil, func() {
+	s.after(demand.Gap(s.random, s.Queries), nil, func() {
 		site := s.Sites[s.random.IntN(len(s.Sites))]
 		if index := searchcheck.Draw(s.random); site.client.pausedUntil <= s.now {
 			s.askMix(site, index)

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -17,12 +18,14 @@ const Never = time.Duration(math.MaxInt64)
 type Durations map[int64]int64
 
 // Add counts one duration. A negative one, from clocks that disagree, counts as zero.
-func (d *Durations) Add(duration time.Duration) {
+func (d *Durations) Add(duration time.Duration) { d.addTimes(duration, 1) }
+
+func (d *Durations) addTimes(duration time.Duration, count int64) {
 	micros, scale := max(duration.Microseconds(), 0), int64(1)
 	for micros > 1000*scale {
 		scale *= 10
 	}
-	d.add((micros+scale-1)/scale*scale, 1)
+	d.add((micros+scale-1)/scale*scale, count)
 }
 
 func (d *Durations) add(micros, count int64) {
@@ -61,6 +64,27 @@ func (d Durations) Quantile(share float64) Millis {
 // Spread gives the usual quantiles.
 func (d Durations) Spread() Spread {
 	return Spread{P50: d.Quantile(0.5), P99: d.Quantile(0.99), Max: d.Quantile(1), Count: d.Count()}
+}
+
+// Collector counts the durations of many goroutines.
+type Collector struct {
+	mu        sync.Mutex
+	durations Durations
+}
+
+// Add counts a duration so many times.
+func (c *Collector) Add(duration time.Duration, count int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.durations.addTimes(duration, int64(count))
+}
+
+// Take sums up the durations so far, and forgets them.
+func (c *Collector) Take() Spread {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	defer clear(c.durations)
+	return c.durations.Spread()
 }
 
 // Millis is a duration in milliseconds. JSON has no infinity, so that is the string "inf".

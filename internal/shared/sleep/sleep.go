@@ -15,6 +15,14 @@ func For(ctx context.Context, duration time.Duration) bool {
 	return ctx.Err() == nil
 }
 
+// Until is For up to a time. It sets no timer for one that has passed.
+func Until(ctx context.Context, due time.Time) bool {
+	if wait := time.Until(due); wait > 0 {
+		return For(ctx, wait)
+	}
+	return ctx.Err() == nil
+}
+
 var origin = time.Now()
 
 // ToBeat is the time until the process's age is next a multiple of period. Chores that wait for

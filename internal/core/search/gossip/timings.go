@@ -99,5 +99,5 @@ const (
 	// Between these two degrees of lateness a node goes from taking every query to rationing them all.
 	strained, starved = 8 * time.Millisecond, 25 * time.Millisecond
 	// hearsayLife is how long a node goes by its last sample of lateness, or by what a peer said of its own.
-	hearsayLife       = 2 * time.Second
+	hearsayLife = 2 * time.Second
 )
