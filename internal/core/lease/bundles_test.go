@@ -213,6 +213,14 @@ func TestAQueuedHeirGetsTheWholeBundle(t *testing.T) {
 		"with a rival":       func(c *testCell) { c.all(asHeir(acquire(3, "h/3"))); queue(c); expire(c) },
 		"after a move": func(c *testCell) {
 			queue(c)
+			target := emptyCell(c.t)
+			c.moveTo(target, 1)
+			*c = *target
+			c.ok(standBy(4, 3))
+			expire(c)
+		},
+		"after a move that is called off": func(c *testCell) {
+			queue(c)
 			c.all(moveStep(wire.MoveStep_FREEZE, 1, nil), moveStep(wire.MoveStep_THAW, 1, nil))
 			expire(c)
 		},

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -201,6 +202,7 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 		saved.Pool, saved.Origin, saved.Owner = copies.name(saved.Pool), copies.name(saved.Origin), copies.claim(saved.Owner)
 		for i, waiter := range saved.Queue {
 			saved.Queue[i] = copies.claim(waiter)
+			saved.Queue[i].Heir = waiter.Heir && s.format >= replica.FormatMovedHeirs
 		}
 		s.restore(r, saved)
 	}

@@ -18,9 +18,11 @@ const (
 	// Format030 is that of releases up to 0.3.0, which named none.
 	Format030 Format = iota
 	Format040
+	// FormatMovedHeirs lets an heir that is queued for part of a bundle stay one when the home moves.
+	FormatMovedHeirs
 
 	// CurrentFormat is the one that this release writes, and the newest that it reads.
-	CurrentFormat = Format040
+	CurrentFormat = FormatMovedHeirs
 )
 
 // ErrNewerFormat says that a later release wrote part of a group's log or state. The replica has
