@@ -43,18 +43,19 @@ type Keeper struct {
 
 // refreshMaps reads every directory, and returns an error if the cache had to stand in for one.
 func (k *Keeper) refreshMaps(ctx context.Context) error {
-	read := func(id group.ID) error {
-		ctx, cancel := context.WithTimeout(ctx, mapPatience)
-		defer cancel()
-		_, err := k.Maps.Read(ctx, id)
-		return err
-	}
-	rootErr := read(group.Root)
+	rootErr := k.refreshMap(ctx, group.Root)
 	regions := k.Maps.Atlas().Regions()
-	if err := each(regions, func(_ int, region *wire.RegionEntry) error { return read(group.ID(region.Group)) }); err != nil {
+	if err := each(regions, func(_ int, region *wire.RegionEntry) error { return k.refreshMap(ctx, group.ID(region.Group)) }); err != nil {
 		return err
 	}
 	return rootErr
+}
+
+func (k *Keeper) refreshMap(ctx context.Context, id group.ID) error {
+	ctx, cancel := context.WithTimeout(ctx, mapPatience)
+	defer cancel()
+	_, err := k.Maps.Read(ctx, id)
+	return err
 }
 
 // cells lists the cells that may hold homes.

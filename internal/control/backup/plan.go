@@ -66,6 +66,8 @@ func (k *Keeper) plan(ctx context.Context, name string) (*survey, *kestrelv1.Rec
 	if err != nil {
 		return nil, nil, err
 	}
+	// If no replica survives, only its region's map names the cell's homes, and the cache may lack the newest.
+	_ = k.refreshMap(ctx, placed.Parent)
 	s, err := k.survey(ctx, true)
 	if err != nil {
 		return nil, nil, err
