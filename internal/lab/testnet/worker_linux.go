@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -69,22 +70,39 @@ func (w *worker) run() {
 
 // wait sleeps to the next tick while traffic flows, and otherwise until a packet comes or is due.
 // An interrupted sleep only starts the next round early.
+//
+// While packets are in flight the worker's system calls are raw. Go would otherwise keep taking its
+// processor away, and the thread that does so would wake 8,000 times a second, at the router's priority.
 func (w *worker) wait(busy bool) {
-	if busy {
-		rest := unix.NsecToTimespec(int64(tick - w.now()%tick))
-		_ = unix.Nanosleep(&rest, nil)
-		return
+	input := []unix.PollFd{{Fd: int32(w.devices[w.region]), Events: unix.POLLIN}}
+	due, inFlight := w.flight.earliest()
+	switch {
+	case busy:
+		pollRaw(nil, tick-w.now()%tick)
+	case inFlight:
+		pollRaw(input, max(time.Duration(due)*tick-w.now(), 0))
+	default:
+		_, _ = unix.Ppoll(input, nil, nil)
 	}
-	var timeout *unix.Timespec
-	if due, ok := w.flight.earliest(); ok {
-		timeout = new(unix.NsecToTimespec(int64(max(time.Duration(due)*tick-w.now(), 0))))
+}
+
+func pollRaw(files []unix.PollFd, timeout time.Duration) {
+	limit := unix.NsecToTimespec(int64(timeout))
+	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(unsafe.SliceData(files))), uintptr(len(files)), uintptr(unsafe.Pointer(&limit)), 0, 0, 0)
+}
+
+// transfer reads or writes one frame on a device, which never blocks.
+func transfer(call uintptr, device int, data []byte) (int, error) {
+	size, _, errno := unix.RawSyscall(call, uintptr(device), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
+	if errno != 0 {
+		return 0, errno
 	}
-	_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(w.devices[w.region]), Events: unix.POLLIN}}, timeout, nil)
+	return int(size), nil
 }
 
 func (w *worker) receive() (reads int) {
 	for ; reads < maxReads; reads++ {
-		size, err := unix.Read(w.devices[w.region], w.input[:])
+		size, err := transfer(unix.SYS_READ, w.devices[w.region], w.input[:])
 		if errors.Is(err, unix.EAGAIN) {
 			break
 		}
@@ -162,7 +180,7 @@ func (w *worker) deliver(packet frame, to endpoint, due int64) {
 		w.stats.Cut += size.Packets
 		return
 	}
-	if _, err := unix.Write(w.devices[to.region], packet); err != nil {
+	if _, err := transfer(unix.SYS_WRITE, w.devices[to.region], packet); err != nil {
 		w.stats.Overflow += size.Packets
 		return
 	}
