@@ -7,6 +7,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/lab/launch/launchtest"
@@ -174,4 +177,27 @@ func TestRecordsNeedNoParent(t *testing.T) {
 	o.write("r0-s0")()
 	o.Expect(2, "unknown home", "get", "nowhere/key")
 	o.Expect(4, "root", "admin", "add-home", "late", "r0", "--timeout", "2s")
+}
+
+func TestVouchingRestartsABareMajority(t *testing.T) {
+	o := start(t, "r2-s0", 2, 2, 1)
+	o.write("r0-s0")()
+	saved := o.Expect(0, "", "get", "r0-s0/counter-0", "--raw")
+	for _, site := range o.Sites {
+		site.Pause()
+	}
+	for _, site := range o.Sites {
+		require.NoError(t, site.Reboot())
+	}
+	for _, site := range o.Sites[2:] {
+		require.NoError(t, site.Start())
+	}
+	require.Eventually(t, func() bool {
+		status, _ := o.Run("status")
+		return strings.Contains(status, "run: kestrel admin vouch r1-s0 r1-s1 r2-s0")
+	}, launchtest.Patience, 250*time.Millisecond)
+	o.Expect(4, "site r0-s0 does not answer", "admin", "vouch", "r0-s0")
+	o.Expect(0, "replicas at r2-s0", "admin", "vouch", "r1-s0", "r1-s1", "r2-s0")
+	o.await("every cell to serve", func(status *kestrelv1.StatusResponse) bool { return status.Health == kestrelv1.StatusResponse_DEGRADED })
+	require.Equal(t, saved, o.Expect(0, "", "get", "r0-s0/counter-0", "--raw"))
 }

@@ -19,14 +19,15 @@ func (s *Server) VouchSite(ctx context.Context, request *kestrelv1.VouchSiteRequ
 		if _, known := s.Steward.Topology().Site(site); !known {
 			return nil, failf(errNotFound, "there is no site %q", site)
 		}
-		if s.Steward.Prober.ProbeAll(ctx, []string{site})[0] == nil {
+		if s.Steward.Prober.Probe(ctx, site, 0) == nil {
 			return nil, failf(route.ErrRefused, "site %s does not answer", site)
 		}
+		glance := s.Steward.Prober.Glance(s.Steward.Site, s.Steward.Topology(), s.atlas())
 		var vouched atomic.Int32
 		var calls errgroup.Group
 		for _, placed := range s.atlas().GroupsAt(site) {
 			calls.Go(func() error {
-				if s.Steward.Prober.Inspect(ctx, placed.Quorum).Echoes[site].GetStatus().GetTrust() != wire.Trust_UNPROVEN {
+				if glance.Inspect(ctx, placed.Quorum).Echoes[site].GetStatus().GetTrust() != wire.Trust_UNPROVEN {
 					return nil
 				}
 				_, err := s.Steward.Caller.Call(ctx, route.Request{Group: placed.ID, Site: site, Body: &wire.Request{Vouch: true}})

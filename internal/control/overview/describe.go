@@ -9,9 +9,6 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// silentMs is the silence after which a voter is shown as silent rather than as catching up.
-const silentMs = 1000
-
 func describe(s *survey) *kestrelv1.StatusResponse {
 	status := &kestrelv1.StatusResponse{Cluster: s.fleet.Cluster, Site: s.site}
 	homes := map[uint64][]string{}
@@ -112,7 +109,7 @@ func describeRegions(s *survey, groups []*kestrelv1.GroupStatus) (regions []*kes
 	for i, g := range s.groups {
 		for _, name := range groups[i].Voters {
 			heard(name, slices.ContainsFunc(g.Status.GetPeers(), func(p *wire.ReplicaStatus_Peer) bool {
-				return p.Site == name && p.SilentMs < silentMs
+				return p.Site == name && probe.Hears(p)
 			}), g.Echoes[name])
 			if site := sites[name]; site != nil {
 				site.Replicas++

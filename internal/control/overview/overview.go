@@ -64,22 +64,22 @@ func (o *Observer) Status(region string) *kestrelv1.StatusResponse {
 
 func (o *Observer) look(region string) *survey {
 	s := &survey{site: o.Site, atlas: o.Atlas(), fleet: o.Topology(), paths: map[string]probe.Paths{}}
-	started := time.Now()
+	started, glance := time.Now(), o.Prober.Glance(s.site, s.fleet, s.atlas)
 	var first sync.WaitGroup
-	first.Go(func() { s.groups = o.inspect(s.atlas, firstLook) })
+	first.Go(func() { s.groups = o.inspect(glance, s.atlas, firstLook) })
 	sites := sample(s.fleet, region)
-	for i, paths := range o.Prober.TryPaths(context.Background(), sites) {
+	for i, paths := range glance.TryPaths(context.Background(), sites) {
 		s.paths[sites[i]] = paths
 	}
 	first.Wait()
-	// Waiting for silent sites takes longer than an election, so what the groups said may be old by now.
+	// Waiting for sites that have just fallen silent takes longer than an election, so what the groups said may be old by now.
 	if time.Since(started) > secondLook {
-		s.groups = o.inspect(s.atlas, secondLook)
+		s.groups = o.inspect(glance, s.atlas, secondLook)
 	}
 	return s
 }
 
-func (o *Observer) inspect(atlas directory.Atlas, timeout time.Duration) []surveyed {
+func (o *Observer) inspect(glance *probe.Glance, atlas directory.Atlas, timeout time.Duration) []surveyed {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	placed := atlas.Groups()
@@ -87,7 +87,7 @@ func (o *Observer) inspect(atlas directory.Atlas, timeout time.Duration) []surve
 	var all sync.WaitGroup
 	for i, p := range placed {
 		all.Go(func() {
-			g := surveyed{Placed: p, Sighting: o.Prober.Inspect(ctx, p.Quorum)}
+			g := surveyed{Placed: p, Sighting: glance.Inspect(ctx, p.Quorum)}
 			if p.ID.IsCell() && g.Status.GetLeading() {
 				g.stats, _ = o.Caller.Census(ctx, p.ID, g.Status.Leader, &wire.StatsQuery{Controllers: true, Episodes: shownEpisodes})
 			}

@@ -27,21 +27,21 @@ type Paths struct {
 }
 
 // TryPaths probes sites at the same time by TCP and by UDP, since a firewall may pass only one.
-func (p *Prober) TryPaths(ctx context.Context, sites []string) []Paths {
+func (g *Glance) TryPaths(ctx context.Context, sites []string) []Paths {
 	paths := make([]Paths, len(sites))
 	var all sync.WaitGroup
 	for i, site := range sites {
 		found := &paths[i]
 		datagrams, giveUp := context.WithCancel(ctx)
 		all.Go(func() {
-			if found.Echo = p.Probe(ctx, site, 0); found.Echo == nil {
+			if found.Echo = g.probe(ctx, site, 0); found.Echo == nil {
 				giveUp()
 			} else {
 				time.AfterFunc(datagramPatience, giveUp)
 			}
 		})
-		all.Go(func() { found.Datagrams = p.ping(datagrams, site, 0) })
-		all.Go(func() { found.LargeDatagrams = p.ping(datagrams, site, largePadding) })
+		all.Go(func() { found.Datagrams = g.prober.ping(datagrams, site, 0) })
+		all.Go(func() { found.LargeDatagrams = g.prober.ping(datagrams, site, largePadding) })
 	}
 	all.Wait()
 	return paths

@@ -122,6 +122,10 @@ type Sighting struct {
 
 // Inspect looks for a group's leader among the sites that the directory and the roster name.
 func (p *Prober) Inspect(ctx context.Context, quorum *wire.Quorum) Sighting {
+	return p.inspect(ctx, quorum, p.Probe)
+}
+
+func (p *Prober) inspect(ctx context.Context, quorum *wire.Quorum, probe func(context.Context, string, group.ID) *wire.Echo) Sighting {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -137,7 +141,7 @@ func (p *Prober) Inspect(ctx context.Context, quorum *wire.Quorum) Sighting {
 				pending++
 				go func() {
 					select {
-					case answers <- answer{site, p.Probe(ctx, site, id)}:
+					case answers <- answer{site, probe(ctx, site, id)}:
 					case <-ctx.Done():
 					}
 				}()
