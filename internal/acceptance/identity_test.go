@@ -31,6 +31,8 @@ func TestEveryClientObeysIdentities(t *testing.T) {
 	u.kestrel(1, "put", u.key, "mine", "--fence", fence, "--identity", owner).exits(0)
 	u.kestrel(1, "put", u.key, "theirs", "--fence", fence, "--identity", other).exits(3)
 	u.kestrel(1, "hold", u.Sites[0].Name+"/outside", "--identity", owner).exits(4)
+	script := `"$0" put "$KESTREL_RECORD" mine --fence "$KESTREL_FENCE"`
+	u.start(launchtest.Binary(t), "hold", prefix+"program", "--addr", u.Sites[1].Addr, "--identity", owner, "--", "sh", "-c", script, launchtest.Binary(t)).exits(0)
 	u.kestrel(1, "revoke", u.key, "--identity", other).exits(4)
 	u.kestrel(1, "get", u.key, "--timeout", "200ms").exits(4)
 

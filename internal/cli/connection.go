@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/shared/limits"
@@ -71,6 +73,15 @@ func (c *connection) print(object any, format string, args ...any) error {
 	}
 	_, err := fmt.Fprintf(out, format+"\n", args...)
 	return err
+}
+
+// printMessage is print for an answer of the API, which keeps its field names.
+func (c *connection) printMessage(message proto.Message, format string, args ...any) error {
+	encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return c.print(json.RawMessage(encoded), format, args...)
 }
 
 func usagef(format string, args ...any) error {

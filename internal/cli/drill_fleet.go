@@ -42,6 +42,6 @@ through the drill and prints the result. All exit 0 only if it passed. Use a pri
 	flags.DurationVar(&fleet.StepLimit, "step-limit", fleet.StepLimit, "give up the set-up, or any other step, after so long")
 	flags.BoolVar(&fleet.Profile, "profile", false, "write CPU profiles of the surviving nodes to --dir")
 	output.flags(flags)
-	require(command, "region", "dir")
+	requireFlags(command, "region", "dir")
 	return command
 }

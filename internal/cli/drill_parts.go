@@ -55,7 +55,7 @@ func machineCommand(command *cobra.Command, run func(context.Context, drill.Mach
 	var machine drill.Machine
 	command.Flags().StringVar(&machine.Host, "machine", "", "this machine's `host`, as the plan has it")
 	command.Flags().StringVar(&machine.Dir, "dir", "", "this machine's `directory` for data, logs and its history")
-	require(command, "machine", "dir")
+	requireFlags(command, "machine", "dir")
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(command *cobra.Command, args []string) (err error) {
 		if machine.Plan, err = drill.ReadPlan(args[0]); err == nil {
@@ -68,12 +68,6 @@ func machineCommand(command *cobra.Command, run func(context.Context, drill.Mach
 		return run(command.Context(), machine)
 	}
 	return command
-}
-
-func require(command *cobra.Command, flags ...string) {
-	for _, flag := range flags {
-		cobra.CheckErr(command.MarkFlagRequired(flag))
-	}
 }
 
 func drillNodesCommand() *cobra.Command {
@@ -124,7 +118,7 @@ func drillLoadCommand() *cobra.Command {
 func drillCheckCommand() *cobra.Command {
 	command := &cobra.Command{Use: "check PLAN", Short: "With all other machines at once, check a share of the history and print it as JSON"}
 	start, stop := trafficFlags(command)
-	require(command, "start", "stop")
+	requireFlags(command, "start", "stop")
 	flags := command.Flags()
 	warmup := flags.Duration("warmup", 2*time.Second, "how much of the traffic is not measured")
 	at := flags.Float64("fault-at", 0, "when the fault began, in `seconds` since 1970")

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -63,9 +64,9 @@ func holdCommand() *cobra.Command {
 		Short: "Hold a record's lease until stopped, or while a command runs",
 		Long: "Creates the record if need be and holds its lease. SIGINT, SIGTERM, SIGHUP or SIGQUIT releases it;\n" +
 			"if it is lost, the exit code is 3.\n\n" +
-			"A COMMAND runs only while the lease is held, with KESTREL_RECORD, KESTREL_FENCE and KESTREL_ADDR in\n" +
-			"its environment. With all its descendants, it is paused while the lease is in doubt, and killed if\n" +
-			"the lease is lost.",
+			"A COMMAND runs only while the lease is held, with KESTREL_RECORD, KESTREL_FENCE, KESTREL_ADDR and\n" +
+			"KESTREL_IDENTITY in its environment. With all its descendants, it is paused while the lease is in\n" +
+			"doubt, and killed if the lease is lost.",
 		Args: func(command *cobra.Command, args []string) error {
 			if dash := command.ArgsLenAtDash(); dash == 1 && len(args) > 1 || dash < 1 && len(args) == 1 {
 				return nil
@@ -81,7 +82,7 @@ func holdCommand() *cobra.Command {
 		ctx, restore := supervise.NotifyContext(ctx, syscall.SIGHUP, syscall.SIGQUIT)
 		defer restore()
 		if len(args) > 1 {
-			if h.program, err = supervise.New(args[1:], "KESTREL_ADDR="+c.addrs); errors.As(err, new(*exec.Error)) {
+			if h.program, err = supervise.New(args[1:], c.environment()...); errors.As(err, new(*exec.Error)) {
 				return usagef("%w", err)
 			} else if err != nil {
 				return err
@@ -97,6 +98,15 @@ func holdCommand() *cobra.Command {
 		}
 		return h.run(ctx, *controller, terms)
 	})
+}
+
+// environment lets a program call as this command does. No other identity may write under its fence.
+func (c *connection) environment() []string {
+	identity := c.identity
+	if absolute, err := filepath.Abs(identity); identity != "" && err == nil {
+		identity = absolute
+	}
+	return []string{"KESTREL_ADDR=" + c.addrs, "KESTREL_IDENTITY=" + identity}
 }
 
 // guardCommand is the process that hold puts between itself and its program.

@@ -16,7 +16,7 @@ func init() { commands = append(commands, putCommand, deleteCommand, handoffComm
 // fenceFlag adds the flag that proves the caller's right to change a record.
 func fenceFlag(command *cobra.Command) *client.Fence {
 	fence := command.Flags().Uint64("fence", 0, "the fence of the record's current lease (required)")
-	cobra.CheckErr(command.MarkFlagRequired("fence"))
+	requireFlags(command, "fence")
 	return (*client.Fence)(fence)
 }
 

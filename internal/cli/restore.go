@@ -45,7 +45,7 @@ records: 1 for the first restore, and one more for each after it, from whichever
 	flags.StringVar(&options.request.Region, "region", "", "the `region` for homes whose own the cluster lacks")
 	flags.StringSliceVar(&options.homes, "home", nil, "restore only these `homes`")
 	flags.BoolVar(&options.request.DryRun, "dry-run", false, "only check the file, the generation and the cluster")
-	_ = command.MarkFlagRequired("generation") // The flag exists.
+	requireFlags(command, "generation")
 	return command
 }
 

@@ -88,6 +88,12 @@ func refuseUnknownSubcommands(parent *cobra.Command) {
 	}
 }
 
+func requireFlags(command *cobra.Command, flags ...string) {
+	for _, flag := range flags {
+		cobra.CheckErr(command.MarkFlagRequired(flag))
+	}
+}
+
 // flagForms says what a flag takes, by its type.
 var flagForms = map[string]string{
 	"int":      "a whole number",

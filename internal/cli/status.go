@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,8 +11,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
@@ -75,15 +72,6 @@ func (c *connection) awaitHealth(ctx context.Context, region string, deadline ti
 			return status, err
 		}
 	}
-}
-
-// printMessage is print for an answer of the API, which keeps its field names.
-func (c *connection) printMessage(message proto.Message, format string, args ...any) error {
-	encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
-	if err != nil {
-		return err
-	}
-	return c.print(json.RawMessage(encoded), format, args...)
 }
 
 func writeStatus(out io.Writer, status *kestrelv1.StatusResponse, only string, all bool) {
