@@ -3,7 +3,6 @@ package acceptance
 import (
 	"encoding/json"
 	"net/http"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,8 +17,8 @@ import (
 func TestExampleControllersTakeOver(t *testing.T) {
 	t.Parallel()
 	const id = "123456789"
-	program := filepath.Join(t.TempDir(), "subscribers")
-	runIn(t, root)("go", "build", "-o", program, "./examples/subscribers")
+	user{T: t}.needs("git")
+	program := buildOutside(t)
 	u := user{T: t, Cluster: launchtest.Start(t, launch.Spec{Sites: []int{2, 2, 1}, ClientTLS: true})}
 	kestrel, identity, c := launchtest.Binary(u), u.TempDir(), u.dial(4, client.WithTLS(u.TLS))
 	u.start(kestrel, "admin", "add-space", "subscribers", "--addr", u.Sites[0].Addr, "--identity", u.Files.Operator()).exits(0)

@@ -51,7 +51,7 @@ func copyFile(t *testing.T, to, name string) {
 
 // outsideModule copies the example controller into a module of its own, which gets Kestrel from git
 // as docs/client.md says. It needs no network: this checkout's modules stand in for the proxy.
-func outsideModule(t *testing.T) func(program string, args ...string) string {
+func outsideModule(t *testing.T) (folder string, run func(program string, args ...string) string) {
 	const tag = "v0.4.0"
 	folder, proxy := t.TempDir(), filepath.Join(runIn(t, root)("go", "env", "GOMODCACHE"), "cache", "download")
 	sources, err := filepath.Glob(filepath.Join(root, "examples/subscribers/*.go"))
@@ -61,20 +61,29 @@ func outsideModule(t *testing.T) func(program string, args ...string) string {
 			copyFile(t, folder, strings.TrimPrefix(source, root))
 		}
 	}
-	run := runIn(t, folder, "GOPRIVATE=git.example.com", "GOPROXY=file://"+proxy, "GOSUMDB=off", "GOTOOLCHAIN=local",
+	run = runIn(t, folder, "GOPRIVATE=git.example.com", "GOPROXY=file://"+proxy, "GOSUMDB=off", "GOTOOLCHAIN=local",
 		"GOMODCACHE="+t.TempDir(), "GOFLAGS=-modcacherw -buildvcs=false", "GIT_ALLOW_PROTOCOL=https:file",
 		"GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=url.file://"+publish(t, tag)+".insteadOf", "GIT_CONFIG_VALUE_0=https://"+strings.TrimSuffix(remote, ".git"))
 	require.NoError(t, os.WriteFile(filepath.Join(folder, "go.mod"), []byte("module outside.example/controller\n\ngo 1.26.0\n"), 0o600))
 	run("go", "mod", "edit", "-require=example.com/kestrel@"+tag, "-replace=example.com/kestrel="+remote+"@"+tag)
-	// A build would compile gRPC afresh. This resolves every import as one would.
 	run("go", "list", "-mod=mod", "-deps", ".", "example.com/kestrel/fence")
-	return run
+	return folder, run
+}
+
+// buildOutside compiles the example controller in a module of its own, with the client that came from git.
+func buildOutside(t *testing.T) (program string) {
+	folder, run := outsideModule(t)
+	// From a module cache in a new place, Go would compile gRPC afresh. The usual one has the same versions.
+	run("go", "mod", "edit", "-replace=example.com/kestrel="+run("go", "list", "-m", "-f", "{{.Dir}}", "example.com/kestrel"))
+	program = filepath.Join(t.TempDir(), "subscribers")
+	runIn(t, folder, "GOPROXY=off")("go", "build", "-buildvcs=false", "-o", program)
+	return program
 }
 
 func TestAnOutsideModule(t *testing.T) {
 	t.Parallel()
 	user{T: t}.needs("git")
-	run := outsideModule(t)
+	_, run := outsideModule(t)
 	require.Equal(t, "1.26.0", run("go", "list", "-m", "-f", "{{.GoVersion}}"), "the client asks for a patch release of Go")
 
 	packages := strings.Fields(run("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".", "example.com/kestrel/fence"))
