@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"time"
 
@@ -14,13 +15,21 @@ import (
 	"example.com/kestrel/internal/net/pki"
 )
 
+// lockAuthority reads the authority only once nobody else can change it.
 func (d Dir) lockAuthority() (*pki.Authority, io.Closer, error) {
-	authority, err := pki.OpenAuthority(d.Authority())
+	// Locking would create the directory.
+	if _, err := os.Stat(d.Authority()); err != nil {
+		return nil, nil, fmt.Errorf("certificate authority: %w", err)
+	}
+	lock, err := datadir.Lock(d.Authority())
 	if err != nil {
 		return nil, nil, err
 	}
-	lock, err := datadir.Lock(d.Authority())
-	return authority, lock, err
+	authority, err := pki.OpenAuthority(d.Authority())
+	if err != nil {
+		return nil, nil, errors.Join(err, lock.Close())
+	}
+	return authority, lock, nil
 }
 
 // Issue writes a new identity into out. A node's also covers its addresses in the topology.

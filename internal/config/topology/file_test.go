@@ -65,6 +65,7 @@ func TestErrorsNameTheCause(t *testing.T) {
 		{"sites_per_cell: 4", "sites_per_cell: -1", "at least 1"},
 		{"sites_per_cell: 4", "sites_per_cell: many", "should be a whole number"},
 		{"sites_per_cell: 4", "voter_spread: 3-2", "at most 2 in a region"},
+		{"name: sfo", "weight: -1, name: sfo", "should be a whole number of 0 or more"},
 		{"80ms", "80", "line 9: the value `80` should be a duration with a unit"},
 		{"80ms", "80s", "must be between 0 and 2s"},
 		{"west: 80ms", "north: 80ms", `names "north", which is not another region`},

@@ -81,6 +81,8 @@ func describe(goType string) string {
 		return "a duration with a unit, such as 80ms"
 	case goType == "int":
 		return "a whole number"
+	case strings.HasPrefix(goType, "uint"):
+		return "a whole number of 0 or more"
 	case goType == "float64":
 		return "a number"
 	case goType == "bool":

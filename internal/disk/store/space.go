@@ -52,7 +52,7 @@ func (n *Shared) measure() {
 	space := spaceOf(total, free+n.scratch.Load(), largest)
 	space.SlackBytes = slackBytes / int64(max(len(stores), 1))
 	if before := n.space.Swap(&space); space.Shortage > before.Shortage {
-		n.log.Warn("the disk is short of room; its cells refuse growth", "level", space.Shortage.String(), "free", space.Free, "reserve", space.Reserve)
+		n.log.Warn("the disk is short of room; its cells refuse growth", "shortage", space.Shortage.String(), "free", space.Free, "reserve", space.Reserve)
 	} else if space.Shortage == wire.Shortage_ENOUGH && before.Shortage != space.Shortage {
 		n.log.Info("the disk has room again", "free", space.Free, "reserve", space.Reserve)
 	}
