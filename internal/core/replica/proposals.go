@@ -122,7 +122,7 @@ func (r *Replica) propose() time.Duration {
 		}
 		s.queued, s.queuedBytes = slices.Delete(s.queued, 0, len(entries)), s.queuedBytes-size
 	}
-	if r.role == raft.StateLeader {
+	if r.probeAgain(); r.role == raft.StateLeader {
 		s.replicatedAt, s.window = r.now, min(batchWindow, r.steering.quorumRoundTrip/roundsPerRoundTrip)
 	}
 	return never
