@@ -157,7 +157,7 @@ func TestABundleIsNotKeptWaitingByARecordThatLeftOtherwise(t *testing.T) {
 func TestAStreamSaysWhenABundleGoesOn(t *testing.T) {
 	c := chainCell(t)
 	for _, key := range chain {
-		c.ok(write(&wire.Mutation{Key: key, Fence: c.read(key).Fence, Value: make([]byte, pageBytes/2)}))
+		c.ok(write(&wire.Mutation{Key: key, Fence: c.read(key).Fence, Value: make([]byte, grantPageBytes/2)}))
 	}
 	c.ok(createBundle(1, "other", "h/4"))
 	heir := c.ok(standBy(2, 4))

@@ -11,8 +11,11 @@ import (
 )
 
 const (
-	// A page of records, grants or events ends after about this many bytes.
+	// A page of records or events ends after about this many bytes.
 	pageBytes = 1 << 20
+	// Pages of grants are smaller. An heir writes nothing until its page is whole, and every process on
+	// the way then works on one page while the next is on its link, in buffers that it can use again.
+	grantPageBytes = 128 << 10
 	// A query looks at no more than this many records or events, however few of them it returns.
 	maxScanned = 4096
 	// Looking at a record or a session takes about as long as applying this many bytes of writes.
@@ -263,12 +266,12 @@ func (s *State) stream(query *wire.StreamQuery) (*wire.Answer, bool) {
 		if previous != nil && sameBundle(previous, r) {
 			answer.Grants[len(answer.Grants)-1].BundleFollows = true
 		}
-		if answer.More = size >= pageBytes; answer.More {
+		if answer.More = size >= grantPageBytes; answer.More {
 			return false
 		}
 		previous = r
 		noticesBefore(r.position)
-		grant := values.streamedGrant(r, query.BriefRepeats, pageBytes-size)
+		grant := values.streamedGrant(r, query.BriefRepeats, grantPageBytes-size)
 		answer.Grants, answer.Position = append(answer.Grants, grant), r.position
 		size += grant.SizeVT()
 		return true
