@@ -129,6 +129,10 @@ func (a *attachment) receive(l *Lease, moved bool) {
 	l.join(a.arrivals)
 }
 
+func (a *attachment) idle() bool {
+	return len(a.leases)+len(a.queued)+len(a.arrivals.leases)+len(a.arrivals.queued)+len(a.lot) == 0
+}
+
 func (a *attachment) settleArrivals() {
 	for l := range a.arrivals.leases {
 		l.join(a.lifeline)

@@ -106,7 +106,7 @@ func (s *Session) openRequest() *kestrelv1.OpenSessionRequest {
 	}
 	for cell, a := range s.attachments {
 		if !a.ended {
-			request.Cursors = append(request.Cursors, &kestrelv1.Cursor{Cell: cell, Attachment: a.id, Position: a.position})
+			request.Cursors = append(request.Cursors, &kestrelv1.Cursor{Cell: cell, Attachment: a.id, Position: a.position, Idle: a.idle()})
 		}
 	}
 	for home := range s.moving {

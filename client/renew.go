@@ -1,9 +1,7 @@
 package client
 
 import (
-	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -16,11 +14,17 @@ import (
 
 const (
 	// After so many renewals in a row that its node has not answered, or twice as many that it has not
-	// confirmed, a session renews through a neighbour as well, until as many in a row have been.
-	neighbourAfter = 2
+	// confirmed, a session renews through a neighbour as well. It stays a guest there until guestFor
+	// in a row have not needed that.
+	neighbourAfter, guestFor = 2, 50
 	// After so many unanswered it moves to another node. A move is dear when all nodes are busy, so one that
-	// answers is left only after preferAfter, and for a neighbour that does better.
-	moveAfter, preferAfter = 7, 25
+	// answers is left only once a neighbour has done better preferAfter times more often than not.
+	moveAfter, preferAfter = 7, 15
+	// A node's silence that lasts over stumbleAfter, and ends, makes the session wait longer before it leaves
+	// any: stumbleFactor times the rest, up to mostPatience.
+	stumbleAfter  = 9 * limits.RenewalPeriod / 4
+	stumbleFactor = 8
+	mostPatience  = moveTime - moveAfter*limits.RenewalPeriod
 	// If its node answers and a neighbour does no better, the fault is likely the cells', and it
 	// only tries another now and then.
 	tryAnotherAfter = 50
@@ -40,8 +44,10 @@ type renewing struct {
 	// The renewals sent since the node last said anything, and since it last confirmed a newer one
 	// than confirmed.
 	unanswered, unconfirmed int
-	confirmed               uint64
-	answeredAt              time.Time
+	// outdone counts the renewals at which a neighbour did better, less those at which none did.
+	outdone    int
+	confirmed  uint64
+	answeredAt time.Time
 	// guestOf is the neighbour through which the session was renewing when the link ended, if any.
 	guestOf *node
 }
@@ -60,16 +66,15 @@ func (s *Session) keepAlive(l *link, recovered <-chan *node) (moveTo []string) {
 		if l.keepAlive.Send(request) != nil {
 			return nil
 		}
-		if onTime++; late > 0 {
-			onTime = 0
-		}
-		if second == nil && late >= neighbourAfter && len(others) > 0 {
-			second = s.callNeighbour(others)
-		} else if onTime > neighbourAfter {
+		if onTime++; late >= neighbourAfter && len(others) > 0 {
+			if onTime = 0; second == nil {
+				second = s.callNeighbour(others)
+			}
+			second.renew(&kestrelv1.RenewRequest{Session: s.token, Sequence: sequence, NodeWorks: works})
+		} else if onTime > guestFor {
 			second.stop()
 			second = nil
 		}
-		second.renew(&kestrelv1.RenewRequest{Session: s.token, Sequence: sequence, NodeWorks: works})
 		if len(others) > 0 && leave {
 			l.stop()
 			s.client.leave(l.node)
@@ -118,9 +123,14 @@ func (s *Session) nextRenewal(l *link) (sequence uint64, late int, leave, works 
 	if len(s.leases)+len(s.claims) == 0 {
 		l.unconfirmed = 0
 	}
-	better := s.guestConfirmed > l.confirmed+neighbourAfter
+	if s.guestConfirmed > l.confirmed {
+		l.outdone++
+	} else {
+		l.outdone = max(l.outdone-1, 0)
+	}
+	s.patience.Pass(limits.RenewalPeriod)
 	late = max(l.unanswered, l.unconfirmed-neighbourAfter)
-	leave = l.unanswered >= moveAfter || late >= preferAfter && better || late >= tryAnotherAfter
+	leave = l.unanswered >= moveAfter+s.extraRenewals() || l.outdone >= preferAfter || late >= tryAnotherAfter
 	works = time.Since(l.answeredAt) < moveTime && time.Since(s.blockedAt) > blockedFor
 	l.unanswered++
 	l.unconfirmed++
@@ -128,8 +138,12 @@ func (s *Session) nextRenewal(l *link) (sequence uint64, late int, leave, works 
 	return s.renewals.next(time.Now()), late, leave, works
 }
 
+// extraRenewals is how many more renewals than usual a node may leave unanswered. The caller holds the lock.
+func (s *Session) extraRenewals() int { return int(s.patience.Extra() / limits.RenewalPeriod) }
+
 func (s *Session) readConfirmations(l *link) {
 	follow(s, l, l.keepAlive.Recv, func(response *kestrelv1.RenewResponse) {
+		s.patience.Raise(min(stumbleFactor*(time.Since(l.answeredAt)-stumbleAfter), mostPatience))
 		if l.unanswered, l.answeredAt = 0, time.Now(); response.Blocked {
 			s.blockedAt = l.answeredAt
 		}
@@ -152,85 +166,4 @@ func (s *Session) readConfirmations(l *link) {
 			l.moveTo <- response.MoveTo
 		}
 	})
-}
-
-// neighbour renews a session through a second node, which does nothing else for it. A nil one does nothing.
-type neighbour struct {
-	cancel context.CancelFunc
-	// renewals holds the newest that has yet to be sent.
-	renewals chan *kestrelv1.RenewRequest
-	host     atomic.Pointer[node]
-}
-
-// stop returns the node at which the session was last a guest, if any.
-func (n *neighbour) stop() *node {
-	if n == nil {
-		return nil
-	}
-	n.cancel()
-	return n.host.Load()
-}
-
-func (n *neighbour) renew(request *kestrelv1.RenewRequest) {
-	if n != nil {
-		select {
-		case <-n.renewals:
-		default:
-		}
-		n.renewals <- request
-	}
-}
-
-// callNeighbour renews through each of the nodes in turn, for as long as that one answers.
-func (s *Session) callNeighbour(addrs []string) *neighbour {
-	ctx, cancel := context.WithCancel(s.life)
-	second := &neighbour{cancel: cancel, renewals: make(chan *kestrelv1.RenewRequest, 1)}
-	go func() {
-		for i := 0; ctx.Err() == nil; i++ {
-			if n, err := s.client.node(addrs[i%len(addrs)]); err == nil {
-				s.renewAsGuest(ctx, n, second)
-			}
-			sleep.For(ctx, redialPause)
-		}
-	}()
-	return second
-}
-
-func (s *Session) renewAsGuest(ctx context.Context, n *node, second *neighbour) {
-	const patience = (neighbourAfter + 1) * limits.RenewalPeriod
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silent := time.AfterFunc(patience, cancel)
-	defer silent.Stop()
-
-	api, request := kestrelv1.NewOwnershipClient(n.control), s.openRequest()
-	request.Guest, request.Capacity, request.MovingHomes = true, 0, nil
-	if _, err := api.OpenSession(ctx, request); err != nil {
-		return
-	}
-	second.host.Store(n)
-	stream, err := api.KeepAlive(ctx, grpc.ForceCodecV2(kestrelv1.Codec{}))
-	if err != nil {
-		return
-	}
-	go func() {
-		defer cancel()
-		for response, err := stream.Recv(); err == nil; response, err = stream.Recv() {
-			silent.Reset(patience)
-			s.mu.Lock()
-			for _, confirmation := range response.Confirmations {
-				s.confirm(confirmation)
-				s.guestConfirmed = max(s.guestConfirmed, confirmation.Sequence)
-			}
-			s.unlock()
-		}
-	}()
-	for err == nil {
-		select {
-		case request := <-second.renewals:
-			err = stream.Send(request)
-		case <-ctx.Done():
-			return
-		}
-	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/patience"
 	"example.com/kestrel/internal/shared/sleep"
 )
 
@@ -45,6 +46,8 @@ type Session struct {
 	// renewal that was confirmed through a second node.
 	neighbours     []string
 	guestConfirmed uint64
+	// patience comes from the silences of its nodes that have ended.
+	patience patience.Patience
 	// blockedAt is when a node last said that it can get no write through.
 	blockedAt time.Time
 	// moving holds what the session has in each home that is between cells.

@@ -314,10 +314,12 @@ func (x *Failure) GetFenced() bool {
 
 // Cursor is how far a client has applied the events of one attachment.
 type Cursor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Attachment    uint64                 `protobuf:"varint,2,opt,name=attachment,proto3" json:"attachment,omitempty"`
-	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Cell       uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Attachment uint64                 `protobuf:"varint,2,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	Position   uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	// In OpenSession: the session holds and awaits nothing there, which saves its node some work.
+	Idle          bool `protobuf:"varint,4,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +373,13 @@ func (x *Cursor) GetPosition() uint64 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *Cursor) GetIdle() bool {
+	if x != nil {
+		return x.Idle
+	}
+	return false
 }
 
 type OpenSessionRequest struct {
@@ -3530,13 +3539,14 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\tCOMPACTED\x10\t\x12\n" +
 	"\n" +
 	"\x06EXISTS\x10\n" +
-	"\"X\n" +
+	"\"l\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x02 \x01(\x04R\n" +
 	"attachment\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xbc\x02\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x12\n" +
+	"\x04idle\x18\x04 \x01(\bR\x04idle\"\xbc\x02\n" +
 	"\x12OpenSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

@@ -49,7 +49,7 @@ func (c *Cell) Hear(now time.Duration, from string, digest *wire.Digest) {
 		w.voter.SetTime(now, w.inTouch)
 		w.voter.Strand(w.cutFromLeader)
 		outdated := w.cutFromLeader && digest.MembersIndex > w.membersIndex
-		w.voter.Hear(digest, w.vouching && !outdated, ack, func(part *wire.DigestAck) { w.acks.ToNode(from, &wire.RenewalMessage{Ack: part}) })
+		w.voter.Hear(c.Geography.RegionOf(from), digest, w.vouching && !outdated, ack, func(part *wire.DigestAck) { w.acks.ToNode(from, &wire.RenewalMessage{Ack: part}) })
 	}
 	if digest.MembersIndex < w.membersIndex {
 		w.acks.ToNode(from, &wire.RenewalMessage{Voters: []*wire.CellVoters{{Cell: ack.Cell, MembersIndex: w.membersIndex, Voters: w.voters}}})

@@ -153,10 +153,12 @@ func (s *State) link(r *record) {
 		return
 	}
 	if owner := r.owner.session; owner != nil {
+		s.engage(owner)
 		owner.records.ReplaceOrInsert(r)
 		owner.count(r, 1)
 	}
 	for _, waiter := range r.queue {
+		s.engage(waiter.session)
 		waiter.waits[r] = struct{}{}
 	}
 	if r.pool != "" {

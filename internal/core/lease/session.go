@@ -97,6 +97,15 @@ func (c *session) room() int {
 	return max(0, int(c.Capacity)-c.inherited)
 }
 
+func (c *session) idle() bool { return c.held+len(c.waits) == 0 }
+
+// engage comes before a session holds or awaits a record.
+func (s *State) engage(c *session) {
+	if c.idle() {
+		s.unsaved.copiedIn = 0
+	}
+}
+
 func (c *session) count(r *record, delta int) {
 	c.held += delta
 	if r.inherited {
@@ -283,12 +292,14 @@ type Session struct {
 	// Attachment, Round, AdoptedAt and ArrivedAt are log indexes; Newest and Barrier are stream positions.
 	Attachment, Round, AdoptedAt, ArrivedAt, Newest, Barrier uint64
 	Held, Room                                               int
+	// Idle says that it holds and awaits nothing.
+	Idle bool
 }
 
 func (s *State) describeSession(c *session) Session {
 	d := c.described
 	d.Round, d.AdoptedAt, d.ArrivedAt, d.Newest, d.Barrier = s.round(c), c.adoptedAt, c.arrivedAt, c.Newest, c.Barrier
-	d.Held, d.Room = c.held, c.room()
+	d.Held, d.Room, d.Idle = c.held, c.room(), c.idle()
 	return d
 }
 
@@ -309,7 +320,8 @@ func (s *State) Sessions(visit func(Session) bool) {
 	}
 }
 
-// TakeSessionsChanged reports whether the sessions may differ from the last call, Held and Room aside.
+// TakeSessionsChanged reports whether the sessions may differ from the last call, Held, Room and
+// falling idle aside.
 func (s *State) TakeSessionsChanged() bool {
 	changed := s.unsaved.copiedIn != s.saved.Round+1
 	s.unsaved.copiedIn = s.saved.Round + 1

@@ -3,7 +3,7 @@ package liveness
 import (
 	"time"
 
-	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/patience"
 )
 
 // lateness is how far a voter has been running behind of late. A voter that is short of processor
@@ -16,8 +16,46 @@ func (l *lateness) add(overdue time.Duration) {
 	l.debt = min(l.debt+min(max(overdue-punctual, 0), maxStep), maxDebt)
 }
 
-// allowance is how much longer than its TTL a session may be silent. The sum never passes the
-// longest TTL, so the bound on a failover holds however late the voter is.
-func (l *lateness) allowance(ttl time.Duration) time.Duration {
-	return max(min((l.debt-slightDebt)*allowancePerDebt, maxAllowance, limits.MaximumTTL-ttl), 0)
+// allowance is how much longer than its TTL a session may be silent.
+func (l *lateness) allowance() time.Duration {
+	return max(min((l.debt-slightDebt)*allowancePerDebt, maxAllowance), 0)
+}
+
+// region is what a voter has heard from the sites and relays of one region.
+type region struct {
+	// heardAt is the time of its last digest, on the voter's clock.
+	heardAt time.Duration
+	// One patience comes from the silences of single sessions, and the other from those of all at once.
+	sessions, whole patience.Patience
+}
+
+func (r *region) hear(clock time.Duration) {
+	learn(&r.whole, clock-r.heardAt-regionSlack, regionFactor)
+	r.heardAt = clock
+}
+
+// learn takes a silence that has ended, and was so much longer than is normal.
+func learn(p *patience.Patience, excess time.Duration, factor int) {
+	if excess < mostSilence {
+		p.Raise(min(time.Duration(factor)*excess, mostSilence))
+	}
+}
+
+// region returns a region by name. There are no more of them than the topology has had.
+func (v *Voter) region(name string) *region {
+	if v.regions[name] == nil {
+		v.regions[name] = &region{heardAt: longAgo}
+	}
+	return v.regions[name]
+}
+
+// patienceWith is how much longer than its TTL a session may be silent, because others' silences have
+// ended. A region whose renewals are unproven may just have bad links, so it is no excuse for itself.
+func (v *Voter) patienceWith(t *timer) (extra time.Duration) {
+	for _, r := range v.regions {
+		if r != t.region || !t.unproven {
+			extra = max(extra, r.sessions.Extra())
+		}
+	}
+	return max(min(extra, mostSilence-t.TTL), 0)
 }

@@ -82,6 +82,8 @@ type directRenewal struct {
 
 // renewals appends what goes to the relays, and what should go to voters directly.
 func (s *renewed) renewals(now time.Duration, id uint64, cut map[group.ID]bool, renewals []*wire.Renewal, direct []directRenewal) ([]*wire.Renewal, []directRenewal) {
+	// What a long TTL already allows for comes off the wait, so the two fit in the bound on a failover.
+	patience := max(min(unprovenAfter, mostSilence-s.ttl), directAfter)
 	for rest := s.cells; len(rest) > 0; {
 		block := uint64(rest[0].cell) / blockCells
 		cells, known := s.block(block)
@@ -89,7 +91,7 @@ func (s *renewed) renewals(now time.Duration, id uint64, cut map[group.ID]bool, 
 		for _, f := range cells {
 			f.askedAt = min(f.askedAt, now)
 			waited := f.waited(now)
-			unproven := s.guest || cut[f.cell] || waited > unprovenAfter || now-f.answeredAt > s.ttl+unprovenAfter
+			unproven := s.guest || cut[f.cell] || waited > patience || now-f.answeredAt > s.ttl+patience
 			if renewal.Cells |= bitOf(f.cell); unproven {
 				renewal.Unproven |= bitOf(f.cell)
 			}
@@ -99,7 +101,7 @@ func (s *renewed) renewals(now time.Duration, id uint64, cut map[group.ID]bool, 
 				f.lateUntil = now + lateFor
 			}
 			renewal.Late = renewal.Late || now < f.lateUntil
-			if expected && f.holds && s.due && waited > directAfter {
+			if expected && f.holds && s.due && waited > directAfter && now-f.directAt >= min(waited-directAfter, mostDirectPause) {
 				direct = append(direct, directRenewal{f, row{session: id, sequence: s.sequence, weak: unproven}})
 			}
 		}

@@ -67,7 +67,7 @@ func (r *Renewer) Follow(session uint64, cell group.ID, holds bool) {
 	if s := r.sessions[session]; s != nil {
 		i, found := s.find(cell)
 		if !found {
-			s.cells = slices.Insert(s.cells, i, &followed{cell: cell, askedAt: Never, answeredAt: longAgo})
+			s.cells = slices.Insert(s.cells, i, &followed{cell: cell, askedAt: Never, answeredAt: longAgo, directAt: longAgo})
 		}
 		s.cells[i].holds = holds
 	}

@@ -35,6 +35,8 @@ const (
 	lateFor       = 3 * time.Second
 	directAfter   = 7 * period / 2
 	unprovenAfter = 3 * time.Second
+	// Direct renewals that bring no timely answer grow further apart, up to this.
+	mostDirectPause = 2 * time.Second
 	// A cell that has never answered is not late before firstAnswerTime.
 	firstAnswerTime = grace / 3
 	// An answer is timely if the controller can still act on it, or if it is no older than this.
@@ -62,6 +64,7 @@ const (
 	// Unproven renewals keep a session until unprovenLife after its last proven one. The first of a new
 	// attachment cannot be proven, and are taken for firstTrust even if its TTL is longer than that.
 	unprovenLife = 3500 * time.Millisecond
+	mostUnproven = 8 * time.Second
 	firstTrust   = 500 * time.Millisecond
 	// No site can get a write through while its cell has no leader. So a session that is still heard
 	// is reported only once there has been one for this long.
@@ -71,6 +74,13 @@ const (
 	grace = 3 * time.Second
 	// A longer gap between two looks at the clock was a pause, and counts as only this much silence.
 	maxStep = 300 * time.Millisecond
+
+	// A renewal that comes over sessionSlack later than is usual for it buys sessionFactor times the rest
+	// in patience. A region that is silent for over regionSlack does likewise, but only for its own silence.
+	sessionSlack, sessionFactor = 5 * period / 4, 8
+	regionSlack, regionFactor   = 4 * period, 4
+	// Patience takes no silence past mostSilence. A session with nothing to lose always has that long.
+	mostSilence = 6 * time.Second
 
 	// A voter's wake-up is on time if it is no later than this.
 	punctual = 25 * time.Millisecond

@@ -28,6 +28,9 @@ type Voter struct {
 	// known is the applied index at which the voter started; sessions from before it get grace.
 	known    uint64
 	lateness lateness
+	regions  map[string]*region
+	// sender is the region of the digest being heard.
+	sender   *region
 	stranded bool
 }
 
@@ -42,9 +45,13 @@ type timer struct {
 	lease.Session
 	sequence uint64
 	// These are on the voter's clock. No acknowledgement of this voter's extends a belief past
-	// deadline. namedAt is the time of the last digest that named the session, and provenAt that of its
-	// last proven renewal.
-	deadline, namedAt, provenAt time.Duration
+	// deadline. provenAt is the time of the session's last proven renewal.
+	deadline, provenAt time.Duration
+	// region last named the session, and unproven says that its newest renewal was.
+	region   *region
+	unproven bool
+	// usual is the time between its renewals, or zero.
+	usual time.Duration
 	// heardAt is the real time of the last renewal that was taken, and distrustedAt of the last that was not.
 	heardAt, distrustedAt time.Duration
 	// reported is the last round in which the voter reported the session.
@@ -55,7 +62,7 @@ type timer struct {
 // NewVoter starts a voter. Sessions attached up to the log index known predate it.
 func NewVoter(known uint64, noticeLag, now time.Duration) *Voter {
 	return &Voter{
-		timers: map[lease.SessionID]*timer{}, rolls: map[uint64]*heldRoll{},
+		timers: map[lease.SessionID]*timer{}, rolls: map[uint64]*heldRoll{}, regions: map[string]*region{},
 		known: known, noticeLag: noticeLag, now: now, leaderlessAt: longAgo,
 	}
 }
@@ -72,6 +79,10 @@ func (v *Voter) SetTime(now time.Duration, inTouch bool) time.Duration {
 		v.clock, v.counted = v.clock-min(v.counted, v.noticeLag), 0
 	}
 	v.lateness.pass(now - v.now)
+	for _, r := range v.regions {
+		r.sessions.Pass(now - v.now)
+		r.whole.Pass(now - v.now)
+	}
 	v.now = now
 	return now
 }
@@ -124,13 +135,13 @@ func (v *Voter) Copy(sessions func(visit func(lease.Session) bool)) {
 func (v *Voter) update(session lease.Session) *timer {
 	t := v.timers[session.ID]
 	if t == nil || t.Attachment != session.Attachment {
-		t = &timer{deadline: longAgo, namedAt: v.clock, provenAt: v.clock + firstTrust, heardAt: v.now, distrustedAt: longAgo}
+		t = &timer{deadline: longAgo, provenAt: v.clock + firstTrust, heardAt: v.now, distrustedAt: longAgo}
 		t.TTL, v.timers[session.ID] = session.TTL, t
 		if v.allow(t, grace); session.Attachment <= v.known {
 			t.heardAt = longAgo
 		}
 	}
-	if t.AdoptedAt != session.AdoptedAt {
+	if t.AdoptedAt != session.AdoptedAt || t.Idle && !session.Idle {
 		v.allow(t, 0)
 	}
 	if t.ArrivedAt < session.ArrivedAt {
@@ -142,9 +153,11 @@ func (v *Voter) update(session lease.Session) *timer {
 	return t
 }
 
-// Hear takes a digest and sends its answers under the given header. Unless the voter is vouching,
-// they are all echoes.
-func (v *Voter) Hear(digest *wire.Digest, vouching bool, header *wire.DigestAck, send func(*wire.DigestAck)) {
+// Hear takes a digest from a region, and sends its answers under the given header. Unless the voter is
+// vouching, they are all echoes.
+func (v *Voter) Hear(region string, digest *wire.Digest, vouching bool, header *wire.DigestAck, send func(*wire.DigestAck)) {
+	v.sender = v.region(region)
+	v.sender.hear(v.clock)
 	acks := newAcknowledger(header, send)
 	for i, id := range digest.Sessions[:min(len(digest.Sessions), len(digest.Sequences), len(digest.Unproven))] {
 		acks.list(v.hear(row{session: id, sequence: digest.Sequences[i], weak: digest.Unproven[i]}, vouching, new(*timer)))
@@ -164,24 +177,38 @@ func (v *Voter) hear(renewal row, vouching bool, kept **timer) row {
 	if t == nil {
 		return answer
 	}
-	answer.standing, t.namedAt = standing{t.Attachment, t.Newest, t.Barrier}, v.clock
+	answer.standing, t.region = standing{t.Attachment, t.Newest, t.Barrier}, v.sender
 	unable := !vouching || t.reported == t.Round
 	if unable && v.stranded {
 		answer.sequence = 0
 	}
 	if !renewal.weak && renewal.sequence >= t.sequence {
-		t.provenAt = max(t.provenAt, v.clock)
+		t.provenAt, t.unproven = max(t.provenAt, v.clock), false
+	} else if renewal.sequence > t.sequence {
+		t.unproven = true
 	}
 	switch {
 	case renewal.sequence <= t.sequence:
-	case v.clock-t.provenAt > max(unprovenLife-t.TTL, 0)+min(v.lateness.allowance(t.TTL), maxAllowance/2):
+	case v.clock-t.provenAt > max(min(unprovenLife+max(v.lateness.allowance(), v.patienceWith(t)), mostUnproven)-t.TTL, 0):
 		t.distrustedAt = v.now
 		return answer
 	default:
+		v.timeGap(t)
 		t.sequence, t.deadline, t.heardAt = renewal.sequence, v.clock+t.TTL, v.now
 	}
 	answer.weak = unable
 	return answer
+}
+
+// timeGap learns from the time between a session's last two renewals. Some controllers are always slow.
+func (v *Voter) timeGap(t *timer) {
+	gap := min(v.now-t.heardAt, v.clock-(t.deadline-t.TTL))
+	if t.usual > 0 {
+		learn(&v.sender.sessions, gap-t.usual-sessionSlack, sessionFactor)
+		t.usual += (min(gap, t.TTL) - t.usual) / 8
+	} else if t.sequence > 0 {
+		t.usual = max(gap, period)
+	}
 }
 
 // hearCall hears each renewal that a call stands for. Answers that differ from the roll are listed.
@@ -205,11 +232,28 @@ func (v *Voter) hearCall(call *wire.RollCall, vouching bool, acks *acknowledger)
 	return answer
 }
 
-// reportAt is the second of a session's two timers. While its relay still names it, the session has
-// its whole TTL. When the relay is silent too, the whole region has likely gone, and the records can
-// be on their way while the rest of the TTL runs out.
-func (t *timer) reportAt() time.Duration {
-	return min(t.deadline, max(t.deadline, t.namedAt+t.TTL)-min(mostHold, t.TTL/holdShare))
+// hold is how much of its TTL a session may have left when it is reported.
+func (t *timer) hold() time.Duration { return min(mostHold, t.TTL/holdShare) }
+
+// reportAt is the second of a session's two timers. While its region is heard, the session has its whole
+// TTL, and whatever patience the voter has. When the region is silent too it has likely gone, and the
+// records can be on their way while the rest of the TTL runs out.
+func (v *Voter) reportAt(t *timer) time.Duration {
+	together := v.lateness.allowance()
+	if t.Idle {
+		together = max(together, mostSilence-t.TTL)
+	}
+	if t.region != nil {
+		together = max(together, min(t.region.whole.Extra(), mostSilence-t.TTL))
+	}
+	alone := max(together, v.patienceWith(t))
+	// The bound on a failover holds however late everyone is.
+	latest := max(t.deadline, min(t.deadline+limits.MaximumTTL-t.TTL, t.provenAt+limits.MaximumTTL))
+	at := min(t.deadline+alone, latest)
+	if t.region != nil {
+		at = min(at, max(t.deadline, t.region.heardAt+t.TTL)+together-t.hold())
+	}
+	return at
 }
 
 // Report returns what the leader should know, whether any of it is new, and how soon more may be.
@@ -217,9 +261,9 @@ func (t *timer) reportAt() time.Duration {
 func (v *Voter) Report() (report *wire.Silence, isNew bool, next time.Duration) {
 	report, next = &wire.Silence{}, Never
 	for _, t := range v.order {
-		left := t.reportAt() - v.clock
-		if t.reported != t.Round {
-			left += v.lateness.allowance(t.TTL)
+		left := v.reportAt(t) - v.clock
+		if t.reported == t.Round {
+			left = t.deadline - t.hold() - v.clock
 		}
 		if v.now-t.distrustedAt < directAfter {
 			left = max(left, v.leaderlessAt+settleFor-v.now)

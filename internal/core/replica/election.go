@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/kestrel/internal/shared/patience"
 )
 
 // election replaces Raft's random timeouts. Every voter knows from the heartbeats which live voter
@@ -36,9 +38,15 @@ type election struct {
 	// its voters stand last, since their links are likely as bad.
 	stalled     string
 	blamedUntil time.Duration
+	// patience comes from the leader's silences that have ended.
+	patience patience.Patience
 }
 
 func (e *election) heardLeader(now time.Duration, site string) {
+	if silence := now - e.ledAt; site == e.leaderSite && silence < outageAfter {
+		e.patience.Pass(silence)
+		e.patience.Raise(min(patienceFactor*(silence-missedAfter), mostPatience))
+	}
 	e.ledAt, e.lostAt, e.leaderSite = now, now+suspectAfter, site
 	e.endsAt, e.warmed, e.terms = 0, false, 0
 }
@@ -168,6 +176,25 @@ func (r *Replica) blame(leader string) {
 	r.election.stalled, r.election.blamedUntil = r.Geography.RegionOf(leader), r.now+blameFor
 }
 
+// excusedUntil is how long the voters wait for a leader that has lately been slow. If its whole region
+// is silent it has more likely gone, and gets no longer than any other.
+func (r *Replica) excusedUntil() time.Duration {
+	e, heardAt := &r.election, longAgo
+	if e.patience.Extra() == 0 || r.now < e.blamedUntil {
+		return longAgo
+	}
+	region := r.Geography.RegionOf(e.leaderSite)
+	for _, p := range r.peers {
+		if r.Geography.RegionOf(p.site) == region {
+			heardAt = max(heardAt, p.heardAt)
+		}
+	}
+	if r.Geography.RegionOf(r.Site) == region {
+		heardAt = r.now
+	}
+	return min(e.ledAt+e.patience.Extra(), heardAt) + suspectAfter
+}
+
 // driveElection stands for leader when it is this replica's turn, and returns when to look again.
 func (r *Replica) driveElection() time.Duration {
 	e := &r.election
@@ -189,7 +216,7 @@ func (r *Replica) driveElection() time.Duration {
 		e.warmed = true
 		r.warm(e.leaderSite)
 	}
-	if turn := max(e.lostAt+time.Duration(place)*attempt, e.yieldsUntil); r.now < turn {
+	if turn := max(max(e.lostAt, r.excusedUntil())+time.Duration(place)*attempt, e.yieldsUntil); r.now < turn {
 		return turn
 	}
 	e.requests, e.endsAt, e.retryAt, e.abandoned = nil, r.now+attempt, r.now+voteRetry, false

@@ -15,6 +15,11 @@ const (
 	missedAfter = 2*TickPeriod + TickPeriod/4
 	// A leader that has not been heard to have a majority for this long is replaced.
 	suspectAfter = 1100 * time.Millisecond
+	// A silence past missedAfter that ends buys the leader patienceFactor times the rest, up to
+	// mostPatience. One of outageAfter or more tells of an outage instead.
+	patienceFactor = 6
+	mostPatience   = 2 * time.Second
+	outageAfter    = 5 * time.Second
 	// Voters entertain a candidate a little sooner, since they did not all hear the last heartbeat at once.
 	heedFor = suspectAfter - 2*TickPeriod
 	// Votes are datagrams, so a candidate repeats its requests.

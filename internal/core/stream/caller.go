@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/shared/patience"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -61,9 +62,11 @@ type Config struct {
 // methods, and then Finish.
 type Caller struct {
 	Config
-	now    time.Time
-	closed bool
-	nextID uint64
+	now time.Time
+	// slowness is how much later than usual live replicas have answered.
+	slowness patience.Patience
+	closed   bool
+	nextID   uint64
 	// groups is in the order of first use, so that map order decides nothing.
 	groups        []*groupState
 	byID          map[group.ID]*groupState
@@ -111,7 +114,10 @@ func New(config Config) *Caller {
 }
 
 // SetTime tells the caller the time of the calls that follow.
-func (c *Caller) SetTime(now time.Time) { c.now = now }
+func (c *Caller) SetTime(now time.Time) {
+	c.slowness.Pass(now.Sub(c.now))
+	c.now = now
+}
 
 // Finish does what is due, and returns what to tell the users and when it must next be called, if ever.
 func (c *Caller) Finish() (Callbacks, time.Time) {

@@ -37,7 +37,7 @@ func (c *Caller) suspect(g *groupState, v *voter) {
 
 // overdue reports whether a ping should have been answered by now.
 func (c *Caller) overdue(v *voter) bool {
-	return !v.askedAt.IsZero() && c.reached(v.askedAt.Add(v.roundTrip+restTime))
+	return !v.askedAt.IsZero() && c.reached(v.askedAt.Add(v.roundTrip+restTime+c.slowness.Extra()))
 }
 
 // probe finds out how a group stands. It pings the voter in doubt, if any, and the others nearest
@@ -84,9 +84,9 @@ func (c *Caller) hail(g *groupState) {
 // pause is how long after one ping of a voter the next may follow.
 func (v *voter) pause(now time.Time) time.Duration {
 	if v.askedAt.IsZero() {
-		return pingPeriod
+		return pingPeriod + v.slowness.Extra()
 	}
-	return min(max(now.Sub(v.askedAt)/2, v.roundTrip+lateAfter), maxPingPause)
+	return min(max(now.Sub(v.askedAt)/2, v.roundTrip+lateAfter+v.slowness.Extra()), maxPingPause)
 }
 
 // ping asks one voter for a sign of life, unless it has just been asked.

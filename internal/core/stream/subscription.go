@@ -34,6 +34,8 @@ type Subscription struct {
 	askedAt, renewedAt, reviewAt time.Time
 	// nudgedAt is when news was known to exist that has not come yet.
 	nudgedAt time.Time
+	// settled says that the replica has answered.
+	settled bool
 }
 
 // Subscribe starts a subscription. It lasts until Unsubscribe, or a push that has no Next.
@@ -88,7 +90,12 @@ func (c *Caller) tend(u *Subscription) {
 			c.probe(g, v)
 		}
 	}
-	if !u.askedAt.IsZero() && c.reached(u.askedAt.Add(v.roundTrip+restTime)) {
+	// Most subscriptions wait for a failover that does not come, and are in no hurry.
+	patience := restTime + c.slowness.Extra()
+	if u.nudgedAt.IsZero() && u.settled {
+		patience = bulkPatience
+	}
+	if !u.askedAt.IsZero() && c.reached(u.askedAt.Add(v.roundTrip+patience)) {
 		if c.reached(u.renewedAt.Add(missedAfter)) && (u.via != "" || c.mayPing(v)) {
 			c.renew(u)
 		}
@@ -188,7 +195,7 @@ func (c *Caller) leave(u *Subscription) {
 		c.send(u.group, u.voter.site, u.via, false, &wire.Request{Id: u.id, Subscribe: true})
 	}
 	delete(c.subscriptions, u.id)
-	u.voter, u.left, u.askedAt, u.nudgedAt = nil, u.voter, time.Time{}, time.Time{}
+	u.voter, u.left, u.askedAt, u.nudgedAt, u.settled = nil, u.voter, time.Time{}, time.Time{}, false
 }
 
 func (c *Caller) pushed(u *Subscription, site string, reply *wire.Reply) {
@@ -203,7 +210,7 @@ func (c *Caller) pushed(u *Subscription, site string, reply *wire.Reply) {
 		c.leave(u)
 		u.left = nil
 	case size == 0:
-		u.askedAt = time.Time{}
+		u.askedAt, u.settled = time.Time{}, true
 	default:
 		u.query, u.received, u.unread = bytes.Clone(reply.Next), u.received+size, u.unread+size
 		u.askedAt, u.nudgedAt = time.Time{}, time.Time{}

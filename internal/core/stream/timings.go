@@ -16,6 +16,11 @@ const (
 	// lateAfter, on top of a round trip, is when an answer is late enough to ask why. On top of two,
 	// it is when a site that ignores a ping counts as silent.
 	lateAfter = 300 * time.Millisecond
+	// A ping that is answered late makes every answer's time longer, by slownessFactor times as much and
+	// up to mostSlowness. One that took longer than outageAfter tells of an outage instead.
+	slownessFactor = 3
+	mostSlowness   = 2 * time.Second
+	outageAfter    = 5 * time.Second
 	// A replica whose peers have not heard it for missedAfter is taken for dead. One that has ignored
 	// pings for as long is also tried through a neighbour.
 	missedAfter = time.Second

@@ -8,6 +8,7 @@ import (
 	"github.com/gammazero/deque"
 
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/shared/patience"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -21,6 +22,8 @@ type voter struct {
 	// Patience is how long that way took to find, since the site may be slow as well.
 	via      string
 	patience time.Duration
+	// slowness is the caller's.
+	slowness *patience.Patience
 	// door is the site through which first attempts go while the connection to this one is made,
 	// and knocked says that this has begun.
 	door    string
@@ -38,7 +41,9 @@ type voter struct {
 }
 
 // lateAt is when the answer to something sent at a given time is late.
-func (v *voter) lateAt(sentAt time.Time) time.Time { return sentAt.Add(v.roundTrip + lateAfter) }
+func (v *voter) lateAt(sentAt time.Time) time.Time {
+	return sentAt.Add(v.roundTrip + lateAfter + v.slowness.Extra())
+}
 
 // silentAt is when the site counts as dead, unless it answers first.
 func (v *voter) silentAt() time.Time { return v.lateAt(v.askedAt).Add(v.roundTrip + v.patience) }
@@ -111,7 +116,7 @@ func (c *Caller) refreshVoters(g *groupState) {
 		}
 		v := g.voter(site)
 		if v == nil {
-			v = &voter{site: site, roundTrip: c.Surroundings.RoundTrip(site)}
+			v = &voter{site: site, roundTrip: c.Surroundings.RoundTrip(site), slowness: &c.slowness}
 			if site != c.Site {
 				v.lot = 1 + time.Duration(c.Random.IntN(1000))
 			}
@@ -167,6 +172,9 @@ func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *
 	}
 	switch {
 	case via == "":
+		if late := now.Sub(v.askedAt) - v.roundTrip; late > restTime && late < outageAfter {
+			c.slowness.Raise(min(slownessFactor*late, mostSlowness))
+		}
 		v.via, v.askedAt, v.patience = "", time.Time{}, 0
 	case via == v.via:
 		v.askedAt = time.Time{}

@@ -1,6 +1,7 @@
 package renewalsim
 
 import (
+	"strconv"
 	"time"
 
 	"example.com/kestrel/internal/core/group"
@@ -111,7 +112,7 @@ func (s *Site) ToVoter(site string, envelope *wire.Envelope) {
 			to.voters[id].Copy(cell.Sessions)
 		}
 		ack := &wire.DigestAck{Cell: envelope.Group, View: s.fleet.Age, Quorum: quorum, Applied: s.fleet.cells[id].position, Relayed: envelope.Digest.Relayed}
-		to.voters[id].Hear(envelope.Digest, true, ack, func(part *wire.DigestAck) { to.ToNode(s.Name, &wire.RenewalMessage{Ack: part}) })
+		to.voters[id].Hear(strconv.Itoa(s.region), envelope.Digest, true, ack, func(part *wire.DigestAck) { to.ToNode(s.Name, &wire.RenewalMessage{Ack: part}) })
 		if s.fleet.Heard != nil {
 			s.fleet.Heard(to, id, to.voters[id])
 		}

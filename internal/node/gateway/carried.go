@@ -61,7 +61,7 @@ func (s *session) verifyCarried() {
 	unverified := 0
 	for _, l := range s.links {
 		if l.carried = l.carried && l.attached() && l.sequence == 0; l.carried {
-			s.follow(l, true)
+			s.follow(l, l.claimed)
 			unverified++
 		}
 	}

@@ -30,8 +30,9 @@ type link struct {
 	// followed and holds are what the node's renewer has been told.
 	followed, holds bool
 	usedAt          time.Time
-	// carried says that the attachment is only the client's word so far.
-	carried bool
+	// carried says that the attachment is only the client's word so far, and claimed that by that word
+	// this node must keep leases there.
+	carried, claimed bool
 	// abandoned says that the client has been told that the attachment is over, and the cell has not.
 	abandoned bool
 	// declared is the description that the cell is known to have had from this node.
@@ -147,7 +148,10 @@ func (s *session) resume(request *kestrelv1.OpenSessionRequest) {
 			l.offered, l.heardAt = s.capacity, s.renewedAt
 		}
 		if cursor.Attachment == l.attachment {
-			l.delivered = cursor.Position
+			l.delivered, l.claimed = cursor.Position, !cursor.Idle && !request.Guest
+			if l.attached() {
+				s.follow(l, l.claimed)
+			}
 		}
 	}
 	s.verifyCarried()
