@@ -17,6 +17,7 @@ type Collector struct {
 	roster  group.Roster
 	layout  func() *relays.Layout
 	relays  choice
+	haste   haste
 	// sessions says which site last renewed each session.
 	sessions map[uint64]origin
 	sites    map[string]*served
@@ -53,7 +54,7 @@ type served struct {
 // NewCollector returns a collector, which costs nothing until a site uses it.
 func NewCollector(network Network, roster group.Roster, layout func() *relays.Layout) *Collector {
 	return &Collector{
-		network: network, roster: roster, layout: layout, relays: choice{},
+		network: network, roster: roster, layout: layout,
 		sessions: map[uint64]origin{}, sites: map[string]*served{},
 		passAt: Never, answerAt: Never, wakeAt: Never, passedAt: longAgo,
 	}
@@ -72,7 +73,9 @@ func (c *Collector) Collect(now time.Duration, from string, renewals []*wire.Ren
 		if c.passAt = min(c.passAt, c.beat.next(now)); c.beat.since(now) < beatLead/2 {
 			c.passAt = min(c.passAt, max(now+gatherFor, c.passedAt+2*gatherFor))
 		} else if last := c.sessions[renewal.Session]; renewal.Late && (last.site == nil || now-last.seenAt > gapAfter) {
-			c.passAt = min(c.passAt, max(now+gatherFor, c.passedAt+2*repeatGap))
+			if soon := max(now+gatherFor, c.passedAt+2*repeatGap); soon < c.passAt && c.haste.take(now) {
+				c.passAt = soon
+			}
 		}
 		if len(site.renewals) == 0 {
 			c.waiting = append(c.waiting, site)
@@ -84,7 +87,7 @@ func (c *Collector) Collect(now time.Duration, from string, renewals []*wire.Ren
 
 // Distribute takes a relay's answer.
 func (c *Collector) Distribute(now time.Duration, from string, message *wire.RenewalMessage) {
-	c.relays.heard(from)
+	c.relays.heard(now, from)
 	if !c.paced && message.WaitUs > 0 {
 		c.paced = true
 		c.beat.precede(c.passedAt, message.WaitUs)

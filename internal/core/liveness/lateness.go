@@ -25,19 +25,16 @@ func (l *lateness) allowance() time.Duration {
 type region struct {
 	// heardAt is the time of its last digest, on the voter's clock.
 	heardAt time.Duration
-	// One patience comes from the silences of single sessions, and the other from those of all at once.
+	// One patience is for single sessions, and the other for all falling silent at once.
 	sessions, whole patience.Patience
 }
 
-func (r *region) hear(clock time.Duration) {
-	learn(&r.whole, clock-r.heardAt-regionSlack, regionFactor)
-	r.heardAt = clock
-}
-
-// learn takes a silence that has ended, and was so much longer than is normal.
-func learn(p *patience.Patience, excess time.Duration, factor int) {
+// learn takes a session's silence that has ended, and was so much longer than is usual for it. One is
+// enough to be patient with the next session. It takes many to be so with a region, whose failover matters most.
+func (r *region) learn(excess time.Duration) {
 	if excess < mostSilence {
-		p.Raise(min(time.Duration(factor)*excess, mostSilence))
+		r.sessions.Raise(min(sessionFactor*(excess-sessionSlack), mostSilence))
+		r.whole.Add(excess-regionSlack, mostRegionPatience)
 	}
 }
 

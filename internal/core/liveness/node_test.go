@@ -143,8 +143,11 @@ func TestUnconfirmedOwnerGoesDirectAndThenIsUnproven(t *testing.T) {
 	n.renew(int((unprovenAfter - directAfter) / period))
 	require.True(t, n.proven())
 	n.renew(1)
-	require.Equal(t, []bool{true}, n.digests[0].Unproven)
 	require.False(t, n.proven())
+	for len(n.digests) == 0 {
+		n.renew(1)
+	}
+	require.Equal(t, []bool{true}, n.digests[0].Unproven)
 	n.echoed(n.sequence)
 	n.renew(1)
 	require.True(t, n.proven())
@@ -258,7 +261,7 @@ func TestEveryMessageFitsADatagram(t *testing.T) {
 		full.Sessions[i] = uint64(voter.session.ID)
 	}
 	header := &wire.DigestAck{Cell: uint64(group.Cell(300, 0)), View: large, Quorum: 1, Applied: large, Relayed: true}
-	voter.Hear(full, true, header, func(ack *wire.DigestAck) {
+	voter.Hear("r", full, true, header, func(ack *wire.DigestAck) {
 		relay.ToNode("relay", &wire.RenewalMessage{Ack: ack})
 		relay.Receive(0, "v1", &wire.RenewalMessage{Ack: ack})
 	})

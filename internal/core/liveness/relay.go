@@ -63,6 +63,7 @@ type relayedCell struct {
 	sentAt   time.Duration
 	// hurried is set when a renewal that should not wait for the beat has come since then.
 	hurried bool
+	haste   haste
 	// awaited is set from a digest that could not wait until a majority has answered, which the sites then hear at once.
 	awaited bool
 	// unanswered counts the beats since a majority last answered.
@@ -189,7 +190,7 @@ func (r *Relay) note(now time.Duration, from string, cell *relayedCell, renewal 
 	if renewal.Sequence < entry.renewal {
 		return
 	}
-	if renewal.Late && now-entry.seenAt > gapAfter {
+	if renewal.Late && now-entry.seenAt > gapAfter && !cell.hurried && cell.haste.take(now) {
 		cell.hurried = true
 		r.earlyAt = min(r.earlyAt, max(cell.earlyAt(), now+gatherFor))
 	}

@@ -42,7 +42,7 @@ type Renewer struct {
 func NewRenewer(network Network, roster group.Roster, site string, layout func() *relays.Layout) *Renewer {
 	return &Renewer{
 		network: network, roster: roster, site: site, layout: layout,
-		relays: choice{}, sessions: map[uint64]*renewed{}, sentAt: longAgo, silentSince: Never,
+		sessions: map[uint64]*renewed{}, sentAt: longAgo, silentSince: Never,
 	}
 }
 
@@ -119,7 +119,7 @@ func (r *Renewer) Unheard(now, wait time.Duration) (cells []group.ID) {
 // sendAt is when the next send is due. Controllers that keep the beat come together, and the others lose
 // nothing by waiting for it.
 func (r *Renewer) sendAt() time.Duration {
-	again := repeatAt(r.sentAt, r.silentSince)
+	again := r.repeatAt()
 	switch {
 	case r.due == 0:
 		return again
@@ -131,6 +131,14 @@ func (r *Renewer) sendAt() time.Duration {
 	return min(again, r.beat.next(r.dueSince)+gatherFor)
 }
 
+// repeatAt is when to repeat the renewals, in case a blip has just ended. Slow relays have them already.
+func (r *Renewer) repeatAt() time.Duration {
+	if r.silentSince == Never || r.relays.slowness(r.candidates) > 0 {
+		return Never
+	}
+	return repeatAt(r.sentAt, r.silentSince)
+}
+
 // Advance sends the renewals that are due, and returns when to call it next.
 func (r *Renewer) Advance(now time.Duration) time.Duration {
 	if now < r.sendAt() {
@@ -138,7 +146,7 @@ func (r *Renewer) Advance(now time.Duration) time.Duration {
 	}
 	var renewals []*wire.Renewal
 	var direct []directRenewal
-	repeats := now >= repeatAt(r.sentAt, r.silentSince)
+	repeats := now >= r.repeatAt()
 	for _, id := range slices.Sorted(maps.Keys(r.sessions)) {
 		s := r.sessions[id]
 		if s.due || repeats && now-s.newest().at < gapAfter {
@@ -200,7 +208,7 @@ func (r *Renewer) send(now time.Duration, renewals []*wire.Renewal) {
 // Receive takes a relay's or a voter's answer, and returns the confirmations that hold news.
 func (r *Renewer) Receive(now time.Duration, from string, message *wire.RenewalMessage) []*wire.Confirmation {
 	if message.FromRelay && r.laidOut != nil && message.Collected == (r.laidOut.CollectorCount > 0) {
-		r.relays.heard(from)
+		r.relays.heard(now, from)
 		if r.silentSince = Never; from == r.pacer && message.WaitUs > 0 {
 			r.pacer = ""
 			r.beat.precede(r.sentAt, message.WaitUs)

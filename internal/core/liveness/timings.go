@@ -47,6 +47,12 @@ const (
 	repeatUntil = 1350 * time.Millisecond
 	repeatGap   = 25 * time.Millisecond
 
+	// A relay's late answer is a strike against it, and it may have so many. They excuse it for up to mostSlowness.
+	strike, mostStrikes = 1500 * time.Millisecond, 4
+	mostSlowness        = 2 * period
+	// Collectors and relays pass on so many late renewals at once, and then one in each hasteEvery.
+	hasteBurst, hasteEvery = 4, time.Second
+
 	// A renewal rides in every digest for this long, so one lost digest loses nothing.
 	rideFor = 9 * period / 4
 	// A voter that has not answered a roll for this long is sent it with every call. That is less
@@ -76,9 +82,10 @@ const (
 	maxStep = 300 * time.Millisecond
 
 	// A renewal that comes over sessionSlack later than is usual for it buys sessionFactor times the rest
-	// in patience. A region that is silent for over regionSlack does likewise, but only for its own silence.
+	// in patience. All that such renewals are later than regionSlack adds up to patience with their region.
 	sessionSlack, sessionFactor = 5 * period / 4, 8
-	regionSlack, regionFactor   = 4 * period, 4
+	regionSlack                 = 5 * period / 2
+	mostRegionPatience          = 3 * time.Second
 	// Patience takes no silence past mostSilence. A session with nothing to lose always has that long.
 	mostSilence = 6 * time.Second
 

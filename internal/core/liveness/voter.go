@@ -157,7 +157,7 @@ func (v *Voter) update(session lease.Session) *timer {
 // vouching, they are all echoes.
 func (v *Voter) Hear(region string, digest *wire.Digest, vouching bool, header *wire.DigestAck, send func(*wire.DigestAck)) {
 	v.sender = v.region(region)
-	v.sender.hear(v.clock)
+	v.sender.heardAt = v.clock
 	acks := newAcknowledger(header, send)
 	for i, id := range digest.Sessions[:min(len(digest.Sessions), len(digest.Sequences), len(digest.Unproven))] {
 		acks.list(v.hear(row{session: id, sequence: digest.Sequences[i], weak: digest.Unproven[i]}, vouching, new(*timer)))
@@ -204,7 +204,7 @@ func (v *Voter) hear(renewal row, vouching bool, kept **timer) row {
 func (v *Voter) timeGap(t *timer) {
 	gap := min(v.now-t.heardAt, v.clock-(t.deadline-t.TTL))
 	if t.usual > 0 {
-		learn(&v.sender.sessions, gap-t.usual-sessionSlack, sessionFactor)
+		v.sender.learn(gap - t.usual)
 		t.usual += (min(gap, t.TTL) - t.usual) / 8
 	} else if t.sequence > 0 {
 		t.usual = max(gap, period)

@@ -46,7 +46,7 @@ func (v *testVoter) vouches(sequence uint64, unproven bool) bool {
 	v.sync()
 	vouched := false
 	digest := &wire.Digest{Sessions: []uint64{1}, Sequences: []uint64{sequence}, Unproven: []bool{unproven}}
-	v.Hear(digest, true, &wire.DigestAck{}, func(ack *wire.DigestAck) { vouched = !ack.Echoes[0] })
+	v.Hear("r", digest, true, &wire.DigestAck{}, func(ack *wire.DigestAck) { vouched = !ack.Echoes[0] })
 	return vouched
 }
 
@@ -130,7 +130,7 @@ func TestCallIsAnsweredAsItsRenewalWouldBe(t *testing.T) {
 		test.act(v)
 		v.sync()
 		digest := &wire.Digest{Calls: []*wire.RollCall{{Name: 7, Age: 4, Codes: []byte{onTime + 1}, Roll: test.roll}}}
-		v.Hear(digest, true, &wire.DigestAck{}, func(ack *wire.DigestAck) {
+		v.Hear("r", digest, true, &wire.DigestAck{}, func(ack *wire.DigestAck) {
 			acks++
 			require.Equal(t, test.unknown, ack.Answers[0].Unknown, name)
 			require.Equal(t, test.excepted, len(ack.Answers[0].Except) > 0, name)
@@ -150,7 +150,7 @@ func TestCallRenewsTheTimerThatIsReported(t *testing.T) {
 		call := func(age uint64) {
 			roll := encodeRoll([]row{{session: 1, sequence: 10, standing: standing{attachment: 5}}})
 			digest := &wire.Digest{Calls: []*wire.RollCall{{Name: 7, Age: age, Codes: []byte{onTime}, Roll: roll}}}
-			v.Hear(digest, true, &wire.DigestAck{}, func(*wire.DigestAck) {})
+			v.Hear("r", digest, true, &wire.DigestAck{}, func(*wire.DigestAck) {})
 		}
 		call(1)
 		replace(v)

@@ -20,5 +20,8 @@ func (p *Patience) Extra() time.Duration { return p.extra }
 // Raise makes the patience at least so long.
 func (p *Patience) Raise(to time.Duration) { p.extra = max(p.extra, to) }
 
+// Add makes the patience longer, up to a limit.
+func (p *Patience) Add(more, most time.Duration) { p.Raise(min(p.extra+more, most)) }
+
 // Pass lets the patience fade.
 func (p *Patience) Pass(elapsed time.Duration) { p.extra = max(p.extra-max(elapsed, 0)/fadeShare, 0) }
