@@ -123,7 +123,7 @@ func (s *Session) nextRenewal(l *link) (sequence uint64, late int, leave, works 
 	if len(s.leases)+len(s.claims) == 0 {
 		l.unconfirmed = 0
 	}
-	if s.guestConfirmed > l.confirmed {
+	if s.guestConfirmed > l.confirmed && s.guestConfirmed+moveAfter > s.renewals.last {
 		l.outdone++
 	} else {
 		l.outdone = max(l.outdone-1, 0)

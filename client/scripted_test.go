@@ -32,7 +32,9 @@ type scriptedNode struct {
 	server   *grpc.Server
 	opened   *kestrelv1.OpenSessionRequest
 	renewed  uint64
-	closed   bool
+	// nodeWorks is what the last renewal said, and blocked what the node answers.
+	nodeWorks, blocked bool
+	closed             bool
 	// confirming is what each renewal is answered with, apart from its sequence.
 	confirming []*kestrelv1.Confirmation
 	hung       bool
@@ -148,6 +150,18 @@ func (n *scriptedNode) Get(context.Context, *kestrelv1.GetRequest) (_ *kestrelv1
 	return &kestrelv1.GetResponse{}, err
 }
 
+func (n *scriptedNode) Renew(_ context.Context, renewal *kestrelv1.RenewRequest) (*kestrelv1.RenewResponse, error) {
+	word := &kestrelv1.RenewResponse{}
+	n.locked(func() {
+		for _, c := range n.confirming {
+			if !n.hung {
+				word.Confirmations = append(word.Confirmations, &kestrelv1.Confirmation{Cell: c.Cell, Attachment: c.Attachment, Sequence: renewal.Sequence})
+			}
+		}
+	})
+	return word, nil
+}
+
 func (n *scriptedNode) KeepAlive(stream kestrelv1.Ownership_KeepAliveServer) error {
 	go func() {
 		for {
@@ -156,8 +170,8 @@ func (n *scriptedNode) KeepAlive(stream kestrelv1.Ownership_KeepAliveServer) err
 				return
 			}
 			n.locked(func() {
-				n.renewed = renewal.Sequence
-				word := &kestrelv1.RenewResponse{}
+				n.renewed, n.nodeWorks = renewal.Sequence, renewal.NodeWorks
+				word := &kestrelv1.RenewResponse{Blocked: n.blocked}
 				for _, c := range n.confirming {
 					word.Confirmations = append(word.Confirmations,
 						&kestrelv1.Confirmation{Cell: c.Cell, Attachment: c.Attachment, Barrier: c.Barrier, Sequence: renewal.Sequence})

@@ -56,3 +56,14 @@ func (v *Voter) patienceWith(t *timer) (extra time.Duration) {
 	}
 	return max(min(extra, mostSilence-t.TTL), 0)
 }
+
+// patienceWithRegion is how much longer than its TTL a session may be silent even if its whole region is.
+func (v *Voter) patienceWithRegion(t *timer) time.Duration {
+	extra := time.Duration(0)
+	if t.Idle {
+		extra = mostSilence
+	} else if t.region != nil {
+		extra = t.region.whole.Extra()
+	}
+	return max(min(extra, mostSilence-t.TTL), v.lateness.allowance())
+}

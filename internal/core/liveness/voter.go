@@ -239,17 +239,10 @@ func (t *timer) hold() time.Duration { return min(mostHold, t.TTL/holdShare) }
 // TTL, and whatever patience the voter has. When the region is silent too it has likely gone, and the
 // records can be on their way while the rest of the TTL runs out.
 func (v *Voter) reportAt(t *timer) time.Duration {
-	together := v.lateness.allowance()
-	if t.Idle {
-		together = max(together, mostSilence-t.TTL)
-	}
-	if t.region != nil {
-		together = max(together, min(t.region.whole.Extra(), mostSilence-t.TTL))
-	}
-	alone := max(together, v.patienceWith(t))
 	// The bound on a failover holds however late everyone is.
-	latest := max(t.deadline, min(t.deadline+limits.MaximumTTL-t.TTL, t.provenAt+limits.MaximumTTL))
-	at := min(t.deadline+alone, latest)
+	spare := max(min(limits.MaximumTTL-t.TTL, t.provenAt+limits.MaximumTTL-t.deadline), 0)
+	together := min(v.patienceWithRegion(t), spare)
+	at := t.deadline + min(max(together, v.patienceWith(t)), spare)
 	if t.region != nil {
 		at = min(at, max(t.deadline, t.region.heardAt+t.TTL)+together-t.hold())
 	}

@@ -312,3 +312,18 @@ func TestAStreamLeavesADeposedLeaderThatStillAnswersPings(t *testing.T) {
 		require.Less(t, time.Since(elected), 500*time.Millisecond)
 	})
 }
+
+func TestALeaderThatHasAnsweredLateBeforeIsNotAskedAbout(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		require.NoError(t, f.write(1).err)
+		f.change(func() { f.delay = 1200 * time.Millisecond })
+		asked := f.dialled(func(transporttest.Message) bool { return false })
+		require.NoError(t, f.write(2).err)
+		require.Greater(t, len(asked()), 1, "the first delay might have been a death")
+		time.Sleep(time.Second)
+
+		asked = f.dialled(func(transporttest.Message) bool { return false })
+		require.NoError(t, f.write(3).err)
+		require.Equal(t, []string{oldLeader}, asked())
+	})
+}

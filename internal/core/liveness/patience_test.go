@@ -1,0 +1,188 @@
+package liveness
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// crowd is a voter with sessions 1 to 8 in one region, and 9 to 16 in another.
+type crowd struct {
+	*Voter
+	sessions []lease.Session
+	sequence uint64
+}
+
+// renewalOf says whether a session renews in a period, and whether that is unproven.
+type renewalOf func(id uint64) (renews, unproven bool)
+
+func allBut(silent ...uint64) renewalOf {
+	return func(id uint64) (bool, bool) { return !slices.Contains(silent, id), false }
+}
+
+var firstRegion = []uint64{1, 2, 3, 4, 5, 6, 7, 8}
+
+func startCrowd(sessionTTL time.Duration) *crowd {
+	c := &crowd{Voter: NewVoter(0, lag, 0)}
+	for id := range lease.SessionID(16) {
+		c.sessions = append(c.sessions, lease.Session{ID: id + 1, TTL: sessionTTL, Attachment: 5, Round: 5})
+	}
+	c.run(2*grace, allBut())
+	return c
+}
+
+func (c *crowd) run(length time.Duration, of renewalOf) {
+	for end := c.now + length; c.now < end; {
+		c.SetTime(c.now+period, true)
+		c.Copy(slices.Values(c.sessions))
+		c.sequence++
+		for _, session := range c.sessions {
+			id, region := uint64(session.ID), []string{"first", "second"}[(session.ID-1)/8]
+			if renews, unproven := of(id); renews {
+				digest := &wire.Digest{Sessions: []uint64{id}, Sequences: []uint64{c.sequence}, Unproven: []bool{unproven}}
+				c.Hear(region, digest, true, &wire.DigestAck{}, func(*wire.DigestAck) {})
+			}
+		}
+	}
+}
+
+// stumble has some sessions fall silent for a second, and come back.
+func (c *crowd) stumble(ids ...uint64) {
+	c.run(time.Second, allBut(ids...))
+	c.run(period, allBut(1))
+}
+
+// untilReport is how long session 1 lasts.
+func (c *crowd) untilReport(step func()) time.Duration {
+	for began := c.now; ; step() {
+		if report, _, _ := c.Report(); slices.Contains(report.Silent, 1) {
+			return c.now - began
+		}
+	}
+}
+
+func (c *crowd) survives(silent ...uint64) time.Duration {
+	c.run(period, allBut())
+	return c.untilReport(func() { c.run(period, allBut(silent...)) })
+}
+
+func TestSilencesThatEndBuyPatience(t *testing.T) {
+	const early = ttl - period
+	for name, test := range map[string]struct {
+		before      func(*crowd)
+		alone, dark [2]time.Duration
+	}{
+		"a calm": {func(*crowd) {}, [2]time.Duration{ttl, ttl}, [2]time.Duration{early, early}},
+		"one lost renewal each": {
+			func(c *crowd) { c.run(period, allBut(firstRegion...)) }, [2]time.Duration{ttl, ttl}, [2]time.Duration{early, early},
+		},
+		"one stumble":   {func(c *crowd) { c.stumble(2) }, [2]time.Duration{2 * ttl, mostSilence}, [2]time.Duration{early, early}},
+		"many stumbles": {func(c *crowd) { c.stumble(firstRegion[1:]...) }, [2]time.Duration{2 * ttl, mostSilence}, [2]time.Duration{ttl + time.Second, mostSilence}},
+		"another region's": {
+			func(c *crowd) { c.stumble(9, 10, 11, 12, 13, 14, 15, 16) }, [2]time.Duration{2 * ttl, mostSilence}, [2]time.Duration{early, early},
+		},
+		"stumbles a while ago": {
+			func(c *crowd) { c.stumble(firstRegion[1:]...); c.run(2*mostSilence, allBut()) }, [2]time.Duration{ttl, ttl}, [2]time.Duration{early, early},
+		},
+	} {
+		for silent, within := range map[int][2]time.Duration{1: test.alone, len(firstRegion): test.dark} {
+			c := startCrowd(ttl)
+			test.before(c)
+			lasted := c.survives(firstRegion[:silent]...)
+			require.True(t, within[0] <= lasted && lasted <= within[1], "after %s, %d silent sessions lasted %v", name, silent, lasted)
+		}
+	}
+}
+
+func TestAControllerThatIsAlwaysSlowBuysNoPatience(t *testing.T) {
+	c := startCrowd(ttl)
+	c.sessions[1].Attachment++
+	for range 10 {
+		c.run(time.Second, allBut(2))
+		c.run(period, allBut())
+	}
+	require.Equal(t, ttl, c.survives(1))
+}
+
+func TestOnlyOtherRegionsExcuseUnprovenRenewals(t *testing.T) {
+	lasts := func(sessionTTL time.Duration, stumbler uint64) time.Duration {
+		c := startCrowd(sessionTTL)
+		return c.untilReport(func() {
+			c.run(period, func(id uint64) (bool, bool) { return id != stumbler || c.sequence%6 == 0, id == 1 })
+		})
+	}
+	require.InDelta(t, unprovenLife, lasts(ttl, 2), float64(period))
+	require.Greater(t, lasts(ttl, 9), 2*unprovenLife)
+	for _, sessionTTL := range []time.Duration{limits.MinimumTTL, ttl, mostSilence, limits.MaximumTTL} {
+		require.LessOrEqual(t, lasts(sessionTTL, 9), limits.MaximumTTL+period, "TTL %v", sessionTTL)
+	}
+}
+
+func TestASessionWithNothingToLoseIsLeftAloneForLonger(t *testing.T) {
+	c := startCrowd(ttl)
+	c.sessions[0].Idle = true
+	require.Equal(t, mostSilence, c.survives(1))
+
+	c = startCrowd(ttl)
+	c.sessions[0].Idle = true
+	c.run(2*ttl, allBut(1))
+	c.sessions[0].Idle = false
+	c.run(period, allBut(1))
+	require.Equal(t, ttl, c.untilReport(func() { c.run(period, allBut(1)) }), "its first record starts a full TTL")
+}
+
+func TestNobodyTurnsFromOneSlowRelayToAnother(t *testing.T) {
+	for slow, asked := range map[int]int{1: 2, 2: 1} {
+		c, now, candidates := choice{}, time.Duration(0), []string{"r1", "r2", "r3"}
+		for range mostStrikes {
+			for _, site := range candidates[:slow] {
+				c.pick(now, candidates, false)
+				c.asked(now, site)
+				now += period
+				c.heard(now, site)
+			}
+		}
+		require.Len(t, c.pick(now, candidates, true), asked, "%d slow", slow)
+		c.asked(now, "r1")
+		require.Len(t, c.pick(now+period, candidates, false), asked, "%d slow", slow)
+		require.Len(t, c.pick(now+directAfter, candidates, false), 2, "a long silence is never excused")
+	}
+}
+
+func TestDirectRenewalsThatDoNotHelpGrowRare(t *testing.T) {
+	n, sent := following(true), 0
+	n.renew(int(5 * time.Second / period))
+	for range 10 * mostDirectPause / period {
+		n.renew(1)
+		sent += len(n.digests) / len(voters)
+	}
+	require.Equal(t, 10, sent)
+}
+
+func TestLateRenewalsHurryARelayOnlySoOften(t *testing.T) {
+	n, step := newTestNode(), 10*time.Millisecond
+	for session := uint64(1); n.now < 10*time.Second; n.now, session = n.now+step, session+1 {
+		late := renewal(session, 1)
+		late.Late = true
+		n.Receive(n.now, "site", &wire.RenewalMessage{Renewals: []*wire.Renewal{late}})
+		n.Advance(n.now)
+		n.Receive(n.now, "v1", &wire.RenewalMessage{Ack: &wire.DigestAck{Cell: uint64(cell), Quorum: 1, Relayed: true}})
+	}
+	require.InDelta(t, int(n.now/period+n.now/hasteEvery), len(n.digests)/len(voters), hasteBurst)
+}
+
+func TestALongTTLLeavesNoRoomForUnprovenPatience(t *testing.T) {
+	n := newTestNode()
+	n.Open(1, limits.MaximumTTL)
+	n.Follow(1, cell, true)
+	n.renew(1)
+	n.echoed(n.sequence)
+	n.renew(int(directAfter/period) + 2)
+	require.False(t, n.proven())
+}

@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// stumble pauses the leader for less than it takes to replace it.
+func (s scene) stumble() *site {
+	leader := s.cell.leader()
+	s.pauseSite(leader, 750*time.Millisecond)
+	s.runFor(1200 * time.Millisecond)
+	return leader
+}
+
+func TestALeaderThatHasStumbledIsWaitedFor(t *testing.T) {
+	for _, stumbled := range []bool{false, true} {
+		scriptIn(t, threeRegions(), 1, func(s scene) {
+			leader := s.cell.leader()
+			if s.runFor(5 * time.Second); stumbled {
+				s.stumble()
+			}
+			s.pauseSite(leader, 1800*time.Millisecond)
+			s.runFor(3 * time.Second)
+			require.Equal(t, stumbled, s.cell.leader() == leader)
+		})
+	}
+}
+
+func TestALeaderThatHasStumbledIsNotWaitedForWhenItsRegionGoesDark(t *testing.T) {
+	scriptIn(t, threeRegions(), 1, func(s scene) {
+		s.runFor(5 * time.Second)
+		s.stumble()
+		s.network.split(s.region(0), s.sites)
+		s.await(1600*time.Millisecond, "a new leader", func() bool { return s.cell.leader() != nil && s.cell.leader().region != 0 })
+	})
+}
