@@ -172,7 +172,8 @@ func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *
 	}
 	switch {
 	case via == "":
-		if late := now.Sub(v.askedAt) - v.roundTrip; late > restTime && late < outageAfter {
+		// A site that needed a proxy was not merely slow.
+		if late := now.Sub(v.askedAt) - v.roundTrip; late > restTime && late < outageAfter && v.via == "" {
 			c.slowness.Raise(min(slownessFactor*late, mostSlowness))
 		}
 		v.via, v.askedAt, v.patience = "", time.Time{}, 0
