@@ -63,8 +63,8 @@ const (
 	// A region's first relay gives the others the beat this often.
 	beatEvery = time.Second
 
-	// A session whose relay has fallen silent too is reported up to mostHold before its TTL is over, but
-	// no more than one part in holdShare of that.
+	// A session whose region has fallen silent too is reported up to mostHold before its TTL is over, but
+	// no more than one part in holdShare of that. Any other is reported half as early.
 	mostHold  = limits.MostHold
 	holdShare = 5
 	// Unproven renewals keep a session until unprovenLife after its last proven one. The first of a new

@@ -235,14 +235,13 @@ func (v *Voter) hearCall(call *wire.RollCall, vouching bool, acks *acknowledger)
 // hold is how much of its TTL a session may have left when it is reported.
 func (t *timer) hold() time.Duration { return min(mostHold, t.TTL/holdShare) }
 
-// reportAt is the second of a session's two timers. While its region is heard, the session has its whole
-// TTL, and whatever patience the voter has. When the region is silent too it has likely gone, and the
-// records can be on their way while the rest of the TTL runs out.
+// reportAt is the second of a session's two timers: its records can be on their way while the rest of the
+// TTL runs out. They start sooner, and with less patience, if its region is silent too and has likely gone.
 func (v *Voter) reportAt(t *timer) time.Duration {
 	// The bound on a failover holds however late everyone is.
 	spare := max(min(limits.MaximumTTL-t.TTL, t.provenAt+limits.MaximumTTL-t.deadline), 0)
 	together := min(v.patienceWithRegion(t), spare)
-	at := t.deadline + min(max(together, v.patienceWith(t)), spare)
+	at := t.deadline + min(max(together, v.patienceWith(t)), spare) - t.hold()/2
 	if t.region != nil {
 		at = min(at, max(t.deadline, t.region.heardAt+t.TTL)+together-t.hold())
 	}

@@ -269,13 +269,13 @@ func TestTimings(t *testing.T) {
 	require.Greater(t, repeatUntil, period+blip+roundTrip)
 	require.Greater(t, unprovenLife-limits.DefaultTTL, 2*period+blip+2*roundTrip, "renewals are still taken after a blip")
 	require.Less(t, rollTrustedFor, blip)
-	require.Greater(t, rideFor, mostHold+beatLead, "a controller that falls silent alone has its whole TTL")
+	require.Greater(t, rideFor, mostHold+beatLead, "a controller that falls silent alone is not taken for a region")
 	require.Less(t, lateAfter, directAfter)
 	require.Less(t, period+lateAfter+period+3*roundTrip, limits.DefaultTTL-mostHold, "a second relay is heard in time, handshakes and all")
 }
 
-func TestASessionIsReportedEarlyOnlyIfItsRelayIsSilentToo(t *testing.T) {
-	for repeats, early := range []time.Duration{mostHold, mostHold - period, 0} {
+func TestASessionIsReportedEarliestIfItsRegionIsSilentToo(t *testing.T) {
+	for repeats, early := range []time.Duration{mostHold, mostHold - period, mostHold - period} {
 		v := startVoter(0)
 		v.acknowledges(1)
 		for range repeats {

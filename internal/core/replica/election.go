@@ -51,6 +51,18 @@ func (e *election) heardLeader(now time.Duration, site string) {
 	e.endsAt, e.warmed, e.terms = 0, false, 0
 }
 
+// Gone says that a site's node is likely not running. If that is the leader, the voters take only the
+// time that they need to hear from each other. Its next heartbeat would undo this.
+func (r *Replica) Gone(site string) {
+	if e := &r.election; site == e.leaderSite && r.role != raft.StateLeader && r.now-e.ledAt < suspectAfter {
+		e.ledAt, e.patience = min(e.ledAt, r.now-lateAfter), patience.Patience{}
+		e.lostAt = min(e.lostAt, e.ledAt+HeardFor)
+		for _, p := range r.peers {
+			p.heartbeatDue = true
+		}
+	}
+}
+
 // Leading reports whether the replica is the leader and is in touch with a majority.
 func (r *Replica) Leading() bool {
 	if r.role != raft.StateLeader || r.stalled() || r.now-r.steering.progressAt > stuckAfter {
@@ -245,6 +257,8 @@ func (r *Replica) repeatRequests() time.Duration {
 		wanted := raftpb.MsgPreVote
 		if r.role == raft.StateCandidate {
 			wanted = raftpb.MsgVote
+		} else {
+			r.presumePreVotes()
 		}
 		for _, request := range e.requests {
 			if p := r.peer(r.siteOf(request.GetTo())); p != nil && request.GetType() == wanted {
@@ -253,4 +267,18 @@ func (r *Replica) repeatRequests() time.Duration {
 		}
 	}
 	return e.retryAt
+}
+
+// presumePreVotes takes for a yes each heartbeat that says what the answer would, once the answers are
+// overdue. That saves far voters most of a round trip. Only the votes themselves bear on safety.
+func (r *Replica) presumePreVotes() {
+	for _, p := range r.peers {
+		said := p.heartbeat
+		if r.role != raft.StatePreCandidate || r.now-p.heardAt > lateAfter || !r.couldLead(p) {
+			continue
+		}
+		if !said.Led && said.Term == r.identity.Term && !r.precedes(p) {
+			r.step(&raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), From: &said.Replica, To: &r.identity.Replica, Term: new(said.Term + 1)})
+		}
+	}
 }

@@ -37,3 +37,25 @@ func TestALeaderThatHasStumbledIsNotWaitedForWhenItsRegionGoesDark(t *testing.T)
 		s.await(1600*time.Millisecond, "a new leader", func() bool { return s.cell.leader() != nil && s.cell.leader().region != 0 })
 	})
 }
+
+func TestWordThatTheLeaderIsGoneHastensItsSuccessorAndUnseatsNoLiveOne(t *testing.T) {
+	scriptIn(t, threeRegions(), 1, func(s scene) {
+		s.runFor(5 * time.Second)
+		leader := s.cell.leader()
+		tell := func() {
+			for _, voter := range s.cell.voters() {
+				voter.members[0].core.Gone(leader.name)
+			}
+		}
+		for range 40 {
+			tell()
+			s.runFor(70 * time.Millisecond)
+		}
+		require.Equal(t, leader, s.cell.leader())
+
+		s.pauseSite(leader, time.Minute)
+		s.runFor(150 * time.Millisecond)
+		tell()
+		s.await(800*time.Millisecond, "a new leader", func() bool { return s.cell.leader() != nil && s.cell.leader() != leader })
+	})
+}

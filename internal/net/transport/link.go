@@ -2,8 +2,10 @@ package transport
 
 import (
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -101,7 +103,10 @@ func (l *link) dialLoop() {
 			}
 			continue
 		}
-		l.dialled(l.dial())
+		err := l.dial()
+		if l.dialled(err); l.lane == LaneLog && errors.Is(err, syscall.ECONNREFUSED) {
+			l.transport.deliver(l.peer.name, LaneLog, message{kind: KindGone})
+		}
 	}
 }
 

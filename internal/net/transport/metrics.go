@@ -14,7 +14,7 @@ var (
 	laneNames = [laneCount]string{"datagram", "log", "request", "bulk", "search"}
 	kindNames = map[Kind]string{
 		KindGroup: "group", KindReply: "reply", KindProxy: "forward", KindRenewal: "renewal",
-		KindDirectory: "directory", KindSearch: "search", KindStandby: "standby", KindBreak: "break",
+		KindDirectory: "directory", KindSearch: "search", KindStandby: "standby", KindBreak: "break", KindGone: "gone",
 	}
 	verdictNames = [verdictCount]string{"accepted", "malformed", "unknown_key", "forged", "replayed", "other_release"}
 

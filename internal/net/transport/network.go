@@ -17,6 +17,9 @@ const (
 	// KindBreak is not sent. It comes, empty, in the name of a site whose connection on LaneRequest
 	// has ended without a goodbye, so that requests or answers may be lost.
 	KindBreak Kind = 8
+	// KindGone is not sent either. It comes in the name of a site whose machine has refused a connection
+	// on LaneLog, so that its node is likely not running.
+	KindGone Kind = 9
 )
 
 // Lane chooses how a message travels. Each stream lane has its own connection and queue, so a

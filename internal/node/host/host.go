@@ -83,6 +83,7 @@ func New(config Config) (*Host, error) {
 		}
 	}
 	h.Network.Handle(transport.KindGroup, h.receive)
+	h.Network.Handle(transport.KindGone, h.gone)
 	h.Network.Handle(transport.KindRenewal, h.renewals.receive)
 	return h, nil
 }
@@ -144,6 +145,14 @@ func (h *Host) receive(from string, payload []byte) {
 	}
 	if envelope.Request != nil {
 		sender{h}.Reply(from, replica.PathRequest, stream.Refusal(envelope, outcome))
+	}
+}
+
+func (h *Host) gone(site string, _ []byte) {
+	for _, r := range h.all() {
+		if r.status.Load().Leader == site {
+			r.do(func() { r.core.Gone(site) })
+		}
 	}
 }
 

@@ -37,6 +37,7 @@ type core interface {
 	Advance() time.Duration
 	GathersUntil() time.Duration
 	Found(voters []string, commands [][]byte, done func())
+	Gone(site string)
 	Resign()
 	Resigned() bool
 	Halted() error
