@@ -224,9 +224,8 @@ func (r *Replica) driveElection() time.Duration {
 		e.endsAt, e.lostAt = 0, r.now+time.Duration(r.Random.Int64N(int64(attempt)))
 	}
 	place := r.place()
-	if place == 0 && !e.warmed && e.ledAt != longAgo {
-		e.warmed = true
-		r.warm(e.leaderSite)
+	if place == 0 {
+		r.warmOnSuspicion()
 	}
 	if turn := max(max(e.lostAt, r.excusedUntil())+time.Duration(place)*attempt, e.yieldsUntil); r.now < turn {
 		return turn

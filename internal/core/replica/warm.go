@@ -26,6 +26,19 @@ func (r *Replica) keepWarm() {
 	}
 }
 
+// warmOnSuspicion prepares the links of a voter that is about to stand, if its leader's whole region
+// seems lost. Nothing less causes a burst, and on a starved machine, whose leaders are often late,
+// the padding would outweigh the writes.
+func (r *Replica) warmOnSuspicion() {
+	e := &r.election
+	regionLives := r.sameRegion(r.Site, e.leaderSite) ||
+		slices.ContainsFunc(r.peers, func(p *peer) bool { return r.hears(p) && r.sameRegion(p.site, e.leaderSite) })
+	if !e.warmed && e.ledAt != longAgo && !regionLives && e.patience.Extra() == 0 {
+		e.warmed = true
+		r.warm(e.leaderSite)
+	}
+}
+
 // warm opens the congestion windows to the distant voters that would outlive a leader's region.
 func (r *Replica) warm(leader string) {
 	if r.volume < warmAboveBytes {

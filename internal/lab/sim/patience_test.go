@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/wire"
 )
 
 // stumble pauses the leader for less than it takes to replace it.
@@ -57,5 +61,25 @@ func TestWordThatTheLeaderIsGoneHastensItsSuccessorAndUnseatsNoLiveOne(t *testin
 		s.runFor(150 * time.Millisecond)
 		tell()
 		s.await(800*time.Millisecond, "a new leader", func() bool { return s.cell.leader() != nil && s.cell.leader() != leader })
+	})
+}
+
+func TestALateLeaderCausesNoPadding(t *testing.T) {
+	scriptIn(t, threeRegions(), 1, func(s scene) {
+		command := wire.Encode(&wire.Command{Operations: []*wire.Operation{{Identity: strings.Repeat("x", 300<<10)}}})
+		s.cell.leader().members[0].core.Propose(command, 0, func(bool) {})
+		s.runFor(5 * time.Second)
+		// The leader's neighbour gets the longest log, and so the first turn to stand.
+		leader := s.cell.leader()
+		for _, far := range slices.Concat(s.region(1), s.region(2)) {
+			s.clog(far, 2*time.Second)
+		}
+		leader.members[0].receive(leader.name, &wire.Envelope{Request: &wire.Request{Command: command}})
+		s.runFor(300 * time.Millisecond)
+		s.pauseSite(leader, 900*time.Millisecond)
+		s.runFor(3 * time.Second)
+		for _, voter := range s.cell.voters() {
+			require.Equal(t, voter.region == 1, voter.warmed > 0, "only the successor's region keeps its links warm: %s", voter)
+		}
 	})
 }

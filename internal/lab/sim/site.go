@@ -38,6 +38,8 @@ type site struct {
 	renewals *liveness.Node
 	armed    time.Duration
 	router   *router
+	// warmed counts the calls of Warm.
+	warmed int
 	// replies holds what to do with the answer to each request that has gone round the router.
 	replies map[uint64]func(*wire.Reply)
 }
@@ -189,7 +191,7 @@ func (s *site) Reply(to string, path replica.Path, reply *wire.Reply) {
 }
 
 // Warm implements replica.Network. Simulated links have no congestion window.
-func (s *site) Warm(string) {}
+func (s *site) Warm(string) { s.warmed++ }
 
 // ToVoter implements liveness.Network.
 func (s *site) ToVoter(to string, envelope *wire.Envelope) {
