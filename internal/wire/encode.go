@@ -8,3 +8,11 @@ func Encode(message interface{ MarshalVT() ([]byte, error) }) []byte {
 	}
 	return encoded
 }
+
+// EncodeInto is Encode into a buffer of exactly the message's size, which it returns.
+func EncodeInto(buffer []byte, message interface{ MarshalToSizedBufferVT([]byte) (int, error) }) []byte {
+	if _, err := message.MarshalToSizedBufferVT(buffer); err != nil {
+		panic(err)
+	}
+	return buffer
+}

@@ -21,5 +21,5 @@ func (s *State) Follow(encoded []byte) (answer, next []byte, news bool) {
 		place.Attachment, place.After = cmp.Or(place.Attachment, page.Index), page.Position
 		next = wire.Encode(&query)
 	}
-	return wire.Encode(page), next, true
+	return s.spare.encode(page), next, true
 }

@@ -21,14 +21,12 @@ func (t memoryTable) Set(key string, value []byte) { t[key] = append([]byte{}, v
 func (t memoryTable) Delete(key string)            { delete(t, key) }
 
 // ReadAhead implements replica.Ordered. It leaves out every other key, as it may.
-func (t memoryTable) ReadAhead(prefix, from string, _ int) map[string][]byte {
-	values := map[string][]byte{}
+func (t memoryTable) ReadAhead(prefix, from string, _ int, visit func(string, []byte)) {
 	for key, value := range t {
 		if strings.HasPrefix(key, prefix) && key >= from && key[len(key)-1]%2 == 1 {
-			values[key] = value
+			visit(key, value)
 		}
 	}
-	return values
 }
 
 func (t memoryTable) scan(prefix string, visit func(string, []byte) error) error {

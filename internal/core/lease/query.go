@@ -61,7 +61,7 @@ func (s *State) Query(encoded []byte) ([]byte, bool) {
 	case *wire.Query_Export:
 		answer = s.export(kind.Export)
 	}
-	return wire.Encode(answer), news
+	return s.spare.encode(answer), news
 }
 
 // Topic names the session or home that a waiting query follows.

@@ -1,6 +1,10 @@
 package lease
 
-import "example.com/kestrel/internal/core/replica"
+import (
+	"slices"
+
+	"example.com/kestrel/internal/core/replica"
+)
 
 const (
 	// A run is worth one pass over the table if it has so many records, and ends at so many of others in a row.
@@ -50,9 +54,16 @@ func (p *runReader) readRun(first *record, room int) {
 		}
 		return gap < longestGap && seen < room && (p.most == 0 || count < p.most)
 	})
-	if count >= shortestRead {
-		p.values = table.ReadAhead(valuePrefix, first.valueKey, bytes)
+	if count < shortestRead {
+		return
 	}
+	copies := slices.Grow(p.spare.values, bytes)
+	p.values = make(map[string][]byte, count)
+	table.ReadAhead(valuePrefix, first.valueKey, bytes, func(key string, value []byte) {
+		copies = append(copies, value...)
+		p.values[key] = copies[len(copies)-len(value):]
+	})
+	p.spare.values = copies
 }
 
 // adjoin reports whether some records are likely to be a run, by those in their middle.

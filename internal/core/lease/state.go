@@ -58,6 +58,7 @@ type State struct {
 	events    eventLog
 	unsaved   unsaved
 	preloaded preloaded
+	spare     spare
 	sizes     sizes
 	changed   map[string]struct{}
 	// pushed is set when a session's stream has grown.
@@ -126,36 +127,6 @@ func appendResult(answer []byte, result *wire.Result) []byte {
 	answer = slices.Grow(answer, size)[:start+size]
 	_, _ = one.MarshalToSizedBufferVT(answer[start:]) // Generated encoders do not fail.
 	return answer
-}
-
-// IsBarrier reports whether the command freezes a home. From the moment that a voter has it, the
-// home's leases may pass to another cell, so the voter must not extend them.
-func (s *State) IsBarrier(encoded []byte) bool {
-	command := wire.CommandFromVTPool()
-	defer command.ReturnToVTPool()
-	if command.UnmarshalVTUnsafe(encoded) != nil {
-		return false
-	}
-	for _, operation := range command.Operations {
-		if operation.GetMove().GetStep() == wire.MoveStep_FREEZE {
-			return true
-		}
-	}
-	return false
-}
-
-// OnlyAttaches reports whether a command does no more than attach, drain or detach sessions.
-func (s *State) OnlyAttaches(encoded []byte) bool {
-	// Larger commands are nearly all writes, and not worth decoding for this.
-	const largest = 512
-	command := wire.CommandFromVTPool()
-	defer command.ReturnToVTPool()
-	if len(encoded) > largest || command.UnmarshalVTUnsafe(encoded) != nil {
-		return false
-	}
-	return len(command.Operations) > 0 && !slices.ContainsFunc(command.Operations, func(operation *wire.Operation) bool {
-		return operation.GetAttach() == nil && operation.GetDetach() == nil && operation.GetDrain() == nil
-	})
 }
 
 // VotersChanged voids all reports of silence, since they were counted against other voters.

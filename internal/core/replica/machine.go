@@ -11,9 +11,9 @@ type Table interface {
 
 // Ordered is a Table that reads a run of keys for much less than it takes to get each.
 type Ordered interface {
-	// ReadAhead returns what Get would for some keys with the prefix: those from a key on that are
-	// on disk, up to about so many bytes.
-	ReadAhead(prefix, from string, bytes int) map[string][]byte
+	// ReadAhead visits what Get would return for some keys with the prefix: those from a key on that
+	// are on disk, up to about so many bytes. A value is valid only during its visit.
+	ReadAhead(prefix, from string, bytes int, visit func(key string, value []byte))
 }
 
 // Scanner calls visit, in key order, for each saved key with the prefix. The value is valid
@@ -41,6 +41,14 @@ type Gradual interface {
 	TakeEffort() int
 }
 
+// Recycling is a Machine that uses the memory of its answers to queries again.
+type Recycling interface {
+	// Recycle takes back an answer that nothing refers to any more.
+	Recycle(answer []byte)
+	// Rest frees what the machine keeps for its next answers.
+	Rest()
+}
+
 // Selective is a Machine that reads only some of its keys again. Changes to the others cost less.
 type Selective interface {
 	// Rereads is the prefix of all keys that are read after Load.
@@ -55,11 +63,10 @@ type Topical interface {
 	Changed() []string
 }
 
-// Attended is a Machine whose sessions attach from where they may write one day, and not only from
-// where they write now. Leadership does not follow such commands.
+// Attended is a Machine with commands that say nothing of where its writers are. Sessions attach from
+// where they may write one day, and a home arrives from where it was. Leadership does not follow them.
 type Attended interface {
-	// OnlyAttaches reports whether a command does no more than attach, drain or detach sessions.
-	OnlyAttaches(command []byte) bool
+	Incidental(command []byte) bool
 }
 
 // Leased is a Machine whose replicas vouch for sessions outside the log.

@@ -35,6 +35,8 @@ type proposals struct {
 	own int
 	// replicatedAt is when the last round of replication began, and window how long after it the next may.
 	replicatedAt, window time.Duration
+	// scratch holds the entries that are on their way into Raft. Each tick frees it.
+	scratch []byte
 }
 
 type proposal struct {
@@ -99,6 +101,7 @@ func (r *Replica) propose() time.Duration {
 	for len(s.queued) > 0 {
 		var entries []*raftpb.Entry
 		size := 0
+		s.scratch = s.scratch[:0]
 		for _, p := range s.queued {
 			if size >= maxAppendBytes {
 				break
@@ -108,8 +111,7 @@ func (r *Replica) propose() time.Duration {
 			if r.WallTime != nil {
 				p.AtMs = r.WallTime()
 			}
-			data := wire.Encode(p)
-			entries = append(entries, &raftpb.Entry{Data: data})
+			entries = append(entries, &raftpb.Entry{Data: r.encodeProposal(p.Proposal)})
 			size += p.size
 		}
 		if r.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.identity.Replica), Entries: entries}) != nil {
@@ -126,6 +128,19 @@ func (r *Replica) propose() time.Duration {
 		s.replicatedAt, s.window = r.now, min(batchWindow, r.steering.quorumRoundTrip/roundsPerRoundTrip)
 	}
 	return never
+}
+
+// encodeProposal returns an entry's data. A leader's Raft copies it at once, so its memory is used again.
+func (r *Replica) encodeProposal(content *wire.Proposal) []byte {
+	if r.node.BasicStatus().RaftState != raft.StateLeader {
+		return wire.Encode(content)
+	}
+	s, size := &r.proposals, content.SizeVT()
+	if used := len(s.scratch); cap(s.scratch)-used < size {
+		s.scratch = make([]byte, 0, max(size, 2*used))
+	}
+	s.scratch = s.scratch[:len(s.scratch)+size]
+	return wire.EncodeInto(s.scratch[len(s.scratch)-size:], content)
 }
 
 func (r *Replica) applyProposal(entry *raftpb.Entry) {
@@ -180,6 +195,7 @@ func (r *Replica) abandonProposals() {
 }
 
 func (r *Replica) expireProposals() {
+	r.proposals.scratch = nil
 	// What was passed to a leader that cannot be reached is better sent again through another voter.
 	lost := r.CutFromLeader()
 	r.failPending(wire.Reply_UNKNOWN, func(p *proposal) bool { return lost || r.now-p.since > proposalTimeout })

@@ -111,6 +111,7 @@ func (r *Replica) push(changed []string) {
 		reply := r.newReply(u.caller, wire.Reply_OK, answer)
 		reply.Next = next
 		r.Network.Reply(u.site, u.path, reply)
+		r.recycle(answer)
 		pushed += len(answer)
 		u.query, u.progress, u.owed = next, u.progress+uint64(len(answer)), false
 		if next == nil {

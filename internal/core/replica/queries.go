@@ -62,7 +62,7 @@ func (r *Replica) onQuery(c caller, request *wire.Request) {
 	if !request.Stale {
 		r.read(c, func() {
 			answer, _ := r.query(request.Query)
-			r.reply(c, wire.Reply_OK, answer)
+			r.answer(c, answer)
 		})
 		return
 	}
@@ -84,12 +84,24 @@ func (r *Replica) query(query []byte) (answer []byte, news bool) {
 	return answer, news
 }
 
+// answer sends what query returned.
+func (r *Replica) answer(c caller, answer []byte) {
+	r.reply(c, wire.Reply_OK, answer)
+	r.recycle(answer)
+}
+
+func (r *Replica) recycle(answer []byte) {
+	if recycling, ok := r.machine.(Recycling); ok {
+		recycling.Recycle(answer)
+	}
+}
+
 func (r *Replica) answerOrPark(c caller, request *wire.Request) {
 	q := &r.queries
 	answer, news := r.query(request.Query)
 	switch {
 	case news || request.WaitMs == 0:
-		r.reply(c, wire.Reply_OK, answer)
+		r.answer(c, answer)
 	case q.parkedCount >= maxWaitingQueries:
 		r.reply(c, wire.Reply_BUSY, nil)
 	default:
@@ -214,7 +226,7 @@ func (r *Replica) answerQueries() {
 			}
 			answer, news := r.query(p.query)
 			if news {
-				r.reply(p.caller, wire.Reply_OK, answer)
+				r.answer(p.caller, answer)
 			}
 			return news
 		})
@@ -242,6 +254,9 @@ func (r *Replica) leaving() bool {
 }
 
 func (r *Replica) expireQueries() {
+	if recycling, ok := r.machine.(Recycling); ok {
+		recycling.Rest()
+	}
 	q := &r.queries
 	q.batches = slices.DeleteFunc(q.batches, func(batch *readBatch) bool {
 		if batch.term == r.identity.Term && r.now-batch.askedAt < readRetry {
@@ -275,7 +290,7 @@ func (r *Replica) expireQueries() {
 				r.reply(p.caller, wire.Reply_UNAVAILABLE, nil)
 			} else if due(p) {
 				answer, _ := r.query(p.query)
-				r.reply(p.caller, wire.Reply_OK, answer)
+				r.answer(p.caller, answer)
 			}
 			return due(p)
 		})

@@ -49,7 +49,7 @@ type steering struct {
 
 // countWriter notes where a command came from.
 func (r *Replica) countWriter(site string, command []byte) {
-	if attended, ok := r.machine.(Attended); ok && attended.OnlyAttaches(command) {
+	if attended, ok := r.machine.(Attended); ok && attended.Incidental(command) {
 		return
 	}
 	if r.steering.commands == nil {

@@ -95,20 +95,19 @@ func (t *table) change(key string) (value []byte, changed bool) {
 }
 
 // ReadAhead implements Ordered.
-func (t *table) ReadAhead(prefix, from string, bytes int) map[string][]byte {
-	view, values := t.disk.View(t.generation), map[string][]byte{}
+func (t *table) ReadAhead(prefix, from string, bytes int, visit func(key string, value []byte)) {
+	view := t.disk.View(t.generation)
 	defer view.Close()
 	view.Scan(max(prefix, from), func(key string, value []byte) bool {
 		if !strings.HasPrefix(key, prefix) {
 			return false
 		}
 		if _, changed := t.change(key); !changed {
-			values[key] = append([]byte{}, value...)
+			visit(key, value)
 		}
 		bytes -= len(key) + len(value)
 		return bytes > 0
 	})
-	return values
 }
 
 func (t *table) Set(key string, value []byte) {

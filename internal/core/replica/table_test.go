@@ -35,9 +35,13 @@ func TestReadAheadLeavesOutWhatHasChanged(t *testing.T) {
 	saved.take()
 	saved.Set("b/4", []byte("new"))
 	saved.Delete("b/5")
-	old := []byte("old")
-	require.Equal(t, map[string][]byte{"b/2": old, "b/6": old}, saved.ReadAhead("b/", "b/2", 1000))
-	require.Equal(t, map[string][]byte{"b/1": old}, saved.ReadAhead("b/", "", 1))
+	read := func(from string, bytes int) map[string]string {
+		values := map[string]string{}
+		saved.ReadAhead("b/", from, bytes, func(key string, value []byte) { values[key] = string(value) })
+		return values
+	}
+	require.Equal(t, map[string]string{"b/2": "old", "b/6": "old"}, read("b/2", 1000))
+	require.Equal(t, map[string]string{"b/1": "old"}, read("", 1))
 }
 
 func TestTheLastChangeToAnUnreadKeyCounts(t *testing.T) {

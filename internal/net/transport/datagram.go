@@ -76,7 +76,7 @@ func (t *Transport) receiveDatagram(data []byte, from netip.Addr) verdict {
 	}
 	payload, verdict := p.links[LaneDatagram].open(packet, from)
 	if verdict == accepted {
-		t.deliver(p.name, LaneDatagram, message{packet.kind, payload})
+		t.deliver(p.name, LaneDatagram, message{kind: packet.kind, payload: payload})
 	}
 	return verdict
 }

@@ -58,6 +58,8 @@ type Network interface {
 	// A message is delivered at most once. False means that it was dropped here and will
 	// certainly not arrive: the queue is full or the site is unknown. A site may send to itself.
 	Send(to string, lane Lane, kind Kind, payload []byte) bool
+	// SendPooled is Send for a payload from buffers.Pool, to which it returns once it has been written.
+	SendPooled(to string, lane Lane, kind Kind, payload *[]byte) bool
 	// Keep holds a lane to each of the sites open, redialling as needed, until the next call
 	// with the same owner and lane replaces the list. Other connections close when idle.
 	Keep(owner string, lane Lane, sites []string)

@@ -42,7 +42,7 @@ func TestReplayWindowAgreesWithASet(t *testing.T) {
 // FuzzPacket requires that nothing opens but the one packet that was sealed.
 func FuzzPacket(f *testing.F) {
 	dialler, _ := keyPair(f)
-	genuine := dialler.seal(new([maxPacket]byte), "site", message{KindRenewal, []byte("renewal")})
+	genuine := dialler.seal(new([maxPacket]byte), "site", message{kind: KindRenewal, payload: []byte("renewal")})
 	f.Add(genuine)
 	f.Add(genuine[:fixedLen])
 	f.Fuzz(func(t *testing.T, data []byte) {

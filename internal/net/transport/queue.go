@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"sync"
 	"sync/atomic"
+
+	"example.com/kestrel/internal/shared/buffers"
 )
 
 const (
@@ -24,9 +26,16 @@ const (
 type message struct {
 	kind    Kind
 	payload []byte
+	// pooled is the payload's buffer, if it came from the pool.
+	pooled *[]byte
 }
 
-func (m message) cost() int { return len(m.payload) + messageOverhead }
+func (m message) cost() int {
+	if m.pooled != nil {
+		return cap(*m.pooled) + messageOverhead
+	}
+	return len(m.payload) + messageOverhead
+}
 
 // laneTotal is the bytes that wait in all of a lane's queues.
 type laneTotal struct {
@@ -83,7 +92,9 @@ func (q *queue) takeSome(spare []message, size int) []message {
 func (q *queue) release(batch []message) []message {
 	cost := 0
 	for _, m := range batch {
-		cost += m.cost()
+		if cost += m.cost(); m.pooled != nil {
+			buffers.Pool{}.Put(m.pooled)
+		}
 	}
 	q.bytes -= cost
 	q.total.Add(int64(-cost))

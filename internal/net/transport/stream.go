@@ -158,7 +158,7 @@ func (s *stream) writeLoop() error {
 		case len(batch) > 0:
 			err = s.write(batch, false)
 		case padding > 0:
-			err = s.write([]message{{kindPadding, zeros[:padding]}}, true)
+			err = s.write([]message{{kind: kindPadding, payload: zeros[:padding]}}, true)
 		default:
 			select {
 			case <-s.signal:

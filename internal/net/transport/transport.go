@@ -156,12 +156,22 @@ func (t *Transport) deliver(from string, lane Lane, m message) {
 
 // Send implements Network.
 func (t *Transport) Send(to string, lane Lane, kind Kind, payload []byte) bool {
-	traffic := t.traffic(lane, kind)
-	if !t.send(to, lane, message{kind, payload}) {
+	return t.count(to, lane, message{kind: kind, payload: payload})
+}
+
+// SendPooled implements Network.
+func (t *Transport) SendPooled(to string, lane Lane, kind Kind, payload *[]byte) bool {
+	return t.count(to, lane, message{kind: kind, payload: *payload, pooled: payload})
+}
+
+// count sends a message, and counts it as sent or refused.
+func (t *Transport) count(to string, lane Lane, m message) bool {
+	traffic := t.traffic(lane, m.kind)
+	if !t.send(to, lane, m) {
 		traffic.refused.Add(1)
 		return false
 	}
-	traffic.sent.add(len(payload))
+	traffic.sent.add(len(m.payload))
 	return true
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/net/pki"
+	"example.com/kestrel/internal/shared/buffers"
 )
 
 func TestEveryLaneCarriesItsLargestMessage(t *testing.T) {
@@ -32,6 +33,23 @@ func TestEveryLaneCarriesItsLargestMessage(t *testing.T) {
 		}
 	}
 	require.EqualValues(t, laneCount, a.handshakes.Load(), "a reply needs no handshake of its own")
+}
+
+func TestPooledPayloadsArriveWhole(t *testing.T) {
+	const count, size = 200, 40 << 10
+	f := newFleet(t)
+	a, b := f.start("a"), f.start("b")
+	for _, to := range []*site{a, b} {
+		for i := range count {
+			payload := buffers.Pool{}.Get(size)
+			copy(*payload, bytes.Repeat([]byte{byte(i)}, size))
+			require.True(t, a.SendPooled(to.options.Site, LaneLog, KindGroup, payload))
+		}
+		for i := range count {
+			require.Equal(t, size, bytes.Count(f.next(to).payload, []byte{byte(i)}))
+		}
+	}
+	require.Eventually(t, func() bool { return a.queued[LaneLog].Load() == 0 }, time.Minute, time.Millisecond)
 }
 
 func TestOrderHoldsWhenBothSitesDialAtOnce(t *testing.T) {
@@ -178,7 +196,7 @@ func TestForgedAndReplayedDatagramsAreDropped(t *testing.T) {
 	c.Keep("test", LaneDatagram, []string{"b"})
 	fromA, fromB, fromC := f.sendingKey(a, "b"), f.sendingKey(b, "a"), f.sendingKey(c, "b")
 	seal := func(k *key, sender, text string) []byte {
-		return k.seal(new([maxPacket]byte), sender, message{KindGroup, []byte(text)})
+		return k.seal(new([maxPacket]byte), sender, message{kind: KindGroup, payload: []byte(text)})
 	}
 	wire, err := net.Dial("udp", f.addrs["b"])
 	require.NoError(t, err)

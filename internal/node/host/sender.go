@@ -3,11 +3,16 @@ package host
 import (
 	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/shared/buffers"
 	"example.com/kestrel/internal/wire"
 )
 
 // warmBytes opens a link's congestion window enough for a cell's first writes after a failover.
 const warmBytes = 4 << 20
+
+// Messages from this size up are encoded in buffers that are used again. In a burst, fresh memory costs
+// more in page faults and collection than the copy into it does.
+const pooledBytes = 16 << 10
 
 var lanes = [...]transport.Lane{
 	replica.PathDatagram: transport.LaneDatagram,
@@ -19,10 +24,21 @@ var lanes = [...]transport.Lane{
 // sender puts the cores' messages on the transport. The cores repeat whatever it drops.
 type sender struct{ host *Host }
 
-func (s sender) send(to string, lane transport.Lane, kind transport.Kind, message interface{ MarshalVT() ([]byte, error) }) int {
-	payload := wire.Encode(message)
-	s.host.Network.Send(to, lane, kind, payload)
-	return len(payload)
+type encodable interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+}
+
+func (s sender) send(to string, lane transport.Lane, kind transport.Kind, message encodable) int {
+	size := message.SizeVT()
+	if size < pooledBytes {
+		s.host.Network.Send(to, lane, kind, wire.EncodeInto(make([]byte, size), message))
+		return size
+	}
+	payload := buffers.Pool{}.Get(size)
+	wire.EncodeInto(*payload, message)
+	s.host.Network.SendPooled(to, lane, kind, payload)
+	return size
 }
 
 func (s sender) Send(to string, path replica.Path, envelope *wire.Envelope) {

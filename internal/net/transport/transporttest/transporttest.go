@@ -128,6 +128,10 @@ func (e *endpoint) Send(to string, lane transport.Lane, kind transport.Kind, pay
 	}
 }
 
+func (e *endpoint) SendPooled(to string, lane transport.Lane, kind transport.Kind, payload *[]byte) bool {
+	return e.Send(to, lane, kind, *payload)
+}
+
 func (*endpoint) Keep(string, transport.Lane, []string) {}
 func (*endpoint) Connected(string) bool                 { return true }
 func (*endpoint) Warm(string, transport.Lane, int)      {}
