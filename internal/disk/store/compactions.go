@@ -8,10 +8,16 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.com/kestrel/internal/shared/sleep"
+	"example.com/kestrel/internal/wire"
 )
 
-// After a compaction has filled the disk, the next waits this long.
-const restWhenFull = 5 * time.Second
+const (
+	// After a compaction has filled the disk, the next waits this long.
+	restWhenFull = 5 * time.Second
+	// On a full disk a compaction waits this long for the tables that the last one replaced to go.
+	deletionWait = time.Second
+	deletionPoll = 10 * time.Millisecond
+)
 
 // scheduler makes one database's compactions take the node's one turn. Their memory and their scratch
 // space then do not add up, and unlike Pebble's own scheduler it never wakes an idle process.
@@ -57,11 +63,36 @@ func (s *scheduler) takeTurns() {
 		case <-s.ctx.Done():
 			return
 		}
-		if !sleep.For(s.ctx, s.node.restLeft()) || !s.db.Schedule(s) {
+		if !sleep.For(s.ctx, s.node.restLeft()) || !s.awaitDeletions() || !s.db.Schedule(s) {
 			s.Done()
 			return
 		}
 	}
+}
+
+// awaitDeletions keeps a third copy of a store off a disk that has room for two: Pebble ends a
+// compaction before it has deleted the old tables. It reports false if the database is closing.
+func (s *scheduler) awaitDeletions() bool {
+	for start := time.Now(); time.Since(start) < deletionWait; {
+		if s.node.measure(); s.node.Space().Shortage < wire.Shortage_FULL || !s.node.keepsReplacedTables() {
+			break
+		}
+		if !sleep.For(s.ctx, deletionPoll) {
+			return false
+		}
+	}
+	return true
+}
+
+func (n *Shared) keepsReplacedTables() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for s := range n.stores {
+		if tables := s.db.Metrics().Table; tables.ObsoleteCount+tables.ZombieCount > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // Done ends a turn.
