@@ -102,6 +102,21 @@ func TestBadInputNamesItsCause(t *testing.T) {
 	}
 }
 
+func TestOneIdentityCannotTakeEverySession(t *testing.T) {
+	c := newCluster(t)
+	greedy := c.api("r0-s1", tenant("greedy", "east/"))
+	var last string
+	for range 4096 {
+		last = c.session(greedy, "greedy")
+	}
+	_, err := greedy.OpenSession(c.ctx, &kestrelv1.OpenSessionRequest{})
+	requireFailure(t, kestrelv1.Failure_REFUSED, err)
+	_, err = greedy.CloseSession(c.ctx, &kestrelv1.CloseSessionRequest{Session: last})
+	require.NoError(t, err)
+	c.session(greedy, "greedy")
+	c.session(c.api("r0-s1", tenant("modest", "east/")), "modest")
+}
+
 func TestCallersKeepToTheirOwn(t *testing.T) {
 	c := newCluster(t)
 	alice := c.api("r0-s1", auth.Identity{Role: auth.RoleController, Name: "alice", Prefixes: []string{"east/"}})

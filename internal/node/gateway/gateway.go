@@ -84,6 +84,8 @@ type Server struct {
 	distances distances
 	company   company
 	room      *room
+	// seats shares maxSessions among identities.
+	seats *budget.Pool
 	// changed tells Run that the sessions or their cells have changed.
 	changed signal
 
@@ -98,6 +100,7 @@ func New(config Config) *Server {
 		config:      config,
 		reads:       newShares(cmp.Or(config.ReadBytes, budget.Bytes(budget.Reads))),
 		watches:     newWatches(cmp.Or(config.WatchBytes, budget.Bytes(budget.Watches))),
+		seats:       budget.NewPool(maxSessions),
 		changed:     newSignal(),
 		sessions:    map[uint64]*session{},
 		invitations: map[uint64]chan *wire.InvitationAnswer{},

@@ -25,8 +25,8 @@ import (
 const (
 	minTokenBytes = 16
 	maxTokenBytes = 128
-	// maxSessions is how many sessions a node serves. It refuses further ones.
-	maxSessions = 4096
+	// maxSessions is how many sessions a node serves. One identity can have two thirds of them.
+	maxSessions = 6144
 	// maxCarried bounds the cursors, and the moving homes, that a session may present.
 	maxCarried = 4096
 	// maxStandIns is how many other nodes a client is told of.
@@ -166,8 +166,8 @@ func (g *Server) admit(who caller, controller *wire.Controller) (*session, error
 	case s != nil:
 		s.certify(who)
 		return s, nil
-	case len(g.sessions) >= maxSessions:
-		return nil, failf(kestrelv1.Failure_REFUSED, "this node has %d sessions, which is its limit", maxSessions)
+	case !g.seats.Take(who.name, 1):
+		return nil, failf(kestrelv1.Failure_REFUSED, "this identity has its share of the %d sessions that a node serves", maxSessions)
 	}
 	s = newSession(g, who, controller)
 	g.sessions[who.session] = s
@@ -182,6 +182,7 @@ func (g *Server) forget(s *session) {
 	defer g.mu.Unlock()
 	if g.sessions[s.who.session] == s {
 		delete(g.sessions, s.who.session)
+		g.seats.Give(s.who.name, 1)
 		g.config.Renewals.Close(s.who.session)
 	}
 }
