@@ -46,7 +46,7 @@ type view struct {
 	Hosts              *hosts
 }
 
-type totals struct{ Sites, Cells, Records, Orphans, Failovers, FailoverRecords int }
+type totals struct{ Sites, Cells, Records, Orphans, FailoverRecords int }
 
 func (p *Page) serve(w http.ResponseWriter, r *http.Request, part func(*view) gomponents.Node) {
 	ctx := r.Context()
@@ -90,7 +90,6 @@ func (p *Page) gather(ctx context.Context, v *view) (_ *view, err error) {
 		}
 		v.Totals.Records += int(g.Records)
 		v.Totals.Orphans += int(g.Orphans)
-		v.Totals.Failovers += int(g.Failovers)
 		v.Totals.FailoverRecords += int(g.FailoverRecords)
 	}
 	return v, nil

@@ -26,7 +26,6 @@ type Config struct {
 // It is safe for concurrent use. Callbacks run on the transport's goroutines and must not block.
 type Caller struct {
 	config  Config
-	started time.Time
 	ctx     context.Context
 	stop    context.CancelFunc
 	lookups sync.WaitGroup
@@ -43,7 +42,7 @@ type Caller struct {
 
 // NewCaller starts to handle the node's KindReply, KindProxy and KindBreak messages.
 func NewCaller(config Config) *Caller {
-	c := &Caller{config: config, started: time.Now()}
+	c := &Caller{config: config}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.core = stream.New(stream.Config{
 		Site: config.Site, Network: ports{c}, Map: config.Table, Surroundings: ports{c},
