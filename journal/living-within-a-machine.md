@@ -76,7 +76,8 @@ Twenty stores of 3 MB, each read once and then idle, on one thread. Three runs o
 | Descriptors | 210 | 210 |
 
 We had not known that each Pebble database polls for compactions ten times a second. The node's own scheduler has no timer, and runs
-one compaction at a time, which the reserve relies on. The caches and the log's buffers are shared.
+one compaction at a time, which the reserve relies on. That was not quite enough: Pebble deletes the replaced tables afterwards, so on a starved
+node the next compaction made a third copy, failed, and rested for 5 s. On a full disk it now waits up to 1 s for the deletions. The caches and the log's buffers are shared.
 
 Syncs were left alone. One log for all replicas would merge only the appends that already wait, and would be a new format.
 

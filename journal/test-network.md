@@ -38,3 +38,7 @@ the tick is 1 ms. What remains is flat: 85% of the profile is in the kernel, and
 half of the IP stack, which runs inside the router's `write` and which any network would have to pay
 for. The cost follows the number of sends, not of bytes, so a program that batches makes the router
 cheaper too.
+
+In a small drill two thirds of the router's time went to Go's monitor thread, which woke 8,000 times a second at real-time priority
+and so took its time from the nodes. The workers now make raw system calls, which it does not watch. In `region-dark` on two cores the
+whole drill's system time fell from 10.3 and 11.2 s to 5.3 and 7.2 s. Those were two runs each, of builds that differed in other ways too.
