@@ -186,3 +186,32 @@ func TestALongTTLLeavesNoRoomForUnprovenPatience(t *testing.T) {
 	n.renew(int(directAfter/period) + 2)
 	require.False(t, n.proven())
 }
+
+func TestNobodyThatIsHeardIsReportedWhileTheWholeFleetIsTooSlow(t *testing.T) {
+	for name, test := range map[string]struct {
+		overdue        time.Duration
+		unprovenUpTo   uint64
+		silent, spared bool
+	}{
+		"a late voter, and trouble in both regions": {overdue: maxStep, unprovenUpTo: 10, spared: true},
+		"a punctual voter":                          {unprovenUpTo: 10},
+		"trouble in one region":                     {overdue: maxStep, unprovenUpTo: 8},
+		"a silent session":                          {overdue: maxStep, unprovenUpTo: 10, silent: true},
+	} {
+		c, reported := startCrowd(ttl), false
+		for range (limits.MaximumTTL + period) / period {
+			c.Overdue(test.overdue)
+			c.run(period, func(id uint64) (bool, bool) { return id != 1 || !test.silent, id <= test.unprovenUpTo })
+			report, _, _ := c.Report()
+			reported = reported || slices.Contains(report.Silent, 1)
+		}
+		require.Equal(t, test.spared, !reported, name)
+	}
+}
+
+func TestALoneSessionOfARegionHasThePatienceOfAnyOther(t *testing.T) {
+	c := startCrowd(ttl)
+	c.sessions = slices.Delete(c.sessions, 1, len(firstRegion))
+	c.stumble(9)
+	require.Greater(t, c.survives(1), 2*ttl)
+}

@@ -24,6 +24,7 @@ type Renewer struct {
 	candidates []string
 	laidOut    *relays.Layout
 	relays     choice
+	haste      haste
 	sessions   map[uint64]*renewed
 	// cut holds the cells to which the site can get no write through.
 	cut map[group.ID]bool
@@ -163,13 +164,14 @@ func (r *Renewer) Advance(now time.Duration) time.Duration {
 }
 
 // sendDirectly goes round the relays, to the few cells that have gone longest without. If the cause is a
-// region's want of processor time, all its sites do so at once.
+// region's want of processor time, all its sites would do so at once, so beside a slow relay it is rationed.
 func (r *Renewer) sendDirectly(now time.Duration, direct []directRenewal) {
 	slices.SortStableFunc(direct, func(a, b directRenewal) int { return cmp.Compare(a.directAt, b.directAt) })
 	var cells []group.ID
+	slow := len(direct) > 0 && len(r.candidates) > 0 && r.relays.candidate(r.candidates[0]).slowness() > 0
 	rows := map[group.ID][]row{}
 	for _, d := range direct {
-		if rows[d.cell] == nil && len(cells) < maxDirectCells {
+		if rows[d.cell] == nil && len(cells) < maxDirectCells && (!slow || r.haste.take(now)) {
 			cells = append(cells, d.cell)
 		} else if rows[d.cell] == nil {
 			continue

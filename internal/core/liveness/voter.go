@@ -185,7 +185,9 @@ func (v *Voter) hear(renewal row, vouching bool, kept **timer) row {
 	if !renewal.weak && renewal.sequence >= t.sequence {
 		t.provenAt, t.unproven = max(t.provenAt, v.clock), false
 	} else if renewal.sequence > t.sequence {
-		t.unproven = true
+		if t.unproven = true; v.swamped(t.region) {
+			t.provenAt = max(t.provenAt, v.clock-unprovenLife)
+		}
 	}
 	switch {
 	case renewal.sequence <= t.sequence:
@@ -252,6 +254,7 @@ func (v *Voter) reportAt(t *timer) time.Duration {
 // The voter is bound by the report from this moment, whether or not it is delivered.
 func (v *Voter) Report() (report *wire.Silence, isNew bool, next time.Duration) {
 	report, next = &wire.Silence{}, Never
+	v.countSessions()
 	for _, t := range v.order {
 		left := v.reportAt(t) - v.clock
 		if t.reported == t.Round {
