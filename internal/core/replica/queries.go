@@ -27,6 +27,8 @@ type queries struct {
 	batches []*readBatch
 	number  uint64
 	reads   int
+	// overdue is set while a batch wants its read index asked for again.
+	overdue bool
 
 	parked      map[string][]*parkedQuery
 	parkedCount int
@@ -158,16 +160,17 @@ func (r *Replica) confirmReadsBy(p *proposal) {
 func (r *Replica) issueReads() time.Duration {
 	q := &r.queries
 	// Raft answers for a lone voter at once, even before it knows what its last run committed.
-	if len(q.unasked) == 0 || !r.hasLeader() || r.appliedTerm < r.identity.Term {
+	if len(q.unasked) == 0 && !q.overdue || !r.hasLeader() || r.appliedTerm < r.identity.Term {
 		return never
 	}
 	// A leader with writes in flight is likely to start another round soon.
 	if due := r.GathersUntil(); r.now < due && len(r.proposals.pending) > 1 && r.readsMayRide() {
 		return due
 	}
-	q.number++
-	q.batches = append(q.batches, &readBatch{number: q.number, term: r.identity.Term, askedAt: r.now, reads: q.unasked})
-	q.unasked = nil
+	if q.number++; len(q.unasked) > 0 {
+		q.batches = append(q.batches, &readBatch{number: q.number, term: r.identity.Term, askedAt: r.now, reads: q.unasked})
+	}
+	q.unasked, q.overdue = nil, false
 	r.node.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, r.origin), q.number))
 	return never
 }
@@ -260,6 +263,11 @@ func (r *Replica) expireQueries() {
 	q := &r.queries
 	q.batches = slices.DeleteFunc(q.batches, func(batch *readBatch) bool {
 		if batch.term == r.identity.Term && r.now-batch.askedAt < readRetry {
+			return false
+		}
+		// The batch keeps its number, so an answer that is only slow still serves it.
+		if batch.term == r.identity.Term && r.hasLeader() && r.now-batch.reads[0].since < readTimeout {
+			batch.askedAt, q.overdue = r.now, q.overdue || batch.index == 0
 			return false
 		}
 		q.unasked = append(q.unasked, batch.reads...)

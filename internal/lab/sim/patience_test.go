@@ -83,3 +83,23 @@ func TestALateLeaderCausesNoPadding(t *testing.T) {
 		}
 	})
 }
+
+func TestAReadIsAnsweredThoughItsQuorumTakesLongerThanItsRetry(t *testing.T) {
+	scriptIn(t, threeRegions(), 1, func(s scene) {
+		s.runFor(5 * time.Second)
+		for range 10 {
+			for from, row := range s.network.roundTrips {
+				for to := range row {
+					if from != to {
+						row[to] = min(row[to]+100*time.Millisecond, time.Second)
+					}
+				}
+			}
+			s.runFor(time.Second)
+		}
+		var answer *wire.Answer
+		leader := s.cell.leader().name
+		s.newcomer(leader).readAt(leader, 0, key, func(a *wire.Answer) { answer = a })
+		s.await(2500*time.Millisecond, "the answer", func() bool { return answer != nil })
+	})
+}
