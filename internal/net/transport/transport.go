@@ -63,6 +63,7 @@ type Transport struct {
 	local    [laneCount]queue
 	queued   [laneCount]laneTotal
 	pacer    pacer
+	uplink   uplink
 	// rekeys limits the handshakes that unauthenticated packets can cause.
 	rekeys   *rate.Limiter
 	warnings *rate.Limiter

@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -93,4 +94,19 @@ func restartBBR(conn *net.TCPConn) (done bool) {
 		}
 	})
 	return done
+}
+
+func readProgress(conn *net.TCPConn) (p progress, known bool) {
+	control(conn, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			// Packets count as they arrive, and bytes only once the gaps before them are filled.
+			packet := int64(info.Snd_mss)
+			p, known = progress{
+				delivered: int64(info.Delivered) * packet, resent: int64(info.Bytes_retrans),
+				backlog:   int64(info.Notsent_bytes) + (int64(info.Unacked)-int64(info.Sacked))*packet,
+				roundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+			}, true
+		}
+	})
+	return p, known
 }

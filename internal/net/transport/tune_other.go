@@ -14,3 +14,5 @@ func tuneStream(int) {}
 func setUnsentLimit(*net.TCPConn, int) {}
 
 func restartBBR(*net.TCPConn) (done bool) { return true }
+
+func readProgress(*net.TCPConn) (_ progress, known bool) { return progress{}, false }
