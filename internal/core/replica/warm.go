@@ -29,11 +29,17 @@ func (r *Replica) keepWarm() {
 // warmOnSuspicion prepares the links of a voter that is about to stand, if its leader's whole region
 // seems lost. Nothing less causes a burst, and on a starved machine, whose leaders are often late,
 // the padding would outweigh the writes.
+//
+// A voter that is first in line only by its longer log waits until it does stand. It is about to share
+// its tail with the winner, who then needs its link.
 func (r *Replica) warmOnSuspicion() {
 	e := &r.election
 	regionLives := r.sameRegion(r.Site, e.leaderSite) ||
 		slices.ContainsFunc(r.peers, func(p *peer) bool { return r.hears(p) && r.sameRegion(p.site, e.leaderSite) })
-	if !e.warmed && e.ledAt != longAgo && !regionLives && e.patience.Extra() == 0 {
+	outranked := r.now < e.lostAt && slices.ContainsFunc(r.peers, func(p *peer) bool {
+		return r.couldLead(p) && r.membership.rank(p.site) < r.membership.rank(r.Site)
+	})
+	if !e.warmed && e.ledAt != longAgo && !regionLives && !outranked && e.patience.Extra() == 0 {
 		e.warmed = true
 		r.warm(e.leaderSite)
 	}
