@@ -79,7 +79,7 @@ func scenarioCommand(scenario drill.Scenario) *cobra.Command {
 	flags.Float64Var(&o.Loss, "loss", o.Loss, "the `fraction` of packets lost between regions, such as 0.01")
 	flags.DurationVar(&o.Jitter, "jitter", o.Jitter, "the most that is added at random to a round trip")
 	flags.Var(&o.SiteBandwidth, "site-bandwidth", "the most that each node sends to all others, such as 400Mbit (default: no limit)")
-	flags.Float64Var(&o.SiteLimits.CPU, "site-cpu", 0, "the `share` of a core that each node may use, such as 0.15 (default: no limit)")
+	flags.Float64Var(&o.SiteLimits.CPU, "site-cpu", o.SiteLimits.CPU, "the `share` of a core that each node may use, such as 0.15; 0 is no limit")
 	flags.Var((*byteCount)(&o.SiteLimits.MemoryBytes), "site-memory", "the memory that each node may use, such as 256MB (default: no limit)")
 	flags.StringVar(&o.Binary, "binary", "", "run the nodes and the load from another build's `program`, which must read this one's files")
 	flags.BoolVar(&o.Loopback, "loopback", false, "do without the test network, and so without delay")
