@@ -168,6 +168,9 @@ func (r *Replica) streamDue(p *peer) time.Duration {
 		return r.now
 	case p.streamBytes == 0:
 		return p.heldSince + commitDelay
+	case p.stream[0].GetIndex() >= r.applied:
+		// If the quorum's answer is overdue, one of its voters may have died, and this one is needed.
+		return p.entriesSince + min(p.hold, r.steering.quorumRoundTrip+batchWindow)
 	}
 	return p.entriesSince + p.hold
 }
