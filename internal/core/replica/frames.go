@@ -61,11 +61,11 @@ func (r *Replica) onFrame(c caller, frame *wire.Request) {
 		return
 	}
 	r.countWriter(cmp.Or(c.origin, c.site), frame.Command)
-	hungry, arrivedAt := frame.Hungry, r.now
+	hungry, bytes, arrivedAt := frame.Hungry, len(frame.Command), r.now
 	p := r.submit(&wire.Proposal{Command: frame.Command}, func(outcome wire.Reply_Outcome, answer []byte) {
 		r.streams.Finish(inlet, c.sequence, hungry, outcome == wire.Reply_OK)
-		if hungry {
-			r.streams.budget.Observe(arrivedAt, r.now, r.steering.quorumRoundTrip)
+		if outcome == wire.Reply_OK {
+			r.streams.budget.Observe(bytes, hungry, arrivedAt, r.now, r.steering.quorumRoundTrip)
 		}
 		r.reply(c, outcome, answer)
 	})

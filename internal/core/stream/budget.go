@@ -1,50 +1,82 @@
 package stream
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// The most credit keeps the quorum's round trip full at pipelineRate, in weight a second, and is
-	// no less than smallestPipeline. It may shrink to one part in leastShare of that.
+	// no less than smallestPipeline. It starts at firstShare of that.
 	pipelineRate     = 128 << 20
 	smallestPipeline = 4 << 20
-	leastShare       = 8
-	// Hungry streams' frames may take half a round trip and queueSlack longer than the round trip.
-	queueSlack = 15 * time.Millisecond
+	firstShare       = 0.1
+	// A delay may have causes that less credit does not cure, such as loss. So the budget always
+	// allows leastRate, if that needs no more than lossyShare.
+	leastRate  = 8 << 20
+	lossyShare = 0.25
+	// Frames may take an eighth longer than usual, queueSlack, and their bytes' time at copyRate.
+	queueSlack = 3 * time.Millisecond
+	copyRate   = 32 << 20
+	// One step scales the share by no less than leastScale, since a stall is soon over.
+	leastScale, mostScale = 0.7, 1.4
 )
 
-// Budget is how much a leader lets all streams together have in flight. It is the whole pipeline
-// unless hungry streams keep a queue standing, which would be in front of everyone's writes. So a
-// burst starts at full speed, and only a lasting overload is held to what the cell gets done.
+// Budget is how much a leader lets all streams together have in flight. While some are hungry it grows
+// until frames queue, which they would do in front of everyone's writes, and so follows what the cell gets done.
 type Budget struct {
-	// cut is the part of the pipeline that is withheld.
-	cut float64
-	// quickest is the least time that a hungry frame has taken since the cut last changed.
-	quickest, changedAt, hungryAt time.Duration
+	// share is the part of the pipeline that is given out.
+	share float64
+	// usual is what frames take while no stream is hungry.
+	usual, changedAt, hungryAt time.Duration
+	// Since the share last changed, so many frames have taken so long together.
+	frames int
+	took   time.Duration
 }
 
-// Observe takes the time from a hungry frame's arrival to its answer.
-func (b *Budget) Observe(arrivedAt, now, roundTrip time.Duration) {
-	if now-b.hungryAt > missedAfter {
-		*b = Budget{changedAt: now}
+// Observe takes the time from a frame's arrival to its answer.
+func (b *Budget) Observe(bytes int, hungry bool, arrivedAt, now, roundTrip time.Duration) {
+	took := max(now-arrivedAt-time.Duration(bytes)*time.Second/copyRate, roundTrip, time.Millisecond)
+	switch calm := now-b.hungryAt > missedAfter; {
+	case calm && !hungry:
+		b.usual = cmp.Or(b.usual, took)
+		b.usual += (took - b.usual) / 32
+		return
+	case calm:
+		b.share, b.changedAt, b.frames, b.took = b.shareAt(now), arrivedAt, 0, 0
 	}
-	// Only frames that were sent under the present cut say anything of it.
-	if b.hungryAt = now; arrivedAt <= b.changedAt {
+	if hungry {
+		b.hungryAt = now
+	}
+	// Only frames that were sent under the present share say anything of it.
+	if arrivedAt < b.changedAt {
 		return
 	}
-	if took := max(now-arrivedAt, 1); b.quickest == 0 || took < b.quickest {
-		b.quickest = took
+	b.frames, b.took = b.frames+1, b.took+took
+	mean := b.took / time.Duration(b.frames)
+	if now-b.changedAt <= mean*3/2 || b.hungryAt <= b.changedAt {
+		return
 	}
-	if now-b.changedAt > 2*b.quickest {
-		share := (1 - b.cut) * float64(roundTrip*3/2+queueSlack) / float64(b.quickest)
-		b.cut, b.quickest, b.changedAt = 1-min(max(share, 1.0/leastShare), 1), 0, now
+	scale := float64(max(b.usual, roundTrip+grain)*9/8+queueSlack) / float64(mean)
+	least := min(leastRate*mean.Seconds()/pipeline(roundTrip), lossyShare)
+	b.share = min(max(b.share*min(max(scale, scale*scale, leastScale), mostScale), least), 1)
+	b.changedAt, b.frames, b.took = now, 0, 0
+}
+
+// shareAt lets a share that nobody is hungry for fall back to the first. A stream that is not hungry uses under half of it.
+func (b *Budget) shareAt(now time.Duration) float64 {
+	calm := now - b.hungryAt
+	if calm <= missedAfter && b.share > 0 {
+		return b.share
 	}
+	return max(b.share/float64(1+calm/missedAfter), firstShare)
+}
+
+func pipeline(roundTrip time.Duration) float64 {
+	return max(roundTrip.Seconds()*pipelineRate, smallestPipeline)
 }
 
 // At is the budget at a time.
 func (b *Budget) At(now, roundTrip time.Duration) int {
-	pipeline := max(roundTrip.Seconds()*pipelineRate, smallestPipeline)
-	if now-b.hungryAt <= missedAfter {
-		pipeline *= 1 - b.cut
-	}
-	return int(pipeline)
+	return int(b.shareAt(now) * pipeline(roundTrip))
 }

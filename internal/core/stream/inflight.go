@@ -179,7 +179,7 @@ func (f *frame) drop(ends func(*Operation) bool) {
 // expireStream fails the operations whose time is up, wherever they wait. Their frames go on for the rest.
 func (c *Caller) expireStream(g *groupState) {
 	s := &g.stream
-	if g.queue.tidy(); s.expiryAt.IsZero() || !c.closed && !c.reached(s.expiryAt) {
+	if g.queue.tidy(c.now); s.expiryAt.IsZero() || !c.closed && !c.reached(s.expiryAt) {
 		return
 	}
 	s.expiryAt = time.Time{}

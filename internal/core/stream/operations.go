@@ -48,6 +48,7 @@ type Operation struct {
 	cell  group.ID
 	flow  *flow
 	class class
+	first bool
 	// open counts the attempts in that cell, under the present Since, that may apply.
 	open                  int
 	search                HomeSearch

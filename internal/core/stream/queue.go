@@ -3,6 +3,7 @@ package stream
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/gammazero/deque"
 
@@ -51,6 +52,9 @@ type flow struct {
 	// queued counts its operations of each class in the queue, and weight those in flight too.
 	queued [ordinary + 1]int
 	weight int
+	// asked counts its acquires, up to askedAt, that no first write has followed.
+	asked   int
+	askedAt time.Time
 }
 
 // party is the flows of one identity.
@@ -93,7 +97,7 @@ func (f *flow) classOf(op *Operation) class {
 	mutations := op.mutations()
 	heavy := len(mutations) > 0 || op.Body.GetAcquire() != nil || op.weight > modestWeight
 	switch {
-	case len(mutations) > 0 && !slices.ContainsFunc(mutations, func(m *wire.Mutation) bool { return m.Sequence != 1 }):
+	case op.first:
 		return first
 	case f.queued[ordinary] > 0:
 		return ordinary
@@ -105,8 +109,25 @@ func (f *flow) classOf(op *Operation) class {
 	return ordinary
 }
 
+// meet decides, once for each operation, whether it goes as a first write. A large one under a lease that its
+// session has asked for ends no failover, and would let a program that makes records pass all credit.
+func (f *flow) meet(op *Operation) {
+	switch mutations := op.mutations(); {
+	case op.Body.GetAcquire() != nil:
+		f.asked, f.askedAt = f.asked+1, op.submittedAt
+	case len(mutations) > 0 && !slices.ContainsFunc(mutations, func(m *wire.Mutation) bool { return m.Sequence != 1 }):
+		if op.submittedAt.Sub(f.askedAt) > freshFor {
+			f.asked = 0
+		}
+		op.first, f.asked = f.asked == 0 || op.weight <= limits.AcquireWeight, max(f.asked-1, 0)
+	}
+}
+
 func (q *queue) push(op *Operation) {
 	f := q.flowOf(op.Body)
+	if op.flow == nil {
+		f.meet(op)
+	}
 	op.flow, op.class = f, f.classOf(op)
 	f.queued[op.class]++
 	f.weight += op.weight
@@ -217,9 +238,9 @@ func filter[T any](items *deque.Deque[T], keep func(T) bool) bool {
 }
 
 // tidy forgets the flows that have nothing in progress.
-func (q *queue) tidy() {
+func (q *queue) tidy(now time.Time) {
 	maps.DeleteFunc(q.parties, func(_ string, p *party) bool {
-		maps.DeleteFunc(p.flows, func(_ uint64, f *flow) bool { return f.weight == 0 })
+		maps.DeleteFunc(p.flows, func(_ uint64, f *flow) bool { return f.weight == 0 && now.Sub(f.askedAt) > freshFor })
 		return len(p.flows) == 0
 	})
 }

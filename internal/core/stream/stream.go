@@ -18,6 +18,8 @@ const (
 	burstWeight = 8 << 20
 	// A frame holds no more than frameWeight, unless it is a single operation.
 	frameWeight = 512 << 10
+	// A window goes in frameParts frames at least, since others' writes wait behind a whole one at every hop.
+	frameParts = 4
 )
 
 const (
@@ -180,7 +182,7 @@ func (c *Caller) sendFrame(g *groupState) bool {
 func (c *Caller) fill(g *groupState) *frame {
 	s, q, f, acquires := &g.stream, &g.queue, &frame{}, 0
 	f.operations = f.one[:0]
-	for op := q.peek(); op != nil && s.allows(op.class) && f.ordinary <= s.window; op = q.peek() {
+	for op := q.peek(); op != nil && s.allows(op.class) && f.ordinary <= s.window/frameParts; op = q.peek() {
 		if op.Body.GetAcquire() != nil {
 			acquires++
 		}

@@ -155,3 +155,21 @@ func TestALostFrameSendsTheTailAgainOnceAndInOrder(t *testing.T) {
 		}
 	})
 }
+
+func TestFirstWritesUnderLeasesThatWereAskedForWaitForCredit(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		const records = 8
+		f.narrow(largeValue)
+		for range records {
+			acquire, done := write(0, 0, nil)
+			acquire.Body = &wire.Operation{Kind: &wire.Operation_Acquire{Acquire: &wire.Acquire{}}}
+			f.Submit(acquire)
+			require.NoError(t, (<-done).err)
+		}
+		for range records {
+			op, _ := write(1, 0, make([]byte, largeValue))
+			f.Submit(op)
+		}
+		require.Len(t, f.arrived(), records+1)
+	})
+}

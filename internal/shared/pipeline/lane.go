@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// firstCredit is what an idle lane may send at once, so that an heir's first writes wait for no answer.
-	firstCredit = 8 << 20
+	// firstCredit is what an idle lane may send at once of routine writes. Other operations have burstCredit
+	// of their own, so that an heir's first writes wait for no answer.
+	firstCredit = 1 << 20
+	burstCredit = 8 << 20
 	// standingWait is the longest that a write waits in a lane that is overloaded.
 	standingWait = 2 * time.Second
 	// Past maxIdleLanes, a lane is forgotten as soon as it is idle.
@@ -29,8 +31,8 @@ type lane[T any] struct {
 	// standing is what waited when the oldest had first waited for standingWait, or zero.
 	standing   int
 	overloaded bool
-	// weight is that of the operations in flight.
-	weight, credit int
+	// weight is that of the routine writes in flight, and burst that of the other operations.
+	weight, burst, credit int
 	// messages runs from the oldest that is unanswered, whose number is oldest. Open counts the unanswered.
 	messages []message
 	oldest   uint64
@@ -114,7 +116,7 @@ func (l *lane[T]) judge(now time.Time, overflowed bool) {
 		return
 	}
 	l.standing = cmp.Or(l.standing, l.waitingWeight)
-	l.overloaded = l.overloaded || l.waitingWeight > l.standing+firstCredit || overflowed && l.waitingWeight > l.credit
+	l.overloaded = l.overloaded || l.waitingWeight > l.standing+burstCredit || overflowed && l.waitingWeight > l.credit
 }
 
 // sheds reports whether the oldest waiting operation should be refused. An overloaded lane keeps its
@@ -123,7 +125,7 @@ func (l *lane[T]) sheds(o *Operation[T], now time.Time) bool {
 	if len(o.Places) == 0 {
 		return false
 	}
-	return l.overloaded && o.Places[0].Sequence > 1 && now.Sub(o.submittedAt) > standingWait ||
+	return l.overloaded && o.routine() && now.Sub(o.submittedAt) > standingWait ||
 		l.waitingWeight > l.credit && limits.Hopeless(o.submittedAt, o.Deadline, now)
 }
 
@@ -135,12 +137,29 @@ func (l *lane[T]) dueAt() (at time.Time, open bool) {
 	if at.Before(l.restUntil) {
 		at = l.restUntil
 	}
-	return at, l.weight < l.credit
+	return at, l.allows(l.waiting[0], 0)
+}
+
+// allows reports whether an operation has credit, if so much of what is in flight is not counted.
+func (l *lane[T]) allows(o *Operation[T], forgiven int) bool {
+	if o.routine() {
+		return l.weight-forgiven < l.credit
+	}
+	return l.burst-forgiven < max(l.credit, burstCredit)
+}
+
+// count adds an operation to those in flight, or with a sign of -1 takes it away.
+func (l *lane[T]) count(o *Operation[T], sign int) {
+	if o.routine() {
+		l.weight += sign * o.weight()
+	} else {
+		l.burst += sign * o.weight()
+	}
 }
 
 // launch counts an operation as in flight, and returns the number of its message.
-func (l *lane[T]) launch(weight int, now time.Time, newMessage bool) uint64 {
-	if l.weight += weight; newMessage {
+func (l *lane[T]) launch(o *Operation[T], now time.Time, newMessage bool) uint64 {
+	if l.count(o, 1); newMessage {
 		l.messages = append(l.messages, message{sentAt: now})
 		l.open++
 	}
@@ -148,9 +167,10 @@ func (l *lane[T]) launch(weight int, now time.Time, newMessage bool) uint64 {
 	return l.oldest + uint64(len(l.messages)-1)
 }
 
-func (l *lane[T]) land(weight int, number uint64) {
-	m := &l.messages[number-l.oldest]
-	if l.weight, m.unanswered = l.weight-weight, m.unanswered-1; m.unanswered > 0 {
+func (l *lane[T]) land(o *Operation[T]) {
+	m := &l.messages[o.message-l.oldest]
+	l.count(o, -1)
+	if m.unanswered--; m.unanswered > 0 {
 		return
 	}
 	answered := 0

@@ -60,6 +60,9 @@ func (o *Operation[T]) Ended() bool { return o.ended }
 
 func (o *Operation[T]) weight() int { return o.Bytes + limits.OperationWeight }
 
+// routine reports whether the operation is a write, and not a lease's first.
+func (o *Operation[T]) routine() bool { return len(o.Places) > 0 && o.Places[0].Sequence > 1 }
+
 func byOrder[T any](a, b *Operation[T]) int { return cmp.Compare(a.order, b.order) }
 
 // Link numbers a session's connections to nodes, from one.
@@ -147,14 +150,17 @@ func (p *Pipeline[T]) Take(link Link, now time.Time, send func(*Operation[T], At
 			break
 		}
 		served++
-		if l.weight >= l.credit || now.Before(l.restUntil) {
+		if now.Before(l.restUntil) {
 			continue
 		}
 		// A message that begins with credit may end beyond it, or small ones would breed small ones.
-		for taken := 0; taken < l.credit && len(l.waiting) > 0; l.pop() {
+		for taken := 0; len(l.waiting) > 0; l.pop() {
 			o := l.waiting[0]
 			if o.ended {
 				continue
+			}
+			if !l.allows(o, min(taken, l.credit/2)) {
+				break
 			}
 			if room < messageWeight && o.weight() > room {
 				room = 0
@@ -172,7 +178,7 @@ func (p *Pipeline[T]) Take(link Link, now time.Time, send func(*Operation[T], At
 func (p *Pipeline[T]) launch(o *Operation[T], link Link, now time.Time, newMessage bool) Attempt {
 	left := o.Deadline.Sub(now)
 	p.counter++
-	o.link, o.tag, o.last, o.message = link, p.counter, left <= limits.RequestTimeout, o.lane.launch(o.weight(), now, newMessage)
+	o.link, o.tag, o.last, o.message = link, p.counter, left <= limits.RequestTimeout, o.lane.launch(o, now, newMessage)
 	if p.sent == nil {
 		p.sent = map[uint64]*Operation[T]{}
 	}
@@ -187,7 +193,7 @@ func (p *Pipeline[T]) land(o *Operation[T]) bool {
 	}
 	delete(p.sent, o.tag)
 	o.tag = 0
-	o.lane.land(o.weight(), o.message)
+	o.lane.land(o)
 	return true
 }
 
@@ -219,6 +225,9 @@ func (p *Pipeline[T]) Answer(tag uint64, verdict Verdict, credit int, now time.T
 	}
 	if p.land(o); credit > 0 {
 		o.lane.credit, p.credited = credit, o.link
+	} else if verdict == Decided && o.routine() {
+		// A node of 0.3.0 names no credit.
+		o.lane.credit = burstCredit
 	}
 	o.uncertain = verdict == Unknown || verdict == Lost || o.uncertain && verdict != Decided
 	again := verdict == NoSession || verdict == Unknown || verdict == Refused && o.uncertain

@@ -56,16 +56,33 @@ func (s *session) answer(a attempt, verdict pipeline.Verdict, credit int) {
 
 const mebibyte = 1<<20 - limits.OperationWeight
 
-func TestAnIdleLaneSendsABurstAtOnceAndThenKeepsToItsCredit(t *testing.T) {
+func TestAnIdleLaneSendsABurstOfFirstWritesAtOnce(t *testing.T) {
 	s := newSession()
-	s.write("east", 20, mebibyte)
+	for range 20 {
+		s.chains["east"] = &pipeline.Chain[struct{}]{}
+		s.write("east", 1, mebibyte)
+	}
 	burst, _ := s.send()
 	require.Len(t, burst, 8)
-	for _, a := range burst[:7] {
-		s.answer(a, pipeline.Decided, 2<<20)
+	for _, a := range burst {
+		s.answer(a, pipeline.Decided, 1<<20)
 	}
-	next, _ := s.send()
-	require.Len(t, next, 1)
+	burst, _ = s.send()
+	require.Len(t, burst, 8, "the credit for routine writes does not hold them back")
+}
+
+func TestRoutineWritesKeepToTheirCredit(t *testing.T) {
+	for credit, want := range map[int]int{4 << 20: 4, 0: 8} {
+		s := newSession()
+		s.write("east", 20, mebibyte)
+		sent, _ := s.send()
+		require.Len(t, sent, 2, "a first write, and what an idle lane may send")
+		for _, a := range sent {
+			s.answer(a, pipeline.Decided, credit)
+		}
+		sent, _ = s.send()
+		require.Len(t, sent, want)
+	}
 }
 
 func TestADeadCellHoldsUpNoOtherHome(t *testing.T) {
@@ -129,7 +146,7 @@ func TestABacklogShedsWhatItWouldSendTooLate(t *testing.T) {
 		s.answer(a, pipeline.Decided, 4<<20)
 	}
 	shed := s.Shed(s.now)
-	require.Len(t, shed, 22)
+	require.Len(t, shed, 30-len(sent))
 	for _, o := range shed {
 		s.End(o, pipeline.Unanswered)
 		require.False(t, o.Uncertain())
