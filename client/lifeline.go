@@ -153,6 +153,7 @@ func (s *Session) attachment(cell, id uint64) *attachment {
 		}
 		a = &attachment{lifeline: newLifeline(s), arrivals: newLifeline(s), id: id}
 		s.attachments[cell] = a
+		s.attached.Add(1)
 	}
 	if a == nil || a.id != id || a.ended {
 		return nil

@@ -62,15 +62,23 @@ func (s *Session) neighbourPatience() int64 {
 	return int64(nextNeighbourAfter + s.extraRenewals())
 }
 
+// openAsGuest tells a neighbour of the session's attachments, and returns how many it had had by then.
+func (s *Session) openAsGuest(ctx context.Context, api kestrelv1.OwnershipClient) (attached uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(s.neighbourPatience())*limits.RenewalPeriod)
+	defer cancel()
+	attached = s.attached.Load()
+	request := s.openRequest()
+	request.Guest, request.Capacity, request.MovingHomes = true, 0, nil
+	_, err = api.OpenSession(ctx, request)
+	return attached, err
+}
+
 func (s *Session) renewAsGuest(ctx context.Context, n *node, second *neighbour) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	opening := time.AfterFunc(time.Duration(s.neighbourPatience())*limits.RenewalPeriod, cancel)
-	defer opening.Stop()
-
-	api, request := kestrelv1.NewOwnershipClient(n.control), s.openRequest()
-	request.Guest, request.Capacity, request.MovingHomes = true, 0, nil
-	if _, err := api.OpenSession(ctx, request); err != nil {
+	api := kestrelv1.NewOwnershipClient(n.control)
+	attached, err := s.openAsGuest(ctx, api)
+	if err != nil {
 		return
 	}
 	second.host.Store(n)
@@ -78,7 +86,6 @@ func (s *Session) renewAsGuest(ctx context.Context, n *node, second *neighbour) 
 	if err != nil {
 		return
 	}
-	opening.Stop()
 	var unanswered atomic.Int64
 	go func() {
 		defer cancel()
@@ -97,6 +104,11 @@ func (s *Session) renewAsGuest(ctx context.Context, n *node, second *neighbour) 
 		case request := <-second.renewals:
 			if unanswered.Add(1) > s.neighbourPatience() || stream.Send(request) != nil {
 				return
+			}
+			if attached != s.attached.Load() {
+				if attached, err = s.openAsGuest(ctx, api); err != nil {
+					return
+				}
 			}
 		case <-ctx.Done():
 			return

@@ -101,3 +101,12 @@ func TestACursorSaysWhetherItsAttachmentIsIdle(t *testing.T) {
 		}
 	})
 }
+
+func TestANeighbourHearsOfANewAttachment(t *testing.T) {
+	playWithNeighbour(t, func(s *scene) {
+		s.a.hangFor(time.Second)
+		s.a.push(at(2, 20, 0))
+		s.a.hangFor(time.Second)
+		s.holds(!s.moved() && len(s.b.opened.Cursors) == 2, "b was opened with %v", s.b.opened)
+	})
+}

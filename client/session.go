@@ -8,6 +8,7 @@ import (
 	"math"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -32,6 +33,9 @@ type Session struct {
 	stop context.CancelFunc
 	// standingBy is closed once the session is an heir in every cell where it should be.
 	standingBy chan struct{}
+
+	// attached counts the attachments that the session has had.
+	attached atomic.Uint64
 
 	// mu guards the rest, and the state of the session's leases, claims and operations.
 	mu sync.Mutex
