@@ -61,7 +61,7 @@ func (p *Prober) Receive(from string, message *wire.DirectoryMessage) {
 		if probe.Past {
 			echo.Past = p.Past(group.ID(probe.Group))
 		}
-		p.network.Send(from, transport.LaneRequest, transport.KindDirectory, wire.Encode(&wire.DirectoryMessage{Echo: echo}))
+		p.network.Send(from, laneOf(probe), transport.KindDirectory, wire.Encode(&wire.DirectoryMessage{Echo: echo}))
 	}
 	if echo := message.Echo; echo != nil {
 		p.mu.Lock()
@@ -71,6 +71,14 @@ func (p *Prober) Receive(from string, message *wire.DirectoryMessage) {
 			delete(p.waiting, echo.Id)
 		}
 	}
+}
+
+// laneOf spares a group's founders a handshake: they will need a connection for their log anyway.
+func laneOf(probe *wire.Probe) transport.Lane {
+	if probe.Past {
+		return transport.LaneLog
+	}
+	return transport.LaneRequest
 }
 
 // Probe returns a site's echo, or nil if it does not answer in time.
@@ -99,7 +107,7 @@ func (p *Prober) await(probe *wire.Probe) (answer chan *wire.Echo, forget func()
 func (p *Prober) ask(ctx context.Context, site string, probe *wire.Probe) *wire.Echo {
 	answer, forget := p.await(probe)
 	defer forget()
-	if !p.network.Send(site, transport.LaneRequest, transport.KindDirectory, wire.Encode(&wire.DirectoryMessage{Probe: probe})) {
+	if !p.network.Send(site, laneOf(probe), transport.KindDirectory, wire.Encode(&wire.DirectoryMessage{Probe: probe})) {
 		return nil
 	}
 	select {
