@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"slices"
+	"strings"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/grpc/health"
@@ -35,10 +38,26 @@ func (n *Node) readiness() error {
 	return errors.Join(problems...)
 }
 
-func (n *Node) startHealth() error {
-	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+// metricsHandler adds the process's metrics to the node's own. Those are half of a scrape's work, so
+// they are not read for a request whose name[] parameters leave them out.
+func metricsHandler(own prometheus.Gatherer) http.HandlerFunc {
+	process := prometheus.NewRegistry()
+	process.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	// A compressor's tables would take a small node more memory than its metrics do.
-	n.HTTP.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{DisableCompression: true}))
+	options := promhttp.HandlerOpts{DisableCompression: true}
+	all, few := promhttp.HandlerFor(prometheus.Gatherers{own, process}, options), promhttp.HandlerFor(own, options)
+	return func(w http.ResponseWriter, r *http.Request) {
+		names := r.URL.Query()["name[]"]
+		if len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { return !strings.HasPrefix(name, "kestrel_") }) {
+			all.ServeHTTP(w, r)
+		} else {
+			few.ServeHTTP(w, r)
+		}
+	}
+}
+
+func (n *Node) startHealth() error {
+	n.HTTP.Handle("GET /metrics", metricsHandler(n.Metrics))
 	n.HTTP.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	n.HTTP.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if err := n.readiness(); err != nil {

@@ -137,7 +137,8 @@ func (s scrape) counts(name string) map[string]float64 {
 }
 
 func (d *Drill) scrape(node *launch.Site) (scrape, error) {
-	request, err := http.NewRequestWithContext(d.ctx, http.MethodGet, node.HTTP+"/metrics", nil)
+	url := metricsURL(node, "search_received_bytes", "search_foreign_batches", "search_pulls")
+	request, err := http.NewRequestWithContext(d.ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return scrape{}, err
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -180,7 +181,7 @@ func (d *Drill) countRenewals() []renewalCount {
 	group.SetLimit(atOnce)
 	for i, node := range d.cluster.Sites {
 		group.Go(func() error {
-			metrics, err := get(d.ctx, d.cluster, node.HTTP+"/metrics")
+			metrics, err := get(d.ctx, d.cluster, metricsURL(node, "transport_sent_messages", "transport_sent_bytes"))
 			counts[i].at = time.Now()
 			for _, match := range renewalMetric.FindAllSubmatch(metrics, -1) {
 				value, _ := strconv.ParseFloat(string(match[2]), 64)
@@ -195,6 +196,15 @@ func (d *Drill) countRenewals() []renewalCount {
 	}
 	d.expect(group.Wait())
 	return counts
+}
+
+// metricsURL names the counters that are wanted. Whole scrapes of a thousand nodes would load the machine.
+func metricsURL(node *launch.Site, counters ...string) string {
+	query := url.Values{}
+	for _, counter := range counters {
+		query.Add("name[]", "kestrel_"+counter+"_total")
+	}
+	return node.HTTP + "/metrics?" + query.Encode()
 }
 
 func get(ctx context.Context, cluster *launch.Cluster, url string) ([]byte, error) {
