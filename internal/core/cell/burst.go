@@ -4,17 +4,10 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/core/lease"
-	"example.com/kestrel/internal/core/replica"
 )
 
-const (
-	// A burst of grants is expected from this long before an owner would be reported, and is taken
-	// to be over this long after the last such warning.
-	burstWarning = 5 * replica.TickPeriod / 2
-	burstLasts   = 2 * time.Second
-	// One step reads ahead this many values.
-	preloadStep = 256
-)
+// One step reads ahead this many values.
+const preloadStep = 256
 
 // burst is a voter's use of the end of a TTL, in which it would otherwise only wait.
 type burst struct {

@@ -11,15 +11,7 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-const (
-	// A report is repeated this often for as long as it stands.
-	reportRetry = 100 * time.Millisecond
-	// A voter asks again this soon for a new round, since a request can be lost on its way to the leader.
-	clearRetry = time.Second
-	// Sessions that fall silent this close together are reported together.
-	reportGrain         = 5 * time.Millisecond
-	sessionsPerDatagram = 56
-)
+const sessionsPerDatagram = 56
 
 // Cell is one replica of a cell. It is driven just as a replica.Replica is.
 type Cell struct {

@@ -7,9 +7,6 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// A voter that has been silent this long is taken to have gone with its region's controllers.
-const voterGoneAfter = time.Second
-
 // explain adds to expiries what only this leader knows of them, for the cell's history.
 func (c *Cell) explain(expiries []*wire.SessionRound) {
 	if len(expiries) == 0 {

@@ -13,16 +13,10 @@ import (
 )
 
 const (
-	// An heir must have been heard this recently: a standby in a dark region has not expired yet.
-	heirHeardWithin = 3*limits.RenewalPeriod + limits.RenewalPeriod/2
-	// Heirs whose distances from the leader differ by less than this share a tier.
-	tierWidth = 10 * time.Millisecond
 	// A deal names at least this many heirs of a pool, if it has them, and more if they lack room.
 	heirsPerPool = 64
 	// At most this many deals are on their way through the log.
 	maxDeals = 16
-	// A deal that could place nothing is not tried again for this long.
-	dealRetry = 500 * time.Millisecond
 	// A session has at most this many leases recalled at once, which makes planned moves gradual.
 	openRecalls = 128
 	// The log names this many of the sites whose owners expire together.

@@ -13,11 +13,6 @@ import (
 )
 
 const (
-	// A consignment waits for its entries, and an early append for those before it, until the log has
-	// not grown for this long. Giving up on a path that is only slow would send all in flight again.
-	carryWait = 1500 * time.Millisecond
-	// A follower that has missed an append gets the next ones from the leader for this long.
-	directFor = 30 * time.Second
 	// Appends are carried from this share of a chunk up. Smaller ones are not worth the extra hop.
 	carriedShare = 64
 	// The carrier's connection is taken to be full with this many halves of a chunk on it, which is

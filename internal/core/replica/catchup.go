@@ -8,19 +8,6 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-const (
-	// A replica whose tick comes lateTick late twice within lateAgain is short of processor time for
-	// strainedFor. Once is only a pause.
-	lateAgain   = 2 * time.Second
-	lateTick    = 25 * time.Millisecond
-	strainedFor = 10 * time.Second
-	// A paced peer gains on the log at catchUpRate, in bytes a second, for at most pacedFor.
-	catchUpRate = 400 << 10
-	pacedFor    = time.Minute
-	// maxPause keeps a chunk from being asked for again.
-	maxPause = chunkRetry - time.Second
-)
-
 // strain is how a leader fares. When a region returns, every leader has a backlog for its voters
 // there. Sent at full speed from machines that are already full, it starves the renewals on them.
 type strain struct {

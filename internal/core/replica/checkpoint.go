@@ -15,14 +15,9 @@ import (
 const (
 	// entryOverheadBytes is roughly what an entry costs in memory beyond its data.
 	entryOverheadBytes = 200
-	// After an election the disk is left to the burst of first writes for this long, or until
-	// this many checkpoints' worth of log has built up.
-	calmAfterElection    = 4 * time.Second
-	maxCheckpointsPutOff = 8
-	// Under heavy writes a checkpoint waits for this long after the last, or for this many
-	// checkpoints' worth of log. Fewer and larger ones cost much less for each write.
-	minCheckpointGap     = 5 * time.Second
-	maxCheckpointsJoined = 24
+	// A checkpoint waits for calmAfterElection, or for minCheckpointGap, only until the log has grown by
+	// this many checkpoints' worth.
+	maxCheckpointsPutOff, maxCheckpointsJoined = 8, 24
 	// A small state is saved sooner, so that its log does not dwarf it, but not for less log than this.
 	// So is one that has lost this much, and this part of its size, so that the disk gets the space back.
 	minCheckpointBytes = 1 << 20

@@ -12,13 +12,8 @@ import (
 )
 
 const (
-	// Only the farthest voter of the nearest quorum decides when an entry commits. Entries for the
-	// others, and for the leader's own disk, wait up to this long, or for this many bytes, so that
-	// each pays for one message and one sync where it would have paid for several.
-	maxHold      = 200 * time.Millisecond
+	// Entries that are being held leave once there are this many bytes of them.
 	maxHeldBytes = 256 << 10
-	// A bare commit index waits this long for entries to ride with.
-	commitDelay = 100 * time.Millisecond
 	// A datagram holds at most this many of Raft's small messages.
 	maxRaftPerDatagram = 8
 )

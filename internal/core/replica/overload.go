@@ -6,13 +6,9 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-const (
-	// A replica answers about this much between two calls of Advance. A crowd that reads large
-	// values would otherwise keep it from its appends and heartbeats.
-	answerBytesPerCycle = 1 << 20
-	// A query that has waited this long for its turn is answered "busy", before its caller repeats it.
-	turnWait = time.Second
-)
+// A replica answers about this much between two calls of Advance. A crowd that reads large
+// values would otherwise keep it from its appends and heartbeats.
+const answerBytesPerCycle = 1 << 20
 
 // turns spreads the work of answering queries over calls of Advance.
 type turns struct {

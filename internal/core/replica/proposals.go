@@ -11,19 +11,6 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-const (
-	// A command waits this long for there to be a leader, and is then refused.
-	leaderWait = 600 * time.Millisecond
-	// A command that was proposed this long ago is answered "unknown".
-	proposalTimeout = 15 * time.Second
-	// A busy leader starts a round of replication at most every batchWindow, or roundsPerRoundTrip times
-	// in its quorum's round trip if that is more often. Each round costs packets, wake-ups and a sync.
-	batchWindow        = 20 * time.Millisecond
-	roundsPerRoundTrip = 3
-	// What a failover or a handoff waits for is held for only this share of the window.
-	hastyShare = 8
-)
-
 // proposals follows this replica's commands from arrival to the answer.
 type proposals struct {
 	// queued have not been given to Raft; pending have, and are in order of their numbers.

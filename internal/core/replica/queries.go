@@ -11,14 +11,8 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-const (
-	// Past this many waiting queries of either kind a replica answers "busy".
-	maxWaitingQueries = 32768
-	// A read index is asked for again after readRetry, and the read refused after readTimeout.
-	readRetry   = 700 * time.Millisecond
-	readTimeout = 3 * time.Second
-	maxWait     = time.Minute
-)
+// Past this many waiting queries of either kind a replica answers "busy".
+const maxWaitingQueries = 32768
 
 // queries holds linearizable reads until Raft confirms them, and stale queries until there is news.
 type queries struct {

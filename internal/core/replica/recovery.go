@@ -12,9 +12,6 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// A recovery election waits this long for the last voter before it goes ahead without it.
-const stragglerWait = 500 * time.Millisecond
-
 // recoveryElection is for when too few replicas can prove their disks current. It differs from
 // Raft's in three ways.
 //

@@ -12,13 +12,8 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-const (
-	// A chunk is asked for again after chunkRetry. Both ends give up after snapshotPatience.
-	chunkRetry       = 5 * time.Second
-	snapshotPatience = 16 * time.Second
-	// Past this many open views the oldest is closed, and its reader starts again.
-	maxViews = 8
-)
+// Past this many open views the oldest is closed, and its reader starts again.
+const maxViews = 8
 
 // snapshots copies the state between replicas. The receiver pulls one chunk while it writes the
 // last into the next generation on its disk, so memory stays bounded and its old state stays whole until the

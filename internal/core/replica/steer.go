@@ -12,18 +12,8 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-const (
-	// Renewals go unacknowledged while a change is being committed, so changes are spaced out.
-	changePause = 2 * TickPeriod
-	// A new voter times every session afresh, so moving a vote waits for an expiry that is near, but no longer than this.
-	maxYield = 8 * time.Second
-	// Leadership is reconsidered after each such period of counting where commands come from.
-	countPeriod = 5 * time.Second
-	// Fewer commands than this in a period say nothing about where the writers are.
-	minCommands = 20
-	// Leadership moves by choice only to a voter that has been sound for this long.
-	soundFor = 5 * time.Second
-)
+// Fewer commands than this in a period say nothing about where the writers are.
+const minCommands = 20
 
 // steering is a leader's care of its group: it moves the voters towards the parent's desired ones,
 // replaces identities that have lost their disks, and moves the leadership towards the writers.

@@ -2,7 +2,9 @@ package replica
 
 import "time"
 
-// The durations by which replicas judge each other. TestTimings holds the inequalities between them.
+// This file has a replica's durations, and the numbers that go with them. TestTimings holds the inequalities between them.
+
+// How replicas judge each other.
 const (
 	// TickPeriod is how often a replica sends its peers a heartbeat and looks at its timeouts.
 	TickPeriod = 200 * time.Millisecond
@@ -51,3 +53,75 @@ const (
 // attemptSlack is what a candidate's attempt allows for disks and busy machines, by the number of
 // terms that have begun since there was a leader.
 var attemptSlack = [...]time.Duration{2 * TickPeriod, 2 * TickPeriod, 8 * TickPeriod, 2 * stallAfter}
+
+// Commands, and their way to the followers.
+const (
+	// A command waits this long for there to be a leader, and is then refused.
+	leaderWait = 600 * time.Millisecond
+	// A command that was proposed this long ago is answered "unknown".
+	proposalTimeout = 15 * time.Second
+	// A busy leader starts a round of replication at most every batchWindow, or roundsPerRoundTrip times
+	// in its quorum's round trip if that is more often. Each round costs packets, wake-ups and a sync.
+	batchWindow        = 20 * time.Millisecond
+	roundsPerRoundTrip = 3
+	// What a failover or a handoff waits for is held for only this share of the window.
+	hastyShare = 8
+	// Only the farthest voter of the nearest quorum decides when an entry commits. Entries for the
+	// others, and for the leader's own disk, wait up to this long, so that each pays for one message
+	// and one sync where it would have paid for several.
+	maxHold = 200 * time.Millisecond
+	// A bare commit index waits this long for entries to ride with.
+	commitDelay = 100 * time.Millisecond
+	// A consignment waits for its entries, and an early append for those before it, until the log has
+	// not grown for this long. Giving up on a path that is only slow would send all in flight again.
+	carryWait = 1500 * time.Millisecond
+	// A follower that has missed an append gets the next ones from the leader for this long.
+	directFor = 30 * time.Second
+	// A connection stays warm, so asking again matters only after it has been replaced.
+	warmEvery = 4 * time.Second
+)
+
+// Queries.
+const (
+	// A query that has waited this long for its turn is answered "busy", before its caller repeats it.
+	turnWait = time.Second
+	// A read index is asked for again after readRetry, and the read refused after readTimeout.
+	readRetry   = 700 * time.Millisecond
+	readTimeout = 3 * time.Second
+	maxWait     = time.Minute
+)
+
+// Changes of voters and of leaders.
+const (
+	// Renewals go unacknowledged while a change is being committed, so changes are spaced out.
+	changePause = 2 * TickPeriod
+	// A new voter times every session afresh, so moving a vote waits for an expiry that is near, but no longer than this.
+	maxYield = 8 * time.Second
+	// Leadership is reconsidered after each such period of counting where commands come from.
+	countPeriod = 5 * time.Second
+	// Leadership moves by choice only to a voter that has been sound for this long.
+	soundFor = 5 * time.Second
+	// A recovery election waits this long for the last voter before it goes ahead without it.
+	stragglerWait = 500 * time.Millisecond
+)
+
+// Checkpoints, and catching up.
+const (
+	// After an election the disk is left to the burst of first writes for this long.
+	calmAfterElection = 4 * time.Second
+	// Under heavy writes a checkpoint waits this long after the last. Fewer and larger ones cost much less for each write.
+	minCheckpointGap = 5 * time.Second
+	// A chunk is asked for again after chunkRetry. Both ends give up after snapshotPatience.
+	chunkRetry       = 5 * time.Second
+	snapshotPatience = 16 * time.Second
+	// A replica whose tick comes lateTick late twice within lateAgain is short of processor time for
+	// strainedFor. Once is only a pause.
+	lateAgain   = 2 * time.Second
+	lateTick    = 25 * time.Millisecond
+	strainedFor = 10 * time.Second
+	// A paced peer gains on the log at catchUpRate, in bytes a second, for at most pacedFor.
+	catchUpRate = 400 << 10
+	pacedFor    = time.Minute
+	// maxPause keeps a chunk from being asked for again.
+	maxPause = chunkRetry - time.Second
+)

@@ -5,12 +5,8 @@ import (
 	"time"
 )
 
-const (
-	// A connection stays warm, so asking again matters only after it has been replaced.
-	warmEvery = 4 * time.Second
-	// A group that has held less than this sends no burst worth preparing for.
-	warmAboveBytes = 256 << 10
-)
+// A group that has held less than this sends no burst worth preparing for.
+const warmAboveBytes = 256 << 10
 
 // keepWarm prepares the links that would carry the first writes after the loss of the leader's
 // region. Only the likeliest successor and its carrier do so in advance; any other waits for its suspicion.
