@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"os"
+	"runtime"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -88,10 +89,18 @@ type tableFile struct {
 	buffer *bufio.Writer
 }
 
-func (f tableFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
-func (f tableFile) Sync() error                    { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
-func (f tableFile) SyncData() error                { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
-func (f tableFile) Close() error                   { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+// Write lets other goroutines run after each buffer. Go would leave a checkpoint or a compaction 10 ms of the processor at a time,
+// and a client's write would wait as long at each of its steps.
+func (f tableFile) Write(data []byte) (int, error) {
+	if len(data) >= f.buffer.Available() {
+		runtime.Gosched()
+	}
+	return f.buffer.Write(data)
+}
+
+func (f tableFile) Sync() error     { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+func (f tableFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
+func (f tableFile) Close() error    { return errors.Join(f.buffer.Flush(), f.File.Close()) }
 
 func (f tableFile) SyncTo(length int64) (fullSync bool, err error) {
 	if err := f.buffer.Flush(); err != nil {
