@@ -96,7 +96,7 @@ var overloadScenarios = []Scenario{
 			fault := d.begin(check.Fault{Name: "a program is greedy"})
 			greedy := d.startGreedy(0, 0, load.Workload{Records: 300, Writes: 5, ValueBytes: mebibyte})
 			for _, flood := range []load.Flood{{Kind: load.Lists, Callers: 100}, {Kind: load.Reads, Callers: 500}, {Kind: load.Watches, Callers: 2000}, {Kind: load.Writes, Callers: 200}} {
-				d.flood(spell{name: string(flood.Kind), greedy: greedy}, flood)
+				d.flood(spell{name: string(flood.Kind), greedy: greedy, bystanders: d.all()}, flood)
 			}
 			replaying := d.voters(d.cells[0])[majority:]
 			d.killNodes(replaying)
