@@ -15,8 +15,8 @@ const (
 	// allows leastRate, if that needs no more than lossyShare.
 	leastRate  = 8 << 20
 	lossyShare = 0.25
-	// Frames may take an eighth longer than usual, queueSlack, and their bytes' time at copyRate.
-	queueSlack = 3 * time.Millisecond
+	// Frames may take one part in queueParts longer than usual, and their bytes' time at copyRate.
+	queueParts = 14
 	copyRate   = 32 << 20
 	// One step scales the share by no less than leastScale, since a stall is soon over.
 	leastScale, mostScale = 0.7, 1.4
@@ -57,7 +57,8 @@ func (b *Budget) Observe(bytes int, hungry bool, arrivedAt, now, roundTrip time.
 	if now-b.changedAt <= mean*3/2 || b.hungryAt <= b.changedAt {
 		return
 	}
-	scale := float64(max(b.usual, roundTrip+grain)*9/8+queueSlack) / float64(mean)
+	usual := max(b.usual, roundTrip+grain)
+	scale := float64(usual+usual/queueParts) / float64(mean)
 	least := min(leastRate*mean.Seconds()/pipeline(roundTrip), lossyShare)
 	b.share = min(max(b.share*min(max(scale, scale*scale, leastScale), mostScale), least), 1)
 	b.changedAt, b.frames, b.took = now, 0, 0

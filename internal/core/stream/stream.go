@@ -19,7 +19,7 @@ const (
 	// A frame holds no more than frameWeight, unless it is a single operation.
 	frameWeight = 512 << 10
 	// A window goes in frameParts frames at least, since others' writes wait behind a whole one at every hop.
-	frameParts = 4
+	frameParts = 8
 )
 
 const (
