@@ -27,8 +27,9 @@ import (
 const (
 	MaxQueriesPerSecond = 2000
 	MaxReportsPerSecond = 5 * gossip.MaxSiteHosts
-	// rationsPerSecond takes the place of MaxQueriesPerSecond on a machine that is short of CPU.
-	rationsPerSecond = 16
+	// rationsPerSecond takes the place of MaxQueriesPerSecond on a machine that is short of CPU. It is
+	// above a site's part of 50,000 queries a second among 3,000, which must never wait for it.
+	rationsPerSecond = 20
 	rationWait       = 250 * time.Millisecond
 )
 
