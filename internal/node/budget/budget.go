@@ -37,9 +37,6 @@ const (
 	// heapPercent is where the collector starts to work harder. The rest is for what the Go runtime
 	// does not count: the program's text, socket buffers and pages on their way to the disk.
 	heapPercent = 70
-	// On a node with a cell, the heap may grow by this percentage between two collections. Go's 100 suits
-	// the other nodes, whose small heaps cost little to collect.
-	cellGrowthPercent = 200
 	// assumedBytes stands in on a system that does not tell its memory.
 	assumedBytes = 1024 * mib
 )
@@ -99,10 +96,3 @@ func fromEnvironment() (uint64, error) {
 
 // LimitHeap tells the collector about Memory. A node calls it once, as it starts.
 func LimitHeap() { debug.SetMemoryLimit(Memory() / 100 * heapPercent) }
-
-// ExpectCell has the collector run less often, within the limit on the heap, unless GOGC says how often.
-func ExpectCell() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(cellGrowthPercent)
-	}
-}

@@ -207,7 +207,6 @@ func (r *runner) open() (*store.Store, error) {
 		WriteBytes: int(budget.Bytes(budget.CellWrites)),
 	}
 	if r.id.IsCell() {
-		budget.ExpectCell()
 		var c *cell.Cell
 		c, err = cell.New(config, sender{h}, &sync.Mutex{}, h.now())
 		r.core = c
