@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"net"
 	"sync"
 	"syscall"
 	"time"
@@ -12,6 +13,8 @@ const (
 	narrowSign = 1500 * time.Millisecond
 	// A connection times out about this long after a write. One that seems to do so later was paused.
 	timesOutWithin = 6 * time.Second
+	// A busy connection is looked at every gapPeriod, and times out once a gap has stood for gapLife.
+	gapPeriod, gapLife = 400 * time.Millisecond, 3500 * time.Millisecond
 	// Small packets are sent for trialFor, since heavy loss gives the same sign, and for narrowFor
 	// if it comes again within that long.
 	trialFor, narrowFor = 30 * time.Second, 10 * time.Minute
@@ -69,4 +72,31 @@ func (n *narrowing) connected() bool {
 	}
 	n.timedOutAt = time.Time{}
 	return true
+}
+
+// gapWatch times out a connection whose large packet never arrives while the small ones behind it do.
+// The kernel would not: each of those has it send the large one again, and restart its timer.
+type gapWatch struct {
+	lookedAt time.Time
+	// The gap was first seen at since, after so many bytes. Without one, since is zero.
+	since time.Time
+	after int64
+}
+
+// check is called before each write.
+func (w *gapWatch) check(conn *net.TCPConn) error {
+	now := time.Now()
+	if now.Sub(w.lookedAt) < gapPeriod {
+		return nil
+	}
+	w.lookedAt = now
+	switch seen, _ := readProgress(conn); {
+	case !seen.hasGap:
+		w.since = time.Time{}
+	case w.since.IsZero() || seen.acknowledged != w.after:
+		w.since, w.after = now, seen.acknowledged
+	case now.Sub(w.since) > gapLife:
+		return syscall.ETIMEDOUT
+	}
+	return nil
 }

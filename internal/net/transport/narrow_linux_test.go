@@ -4,6 +4,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -42,4 +43,15 @@ func TestLargeMessagesCrossAPathThatDropsLargePackets(t *testing.T) {
 	}
 	require.Equal(t, widestNarrow, a.peer("b").path.wrote(0))
 	require.Zero(t, b.peer("a").path.wrote(0))
+}
+
+func TestSmallPacketsThatStillPassDoNotPutOffTheFallBack(t *testing.T) {
+	f, _, a, b := farApart(t)
+	dropLongerThan(t, b, 1300)
+	f.pass(a, b, LaneLog, "small")
+	require.True(t, a.Send("b", LaneLog, KindGroup, make([]byte, 3000)))
+	require.Eventually(t, func() bool {
+		a.Send("b", LaneLog, KindGroup, []byte("small"))
+		return a.peer("b").path.wrote(0) > 0
+	}, 20*time.Second, messageInterval)
 }

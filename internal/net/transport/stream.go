@@ -42,6 +42,7 @@ type stream struct {
 	// These belong to the writer. While it is sparing, the kernel takes little more than it can send.
 	sparing   bool
 	restarted time.Time
+	gap       gapWatch
 
 	// The link's lock guards the rest.
 	confirmed bool // The peer's greeting has arrived, with its stamp.
@@ -170,6 +171,9 @@ func (s *stream) writeLoop() error {
 }
 
 func (s *stream) write(batch []message, padding bool) error {
+	if err := s.gap.check(s.socket.TCPConn); err != nil {
+		return err
+	}
 	s.active.Store(true)
 	bytes := 0
 	for _, m := range batch {

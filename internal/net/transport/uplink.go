@@ -46,6 +46,9 @@ type uplink struct {
 type progress struct {
 	delivered, resent, backlog int64
 	roundTrip                  time.Duration
+	// acknowledged has arrived whole. With hasGap, so has something beyond what must come next.
+	acknowledged int64
+	hasGap       bool
 }
 
 // sample is what the busy connections did in one period, and had left at its end.
