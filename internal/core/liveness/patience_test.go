@@ -193,10 +193,11 @@ func TestNobodyThatIsHeardIsReportedWhileTheWholeFleetIsTooSlow(t *testing.T) {
 		unprovenUpTo   uint64
 		silent, spared bool
 	}{
-		"a late voter, and trouble in both regions": {overdue: maxStep, unprovenUpTo: 10, spared: true},
-		"a punctual voter":                          {unprovenUpTo: 10},
+		"a late voter, and trouble in both regions": {overdue: maxStep, unprovenUpTo: 13, spared: true},
+		"half of the others doing well":             {overdue: maxStep, unprovenUpTo: 12},
+		"a punctual voter":                          {unprovenUpTo: 16},
 		"trouble in one region":                     {overdue: maxStep, unprovenUpTo: 8},
-		"a silent session":                          {overdue: maxStep, unprovenUpTo: 10, silent: true},
+		"a silent session":                          {overdue: maxStep, unprovenUpTo: 16, silent: true},
 	} {
 		c, reported := startCrowd(ttl), false
 		for range (limits.MaximumTTL + period) / period {

@@ -75,7 +75,7 @@ func (v *Voter) countSessions() {
 }
 
 // swamped reports whether the whole fleet seems too slow to prove anything: this voter is short of time, and
-// many sessions outside a region are unproven too. Heirs would do no better, and each failover is more work.
+// most sessions outside a region are unproven too. Heirs would do no better, and each failover is more work.
 func (v *Voter) swamped(besides *region) bool {
 	named, unproven := 0, 0
 	for _, r := range v.regions {
@@ -83,5 +83,5 @@ func (v *Voter) swamped(besides *region) bool {
 			named, unproven = named+r.named, unproven+r.unproven
 		}
 	}
-	return v.lateness.allowance() > 0 && unproven*swampedShare > named
+	return v.lateness.allowance() > 0 && unproven >= leastCrowd && 2*unproven > named
 }

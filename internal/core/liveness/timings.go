@@ -86,10 +86,8 @@ const (
 	sessionSlack, sessionFactor = 5 * period / 4, 8
 	regionSlack                 = 5 * period / 2
 	mostRegionPatience          = 3 * time.Second
-	// It takes so many sessions to show that a region has gone.
+	// It takes so many sessions to show that a region has gone, or that the fleet is swamped.
 	leastCrowd = 5
-	// A voter that runs late is swamped if more than one in so many sessions are unproven.
-	swampedShare = 16
 	// Patience takes no silence past mostSilence. A session with nothing to lose always has that long.
 	mostSilence = 6 * time.Second
 
