@@ -121,10 +121,7 @@ func writeFrames(conn io.Writer, socket *corkedConn, batch []message) error {
 	return err
 }
 
-func corkable(conn *net.TCPConn, shared *uplink) *corkedConn {
-	wrapped := socket.Wrap(conn)
-	return &corkedConn{Conn: wrapped, shaped: shapedWriter{wrapped, shared}}
-}
+func corkable(conn *net.TCPConn) *corkedConn { return &corkedConn{Conn: socket.Wrap(conn)} }
 
 // corkedConn gathers the records that TLS would write with a system call each.
 type corkedConn struct {
@@ -132,8 +129,6 @@ type corkedConn struct {
 	// mu is needed because TLS also writes while reading, to send an alert or answer a key update.
 	mu   sync.Mutex
 	held *bufio.Writer
-	// shaped takes what has been held.
-	shaped shapedWriter
 	// pacer is set during the TLS handshake.
 	pacer *pacer
 }
@@ -141,7 +136,7 @@ type corkedConn struct {
 func (c *corkedConn) cork(buffer *bufio.Writer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	buffer.Reset(&c.shaped)
+	buffer.Reset(c.Conn)
 	c.held = buffer
 }
 

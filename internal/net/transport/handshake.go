@@ -40,7 +40,7 @@ func (l *link) dial() error {
 	if err != nil {
 		return err
 	}
-	socket := corkable(raw.(*net.TCPConn), &t.uplink)
+	socket := corkable(raw.(*net.TCPConn))
 	conn := tls.Client(socket, peerConfig(t.options.Keyring.DialConfig(l.peer.name, protocol)))
 	err = t.handshake(conn, socket, func(s *stream) (bool, error) {
 		s.link, s.dialled = l, true
@@ -108,7 +108,7 @@ func (t *Transport) acceptLoop() {
 }
 
 func (t *Transport) accept(raw *net.TCPConn) error {
-	socket, outdated := corkable(raw, &t.uplink), false
+	socket, outdated := corkable(raw), false
 	conn := tls.Server(socket, noteProtocols(peerConfig(t.options.Keyring.AcceptConfig(protocol)), &outdated))
 	err := t.handshake(conn, socket, func(s *stream) (bool, error) {
 		theirs, err := t.hearGreeting(s)

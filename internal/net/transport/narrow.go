@@ -22,6 +22,13 @@ const (
 	widestNarrow, narrowest = 1024, 512
 )
 
+// progress is the kernel's account of a connection.
+type progress struct {
+	// So many bytes have arrived whole. With hasGap, so has something beyond what must come next.
+	acknowledged int64
+	hasGap       bool
+}
+
 // narrowing notices a path that drops large packets without a word, and goes round the fault by
 // sending small ones. Such a path passes handshakes and probes, so nothing else would call it cut.
 type narrowing struct {
@@ -90,7 +97,7 @@ func (w *gapWatch) check(conn *net.TCPConn) error {
 		return nil
 	}
 	w.lookedAt = now
-	switch seen, _ := readProgress(conn); {
+	switch seen := readProgress(conn); {
 	case !seen.hasGap:
 		w.since = time.Time{}
 	case w.since.IsZero() || seen.acknowledged != w.after:

@@ -180,9 +180,6 @@ func (s *stream) write(batch []message, padding bool) error {
 		bytes += len(m.payload)
 	}
 	s.socket.LimitPackets(s.link.peer.path.wrote(bytes))
-	if bytes >= bulkBytes {
-		s.link.transport.uplink.noteBulk(s)
-	}
 	if padding != s.sparing {
 		limit := unsentBytes
 		if s.sparing = padding; padding {

@@ -63,7 +63,6 @@ type Transport struct {
 	local    [laneCount]queue
 	queued   [laneCount]laneTotal
 	pacer    pacer
-	uplink   uplink
 	// rekeys limits the handshakes that unauthenticated packets can cause.
 	rekeys   *rate.Limiter
 	warnings *rate.Limiter

@@ -3,7 +3,6 @@ package transport
 import (
 	"net"
 	"sync"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -97,21 +96,14 @@ func restartBBR(conn *net.TCPConn) (done bool) {
 	return done
 }
 
-func readProgress(conn *net.TCPConn) (p progress, known bool) {
+func readProgress(conn *net.TCPConn) (p progress) {
 	control(conn, func(fd int) {
 		// An ordinary call would wake the runtime's monitor thread.
 		info, size := unix.TCPInfo{}, uint32(unix.SizeofTCPInfo)
 		if _, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO,
 			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0); errno == 0 {
-			// Packets count as they arrive, and bytes only once the gaps before them are filled.
-			packet := int64(info.Snd_mss)
-			p, known = progress{
-				delivered: int64(info.Delivered) * packet, resent: int64(info.Bytes_retrans),
-				backlog:      int64(info.Notsent_bytes) + (int64(info.Unacked)-int64(info.Sacked))*packet,
-				roundTrip:    time.Duration(info.Min_rtt) * time.Microsecond,
-				acknowledged: int64(info.Bytes_acked), hasGap: info.Sacked > 0,
-			}, true
+			p = progress{acknowledged: int64(info.Bytes_acked), hasGap: info.Sacked > 0}
 		}
 	})
-	return p, known
+	return p
 }

@@ -15,4 +15,4 @@ func setUnsentLimit(*net.TCPConn, int) {}
 
 func restartBBR(*net.TCPConn) (done bool) { return true }
 
-func readProgress(*net.TCPConn) (_ progress, known bool) { return progress{}, false }
+func readProgress(*net.TCPConn) progress { return progress{} }
