@@ -8,9 +8,8 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// probePadding makes a probe as large as the packets that the transport falls back to. A leader that only smaller ones
-// reach could commit, and yet take no write.
-var probePadding [1024]byte
+// probePadding makes a probe fill a packet. A leader that only smaller ones reach could commit, and yet take no write.
+var probePadding [1500]byte
 
 // flow is whether the log's connection to a peer carries anything. Heartbeats are datagrams, and can pass
 // where it does not. A leader always watches its flows; the others do so while they may need a new one.

@@ -203,13 +203,15 @@ func TestOwnerThatMissesAMoveStopsBelieving(t *testing.T) {
 
 // Its appends get out and their acknowledgements are small, so it can commit. But no large write reaches it.
 func TestLeaderThatOnlySmallMessagesReachGivesWay(t *testing.T) {
-	script(t, func(s scene) {
-		owner, h := s.owner("B2", 0)
-		leader := s.cell.leader()
-		leader.widest = 576
-		s.await(7*time.Second, "another leader", func() bool { return s.cell.leader() != nil && s.cell.leader() != leader })
-		s.keeps(owner, h)
-	})
+	for _, widest := range []int{576, 1400} {
+		script(t, func(s scene) {
+			owner, h := s.owner("B2", 0)
+			leader := s.cell.leader()
+			leader.widest = widest
+			s.await(7*time.Second, "another leader", func() bool { return s.cell.leader() != nil && s.cell.leader() != leader })
+			s.keeps(owner, h)
+		})
+	}
 }
 
 func TestLeaderWithCloggedStreamsGivesWay(t *testing.T) {
