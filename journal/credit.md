@@ -25,7 +25,7 @@ so one refusal is a promise about every later frame, and the tail can go again a
 | How is a broken link gone round? | Another voter or a neighbour passes the bytes on, and keeps no state | Raft's forwarding of proposals, which may drop or reorder them unseen |
 | How much may be in flight? | The leader's budget, divided among the streams that use over half their share | Dividing among all streams: twenty calm sites would cost an heir its burst |
 | Who goes first? | Control, first writes, sessions with under 64 KiB in progress, then identities in turn | A queue at the leader. With honest credit none forms there |
-| What about a burst on an idle stream? | First writes have 8 MiB of their own, before any answer | Slow start |
+| What about a burst on an idle stream? | First writes have 8 MiB of their own, before any answer | Slow start for them too |
 | What does a client do? | It keeps each home within the credit in its last result (`14e8568`) | One window for the session, which a dead cell would fill |
 | And an old client? | Its stream is not read, until its cell has saved nothing for 3 s | Refusing at once, which breaks its order and makes it send copies |
 
@@ -65,7 +65,7 @@ latency again, but one, at the one place that knows the round trip, and it can o
 | Fixed | 748, 882 ms | 9,791; 12,498 |
 | **Shrinking** | 617, 502 ms | 9,580; 9,937 |
 
-A bystander's p99 there is still three to six times its calm's, against a target of two. With whole cores it is 1.5 to 2.4 times.
+A bystander's p99 there was still three to six times its calm's, against a target of two, so [the budget now grows instead](standing-queues.md).
 
 **Cutting a backlog short** (`f39f451`). With credit alone the 70,000 writes a second came back, but the 650,000 that had queued took over
 15 s to drain. Refusing all that waits 2 s would fail a single large burst, and callers that merely wait in great numbers, which 0.3.0
@@ -88,7 +88,11 @@ now waits while its log grows. With the cell of 13,000 at 100 Mbit/s: 5.38 and 5
 ## What failed
 
 - **The path did not shrink.** Its files had 4,781 lines and 51 named times, and now have about 7,000 and 40. Fair queues, subscriptions,
-  the leader's end and the limits on dials did not exist before, and outweigh what went.
+  the leader's end and the limits on dials did not exist before, and outweigh what went. A second look for things to fold landed nothing:
+  - Watches as subscriptions would delete the replica's parked queries, about 110 lines. By our estimate a feed would need over half of that again, to follow a moving
+    home and to give credit from its memory. Not built.
+  - Writes could wait for room in the reads' tree, which saves about 70 lines and a timer. We drafted it and stopped: a stream must be refused once its *share* has saved
+    nothing for 3 s, and the tree does not know that. A plain timeout refuses streams that are only far back in line, and the cell's silence misses a slow reader or a moving home.
 - **A deposed leader with a stalled disk kept its streams.** It answers pings with the new term, which we took for its stream's term.
   `drill stalled-disks` found it. The simulator had not, since a few slow writes break none of its rules.
 - **Detours flapped** when a leader was both slow and cut off, since each proxy seemed dead before its first answer. A detour now gets as

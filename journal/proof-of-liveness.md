@@ -65,8 +65,10 @@ Three changes close that kind of fault, and each has a test that failed before:
 
 - Only a direct ping counts as one, and a broken connection brings the next at once.
 - A ping for a late stream is as large as its frames, up to a full packet. Small pings had chosen the nearest proxy, hole or not, and each wrong choice cost about 1.7 s.
-- The log's probes carry 1 KiB, and go on busy connections too. That is the padding we had turned down, but only up to the size that the transport falls back to. A leader that
-  nothing larger reaches could commit, since acknowledgements are small, and so kept its place while no owner could write.
+- The log's probes fill a packet, and go on busy connections too. A leader behind the hole could commit, since acknowledgements are small, and so kept its place while no owner could write.
+
+That is the padding we had turned down. We first padded only to 1 KiB, the size that the transport falls back to, and the seed passed. The independent check then lost two healthy owners to a hole of
+1,400 bytes, because the fall-back took 9 s: Linux restarts a connection's timer while small packets pass. The transport now times the gap itself (`ba56c04`), and with a full probe the leader no longer depends on that.
 
 ## A session's first renewal
 
