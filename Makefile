@@ -41,7 +41,8 @@ AUDIT_starved := -seed 34 -rounds 8 $(SMALL) -overlap 1 -faults starve,pause,kil
 AUDIT_greedy := -seed 35 -rounds 6 $(SMALL) -overlap 2 -site-cpu 0.3 -site-memory 256 -faults greedy
 AUDIT_0.3.0 = -seed 8 -rounds 4 $(SMALL) -large 20 $(call FROM,0.3.0)
 AUDIT_links := -seed 600 -rounds 6 $(SMALL) -overlap 1 -bulk 4 -large 20 -faults leader-link,follower-link,region-link
-SHORT := identity mixed links outsiders whole protocols slow-links starved 0.3.0 greedy
+AUDIT_patience := -seed 701 -rounds 5 $(SMALL) -varied -lasting -overlap 1 -faults deaf-pair -beside stutter
+SHORT := identity mixed links outsiders whole protocols slow-links starved 0.3.0 greedy patience
 
 AUDIT_seeds := -seeds 6
 AUDIT_stutter := -seed 7 -faults stutter,controller,kill,reboot,move-home
@@ -50,9 +51,11 @@ AUDIT_crowd := -seed 11 -bulk 24 -crowd -guests
 AUDIT_bystanders := -seed 12 -bystanders 104 -guests -faults bystanders,controller,kill,pause,reboot-and-kill,isolate-site
 AUDIT_leader-link := -seed 600 -rounds 10 -overlap 1 -bulk 4 -large 20 -faults leader-link
 AUDIT_four-voters := -seed 602 -rounds 10 -overlap 1 -fleet 2,2,1 -faults reboot-at-four
+AUDIT_hiccups := -seed 703 -rounds 6 $(SMALL) $(EVERYONE) -varied -lasting -overlap 1 -faults one-way-region,tcp-cut,heavy-loss,dark-region -beside hiccups
+AUDIT_blips := -seed 704 -rounds 6 $(SMALL) -whole -varied -lasting -overlap 1 -faults one-way-region,tcp-cut,region,controller,kill -beside blips
 AUDIT_0.2.0 = -seed 8 -seeds 2 -large 20 $(call FROM,0.2.0)
 AUDIT_0.1.0 = -seed 8 -seeds 2 -large 20 $(call FROM,0.1.0) -excuse-silent-hosts
-LONG := seeds stutter bulk crowd bystanders leader-link four-voters 0.2.0 0.1.0
+LONG := seeds stutter bulk crowd bystanders leader-link four-voters hiccups blips 0.2.0 0.1.0
 
 COMMIT_0.1.0 := 7e6adda
 COMMIT_0.2.0 := 34b8e35

@@ -39,6 +39,7 @@ func run() error {
 	first := flag.Uint64("seed", 1, "the first seed")
 	seeds := flag.Uint64("seeds", 1, "how many seeds to run, one after another")
 	only := flag.String("faults", "", "draw only from these, separated by commas: "+strings.Join(chaos.Names(), ", "))
+	beside := flag.String("beside", "", "add each of these faults to every round, separated by commas")
 	again := flag.String("check", "", "judge the history in this run's `directory` again, and run nothing")
 	keep := flag.Bool("keep", false, "keep the history, disks and logs of seeds that pass, too")
 	flag.IntVar(&options.Rounds, "rounds", 8, "rounds of overlapping faults for each seed")
@@ -60,6 +61,7 @@ func run() error {
 	flag.StringVar(&options.OldActor, "old-actor", "", "the audit program of an earlier release: its actors, with its client library, replace half of these")
 	flag.BoolVar(&options.Whole, "whole", false, "also create records with values, ask for bundles, use a key space and drain to a successor")
 	flag.BoolVar(&options.Varied, "varied", false, "give some actors every node's address, and some a TTL of 4 or 10 s")
+	flag.DurationVar(&options.TTL, "ttl", 0, "every actor's TTL, in place of the default or a -varied one")
 	flag.StringVar(&options.Python, "python", "", "the `folder` of the Python client: each region gets a controller that uses it")
 	flag.BoolVar(&options.Holds, "holds", false, "have each site queue to run a program under kestrel hold")
 	flag.Float64Var(&options.Limits.CPU, "site-cpu", 0, "the most `cores` that a node may use")
@@ -94,7 +96,10 @@ func run() error {
 	if *only != "" {
 		options.Faults = strings.Split(*only, ",")
 	}
-	for _, name := range options.Faults {
+	if *beside != "" {
+		options.Beside = strings.Split(*beside, ",")
+	}
+	for _, name := range slices.Concat(options.Faults, options.Beside) {
 		if !slices.Contains(chaos.Names(), name) {
 			return fmt.Errorf("there is no fault %q", name)
 		}

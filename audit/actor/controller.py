@@ -7,6 +7,7 @@ import random
 import threading
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import kestrel
@@ -15,6 +16,8 @@ Entry = dict[str, Any]
 
 CONFIG = json.loads(os.environ["KESTREL_AUDIT_ACTOR"])
 NAME = "python-" + CONFIG["Sites"][CONFIG["Index"]]
+# A second session is in the actors' pool.
+POOLED = NAME + "-pooled"
 PROCESS = f"{NAME}#{CONFIG['Incarnation']}"
 PACE = CONFIG["Pace"] / 1e9
 OUTCOMES: dict[type[kestrel.Error], str] = {
@@ -25,6 +28,7 @@ OUTCOMES: dict[type[kestrel.Error], str] = {
     kestrel.Invalid: "invalid",
     kestrel.Refused: "refused",
     kestrel.VersionMismatch: "mismatch",
+    kestrel.Exists: "exists",
 }
 
 history = os.open(f"{CONFIG['Dir']}/{PROCESS}.jsonl", os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_APPEND)
@@ -37,13 +41,17 @@ def save(entry: Entry) -> Entry:
     return entry
 
 
-def call(entry: Entry, make: Callable[[], Entry | None]) -> None:
+def call(entry: Entry, make: Callable[[], Entry | None]) -> Entry:
     save(entry := entry | {"Call": time.monotonic_ns()})
     try:
         entry |= (make() or {}) | {"Outcome": "ok"}
     except kestrel.Error as error:
-        entry |= {"Outcome": OUTCOMES.get(type(error), "unclassified"), "Error": str(error)}
-    save(entry | {"Return": time.monotonic_ns()})
+        entry |= failure(error)
+    return save(entry | {"Return": time.monotonic_ns()})
+
+
+def failure(error: kestrel.Error) -> Entry:
+    return {"Outcome": OUTCOMES.get(type(error), "unclassified"), "Error": str(error)}
 
 
 def under(kind: str, lease: kestrel.Lease) -> Entry:
@@ -67,48 +75,118 @@ def sample(lease: kestrel.Lease) -> None:
         time.sleep(0.02)
 
 
+def unique() -> str:
+    return f"{PROCESS}.{next(numbers)}"
+
+
+def encode(name: str) -> bytes:
+    return f"{name} 1 {name}".encode()
+
+
 def put(lease: kestrel.Lease) -> None:
-    name = f"{PROCESS}.{next(numbers)}"
+    name = unique()
     entry = under("put", lease) | {"Value": name, "Sequence": time.monotonic_ns()}
-    call(entry, lambda: {"Version": lease.put(f"{name} 1 {name}".encode())})
+    call(entry, lambda: {"Version": lease.put(encode(name))})
 
 
-def use(session: kestrel.Session, key: str, wait: bool, chance_to_end: float) -> None:
-    """Acquire a record, and write until its lease ends."""
+def use(lease: kestrel.Lease, owner: str, chance_to_end: float) -> None:
+    """Write to a record and its mates until its lease ends."""
+    leases = [lease, *lease.mates]
+    for each in leases:
+        seen = {"Value": each.value.decode().partition(" ")[0], "Version": each.version, "Owner": owner}
+        note(under("event", each) | seen | {"Detail": "granted", "Mates": len(leases)}, time.monotonic_ns())
+        threading.Thread(target=sample, args=[each]).start()
+    while not lease.lost:
+        active = busy()
+        if lease.recalled or (active and random.random() < chance_to_end):
+            # A bundle passes to its pool, so it is owed an owner as after a handoff.
+            call(under("handoff" if lease.mates else "release", lease), lease.release)
+        elif active:
+            for each in leases:
+                put(each)
+
+
+def ask(key: str, wait: bool, acquire: Callable[[], kestrel.Lease], owner: str, chance_to_end: float) -> None:
     leases: list[kestrel.Lease] = []
 
-    def acquire() -> Entry:
-        leases.append(session.acquire(key, wait=wait))
+    def make() -> Entry:
+        leases.append(acquire())
         return {"Fence": leases[0].fence}
 
-    call({"Kind": "acquire", "Key": key, "Detail": "waiting" if wait else ""}, acquire)
+    call({"Kind": "acquire", "Key": key, "Detail": "waiting" if wait else ""}, make)
     for lease in leases:
-        seen = {"Value": lease.value.decode().partition(" ")[0], "Version": lease.version, "Owner": NAME}
-        note(under("event", lease) | seen | {"Detail": "granted"}, time.monotonic_ns())
-        threading.Thread(target=sample, args=[lease]).start()
-        while not lease.lost:
-            active = busy()
-            if lease.recalled or (active and random.random() < chance_to_end):
-                call(under("release", lease), lease.release)
-            elif active:
-                put(lease)
+        use(lease, owner, chance_to_end)
+
+
+def create(session: kestrel.Session, keys: list[str], chance_to_end: float) -> str:
+    """Record each record's share of a create as an acquire and a put, and return the outcome."""
+    names, began = {key: unique() for key in keys}, {"Call": time.monotonic_ns()}
+    terms = {"Kind": "put", "Detail": "created", "Batch": unique(), "Expected": 0}
+    entries = [save(began | {"Kind": "acquire", "Key": key}) for key in keys]
+    entries += [save(began | terms | {"Key": key, "Value": names[key]}) for key in keys]
+    values = {key: encode(name) for key, name in names.items()}
+    try:
+        if len(keys) > 1:
+            lease = session.create_bundle("chain", values)
+        else:
+            lease = session.create(keys[0], values[keys[0]])
+    except kestrel.Error as error:
+        for entry in entries:
+            save(entry | failure(error) | {"Return": time.monotonic_ns()})
+        return str(failure(error)["Outcome"])
+    fences = {each.key: each.fence for each in [lease, *lease.mates]}
+    for entry in entries:
+        result = {"Fence": fences[entry["Key"]], "Version": int(entry["Kind"] == "put"), "Outcome": "ok"}
+        save(entry | result | {"Return": time.monotonic_ns()})
+    use(lease, POOLED, chance_to_end)
+    return "ok"
 
 
 def contend(session: kestrel.Session, name: str, wait: bool, chance_to_end: float) -> None:
     while busy():
-        use(session, f"{random.choice(CONFIG['Sites'])}/{name}", wait, chance_to_end)
+        key = f"{random.choice(CONFIG['Sites'])}/{name}"
+        ask(key, wait, partial(session.acquire, key, wait=wait), NAME, chance_to_end)
+
+
+def contend_made(session: kestrel.Session) -> None:
+    while busy():
+        key = f"{random.choice(CONFIG['Sites'])}/made-0"
+        if random.random() < 1 / 3:
+            key = kestrel.space_key("space", f"made-{random.randrange(4)}")
+        if random.random() < 2 / 3:
+            create(session, [key], 0.25)
+        else:
+            ask(key, False, partial(session.acquire, key, if_exists=True), POOLED, 0.25)
+
+
+def contend_chains(session: kestrel.Session) -> None:
+    """Create a bundle in the key space. Then ask for it and for the actors', which are in the same pool."""
+    home = f"space.{CONFIG['Index']:02}"
+    while busy() and create(session, [f"{home}/chain-{i}" for i in (1, 0, 2)], 0.1) not in ("ok", "exists"):
+        continue
+    while busy():
+        key = random.choice([home, *CONFIG["Sites"]]) + "/chain-1"
+        ask(key, True, partial(session.request, key), POOLED, 0.1)
+        time.sleep(20 * PACE)
+
+
+def open_session(name: str, pool: str) -> kestrel.Session:
+    while True:
+        try:
+            return kestrel.Session(kestrel.Client(CONFIG["Addrs"][0]), name, pool=pool)
+        except kestrel.Error:
+            time.sleep(PACE)
 
 
 def main() -> None:
-    threading.excepthook = lambda failure: (threading.__excepthook__(failure), os._exit(1))
-    while True:
-        try:
-            session = kestrel.Session(kestrel.Client(CONFIG["Addrs"][0]), NAME)
-            break
-        except kestrel.Error:
-            time.sleep(PACE)
+    threading.excepthook = lambda crash: (threading.__excepthook__(crash), os._exit(1))
+    session = open_session(NAME, "")
     for terms in ("hot-0", False, 0.1), ("hot-1", True, 0.1), ("wild-0", False, 0), ("queued-0", True, 0.01):
         threading.Thread(target=contend, args=[session, *terms]).start()
+    if CONFIG["Whole"]:
+        session = open_session(POOLED, "audit")
+        for loop in contend_made, contend_chains:
+            threading.Thread(target=loop, args=[session]).start()
     threading.Event().wait()
 
 

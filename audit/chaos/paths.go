@@ -27,6 +27,12 @@ func (o *round) filter(match string) {
 	site, manner := o.site(), o.cutManner()
 	sites := choose(o.run, [][]*launch.Site{{site}, o.region(site.RegionIndex)})
 	o.impair(sites)
+	drop, pass := o.dropping(sites, manner, match)
+	o.during(fmt.Sprint(manner, " ", names(sites), " for ", match), drop, pass)
+}
+
+// dropping returns the steps that put a filter in force and take it away.
+func (o *round) dropping(sites []*launch.Site, manner, match string) (drop, pass func()) {
 	set := func(sites []*launch.Site) string {
 		return "{" + strings.ReplaceAll(strings.Trim(fmt.Sprint(o.addresses(sites...)), "[]"), " ", ",") + "}"
 	}
@@ -40,8 +46,7 @@ func (o *round) filter(match string) {
 		rules += fmt.Sprintf("ip saddr %s ip daddr %s %s drop;", outside, inside, match)
 	}
 	table := fmt.Sprint("table ip fault", len(o.steps))
-	o.during(fmt.Sprint(manner, " ", names(sites), " for ", match),
-		o.firewall(table+" { chain input { type filter hook input priority 0; "+rules+" }; }"), o.firewall("delete "+table))
+	return o.firewall(table + " { chain input { type filter hook input priority 0; " + rules + " }; }"), o.firewall("delete " + table)
 }
 
 // firewall runs a script of nftables in every region.

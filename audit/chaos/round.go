@@ -90,15 +90,19 @@ func (r *run) round(number int, status *kestrelv1.StatusResponse) {
 	}
 	count = min(count, r.Overlap)
 	menu := o.menu()
-	for range count {
+	for i := range count + len(r.Beside) {
 		o.start = o.upTo(spread)
 		if o.stop = o.start + o.upTo(spread*3/2); hold > 0 {
 			o.stop = spread + hold + o.upTo(spread/2)
 		}
-		faults[choose(r, menu)].plan(o)
+		if i < count {
+			faults[choose(r, menu)].plan(o)
+		} else {
+			faults[r.Beside[i-count]].plan(o)
+		}
 	}
 	r.say("round %d", number)
-	o.play(count)
+	o.play(count + len(r.Beside))
 }
 
 // play takes the planned steps, and records what the promises demand of them.

@@ -3,6 +3,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,6 +57,8 @@ type Options struct {
 	Whole bool
 	// Varied gives some actors every node's address, and some a long TTL.
 	Varied bool
+	// TTL, unless zero, is every actor's.
+	TTL time.Duration
 	// Python, unless empty, is the folder of the Python client. Each region then has a controller that uses it.
 	Python string
 	// Holds has each site queue for one record with "kestrel hold".
@@ -66,6 +69,8 @@ type Options struct {
 	Lasting bool
 	// Faults, unless empty, names the only faults to draw from.
 	Faults []string
+	// Beside names faults that every round has, beside those that it draws.
+	Beside []string
 	// Small runs five sites on loopback, with brief faults only.
 	Small bool
 }
@@ -198,7 +203,9 @@ func (r *run) fleet() (spec launch.Spec, err error) {
 }
 
 // draws reports whether the run names a fault, which may need something to be set up.
-func (r *run) draws(fault string) bool { return slices.Contains(r.Faults, fault) }
+func (r *run) draws(fault string) bool {
+	return slices.Contains(r.Faults, fault) || slices.Contains(r.Beside, fault)
+}
 
 // addHomes makes the homes that belong to no site.
 func (r *run) addHomes() bool {
@@ -229,7 +236,7 @@ func (r *run) exercise() {
 		site := r.cluster.Site(name)
 		watches.Go(func() { r.reader.Watch(watching, site.Name, 0) })
 		p := &process{site: site, config: actor.Config{Dir: History(r.Dir), Seed: r.Seed, Incarnation: -1,
-			Sites: r.names, Index: i, Addrs: []string{site.Addr}, Source: "127.0.0.1", Pace: r.Pace, Large: r.Large, Bulk: r.Bulk, Inns: r.inns(site), Whole: r.Whole}}
+			Sites: r.names, Index: i, Addrs: []string{site.Addr}, Source: "127.0.0.1", Pace: r.Pace, Large: r.Large, Bulk: r.Bulk, Inns: r.inns(site), Whole: r.Whole, TTL: r.TTL}}
 		if r.OldActor != "" {
 			p.argv = []string{r.OldActor}
 		}
@@ -283,7 +290,7 @@ func (r *run) exercise() {
 	}
 	r.check(os.WriteFile(actor.Quiet(History(r.Dir)), nil, 0o644))
 	quiet := time.Now()
-	if r.sleep(calm); r.Varied {
+	if r.sleep(calm); r.Varied || r.TTL > 0 {
 		r.sleep(longestTTL - calm)
 	}
 	r.readBack()
@@ -316,7 +323,7 @@ func (r *run) vary(p *process) {
 			}
 		}
 	}
-	p.config.TTL = choose(r, []time.Duration{0, 0, 4 * time.Second, longestTTL})
+	p.config.TTL = cmp.Or(r.TTL, choose(r, []time.Duration{0, 0, 4 * time.Second, longestTTL}))
 	r.say("controller %s knows %d nodes, and has a TTL of %v", p.site.Name, len(p.config.Addrs), p.config.TTL)
 }
 

@@ -140,12 +140,16 @@ func (t *timeline) checkFailover(round *record.Entry) {
 	from, to := round.Claims.From+promised-5*time.Second, round.Claims.From+promised
 	var believed, written, writable bool
 	var last *record.Entry
+	var granted time.Duration
 	for _, e := range t.entries {
 		if e.Kind == record.Event && e.Call < to {
 			last = e
 			if e.Detail == "granted" && e.Pushed && e.Call > round.Call {
 				t.Counts["failovers in time"]++
 			}
+		}
+		if e.Kind == record.Event && e.Detail == "granted" && round.Claims.From < e.Call && e.Call < round.Claims.Until {
+			granted = cmp.Or(granted, e.Call-round.Claims.From)
 		}
 		believed = believed || (e.Kind == record.Belief && from <= e.Call && e.Call <= to)
 		if e.Kind == record.Put && e.Outcome == record.OK && e.Call > round.Claims.From {
@@ -157,7 +161,12 @@ func (t *timeline) checkFailover(round *record.Entry) {
 		return
 	}
 	t.Counts["records judged for failover"]++
-	switch _, class := record.Split(t.key); {
+	_, class := record.Split(t.key)
+	// Only these change hands for no other reason than a fault.
+	if class == record.Kept {
+		t.Counts[slowestFailover] = max(t.Counts[slowestFailover], int(granted.Milliseconds()))
+	}
+	switch {
 	case !believed:
 		t.broken("failover", t.key+" had no working owner 15 s after the faults", round, last)
 	case class == record.Guarded:

@@ -20,6 +20,8 @@ const LongestStall = "longest unplanned stall in ms"
 
 const longestDetour = "longest write past a broken link in ms"
 
+const slowestFailover = "slowest failover in ms"
+
 // Violation is a broken rule and the entries that show it.
 type Violation struct {
 	Rule, Text string
