@@ -118,7 +118,7 @@ func TestOnlyOtherRegionsExcuseUnprovenRenewals(t *testing.T) {
 		})
 	}
 	require.InDelta(t, unprovenLife, lasts(ttl, 2), float64(period))
-	require.Greater(t, lasts(ttl, 9), 2*unprovenLife)
+	require.InDelta(t, mostUnproven, lasts(ttl, 9), float64(2*period))
 	for _, sessionTTL := range []time.Duration{limits.MinimumTTL, ttl, mostSilence, limits.MaximumTTL} {
 		require.LessOrEqual(t, lasts(sessionTTL, 9), limits.MaximumTTL+period, "TTL %v", sessionTTL)
 	}
@@ -215,4 +215,22 @@ func TestALoneSessionOfARegionHasThePatienceOfAnyOther(t *testing.T) {
 	c.sessions = slices.Delete(c.sessions, 1, len(firstRegion))
 	c.stumble(9)
 	require.Greater(t, c.survives(1), 2*ttl)
+}
+
+func TestDelayedRenewalsTakeNoLongTTLPastTheBound(t *testing.T) {
+	const delay = 5 * time.Second
+	for provenFor, reported := range map[time.Duration]bool{directAfter + period: true, time.Minute: false} {
+		c := startCrowd(limits.MaximumTTL)
+		c.run(delay, allBut(1))
+		returned := c.now
+		c.run(limits.MaximumTTL-delay, func(id uint64) (bool, bool) { return true, id == 1 && c.now-returned > provenFor })
+		report, _, _ := c.Report()
+		require.Equal(t, reported, slices.Contains(report.Silent, 1), "proven for %v", provenFor)
+	}
+}
+
+func TestRenewalsThatWereDistrustedBuyNoPatience(t *testing.T) {
+	c := startCrowd(ttl)
+	c.run(unprovenLife-2*period, func(id uint64) (bool, bool) { return true, id > 8 })
+	require.Equal(t, ttl, c.survives(1))
 }

@@ -70,8 +70,12 @@ const (
 	// Unproven renewals keep a session until unprovenLife after its last proven one. The first of a new
 	// attachment cannot be proven, and are taken for firstTrust even if its TTL is longer than that.
 	unprovenLife = 3500 * time.Millisecond
-	mostUnproven = 8 * time.Second
+	mostUnproven = 7 * time.Second
 	firstTrust   = 500 * time.Millisecond
+	// A renewal that would put a deadline more than latestDeadline after the one before it is unproven, until
+	// the session has been heard again for staleFor.
+	latestDeadline = 13 * time.Second
+	staleFor       = 6 * period
 	// No site can get a write through while its cell has no leader. So a session that is still heard
 	// is reported only once there has been one for this long.
 	settleFor = 3 * time.Second

@@ -50,6 +50,8 @@ type timer struct {
 	// region last named the session, and unproven says that its newest renewal was.
 	region   *region
 	unproven bool
+	// returnedAt is when it was first heard after a silence that left no room for its TTL.
+	returnedAt time.Duration
 	// usual is the time between its renewals, or zero.
 	usual time.Duration
 	// heardAt is the real time of the last renewal that was taken, and distrustedAt of the last that was not.
@@ -182,7 +184,7 @@ func (v *Voter) hear(renewal row, vouching bool, kept **timer) row {
 	if unable && v.stranded {
 		answer.sequence = 0
 	}
-	if !renewal.weak && renewal.sequence >= t.sequence {
+	if !renewal.weak && renewal.sequence >= t.sequence && !v.mayBeStale(t) {
 		t.provenAt, t.unproven = max(t.provenAt, v.clock), false
 	} else if renewal.sequence > t.sequence {
 		if t.unproven = true; v.swamped(t.region) {
@@ -202,9 +204,26 @@ func (v *Voter) hear(renewal row, vouching bool, kept **timer) row {
 	return answer
 }
 
+// mayBeStale reports whether a proven renewal may be from before a fault that has delayed it, and would
+// take a long TTL past the bound on a failover. Such renewals stop being proven sooner than staleFor.
+func (v *Voter) mayBeStale(t *timer) bool {
+	takenAt := t.deadline - t.TTL
+	if t.sequence == 0 || v.clock+t.TTL-takenAt < latestDeadline || v.clock > t.deadline {
+		return false
+	}
+	if t.returnedAt <= takenAt {
+		t.returnedAt = v.clock
+	}
+	return v.clock-t.returnedAt < staleFor
+}
+
 // timeGap learns from the time between a session's last two renewals. Some controllers are always slow.
 func (v *Voter) timeGap(t *timer) {
 	gap := min(v.now-t.heardAt, v.clock-(t.deadline-t.TTL))
+	if t.distrustedAt > t.heardAt {
+		// The gap was this voter's own doing.
+		return
+	}
 	if t.usual > 0 {
 		v.sender.learn(gap - t.usual)
 		t.usual += (min(gap, t.TTL) - t.usual) / 8
@@ -241,7 +260,11 @@ func (t *timer) hold() time.Duration { return min(mostHold, t.TTL/holdShare) }
 // TTL runs out. They start sooner, and with less patience, if its region is silent too and has likely gone.
 func (v *Voter) reportAt(t *timer) time.Duration {
 	// The bound on a failover holds however late everyone is.
-	spare := max(min(limits.MaximumTTL-t.TTL, t.provenAt+limits.MaximumTTL-t.deadline), 0)
+	most := limits.MaximumTTL
+	if t.unproven {
+		most = mostUnproven
+	}
+	spare := max(min(limits.MaximumTTL-t.TTL, t.provenAt+most-t.deadline), 0)
 	together := min(v.patienceWithRegion(t), spare)
 	at := t.deadline + min(max(together, v.patienceWith(t)), spare) - t.hold()/2
 	if t.region != nil {

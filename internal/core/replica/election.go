@@ -42,11 +42,15 @@ type election struct {
 	patience patience.Patience
 }
 
-func (e *election) heardLeader(now time.Duration, site string) {
-	if silence := now - e.ledAt; site == e.leaderSite && silence < outageAfter {
-		e.patience.Pass(silence)
+// learn takes a heartbeat of the leader's. One that is only slow loses none, and a lossy one deserves no patience.
+func (e *election) learn(now time.Duration, loss *loss) {
+	silence := now - e.ledAt
+	if e.patience.Pass(silence); loss.missed == 0 && silence < outageAfter {
 		e.patience.Raise(min(patienceFactor*(silence-missedAfter), mostPatience))
 	}
+}
+
+func (e *election) heardLeader(now time.Duration, site string) {
 	e.ledAt, e.lostAt, e.leaderSite = now, now+suspectAfter, site
 	e.endsAt, e.warmed, e.terms = 0, false, 0
 }

@@ -94,6 +94,9 @@ func (r *Replica) onHeartbeat(from string, heartbeat *wire.Heartbeat) {
 	p.loss.take(heartbeat.Number)
 	r.probe(p)
 	if heartbeat.Leading && heartbeat.Term >= r.identity.Term {
+		if from == r.election.leaderSite {
+			r.election.learn(r.now, &p.loss)
+		}
 		r.election.heardLeader(r.now, from)
 	}
 	if heartbeat.Stalling {
