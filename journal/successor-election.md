@@ -30,3 +30,18 @@ synced just after its candidate had given up. The simulator showed the same with
 | **0.4 s, then 1.6 s and 4 s after terms that found no leader** | 6.1, 5.1, 4.0 s |
 
 The first attempt is unchanged, and so is an ordinary failover.
+
+## Two round trips that were not needed
+
+One cell's worth, three alternating runs each. Write gap at p99, in seconds.
+
+| Change | Drill | Before | After |
+|---|---|---|---|
+| A pre-vote that is 100 ms overdue is read off the voters' heartbeats | All links 250 ms | 2.60, 2.42, 2.39 | 2.34, 2.29, 2.23 |
+| A lone session is reported 150 ms early | `site-dies` | 1.77, 1.87, 1.77 | 1.76, 1.80, 1.76 |
+| And a refused connection to the leader starts the election 400 ms later, not 1.1 s after its last heartbeat | `site-dies` | 1.87, 1.88, 1.81 | 1.65, 1.74, 1.68 |
+
+We expected the early report to hide the expiry's commit. It did next to nothing by itself, because that site also leads its cell, and the report waited for the election.
+The refusal also took the other records' stall from 0.9 to 0.6 s, and in `node-dies` from 1.0 to 0.45 s. It helps only where a process dies and its machine does not.
+
+Reading the pre-vote at once, without the 100 ms, would raise the term in a blip that near voters ride out today.

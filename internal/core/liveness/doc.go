@@ -15,6 +15,11 @@
 // answers from the cell, and can get writes through to it. A voter takes unproven renewals only for a
 // short while after the last proven one, whichever sites they come from, and then merely echoes them.
 //
+// # Patience
+//
+// A voter may always report later. It does so after false alarms, and a site then also spends fewer datagrams
+// on second ways. No patience takes a silence past the longest TTL.
+//
 // # The beat
 //
 // A relay sends its digests once a period. Each answer says how long the renewals waited for that,
