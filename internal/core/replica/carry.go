@@ -15,15 +15,12 @@ import (
 const (
 	// Appends are carried from this share of a chunk up. Smaller ones are not worth the extra hop.
 	carriedShare = 64
-	// The carrier's connection is taken to be full with this many halves of a chunk on it, which is
-	// most of a warm congestion window.
-	carriedHalves = 3
 )
 
-// carrying leaves a leader's large appends for the farthest voter to a follower in its region, the
-// carrier. After a failover the leader would otherwise put every first write on its own link twice.
-// If that link is narrow, the short connection also fills its queue, and the long one pays a round
-// trip for each loss. An append is the same whoever sends it, so only speed depends on this.
+// carrying shares a leader's bulk with a follower in its region, the carrier, which sends the
+// farthest voter half of its large appends. After a failover the leader would otherwise put every
+// first write on its own link twice, and through one congestion window. An append is the same
+// whoever sends it, so only speed depends on this.
 type carrying struct {
 	// orders are the consignments that wait for this replica's log.
 	orders []waiting[*wire.Consignment]
@@ -46,26 +43,8 @@ type carriage struct {
 	// consigned is the last index given to the carrier, until the follower has answered for it.
 	consigned   uint64
 	directUntil time.Duration
-	// loads are the large consignments that the follower has not answered for, in order.
-	loads []load
-	// saved is the last index that the follower has answered for.
-	saved uint64
-}
-
-type load struct {
-	last  uint64
-	bytes int
-}
-
-// carried is about how much is on the carrier's connection to the follower. What the carrier has yet
-// to save does not count: that waits for the leader's link, which a second copy would not help.
-func (c *carriage) carried() (bytes int) {
-	for _, l := range c.loads {
-		if l.last <= c.carrier.saved {
-			bytes += l.bytes
-		}
-	}
-	return bytes
+	// carriedMore is how many more bytes the carrier has sent than the leader.
+	carriedMore int
 }
 
 // planCarriage takes the followers that keep up, nearest first.
@@ -82,14 +61,17 @@ func (r *Replica) planCarriage(voters []*peer) {
 	}
 }
 
-// consign gives a follower's stream to its carrier, if that is worthwhile. A small one follows the
-// large ones before it. The leader's own connection takes what the carrier's has no room for.
+// consign gives a follower's stream to its carrier, if that is worthwhile.
 func (r *Replica) consign(p *peer) bool {
-	large := p.streamBytes >= r.ChunkBytes/carriedShare
-	if p.carrier == nil || r.role != raft.StateLeader || !large && len(p.loads) == 0 || p.carried() >= carriedHalves*r.ChunkBytes/2 ||
+	if p.carrier == nil || r.role != raft.StateLeader || p.streamBytes < r.ChunkBytes/carriedShare ||
 		slices.ContainsFunc(p.stream, func(message *raftpb.Message) bool { return message.GetType() != raftpb.MsgApp }) {
 		return false
 	}
+	if p.carriedMore > 0 {
+		p.carriedMore -= p.streamBytes
+		return false
+	}
+	p.carriedMore += p.streamBytes
 	envelope := &wire.Envelope{}
 	for _, message := range messagesToWire(p.stream) {
 		order := &wire.Consignment{Site: p.site, Append: message, LastTerm: message.LogTerm, LastIndex: message.Index}
@@ -99,9 +81,6 @@ func (r *Replica) consign(p *peer) bool {
 		message.Entries, p.consigned = nil, max(p.consigned, order.LastIndex)
 		envelope.Consignments = append(envelope.Consignments, order)
 	}
-	if large {
-		p.loads = append(p.loads, load{p.consigned, p.streamBytes})
-	}
 	r.send(p.carrier.site, PathLog, envelope)
 	p.carrier.urgent = true
 	return true
@@ -109,15 +88,11 @@ func (r *Replica) consign(p *peer) bool {
 
 // answered takes the follower's answer to an append.
 func (c *carriage) answered(now time.Duration, answer *raftpb.Message) {
-	if answer.GetReject() {
-		if c.consigned != 0 {
-			*c = carriage{directUntil: now + directFor}
-		}
-		return
-	}
-	c.saved = answer.GetIndex()
-	c.loads = slices.DeleteFunc(c.loads, func(l load) bool { return l.last <= c.saved })
-	if c.saved >= c.consigned {
+	switch {
+	case c.consigned == 0:
+	case answer.GetReject():
+		*c = carriage{directUntil: now + directFor}
+	case answer.GetIndex() >= c.consigned:
 		c.consigned = 0
 	}
 }
