@@ -42,7 +42,8 @@ Patience must not delay the one failover that matters most. So it applies only w
 A voter gives a silent session up to 6 s as long as any digest comes from its region. A follower waits for a slow leader only while it hears the leader's neighbour.
 A region that falls silent as a whole gets patience only from many long stumbles of its own.
 
-A session that holds nothing always gets 6 s. Four reports in five were of standbys, and each expiry cost an attachment, a subscription and often a handshake.
+A session that holds nothing has that patience even then. Four reports in five were of standbys, and each expiry cost an attachment, a subscription and often a handshake.
+At first it had 6 s in a calm too, and the figures below are of that. But a handoff could then go to a controller that had been dead for so long.
 
 ## What each step gained
 

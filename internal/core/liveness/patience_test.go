@@ -124,17 +124,24 @@ func TestOnlyOtherRegionsExcuseUnprovenRenewals(t *testing.T) {
 	}
 }
 
-func TestASessionWithNothingToLoseIsLeftAloneForLonger(t *testing.T) {
+func TestAnIdleSessionIsInNoHurryWhenItsRegionFallsSilent(t *testing.T) {
 	c := startCrowd(ttl)
 	c.sessions[0].Idle = true
-	require.Equal(t, mostSilence, c.survives(1))
+	require.Equal(t, ttl-period, c.survives(firstRegion...), "in a calm")
 
 	c = startCrowd(ttl)
 	c.sessions[0].Idle = true
-	c.run(2*ttl, allBut(1))
+	c.stumble(9)
+	require.Greater(t, c.survives(firstRegion...), 2*ttl)
+}
+
+func TestASessionsFirstRecordStartsAFullTTL(t *testing.T) {
+	c := startCrowd(ttl)
+	c.sessions[0].Idle = true
+	c.run(ttl/2, allBut(1))
 	c.sessions[0].Idle = false
 	c.run(period, allBut(1))
-	require.Equal(t, ttl, c.untilReport(func() { c.run(period, allBut(1)) }), "its first record starts a full TTL")
+	require.Equal(t, ttl, c.untilReport(func() { c.run(period, allBut(1)) }))
 }
 
 func TestNobodyTurnsFromOneSlowRelayToAnother(t *testing.T) {

@@ -25,6 +25,21 @@ func (r *region) learn(excess time.Duration) {
 	}
 }
 
+// timeGap learns from the time between a session's last two renewals. Some controllers are always slow.
+func (v *Voter) timeGap(t *timer) {
+	gap := min(v.now-t.heardAt, v.clock-(t.deadline-t.TTL))
+	if t.distrustedAt > t.heardAt {
+		// The gap was this voter's own doing.
+		return
+	}
+	if t.usual > 0 {
+		v.sender.learn(gap - t.usual)
+		t.usual += (min(gap, t.TTL) - t.usual) / 8
+	} else if t.sequence > 0 {
+		t.usual = max(gap, period)
+	}
+}
+
 // region returns a region by name. There are no more of them than the topology has had.
 func (v *Voter) region(name string) *region {
 	if v.regions[name] == nil {
@@ -46,17 +61,11 @@ func (v *Voter) patienceWith(t *timer) (extra time.Duration) {
 
 // patienceWithRegion is how much longer than its TTL a session may be silent even if its whole region is.
 func (v *Voter) patienceWithRegion(t *timer) time.Duration {
-	var extra time.Duration
-	switch {
-	case t.Idle:
-		extra = mostSilence
-	case t.region != nil && t.region.named >= leastCrowd:
-		extra = t.region.whole.Extra()
-	default:
-		// The silence of a few sessions says nothing about their region.
-		extra = v.patienceWith(t)
+	// The silence of a few sessions says nothing about their region, and no record waits for an idle one.
+	if t.Idle || t.region == nil || t.region.named < leastCrowd {
+		return max(v.patienceWith(t), v.lateness.allowance())
 	}
-	return max(min(extra, mostSilence-t.TTL), v.lateness.allowance())
+	return max(min(t.region.whole.Extra(), mostSilence-t.TTL), v.lateness.allowance())
 }
 
 // countSessions notes how many sessions each region has named, and how many of those are unproven.

@@ -92,7 +92,7 @@ const (
 	mostRegionPatience          = 3 * time.Second
 	// It takes so many sessions to show that a region has gone, or that the fleet is swamped.
 	leastCrowd = 5
-	// Patience takes no silence past mostSilence. A session with nothing to lose always has that long.
+	// Patience takes no silence past mostSilence.
 	mostSilence = 6 * time.Second
 
 	// A voter's wake-up is on time if it is no later than this.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/core/lease"
-	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -193,7 +192,7 @@ func (v *Voter) hear(renewal row, vouching bool, kept **timer) row {
 	}
 	switch {
 	case renewal.sequence <= t.sequence:
-	case v.clock-t.provenAt > max(min(unprovenLife+max(v.lateness.allowance(), v.patienceWith(t)), mostUnproven)-t.TTL, 0):
+	case v.distrusts(t):
 		t.distrustedAt = v.now
 		return answer
 	default:
@@ -202,6 +201,12 @@ func (v *Voter) hear(renewal row, vouching bool, kept **timer) row {
 	}
 	answer.weak = unable
 	return answer
+}
+
+// distrusts reports whether a renewal would keep a session for too long after its last proven one.
+func (v *Voter) distrusts(t *timer) bool {
+	unproven := v.clock - t.provenAt
+	return unproven > 0 && unproven+t.TTL > min(unprovenLife+max(v.lateness.allowance(), v.patienceWith(t)), mostUnproven)
 }
 
 // mayBeStale reports whether a proven renewal may be from before a fault that has delayed it, and would
@@ -215,21 +220,6 @@ func (v *Voter) mayBeStale(t *timer) bool {
 		t.returnedAt = v.clock
 	}
 	return v.clock-t.returnedAt < staleFor
-}
-
-// timeGap learns from the time between a session's last two renewals. Some controllers are always slow.
-func (v *Voter) timeGap(t *timer) {
-	gap := min(v.now-t.heardAt, v.clock-(t.deadline-t.TTL))
-	if t.distrustedAt > t.heardAt {
-		// The gap was this voter's own doing.
-		return
-	}
-	if t.usual > 0 {
-		v.sender.learn(gap - t.usual)
-		t.usual += (min(gap, t.TTL) - t.usual) / 8
-	} else if t.sequence > 0 {
-		t.usual = max(gap, period)
-	}
 }
 
 // hearCall hears each renewal that a call stands for. Answers that differ from the roll are listed.
@@ -251,53 +241,6 @@ func (v *Voter) hearCall(call *wire.RollCall, vouching bool, acks *acknowledger)
 		}
 	}
 	return answer
-}
-
-// hold is how much of its TTL a session may have left when it is reported.
-func (t *timer) hold() time.Duration { return min(mostHold, t.TTL/holdShare) }
-
-// reportAt is the second of a session's two timers: its records can be on their way while the rest of the
-// TTL runs out. They start sooner, and with less patience, if its region is silent too and has likely gone.
-func (v *Voter) reportAt(t *timer) time.Duration {
-	// The bound on a failover holds however late everyone is.
-	most := limits.MaximumTTL
-	if t.unproven {
-		most = mostUnproven
-	}
-	spare := max(min(limits.MaximumTTL-t.TTL, t.provenAt+most-t.deadline), 0)
-	together := min(v.patienceWithRegion(t), spare)
-	at := t.deadline + min(max(together, v.patienceWith(t)), spare) - t.hold()/2
-	if t.region != nil {
-		at = min(at, max(t.deadline, t.region.heardAt+t.TTL)+together-t.hold())
-	}
-	return at
-}
-
-// Report returns what the leader should know, whether any of it is new, and how soon more may be.
-// The voter is bound by the report from this moment, whether or not it is delivered.
-func (v *Voter) Report() (report *wire.Silence, isNew bool, next time.Duration) {
-	report, next = &wire.Silence{}, Never
-	v.countSessions()
-	for _, t := range v.order {
-		left := v.reportAt(t) - v.clock
-		if t.reported == t.Round {
-			left = t.deadline - t.hold() - v.clock
-		}
-		if v.now-t.distrustedAt < directAfter {
-			left = max(left, v.leaderlessAt+settleFor-v.now)
-		}
-		switch {
-		case left <= 0:
-			isNew, t.reported = isNew || t.reported != t.Round, t.Round
-			report.Silent, report.SilentRounds = append(report.Silent, uint64(t.ID)), append(report.SilentRounds, t.Round)
-			report.SilentLeftUs = append(report.SilentLeftUs, replica.Microseconds(t.deadline-v.clock))
-		case t.reported == t.Round:
-			report.Heard, report.HeardRounds = append(report.Heard, uint64(t.ID)), append(report.HeardRounds, t.Round)
-		default:
-			next = min(next, left)
-		}
-	}
-	return report, isNew, next
 }
 
 // Unheard is how long ago the session attached or renewed, or zero if this voter does not know.
