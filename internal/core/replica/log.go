@@ -299,7 +299,10 @@ func (r *Replica) onRaft(from string, message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgAppResp:
-		sender.provenAt = r.now
+		// Only a probe ends a clog. Each new connection passes a small append before it wedges again.
+		if !r.clogged(sender) {
+			sender.provenAt = r.now
+		}
 		sender.answered(r.now, message)
 		sender.timeAnswer(r.now, message)
 	case raftpb.MsgSnap:

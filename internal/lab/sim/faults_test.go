@@ -214,6 +214,21 @@ func TestLeaderThatOnlySmallMessagesReachGivesWay(t *testing.T) {
 	}
 }
 
+// Each new connection passes a few acknowledgements before its first large message wedges it.
+func TestLeaderWhoseConnectionsKeepWedgingGivesWay(t *testing.T) {
+	script(t, func(s scene) {
+		s.owner("A1", 0)
+		defer s.writeOn()()
+		leader := s.cell.leader()
+		leader.widest = 576
+		s.await(7*time.Second, "the clog", func() bool { return s.cell.leader() == nil })
+		for _, connection := range s.network.streams {
+			connection.queue = nil
+		}
+		s.await(2500*time.Millisecond, "another leader", func() bool { return s.cell.leader() != nil && s.cell.leader() != leader })
+	})
+}
+
 func TestLeaderWithCloggedStreamsGivesWay(t *testing.T) {
 	script(t, func(s scene) {
 		owner, _ := s.owner("B2", 0)
