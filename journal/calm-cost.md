@@ -64,6 +64,13 @@ Gathering writes at the client again is what helps a full machine. Alone on five
 | 138 | 48 and 437; 66 and 430 | 31 and 318; 38 and 275 | 25 and 201 |
 | 159, the reference's density | 87 and 528 | 57 and 383 | 44 and 347 |
 
+The last rule would also hold the writes of a cell that is merely far. So we kept its gentle gain and took 0.3.0's yardstick: between two messages a client leaves half of
+what those in flight span beyond its lane's quickest recent write and 20 ms. First writes never wait. With 30 ms there, 165 nodes took 87 and 796, then 51 and 317. Without it one run did not end in 45 s, and
+one took 147 and 1,270. One run of each kind had leases in doubt, so this eases a full machine and does not cure it. The figures against 0.3.0 above are from before it.
+
+The variant with 30 ms failed the simulator's guard on runs that lose their majority to a change of voters: 3 of 133 seeds, where 1 is allowed. Of 1,500 seeds it had 7, against 4 without it, and no violation.
+Any change of timing deals those runs anew, so we take it for chance. The guard is as it was; the present 20 ms passes it, which says no more.
+
 Not built: clients that write just before their leader's next round, which would save a quarter of the frames for no wait; and renewing on every second beat where a region only stands by, about 3% by the profile.
 
 ## Memory

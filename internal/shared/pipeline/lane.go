@@ -37,6 +37,7 @@ type lane[T any] struct {
 	messages []message
 	oldest   uint64
 	open     int
+	quickest quickest
 }
 
 type message struct {
@@ -132,7 +133,11 @@ func (l *lane[T]) sheds(o *Operation[T], now time.Time) bool {
 // dueAt is when the lane's operations should leave, if it has credit for them.
 func (l *lane[T]) dueAt() (at time.Time, open bool) {
 	if l.open > 0 && l.waitingWeight < messageWeight {
-		at = limits.NextMessageAt(l.open, l.messages[0].sentAt, l.messages[len(l.messages)-1].sentAt)
+		oldest, newest := l.messages[0].sentAt, l.messages[len(l.messages)-1].sentAt
+		at = limits.NextMessageAt(l.open, oldest, newest)
+		if paced := l.pacedUntil(oldest, newest); paced.After(at) {
+			at = paced
+		}
 	}
 	if at.Before(l.restUntil) {
 		at = l.restUntil

@@ -223,6 +223,9 @@ func (p *Pipeline[T]) Answer(tag uint64, verdict Verdict, credit int, now time.T
 	if o == nil {
 		return nil
 	}
+	if l := o.lane; verdict == Decided && len(o.Places) > 0 {
+		l.quickest.observe(now.Sub(l.messages[o.message-l.oldest].sentAt), now)
+	}
 	if p.land(o); credit > 0 {
 		o.lane.credit, p.credited = credit, o.link
 	} else if verdict == Decided && o.routine() {
