@@ -70,6 +70,9 @@ Three changes close that kind of fault, and each has a test that failed before:
 That is the padding we had turned down. We first padded only to 1 KiB, the size that the transport falls back to, and the seed passed. The independent check then lost two healthy owners to a hole of
 1,400 bytes, because the fall-back took 9 s: Linux restarts a connection's timer while small packets pass. The transport now times the gap itself (`ba56c04`), and with a full probe the leader no longer depends on that.
 
+A leader whose large packets did not get *out* kept its place for 8 to 13 s, because each new connection passed a few small acknowledgements. Only a probe now ends a clog (`c15f551`), and in one run the next leader came
+after 4.5 s. That run still failed: an owner at the old leader's site believed in its leases for 16.5 s, and no voter reported it. We have not found why.
+
 ## A session's first renewal
 
 A new attachment cannot be proven, and its first renewal may need handshakes that take seconds on a busy machine. It gets 3 s more, once. That is why a record handed over just before its region goes dark can take 5 or 6 s to move. We tried 2 s, and in each of four runs on 1,000 machines one or two healthy sessions expired in a cell that they had just joined, apparently never heard. We guessed that the node began to renew only once it had dialled the cell, but a test showed that it begins at once. The cause is not known. A move no longer restarts a long TTL:
