@@ -118,7 +118,7 @@ func (c *Cell) judge() bool {
 		command.Recalls = c.state.PlanRecalls(openRecalls, func(id lease.SessionID) bool {
 			session, _ := c.state.Session(id)
 			return c.alive(session)
-		})
+		}, c.witness.steady)
 	}
 	if command.Deal == nil && len(command.Expire)+len(command.Keep)+len(command.Recalls) == 0 {
 		return false

@@ -103,3 +103,9 @@ func (w *witness) heardWithin(session lease.SessionID, period time.Duration) boo
 	defer w.Unlock()
 	return w.voter.HeardWithin(session, period)
 }
+
+func (w *witness) steady(session lease.SessionID) bool {
+	w.Lock()
+	defer w.Unlock()
+	return w.voter.Steady(session)
+}

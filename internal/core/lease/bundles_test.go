@@ -71,7 +71,7 @@ func (c *testCell) letGo(keys ...string) {
 }
 
 func (c *testCell) planAndRecall(limit int) {
-	c.command(&wire.Command{Recalls: c.PlanRecalls(limit, func(SessionID) bool { return true })})
+	c.command(&wire.Command{Recalls: c.PlanRecalls(limit, anyone, anyone)})
 }
 
 func (c *testCell) closeFor(session, successor uint64) {
@@ -272,11 +272,11 @@ func TestTenantsWithTheSameNamesDoNotBlockEachOther(t *testing.T) {
 	c.expect(wire.Code_FULL, within(createBundle(3, "shared", "h/other/more"), "h/other/"))
 	c.expect(wire.Code_QUEUED, within(createBundle(1, "shared", "h/own/1", "h/own/2"), "h/own/"))
 	c.all(within(standBy(4, 100), "h/other/"), drainTo(1, 0, false))
-	require.Empty(t, c.PlanRecalls(10, func(SessionID) bool { return true }), "the only room is the other tenant's")
+	require.Empty(t, c.PlanRecalls(10, anyone, anyone), "the only room is the other tenant's")
 
 	c.ok(within(standBy(2, 2), "h/own/"))
 	c.command(&wire.Command{Expire: c.expiry(3), Deal: deal(2, 4)})
-	require.Len(t, c.PlanRecalls(10, func(SessionID) bool { return true }), 2, "the orphans are the other tenant's")
+	require.Len(t, c.PlanRecalls(10, anyone, anyone), 2, "the orphans are the other tenant's")
 	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(2, 4)})
 	require.Equal(t, 2, c.held(2))
 }

@@ -79,12 +79,12 @@ func TestDealRespectsPrefixes(t *testing.T) {
 // obey releases what the leader recalls, until it recalls no more, and counts the rounds.
 func (c *testCell) obey(owner uint64, limit int) (rounds int) {
 	for ; ; rounds++ {
-		recalls := c.PlanRecalls(limit, func(SessionID) bool { return true })
+		recalls := c.PlanRecalls(limit, anyone, anyone)
 		if len(recalls) == 0 {
 			return rounds
 		}
 		c.command(&wire.Command{Recalls: recalls})
-		require.Empty(c.t, c.PlanRecalls(limit, func(SessionID) bool { return true }), "too many recalls are open")
+		require.Empty(c.t, c.PlanRecalls(limit, anyone, anyone), "too many recalls are open")
 		for _, recall := range recalls {
 			c.ok(release(owner, &wire.Release{Key: recall.Key, Fence: recall.Fence}))
 		}
@@ -195,3 +195,5 @@ func TestALargeBurstIsReadInRunsAlthoughItsOwnersAlternate(t *testing.T) {
 	require.Equal(t, records, granted)
 	require.Less(t, table.reads, records/4)
 }
+
+func anyone(SessionID) bool { return true }

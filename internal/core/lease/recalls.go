@@ -34,12 +34,13 @@ func (s *State) newPlan(ready func(SessionID) bool) *plan {
 // someone else can take, and those that can return to the controller that lost them. It changes
 // nothing; the leader proposes its result. A session never has more than limit recalls open, but
 // for the rest of a bundle, and only the sessions that ready accepts are counted on to take records.
-func (s *State) PlanRecalls(limit int, ready func(SessionID) bool) []*wire.Recall {
+// Records fail back only to those that steady accepts as well.
+func (s *State) PlanRecalls(limit int, ready, steady func(SessionID) bool) []*wire.Recall {
 	p := s.newPlan(ready)
 	for _, c := range s.attached {
 		if c.Draining {
 			p.drain(c, limit-c.recalled)
-		} else if displaced := s.displaced[c.name]; displaced != nil && c.Controller.Failback && ready(c.id) {
+		} else if displaced := s.displaced[c.name]; displaced != nil && c.Controller.Failback && ready(c.id) && steady(c.id) {
 			p.failBack(c, displaced, limit)
 		}
 	}

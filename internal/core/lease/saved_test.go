@@ -41,7 +41,7 @@ func drawCommand(t *rapid.T, c *testCell) *wire.Command {
 	}
 	commands := []*wire.Command{
 		{Expire: c.expiry(session)}, {Keep: c.expiry(session)}, {Deal: deal(1, 2, 3, 27)}, {Deal: deal(session)},
-		{Recalls: c.PlanRecalls(2, func(SessionID) bool { return true })},
+		{Recalls: c.PlanRecalls(2, anyone, anyone)},
 	}
 	if c.homes["h"].Phase == wire.HomeState_FROZEN && flag {
 		commands, operations = nil, operations[len(operations)-1:]
@@ -122,7 +122,7 @@ func busyCell(t require.TestingT) *testCell {
 
 // exercise uses every part of a cell, which must not panic, and must leave a state that loads.
 func (c *testCell) exercise() {
-	c.command(&wire.Command{Recalls: c.PlanRecalls(2, func(SessionID) bool { return true }), Deal: deal(2, 3, 4)})
+	c.command(&wire.Command{Recalls: c.PlanRecalls(2, anyone, anyone), Deal: deal(2, 3, 4)})
 	c.listed(&wire.ListQuery{Values: true})
 	c.ask(&wire.Query{Kind: &wire.Query_Stats{}})
 	c.all(moveStep(wire.MoveStep_THAW, 1, nil), acquire(6, "h/1"), acquire(6, "h/new"), moveStep(wire.MoveStep_FREEZE, 1, nil), moveStep(wire.MoveStep_THAW, 1, nil))

@@ -241,3 +241,19 @@ func TestRenewalsThatWereDistrustedBuyNoPatience(t *testing.T) {
 	c.run(unprovenLife-2*period, func(id uint64) (bool, bool) { return true, id > 8 })
 	require.Equal(t, ttl, c.survives(1))
 }
+
+func TestOnlyASessionThatHasBeenProvenForAWhileIsSteady(t *testing.T) {
+	for name, shake := range map[string]func(*crowd){
+		"an unproven renewal": func(c *crowd) { c.run(period, func(id uint64) (bool, bool) { return true, id == 1 }) },
+		"a long gap":          func(c *crowd) { c.run(ttl/2+period, allBut(1)) },
+		"a new attachment":    func(c *crowd) { c.sessions[0].Attachment++ },
+	} {
+		c := startCrowd(ttl)
+		require.True(t, c.Steady(1))
+		shake(c)
+		c.run(steadyFor-period, allBut())
+		require.False(t, c.Steady(1), name)
+		c.run(2*period, allBut())
+		require.True(t, c.Steady(1), name)
+	}
+}

@@ -76,6 +76,8 @@ const (
 	// the session has been heard again for staleFor.
 	latestDeadline = 13 * time.Second
 	staleFor       = 6 * period
+	// Records return to a session only once its renewals have been proven for this long.
+	steadyFor = 1500 * time.Millisecond
 	// No site can get a write through while its cell has no leader. So a session that is still heard
 	// is reported only once there has been one for this long.
 	settleFor = 3 * time.Second

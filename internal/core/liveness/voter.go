@@ -51,6 +51,8 @@ type timer struct {
 	unproven bool
 	// returnedAt is when it was first heard after a silence that left no room for its TTL.
 	returnedAt time.Duration
+	// shakyAt is the real time of its last renewal that was unproven, or followed a long gap.
+	shakyAt time.Duration
 	// usual is the time between its renewals, or zero.
 	usual time.Duration
 	// heardAt is the real time of the last renewal that was taken, and distrustedAt of the last that was not.
@@ -136,7 +138,7 @@ func (v *Voter) Copy(sessions func(visit func(lease.Session) bool)) {
 func (v *Voter) update(session lease.Session) *timer {
 	t := v.timers[session.ID]
 	if t == nil || t.Attachment != session.Attachment {
-		t = &timer{deadline: longAgo, provenAt: v.clock + firstTrust, heardAt: v.now, distrustedAt: longAgo}
+		t = &timer{deadline: longAgo, provenAt: v.clock + firstTrust, heardAt: v.now, distrustedAt: longAgo, shakyAt: v.now}
 		t.TTL, v.timers[session.ID] = session.TTL, t
 		if v.allow(t, grace); session.Attachment <= v.known {
 			t.heardAt = longAgo
@@ -189,6 +191,9 @@ func (v *Voter) hear(renewal row, vouching bool, kept **timer) row {
 		if t.unproven = true; v.swamped(t.region) {
 			t.provenAt = max(t.provenAt, v.clock-unprovenLife)
 		}
+	}
+	if t.unproven || v.now-t.heardAt > max(directAfter, t.TTL/2) {
+		t.shakyAt = v.now
 	}
 	switch {
 	case renewal.sequence <= t.sequence:
@@ -255,4 +260,10 @@ func (v *Voter) Unheard(session lease.SessionID) time.Duration {
 func (v *Voter) HeardWithin(session lease.SessionID, period time.Duration) bool {
 	t := v.timers[session]
 	return t != nil && v.now-t.heardAt <= period
+}
+
+// Steady reports whether the session's renewals have been proven, with no long gap, for a while.
+func (v *Voter) Steady(session lease.SessionID) bool {
+	t := v.timers[session]
+	return t != nil && t.heardAt-t.shakyAt >= steadyFor
 }
