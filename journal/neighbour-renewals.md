@@ -51,4 +51,4 @@ before its renewals are unproven. We changed the three together, and have not me
 The price: a region that cannot hear now fails over in 6.4 s, not 4.7 s.
 
 At full size the fix is not enough. Three more reference runs, on a busy host, lost 114, 256 and 135 records during the fill, where 176,000 to 241,000 had gone. It has not run across machines.
-And the longer wait added to a long TTL: with 10 s and 97% loss, the audit saw a grant after 15.06 s. [Patience](patience.md) has what cured both.
+And the longer wait added to a long TTL: with 10 s and 97% loss, the audit saw a grant after 15.06 s. [Patience](patience.md) takes both up.

@@ -503,3 +503,22 @@ cut, when voters wait a TTL and 3 s of grace, and most of all with a 3 s TTL and
 
 In one run on three loopback nodes, on four cores of a busy machine, 64,000 records of 4 KiB (264 MB) took
 2.0 s to back up and 6.1 s to restore. The two commands peaked at 61 MB and 90 MB resident.
+
+## One cell's worth, late in 0.4.0
+
+`kestrel drill region-dark --regions 3 --sites 20 --records 39000 --writes 2000`. These had four cores of a busy virtual machine, which the 60 nodes fill during the failover and after the region's return. Data was in memory. Seconds at p99:
+
+| With | Write gap | Target | Stall |
+|---|---|---|---|
+| Nothing more* | 1.94, 2.30, 2.30, 2.05 | | **0.73 to 1.13** |
+| `--site-cpu 0.15` | **2.47**, 2.12, **2.36** | 2.2 | **0.54 to 0.83** |
+| `--site-bandwidth 100Mbit` | **3.39, 2.74, 2.93** | 2.5 | **0.81 to 1.19** |
+| `--loss 0.01` | **2.28** | 2.0 | **0.92** |
+| `--round-trip 250ms` | 2.40 | 2.6 | **0.60** |
+| The drill `site-dies`, and its longest gap* | **1.72, 1.73, 1.71** | 1.7 | **0.76**, 0.49, **0.61** |
+
+\* On builds in which the leader's neighbour carried all large appends. With five to seven idle cores, an earlier build took 1.86 s with nothing more, and stalled others for 0.29 s; on these four it takes 2.2 to 2.3 s.
+
+A calm write takes 17 ms beyond the quorum's round trip at p50, and 35 ms at p99. Twelve `blips` drills of 25 s had no doubt, false failover or failed write.
+
+Beside etcd, on `7d4d27f`, the write gap's p99 was 2.03, 2.10 and 2.43 s, against the hand-made recipe's 3.18, 3.30 and 3.57.

@@ -81,7 +81,39 @@ Patience spends the same 15 s that promise 3 has, and the check found where the 
 | Two deaf sites kept their leases for ever, beside stuttering voters | "Most sessions" was first one in sixteen, so they excused each other | Over half, and at least five |
 | 16.7 s at 90% loss | A lossy leader earned patience, and so did gaps that the voter's own distrust had made | Heartbeats are numbered: a slow leader loses none. Unproven sessions get 7 s at most |
 | 16.0 s with a TTL of 10 s and 5 s of delay | Renewals from before the fault arrived proven, and restarted the TTL | After so long a gap a session must stay proven for 1.2 s |
-| 15.06 s with that TTL at 97% loss | The site's 3 s of waiting came on top | A long TTL gets 0.7 s |
+| 15.06 s with that TTL at 97% loss | The site's 3 s of waiting came on top | A long TTL gets 0.7 s. Not cured: another run took 16.6 s, as a rare answer kept proving it |
+| Records went back to a deaf owner a second after its failover | A new attachment counted as alive | Failback waits for 1.5 s of proven renewals |
 
 We looked for a rule that evicts at 70% loss one way, where an owner gets a write through every few seconds. By round trips that is 70% against 51% for a loss of 30% each way, which should evict nobody.
 A window short enough for the 15 s cannot tell the two apart, so we left it.
+
+## The reference
+
+All on 32 cores that the load fills. The first two sets alternated with 0.3.0. "Withheld" is the time for which the host kept the machine's processors waiting, over the time that they ran.
+
+| Build | Withheld | Write gap p99, s | False failovers | Doubts | Also |
+|---|---|---|---|---|---|
+| 0.3.0 | 3.5% | 12.9 | 10,064 | 543,000 | |
+| `e40e717` | 1% | About 8.7 | None seen | | Stopped before its check |
+| 0.3.0 | 0% | 5.77 | 5,200 | 117,000 | Search flagged |
+| `e40e717` | 0% | 2.90 | 0 | 10,483,000 | Search flagged |
+| 0.3.0 | 0% | 4.50 | 0 | 80,000 | Passed |
+| `e40e717` | 0% | 3.32 | 0 | 3,734,000 | Passed |
+| 0.3.0 | 22% | 15.4 | 112,336 | 1,452,000 | |
+| `b2448ff` | 20% | About 13 | Not counted | | Stopped before its check |
+| 0.3.0 | 46%, 29% | None | | | One lost records in its set-up, and in the other a node died |
+| `b2448ff` | 20% | 8.18 | 5,424 | 9,749,000 | 50 violations, whose kind we did not keep. A third run ended at once, with no output |
+| `d38e5c7` | 9% | About 11.5 | About 11,000 | | Stopped before its check |
+| `d38e5c7` | 1% | 5.04 | 4,550 | 5,844,000 | |
+| `d38e5c7` | 0% | 5.49 | 0 | 14,904,000 | 150 hosts missing from unflagged answers |
+
+The collapse is gone, and the target is still missed. The calm needs about 23 cores for the nodes, 4 for the load and more for the test network, so there is nothing left for the burst.
+The scheduler then holds each leader and relay to a thousandth of the machine, and a confirmation passes six such processes. That is why doubts are up to a hundred times 0.3.0's, whose cells are fewer.
+
+The last build did worse than the first. In its two checked runs the slowest cell's detection took 3.2 s, against 1.5 and 1.8: the calm's stumbles had bought the dark region patience.
+We do not know whether the commits between them or the day made that difference, since the two did not alternate. Those commits also lowered the limit on unproven sessions from 10 to 7 s, for the sake of promise 3.
+
+The missing hosts are a broken promise, and we have not found the cause. The count is three sites' worth, and the two that were printed are of the asker's own site. Our guess is that their reports, which give up after 2 s, did not reach the node for
+15 s. It then takes a host to be off, unless its own strain is at the top of the scale. The 50 violations are one site's worth too. Overloaded runs of 600 nodes showed none.
+
+With 525 nodes on 12 cores, which is 40% more than fits, the dark region's records did not all move within 15 s. Throughput fell to a quarter after the region's return and took 90 s to recover, and then owners were evicted at 1,500 records a second.
