@@ -144,8 +144,8 @@ func TestUnconfirmedOwnerGoesDirectAndThenIsUnproven(t *testing.T) {
 	require.True(t, n.proven())
 	n.renew(1)
 	require.False(t, n.proven())
-	for len(n.digests) == 0 {
-		n.renew(1)
+	for began := n.now; len(n.digests) == 0; n.renew(1) {
+		require.Less(t, n.now-began, mostDirectPause)
 	}
 	require.Equal(t, []bool{true}, n.digests[0].Unproven)
 	n.echoed(n.sequence)
