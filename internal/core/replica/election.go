@@ -199,13 +199,12 @@ func (r *Replica) excusedUntil() time.Duration {
 	if e.patience.Extra() == 0 || r.now < e.blamedUntil {
 		return longAgo
 	}
-	region := r.Geography.RegionOf(e.leaderSite)
 	for _, p := range r.peers {
-		if r.Geography.RegionOf(p.site) == region {
+		if r.sameRegion(p.site, e.leaderSite) {
 			heardAt = max(heardAt, p.heardAt)
 		}
 	}
-	if r.Geography.RegionOf(r.Site) == region {
+	if r.sameRegion(r.Site, e.leaderSite) {
 		heardAt = r.now
 	}
 	return min(e.ledAt+e.patience.Extra(), heardAt) + suspectAfter

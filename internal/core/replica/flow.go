@@ -5,11 +5,9 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/wire"
 )
-
-// probePadding makes a probe fill a packet. A leader that only smaller ones reach could commit, and yet take no write.
-var probePadding [1500]byte
 
 // flow is whether the log's connection to a peer carries anything. Heartbeats are datagrams, and can pass
 // where it does not. A leader always watches its flows; the others do so while they may need a new one.
@@ -71,10 +69,11 @@ func (r *Replica) watchFlows() {
 	}
 }
 
+// probe fills a packet. A leader that only smaller ones reach could commit, and yet take no write.
 func (r *Replica) probe(p *peer) {
 	if p.watched && r.hears(p) && r.now-p.probedAt >= probeEvery {
 		p.probedAt = r.now
-		r.send(p.site, PathLog, &wire.Envelope{Probe: &wire.LogProbe{Origin: r.origin, SentAt: int64(r.now), Padding: probePadding[:]}})
+		r.send(p.site, PathLog, &wire.Envelope{Probe: &wire.LogProbe{Origin: r.origin, SentAt: int64(r.now), Padding: stream.FullPacket[:]}})
 	}
 }
 

@@ -109,11 +109,11 @@ func (c *Caller) sendPing(g *groupState, v *voter, via string) bool {
 	return c.send(g, v.site, via, false, ping)
 }
 
-// fullPacket is as many bytes as an ordinary link takes at once.
-var fullPacket [1500]byte
+// FullPacket is padding of as many bytes as an ordinary link takes at once. It is only read.
+var FullPacket [1500]byte
 
 // padding makes a ping as large as the frames that are late, so that a way which drops large packets does not answer.
-func (s *stream) padding() []byte { return fullPacket[:min(s.largest, len(fullPacket))] }
+func (s *stream) padding() []byte { return FullPacket[:min(s.largest, len(FullPacket))] }
 
 func (c *Caller) asked(v *voter, directly bool) {
 	if directly {
