@@ -23,9 +23,9 @@ generate:
 		--go-vtproto_out=module=$(MODULE),features=marshal+unmarshal+unmarshal_unsafe+size+pool:. \
 		$(POOLED:%=--go-vtproto_opt=pool=$(MODULE)/internal/wire.%) $(PROTOS)
 
-# Rewrites the data folder and the backup that tests open. Only for a format that is not released yet.
+# `make fixture RELEASE=0.5.0` writes a release's data folder and backup, which later releases' tests open.
 fixture:
-	go test ./internal/disk/store -count=1 -run '^TestReleasedFolderOpens$$' -rewrite-fixture
+	go test ./internal/disk/store -count=1 -run '^TestReleasedFolderOpens$$' -new-fixture $(RELEASE)
 
 # The audit checks the promises from outside; see audit/README.md. It needs root, and three cores for each job.
 # Each run is a target: audit-NAME has the flags in AUDIT_NAME.

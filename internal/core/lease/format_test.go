@@ -38,10 +38,10 @@ func (c *testCell) summary(answer []byte) string {
 	return fmt.Sprintf("%08x", crc32.ChecksumIEEE(fmt.Appendln(nil, seen...)))
 }
 
-// The file holds random logs, a paragraph each. A line is the summary that release 0.3.0 gave after
-// a command, and the command.
-func TestEntriesOfAnOldReleaseKeepTheirMeaning(t *testing.T) {
-	file, err := os.Open("testdata/log-0.3.0.gz")
+// replay applies a release's file of random logs, a paragraph each, and returns the cells. A line is
+// the summary that the release gave after a command, and the command.
+func replay(t *testing.T, release string, format replica.Format) (cells []*testCell) {
+	file, err := os.Open("testdata/log-" + release + ".gz")
 	require.NoError(t, err)
 	defer file.Close()
 	unzipped, err := gzip.NewReader(file)
@@ -55,9 +55,20 @@ func TestEntriesOfAnOldReleaseKeepTheirMeaning(t *testing.T) {
 			command, err := base64.StdEncoding.DecodeString(encoded)
 			require.NoError(t, err)
 			c.last++
-			c.SetFormat(replica.Format030)
+			c.SetFormat(format)
 			require.Equal(t, want, c.summary(c.Apply(c.last, command, true)), "log %d, entry %d", number, c.last)
 		}
+		cells = append(cells, c)
+	}
+	return cells
+}
+
+func TestEntriesOf040KeepTheirMeaning(t *testing.T) {
+	require.NotEmpty(t, replay(t, "0.4.0", replica.FormatMovedHeirs))
+}
+
+func TestEntriesOf030KeepTheirMeaning(t *testing.T) {
+	for _, c := range replay(t, "0.3.0", replica.Format030) {
 		// A replica that saved these entries before its upgrade has none of what later formats keep.
 		for _, r := range c.records {
 			require.Zero(t, r.acquired+uint64(r.lastOwner), r.key)

@@ -20,9 +20,11 @@ const (
 	Format040
 	// FormatMovedHeirs lets an heir that is queued for part of a bundle stay one when the home moves.
 	FormatMovedHeirs
+	// Format050 is that of release 0.5.0.
+	Format050
 
 	// CurrentFormat is the one that this release writes, and the newest that it reads.
-	CurrentFormat = FormatMovedHeirs
+	CurrentFormat = Format050
 )
 
 // ErrNewerFormat says that a later release wrote part of a group's log or state. The replica has

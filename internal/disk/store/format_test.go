@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -17,21 +18,23 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/disk/datadir"
 	"example.com/kestrel/internal/disk/mapfile"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/launch/launchtest"
 	"example.com/kestrel/internal/wire"
 )
 
-// The data folder of a one-site cluster that crashed, and a backup from a little earlier. Once a
-// format is released its files stay as they are, and a new format gets files of its own.
-const (
-	fixtureFolder = "testdata/data-v1.zip"
-	fixtureBackup = "testdata/backup-v1"
-	fixtureBytes  = 100
-)
+// Each release wrote the data folder of a one-site cluster that crashed, and a backup from a little
+// earlier. Those files stay as they are.
+var releases = []string{"0.3.0", "0.4.0"}
 
-var rewriteFixture = flag.Bool("rewrite-fixture", false, "write the files in testdata with this build")
+const fixtureBytes = 100
+
+func fixtureFolder(release string) string { return "testdata/data-" + release + ".zip" }
+func fixtureBackup(release string) string { return "testdata/backup-" + release }
+
+var newFixture = flag.String("new-fixture", "", "write this `release`'s files in testdata with this build")
 
 var (
 	// In the tables and the backup, and only in the log.
@@ -39,7 +42,7 @@ var (
 	loggedKeys = []string{"r0-s0/logged", "billing/logged"}
 )
 
-func writeFixture(t *testing.T) {
+func writeFixture(t *testing.T, release string) {
 	cluster := launchtest.Start(t, launch.Spec{Sites: []int{1}})
 	site := cluster.Sites[0]
 	kestrel(t, "admin", "add-home", "billing", "r0", "--addr", site.Addr)
@@ -61,28 +64,65 @@ func writeFixture(t *testing.T) {
 	var folder bytes.Buffer
 	archive := zip.NewWriter(&folder)
 	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(site.DataDir)), archive.Close(), os.MkdirAll("testdata", 0o755)))
-	require.NoError(t, errors.Join(os.WriteFile(fixtureFolder, folder.Bytes(), 0o644), os.WriteFile(fixtureBackup, backup, 0o644)))
+	require.NoError(t, errors.Join(os.WriteFile(fixtureFolder(release), folder.Bytes(), 0o644), os.WriteFile(fixtureBackup(release), backup, 0o644)))
 }
 
-// withFixture returns a one-site cluster, not yet started, whose data folder is the fixture.
-func withFixture(t *testing.T) (*launch.Cluster, *launch.Site) {
+// withFixture returns a one-site cluster, not yet started, whose data folder is a release's.
+func withFixture(t *testing.T, release string) (*launch.Cluster, *launch.Site) {
 	cluster, err := launch.Create(launch.Spec{Dir: t.TempDir(), Binary: launchtest.Binary(t), Sites: []int{1}})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
-	archive, err := zip.OpenReader(fixtureFolder)
+	archive, err := zip.OpenReader(fixtureFolder(release))
 	require.NoError(t, err)
 	defer archive.Close()
 	site := cluster.Sites[0]
-	require.NoError(t, errors.Join(site.Wipe(), site.Backdate(), os.CopyFS(site.DataDir, archive)))
+	require.NoError(t, errors.Join(site.Wipe(), os.CopyFS(site.DataDir, archive)))
+	if release == "0.3.0" {
+		require.NoError(t, site.Backdate())
+		return cluster, site
+	}
+	cfg, err := config.Load(cluster.Files.Config(site.Name))
+	require.NoError(t, err)
+	moveToCluster(t, site.DataDir, cfg.ClusterID)
 	return cluster, site
 }
 
-func TestReleasedFolderOpens(t *testing.T) {
-	if *rewriteFixture {
-		writeFixture(t)
+// moveToCluster changes the cluster that a data folder names, since each test draws a new ID.
+func moveToCluster(t *testing.T, dataDir, clusterID string) {
+	var former datadir.Stamp
+	encoded, err := os.ReadFile(filepath.Join(dataDir, "cluster.json"))
+	require.NoError(t, errors.Join(err, json.Unmarshal(encoded, &former)))
+	dirs, err := filepath.Glob(filepath.Join(dataDir, "replicas-v1", "*"))
+	require.NoError(t, err)
+	for _, dir := range append(dirs, dataDir) {
+		stamp, found, err := datadir.Inspect(dir, former.ClusterID, former.Site, "*")
+		require.NoError(t, err)
+		require.Equal(t, datadir.Stamped, found)
+		stamp.ClusterID = clusterID
+		require.NoError(t, stamp.Write(dir))
 	}
+	path := filepath.Join(dataDir, "maps")
+	maps, _, err := mapfile.Read(path, former.ClusterID)
+	require.NoError(t, err)
+	require.NoError(t, mapfile.Write(path, clusterID, maps...))
+}
+
+func forEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 	t.Parallel()
-	cluster, site := withFixture(t)
+	for _, release := range releases {
+		t.Run(release, func(t *testing.T) { test(t, release) })
+	}
+}
+
+func TestReleasedFolderOpens(t *testing.T) {
+	if *newFixture != "" {
+		writeFixture(t, *newFixture)
+	}
+	forEachRelease(t, testFolderOpens)
+}
+
+func testFolderOpens(t *testing.T, release string) {
+	cluster, site := withFixture(t, release)
 	require.NoError(t, site.Start())
 	launchtest.WaitReady(t, cluster)
 	requireValues(t, site, append(savedKeys, loggedKeys...), fixtureBytes)
@@ -100,13 +140,19 @@ func TestReleasedFolderOpens(t *testing.T) {
 	setAside, err := filepath.Glob(filepath.Join(site.DataDir, "*", "*.corrupt"))
 	require.NoError(t, err)
 	require.Empty(t, setAside)
+
+	// Both releases refuse a folder with any such name but replicas-v1.
+	formats, err := filepath.Glob(filepath.Join(site.DataDir, "replicas-v*"))
+	require.NoError(t, err)
+	require.Greater(t, len(formats), 1, "an older release would open the folder, and misread its new entries")
 }
 
 func TestReleasedBackupRestores(t *testing.T) {
-	t.Parallel()
-	site := launchtest.Start(t, launch.Spec{Sites: []int{1}}).Sites[0]
-	kestrel(t, "restore", fixtureBackup, "--generation", "1", "--ledger", filepath.Join(t.TempDir(), "ledger"), "--addr", site.Addr)
-	requireValues(t, site, savedKeys, fixtureBytes)
+	forEachRelease(t, func(t *testing.T, release string) {
+		site := launchtest.Start(t, launch.Spec{Sites: []int{1}}).Sites[0]
+		kestrel(t, "restore", fixtureBackup(release), "--generation", "1", "--ledger", filepath.Join(t.TempDir(), "ledger"), "--addr", site.Addr)
+		requireValues(t, site, savedKeys, fixtureBytes)
+	})
 }
 
 func TestNewerFormatIsRefusedUntouched(t *testing.T) {
@@ -116,11 +162,14 @@ func TestNewerFormatIsRefusedUntouched(t *testing.T) {
 			return os.Rename(filepath.Join(dir, "replicas-v1"), filepath.Join(dir, "replicas-v2"))
 		},
 		"replicas-v3, a format that this release cannot read": func(dir string) error { return os.Mkdir(filepath.Join(dir, "replicas-v3"), 0o700) },
+		"log-format-4, a format that this release cannot read": func(dir string) error {
+			return os.WriteFile(filepath.Join(dir, "replicas-v1.log-format-4"), nil, 0o600)
+		},
 		"the format is 2": func(dir string) error {
 			return os.WriteFile(filepath.Join(dir, "maps"), wire.Encode(&wire.SavedMaps{Format: 2}), 0o600)
 		},
 	} {
-		_, site := withFixture(t)
+		_, site := withFixture(t, releases[0])
 		require.NoError(t, upgrade(site.DataDir))
 		before := describeFolder(t, site.DataDir)
 		require.NoError(t, site.Start())

@@ -24,7 +24,7 @@ type Membership interface {
 	Admit(site string, theirs Cluster) error
 }
 
-var errOtherRelease = fmt.Errorf("%w: the peer runs a release that does not speak %s, such as 0.3.0; upgrade every node", errRefused, protocol)
+var errOtherRelease = fmt.Errorf("%w: the peer runs a release that does not speak %s, such as 0.4.0; upgrade every node", errRefused, protocol)
 
 // greet opens a connection's direction.
 func (s *stream) greet(lane Lane) error {

@@ -45,7 +45,7 @@ func TestAnotherClusterIsRefused(t *testing.T) {
 }
 
 func TestAnotherReleaseIsRefused(t *testing.T) {
-	const released = protocolFamily + "1"
+	const released = protocolFamily + "2"
 	f := newFleet(t)
 	a, keyring := f.start("a"), f.keyring("old")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -18,7 +18,7 @@ import (
 //	frame:     payload length (4) | kind (1) | payload
 const (
 	protocolFamily = "kestrel-peer/"
-	protocol       = protocolFamily + "2"
+	protocol       = protocolFamily + "3"
 	greetingLen    = 18
 	frameHeaderLen = 5
 	kindPadding    = Kind(0)

@@ -17,11 +17,7 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// The format's version is in the name of the replicas' directory, so it cannot be half written,
-// and a release finds a newer format before it has opened anything.
 const (
-	replicasPrefix = "replicas-v"
-	replicasDir    = replicasPrefix + "1"
 	// corruptSuffix names the files of a replica that were set aside, and discardSuffix those that
 	// are being deleted.
 	corruptSuffix = ".corrupt"
@@ -29,20 +25,6 @@ const (
 	// tombstoneSuffix names the few bytes that outlive a dismissed replica.
 	tombstoneSuffix = ".tombstone"
 )
-
-// CheckFormat refuses a data directory that a newer release has written.
-func CheckFormat(dataDir string) error {
-	entries, err := os.ReadDir(dataDir)
-	if err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		if name := entry.Name(); strings.HasPrefix(name, replicasPrefix) && name != replicasDir {
-			return fmt.Errorf("%s holds %s, a format that this release cannot read; it knows %s", dataDir, name, replicasDir)
-		}
-	}
-	return nil
-}
 
 func (h *Host) savedGroups() ([]group.ID, error) {
 	entries, err := os.ReadDir(filepath.Join(h.DataDir, replicasDir))

@@ -187,6 +187,9 @@ func (r *runner) open() (*store.Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := h.declareFormat(); err != nil {
+		return nil, err
+	}
 	disk, err := store.Open(store.Config{
 		Dir: h.replicaDir(r.id), MarkFile: h.markFile(r.id), Logger: r.log, Finished: r.do, Failed: r.fail,
 		Shared: h.room.disk, ReplayBytes: h.room.replayBytes,
