@@ -3,6 +3,7 @@
 import os
 import time
 import unittest
+import warnings
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
@@ -74,6 +75,28 @@ class ClusterTest(ClusterCase):
         default = self.client.transport.call("Ownership/OpenSession", {"name": "plain"})["ttl_ms"]
         with kestrel.Session(self.client, "first") as session:
             self.assertEqual(session._ttl, default / 1000)
+
+    def test_a_forked_child_has_no_part_in_the_session(self) -> None:
+        session = self.session("parent")
+        lease = session.acquire(self.key)
+        with warnings.catch_warnings():
+            warnings.simplefilter("ignore", DeprecationWarning)
+            child = os.fork()
+        if not child:
+            try:
+                self.assertEqual((lease.held, lease.lost), (False, True))
+                self.assertRaises(kestrel.Refused, lease.put, b"child")
+                self.assertRaises(kestrel.Refused, session.acquire, self.key + "2")
+                lease.release()
+                session.close()
+                with kestrel.Session(self.client, "child") as own:
+                    own.acquire(self.key + "2").put(b"child")
+                os._exit(0)
+            finally:
+                os._exit(1)
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+        self.assertEqual(lease.put(b"parent"), 1)
+        self.assertFalse(lease.lost)
 
     def test_bad_input(self) -> None:
         self.assertRaises(kestrel.NotFound, self.client.get, self.key)

@@ -44,7 +44,7 @@ class Lease:
     @property
     def lost(self) -> bool:
         """Whether the lease is over for good."""
-        return self._ended or self._attachment.ended
+        return self._ended or self._attachment.ended or self._session._forked
 
     @property
     def held(self) -> bool:
@@ -53,6 +53,7 @@ class Lease:
 
     def put(self, value: bytes, *, if_version: int | None = None) -> int:
         """Save a value and return the new version. After Unknown it never overtakes a later put."""
+        self._session._refuse_if_forked()
         with self._writing:
             self._sequence += 1
             mutation = {
@@ -72,6 +73,8 @@ class Lease:
     def release(self) -> None:
         """Give the record up. With mates, all pass to their pool. After an error the session keeps trying."""
         session = self._session
+        if session._forked:
+            return
         with session._changed:
             mates = [mate for mate in self.mates if not mate.lost]
             for lease in self, *mates:

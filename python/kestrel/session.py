@@ -4,6 +4,7 @@ This client takes the simple way wherever that is safe: it inherits nothing, giv
 is handed to it, and treats a lease as lost when its home moves to another cell.
 """
 
+import os
 import secrets
 import socket
 import threading
@@ -56,9 +57,13 @@ class Session:
     """A running controller. Two threads renew it and read its events until it is closed.
 
     The ttl is how many seconds it may be silent before it loses its leases. The default is 1.6.
+
+    It belongs to the process that opened it. In a forked child its leases are lost, its requests are
+    refused, and closing or releasing does nothing.
     """
 
     def __init__(self, client: Client, name: str, *, ttl: float | None = None, pool: str = "") -> None:
+        self._process = os.getpid()
         self._transport = client.transport
         self._token = secrets.token_hex(16)
         self._description: Message = {"name": name, "ttl_ms": round((ttl or 0) * 1000), "pool": pool}
@@ -106,7 +111,17 @@ class Session:
         """
         return self._acquire(key, {"queue": True, "if_exists": True, "recall": True})
 
+    @property
+    def _forked(self) -> bool:
+        """Whether this is a child's copy, which no thread keeps true and whose locks may be taken for good."""
+        return os.getpid() != self._process
+
+    def _refuse_if_forked(self) -> None:
+        if self._forked:
+            raise Refused("the session belongs to the process that opened it; open another after a fork")
+
     def _acquire(self, key: str, terms: Message) -> Lease:
+        self._refuse_if_forked()
         wait = terms.get("queue", False)
         deadline = None if wait else time.monotonic() + self._transport.timeout
         while True:
@@ -143,6 +158,8 @@ class Session:
 
     def close(self) -> None:
         """End every lease, and pass each record to its queue or pool."""
+        if self._forked:
+            return
         with self._changed:
             self._closed.set()
             for attachment in self._attachments.values():
