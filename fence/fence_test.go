@@ -47,6 +47,44 @@ func TestCommandsRunInFenceOrder(t *testing.T) {
 	}
 }
 
+func TestADamagedFileIsAnError(t *testing.T) {
+	folder := Folder(t.TempDir())
+	if err := folder.Save("key", 100); err != nil {
+		t.Fatal(err)
+	}
+	whole, err := os.ReadFile(folder.path("key"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	damages := [][]byte{[]byte("v1 10"), []byte("v1 10\x00\n"), []byte("v1 000\n")}
+	for i := range whole {
+		damages = append(damages, whole[:i])
+		for bit := range 8 {
+			flipped := slices.Clone(whole)
+			flipped[i] ^= 1 << bit
+			damages = append(damages, flipped)
+		}
+	}
+	for _, damaged := range damages {
+		if fence, err := loadFrom(t, folder, damaged); err == nil {
+			t.Errorf("%q is read as %d", damaged, fence)
+		}
+	}
+}
+
+func TestAFileOfTheFirstFormatIsRead(t *testing.T) {
+	if fence, err := loadFrom(t, Folder(t.TempDir()), []byte("v1 100\n")); fence != 100 || err != nil {
+		t.Errorf("got %d, %v", fence, err)
+	}
+}
+
+func loadFrom(t *testing.T, folder Folder, content []byte) (uint64, error) {
+	if err := os.WriteFile(folder.path("key"), content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return folder.Load("key")
+}
+
 func TestNothingRunsWhenTheStoreFails(t *testing.T) {
 	damaged := Folder(t.TempDir())
 	if err := os.WriteFile(damaged.path("key"), []byte("v2 7\n"), 0o600); err != nil {
