@@ -20,7 +20,7 @@ Only the last was built. The others were ruled out by what they need.
 
 `hold` keeps sending the guard the lease's deadline on the machine's monotonic clock, and the guard pauses everything 25 ms before
 it. Silence is then safe, whatever its cause. The guard is a subreaper, so `setsid` and double forks hide nothing. `hold` is one
-too, and clears up if the guard dies. For the death of both, the program inherits a pipe whose closing makes the kernel send its
+too, and clears up if the guard dies. For the death of both, the guard holds a pipe whose closing makes the kernel send the program's
 group SIGKILL. The guard has another name than `kestrel`, so that a kill by name leaves it alive.
 
 A killed `hold` renews nothing, so its program's grace is the rest of the lease and not 4 s. Renewing from the guard would give

@@ -84,9 +84,9 @@ func goneBeforeHeir(fault func(crew), launchers ...string) func(user) {
 }
 
 // graceAfter checks that workers may finish after the script that started them has ended.
-func graceAfter(fault func(crew)) func(user) {
+func graceAfter(fault func(crew), launchers ...string) func(user) {
 	return func(u user) {
-		c := u.startCrew(`trap "" TERM; sleep 0.5; echo done >>FILE; exit`)
+		c := u.startCrew(`trap "" TERM; sleep 0.5; echo done >>FILE; exit`, launchers...)
 		heir := u.queue(1)
 		fault(c)
 		heir.event("granted")
@@ -98,6 +98,12 @@ func signalHolder(signal syscall.Signal) func(crew) { return func(c crew) { c.si
 
 func killGuard(c crew) { require.NoError(c, syscall.Kill(c.guard, syscall.SIGKILL)) }
 
+func killBoth(c crew) {
+	c.signal(syscall.SIGSTOP)
+	killGuard(c)
+	c.signal(syscall.SIGKILL)
+}
+
 func TestWorkersStopBeforeTheNextOwner(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux lets a process adopt orphans")
@@ -107,10 +113,15 @@ func TestWorkersStopBeforeTheNextOwner(t *testing.T) {
 		"terminated":   goneBeforeHeir(signalHolder(syscall.SIGTERM)),
 		"killed":       goneBeforeHeir(signalHolder(syscall.SIGKILL)),
 		"guard-killed": goneBeforeHeir(killGuard),
-		"both-killed": goneBeforeHeir(func(c crew) {
-			c.signal(syscall.SIGSTOP)
-			killGuard(c)
-			c.signal(syscall.SIGKILL)
+		"both-killed":  goneBeforeHeir(killBoth, "%s &"),
+		// As ssh and Python's subprocess do.
+		"both-killed-with-descriptors-closed": goneBeforeHeir(killBoth,
+			`exec bash -c 'for fd in /proc/$$/fd/??; do eval "exec ${fd##*/}<&-"; done; "$@" & wait' - %s;`),
+		// A service manager signals every process, in no promised order.
+		"grace-after-the-program-is-stopped-first": graceAfter(func(c crew) {
+			program, err := c.workers[0].Parent()
+			require.NoError(c, err)
+			require.NoError(c, program.Terminate())
 		}, "%s &"),
 		"grace-after-hang-up": graceAfter(func(c crew) {
 			if c.signal(syscall.SIGHUP); ignoresHangUps {

@@ -183,7 +183,9 @@ func (h *holder) run(ctx context.Context, controller client.Controller, terms *h
 				exited = nil
 				continue
 			}
-			h.release(session, lease)
+			if h.release(session, lease); ctx.Err() != nil {
+				return nil
+			}
 			return programError(h.program.Err())
 		case <-ctx.Done():
 			h.release(session, lease)

@@ -2,6 +2,7 @@ package supervise
 
 import (
 	"errors"
+	"iter"
 	"os"
 	"slices"
 	"syscall"
@@ -28,19 +29,29 @@ func adopt() *family {
 	return &family{spared: childFinder()(os.Getpid())}
 }
 
-// members lists the family, parents first.
-func (f *family) members() []int {
-	children := childFinder()
-	members := slices.DeleteFunc(children(os.Getpid()), func(pid int) bool { return slices.Contains(f.spared, pid) })
-	for i := 0; i < len(members); i++ {
-		members = append(members, children(members[i])...)
+// members yields the family, parents first.
+func (f *family) members() iter.Seq[int] { return descendants(os.Getpid(), f.spared, childFinder()) }
+
+// descendants yields each process as soon as it is found, before it looks for any other.
+func descendants(root int, spared []int, children func(parent int) []int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for parents := []int{root}; len(parents) > 0; parents = parents[1:] {
+			for _, pid := range children(parents[0]) {
+				if parents[0] == root && slices.Contains(spared, pid) {
+					continue
+				}
+				if !yield(pid) {
+					return
+				}
+				parents = append(parents, pid)
+			}
+		}
 	}
-	return members
 }
 
 // signal gives each member one signal. What they start in answer gets none.
 func (f *family) signal(signal syscall.Signal) {
-	members := f.members()
+	members := slices.Collect(f.members())
 	f.signalGroup(signal)
 	for _, pid := range members {
 		if group, err := syscall.Getpgid(pid); err == nil && group != f.group {
@@ -49,21 +60,22 @@ func (f *family) signal(signal syscall.Signal) {
 	}
 }
 
-// halt sends SIGSTOP or SIGKILL until no new member turns up.
-func (f *family) halt(signal syscall.Signal) {
-	// The group at least can be paused at once. Killing it first would orphan members not yet listed.
+// pause sends SIGSTOP until no new member turns up, and returns the members. Finding them competes
+// with them for the processor, so each is stopped when it is found, with the group that it leads.
+func (f *family) pause() map[int]bool {
 	f.signalGroup(syscall.SIGSTOP)
-	halted := map[int]bool{}
+	paused := map[int]bool{}
 	for more := true; more; {
 		more = false
-		for _, pid := range f.members() {
-			if !halted[pid] {
-				halted[pid] = true
-				more = syscall.Kill(pid, signal) == nil || more
+		for pid := range f.members() {
+			if !paused[pid] {
+				paused[pid] = true
+				more = syscall.Kill(pid, syscall.SIGSTOP) == nil || more
+				_ = syscall.Kill(-pid, syscall.SIGSTOP)
 			}
 		}
 	}
-	f.signalGroup(signal)
+	return paused
 }
 
 func (f *family) signalGroup(signal syscall.Signal) {
@@ -82,7 +94,7 @@ func (f *family) reap() (empty bool) {
 		case errors.Is(err, syscall.EINTR):
 		case pid <= 0:
 			f.signalGroup(0)
-			return f.group == 0 && (err != nil || len(f.spared) > 0 && len(f.members()) == 0)
+			return f.group == 0 && (err != nil || len(f.spared) > 0 && len(slices.Collect(f.members())) == 0)
 		case pid == f.program && f.status == nil:
 			f.status = &status
 		}
@@ -92,7 +104,11 @@ func (f *family) reap() (empty bool) {
 // killAll returns when the family is gone. It waits for members that it has no right to kill.
 func (f *family) killAll() {
 	for interval := killInterval; !f.reap(); interval = min(2*interval, longestInterval) {
-		f.halt(syscall.SIGKILL)
+		// Killing a member before the rest are known would orphan its children out of sight.
+		for pid := range f.pause() {
+			_ = syscall.Kill(pid, syscall.SIGKILL)
+		}
+		f.signalGroup(syscall.SIGKILL)
 		time.Sleep(interval)
 	}
 }

@@ -150,12 +150,16 @@ func (g *guard) step() bool {
 		return !g.stopping && (g.argv == nil || !mayRun || g.start())
 	}
 	empty := g.reap()
+	if g.status != nil {
+		// A script ends at once on SIGTERM, which a service manager may send it before the holder has
+		// heard. Its workers keep their grace.
+		g.stop()
+	}
 	switch {
-	// A script ends at once on SIGTERM. Its workers keep their grace.
-	case empty, g.stopping && now() >= g.killAt, !g.stopping && g.status != nil:
+	case empty, g.stopping && now() >= g.killAt:
 		return false
 	case !mayRun:
-		g.halt(syscall.SIGSTOP)
+		g.pause()
 	case g.paused:
 		g.signal(syscall.SIGCONT)
 	}
