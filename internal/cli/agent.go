@@ -32,6 +32,7 @@ func agentCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		spoolOutput(c.command)
 		host := agent.Agent{Fixed: fixed, Disk: disk, Log: slog.New(slog.NewTextHandler(c.command.ErrOrStderr(), nil))}
 		if file != "" {
 			host.Custom = func() (client.HostReport, error) { return readValues(id, file) }

@@ -55,6 +55,7 @@ Run again with the same directory, it restarts the same cluster with its data.`,
 			if flags := command.Flags(); flags.Changed("regions") && regions != hasRegions || flags.Changed("sites") && sites != hasSites {
 				return codedError{exitUsage, fmt.Errorf("%s holds a cluster of %d regions with %d sites each: choose another --dir", spec.Dir, hasRegions, hasSites)}
 			}
+			spoolOutput(command)
 			return runDev(command.Context(), cluster, spec.Dir, command.OutOrStdout())
 		},
 	}

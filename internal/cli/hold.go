@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"os/signal"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -22,7 +21,7 @@ import (
 func init() { commands = append(commands, holdCommand, guardCommand) }
 
 const (
-	// eventBuffer keeps a blocked output from delaying a release.
+	// eventBuffer keeps events that nobody takes yet, or any more, from delaying a release.
 	eventBuffer = 4096
 	// farewellTime bounds closing a session that holds nothing.
 	farewellTime = 400 * time.Millisecond
@@ -79,6 +78,7 @@ func holdCommand() *cobra.Command {
 	return clientCommand(command, func(ctx context.Context, c *connection, args []string) (err error) {
 		h := &holder{connection: c, record: args[0], events: make(chan client.Event, eventBuffer), closeTime: controller.TTL}
 		controller.Notify = h.notify
+		spoolOutput(command)
 		ctx, restore := supervise.NotifyContext(ctx, syscall.SIGHUP, syscall.SIGQUIT)
 		defer restore()
 		if len(args) > 1 {
@@ -88,8 +88,6 @@ func holdCommand() *cobra.Command {
 				return err
 			}
 			defer h.program.Stop()
-			// A closed output must not cut the program's grace short.
-			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 			controller.Work = h.work
 			h.closeTime += supervise.StopTime
 			if !c.json {
@@ -164,8 +162,12 @@ func (h *holder) run(ctx context.Context, controller client.Controller, terms *h
 	if h.program != nil {
 		exited = h.program.Gone()
 	}
-	if err := h.printEvent(client.Granted, lease); err != nil {
-		return errors.Join(err, h.close(session, h.closeTime))
+	_ = h.printEvent(client.Granted, lease)
+	if h.program == nil {
+		// The lease is of no use to a caller who cannot be told its fence.
+		if err := flush(ctx, h.command.OutOrStdout()); err != nil && ctx.Err() == nil {
+			return errors.Join(err, h.close(session, h.closeTime))
+		}
 	}
 	for {
 		select {
@@ -175,7 +177,6 @@ func (h *holder) run(ctx context.Context, controller client.Controller, terms *h
 			case client.Lost, client.Released:
 				return h.lost(session, lease)
 			default:
-				// A full disk is no reason to give up the record.
 				_ = h.printEvent(event.Kind, lease)
 			}
 		case <-exited:

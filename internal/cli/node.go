@@ -39,6 +39,7 @@ func nodeCommand() *cobra.Command {
 		Use:   "node",
 		Short: "Run one site's node",
 	}, func(command *cobra.Command, cfg *config.Config) error {
+		spoolOutput(command)
 		log := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: cfg.LogLevel}))
 		slog.SetDefault(log)
 		ctx, cancel := tether.Follow(command.Context())

@@ -62,16 +62,17 @@ func Main(args []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	command, err := root.ExecuteContextC(ctx)
+	defer flushOutput(command)
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(os.Stderr, "kestrel:", err)
+	fmt.Fprintln(command.ErrOrStderr(), "kestrel:", err)
 	var coded codedError
 	switch {
 	case errors.As(err, &coded):
 		return coded.code
 	case !parsed:
-		fmt.Fprintf(os.Stderr, "Usage: %s\nSee '%s --help'.\n", command.UseLine(), command.CommandPath())
+		fmt.Fprintf(command.ErrOrStderr(), "Usage: %s\nSee '%s --help'.\n", command.UseLine(), command.CommandPath())
 		return exitUsage
 	}
 	return exitError

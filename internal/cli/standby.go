@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -24,12 +23,8 @@ func standbyCommand() *cobra.Command {
 		if controller.Pool == "" && !command.Flags().Changed("capacity") {
 			controller.Capacity = 0
 		}
-		var output sync.Mutex
-		controller.Notify = func(event client.Event) {
-			output.Lock()
-			defer output.Unlock()
-			_ = c.printEvent(event.Kind, event.Lease)
-		}
+		spoolOutput(command)
+		controller.Notify = func(event client.Event) { _ = c.printEvent(event.Kind, event.Lease) }
 		session, err := c.Open(ctx, *controller)
 		if err != nil {
 			return err
@@ -40,9 +35,7 @@ func standbyCommand() *cobra.Command {
 		}
 		if ctx.Err() == nil {
 			name := controller.Name + "@" + session.Site()
-			output.Lock()
 			_ = c.print(map[string]any{"event": "ready", "controller": name}, "ready as %s", name)
-			output.Unlock()
 		}
 		<-ctx.Done()
 		return closeSession(session, controller.TTL)
