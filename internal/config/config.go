@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -112,8 +111,8 @@ func (c *Config) complete(base string) error {
 		return errors.New("mark_dir is inside data_dir: a restored disk would bring its old marks along and pass for current")
 	}
 	for _, addr := range []string{c.Listen.Addr, c.Listen.PeerAddr, c.Listen.HTTPAddr} {
-		if _, _, err := net.SplitHostPort(addr); addr != "" && err != nil {
-			return fmt.Errorf("listen: %w", err)
+		if _, _, err := topology.SplitAddr(addr); addr != "" && err != nil {
+			return fmt.Errorf("listen: %q: %w", addr, err)
 		}
 	}
 	return nil

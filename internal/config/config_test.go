@@ -44,7 +44,8 @@ func TestErrorsNameTheCause(t *testing.T) {
 		{"log_level", "loglevel", `line 5: unknown setting "loglevel"`},
 		{"warn", "loud", `"loud"`},
 		{"log_level: warn", "version: 3", "this release reads versions 1 and 2"},
-		{"log_level: warn", "listen: {addr: 7400}", "listen: address 7400: missing port"},
+		{"log_level: warn", "listen: {addr: 7400}", `listen: "7400": it must be HOST:PORT`},
+		{"log_level: warn", `listen: {addr: ":74000"}`, "from 1 to 65535"},
 		{"log_level: warn", "mark_dir: /var/lib/kestrel/nyc/marks", "mark_dir is inside data_dir"},
 	} {
 		_, _, err := load(t, strings.Replace(sample, c[0], c[1], 1))

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -91,31 +92,46 @@ func (t *Topology) validateSites(region Region, owners map[string]string) error 
 			if addr == "" {
 				return fmt.Errorf("site %s: it needs host or %s", site.Name, setting)
 			}
-			if err := checkAddr(addr); err != nil {
+			spelling, err := canonicalAddr(addr)
+			if err != nil {
 				return fmt.Errorf("site %s: %s %q: %w", site.Name, setting, addr, err)
 			}
-			if owner, taken := owners[addr]; taken {
+			if owner, taken := owners[spelling]; taken {
 				return fmt.Errorf("site %s: %s %s is already used by site %s", site.Name, setting, addr, owner)
 			}
-			owners[addr] = site.Name
+			owners[spelling] = site.Name
 		}
 	}
 	return nil
 }
 
-func checkAddr(addr string) error {
-	host, port, err := net.SplitHostPort(addr)
+// SplitAddr reads HOST:PORT, in which the host may be empty.
+func SplitAddr(addr string) (host string, port uint16, err error) {
+	host, text, err := net.SplitHostPort(addr)
 	if err != nil {
-		return errors.New("it must be HOST:PORT")
+		return "", 0, errors.New("it must be HOST:PORT")
 	}
-	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
-		return errors.New("the port must be a number from 1 to 65535")
+	number, err := strconv.ParseUint(text, 10, 16)
+	if err != nil || number == 0 {
+		return "", 0, errors.New("the port must be a number from 1 to 65535")
+	}
+	return host, uint16(number), nil
+}
+
+// canonicalAddr returns the same text for all spellings of a site's address.
+func canonicalAddr(addr string) (string, error) {
+	host, port, err := SplitAddr(addr)
+	if err != nil {
+		return "", err
 	}
 	ip, err := netip.ParseAddr(host)
 	if ip.IsUnspecified() || err != nil && !hostPattern.MatchString(host) {
-		return errors.New("the host must be a name or IP address, without a port, at which others reach the site")
+		return "", errors.New("the host must be a name or IP address, without a port, at which others reach the site")
 	}
-	return nil
+	if err == nil {
+		host = ip.Unmap().String()
+	}
+	return fmt.Sprint(strings.ToLower(strings.TrimSuffix(host, ".")), " ", port), nil
 }
 
 func (t *Topology) validateRoundTrips(region Region) error {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"regexp"
 	"strings"
 
@@ -18,6 +19,9 @@ const MaxBytes = 8 << 20
 
 // maxErrors bounds a report, since one mistake can repeat on every site.
 const maxErrors = 5
+
+// ErrEmpty says that a file holds nothing but comments and blank lines.
+var ErrEmpty = errors.New("the file is empty")
 
 // The decoder names Go types in its errors, which mean nothing to the file's author.
 var (
@@ -45,7 +49,7 @@ func Decode(data []byte, into any) error {
 	decoder.KnownFields(true)
 	err := decoder.Decode(into)
 	if errors.Is(err, io.EOF) {
-		return errors.New("the file is empty")
+		return ErrEmpty
 	}
 	if mistakes, ok := errors.AsType[*yaml.TypeError](err); ok {
 		return reword(mistakes.Errors)
@@ -59,10 +63,17 @@ func Decode(data []byte, into any) error {
 			return errors.New("the file has more than one YAML document")
 		}
 	}
-	if errors.Is(err, io.EOF) {
-		return nil
+	if !errors.Is(err, io.EOF) {
+		return fmt.Errorf("%w (common causes: a tab, a non-breaking space, wrong indentation or a missing colon)", err)
 	}
-	return fmt.Errorf("%w (common causes: a tab, a non-breaking space, wrong indentation or a missing colon)", err)
+	var document yaml.Node
+	if err := yaml.Unmarshal(data, &document); err != nil {
+		return err
+	}
+	if mistakes := misreadNumbers(&document, reflect.TypeOf(into)); len(mistakes) > 0 {
+		return reword(mistakes)
+	}
+	return nil
 }
 
 func reword(mistakes []string) error {
