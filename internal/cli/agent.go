@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 
 	"github.com/spf13/cobra"
+	"go.yaml.in/yaml/v3"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/cli/agent"
@@ -57,13 +59,25 @@ func readValues(id, path string) (client.HostReport, error) {
 	if err != nil {
 		return client.HostReport{}, err
 	}
-	var values map[string]string
-	if err := yamlfile.Decode(data, &values); err != nil {
+	var values map[string]yaml.Node
+	if err := yamlfile.Decode(data, &values); err != nil && !errors.Is(err, yamlfile.ErrEmpty) {
 		return client.HostReport{}, usagef("%s: %w", path, err)
 	}
-	var pairs []string
-	for name, text := range values {
-		pairs = append(pairs, name+"="+text)
+	var pairs, labels []string
+	for name, node := range values {
+		if node.Kind == yaml.AliasNode {
+			node = *node.Alias
+		}
+		var text string
+		if node.Decode(&text) != nil {
+			return client.HostReport{}, usagef("%s: line %d: the value should be a number or text", path, node.Line)
+		}
+		// As everywhere in YAML, quotes make text of what looks like a number.
+		if node.Style != 0 && node.ShortTag() == "!!str" {
+			labels = append(labels, name+"="+text)
+		} else {
+			pairs = append(pairs, name+"="+text)
+		}
 	}
-	return parseReport(id, pairs, nil)
+	return parseReport(id, pairs, labels)
 }

@@ -7,12 +7,10 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math"
 	"os"
 	"runtime"
 	"time"
 
-	"github.com/shirou/gopsutil/v4/cpu"
 	"github.com/shirou/gopsutil/v4/disk"
 	"github.com/shirou/gopsutil/v4/mem"
 
@@ -42,9 +40,9 @@ type Agent struct {
 // Its CPU figure covers the time since the last.
 func (a *Agent) Measure(ctx context.Context) (client.HostReport, error) {
 	report := client.HostReport{ID: a.Fixed.ID, Measured: time.Now()}
-	busy, err := cpu.PercentWithContext(ctx, 0, false)
-	if err != nil || len(busy) == 0 {
-		return report, errors.Join(errors.New("cannot measure the CPU"), err)
+	percent, cores, err := measureProcessors(ctx)
+	if err != nil {
+		return report, err
 	}
 	memory, err := mem.VirtualMemoryWithContext(ctx)
 	if err != nil {
@@ -55,10 +53,10 @@ func (a *Agent) Measure(ctx context.Context) (client.HostReport, error) {
 		return report, fmt.Errorf("measure the disk at %s: %w", a.Disk, err)
 	}
 	limits := cgroups{os.DirFS("/")}
-	percent, cores := a.meter.busy(limits.quota(), report.Measured, busy[0], float64(runtime.NumCPU()))
+	percent, cores = a.meter.busy(limits.quotas(), report.Measured, percent, cores)
 	free, total := limits.memory(float64(memory.Available), float64(memory.Total))
 	report.Attrs = map[string]float64{
-		"cpu": math.Round(percent*100) / 100, "cores": cores, "ram_free": free, "ram_total": total,
+		"cpu": percent, "cores": cores, "ram_free": free, "ram_total": total,
 		"disk_free": float64(space.Free), "disk_total": float64(space.Total),
 	}
 	report.Labels = map[string]string{"os": runtime.GOOS, "arch": runtime.GOARCH}

@@ -83,7 +83,7 @@ func (c cgroups) memory(free, total float64) (float64, float64) {
 	return free, total
 }
 
-// quota is the tightest limit on CPU, and the time used by the group that has it.
+// quota is a group's limit on CPU, and the time that the group has used.
 type quota struct {
 	cores float64
 	used  time.Duration
@@ -91,17 +91,18 @@ type quota struct {
 	metered bool
 }
 
-func (c cgroups) quota() quota {
-	tightest := quota{cores: math.Inf(1)}
+// quotas has each limit by its group's folder. Any of them can be the one that is used up.
+func (c cgroups) quotas() map[string]quota {
+	quotas := map[string]quota{}
 	for _, folder := range c.lineage("cpu") {
 		words := slices.Concat(c.words(folder, "cpu.max"), c.words(folder, "cpu.cfs_quota_us"), c.words(folder, "cpu.cfs_period_us"))
 		allowed, limited := parseAt(words, 0)
-		if period, _ := parseAt(words, 1); limited && allowed/period < tightest.cores {
-			tightest.cores = allowed / period
-			tightest.used, tightest.metered = c.used(folder)
+		if period, _ := parseAt(words, 1); limited && period > 0 {
+			used, metered := c.used(folder)
+			quotas[folder] = quota{allowed / period, used, metered}
 		}
 	}
-	return tightest
+	return quotas
 }
 
 func (c cgroups) used(folder string) (time.Duration, bool) {
@@ -113,22 +114,22 @@ func (c cgroups) used(folder string) (time.Duration, bool) {
 	return time.Duration(nanoseconds), ok
 }
 
-// meter follows a quota's use from one report to the next.
+// meter follows the quotas' use from one report to the next.
 type meter struct {
-	last quota
+	last map[string]quota
 	at   time.Time
 }
 
-// busy lowers the machine's cores to the quota, and raises its busy per cent to the share of the
-// quota that is out of reach: used already, or not idle on the machine.
-func (m *meter) busy(q quota, now time.Time, percent, cores float64) (float64, float64) {
-	last, since := m.last, now.Sub(m.at)
-	if m.last, m.at = q, now; q.cores >= cores {
-		return percent, cores
+// busy lowers the machine's cores to the tightest quota, and raises its busy per cent to the share of
+// them that is out of reach: used already in some group, or not idle on the machine.
+func (m *meter) busy(quotas map[string]quota, now time.Time, percent, cores float64) (float64, float64) {
+	idle, since := cores*(1-percent/100), now.Sub(m.at)
+	for folder, q := range quotas {
+		cores, idle = min(cores, q.cores), min(idle, q.cores)
+		if last := m.last[folder]; q.metered && last.metered && last.cores == q.cores && since > 0 {
+			idle = min(idle, max(q.cores-max(q.used-last.used, 0).Seconds()/since.Seconds(), 0))
+		}
 	}
-	idle := min(cores*(1-percent/100), q.cores)
-	if q.metered && last.metered && last.cores == q.cores && since > 0 {
-		idle = min(idle, max(q.cores-max(q.used-last.used, 0).Seconds()/since.Seconds(), 0))
-	}
-	return 100 * (1 - idle/q.cores), q.cores
+	m.last, m.at = quotas, now
+	return math.Round(1e4*(1-idle/cores)) / 100, cores
 }

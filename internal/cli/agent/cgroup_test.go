@@ -1,10 +1,13 @@
 package agent
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"testing/fstest"
 	"time"
 
+	"github.com/shirou/gopsutil/v4/cpu"
 	"github.com/stretchr/testify/require"
 )
 
@@ -40,22 +43,43 @@ func TestTheTightestGroupLimitsTheMachine(t *testing.T) {
 	} {
 		free, total := files(contents).memory(5000, 8000)
 		require.Equal(t, []float64{400, 1000}, []float64{free, total}, name)
-		require.Equal(t, quota{.5, 2 * time.Second, true}, files(contents).quota(), name)
+		require.Equal(t, []quota{{.5, 2 * time.Second, true}}, slices.Collect(maps.Values(files(contents).quotas())), name)
 	}
 }
 
 func TestWithoutLimitsTheMachineCounts(t *testing.T) {
 	free, total := files(nil).memory(5000, 8000)
-	percent, cores := new(meter).busy(files(nil).quota(), time.Now(), 30, 8)
+	percent, cores := new(meter).busy(files(nil).quotas(), time.Now(), 30, 8)
 	require.Equal(t, []float64{5000, 8000, 30, 8}, []float64{free, total, percent, cores})
 }
 
 func TestAQuotaIsAsBusyAsItsGroupOrItsMachine(t *testing.T) {
 	var m meter
 	start := time.Now()
-	m.busy(quota{2, 0, true}, start, 0, 8)
-	percent, cores := m.busy(quota{2, 1500 * time.Millisecond, true}, start.Add(time.Second), 25, 8)
+	m.busy(map[string]quota{"a": {2, 0, true}}, start, 0, 8)
+	percent, cores := m.busy(map[string]quota{"a": {2, 1500 * time.Millisecond, true}}, start.Add(time.Second), 25, 8)
 	require.Equal(t, []float64{75, 2}, []float64{percent, cores})
-	percent, _ = m.busy(quota{2, 1500 * time.Millisecond, true}, start.Add(2*time.Second), 87.5, 8)
+	percent, _ = m.busy(map[string]quota{"a": {2, 1500 * time.Millisecond, true}}, start.Add(2*time.Second), 87.5, 8)
 	require.Equal(t, 50.0, percent)
+}
+
+func TestAnIdleGroupIsBusyIfItsParentsQuotaIsUsedUp(t *testing.T) {
+	tree := func(parentUsed string) map[string]quota {
+		return files(map[string]string{
+			cgroupList: "0::/pod/agent", "pod/agent/cpu.max": "50000 100000", "pod/agent/cpu.stat": "usage_usec 0",
+			"pod/cpu.max": "100000 100000", "pod/cpu.stat": "usage_usec " + parentUsed,
+		}).quotas()
+	}
+	var m meter
+	start := time.Now()
+	m.busy(tree("0"), start, 0, 8)
+	percent, cores := m.busy(tree("1000000"), start.Add(time.Second), 12.5, 8)
+	require.Equal(t, []float64{100, .5}, []float64{percent, cores})
+}
+
+func TestOnlyTheAllowedProcessorsCount(t *testing.T) {
+	online := []cpu.TimesStat{{CPU: "cpu0"}, {CPU: "cpu2"}, {CPU: "cpu3"}, {CPU: "cpu4"}}
+	percent, cores, err := averageAllowed(online, []float64{0, 100, 80, 0}, func(number int) bool { return number == 2 || number == 3 })
+	require.NoError(t, err)
+	require.Equal(t, []float64{90, 2}, []float64{percent, cores})
 }
