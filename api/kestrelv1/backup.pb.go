@@ -274,7 +274,9 @@ type BackupRecord struct {
 	Bundle  string                 `protobuf:"bytes,5,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	Pool    string                 `protobuf:"bytes,6,opt,name=pool,proto3" json:"pool,omitempty"`
 	// name@site of the controller that the record returns to.
-	Origin        string `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin string `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Records of a home with the same bundle label move as one only if this is the same too.
+	Lot           uint64 `protobuf:"varint,8,opt,name=lot,proto3" json:"lot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,6 +360,13 @@ func (x *BackupRecord) GetOrigin() string {
 	return ""
 }
 
+func (x *BackupRecord) GetLot() uint64 {
+	if x != nil {
+		return x.Lot
+	}
+	return 0
+}
+
 type BackupSummary struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Cluster   string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -371,6 +380,8 @@ type BackupSummary struct {
 	Warnings []string `protobuf:"bytes,6,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// The plan that a cell was salvaged under.
 	RecoveryToken string `protobuf:"bytes,7,opt,name=recovery_token,json=recoveryToken,proto3" json:"recovery_token,omitempty"`
+	// The salvage could not make sure that it knew of every home.
+	Partial       bool `protobuf:"varint,8,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +463,13 @@ func (x *BackupSummary) GetRecoveryToken() string {
 		return x.RecoveryToken
 	}
 	return ""
+}
+
+func (x *BackupSummary) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 type BackupHome struct {
@@ -543,7 +561,8 @@ type BeginRestoreRequest struct {
 	Region string `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
 	// Only check.
 	DryRun bool `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	// The summary lists all the backup's homes, so a new cluster may open its other homes empty.
+	// With this call all the backup's homes have been listed, so a new cluster may open its other homes
+	// empty. It does not if the backup is partial, or of one cell.
 	Whole         bool `protobuf:"varint,6,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -636,7 +655,12 @@ type Intake struct {
 	// Tells apart the clusters that were founded under one ID, or is zero.
 	Incarnation uint64 `protobuf:"fixed64,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The homes that stay closed until another restore fills them, or OpenHome gives them up.
-	Closed        []string `protobuf:"bytes,7,rep,name=closed,proto3" json:"closed,omitempty"`
+	Closed []string `protobuf:"bytes,7,rep,name=closed,proto3" json:"closed,omitempty"`
+	// The homes that the backup lacks, and that this call has opened empty, or in a dry run would.
+	Opened []string `protobuf:"bytes,8,rep,name=opened,proto3" json:"opened,omitempty"`
+	// How many homes the request adds to the cluster, and how many that could still take before.
+	AddedHomes    uint32 `protobuf:"varint,9,opt,name=added_homes,json=addedHomes,proto3" json:"added_homes,omitempty"`
+	RoomForHomes  uint32 `protobuf:"varint,10,opt,name=room_for_homes,json=roomForHomes,proto3" json:"room_for_homes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,6 +742,27 @@ func (x *Intake) GetClosed() []string {
 		return x.Closed
 	}
 	return nil
+}
+
+func (x *Intake) GetOpened() []string {
+	if x != nil {
+		return x.Opened
+	}
+	return nil
+}
+
+func (x *Intake) GetAddedHomes() uint32 {
+	if x != nil {
+		return x.AddedHomes
+	}
+	return 0
+}
+
+func (x *Intake) GetRoomForHomes() uint32 {
+	if x != nil {
+		return x.RoomForHomes
+	}
+	return 0
 }
 
 type RestorePageRequest struct {
@@ -964,6 +1009,7 @@ type RetireCellRequest struct {
 	Source  uint64         `protobuf:"fixed64,2,opt,name=source,proto3" json:"source,omitempty"`
 	Summary *BackupSummary `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
 	// The cell or region that takes the homes. By default the cell's own region, or else the nearest.
+	// A later call may name another, for the homes that are not served yet.
 	To            string `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1113,7 +1159,9 @@ type Intake_Home struct {
 	Cell  uint64                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
 	Epoch uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The last key that the cell has.
-	Installed     string `protobuf:"bytes,4,opt,name=installed,proto3" json:"installed,omitempty"`
+	Installed string `protobuf:"bytes,4,opt,name=installed,proto3" json:"installed,omitempty"`
+	// Tells this attempt to fill the home from others with the same backup.
+	Attempt       uint64 `protobuf:"varint,5,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1176,6 +1224,13 @@ func (x *Intake_Home) GetInstalled() string {
 	return ""
 }
 
+func (x *Intake_Home) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
 var File_kestrel_v1_backup_proto protoreflect.FileDescriptor
 
 const file_kestrel_v1_backup_proto_rawDesc = "" +
@@ -1196,7 +1251,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\tR\x04next\x122\n" +
-	"\arecords\x18\x04 \x03(\v2\x18.kestrel.v1.BackupRecordR\arecords\"\xaa\x01\n" +
+	"\arecords\x18\x04 \x03(\v2\x18.kestrel.v1.BackupRecordR\arecords\"\xbc\x01\n" +
 	"\fBackupRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -1204,7 +1259,8 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12\x16\n" +
 	"\x06bundle\x18\x05 \x01(\tR\x06bundle\x12\x12\n" +
 	"\x04pool\x18\x06 \x01(\tR\x04pool\x12\x16\n" +
-	"\x06origin\x18\a \x01(\tR\x06origin\"\xea\x01\n" +
+	"\x06origin\x18\a \x01(\tR\x06origin\x12\x10\n" +
+	"\x03lot\x18\b \x01(\x04R\x03lot\"\x84\x02\n" +
 	"\rBackupSummary\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1d\n" +
 	"\n" +
@@ -1213,7 +1269,8 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12,\n" +
 	"\x05homes\x18\x05 \x03(\v2\x16.kestrel.v1.BackupHomeR\x05homes\x12\x1a\n" +
 	"\bwarnings\x18\x06 \x03(\tR\bwarnings\x12%\n" +
-	"\x0erecovery_token\x18\a \x01(\tR\rrecoveryToken\"\x82\x01\n" +
+	"\x0erecovery_token\x18\a \x01(\tR\rrecoveryToken\x12\x18\n" +
+	"\apartial\x18\b \x01(\bR\apartial\"\x82\x01\n" +
 	"\n" +
 	"BackupHome\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1229,7 +1286,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12\x17\n" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x14\n" +
-	"\x05whole\x18\x06 \x01(\bR\x05whole\"\xbe\x02\n" +
+	"\x05whole\x18\x06 \x01(\bR\x05whole\"\xb7\x03\n" +
 	"\x06Intake\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\tR\awaiting\x12-\n" +
 	"\x05homes\x18\x02 \x03(\v2\x17.kestrel.v1.Intake.HomeR\x05homes\x12\x1d\n" +
@@ -1238,12 +1295,18 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x12\x18\n" +
 	"\aresumed\x18\x05 \x01(\bR\aresumed\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06closed\x18\a \x03(\tR\x06closed\x1ab\n" +
+	"\x06closed\x18\a \x03(\tR\x06closed\x12\x16\n" +
+	"\x06opened\x18\b \x03(\tR\x06opened\x12\x1f\n" +
+	"\vadded_homes\x18\t \x01(\rR\n" +
+	"addedHomes\x12$\n" +
+	"\x0eroom_for_homes\x18\n" +
+	" \x01(\rR\froomForHomes\x1a|\n" +
 	"\x04Home\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1c\n" +
-	"\tinstalled\x18\x04 \x01(\tR\tinstalled\"\x85\x01\n" +
+	"\tinstalled\x18\x04 \x01(\tR\tinstalled\x12\x18\n" +
+	"\aattempt\x18\x05 \x01(\x04R\aattempt\"\x85\x01\n" +
 	"\x12RestorePageRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x06R\x06source\x12+\n" +
 	"\x04home\x18\x02 \x01(\v2\x17.kestrel.v1.Intake.HomeR\x04home\x12*\n" +

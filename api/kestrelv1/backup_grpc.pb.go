@@ -36,7 +36,7 @@ const (
 // Backup is served by every node, to operators only. Errors carry a Failure, and every call may be
 // repeated. The commands `backup`, `restore` and `admin recover-cell` drive it.
 type BackupClient interface {
-	// ReadBackup sends every home once. It needs neither the root nor a region quorum.
+	// ReadBackup sends every home once. It needs a majority of every cell, but no parent.
 	ReadBackup(ctx context.Context, in *ReadBackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupFrame], error)
 	// BeginRestore raises the cluster's fences, and closes the homes until their last pages arrive.
 	BeginRestore(ctx context.Context, in *BeginRestoreRequest, opts ...grpc.CallOption) (*Intake, error)
@@ -133,7 +133,7 @@ func (c *backupClient) OpenHome(ctx context.Context, in *OpenHomeRequest, opts .
 // Backup is served by every node, to operators only. Errors carry a Failure, and every call may be
 // repeated. The commands `backup`, `restore` and `admin recover-cell` drive it.
 type BackupServer interface {
-	// ReadBackup sends every home once. It needs neither the root nor a region quorum.
+	// ReadBackup sends every home once. It needs a majority of every cell, but no parent.
 	ReadBackup(*ReadBackupRequest, grpc.ServerStreamingServer[BackupFrame]) error
 	// BeginRestore raises the cluster's fences, and closes the homes until their last pages arrive.
 	BeginRestore(context.Context, *BeginRestoreRequest) (*Intake, error)

@@ -47,5 +47,5 @@ func incomplete(missing []string) error {
 	if len(missing) == 0 {
 		return nil
 	}
-	return codedError{exitRefused, fmt.Errorf("the list lacks the part of %s that did not answer: %s", overview.Count(len(missing), "cell"), strings.Join(missing, ", "))}
+	return codedError{exitRefused, fmt.Errorf("the list lacks the part of each cell that did not answer: %s", strings.Join(missing, ", "))}
 }

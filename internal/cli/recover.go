@@ -29,7 +29,7 @@ Acknowledged writes may be lost. Without --confirm, the command only shows what 
 	flags := command.Flags()
 	flags.StringVar(&options.confirm, "confirm", "", "go ahead with the plan that printed this `token`")
 	flags.StringVar(&options.save, "save", "", "the new `file` that keeps the salvage; a recovery that is cut short resumes from it")
-	flags.StringVar(&options.to, "to", "", "the `cell or region` that takes the homes (default: the nearest)")
+	flags.StringVar(&options.to, "to", "", "the `cell or region` that takes the homes that are not served yet (default: the nearest with room)")
 	command.MarkFlagsRequiredTogether("confirm", "save")
 	return command
 }
@@ -58,9 +58,15 @@ func (c change) recoverCell(ctx context.Context, cell string, options recoverOpt
 	if file.Summary.RecoveryToken != options.confirm {
 		return codedError{exitRefused, fmt.Errorf("the salvage in %s is not that of plan %s: look at the plan again, and name a new file", options.save, options.confirm)}
 	}
-	request := &kestrelv1.RetireCellRequest{Cell: cell, Source: file.Source, Summary: file.Summary, To: options.to}
 	return c.fill(ctx, file, "recovered "+countHomes(file.Summary.Homes), func(ctx context.Context) (*kestrelv1.Intake, error) {
-		return server.RetireCell(ctx, request)
+		intake, err := c.inParts(ctx, file.Summary, func(ctx context.Context, part *kestrelv1.BackupSummary, _ bool) (*kestrelv1.Intake, error) {
+			return server.RetireCell(ctx, &kestrelv1.RetireCellRequest{Cell: cell, Source: file.Source, Summary: part, To: options.to})
+		})
+		// Two commands that name different targets must not take the homes from each other for ever.
+		if err == nil && intake.Waiting == "" {
+			options.to = ""
+		}
+		return intake, err
 	})
 }
 

@@ -42,7 +42,7 @@ func (n *Node) startMaps() (err error) {
 		return err
 	}
 	news := cache.Watch()
-	n.Maps = mapcache.NewClient(cache, n.Caller)
+	n.Maps = mapcache.NewClient(mapcache.NewGossip(n.Site.Name, n.Network, cache, n.Topology), n.Caller)
 	n.followMaps()
 	n.Go("maps", func(ctx context.Context) error {
 		// Unconfirmed maps may have the only current addresses, or another fleet's. So they take turns
@@ -90,7 +90,7 @@ func (n *Node) takeTopology(atlas directory.Atlas) {
 
 // startDirectory founds a new cluster's replicas, and starts the gossip of maps and the steward.
 func (n *Node) startDirectory() error {
-	gossip := mapcache.NewGossip(n.Site.Name, n.Network, n.Maps.Cache, n.Topology)
+	gossip := n.Maps.Gossip
 	n.Steward = steward.New(steward.Config{
 		Site: n.Site.Name, Topology: n.Topology, Network: n.Network, Host: n.Host, Maps: n.Maps, Caller: n.Caller,
 		Prober: probe.New(n.Network, n.Routes, n.Host.Replicas, transport.HasBBR()), Log: n.Log,

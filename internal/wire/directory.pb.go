@@ -260,9 +260,11 @@ type Map struct {
 	// In the root's map: the homes were founded closed, and no restore has begun yet.
 	AwaitsRestore bool `protobuf:"varint,31,opt,name=awaits_restore,json=awaitsRestore,proto3" json:"awaits_restore,omitempty"`
 	// In a region's map: the sites that an operator has ever told to leave.
-	RetiredSites  []string `protobuf:"bytes,32,rep,name=retired_sites,json=retiredSites,proto3" json:"retired_sites,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RetiredSites []string `protobuf:"bytes,32,rep,name=retired_sites,json=retiredSites,proto3" json:"retired_sites,omitempty"`
+	// In the root's map: the clusters that this one replaces have used at least so many generations.
+	SpentGenerations uint32 `protobuf:"varint,33,opt,name=spent_generations,json=spentGenerations,proto3" json:"spent_generations,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Map) Reset() {
@@ -400,6 +402,13 @@ func (x *Map) GetRetiredSites() []string {
 	return nil
 }
 
+func (x *Map) GetSpentGenerations() uint32 {
+	if x != nil {
+		return x.SpentGenerations
+	}
+	return 0
+}
+
 // RetiredCell is a cell that lost its majority for good. No node runs a replica of it again.
 type RetiredCell struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -410,7 +419,11 @@ type RetiredCell struct {
 	// Above every fence and every epoch that those homes have had.
 	Floor uint64 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The sites that may have a replica.
-	Sites         []string `protobuf:"bytes,5,rep,name=sites,proto3" json:"sites,omitempty"`
+	Sites []string `protobuf:"bytes,5,rep,name=sites,proto3" json:"sites,omitempty"`
+	// The targets and floors that the recovery has given up, oldest first.
+	Abandoned []*RetiredCell `protobuf:"bytes,6,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// The homes whose records the salvage has.
+	Homes         []string `protobuf:"bytes,7,rep,name=homes,proto3" json:"homes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,6 +489,20 @@ func (x *RetiredCell) GetFloor() uint64 {
 func (x *RetiredCell) GetSites() []string {
 	if x != nil {
 		return x.Sites
+	}
+	return nil
+}
+
+func (x *RetiredCell) GetAbandoned() []*RetiredCell {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
+}
+
+func (x *RetiredCell) GetHomes() []string {
+	if x != nil {
+		return x.Homes
 	}
 	return nil
 }
@@ -1162,8 +1189,12 @@ type DirectoryMessage struct {
 	// A home of this cell is about to be frozen.
 	Moving uint64 `protobuf:"varint,7,opt,name=moving,proto3" json:"moving,omitempty"`
 	// The receiver will soon send a moving home to these sites: in a request, and in its log.
-	WarmRequests  []string `protobuf:"bytes,8,rep,name=warm_requests,json=warmRequests,proto3" json:"warm_requests,omitempty"`
-	WarmLogs      []string `protobuf:"bytes,9,rep,name=warm_logs,json=warmLogs,proto3" json:"warm_logs,omitempty"`
+	WarmRequests []string `protobuf:"bytes,8,rep,name=warm_requests,json=warmRequests,proto3" json:"warm_requests,omitempty"`
+	WarmLogs     []string `protobuf:"bytes,9,rep,name=warm_logs,json=warmLogs,proto3" json:"warm_logs,omitempty"`
+	// Numbers a swap over TCP, whose answer has versions and every newer map.
+	Swap uint64 `protobuf:"fixed64,10,opt,name=swap,proto3" json:"swap,omitempty"`
+	// The swap is answered only once the receiver's maps are on its disk.
+	Save          bool `protobuf:"varint,11,opt,name=save,proto3" json:"save,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1261,6 +1292,20 @@ func (x *DirectoryMessage) GetWarmLogs() []string {
 	return nil
 }
 
+func (x *DirectoryMessage) GetSwap() uint64 {
+	if x != nil {
+		return x.Swap
+	}
+	return 0
+}
+
+func (x *DirectoryMessage) GetSave() bool {
+	if x != nil {
+		return x.Save
+	}
+	return false
+}
+
 // Probe asks whether a site is up, and for the status of its replica of a group if one is named.
 type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1269,8 +1314,10 @@ type Probe struct {
 	// Asks for the site's past with the group.
 	Past bool `protobuf:"varint,3,opt,name=past,proto3" json:"past,omitempty"`
 	// Asks for a bare echo in a datagram with the same padding.
-	Datagram      bool   `protobuf:"varint,4,opt,name=datagram,proto3" json:"datagram,omitempty"`
-	Padding       []byte `protobuf:"bytes,5,opt,name=padding,proto3" json:"padding,omitempty"`
+	Datagram bool   `protobuf:"varint,4,opt,name=datagram,proto3" json:"datagram,omitempty"`
+	Padding  []byte `protobuf:"bytes,5,opt,name=padding,proto3" json:"padding,omitempty"`
+	// Asks the site to probe this group's sites in its turn. The echo has the status of the best replica.
+	Inspect       *Quorum `protobuf:"bytes,20,opt,name=inspect,proto3" json:"inspect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1340,6 +1387,13 @@ func (x *Probe) GetPadding() []byte {
 	return nil
 }
 
+func (x *Probe) GetInspect() *Quorum {
+	if x != nil {
+		return x.Inspect
+	}
+	return nil
+}
+
 type Echo struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1348,8 +1402,10 @@ type Echo struct {
 	Bbr  bool      `protobuf:"varint,3,opt,name=bbr,proto3" json:"bbr,omitempty"`
 	Past Echo_Past `protobuf:"varint,4,opt,name=past,proto3,enum=kestrel.wire.Echo_Past" json:"past,omitempty"`
 	// The site's release.
-	Version       string `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
-	Padding       []byte `protobuf:"bytes,6,opt,name=padding,proto3" json:"padding,omitempty"`
+	Version string `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
+	Padding []byte `protobuf:"bytes,6,opt,name=padding,proto3" json:"padding,omitempty"`
+	// The sites that answered an inspection.
+	Heard         []string `protobuf:"bytes,20,rep,name=heard,proto3" json:"heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1426,6 +1482,13 @@ func (x *Echo) GetPadding() []byte {
 	return nil
 }
 
+func (x *Echo) GetHeard() []string {
+	if x != nil {
+		return x.Heard
+	}
+	return nil
+}
+
 type RegionEntry_RoundTrip struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
@@ -1482,7 +1545,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\"\xce\x04\n" +
+	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\"\xfb\x04\n" +
 	"\x03Map\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
@@ -1500,13 +1563,16 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\aretired\x18\x16 \x03(\v2\x19.kestrel.wire.RetiredCellR\aretired\x12 \n" +
 	"\vincarnation\x18\x1e \x01(\x06R\vincarnation\x12%\n" +
 	"\x0eawaits_restore\x18\x1f \x01(\bR\rawaitsRestore\x12#\n" +
-	"\rretired_sites\x18  \x03(\tR\fretiredSites\"\x7f\n" +
+	"\rretired_sites\x18  \x03(\tR\fretiredSites\x12+\n" +
+	"\x11spent_generations\x18! \x01(\rR\x10spentGenerations\"\xce\x01\n" +
 	"\vRetiredCell\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\x04R\x06target\x12\x16\n" +
 	"\x06source\x18\x03 \x01(\x06R\x06source\x12\x14\n" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x12\x14\n" +
-	"\x05sites\x18\x05 \x03(\tR\x05sites\"\xc0\x01\n" +
+	"\x05sites\x18\x05 \x03(\tR\x05sites\x127\n" +
+	"\tabandoned\x18\x06 \x03(\v2\x19.kestrel.wire.RetiredCellR\tabandoned\x12\x14\n" +
+	"\x05homes\x18\a \x03(\tR\x05homes\"\xc0\x01\n" +
 	"\x06Quorum\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12#\n" +
@@ -1581,7 +1647,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x04maps\x18\x02 \x03(\fR\x04maps\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\tR\tclusterId\"\x99\x03\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\"\xc1\x03\n" +
 	"\x10DirectoryMessage\x12H\n" +
 	"\bversions\x18\x01 \x03(\v2,.kestrel.wire.DirectoryMessage.VersionsEntryR\bversions\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\x12\x12\n" +
@@ -1591,23 +1657,28 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x04echo\x18\x06 \x01(\v2\x12.kestrel.wire.EchoR\x04echo\x12\x16\n" +
 	"\x06moving\x18\a \x01(\x04R\x06moving\x12#\n" +
 	"\rwarm_requests\x18\b \x03(\tR\fwarmRequests\x12\x1b\n" +
-	"\twarm_logs\x18\t \x03(\tR\bwarmLogs\x1a;\n" +
+	"\twarm_logs\x18\t \x03(\tR\bwarmLogs\x12\x12\n" +
+	"\x04swap\x18\n" +
+	" \x01(\x06R\x04swap\x12\x12\n" +
+	"\x04save\x18\v \x01(\bR\x04save\x1a;\n" +
 	"\rVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"w\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa7\x01\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04past\x18\x03 \x01(\bR\x04past\x12\x1a\n" +
 	"\bdatagram\x18\x04 \x01(\bR\bdatagram\x12\x18\n" +
-	"\apadding\x18\x05 \x01(\fR\apadding\"\xf6\x01\n" +
+	"\apadding\x18\x05 \x01(\fR\apadding\x12.\n" +
+	"\ainspect\x18\x14 \x01(\v2\x14.kestrel.wire.QuorumR\ainspect\"\x8c\x02\n" +
 	"\x04Echo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x06status\x18\x02 \x01(\v2\x1b.kestrel.wire.ReplicaStatusR\x06status\x12\x10\n" +
 	"\x03bbr\x18\x03 \x01(\bR\x03bbr\x12+\n" +
 	"\x04past\x18\x04 \x01(\x0e2\x17.kestrel.wire.Echo.PastR\x04past\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\tR\aversion\x12\x18\n" +
-	"\apadding\x18\x06 \x01(\fR\apadding\"6\n" +
+	"\apadding\x18\x06 \x01(\fR\apadding\x12\x14\n" +
+	"\x05heard\x18\x14 \x03(\tR\x05heard\"6\n" +
 	"\x04Past\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\t\n" +
 	"\x05BLANK\x10\x01\x12\f\n" +
@@ -1657,29 +1728,31 @@ var file_wire_directory_proto_depIdxs = []int32{
 	9,  // 3: kestrel.wire.Map.regions:type_name -> kestrel.wire.RegionEntry
 	10, // 4: kestrel.wire.Map.settings:type_name -> kestrel.wire.PlacementSettings
 	5,  // 5: kestrel.wire.Map.retired:type_name -> kestrel.wire.RetiredCell
-	4,  // 6: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
-	0,  // 7: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
-	17, // 8: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
-	1,  // 9: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
-	6,  // 10: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
-	7,  // 11: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
-	8,  // 12: kestrel.wire.Change.sites:type_name -> kestrel.wire.SiteEntry
-	9,  // 13: kestrel.wire.Change.regions:type_name -> kestrel.wire.RegionEntry
-	10, // 14: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
-	4,  // 15: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
-	5,  // 16: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
-	2,  // 17: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
-	18, // 18: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
-	4,  // 19: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
-	15, // 20: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
-	16, // 21: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
-	19, // 22: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
-	3,  // 23: kestrel.wire.Echo.past:type_name -> kestrel.wire.Echo.Past
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	5,  // 6: kestrel.wire.RetiredCell.abandoned:type_name -> kestrel.wire.RetiredCell
+	4,  // 7: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
+	0,  // 8: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
+	17, // 9: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
+	1,  // 10: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
+	6,  // 11: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
+	7,  // 12: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
+	8,  // 13: kestrel.wire.Change.sites:type_name -> kestrel.wire.SiteEntry
+	9,  // 14: kestrel.wire.Change.regions:type_name -> kestrel.wire.RegionEntry
+	10, // 15: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
+	4,  // 16: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
+	5,  // 17: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
+	2,  // 18: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
+	18, // 19: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
+	4,  // 20: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
+	15, // 21: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
+	16, // 22: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
+	6,  // 23: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
+	19, // 24: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
+	3,  // 25: kestrel.wire.Echo.past:type_name -> kestrel.wire.Echo.Past
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }

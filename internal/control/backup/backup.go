@@ -11,25 +11,26 @@
 // # What is saved
 //
 // The package saves nothing itself. The root's map holds the floor of fences and the retired cells,
-// and each home its progress and the backup that it came from, so every call may be repeated.
+// and each home its progress and the attempt that it came from, so every call may be repeated.
 package backup
 
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/internal/control/steward"
-	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/wire"
 )
 
 const (
-	// mapPatience is how long a directory has to answer before the cached map is used.
+	// mapPatience is how long a region quorum has to answer before it is passed over.
 	mapPatience = 2 * time.Second
 	// callsAtOnce bounds the requests to groups that one call has under way.
 	callsAtOnce = 256
@@ -39,33 +40,37 @@ const (
 type Keeper struct {
 	*steward.Steward
 	ClusterID string
+
+	// vigils holds a *vigil for each cell and set of silent sites.
+	vigils sync.Map
 }
 
-// refreshMaps reads every directory, and returns an error if the cache had to stand in for one.
-func (k *Keeper) refreshMaps(ctx context.Context) error {
-	rootErr := k.refreshMap(ctx, group.Root)
-	regions := k.Maps.Atlas().Regions()
-	if err := each(regions, func(_ int, region *wire.RegionEntry) error { return k.refreshMap(ctx, group.ID(region.Group)) }); err != nil {
-		return err
-	}
-	return rootErr
-}
-
-func (k *Keeper) refreshMap(ctx context.Context, id group.ID) error {
+// answering reads the maps of some regions, and says which of them answered.
+func (k *Keeper) answering(ctx context.Context, regions []group.ID) map[group.ID]bool {
 	ctx, cancel := context.WithTimeout(ctx, mapPatience)
 	defer cancel()
-	_, err := k.Maps.Read(ctx, id)
-	return err
+	regions = slices.Compact(slices.Sorted(slices.Values(regions)))
+	errs := make([]error, len(regions))
+	_ = each(regions, func(i int, id group.ID) error {
+		_, errs[i] = k.Maps.Read(ctx, id)
+		return nil
+	})
+	answered := map[group.ID]bool{}
+	for i, id := range regions {
+		answered[id] = errs[i] == nil
+	}
+	return answered
 }
 
-// cells lists the cells that may hold homes.
-func cells(atlas directory.Atlas) (placed []directory.Placed) {
-	for _, p := range atlas.Groups() {
-		if p.ID.IsCell() && !p.Creating {
-			placed = append(placed, p)
-		}
+// checkRoom refuses a cell that would refuse pages.
+func (k *Keeper) checkRoom(ctx context.Context, cell group.ID) error {
+	ctx, cancel := context.WithTimeout(ctx, mapPatience)
+	defer cancel()
+	response, err := k.Caller.Ping(ctx, cell)
+	if shortage := response.Status.GetShortage(); err == nil && shortage != nil {
+		return refusef("%v is short of room at site %s", cell, shortage.Site)
 	}
-	return placed
+	return err
 }
 
 // step applies a step of a move, and turns any code but OK into a refusal.

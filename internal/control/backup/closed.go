@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -26,27 +28,31 @@ const placedEpoch = directory.FirstEpoch + 1
 // awaited reports whether a home is closed, with no restore under way.
 func awaited(state *wire.HomeState) bool { return state.GetRestoring() && state.Source <= givenUp }
 
-// placeHomes gives a cell to each home that a restore has added, and says what it waits for if it cannot.
-func (k *Keeper) placeHomes(ctx context.Context, s *survey) (waiting string, err error) {
+// placeHomes gives a cell to each of these homes that a restore has added, and says what it waits for if it cannot.
+func (k *Keeper) placeHomes(ctx context.Context, wanted map[string]bool) (waiting string, err error) {
 	atlas := k.Maps.Atlas()
 	placed, unplaced := atlas.Homes(), map[group.ID][]string{}
 	for _, home := range atlas.Root().Homes {
-		if home.Epoch == placedEpoch && placed[home.Name] == nil {
+		if wanted[home.Name] && home.Epoch == placedEpoch && placed[home.Name] == nil {
 			unplaced[group.ID(home.Group)] = append(unplaced[group.ID(home.Group)], home.Name)
 		}
 	}
 	for region, homes := range unplaced {
-		candidates := slices.DeleteFunc(cells(s.atlas), func(p directory.Placed) bool { return p.Parent != region })
+		candidates := slices.DeleteFunc(atlas.Cells(), func(p directory.Placed) bool { return p.Parent != region })
 		if len(candidates) == 0 {
 			return fmt.Sprintf("%v has no cell yet", region), nil
 		}
+		if err := each(candidates, func(_ int, p directory.Placed) error { return k.Maps.Publish(ctx, p.ID) }); err != nil {
+			return "", err
+		}
 		err := k.Maps.Update(ctx, region, func(m *wire.Map) (*wire.Change, error) {
-			change, counts := &wire.Change{}, map[uint64]int{}
+			change, counts, known := &wire.Change{}, map[uint64]int{}, map[string]bool{}
 			for _, home := range m.Homes {
 				counts[home.Group]++
+				known[home.Name] = true
 			}
 			for _, name := range homes {
-				if directory.Home(m, name) == nil {
+				if !known[name] {
 					cell := slices.MinFunc(candidates, func(a, b directory.Placed) int { return counts[a.Group] - counts[b.Group] }).Group
 					counts[cell]++
 					change.Homes = append(change.Homes, &wire.HomeEntry{Name: name, Group: cell, Epoch: placedEpoch})
@@ -61,21 +67,43 @@ func (k *Keeper) placeHomes(ctx context.Context, s *survey) (waiting string, err
 	return "", nil
 }
 
-// settleOthers opens the homes that a new cluster has and its whole backup lacks, and lists the others that are closed.
-func (k *Keeper) settleOthers(ctx context.Context, s *survey, intake *kestrelv1.Intake, request *kestrelv1.BeginRestoreRequest) error {
-	listed := map[string]bool{}
-	for _, home := range request.Summary.Homes {
-		listed[home.Name] = true
-	}
-	var unknown []string
-	for _, name := range s.homes(func(name string, h holder) bool { return awaited(h.state) && !listed[name] }) {
-		if request.Whole && s.holders[name].state.Source != lostRecords {
-			unknown = append(unknown, name)
-		} else {
-			intake.Closed = append(intake.Closed, name)
+// closeStranded closes in a live cell those of the homes that an unfinished recovery has left in
+// none, since its salvage may be lost. It says what it waits for if there were any.
+func (k *Keeper) closeStranded(ctx context.Context, s *survey, wanted map[string]bool) (waiting string, err error) {
+	byCell := map[*wire.RetiredCell][]*kestrelv1.BackupHome{}
+	for name := range wanted {
+		if retired := s.stranded(name); retired != nil {
+			byCell[retired] = append(byCell[retired], &kestrelv1.BackupHome{Name: name, Lost: true})
 		}
 	}
-	return each(unknown, func(_ int, name string) error { return k.openEmpty(ctx, name, s.holders[name], intake.Floor) })
+	for retired, homes := range byCell {
+		intake, err := k.takeOver(ctx, retired, homes, "")
+		return cmp.Or(intake.GetWaiting(), fmt.Sprintf("taking homes over from %v", group.ID(retired.Group))), err
+	}
+	return "", nil
+}
+
+// sortOthers lists the closed homes that the request lacks: those that it opens, because a new
+// cluster has them and its whole backup does not, and the rest.
+func sortOthers(s *survey, request *kestrelv1.BeginRestoreRequest) (opened, closed []string) {
+	listed := namesOf(request.Summary.Homes)
+	whole := request.Whole && request.Summary.RecoveryToken == "" && !request.Summary.Partial
+	for _, name := range s.homes(func(name string, h holder) bool { return awaited(h.state) && !listed[name] }) {
+		if whole && s.holders[name].state.Source != lostRecords {
+			opened = append(opened, name)
+		} else {
+			closed = append(closed, name)
+		}
+	}
+	return opened, closed
+}
+
+func namesOf(homes []*kestrelv1.BackupHome) map[string]bool {
+	names := make(map[string]bool, len(homes))
+	for _, home := range homes {
+		names[home.Name] = true
+	}
+	return names
 }
 
 // OpenHome serves a closed home empty. It does nothing to one that is open.
@@ -84,20 +112,40 @@ func (k *Keeper) OpenHome(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	s, err := k.survey(ctx, true)
-	if err != nil {
-		return err
-	}
-	switch h, known := s.holders[name]; {
-	case !known:
+	entry, wanted := directory.Home(root, name), map[string]bool{name: true}
+	if entry == nil {
 		return invalidf("there is no home %q", name)
+	}
+	k.answering(ctx, []group.ID{group.ID(entry.Group)})
+	for {
+		waiting, err := k.placeHomes(ctx, wanted)
+		if err != nil {
+			return err
+		}
+		s, err := k.survey(ctx, true)
+		if err == nil && waiting == "" {
+			waiting, err = k.closeStranded(ctx, s, wanted)
+		}
+		switch {
+		case err != nil:
+			return err
+		case waiting == "":
+			return k.openClosed(ctx, s, name)
+		case !sleep.For(ctx, sweepPause):
+			return refusef("home %s is not open yet: %s", name, waiting)
+		}
+	}
+}
+
+func (k *Keeper) openClosed(ctx context.Context, s *survey, name string) error {
+	switch h, root := s.holders[name], s.atlas.Root(); {
 	case h.state == nil || !s.answers(h.cell):
-		return refusef("%v does not answer for home %s", h.cell, name)
+		return refusef("no cell answers for home %s", name)
 	case !h.state.Restoring:
 		return nil
 	case !awaited(h.state):
 		return refusef("home %s is half restored: finish that instead", name)
-	case root.FenceFloor == 0:
+	case root.AwaitsRestore || root.FenceFloor == 0:
 		return refusef("the cluster awaits its restore, before which it would repeat old fences")
 	default:
 		return k.openEmpty(ctx, name, h, root.FenceFloor)

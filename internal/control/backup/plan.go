@@ -67,7 +67,7 @@ func (k *Keeper) plan(ctx context.Context, name string) (*survey, *kestrelv1.Rec
 		return nil, nil, err
 	}
 	// If no replica survives, only its region's map names the cell's homes, and the cache may lack the newest.
-	_ = k.refreshMap(ctx, placed.Parent)
+	k.answering(ctx, []group.ID{placed.Parent})
 	s, err := k.survey(ctx, true)
 	if err != nil {
 		return nil, nil, err
@@ -80,13 +80,16 @@ func (k *Keeper) plan(ctx context.Context, name string) (*survey, *kestrelv1.Rec
 	if plan.SilentSites, err = checkGone(a); err != nil {
 		return nil, nil, err
 	}
+	if err := k.checkSilence(a.Placed, plan.SilentSites); err != nil {
+		return nil, nil, err
+	}
 	if a.survivor != "" {
 		plan.Warnings = append(plan.Warnings, salvaged(a))
 	}
 	for _, home := range s.homes(func(_ string, h holder) bool { return h.cell == a.ID || group.ID(h.state.GetTarget()) == a.ID }) {
 		h := s.holders[home]
 		planned := &kestrelv1.BackupHome{Name: home, Region: a.Region}
-		if h.state == nil || h.state.Restoring {
+		if planned.Lost = h.state == nil || h.state.Restoring; planned.Lost {
 			plan.Warnings = append(plan.Warnings, lostHome(home, a.ID))
 		} else {
 			planned.Records = h.state.Records

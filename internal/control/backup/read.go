@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,8 +52,12 @@ func (k *Keeper) Read(ctx context.Context, request *kestrelv1.ReadBackupRequest,
 }
 
 func (r *reading) readAll(ctx context.Context, salvage bool) error {
-	// The cells say where homes are, so the cached maps will do.
-	_ = r.refreshMaps(ctx)
+	if _, err := r.Maps.Current(ctx); err != nil && !salvage {
+		return fmt.Errorf("%w; salvage reads what is left", err)
+	} else if err != nil {
+		r.summary.Partial = true
+		r.summary.Warnings = append(r.summary.Warnings, "neither every parent nor every cell has a majority, so homes that this node has not heard of may be missing")
+	}
 	for progressAt := time.Now(); ; time.Sleep(sweepPause) {
 		s, err := r.survey(ctx, salvage)
 		if err != nil && !salvage {
@@ -71,7 +76,10 @@ func (r *reading) readAll(ctx context.Context, salvage bool) error {
 			return nil
 		case len(r.saved) > saved:
 			progressAt = time.Now()
-		case time.Since(progressAt) > stuckAfter:
+		case time.Since(progressAt) <= stuckAfter:
+		case s.stranded(left[0]) != nil:
+			return refusef("home %s is served nowhere: finish the recovery of %v first", left[0], s.holders[left[0]].cell)
+		default:
 			return errors.Join(refusef("home %s cannot be read: it is on its way to %v", left[0], s.holders[left[0]].cell), err)
 		}
 	}
@@ -182,7 +190,7 @@ func (r *reading) copyCell(ctx context.Context, s *survey, a *account, homes []s
 }
 
 func (r *reading) copyHome(records, values lease.Cursor, home string) (count uint64, err error) {
-	page, size := &kestrelv1.BackupPage{Home: home}, 0
+	page, size, lots := &kestrelv1.BackupPage{Home: home}, 0, map[uint64]uint64{}
 	err = lease.ReadRecords(records, values, home, func(saved *wire.SavedRecord) error {
 		if size >= pageBytes {
 			page.Next = page.Records[len(page.Records)-1].Key
@@ -193,6 +201,10 @@ func (r *reading) copyHome(records, values lease.Cursor, home string) (count uin
 		}
 		record := &kestrelv1.BackupRecord{
 			Key: saved.Key, Value: saved.Value, Version: saved.Version, Fence: saved.Fence, Bundle: saved.Bundle, Pool: saved.Pool, Origin: saved.Origin,
+		}
+		if holder := cmp.Or(saved.Owner.GetSession(), saved.LastOwner); saved.Bundle != "" && holder != 0 {
+			record.Lot = cmp.Or(lots[holder], uint64(len(lots)+1))
+			lots[holder] = record.Lot
 		}
 		page.Records, size, count = append(page.Records, record), size+record.SizeVT(), count+1
 		return nil

@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -30,26 +32,42 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 		return nil, invalidf("the backup is of generation %d, so the new one must be from %d to %d", taken, taken+1, MaxGeneration)
 	}
 	intake := &kestrelv1.Intake{ClusterId: k.ClusterID, Floor: uint64(request.Generation) << lease.GenerationShift}
-	s, err := k.surveyVacant(ctx, request)
+	if _, err := k.readRoot(ctx); err != nil {
+		return nil, err
+	}
+	if _, err := k.Maps.Current(ctx); err != nil {
+		return nil, err
+	}
+	s, err := k.surveyVacant(ctx, request, intake.Floor)
 	if err != nil {
 		return nil, err
 	}
-	root := s.atlas.Root()
+	root, wanted := s.atlas.Root(), namesOf(request.Summary.Homes)
+	regions := k.regionsFor(ctx, s.atlas, request)
+	change, err := planRestore(regions, root, request)
+	if err != nil {
+		return nil, err
+	}
 	intake.Incarnation, intake.Resumed = root.Incarnation, Generation(root.FenceFloor) == request.Generation
-	if _, err := planRestore(s.atlas, root, request); err != nil || request.DryRun {
-		return intake, err
+	intake.AddedHomes, intake.RoomForHomes = uint32(len(change.Homes)), uint32(directory.MaxHomes-len(root.Homes))
+	if request.DryRun {
+		intake.Opened, intake.Closed = sortOthers(s, request)
+		return intake, k.checkRooms(ctx, s, request, intake.Floor)
 	}
-	err = k.Maps.Update(ctx, group.Root, func(root *wire.Map) (*wire.Change, error) { return planRestore(s.atlas, root, request) })
+	err = k.Maps.Update(ctx, group.Root, func(root *wire.Map) (*wire.Change, error) { return planRestore(regions, root, request) })
 	if err != nil {
 		return nil, err
 	}
-	if intake.Waiting, err = k.placeHomes(ctx, s); err != nil || intake.Waiting != "" {
+	if intake.Waiting, err = k.placeHomes(ctx, wanted); err != nil || intake.Waiting != "" {
 		return intake, err
 	}
-	if s, err = k.surveyVacant(ctx, request); err != nil {
+	if intake.Waiting, err = k.closeStranded(ctx, s, wanted); err != nil || intake.Waiting != "" {
+		return intake, err
+	}
+	if s, err = k.surveyVacant(ctx, request, intake.Floor); err != nil {
 		return nil, err
 	}
-	if intake.Waiting, err = k.raiseFences(ctx, s, intake.Floor); err != nil || intake.Waiting != "" {
+	if intake.Waiting, err = k.raiseFences(ctx, s, intake.Floor, wanted); err != nil || intake.Waiting != "" {
 		return intake, err
 	}
 	err = k.closeHomes(ctx, s, intake, request.Source, request.Summary.Homes, func(name string) (group.ID, uint64) {
@@ -58,7 +76,9 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 	if err != nil {
 		return nil, err
 	}
-	return intake, k.settleOthers(ctx, s, intake, request)
+	opened, closed := sortOthers(s, request)
+	intake.Opened, intake.Closed = opened, append(intake.Closed, closed...)
+	return intake, each(opened, func(_ int, name string) error { return k.openEmpty(ctx, name, s.holders[name], intake.Floor) })
 }
 
 func checkSummary(source uint64, summary *kestrelv1.BackupSummary) error {
@@ -74,26 +94,56 @@ func checkSummary(source uint64, summary *kestrelv1.BackupSummary) error {
 }
 
 // surveyVacant surveys a cluster that is whole and has no records of its own in the backup's homes.
-func (k *Keeper) surveyVacant(ctx context.Context, request *kestrelv1.BeginRestoreRequest) (*survey, error) {
-	if err := k.refreshMaps(ctx); err != nil {
-		return nil, err
-	}
+func (k *Keeper) surveyVacant(ctx context.Context, request *kestrelv1.BeginRestoreRequest, floor uint64) (*survey, error) {
 	s, err := k.survey(ctx, false)
 	if err != nil {
 		return nil, err
 	}
 	for _, home := range request.Summary.Homes {
-		if state := s.holders[home.Name].state; state.GetRecords() > 0 && state.Source != request.Source && !state.Restoring && !home.Lost {
+		if state := s.holders[home.Name].state; state.GetRecords() > 0 && !filledBy(state, request.Source, floor) && !state.Restoring && !home.Lost {
 			return nil, refusef("home %s has %s, and a restore overwrites none", home.Name, overview.Count(int(state.Records), "record"))
 		}
 	}
 	return s, nil
 }
 
+// checkRooms refuses a restore that would stop at a cell's first page.
+func (k *Keeper) checkRooms(ctx context.Context, s *survey, request *kestrelv1.BeginRestoreRequest, floor uint64) error {
+	filling := map[group.ID]bool{}
+	for _, home := range request.Summary.Homes {
+		if h := s.holders[home.Name]; home.Records > 0 && s.answers(h.cell) && (h.state.GetRestoring() || !filledBy(h.state, request.Source, floor)) {
+			filling[h.cell] = true
+		}
+	}
+	return each(slices.Sorted(maps.Keys(filling)), func(_ int, cell group.ID) error { return k.checkRoom(ctx, cell) })
+}
+
+// regionsFor finds, by name, the regions that a restore may add homes to and that can take them.
+func (k *Keeper) regionsFor(ctx context.Context, atlas directory.Atlas, request *kestrelv1.BeginRestoreRequest) map[string]group.ID {
+	needed, known := map[string]bool{}, atlas.Homes()
+	for _, home := range request.Summary.Homes {
+		if known[home.Name] == nil {
+			needed[home.Region], needed[request.Region] = true, true
+		}
+	}
+	regions := map[string]group.ID{}
+	for _, region := range atlas.Regions() {
+		if needed[region.Name] && region.State == wire.RegionEntry_ACTIVE {
+			regions[region.Name] = group.ID(region.Group)
+		}
+	}
+	answered := k.answering(ctx, slices.Collect(maps.Values(regions)))
+	maps.DeleteFunc(regions, func(_ string, id group.ID) bool { return !answered[id] })
+	return regions
+}
+
 // planRestore enters the generation, and adds the homes that the cluster lacks.
-func planRestore(atlas directory.Atlas, root *wire.Map, request *kestrelv1.BeginRestoreRequest) (*wire.Change, error) {
+func planRestore(regions map[string]group.ID, root *wire.Map, request *kestrelv1.BeginRestoreRequest) (*wire.Change, error) {
 	change := &wire.Change{}
 	switch present := Generation(root.FenceFloor); {
+	case request.Generation <= root.SpentGenerations:
+		return nil, invalidf("the generation is spent: by the fleet's folder, %s for a restore before this one, so the new one must be above %d",
+			overview.Count(int(root.SpentGenerations), "cluster")+" had been made", root.SpentGenerations)
 	case request.Generation > present:
 		change.FenceFloor, change.Restored = uint64(request.Generation)<<lease.GenerationShift, request.Source
 	case request.Generation < present || root.Restored != request.Source:
@@ -107,22 +157,19 @@ func planRestore(atlas directory.Atlas, root *wire.Map, request *kestrelv1.Begin
 		if known[home.Name] {
 			continue
 		}
-		region := atlas.Region(home.Region)
-		if region == nil || region.State != wire.RegionEntry_ACTIVE {
-			region = atlas.Region(request.Region)
+		region := cmp.Or(regions[home.Region], regions[request.Region])
+		if region == 0 {
+			return nil, invalidf("home %s was in region %s, which this cluster lacks, or whose quorum does not answer: name a region for such homes", home.Name, home.Region)
 		}
-		if region == nil || region.State != wire.RegionEntry_ACTIVE {
-			return nil, invalidf("home %s was in region %s, which this cluster lacks: name a region for such homes", home.Name, home.Region)
-		}
-		change.Homes = append(change.Homes, &wire.HomeEntry{Name: home.Name, Group: region.Group, Epoch: placedEpoch})
+		change.Homes = append(change.Homes, &wire.HomeEntry{Name: home.Name, Group: uint64(region), Epoch: placedEpoch})
 	}
 	return change, nil
 }
 
 // raiseFences raises every cell, and says what it waits for until every home is served above the
 // floor. A home then carries the floor wherever it moves, and a new one takes it from the root.
-func (k *Keeper) raiseFences(ctx context.Context, s *survey, floor uint64) (waiting string, err error) {
-	low := slices.DeleteFunc(cells(s.atlas), func(p directory.Placed) bool { return s.accounts[p.ID].stats.GetFence() >= floor })
+func (k *Keeper) raiseFences(ctx context.Context, s *survey, floor uint64, wanted map[string]bool) (waiting string, err error) {
+	low := slices.DeleteFunc(s.atlas.Cells(), func(p directory.Placed) bool { return s.accounts[p.ID].stats.GetFence() >= floor })
 	err = each(low, func(_ int, p directory.Placed) error {
 		result, err := k.Caller.Do(ctx, p.ID, &wire.Operation{Kind: &wire.Operation_RaiseFences{RaiseFences: &wire.RaiseFences{Floor: floor}}})
 		if err == nil && result.Code != wire.Code_OK {
@@ -134,60 +181,14 @@ func (k *Keeper) raiseFences(ctx context.Context, s *survey, floor uint64) (wait
 		return "raising the fences of " + overview.Count(len(low), "cell"), err
 	}
 	for _, home := range s.atlas.Root().Homes {
-		h := s.holders[home.Name]
-		// No cell creates a home that a restore has placed.
-		unborn := h.state == nil && (h.epoch != placedEpoch || home.Epoch != placedEpoch)
-		if unborn || h.state.GetPhase() == wire.HomeState_FROZEN || s.accounts[h.cell] == nil || s.accounts[h.cell].stats.Fence < floor {
+		h, placed := s.holders[home.Name]
+		// Only a restore or a recovery will create these, and then above the floor.
+		if !wanted[home.Name] && (!placed && home.Epoch == placedEpoch || s.stranded(home.Name) != nil) {
+			continue
+		}
+		if h.state == nil || h.state.GetPhase() == wire.HomeState_FROZEN || s.accounts[h.cell] == nil || s.accounts[h.cell].stats.Fence < floor {
 			return fmt.Sprintf("home %s is being created or moved", home.Name), nil
 		}
 	}
 	return "", nil
-}
-
-// closeHomes readies homes for their pages, and lists those that are not whole. A home that the
-// backup has lost gets no pages, and so stays closed.
-func (k *Keeper) closeHomes(ctx context.Context, s *survey, intake *kestrelv1.Intake, source uint64, homes []*kestrelv1.BackupHome,
-	place func(name string) (cell group.ID, epoch uint64),
-) error {
-	open := make([]*kestrelv1.Intake_Home, len(homes))
-	err := each(homes, func(i int, home *kestrelv1.BackupHome) error {
-		cell, epoch := place(home.Name)
-		// The revision leaps too, so a watcher that resumes from before is told to list again.
-		page := &wire.ExportPage{Source: source, Fence: intake.Floor, Revision: max(intake.Floor, home.Revision+leap)}
-		if home.Lost {
-			if state := s.holders[home.Name].state; state.GetSource() != 0 || state.GetRecords() > 0 {
-				return nil
-			}
-			page.Source = lostRecords
-		}
-		state, err := k.step(ctx, cell, &wire.MoveStep{Step: wire.MoveStep_RESTORE, Home: home.Name, Epoch: epoch, Page: page})
-		if err == nil && state.Restoring && !home.Lost {
-			open[i] = &kestrelv1.Intake_Home{Name: home.Name, Cell: uint64(cell), Epoch: state.Epoch, Installed: state.Installed}
-		}
-		return err
-	})
-	intake.Homes = slices.DeleteFunc(open, func(home *kestrelv1.Intake_Home) bool { return home == nil })
-	for _, home := range homes {
-		if state := s.holders[home.Name].state; home.Lost && (awaited(state) || state.GetSource() == 0 && state.GetRecords() == 0) {
-			intake.Closed = append(intake.Closed, home.Name)
-		}
-	}
-	return err
-}
-
-// RestorePage installs one page. The last one opens the home.
-func (k *Keeper) RestorePage(ctx context.Context, request *kestrelv1.RestorePageRequest) (*kestrelv1.RestorePageResponse, error) {
-	home, cell := request.Home, group.ID(request.Home.GetCell())
-	if request.Page == nil || request.Page.Home != home.GetName() || !cell.IsCell() {
-		return nil, invalidf("the request names no page of a home")
-	}
-	page := &wire.ExportPage{After: request.Page.After, Next: request.Page.Next, Source: request.Source, Restore: true}
-	for _, r := range request.Page.Records {
-		page.Fence = max(page.Fence, r.Fence)
-		page.Records = append(page.Records, &wire.SavedRecord{
-			Key: r.Key, Value: r.Value, Version: r.Version, Fence: r.Fence, Bundle: r.Bundle, Pool: r.Pool, Origin: r.Origin,
-		})
-	}
-	_, err := k.step(ctx, cell, &wire.MoveStep{Step: wire.MoveStep_INSTALL, Home: home.Name, Epoch: home.Epoch, Page: page})
-	return &kestrelv1.RestorePageResponse{}, err
 }

@@ -1,16 +1,16 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/core/placement"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -35,6 +35,11 @@ func (k *Keeper) RetireCell(ctx context.Context, request *kestrelv1.RetireCellRe
 	if retired.Source != request.Source {
 		return nil, invalidf("%s was retired with another salvage than this file", request.Cell)
 	}
+	return k.takeOver(ctx, retired, request.Summary.Homes, request.To)
+}
+
+// takeOver readies a retired cell's target for those of its homes that no other cell has taken.
+func (k *Keeper) takeOver(ctx context.Context, retired *wire.RetiredCell, homes []*kestrelv1.BackupHome, to string) (*kestrelv1.Intake, error) {
 	lost, target := group.ID(retired.Group), group.ID(retired.Target)
 	intake := &kestrelv1.Intake{ClusterId: k.ClusterID, Floor: retired.Floor}
 	// The sites are asked while the cells are, since a silent one takes a while.
@@ -47,6 +52,7 @@ func (k *Keeper) RetireCell(ctx context.Context, request *kestrelv1.RetireCellRe
 			return nil
 		})
 	}()
+	k.answering(ctx, []group.ID{group.Region(target.RegionNumber())})
 	s, err := k.survey(ctx, true)
 	if err != nil {
 		return nil, err
@@ -55,21 +61,61 @@ func (k *Keeper) RetireCell(ctx context.Context, request *kestrelv1.RetireCellRe
 		intake.Waiting = err.Error()
 		return intake, ctx.Err()
 	}
-
-	// A move that ended after all, just before the cell was retired, has the better copy.
-	homes := slices.DeleteFunc(slices.Clone(request.Summary.Homes), func(home *kestrelv1.BackupHome) bool {
-		h := s.holders[home.Name]
-		current := s.answers(h.cell) || h.epoch > retired.Floor
-		return current && h.state != nil && h.state.Source != request.Source && !awaited(h.state) && group.ID(h.state.Target) != lost
-	})
+	if homes, intake.Closed = owed(s, retired, homes); len(homes) == 0 {
+		return intake, nil
+	}
+	if a := s.accounts[target]; s.atlas.Retired(target) || a != nil && !named(a.Placed, to) {
+		intake.Waiting = fmt.Sprintf("the homes of %v go to another cell than %v", lost, target)
+		return intake, k.redirect(ctx, s, retired, to)
+	}
 	if err := k.endMoves(ctx, s, retired, homes); err != nil {
 		return nil, err
 	}
+	if err := k.barAbandoned(ctx, s, retired, homes); err != nil {
+		return nil, err
+	}
+	// The target may be the only cell left, and the root's map names it in any case.
+	publishing, cancel := context.WithTimeout(ctx, mapPatience)
+	defer cancel()
+	_ = k.Maps.Publish(publishing, target)
 	// The floor serves as the epoch too, since the lost cell may have used epochs that nobody saw.
-	if err := k.closeHomes(ctx, s, intake, request.Source, homes, func(string) (group.ID, uint64) { return target, retired.Floor }); err != nil {
+	err = k.closeHomes(ctx, s, intake, retired.Source, homes, func(name string) (group.ID, uint64) {
+		return target, max(retired.Floor, s.accounts[target].home(name).GetEpoch()+1)
+	})
+	if err != nil {
 		return nil, err
 	}
 	return intake, k.recordHomes(ctx, s, retired, homes)
+}
+
+// owed lists the homes of a salvage that have yet to be served, and the lost ones that are closed already.
+func owed(s *survey, retired *wire.RetiredCell, homes []*kestrelv1.BackupHome) (left []*kestrelv1.BackupHome, closed []string) {
+	attempts, salvagedSince := append(slices.Clone(retired.Abandoned), retired), map[string]bool{}
+	all := s.atlas.Root().GetRetired()
+	for _, later := range all[slices.IndexFunc(all, func(r *wire.RetiredCell) bool { return r.Group == retired.Group })+1:] {
+		for _, name := range later.Homes {
+			salvagedSince[name] = true
+		}
+	}
+	mapped := s.atlas.Homes()
+	for _, home := range homes {
+		h := s.holders[home.Name]
+		since := h.epoch >= attempts[0].Floor
+		halfFilled := h.state.GetRestoring() && slices.ContainsFunc(attempts, func(r *wire.RetiredCell) bool { return filledBy(h.state, retired.Source, r.Floor) })
+		switch {
+		case salvagedSince[home.Name]:
+		case home.Lost && awaited(h.state) && since && mapped[home.Name].GetEpoch() >= attempts[0].Floor:
+			closed = append(closed, home.Name)
+		case halfFilled || awaited(h.state) || h.state.GetTarget() == retired.Group:
+			left = append(left, home)
+		// It has been served since, or a move ended after all, just before the cell was retired, with the better copy.
+		case h.state != nil && (since || s.answers(h.cell)):
+		case since && s.stranded(home.Name) == nil && !slices.ContainsFunc(attempts, func(r *wire.RetiredCell) bool { return r.Floor == h.epoch }):
+		default:
+			left = append(left, home)
+		}
+	}
+	return left, closed
 }
 
 func (k *Keeper) retire(ctx context.Context, request *kestrelv1.RetireCellRequest) error {
@@ -81,58 +127,49 @@ func (k *Keeper) retire(ctx context.Context, request *kestrelv1.RetireCellReques
 		return refusef("%s is no longer as it was salvaged: look at its plan again", request.Cell)
 	}
 	lost, _ := namedCell(s.atlas, request.Cell)
-	target, err := k.chooseTarget(ctx, s, lost, request.To)
+	target, err := k.chooseTarget(ctx, s, lost.ID, request.To)
 	if err != nil {
 		return err
 	}
 	sites := slices.Concat(lost.Voters, lost.Desired, plan.SilentSites, slices.Collect(maps.Keys(s.accounts[lost.ID].echoes)))
 	slices.Sort(sites)
+	retired := &wire.RetiredCell{Group: lost.Group, Target: uint64(target), Source: request.Source, Sites: slices.Compact(sites)}
+	for _, home := range plan.Homes {
+		if !home.Lost {
+			retired.Homes = append(retired.Homes, home.Name)
+		}
+	}
+	return k.commitAttempt(ctx, nil, retired, max(s.fence(), request.Summary.Fence))
+}
+
+// commitAttempt gives a retirement a floor above a fence and all that the root knows, and records it
+// unless the root has another in place of before.
+func (k *Keeper) commitAttempt(ctx context.Context, before, next *wire.RetiredCell, fence uint64) error {
 	return k.Maps.Update(ctx, group.Root, func(root *wire.Map) (*wire.Change, error) {
-		if directory.Retired(root, lost.ID) != nil {
+		if directory.Retired(root, group.ID(next.Group)).GetFloor() != before.GetFloor() {
 			return nil, nil
 		}
-		known := max(root.FenceFloor, s.fence(), request.Summary.Fence)
+		known := max(root.FenceFloor, fence)
 		if Generation(known+2*leap) != Generation(known) {
 			return nil, refusef("generation %d has no room for another recovery: salvage a backup and restore it", Generation(known))
 		}
-		return &wire.Change{FenceFloor: known + leap, Retired: []*wire.RetiredCell{{
-			Group: lost.Group, Target: uint64(target), Source: request.Source, Floor: known + leap, Sites: slices.Compact(slices.Clone(sites)),
-		}}}, nil
+		attempt := proto.CloneOf(next)
+		attempt.Floor = known + leap
+		return &wire.Change{FenceFloor: attempt.Floor, Retired: []*wire.RetiredCell{attempt}}, nil
 	})
-}
-
-// chooseTarget picks the nearest cell, with the fewest homes, whose region can record them.
-func (k *Keeper) chooseTarget(ctx context.Context, s *survey, lost directory.Placed, to string) (group.ID, error) {
-	regions := placement.Rank(k.Topology(), lost.Region)
-	candidates := slices.DeleteFunc(cells(s.atlas), func(p directory.Placed) bool {
-		return !s.answers(p.ID) || s.atlas.Map(p.Parent).Sealed || to != "" && to != p.Region && to != p.ID.String()
-	})
-	slices.SortStableFunc(candidates, func(a, b directory.Placed) int {
-		return cmp.Or(slices.Index(regions, a.Region)-slices.Index(regions, b.Region), len(s.accounts[a.ID].stats.Homes)-len(s.accounts[b.ID].stats.Homes))
-	})
-	parents := make([]*wire.Map, len(candidates))
-	ctx, cancel := context.WithTimeout(ctx, mapPatience)
-	defer cancel()
-	_ = each(candidates, func(i int, p directory.Placed) (err error) {
-		parents[i], err = k.Maps.Read(ctx, p.Parent)
-		return err
-	})
-	if at := slices.IndexFunc(parents, func(m *wire.Map) bool { return m != nil }); at >= 0 {
-		return candidates[at].ID, nil
-	}
-	return 0, refusef("no cell that answers, in a region whose quorum does, can take the homes of %v", lost.ID)
 }
 
 // endMoves settles what other cells have open with a retired one, so that none of them can come to
 // serve one of its homes.
 func (k *Keeper) endMoves(ctx context.Context, s *survey, retired *wire.RetiredCell, homes []*kestrelv1.BackupHome) error {
-	return each(cells(s.atlas), func(_ int, p directory.Placed) error {
+	taking := namesOf(homes)
+	return each(s.atlas.Cells(), func(_ int, p directory.Placed) error {
 		if !s.answers(p.ID) {
 			return nil
 		}
 		for _, home := range s.accounts[p.ID].stats.Homes {
 			step := &wire.MoveStep{Step: wire.MoveStep_FINISH, Home: home.Name, Epoch: home.Epoch}
-			taken := slices.ContainsFunc(homes, func(h *kestrelv1.BackupHome) bool { return h.Name == home.Name })
+			taken := taking[home.Name]
 			if taken && home.Phase == wire.HomeState_INSTALLING && home.Epoch < retired.Floor {
 				step.Step = wire.MoveStep_REFUSE
 			} else if home.Phase != wire.HomeState_FROZEN || home.Target != retired.Group || !taken && s.holders[home.Name].cell == p.ID {
@@ -155,9 +192,12 @@ func (k *Keeper) recordHomes(ctx context.Context, s *survey, retired *wire.Retir
 		return nil
 	}
 	return k.Maps.Update(ctx, target.Parent, func(m *wire.Map) (*wire.Change, error) {
-		change := &wire.Change{}
+		change, epochs := &wire.Change{}, map[string]uint64{}
+		for _, home := range m.Homes {
+			epochs[home.Name] = home.Epoch
+		}
 		for _, home := range homes {
-			if directory.Home(m, home.Name).GetEpoch() < retired.Floor {
+			if epochs[home.Name] < retired.Floor {
 				change.Homes = append(change.Homes, &wire.HomeEntry{Name: home.Name, Group: retired.Target, Epoch: retired.Floor})
 			}
 		}

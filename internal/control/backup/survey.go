@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/kestrel/internal/core/directory"
@@ -26,17 +27,22 @@ type account struct {
 	silence  error
 	echoes   map[string]*wire.Echo
 	survivor string
+
+	indexed sync.Once
+	byName  map[string]*wire.HomeState
 }
 
 func (a *account) home(name string) *wire.HomeState {
-	if a != nil {
-		for _, home := range a.stats.GetHomes() {
-			if home.Name == name {
-				return home
-			}
-		}
+	if a == nil {
+		return nil
 	}
-	return nil
+	a.indexed.Do(func() {
+		a.byName = map[string]*wire.HomeState{}
+		for _, home := range a.stats.GetHomes() {
+			a.byName[home.Name] = home
+		}
+	})
+	return a.byName[name]
 }
 
 // opening names a site whose replica looks empty only because it is still being read, if there is one.
@@ -81,7 +87,7 @@ func (k *Keeper) survey(ctx context.Context, salvage bool) (*survey, error) {
 	if !s.atlas.Complete() {
 		return nil, refusef("this node has no map of the cluster yet")
 	}
-	for unasked := cells(s.atlas); len(unasked) > 0; unasked = s.unmapped() {
+	for unasked := s.atlas.Cells(); len(unasked) > 0; unasked = s.unmapped() {
 		for _, placed := range unasked {
 			s.accounts[placed.ID] = &account{Placed: placed}
 		}
@@ -154,7 +160,12 @@ func (s *survey) findHolders() {
 		}
 	}
 	for name, entry := range s.atlas.Homes() {
-		claim(name, holder{cell: group.ID(entry.Group), epoch: entry.Epoch})
+		h := holder{cell: group.ID(entry.Group), epoch: entry.Epoch}
+		// The maps are older than the accounts, so this is no move: a restore placed the home, and got no further.
+		if h.epoch == placedEpoch && s.answers(h.cell) && s.accounts[h.cell].home(name) == nil {
+			h.state = &wire.HomeState{Name: name, Phase: wire.HomeState_INSTALLING, Epoch: h.epoch, Restoring: true, Source: lostRecords}
+		}
+		claim(name, h)
 	}
 	for id, a := range s.accounts {
 		for _, home := range a.stats.GetHomes() {
@@ -175,6 +186,14 @@ func (s *survey) findHolders() {
 // answers reports whether the cell has a majority.
 func (s *survey) answers(cell group.ID) bool {
 	return s.accounts[cell] != nil && s.accounts[cell].silence == nil
+}
+
+// stranded returns the retirement of a home's cell, if no other has taken the home yet.
+func (s *survey) stranded(home string) *wire.RetiredCell {
+	if h := s.holders[home]; h.state == nil {
+		return directory.Retired(s.atlas.Root(), h.cell)
+	}
+	return nil
 }
 
 // fence is the highest that the root and the cells know of.

@@ -17,6 +17,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -32,6 +33,9 @@ const (
 	header = magic + "1\n"
 	// maxFrameBytes fits a page, and the summary of as many homes as a fleet may have.
 	maxFrameBytes = 32 << 20
+	// PageRecords bounds a page as it is restored. In a file it ends by bytes alone, and so may have more
+	// small records than a node takes fields in a request.
+	PageRecords = 4096
 )
 
 // ErrDamaged says that a file is not a whole backup that this release can read.
@@ -57,10 +61,29 @@ func Write(path string, receive func() (*kestrelv1.BackupFrame, error)) error {
 	if _, err := verify(file.File); err != nil {
 		return fmt.Errorf("read the backup back: %w", err)
 	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
+	if err := publish(file, path); err != nil {
 		return err
 	}
 	return wal.Sync(filepath.Dir(path))
+}
+
+// publish names a file unless the name is taken, as by a backup that began later and ended first.
+func publish(file *renameio.PendingFile, path string) error {
+	switch err := os.Link(file.Name(), path); {
+	case err == nil:
+		return file.Cleanup()
+	case errors.Is(err, fs.ErrExist):
+		return fmt.Errorf("%s: %w", path, fs.ErrExist)
+	}
+	// The file system has no hard links, so an empty file holds the name for a moment.
+	holder, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(holder.Close(), file.CloseAtomicallyReplace()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
 }
 
 func copyFrames(file *os.File, receive func() (*kestrelv1.BackupFrame, error)) error {
@@ -151,7 +174,26 @@ func verify(file *os.File) (*File, error) {
 		return nil, damagedf("its checksum is wrong, so it is damaged or cut short")
 	}
 	f.Source = binary.BigEndian.Uint64(recorded) | 1
-	return f, f.checkPages()
+	if err := f.checkPages(); err != nil {
+		return nil, err
+	}
+	markLost(f.Summary)
+	return f, nil
+}
+
+// lostInWarning finds the homes that a salvage of 0.3.0 could not read. It saved them as empty ones.
+var lostInWarning = regexp.MustCompile(`^home (\S+) (?:loses ALL its records|is saved empty):`)
+
+func markLost(summary *kestrelv1.BackupSummary) {
+	lost := map[string]bool{}
+	for _, warning := range summary.Warnings {
+		if match := lostInWarning.FindStringSubmatch(warning); match != nil {
+			lost[match[1]] = true
+		}
+	}
+	for _, home := range summary.Homes {
+		home.Lost = home.Lost || lost[home.Name] && home.Records == 0
+	}
 }
 
 // checkPages makes sure that the cells will take every page, and that the pages are the summary's.
@@ -189,9 +231,18 @@ func (f *File) checkPages() (err error) {
 	return nil
 }
 
-// Pages visits every page in order.
+// Pages visits every page in order, cut to at most PageRecords. The cuts are the same each time.
 func (f *File) Pages(visit func(*kestrelv1.BackupPage) error) error {
-	_, err := f.read(visit)
+	_, err := f.read(func(page *kestrelv1.BackupPage) error {
+		for len(page.Records) > PageRecords {
+			part := &kestrelv1.BackupPage{Home: page.Home, After: page.After, Next: page.Records[PageRecords-1].Key, Records: page.Records[:PageRecords]}
+			if err := visit(part); err != nil {
+				return err
+			}
+			page.After, page.Records = part.Next, page.Records[PageRecords:]
+		}
+		return visit(page)
+	})
 	return err
 }
 

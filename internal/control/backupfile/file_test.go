@@ -86,6 +86,33 @@ func TestFailedBackupLeavesNoFile(t *testing.T) {
 	}
 }
 
+func TestASlowBackupReplacesNoOther(t *testing.T) {
+	path, frames := filepath.Join(t.TempDir(), "backup"), slices.Concat(homeA, homeB, []*frame{summary})
+	require.ErrorIs(t, Write(path, func() (next *frame, _ error) {
+		next, frames = frames[0], frames[1:]
+		return next, os.WriteFile(path, []byte("the quicker one"), 0o600)
+	}), os.ErrExist)
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "the quicker one", string(data))
+	left, err := os.ReadDir(filepath.Dir(path))
+	require.NoError(t, err)
+	require.Len(t, left, 1)
+}
+
+func TestHomesThatASalvageOf030SavedEmptyAreLost(t *testing.T) {
+	path, err := write(t, page("a", "", ""), page("b", "", ""), page("c", "", ""), &frame{Kind: &kestrelv1.BackupFrame_Summary{Summary: &kestrelv1.BackupSummary{
+		Homes:    []*kestrelv1.BackupHome{{Name: "a"}, {Name: "b"}, {Name: "c"}},
+		Warnings: []string{"home a loses ALL its records: no surviving replica of cell-1-1 has it", "home c is saved empty: it was half restored"},
+	}}})
+	require.NoError(t, err)
+	file, err := Open(path)
+	require.NoError(t, err)
+	defer file.Close()
+	homes := file.Summary.Homes
+	require.Equal(t, []bool{true, false, true}, []bool{homes[0].Lost, homes[1].Lost, homes[2].Lost})
+}
+
 func TestEveryCutAndFlipIsRefused(t *testing.T) {
 	data, path := whole(t), filepath.Join(t.TempDir(), "backup")
 	require.NoError(t, open(t, path, data))

@@ -78,8 +78,14 @@ func Claim(path string, restore Restore, entered, dryRun bool) error {
 	case !again && restore.Generation <= highest.Generation:
 		return fmt.Errorf("%w: by %s, cluster %s was restored into generation %d, so the new one must be higher",
 			ErrSpent, path, highest.ClusterID, highest.Generation)
-	case restore == highest || dryRun:
+	case restore == highest:
 		return nil
+	case dryRun:
+		trial, err := renameio.NewPendingFile(path, renameio.WithTempDir(dir))
+		if err != nil {
+			return err
+		}
+		return trial.Cleanup()
 	}
 	l.Restores = append(slices.DeleteFunc(l.Restores, func(earlier Restore) bool { return again && earlier == highest }), restore)
 	if data, err = yamlfile.Encode(l); err != nil {

@@ -24,6 +24,8 @@ const (
 	// So many cells are asked at once, and each has this long to answer.
 	cellsAtOnce  = 128
 	cellPatience = 4 * time.Second
+	// unknownCells is missing from an answer if the node cannot make sure that it knows of every cell.
+	unknownCells = "any that this node has not heard of"
 )
 
 // census is what one cell says of its controllers and its past. Stats is nil if it did not answer.
@@ -35,11 +37,13 @@ type census struct {
 
 // askCells returns the answers of all cells, and the names of those that gave none.
 func (o *Observer) askCells(ctx context.Context, query *wire.StatsQuery) (cells []census, missing []string) {
+	atlas, err := o.Maps.Current(ctx)
+	if err != nil {
+		missing = append(missing, unknownCells)
+	}
 	var ids []group.ID
-	for _, placed := range o.Atlas().Groups() {
-		if placed.ID.IsCell() && !placed.Creating {
-			ids, cells = append(ids, placed.ID), append(cells, census{name: placed.ID.String()})
-		}
+	for _, placed := range atlas.Cells() {
+		ids, cells = append(ids, placed.ID), append(cells, census{name: placed.ID.String()})
 	}
 	var asking errgroup.Group
 	asking.SetLimit(cellsAtOnce)

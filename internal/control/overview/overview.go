@@ -4,6 +4,7 @@ package overview
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/control/probe"
 	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/node/mapcache"
 	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/wire"
 )
@@ -24,13 +26,14 @@ const (
 	// How long the groups have to answer: at first, and again once connections are open.
 	firstLook  = 2500 * time.Millisecond
 	secondLook = 1200 * time.Millisecond
+	maxLooks   = 2
 )
 
 // Observer looks at the fleet when asked, and does nothing in between. It is safe for concurrent use.
 type Observer struct {
 	Site     string
 	Topology func() *topology.Topology
-	Atlas    func() directory.Atlas
+	Maps     *mapcache.Client
 	Prober   *probe.Prober
 	Caller   *route.Caller
 
@@ -51,6 +54,8 @@ type surveyed struct {
 	directory.Placed
 	probe.Sighting
 	stats *wire.Stats
+	// unread says that a directory has a leader, and yet this node could not read its map.
+	unread bool
 }
 
 // Status looks at the fleet, probing every site of the region if one is named. Calls that overlap
@@ -63,7 +68,7 @@ func (o *Observer) Status(region string) *kestrelv1.StatusResponse {
 }
 
 func (o *Observer) look(region string) *survey {
-	s := &survey{site: o.Site, atlas: o.Atlas(), fleet: o.Topology(), paths: map[string]probe.Paths{}}
+	s := &survey{site: o.Site, atlas: o.Maps.Atlas(), fleet: o.Topology(), paths: map[string]probe.Paths{}}
 	started, glance := time.Now(), o.Prober.Glance(s.site, s.fleet, s.atlas)
 	var first sync.WaitGroup
 	first.Go(func() { s.groups = o.inspect(glance, s.atlas, firstLook) })
@@ -73,9 +78,17 @@ func (o *Observer) look(region string) *survey {
 	}
 	first.Wait()
 	// Waiting for sites that have just fallen silent takes longer than an election, so what the groups said may be old by now.
-	if time.Since(started) > secondLook {
+	again := time.Since(started) > secondLook
+	// A look reads the directories. The root may name new regions, and those new cells.
+	for range maxLooks {
+		atlas := o.Maps.Atlas()
+		if !again && slices.EqualFunc(s.groups, atlas.Groups(), func(g surveyed, p directory.Placed) bool { return g.ID == p.ID && g.Creating == p.Creating }) {
+			break
+		}
+		s.atlas, again = atlas, false
 		s.groups = o.inspect(glance, s.atlas, secondLook)
 	}
+	s.atlas = o.Maps.Atlas()
 	return s
 }
 
@@ -90,6 +103,9 @@ func (o *Observer) inspect(glance *probe.Glance, atlas directory.Atlas, timeout 
 			g := surveyed{Placed: p, Sighting: glance.Inspect(ctx, p.Quorum)}
 			if p.ID.IsCell() && g.Status.GetLeading() {
 				g.stats, _ = o.Caller.Census(ctx, p.ID, g.Status.Leader, &wire.StatsQuery{Controllers: true, Episodes: shownEpisodes})
+			} else if g.Status.GetLeading() {
+				_, err := o.Maps.Read(ctx, p.ID)
+				g.unread = err != nil
 			}
 			groups[i] = g
 		})

@@ -25,6 +25,7 @@ func surveyOf(fleet *topology.Topology, prefixes ...string) *survey {
 			s.paths[site] = probe.Paths{Echo: &wire.Echo{Bbr: site != "r2-s4"}, Datagrams: true, LargeDatagrams: true}
 		}
 	}
+	homes := s.atlas.Homes()
 	for _, placed := range s.atlas.Groups() {
 		status, echoes := &wire.ReplicaStatus{Standing: true}, map[string]*wire.Echo{}
 		for _, site := range placed.Voters {
@@ -34,7 +35,13 @@ func surveyOf(fleet *topology.Topology, prefixes ...string) *survey {
 			}
 		}
 		status.Leading = probe.Slack(status) >= 0
-		s.groups = append(s.groups, surveyed{Placed: placed, Sighting: probe.Sighting{Status: status, Echoes: echoes}, stats: &wire.Stats{}})
+		stats := &wire.Stats{}
+		for name, home := range homes {
+			if home.Group == placed.Group {
+				stats.Homes = append(stats.Homes, &wire.HomeState{Name: name})
+			}
+		}
+		s.groups = append(s.groups, surveyed{Placed: placed, Sighting: probe.Sighting{Status: status, Echoes: echoes}, stats: stats})
 	}
 	return s
 }

@@ -51,6 +51,8 @@ func (p *Prober) Receive(from string, message *wire.DirectoryMessage) {
 	if probe := message.Probe; probe.GetDatagram() {
 		echo := &wire.Echo{Id: probe.Id, Padding: probe.Padding}
 		p.network.Send(from, transport.LaneDatagram, transport.KindDirectory, wire.Encode(&wire.DirectoryMessage{Echo: echo}))
+	} else if probe.GetInspect() != nil {
+		go p.inspectFor(from, probe)
 	} else if probe != nil {
 		echo := &wire.Echo{Id: probe.Id, Bbr: p.bbr, Version: p.version}
 		for _, status := range p.replicas() {
@@ -107,6 +109,10 @@ func (p *Prober) await(probe *wire.Probe) (answer chan *wire.Echo, forget func()
 func (p *Prober) ask(ctx context.Context, site string, probe *wire.Probe) *wire.Echo {
 	answer, forget := p.await(probe)
 	defer forget()
+	timeout := probeTimeout
+	if probe.Inspect != nil {
+		timeout += inspectionTimeout
+	}
 	if !p.network.Send(site, laneOf(probe), transport.KindDirectory, wire.Encode(&wire.DirectoryMessage{Probe: probe})) {
 		return nil
 	}
@@ -114,7 +120,7 @@ func (p *Prober) ask(ctx context.Context, site string, probe *wire.Probe) *wire.
 	case echo := <-answer:
 		return echo
 	case <-ctx.Done():
-	case <-time.After(probeTimeout):
+	case <-time.After(timeout):
 	}
 	return nil
 }

@@ -58,6 +58,9 @@ func (s *Steward) Move(ctx context.Context, home string, from, to group.ID) erro
 		return fmt.Errorf("%w: %v is short of room at site %s", route.ErrRefused, to, shortage.Site)
 	}
 
+	if err := s.Maps.Publish(ctx, to); err != nil {
+		return err
+	}
 	epoch := state.Epoch + 1
 	if !s.prepare(ctx, from, target) || !s.awaitExpiry(ctx, from) {
 		return fmt.Errorf("%w: the time ran out before the move began", route.ErrRefused)

@@ -69,7 +69,8 @@ func (p *parent) period() time.Duration {
 
 func (p *parent) pass(ctx context.Context) error {
 	own, err := p.Maps.Read(ctx, p.id)
-	if err != nil || own.Sealed || !p.Maps.Atlas().Complete() {
+	// Whoever finds a region still being created may take it to have no cells.
+	if atlas := p.Maps.Atlas(); err != nil || own.Sealed || !atlas.Complete() || directory.Quorum(atlas.Root(), p.id).GetCreating() {
 		return err
 	}
 	leaders := map[group.ID]*wire.ReplicaStatus{}
@@ -223,7 +224,9 @@ func (p *parent) instruct(ctx context.Context, own *wire.Map, leaders map[group.
 				err = p.Caller.SetDesiredVoters(ctx, id, &wire.DesiredVoters{Epoch: status.Desired.GetEpoch() + 1, Sites: quorum.Desired})
 			}
 			if homes := uncreated(own, id, p.stats[id]); err == nil && id.IsCell() && p.stats[id] != nil && len(homes) > 0 {
-				_, err = p.Caller.Command(ctx, id, directory.AddHomes(homes[:min(len(homes), homesPerCommand)], status.Applied, own.FenceFloor))
+				if err = p.Maps.Publish(ctx, id); err == nil {
+					_, err = p.Caller.Command(ctx, id, directory.AddHomes(homes[:min(len(homes), homesPerCommand)], status.Applied, own.FenceFloor))
+				}
 			}
 			if err != nil {
 				p.Log.Debug("a group will be instructed again", "group", id, "error", err)

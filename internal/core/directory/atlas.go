@@ -137,6 +137,11 @@ func (a Atlas) Groups() []Placed {
 	return groups
 }
 
+// Cells lists the cells that may hold homes.
+func (a Atlas) Cells() []Placed {
+	return slices.DeleteFunc(a.Groups(), func(p Placed) bool { return !p.ID.IsCell() || p.Creating })
+}
+
 // regionOf finds the region that serves a cell of a map, unless a successor's map lists the cell
 // too. A region is retired only once its cells are adopted, but the root's map may come before the
 // two that show it.

@@ -47,6 +47,8 @@ func Changed(old *wire.Map, change *wire.Change) (*wire.Map, error) {
 		AwaitsRestore: old.AwaitsRestore && change.Restored == 0,
 		Incarnation:   cmp.Or(old.Incarnation, change.Incarnation),
 		RetiredSites:  upsert(old.RetiredSites, change.RetiredSites, func(name string) string { return name }),
+
+		SpentGenerations: old.SpentGenerations,
 	}
 	if change.Settings != nil {
 		next.Settings = change.Settings

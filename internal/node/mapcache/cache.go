@@ -1,5 +1,8 @@
 // Package mapcache keeps a node's copy of the directory's maps: on disk, current by gossip with a
 // few neighbours, and fed into the node's route table.
+//
+// The copy may route a request, since a wrong cell redirects it. It never proves that a list of cells
+// or homes is whole, since one that is left out says nothing: see [Client.Current].
 package mapcache
 
 import (
@@ -30,6 +33,7 @@ type Cache struct {
 	// every node, so they stay out of the atlas.
 	unconfirmed []*wire.Map
 	unsaved     atomic.Bool
+	saving      sync.Mutex
 	mu          sync.Mutex
 	watchers    []chan struct{}
 }
@@ -104,8 +108,10 @@ func (c *Cache) Watch() <-chan struct{} {
 	return watcher
 }
 
-// Save writes the atlas to disk if it has changed. Calls must not overlap.
+// Save writes the atlas to disk if it has changed.
 func (c *Cache) Save() error {
+	c.saving.Lock()
+	defer c.saving.Unlock()
 	if !c.unsaved.Swap(false) {
 		return nil
 	}

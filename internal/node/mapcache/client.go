@@ -22,6 +22,7 @@ const resolveTimeout = 3 * time.Second
 // what it sees. It is safe for concurrent use.
 type Client struct {
 	*Cache
+	Gossip  *Gossip
 	caller  *route.Caller
 	lookups singleflight.Group
 
@@ -31,8 +32,8 @@ type Client struct {
 }
 
 // NewClient fills the caller's route table from the cache and becomes its resolver.
-func NewClient(cache *Cache, caller *route.Caller) *Client {
-	c := &Client{Cache: cache, caller: caller}
+func NewClient(gossip *Gossip, caller *route.Caller) *Client {
+	c := &Client{Cache: gossip.cache, Gossip: gossip, caller: caller}
 	c.Route()
 	caller.Table().SetResolver(c)
 	return c

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,12 +23,13 @@ const (
 	announceGap = 200 * time.Millisecond
 	// wantGap is how long a node waits for a map before it asks another site for that version.
 	wantGap = time.Second
-	// savePeriod is the least time between two writes of the cache.
+	// savePeriod is the least time between two writes of the cache, unless its sites have changed.
 	savePeriod = 10 * time.Second
 )
 
 // Gossip keeps a node's cache current. Versions travel in datagrams, and a map only to a site
 // that asks for it, so no directory serves the fleet and an idle node sends one datagram per period.
+// Swaps over TCP make up for neighbours that are down and datagrams that are lost.
 type Gossip struct {
 	site     string
 	network  transport.Network
@@ -37,16 +39,27 @@ type Gossip struct {
 
 	mu     sync.Mutex
 	wanted map[uint64]time.Time
+	swaps  map[uint64]chan *wire.DirectoryMessage
+	// heardAt is when a neighbour's versions last came, and swappedAt when a swap last succeeded.
+	heardAt, swappedAt time.Time
 }
 
 // NewGossip returns gossip that starts with Run and is fed by Receive.
 func NewGossip(site string, network transport.Network, cache *Cache, fleet func() *topology.Topology) *Gossip {
-	return &Gossip{site: site, network: network, cache: cache, topology: fleet, news: cache.Watch(), wanted: map[uint64]time.Time{}}
+	return &Gossip{
+		site: site, network: network, cache: cache, topology: fleet, news: cache.Watch(),
+		wanted: map[uint64]time.Time{}, swaps: map[uint64]chan *wire.DirectoryMessage{}, heardAt: time.Now(),
+	}
 }
 
 // Run compares versions and saves the cache until ctx ends.
 func (g *Gossip) Run(ctx context.Context, log *slog.Logger) {
+	var swapper sync.WaitGroup
+	defer swapper.Wait()
+	swapper.Go(func() { g.swapWithStrangers(ctx) })
+	onDisk := g.cache.Atlas()
 	save := func() {
+		onDisk = g.cache.Atlas()
 		if err := g.cache.Save(); err != nil {
 			log.Warn("cannot save the maps", "error", err)
 		}
@@ -68,7 +81,10 @@ func (g *Gossip) Run(ctx context.Context, log *slog.Logger) {
 		case <-ctx.Done():
 			return
 		case <-g.news:
-			announce = true
+			// After a power cut, nodes with old addresses could not find each other.
+			if announce = true; !sameSites(onDisk, g.cache.Atlas()) {
+				save()
+			}
 		case <-timer.C:
 			announce = false
 			timer.Reset(sleep.ToBeat(comparePeriod))
@@ -83,17 +99,34 @@ func (g *Gossip) Run(ctx context.Context, log *slog.Logger) {
 	}
 }
 
-func (g *Gossip) sendVersions(to string, answer bool) {
-	message := &wire.DirectoryMessage{Versions: map[uint64]uint64{}, Answer: answer}
-	for _, m := range g.cache.Atlas() {
-		message.Versions[m.Group] = m.Version
-	}
-	// Naming the root makes the message count as versions even if the atlas is empty.
-	message.Versions[uint64(group.Root)] += 0
-	g.network.Send(to, transport.LaneDatagram, transport.KindDirectory, wire.Encode(message))
+func sameSites(a, b directory.Atlas) bool {
+	return slices.EqualFunc(a, b, func(a, b *wire.Map) bool {
+		return slices.EqualFunc(a.Sites, b.Sites, func(a, b *wire.SiteEntry) bool { return a.Name == b.Name && a.PeerAddr == b.PeerAddr })
+	})
 }
 
-// Receive handles the versions, wants and maps in a message.
+func versionsOf(atlas directory.Atlas) map[uint64]uint64 {
+	// Naming the root makes a message count as versions even if the atlas is empty.
+	versions := map[uint64]uint64{uint64(group.Root): 0}
+	for _, m := range atlas {
+		versions[m.Group] = m.Version
+	}
+	return versions
+}
+
+func newerThan(atlas directory.Atlas, versions map[uint64]uint64) []*wire.Map {
+	return slices.DeleteFunc(slices.Clone(atlas), func(m *wire.Map) bool { return m.Version <= versions[m.Group] })
+}
+
+func (g *Gossip) send(to string, lane transport.Lane, message *wire.DirectoryMessage) bool {
+	return g.network.Send(to, lane, transport.KindDirectory, wire.Encode(message))
+}
+
+func (g *Gossip) sendVersions(to string, answer bool) {
+	g.send(to, transport.LaneDatagram, &wire.DirectoryMessage{Versions: versionsOf(g.cache.Atlas()), Answer: answer})
+}
+
+// Receive handles the versions, wants, maps and swaps in a message.
 func (g *Gossip) Receive(from string, message *wire.DirectoryMessage) {
 	if len(message.Maps) > 0 {
 		g.cache.Learn(message.Maps...)
@@ -103,6 +136,10 @@ func (g *Gossip) Receive(from string, message *wire.DirectoryMessage) {
 		}
 		g.mu.Unlock()
 	}
+	if message.Swap != 0 {
+		g.receiveSwap(from, message)
+		return
+	}
 	atlas := g.cache.Atlas()
 	if len(message.Want) > 0 {
 		answer := &wire.DirectoryMessage{}
@@ -111,31 +148,31 @@ func (g *Gossip) Receive(from string, message *wire.DirectoryMessage) {
 				answer.Maps = append(answer.Maps, m)
 			}
 		}
-		g.network.Send(from, transport.LaneBulk, transport.KindDirectory, wire.Encode(answer))
+		g.send(from, transport.LaneBulk, answer)
 	}
 	if len(message.Versions) == 0 {
 		return
 	}
-	if want := g.missing(atlas, message.Versions); len(want) > 0 {
-		g.network.Send(from, transport.LaneDatagram, transport.KindDirectory, wire.Encode(&wire.DirectoryMessage{Want: want}))
+	if want, lane := g.missing(atlas, message.Versions); len(want) > 0 {
+		g.send(from, lane, &wire.DirectoryMessage{Want: want})
 	}
-	for _, m := range atlas {
-		if m.Version > message.Versions[m.Group] && !message.Answer {
-			g.sendVersions(from, true)
-			break
-		}
+	if !message.Answer && len(newerThan(atlas, message.Versions)) > 0 {
+		g.sendVersions(from, true)
 	}
 }
 
-// missing lists the newer maps that have not just been asked of another site.
-func (g *Gossip) missing(atlas directory.Atlas, versions map[uint64]uint64) (want []uint64) {
+// missing lists the newer maps that have not just been asked of another site, and the lane to ask on:
+// a datagram, unless one has been tried.
+func (g *Gossip) missing(atlas directory.Atlas, versions map[uint64]uint64) (want []uint64, lane transport.Lane) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.heardAt = time.Now()
 	for id, version := range versions {
-		if version > atlas.Map(group.ID(id)).GetVersion() && time.Since(g.wanted[id]) >= wantGap {
-			g.wanted[id] = time.Now()
-			want = append(want, id)
+		if asked, tried := g.wanted[id]; version > atlas.Map(group.ID(id)).GetVersion() && time.Since(asked) >= wantGap {
+			if g.wanted[id], want = time.Now(), append(want, id); tried {
+				lane = transport.LaneBulk
+			}
 		}
 	}
-	return want
+	return want, lane
 }

@@ -15,6 +15,10 @@ type Resolver interface {
 	// ResolveHome is called for a home that is missing from the table or from the cell that the
 	// table names. Its error wraps ErrUnknownHome if the directory says that there is none.
 	ResolveHome(ctx context.Context, home string) error
+	// After ResolveHomes the table has every home with the prefix that had records when the call
+	// began, and after ResolveCells every cell that had a home. Their errors wrap ErrRefused.
+	ResolveHomes(ctx context.Context, prefix string) error
+	ResolveCells(ctx context.Context) error
 }
 
 type placement struct {
@@ -140,7 +144,8 @@ func (t *Table) Members(id group.ID) stream.Members {
 	return t.groups[id]
 }
 
-func (t *Table) currentResolver() Resolver {
+// Resolver is who is asked for what the table may lack.
+func (t *Table) Resolver() Resolver {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	if t.resolver == nil {
@@ -151,6 +156,9 @@ func (t *Table) currentResolver() Resolver {
 
 // tableOnly resolves for a table that has no directory behind it.
 type tableOnly struct{ table *Table }
+
+func (tableOnly) ResolveHomes(context.Context, string) error { return nil }
+func (tableOnly) ResolveCells(context.Context) error         { return nil }
 
 func (r tableOnly) ResolveHome(_ context.Context, home string) error {
 	if _, known := r.table.Home(home); !known {

@@ -1,0 +1,174 @@
+package backup_test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/control/backupfile"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/lab/launch"
+	"example.com/kestrel/internal/lab/launch/launchtest"
+)
+
+func TestTheSameFileFillsAHomeAgainInAnotherGeneration(t *testing.T) {
+	t.Parallel()
+	o := start(t, 1)
+	file := craft(t, &kestrelv1.BackupPage{Home: "r0-s0", Records: []*kestrelv1.BackupRecord{{Key: "r0-s0/key", Value: []byte("saved"), Version: 1}}})
+	o.Expect(0, "restored 1 record", "restore", file, "--generation", "1")
+	o.Expect(4, "overwrites none", "restore", file, "--generation", "2")
+	lease, err := o.session(client.Controller{Name: "faulty"}).TryAcquire(t.Context(), "r0-s0/key")
+	require.NoError(t, err)
+	require.NoError(t, lease.Delete(t.Context()))
+	o.Expect(0, "left as they are now: r0-s0", "restore", file, "--generation", "1")
+	o.Expect(0, "restored 1 record", "restore", file, "--generation", "2")
+	o.Expect(0, "saved", "get", "r0-s0/key")
+}
+
+func TestBundlesOfOneLabelStayApart(t *testing.T) {
+	t.Parallel()
+	old, file := start(t, 1), filepath.Join(t.TempDir(), "backup")
+	for _, name := range []string{"east", "west"} {
+		old.put(old.session(client.Controller{Name: name, Pool: "pool"}), "r0-s0/"+name, nil, client.InBundle("chain"))
+	}
+	old.Expect(0, "saved 2 records", "backup", file)
+	fresh := start(t, 1)
+	fresh.Expect(0, "restored", "restore", file, "--generation", "1")
+	heir := fresh.session(client.Controller{Name: "heir", Pool: "pool", Capacity: 1})
+	fresh.await("a bundle of one record", func() bool { return len(heir.Leases()) == 1 })
+}
+
+func TestAnAbandonedRestoreLeavesClosedHomes(t *testing.T) {
+	t.Parallel()
+	o, dir := start(t, 1), t.TempDir()
+	file, err := backupfile.Open(craft(t, &kestrelv1.BackupPage{Home: "extra"}))
+	require.NoError(t, err)
+	defer file.Close()
+	intake, err := kestrelv1.NewBackupClient(o.Dial().Conn()).BeginRestore(t.Context(),
+		&kestrelv1.BeginRestoreRequest{Source: file.Source, Summary: file.Summary, Generation: 1})
+	require.NoError(t, err)
+	require.Contains(t, intake.Waiting, "raising the fences")
+	o.Expect(0, "cut short. Repeat it, or give up the records with admin open-home: extra", "status")
+	o.Expect(0, "home extra is not saved", "backup", filepath.Join(dir, "meanwhile"))
+	o.Expect(0, "home extra is open", "admin", "open-home", "extra")
+	require.Greater(t, o.nextFence("extra/key"), client.Fence(intake.Floor))
+}
+
+// replace is the first two steps of a restore, for a cluster with TLS.
+func (o *operator) replace() {
+	for _, site := range o.Sites {
+		site.Kill()
+	}
+	output, err := exec.CommandContext(o.T.Context(), launchtest.Binary(o.T), "init", o.Files.Topology(), "--for-restore",
+		"--dir", string(o.Files), "--data-root", filepath.Dir(o.At.DataDir)).CombinedOutput()
+	require.NoError(o.T, err, "%s", output)
+	marks := markRootOf(o.T, o.Files.Config(o.At.Name))
+	o.T.Cleanup(func() { require.NoError(o.T, os.RemoveAll(marks)) })
+	o.foundAgain(o.Sites...)
+}
+
+func TestOnlyAWholeBackupOpensOtherHomesAndCopiesSpendGenerations(t *testing.T) {
+	t.Parallel()
+	cluster := launchtest.Start(t, launch.Spec{Sites: []int{2}, ClientTLS: true})
+	o := &operator{launchtest.Operator{Cluster: cluster, T: t, At: cluster.Sites[0]}}
+	admin := func(exit int, text string, args ...string) {
+		t.Helper()
+		o.Expect(exit, text, append(args, "--identity", o.Files.Operator())...)
+	}
+	// Each file is in a folder of its own, with no ledger.
+	backup := func(summary *kestrelv1.BackupSummary) string {
+		summary.Homes = []*kestrelv1.BackupHome{{Name: "r0-s0"}}
+		return save(t, summary, &kestrelv1.BackupPage{Home: "r0-s0"})
+	}
+	o.replace()
+	const closed = "gives up their records: r0-s1"
+	admin(0, closed, "restore", backup(&kestrelv1.BackupSummary{RecoveryToken: "of one cell"}), "--generation", "1")
+	admin(0, closed, "restore", backup(&kestrelv1.BackupSummary{Partial: true}), "--generation", "2")
+	admin(0, "would be opened empty: r0-s1", "restore", backup(&kestrelv1.BackupSummary{}), "--generation", "3", "--dry-run")
+	admin(0, "opened empty: r0-s1", "restore", backup(&kestrelv1.BackupSummary{}), "--generation", "3")
+
+	o.replace()
+	admin(2, "generation is spent", "restore", backup(&kestrelv1.BackupSummary{}), "--generation", "3")
+	admin(0, "restored", "restore", backup(&kestrelv1.BackupSummary{}), "--generation", "4")
+}
+
+// interruptRecovery loses a cell and retires it towards a target, and returns the command that resumes.
+func (o *operator) interruptRecovery(cell group.ID, to string) []string {
+	o.loseReplicas(cell, o.Sites[1:]...)
+	plan := o.Expect(0, "has no majority", "admin", "recover-cell", cell.String())
+	command := []string{"admin", "recover-cell", cell.String(), "--confirm", tokenInPlan.FindStringSubmatch(plan)[1], "--save", filepath.Join(o.T.TempDir(), "salvage")}
+	o.Expect(5, "is retired", append(command, "--to", to, "--wait", "1ms")...)
+	return command
+}
+
+func TestARecoveryOutlivesItsTarget(t *testing.T) {
+	t.Parallel()
+	o := start(t, 1, 1, 1)
+	session := o.session(client.Controller{Name: "writer"})
+	highest := max(o.put(session, "r0-s0/key", []byte("first")).Fence(), o.put(session, "r1-s0/key", []byte("second")).Fence())
+	want := o.contents("")
+	o.settle("cell-1-1", "r0-s0", "r1-s0", "r2-s0")
+	o.settle("cell-2-1", "r0-s0", "r1-s0", "r2-s0")
+	first := o.interruptRecovery(group.Cell(1, 1), "cell-2-1")
+	o.Expect(0, "served nowhere until admin recover-cell cell-1-1 is repeated to its end: r0-s0", "status")
+	second := o.interruptRecovery(group.Cell(2, 1), "cell-3-1")
+	o.Expect(0, "recovered 1 record", first...)
+	o.Expect(0, "recovered 1 record", second...)
+	require.Equal(t, want, o.contents(""))
+	require.Greater(t, o.nextFence("r0-s0/key"), highest)
+	o.Expect(0, "saved 2 records of 3 homes", "backup", filepath.Join(t.TempDir(), "backup"))
+}
+
+func TestARecoveryChangesItsTargetOrDoesWithoutItsFile(t *testing.T) {
+	t.Parallel()
+	o, backup := start(t, 1, 1, 1), filepath.Join(t.TempDir(), "backup")
+	o.Expect(0, "is in cell-1-1", "admin", "add-home", "other", "r0")
+	o.fillLarge("r0-s0")
+	o.put(o.session(client.Controller{Name: "writer"}), "other/key", []byte("saved"))
+	want := o.contents("")
+	o.Expect(0, "saved", "backup", backup)
+	o.settle("cell-1-1", "r0-s0", "r1-s0", "r2-s0")
+	command := o.interruptRecovery(group.Cell(1, 1), "cell-2-1")
+	o.Expect(0, "restored 1 record", "restore", backup, "--generation", "1", "--home", "other")
+
+	// The first target is readied for its pages, which come only after another has taken its place.
+	file, err := backupfile.Open(command[len(command)-1])
+	require.NoError(t, err)
+	defer file.Close()
+	server := kestrelv1.NewBackupClient(o.Dial().Conn())
+	intake, err := server.RetireCell(t.Context(), &kestrelv1.RetireCellRequest{Cell: "cell-1-1", Source: file.Source, Summary: file.Summary})
+	require.NoError(t, err)
+	require.Len(t, intake.Homes, 1)
+	o.Expect(0, "recovered", append(command, "--to", "r2")...)
+	late := errors.New("late")
+	require.ErrorIs(t, file.Pages(func(page *kestrelv1.BackupPage) error {
+		if page.Home != "r0-s0" {
+			return nil
+		}
+		_, err := server.RestorePage(t.Context(), &kestrelv1.RestorePageRequest{Source: file.Source, Home: intake.Homes[0], Page: page})
+		require.ErrorContains(t, err, "did not take a page")
+		return late
+	}), late)
+	o.Expect(0, "cell-3-1", "locate", "r0-s0/large-0")
+	o.Expect(0, "cell-2-1", "locate", "other/key")
+	require.Equal(t, want, o.contents(""))
+}
+
+func TestARestoreNeedsOnlyTheRegionsThatGetHomes(t *testing.T) {
+	t.Parallel()
+	o := start(t, 1, 1, 1)
+	o.loseReplicas(group.Region(1), o.Sites...)
+	record := func(home string) *kestrelv1.BackupPage {
+		return &kestrelv1.BackupPage{Home: home, Records: []*kestrelv1.BackupRecord{{Key: home + "/key", Value: []byte("saved"), Version: 1}}}
+	}
+	file := craft(t, record("added"), record("r0-s0"))
+	o.Expect(2, "quorum does not answer", "restore", file, "--generation", "1")
+	o.Expect(0, "restored 2 records", "restore", file, "--generation", "1", "--region", "r1")
+	o.Expect(0, "saved 2 records of 4 homes", "backup", filepath.Join(t.TempDir(), "backup"))
+}

@@ -1,0 +1,101 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
+)
+
+// stamp is what a cell knows as a home's source. It names the attempt, by its floor, as well as the
+// backup: a home keeps it for ever, and a later restore of the same file must not pass for a resumed one.
+func stamp(source, attempt uint64) uint64 {
+	if attempt == 0 {
+		return source
+	}
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, source), attempt))
+	return binary.BigEndian.Uint64(sum[:]) | 1<<63
+}
+
+// attemptOf is the floor, or zero for a home that an earlier release began to fill above that floor.
+func attemptOf(state *wire.HomeState, source, floor uint64) uint64 {
+	if state.GetSource() == source && state.Revision >= floor {
+		return 0
+	}
+	return floor
+}
+
+// filledBy reports whether a home is being filled, or has been, from a backup under a floor.
+func filledBy(state *wire.HomeState, source, floor uint64) bool {
+	return state.GetSource() == stamp(source, attemptOf(state, source, floor))
+}
+
+// closeHomes readies homes for their pages, and lists those that are not whole. A home that the
+// backup has lost gets no pages, and so stays closed.
+func (k *Keeper) closeHomes(ctx context.Context, s *survey, intake *kestrelv1.Intake, source uint64, homes []*kestrelv1.BackupHome,
+	place func(name string) (cell group.ID, epoch uint64),
+) error {
+	// A lost home is closed unless it has records, or an earlier restore has dealt with it.
+	untouched := func(state *wire.HomeState) bool {
+		return state.GetRecords() == 0 && state.GetSource() <= directory.FoundedClosed
+	}
+	open := make([]*kestrelv1.Intake_Home, len(homes))
+	err := each(homes, func(i int, home *kestrelv1.BackupHome) (err error) {
+		cell, epoch := place(home.Name)
+		state := s.accounts[cell].home(home.Name)
+		attempt := attemptOf(state, source, intake.Floor)
+		// The revision leaps too, so a watcher that resumes from before is told to list again.
+		page := &wire.ExportPage{Source: stamp(source, attempt), Fence: intake.Floor, Revision: max(intake.Floor, home.Revision+leap)}
+		if home.Lost {
+			if h := s.holders[home.Name]; !untouched(h.state) && h.cell == cell {
+				return nil
+			}
+			page.Source = lostRecords
+		}
+		if state.GetSource() != page.Source || !s.answers(cell) {
+			if state, err = k.step(ctx, cell, &wire.MoveStep{Step: wire.MoveStep_RESTORE, Home: home.Name, Epoch: epoch, Page: page}); err != nil {
+				return err
+			}
+		}
+		switch {
+		case state.Phase == wire.HomeState_REFUSED:
+			return refusef("%v is no longer to take home %s: try again", cell, home.Name)
+		case state.Restoring && !home.Lost:
+			open[i] = &kestrelv1.Intake_Home{Name: home.Name, Cell: uint64(cell), Epoch: state.Epoch, Installed: state.Installed, Attempt: attempt}
+		}
+		return nil
+	})
+	intake.Homes = slices.DeleteFunc(open, func(home *kestrelv1.Intake_Home) bool { return home == nil })
+	for _, home := range homes {
+		if state := s.holders[home.Name].state; home.Lost && (awaited(state) || untouched(state)) {
+			intake.Closed = append(intake.Closed, home.Name)
+		}
+	}
+	return err
+}
+
+// RestorePage installs one page. The last one opens the home.
+func (k *Keeper) RestorePage(ctx context.Context, request *kestrelv1.RestorePageRequest) (*kestrelv1.RestorePageResponse, error) {
+	home, cell := request.Home, group.ID(request.Home.GetCell())
+	if request.Page == nil || request.Page.Home != home.GetName() || !cell.IsCell() {
+		return nil, invalidf("the request names no page of a home")
+	}
+	page := &wire.ExportPage{After: request.Page.After, Next: request.Page.Next, Source: stamp(request.Source, home.Attempt), Restore: true}
+	for _, r := range request.Page.Records {
+		page.Fence = max(page.Fence, r.Fence)
+		page.Records = append(page.Records, &wire.SavedRecord{
+			Key: r.Key, Value: r.Value, Version: r.Version, Fence: r.Fence, Bundle: r.Bundle, Pool: r.Pool, Origin: r.Origin, LastOwner: r.Lot,
+		})
+	}
+	state, err := k.step(ctx, cell, &wire.MoveStep{Step: wire.MoveStep_INSTALL, Home: home.Name, Epoch: home.Epoch, Page: page})
+	// A cell ignores a page that is out of turn, so only what it has afterwards counts.
+	if err == nil && (state.Phase == wire.HomeState_REFUSED || state.Restoring && (page.Next == "" || state.Installed < page.Next)) {
+		err = refusef("%v did not take a page of home %s", cell, home.Name)
+	}
+	return &kestrelv1.RestorePageResponse{}, err
+}

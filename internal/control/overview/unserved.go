@@ -1,0 +1,56 @@
+package overview
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
+)
+
+// unservedWarnings names what the maps promise and no cell has: groups that are being created, and
+// homes that wait for one, for a restore or for a recovery. It also says if the maps may be old.
+func unservedWarnings(s *survey) (warnings []string) {
+	var unread, creating []string
+	counted, known := map[group.ID]bool{}, map[string]bool{}
+	for _, g := range s.groups {
+		if g.unread {
+			unread = append(unread, g.ID.String())
+		}
+		if g.Creating {
+			creating = append(creating, fmt.Sprintf("%v, on %s", g.ID, list(g.Voters)))
+		}
+		counted[g.ID] = g.stats != nil
+		for _, home := range g.stats.GetHomes() {
+			known[home.Name] = true
+		}
+	}
+	var uncreated, unrestored []string
+	placed, stranded := s.atlas.Homes(), map[group.ID][]string{}
+	for _, home := range s.atlas.Root().GetHomes() {
+		entry := placed[home.Name]
+		switch cell := group.ID(entry.GetGroup()); {
+		case s.atlas.Retired(cell):
+			stranded[cell] = append(stranded[cell], home.Name)
+		case known[home.Name] || entry != nil && !counted[cell]:
+		case home.Epoch == directory.FirstEpoch:
+			uncreated = append(uncreated, home.Name)
+		default:
+			unrestored = append(unrestored, home.Name)
+		}
+	}
+	warn := func(names []string, format string, args ...any) {
+		if len(names) > 0 {
+			warnings = append(warnings, fmt.Sprintf(format, args...)+": "+list(names)+".")
+		}
+	}
+	for _, cell := range slices.Sorted(maps.Keys(stranded)) {
+		warn(stranded[cell], "%s served nowhere until admin recover-cell %v is repeated to its end", Count(len(stranded[cell]), "home"), cell)
+	}
+	warn(unrestored, "%s left by a restore that was cut short. Repeat it, or give up the records with admin open-home", Count(len(unrestored), "home"))
+	warn(uncreated, "%s not created yet", Count(len(uncreated), "home"))
+	warn(creating, "%s not founded yet, for which all its first voters must run", Count(len(creating), "group"))
+	warn(unread, "This site could not read the map of a parent, and so may not know of every cell")
+	return warnings
+}

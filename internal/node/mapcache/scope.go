@@ -1,0 +1,202 @@
+package mapcache
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// directoryPatience is how long a directory has to answer before the cells are asked instead.
+	directoryPatience = 2 * time.Second
+	// cellPatience outlasts an election.
+	cellPatience = 4 * time.Second
+	cellsAtOnce  = 128
+	// wavePeriod is how long some cells have to take note of a new one, before more are asked.
+	wavePeriod = 250 * time.Millisecond
+)
+
+// Current returns an atlas with every cell that had a home when the call began, and the route table
+// then has every such home. With an error, which wraps route.ErrRefused, the atlas may lack some.
+//
+// It reads the directories or, if one does not answer, asks a majority of each cell's voters. That
+// finds every cell too, because [Client.Publish] comes before a cell's first home.
+func (c *Client) Current(ctx context.Context) (directory.Atlas, error) {
+	err := c.Refresh(ctx)
+	if err != nil {
+		err = c.askCells(ctx, err)
+	}
+	return c.Atlas(), err
+}
+
+// ResolveCells implements route.Resolver.
+func (c *Client) ResolveCells(ctx context.Context) error {
+	_, err := c.Current(ctx)
+	return err
+}
+
+// ResolveHomes implements route.Resolver. The root lists every home, so a region is read only for one that has no cell yet.
+func (c *Client) ResolveHomes(ctx context.Context, prefix string) error {
+	err := c.readDirectories(ctx, group.Root)
+	if err == nil {
+		regions := map[group.ID]bool{}
+		for _, home := range c.Atlas().Root().Homes {
+			if _, known := c.caller.Table().Home(home.Name); !known && strings.HasPrefix(home.Name, prefix) {
+				regions[group.ID(home.Group)] = true
+			}
+		}
+		err = c.readDirectories(ctx, slices.Collect(maps.Keys(regions))...)
+	}
+	if err != nil {
+		return c.askCells(ctx, err)
+	}
+	return nil
+}
+
+// Refresh reads every directory, and returns the error of one that did not answer.
+func (c *Client) Refresh(ctx context.Context) error {
+	read := map[group.ID]bool{}
+	for unread := []group.ID{group.Root}; len(unread) > 0; {
+		if err := c.readDirectories(ctx, unread...); err != nil {
+			return err
+		}
+		for _, id := range unread {
+			read[id] = true
+		}
+		unread = nil
+		for _, region := range c.Atlas().Regions() {
+			if id := group.ID(region.Group); !read[id] {
+				unread = append(unread, id)
+			}
+		}
+	}
+	return nil
+}
+
+// readDirectories needs a root that has just been read, unless it is to read that. It passes over a
+// region that has sealed its map, or that may not begin one while the root is creating it.
+func (c *Client) readDirectories(ctx context.Context, ids ...group.ID) error {
+	ctx, cancel := context.WithTimeout(ctx, directoryPatience)
+	defer cancel()
+	var reads errgroup.Group
+	atlas := c.Atlas()
+	for _, id := range ids {
+		if !atlas.Map(id).GetSealed() && !directory.Quorum(atlas.Root(), id).GetCreating() {
+			reads.Go(func() error {
+				_, err := c.Read(ctx, id)
+				return err
+			})
+		}
+	}
+	return reads.Wait()
+}
+
+// askCells learns each cell's homes and its voters' maps, and goes on with the cells that those add.
+func (c *Client) askCells(ctx context.Context, why error) error {
+	defer c.Route()
+	for asked := map[group.ID]bool{}; ; {
+		c.Route()
+		var asking errgroup.Group
+		asking.SetLimit(cellsAtOnce)
+		atlas, before := c.Atlas(), len(asked)
+		for _, cell := range atlas.Cells() {
+			if !asked[cell.ID] {
+				asked[cell.ID] = true
+				asking.Go(func() error { return c.askCell(ctx, cell.ID) })
+			}
+		}
+		switch err := asking.Wait(); {
+		case err != nil:
+			return fmt.Errorf("%w: this node cannot tell which homes there are: %v, and %v", route.ErrRefused, bare(why), bare(err))
+		case len(asked) > before:
+		case !atlas.Complete() || len(asked) == 0:
+			return fmt.Errorf("%w: this node has no map of the cluster yet", route.ErrRefused)
+		default:
+			return nil
+		}
+	}
+}
+
+// bare is an error's text without its kind.
+func bare(err error) string { return strings.TrimPrefix(err.Error(), route.ErrRefused.Error()+": ") }
+
+func (c *Client) askCell(ctx context.Context, cell group.ID) error {
+	homes, err := c.homesOf(ctx, cell)
+	if err != nil {
+		return err
+	}
+	for _, home := range homes {
+		c.caller.Table().SetHome(home.Name, cell, home.Epoch)
+	}
+	return c.swapWithMajority(ctx, cell, false)
+}
+
+// homesOf lists the homes that a cell serves, holds frozen or keeps closed.
+func (c *Client) homesOf(ctx context.Context, cell group.ID) ([]*wire.HomeState, error) {
+	ctx, cancel := context.WithTimeout(ctx, cellPatience)
+	defer cancel()
+	stats, err := c.caller.Stats(ctx, cell, "")
+	return slices.DeleteFunc(stats.GetHomes(), func(home *wire.HomeState) bool {
+		return home.Phase != wire.HomeState_SERVING && home.Phase != wire.HomeState_FROZEN && !home.Restoring
+	}), err
+}
+
+func (c *Client) swapWithMajority(ctx context.Context, cell group.ID, save bool) error {
+	voters, _ := c.caller.Table().Voters(cell)
+	answers := make(chan bool, len(voters))
+	for _, site := range voters {
+		go func() { answers <- c.Gossip.swap(ctx, site, save) }()
+	}
+	answered := 0
+	for range voters {
+		if <-answers {
+			if answered++; 2*answered > len(voters) {
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("%w: only %d of the %d voters of %v answer", route.ErrRefused, answered, len(voters), cell)
+}
+
+// Publish must succeed before a cell is given a home. It has most voters of some cell that has
+// homes already save this node's maps, where [Client.Current] finds them without any parent.
+func (c *Client) Publish(ctx context.Context, cell group.ID) error {
+	if homes, err := c.homesOf(ctx, cell); err != nil || len(homes) > 0 {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, cellPatience)
+	defer cancel()
+	others := slices.DeleteFunc(c.Atlas().Cells(), func(p directory.Placed) bool { return p.ID == cell })
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	published := make(chan struct{}, len(others))
+	for next := 0; ; {
+		// Each wave is twice the last, so that cells that are down or empty hold it up little.
+		wave := others[next:min(2*next+1, len(others))]
+		next += len(wave)
+		for _, other := range wave {
+			go func() {
+				if homes, _ := c.homesOf(ctx, other.ID); len(homes) > 0 && c.swapWithMajority(ctx, other.ID, true) == nil {
+					published <- struct{}{}
+				}
+			}()
+		}
+		select {
+		case <-published:
+			return nil
+		case <-ctx.Done():
+			return fmt.Errorf("%w: no other cell has yet taken note of %v", route.ErrRefused, cell)
+		case <-time.After(wavePeriod):
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package mapcache
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/shared/sleep"
+	"example.com/kestrel/internal/wire"
+)
+
+const (
+	// swapTimeout leaves time for a TLS handshake with the far side of the world.
+	swapTimeout = 3 * time.Second
+	// deafAfter outlasts a neighbour's turn round all of its own.
+	deafAfter = 6 * comparePeriod
+	// strangerPeriod is how often a node that hears its neighbours asks another site, in case they are all behind.
+	strangerPeriod = time.Minute
+	// A node without maps asks so many sites at once, since those added with it may not run yet.
+	strangersAtOnce = 4
+)
+
+// swapWithStrangers swaps with sites picked at random: in every period until one has answered and
+// while no neighbour is heard, and otherwise seldom.
+func (g *Gossip) swapWithStrangers(ctx context.Context) {
+	for live := true; live; live = sleep.For(ctx, sleep.ToBeat(comparePeriod)) {
+		g.mu.Lock()
+		due := time.Since(g.heardAt) >= deafAfter || time.Since(g.swappedAt) >= strangerPeriod
+		g.mu.Unlock()
+		count := 1
+		if !g.cache.Atlas().Complete() {
+			count = strangersAtOnce
+		} else if !due {
+			continue
+		}
+		var sites []string
+		for site := range g.topology().Sites() {
+			if site.Name != g.site {
+				sites = append(sites, site.Name)
+			}
+		}
+		var swaps sync.WaitGroup
+		for _, i := range rand.Perm(len(sites))[:min(count, len(sites))] {
+			swaps.Go(func() { g.Swap(ctx, sites[i]) })
+		}
+		swaps.Wait()
+	}
+}
+
+// Reached reports whether the node has swapped maps with any site since it started.
+func (g *Gossip) Reached() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return !g.swappedAt.IsZero()
+}
+
+// Swap takes a site's newer maps over TCP and gives it the rest. It reports whether the site answered.
+func (g *Gossip) Swap(ctx context.Context, site string) bool { return g.swap(ctx, site, false) }
+
+// swap is Swap. With save, the site's answer also says that it has this node's maps on its disk.
+func (g *Gossip) swap(ctx context.Context, site string, save bool) bool {
+	answer := g.ask(ctx, site, &wire.DirectoryMessage{})
+	if answer == nil {
+		return false
+	}
+	if lacking := newerThan(g.cache.Atlas(), answer.Versions); len(lacking) > 0 || save {
+		return g.ask(ctx, site, &wire.DirectoryMessage{Maps: lacking, Save: save}) != nil || !save
+	}
+	return true
+}
+
+// ask returns a site's answer, whose maps are in the cache by then, or nil. Both travel on one lane,
+// so the site need not know this node's address.
+func (g *Gossip) ask(ctx context.Context, site string, question *wire.DirectoryMessage) *wire.DirectoryMessage {
+	question.Swap, question.Versions = rand.Uint64()|1, versionsOf(g.cache.Atlas())
+	answers := make(chan *wire.DirectoryMessage, 1)
+	g.mu.Lock()
+	g.swaps[question.Swap] = answers
+	g.mu.Unlock()
+	defer func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		delete(g.swaps, question.Swap)
+	}()
+	if g.send(site, transport.LaneRequest, question) {
+		select {
+		case answer := <-answers:
+			return answer
+		case <-ctx.Done():
+		case <-time.After(swapTimeout):
+		}
+	}
+	return nil
+}
+
+func (g *Gossip) receiveSwap(from string, message *wire.DirectoryMessage) {
+	reply := func() {
+		atlas := g.cache.Atlas()
+		g.send(from, transport.LaneRequest, &wire.DirectoryMessage{
+			Swap: message.Swap, Answer: true, Versions: versionsOf(atlas), Maps: newerThan(atlas, message.Versions),
+		})
+	}
+	switch {
+	case message.Answer:
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if answers := g.swaps[message.Swap]; answers != nil {
+			answers <- message
+			delete(g.swaps, message.Swap)
+		}
+		if from != g.site {
+			g.swappedAt = time.Now()
+		}
+	case message.Save:
+		go func() {
+			if g.cache.Save() == nil {
+				reply()
+			}
+		}()
+	default:
+		reply()
+	}
+}
