@@ -1,0 +1,128 @@
+#!/usr/bin/env python3
+"""Runs cases side by side, each in namespaces of its own. It needs root; see README.md."""
+
+import argparse
+import os
+import queue
+import runpy
+import subprocess
+import sys
+import tempfile
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+CORES_PER_LANE = 4
+CASE_SECONDS = 420
+PASSED, FAILED, NO_VERDICT = 0, 1, 2
+# A set-up that failed says nothing about the product. It is tried again, with its cores to itself.
+CASES_PER_LANE = (2, 1, 1)
+ISOLATED = 'ip link set lo up; mount -t tmpfs shm /dev/shm; "$@"'
+
+
+@dataclass
+class Result:
+    code: int
+    output: str
+
+
+def known_issues() -> list[str]:
+    lines = (line.strip() for line in (HERE / "known-issues.txt").read_text("utf-8-sig").splitlines())
+    return [line for line in lines if line and not line.startswith("#")]
+
+
+def every_case() -> list[str]:
+    files = (path for path in HERE.glob("*/*") if path.is_file() and os.access(path, os.X_OK))
+    return sorted(str(path.relative_to(HERE)) for path in files if path.parent.name != "lib")
+
+
+def play(argv: list[str]) -> None:
+    """Be the case. Python ends a script that raises with the code of a verdict, which this is not."""
+    sys.argv = argv
+    sys.path.insert(0, str(HERE / "lib"))
+    try:
+        runpy.run_path(argv[0], run_name="__main__")
+    except Exception:
+        traceback.print_exc()
+        sys.exit(NO_VERDICT)
+
+
+def run_all(cases: list[str], arguments: list[str], per_lane: int) -> dict[str, Result]:
+    cores = sorted(os.sched_getaffinity(0))
+    lanes: queue.Queue[str] = queue.Queue()
+    for first in [*range(0, max(1, len(cores) - CORES_PER_LANE + 1), CORES_PER_LANE)] * per_lane:
+        lanes.put(",".join(map(str, cores[first : first + CORES_PER_LANE])))
+
+    def run(case: str) -> Result:
+        lane = lanes.get()
+        command = ["timeout", "-s", "KILL", str(CASE_SECONDS), "taskset", "-c", lane]
+        command += ["unshare", "-nmpf", "--mount-proc", "--kill-child", "sh", "-c", ISOLATED, "-"]
+        command += [sys.executable, __file__, "--play", str(HERE / case), *arguments]
+        with tempfile.TemporaryDirectory(prefix="case", ignore_cleanup_errors=True) as scratch:
+            os.chmod(scratch, 0o1777)
+            done = subprocess.run(
+                command,
+                cwd=HERE.parent,
+                env=os.environ | {"PYTHONDONTWRITEBYTECODE": "1", "TMPDIR": scratch},
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.PIPE,
+                stderr=subprocess.STDOUT,
+                text=True,
+                errors="replace",
+            )
+        lanes.put(lane)
+        code = done.returncode if done.returncode in (PASSED, FAILED) else NO_VERDICT
+        figure = done.stdout.strip().rpartition("\n")[2]
+        print(f"{('passes', 'fails', 'no verdict')[code]:10} {case}: {figure[:200]}", flush=True)
+        return Result(code, done.stdout)
+
+    with ThreadPoolExecutor(lanes.qsize()) as pool:
+        return dict(zip(cases, pool.map(run, cases), strict=True))
+
+
+def report(results: dict[str, Result], expected_to_fail: list[str]) -> bool:
+    """Return whether all is as expected. A known issue may pass, since some are races."""
+    passed = [case for case, result in results.items() if result.code == PASSED]
+    known = [case for case, result in results.items() if result.code == FAILED and case in expected_to_fail]
+    wrong = [case for case in results if case not in passed + known]
+    for case in wrong:
+        print(f"--- {case}\n{results[case].output[-4000:]}")
+    if lucky := [case for case in passed if case in expected_to_fail]:
+        print("Known issues that did not show this time:", *lucky)
+    print(f"cases: {len(passed)} pass, {len(known)} fail as expected, {len(wrong)} do neither", *wrong)
+    return not wrong
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="cases, as AREA/NAME, or areas; by default all")
+    parser.add_argument("--known-issues", action="store_true", help="only those that are expected to fail")
+    parser.add_argument("--control", action="store_true", help="leave each trigger out, so that all pass")
+    args = parser.parse_args()
+    cases, known = every_case(), known_issues()
+    for name in args.names + known:
+        if not any(name in (case, case.partition("/")[0]) for case in cases):
+            parser.error(f"{name} is no case or area")
+    if args.names:
+        cases = [case for case in cases if case in args.names or case.partition("/")[0] in args.names]
+    if args.known_issues:
+        cases = [case for case in cases if case in known]
+
+    results: dict[str, Result] = {}
+    with tempfile.TemporaryDirectory() as folder:
+        os.chmod(folder, 0o755)
+        binary = f"{folder}/kestrel"
+        subprocess.run(["go", "build", "-o", binary, "./cmd/kestrel"], cwd=HERE.parent, check=True)
+        for per_lane in CASES_PER_LANE:
+            results |= run_all(cases, [binary] + ["control"] * args.control, per_lane)
+            cases = [case for case in cases if results[case].code == NO_VERDICT]
+    return 0 if report(results, [] if args.control else known) else 1
+
+
+if __name__ == "__main__":
+    if sys.argv[1:2] == ["--play"]:
+        play(sys.argv[2:])
+    else:
+        sys.exit(main())
