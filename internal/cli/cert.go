@@ -44,6 +44,7 @@ func certIssueCommand() *cobra.Command {
 		id       auth.Identity
 		out      string
 		hosts    []string
+		dropped  []string
 		lifetime time.Duration
 	)
 	command := &cobra.Command{
@@ -62,15 +63,15 @@ func certIssueCommand() *cobra.Command {
 			switch {
 			case lifetime <= 0:
 				return usagef("--lifetime must be positive")
-			case id.Role != auth.RoleNode && (out == "" || len(hosts) > 0):
-				return usagef("the certificate of a client needs --out and takes no --host")
+			case id.Role != auth.RoleNode && (out == "" || len(hosts)+len(dropped) > 0):
+				return usagef("the certificate of a client needs --out and takes no --host or --drop-host")
 			case out == "":
 				out = dir.Site(id.Name)
 			}
 			if err := checkReplaceable(out, id); err != nil {
 				return err
 			}
-			cert, err := dir.Issue(out, id, hosts, lifetime)
+			cert, err := dir.Issue(out, id, hosts, lifetime, dropped...)
 			if errors.Is(err, pki.ErrCannotIssue) {
 				return codedError{exitUsage, err}
 			} else if err != nil {
@@ -78,6 +79,9 @@ func certIssueCommand() *cobra.Command {
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Issued %s to %s in %s, until %s.\n",
 				pki.Serial(cert), id, out, cert.NotAfter.Format(time.RFC3339))
+			if names := pki.HostsOf(cert); len(names) > 0 {
+				fmt.Fprintf(command.OutOrStdout(), "Clients can reach the node as %s.\n", strings.Join(names, ", "))
+			}
 			return nil
 		},
 	}
@@ -85,7 +89,8 @@ func certIssueCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&out, "out", "", "the `directory` for the identity; for a node, its site's by default")
 	flags.StringArrayVar(&id.Prefixes, "prefix", nil, "a key prefix that the controller may use, such as nyc/ or, for every home, */subscribers/; repeat it for more")
-	flags.StringArrayVar(&hosts, "host", nil, "a further name or address at which clients reach the node")
+	flags.StringArrayVar(&hosts, "host", nil, "a further name or address at which clients reach the node; later certificates keep it")
+	flags.StringArrayVar(&dropped, "drop-host", nil, "a name or address of the node's present certificate that the new one leaves out")
 	flags.DurationVar(&lifetime, "lifetime", pki.DefaultLifetime, "how long the certificate lasts, such as 2160h")
 	return command
 }
@@ -171,7 +176,7 @@ func certRevokeCommand() *cobra.Command {
 			for _, cert := range revoked {
 				fmt.Fprintf(command.OutOrStdout(), "Revoked %s.\n", pki.Serial(cert))
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Copy %s to every site: a node enforces it within seconds, and not before.\n",
+			fmt.Fprintf(command.OutOrStdout(), "Copy %s to every site and, if that was a node's, to every client: each enforces it within seconds, and not before.\n",
 				pki.FilesIn(dir.Authority()).Revoked)
 			return nil
 		},

@@ -78,6 +78,9 @@ func configCommand() *cobra.Command {
 	}, func(command *cobra.Command, cfg *config.Config) error {
 		fleet, site, topologyErr := cfg.LoadTopology()
 		keyring, keyringErr := pki.OpenKeyring(cfg.TLS, cfg.Site)
+		if topologyErr == nil && keyringErr == nil {
+			keyringErr = keyring.Serves(site.Addr, site.HTTPAddr)
+		}
 		if err := errors.Join(topologyErr, keyringErr); err != nil {
 			return codedError{exitUsage, err}
 		}

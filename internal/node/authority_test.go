@@ -74,7 +74,8 @@ func TestAuthorityIsReplacedUnderARunningController(t *testing.T) {
 	})
 	admitted := func(config *tls.Config) bool {
 		config = config.Clone()
-		config.RootCAs = pki.Current(s.TLS).RootCAs
+		current, _ := pki.Current(s.TLS)
+		config.RootCAs = current.RootCAs
 		return s.admitted(config) != [2]bool{}
 	}
 

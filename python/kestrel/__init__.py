@@ -2,6 +2,7 @@
 
 from .client import Answer, Change, Client, Host, Record, space_key
 from .errors import Denied, Error, Exists, Fenced, Held, Invalid, NotFound, Refused, Unknown, VersionMismatch
+from .identity import Identity
 from .lease import Lease
 from .session import Session
 
@@ -15,6 +16,7 @@ __all__ = [
     "Fenced",
     "Held",
     "Host",
+    "Identity",
     "Invalid",
     "Lease",
     "NotFound",

@@ -8,6 +8,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 from .errors import Refused, Unknown
+from .identity import Identity
 from .transport import Message, Transport
 
 _FRESH_MS = 5000
@@ -73,7 +74,7 @@ def _record(fields: Message) -> Record:
 class Client:
     """A client of one node's HTTP port. It is safe to use from several threads."""
 
-    def __init__(self, url: str, tls: ssl.SSLContext | None = None, timeout: float = 14.5) -> None:
+    def __init__(self, url: str, tls: Identity | ssl.SSLContext | None = None, timeout: float = 14.5) -> None:
         self.transport = Transport(url, tls, timeout)
 
     def get(self, key: str) -> Record:

@@ -14,6 +14,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from .errors import Invalid, Refused, Unknown, from_status
+from .identity import Identity, IdentityConnection
 
 Message = dict[str, Any]
 
@@ -32,12 +33,12 @@ _Idle = deque[tuple[int, float, http.client.HTTPConnection]]
 class Transport:
     """Reuses only a connection that has just worked, since a stale one would make an outcome unknown."""
 
-    def __init__(self, url: str, tls: ssl.SSLContext | None, timeout: float) -> None:
+    def __init__(self, url: str, tls: ssl.SSLContext | Identity | None, timeout: float) -> None:
         parts = urlsplit(url)
         if parts.scheme not in ("http", "https") or not parts.netloc:
             raise Invalid(f"{url!r} is not an http or https address")
         if tls and parts.scheme == "http":
-            raise Invalid("a TLS context needs an https address")
+            raise Invalid("an identity or a TLS context needs an https address")
         self._secure, self._address, self._tls = parts.scheme == "https", parts.netloc, tls
         self.timeout = timeout
         self._idle: _Idle = deque()
@@ -45,11 +46,13 @@ class Transport:
 
     def connect(self, timeout: float | None = None) -> http.client.HTTPConnection:
         timeout = timeout or self.timeout
-        connection = (
-            http.client.HTTPSConnection(self._address, timeout=timeout, context=self._tls)
-            if self._secure
-            else http.client.HTTPConnection(self._address, timeout=timeout)
-        )
+        connection: http.client.HTTPConnection
+        if isinstance(self._tls, Identity):
+            connection = IdentityConnection(self._address, timeout, self._tls)
+        elif self._secure:
+            connection = http.client.HTTPSConnection(self._address, timeout=timeout, context=self._tls)
+        else:
+            connection = http.client.HTTPConnection(self._address, timeout=timeout)
         try:
             connection.connect()
         except OSError as error:
@@ -130,6 +133,8 @@ def _lines(connection: http.client.HTTPConnection, method: str, request: Message
                 status = json.load(response)
                 raise from_status(status.get("error", status))
             for line in response:
+                if isinstance(connection, IdentityConnection):
+                    connection.check_node()
                 if line.strip():
                     yield json.loads(line)
     except (OSError, http.client.HTTPException, ValueError) as error:

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,8 +34,9 @@ func (d Dir) lockAuthority() (*pki.Authority, io.Closer, error) {
 	return authority, lock, nil
 }
 
-// Issue writes a new identity into out. A node's also covers its addresses in the topology.
-func (d Dir) Issue(out string, id auth.Identity, hosts []string, lifetime time.Duration) (*x509.Certificate, error) {
+// Issue writes a new identity into out. A node's also covers its addresses in the topology, and those
+// of the certificate that it replaces, less the dropped ones.
+func (d Dir) Issue(out string, id auth.Identity, hosts []string, lifetime time.Duration, dropped ...string) (*x509.Certificate, error) {
 	authority, err := pki.OpenAuthority(d.Authority())
 	if err != nil {
 		return nil, err
@@ -47,16 +50,38 @@ func (d Dir) Issue(out string, id auth.Identity, hosts []string, lifetime time.D
 		if !ok {
 			return nil, fmt.Errorf("%w: site %q is not in %s", pki.ErrCannotIssue, id.Name, d.Topology())
 		}
+		kept, err := formerHosts(out, d.Site(id.Name))
+		if err != nil {
+			return nil, err
+		}
 		hosts = append(clientHosts(site), hosts...)
+		for _, host := range dropped {
+			if !slices.Contains(kept, host) || slices.Contains(hosts, host) {
+				return nil, fmt.Errorf("%w: %q is no further name of the present one, which is for %q", pki.ErrCannotIssue, host, kept)
+			}
+		}
+		hosts = append(hosts, slices.DeleteFunc(kept, func(host string) bool { return slices.Contains(dropped, host) })...)
 	}
 	return authority.Issue(out, id, hosts, lifetime)
+}
+
+// formerHosts returns the hosts of the certificate in the first of some directories that has one.
+func formerHosts(dirs ...string) ([]string, error) {
+	for _, dir := range dirs {
+		if certs, err := pki.ReadCertificates(pki.FilesIn(dir).Cert); err == nil {
+			return pki.HostsOf(certs[0]), nil
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return nil, nil
 }
 
 // ErrNoMatch means that the authority never issued the certificate to revoke.
 var ErrNoMatch = errors.New("no such certificate was issued")
 
 // Revoke revokes the certificate with a serial number, or all those of a role/name, and gives
-// every site the new list. It returns the certificates that match.
+// the sites and the operator the new list. It returns the certificates that match.
 func (d Dir) Revoke(serialOrIdentity string) ([]*x509.Certificate, error) {
 	authority, lock, err := d.lockAuthority()
 	if err != nil {
@@ -83,5 +108,5 @@ func (d Dir) Revoke(serialOrIdentity string) ([]*x509.Certificate, error) {
 	if err := authority.Revoke(fresh...); err != nil {
 		return nil, err
 	}
-	return matching, d.share(pki.FilesIn(d.Authority()).Revoked)
+	return matching, d.shareTrust(authority)
 }

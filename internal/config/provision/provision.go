@@ -64,6 +64,8 @@ type Options struct {
 	Lab      config.Lab
 	// founding is set only for the sites that a cluster begins with.
 	founding string
+	// former is the files of the cluster that a restore replaces.
+	former Dir
 	// Only, if set, picks the sites to provision.
 	Only func(topology.Site) bool
 }
@@ -93,7 +95,8 @@ func (d Dir) InitForRestore(fleet *topology.Topology, options Options) error {
 	if err != nil {
 		return err
 	}
-	err = d.setAside(authority.ClusterID())
+	options.former = Dir(filepath.Join(string(d), "former", authority.ClusterID()))
+	err = d.setAside(string(options.former))
 	if err == nil {
 		err = authority.PassTo(newClusterID())
 	}
@@ -106,8 +109,7 @@ func (d Dir) InitForRestore(fleet *topology.Topology, options Options) error {
 }
 
 // setAside keeps a cluster's files. The founding maps go first, so that what is left is no cluster.
-func (d Dir) setAside(clusterID string) error {
-	former := filepath.Join(string(d), "former", clusterID)
+func (d Dir) setAside(former string) error {
 	if err := os.MkdirAll(former, 0o700); err != nil {
 		return err
 	}
@@ -176,7 +178,7 @@ func (d Dir) update(fleet *topology.Topology, options Options) (added []string, 
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return added, errors.Join(d.share(d.Topology()), d.share(pki.FilesIn(d.Authority()).Revoked))
+	return added, errors.Join(d.share(d.Topology()), d.shareTrust(authority))
 }
 
 // writeTopology leaves alone a file that already says the same, which may be the operator's own
@@ -196,7 +198,15 @@ func (d Dir) writeTopology(fleet *topology.Topology) error {
 
 func (d Dir) addSite(authority *pki.Authority, site topology.Site, options Options) error {
 	id := auth.Identity{Role: auth.RoleNode, Name: site.Name}
-	if _, err := authority.Issue(d.Site(site.Name), id, clientHosts(site), pki.DefaultLifetime); err != nil {
+	hosts := clientHosts(site)
+	if options.former != "" {
+		kept, err := formerHosts(options.former.Site(site.Name))
+		if err != nil {
+			return err
+		}
+		hosts = append(hosts, kept...)
+	}
+	if _, err := authority.Issue(d.Site(site.Name), id, hosts, pki.DefaultLifetime); err != nil {
 		return err
 	}
 	data, err := yamlfile.Encode(config.Config{

@@ -1,15 +1,18 @@
 package provision
 
 import (
+	"crypto/x509"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/net/pki"
 )
 
@@ -53,4 +56,40 @@ func TestFleetGrowsAndRevokes(t *testing.T) {
 	require.ErrorContains(t, err, "revoked")
 	_, err = install(t, dir, "r0-s0")
 	require.NoError(t, err)
+}
+
+func certificate(t *testing.T, dir string) *x509.Certificate {
+	certs, err := pki.ReadCertificates(pki.FilesIn(dir).Cert)
+	require.NoError(t, err)
+	return certs[0]
+}
+
+func TestLaterCertificatesKeepWhatWasChosen(t *testing.T) {
+	dir, fleet, node := Dir(t.TempDir()), topologytest.Reference(3, 2), auth.Identity{Role: auth.RoleNode, Name: "r0-s0"}
+	site := dir.Site(node.Name)
+	require.NoError(t, dir.Init(fleet, Options{DataRoot: "/data"}))
+	_, err := dir.Issue(site, node, []string{"east.example.com", "192.0.2.1"}, time.Hour)
+	require.NoError(t, err)
+	renewed, err := dir.Issue(site, node, []string{"west.example.com"}, time.Hour)
+	require.NoError(t, err)
+	require.Subset(t, pki.HostsOf(renewed), []string{"east.example.com", "192.0.2.1", "west.example.com"})
+	_, err = dir.Issue(site, node, nil, time.Hour, "north.example.com")
+	require.ErrorIs(t, err, pki.ErrCannotIssue)
+	renewed, err = dir.Issue(site, node, nil, time.Hour, "east.example.com")
+	require.NoError(t, err)
+	require.NotContains(t, pki.HostsOf(renewed), "east.example.com")
+
+	require.NoError(t, dir.AddAuthority())
+	_, err = dir.SwitchAuthority()
+	require.NoError(t, err)
+	require.NotEqual(t, renewed.AuthorityKeyId, certificate(t, site).AuthorityKeyId)
+	require.WithinDuration(t, renewed.NotAfter, certificate(t, site).NotAfter, time.Minute)
+
+	require.NoError(t, dir.InitForRestore(fleet, Options{DataRoot: "/data"}))
+	require.Equal(t, pki.HostsOf(renewed), pki.HostsOf(certificate(t, site)))
+
+	keyring, err := pki.OpenKeyring(pki.FilesIn(site), node.Name)
+	require.NoError(t, err)
+	require.NoError(t, keyring.Serves("west.example.com:7400", "192.0.2.1:7402"))
+	require.ErrorContains(t, keyring.Serves("west.example.com:7400", "east.example.com:7402"), "init --update")
 }

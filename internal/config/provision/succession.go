@@ -1,7 +1,6 @@
 package provision
 
 import (
-	"crypto/x509"
 	"errors"
 	"io/fs"
 	"os"
@@ -9,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/internal/net/pki"
@@ -46,8 +44,7 @@ func (d Dir) RetireAuthority() (waiting []string, err error) {
 	return waiting, err
 }
 
-// changeAuthority takes a step, and passes on whom to trust. The list goes first: a node accepts
-// none that is signed by an authority that it has dropped.
+// changeAuthority takes a step, and passes on whom to trust.
 func (d Dir) changeAuthority(step func(*pki.Authority) error) error {
 	authority, lock, err := d.lockAuthority()
 	if err != nil {
@@ -57,24 +54,30 @@ func (d Dir) changeAuthority(step func(*pki.Authority) error) error {
 	if err := step(authority); err != nil {
 		return err
 	}
+	return d.shareTrust(authority)
+}
+
+// shareTrust gives the sites and the operator the revocations and the authorities, in the order
+// of [pki.Authority.WriteTrust].
+func (d Dir) shareTrust(authority *pki.Authority) error {
 	files := pki.FilesIn(d.Authority())
-	trusted, err := os.ReadFile(files.CA)
-	if err := errors.Join(err, d.share(files.Revoked)); err != nil {
+	if err := d.share(files.Revoked); err != nil {
 		return err
 	}
 	if err := d.share(files.CA); err != nil {
 		return err
 	}
 	// The operator may have moved that identity away.
-	if err := renameio.WriteFile(pki.FilesIn(d.Operator()).CA, trusted, 0o644); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	if _, err := os.Stat(d.Operator()); errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	return nil
+	return authority.WriteTrust(d.Operator())
 }
 
 func inForce(cert pki.Issued) bool { return !cert.Revoked && time.Now().Before(cert.NotAfter) }
 
 // reissue replaces each certificate in the directory that is in force and from the old authority.
+// The new one expires when it would have.
 func (d Dir) reissue(authority *pki.Authority) error {
 	issued, err := authority.List()
 	if err != nil {
@@ -106,20 +109,12 @@ func (d Dir) reissue(authority *pki.Authority) error {
 			}
 			id, err := pki.IdentityOf(certs[0])
 			if err == nil {
-				_, err = authority.Issue(dir, id, hostsOf(certs[0]), pki.DefaultLifetime)
+				_, err = authority.Issue(dir, id, pki.HostsOf(certs[0]), time.Until(certs[0].NotAfter))
 			}
 			return err
 		})
 	}
 	return group.Wait()
-}
-
-func hostsOf(cert *x509.Certificate) []string {
-	hosts := slices.Clone(cert.DNSNames)
-	for _, ip := range cert.IPAddresses {
-		hosts = append(hosts, ip.String())
-	}
-	return hosts
 }
 
 // leftBehind names the identities whose certificates in force are all from the old authority.

@@ -18,8 +18,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"example.com/kestrel/internal/net/auth"
 )
 
@@ -137,10 +135,10 @@ func (a *Authority) PassTo(clusterID string) error {
 		return err
 	}
 	a.clusterID = clusterID
-	return renameio.WriteFile(filepath.Join(a.dir, clusterFile), []byte(clusterID+"\n"), 0o644)
+	return writeFile(filepath.Join(a.dir, clusterFile), []byte(clusterID+"\n"), publicMode)
 }
 
-// Issue writes a new key, its certificate and the certificates to trust into dir, replacing
+// Issue writes a new key, its certificate and whom to trust into dir, replacing
 // any there. Hosts are the names and addresses at which clients reach a node.
 func (a *Authority) Issue(dir string, id auth.Identity, hosts []string, lifetime time.Duration) (*x509.Certificate, error) {
 	if err := id.Validate(); err != nil {
@@ -164,10 +162,21 @@ func (a *Authority) Issue(dir string, id auth.Identity, hosts []string, lifetime
 		return nil, err
 	}
 	return cert, errors.Join(
-		writeCertificates(filepath.Join(dir, CAFile), a.trusted...),
+		a.WriteTrust(dir),
 		writeKey(filepath.Join(dir, KeyFile), key),
 		writeCertificates(filepath.Join(dir, CertFile), cert),
 	)
+}
+
+var everyNodesHosts = []string{nodeName, "localhost", "127.0.0.1", "::1"}
+
+// HostsOf returns the names and addresses for which a node's certificate was issued.
+func HostsOf(cert *x509.Certificate) []string {
+	hosts := slices.Clone(cert.DNSNames)
+	for _, ip := range cert.IPAddresses {
+		hosts = append(hosts, ip.String())
+	}
+	return slices.DeleteFunc(hosts, func(host string) bool { return slices.Contains(everyNodesHosts, host) })
 }
 
 func leafTemplate(id auth.Identity, hosts []string, lifetime time.Duration) *x509.Certificate {
@@ -183,7 +192,7 @@ func leafTemplate(id auth.Identity, hosts []string, lifetime time.Duration) *x50
 		return template
 	}
 	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-	hosts = append([]string{nodeName, "localhost", "127.0.0.1", "::1"}, hosts...)
+	hosts = slices.Concat(everyNodesHosts, hosts)
 	slices.Sort(hosts)
 	for _, host := range slices.Compact(hosts) {
 		if ip := net.ParseIP(host); ip != nil {
@@ -210,20 +219,4 @@ func sign(issuer *tls.Certificate, template *x509.Certificate) (*x509.Certificat
 	}
 	cert, err := x509.ParseCertificate(der)
 	return cert, key, err
-}
-
-func writeCertificates(path string, certs ...*x509.Certificate) error {
-	var blocks []byte
-	for _, cert := range certs {
-		blocks = append(blocks, encodeBlock(certificateBlock, cert.Raw)...)
-	}
-	return renameio.WriteFile(path, blocks, 0o644)
-}
-
-func writeKey(path string, key *ecdsa.PrivateKey) error {
-	der, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return err
-	}
-	return renameio.WriteFile(path, encodeBlock(keyBlock, der), 0o600, renameio.WithStaticPermissions(0o600))
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -29,6 +30,15 @@ func FilesIn(dir string) Files {
 		CA: filepath.Join(dir, CAFile), Cert: filepath.Join(dir, CertFile),
 		Key: filepath.Join(dir, KeyFile), Revoked: filepath.Join(dir, RevokedFile),
 	}
+}
+
+// stat has nil for a file that is missing.
+func (f Files) stat() (states []os.FileInfo) {
+	for _, path := range []string{f.CA, f.Revoked, f.Cert, f.Key} {
+		info, _ := os.Stat(path)
+		states = append(states, info)
+	}
+	return states
 }
 
 // Keyring is a node's own certificate and whom it trusts. Both can change while it runs.
@@ -74,11 +84,7 @@ func OpenKeyring(files Files, site string) (*Keyring, error) {
 // Reload reads the files again if any changed, and reports whether one did. What cannot be loaded
 // leaves its predecessor in use. It is not safe to call from two goroutines.
 func (k *Keyring) Reload() (changed bool, err error) {
-	var current []os.FileInfo
-	for _, path := range []string{k.files.CA, k.files.Revoked, k.files.Cert, k.files.Key} {
-		info, _ := os.Stat(path)
-		current = append(current, info)
-	}
+	current := k.files.stat()
 	if slices.EqualFunc(current, k.loaded, unchanged) {
 		return false, nil
 	}
@@ -106,9 +112,8 @@ func (k *Keyring) loadTrust() error {
 	if err != nil {
 		return err
 	}
-	next := &trust{pool: x509.NewCertPool(), authorities: map[string]bool{}, revoked: map[string]bool{}}
+	next := &trust{pool: poolOf(authorities), authorities: map[string]bool{}, revoked: map[string]bool{}}
 	for _, authority := range authorities {
-		next.pool.AddCert(authority)
 		next.authorities[string(authority.SubjectKeyId)] = true
 	}
 	// An older list that is copied over a newer one brings no certificate back.
@@ -139,6 +144,17 @@ func (k *Keyring) loadOwn() error {
 
 // Expires is when the node's own certificate does.
 func (k *Keyring) Expires() time.Time { return k.own.Load().Leaf.NotAfter }
+
+// Serves checks that clients can reach the node at some addresses of the form host:port.
+func (k *Keyring) Serves(addrs ...string) error {
+	for _, addr := range addrs {
+		if host, _, _ := net.SplitHostPort(addr); k.own.Load().Leaf.VerifyHostname(host) != nil {
+			return fmt.Errorf("%s is not for %s, so clients would refuse this site: run kestrel init --update with the present topology, and then kestrel cert issue node/%s",
+				k.files.Cert, host, k.site)
+		}
+	}
+	return nil
+}
 
 // Prove says who is at the other end of a connection made with one of the keyring's configurations.
 func (k *Keyring) Prove(state tls.ConnectionState) (Proof, error) {

@@ -11,8 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
-
-	"github.com/google/renameio/v2"
 )
 
 // Issued is a certificate that an authority issued.
@@ -83,7 +81,7 @@ func (a *Authority) writeRevoked(number *big.Int, entries []x509.RevocationListE
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(a.dir, RevokedFile), encodeBlock(revokedBlock, der), 0o644)
+	return writeFile(filepath.Join(a.dir, RevokedFile), encodeBlock(revokedBlock, der), publicMode)
 }
 
 // readRevocationLists returns the lists in a file, each signed by one of the authorities.

@@ -41,13 +41,15 @@ func (a *Authority) stage() stage {
 }
 
 // Signed reports whether a certificate is from the authority that signs now.
-func (a *Authority) Signed(cert *x509.Certificate) bool {
-	return bytes.Equal(cert.AuthorityKeyId, a.pair.Leaf.SubjectKeyId)
+func (a *Authority) Signed(cert *x509.Certificate) bool { return issuedBy(cert, a.pair.Leaf) }
+
+func issuedBy(cert, authority *x509.Certificate) bool {
+	return bytes.Equal(cert.AuthorityKeyId, authority.SubjectKeyId)
 }
 
 // trusts reports whether a certificate is from an authority that has not been retired.
 func (a *Authority) trusts(cert *x509.Certificate) bool {
-	return a.Signed(cert) || bytes.Equal(cert.AuthorityKeyId, a.trusted[0].SubjectKeyId)
+	return a.Signed(cert) || issuedBy(cert, a.trusted[0])
 }
 
 // AddSuccessor creates the next authority, to be trusted beside this one.
@@ -65,7 +67,7 @@ func (a *Authority) AddSuccessor() error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(writeKey(filepath.Join(a.dir, nextKeyFile), key), syncDir(a.dir)); err != nil {
+	if err := writeKey(filepath.Join(a.dir, nextKeyFile), key); err != nil {
 		return err
 	}
 	return a.trust(a.pair.Leaf, cert)
@@ -99,15 +101,6 @@ func (a *Authority) RetirePredecessor() error {
 		return err
 	}
 	return a.trust(a.pair.Leaf)
-}
-
-// syncDir makes the successor's key durable before its certificate is handed out.
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func (a *Authority) trust(authorities ...*x509.Certificate) error {

@@ -2,12 +2,8 @@ package pki
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
-	"runtime"
-	"sync"
-	"weak"
 )
 
 func (k *Keyring) baseConfig(protocols []string) *tls.Config {
@@ -39,53 +35,6 @@ func (k *Keyring) DialConfig(site string, protocols ...string) *tls.Config {
 	config.RootCAs = k.trust.Load().pool
 	config.VerifyConnection = func(state tls.ConnectionState) error { return k.expect(state.PeerCertificates[0], site) }
 	return config
-}
-
-// poolFiles maps the weak pointer of each pool that ClientConfig made to the file it came from. A
-// tls.Config has no hook that could renew its RootCAs, and a custom check is not told an IP address.
-var poolFiles sync.Map
-
-// ClientConfig connects to nodes as the identity in dir. Each new connection reads the certificate
-// again, so that it can be rotated under a running client. [Current] does so for the authorities.
-func ClientConfig(dir string) (*tls.Config, error) {
-	files := FilesIn(dir)
-	pool, err := readPool(files.CA)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := loadPair(files.Cert, files.Key); err != nil {
-		return nil, err
-	}
-	poolFiles.Store(weak.Make(pool), files.CA)
-	runtime.AddCleanup(pool, poolFiles.Delete, any(weak.Make(pool)))
-	return &tls.Config{
-		MinVersion: tls.VersionTLS13,
-		RootCAs:    pool,
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-			return loadPair(files.Cert, files.Key)
-		},
-	}, nil
-}
-
-// Current returns a configuration from [ClientConfig] with the authorities that its file lists now.
-// It returns any other as it is, and so one whose file cannot be read.
-func Current(config *tls.Config) *tls.Config {
-	if path, ours := poolFiles.Load(weak.Make(config.RootCAs)); ours {
-		if pool, err := readPool(path.(string)); err == nil {
-			config = config.Clone()
-			config.RootCAs = pool
-		}
-	}
-	return config
-}
-
-func readPool(path string) (*x509.CertPool, error) {
-	authorities, err := ReadCertificates(path)
-	pool := x509.NewCertPool()
-	for _, authority := range authorities {
-		pool.AddCert(authority)
-	}
-	return pool, err
 }
 
 var errNoPair = errors.New("are not a pair")

@@ -1,0 +1,122 @@
+"""An identity's folder, as `kestrel cert issue` writes it, and connections that follow it."""
+
+import http.client
+import os
+import re
+import ssl
+import threading
+from base64 import b64decode
+from contextlib import suppress
+from pathlib import Path
+
+from .errors import Invalid
+
+_FILES = ("ca.crt", "ca.crl", "tls.crt", "tls.key")
+_SEQUENCE = 0x30
+
+
+class Identity:
+    """A folder with ca.crt, ca.crl, tls.crt and tls.key. They can be replaced while the program runs."""
+
+    def __init__(self, folder: str | os.PathLike[str]) -> None:
+        self._folder = Path(folder)
+        self._lock = threading.Lock()
+        self._loaded: list[tuple[int, int, int] | None] = []
+        self._revoked: set[int] = set()
+        try:
+            self.context()
+        except OSError as error:
+            raise Invalid(f"identity {folder}: {error}") from error
+
+    def context(self) -> ssl.SSLContext:
+        """The context for the files as they are now: the same one, until they change."""
+        with self._lock:
+            if (state := [_state(self._folder / name) for name in _FILES]) != self._loaded:
+                # The revocations come first, so that no other file can hold them up. Older identities have none.
+                with suppress(FileNotFoundError):
+                    self._revoked |= _read_revoked(self._folder / "ca.crl")
+                context = ssl.create_default_context(cafile=self._folder / "ca.crt")
+                context.load_cert_chain(self._folder / "tls.crt", self._folder / "tls.key")
+                self._loaded, self._context = state, context
+            return self._context
+
+    def revokes(self, serial: int) -> bool:
+        with suppress(OSError):
+            self.context()
+        return serial in self._revoked
+
+
+class IdentityConnection(http.client.HTTPSConnection):
+    """Sends nothing to a revoked node, and makes no request under files that have been replaced."""
+
+    def __init__(self, address: str, timeout: float, identity: Identity) -> None:
+        # Only connect sets a context that is used.
+        super().__init__(address, timeout=timeout, context=ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
+        self._identity = identity
+        self._serial = 0
+
+    def connect(self) -> None:
+        self._context = self._identity.context()
+        super().connect()
+        self._serial = int(self.sock.getpeercert()["serialNumber"], 16)
+        self.check_node()
+
+    def putrequest(self, method: str, url: str, skip_host: bool = False, skip_accept_encoding: bool = False) -> None:
+        # While a file is half copied, no new connection could take this one's place.
+        with suppress(OSError):
+            if self._identity.context() is not self._context:
+                self.close()
+        if self.sock:
+            self.check_node()
+        super().putrequest(method, url, skip_host, skip_accept_encoding)
+
+    def check_node(self) -> None:
+        if self._identity.revokes(self._serial):
+            self.close()
+            raise ssl.SSLError(f"the node's certificate {self._serial:x} is revoked")
+
+
+def _state(path: Path) -> tuple[int, int, int] | None:
+    with suppress(FileNotFoundError):
+        status = path.stat()
+        return status.st_ino, status.st_size, status.st_mtime_ns
+    return None
+
+
+def _read_revoked(path: Path) -> set[int]:
+    """The serial numbers in a file of revocation lists (RFC 5280, section 5.1).
+
+    The ssl module cannot apply these: it wants a list from each node's own authority, and while that is being
+    replaced only the new one can sign.
+    """
+    blocks = re.findall(rb"-----BEGIN X509 CRL-----(.*?)-----END X509 CRL-----", path.read_bytes(), re.DOTALL)
+    if not blocks:
+        raise ssl.SSLError(f"{path} holds no revocation list")
+    serials: set[int] = set()
+    try:
+        for block in blocks:
+            signed = _sequences(_sequences(b64decode(block))[0])[0]
+            # The algorithm and the issuer come before the entries, of which there may be none.
+            _algorithm, _issuer, *entries = _sequences(signed)
+            serials.update(int.from_bytes(_elements(entry)[0][1], "big") for entry in _sequences(b"".join(entries)))
+    except (ValueError, IndexError) as error:
+        raise ssl.SSLError(f"{path} is malformed") from error
+    return serials
+
+
+def _sequences(der: bytes) -> list[bytes]:
+    return [content for tag, content in _elements(der) if tag == _SEQUENCE]
+
+
+def _elements(der: bytes) -> list[tuple[int, bytes]]:
+    elements, at = [], 0
+    while at < len(der):
+        tag, length, at = der[at], der[at + 1], at + 2
+        if length & 0x80:
+            digits = length & 0x7F
+            length, at = int.from_bytes(der[at : at + digits], "big"), at + digits
+        if at + length > len(der):
+            raise ValueError("an element is cut short")
+        elements.append((tag, der[at : at + length]))
+        at += length
+    return elements

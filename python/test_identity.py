@@ -1,0 +1,37 @@
+"""Tests against a cluster with TLS: KESTREL_HTTP is a node, and KESTREL_REVOKING a list that revokes it."""
+
+import os
+import shutil
+import tempfile
+import unittest
+from pathlib import Path
+
+import kestrel
+
+
+@unittest.skipUnless("KESTREL_REVOKING" in os.environ, "needs a cluster with TLS")
+class IdentityTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.folder = Path(tempfile.mkdtemp())
+        self.addCleanup(shutil.rmtree, self.folder)
+        shutil.copytree(os.environ["KESTREL_IDENTITY"], self.folder, dirs_exist_ok=True)
+        self.client = kestrel.Client(os.environ["KESTREL_HTTP"], kestrel.Identity(self.folder))
+        self.key = os.environ["KESTREL_HOME"] + "/python"
+
+    def test_a_revoked_node_is_left(self) -> None:
+        with kestrel.Session(self.client, "python", ttl=10) as session:
+            session.acquire(self.key).put(b"before")
+        changes = self.client.watch(self.key, after=0)
+        next(changes)
+        shutil.copy(os.environ["KESTREL_REVOKING"], self.folder / "ca.crl")
+        self.assertRaisesRegex(kestrel.Error, "revoked", list, changes)
+        self.assertRaisesRegex(kestrel.Error, "revoked", self.client.get, self.key)
+        self.assertRaisesRegex(kestrel.Refused, "revoked", self.client.get, self.key)
+
+    def test_a_list_may_be_missing_but_not_damaged(self) -> None:
+        lines = (self.folder / "ca.crl").read_text().splitlines()
+        (self.folder / "ca.crl").write_text("\n".join(lines[:2] + lines[-1:]))
+        self.assertRaises(kestrel.Invalid, kestrel.Identity, self.folder)
+        self.assertRaises(kestrel.Refused, self.client.get, self.key + "/none")
+        (self.folder / "ca.crl").unlink()
+        self.assertRaises(kestrel.NotFound, self.client.get, self.key + "/none")
