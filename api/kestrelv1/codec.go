@@ -75,12 +75,9 @@ func (Codec) Unmarshal(data mem.BufferSlice, message any) error {
 	if !ok {
 		return encoding.GetCodecV2(proto.Name).Unmarshal(data, message)
 	}
-	// These are mostly values, so their fields share one copy. Whoever keeps a key must clone it.
-	// A call through an interface would link in this second decoder for every message.
-	switch m := message.(type) {
-	case *OperateRequest:
-		return m.UnmarshalVTUnsafe(data.Materialize())
-	case *EventsResponse:
+	// Events are mostly values, so their fields share one copy. Whoever keeps a key must clone it.
+	// Requests do not: a small operation that waits would keep its whole message.
+	if m, shared := message.(*EventsResponse); shared {
 		return m.UnmarshalVTUnsafe(data.Materialize())
 	}
 	buffer := data.MaterializeToBuffer(pool)

@@ -69,8 +69,9 @@ func TestEveryClientLeavesARevokedNode(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, authority.Revoke(node...))
 
+	u.needs("python3")
 	python := exec.CommandContext(t.Context(), "python3", "-B", "-m", "unittest", "test_identity")
-	python.Dir = "../../python"
+	python.Dir = filepath.Join(root, "python")
 	python.Env = append(os.Environ(), "KESTREL_HTTP="+site.HTTP, "KESTREL_HOME="+site.Name, "KESTREL_IDENTITY="+folder, "KESTREL_REVOKING="+pki.FilesIn(copied).Revoked)
 	out, err := python.CombinedOutput()
 	require.NoError(t, err, string(out))

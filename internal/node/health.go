@@ -15,7 +15,12 @@ import (
 	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
+
+	"example.com/kestrel/internal/node/inflow"
 )
+
+// scrapeBytes is about what the metrics take until their reader has had them.
+const scrapeBytes = 256 << 10
 
 type readinessCheck struct {
 	name  string
@@ -47,6 +52,12 @@ func metricsHandler(own prometheus.Gatherer) http.HandlerFunc {
 	options := promhttp.HandlerOpts{DisableCompression: true}
 	all, few := promhttp.HandlerFor(prometheus.Gatherers{own, process}, options), promhttp.HandlerFor(own, options)
 	return func(w http.ResponseWriter, r *http.Request) {
+		share := inflow.ShareOf(r.Context())
+		if !share.Take(scrapeBytes) {
+			inflow.TooBusy(w, r)
+			return
+		}
+		defer share.Give(scrapeBytes)
 		names := r.URL.Query()["name[]"]
 		if len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { return !strings.HasPrefix(name, "kestrel_") }) {
 			all.ServeHTTP(w, r)
@@ -89,4 +100,12 @@ func (s healthServer) Check(ctx context.Context, request *healthpb.HealthCheckRe
 	}
 	s.SetServingStatus("", state)
 	return s.Server.Check(ctx, request)
+}
+
+// Watch gives all unknown services one name, since the library keeps every name that it is asked for.
+func (s healthServer) Watch(request *healthpb.HealthCheckRequest, stream healthpb.Health_WatchServer) error {
+	if request.Service != "" {
+		request.Service = "unknown"
+	}
+	return s.Server.Watch(request, stream)
 }

@@ -30,9 +30,6 @@ import (
 const (
 	// maxStreams bounds the calls in progress on one client connection; more wait in the client.
 	maxStreams = 4096
-	// Fixed windows spare gRPC the ping with which it would measure the link after every burst.
-	streamWindowBytes     = 4 << 20
-	connectionWindowBytes = 16 << 20
 
 	handshakeTimeout = 10 * time.Second
 	httpIdleTimeout  = 2 * time.Minute
@@ -66,20 +63,16 @@ func (n *Node) openPorts() (err error) {
 		credentials = auth.TLS(n.gate.Config("h2"), n.gate.Identify)
 	}
 	n.GRPC = jsonapi.Wrap(n.HTTP, inflow.NewServer(
-		&n.codec,
-		grpc.Creds(credentials),
+		inflow.NewMeter(budget.Bytes(budget.Arriving), budget.CallBytes()), &n.codec, credentials,
 		experimental.BufferPool(buffers.Pool{}),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.MaxConcurrentStreams(maxStreams),
-		grpc.StaticStreamWindowSize(streamWindowBytes),
-		grpc.StaticConnWindowSize(connectionWindowBytes),
 		// gRPC's pings compare wall clocks, and would drop healthy clients after a step back. The
 		// kernel's keep-alive finds vanished ones.
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: math.MaxInt64}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	))
-	n.GRPC.Lower(budget.Bytes(budget.Arriving))
-	if n.ports.grpc = n.GRPC.Listener(n.ports.grpc); !n.Config.Lab.PlainClients {
+	if !n.Config.Lab.PlainClients {
 		n.ports.grpc = n.gate.Listener(n.ports.grpc)
 		n.ports.http = tls.NewListener(n.gate.Listener(n.ports.http), n.gate.Config("h2", "http/1.1"))
 	}
@@ -116,12 +109,13 @@ func bindAddr(configured, advertised string) string {
 func (n *Node) serve() {
 	n.transport.Start()
 	web := &http.Server{
-		Handler:           n.authenticated(http.NewCrossOriginProtection().Handler(n.HTTP)),
 		ConnContext:       withPeer,
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
 	}
+	metered := n.GRPC.Guard(web)
+	web.Handler = n.authenticated(metered(http.NewCrossOriginProtection().Handler(n.HTTP)))
 	go func() {
 		if err := web.Serve(n.ports.http); !errors.Is(err, http.ErrServerClosed) {
 			n.Fail(err)

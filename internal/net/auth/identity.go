@@ -111,6 +111,28 @@ func (id Identity) MayUseKey(key string) error {
 	return status.Errorf(codes.PermissionDenied, "%s may not use %q", id, key)
 }
 
+// MayCall checks the role against a method's full gRPC name. Its handler checks what the request names.
+func (id Identity) MayCall(method string) error {
+	switch {
+	case !strings.HasPrefix(method, "/kestrel."):
+		return nil
+	case strings.HasPrefix(method, "/kestrel.v1.Ownership/"):
+		return id.MayControl()
+	case method == "/kestrel.v1.HostSearch/Search":
+		return id.MaySearch()
+	case method == "/kestrel.v1.HostSearch/Report":
+		return id.allowIf(id.Role == RoleAgent, "report hosts")
+	}
+	return id.MayAdminister()
+}
+
+// MayUseHome reports whether the caller may use any key of a home.
+func (id Identity) MayUseHome(home string) bool {
+	return id.MayUseKey(home+"/") == nil || slices.ContainsFunc(id.Prefixes, func(prefix string) bool {
+		return strings.HasPrefix(prefix, home+"/") || strings.HasPrefix(prefix, limits.AnyHome)
+	})
+}
+
 // MayControl checks opening a session, and other calls of controllers that name no key.
 func (id Identity) MayControl() error {
 	return id.allowIf(id.Role == RoleController, "act as a controller")

@@ -55,7 +55,10 @@ func ClientConfig(dir string) (*tls.Config, error) {
 			if err := f.reload(); err != nil {
 				return err
 			}
-			return f.checkNode(state.PeerCertificates[0])
+			if node := state.PeerCertificates[0]; f.revoked[Serial(node)] {
+				return fmt.Errorf("certificate %s of node/%s is revoked", Serial(node), node.Subject.CommonName)
+			}
+			return nil
 		},
 	}, nil
 }
@@ -80,7 +83,8 @@ func Current(config *tls.Config) (current *tls.Config, outdated func(node *x509.
 		defer f.mu.Unlock()
 		// While a file is half copied, no new connection could take this one's place.
 		whole := f.reload() == nil
-		return f.revoked[Serial(node)] || whole && (f.checkNode(node) != nil || f.rights() != rights)
+		trusted := slices.ContainsFunc(f.authorities, func(ca *x509.Certificate) bool { return issuedBy(node, ca) })
+		return f.revoked[Serial(node)] || whole && (!trusted || f.rights() != rights)
 	}
 }
 
@@ -109,16 +113,6 @@ func (f *folder) reload() error {
 		return err
 	}
 	f.loaded, f.authorities, f.own = current, authorities, own
-	return nil
-}
-
-func (f *folder) checkNode(node *x509.Certificate) error {
-	if f.revoked[Serial(node)] {
-		return fmt.Errorf("certificate %s of node/%s is revoked", Serial(node), node.Subject.CommonName)
-	}
-	if !slices.ContainsFunc(f.authorities, func(ca *x509.Certificate) bool { return issuedBy(node, ca) }) {
-		return fmt.Errorf("the authority of node/%s is not in %s", node.Subject.CommonName, f.files.CA)
-	}
 	return nil
 }
 

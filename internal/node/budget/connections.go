@@ -5,6 +5,12 @@ import "golang.org/x/sys/unix"
 // connectionBytes is the node's memory for each client connection: a few times what an idle one takes.
 const connectionBytes = 256 << 10
 
+const callPercent = 12
+
+// CallBytes is the memory for the calls that clients have open, with their requests and answers. It has
+// no ceiling, since a larger machine serves more sessions. Much of it is also counted in the shares.
+func CallBytes() int64 { return Memory() / 100 * callPercent }
+
 // ClientConnections is how many connections clients may have open. They get half of the process's
 // descriptors, so that its files and its peers always find one.
 func ClientConnections() int {

@@ -17,7 +17,8 @@ const (
 	valueCost = 64 << 10
 	// A stream may have freeBytes in progress for each cell outside the node's pool, so that a
 	// greedy program with the same identity costs a modest one nothing. Operations that give leases
-	// up, and refusals, need no room in the pool either. Past maxFreeBytes of all these, it is not read.
+	// up, and refusals, need no room in the pool either. All these are charged to the stream's connection.
+	// Past its share, or maxFreeBytes, the stream is not read.
 	freeBytes    = 2*valueCost + 16<<10
 	maxFreeBytes = 4 << 20
 	// Streams wait for room in the pool, and look every roomPoll for what other identities have freed.
@@ -81,7 +82,11 @@ func (r *room) leave(s *writeShare) {
 func (r *room) await(ctx context.Context, s *writeShare, bytes int) bool {
 	s.waiting.Add(1)
 	defer s.waiting.Add(-1)
-	s.turn <- struct{}{}
+	select {
+	case s.turn <- struct{}{}:
+	case <-ctx.Done():
+		return false
+	}
 	defer func() { <-s.turn }()
 	for !r.Take(s.owner, int64(bytes)) {
 		now := time.Now()
@@ -109,7 +114,8 @@ type account struct {
 // charge is what an operation holds from when it is read until its result is sent.
 type charge struct {
 	account *account
-	bytes   int
+	// extra is a value that is larger than was allowed for. It is charged to the connection.
+	bytes, extra int
 	// pooled says that the bytes are the pool's, and refused that the operation found no room.
 	pooled, refused bool
 }
@@ -158,6 +164,9 @@ func (g *Server) admitCall(who caller, op *kestrelv1.Operation) (held charge, re
 
 // reserve charges for a stream's operation. Before it waits for room, which slows the client down, it calls flush.
 func (p *pipeline) reserve(ctx context.Context, who caller, op *kestrelv1.Operation, flush func()) (charge, error) {
+	if ctx.Err() != nil {
+		return charge{}, ctx.Err()
+	}
 	bytes, cell, sheddable := p.server.cost(op)
 	room, a := p.server.room, p.accounts[cell]
 	if a == nil {
@@ -167,7 +176,8 @@ func (p *pipeline) reserve(ctx context.Context, who caller, op *kestrelv1.Operat
 	c := charge{account: a, bytes: bytes}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if sheddable && (a.spent+bytes > freeBytes || p.free >= maxFreeBytes) {
+	free := sheddable && a.spent+bytes <= freeBytes && p.takeFree(bytes)
+	if sheddable && !free {
 		if c.pooled = a.waiting.Load() == 0 && room.Take(a.owner, int64(bytes)); !c.pooled {
 			p.mu.Unlock()
 			flush()
@@ -178,22 +188,34 @@ func (p *pipeline) reserve(ctx context.Context, who caller, op *kestrelv1.Operat
 			c.bytes, c.refused = limits.OperationWeight, true
 		}
 	}
-	for !c.pooled && p.free >= maxFreeBytes && ctx.Err() == nil {
+	for !c.pooled && !free && !p.takeFree(c.bytes) {
+		// The message that fills the connection's share may be this stream's own.
+		if p.free == 0 {
+			p.share.Overdraw(c.bytes)
+			p.free += c.bytes
+			break
+		}
 		p.mu.Unlock()
 		flush()
 		select {
 		case <-p.freed:
 		case <-ctx.Done():
 		}
-		p.mu.Lock()
+		if p.mu.Lock(); ctx.Err() != nil {
+			return c, ctx.Err()
+		}
 	}
-	if !c.pooled && ctx.Err() != nil {
-		return c, ctx.Err()
-	}
-	if a.spent, p.unfinished = a.spent+c.bytes, p.unfinished+1; !c.pooled {
-		p.free += c.bytes
-	}
+	a.spent, p.unfinished = a.spent+c.bytes, p.unfinished+1
 	return c, nil
+}
+
+// takeFree charges bytes outside the pool. The caller holds the lock.
+func (p *pipeline) takeFree(bytes int) bool {
+	if p.free >= maxFreeBytes || !p.share.Take(bytes) {
+		return false
+	}
+	p.free += bytes
+	return true
 }
 
 // settle ends the charges of results that have been sent. The caller holds the lock.
@@ -206,7 +228,9 @@ func (p *pipeline) settle(results []chargedResult) {
 			a.freed.notify()
 		} else {
 			p.free -= result.bytes
+			p.share.Give(result.bytes)
 		}
+		p.share.Give(result.extra)
 		if f := result.Failure; f == nil || f.Reason != kestrelv1.Failure_REFUSED && f.Reason != kestrelv1.Failure_UNKNOWN {
 			a.blockedAt.Store(nil)
 		}

@@ -4,8 +4,12 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/node/inflow"
 	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/shared/buffers"
 )
@@ -25,6 +29,7 @@ type chargedResult struct {
 // pipeline is the operations in progress on one Operate stream.
 type pipeline struct {
 	server       *Server
+	share        *inflow.Share
 	ready, freed signal
 	// accounts belongs to the goroutine that receives.
 	accounts map[group.ID]*account
@@ -42,7 +47,7 @@ type pipeline struct {
 
 // Operate implements kestrelv1.OwnershipServer.
 func (g *Server) Operate(stream kestrelv1.Ownership_OperateServer) error {
-	p := &pipeline{server: g, ready: newSignal(), freed: newSignal(), accounts: map[group.ID]*account{}}
+	p := &pipeline{server: g, share: inflow.ShareOf(stream.Context()), ready: newSignal(), freed: newSignal(), accounts: map[group.ID]*account{}}
 	go func() {
 		err := endOfInput(g.receive(stream, p))
 		for _, a := range p.accounts {
@@ -114,6 +119,9 @@ func (g *Server) receive(stream kestrelv1.Ownership_OperateServer, p *pipeline) 
 		if err := stream.RecvMsg(request); err != nil {
 			return err
 		}
+		if len(request.Session) > maxTokenBytes {
+			return status.Errorf(codes.InvalidArgument, "a session token has at most %d bytes", maxTokenBytes)
+		}
 		if request.Session != "" && request.Session != who.token {
 			who = newCaller(stream.Context(), request.Session)
 		}
@@ -122,6 +130,7 @@ func (g *Server) receive(stream kestrelv1.Ownership_OperateServer, p *pipeline) 
 		for _, op := range request.Operations {
 			held, err := p.reserve(stream.Context(), who, op, flush)
 			if err != nil {
+				flush()
 				return err
 			}
 			deadline := answerBy(now, time.Duration(op.TimeoutMs)*time.Millisecond)
@@ -136,11 +145,14 @@ func (g *Server) receive(stream kestrelv1.Ownership_OperateServer, p *pipeline) 
 func (p *pipeline) finish(result *kestrelv1.OperationResult, held charge) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if extra := len(result.Record.GetValue()) - valueCost; extra > 0 && p.unsentValues > maxUnsentValueBytes {
+	if extra := len(result.Record.GetValue()) - valueCost; extra > 0 && (p.unsentValues > maxUnsentValueBytes || !p.share.Take(extra)) {
 		refusal := failf(kestrelv1.Failure_REFUSED, "the stream has too many large values waiting to be sent")
 		result = &kestrelv1.OperationResult{Tag: result.Tag, Failure: refusal.detail}
 	} else if extra > 0 {
-		p.unsentValues += extra
+		p.unsentValues, held.extra = p.unsentValues+extra, extra
+	} else {
+		held.extra = max(len(result.Acquire.GetGrant().GetValue())-valueCost, 0)
+		p.share.Overdraw(held.extra)
 	}
 	if p.gone {
 		p.settle([]chargedResult{{result, held}})

@@ -3,8 +3,6 @@ package inflow
 import (
 	"fmt"
 
-	"google.golang.org/grpc/encoding"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -21,42 +19,38 @@ var ErrTooManyFields = kestrelv1.Failure_INVALID.Status(fmt.Sprintf("the request
 
 var errMalformed = kestrelv1.Failure_INVALID.Status("the request is not a well-formed message").Err()
 
-// countingCodec does not decode a message that has too many fields.
-type countingCodec struct{ encoding.CodecV2 }
+// What decoding takes besides the bytes themselves.
+const (
+	fieldBytes   = 16
+	messageBytes = 128
+	// A packed list can have a number in each byte, and grows as it is decoded.
+	packedBytes = 16
+	// A request of up to tinyBytes cannot decode to more than its call is charged.
+	tinyBytes = 64
+)
 
-// Unmarshal reports to a *request itself, since gRPC would call any error of a codec internal.
-func (c countingCodec) Unmarshal(data mem.BufferSlice, message any) error {
-	r, single := message.(*request)
-	if single {
-		message = r.message
+// weigh estimates the memory that a request decodes to, and refuses one that must not be decoded.
+func weigh(data []byte, message proto.Message) (int64, error) {
+	// A report has maps, whose entries need checking.
+	if _, hasMaps := message.(*kestrelv1.ReportRequest); !hasMaps && len(data) <= tinyBytes {
+		return 0, nil
 	}
-	// A small request cannot have too many fields, but a report has maps, whose entries need checking.
-	if _, hasMaps := message.(*kestrelv1.ReportRequest); hasMaps || data.Len() > 2*MaxFields {
-		whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
-		defer whole.Free()
-		data = mem.BufferSlice{whole}
-		left := MaxFields
-		if err := checkFields(whole.ReadOnlyData(), message.(proto.Message).ProtoReflect().Descriptor(), &left); err != nil {
-			if single {
-				r.invalid = err
-				return nil
-			}
-			return err
-		}
-	}
-	return c.CodecV2.Unmarshal(data, message)
+	s := scale{bytes: int64(len(data))}
+	err := s.add(data, message.ProtoReflect().Descriptor())
+	return s.bytes, err
 }
 
-// checkFields takes a message's fields from those that are left. It refuses whatever it cannot read,
-// because the generated decoders are more lenient and would go on uncounted. No message of the API
-// contains itself, so the schema bounds the depth.
-func checkFields(data []byte, schema protoreflect.MessageDescriptor, left *int) error {
+type scale struct{ fields, bytes int64 }
+
+// add refuses whatever it cannot read, because the generated decoders are more lenient and would go on
+// uncounted. No message of the API contains itself, so the schema bounds the depth.
+func (s *scale) add(data []byte, schema protoreflect.MessageDescriptor) error {
 	for len(data) > 0 {
 		number, kind, size := protowire.ConsumeField(data)
 		if size < 0 {
 			return errMalformed
 		}
-		if *left--; *left < 0 {
+		if s.fields, s.bytes = s.fields+1, s.bytes+fieldBytes; s.fields > MaxFields {
 			return ErrTooManyFields
 		}
 		field := schema.Fields().ByNumber(number)
@@ -64,12 +58,18 @@ func checkFields(data []byte, schema protoreflect.MessageDescriptor, left *int) 
 		case field == nil:
 		case schema.IsMapEntry() && kind != entryTypes[field.Kind()]:
 			return errMalformed
-		case kind == protowire.BytesType && field.Message() != nil:
+		case kind != protowire.BytesType:
+		case field.Message() != nil:
+			if !field.IsMap() {
+				s.bytes += messageBytes
+			}
 			_, _, tagSize := protowire.ConsumeTag(data)
 			nested, _ := protowire.ConsumeBytes(data[tagSize:])
-			if err := checkFields(nested, field.Message(), left); err != nil {
+			if err := s.add(nested, field.Message()); err != nil {
 				return err
 			}
+		case field.IsPacked():
+			s.bytes += int64(size) * packedBytes
 		}
 		data = data[size:]
 	}

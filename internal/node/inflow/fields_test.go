@@ -18,7 +18,10 @@ import (
 
 func decodeReport(data []byte) (*kestrelv1.ReportRequest, error) {
 	report := &kestrelv1.ReportRequest{}
-	return report, countingCodec{kestrelv1.Codec{}}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(data)}, report)
+	if _, err := weigh(data, report); err != nil {
+		return report, err
+	}
+	return report, kestrelv1.Codec{}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(data)}, report)
 }
 
 func TestWhatCannotBeCountedIsNotDecoded(t *testing.T) {

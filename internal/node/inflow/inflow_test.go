@@ -1,7 +1,6 @@
 package inflow
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -16,17 +15,20 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/net/auth"
 )
 
 // sink acknowledges every write, and counts them.
 type sink struct {
 	kestrelv1.UnimplementedOwnershipServer
 	served atomic.Int64
+	stuck  chan struct{}
 }
 
 func (s *sink) Put(context.Context, *kestrelv1.PutRequest) (*kestrelv1.PutResponse, error) {
@@ -44,18 +46,70 @@ func (*sink) Operate(stream kestrelv1.Ownership_OperateServer) error {
 	return err
 }
 
+// Release waits until the test lets it go, like one for a dead cell.
+func (s *sink) Release(context.Context, *kestrelv1.ReleaseRequest) (*kestrelv1.ReleaseResponse, error) {
+	s.served.Add(1)
+	<-s.stuck
+	return &kestrelv1.ReleaseResponse{}, nil
+}
+
+// KeepAlive reads nothing, like a stream that waits for room.
+func (s *sink) KeepAlive(stream kestrelv1.Ownership_KeepAliveServer) error {
+	s.served.Add(1)
+	<-stream.Context().Done()
+	return nil
+}
+
+// Events has more to say than any client takes.
+func (*sink) Events(_ *kestrelv1.EventsRequest, stream kestrelv1.Ownership_EventsServer) (err error) {
+	for err == nil {
+		err = stream.SendMsg(&kestrelv1.PutRequest{Value: make([]byte, 1<<20)})
+	}
+	return err
+}
+
+const mostArriving = 128 << 20
+
 type fixture struct {
 	*Server
 	sink     sink
 	listener *bufconn.Listener
+	// caller is the identity of the next connection.
+	caller atomic.Pointer[auth.Identity]
 }
 
-func serve(t testing.TB) *fixture {
-	f := &fixture{Server: NewServer(kestrelv1.Codec{}, grpc.StaticStreamWindowSize(4<<20)), listener: bufconn.Listen(1 << 16)}
+// named is credentials that take each connection's identity from a fixture.
+type named struct {
+	credentials.TransportCredentials
+	f *fixture
+}
+
+func (n named) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return auth.Plain(*n.f.caller.Load()).ServerHandshake(raw)
+}
+
+func serve(t testing.TB) *fixture { return serveWith(t, mostArriving) }
+
+func serveWith(t testing.TB, bytes int64) *fixture {
+	f := &fixture{listener: bufconn.Listen(1 << 16), sink: sink{stuck: make(chan struct{})}}
+	f.Server = NewServer(NewMeter(bytes, bytes), kestrelv1.Codec{}, named{auth.Plain(auth.Anyone), f})
+	f.caller.Store(&auth.Anyone)
 	kestrelv1.RegisterOwnershipServer(f.Server, &f.sink)
-	go func() { _ = f.Serve(f.Listener(f.listener)) }()
+	go func() { _ = f.Serve(f.listener) }()
 	t.Cleanup(f.Stop)
 	return f
+}
+
+func (m *Meter) holds(u use) int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.held[u]
+}
+
+func (m *Meter) empty() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.held == holding{} && len(m.parties) == 0
 }
 
 // slowConn calls wrote after each write, with the total so far.
@@ -97,7 +151,7 @@ func TestFloodOnOneConnectionIsRefusedInPart(t *testing.T) {
 			if total > 1<<20 {
 				<-begin
 			}
-			assert.Less(t, f.arriving.Load(), int64(MaxArrivingBytes+1<<20))
+			assert.LessOrEqual(t, f.holds(arriving), int64(mostArriving))
 		})
 		var calls sync.WaitGroup
 		var acknowledged, refused atomic.Int64
@@ -118,44 +172,39 @@ func TestFloodOnOneConnectionIsRefusedInPart(t *testing.T) {
 		require.NotZero(t, refused.Load())
 		require.NotZero(t, acknowledged.Load())
 		require.Equal(t, acknowledged.Load(), f.sink.served.Load(), "a refused request has no effect")
-		require.Zero(t, f.arriving.Load())
+		require.True(t, f.empty())
 	})
 }
 
 func TestStalledSendersLeaveRoomForSmallRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const sent = 8 << 20
-		f, resume := serve(t), make(chan struct{})
+		const sent, senders = 8 << 20, mostArriving/(8<<20) - 1
+		f, resume, outcomes := serve(t), make(chan struct{}), make(chan error, senders)
 		large := &kestrelv1.PutRequest{Value: make([]byte, sent+256<<10)}
-		var calls sync.WaitGroup
-		defer func() {
-			close(resume)
-			calls.Wait()
-			assert.Zero(t, f.arriving.Load())
-		}()
-		for range MaxArrivingBytes/sent - 1 {
+		for range senders {
 			api := f.dial(t, func(total int) {
 				if total > sent {
 					<-resume
 				}
 			})
-			calls.Go(func() {
+			go func() {
 				_, err := api.Put(t.Context(), large)
-				assert.NoError(t, err)
-			})
+				outcomes <- err
+			}()
 		}
 		synctest.Wait()
 		api := f.dial(t, func(int) {})
-		larger := &kestrelv1.PutRequest{Value: make([]byte, sent*3/2)}
-		_, err := api.Put(t.Context(), larger)
+		_, err := api.Put(t.Context(), &kestrelv1.PutRequest{Value: make([]byte, sent*3/2)})
 		require.Equal(t, kestrelv1.Failure_REFUSED, reason(err))
-		_, release, err := f.ReadAll(bytes.NewReader(larger.Value))
-		require.ErrorIs(t, err, ErrFull)
-
-		// The meter is full until the release.
 		_, err = api.Put(t.Context(), &kestrelv1.PutRequest{Value: make([]byte, 32<<10)})
 		require.NoError(t, err)
-		release()
+
+		close(resume)
+		for range senders {
+			require.NoError(t, <-outcomes)
+		}
+		synctest.Wait()
+		require.True(t, f.empty())
 	})
 }
 
@@ -184,14 +233,11 @@ func TestStalledStreamsAreBoundedAndLeaveRoomForOrdinaryMessages(t *testing.T) {
 			})
 			go func() { outcomes <- operate(t, api, message(sent+256<<10)) }()
 			synctest.Wait()
-			assert.LessOrEqual(t, f.streaming.Load(), int64(MaxArrivingBytes))
+			assert.LessOrEqual(t, f.holds(arriving), int64(mostArriving))
 		}
-		// Others' streams fill what room is left.
-		f.streaming.Add(sent)
 		api := f.dial(t, func(int) {})
 		assert.ErrorIs(t, operate(t, api, message(300<<10)), io.EOF)
-		assert.Equal(t, codes.ResourceExhausted, status.Code(operate(t, api, message(1<<20))))
-		f.streaming.Add(-sent)
+		assert.Equal(t, codes.ResourceExhausted, status.Code(operate(t, api, message(sent))))
 
 		close(resume)
 		served := 0
@@ -202,30 +248,38 @@ func TestStalledStreamsAreBoundedAndLeaveRoomForOrdinaryMessages(t *testing.T) {
 				assert.Equal(t, codes.ResourceExhausted, status.Code(err), err)
 			}
 		}
-		require.Equal(t, MaxArrivingBytes/sent, served)
+		require.Equal(t, mostArriving/sent, served)
 		require.Equal(t, codes.ResourceExhausted, status.Code(operate(t, api, message(MaxRequestBytes))))
 		require.ErrorIs(t, operate(t, api, &kestrelv1.OperateRequest{}), io.EOF)
-		require.Zero(t, f.streaming.Load())
+		synctest.Wait()
+		require.True(t, f.empty())
 	})
 }
 
 func TestSmallNodeHoldsLessButTakesTheLargestRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := serve(t)
-		f.Lower(1 << 20)
+		f, resume := serveWith(t, 1<<20), make(chan struct{})
+		defer close(resume)
 		api := f.dial(t, func(int) {})
 		largest := &kestrelv1.PutRequest{Value: make([]byte, MaxRequestBytes-16)}
 		_, err := api.Put(t.Context(), largest)
 		require.NoError(t, err)
 
 		// Others' requests take the room of one more.
-		f.arriving.Add(2 << 20)
+		for range 2 {
+			stalled := f.dial(t, func(total int) {
+				if total > 9<<20 {
+					<-resume
+				}
+			})
+			go stalled.Put(t.Context(), largest) //nolint:errcheck // It never ends.
+		}
+		synctest.Wait()
 		_, err = api.Put(t.Context(), largest)
 		require.Equal(t, codes.ResourceExhausted, status.Code(err))
 		require.EqualValues(t, 1, f.sink.served.Load())
 
-		f.streaming.Add(MaxRequestBytes)
-		err = operate(t, api, &kestrelv1.OperateRequest{Session: strings.Repeat("s", 2<<20)})
+		err = operate(t, api, &kestrelv1.OperateRequest{Session: strings.Repeat("s", 15<<20)})
 		require.Equal(t, codes.ResourceExhausted, status.Code(err))
 	})
 }
@@ -249,9 +303,13 @@ func TestRequestWithTooManyFieldsIsNotDecoded(t *testing.T) {
 }
 
 func BenchmarkMeteringOneCall(b *testing.B) {
-	c := &conn{meter: &Meter{}}
-	decode := func(any) error { c.count(100); return nil }
+	share := &Share{meter: NewMeter(0, 0)}
 	for b.Loop() {
-		_ = c.receive(c.begin(), decode)
+		c := share.admit(callBytes, false)
+		c.arrive(100, 100)
+		_ = c.start(nil)
+		_ = c.accept(b.Context(), 100, 100)
+		c.finish()
+		c.close()
 	}
 }

@@ -1,186 +1,233 @@
-// Package inflow bounds the memory that requests take before their handlers can refuse them.
+// Package inflow is the door of the API. It checks a caller's role, and charges each call to its identity
+// and connection before the memory is taken: headers, bytes that have arrived, what they decode to, and
+// answers that have not left.
 //
-// gRPC receives a whole request first, for every call at once, and its flow control bounds only
-// each call. So a meter counts what each connection has read since its oldest unfinished request
-// began, which is no less than those requests hold. The connection that takes the sum past the
-// limit has its newest requests refused. Their handlers never run, so they have no effect.
-// A call with many requests is charged with each as it reads it, and is ended at the limit.
+// Bytes arrive whether or not anybody wants them, so at their limit whoever holds most yields: its
+// newest requests are refused, and their handlers never run. All else is asked for first. An identity
+// gets a share of what is left, and each of its connections a share of that.
 package inflow
 
 import (
-	"cmp"
 	"container/list"
-	"io"
-	"net"
+	"context"
+	"iter"
+	"maps"
 	"sync"
-	"sync/atomic"
+	"time"
 
-	"google.golang.org/grpc/status"
-
-	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 const (
 	// MaxRequestBytes bounds one message of the gRPC API.
 	MaxRequestBytes = 16 << 20
-	// MaxArrivingBytes bounds the requests that a node has received only part of, however much memory it has.
-	MaxArrivingBytes = 128 << 20
-	// leastArrivingBytes lets the largest request arrive, with its framing, however little it has.
-	leastArrivingBytes = MaxRequestBytes + 1<<20
-	// smallBytes is what a connection may always hold, so that others' floods refuse no renewal.
-	smallBytes = 64 << 10
+	// MaxHeaderBytes bounds the headers of a call.
+	MaxHeaderBytes = 16 << 10
+	// leastBytes of each limit let the largest request through, however little memory a node has.
+	leastBytes = 2 * MaxRequestBytes
+	// allowanceBytes is what a connection may always be served with, so that no flood refuses a
+	// session's few calls. The limit on connections bounds the sum.
+	allowanceBytes = 5 * callBytes
+	// greed is how many times the room that it leaves an identity, or a connection within it, may hold.
+	greed = 4
+	// roomPoll is how often a stream that waits looks for room.
+	roomPoll = 20 * time.Millisecond
 )
 
-var refusal = kestrelv1.Failure_REFUSED.Status("this node is receiving too many large requests at once")
+// use is one way of holding memory, with a limit of its own.
+type use int
 
-// ErrFull refuses a request that came while the node held its limit of them.
-var ErrFull = refusal.Err()
+const (
+	// arriving is bytes that have been received and not decoded.
+	arriving use = iota
+	// lingering is such bytes of calls that have been answered. gRPC keeps them until the answer has left.
+	lingering
+	// serving is calls, their decoded requests and their unsent answers.
+	serving
+)
 
-// Meter counts the requests that are arriving on all of a node's ports. The zero value is ready.
+type holding [serving + 1]int64
+
+// Meter counts what the calls on all of a node's ports hold.
 type Meter struct {
-	arriving atomic.Int64
-	lowered  int64
+	limits holding
+
+	mu      sync.Mutex
+	held    holding
+	parties map[string]*party
 }
 
-// Lower fits the limit to a share of memory. It must be called before any request arrives.
-func (m *Meter) Lower(share int64) { m.lowered = min(max(share, leastArrivingBytes), MaxArrivingBytes) }
-
-func (m *Meter) limit() int64 { return cmp.Or(m.lowered, MaxArrivingBytes) }
-
-// charge adds to the count, and reports whether a source that then holds so much may go on.
-func (m *Meter) charge(added int, held int64) bool {
-	return m.arriving.Add(int64(added)) <= m.limit() || held <= smallBytes
+// party is an identity that holds something.
+type party struct {
+	held   holding
+	shares map[*Share]struct{}
 }
 
-// ReadAll reads the body of an HTTP request, or fails with [ErrFull]. The bytes count until release.
-func (m *Meter) ReadAll(body io.Reader) (data []byte, release func(), err error) {
-	reader := &meteredBody{body: body, meter: m}
-	data, err = io.ReadAll(reader)
-	return data, func() { m.arriving.Add(-reader.held) }, err
-}
-
-type meteredBody struct {
-	body  io.Reader
+// Share is one connection's part of a [Meter]. A nil Share has no limit.
+type Share struct {
 	meter *Meter
-	held  int64
+	// hangUp closes the connection, and does not block.
+	hangUp   func() error
+	identity string
+	held     holding
+	// calls holds each *call, the oldest first.
+	calls list.List
+	// refusing counts the HTTP calls that are only being told that there is no room.
+	refusing int
 }
 
-func (b *meteredBody) Read(buffer []byte) (int, error) {
-	n, err := b.body.Read(buffer)
-	if b.held += int64(n); !b.meter.charge(n, b.held) {
-		return n, ErrFull
-	}
-	return n, err
+// NewMeter returns a meter with limits on the bytes that are arriving, and on the calls that are served.
+func NewMeter(arrivingBytes, servingBytes int64) *Meter {
+	arrivingBytes = max(arrivingBytes, leastBytes)
+	return &Meter{limits: holding{arrivingBytes, arrivingBytes, max(servingBytes, leastBytes)}, parties: map[string]*party{}}
 }
 
-// conn is a connection to the gRPC port.
-type conn struct {
-	net.Conn
-	meter *Meter
-	// streaming is the connection's part of its server's.
-	streaming atomic.Int64
-
-	mu sync.Mutex
-	// read is all that the connection has read, and held the part of it that the meter counts.
-	read, held int64
-	// requests holds each unfinished *request, the oldest first.
-	requests list.List
+// ShareOf returns the share that a call is charged to.
+func ShareOf(ctx context.Context) *Share {
+	if c := callOf(ctx); c != nil {
+		return c.Share
+	}
+	return nil
 }
 
-type request struct {
-	conn    *conn
-	call    answerer
-	message any
-	// since is the connection's count of bytes read from which the request is charged.
-	since int64
-	// refused is set by the connection, and invalid by the codec.
-	refused bool
-	invalid error
+// Take charges bytes that a call's handler is about to use, or reports that there is no room.
+func (s *Share) Take(bytes int) bool {
+	if s == nil {
+		return true
+	}
+	s.meter.mu.Lock()
+	defer s.meter.mu.Unlock()
+	return s.take(int64(bytes))
 }
 
-// answerer is gRPC's own stream, on which another goroutine may end a call that is still receiving.
-type answerer interface{ WriteStatus(*status.Status) error }
-
-// localAddr is how a call finds its connection: gRPC hands on nothing else of it.
-type localAddr struct {
-	net.Addr
-	conn *conn
-}
-
-// Close lets a call end its whole connection.
-func (a localAddr) Close() error { return a.conn.Close() }
-
-func (c *conn) LocalAddr() net.Addr { return localAddr{c.Conn.LocalAddr(), c} }
-
-func (c *conn) Read(buffer []byte) (int, error) {
-	n, err := c.Conn.Read(buffer)
-	for _, call := range c.count(n) {
-		_ = call.WriteStatus(refusal)
-	}
-	return n, err
-}
-
-func (c *conn) count(n int) (refused []answerer) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.read += int64(n); c.requests.Len() == 0 {
-		return nil
-	}
-	if c.held += int64(n); c.meter.charge(n, c.held) {
-		return nil
-	}
-	// As many go on as could not hold over half of it, so that a flood still gets some work done.
-	kept := min(c.held/2/MaxRequestBytes, int64(c.requests.Len()-1))
-	for int64(c.requests.Len()) > kept {
-		newest := c.requests.Remove(c.requests.Back()).(*request)
-		newest.refused = true
-		refused = append(refused, newest.call)
-	}
-	for e := c.requests.Front(); e != nil; e = e.Next() {
-		r := e.Value.(*request)
-		r.since = max(r.since, c.read-kept*MaxRequestBytes)
-	}
-	c.settle()
-	return refused
-}
-
-// settle charges the connection from its oldest unfinished request.
-func (c *conn) settle() {
-	var held int64
-	if oldest := c.requests.Front(); oldest != nil {
-		held = c.read - oldest.Value.(*request).since
-	}
-	if held != c.held {
-		c.meter.arriving.Add(held - c.held)
-		c.held = held
+// Overdraw charges bytes that cannot be refused. The connection gets no more until it is within its share.
+func (s *Share) Overdraw(bytes int) {
+	if s != nil && bytes != 0 {
+		s.meter.mu.Lock()
+		defer s.meter.mu.Unlock()
+		s.add(serving, int64(bytes))
 	}
 }
 
-func (c *conn) begin() *request {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return &request{conn: c, since: c.read}
+// Give returns bytes. It may come after the end of the call that took them.
+func (s *Share) Give(bytes int) { s.Overdraw(-bytes) }
+
+// counted is how much of a change falls to the identity and the node.
+func (s *Share) counted(u use, change int64) int64 {
+	if u != serving {
+		return change
+	}
+	return max(s.held[u]+change, allowanceBytes) - max(s.held[u], allowanceBytes)
 }
 
-// receive counts a request while decode waits for it.
-func (c *conn) receive(r *request, decode func(any) error) error {
-	c.mu.Lock()
-	entry := c.requests.PushBack(r)
-	for before := entry.Prev(); before != nil && before.Value.(*request).since > r.since; before = entry.Prev() {
-		c.requests.MoveBefore(entry, before)
+func (s *Share) add(u use, change int64) {
+	if change == 0 {
+		return
 	}
-	c.settle()
-	c.mu.Unlock()
-	err := decode(r)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	// The request may have come whole meanwhile, but its caller is told that it has no effect.
-	if r.refused {
-		return ErrFull
+	m, counted := s.meter, s.counted(u, change)
+	p := m.parties[s.identity]
+	if p == nil {
+		p = &party{shares: map[*Share]struct{}{}}
+		m.parties[s.identity] = p
 	}
-	c.requests.Remove(entry)
-	if c.settle(); r.invalid != nil {
-		return r.invalid
+	if s.held == (holding{}) {
+		p.shares[s] = struct{}{}
 	}
-	return err
+	m.held[u], p.held[u], s.held[u] = m.held[u]+counted, p.held[u]+counted, s.held[u]+change
+	if s.held == (holding{}) {
+		if delete(p.shares, s); len(p.shares) == 0 {
+			delete(m.parties, s.identity)
+		}
+	}
+}
+
+func (s *Share) take(bytes int64) bool {
+	if counted := s.counted(serving, bytes); counted > 0 {
+		var identity int64
+		if p := s.meter.parties[s.identity]; p != nil {
+			identity = p.held[serving]
+		}
+		if !s.meter.fits(s.meter.held[serving]+counted, identity+counted, s.held[serving]+bytes-allowanceBytes) {
+			return false
+		}
+	}
+	s.add(serving, bytes)
+	return true
+}
+
+// fits reports whether a connection may be served with so much, beside what its identity and all would hold.
+func (m *Meter) fits(all, identity, connection int64) bool {
+	room := (greed*(m.limits[serving]-all) - identity) / (greed + 1)
+	return connection <= greed*room
+}
+
+// await repeats a try under the lock until it succeeds, and reports false if ctx ends first.
+func (m *Meter) await(ctx context.Context, try func() bool) bool {
+	for {
+		m.mu.Lock()
+		done := try()
+		m.mu.Unlock()
+		if done || !sleep.For(ctx, roomPoll) {
+			return done
+		}
+	}
+}
+
+// makeRoom brings the bytes that have arrived within their limits, after a connection has added to them.
+func (m *Meter) makeRoom(added *Share) {
+	for m.held[arriving] > m.limits[arriving] {
+		m.greediest(arriving, added).shed()
+	}
+	for m.held[lingering] > m.limits[lingering] {
+		m.greediest(lingering, added).cut()
+	}
+}
+
+// greediest picks the identity that holds most, and then its connection.
+func (m *Meter) greediest(u use, added *Share) *Share {
+	p := yielder(maps.Values(m.parties), m.parties[added.identity], func(p *party) int64 { return p.held[u] })
+	if _, among := p.shares[added]; !among {
+		added = nil
+	}
+	return yielder(maps.Keys(p.shares), added, func(s *Share) int64 { return s.held[u] })
+}
+
+// yielder is the holder that has most, unless the one that has just added to the sum has half as much.
+// Among equals the earlier ones so get to finish.
+func yielder[T any](holders iter.Seq[*T], added *T, held func(*T) int64) (most *T) {
+	for holder := range holders {
+		if most == nil || held(holder) > held(most) {
+			most = holder
+		}
+	}
+	if added != nil && 2*held(added) >= held(most) {
+		return added
+	}
+	return most
+}
+
+// shed refuses the newest single request that is arriving, or else ends the stream that is farthest behind.
+func (s *Share) shed() {
+	var chosen *call
+	for e := s.calls.Back(); e != nil; e = e.Prev() {
+		switch c := e.Value.(*call); {
+		case c.class != arriving || c.buffered == 0:
+		case !c.streams:
+			c.refuse()
+			return
+		case chosen == nil || c.buffered > chosen.buffered:
+			chosen = c
+		}
+	}
+	chosen.refuse()
+}
+
+// cut closes a connection whose client does not take its answers, which frees what lingers behind them.
+func (s *Share) cut() {
+	for e := s.calls.Front(); e != nil; e = e.Next() {
+		if c := e.Value.(*call); c.class == lingering {
+			c.consume(c.unread)
+		}
+	}
+	go s.hangUp() //nolint:errcheck // It fails only if the connection is closed.
 }

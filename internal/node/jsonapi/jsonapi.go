@@ -61,9 +61,11 @@ func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
 	if !public {
 		return
 	}
-	route := "POST /v1/" + name + "/"
+	handle := func(method string, serve func(*call)) {
+		s.handle("POST /v1/"+name+"/"+method, "/"+description.ServiceName+"/"+method, serve)
+	}
 	for _, method := range description.Methods {
-		s.handle(route+method.MethodName, func(c *call) {
+		handle(method.MethodName, func(c *call) {
 			response, err := method.Handler(service, c.Context(), c.RecvMsg, nil)
 			if err != nil {
 				runtime.HTTPError(c.Context(), s.gateway, format, c.writer, c.request, inflow.Abridge(err))
@@ -74,18 +76,18 @@ func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
 	}
 	for _, method := range description.Streams {
 		if !method.ClientStreams {
-			s.handle(route+method.StreamName, func(c *call) { s.stream(c, func() error { return method.Handler(service, c) }) })
+			handle(method.StreamName, func(c *call) { s.stream(c, func() error { return method.Handler(service, c) }) })
 		}
 	}
 }
 
-func (s *Server) handle(pattern string, serve func(*call)) {
+func (s *Server) handle(pattern, method string, serve func(*call)) {
 	s.web.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithCancel(runtime.NewServerMetadataContext(r.Context(), runtime.ServerMetadata{}))
 		defer cancel()
 		r = r.WithContext(ctx)
 		r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
-		serve(&call{meter: &s.Meter, writer: impatientWriter{w}, request: r, cancel: cancel})
+		serve(&call{method: method, writer: impatientWriter{w}, request: r, cancel: cancel})
 	})
 }
 
@@ -142,7 +144,7 @@ func (s *Server) stream(c *call, handler func() error) {
 
 // call is one HTTP request, seen as a grpc.ServerStream.
 type call struct {
-	meter    *inflow.Meter
+	method   string
 	writer   http.ResponseWriter
 	request  *http.Request
 	cancel   context.CancelFunc
@@ -168,16 +170,13 @@ func (*call) SetTrailer(metadata.MD)       {}
 
 // RecvMsg refuses an unknown field: ignoring a misspelt "expected_version" would drop a condition.
 func (c *call) RecvMsg(message any) error {
-	body, release, err := c.meter.ReadAll(c.request.Body)
-	defer release()
+	body, err := inflow.ReadJSON(c.writer, c.request, c.method)
 	c.received.Store(true)
-	switch {
-	case errors.Is(err, inflow.ErrFull):
+	switch _, refused := status.FromError(err); {
+	case err != nil && refused:
 		return err
 	case errors.As(err, new(*http.MaxBytesError)):
 		return invalidf("the request is over the limit of %d bytes", maxBodyBytes)
-	case bytes.Count(body, []byte(",")) > inflow.MaxFields:
-		return inflow.ErrTooManyFields
 	case err == nil && len(body) > 0:
 		err = protojson.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), message.(proto.Message))
 	}

@@ -33,6 +33,9 @@ const (
 	rationWait       = 250 * time.Millisecond
 )
 
+// agentReports is how many reports of a call are read before it is plain that they are not all of one host.
+const agentReports = 8
+
 // pageRows keeps a page of the largest reports to about half a megabyte.
 const pageRows = 500
 
@@ -56,6 +59,10 @@ func identity(ctx context.Context) string {
 
 // Report takes all of a request's reports or none.
 func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) (*kestrelv1.ReportResponse, error) {
+	caller := auth.From(ctx)
+	if count := len(request.Hosts) + table.Len(request.Compact); count > agentReports && !caller.IsOperator() {
+		return nil, status.Errorf(codes.PermissionDenied, "%s may report only its own host, not %d", caller, count)
+	}
 	rows, err := readReports(request)
 	if err == nil {
 		err = s.checkUnits(request)
@@ -63,7 +70,6 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 	if err != nil {
 		return nil, invalid(err)
 	}
-	caller := auth.From(ctx)
 	for i := range rows {
 		if err := caller.MayReport(rows[i].ID); err != nil {
 			return nil, err
@@ -112,7 +118,7 @@ func readReports(request *kestrelv1.ReportRequest) ([]gossip.Report, error) {
 	if count := len(request.Hosts) + table.Len(request.Compact); count > table.MaxReportsPerCall {
 		return nil, fmt.Errorf("%d reports in one call are more than the limit of %d", count, table.MaxReportsPerCall)
 	}
-	rows, err := table.Decode(request.Compact, 0)
+	rows, err := table.DecodeReports(request.Compact)
 	if err != nil {
 		return nil, err
 	}

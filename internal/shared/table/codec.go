@@ -24,8 +24,8 @@ const (
 	pageBytes = 4096
 )
 
-// ErrMalformed says that bytes are not a table of this version.
-var ErrMalformed = errors.New("malformed table of hosts")
+// ErrMalformed says that bytes are not a table of this version, or that a row is far past the limits of a report.
+var ErrMalformed = errors.New("the table of hosts is malformed, or past the limits of a report")
 
 // Encode writes rows with their ages at the time now.
 func Encode(rows []Row, now clock.Time) []byte {

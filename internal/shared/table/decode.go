@@ -9,8 +9,12 @@ import (
 	"example.com/kestrel/internal/shared/clock"
 )
 
-// leastRowBytes are an empty ID, a site, an age and a count of no fields.
-const leastRowBytes = 4
+const (
+	// leastRowBytes are an empty ID, a site, an age and a count of no fields.
+	leastRowBytes = 4
+	// maxNumberBytes is the longest that a number is ever written.
+	maxNumberBytes = 9
+)
 
 // Len is the number of rows that a table claims to have.
 func Len(data []byte) int {
@@ -21,11 +25,18 @@ func Len(data []byte) int {
 
 // Decode reads a table, whose bytes must not change afterwards. base is a lower bound on when it
 // was encoded.
-func Decode(data []byte, base clock.Time) ([]Row, error) {
+func Decode(data []byte, base clock.Time) ([]Row, error) { return decode(data, base, false) }
+
+// DecodeReports is [Decode] for a client's table. It stops at whatever no report could hold, so a row
+// costs little to decode and to keep.
+func DecodeReports(data []byte) ([]Row, error) { return decode(data, 0, true) }
+
+func decode(data []byte, base clock.Time, bounded bool) ([]Row, error) {
 	if len(data) == 0 {
 		return nil, nil
 	}
 	p := newParser(data, base)
+	p.bounded = bounded
 	rows := make([]Row, p.rows)
 	for i := range rows {
 		e := p.next()
@@ -87,7 +98,8 @@ func (p *parser) next() entry {
 	age := p.uvarint()
 	p.failed = p.failed || site >= uint64(len(p.sites)) || age > math.MaxUint32
 	e.site, e.ageMs, e.at = uint32(site), uint32(age), place{uint32(p.offset), uint32(len(p.words))}
-	for left := p.count(); left > 0 && !p.failed; left-- {
+	left := p.count()
+	for p.failed = p.failed || p.bounded && left > MaxFields; left > 0 && !p.failed; left-- {
 		// Nearly every word's number is one byte, which is worth reading without a call.
 		var word uint64
 		if p.offset < len(p.data) && p.data[p.offset] < 0x80 {
@@ -102,7 +114,9 @@ func (p *parser) next() entry {
 		if word >= uint64(len(p.words)) {
 			p.failed = true
 		} else if !p.words[word].Value().IsLabel {
-			p.skip(numberBytes(p.data[p.offset:]))
+			size := numberBytes(p.data[p.offset:])
+			p.failed = p.failed || size > maxNumberBytes
+			p.skip(size)
 		}
 	}
 	return e
@@ -115,6 +129,8 @@ type reader struct {
 	data   []byte
 	offset int
 	failed bool
+	// bounded fails it at the limits of a report.
+	bounded bool
 }
 
 func (r *reader) uvarint() uint64 {
@@ -145,6 +161,9 @@ func (r *reader) skip(size int) {
 
 func (r *reader) bytes() []byte {
 	size := r.count()
+	if r.bounded && size > MaxReportBytes {
+		size, r.failed = 0, true
+	}
 	r.offset += size
 	return r.data[r.offset-size : r.offset]
 }

@@ -1,6 +1,8 @@
 package table
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -92,5 +94,30 @@ func TestBadReportsAreRefused(t *testing.T) {
 	} {
 		_, err := NewRow(report.id, report.attrs, report.labels)
 		require.ErrorContains(t, err, want)
+	}
+}
+
+func TestDecodingStopsAtWhatNoReportCouldHold(t *testing.T) {
+	row := func(site string, fields int) []byte {
+		data := appendString(append(appendString([]byte{version, 1, 0}, "host"), 0), site)
+		return binary.AppendUvarint(append(data, 0), uint64(fields))
+	}
+	attributes := func(site string, count int, number ...byte) []byte {
+		data := row(site, count)
+		for i := range count {
+			data = append(appendEntry(binary.AppendUvarint(data, uint64(i)), Entry{Name: fmt.Sprint("a", i)}), number...)
+		}
+		return data
+	}
+	_, err := DecodeReports(attributes("site", MaxFields, 1<<2))
+	require.NoError(t, err)
+	for name, data := range map[string][]byte{
+		"a padded number": attributes("", 1, append(bytes.Repeat([]byte{0x80}, maxNumberBytes), 0)...),
+		"a long site":     attributes(strings.Repeat("s", MaxReportBytes+1), 1, 0),
+		"many names":      attributes("", 100_000, 0),
+	} {
+		allocations := testing.AllocsPerRun(1, func() { _, err = DecodeReports(data) })
+		require.ErrorIs(t, err, ErrMalformed, name)
+		require.Less(t, allocations, 100.0, name)
 	}
 }

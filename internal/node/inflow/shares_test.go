@@ -1,0 +1,173 @@
+package inflow
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/net/auth"
+)
+
+// as makes a connection of an identity.
+func (f *fixture) as(t *testing.T, role auth.Role, name string) kestrelv1.OwnershipClient {
+	f.caller.Store(&auth.Identity{Role: role, Name: name})
+	api := f.dial(t, func(int) {})
+	_, _ = api.Locate(t.Context(), &kestrelv1.LocateRequest{})
+	return api
+}
+
+// servesOthers checks that the flood of controller/greedy is within the limits, and harms nobody else.
+func (f *fixture) servesOthers(t *testing.T) {
+	synctest.Wait()
+	for u := range f.limits {
+		require.LessOrEqual(t, f.holds(use(u)), f.limits[u])
+	}
+	_, err := f.as(t, auth.RoleController, "other").Put(t.Context(), &kestrelv1.PutRequest{Value: make([]byte, 1<<20)})
+	require.NoError(t, err)
+	_, err = f.as(t, auth.RoleController, "greedy").Put(t.Context(), &kestrelv1.PutRequest{})
+	require.NoError(t, err, "a modest program with the same identity")
+}
+
+func TestRoleAndHeadersAreCheckedBeforeAHandlerRuns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := serve(t)
+		_, err := f.as(t, auth.RoleAgent, "host").Put(t.Context(), &kestrelv1.PutRequest{})
+		require.Equal(t, kestrelv1.Failure_DENIED, reason(err))
+		padded := metadata.AppendToOutgoingContext(t.Context(), "padding", strings.Repeat("a", MaxHeaderBytes))
+		_, err = f.as(t, auth.RoleController, "billing").Put(padded, &kestrelv1.PutRequest{})
+		require.ErrorContains(t, err, "header list size")
+		synctest.Wait()
+		require.Zero(t, f.sink.served.Load())
+		require.True(t, f.empty())
+	})
+}
+
+func TestIdleStreamsAreSharedByIdentity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := serveWith(t, 0)
+		ctx, cancel := context.WithCancel(t.Context())
+		for range 4 {
+			api := f.as(t, auth.RoleController, "greedy")
+			for range 1500 {
+				_, _ = api.KeepAlive(ctx)
+			}
+		}
+		synctest.Wait()
+		require.Greater(t, f.sink.served.Load(), int64(1000))
+		require.Less(t, f.sink.served.Load(), int64(leastBytes/callBytes))
+		f.servesOthers(t)
+		cancel()
+		synctest.Wait()
+		require.True(t, f.empty())
+	})
+}
+
+func TestWhatWaitsUnreadOnStreamsIsCharged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := serveWith(t, 0)
+		api, ended := f.as(t, auth.RoleController, "greedy"), make(chan error, 100)
+		for range cap(ended) {
+			stream, err := api.KeepAlive(t.Context())
+			require.NoError(t, err)
+			go func() {
+				for stream.Send(&kestrelv1.RenewRequest{Session: strings.Repeat("s", 100<<10)}) == nil {
+					continue
+				}
+				_, err := stream.Recv()
+				ended <- err
+			}()
+			synctest.Wait()
+		}
+		require.GreaterOrEqual(t, len(ended), cap(ended)-waitingStreams)
+		require.Equal(t, codes.ResourceExhausted, status.Code(<-ended))
+		f.servesOthers(t)
+	})
+}
+
+func TestRequestIsChargedUntilItsHandlerReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := serveWith(t, 0)
+		api := f.as(t, auth.RoleController, "greedy")
+		for range 40 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			// Each number takes one byte, and decodes to eight.
+			_, _ = api.Release(ctx, &kestrelv1.ReleaseRequest{BundleFences: make([]uint64, 256<<10)})
+			cancel()
+		}
+		require.Positive(t, f.sink.served.Load())
+		require.Less(t, f.sink.served.Load(), int64(leastBytes/(2<<20)))
+		f.servesOthers(t)
+		close(f.sink.stuck)
+		synctest.Wait()
+		require.True(t, f.empty())
+	})
+}
+
+func TestUnreadAnswersAreCharged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := serveWith(t, 0)
+		ctx, cancel := context.WithCancel(t.Context())
+		api := f.as(t, auth.RoleController, "greedy")
+		for range 100 {
+			_, _ = api.Events(ctx, &kestrelv1.EventsRequest{})
+			synctest.Wait()
+		}
+		require.Greater(t, f.holds(serving), int64(leastBytes/2))
+		f.servesOthers(t)
+		cancel()
+		synctest.Wait()
+		require.True(t, f.empty())
+	})
+}
+
+func TestStalledUploadsYieldToAnotherIdentity(t *testing.T) {
+	meter := NewMeter(0, 0)
+	web := httptest.NewUnstartedServer(nil)
+	web.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context { return ctx }
+	metered := meter.Guard(web.Config)(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, err := ReadJSON(w, r, "/kestrel.v1.HostSearch/Report"); err != nil {
+			http.Error(w, err.Error(), http.StatusTooManyRequests)
+		}
+	}))
+	web.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		metered.ServeHTTP(w, r.WithContext(auth.With(r.Context(), auth.Identity{Role: auth.RoleAgent, Name: r.URL.Path})))
+	})
+	web.Start()
+	defer web.Close()
+
+	// Each upload is smaller than the other identity's, and together they are twice the limit.
+	const size = 512 << 10
+	var stalled []net.Conn
+	for range 2 * leastBytes / size {
+		conn, err := net.Dial("tcp", web.Listener.Addr().String())
+		require.NoError(t, err)
+		defer conn.Close()
+		_, _ = fmt.Fprintf(conn, "POST /greedy HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s", size+2, strings.Repeat(" ", size))
+		stalled = append(stalled, conn)
+		require.LessOrEqual(t, meter.holds(arriving), int64(leastBytes))
+	}
+	require.Eventually(t, func() bool { return meter.holds(arriving) > leastBytes/2 }, time.Minute, time.Millisecond)
+	response, err := web.Client().Post(web.URL+"/other", "application/json", strings.NewReader(strings.Repeat(" ", 4<<20)))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, response.StatusCode, string(text))
+	for _, conn := range stalled {
+		conn.Close()
+	}
+	require.Eventually(t, meter.empty, time.Minute, time.Millisecond)
+}
