@@ -110,6 +110,7 @@ func (n *Node) serve() {
 	n.transport.Start()
 	web := &http.Server{
 		ConnContext:       withPeer,
+		ConnState:         n.identifyActive,
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
@@ -143,6 +144,20 @@ func withPeer(ctx context.Context, conn net.Conn) context.Context {
 		net.Addr
 		io.Closer
 	}{conn.LocalAddr(), conn}})
+}
+
+// identifyActive counts an HTTP connection to its identity as soon as it is used.
+func (n *Node) identifyActive(conn net.Conn, state http.ConnState) {
+	if state != http.StateActive {
+		return
+	}
+	socket.Identify(conn, func() string {
+		caller := auth.Anyone
+		if secured, isTLS := conn.(*tls.Conn); isTLS {
+			caller, _ = n.gate.Identify(secured.ConnectionState())
+		}
+		return caller.String()
+	})
 }
 
 // authenticated puts the caller's identity into each request's context.

@@ -26,7 +26,7 @@ const (
 // StandbyMessage is the payload of every message of KindStandby.
 type StandbyMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// From a node to its region's surveyor: all of its sessions that stand by.
+	// From a node to its region's surveyor: its sessions that stand by, in as many messages as they need.
 	Members []*PoolMember `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
 	// From a surveyor, in answer to members and whenever a plan changes.
 	FromSurveyor     bool              `protobuf:"varint,2,opt,name=from_surveyor,json=fromSurveyor,proto3" json:"from_surveyor,omitempty"`
@@ -130,7 +130,9 @@ type PoolMember struct {
 	// The plan that the session follows now, which a new surveyor carries on from.
 	Plan *StandbyPlan `protobuf:"bytes,5,opt,name=plan,proto3" json:"plan,omitempty"`
 	// The keys that the session may hold, or empty for all.
-	Prefixes      []string `protobuf:"bytes,6,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Prefixes []string `protobuf:"bytes,6,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// The prefixes are left out, and are those of the message's member before.
+	SamePrefixes  bool `protobuf:"varint,7,opt,name=same_prefixes,json=samePrefixes,proto3" json:"same_prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +207,13 @@ func (x *PoolMember) GetPrefixes() []string {
 		return x.Prefixes
 	}
 	return nil
+}
+
+func (x *PoolMember) GetSamePrefixes() bool {
+	if x != nil {
+		return x.SamePrefixes
+	}
+	return false
 }
 
 // StandbyPlan divides a session's capacity among cells. Its lists run in parallel.
@@ -448,7 +457,7 @@ const file_wire_standby_proto_rawDesc = "" +
 	"invitation\x12K\n" +
 	"\x11invitation_answer\x18\x05 \x01(\v2\x1e.kestrel.wire.InvitationAnswerR\x10invitationAnswer\x12\x0e\n" +
 	"\x02to\x18\x06 \x01(\tR\x02to\x12\x16\n" +
-	"\x06origin\x18\a \x01(\tR\x06origin\"\xbe\x01\n" +
+	"\x06origin\x18\a \x01(\tR\x06origin\"\xe3\x01\n" +
 	"\n" +
 	"PoolMember\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x1a\n" +
@@ -456,7 +465,8 @@ const file_wire_standby_proto_rawDesc = "" +
 	"\thome_cell\x18\x03 \x01(\x04R\bhomeCell\x12\x18\n" +
 	"\aholding\x18\x04 \x03(\x04R\aholding\x12-\n" +
 	"\x04plan\x18\x05 \x01(\v2\x19.kestrel.wire.StandbyPlanR\x04plan\x12\x1a\n" +
-	"\bprefixes\x18\x06 \x03(\tR\bprefixes\"]\n" +
+	"\bprefixes\x18\x06 \x03(\tR\bprefixes\x12#\n" +
+	"\rsame_prefixes\x18\a \x01(\bR\fsamePrefixes\"]\n" +
 	"\vStandbyPlan\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05cells\x18\x02 \x03(\x04R\x05cells\x12\x1e\n" +

@@ -32,7 +32,7 @@ class Identity:
         """The context for the files as they are now: the same one, until they change."""
         with self._lock:
             if (state := [_state(self._folder / name) for name in _FILES]) != self._loaded:
-                # The revocations come first, so that no other file can hold them up. Older identities have none.
+                # The revocations come first, so that no other file holds them up. Older folders have none.
                 with suppress(FileNotFoundError):
                     self._revoked |= _read_revoked(self._folder / "ca.crl")
                 context = ssl.create_default_context(cafile=self._folder / "ca.crt")
@@ -58,10 +58,12 @@ class IdentityConnection(http.client.HTTPSConnection):
     def connect(self) -> None:
         self._context = self._identity.context()
         super().connect()
-        self._serial = int(self.sock.getpeercert()["serialNumber"], 16)
+        self._serial = int(str((self.sock.getpeercert() or {})["serialNumber"]), 16)
         self.check_node()
 
-    def putrequest(self, method: str, url: str, skip_host: bool = False, skip_accept_encoding: bool = False) -> None:
+    def putrequest(
+        self, method: str, url: str, skip_host: bool = False, skip_accept_encoding: bool = False
+    ) -> None:
         # While a file is half copied, no new connection could take this one's place.
         with suppress(OSError):
             if self._identity.context() is not self._context:
@@ -98,7 +100,9 @@ def _read_revoked(path: Path) -> set[int]:
             signed = _sequences(_sequences(b64decode(block))[0])[0]
             # The algorithm and the issuer come before the entries, of which there may be none.
             _algorithm, _issuer, *entries = _sequences(signed)
-            serials.update(int.from_bytes(_elements(entry)[0][1], "big") for entry in _sequences(b"".join(entries)))
+            serials.update(
+                int.from_bytes(_elements(entry)[0][1], "big") for entry in _sequences(b"".join(entries))
+            )
     except (ValueError, IndexError) as error:
         raise ssl.SSLError(f"{path} is malformed") from error
     return serials

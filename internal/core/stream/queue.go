@@ -63,6 +63,10 @@ type party struct {
 	// turns holds those that have ordinary operations waiting.
 	turns  deque.Deque[*flow]
 	modest int
+	// admitted is the weight of its urgent operations in a round, and putOff those that wait for a later one.
+	round    uint64
+	admitted [ordinary]int
+	putOff   [ordinary]deque.Deque[*Operation]
 }
 
 // queue holds the operations that wait for one cell. Within a class they are in order, except that
@@ -75,6 +79,10 @@ type queue struct {
 	weight  int
 	// flowsWaiting counts the flows that have ordinary operations waiting.
 	flowsWaiting int
+	// late holds the identities that have work put off, and between is the ordinary work since the round began.
+	round   uint64
+	late    deque.Deque[*party]
+	between int
 }
 
 func (q *queue) flowOf(body *wire.Operation) *flow {
@@ -136,7 +144,7 @@ func (q *queue) push(op *Operation) {
 		f.party.modest += op.weight
 	}
 	if op.class != ordinary {
-		q.urgent[op.class].PushBack(op)
+		q.join(op)
 		return
 	}
 	if f.waiting.Len() == 0 {
@@ -149,15 +157,19 @@ func (q *queue) push(op *Operation) {
 	f.waiting.PushBack(op)
 }
 
-// peek returns the operation that goes next, or nil.
-func (q *queue) peek() *Operation {
+func (q *queue) nextUrgent() *Operation {
 	for i := range q.urgent {
 		if q.urgent[i].Len() > 0 {
 			return q.urgent[i].Front()
 		}
 	}
-	if q.turns.Len() == 0 {
-		return nil
+	return nil
+}
+
+// peek returns the operation that goes next, or nil, leaving aside what has been put off.
+func (q *queue) peek() *Operation {
+	if op := q.nextUrgent(); op != nil || q.turns.Len() == 0 {
+		return op
 	}
 	return q.turns.Front().turns.Front().waiting.Front()
 }
@@ -172,6 +184,7 @@ func (q *queue) pop(op *Operation) {
 		return
 	}
 	f.waiting.PopFront()
+	q.between += op.weight
 	if f.spent += op.weight; f.spent < turnWeight && f.waiting.Len() > 0 {
 		return
 	}
@@ -194,6 +207,9 @@ func release(op *Operation) {
 
 // restore puts operations that were sent back in their places.
 func (q *queue) restore(all []*Operation) {
+	for q.late.Len() > 0 {
+		q.nextRound(modest)
+	}
 	for op := q.peek(); op != nil; op = q.peek() {
 		q.pop(op)
 		release(op)
@@ -219,6 +235,12 @@ func (q *queue) drop(ends func(*Operation) bool) {
 	for i := range q.urgent {
 		filter(&q.urgent[i], stays)
 	}
+	filter(&q.late, func(p *party) bool {
+		for i := range p.putOff {
+			filter(&p.putOff[i], stays)
+		}
+		return p.putOffUpTo(modest)
+	})
 	q.flowsWaiting = 0
 	filter(&q.turns, func(p *party) bool {
 		left := filter(&p.turns, func(f *flow) bool { return filter(&f.waiting, stays) })

@@ -83,7 +83,7 @@ func (c *Caller) pump(g *groupState) {
 	if g.queue.weight == 0 || c.closed || !c.open(g) {
 		return
 	}
-	for g.queue.weight > 0 && s.allows(g.queue.peek().class) {
+	for g.queue.weight > 0 && s.allows(g.queue.next(s).class) {
 		if len(s.frames) > 0 && g.queue.weight < frameWeight && !c.reached(limits.NextMessageAt(len(s.frames), s.frames[0].sentAt, s.sentAt)) {
 			return
 		}
@@ -182,7 +182,7 @@ func (c *Caller) sendFrame(g *groupState) bool {
 func (c *Caller) fill(g *groupState) *frame {
 	s, q, f, acquires := &g.stream, &g.queue, &frame{}, 0
 	f.operations = f.one[:0]
-	for op := q.peek(); op != nil && s.allows(op.class) && f.ordinary <= s.window/frameParts; op = q.peek() {
+	for op := q.next(s); op != nil && s.allows(op.class) && f.ordinary <= s.window/frameParts; op = q.next(s) {
 		if op.Body.GetAcquire() != nil {
 			acquires++
 		}

@@ -6,6 +6,8 @@ import (
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+
+	"example.com/kestrel/internal/net/socket"
 )
 
 // callerInfo attaches an identity to a gRPC connection, so that no call pays for finding it.
@@ -29,6 +31,7 @@ func (c identifying) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthIn
 		conn.Close()
 		return nil, nil, err
 	}
+	socket.Identify(conn, identity.String)
 	return conn, callerInfo{info, identity}, nil
 }
 

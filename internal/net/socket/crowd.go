@@ -7,22 +7,29 @@ import (
 	"time"
 )
 
-// Crowd bounds the connections of some listeners together. At the limit a newcomer takes the place of
-// the one that has been idle longest, so leaked connections lock nobody out. If all are busy, the
-// newcomer is closed.
+// lobbyPart of a crowd's places is kept for connections that have yet to say whose they are.
+const lobbyPart = 16
+
+// Crowd bounds the connections of some listeners together, and shares them among identities.
+//
+// At the limit a stranger takes the place of the stranger that has been idle longest, or is closed.
+// Once it has proved its identity it takes the place of a connection of the identity that has most.
+// Among equals only an idle connection makes way, so that leaked ones lock nobody out.
 type Crowd struct {
 	limit     int
 	idleAfter time.Duration
 	began     time.Time
 
-	mu      sync.Mutex
-	members map[*member]struct{}
+	mu sync.Mutex
+	// members has the connections of each identity, and the strangers' under no name.
+	members map[string]map[*member]struct{}
+	count   int
 	dropped atomic.Int64
 }
 
 // NewCrowd admits so many connections. One is idle once it has carried nothing for idleAfter.
 func NewCrowd(limit int, idleAfter time.Duration) *Crowd {
-	return &Crowd{limit: limit, idleAfter: idleAfter, began: time.Now(), members: map[*member]struct{}{}}
+	return &Crowd{limit: limit, idleAfter: idleAfter, began: time.Now(), members: map[string]map[*member]struct{}{}}
 }
 
 // Dropped counts the connections that were closed for lack of room.
@@ -44,12 +51,7 @@ func (l crowdListener) Accept() (net.Conn, error) {
 		}
 		newcomer := &member{Conn: conn, crowd: l.crowd}
 		newcomer.touch()
-		loser := l.crowd.admit(newcomer)
-		if loser != nil {
-			l.crowd.dropped.Add(1)
-			loser.Close()
-		}
-		if loser != newcomer {
+		if l.crowd.drop(l.crowd.admit(newcomer)) != newcomer {
 			return newcomer, nil
 		}
 	}
@@ -59,16 +61,81 @@ func (l crowdListener) Accept() (net.Conn, error) {
 func (c *Crowd) admit(newcomer *member) *member {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.members[newcomer] = struct{}{}; len(c.members) <= c.limit {
+	if c.add(newcomer); c.count <= c.limit {
 		return nil
 	}
-	loser, oldest := newcomer, int64(time.Since(c.began)-c.idleAfter)
-	for m := range c.members {
-		if usedAt := m.usedAt.Load(); usedAt < oldest {
-			loser, oldest = m, usedAt
+	loser := c.idlest("")
+	if !c.idle(loser) {
+		loser = newcomer
+	}
+	c.remove(loser)
+	return loser
+}
+
+// name gives a stranger its identity, and returns the connection that must go, if any.
+func (c *Crowd) name(newcomer *member, identity string) *member {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.remove(newcomer) {
+		return nil
+	}
+	newcomer.identity = identity
+	if c.add(newcomer); c.count-len(c.members[""]) <= c.limit-c.limit/lobbyPart {
+		return nil
+	}
+	own, most := len(c.members[identity]), 0
+	for name, its := range c.members {
+		if name != "" {
+			most = max(most, len(its))
 		}
 	}
-	delete(c.members, loser)
+	loser := newcomer
+	for name, its := range c.members {
+		if name != "" && len(its) == most {
+			if m := c.idlest(name); (most > own || c.idle(m)) && (loser == newcomer || m.usedAt.Load() < loser.usedAt.Load()) {
+				loser = m
+			}
+		}
+	}
+	c.remove(loser)
+	return loser
+}
+
+func (c *Crowd) idlest(identity string) (idlest *member) {
+	for m := range c.members[identity] {
+		if idlest == nil || m.usedAt.Load() < idlest.usedAt.Load() {
+			idlest = m
+		}
+	}
+	return idlest
+}
+
+func (c *Crowd) idle(m *member) bool { return m.usedAt.Load() < int64(time.Since(c.began)-c.idleAfter) }
+
+func (c *Crowd) add(m *member) {
+	if c.members[m.identity] == nil {
+		c.members[m.identity] = map[*member]struct{}{}
+	}
+	c.members[m.identity][m] = struct{}{}
+	c.count++
+}
+
+func (c *Crowd) remove(m *member) (present bool) {
+	its := c.members[m.identity]
+	if _, present = its[m]; present {
+		c.count--
+		if delete(its, m); len(its) == 0 {
+			delete(c.members, m.identity)
+		}
+	}
+	return present
+}
+
+func (c *Crowd) drop(loser *member) *member {
+	if loser != nil {
+		c.dropped.Add(1)
+		loser.Close()
+	}
 	return loser
 }
 
@@ -76,6 +143,26 @@ type member struct {
 	net.Conn
 	crowd  *Crowd
 	usedAt atomic.Int64
+	named  atomic.Bool
+	// identity is guarded by the crowd's lock.
+	identity string
+}
+
+// memberAddr is how a member is found under the layers that wrap it.
+type memberAddr struct {
+	net.Addr
+	member *member
+}
+
+func (m *member) RemoteAddr() net.Addr { return memberAddr{m.Conn.RemoteAddr(), m} }
+
+// Identify tells a connection's crowd, if it has one, whose it is. It asks only once, and may close the
+// connection. The handshake must be complete: until then a certificate proves nothing.
+func Identify(conn net.Conn, identity func() string) {
+	if addr, crowded := conn.RemoteAddr().(memberAddr); crowded && !addr.member.named.Swap(true) {
+		crowd := addr.member.crowd
+		crowd.drop(crowd.name(addr.member, identity()))
+	}
 }
 
 func (m *member) touch() { m.usedAt.Store(int64(time.Since(m.crowd.began))) }
@@ -100,7 +187,7 @@ func (m *member) CloseWrite() error {
 
 func (m *member) Close() error {
 	m.crowd.mu.Lock()
-	delete(m.crowd.members, m)
+	m.crowd.remove(m)
 	m.crowd.mu.Unlock()
 	return m.Conn.Close()
 }

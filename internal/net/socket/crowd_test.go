@@ -58,3 +58,40 @@ func TestACrowdDropsTheIdlestOrElseTheNewcomer(t *testing.T) {
 		require.EqualValues(t, 2, crowd.Dropped())
 	})
 }
+
+func TestACrowdIsSharedAmongIdentities(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, named = 32, 30
+		crowd, port := socket.NewCrowd(limit, time.Second), pipes{arriving: make(chan net.Conn, 1)}
+		listener := crowd.Listener(port)
+		conns := map[string][]net.Conn{}
+		dial := func(identity string, count int) {
+			for range count {
+				near, far := net.Pipe()
+				port.arriving <- far
+				conn, err := listener.Accept()
+				require.NoError(t, err)
+				socket.Identify(conn, func() string { return identity })
+				conns[identity] = append(conns[identity], near)
+			}
+		}
+		open := func(identity string) (count int) {
+			for _, conn := range conns[identity] {
+				if conn.SetDeadline(time.Time{}) == nil {
+					count++
+				}
+			}
+			return count
+		}
+		dial("quiet", 2)
+		time.Sleep(time.Minute)
+		dial("greedy", 2*limit)
+		require.Equal(t, []int{2, named - 2}, []int{open("quiet"), open("greedy")}, "even an idle connection within its identity's share stays")
+		dial("late", limit)
+		require.Equal(t, []int{2, named/2 - 1, named/2 - 1}, []int{open("quiet"), open("greedy"), open("late")})
+
+		time.Sleep(time.Minute)
+		dial("late", 1)
+		require.NoError(t, conns["late"][limit].SetDeadline(time.Time{}), "an identity's leaked connections lock it out")
+	})
+}

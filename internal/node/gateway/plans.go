@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unsafe"
 
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/liveness/relays"
@@ -45,18 +46,30 @@ func (t *team) reaches(homes []*wire.HomeState) bool {
 func (v *surveyor) teams() map[string]map[string]*team {
 	fleet := v.config.Topology()
 	carriers := relays.Of(fleet, fleet.RegionOf(v.config.Site)).Busy()
-	pools := map[string]map[string]*team{}
+	type listKey struct {
+		pool, site string
+		first      *string
+	}
+	pools, names := map[string]map[string]*team{}, map[listKey]string{}
 	for session, e := range v.members {
 		if pools[e.Pool] == nil {
 			pools[e.Pool] = map[string]*team{}
 		}
-		name := teamName(e)
+		// Members that were reported together share their list, which is gone through once.
+		list := listKey{pool: e.Pool, site: e.site, first: unsafe.SliceData(e.Prefixes)}
+		name, seen := names[list]
+		if !seen {
+			name = teamName(e)
+			names[list] = name
+		}
 		if pools[e.Pool][name] == nil {
 			pools[e.Pool][name] = &team{members: map[uint64]*standby.Member{}, prefixes: map[string]bool{}}
 		}
 		t := pools[e.Pool][name]
-		for _, prefix := range e.Prefixes {
-			t.prefixes[prefix] = true
+		if !seen {
+			for _, prefix := range e.Prefixes {
+				t.prefixes[prefix] = true
+			}
 		}
 		t.members[session] = &standby.Member{
 			Session: session, Capacity: int(e.Capacity), Site: e.site, Relays: slices.Contains(carriers, e.site),

@@ -26,3 +26,16 @@ func TestATenantFindsItsHeirAmongAnothersInThePool(t *testing.T) {
 	owner.client.Close()
 	require.Equal(t, "east/b", heir.awaitPush().Key())
 }
+
+func TestADrainPassesOverAnotherTenantsControllerOfTheName(t *testing.T) {
+	c := newCluster(t)
+	tenant := func(name string) string {
+		return c.addrFor("r0-s1", auth.Identity{Role: auth.RoleController, Name: name, Prefixes: []string{"*/" + name}})
+	}
+	old := c.open(tenant("a"), client.Controller{Name: "old", Pool: "a"})
+	old.hold("east/a", "value")
+	next := c.open(tenant("a"), client.Controller{Name: "next", Pool: "a"})
+	c.open(tenant("b"), client.Controller{Name: "next", Pool: "b"})
+	require.NoError(t, old.DrainTo(c.ctx, "next"))
+	require.Equal(t, "east/a", next.awaitPush().Key())
+}

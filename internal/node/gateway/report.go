@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"hash/crc32"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +18,8 @@ import (
 const (
 	// reportPeriod is how often a node tells its surveyor of its pool members.
 	reportPeriod = 2 * time.Second
+	// reportBytes is about the most that one message of a report holds.
+	reportBytes = 256 << 10
 	// surveyorPatience is how long a surveyor may take to answer before the next one is tried.
 	surveyorPatience = 1900 * time.Millisecond
 	// A node surveys for itself after it has tried surveyorCandidates nodes of its region. In a region
@@ -44,7 +47,8 @@ type reporter struct {
 func (g *Server) report(sessions []*session, now time.Time) {
 	var members []*wire.PoolMember
 	var ids []uint64
-	for _, s := range sessions {
+	// An identity's sessions have the same prefixes as a rule.
+	for _, s := range slices.SortedFunc(slices.Values(sessions), func(a, b *session) int { return cmp.Compare(a.who.name, b.who.name) }) {
 		if member := s.member(now); member != nil {
 			members, ids = append(members, member), append(ids, s.who.session)
 		}
@@ -70,7 +74,30 @@ func (g *Server) report(sessions []*session, now time.Time) {
 	if r.sentAt = now; r.askedAt.IsZero() {
 		r.askedAt = now
 	}
-	sendMessage(g.config.Network, r.surveyor, &wire.StandbyMessage{Members: members})
+	for part := range reportParts(members) {
+		sendMessage(g.config.Network, r.surveyor, &wire.StandbyMessage{Members: part})
+	}
+}
+
+// reportParts divides members among messages, in which each run of the same prefixes has them once.
+func reportParts(members []*wire.PoolMember) iter.Seq[[]*wire.PoolMember] {
+	return func(yield func([]*wire.PoolMember) bool) {
+		var latest []string
+		start, bytes := 0, 0
+		for i, member := range members {
+			if member.SamePrefixes = i > start && slices.Equal(member.Prefixes, latest); member.SamePrefixes {
+				member.Prefixes = nil
+			} else {
+				latest = member.Prefixes
+			}
+			if bytes += member.SizeVT(); bytes >= reportBytes || i == len(members)-1 {
+				if !yield(members[start : i+1]) {
+					return
+				}
+				start, bytes = i+1, 0
+			}
+		}
+	}
 }
 
 // choose picks a surveyor in an order that the whole region shares. Any node can survey, so a

@@ -8,6 +8,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -17,7 +18,7 @@ const joinPatience = 3 * time.Second
 
 // findSuccessor returns the session of this node that should get the records of one that leaves, or
 // nil: the named one, or else the newest of the same name that takes the pool's records, or else
-// the site's only other heir of the pool.
+// the site's only other heir of the pool. Those that may hold none of its keys do not count.
 func (g *Server) findSuccessor(leaving *session, name string) *session {
 	own := leaving.controller
 	var named, heirs []*session
@@ -28,15 +29,19 @@ func (g *Server) findSuccessor(leaving *session, name string) *session {
 		switch its := s.controller; {
 		case !willing:
 		case name != "":
-			if s.named(name) {
+			if s.named(name) && s.meets(leaving) {
 				named = append(named, s)
 			}
 		case own.Pool == "" || its.Pool != own.Pool || its.Site != own.Site:
 		case its.Name == own.Name && s.who.name == leaving.who.name && (heir || its.Failback):
 			named = append(named, s)
-		case heir:
+		case heir && s.meets(leaving):
 			heirs = append(heirs, s)
 		}
+	}
+	kin := slices.DeleteFunc(slices.Clone(named), func(s *session) bool { return s.who.name != leaving.who.name || !s.meets(leaving) })
+	if len(kin) > 0 {
+		named = kin
 	}
 	switch {
 	case len(named) > 0:
@@ -45,6 +50,14 @@ func (g *Server) findSuccessor(leaving *session, name string) *session {
 		return heirs[0]
 	}
 	return nil
+}
+
+// meets reports whether two sessions may hold some of the same keys.
+func (s *session) meets(other *session) bool {
+	own, its := s.certified.Load().Prefixes, other.certified.Load().Prefixes
+	return len(own) == 0 || len(its) == 0 || slices.ContainsFunc(own[1:], func(a string) bool {
+		return slices.ContainsFunc(its[1:], func(b string) bool { return limits.Meet(a, b) })
+	})
 }
 
 // named reports whether the session is meant by "name" or "name@site".
@@ -58,7 +71,7 @@ func (g *Server) prepareSuccessor(ctx context.Context, leaving *session, name st
 	successor := g.findSuccessor(leaving, name)
 	switch {
 	case successor == nil && name != "":
-		return 0, failf(kestrelv1.Failure_REFUSED, "no other running controller on this node is named %q", name)
+		return 0, failf(kestrelv1.Failure_REFUSED, "no other running controller on this node is named %q and may hold the session's keys", name)
 	case successor == nil:
 		return 0, nil
 	case name != "" || successor.controller.Name == leaving.controller.Name:

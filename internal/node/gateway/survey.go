@@ -87,7 +87,10 @@ func (v *surveyor) enrol(site string, members []*wire.PoolMember) {
 		v.heardAt = now
 	}
 	answer := &wire.StandbyMessage{FromSurveyor: true}
-	for _, member := range members {
+	for i, member := range members {
+		if member.SamePrefixes && i > 0 {
+			member.Prefixes = members[i-1].Prefixes
+		}
 		if member.Plan == nil {
 			continue
 		}

@@ -15,3 +15,13 @@ func Covers(prefix, key string) bool {
 	_, name, _ := strings.Cut(key, "/")
 	return strings.HasPrefix(name, within)
 }
+
+// Meet reports whether some key is allowed by both of two prefixes.
+func Meet(a, b string) bool {
+	if strings.HasPrefix(a, AnyHome) || strings.HasPrefix(b, AnyHome) {
+		// A prefix without a slash allows every name in its homes.
+		_, a, _ = strings.Cut(a, "/")
+		_, b, _ = strings.Cut(b, "/")
+	}
+	return strings.HasPrefix(a, b) || strings.HasPrefix(b, a)
+}
