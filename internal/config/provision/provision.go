@@ -104,7 +104,12 @@ func (d Dir) InitForRestore(fleet *topology.Topology, options Options) error {
 		return err
 	}
 	maps := directory.Founding(fleet)
-	maps[0].AwaitsRestore = true
+	founded, err := fs.Glob(os.DirFS(string(d)), "former/*/"+foundingFile)
+	if err != nil {
+		return err
+	}
+	// Each former cluster but the first was made for a restore, under a generation above the one before.
+	maps[0].AwaitsRestore, maps[0].SpentGenerations = true, uint32(max(len(founded)-1, 0))
 	return d.found(authority, fleet, maps, options)
 }
 

@@ -95,6 +95,8 @@ func TestOnlyAWholeBackupOpensOtherHomesAndCopiesSpendGenerations(t *testing.T) 
 
 	o.replace()
 	admin(2, "generation is spent", "restore", backup(&kestrelv1.BackupSummary{}), "--generation", "3")
+	require.NoError(t, os.Remove(filepath.Join(o.Files.Operator(), backupfile.LedgerName)))
+	admin(2, "generation is spent", "restore", backup(&kestrelv1.BackupSummary{}), "--generation", "1")
 	admin(0, "restored", "restore", backup(&kestrelv1.BackupSummary{}), "--generation", "4")
 }
 

@@ -1,0 +1,13 @@
+# A copy of a backup repeated fences
+
+Found by an independent model-run test, `cases/restore/copied-backup-repeats-fences`.
+
+**Showed.** The same backup was fetched into a new folder for a second restore under generation 1, which was accepted.
+
+**Cause.** Only the ledger beside the backup knew of the first restore.
+
+**Fix.** `init --for-restore` counts the former clusters in the fleet's folder, and the new root refuses that many generations. That misses generations that were skipped or spent by `--home`, so the ledger is also kept with the operator's identity. With a new folder, a new identity and no ledger, nothing can know.
+
+**Cost.** A cluster that was made for a restore and never used still spends one of the 511 generations. A restore writes a file into the identity's folder, if it may.
+
+**Test.** `TestOnlyAWholeBackupOpensOtherHomesAndCopiesSpendGenerations`.
