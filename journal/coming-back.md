@@ -1,5 +1,7 @@
 # Coming back with a disk that may be old
 
+Since 0.5.0 four voters of five are [no longer enough](bug-former-voters-revive-cell.md), and founders [ask the parent](bug-formatted-voters-refound-cell.md).
+
 ## The problem
 
 Raft assumes that a voter remembers what it acknowledged. A disk restored from an image, or an empty

@@ -25,7 +25,7 @@ check() {
 	fi
 }
 
-# The three long searches run beside the rest, and take about 1 GB each.
+# The three long searches run beside the rest, and take up to 3 GB each.
 check expiry 0 N=3 RESTARTING=1 &
 check recovery 0 N=3 TERMS=3 STANDS=7 ROLLED=1 WIPED=1 &
 check recovery 0 N=5 TERMS=3 STANDS=12 ROLLED=1 WIPED=0 REBOOTS=0 &
@@ -39,10 +39,15 @@ check recovery 0 N=4 TERMS=2 STANDS=12 ROLLED=0 WIPED=3
 check recovery 0 N=4 TERMS=2 STANDS=12 ROLLED=1 WIPED=2
 for broken in 1 2; do check recovery $broken N=3 TERMS=3 STANDS=7 ROLLED=1 WIPED=1; done
 check recovery 3 N=5 TERMS=2 STANDS=12 ROLLED=1 WIPED=0
-check recovery 4 N=5 TERMS=2 STANDS=4 ROLLED=1 WIPED=16
-for broken in 5 6; do check recovery $broken N=5 TERMS=3 STANDS=12 ROLLED=1 WIPED=0 REBOOTS=0; done
+check recovery 4 N=5 TERMS=2 STANDS=4 ROLLED=0 WIPED=19
+for broken in 5 6 9; do check recovery $broken N=5 TERMS=3 STANDS=12 ROLLED=1 WIPED=0 REBOOTS=0; done
+for broken in 0 7 8; do check recovery $broken N=5 TERMS=2 STANDS=4 ROLLED=3 WIPED=0; done
+for broken in 0 9; do check recovery $broken N=4 TERMS=3 STANDS=12 ROLLED=0 WIPED=3 REBOOTS=0; done
 
 # A set of voters has one bit for each site.
+for broken in 0 7; do check recovery $broken N=6 FIRST=15 SECOND=55 TERMS=2 STANDS=1 ROLLED=5 WIPED=0 REBOOTS=0 LATE=1 APART=8; done
+check recovery 0 N=5 FIRST=31 SECOND=15 TERMS=2 STANDS=4 ROLLED=5 WIPED=0 REBOOTS=0
+check recovery 0 N=5 FIRST=15 SECOND=31 TERMS=2 STANDS=4 ROLLED=5 WIPED=0 REBOOTS=0
 check voters 0 N=5 FIRST=7 SECOND=13 THIRD=25
 check voters 0 N=5 FIRST=7 SECOND=31 THIRD=28
 for broken in 1 3; do check voters $broken N=5 FIRST=7 SECOND=13 THIRD=25; done

@@ -1,17 +1,22 @@
 /*
  * Coming back: internal/core/replica/replica.go (New) and internal/core/replica/recovery.go.
  *
- * N sites, and terms up to TERMS. Each leader appends one entry, so a log is the set of terms whose
- * entries it holds. Site 1 starts as the leader of term 1, with its entry not yet replicated. A vote,
- * pledge or acknowledgement stays with its receiver, who may count it however late.
+ * N sites, and terms up to TERMS. Each leader appends one entry. Site 1 starts as the leader of term 1,
+ * with its entry not yet replicated. A vote, pledge or acknowledgement stays with its receiver, who may
+ * count it however late.
+ *
+ * If FIRST and SECOND are given, the voters change from one to the other, through a joint membership.
+ * A leader may then append those two entries as well. A site acts on a membership once it has applied
+ * it. One that has been dismissed keeps its log, which stands for its tombstone.
  *
  * A site in REBOOTS may reboot at any time. It then has a new identity: it has no seat, so no vote or
  * acknowledgement of its counts, though it may take the log as a learner. Swapping a learner in is
  * Raft's own change of membership, and is left out; the simulator covers it.
  *
- * These are sets of sites. STANDS may stand for leader. WIPED may come back with an empty disk.
- * ROLLED, at most one, may come back with any earlier image of its disk, or among five sites with
- * the first.
+ * These are sets of sites. STANDS, of the first five, may stand for leader. WIPED may come back with an empty disk.
+ * ROLLED may come back with the first image of their disks or, if it is one site of fewer than five,
+ * with any earlier image. With LATE they do so only once the change of voters is over. APART do not
+ * hear the first leader.
  *
  * Promises: a term has one leader, and every later leader holds each committed entry.
  *
@@ -21,8 +26,26 @@
  * BROKEN 4: a pledge from an empty disk counts like any other.
  * BROKEN 5: a site that pledged with proof votes for a candidate that stood before the pledge.
  * BROKEN 6: a recovery election counts an identity that is newer than itself.
+ * BROKEN 7: all voters but one win a recovery election, if they have state.
+ * BROKEN 8: a majority wins a recovery election if half of the voters, rounded down, have proof.
+ * BROKEN 9: a site that pledged with proof helps make a bare majority for an earlier recovery election.
  */
-#define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1))
+#define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1) + ((set) >> 5 & 1) + ((set) >> 6 & 1))
+#ifdef SECOND
+#define SLOTS 3
+#define LOG short
+#else
+#define SLOTS 1
+#define LOG byte
+#define FIRST ((1 << N) - 1)
+#define SECOND FIRST
+#endif
+#ifndef LATE
+#define LATE 0
+#endif
+#ifndef APART
+#define APART 0
+#endif
 #ifndef REBOOTS
 #define REBOOTS 31
 #endif
@@ -30,9 +53,21 @@
 
 mtype = { follower, candidate, inRecoveryElection, leader };
 
-/* On disk. Entry t is bit t of the log, and bit 0 is the founding state, so a better log is a
-   greater number. */
-byte term[N] = 1, log[N] = 1, floor[N];
+/* A log is a set of entries. Bit 0 is the founding state, and each term has SLOTS bits, so a better
+   log is a greater number. The second of them starts the change of voters, and the third ends it. */
+#define ENTRY(t) (SLOTS * ((t) - 1) + 1)
+#define CHANGES(step) (SLOTS == 3 -> 146 << (step) : 0)
+#define STEPS(entries) (((entries) & CHANGES(1) -> 1 : 0) + ((entries) & CHANGES(2) -> 1 : 0))
+#define MAY_LEAD ((STANDS | 2) & ME)
+#define OLD (view[self] < 2 -> FIRST : SECOND)
+#define NEW (view[self] < 1 -> FIRST : SECOND)
+#define MOST(set, voters) (COUNT((set) & (voters)) > COUNT(voters) / 2)
+#define MAJORITY(set) (MOST(set, OLD) && MOST(set, NEW))
+
+/* On disk. */
+byte term[N] = 1, floor[N];
+LOG log[N] = 1;
+byte view[N]; /* How many steps of the change it has applied, if it may lead. */
 bool voted[N] = true, seated[N] = true;
 bool kept[N]; /* It could vote when it pledged, and its log is still below its floor. */
 
@@ -40,21 +75,25 @@ bool kept[N]; /* It could vote when it pledged, and its log is still below its f
 mtype role[N] = follower;
 byte support[N];   /* Who has voted, pledged or acknowledged. */
 byte withState[N]; /* Who had state when it pledged. */
+byte withProof[N]; /* Who could vote when it pledged. */
+byte late[N];      /* Who pledged while bound by a pledge that the candidate had not heard of. */
 byte invited[N];   /* Who pledged and still has the identity that it pledged under. */
 byte quoted[N];    /* Whose pledge a candidate knew of when it stood. */
 byte reborn[N];    /* Who has rebooted since a recovery election began. */
 
-byte imageTerm = 1, imageLog = 1, imageFloor;
+byte imageTerm = 1, imageFloor, imageView;
+LOG imageLog = 1;
 
-byte leaderLog[TERMS + 1];
-byte committed;
-hidden byte i, j;
+LOG leaderLog[TERMS + 1];
+LOG committed; /* Entries that a majority acknowledged in their own term. */
+LOG changed;   /* The committed steps of the change. */
+hidden byte i, bound;
 
-#define BOUND (log[self] >> floor[self] == 0 && BROKEN != 3)
-#define MAY_VOTE (seated[self] && (!BOUND || kept[self]))
+#define BOUND (floor[self] > 0 && log[self] >> ENTRY(floor[self]) == 0 && BROKEN != 3)
+#define MAY_VOTE (seated[self] && log[self] > 0 && (!BOUND || kept[self]))
 #define ALLOWS(from) (!BOUND || term[from] > floor[self] && (quoted[from] & ME || BROKEN == 5))
 
-inline stepDown() { role[self] = follower; support[self] = 0; withState[self] = 0; invited[self] = 0; quoted[self] = 0; reborn[self] = 0 }
+inline stepDown() { role[self] = follower; support[self] = 0; withState[self] = 0; withProof[self] = 0; late[self] = 0; invited[self] = 0; quoted[self] = 0; reborn[self] = 0 }
 
 inline adopt(newTerm) {
 	if
@@ -64,16 +103,14 @@ inline adopt(newTerm) {
 }
 
 inline check() {
-	for (i : 1 .. TERMS) {
-		for (j : i + 1 .. TERMS) { assert(!(committed >> i & 1) || leaderLog[j] == 0 || leaderLog[j] >> i & 1) }
-	}
+	for (i : 2 .. TERMS) { assert(leaderLog[i] == 0 || (committed & ~leaderLog[i] & (1 << ENTRY(i)) - 1) == 0) }
 	skip
 }
 
 inline lead() {
 	assert(leaderLog[term[self]] == 0);
-	role[self] = leader; support[self] = ME; withState[self] = 0; seated[self] = true; voted[self] = true;
-	log[self] = log[self] | 1 << term[self]; kept[self] = false; quoted[self] = 0; reborn[self] = 0;
+	role[self] = leader; support[self] = ME; withState[self] = 0; withProof[self] = 0; late[self] = 0; seated[self] = true; voted[self] = true;
+	log[self] = log[self] | 1 << ENTRY(term[self]); kept[self] = false; quoted[self] = 0; reborn[self] = 0;
 	leaderLog[term[self]] = log[self];
 	check()
 }
@@ -90,7 +127,14 @@ inline reboot() {
 	skip
 }
 
+inline stand(as) {
+	adopt(term[self] + 1); role[self] = as;
+	for (i : 0 .. N - 1) { quoted[self] = quoted[self] | (kept[i] && i != self -> 1 << i : 0) }
+	skip
+}
+
 inline pledge(to) {
+	bound = kept[self] && !(quoted[to] & ME) && to != self && BROKEN != 9;
 	kept[self] = MAY_VOTE;
 	floor[self] = term[self];
 	for (i : 0 .. N - 1) { quoted[i] = quoted[i] & ~ME }
@@ -99,6 +143,8 @@ inline pledge(to) {
 	:: seated[self] || !(reborn[to] & ME) ->
 		support[to] = support[to] | ME;
 		invited[to] = invited[to] | (seated[self] -> 0 : ME);
+		withProof[to] = withProof[to] | (kept[self] -> ME : 0);
+		late[to] = late[to] | (bound -> ME : 0);
 		withState[to] = withState[to] | (log[self] > 0 || BROKEN == 4 -> ME : 0)
 	:: else
 	fi
@@ -106,7 +152,7 @@ inline pledge(to) {
 
 inline hear(from) {
 	d_step {
-		from < N && from != self && role[from] != follower && term[from] >= term[self] ->
+		from < N && from != self && role[from] != follower && term[from] >= term[self] && !(APART & ME && term[from] == 1) ->
 		if
 		:: role[from] == candidate && MAY_VOTE && ALLOWS(from) ->
 			adopt(term[from]);
@@ -121,6 +167,7 @@ inline hear(from) {
 		:: role[from] == leader && !(invited[from] & ME && floor[self] == term[from]) ->
 			adopt(term[from]); stepDown();
 			log[self] = log[from]; kept[self] = false;
+			view[self] = (MAY_LEAD && STEPS(log[self]) > view[self] + 1 -> 1 : view[self]);
 			for (i : 0 .. N - 1) { quoted[i] = quoted[i] & ~ME }
 			support[from] = support[from] | (seated[self] -> ME : 0)
 		:: else
@@ -128,19 +175,28 @@ inline hear(from) {
 	}
 }
 
-#define ENOUGH (N >= 4 && COUNT(withState[self]) >= N - 1 || \
-	(COUNT(support[self]) == N || BROKEN == 2) && 2 * COUNT(withState[self]) >= N)
+#define ALL_ANSWER(voters) (((support[self] & (voters)) == (voters) || BROKEN == 2) && 2 * COUNT(withState[self] & (voters)) >= COUNT(voters))
+#define PROOF_MEETS_EVERY_MAJORITY(voters) (MOST(support[self] & ~late[self], voters) && \
+	2 * COUNT(withProof[self] & ~late[self] & (voters)) + (BROKEN == 8) >= COUNT(voters))
+#define ALL_BUT_ONE(voters) (BROKEN == 7 && COUNT(withState[self] & (voters)) >= COUNT(voters) - 1)
+#define ENOUGH_OF(voters) (ALL_ANSWER(voters) || PROOF_MEETS_EVERY_MAJORITY(voters) || ALL_BUT_ONE(voters))
+#define ENOUGH (ENOUGH_OF(OLD) && ENOUGH_OF(NEW))
+#define MAY_STAND (STANDS & ME && ((OLD | NEW) & ME) && term[self] < TERMS)
 
 proctype site(byte self) {
 end:	do
-	:: d_step { STANDS & ME && MAY_VOTE && term[self] < TERMS ->
-		adopt(term[self] + 1); role[self] = candidate; voted[self] = true; support[self] = ME;
-		for (i : 0 .. N - 1) { quoted[self] = quoted[self] | (kept[i] && i != self -> 1 << i : 0) }
-		skip }
-	:: d_step { role[self] == candidate && COUNT(support[self]) > N / 2 -> lead() }
-	:: d_step { STANDS & ME && log[self] > 0 && term[self] < TERMS -> adopt(term[self] + 1); role[self] = inRecoveryElection; pledge(self) }
+	:: d_step { MAY_STAND && MAY_VOTE -> stand(candidate); voted[self] = true; support[self] = ME }
+	:: d_step { role[self] == candidate && MAJORITY(support[self]) -> lead() }
+	:: d_step { MAY_STAND && log[self] > 0 -> stand(inRecoveryElection); pledge(self) }
 	:: d_step { role[self] == inRecoveryElection && ENOUGH -> lead(); invited[self] = invited[self] & ~ME }
-	:: d_step { role[self] == leader && COUNT(support[self]) > N / 2 -> committed = committed | 1 << term[self]; check() }
+	:: d_step { role[self] == leader && MAJORITY(support[self]) ->
+		committed = committed | log[self] >> ENTRY(term[self]) << ENTRY(term[self]);
+		changed = changed | log[self] & (CHANGES(1) | CHANGES(2)); check() }
+#if SLOTS == 3
+	:: d_step { role[self] == leader && committed >> ENTRY(term[self]) & 1 && view[self] == STEPS(log[self]) && view[self] < 2 ->
+		log[self] = log[self] | 2 << ENTRY(term[self]) + view[self]; support[self] = ME }
+	:: d_step { MAY_LEAD && view[self] < STEPS(log[self] & changed) -> view[self]++ }
+#endif
 	:: hear(0)
 	:: hear(1)
 	:: hear(2)
@@ -151,9 +207,10 @@ end:	do
 	:: hear(4)
 #endif
 	:: d_step { REBOOTS & ME -> reboot() }
-	:: d_step { N < 5 && ROLLED & ME -> imageTerm = term[self]; imageLog = log[self]; imageFloor = floor[self] }
-	:: d_step { ROLLED & ME -> reboot(); term[self] = imageTerm; log[self] = imageLog; floor[self] = imageFloor }
-	:: d_step { WIPED & ME -> reboot(); term[self] = 0; log[self] = 0; floor[self] = 0 }
+	:: d_step { N < 5 && ROLLED == ME -> imageTerm = term[self]; imageLog = log[self]; imageFloor = floor[self]; imageView = view[self] }
+	:: d_step { ROLLED & ME && (!LATE || STEPS(changed) == 2) ->
+		reboot(); term[self] = imageTerm; log[self] = imageLog; floor[self] = imageFloor; view[self] = imageView }
+	:: d_step { WIPED & ME -> reboot(); term[self] = 0; log[self] = 0; floor[self] = 0; view[self] = 0 }
 	od
 }
 

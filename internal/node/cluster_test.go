@@ -2,8 +2,10 @@ package node_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,10 +13,13 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/config"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/disk/datadir"
 	"example.com/kestrel/internal/disk/mapfile"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/launch/launchtest"
+	"example.com/kestrel/internal/wire"
 )
 
 // fleet is a cluster of five sites, so that each has a replica of every group.
@@ -144,6 +149,66 @@ func TestForeignDisks(t *testing.T) {
 			require.Contains(t, output, "home")
 			require.NotContains(t, output, "cell-")
 		}
+	}
+}
+
+func TestOneForeignDiskAmongUnstampedOnesWinsNothing(t *testing.T) {
+	t.Parallel()
+	other := startFleet(t).withLongerPast()
+	foreign := other.image(other.Sites[0])
+	other.unstamp(foreign)
+	for _, site := range other.Sites {
+		site.Kill()
+	}
+
+	f := startFleet(t)
+	f.put("r0-s0/key", "saved")
+	f.awaitIncarnation()
+	for _, site := range f.Sites {
+		site.Pause()
+	}
+	for _, site := range f.Sites {
+		require.NoError(t, errors.Join(site.Reboot(), site.Backdate()))
+		f.unstamp(site.DataDir)
+	}
+	f.startOn(f.Sites[0], foreign)
+	for _, site := range f.Sites[1:] {
+		require.NoError(t, site.Start())
+	}
+	launchtest.WaitReady(t, f.Cluster)
+	for _, f.At = range f.Sites {
+		f.Expect(0, "saved", "get", "r0-s0/key")
+	}
+}
+
+func TestFormattedVotersFoundNoCellOfARunningCluster(t *testing.T) {
+	t.Parallel()
+	cluster := launchtest.Start(t, launch.Spec{Sites: []int{16}})
+	f := &fleet{launchtest.Operator{Cluster: cluster, T: t, At: cluster.Sites[0]}}
+	f.put("r0-s0/key", "saved")
+	var cell *wire.Quorum
+	f.await("the region to record that the cell is led", func() bool {
+		maps, _, _ := mapfile.Read(filepath.Join(f.At.DataDir, "maps"), f.clusterID())
+		for _, m := range maps {
+			if len(m.Sites) > 0 {
+				cell = directory.Quorum(m, group.ID(m.Homes[0].Group))
+			}
+		}
+		return cell.GetMembersIndex() > 0
+	})
+	voters := slices.DeleteFunc(slices.Clone(f.Sites), func(site *launch.Site) bool { return !slices.Contains(cell.Voters, site.Name) })
+	for _, site := range voters {
+		require.NoError(t, errors.Join(site.Wipe(), datadir.Format(site.DataDir)))
+	}
+	for _, site := range voters {
+		require.NoError(t, site.Start())
+	}
+	for _, site := range voters {
+		f.await(site.Name+" to make up its mind", func() bool {
+			_, err := os.Stat(filepath.Join(site.DataDir, datadir.Genesis))
+			return err != nil
+		})
+		require.NoDirExists(t, filepath.Join(site.DataDir, "replicas-v1", fmt.Sprint(cell.Group)))
 	}
 }
 

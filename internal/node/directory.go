@@ -106,7 +106,7 @@ func (n *Node) startDirectory() error {
 	n.Go("genesis", func(ctx context.Context) error {
 		founding := n.founding
 		n.founding = nil
-		return n.Steward.Genesis(ctx, n.Config.DataDir, founding)
+		return n.Steward.Genesis(ctx, n.Config.DataDir, founding, func() bool { return n.membership.Cluster().Incarnation != 0 })
 	})
 	n.Go("incarnation", n.drawIncarnation)
 	n.Go("map gossip", func(ctx context.Context) error { gossip.Run(ctx, n.Log); return nil })

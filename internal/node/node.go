@@ -7,7 +7,6 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"os"
 	"runtime/debug"
 	"sync/atomic"
 
@@ -107,7 +106,7 @@ func Run(ctx context.Context, cfg *config.Config, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(cfg.MarkDir, 0o700); err != nil {
+	if err := datadir.MakePrivate(cfg.MarkDir); err != nil && !errors.Is(err, datadir.ErrNotPrivate) {
 		return err
 	}
 

@@ -34,6 +34,8 @@ const (
 	Trust_VOUCHED  Trust = 2
 	// It votes.
 	Trust_PROVEN Trust = 3
+	// It has only the founding state, and has been told since it started that the group is new.
+	Trust_FOUNDER Trust = 4
 )
 
 // Enum value maps for Trust.
@@ -43,12 +45,14 @@ var (
 		1: "UNPROVEN",
 		2: "VOUCHED",
 		3: "PROVEN",
+		4: "FOUNDER",
 	}
 	Trust_value = map[string]int32{
 		"NO_TRUST": 0,
 		"UNPROVEN": 1,
 		"VOUCHED":  2,
 		"PROVEN":   3,
+		"FOUNDER":  4,
 	}
 )
 
@@ -195,7 +199,7 @@ func (x Shortage_Disk) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Shortage_Disk.Descriptor instead.
 func (Shortage_Disk) EnumDescriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{9, 0}
+	return file_wire_group_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Envelope is the payload of every message for a replica. Its group is encoded first.
@@ -1040,8 +1044,12 @@ type ReplicaStatus struct {
 	// The cell's records are changing owners after an expiry, or are about to.
 	FailingOver bool `protobuf:"varint,24,opt,name=failing_over,json=failingOver,proto3" json:"failing_over,omitempty"`
 	// From a leader: an owner has gone unheard, and a move of its home would put off its expiry.
-	ExpiryNear    bool  `protobuf:"varint,40,opt,name=expiry_near,json=expiryNear,proto3" json:"expiry_near,omitempty"`
-	Trust         Trust `protobuf:"varint,41,opt,name=trust,proto3,enum=kestrel.wire.Trust" json:"trust,omitempty"`
+	ExpiryNear bool  `protobuf:"varint,40,opt,name=expiry_near,json=expiryNear,proto3" json:"expiry_near,omitempty"`
+	Trust      Trust `protobuf:"varint,41,opt,name=trust,proto3,enum=kestrel.wire.Trust" json:"trust,omitempty"`
+	// The replica is behind its leader, or has no room for more of the log.
+	Lagging bool `protobuf:"varint,42,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	// The replica has state, but its disk is known to lack writes that the site has acknowledged.
+	Forgetful     bool `protobuf:"varint,43,opt,name=forgetful,proto3" json:"forgetful,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1188,6 +1196,20 @@ func (x *ReplicaStatus) GetTrust() Trust {
 	return Trust_NO_TRUST
 }
 
+func (x *ReplicaStatus) GetLagging() bool {
+	if x != nil {
+		return x.Lagging
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetForgetful() bool {
+	if x != nil {
+		return x.Forgetful
+	}
+	return false
+}
+
 // Heartbeat is what each replica tells each other one several times a second. Raft's own pass only from a leader.
 type Heartbeat struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1231,8 +1253,16 @@ type Heartbeat struct {
 	Misses []string `protobuf:"bytes,43,rep,name=misses,proto3" json:"misses,omitempty"`
 	Finds  []string `protobuf:"bytes,44,rep,name=finds,proto3" json:"finds,omitempty"`
 	// Counts the sender's heartbeats to the receiver. The sender has lately missed most of the receiver's.
-	Number        uint64 `protobuf:"varint,45,opt,name=number,proto3" json:"number,omitempty"`
-	Lossy         bool   `protobuf:"varint,46,opt,name=lossy,proto3" json:"lossy,omitempty"`
+	Number uint64 `protobuf:"varint,45,opt,name=number,proto3" json:"number,omitempty"`
+	Lossy  bool   `protobuf:"varint,46,opt,name=lossy,proto3" json:"lossy,omitempty"`
+	// How long the sender's disk has lately taken over a write, if that is slow.
+	DiskMs uint32 `protobuf:"varint,47,opt,name=disk_ms,json=diskMs,proto3" json:"disk_ms,omitempty"`
+	// The index that a leader has applied.
+	Applied uint64 `protobuf:"varint,48,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The sender is behind its leader, or has no room for more of the log.
+	Lagging bool `protobuf:"varint,49,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	// Sent along with unconfirmed.
+	History       *History `protobuf:"bytes,51,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1456,6 +1486,97 @@ func (x *Heartbeat) GetLossy() bool {
 	return false
 }
 
+func (x *Heartbeat) GetDiskMs() uint32 {
+	if x != nil {
+		return x.DiskMs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetLagging() bool {
+	if x != nil {
+		return x.Lagging
+	}
+	return false
+}
+
+func (x *Heartbeat) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// History is what a disk from before stamps can show of whose it is.
+type History struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last entry that it knows to be committed.
+	CommitTerm  uint64 `protobuf:"varint,1,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	CommitIndex uint64 `protobuf:"varint,2,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// A hash of the last entry of its log, or zero if a checkpoint has replaced that.
+	LastSum       uint64 `protobuf:"fixed64,3,opt,name=last_sum,json=lastSum,proto3" json:"last_sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_wire_group_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_group_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_wire_group_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *History) GetCommitTerm() uint64 {
+	if x != nil {
+		return x.CommitTerm
+	}
+	return 0
+}
+
+func (x *History) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *History) GetLastSum() uint64 {
+	if x != nil {
+		return x.LastSum
+	}
+	return 0
+}
+
 // Shortage says what a node lacks. With nothing set, it lacks nothing.
 type Shortage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1469,7 +1590,7 @@ type Shortage struct {
 
 func (x *Shortage) Reset() {
 	*x = Shortage{}
-	mi := &file_wire_group_proto_msgTypes[9]
+	mi := &file_wire_group_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1602,7 @@ func (x *Shortage) String() string {
 func (*Shortage) ProtoMessage() {}
 
 func (x *Shortage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[9]
+	mi := &file_wire_group_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1615,7 @@ func (x *Shortage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortage.ProtoReflect.Descriptor instead.
 func (*Shortage) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{9}
+	return file_wire_group_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Shortage) GetSite() string {
@@ -1531,7 +1652,7 @@ type RecoveryElection struct {
 
 func (x *RecoveryElection) Reset() {
 	*x = RecoveryElection{}
-	mi := &file_wire_group_proto_msgTypes[10]
+	mi := &file_wire_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1664,7 @@ func (x *RecoveryElection) String() string {
 func (*RecoveryElection) ProtoMessage() {}
 
 func (x *RecoveryElection) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[10]
+	mi := &file_wire_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1677,7 @@ func (x *RecoveryElection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryElection.ProtoReflect.Descriptor instead.
 func (*RecoveryElection) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{10}
+	return file_wire_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecoveryElection) GetNonce() uint64 {
@@ -1589,18 +1710,20 @@ func (x *RecoveryElection) GetLastIndex() uint64 {
 
 // Pledge is a synced vote for a recovery election.
 type Pledge struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Replica       uint64                 `protobuf:"fixed64,2,opt,name=replica,proto3" json:"replica,omitempty"`
-	HasState      bool                   `protobuf:"varint,3,opt,name=has_state,json=hasState,proto3" json:"has_state,omitempty"`
-	Trust         Trust                  `protobuf:"varint,4,opt,name=trust,proto3,enum=kestrel.wire.Trust" json:"trust,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Nonce    uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Replica  uint64                 `protobuf:"fixed64,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	HasState bool                   `protobuf:"varint,3,opt,name=has_state,json=hasState,proto3" json:"has_state,omitempty"`
+	Trust    Trust                  `protobuf:"varint,4,opt,name=trust,proto3,enum=kestrel.wire.Trust" json:"trust,omitempty"`
+	// The Heartbeat.kept that the sender had just before.
+	Kept          uint64 `protobuf:"fixed64,5,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pledge) Reset() {
 	*x = Pledge{}
-	mi := &file_wire_group_proto_msgTypes[11]
+	mi := &file_wire_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1735,7 @@ func (x *Pledge) String() string {
 func (*Pledge) ProtoMessage() {}
 
 func (x *Pledge) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[11]
+	mi := &file_wire_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1748,7 @@ func (x *Pledge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
 func (*Pledge) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{11}
+	return file_wire_group_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pledge) GetNonce() uint64 {
@@ -1656,6 +1779,13 @@ func (x *Pledge) GetTrust() Trust {
 	return Trust_NO_TRUST
 }
 
+func (x *Pledge) GetKept() uint64 {
+	if x != nil {
+		return x.Kept
+	}
+	return 0
+}
+
 type SnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero opens a new view.
@@ -1668,7 +1798,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_wire_group_proto_msgTypes[12]
+	mi := &file_wire_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1810,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[12]
+	mi := &file_wire_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1823,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{12}
+	return file_wire_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotRequest) GetView() uint64 {
@@ -1725,7 +1855,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_wire_group_proto_msgTypes[13]
+	mi := &file_wire_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1867,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[13]
+	mi := &file_wire_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1880,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{13}
+	return file_wire_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotChunk) GetView() uint64 {
@@ -1805,7 +1935,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_wire_group_proto_msgTypes[14]
+	mi := &file_wire_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1947,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[14]
+	mi := &file_wire_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1960,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{14}
+	return file_wire_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Member) GetReplica() uint64 {
@@ -1865,7 +1995,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_group_proto_msgTypes[15]
+	mi := &file_wire_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +2007,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[15]
+	mi := &file_wire_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2020,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{15}
+	return file_wire_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -1956,7 +2086,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_wire_group_proto_msgTypes[16]
+	mi := &file_wire_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2098,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[16]
+	mi := &file_wire_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2111,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{16}
+	return file_wire_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Checkpoint) GetIndex() uint64 {
@@ -2030,7 +2160,7 @@ type Identity struct {
 	// The nonce of that recovery election, if the replica could vote when it pledged and has the same identity
 	// still. It may then vote for a candidate that quotes the nonce.
 	Kept uint64 `protobuf:"fixed64,9,opt,name=kept,proto3" json:"kept,omitempty"`
-	// The disk started empty, and may still lack what an earlier disk of the site acknowledged.
+	// The disk started empty or behind its mark, and may still lack what the site has acknowledged.
 	Hollow        bool `protobuf:"varint,10,opt,name=hollow,proto3" json:"hollow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2038,7 +2168,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_group_proto_msgTypes[17]
+	mi := &file_wire_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2180,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[17]
+	mi := &file_wire_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2193,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{17}
+	return file_wire_group_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Identity) GetReplica() uint64 {
@@ -2161,7 +2291,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_wire_group_proto_msgTypes[18]
+	mi := &file_wire_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2303,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[18]
+	mi := &file_wire_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2316,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{18}
+	return file_wire_group_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Proposal) GetOrigin() uint64 {
@@ -2272,7 +2402,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_wire_group_proto_msgTypes[19]
+	mi := &file_wire_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2414,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[19]
+	mi := &file_wire_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2427,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{19}
+	return file_wire_group_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -2390,7 +2520,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wire_group_proto_msgTypes[20]
+	mi := &file_wire_group_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2532,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[20]
+	mi := &file_wire_group_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2545,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{20}
+	return file_wire_group_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Entry) GetType() int32 {
@@ -2463,7 +2593,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_wire_group_proto_msgTypes[21]
+	mi := &file_wire_group_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2605,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[21]
+	mi := &file_wire_group_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2618,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{21}
+	return file_wire_group_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LogRecord) GetIdentity() *Identity {
@@ -2523,21 +2653,25 @@ type ReplicaStatus_Peer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	Voter bool                   `protobuf:"varint,2,opt,name=voter,proto3" json:"voter,omitempty"`
-	// Whether the site's current replica is the one that the membership names, and can vote.
+	// Whether the site's current replica is the one that the membership names, can vote, and does not lag.
 	Standing bool `protobuf:"varint,3,opt,name=standing,proto3" json:"standing,omitempty"`
 	// How long this replica has not heard the site, counted while it ran.
 	SilentMs uint64 `protobuf:"varint,4,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
 	// Whether another peer hears the site that this leader does not.
 	BeyondLink bool `protobuf:"varint,5,opt,name=beyond_link,json=beyondLink,proto3" json:"beyond_link,omitempty"`
 	// Whether the change that makes the site a voter has yet to end.
-	Joining       bool `protobuf:"varint,6,opt,name=joining,proto3" json:"joining,omitempty"`
+	Joining bool `protobuf:"varint,6,opt,name=joining,proto3" json:"joining,omitempty"`
+	// Whether the site is heard, and is behind or has no room for more of the log.
+	Lagging bool `protobuf:"varint,7,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	// Whether it is heard, and something has used up its disk.
+	Exhausted     bool `protobuf:"varint,8,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus_Peer) Reset() {
 	*x = ReplicaStatus_Peer{}
-	mi := &file_wire_group_proto_msgTypes[22]
+	mi := &file_wire_group_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2683,7 @@ func (x *ReplicaStatus_Peer) String() string {
 func (*ReplicaStatus_Peer) ProtoMessage() {}
 
 func (x *ReplicaStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[22]
+	mi := &file_wire_group_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,6 +2737,20 @@ func (x *ReplicaStatus_Peer) GetBeyondLink() bool {
 func (x *ReplicaStatus_Peer) GetJoining() bool {
 	if x != nil {
 		return x.Joining
+	}
+	return false
+}
+
+func (x *ReplicaStatus_Peer) GetLagging() bool {
+	if x != nil {
+		return x.Lagging
+	}
+	return false
+}
+
+func (x *ReplicaStatus_Peer) GetExhausted() bool {
+	if x != nil {
+		return x.Exhausted
 	}
 	return false
 }
@@ -2696,7 +2844,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\aINVALID\x10\x05\";\n" +
 	"\rDesiredVoters\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xd5\x05\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xc5\x06\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -2715,7 +2863,9 @@ const file_wire_group_proto_rawDesc = "" +
 	"\ffailing_over\x18\x18 \x01(\bR\vfailingOver\x12\x1f\n" +
 	"\vexpiry_near\x18( \x01(\bR\n" +
 	"expiryNear\x12)\n" +
-	"\x05trust\x18) \x01(\x0e2\x13.kestrel.wire.TrustR\x05trust\x1a\xa4\x01\n" +
+	"\x05trust\x18) \x01(\x0e2\x13.kestrel.wire.TrustR\x05trust\x12\x18\n" +
+	"\alagging\x18* \x01(\bR\alagging\x12\x1c\n" +
+	"\tforgetful\x18+ \x01(\bR\tforgetful\x1a\xdc\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +
@@ -2723,7 +2873,9 @@ const file_wire_group_proto_rawDesc = "" +
 	"\tsilent_ms\x18\x04 \x01(\x04R\bsilentMs\x12\x1f\n" +
 	"\vbeyond_link\x18\x05 \x01(\bR\n" +
 	"beyondLink\x12\x18\n" +
-	"\ajoining\x18\x06 \x01(\bR\ajoining\"\x94\x06\n" +
+	"\ajoining\x18\x06 \x01(\bR\ajoining\x12\x18\n" +
+	"\alagging\x18\a \x01(\bR\alagging\x12\x1c\n" +
+	"\texhausted\x18\b \x01(\bR\texhausted\"\x92\a\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2755,7 +2907,16 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06misses\x18+ \x03(\tR\x06misses\x12\x14\n" +
 	"\x05finds\x18, \x03(\tR\x05finds\x12\x16\n" +
 	"\x06number\x18- \x01(\x04R\x06number\x12\x14\n" +
-	"\x05lossy\x18. \x01(\bR\x05lossyJ\x04\b\x12\x10\x13\"\x9d\x01\n" +
+	"\x05lossy\x18. \x01(\bR\x05lossy\x12\x17\n" +
+	"\adisk_ms\x18/ \x01(\rR\x06diskMs\x12\x18\n" +
+	"\aapplied\x180 \x01(\x04R\aapplied\x12\x18\n" +
+	"\alagging\x181 \x01(\bR\alagging\x12/\n" +
+	"\ahistory\x183 \x01(\v2\x15.kestrel.wire.HistoryR\ahistoryJ\x04\b\x12\x10\x13\"h\n" +
+	"\aHistory\x12\x1f\n" +
+	"\vcommit_term\x18\x01 \x01(\x04R\n" +
+	"commitTerm\x12!\n" +
+	"\fcommit_index\x18\x02 \x01(\x04R\vcommitIndex\x12\x19\n" +
+	"\blast_sum\x18\x03 \x01(\x06R\alastSum\"\x9d\x01\n" +
 	"\bShortage\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12/\n" +
 	"\x04disk\x18\x02 \x01(\x0e2\x1b.kestrel.wire.Shortage.DiskR\x04disk\x12\x16\n" +
@@ -2771,12 +2932,13 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x04 \x01(\x04R\tlastIndex\"\x80\x01\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\"\x94\x01\n" +
 	"\x06Pledge\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x06R\areplica\x12\x1b\n" +
 	"\thas_state\x18\x03 \x01(\bR\bhasState\x12)\n" +
-	"\x05trust\x18\x04 \x01(\x0e2\x13.kestrel.wire.TrustR\x05trust\"9\n" +
+	"\x05trust\x18\x04 \x01(\x0e2\x13.kestrel.wire.TrustR\x05trust\x12\x12\n" +
+	"\x04kept\x18\x05 \x01(\x06R\x04kept\"9\n" +
 	"\x0fSnapshotRequest\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x04R\x04view\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\"\xb1\x01\n" +
@@ -2856,13 +3018,14 @@ const file_wire_group_proto_rawDesc = "" +
 	"\bidentity\x18\x01 \x01(\v2\x16.kestrel.wire.IdentityR\bidentity\x12\x14\n" +
 	"\x05clear\x18\x02 \x01(\bR\x05clear\x12-\n" +
 	"\aentries\x18\x03 \x03(\v2\x13.kestrel.wire.EntryR\aentries\x12\x12\n" +
-	"\x04seal\x18\x04 \x01(\x06R\x04seal*<\n" +
+	"\x04seal\x18\x04 \x01(\x06R\x04seal*I\n" +
 	"\x05Trust\x12\f\n" +
 	"\bNO_TRUST\x10\x00\x12\f\n" +
 	"\bUNPROVEN\x10\x01\x12\v\n" +
 	"\aVOUCHED\x10\x02\x12\n" +
 	"\n" +
-	"\x06PROVEN\x10\x03B#Z!example.com/kestrel/internal/wireb\x06proto3"
+	"\x06PROVEN\x10\x03\x12\v\n" +
+	"\aFOUNDER\x10\x04B#Z!example.com/kestrel/internal/wireb\x06proto3"
 
 var (
 	file_wire_group_proto_rawDescOnce sync.Once
@@ -2877,7 +3040,7 @@ func file_wire_group_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_group_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_wire_group_proto_goTypes = []any{
 	(Trust)(0),                 // 0: kestrel.wire.Trust
 	(Reply_Outcome)(0),         // 1: kestrel.wire.Reply.Outcome
@@ -2891,62 +3054,64 @@ var file_wire_group_proto_goTypes = []any{
 	(*DesiredVoters)(nil),      // 9: kestrel.wire.DesiredVoters
 	(*ReplicaStatus)(nil),      // 10: kestrel.wire.ReplicaStatus
 	(*Heartbeat)(nil),          // 11: kestrel.wire.Heartbeat
-	(*Shortage)(nil),           // 12: kestrel.wire.Shortage
-	(*RecoveryElection)(nil),   // 13: kestrel.wire.RecoveryElection
-	(*Pledge)(nil),             // 14: kestrel.wire.Pledge
-	(*SnapshotRequest)(nil),    // 15: kestrel.wire.SnapshotRequest
-	(*SnapshotChunk)(nil),      // 16: kestrel.wire.SnapshotChunk
-	(*Member)(nil),             // 17: kestrel.wire.Member
-	(*Membership)(nil),         // 18: kestrel.wire.Membership
-	(*Checkpoint)(nil),         // 19: kestrel.wire.Checkpoint
-	(*Identity)(nil),           // 20: kestrel.wire.Identity
-	(*Proposal)(nil),           // 21: kestrel.wire.Proposal
-	(*RaftMessage)(nil),        // 22: kestrel.wire.RaftMessage
-	(*Entry)(nil),              // 23: kestrel.wire.Entry
-	(*LogRecord)(nil),          // 24: kestrel.wire.LogRecord
-	(*ReplicaStatus_Peer)(nil), // 25: kestrel.wire.ReplicaStatus.Peer
-	(*Digest)(nil),             // 26: kestrel.wire.Digest
-	(*Silence)(nil),            // 27: kestrel.wire.Silence
+	(*History)(nil),            // 12: kestrel.wire.History
+	(*Shortage)(nil),           // 13: kestrel.wire.Shortage
+	(*RecoveryElection)(nil),   // 14: kestrel.wire.RecoveryElection
+	(*Pledge)(nil),             // 15: kestrel.wire.Pledge
+	(*SnapshotRequest)(nil),    // 16: kestrel.wire.SnapshotRequest
+	(*SnapshotChunk)(nil),      // 17: kestrel.wire.SnapshotChunk
+	(*Member)(nil),             // 18: kestrel.wire.Member
+	(*Membership)(nil),         // 19: kestrel.wire.Membership
+	(*Checkpoint)(nil),         // 20: kestrel.wire.Checkpoint
+	(*Identity)(nil),           // 21: kestrel.wire.Identity
+	(*Proposal)(nil),           // 22: kestrel.wire.Proposal
+	(*RaftMessage)(nil),        // 23: kestrel.wire.RaftMessage
+	(*Entry)(nil),              // 24: kestrel.wire.Entry
+	(*LogRecord)(nil),          // 25: kestrel.wire.LogRecord
+	(*ReplicaStatus_Peer)(nil), // 26: kestrel.wire.ReplicaStatus.Peer
+	(*Digest)(nil),             // 27: kestrel.wire.Digest
+	(*Silence)(nil),            // 28: kestrel.wire.Silence
 }
 var file_wire_group_proto_depIdxs = []int32{
-	22, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
+	23, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
 	11, // 1: kestrel.wire.Envelope.heartbeat:type_name -> kestrel.wire.Heartbeat
 	7,  // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
-	13, // 3: kestrel.wire.Envelope.recovery_election:type_name -> kestrel.wire.RecoveryElection
-	14, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
-	15, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
-	16, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
-	26, // 7: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
-	27, // 8: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
+	14, // 3: kestrel.wire.Envelope.recovery_election:type_name -> kestrel.wire.RecoveryElection
+	15, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
+	16, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
+	17, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
+	27, // 7: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
+	28, // 8: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
 	6,  // 9: kestrel.wire.Envelope.tombstone:type_name -> kestrel.wire.Tombstone
 	5,  // 10: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
 	4,  // 11: kestrel.wire.Envelope.probe:type_name -> kestrel.wire.LogProbe
-	22, // 12: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
+	23, // 12: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
 	9,  // 13: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
-	15, // 14: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
+	16, // 14: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
 	1,  // 15: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
 	10, // 16: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
 	9,  // 17: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
-	25, // 18: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
-	12, // 19: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
+	26, // 18: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
+	13, // 19: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
 	0,  // 20: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
-	12, // 21: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
+	13, // 21: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
 	0,  // 22: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
-	2,  // 23: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
-	0,  // 24: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
-	19, // 25: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
-	17, // 26: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
-	9,  // 27: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
-	18, // 28: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
-	9,  // 29: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
-	23, // 30: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
-	20, // 31: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
-	23, // 32: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	12, // 23: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
+	2,  // 24: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
+	0,  // 25: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
+	20, // 26: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
+	18, // 27: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
+	9,  // 28: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
+	19, // 29: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
+	9,  // 30: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
+	24, // 31: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
+	21, // 32: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
+	24, // 33: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_wire_group_proto_init() }
@@ -2961,7 +3126,7 @@ func file_wire_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_group_proto_rawDesc), len(file_wire_group_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,7 +2,9 @@ package admin_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -177,6 +179,25 @@ func TestRecordsNeedNoParent(t *testing.T) {
 	o.write("r0-s0")()
 	o.Expect(2, "unknown home", "get", "nowhere/key")
 	o.Expect(4, "root", "admin", "add-home", "late", "r0", "--timeout", "2s")
+}
+
+func TestNobodyMayVouchForADiskBehindItsMark(t *testing.T) {
+	o := start(t, "r2-s0", 2, 2, 1)
+	restored, image := o.Sites[2], t.TempDir()
+	restored.Kill()
+	require.NoError(t, os.CopyFS(image, os.DirFS(restored.DataDir)))
+	// A reboot makes every replica write.
+	require.NoError(t, errors.Join(restored.Reboot(), restored.Start()))
+	launchtest.WaitReady(t, o.Cluster)
+	for _, site := range o.Sites[:3] {
+		site.Kill()
+	}
+	require.NoError(t, errors.Join(os.RemoveAll(restored.DataDir), os.CopyFS(restored.DataDir, os.DirFS(image)), restored.Start()))
+	require.Eventually(t, func() bool {
+		status, _ := o.Run("status")
+		return strings.Contains(status, "disks of r1-s0 were replaced or rolled back") && !strings.Contains(status, "vouch")
+	}, launchtest.Patience, 250*time.Millisecond)
+	o.Expect(4, "replaced or rolled back", "admin", "vouch", "r1-s0")
 }
 
 func TestVouchingRestartsABareMajority(t *testing.T) {

@@ -2,12 +2,14 @@ package admin
 
 import (
 	"context"
-	"sync/atomic"
+	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/control/overview"
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/wire"
 )
@@ -23,21 +25,32 @@ func (s *Server) VouchSite(ctx context.Context, request *kestrelv1.VouchSiteRequ
 			return nil, failf(route.ErrRefused, "site %s does not answer", site)
 		}
 		glance := s.Steward.Prober.Glance(s.Steward.Site, s.Steward.Topology(), s.atlas())
-		var vouched atomic.Int32
-		var calls errgroup.Group
-		for _, placed := range s.atlas().GroupsAt(site) {
-			calls.Go(func() error {
-				if glance.Inspect(ctx, placed.Quorum).Echoes[site].GetStatus().GetTrust() != wire.Trust_UNPROVEN {
-					return nil
+		groups := s.atlas().GroupsAt(site)
+		replicas := make([]*wire.ReplicaStatus, len(groups))
+		var looks sync.WaitGroup
+		for i, placed := range groups {
+			looks.Go(func() {
+				if sighting := glance.Inspect(ctx, placed.Quorum); !sighting.Status.GetLeading() {
+					replicas[i] = sighting.Echoes[site].GetStatus()
 				}
-				_, err := s.Steward.Caller.Call(ctx, route.Request{Group: placed.ID, Site: site, Body: &wire.Request{Vouch: true}})
-				vouched.Add(1)
+			})
+		}
+		looks.Wait()
+		forgetful := slices.ContainsFunc(replicas, (*wire.ReplicaStatus).GetForgetful)
+		replicas = slices.DeleteFunc(replicas, func(status *wire.ReplicaStatus) bool { return status.GetTrust() != wire.Trust_UNPROVEN })
+		if len(replicas) == 0 && forgetful {
+			return nil, failf(route.ErrRefused, "the disk of site %s was replaced or rolled back, and lacks writes: bring another voter back", site)
+		}
+		var calls errgroup.Group
+		for _, status := range replicas {
+			calls.Go(func() error {
+				_, err := s.Steward.Caller.Call(ctx, route.Request{Group: group.ID(status.Group), Site: site, Body: &wire.Request{Vouch: true}})
 				return err
 			})
 		}
 		if err := calls.Wait(); err != nil {
 			return nil, err
 		}
-		return done("vouched for %s at %s", overview.Count(int(vouched.Load()), "replica"), site)
+		return done("vouched for %s at %s", overview.Count(len(replicas), "replica"), site)
 	})
 }

@@ -2,7 +2,6 @@ package overview
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -10,33 +9,48 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// explainStalls names the groups that only an operator's word for some disks can restart, and keeps one
+// explainStalls names what would restart the groups whose voters cannot prove their disks current, and keeps one
 // that is doing without a voter from passing for healthy.
 func explainStalls(status *kestrelv1.StatusResponse, groups []surveyed) {
-	var stalled []string
-	unproven := map[string]bool{}
+	var unproven, forgetful stall
 	for i, g := range groups {
 		described := status.Groups[i]
 		if len(described.Voters) < len(g.Desired) {
 			status.Health = max(status.Health, kestrelv1.StatusResponse_DEGRADED)
 		}
-		with := func(keep func(wire.Trust) bool) []string {
-			return slices.DeleteFunc(slices.Clone(described.Voters), func(site string) bool { return !keep(g.Echoes[site].GetStatus().GetTrust()) })
+		with := func(keep func(*wire.ReplicaStatus) bool) []string {
+			return slices.DeleteFunc(slices.Clone(described.Voters), func(site string) bool { return !keep(g.Echoes[site].GetStatus()) })
 		}
-		present := with(func(trust wire.Trust) bool { return trust != wire.Trust_NO_TRUST })
-		doubted := with(func(trust wire.Trust) bool { return trust == wire.Trust_UNPROVEN })
-		// All but one of four or more restart by themselves.
-		helpless := len(present) < max(len(described.Voters)-1, 3)
-		if described.Leader == "" && len(doubted) > 0 && len(present) >= majority(described) && helpless {
-			stalled = append(stalled, described.Name)
-			for _, site := range doubted {
-				unproven[site] = true
-			}
+		trusted := func(trusts ...wire.Trust) []string {
+			return with(func(replica *wire.ReplicaStatus) bool { return slices.Contains(trusts, replica.GetTrust()) })
+		}
+		away := with(func(replica *wire.ReplicaStatus) bool { return replica == nil })
+		doubted, current := trusted(wire.Trust_UNPROVEN), trusted(wire.Trust_VOUCHED, wire.Trust_PROVEN)
+		behind := with((*wire.ReplicaStatus).GetForgetful)
+		// A group restarts by itself with all its voters, or with a majority if half of all are current.
+		switch voters := len(described.Voters); {
+		case described.Leader != "" || len(away) == 0 || voters-len(away) < majority(described) || 2*len(current) >= voters:
+		case 2*(len(current)+len(doubted)) >= voters:
+			unproven.add(described.Name, doubted, away)
+		case len(behind) > 0:
+			forgetful.add(described.Name, behind, away)
 		}
 	}
-	if len(stalled) > 0 {
+	if len(forgetful.groups) > 0 {
+		degrade(status, fmt.Sprintf("%s stopped because the disks of %s were replaced or rolled back, and lack writes (%s). Bring back %s.",
+			Count(len(forgetful.groups), "group"), list(forgetful.sites), list(forgetful.groups), list(forgetful.away)))
+	}
+	if len(unproven.groups) > 0 {
 		degrade(status, fmt.Sprintf("%s stopped because voters rebooted while others were away, and cannot prove their disks current (%s). "+
-			"Bring another voter back or, if these disks were not replaced or restored, run: kestrel admin vouch %s",
-			Count(len(stalled), "group"), list(stalled), strings.Join(slices.Sorted(maps.Keys(unproven)), " ")))
+			"Bring back %s or, if the rebooted disks were not replaced or restored, run: kestrel admin vouch %s",
+			Count(len(unproven.groups), "group"), list(unproven.groups), list(unproven.away), strings.Join(unproven.sites, " ")))
 	}
+}
+
+// stall is the groups that some sites' disks have stopped, and their voters that are away.
+type stall struct{ groups, sites, away []string }
+
+func (s *stall) add(group string, sites, away []string) {
+	union := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
+	s.groups, s.sites, s.away = append(s.groups, group), union(s.sites, sites), union(s.away, away)
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,10 +24,13 @@ const (
 	firstFounderPause, lastFounderPause = 50 * time.Millisecond, time.Second
 	// A site that waits to found a group says so this often.
 	founderReminder = 10 * time.Second
+	// A founder meets this many other sites first.
+	maxWitnesses = 5
 )
 
 // Genesis founds the site's replicas of a new cluster's groups, if its data directory was formatted.
-func (s *Steward) Genesis(ctx context.Context, dataDir string, founding []*wire.Map) error {
+// Running reports whether the node has met a site which knows that the cluster's root has had a leader.
+func (s *Steward) Genesis(ctx context.Context, dataDir string, founding []*wire.Map, running func() bool) error {
 	marker := filepath.Join(dataDir, datadir.Genesis)
 	if _, err := os.Stat(marker); errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -34,14 +38,15 @@ func (s *Steward) Genesis(ctx context.Context, dataDir string, founding []*wire.
 		return err
 	}
 	var all errgroup.Group
-	for _, charter := range directory.Charters(founding) {
+	charters := directory.Charters(founding)
+	for _, charter := range charters {
 		if !slices.Contains(charter.Voters, s.Site) {
 			continue
 		}
 		s.founding.Store(charter.ID, true)
 		all.Go(func() error {
 			defer s.founding.Delete(charter.ID)
-			switch isNew, err := s.isNew(ctx, charter); {
+			switch isNew, err := s.isNew(ctx, charter, witnesses(charters, charter), parentOf(founding, charter.ID), running); {
 			case err != nil:
 				return err
 			case isNew:
@@ -60,10 +65,28 @@ func (s *Steward) Genesis(ctx context.Context, dataDir string, founding []*wire.
 	return wal.Sync(dataDir)
 }
 
+// witnesses picks sites that found other groups, the root's first.
+func witnesses(charters []directory.Charter, own directory.Charter) (sites []string) {
+	for _, charter := range charters {
+		for _, site := range charter.Voters {
+			if len(sites) < maxWitnesses && !slices.Contains(own.Voters, site) && !slices.Contains(sites, site) {
+				sites = append(sites, site)
+			}
+		}
+	}
+	return sites
+}
+
+func parentOf(founding []*wire.Map, id group.ID) group.ID {
+	return group.ID(founding[slices.IndexFunc(founding, func(m *wire.Map) bool { return directory.Quorum(m, id) != nil })].Group)
+}
+
 // isNew waits, without a limit, until one founder says that the group is in use, or all say that it
 // is not and a majority would found it. A replaced disk that was formatted by mistake must stay
 // empty: with the founding state it would count in a recovery election as a disk that remembers.
-func (s *Steward) isNew(ctx context.Context, charter directory.Charter) (bool, error) {
+//
+// All founders may have lost their disks. So if the witnesses show that the cluster is running, the parent decides.
+func (s *Steward) isNew(ctx context.Context, charter directory.Charter, witnesses []string, parent group.ID, running func() bool) (bool, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -71,41 +94,67 @@ func (s *Steward) isNew(ctx context.Context, charter directory.Charter) (bool, e
 		past wire.Echo_Past
 	}
 	answers := make(chan answer)
-	for _, site := range charter.Voters {
-		go func() {
-			for wait := firstFounderPause; ctx.Err() == nil; wait = min(wait+wait/4, lastFounderPause) {
-				select {
-				case answers <- answer{site, s.Prober.AskPast(ctx, site, charter.ID)}:
-					pause(ctx, wait, nil)
-				case <-ctx.Done():
-				}
+	poll := func(site string, ask func() wire.Echo_Past) {
+		for wait := firstFounderPause; ctx.Err() == nil; wait = min(wait+wait/4, lastFounderPause) {
+			select {
+			case answers <- answer{site, ask()}:
+				pause(ctx, wait, nil)
+			case <-ctx.Done():
 			}
-		}()
+		}
 	}
-	silent, unwilling := slices.Clone(charter.Voters), slices.Clone(charter.Voters)
+	for _, site := range slices.Concat(charter.Voters, witnesses) {
+		go poll(site, func() wire.Echo_Past { return s.Prober.AskPast(ctx, site, charter.ID) })
+	}
+	const byParent = ""
+	askParent := sync.OnceFunc(func() { go poll(byParent, func() wire.Echo_Past { return s.pastByParent(ctx, parent, charter.ID) }) })
+	silent, unwilling, unmet := slices.Clone(charter.Voters), slices.Clone(charter.Voters), slices.Clone(witnesses)
 	reminder := time.NewTicker(founderReminder)
 	defer reminder.Stop()
-	for len(silent) > 0 || 2*len(unwilling) >= len(charter.Voters) {
+	for allowed := false; ; {
+		if len(silent) == 0 && 2*len(unwilling) < len(charter.Voters) && len(unmet) <= (len(witnesses)+1)/2 {
+			if allowed || !running() {
+				return true, nil
+			}
+			askParent()
+		}
 		select {
 		case <-ctx.Done():
 			return false, ctx.Err()
 		case <-reminder.C:
-			s.Log.Warn("waiting to found a group until all its founders answer and most are formatted",
-				"group", charter.ID.String(), "silent", silent, "not_founding", unwilling)
+			s.Log.Warn("waiting to found a group until all its founders answer and most are formatted, and in a running cluster until its parent agrees",
+				"group", charter.ID.String(), "silent", slices.Concat(silent, unmet), "not_founding", unwilling, "cluster_runs", running())
 		case got := <-answers:
 			answered := func(site string) bool { return site == got.site }
 			switch got.past {
 			case wire.Echo_USED:
 				return false, nil
-			case wire.Echo_FOUNDING:
-				silent, unwilling = slices.DeleteFunc(silent, answered), slices.DeleteFunc(unwilling, answered)
-			case wire.Echo_BLANK:
-				silent = slices.DeleteFunc(silent, answered)
 			case wire.Echo_UNKNOWN:
+				continue
+			case wire.Echo_FOUNDING:
+				unwilling = slices.DeleteFunc(unwilling, answered)
+			case wire.Echo_BLANK:
 			}
+			silent, unmet, allowed = slices.DeleteFunc(silent, answered), slices.DeleteFunc(unmet, answered), allowed || got.site == byParent
 		}
 	}
-	return true, nil
+}
+
+// pastByParent relies on a parent recording each group's membership when it first sees a leader.
+func (s *Steward) pastByParent(ctx context.Context, parent, id group.ID) wire.Echo_Past {
+	if id == group.Root {
+		return wire.Echo_USED
+	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	current, err := s.Maps.Read(ctx, parent)
+	if err != nil {
+		return wire.Echo_UNKNOWN
+	}
+	if quorum := directory.Quorum(current, id); quorum == nil || quorum.MembersIndex > 0 {
+		return wire.Echo_USED
+	}
+	return wire.Echo_BLANK
 }
 
 // past is this site's answer to a founder.

@@ -150,7 +150,9 @@ func (r *repairer) plan(v *view) []*wire.Quorum {
 		voters := probe.Voters(status)
 		// Voters are recorded only when a change ends or begins, because every node fetches each new map.
 		newVoters := !wasChanging && (!within(voters, quorum.Voters) || settled(v, quorum) && len(voters) != len(quorum.Voters))
-		if status.MembersIndex >= quorum.MembersIndex && (quorum.Creating || newVoters || !slices.Equal(desired, quorum.Desired)) {
+		// The first record keeps formatted sites from founding the group again.
+		firstLed := quorum.Creating || quorum.MembersIndex == 0 && status.MembersIndex > 0
+		if status.MembersIndex >= quorum.MembersIndex && (firstLed || newVoters || !slices.Equal(desired, quorum.Desired)) {
 			v.planner.Remove(id, quorum.Desired)
 			v.planner.Add(id, desired)
 			r.calmSince = v.now

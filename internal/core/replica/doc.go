@@ -6,8 +6,8 @@
 // A command is answered only once a majority has synced it, and a query that is not marked stale
 // is linearizable. Neither depends on a clock. Both hold through crashes, pauses, lost or reordered
 // messages, and disks that come back empty or old, as long as no more than a minority of the
-// voters is absent or has such a disk at once. A disk that goes back to an earlier membership
-// counts against that one too, whose former voters answer from their tombstones.
+// voters is absent or has such a disk at once. Disks that go back to an earlier membership cannot
+// revive it while one of the voters that ended it is absent, or has its log or its tombstone.
 //
 // # Coming back
 //

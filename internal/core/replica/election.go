@@ -69,7 +69,7 @@ func (r *Replica) Gone(site string) {
 
 // Leading reports whether the replica is the leader and is in touch with a majority.
 func (r *Replica) Leading() bool {
-	if r.role != raft.StateLeader || r.stalled() || r.now-r.steering.progressAt > stuckAfter {
+	if r.role != raft.StateLeader || r.stalled() || r.overdue(r.now-r.steering.progressAt, stuckAfter) {
 		return false
 	}
 	// Followers that voted a moment ago may not have sent a heartbeat yet.
@@ -147,7 +147,10 @@ func (r *Replica) attemptTime() time.Duration {
 			farthest = max(farthest, r.distance(p.site))
 		}
 	}
-	return 3*farthest + attemptSlack[min(r.election.terms, len(attemptSlack)-1)]
+	if terms := r.election.terms; terms < len(attemptSlack) {
+		return 3*farthest + attemptSlack[terms]
+	}
+	return 3*farthest + max(2*stallAfter, 2*r.quorumDiskTime())
 }
 
 // compareLog is positive if the peer's log is better than this replica's.

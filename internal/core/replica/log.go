@@ -75,7 +75,7 @@ func (r *Replica) submitAppend(write LogWrite, pending *pendingAppend) {
 		Floor: own.Floor, Writes: own.Writes, Generation: own.Generation, Lineage: own.Lineage, Kept: own.Kept, Hollow: own.Hollow,
 	}
 	r.Disk.Append(write, func() {
-		r.appends = r.appends[1:]
+		r.appends, r.lastWrite = r.appends[1:], lastWrite{r.now, r.now - pending.since}
 		for _, then := range pending.after {
 			then()
 		}

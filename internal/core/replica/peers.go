@@ -148,8 +148,8 @@ func (r *Replica) heartbeatFor(p *peer) *wire.Heartbeat {
 		SavedTerm:    r.table.saved.Term, SavedIndex: r.table.saved.Index,
 		Standing: r.mayVote(), Leading: r.Leading(), Led: r.led() || r.redeeming(), InTouch: r.inTouch() && !r.resigned,
 		HearsYou: r.hears(p), HasState: r.remembers(), NamesYou: r.membership.names(p.site), Eager: r.now < r.queries.eagerUntil,
-		Shortage: r.footprint.Shortage,
-		Trust:    r.trust(), Content: r.content(), Stalling: r.role == raft.StateLeader && r.stalledFor() > stallingAfter,
+		Shortage: r.footprint.Shortage, DiskMs: uint32(r.diskTime().Milliseconds()),
+		Kept: r.kept(), Trust: r.trust(), Content: r.content(), Stalling: r.role == raft.StateLeader && r.stalledFor() > stallingAfter,
 	}
 	if p.toldContent = heartbeat.Content; heartbeat.Stalling {
 		r.blame(r.Site)
@@ -164,9 +164,6 @@ func (r *Replica) heartbeatFor(p *peer) *wire.Heartbeat {
 	if !r.hasState() {
 		// A dismissed site may be the last to know that the change which dismissed it was committed.
 		heartbeat.SavedTerm, heartbeat.SavedIndex = r.Tombstone.GetTerm(), r.Tombstone.GetIndex()
-	}
-	if r.bound() {
-		heartbeat.Kept = r.identity.Kept
 	}
 	if r.awaitsSeat(p) {
 		heartbeat.PledgedReplica, heartbeat.Seat = p.pledged, r.membership.seat(p.site)
@@ -188,7 +185,7 @@ func (r *Replica) tickPeers() {
 	for _, p := range r.peers {
 		// One that rode on a recent answer to Raft's own heartbeat will do.
 		pause := TickPeriod * 3 / 4
-		if r.content() && p.heartbeat.Content && p.toldContent && r.now-p.soundSince > restPeriod {
+		if r.content() && p.heartbeat.Content && p.toldContent && r.now-p.soundSince > restPeriod && r.diskTime() == 0 {
 			pause = restPeriod - TickPeriod
 		}
 		p.heartbeatDue = p.heartbeatDue || r.now-p.heartbeatAt > pause || p.toldContent != r.content()

@@ -68,7 +68,8 @@ type Saved struct {
 	// Identity is nil for an empty disk.
 	Identity *wire.Identity
 	// Proven says that the disk holds every write that it ever reported as synced.
-	Proven bool
+	// Disproved says that it is known not to. With neither, nobody can tell.
+	Proven, Disproved bool
 	// Backlog, which may be nil, and then Entries continue the checkpoint of the identity's generation.
 	Backlog Backlog
 	Entries []*raftpb.Entry

@@ -15,13 +15,15 @@ import (
 // recoveryElection is for when too few replicas can prove their disks current. It differs from
 // Raft's in three ways.
 //
-// It needs more votes: every voter, or all but one if they all have state. Then at least one
-// intact copy of each committed entry is among them even if a minority is absent, empty or rolled
-// back, and the winner's log is as good as that copy. A bare majority does only on an operator's word.
+// It needs other votes, so that an intact copy of each committed entry is among them. The winner's log is
+// as good as that copy. Every voter will do, since only a minority is empty or rolled back. So will a
+// majority in which half of all voters have proof, or an operator's word. One voter too few will not: the
+// entry that ended this very membership may be on the absent disk, and on two that have gone back.
+// Only founders do without one of their number, since a new group has nothing to lose.
 //
 // A pledge binds more than a vote, until the replica's log reaches the recovery election's term. One that has
-// lost its identity votes in nothing but another recovery election. One that has not votes only for a
-// candidate that stood after the pledge. The recovery election counts only identities that are older than
+// lost its identity votes in nothing but another recovery election. One that has not helps make a
+// majority only for a candidate that stood after the pledge. The recovery election counts only identities that are older than
 // itself, so such a candidate holds no vote that one of its rolled-back disks has forgotten. And a
 // recovery election that fails leaves a majority with proof able to elect a leader.
 //
@@ -32,41 +34,61 @@ type recoveryElection struct {
 	turnsFrom time.Duration
 	// tried is set once a recovery election has been held, so that the next does not wait for stragglers again.
 	tried bool
-	// outranks is set when a lesser rival has stood in the same term.
-	outranks bool
-	own      *wire.RecoveryElection
-	endsAt   time.Duration
-	// asked holds the identity that each site had when the recovery election began.
-	asked   map[string]uint64
+	// renews is set when the next is due at once: a lesser rival has stood in the same term, or a site
+	// that was asked has rebooted.
+	renews bool
+	own    *wire.RecoveryElection
+	endsAt time.Duration
+	// asked holds what each site had last said when the recovery election began.
+	asked   map[string]*wire.Heartbeat
 	pledges map[string]*wire.Pledge
-	// pledgedTo is the nonce of the last recovery election that this run pledged to.
-	pledgedTo uint64
+	// pledgedTo is the nonce of the last recovery election that this run pledged to, and keptBefore
+	// what kept returned until then.
+	pledgedTo, keptBefore uint64
+	// seatingUntil is how long the disks may need to seat the voters of one that has been won.
+	seatingUntil time.Duration
 }
 
-// disk is what a site has said of itself, if it has answered.
+// disk is what a site has said of itself. Its replica is zero if it has not answered.
 type disk struct {
-	answered, hasState bool
-	trust              wire.Trust
+	replica  uint64
+	hasState bool
+	trust    wire.Trust
+	// late says that it is bound by a pledge that the candidate had not heard of.
+	late bool
 }
 
-// enough reports whether the sites that answered can hold a recovery election.
+// enough reports whether the sites that answered can hold a recovery election, and whether all did.
 func (m membership) enough(of func(site string) disk) (enough, all bool) {
 	all = true
 	for _, half := range m.halves() {
-		count := func(counts func(disk) bool) int {
-			return m.count(half, func(_ uint64, site string) bool { d := of(site); return d.answered && counts(d) })
+		var answered, withState, timely, current, founders int
+		for _, seat := range half {
+			d := of(m.site(seat))
+			if d.replica == 0 {
+				continue
+			}
+			if answered++; d.hasState {
+				withState++
+			}
+			if d.late {
+				continue
+			}
+			if timely++; d.trust == wire.Trust_VOUCHED || d.trust == wire.Trust_PROVEN && d.replica == seat {
+				current++
+			} else if d.trust == wire.Trust_FOUNDER {
+				founders++
+			}
 		}
-		n, answered, withState := len(half), count(func(disk) bool { return true }), count(func(d disk) bool { return d.hasState })
-		// Below four voters, all but one are no more than a bare majority.
-		allButOne := n >= 4 && withState >= n-1
-		// Disks that have forgotten nothing are as good as in any election.
-		vouched := count(func(d disk) bool { return d.trust == wire.Trust_VOUCHED }) > 0 &&
-			count(func(d disk) bool { return d.trust >= wire.Trust_VOUCHED }) > n/2
-		// Two of four meet every majority, so a group that has dropped a voter still outlives two lost disks.
-		if !allButOne && !vouched && (answered < n || 2*withState < n) {
+		// Half of the voters, rounded up, meet every majority.
+		switch n := len(half); {
+		case answered == n && 2*withState >= n:
+		case timely > n/2 && 2*current >= n:
+		case n >= 4 && founders >= n-1:
+		default:
 			return false, false
 		}
-		all = all && answered == n
+		all = all && answered == len(half)
 	}
 	return true, all
 }
@@ -80,6 +102,8 @@ func (r *Replica) trust() wire.Trust {
 		return wire.Trust_PROVEN
 	case r.vouched:
 		return wire.Trust_VOUCHED
+	case r.founder && r.LastIndex() == foundingIndex:
+		return wire.Trust_FOUNDER
 	}
 	return wire.Trust_UNPROVEN
 }
@@ -104,6 +128,14 @@ func (r *Replica) bound() bool {
 	return term < r.identity.Floor
 }
 
+// kept is the nonce that a candidate must have heard of, to have this replica's vote. It is zero if there is none.
+func (r *Replica) kept() uint64 {
+	if r.bound() {
+		return r.identity.Kept
+	}
+	return 0
+}
+
 // quotePledge lets a request for a vote prove that it was made after the voter's pledge. A
 // candidate makes all its requests at once, and repeats them unchanged.
 func quotePledge(request *raftpb.Message, voter *peer) {
@@ -124,7 +156,12 @@ func (r *Replica) redeeming() bool {
 }
 
 // recoveryTime is how long a recovery election stays open, which is enough to ask several times.
-func (r *Replica) recoveryTime() time.Duration { return r.attemptTime() + 2*TickPeriod }
+func (r *Replica) recoveryTime() time.Duration {
+	return r.attemptTime() + 2*TickPeriod + 2*r.slowestDiskTime()
+}
+
+// awaitSeating allows for the syncs of a seat and of the winner's first entry, which may each wait behind another.
+func (r *Replica) awaitSeating() { r.recovery.seatingUntil = r.now + 4*r.slowestDiskTime() }
 
 // willPledge is false for a peer with a better log: the attempt would only spoil that peer's own.
 func (r *Replica) willPledge(p *peer) bool {
@@ -134,15 +171,20 @@ func (r *Replica) willPledge(p *peer) bool {
 func (r *Replica) tickRecovery() {
 	e := &r.recovery
 	r.vouched = r.vouched && r.trust() == wire.Trust_VOUCHED
-	if r.heedsLeader() || r.redeeming() || r.membership.seat(r.Site) == 0 {
-		*e = recoveryElection{pledgedTo: e.pledgedTo}
+	if r.heedsLeader() || r.redeeming() || r.now < e.seatingUntil || r.membership.seat(r.Site) == 0 {
+		*e = recoveryElection{pledgedTo: e.pledgedTo, keptBefore: e.keptBefore, seatingUntil: e.seatingUntil}
 		return
 	}
 	open := e.own != nil && r.now < e.endsAt && e.own.Term == r.identity.Term
 	if !open {
-		e.own, e.outranks = nil, false
+		e.own, e.renews = nil, false
 	}
-	if (!open || e.outranks) && r.recoveryDue() {
+	if open && slices.ContainsFunc(r.peers, func(p *peer) bool {
+		return e.asked[p.site] != nil && e.pledges[p.site] == nil && e.asked[p.site].Replica != p.heartbeat.Replica
+	}) {
+		e.renews = true
+	}
+	if (!open || e.renews) && r.recoveryDue() {
 		r.openRecovery()
 	}
 	if e.own != nil {
@@ -154,10 +196,13 @@ func (r *Replica) tickRecovery() {
 func (r *Replica) recoveryDue() bool {
 	e := &r.recovery
 	enough, all := r.membership.enough(func(site string) disk {
-		if p := r.peer(site); p != nil {
-			return disk{r.willPledge(p), p.heartbeat.HasState, p.heartbeat.Trust}
+		switch p := r.peer(site); {
+		case p == nil:
+			return disk{r.identity.Replica, r.remembers(), r.trust(), false}
+		case r.willPledge(p):
+			return disk{p.heartbeat.Replica, p.heartbeat.HasState, p.heartbeat.Trust, false}
 		}
-		return disk{true, r.remembers(), r.trust()}
+		return disk{}
 	})
 	needless := slices.ContainsFunc(r.peers, func(p *peer) bool {
 		// A peer that counts the votes of an older membership may never be able to win.
@@ -173,23 +218,23 @@ func (r *Replica) recoveryDue() bool {
 	if !all && !e.tried {
 		wait += stragglerWait
 	}
-	return (e.outranks || r.now-e.turnsFrom >= wait) && r.atRest()
+	return (e.renews || r.now-e.turnsFrom >= wait) && r.atRest()
 }
 
 func (r *Replica) openRecovery() {
 	e, term := &r.recovery, r.identity.Term
-	e.asked, e.pledges = map[string]uint64{r.Site: r.identity.Replica}, map[string]*wire.Pledge{}
+	e.asked, e.pledges = map[string]*wire.Heartbeat{r.Site: {Replica: r.identity.Replica, Kept: r.kept()}}, map[string]*wire.Pledge{}
 	for _, p := range r.peers {
 		if r.hears(p) {
 			term = max(term, p.heartbeat.Term)
 		}
 		if r.willPledge(p) && r.membership.seat(p.site) != 0 {
-			e.asked[p.site] = p.heartbeat.Replica
+			e.asked[p.site] = p.heartbeat
 		}
 	}
 	lastTerm, lastIndex := r.log.last()
 	e.own = &wire.RecoveryElection{Nonce: r.randomID(), Term: term + 1, LastTerm: lastTerm, LastIndex: lastIndex}
-	e.endsAt, e.outranks = r.now+r.recoveryTime(), false
+	e.endsAt, e.renews = r.now+r.recoveryTime(), false
 	r.onRecovery(r.Site, e.own)
 	// Two candidates that cannot hear each other must not stand in step for ever.
 	e.turnsFrom = e.endsAt + time.Duration(r.Random.Int64N(int64(r.attemptTime())))
@@ -197,7 +242,7 @@ func (r *Replica) openRecovery() {
 
 func (r *Replica) canvass() {
 	for _, site := range r.membership.voterSites {
-		if site != r.Site && r.recovery.asked[site] != 0 && r.recovery.pledges[site] == nil {
+		if site != r.Site && r.recovery.asked[site] != nil && r.recovery.pledges[site] == nil {
 			r.send(site, PathDatagram, &wire.Envelope{RecoveryElection: r.recovery.own})
 		}
 	}
@@ -205,8 +250,8 @@ func (r *Replica) canvass() {
 }
 
 func (r *Replica) onRecovery(from string, candidate *wire.RecoveryElection) {
-	answer := func() {
-		pledge := &wire.Pledge{Nonce: candidate.Nonce, Replica: r.identity.Replica, HasState: r.remembers(), Trust: r.trust()}
+	answer := func(keptBefore uint64) {
+		pledge := &wire.Pledge{Nonce: candidate.Nonce, Replica: r.identity.Replica, HasState: r.remembers(), Trust: r.trust(), Kept: keptBefore}
 		if from == r.Site {
 			r.onPledge(from, pledge)
 		} else {
@@ -216,13 +261,13 @@ func (r *Replica) onRecovery(from string, candidate *wire.RecoveryElection) {
 	// Rivals split the pledges. The better one stands again at once, and the other then pledges to it.
 	if own := r.recovery.own; own != nil && own.Term == candidate.Term && cmp.Or(
 		cmp.Compare(own.LastTerm, candidate.LastTerm), cmp.Compare(own.LastIndex, candidate.LastIndex), cmp.Compare(own.Nonce, candidate.Nonce)) > 0 {
-		r.recovery.outranks = true
+		r.recovery.renews = true
 	}
 	if r.heedsLeader() || !r.atRest() {
 		return
 	}
 	if candidate.Nonce == r.recovery.pledgedTo && candidate.Term == r.identity.Term {
-		answer()
+		answer(r.recovery.keptBefore)
 		return
 	}
 	lastTerm, lastIndex := r.log.last()
@@ -235,17 +280,18 @@ func (r *Replica) onRecovery(from string, candidate *wire.RecoveryElection) {
 		return
 	}
 	r.recovery.pledgedTo, r.recovery.tried, r.recovery.turnsFrom = candidate.Nonce, true, r.now+r.recoveryTime()
-	kept := uint64(0)
+	keptBefore, kept := r.kept(), uint64(0)
+	r.recovery.keptBefore = keptBefore
 	if r.mayVote() {
 		kept = candidate.Nonce
 	}
 	r.identity.Term, r.identity.Floor, r.identity.Vote, r.identity.Kept = candidate.Term, candidate.Term, 0, kept
 	r.startRaft(candidate.Term)
-	r.append(LogWrite{}, answer)
+	r.append(LogWrite{}, func() { answer(keptBefore) })
 }
 
 func (r *Replica) onPledge(from string, pledge *wire.Pledge) {
-	if e := &r.recovery; e.own != nil && pledge.Nonce == e.own.Nonce && pledge.Replica == e.asked[from] {
+	if e := &r.recovery; e.own != nil && pledge.Nonce == e.own.Nonce && pledge.Replica == e.asked[from].GetReplica() {
 		e.pledges[from] = pledge
 		r.countPledges()
 	}
@@ -255,7 +301,8 @@ func (r *Replica) onPledge(from string, pledge *wire.Pledge) {
 func (r *Replica) countPledges() {
 	e := &r.recovery
 	enough, _ := r.membership.enough(func(site string) disk {
-		return disk{e.pledges[site] != nil, e.pledges[site].GetHasState(), e.pledges[site].GetTrust()}
+		pledge := e.pledges[site]
+		return disk{pledge.GetReplica(), pledge.GetHasState(), pledge.GetTrust(), pledge.GetKept() != 0 && pledge.GetKept() != e.asked[site].GetKept()}
 	})
 	// A pledge that comes after the count costs its replica the long way round, as a learner.
 	patient := len(e.pledges) < len(e.asked) && r.now < e.endsAt-2*TickPeriod
@@ -264,6 +311,7 @@ func (r *Replica) countPledges() {
 	}
 	term := e.own.Term
 	e.own = nil
+	r.awaitSeating()
 	r.Logger.Info("won a recovery election among replicas without proof", "term", term)
 	if seat := r.membership.seat(r.Site); seat != r.identity.Replica {
 		r.identity.Replica, r.identity.Kept = seat, 0
@@ -289,6 +337,7 @@ func (r *Replica) takeSeat(heartbeat *wire.Heartbeat) {
 		return
 	}
 	r.identity.Replica, r.identity.Kept = heartbeat.Seat, 0
+	r.awaitSeating()
 	r.startRaft(r.identity.Term)
 	r.append(LogWrite{}, nil)
 }

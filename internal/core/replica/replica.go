@@ -24,6 +24,9 @@ const (
 	// A leadership transfer is given up after this many ticks.
 	transferTicks = 10
 
+	// foundingIndex is the position of the state that a group starts from.
+	foundingIndex = 1
+
 	never = time.Duration(1<<63 - 1)
 	// longAgo is a time before any other that differences with it cannot overflow.
 	longAgo = -never / 2
@@ -78,8 +81,10 @@ type Replica struct {
 	carrying  carrying
 	snapshots snapshots
 
-	resigned, dismissed, vouched bool
-	halted                       error
+	lastWrite lastWrite
+
+	resigned, dismissed, vouched, founder bool
+	halted                                error
 }
 
 // New starts a replica from whatever its disk holds. Times are readings of one monotonic clock.
@@ -115,11 +120,13 @@ func New(config Config, machine Machine, now time.Duration) (*Replica, error) {
 	}
 	r.noteBarriers(saved.Entries)
 	r.fit()
-	r.identity.Hollow = !r.remembers()
+	r.identity.Hollow = saved.Disproved || !r.remembers()
 	if !saved.Proven {
 		r.identity.Replica, r.identity.Lineage, r.identity.Vote, r.identity.Kept = r.randomID(), r.randomID(), 0, 0
 		r.append(LogWrite{}, nil)
-		if r.hasState() {
+		if saved.Disproved {
+			r.Logger.Warn("the disk is older than its mark, and has lost writes; it counts as empty until it has caught up")
+		} else if r.hasState() {
 			r.Logger.Info("disk is not proven current; catching up under a new identity")
 		}
 	}
@@ -131,7 +138,7 @@ func New(config Config, machine Machine, now time.Duration) (*Replica, error) {
 // done once that is saved. The founders then hold a recovery election, just as after a power cut. A replica
 // that has state or has seen a term does nothing.
 func (r *Replica) Found(voters []string, commands [][]byte, done func()) {
-	if r.hasState() || r.identity.Term > 0 || r.snapshots.fetch != nil || r.table.saving != nil {
+	if r.founder = true; r.hasState() || r.identity.Term > 0 || r.snapshots.fetch != nil || r.table.saving != nil {
 		done()
 		return
 	}
@@ -144,7 +151,7 @@ func (r *Replica) Found(voters []string, commands [][]byte, done func()) {
 		applyAs(r.machine, &wire.Proposal{Format: uint32(CurrentFormat), Command: command}, 1, false)
 	}
 	r.machine.Save()
-	checkpoint := &wire.Checkpoint{Index: 1, Term: 1, Membership: founding, Format: uint32(CurrentFormat)}
+	checkpoint := &wire.Checkpoint{Index: foundingIndex, Term: 1, Membership: founding, Format: uint32(CurrentFormat)}
 	// The state is staged like a snapshot, so a message that arrives meanwhile finds an empty replica.
 	r.snapshots.fetch = &fetch{staged: true}
 	write := StateWrite{Generation: r.identity.Generation + 1, Clear: true, Changes: r.table.take(), Checkpoint: checkpoint}
@@ -344,15 +351,11 @@ func (r *Replica) send(to string, path Path, envelope *wire.Envelope) {
 
 func (r *Replica) hasState() bool { return r.applied > 0 }
 
-// remembers reports whether the disk counts in a recovery election as one with state. One that started empty
-// does so only once it has caught up, which a snapshot alone does not show: it must have applied the
+// remembers reports whether the disk counts in a recovery election as one with state. One that started empty,
+// or behind its mark, does so only once it has caught up, which a snapshot alone does not show: it must have applied the
 // entry that added it, or have reached the term of the recovery election that seated it.
 func (r *Replica) remembers() bool {
 	return r.hasState() && (!r.identity.Hollow || r.membership.site(r.identity.Replica) != "" && (!r.bound() || r.identity.Kept != 0))
-}
-
-func (r *Replica) stalled() bool {
-	return len(r.appends) > 0 && r.now-r.appends[0].since > stallAfter
 }
 
 // mayVote is false for a replica that has taken back a seat, until it has caught up.

@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"example.com/kestrel/internal/wire"
 )
@@ -15,6 +18,7 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 		Term: r.identity.Term, Applied: r.applied, MembersIndex: m.Index, Desired: m.Desired, Shortage: r.Shortage(),
 	}
 	status.Trust, status.ExpiryNear = r.trust(), status.Leading && r.steering.expiryNear
+	status.Forgetful = r.hasState() && !r.remembers()
 	status.LastTerm, status.LastIndex = r.log.last()
 	sites := slices.Clone(m.voterSites)
 	for _, learner := range m.Learners {
@@ -83,6 +87,18 @@ func (r *Replica) Vouching() (view uint64, quorum int) {
 func (r *Replica) LastIndex() uint64 {
 	_, index := r.log.last()
 	return index
+}
+
+// History describes the log to other replicas that cannot prove whose their disks are.
+func (r *Replica) History() *wire.History {
+	history := &wire.History{CommitIndex: min(r.identity.Commit, r.LastIndex())}
+	history.CommitTerm, _ = r.log.Term(history.CommitIndex)
+	if last := r.LastIndex(); last > r.table.saved.Index {
+		entries, err := r.log.Entries(last, last+1, math.MaxUint64)
+		must(err)
+		history.LastSum = xxhash.Sum64(entries[0].Data)
+	}
+	return history
 }
 
 // Shifted is the index of the last change of the voters after which this one must outwait what was

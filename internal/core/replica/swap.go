@@ -26,7 +26,7 @@ func (s *swap) remove(voter uint64) {
 
 // swapVoters promotes learners that have caught up. A site that takes its own place keeps every
 // working majority whole, so that goes first and alone. Only among an even number of voters
-// does it call them: a recovery election of all but one could commit the change and then have no majority.
+// does it call them: a recovery election of three could commit the change and then have no majority.
 func (r *Replica) swapVoters(called uint64) {
 	next := r.planReseat()
 	reseats := r.prudent(next)
@@ -86,7 +86,7 @@ func (r *Replica) planMoves() swap {
 
 // planBench takes the vote from one silent voter of five when only three are left. It comes back as a
 // learner when it is heard again. Four still commit with three, which are in two regions at least. But
-// three of four can hold a recovery election, so the group now outlives a reboot of any of them, with nothing copied.
+// two of four with proof meet every majority, so the group now outlives a reboot of the third, with nothing copied.
 func (r *Replica) planBench() swap {
 	m := r.membership
 	next := swap{voters: slices.Clone(m.Voters)}

@@ -40,6 +40,12 @@ const (
 	stallAfter = 2 * time.Second
 	// A leader that has committed nothing of its log for this long gives way.
 	stuckAfter = 4 * time.Second
+	// Both wait slowerBy times as long as the other voters' disks take, if that is longer. A write counts
+	// as slow from slowWrite to slowestWrite, and tells of its disk for slowWriteCounts.
+	slowerBy        = 3
+	slowWrite       = 2 * TickPeriod
+	slowestWrite    = 4 * time.Second
+	slowWriteCounts = 10 * time.Second
 
 	// A group with no voter to spare does without one that has been silent for this long, by when a
 	// failover's burst is over.
@@ -51,8 +57,8 @@ const (
 )
 
 // attemptSlack is what a candidate's attempt allows for disks and busy machines, by the number of
-// terms that have begun since there was a leader.
-var attemptSlack = [...]time.Duration{2 * TickPeriod, 2 * TickPeriod, 8 * TickPeriod, 2 * stallAfter}
+// terms that have begun since there was a leader. After more it allows for two of the slowest writes.
+var attemptSlack = [...]time.Duration{2 * TickPeriod, 2 * TickPeriod, 8 * TickPeriod}
 
 // Commands, and their way to the followers.
 const (
@@ -101,7 +107,7 @@ const (
 	countPeriod = 5 * time.Second
 	// Leadership moves by choice only to a voter that has been sound for this long.
 	soundFor = 5 * time.Second
-	// A recovery election waits this long for the last voter before it goes ahead without it.
+	// A recovery election that can do without the last voter waits this long for it.
 	stragglerWait = 500 * time.Millisecond
 )
 

@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
+	"example.com/kestrel/internal/disk/datadir"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -29,9 +30,12 @@ type markWords struct {
 	// seal ties the count to one history of the disk and one boot of the machine, in case the
 	// directory is not in memory after all.
 	seal, writes atomic.Uint64
+	// boot tells a mark of another history from one of another boot. Releases up to 0.4.0 left it zero.
+	boot atomic.Uint64
 }
 
-// openMark does without a mark if its file system is full. That is safe, since no older one is left.
+// openMark does without a mark if its file system is full, or its directory is another user's. That is safe,
+// since no older one can be found.
 func openMark(path string, log *slog.Logger) (*mark, error) {
 	boot, err := bootID()
 	if err != nil {
@@ -44,12 +48,15 @@ func openMark(path string, log *slog.Logger) (*mark, error) {
 	case errors.Is(err, unix.ENOSPC):
 		log.Warn("no room for the replica's mark; after each restart it will catch up before it votes", "error", err)
 		err = os.RemoveAll(path)
+	case errors.Is(err, datadir.ErrNotPrivate):
+		log.Warn("no safe place for the replica's mark; after each restart it will catch up before it votes", "error", err)
+		err = nil
 	}
 	return m, err
 }
 
 func mapMark(path string) ([]byte, error) {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := datadir.MakePrivate(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
@@ -76,6 +83,13 @@ func (m *mark) proves(identity *wire.Identity) bool {
 	return m.words.seal.Load() == identity.Lineage^m.boot && identity.Writes >= m.words.writes.Load()
 }
 
+// disproves reports whether the replica has written in this boot what the disk lacks. Another lineage alone
+// does not show that: the disk may have run on in another machine.
+func (m *mark) disproves(identity *wire.Identity) bool {
+	seal := m.words.seal.Load()
+	return identity.Writes < m.words.writes.Load() && (seal == identity.Lineage^m.boot || seal != 0 && m.words.boot.Load() == m.boot)
+}
+
 // set may be cut short by a crash at any point, and then proves nothing false.
 func (m *mark) set(identity *wire.Identity) {
 	seal := identity.Lineage ^ m.boot
@@ -83,7 +97,20 @@ func (m *mark) set(identity *wire.Identity) {
 		m.words.seal.Store(0)
 	}
 	m.words.writes.Store(identity.Writes)
+	m.words.boot.Store(m.boot)
 	m.words.seal.Store(seal)
+}
+
+// RemoveMark deletes a mark, unless its directory is another user's and so holds none.
+func RemoveMark(path string) error {
+	switch err := datadir.MakePrivate(filepath.Dir(path)); {
+	case err == nil:
+		return os.RemoveAll(path)
+	case errors.Is(err, datadir.ErrNotPrivate), isFull(err):
+		return nil
+	default:
+		return err
+	}
 }
 
 func (m *mark) close() error {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,6 +16,8 @@ import (
 	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
+
+const stateDir = "state"
 
 // Each key is a generation's number, one of these tags, and for the state its own key.
 const (
@@ -66,6 +69,13 @@ func stateOptions(config Config) *pebble.Options {
 	return options
 }
 
+func (s *Store) openState(readOnly bool) (err error) {
+	s.options = stateOptions(s.Config)
+	s.options.ReadOnly = readOnly
+	s.db, err = openState(filepath.Join(s.Dir, stateDir), s.options)
+	return classify(err)
+}
+
 func openState(dir string, options *pebble.Options) (*pebble.DB, error) {
 	// Pebble's record of its last options has no checksum, so one changed byte in it would fail
 	// every start as a mismatch. Ours never change, and Pebble writes the record again.
@@ -82,7 +92,8 @@ func openState(dir string, options *pebble.Options) (*pebble.DB, error) {
 		options.Experimental.CompactionScheduler.Unregister()
 	}
 	// Pebble does not count a file that is missing or cut short as corruption, and has no value for the latter.
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || err != nil && strings.Contains(err.Error(), "size mismatch") {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || errors.Is(err, pebble.ErrDBDoesNotExist) ||
+		err != nil && strings.Contains(err.Error(), "size mismatch") {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return db, err

@@ -6,8 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
-	"path/filepath"
+	"os"
 	"sync"
 	"sync/atomic"
 
@@ -60,16 +61,29 @@ type Store struct {
 
 // Open opens or creates a store.
 func Open(config Config) (_ *Store, err error) {
-	s := &Store{Config: config, options: stateOptions(config), seal: newSeal()}
+	s := &Store{Config: config, seal: newSeal()}
+	// Pebble takes a damaged record for the end of its manifest, and deletes the tables that it then does not
+	// know. Only the log shows that, so nothing is opened for writing until the two agree.
+	if tables, _ := fs.Glob(os.DirFS(config.Dir), stateDir+"/*.sst"); len(tables) > 0 {
+		if err = s.openState(true); err == nil {
+			err = errors.Join(s.openLog(), s.db.Close())
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 	// Pebble creates the directories and syncs their parents.
-	if s.db, err = openState(filepath.Join(config.Dir, "state"), s.options); err != nil {
-		return nil, classify(err)
+	if err = s.openState(false); err != nil {
+		return nil, err
 	}
-	if s.mark, err = openMark(config.MarkFile, config.Logger); err != nil {
+	if s.log == nil {
+		err = s.openLog()
+	}
+	if err == nil {
+		s.mark, err = openMark(config.MarkFile, config.Logger)
+	}
+	if err != nil {
 		return nil, errors.Join(err, s.db.Close())
-	}
-	if err = s.openLog(); err != nil {
-		return nil, errors.Join(err, s.db.Close(), s.mark.close())
 	}
 	if identity := s.saved.Identity; identity != nil {
 		s.dropGenerations(identity.Generation)
@@ -77,6 +91,7 @@ func Open(config Config) (_ *Store, err error) {
 			// The disk may be a write ahead of the mark, and the replica is about to vouch for that write.
 			s.mark.set(identity)
 		}
+		s.saved.Disproved = s.mark.disproves(identity)
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.measureTables()

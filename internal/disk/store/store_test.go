@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -233,8 +234,31 @@ func TestOnlyTheCurrentDiskIsProven(t *testing.T) {
 		d.reopen()
 		d.append(1, 3, 3)
 		test.event(d, image, oldMark)
-		require.Equal(t, test.proven, d.reopen().Proven, name)
+		saved := d.reopen()
+		require.Equal(t, test.proven, saved.Proven, name)
+		unknown := slices.Contains([]string{"empty disk", "reboot", "mark of an earlier boot", "longer history from before an old image ran"}, name)
+		require.Equal(t, !test.proven && !unknown, saved.Disproved, name)
 		require.Equal(t, test.proven, d.reopen().Proven, "%s, and another restart", name)
+	}
+}
+
+func TestAMarkThatOthersCanChangeIsNotUsed(t *testing.T) {
+	for name, expose := range map[string]func(dir string) error{
+		"open to all":        func(dir string) error { return os.Chmod(dir, 0o777) },
+		"in one open to all": func(dir string) error { return os.Chmod(filepath.Dir(dir), 0o777) },
+		"another user's":     func(dir string) error { return os.Chown(dir, 4002, 4002) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDisk(t)
+			d.append(1, 1, 1)
+			if err := expose(filepath.Dir(d.config.MarkFile)); err != nil {
+				t.Skip(err)
+			}
+			require.False(t, d.reopen().Proven)
+			// Had it been mapped, the next write would fault.
+			require.NoError(t, os.Truncate(d.config.MarkFile, 0))
+			d.append(1, 2, 2)
+		})
 	}
 }
 
@@ -284,7 +308,8 @@ func TestDamagedStateIsNeverMistaken(t *testing.T) {
 			"reworded": func(path string, data []byte) error {
 				return flip(path, data, bytes.Index(data, []byte("BytewiseComparator")))
 			},
-			"flipped late": func(path string, data []byte) error { return flip(path, data, len(data)-12) },
+			"flipped in the middle": func(path string, data []byte) error { return flip(path, data, len(data)/2) },
+			"flipped late":          func(path string, data []byte) error { return flip(path, data, len(data)-12) },
 		} {
 			copied := t.TempDir()
 			require.NoError(t, os.CopyFS(copied, os.DirFS(whole)))
@@ -292,7 +317,11 @@ func TestDamagedStateIsNeverMistaken(t *testing.T) {
 			data, err := os.ReadFile(path)
 			require.NoError(t, err)
 			require.NoError(t, apply(path, data))
+			tables, _ := filepath.Glob(filepath.Join(copied, "state", "*.sst"))
 			if keys, err := readAll(d.config, copied); err != nil {
+				for _, table := range tables {
+					assert.FileExists(t, table, "%s %s", file.Name(), harm)
+				}
 				assert.ErrorIs(t, err, ErrCorrupt, "%s %s", file.Name(), harm)
 			} else {
 				assert.Equal(t, []string{"first", "second"}, keys, "%s %s", file.Name(), harm)

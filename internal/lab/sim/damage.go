@@ -40,15 +40,12 @@ func (s *site) damaged(cell int) bool {
 	return d.kind != intact
 }
 
-// mayHarm keeps to the fault budget: a minority of damaged disks. At most one of them is rolled
-// back, because the network can make one more voter absent at any time, and an old disk, unlike an
-// empty one, does not give itself away.
-func (w *world) mayHarm(victim *site, kind damageKind) bool {
+// mayHarm keeps to the fault budget: a minority of damaged disks, whichever voters are absent besides.
+func (w *world) mayHarm(victim *site) bool {
 	for cell, l := range w.ledgers {
 		others := slices.DeleteFunc(w.except(victim), func(s *site) bool { return !s.damaged(cell) })
 		founding := slices.ContainsFunc(w.sites, func(s *site) bool { return s.founds[cell] != nil })
-		if founding || l.last() < 2 || len(others) >= (w.fewestVoters()-1)/2 ||
-			kind == rolledBack && slices.ContainsFunc(others, func(s *site) bool { return s.damage[cell].kind == rolledBack }) {
+		if founding || l.last() < 2 || len(others) >= (w.fewestVoters()-1)/2 {
 			return false
 		}
 	}
@@ -56,7 +53,7 @@ func (w *world) mayHarm(victim *site, kind damageKind) bool {
 }
 
 func (w *world) harm(s *site, kind damageKind) {
-	if w.mayHarm(s, kind) {
+	if w.mayHarm(s) {
 		w.outage(pick(w, (*site).crash, (*site).reboot), s)
 		s.damageDisk(kind)
 	}
@@ -80,23 +77,37 @@ func (s *site) damageDisk(kind damageKind) {
 	}
 }
 
-// ambush lets a bare majority commit, and then leaves one of them, without those entries, to the
-// voters that never had them. Faults drawn one by one seldom line up like that.
+// ambush lets a bare majority commit, perhaps a change of voters, and then leaves some of them, without those
+// entries, to the voters that never had them. Faults drawn one by one seldom line up like that.
 func (w *world) ambush() {
-	voters := shuffled(w, pick(w, w.ledgers[:]...).voters())
+	l := pick(w, w.ledgers[:]...)
+	voters := shuffled(w, l.voters())
 	if len(voters) == 0 {
 		return
 	}
-	forgetful, behind := voters[0], voters[1:1+(len(voters)-1)/2]
+	minority := (len(voters) - 1) / 2
+	behind, informed := voters[:minority], voters[minority:]
+	forgetful := informed[:1+w.random.IntN(max(minority, 1))]
+	informed = informed[len(forgetful):]
 	w.tell("%v is left behind, and %v is backed up", behind, forgetful)
-	forgetful.takeBackup()
+	for _, s := range forgetful {
+		s.takeBackup()
+	}
+	if w.chance(0.3) {
+		var desired []string
+		for _, s := range slices.Concat(informed, forgetful, w.except(voters...), behind)[:max(w.fewestVoters(), len(l.membership.GetDesired().GetSites()))] {
+			desired = append(desired, s.name)
+		}
+		pick(w, w.operators...).desire(l.cell, desired)
+	}
 	repair := w.network.split(behind, w.except(behind...))
 	w.inThisEra(w.between(time.Second, 5*time.Second), func() {
 		repair()
-		w.harm(forgetful, pick(w, rolledBack, rolledBack, wiped))
-		forgetful.start()
-		informed := voters[1+len(behind):]
-		informed = informed[w.random.IntN(len(informed)):]
+		for _, s := range forgetful {
+			w.harm(s, pick(w, rolledBack, rolledBack, wiped))
+			s.start()
+		}
+		informed = informed[w.random.IntN(max(len(informed), 1)):]
 		w.tell("%v is cut off", informed)
 		w.inThisEra(w.between(2*time.Second, 6*time.Second), w.network.split(informed, w.except(informed...)))
 	})

@@ -81,6 +81,7 @@ func (d *disk) Open() replica.Saved {
 	}
 	w, s := d.member.site.w, d.member.site
 	saved := replica.Saved{Identity: proto.CloneOf(d.identity), Proven: d.provenBy(s.marks[d.member.cell]) || w.bug == trustsOldDisk}
+	saved.Disproved = !saved.Proven && d.identity.Writes < s.marks[d.member.cell].writes
 	last := d.checkpoint().GetIndex()
 	for ; d.log[last+1] != nil; last++ {
 		saved.Entries = append(saved.Entries, proto.CloneOf(d.log[last+1]))
@@ -188,7 +189,11 @@ func (d *disk) sync(q *diskQueue) {
 			d.sync(q)
 		}
 	}
-	s.w.after(s.w.between(s.w.syncTime/10, s.w.syncTime), finish)
+	took := s.w.between(s.w.syncTime/10, s.w.syncTime)
+	if s.w.steadySyncs {
+		took = s.w.syncTime
+	}
+	s.w.after(took, finish)
 }
 
 // crash loses what was not synced. A batch that was being synced may survive, without its mark.

@@ -142,6 +142,9 @@ func TestRestoredDiskLowersNothing(t *testing.T) {
 		s.network.heal()
 		s.byName["B1"].crash()
 		s.powerCut(s.except(s.byName["B1"])...)
+		// Nothing shows these four that C1 has not gone back too.
+		require.False(t, s.runUntil(grantWithin, s.leads(s.sites)))
+		s.byName["B1"].start()
 		last := s.take(s.addController(s.byName["C2"], &wire.Controller{Name: "next"}, 0))
 		require.Greater(t, last.fence, later.fence)
 		require.EqualValues(t, 1, last.version)

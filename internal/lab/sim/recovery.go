@@ -67,7 +67,7 @@ func (s *site) proven(cell int) bool {
 }
 
 // fewestSufficient picks a bare majority of voters with proof. If there is none, the cell may hold
-// out for all voters but one, if those have their original disks, or else for all.
+// out for all, unless half of its voters have proof: those need only one more.
 func (l *ledger) fewestSufficient() []*site {
 	var chosen []*site
 	voters := shuffled(l.w, l.voters())
@@ -83,11 +83,8 @@ func (l *ledger) fewestSufficient() []*site {
 			}
 		}
 	}
-	if count(voters, informed) == len(voters) && len(voters) > 3 && len(l.halves()) == 1 {
-		originals := slices.DeleteFunc(slices.Clone(voters), func(s *site) bool { return s.images[l.cell].identity.Hollow })
-		if spare := len(originals) - (len(voters) - 1); spare >= 0 {
-			return originals[spare:]
-		}
+	if count(voters, informed) == len(voters) && 2*len(chosen) == len(voters) && len(l.halves()) == 1 {
+		return append(chosen, voters[slices.IndexFunc(voters, func(s *site) bool { return !slices.Contains(chosen, s) })])
 	}
 	return l.w.sites
 }

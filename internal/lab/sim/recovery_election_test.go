@@ -23,15 +23,23 @@ func (s scene) awaitLeader(limit time.Duration) {
 	s.await(limit, "a leader", func() bool { return s.cell.leader() != nil })
 }
 
+// awaitRecoveryElection returns while A1's is still on its way, which takes less than one step of await.
+func (s scene) awaitRecoveryElection(floor uint64) {
+	for until := s.now + 5*time.Second; s.identity("A1").Floor == floor; s.runFor(time.Millisecond) {
+		require.Less(s.t, s.now, until, "A1 holds no recovery election")
+	}
+}
+
 // failRecovery has A1 and B1, which have proof, pledge to a recovery election that D1 and E1 then desert. C1, the
-// third with proof, is cut off.
+// third with proof, is cut off. An operator has vouched for D1.
 func (s scene) failRecovery() {
 	floor := s.identity("A1").Floor
 	s.network.split(s.at("C1"), s.sites)
 	s.byName["A1"].crash()
 	s.powerCut(s.at("D1", "E1")...)
 	s.byName["A1"].start()
-	s.await(5*time.Second, "a recovery election", func() bool { return s.identity("A1").Floor > floor })
+	s.byName["D1"].members[0].receive("D2", &wire.Envelope{Request: &wire.Request{Vouch: true}})
+	s.awaitRecoveryElection(floor)
 	s.network.split(s.at("D1", "E1"), s.sites)
 	s.await(time.Second, "a pledge", func() bool { return s.identity("B1").Floor > floor })
 }
@@ -69,6 +77,26 @@ func TestPledgedVoterVotesOnlyForALaterCandidate(t *testing.T) {
 	})
 }
 
+// pledge answers A1's recovery election in a site's name.
+func (s scene) pledge(site string, pledge *wire.Pledge) {
+	pledge.Nonce, pledge.HasState = s.identity("A1").Kept, true
+	s.byName["A1"].members[0].receive(site, &wire.Envelope{Pledge: pledge})
+}
+
+// The other recovery election may count a disk that has forgotten its pledge to this one.
+func TestPledgeToALaterRecoveryElectionMakesNoBareMajority(t *testing.T) {
+	for _, kept := range []uint64{0, 1} {
+		script(t, func(s scene) {
+			s.runFor(2 * time.Second)
+			s.failRecovery()
+			s.runFor(150 * time.Millisecond)
+			s.pledge("E1", &wire.Pledge{Replica: s.identity("E1").Replica})
+			s.pledge("D1", &wire.Pledge{Replica: s.identity("D1").Replica, Trust: wire.Trust_VOUCHED, Kept: kept})
+			require.Equal(t, kept == 0, s.runUntil(2*time.Second, s.byName["A1"].members[0].core.Leading))
+		})
+	}
+}
+
 // A disk that goes back during a recovery election may have voted since the other pledges were made.
 func TestRecoveryElectionCountsOnlyIdentitiesOlderThanItself(t *testing.T) {
 	for _, reborn := range []uint64{0, 1} {
@@ -76,11 +104,8 @@ func TestRecoveryElectionCountsOnlyIdentitiesOlderThanItself(t *testing.T) {
 			s.runFor(2 * time.Second)
 			s.failRecovery()
 			s.runFor(150 * time.Millisecond)
-			for site, change := range []uint64{0, reborn} {
-				name := []string{"D1", "E1"}[site]
-				pledge := &wire.Pledge{Nonce: s.identity("A1").Kept, Replica: s.identity(name).Replica + change, HasState: true}
-				s.byName["A1"].members[0].receive(name, &wire.Envelope{Pledge: pledge})
-			}
+			s.pledge("E1", &wire.Pledge{Replica: s.identity("E1").Replica})
+			s.pledge("D1", &wire.Pledge{Replica: s.identity("D1").Replica + reborn, Trust: wire.Trust_VOUCHED})
 			require.Equal(t, reborn == 0, s.runUntil(2*time.Second, s.byName["A1"].members[0].core.Leading))
 		})
 	}
@@ -123,10 +148,7 @@ func TestRivalRecoveryElectionsAreSettledAtOnce(t *testing.T) {
 		s.runFor(2 * time.Second)
 		floor := s.identity("A1").Floor
 		s.powerCut(s.sites...)
-		// The rival must come while A1's recovery election is on its way, which is less than one step of await.
-		for until := s.now + 5*time.Second; s.identity("A1").Floor == floor; s.runFor(time.Millisecond) {
-			require.Less(t, s.now, until, "A1 holds no recovery election")
-		}
+		s.awaitRecoveryElection(floor)
 		require.Equal(t, floor, s.identity("C1").Floor)
 		status := s.byName["A1"].members[0].core.Status()
 		rival := &wire.RecoveryElection{Nonce: 1, Term: status.Term, LastTerm: status.LastTerm, LastIndex: status.LastIndex}
@@ -148,7 +170,7 @@ func TestRecoveryElectionIsBriefDespiteLossAndWildClocks(t *testing.T) {
 				site.drift = s.random.Int64N(2*wildDrift) - wildDrift
 			}
 			s.loss = 0.1
-			s.repair(s.except(s.byName["E1"]))
+			s.repair(s.sites)
 			s.awaitLeader(4 * time.Second)
 		})
 	}

@@ -48,6 +48,8 @@ type shape struct {
 	maxDrift                                  int64
 	checkpointBytes, chunkBytes, heldLogBytes int
 	ttls                                      []time.Duration
+	// steadySyncs makes every sync take the whole syncTime.
+	steadySyncs bool
 }
 
 // plainShape is a healthy fleet, for scripted scenarios.

@@ -13,6 +13,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/disk/store"
 	"example.com/kestrel/internal/disk/wal"
 	"example.com/kestrel/internal/wire"
 )
@@ -54,7 +55,7 @@ func (h *Host) markFile(id group.ID) string {
 
 // rename takes a replica's files out of use in one step. It replaces nothing.
 func (h *Host) rename(id group.ID, path string) error {
-	if err := os.RemoveAll(h.markFile(id)); err != nil {
+	if err := store.RemoveMark(h.markFile(id)); err != nil {
 		return err
 	}
 	return errors.Join(os.Rename(h.replicaDir(id), path), wal.Sync(filepath.Dir(path)))

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"time"
@@ -15,6 +16,8 @@ const (
 	unconfirmedSuffix = ".unconfirmed"
 	// A group has done without a replica once it has been led for this long.
 	ledFor = time.Second
+	// A replica waits this long to hear every voter before it takes part in a recovery election of fewer.
+	hearingFor = 2 * time.Second
 )
 
 // probation keeps a replica from doing harm while its files may be another cluster's. Release 0.3.0
@@ -23,19 +26,21 @@ const (
 //
 // Without proof the replica has no vote anyway. If its group finds a leader without it, or has a
 // majority of disks that are known to be its own, the replica sets its files aside and catches up as
-// an empty disk does. Only a recovery election that cannot do without such replicas confirms them. Until then
+// an empty disk does. So does one whose log the other voters' logs contradict. Only a recovery election that cannot do without such replicas confirms them. Until then
 // the replica takes no entries, dismisses nobody and tells nobody who votes.
 type probation struct {
 	sender
 	// stamp is unconfirmed for as long as the probation lasts.
-	stamp datadir.Stamp
-	end   func()
+	stamp   datadir.Stamp
+	end     func()
+	history func() *wire.History
 	// unreported is set until more than a recovery election under way speaks for the files.
 	unreported bool
 	// ledSince is when a peer first spoke of a leader, or zero.
 	ledSince time.Duration
-	// known says of each site that has sent a heartbeat whether its disk is known to have the group's state.
-	known map[string]bool
+	// heard holds each site's last heartbeat, and heardSince when the first came.
+	heard      map[string]*wire.Heartbeat
+	heardSince time.Duration
 	// unneeded is set when the group does without the files.
 	unneeded bool
 }
@@ -43,7 +48,7 @@ type probation struct {
 // Send implements replica.Network.
 func (p *probation) Send(to string, path replica.Path, envelope *wire.Envelope) {
 	if envelope.Heartbeat != nil && p.unreported {
-		envelope.Heartbeat.Unconfirmed = true
+		envelope.Heartbeat.Unconfirmed, envelope.Heartbeat.History = true, p.history()
 	}
 	if p.stamp.Unconfirmed {
 		if envelope.DismissedAt != 0 || p.unneeded {
@@ -111,21 +116,24 @@ func (r *runner) screen(from string, envelope *wire.Envelope, now time.Duration)
 		return
 	}
 	if heartbeat := envelope.Heartbeat; heartbeat.GetNamesYou() {
-		p.known[from] = heartbeat.HasState && !heartbeat.Unconfirmed
+		p.heard[from], p.heardSince = heartbeat, cmp.Or(p.heardSince, now)
 	}
+	var others []*wire.Heartbeat
 	known := 0
 	voters, _ := r.core.Voters()
 	for _, site := range voters {
-		if p.known[site] {
-			known++
+		if heartbeat := p.heard[site]; heartbeat != nil {
+			if others = append(others, heartbeat); heartbeat.HasState && !heartbeat.Unconfirmed {
+				known++
+			}
 		}
 	}
-	// A recovery election takes all voters but one, so the replica can wait to hear that many.
-	if envelope.Raft, envelope.Consignments = nil, nil; len(p.known) < len(voters)-2 {
+	heardEnough := len(others) == len(voters)-1 || len(others) > 0 && now-p.heardSince > hearingFor
+	if envelope.Raft, envelope.Consignments = nil, nil; !heardEnough {
 		envelope.RecoveryElection = nil
 	}
 	switch {
-	case known > len(voters)/2:
+	case known > len(voters)/2, len(others) == len(voters)-1 && contradicted(r.core.Status(), p.history(), others):
 		p.unneeded = true
 	case !envelope.Heartbeat.GetLed():
 	case p.ledSince == 0 || now-p.ledSince > 2*ledFor:
@@ -134,6 +142,33 @@ func (r *runner) screen(from string, envelope *wire.Envelope, now time.Duration)
 		p.unneeded = true
 	}
 	r.stop = r.stop || p.unneeded
+}
+
+// contradicted reports whether the logs of most voters speak against a replica's being of their group, or show
+// that they have no need of it. Others holds all voters but the replica.
+func contradicted(own *wire.ReplicaStatus, history *wire.History, others []*wire.Heartbeat) bool {
+	before := func(term, index, laterTerm, laterIndex uint64) bool {
+		return cmp.Or(cmp.Compare(term, laterTerm), cmp.Compare(index, laterIndex)) < 0
+	}
+	var borneOut bool
+	var lacking, ahead, differing int
+	for _, other := range others {
+		switch theirs := other.History; {
+		case !other.HasState:
+		case before(other.LastTerm, other.LastIndex, history.CommitTerm, history.CommitIndex):
+			lacking++
+		case before(own.LastTerm, own.LastIndex, theirs.GetCommitTerm(), theirs.GetCommitIndex()):
+			borneOut, ahead = true, ahead+1
+		case own.LastTerm == other.LastTerm && own.LastIndex == other.LastIndex &&
+			history.LastSum != 0 && theirs.GetLastSum() != 0 && history.LastSum != theirs.GetLastSum():
+			differing++
+		default:
+			borneOut = true
+		}
+	}
+	// What is committed is on a majority of the group's own disks.
+	half := (len(others) + 1) / 2
+	return lacking+differing > half && !borneOut || ahead+differing > half
 }
 
 // setAsideUnconfirmed keeps the files, which may be the last copy of something in another cluster.

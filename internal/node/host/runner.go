@@ -43,6 +43,7 @@ type core interface {
 	Halted() error
 	Dismissed() (*wire.Tombstone, bool)
 	Status() *wire.ReplicaStatus
+	History() *wire.History
 	Voters() ([]string, uint64)
 	Close()
 }
@@ -92,7 +93,7 @@ func newRunner(h *Host, id group.ID) *runner {
 		host: h, id: id, log: h.Logger.With("group", id.String()), tenant: newTenant(h), unread: budget.Account{Ledger: h.room.inbox},
 		wake: make(chan struct{}, 1), resigned: make(chan struct{}), stopped: make(chan struct{}),
 	}
-	r.probation = probation{sender: sender{h}, end: r.endProbation, known: map[string]bool{}}
+	r.probation = probation{sender: sender{h}, end: r.endProbation, history: func() *wire.History { return r.core.History() }, heard: map[string]*wire.Heartbeat{}}
 	r.status.Store(&wire.ReplicaStatus{Group: uint64(id), Opening: true})
 	return r
 }
