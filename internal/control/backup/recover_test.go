@@ -16,6 +16,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/launch/launchtest"
 	"example.com/kestrel/internal/shared/limits"
@@ -60,8 +61,11 @@ func (o *operator) applied(cell, site string) int {
 
 // settle waits until the sites have applied the same entries of a cell.
 func (o *operator) settle(cell string, sites ...string) {
+	// Metrics are up to two ticks old, so at first they may all agree on the time before the last write.
+	began := time.Now()
 	o.await("the replicas of "+cell+" to agree", func() bool {
-		return !slices.ContainsFunc(sites, func(site string) bool { return o.applied(cell, site) != o.applied(cell, sites[0]) })
+		return time.Since(began) > 3*replica.TickPeriod &&
+			!slices.ContainsFunc(sites, func(site string) bool { return o.applied(cell, site) != o.applied(cell, sites[0]) })
 	})
 }
 
