@@ -28,7 +28,7 @@ const (
 	// connectPatience is how long a node may take to accept before the next one is tried.
 	connectPatience = 1500 * time.Millisecond
 	// firstContact is how long a client that has never reached a node keeps trying. By then the
-	// address or the certificate is more likely wrong than the node slow.
+	// address or the certificate is more likely wrong than the node slow. Waiting for a name server does not count.
 	firstContact = 4 * time.Second
 
 	maxMessageBytes = 32 << 20
@@ -110,6 +110,9 @@ func (c *Client) reach(ctx context.Context) (*node, error) {
 		}
 		if c.life.Err() != nil {
 			return nil, errClientClosed
+		}
+		if socket.System.Awaited(n.addr) {
+			started = time.Now()
 		}
 		if ctx.Err() != nil || !reached && tried >= len(c.listed) && time.Since(started) > firstContact {
 			return nil, failf(ErrRefused, "cannot reach the node at %s: %s", n.addr, c.explain(connectionError(n.data)))

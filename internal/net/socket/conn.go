@@ -104,7 +104,7 @@ func (t *transfer) settle(err error) bool {
 
 // Dial opens a TCP connection. It hides the descriptor, or gRPC would read from that directly.
 func Dial(ctx context.Context, addr string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	conn, err := System.Resolving(new(net.Dialer).DialContext)(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/net/auth"
+	"example.com/kestrel/internal/net/socket"
 )
 
 const (
@@ -60,25 +61,8 @@ func (l *link) dial() error {
 func (t *Transport) connect(addr string, overdue time.Duration) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, connectTimeout)
 	defer cancel()
-	second := make(chan net.Conn, 1)
-	hedge := time.AfterFunc(overdue, func() {
-		conn, err := t.dial(ctx, "tcp", addr)
-		if err == nil {
-			cancel()
-		}
-		second <- conn
-	})
-	conn, err := t.dial(ctx, "tcp", addr)
-	cancel()
-	if !hedge.Stop() {
-		if other := <-second; other != nil {
-			if err != nil {
-				return other, nil
-			}
-			other.Close()
-		}
-	}
-	return conn, err
+	attempt := func(ctx context.Context) (net.Conn, error) { return t.dial(ctx, "tcp", addr) }
+	return socket.Hedge(ctx, overdue, false, attempt, attempt)
 }
 
 func (t *Transport) acceptLoop() {

@@ -30,7 +30,7 @@ func (t *Transport) bind() (err error) {
 	if !local.IP.IsUnspecified() {
 		dialer.LocalAddr = &net.TCPAddr{IP: local.IP, Zone: local.Zone}
 	}
-	t.dial = dialer.DialContext
+	t.dial = socket.System.Resolving(dialer.DialContext)
 	return nil
 }
 

@@ -95,7 +95,7 @@ type peer struct {
 func Listen(options Options) (*Transport, error) {
 	t := &Transport{
 		options:  options,
-		lookup:   net.DefaultResolver.LookupNetIP,
+		lookup:   socket.System.Lookup,
 		kept:     map[keeper][]*link{},
 		pacer:    pacer{turn: make(chan struct{}, 1)},
 		rekeys:   rate.NewLimiter(rekeysPerSecond, rekeysPerSecond),
