@@ -1,6 +1,7 @@
 package kestreltest_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -44,6 +45,17 @@ func TestADoubtedLeaseStaysAndResumes(t *testing.T) {
 	resume()
 	_, err := s.lease.Put(t.Context(), []byte("shut"))
 	require.NoError(t, err)
+}
+
+func TestAnIdleMachineHasItsWholeTimeToResume(t *testing.T) {
+	s := newScene(t)
+	lost := func() bool { return errors.Is(s.lease.Err(), client.ErrLost) }
+	// The client counts a connection's silence in real time.
+	require.Never(t, lost, 8500*time.Millisecond, 100*time.Millisecond)
+	resume := s.owner.Doubt(s.lease)
+	require.Never(t, lost, 9*time.Second, 100*time.Millisecond)
+	resume()
+	require.NoError(t, s.lease.Err())
 }
 
 func TestALostLeaseIsFencedAndItsSessionGoesOn(t *testing.T) {

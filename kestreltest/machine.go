@@ -31,6 +31,8 @@ func (c *Cluster) Machine(site string, prefixes ...string) *Machine {
 // gives up its connection; it returns once the controller may act again.
 func (m *Machine) Doubt(lease *client.Lease) (resume func()) {
 	m.cluster.t.Helper()
+	// The client counts its patience from the last answer on the connection. A refusal is one too.
+	_, _ = m.Get(m.cluster.running, lease.Key())
 	m.network.stall(incoming)
 	m.awaitState(lease, client.ErrDoubt)
 	return func() {
