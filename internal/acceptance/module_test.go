@@ -28,8 +28,8 @@ func runIn(t *testing.T, folder string, env ...string) func(program string, args
 	}
 }
 
-// publish commits what the client is built from to a new repository, and tags it.
-func publish(t *testing.T, tag string) string {
+// publish commits what the client is built from to a new repository.
+func publish(t *testing.T) string {
 	repository := t.TempDir()
 	for _, name := range []string{"api", "client", "fence", "internal/net", "internal/shared"} {
 		require.NoError(t, os.CopyFS(filepath.Join(repository, name), os.DirFS(filepath.Join(root, name))))
@@ -39,7 +39,6 @@ func publish(t *testing.T, tag string) string {
 	git("git", "init")
 	git("git", "add", ".")
 	git("git", "-c", "user.name=test", "-c", "user.email=test@example.com", "commit", "-m", "Publish")
-	git("git", "tag", tag)
 	return repository
 }
 
@@ -52,7 +51,6 @@ func copyFile(t *testing.T, to, name string) {
 // outsideModule copies the example controller into a module of its own, which gets Kestrel from git
 // as docs/client.md says. It needs no network: this checkout's modules stand in for the proxy.
 func outsideModule(t *testing.T) (folder string, run func(program string, args ...string) string) {
-	const tag = "v0.4.0"
 	folder, proxy := t.TempDir(), filepath.Join(runIn(t, root)("go", "env", "GOMODCACHE"), "cache", "download")
 	sources, err := filepath.Glob(filepath.Join(root, "examples/subscribers/*.go"))
 	require.NoError(t, err)
@@ -63,9 +61,9 @@ func outsideModule(t *testing.T) (folder string, run func(program string, args .
 	}
 	run = runIn(t, folder, "GOPRIVATE=git.example.com", "GOPROXY=file://"+proxy, "GOSUMDB=off", "GOTOOLCHAIN=local",
 		"GOMODCACHE="+t.TempDir(), "GOFLAGS=-modcacherw -buildvcs=false", "GIT_ALLOW_PROTOCOL=https:file",
-		"GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=url.file://"+publish(t, tag)+".insteadOf", "GIT_CONFIG_VALUE_0=https://"+strings.TrimSuffix(remote, ".git"))
+		"GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=url.file://"+publish(t)+".insteadOf", "GIT_CONFIG_VALUE_0=https://"+strings.TrimSuffix(remote, ".git"))
 	require.NoError(t, os.WriteFile(filepath.Join(folder, "go.mod"), []byte("module outside.example/controller\n\ngo 1.26.0\n"), 0o600))
-	run("go", "mod", "edit", "-require=example.com/kestrel@"+tag, "-replace=example.com/kestrel="+remote+"@"+tag)
+	run("go", "mod", "edit", "-require=example.com/kestrel@v0.0.0", "-replace=example.com/kestrel="+remote+"@HEAD")
 	run("go", "list", "-mod=mod", "-deps", ".", "example.com/kestrel/fence")
 	return folder, run
 }
