@@ -24,7 +24,8 @@ func (s *Session) TryAcquire(ctx context.Context, key string, options ...Acquire
 }
 
 // Acquire is like [Session.TryAcquire], but waits its turn if the record is held. The client's
-// timeout bounds only getting into the queue; after that it waits for as long as ctx lasts.
+// timeout bounds only getting into the queue; after that it waits for as long as ctx lasts. It then
+// takes up to a second more to leave the queue, and the error is [ErrUnknown] if that is not enough.
 func (s *Session) Acquire(ctx context.Context, key string, options ...AcquireOption) (*Lease, error) {
 	return s.acquire(ctx, key, terms{queue: true}.with(options))
 }
@@ -82,9 +83,16 @@ type claim struct {
 	session *Session
 	key     string
 	id      uint64
+	// request is on its way to the cell. Date is zero until it has left.
+	request *operation
+	date    uint64
+	// refused says that the cell has turned it down, and undone that the cell has taken its cancel.
+	refused, undone bool
 	// line is set while the claim is queued, and lease once it is granted.
 	line  *lifeline
 	lease *Lease
+	// stale is the lease that the session had of a record that is to be created. It is over if that succeeds.
+	stale *Lease
 	// mates holds the rest of a bundle that came with the lease.
 	mates []*Lease
 	// waits says that the caller is willing to queue, and withdrawn that it has been told of a failure.
@@ -95,8 +103,10 @@ type claim struct {
 	// a creation cannot be repeated, and requests could give way to each other for ever.
 	firm bool
 	// Events can overtake the answer. These record the ones that would make it out of date.
-	revoked   Fence
-	overtaken bool
+	revoked  Fence
+	frozenAt uint64
+	// epoch is the home's in the answer.
+	epoch     uint64
 	wasQueued bool
 
 	concluded bool
@@ -115,37 +125,50 @@ func (s *Session) acquire(ctx context.Context, key string, wanted terms) (*Lease
 	// The request may outlive the call, and the lease keeps no part of it.
 	wanted.create = proto.CloneOf(wanted.create)
 	w := waiter{session: s, ctx: ctx, deadline: time.Now().Add(s.client.timeout), terms: wanted}
-	failure := ErrRefused
 	for {
 		held, c, err := w.startClaim(key)
 		if c != nil {
 			held, err = w.finishClaim(c)
 		}
-		switch {
-		case err == nil:
+		if err == nil {
 			return held, nil
-		case errors.Is(err, errStoppedWaiting):
-			if c != nil && !w.patient {
-				failure = ErrUnknown
-			}
-			return nil, fmt.Errorf("%w: %q was not granted, and the request is withdrawn: %w", failure, key, w.cause())
-		case w.create != nil && (errors.Is(err, ErrUnknown) || errors.Is(err, errRestart)):
-			// An heir may have deleted what this request created, and another would bring that back.
-			return nil, failf(ErrUnknown, "%q may have been created, but was not granted: %v", key, err)
-		case errors.Is(err, ErrUnknown), errors.Is(err, errRestart) && !w.patient:
-			failure = ErrUnknown
-		case errors.Is(err, errRestart), errors.Is(err, errNoSession):
-		case w.queue && !w.recall && errors.Is(err, ErrHeld):
-			// The session itself is the owner, and its grant is on the way.
-		case w.patient && errors.Is(err, ErrRefused) && !errors.Is(err, ErrDenied) && !errors.Is(err, ErrClosed):
-		case errors.Is(failure, ErrUnknown):
-			// An earlier request may have created the record and, once cancelled, left it to the pool.
-			return nil, failf(ErrUnknown, "an earlier request for %q may have been granted and withdrawn; now %v", key, err)
-		default:
-			return nil, err
+		}
+		if !w.triesAgain(err) {
+			return nil, w.failure(key, err)
 		}
 		sleep.For(ctx, retryPause)
 	}
+}
+
+func (w *waiter) triesAgain(err error) bool {
+	switch {
+	case errors.Is(err, errStoppedWaiting), errors.Is(err, ErrClosed):
+		return false
+	case w.create != nil && w.uncertain:
+		// An heir may have deleted what this request created, and another would bring that back.
+		return false
+	case errors.Is(err, ErrUnknown), errors.Is(err, errRestart), errors.Is(err, errNoSession), errors.Is(err, errAskAgain):
+		return true
+	}
+	return w.queue && !w.recall && errors.Is(err, ErrHeld) || w.patient && errors.Is(err, ErrRefused) && !errors.Is(err, ErrDenied)
+}
+
+// failure is what the caller is told. It is a refusal only if nothing is left of any of its requests.
+func (w *waiter) failure(key string, err error) error {
+	if w.last != nil && !w.uncertain {
+		w.uncertain = !w.last.awaitUndone()
+	}
+	kind := ErrRefused
+	if w.uncertain {
+		kind = ErrUnknown
+	}
+	switch {
+	case errors.Is(err, errStoppedWaiting):
+		return fmt.Errorf("%w: %q was not granted, and the request is withdrawn: %w", kind, key, w.cause())
+	case w.uncertain:
+		return failf(kind, "%q was not granted, but a request may have applied before it was withdrawn: %v", key, err)
+	}
+	return err
 }
 
 var errStoppedWaiting = errors.New("stopped waiting")
@@ -158,6 +181,10 @@ type waiter struct {
 	terms
 	// patient is set once the caller has had a place in the queue, which lifts the deadline.
 	patient bool
+	// uncertain is set once a request may have had an effect that its cancel does not take back. Last is
+	// the latest that had a place in the queue, which has no effect if the cancel comes in time.
+	uncertain bool
+	last      *claim
 }
 
 func (w *waiter) cause() error {
@@ -185,10 +212,11 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 		case s.closing || s.life.Err() != nil:
 			s.unlock()
 			return nil, nil, errSessionClosed
-		case l != nil && l.claim == nil && l.ended == nil && w.create != nil:
-			s.unlock()
-			return nil, nil, failf(ErrExists, "the session holds %q", key)
-		case l != nil && l.claim == nil && l.ended == nil && !l.recalled:
+		case l != nil && l.claim == nil && l.ended == nil && w.create != nil && earlier == nil:
+			// Only the cell knows whether the lease has ended and the record been deleted since.
+			defer s.unlock()
+			return nil, w.send(key), nil
+		case l != nil && l.claim == nil && l.ended == nil && w.create == nil && !l.recalled:
 			s.unlock()
 			return l, nil, nil
 		case earlier != nil && earlier.line != nil && !w.queue:
@@ -222,7 +250,7 @@ func (w *waiter) send(key string) *claim {
 		session: s, key: key, id: newRequestID(), waits: w.queue, whole: w.recall, firm: w.recall || w.create != nil,
 		outcome: make(chan error, 1), cleared: make(chan struct{}),
 	}
-	s.claims[key] = c
+	s.claims[key], c.stale = c, s.leases[key]
 	sent := time.Now()
 	deadline := w.deadline
 	if w.patient {
@@ -231,18 +259,21 @@ func (w *waiter) send(key string) *claim {
 	request := &kestrelv1.AcquireRequest{
 		Key: key, Queue: w.queue, Bundle: w.bundle, RequestId: c.id, IfExists: w.existing, Recall: w.recall, Create: w.create,
 	}
-	s.submit(&operation{
+	c.request = &operation{
 		Home:     limits.HomeOf(key),
 		Bytes:    w.create.SizeVT() + limits.AcquireWeight,
 		Once:     true,
 		Deadline: earlier(w.ctx, deadline),
 		Request: functions{
 			encoder: func(uint64, bool) *kestrelv1.Operation {
+				c.date = s.renewals.last + 1
+				request.Renewal = c.date
 				return &kestrelv1.Operation{Kind: &kestrelv1.Operation_Acquire{Acquire: request}}
 			},
 			finisher: func(result *kestrelv1.OperationResult, err error) { c.answered(result.GetAcquire(), err, sent) },
 		},
-	}, sent)
+	}
+	s.submit(c.request, sent)
 	return c
 }
 
@@ -278,24 +309,48 @@ func (w *waiter) finishClaim(c *claim) (*Lease, error) {
 	for _, mate := range c.mates {
 		mate.drop()
 	}
-	if l := s.leases[c.key]; l != nil && errors.Is(err, ErrHeld) {
-		c.clear()
-		return nil, errRestart
-	}
-	if !errors.Is(err, ErrUnknown) && !errors.Is(err, errRestart) && !errors.Is(err, errStoppedWaiting) {
-		c.clear()
+	s.giveUp(c.request, err)
+	if c.date != 0 && !c.refused {
+		c.withdrawn = !errors.Is(err, errRestart)
+		c.cancel()
+		if w.last = c; !c.wasQueued {
+			w.uncertain = true
+		}
 		return nil, err
 	}
-	c.withdrawn = errors.Is(err, errStoppedWaiting) || errors.Is(err, ErrUnknown)
+	c.clear()
+	if s.leases[c.key] != nil && errors.Is(err, ErrHeld) {
+		return nil, errRestart
+	}
+	return nil, err
+}
+
+// withdrawGrace is how long a caller that has given up waits to hear that it has left the queue.
+const withdrawGrace = time.Second
+
+// cancel has the cell undo the request, and then clears the claim.
+func (c *claim) cancel() {
+	s, request := c.session, &kestrelv1.CancelRequest{Key: c.key, RequestId: c.id, Renewal: c.date}
+	s.cancelling[c.id] = struct{}{}
 	go func() {
-		s.insist(func(uint64, bool) *kestrelv1.Operation {
-			return &kestrelv1.Operation{Kind: &kestrelv1.Operation_Cancel{Cancel: &kestrelv1.CancelRequest{Key: c.key, RequestId: c.id}}}
+		err := s.insist(func(uint64, bool) *kestrelv1.Operation {
+			return &kestrelv1.Operation{Kind: &kestrelv1.Operation_Cancel{Cancel: request}}
 		})
 		s.mu.Lock()
 		defer s.unlock()
+		delete(s.cancelling, c.id)
+		c.undone = err == nil
 		c.clear()
 	}()
-	return nil, err
+}
+
+func (c *claim) awaitUndone() bool {
+	select {
+	case <-c.cleared:
+		return c.undone
+	case <-time.After(withdrawGrace):
+		return false
+	}
 }
 
 // answered takes the node's answer to the request, which was sent no earlier than the given time.
@@ -303,6 +358,7 @@ func (c *claim) answered(answer *kestrelv1.AcquireResponse, err error, sent time
 	s := c.session
 	if err != nil {
 		if c.unanswered() {
+			c.refused = !errors.Is(err, ErrUnknown)
 			c.conclude(err)
 		}
 		return
@@ -311,13 +367,16 @@ func (c *claim) answered(answer *kestrelv1.AcquireResponse, err error, sent time
 	if a != nil && answer.Fresh {
 		a.extend(sent)
 	}
-	switch {
+	if l := s.leases[c.key]; l != nil && l == c.stale {
+		l.drop()
+	}
+	c.epoch = answer.GetEpoch()
+	switch moving := s.moving[limits.HomeOf(c.key)]; {
 	case !c.unanswered():
-		// The cancel that follows may go to one cell, and the request have reached the next.
-		if c.lease == nil && answer.Grant != nil {
-			s.discard(c.key, Fence(answer.Grant.Fence))
-		}
-	case a == nil || c.overtaken, answer.Grant == nil && c.revoked != 0:
+	case c.epoch < c.frozenAt && moving != nil && c.revoked == 0:
+		// The home's next cell repeats the grant, or names the place in the queue.
+		c.queueOn(moving)
+	case a == nil || c.epoch < c.frozenAt, answer.Grant == nil && c.revoked != 0:
 		c.restart()
 	case answer.Grant == nil && s.leases[c.key] == nil:
 		c.queueOn(a.lifeline)

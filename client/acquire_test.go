@@ -74,10 +74,14 @@ func TestAnAcquireGivesUpAndALateGrantGoesBack(t *testing.T) {
 		acquire := s.a.next()
 		s.is(<-outcome, client.ErrUnknown)
 		s.holds(time.Since(began) < 15*time.Second, "it took %v", time.Since(began))
-		s.cancelOf(acquire)
+		cancel := s.cancelOf(acquire)
 		acquire.grant(7, at(1, 10, 1))
 		s.a.push(at(1, 10, 1), acquire.grantEvent(7))
-		s.holds(s.a.next().GetRelease().GetFence() == 7, "the grant was kept")
+		// A release that overtook the cancel would pass the record to the caller's pool.
+		s.a.expectNothing()
+		cancel.succeed()
+		s.a.push(at(1, 10, 2), acquire.grantEvent(8))
+		s.holds(s.a.next().GetRelease().GetFence() == 8, "the grant was kept")
 		s.told()
 	})
 }
@@ -103,6 +107,9 @@ func TestEventsThatOvertakeTheAnswerVoidIt(t *testing.T) {
 			acquire := s.a.next()
 			s.a.push(at(1, 10, 2), event)
 			acquire.grant(7, at(1, 10, 1))
+			if event.Kind == kestrelv1.SessionEvent_MOVING {
+				s.a.push(at(2, 20, 0), moved)
+			}
 			s.cancelOf(acquire).succeed()
 			s.a.next().fail(kestrelv1.Failure_HELD)
 			s.is(<-outcome, client.ErrUnknown)

@@ -153,6 +153,7 @@ func (s *Session) refuseLot(a *attachment, lot []*kestrelv1.Grant, askers map[ui
 	for _, c := range askers {
 		c.restart()
 	}
+	var unwanted []*kestrelv1.Grant
 	for _, grant := range lot {
 		if !s.isNew(grant) {
 			s.take(a, grant, nil)
@@ -161,8 +162,9 @@ func (s *Session) refuseLot(a *attachment, lot []*kestrelv1.Grant, askers map[ui
 		if l := s.leases[grant.Key]; l != nil {
 			l.drop()
 		}
-		s.discard(grant.Key, Fence(grant.Fence))
+		unwanted = append(unwanted, grant)
 	}
+	s.refuse(unwanted...)
 }
 
 // markWhole flags the last grant among the events that follow so many.

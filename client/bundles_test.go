@@ -52,8 +52,8 @@ func TestABundleIsNotBelievedAfterItsRequestWasWithdrawn(t *testing.T) {
 		id := request.GetAcquire().RequestId
 		s.a.push(at(1, 10, 1), bundled("home/1", 7, id, true))
 		giveUp()
+		s.cancelOf(request).succeed()
 		s.is(<-outcome, client.ErrRefused)
-		s.cancelOf(request)
 		s.a.push(at(1, 10, 2), bundled("home/2", 8, id, false))
 		s.told()
 	})

@@ -60,6 +60,8 @@ var (
 	errNowFenced = fmt.Errorf("%w, and the lease is over", ErrUnknown)
 	// errNoSession is a node's refusal to serve a session until it is opened there again.
 	errNoSession = fmt.Errorf("%w: no session", ErrRefused)
+	// errAskAgain marks the refusal of an acquire that ran into the session's own dealings.
+	errAskAgain = errors.New("for now")
 )
 
 func failf(kind error, format string, args ...any) error {
@@ -88,7 +90,28 @@ func failureError(failure *kestrelv1.Failure) error {
 	default:
 		kind = ErrUnknown
 	}
-	return failf(kind, "%s", strings.TrimPrefix(failure.Message, kind.Error()+": "))
+	err := failf(kind, "%s", strings.TrimPrefix(failure.Message, kind.Error()+": "))
+	if failure.AskAgain {
+		return fmt.Errorf("%w %w", err, errAskAgain)
+	}
+	return err
+}
+
+// attempts is the outcome of a call that may ask more than once.
+type attempts struct {
+	// mayApply says that some attempt has taken effect, or may have.
+	mayApply bool
+}
+
+// outcome returns what the call says if an attempt's error is its last. Once any attempt may have
+// applied, no later refusal speaks for the call.
+func (a *attempts) outcome(err error) error {
+	if err == nil || errors.Is(err, ErrUnknown) {
+		a.mayApply = true
+	} else if a.mayApply {
+		return failf(ErrUnknown, "an attempt may have applied; then %v", err)
+	}
+	return err
 }
 
 // callError turns the error of a gRPC call into one of this package's. It is of the fallback kind

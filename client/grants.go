@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +15,12 @@ import (
 func (s *Session) applyEvents(response *kestrelv1.EventsResponse) (inOrder bool) {
 	a := s.attachment(response.Cursor.GetCell(), response.Cursor.GetAttachment())
 	if a == nil {
+		for _, event := range response.Events {
+			// The node says this once. What came along has ended with the attachment.
+			if event.Kind == kestrelv1.SessionEvent_MOVED {
+				s.homeMoved(nil, event.Home, nil)
+			}
+		}
 		return true
 	}
 	if response.After != nil && *response.After != a.position {
@@ -33,9 +41,9 @@ func (s *Session) applyEvents(response *kestrelv1.EventsResponse) (inOrder bool)
 		case kestrelv1.SessionEvent_GRANTED:
 			s.streamed(a, event.Grant)
 		case kestrelv1.SessionEvent_REVOKED:
-			s.revoked(event.Grant.GetKey(), Fence(event.Grant.GetFence()))
+			s.revoked(event.Grant)
 		case kestrelv1.SessionEvent_MOVING:
-			s.homeMoving(a, event.Home)
+			s.homeMoving(a, event.Home, cmp.Or(event.Epoch, math.MaxUint64))
 		case kestrelv1.SessionEvent_MOVED:
 			s.homeMoved(a, event.Home, event.Waiting)
 		}
@@ -57,10 +65,9 @@ func (s *Session) granted(a *attachment, grant *kestrelv1.Grant) {
 func (s *Session) take(a *attachment, grant *kestrelv1.Grant, asker *claim) {
 	fence := Fence(grant.GetFence())
 	if l := s.leases[grant.GetKey()]; l != nil && l.fence >= fence {
-		if l.fence == fence {
-			home, _, _ := strings.Cut(l.key, "/")
-			moved := l.line == s.moving[home]
-			l.disputed = l.disputed || l.line != a.lifeline && l.line != a.arrivals && !moved
+		if l.fence == fence && grant.Epoch >= l.epoch {
+			moved := grant.Epoch > l.epoch || l.line == s.moving[limits.HomeOf(l.key)]
+			l.epoch = grant.Epoch
 			a.receive(l, moved)
 			if grant.Recalled {
 				l.recall()
@@ -73,10 +80,10 @@ func (s *Session) take(a *attachment, grant *kestrelv1.Grant, asker *claim) {
 
 	c, asked := s.claims[grant.GetKey()], asker != nil
 	if !s.wants(grant, asker) {
-		s.discard(grant.GetKey(), fence)
+		s.refuse(grant)
 		return
 	}
-	l := &Lease{session: s, key: strings.Clone(grant.Key), bundle: strings.Clone(grant.Bundle), fence: fence, pushed: !asked, value: slices.Clip(grant.Value), version: grant.Version}
+	l := &Lease{session: s, key: strings.Clone(grant.Key), bundle: strings.Clone(grant.Bundle), fence: fence, epoch: grant.Epoch, pushed: !asked, value: slices.Clip(grant.Value), version: grant.Version}
 	s.leases[l.key] = l
 	l.enterBundle()
 	if asked {
@@ -111,8 +118,12 @@ func (s *Session) wants(grant *kestrelv1.Grant, asker *claim) bool {
 	return grant.GetRequestId() == 0 && !grant.GetRecalled() && !grant.GetRepeated() && !s.claims[grant.GetKey()].shuns()
 }
 
-func (s *Session) revoked(key string, fence Fence) {
-	if l := s.leases[key]; l != nil && l.fence == fence {
+func (s *Session) revoked(ended *kestrelv1.Grant) {
+	key, fence := ended.GetKey(), Fence(ended.GetFence())
+	if c := s.claims[key]; c != nil && ended.GetDeleted() && c.awaits(ended.RequestId) {
+		c.refused = true
+		c.conclude(failf(ErrNotFound, "%q was deleted", key))
+	} else if l := s.leases[key]; l != nil && l.fence == fence {
 		l.drop()
 	} else if c := s.claims[key]; c != nil && c.unanswered() {
 		c.revoked = max(c.revoked, fence)
@@ -123,7 +134,7 @@ func (s *Session) revoked(key string, fence Fence) {
 }
 
 // homeMoving takes a home's leases off a cell's lifeline, whose confirmations no longer cover them.
-func (s *Session) homeMoving(a *attachment, home string) {
+func (s *Session) homeMoving(a *attachment, home string, epoch uint64) {
 	line := s.moving[home]
 	if line == nil {
 		line = newLifeline(s)
@@ -133,18 +144,18 @@ func (s *Session) homeMoving(a *attachment, home string) {
 	line.admit(a.deadline)
 	prefix := home + "/"
 	for l := range a.leases {
-		if strings.HasPrefix(l.key, prefix) {
+		if l.epoch < epoch && strings.HasPrefix(l.key, prefix) {
 			l.join(line)
 		}
 	}
 	for key, c := range s.claims {
 		switch {
 		case !strings.HasPrefix(key, prefix):
-		case c.line == a.lifeline:
+		case c.line == a.lifeline && c.epoch < epoch:
 			c.queueOn(line)
 		case c.unanswered():
 			// Its answer may come from before the freeze, and would then join the wrong lifeline.
-			c.overtaken = true
+			c.frozenAt = max(c.frozenAt, epoch)
 		}
 	}
 }
@@ -171,11 +182,54 @@ func (s *Session) homeMoved(a *attachment, home string, waiting []uint64) {
 	line.cut()
 }
 
+// refuse gives back some new grants of one bundle. One that a cancel is about to undo is left to that:
+// a release would pass the record to this session's pool.
+func (s *Session) refuse(grants ...*kestrelv1.Grant) {
+	var unseen []*kestrelv1.Grant
+	for _, grant := range grants {
+		key, fence := strings.Clone(grant.GetKey()), Fence(grant.GetFence())
+		switch _, undone := s.cancelling[grant.GetRequestId()]; {
+		case fence <= s.discarded[key]:
+		case undone:
+			s.shun(key, fence)
+		case grant.GetRepeated() && grant.RequestId == 0 && !s.closing && !s.claims[key].shuns():
+			s.shun(key, fence)
+			unseen = append(unseen, &kestrelv1.Grant{Key: key, Fence: grant.Fence})
+		default:
+			s.discard(key, fence)
+		}
+	}
+	if len(unseen) > 0 {
+		go s.askAgain(unseen)
+	}
+}
+
+// askAgain has the cell replace repeated grants, whose originals a move may have overtaken, with new ones.
+func (s *Session) askAgain(grants []*kestrelv1.Grant) {
+	for i, first := range grants {
+		request := &kestrelv1.ReleaseRequest{Key: first.Key, Fence: first.Fence, ToPool: true, Unseen: true}
+		for _, mate := range grants[i+1:] {
+			request.BundleFences = append(request.BundleFences, mate.Fence)
+		}
+		// That one fence was out of date says nothing of the others.
+		if s.insist(releaseOperation(request)) == nil {
+			return
+		}
+	}
+}
+
 // discard releases a grant that the controller does not hold, in case the cell thinks that it does.
-//
-// The cell from which the record's home has just moved may still push the same grant, under a
-// deadline that can last one more TTL.
 func (s *Session) discard(key string, fence Fence) {
+	if s.shun(key, fence); !s.closing {
+		go func() {
+			_ = s.insist(releaseOperation(&kestrelv1.ReleaseRequest{Key: key, Fence: uint64(fence), ToPool: true}))
+		}()
+	}
+}
+
+// shun keeps a grant from becoming a lease. The cell from which the record's home has just moved may
+// still push it, under a deadline that can last one more TTL.
+func (s *Session) shun(key string, fence Fence) {
 	if fence > s.discarded[key] {
 		s.discarded[key] = fence
 		time.AfterFunc(s.controller.TTL, func() {
@@ -185,8 +239,5 @@ func (s *Session) discard(key string, fence Fence) {
 				delete(s.discarded, key)
 			}
 		})
-	}
-	if !s.closing {
-		go s.insist(releaseOperation(&kestrelv1.ReleaseRequest{Key: key, Fence: uint64(fence), ToPool: true}))
 	}
 }

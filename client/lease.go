@@ -21,8 +21,8 @@ type Lease struct {
 
 	// line is nil once the cell is known to have ended the lease.
 	line *lifeline
-	// disputed says that two cells have pushed the lease, in an order that need not be that of its moves.
-	disputed bool
+	// epoch is the home's in the newest grant, whose cell keeps the lease alive.
+	epoch uint64
 	// claim is the acquire that waits for the lease, which until then is hidden from the controller.
 	claim *claim
 	// ended is ErrLost or ErrReleased once the controller may no longer write.
@@ -30,6 +30,8 @@ type Lease struct {
 	// doubted is whether the controller was last told of doubt.
 	doubted                bool
 	recalled, recallUnseen bool
+	// parted says that the controller's last event was Released. Only Resumed may follow that.
+	parted bool
 	// recallDue says that a recall has come, which waits while the lease is hidden.
 	recallDue bool
 	// working is whether Work runs, and worked whether it has started since the last interruption.
@@ -217,7 +219,7 @@ func (l *Lease) recall() {
 	l.recalled = true
 	if l.ended == nil {
 		l.interrupt(ErrRecalled)
-		l.recallUnseen = l.session.controller.Notify != nil
+		l.recallUnseen = l.session.controller.Notify != nil && !l.parted
 		l.session.emit(Recalled, l)
 		l.review()
 	}

@@ -176,7 +176,6 @@ func TestAReleaseIsRepeatedUntilTheCellTakesIt(t *testing.T) {
 
 func TestALeaseFollowsItsHome(t *testing.T) {
 	moving := &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_MOVING, Home: "home"}
-	moved := &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_MOVED, Home: "home"}
 	repeated := &kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: key, Fence: 7, Repeated: true}}
 	freeze := func(s *scene) {
 		s.inherit()
@@ -203,13 +202,6 @@ func TestALeaseFollowsItsHome(t *testing.T) {
 		// The old cell's stream is late, and its deadline has yet to pass.
 		s.a.push(at(2, 20, 1), &kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: key, Fence: 7}})
 		s.told()
-	})
-	playAlone(t, func(s *scene) {
-		s.inherit()
-		// A cell that the home has left pushes the lease late, and then ends its attachment.
-		s.a.push(at(2, 20, 1), repeated)
-		s.a.say(&kestrelv1.RenewResponse{Confirmations: []*kestrelv1.Confirmation{{Cell: 2, Attachment: 20, Ended: true}}})
-		s.holds(s.a.next().GetRelease().GetToPool(), "the serving cell was left holding a lease that nobody knows")
 	})
 }
 

@@ -92,9 +92,6 @@ func (line *lifeline) extend(sent time.Time) {
 func (line *lifeline) cut() {
 	for l := range line.leases {
 		l.drop()
-		if l.disputed {
-			l.session.discard(l.key, l.fence)
-		}
 	}
 	for c := range line.queued {
 		c.restart()

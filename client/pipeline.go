@@ -150,12 +150,12 @@ func (s *Session) do(encode encoder) error {
 }
 
 // insist repeats a release or a cancel, which are safe to repeat, until the cell has taken it.
-func (s *Session) insist(encode encoder) {
+func (s *Session) insist(encode encoder) error {
 	for {
 		err := s.do(encode)
 		again := errors.Is(err, ErrRefused) || errors.Is(err, ErrUnknown) && !errors.Is(err, errNowFenced)
 		if !again || !sleep.For(s.life, limits.RenewalPeriod) {
-			return
+			return err
 		}
 	}
 }

@@ -16,16 +16,24 @@ import (
 // repeat makes a call that is safe to repeat, on one node after another, until one answers. An
 // error that leaves the outcome open is of the fallback kind.
 func (c *Client) repeat(ctx context.Context, fallback error, call func(context.Context, kestrelv1.OwnershipClient) error) error {
+	return c.repeatAt(ctx, c.reach, fallback, call)
+}
+
+// nodeFinder waits for the node that a call should go to next.
+type nodeFinder func(context.Context) (*node, error)
+
+func (c *Client) repeatAt(ctx context.Context, find nodeFinder, fallback error, call func(context.Context, kestrelv1.OwnershipClient) error) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	var last error
+	var made attempts
 	for {
-		n, err := c.reach(ctx)
+		n, err := find(ctx)
 		if err != nil {
 			return cmp.Or(last, err)
 		}
 		err = call(ctx, kestrelv1.NewOwnershipClient(n.data))
-		last = callError(err, fallback)
+		last = made.outcome(callError(err, fallback))
 		if !transient(err) || !sleep.For(ctx, retryPause) {
 			return last
 		}
@@ -200,28 +208,31 @@ type Controllers struct{ Name, Site string }
 
 // Drain is [Session.Drain] for an operator.
 func (c *Client) Drain(ctx context.Context, which Controllers) error {
-	return c.drain(ctx, &kestrelv1.DrainRequest{Controller: which.Name, Site: which.Site})
+	return c.drain(ctx, &kestrelv1.DrainRequest{Controller: which.Name, Site: which.Site}, c.reach, func() {})
 }
 
 // Undrain stops a drain, and lets the controllers inherit records again.
 func (c *Client) Undrain(ctx context.Context, which Controllers) error {
-	return c.drain(ctx, &kestrelv1.DrainRequest{Controller: which.Name, Site: which.Site, Undo: true})
+	return c.drain(ctx, &kestrelv1.DrainRequest{Controller: which.Name, Site: which.Site, Undo: true}, c.reach, func() {})
 }
 
 // drain repeats the request until no records remain. It gives up when the timeout passes without
-// progress, because a large drain is slow on purpose.
-func (c *Client) drain(ctx context.Context, request *kestrelv1.DrainRequest) error {
+// progress, because a large drain is slow on purpose. It calls begun once the drain may be under way.
+func (c *Client) drain(ctx context.Context, request *kestrelv1.DrainRequest, find nodeFinder, begun func()) error {
 	if err := checkText(request.Controller, request.Site); err != nil {
 		return err
 	}
 	fewest, progressed := uint64(math.MaxUint64), time.Now()
-	for {
+	for made := new(attempts); ; {
 		var remaining uint64
-		err := c.repeat(ctx, ErrUnknown, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
+		err := made.outcome(c.repeatAt(ctx, find, ErrUnknown, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
 			response, err := api.Drain(ctx, request)
 			remaining = response.GetRemaining()
 			return err
-		})
+		}))
+		if made.mayApply {
+			begun()
+		}
 		if err != nil || remaining == 0 || request.Undo {
 			return err
 		}

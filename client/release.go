@@ -74,13 +74,27 @@ func (l *Lease) leaveAndWait(ctx context.Context, request *kestrelv1.ReleaseRequ
 		case <-interrupted:
 			// The caller may well have passed the lease's own context, which has just ended.
 			if !endedByLease(ctx) {
-				return failf(ErrUnknown, "the release of %q goes on: %v", l.key, context.Cause(ctx))
+				return l.stopWaiting(d, context.Cause(ctx))
 			}
 			var cancel context.CancelFunc
 			ctx, cancel = s.client.bound(context.Background())
 			defer cancel()
 			interrupted = ctx.Done()
 		}
+	}
+}
+
+// stopWaiting returns the outcome of a departure as far as it is known. Once that has been called
+// unknown, the lease must not resume.
+func (l *Lease) stopWaiting(d *departure, cause error) error {
+	l.session.mu.Lock()
+	defer l.session.unlock()
+	select {
+	case <-d.done:
+		return d.err
+	default:
+		d.abandoned = true
+		return failf(ErrUnknown, "the release of %q goes on: %v", l.key, cause)
 	}
 }
 
@@ -111,6 +125,8 @@ type departure struct {
 	writing atomic.Int32
 	done    chan struct{}
 	err     error
+	// abandoned says that a caller has been told that the outcome is unknown.
+	abandoned bool
 }
 
 // leave ends the controller's belief first, so that it is over before anyone else's can begin.
@@ -141,18 +157,21 @@ func (l *Lease) leave(request *kestrelv1.ReleaseRequest) *departure {
 func (l *Lease) depart(d *departure, mates []*Lease) {
 	s, request := l.session, d.request
 	err := s.do(releaseOperation(request))
+	s.mu.Lock()
+	defer s.unlock()
+	if err != nil && d.abandoned && !errors.Is(err, errNowFenced) {
+		err = failf(ErrUnknown, "%v", err)
+	}
 	if d.err = err; errors.Is(err, errNowFenced) && request.To == "" {
 		d.err = nil
 	}
+	close(d.done)
 	if len(mates) > 0 && errors.Is(err, ErrUnknown) {
 		// Unless the handoff has applied, the bundle goes to its pool in one piece.
-		close(d.done)
-		s.insist(releaseOperation(&kestrelv1.ReleaseRequest{Key: l.key, Fence: request.Fence, ToPool: true, BundleFences: request.BundleFences}))
-	} else {
-		defer close(d.done)
+		s.unlock()
+		_ = s.insist(releaseOperation(&kestrelv1.ReleaseRequest{Key: l.key, Fence: request.Fence, ToPool: true, BundleFences: request.BundleFences}))
+		s.mu.Lock()
 	}
-	s.mu.Lock()
-	defer s.unlock()
 	l.settle(err, request.To != "", request.ToPool || request.To != "")
 	// That one fence was out of date says nothing of the others.
 	if errors.Is(err, errNowFenced) {
@@ -176,7 +195,7 @@ func (l *Lease) settle(err error, resumable, toPool bool) {
 		l.restore()
 	default:
 		go func() {
-			s.insist(releaseOperation(&kestrelv1.ReleaseRequest{Key: l.key, Fence: uint64(l.fence), ToPool: toPool}))
+			_ = s.insist(releaseOperation(&kestrelv1.ReleaseRequest{Key: l.key, Fence: uint64(l.fence), ToPool: toPool}))
 			s.mu.Lock()
 			defer s.unlock()
 			l.drop()
@@ -188,7 +207,7 @@ func releaseOperation(request *kestrelv1.ReleaseRequest) encoder {
 	return func(id uint64, retry bool) *kestrelv1.Operation {
 		return &kestrelv1.Operation{Kind: &kestrelv1.Operation_Release{Release: &kestrelv1.ReleaseRequest{
 			Key: request.Key, Fence: request.Fence, To: request.To, ToPool: request.ToPool, BundleFences: request.BundleFences,
-			RequestId: id, Retry: retry,
+			Unseen: request.Unseen, RequestId: id, Retry: retry,
 		}}}
 	}
 }

@@ -44,6 +44,7 @@ type scriptedNode struct {
 	strict bool
 	// readable says that the node reaches its cells.
 	readable bool
+	drains   []error
 }
 
 // request is an operation that waits for the test's answer.
@@ -219,6 +220,7 @@ func (n *scriptedNode) Operate(stream kestrelv1.Ownership_OperateServer) error {
 type scene struct {
 	*testing.T
 	a, b    *scriptedNode
+	client  *client.Client
 	session *client.Session
 
 	mu     sync.Mutex
@@ -247,6 +249,7 @@ func play(t *testing.T, controller client.Controller, addrs []string, script fun
 		}))...)
 		s.is(err, nil)
 		defer c.Close()
+		s.client = c
 		controller.Name = "controller"
 		controller.Notify = func(event client.Event) {
 			s.mu.Lock()

@@ -57,7 +57,9 @@ type Session struct {
 	// moving holds what the session has in each home that is between cells.
 	moving map[string]*lifeline
 	// discarded holds the highest fence under which each key was lately given back.
-	discarded         map[string]Fence
+	discarded map[string]Fence
+	// cancelling holds the IDs of the acquires whose cancels are on their way.
+	cancelling        map[uint64]struct{}
 	renewals          renewals
 	pipeline          operations
 	events            []Event
@@ -88,6 +90,7 @@ func (c *Client) Open(ctx context.Context, controller Controller) (*Session, err
 		attachments: map[uint64]*attachment{},
 		moving:      map[string]*lifeline{},
 		discarded:   map[string]Fence{},
+		cancelling:  map[uint64]struct{}{},
 	}
 	s.life, s.stop = context.WithCancel(c.life)
 	ctx, cancel := c.bound(ctx)
@@ -185,17 +188,28 @@ func (s *Session) DrainTo(ctx context.Context, successor string) error {
 			return err
 		}
 	}
-	s.mu.Lock()
-	before := s.draining
-	s.draining = true
-	s.unlock()
-	err := s.client.drain(ctx, &kestrelv1.DrainRequest{Session: s.token, To: successor})
-	if successor != "" && errors.Is(err, ErrRefused) {
+	return s.client.drain(ctx, &kestrelv1.DrainRequest{Session: s.token, To: successor}, s.node, func() {
 		s.mu.Lock()
-		s.draining = before
+		defer s.unlock()
+		s.draining = true
+	})
+}
+
+// node waits until the session is open on a node, which need not be its client's current one.
+func (s *Session) node(ctx context.Context) (*node, error) {
+	for {
+		s.mu.Lock()
+		l := s.pipeline.link
 		s.unlock()
+		switch {
+		case s.life.Err() != nil:
+			return nil, errSessionClosed
+		case l != nil && l.life.Err() == nil:
+			return l.node, nil
+		case !sleep.For(ctx, retryPause):
+			return nil, failf(ErrRefused, "the session has reached no node")
+		}
 	}
-	return err
 }
 
 // Close ends the context of every lease, waits up to 5 s for Work and for writes in flight, and
@@ -213,6 +227,9 @@ func (s *Session) Close(ctx context.Context) error {
 	for _, l := range s.leases {
 		l.recall()
 	}
+	for _, c := range s.claims {
+		c.conclude(errSessionClosed)
+	}
 	s.unlock()
 	defer s.stop()
 
@@ -229,7 +246,9 @@ func (s *Session) Close(ctx context.Context) error {
 	}
 	s.unlock()
 
-	return s.client.repeat(ctx, ErrUnknown, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
+	// Its leases are over whatever the node says, and their records pass on when they expire.
+	made := attempts{mayApply: true}
+	return made.outcome(s.client.repeatAt(ctx, s.node, ErrUnknown, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
 		return s.tell(ctx, func() error {
 			_, err := api.CloseSession(ctx, &kestrelv1.CloseSessionRequest{Session: s.token})
 			if err == nil {
@@ -237,7 +256,7 @@ func (s *Session) Close(ctx context.Context) error {
 			}
 			return err
 		})
-	})
+	}))
 }
 
 // tell makes a call that opens or closes the session, one at a time. A node ends the streams as it
@@ -252,7 +271,7 @@ func (s *Session) tell(ctx context.Context, call func() error) error {
 	}
 }
 
-// quiet reports whether the controller has finished with every lease.
+// quiet reports whether the controller has finished with every lease, and no acquire has yet to be undone.
 func (s *Session) quiet() bool {
 	s.mu.Lock()
 	defer s.unlock()
@@ -261,7 +280,7 @@ func (s *Session) quiet() bool {
 			return false
 		}
 	}
-	return true
+	return len(s.claims) == 0
 }
 
 // shutDown ends everything that is left when the session's life is over.
@@ -280,9 +299,10 @@ func (s *Session) shutDown() {
 
 // emit queues an event for the controller.
 func (s *Session) emit(kind EventKind, l *Lease) {
-	if s.controller.Notify == nil {
+	if s.controller.Notify == nil || l.parted && kind != Resumed {
 		return
 	}
+	l.parted = kind == Released
 	s.events = append(s.events, Event{Kind: kind, Lease: l, At: time.Now()})
 	if !s.notifying {
 		s.notifying = true

@@ -54,12 +54,14 @@ func (c *Client) Watch(ctx context.Context, prefix string, after uint64) iter.Se
 const Now = ^uint64(0)
 
 type watch struct {
-	client  *Client
-	prefix  string
-	after   uint64
-	yield   func(Change, error) bool
-	started bool
-	giveUp  time.Time
+	client *Client
+	prefix string
+	after  uint64
+	// incarnation is that of the cluster that gave the revision.
+	incarnation *uint32
+	yield       func(Change, error) bool
+	started     bool
+	giveUp      time.Time
 }
 
 // follow reads one stream until it fails. It returns nil if the consumer has had enough.
@@ -68,7 +70,7 @@ func (w *watch) follow(ctx context.Context) error {
 	defer cancel()
 	timeout := time.AfterFunc(time.Until(w.giveUp), cancel)
 	defer timeout.Stop()
-	request := &kestrelv1.WatchRequest{Prefix: w.prefix}
+	request := &kestrelv1.WatchRequest{Prefix: w.prefix, Incarnation: w.incarnation}
 	if w.after != Now {
 		request.After = new(w.after)
 	}
@@ -91,7 +93,7 @@ func (w *watch) follow(ctx context.Context) error {
 		}
 		timeout.Stop()
 		if !w.started {
-			w.started = true
+			w.started, w.incarnation = true, response.Incarnation
 			if w.after == Now {
 				w.after = response.Revision
 			}

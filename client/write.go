@@ -240,8 +240,10 @@ func (w *write) finish(result *kestrelv1.OperationResult, err error) {
 		switch {
 		case fenced && len(w.mutations) == 1:
 			l.drop()
+		case m.Delete && errors.Is(err, ErrFenced):
+			// The cell does not say which of a batch's fences was out of date. That lease ends by its own notice.
+			l.restore()
 		case m.Delete && fenced:
-			// The cell does not say which of a batch's fences was out of date.
 			l.settle(ErrUnknown, false, true)
 		case m.Delete:
 			l.settle(err, true, true)

@@ -101,6 +101,15 @@ class FaultTest(ClusterCase):
             with again.result() as lease:
                 self.assertGreater(lease.fence, old.fence)
 
+    def test_closing_does_not_refuse_an_acquire_that_has_applied(self) -> None:
+        session = kestrel.Session(self.proxy.client, "owner", ttl=5)
+        self.proxy.held_answers.add(b"Acquire")
+        acquiring = self.threads.submit(session.acquire, self.key)
+        self.eventually(lambda: list(self.client.records(self.key)))
+        session.close()
+        self.proxy.held_answers.clear()
+        self.assertRaises(kestrel.Unknown, acquiring.result)
+
     def test_a_session_and_a_watch_outlive_half_open_connections(self) -> None:
         first = self.session("first").acquire(self.key)
         changes = self.proxy.client.watch(self.key, after=0)

@@ -29,6 +29,28 @@ class WholeRecordTest(ClusterCase):
             self.assertRaises(kestrel.NotFound, waiting.result)
         self.assertRaises(kestrel.NotFound, self.client.get, self.key)
 
+    def test_a_waiter_for_an_existing_record_gets_no_new_one(self) -> None:
+        lease = self.session("first").create(self.key, b"")
+        with ThreadPoolExecutor() as threads:
+            plain = threads.submit(self.session("second").acquire, self.key, wait=True)
+            self.eventually(lambda: self.client.get(self.key).queue)
+            third = self.session("third")
+            waiting = threads.submit(third.acquire, self.key, wait=True, if_exists=True)
+            self.eventually(lambda: len(self.client.get(self.key).queue) == 2)
+            self.client.delete(self.key, lease.fence)
+            plain.result().release()
+            self.assertRaises(kestrel.NotFound, waiting.result)
+
+    def test_a_watch_starts_before_it_is_read(self) -> None:
+        lease = self.session("first").create(self.key, b"")
+        changes = self.client.watch(self.key)
+        lease.put(b"first")
+        with ThreadPoolExecutor() as threads:
+            change = threads.submit(next, changes)
+            while not change.done():
+                lease.put(b"later")
+        self.assertEqual(change.result().record.value, b"first")
+
     def test_a_bundle_is_created_whole_or_not_at_all(self) -> None:
         session = self.session("first")
         session.create(self.key + "/2", b"")

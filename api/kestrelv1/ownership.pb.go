@@ -242,7 +242,10 @@ type Failure struct {
 	// For VERSION_MISMATCH: the current versions, in the order of the mutations.
 	Versions []uint64 `protobuf:"varint,4,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	// For FENCED, and for UNKNOWN if the fence is now known to be out of date.
-	Fenced        bool `protobuf:"varint,5,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Fenced bool `protobuf:"varint,5,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// For an acquire: it ran into the session's own dealings, and a new request will soon fare better.
+	// With HELD the session itself is the owner, and its grant or its release is on the way.
+	AskAgain      bool `protobuf:"varint,6,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,12 +315,21 @@ func (x *Failure) GetFenced() bool {
 	return false
 }
 
+func (x *Failure) GetAskAgain() bool {
+	if x != nil {
+		return x.AskAgain
+	}
+	return false
+}
+
 // Cursor is how far a client has applied the events of one attachment.
 type Cursor struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Cell       uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Attachment uint64                 `protobuf:"varint,2,opt,name=attachment,proto3" json:"attachment,omitempty"`
-	Position   uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Opaque. A cluster that replaces another, as in a restore, gives its cells other numbers, and
+	// answers a cursor of the old one with a confirmation that it has ended.
+	Cell       uint64 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Attachment uint64 `protobuf:"varint,2,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	Position   uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	// In OpenSession: the session holds and awaits nothing there, which saves its node some work.
 	Idle          bool `protobuf:"varint,4,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -843,7 +855,7 @@ func (x *Confirmation) GetEnded() bool {
 type EventsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
-	// A repeated grant then has only its key, fence and flags, unless it may be the first that the
+	// A repeated grant then has no value or version, unless it may be the first that the
 	// client hears of an acquire. Without this a home's move sends its owners all their values again.
 	BriefRepeats  bool `protobuf:"varint,2,opt,name=brief_repeats,json=briefRepeats,proto3" json:"brief_repeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -960,12 +972,14 @@ func (x *EventsResponse) GetAfter() uint64 {
 type SessionEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  SessionEvent_Kind      `protobuf:"varint,1,opt,name=kind,proto3,enum=kestrel.v1.SessionEvent_Kind" json:"kind,omitempty"`
-	// For GRANTED; for REVOKED only its key and fence.
+	// For GRANTED; for REVOKED only its key and fence, and whether it was deleted.
 	Grant *Grant `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
 	// For MOVING and MOVED.
 	Home string `protobuf:"bytes,3,opt,name=home,proto3" json:"home,omitempty"`
 	// For MOVED: request IDs.
-	Waiting       []uint64 `protobuf:"fixed64,5,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`
+	Waiting []uint64 `protobuf:"fixed64,5,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`
+	// For MOVING: it concerns the leases and acquires of lower epochs than this, or with zero all.
+	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1028,6 +1042,13 @@ func (x *SessionEvent) GetWaiting() []uint64 {
 	return nil
 }
 
+func (x *SessionEvent) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // Grant is a lease with the record's last value.
 type Grant struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1040,12 +1061,17 @@ type Grant struct {
 	RequestId uint64 `protobuf:"fixed64,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The owner is asked to finish its writes and release.
 	Recalled bool `protobuf:"varint,7,opt,name=recalled,proto3" json:"recalled,omitempty"`
-	// Repeated after a move. A client that knows neither the lease nor the acquire releases the
-	// record to the pool.
+	// Repeated after a move. A client that knows neither the lease nor the acquire must not believe
+	// it, and releases the record to the pool, as `unseen` if it takes records unasked.
 	Repeated bool `protobuf:"varint,8,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	// More of the bundle follows. The session has all of it at the next event or EventsResponse of
 	// this cell that does not end in such a grant. Start work only then.
 	BundleFollows bool `protobuf:"varint,9,opt,name=bundle_follows,json=bundleFollows,proto3" json:"bundle_follows,omitempty"`
+	// In a REVOKED event: the record was deleted, which ends the `if_exists` acquire in request_id.
+	Deleted bool `protobuf:"varint,10,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// Rises with each move of the home. The cells' streams are in no order among themselves, so a lease
+	// belongs to the one that granted it at the highest epoch.
+	Epoch         uint64 `protobuf:"varint,11,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1141,6 +1167,20 @@ func (x *Grant) GetBundleFollows() bool {
 		return x.BundleFollows
 	}
 	return false
+}
+
+func (x *Grant) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *Grant) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type CloseSessionRequest struct {
@@ -1243,7 +1283,9 @@ type AcquireRequest struct {
 	Recall bool `protobuf:"varint,7,opt,name=recall,proto3" json:"recall,omitempty"`
 	// Create the record with a value, at version 1, or fail with EXISTS. It excludes `queue`,
 	// `if_exists` and `recall`.
-	Create        *Creation `protobuf:"bytes,8,opt,name=create,proto3" json:"create,omitempty"`
+	Create *Creation `protobuf:"bytes,8,opt,name=create,proto3" json:"create,omitempty"`
+	// The sequence of the session's next renewal, which dates the request; see CancelRequest.
+	Renewal       uint64 `protobuf:"varint,9,opt,name=renewal,proto3" json:"renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1334,6 +1376,13 @@ func (x *AcquireRequest) GetCreate() *Creation {
 	return nil
 }
 
+func (x *AcquireRequest) GetRenewal() uint64 {
+	if x != nil {
+		return x.Renewal
+	}
+	return 0
+}
+
 type Creation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Value []byte                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
@@ -1398,7 +1447,9 @@ type AcquireResponse struct {
 	// may hold a REVOKED or MOVING event that applies to it.
 	Cursor *Cursor `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// This call made the attachment, so the deadline may run from when the call was sent.
-	Fresh         bool `protobuf:"varint,4,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	Fresh bool `protobuf:"varint,4,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	// The home's; see Grant. If a MOVING event has a higher one, the home's next cell repeats the grant.
+	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1461,12 +1512,24 @@ func (x *AcquireResponse) GetFresh() bool {
 	return false
 }
 
+func (x *AcquireResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// CancelRequest stops its acquire however late that arrives. A home remembers a session's last 256
+// acquires that were cancelled before they came, and refuses all that are dated no later than one
+// before those. An acquire without a date gets that of its arrival at the node.
 type CancelRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	Key     string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// The acquire's request ID.
-	RequestId     uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// That of the acquire.
+	Renewal       uint64 `protobuf:"varint,4,opt,name=renewal,proto3" json:"renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1522,6 +1585,13 @@ func (x *CancelRequest) GetRequestId() uint64 {
 	return 0
 }
 
+func (x *CancelRequest) GetRenewal() uint64 {
+	if x != nil {
+		return x.Renewal
+	}
+	return 0
+}
+
 type CancelResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1568,12 +1638,16 @@ type ReleaseRequest struct {
 	To string `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
 	// Passes the record to its pool if nobody is queued.
 	ToPool bool `protobuf:"varint,5,opt,name=to_pool,json=toPool,proto3" json:"to_pool,omitempty"`
-	// As in BatchRequest.
+	// As in BatchRequest. A retry that cannot be carried out is UNKNOWN, since the first attempt still
+	// may be. The lease must then not resume: release it to its pool.
 	RequestId uint64 `protobuf:"fixed64,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Retry     bool   `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`
 	// The fences of other records of the bundle, which are given up in the same step. A handoff
 	// recalls those that it does not name, and takes place once they too have been released.
-	BundleFences  []uint64 `protobuf:"varint,8,rep,packed,name=bundle_fences,json=bundleFences,proto3" json:"bundle_fences,omitempty"`
+	BundleFences []uint64 `protobuf:"varint,8,rep,packed,name=bundle_fences,json=bundleFences,proto3" json:"bundle_fences,omitempty"`
+	// With `to_pool`: these leases came as repeats, and the client does not know them. If they were
+	// inherited or handed over and have not been used, they are granted again under new fences instead.
+	Unseen        bool `protobuf:"varint,9,opt,name=unseen,proto3" json:"unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1662,6 +1736,13 @@ func (x *ReleaseRequest) GetBundleFences() []uint64 {
 		return x.BundleFences
 	}
 	return nil
+}
+
+func (x *ReleaseRequest) GetUnseen() bool {
+	if x != nil {
+		return x.Unseen
+	}
+	return false
 }
 
 type ReleaseResponse struct {
@@ -2975,7 +3056,9 @@ type WatchRequest struct {
 	// Holds at least "home/".
 	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// The revision to resume after. If it is unset, the watch starts now.
-	After         *uint64 `protobuf:"varint,2,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	After *uint64 `protobuf:"varint,2,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	// With `after`: what came with that revision. If another cluster gave it, the answer is COMPACTED.
+	Incarnation   *uint32 `protobuf:"varint,3,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3024,12 +3107,21 @@ func (x *WatchRequest) GetAfter() uint64 {
 	return 0
 }
 
+func (x *WatchRequest) GetIncarnation() uint32 {
+	if x != nil && x.Incarnation != nil {
+		return *x.Incarnation
+	}
+	return 0
+}
+
 // WatchResponse is the next changes. The first one has none, and says that the watch has started.
 type WatchResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	// The revision to resume after.
-	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// In the first response: tells this cluster from one that it has replaced.
+	Incarnation   *uint32 `protobuf:"varint,3,opt,name=incarnation,proto3,oneof" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3074,6 +3166,13 @@ func (x *WatchResponse) GetChanges() []*Change {
 func (x *WatchResponse) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *WatchResponse) GetIncarnation() uint32 {
+	if x != nil && x.Incarnation != nil {
+		return *x.Incarnation
 	}
 	return 0
 }
@@ -3516,13 +3615,14 @@ var File_kestrel_v1_ownership_proto protoreflect.FileDescriptor
 const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\n" +
 	"\x1akestrel/v1/ownership.proto\x12\n" +
-	"kestrel.v1\"\xc5\x02\n" +
+	"kestrel.v1\"\xe2\x02\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.kestrel.v1.Failure.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1a\n" +
 	"\bversions\x18\x04 \x03(\x04R\bversions\x12\x16\n" +
-	"\x06fenced\x18\x05 \x01(\bR\x06fenced\"\xa1\x01\n" +
+	"\x06fenced\x18\x05 \x01(\bR\x06fenced\x12\x1b\n" +
+	"\task_again\x18\x06 \x01(\bR\baskAgain\"\xa1\x01\n" +
 	"\x06Reason\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\n" +
 	"\n" +
@@ -3597,18 +3697,19 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\v2\x12.kestrel.v1.CursorR\x06cursor\x120\n" +
 	"\x06events\x18\x02 \x03(\v2\x18.kestrel.v1.SessionEventR\x06events\x12\x19\n" +
 	"\x05after\x18\x03 \x01(\x04H\x00R\x05after\x88\x01\x01B\b\n" +
-	"\x06_after\"\xd7\x01\n" +
+	"\x06_after\"\xed\x01\n" +
 	"\fSessionEvent\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.kestrel.v1.SessionEvent.KindR\x04kind\x12'\n" +
 	"\x05grant\x18\x02 \x01(\v2\x11.kestrel.v1.GrantR\x05grant\x12\x12\n" +
 	"\x04home\x18\x03 \x01(\tR\x04home\x12\x18\n" +
-	"\awaiting\x18\x05 \x03(\x06R\awaiting\"7\n" +
+	"\awaiting\x18\x05 \x03(\x06R\awaiting\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"7\n" +
 	"\x04Kind\x12\v\n" +
 	"\aGRANTED\x10\x00\x12\v\n" +
 	"\aREVOKED\x10\x01\x12\n" +
 	"\n" +
 	"\x06MOVING\x10\x02\x12\t\n" +
-	"\x05MOVED\x10\x03J\x04\b\x04\x10\x05\"\xf5\x01\n" +
+	"\x05MOVED\x10\x03J\x04\b\x04\x10\x05\"\xa5\x02\n" +
 	"\x05Grant\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x14\n" +
@@ -3619,10 +3720,13 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"request_id\x18\x06 \x01(\x06R\trequestId\x12\x1a\n" +
 	"\brecalled\x18\a \x01(\bR\brecalled\x12\x1a\n" +
 	"\brepeated\x18\b \x01(\bR\brepeated\x12%\n" +
-	"\x0ebundle_follows\x18\t \x01(\bR\rbundleFollows\"/\n" +
+	"\x0ebundle_follows\x18\t \x01(\bR\rbundleFollows\x12\x18\n" +
+	"\adeleted\x18\n" +
+	" \x01(\bR\adeleted\x12\x14\n" +
+	"\x05epoch\x18\v \x01(\x04R\x05epoch\"/\n" +
 	"\x13CloseSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\"\x16\n" +
-	"\x14CloseSessionResponse\"\xec\x01\n" +
+	"\x14CloseSessionResponse\"\x86\x02\n" +
 	"\x0eAcquireRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -3632,25 +3736,28 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"request_id\x18\x05 \x01(\x06R\trequestId\x12\x1b\n" +
 	"\tif_exists\x18\x06 \x01(\bR\bifExists\x12\x16\n" +
 	"\x06recall\x18\a \x01(\bR\x06recall\x12,\n" +
-	"\x06create\x18\b \x01(\v2\x14.kestrel.v1.CreationR\x06create\"\x81\x01\n" +
+	"\x06create\x18\b \x01(\v2\x14.kestrel.v1.CreationR\x06create\x12\x18\n" +
+	"\arenewal\x18\t \x01(\x04R\arenewal\"\x81\x01\n" +
 	"\bCreation\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12/\n" +
 	"\x05mates\x18\x02 \x03(\v2\x19.kestrel.v1.Creation.MateR\x05mates\x1a.\n" +
 	"\x04Mate\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x9b\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xb1\x01\n" +
 	"\x0fAcquireResponse\x12'\n" +
 	"\x05grant\x18\x01 \x01(\v2\x11.kestrel.v1.GrantR\x05grant\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x06R\trequestId\x12*\n" +
 	"\x06cursor\x18\x03 \x01(\v2\x12.kestrel.v1.CursorR\x06cursor\x12\x14\n" +
-	"\x05fresh\x18\x04 \x01(\bR\x05fresh\"Z\n" +
+	"\x05fresh\x18\x04 \x01(\bR\x05fresh\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"t\n" +
 	"\rCancelRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x06R\trequestId\"\x10\n" +
-	"\x0eCancelResponse\"\xd5\x01\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\x12\x18\n" +
+	"\arenewal\x18\x04 \x01(\x04R\arenewal\"\x10\n" +
+	"\x0eCancelResponse\"\xed\x01\n" +
 	"\x0eReleaseRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -3660,7 +3767,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x06 \x01(\x06R\trequestId\x12\x14\n" +
 	"\x05retry\x18\a \x01(\bR\x05retry\x12#\n" +
-	"\rbundle_fences\x18\b \x03(\x04R\fbundleFences\"\x11\n" +
+	"\rbundle_fences\x18\b \x03(\x04R\fbundleFences\x12\x16\n" +
+	"\x06unseen\x18\t \x01(\bR\x06unseen\"\x11\n" +
 	"\x0fReleaseResponse\"9\n" +
 	"\x15PrepareHandoffRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
@@ -3752,14 +3860,18 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x12.kestrel.v1.RecordR\arecords\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12.\n" +
-	"\aread_at\x18\x04 \x01(\v2\x15.kestrel.v1.ReadPointR\x06readAt\"K\n" +
+	"\aread_at\x18\x04 \x01(\v2\x15.kestrel.v1.ReadPointR\x06readAt\"\x82\x01\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x19\n" +
-	"\x05after\x18\x02 \x01(\x04H\x00R\x05after\x88\x01\x01B\b\n" +
-	"\x06_after\"Y\n" +
+	"\x05after\x18\x02 \x01(\x04H\x00R\x05after\x88\x01\x01\x12%\n" +
+	"\vincarnation\x18\x03 \x01(\rH\x01R\vincarnation\x88\x01\x01B\b\n" +
+	"\x06_afterB\x0e\n" +
+	"\f_incarnation\"\x90\x01\n" +
 	"\rWatchResponse\x12,\n" +
 	"\achanges\x18\x01 \x03(\v2\x12.kestrel.v1.ChangeR\achanges\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\xa5\x01\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12%\n" +
+	"\vincarnation\x18\x03 \x01(\rH\x00R\vincarnation\x88\x01\x01B\x0e\n" +
+	"\f_incarnation\"\xa5\x01\n" +
 	"\x06Change\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.kestrel.v1.Change.KindR\x04kind\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12*\n" +
@@ -3971,6 +4083,7 @@ func file_kestrel_v1_ownership_proto_init() {
 		(*Operation_Get)(nil),
 	}
 	file_kestrel_v1_ownership_proto_msgTypes[39].OneofWrappers = []any{}
+	file_kestrel_v1_ownership_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -33,6 +33,8 @@ const (
 type membership struct {
 	dataDir string
 	fail    func(error)
+	// predates says that the site has run 0.3.0, so its clients may have too.
+	predates bool
 
 	mu    sync.Mutex
 	stamp datadir.Stamp
@@ -55,6 +57,26 @@ func (m *membership) Cluster() transport.Cluster {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return transport.Cluster{ID: m.stamp.ClusterID, Incarnation: m.stamp.Incarnation}
+}
+
+// mark is what the numbers that clients get say of the incarnation, if that is known yet.
+//
+// The clients of a cluster that was founded before 0.5.0 may hold numbers with no mark, and keep them
+// through an upgrade. Such a cluster has an odd incarnation, or has yet to draw one.
+func (m *membership) mark() (mark uint32, known bool) {
+	incarnation := m.Cluster().Incarnation
+	if incarnation%2 == 1 {
+		return 0, true
+	}
+	return uint32(incarnation >> 32), incarnation != 0 || m.predates
+}
+
+// draw returns a new incarnation.
+func (m *membership) draw() uint64 {
+	if m.predates {
+		return rand.Uint64() | 1
+	}
+	return rand.Uint64()&^1 | 1<<63
 }
 
 // Admit implements transport.Membership.
@@ -113,7 +135,7 @@ func (n *Node) drawIncarnation(ctx context.Context) error {
 			change := &wire.Change{}
 			if root.Incarnation == 0 {
 				if change.Incarnation = n.membership.Cluster().Incarnation; change.Incarnation == 0 {
-					change.Incarnation = rand.Uint64() | 1
+					change.Incarnation = n.membership.draw()
 				}
 			}
 			return change, nil

@@ -14,7 +14,7 @@ const leaveTimeout = 3 * time.Second
 func (n *Node) startGateway() error {
 	server := gateway.New(gateway.Config{
 		Site: n.Site.Name, Network: n.Network, Topology: n.Topology, Caller: n.Caller,
-		Renewals: n.Host.Renewals(), Metrics: n.Metrics, Logger: n.Log, Codec: &n.codec,
+		Renewals: n.Host.Renewals(), Metrics: n.Metrics, Logger: n.Log, Codec: &n.codec, Incarnation: n.membership.mark,
 	})
 	kestrelv1.RegisterOwnershipServer(n.GRPC, server)
 	n.Ownership = server

@@ -968,7 +968,9 @@ type Acquire struct {
 	// Keys and values of records that must not exist yet, this one first.
 	Create []*Mutation `protobuf:"bytes,7,rep,name=create,proto3" json:"create,omitempty"`
 	// The session has a capacity, and so expects records that it has not asked for.
-	Heir          bool `protobuf:"varint,8,opt,name=heir,proto3" json:"heir,omitempty"`
+	Heir bool `protobuf:"varint,8,opt,name=heir,proto3" json:"heir,omitempty"`
+	// The session's renewal at which the request was made.
+	Date          uint64 `protobuf:"varint,9,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1059,11 +1061,20 @@ func (x *Acquire) GetHeir() bool {
 	return false
 }
 
+func (x *Acquire) GetDate() uint64 {
+	if x != nil {
+		return x.Date
+	}
+	return 0
+}
+
 // Cancel undoes an acquire, whether it has been granted, is queued or has yet to arrive.
 type Cancel struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Acquire       uint64                 `protobuf:"fixed64,2,opt,name=acquire,proto3" json:"acquire,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Acquire uint64                 `protobuf:"fixed64,2,opt,name=acquire,proto3" json:"acquire,omitempty"`
+	// No earlier than the acquire's.
+	Date          uint64 `protobuf:"varint,3,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1112,6 +1123,13 @@ func (x *Cancel) GetAcquire() uint64 {
 	return 0
 }
 
+func (x *Cancel) GetDate() uint64 {
+	if x != nil {
+		return x.Date
+	}
+	return 0
+}
+
 type Release struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1121,7 +1139,9 @@ type Release struct {
 	// Passes the record to its pool if nobody is queued.
 	ToPool bool `protobuf:"varint,4,opt,name=to_pool,json=toPool,proto3" json:"to_pool,omitempty"`
 	// The fences of other records of the bundle, which are given up in the same step.
-	BundleFences  []uint64 `protobuf:"varint,5,rep,packed,name=bundle_fences,json=bundleFences,proto3" json:"bundle_fences,omitempty"`
+	BundleFences []uint64 `protobuf:"varint,5,rep,packed,name=bundle_fences,json=bundleFences,proto3" json:"bundle_fences,omitempty"`
+	// As in the API.
+	Unseen        bool `protobuf:"varint,6,opt,name=unseen,proto3" json:"unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1189,6 +1209,13 @@ func (x *Release) GetBundleFences() []uint64 {
 		return x.BundleFences
 	}
 	return nil
+}
+
+func (x *Release) GetUnseen() bool {
+	if x != nil {
+		return x.Unseen
+	}
+	return false
 }
 
 // Attach makes the cell time a session. It may be repeated.
@@ -1264,7 +1291,7 @@ func (x *Attach) GetTotalCapacity() uint32 {
 }
 
 // Detach ends one attachment as an expiry would. With if_idle it does so only when the session
-// holds and waits for nothing, and otherwise sets its capacity to zero and answers HELD.
+// holds and waits for nothing and has heard of every move, and otherwise sets its capacity to zero and answers HELD.
 type Detach struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Attachment uint64                 `protobuf:"varint,1,opt,name=attachment,proto3" json:"attachment,omitempty"`
@@ -1730,7 +1757,15 @@ type Result struct {
 	// expired on the way has lost its places, and may have attached again since.
 	Waiting []uint64 `protobuf:"fixed64,11,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`
 	// For a drain or detach: the homes that have taken the session's leases along since `delivered`.
-	Moving        []string `protobuf:"bytes,12,rep,name=moving,proto3" json:"moving,omitempty"`
+	Moving []string `protobuf:"bytes,12,rep,name=moving,proto3" json:"moving,omitempty"`
+	// As in the API's Failure.
+	AskAgain bool `protobuf:"varint,13,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
+	// For an acquire: the home's.
+	Epoch uint64 `protobuf:"varint,14,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// For a drain by name: the homes that have ever moved from or to the cell, with only name, phase and
+	// epoch, and how much of the count is in frozen ones.
+	Homes         []*HomeState `protobuf:"bytes,15,rep,name=homes,proto3" json:"homes,omitempty"`
+	Frozen        uint64       `protobuf:"varint,16,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1849,6 +1884,34 @@ func (x *Result) GetMoving() []string {
 	return nil
 }
 
+func (x *Result) GetAskAgain() bool {
+	if x != nil {
+		return x.AskAgain
+	}
+	return false
+}
+
+func (x *Result) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Result) GetHomes() []*HomeState {
+	if x != nil {
+		return x.Homes
+	}
+	return nil
+}
+
+func (x *Result) GetFrozen() uint64 {
+	if x != nil {
+		return x.Frozen
+	}
+	return 0
+}
+
 // Grant is a lease with the record's last value, or in a stream a change to a lease.
 type Grant struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1867,6 +1930,12 @@ type Grant struct {
 	Repeated bool `protobuf:"varint,9,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	// The stream's next grant is of the same bundle.
 	BundleFollows bool `protobuf:"varint,10,opt,name=bundle_follows,json=bundleFollows,proto3" json:"bundle_follows,omitempty"`
+	// For REVOKED: the acquire has left the queue because the record was deleted.
+	Deleted bool `protobuf:"varint,11,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// The home's, which for MOVING is the one that it will have.
+	Epoch uint64 `protobuf:"varint,12,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// For MOVING: how much of the session's capacity has left with the records that it had inherited.
+	Inherited     uint32 `protobuf:"varint,13,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1969,6 +2038,27 @@ func (x *Grant) GetBundleFollows() bool {
 		return x.BundleFollows
 	}
 	return false
+}
+
+func (x *Grant) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *Grant) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Grant) GetInherited() uint32 {
+	if x != nil {
+		return x.Inherited
+	}
+	return 0
 }
 
 // Query is the body of a request that reads a cell. The reply's body is an Answer.
@@ -2227,7 +2317,7 @@ type StreamQuery struct {
 	// Zero waits for whichever attachment the session has or gets.
 	Attachment uint64 `protobuf:"varint,2,opt,name=attachment,proto3" json:"attachment,omitempty"`
 	After      uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
-	// A repeated grant that cannot start a lease then has only its key, fence and flags.
+	// A repeated grant that cannot start a lease then has no value or version.
 	BriefRepeats  bool `protobuf:"varint,4,opt,name=brief_repeats,json=briefRepeats,proto3" json:"brief_repeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3046,8 +3136,12 @@ type ExportPage struct {
 	Source   uint64 `protobuf:"fixed64,6,opt,name=source,proto3" json:"source,omitempty"`
 	// The page comes from that backup, and counts only after a RESTORE of it.
 	Restore bool `protobuf:"varint,7,opt,name=restore,proto3" json:"restore,omitempty"`
-	// On the last page of a move: acquires that were cancelled before they arrived.
-	Cancelled     []uint64 `protobuf:"fixed64,8,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`
+	// On the last page of a move: acquires that were cancelled before they arrived. Entries of 0.4.0
+	// left the first kind.
+	Cancelled []uint64  `protobuf:"fixed64,8,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`
+	Voided    []*Voided `protobuf:"bytes,20,rep,name=voided,proto3" json:"voided,omitempty"`
+	// On the last page of a move: the home's owners that are draining, and all successors.
+	Sessions      []*MovedSession `protobuf:"bytes,21,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3138,6 +3232,194 @@ func (x *ExportPage) GetCancelled() []uint64 {
 	return nil
 }
 
+func (x *ExportPage) GetVoided() []*Voided {
+	if x != nil {
+		return x.Voided
+	}
+	return nil
+}
+
+func (x *ExportPage) GetSessions() []*MovedSession {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+// MovedSession is what a home's claims do not say of a session.
+type MovedSession struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Session    uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	Controller *Controller            `protobuf:"bytes,2,opt,name=controller,proto3" json:"controller,omitempty"`
+	Identity   string                 `protobuf:"bytes,3,opt,name=identity,proto3" json:"identity,omitempty"`
+	// As in SavedSession.
+	Draining      bool   `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
+	Successor     uint64 `protobuf:"fixed64,5,opt,name=successor,proto3" json:"successor,omitempty"`
+	Chosen        bool   `protobuf:"varint,6,opt,name=chosen,proto3" json:"chosen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MovedSession) Reset() {
+	*x = MovedSession{}
+	mi := &file_wire_cell_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MovedSession) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MovedSession) ProtoMessage() {}
+
+func (x *MovedSession) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cell_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MovedSession.ProtoReflect.Descriptor instead.
+func (*MovedSession) Descriptor() ([]byte, []int) {
+	return file_wire_cell_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *MovedSession) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *MovedSession) GetController() *Controller {
+	if x != nil {
+		return x.Controller
+	}
+	return nil
+}
+
+func (x *MovedSession) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *MovedSession) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+func (x *MovedSession) GetSuccessor() uint64 {
+	if x != nil {
+		return x.Successor
+	}
+	return 0
+}
+
+func (x *MovedSession) GetChosen() bool {
+	if x != nil {
+		return x.Chosen
+	}
+	return false
+}
+
+// Voided is the acquires of one session in one home that were cancelled before they arrived.
+type Voided struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Home    string                 `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
+	Session uint64                 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
+	// The latest ones, oldest first. The lists run in parallel.
+	Acquires []uint64 `protobuf:"fixed64,3,rep,packed,name=acquires,proto3" json:"acquires,omitempty"`
+	Dates    []uint64 `protobuf:"varint,4,rep,packed,name=dates,proto3" json:"dates,omitempty"`
+	// Stands for the rest: unless it is zero, no acquire of this or an earlier date applies.
+	Floor uint64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The log index of the last change.
+	Index         uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Voided) Reset() {
+	*x = Voided{}
+	mi := &file_wire_cell_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Voided) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Voided) ProtoMessage() {}
+
+func (x *Voided) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cell_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Voided.ProtoReflect.Descriptor instead.
+func (*Voided) Descriptor() ([]byte, []int) {
+	return file_wire_cell_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Voided) GetHome() string {
+	if x != nil {
+		return x.Home
+	}
+	return ""
+}
+
+func (x *Voided) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Voided) GetAcquires() []uint64 {
+	if x != nil {
+		return x.Acquires
+	}
+	return nil
+}
+
+func (x *Voided) GetDates() []uint64 {
+	if x != nil {
+		return x.Dates
+	}
+	return nil
+}
+
+func (x *Voided) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *Voided) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type SessionRound struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -3152,7 +3434,7 @@ type SessionRound struct {
 
 func (x *SessionRound) Reset() {
 	*x = SessionRound{}
-	mi := &file_wire_cell_proto_msgTypes[30]
+	mi := &file_wire_cell_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3164,7 +3446,7 @@ func (x *SessionRound) String() string {
 func (*SessionRound) ProtoMessage() {}
 
 func (x *SessionRound) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[30]
+	mi := &file_wire_cell_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3177,7 +3459,7 @@ func (x *SessionRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRound.ProtoReflect.Descriptor instead.
 func (*SessionRound) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{30}
+	return file_wire_cell_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SessionRound) GetSession() uint64 {
@@ -3218,7 +3500,7 @@ type Deal struct {
 
 func (x *Deal) Reset() {
 	*x = Deal{}
-	mi := &file_wire_cell_proto_msgTypes[31]
+	mi := &file_wire_cell_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3230,7 +3512,7 @@ func (x *Deal) String() string {
 func (*Deal) ProtoMessage() {}
 
 func (x *Deal) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[31]
+	mi := &file_wire_cell_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3243,7 +3525,7 @@ func (x *Deal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deal.ProtoReflect.Descriptor instead.
 func (*Deal) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{31}
+	return file_wire_cell_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Deal) GetHeirs() []*Deal_Heir {
@@ -3267,7 +3549,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_wire_cell_proto_msgTypes[32]
+	mi := &file_wire_cell_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3279,7 +3561,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[32]
+	mi := &file_wire_cell_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3292,7 +3574,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{32}
+	return file_wire_cell_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Recall) GetKey() string {
@@ -3343,7 +3625,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_wire_cell_proto_msgTypes[33]
+	mi := &file_wire_cell_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3355,7 +3637,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[33]
+	mi := &file_wire_cell_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3368,7 +3650,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{33}
+	return file_wire_cell_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Claim) GetSession() uint64 {
@@ -3459,7 +3741,7 @@ type SavedRecord struct {
 	Orphan bool `protobuf:"varint,17,opt,name=orphan,proto3" json:"orphan,omitempty"`
 	// The acquire to which the record owes its origin, unless that is the owner's.
 	Acquired uint64 `protobuf:"fixed64,18,opt,name=acquired,proto3" json:"acquired,omitempty"`
-	// The record is in a pool only because of that acquire.
+	// Nobody has written since that acquire, so its cancel puts back what is in `before`.
 	Provisional bool `protobuf:"varint,19,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// For an unowned record of a bundle: the session that last held it.
 	LastOwner uint64 `protobuf:"fixed64,20,opt,name=last_owner,json=lastOwner,proto3" json:"last_owner,omitempty"`
@@ -3474,14 +3756,18 @@ type SavedRecord struct {
 	// The episode in which the record left its last owner, until it has another.
 	Episode uint64 `protobuf:"varint,25,opt,name=episode,proto3" json:"episode,omitempty"`
 	// The lease began in one step with others of its bundle.
-	Together      bool `protobuf:"varint,26,opt,name=together,proto3" json:"together,omitempty"`
+	Together bool `protobuf:"varint,26,opt,name=together,proto3" json:"together,omitempty"`
+	// Absent if all of it is empty.
+	Before *Before `protobuf:"bytes,27,opt,name=before,proto3" json:"before,omitempty"`
+	// The record exists only because of a provisional acquire.
+	Blank         bool `protobuf:"varint,28,opt,name=blank,proto3" json:"blank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SavedRecord) Reset() {
 	*x = SavedRecord{}
-	mi := &file_wire_cell_proto_msgTypes[34]
+	mi := &file_wire_cell_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3493,7 +3779,7 @@ func (x *SavedRecord) String() string {
 func (*SavedRecord) ProtoMessage() {}
 
 func (x *SavedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[34]
+	mi := &file_wire_cell_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3506,7 +3792,7 @@ func (x *SavedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedRecord.ProtoReflect.Descriptor instead.
 func (*SavedRecord) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{34}
+	return file_wire_cell_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SavedRecord) GetKey() string {
@@ -3691,6 +3977,97 @@ func (x *SavedRecord) GetTogether() bool {
 	return false
 }
 
+func (x *SavedRecord) GetBefore() *Before {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *SavedRecord) GetBlank() bool {
+	if x != nil {
+		return x.Blank
+	}
+	return false
+}
+
+// Before is what a grant overwrote of a record.
+type Before struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pool          string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
+	Origin        string                 `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
+	Bundle        string                 `protobuf:"bytes,3,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	Acquired      uint64                 `protobuf:"fixed64,4,opt,name=acquired,proto3" json:"acquired,omitempty"`
+	LastOwner     uint64                 `protobuf:"fixed64,5,opt,name=last_owner,json=lastOwner,proto3" json:"last_owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Before) Reset() {
+	*x = Before{}
+	mi := &file_wire_cell_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Before) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Before) ProtoMessage() {}
+
+func (x *Before) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cell_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Before.ProtoReflect.Descriptor instead.
+func (*Before) Descriptor() ([]byte, []int) {
+	return file_wire_cell_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Before) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *Before) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *Before) GetBundle() string {
+	if x != nil {
+		return x.Bundle
+	}
+	return ""
+}
+
+func (x *Before) GetAcquired() uint64 {
+	if x != nil {
+		return x.Acquired
+	}
+	return 0
+}
+
+func (x *Before) GetLastOwner() uint64 {
+	if x != nil {
+		return x.LastOwner
+	}
+	return 0
+}
+
 type SavedSession struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Controller *Controller            `protobuf:"bytes,1,opt,name=controller,proto3" json:"controller,omitempty"`
@@ -3710,13 +4087,15 @@ type SavedSession struct {
 	Successor     uint64 `protobuf:"fixed64,12,opt,name=successor,proto3" json:"successor,omitempty"`
 	Chosen        bool   `protobuf:"varint,13,opt,name=chosen,proto3" json:"chosen,omitempty"`
 	TotalCapacity uint32 `protobuf:"varint,14,opt,name=total_capacity,json=totalCapacity,proto3" json:"total_capacity,omitempty"`
+	// A drain, or its undoing, has reached this attachment itself, and so overrules a moving home's word.
+	DrainHeard    bool `protobuf:"varint,20,opt,name=drain_heard,json=drainHeard,proto3" json:"drain_heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SavedSession) Reset() {
 	*x = SavedSession{}
-	mi := &file_wire_cell_proto_msgTypes[35]
+	mi := &file_wire_cell_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3728,7 +4107,7 @@ func (x *SavedSession) String() string {
 func (*SavedSession) ProtoMessage() {}
 
 func (x *SavedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[35]
+	mi := &file_wire_cell_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3741,7 +4120,7 @@ func (x *SavedSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSession.ProtoReflect.Descriptor instead.
 func (*SavedSession) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{35}
+	return file_wire_cell_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SavedSession) GetController() *Controller {
@@ -3842,6 +4221,13 @@ func (x *SavedSession) GetTotalCapacity() uint32 {
 	return 0
 }
 
+func (x *SavedSession) GetDrainHeard() bool {
+	if x != nil {
+		return x.DrainHeard
+	}
+	return false
+}
+
 type SavedCell struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Fence    uint64                 `protobuf:"varint,1,opt,name=fence,proto3" json:"fence,omitempty"`
@@ -3863,7 +4249,7 @@ type SavedCell struct {
 
 func (x *SavedCell) Reset() {
 	*x = SavedCell{}
-	mi := &file_wire_cell_proto_msgTypes[36]
+	mi := &file_wire_cell_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3875,7 +4261,7 @@ func (x *SavedCell) String() string {
 func (*SavedCell) ProtoMessage() {}
 
 func (x *SavedCell) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[36]
+	mi := &file_wire_cell_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3888,7 +4274,7 @@ func (x *SavedCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCell.ProtoReflect.Descriptor instead.
 func (*SavedCell) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{36}
+	return file_wire_cell_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SavedCell) GetFence() uint64 {
@@ -3966,7 +4352,7 @@ type SavedReceipts struct {
 
 func (x *SavedReceipts) Reset() {
 	*x = SavedReceipts{}
-	mi := &file_wire_cell_proto_msgTypes[37]
+	mi := &file_wire_cell_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3978,7 +4364,7 @@ func (x *SavedReceipts) String() string {
 func (*SavedReceipts) ProtoMessage() {}
 
 func (x *SavedReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[37]
+	mi := &file_wire_cell_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3991,7 +4377,7 @@ func (x *SavedReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedReceipts.ProtoReflect.Descriptor instead.
 func (*SavedReceipts) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{37}
+	return file_wire_cell_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SavedReceipts) GetIds() []uint64 {
@@ -4027,7 +4413,7 @@ type Stats_Sample struct {
 
 func (x *Stats_Sample) Reset() {
 	*x = Stats_Sample{}
-	mi := &file_wire_cell_proto_msgTypes[38]
+	mi := &file_wire_cell_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4039,7 +4425,7 @@ func (x *Stats_Sample) String() string {
 func (*Stats_Sample) ProtoMessage() {}
 
 func (x *Stats_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[38]
+	mi := &file_wire_cell_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4086,7 +4472,7 @@ type Stats_Attached struct {
 
 func (x *Stats_Attached) Reset() {
 	*x = Stats_Attached{}
-	mi := &file_wire_cell_proto_msgTypes[39]
+	mi := &file_wire_cell_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4098,7 +4484,7 @@ func (x *Stats_Attached) String() string {
 func (*Stats_Attached) ProtoMessage() {}
 
 func (x *Stats_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[39]
+	mi := &file_wire_cell_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4185,7 +4571,7 @@ type Stats_Pool struct {
 
 func (x *Stats_Pool) Reset() {
 	*x = Stats_Pool{}
-	mi := &file_wire_cell_proto_msgTypes[40]
+	mi := &file_wire_cell_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4197,7 +4583,7 @@ func (x *Stats_Pool) String() string {
 func (*Stats_Pool) ProtoMessage() {}
 
 func (x *Stats_Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[40]
+	mi := &file_wire_cell_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4262,7 +4648,7 @@ type Stats_Pool_Room struct {
 
 func (x *Stats_Pool_Room) Reset() {
 	*x = Stats_Pool_Room{}
-	mi := &file_wire_cell_proto_msgTypes[41]
+	mi := &file_wire_cell_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4274,7 +4660,7 @@ func (x *Stats_Pool_Room) String() string {
 func (*Stats_Pool_Room) ProtoMessage() {}
 
 func (x *Stats_Pool_Room) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[41]
+	mi := &file_wire_cell_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4343,7 +4729,7 @@ type Deal_Heir struct {
 
 func (x *Deal_Heir) Reset() {
 	*x = Deal_Heir{}
-	mi := &file_wire_cell_proto_msgTypes[42]
+	mi := &file_wire_cell_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4355,7 +4741,7 @@ func (x *Deal_Heir) String() string {
 func (*Deal_Heir) ProtoMessage() {}
 
 func (x *Deal_Heir) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[42]
+	mi := &file_wire_cell_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4368,7 +4754,7 @@ func (x *Deal_Heir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deal_Heir.ProtoReflect.Descriptor instead.
 func (*Deal_Heir) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{31, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *Deal_Heir) GetSession() uint64 {
@@ -4395,7 +4781,7 @@ type SavedSession_Notice struct {
 
 func (x *SavedSession_Notice) Reset() {
 	*x = SavedSession_Notice{}
-	mi := &file_wire_cell_proto_msgTypes[43]
+	mi := &file_wire_cell_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4407,7 +4793,7 @@ func (x *SavedSession_Notice) String() string {
 func (*SavedSession_Notice) ProtoMessage() {}
 
 func (x *SavedSession_Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[43]
+	mi := &file_wire_cell_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4420,7 +4806,7 @@ func (x *SavedSession_Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSession_Notice.ProtoReflect.Descriptor instead.
 func (*SavedSession_Notice) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{35, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{38, 0}
 }
 
 func (x *SavedSession_Notice) GetPosition() uint64 {
@@ -4490,7 +4876,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x03 \x01(\rR\x05ttlMs\x12\x12\n" +
 	"\x04pool\x18\x04 \x01(\tR\x04pool\x12\x1a\n" +
 	"\bfailback\x18\x05 \x01(\bR\bfailback\x12\x1a\n" +
-	"\bprefixes\x18\x06 \x03(\tR\bprefixes\"\xfb\x01\n" +
+	"\bprefixes\x18\x06 \x03(\tR\bprefixes\"\x8f\x02\n" +
 	"\aAcquire\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\bR\x05queue\x12\x16\n" +
@@ -4501,16 +4887,19 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\bexisting\x18\x05 \x01(\bR\bexisting\x12\x16\n" +
 	"\x06recall\x18\x06 \x01(\bR\x06recall\x12.\n" +
 	"\x06create\x18\a \x03(\v2\x16.kestrel.wire.MutationR\x06create\x12\x12\n" +
-	"\x04heir\x18\b \x01(\bR\x04heir\"4\n" +
+	"\x04heir\x18\b \x01(\bR\x04heir\x12\x12\n" +
+	"\x04date\x18\t \x01(\x04R\x04date\"H\n" +
 	"\x06Cancel\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
-	"\aacquire\x18\x02 \x01(\x06R\aacquire\"\x7f\n" +
+	"\aacquire\x18\x02 \x01(\x06R\aacquire\x12\x12\n" +
+	"\x04date\x18\x03 \x01(\x04R\x04date\"\x97\x01\n" +
 	"\aRelease\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x17\n" +
 	"\ato_pool\x18\x04 \x01(\bR\x06toPool\x12#\n" +
-	"\rbundle_fences\x18\x05 \x03(\x04R\fbundleFences\"\xab\x01\n" +
+	"\rbundle_fences\x18\x05 \x03(\x04R\fbundleFences\x12\x16\n" +
+	"\x06unseen\x18\x06 \x01(\bR\x06unseen\"\xab\x01\n" +
 	"\x06Attach\x128\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
@@ -4562,7 +4951,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04THAW\x10\x05\x12\v\n" +
 	"\aRESTORE\x10\x06\"9\n" +
 	"\aResults\x12.\n" +
-	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xe8\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xe2\x03\n" +
 	"\x06Result\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
@@ -4578,7 +4967,11 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05owner\x18\n" +
 	" \x01(\tR\x05owner\x12\x18\n" +
 	"\awaiting\x18\v \x03(\x06R\awaiting\x12\x16\n" +
-	"\x06moving\x18\f \x03(\tR\x06moving\"\xcc\x02\n" +
+	"\x06moving\x18\f \x03(\tR\x06moving\x12\x1b\n" +
+	"\task_again\x18\r \x01(\bR\baskAgain\x12\x14\n" +
+	"\x05epoch\x18\x0e \x01(\x04R\x05epoch\x12-\n" +
+	"\x05homes\x18\x0f \x03(\v2\x17.kestrel.wire.HomeStateR\x05homes\x12\x16\n" +
+	"\x06frozen\x18\x10 \x01(\x04R\x06frozen\"\x9a\x03\n" +
 	"\x05Grant\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.kestrel.wire.Grant.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -4590,7 +4983,10 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\brecalled\x18\b \x01(\bR\brecalled\x12\x1a\n" +
 	"\brepeated\x18\t \x01(\bR\brepeated\x12%\n" +
 	"\x0ebundle_follows\x18\n" +
-	" \x01(\bR\rbundleFollows\",\n" +
+	" \x01(\bR\rbundleFollows\x12\x18\n" +
+	"\adeleted\x18\v \x01(\bR\adeleted\x12\x14\n" +
+	"\x05epoch\x18\f \x01(\x04R\x05epoch\x12\x1c\n" +
+	"\tinherited\x18\r \x01(\rR\tinherited\",\n" +
 	"\x04Kind\x12\v\n" +
 	"\aGRANTED\x10\x00\x12\v\n" +
 	"\aREVOKED\x10\x01\x12\n" +
@@ -4727,7 +5123,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05MOVED\x10\x02\x12\x0e\n" +
 	"\n" +
 	"INSTALLING\x10\x03\x12\v\n" +
-	"\aREFUSED\x10\x04\"\xed\x01\n" +
+	"\aREFUSED\x10\x04\"\xd3\x02\n" +
 	"\n" +
 	"ExportPage\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x123\n" +
@@ -4737,7 +5133,25 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06source\x18\x06 \x01(\x06R\x06source\x12\x18\n" +
 	"\arestore\x18\a \x01(\bR\arestore\x12\x1c\n" +
-	"\tcancelled\x18\b \x03(\x06R\tcancelled\"\x80\x01\n" +
+	"\tcancelled\x18\b \x03(\x06R\tcancelled\x12,\n" +
+	"\x06voided\x18\x14 \x03(\v2\x14.kestrel.wire.VoidedR\x06voided\x126\n" +
+	"\bsessions\x18\x15 \x03(\v2\x1a.kestrel.wire.MovedSessionR\bsessions\"\xd0\x01\n" +
+	"\fMovedSession\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\x128\n" +
+	"\n" +
+	"controller\x18\x02 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
+	"controller\x12\x1a\n" +
+	"\bidentity\x18\x03 \x01(\tR\bidentity\x12\x1a\n" +
+	"\bdraining\x18\x04 \x01(\bR\bdraining\x12\x1c\n" +
+	"\tsuccessor\x18\x05 \x01(\x06R\tsuccessor\x12\x16\n" +
+	"\x06chosen\x18\x06 \x01(\bR\x06chosen\"\x94\x01\n" +
+	"\x06Voided\x12\x12\n" +
+	"\x04home\x18\x01 \x01(\tR\x04home\x12\x18\n" +
+	"\asession\x18\x02 \x01(\x06R\asession\x12\x1a\n" +
+	"\bacquires\x18\x03 \x03(\x06R\bacquires\x12\x14\n" +
+	"\x05dates\x18\x04 \x03(\x04R\x05dates\x12\x14\n" +
+	"\x05floor\x18\x05 \x01(\x04R\x05floor\x12\x14\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\"\x80\x01\n" +
 	"\fSessionRound\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1b\n" +
@@ -4768,7 +5182,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06bundle\x18\x06 \x01(\tR\x06bundle\x12\x1a\n" +
 	"\bexisting\x18\a \x01(\bR\bexisting\x12\x16\n" +
 	"\x06recall\x18\b \x01(\bR\x06recall\x12\x12\n" +
-	"\x04heir\x18\t \x01(\bR\x04heir\"\xf8\x05\n" +
+	"\x04heir\x18\t \x01(\bR\x04heir\"\xbc\x06\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -4800,8 +5214,17 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\vvalue_bytes\x18\x17 \x01(\rH\x00R\n" +
 	"valueBytes\x88\x01\x01\x12\x18\n" +
 	"\aepisode\x18\x19 \x01(\x04R\aepisode\x12\x1a\n" +
-	"\btogether\x18\x1a \x01(\bR\btogetherB\x0e\n" +
-	"\f_value_bytes\"\xa3\x04\n" +
+	"\btogether\x18\x1a \x01(\bR\btogether\x12,\n" +
+	"\x06before\x18\x1b \x01(\v2\x14.kestrel.wire.BeforeR\x06before\x12\x14\n" +
+	"\x05blank\x18\x1c \x01(\bR\x05blankB\x0e\n" +
+	"\f_value_bytes\"\x87\x01\n" +
+	"\x06Before\x12\x12\n" +
+	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x16\n" +
+	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x16\n" +
+	"\x06bundle\x18\x03 \x01(\tR\x06bundle\x12\x1a\n" +
+	"\bacquired\x18\x04 \x01(\x06R\bacquired\x12\x1d\n" +
+	"\n" +
+	"last_owner\x18\x05 \x01(\x06R\tlastOwner\"\xc4\x04\n" +
 	"\fSavedSession\x128\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
@@ -4821,7 +5244,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\arenewal\x18\v \x01(\x04R\arenewal\x12\x1c\n" +
 	"\tsuccessor\x18\f \x01(\x06R\tsuccessor\x12\x16\n" +
 	"\x06chosen\x18\r \x01(\bR\x06chosen\x12%\n" +
-	"\x0etotal_capacity\x18\x0e \x01(\rR\rtotalCapacity\x1aO\n" +
+	"\x0etotal_capacity\x18\x0e \x01(\rR\rtotalCapacity\x12\x1f\n" +
+	"\vdrain_heard\x18\x14 \x01(\bR\n" +
+	"drainHeard\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
 	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\x9a\x02\n" +
@@ -4876,7 +5301,7 @@ func file_wire_cell_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_cell_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_wire_cell_proto_goTypes = []any{
 	(Code)(0),                   // 0: kestrel.wire.Code
 	(MoveStep_Step)(0),          // 1: kestrel.wire.MoveStep.Step
@@ -4913,30 +5338,33 @@ var file_wire_cell_proto_goTypes = []any{
 	(*Stats)(nil),               // 32: kestrel.wire.Stats
 	(*HomeState)(nil),           // 33: kestrel.wire.HomeState
 	(*ExportPage)(nil),          // 34: kestrel.wire.ExportPage
-	(*SessionRound)(nil),        // 35: kestrel.wire.SessionRound
-	(*Deal)(nil),                // 36: kestrel.wire.Deal
-	(*Recall)(nil),              // 37: kestrel.wire.Recall
-	(*Claim)(nil),               // 38: kestrel.wire.Claim
-	(*SavedRecord)(nil),         // 39: kestrel.wire.SavedRecord
-	(*SavedSession)(nil),        // 40: kestrel.wire.SavedSession
-	(*SavedCell)(nil),           // 41: kestrel.wire.SavedCell
-	(*SavedReceipts)(nil),       // 42: kestrel.wire.SavedReceipts
-	(*Stats_Sample)(nil),        // 43: kestrel.wire.Stats.Sample
-	(*Stats_Attached)(nil),      // 44: kestrel.wire.Stats.Attached
-	(*Stats_Pool)(nil),          // 45: kestrel.wire.Stats.Pool
-	(*Stats_Pool_Room)(nil),     // 46: kestrel.wire.Stats.Pool.Room
-	(*Deal_Heir)(nil),           // 47: kestrel.wire.Deal.Heir
-	(*SavedSession_Notice)(nil), // 48: kestrel.wire.SavedSession.Notice
-	(*Shortage)(nil),            // 49: kestrel.wire.Shortage
-	(*Episode)(nil),             // 50: kestrel.wire.Episode
+	(*MovedSession)(nil),        // 35: kestrel.wire.MovedSession
+	(*Voided)(nil),              // 36: kestrel.wire.Voided
+	(*SessionRound)(nil),        // 37: kestrel.wire.SessionRound
+	(*Deal)(nil),                // 38: kestrel.wire.Deal
+	(*Recall)(nil),              // 39: kestrel.wire.Recall
+	(*Claim)(nil),               // 40: kestrel.wire.Claim
+	(*SavedRecord)(nil),         // 41: kestrel.wire.SavedRecord
+	(*Before)(nil),              // 42: kestrel.wire.Before
+	(*SavedSession)(nil),        // 43: kestrel.wire.SavedSession
+	(*SavedCell)(nil),           // 44: kestrel.wire.SavedCell
+	(*SavedReceipts)(nil),       // 45: kestrel.wire.SavedReceipts
+	(*Stats_Sample)(nil),        // 46: kestrel.wire.Stats.Sample
+	(*Stats_Attached)(nil),      // 47: kestrel.wire.Stats.Attached
+	(*Stats_Pool)(nil),          // 48: kestrel.wire.Stats.Pool
+	(*Stats_Pool_Room)(nil),     // 49: kestrel.wire.Stats.Pool.Room
+	(*Deal_Heir)(nil),           // 50: kestrel.wire.Deal.Heir
+	(*SavedSession_Notice)(nil), // 51: kestrel.wire.SavedSession.Notice
+	(*Shortage)(nil),            // 52: kestrel.wire.Shortage
+	(*Episode)(nil),             // 53: kestrel.wire.Episode
 }
 var file_wire_cell_proto_depIdxs = []int32{
 	6,  // 0: kestrel.wire.Command.operations:type_name -> kestrel.wire.Operation
-	35, // 1: kestrel.wire.Command.expire:type_name -> kestrel.wire.SessionRound
-	35, // 2: kestrel.wire.Command.keep:type_name -> kestrel.wire.SessionRound
-	36, // 3: kestrel.wire.Command.deal:type_name -> kestrel.wire.Deal
-	37, // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
-	49, // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
+	37, // 1: kestrel.wire.Command.expire:type_name -> kestrel.wire.SessionRound
+	37, // 2: kestrel.wire.Command.keep:type_name -> kestrel.wire.SessionRound
+	38, // 3: kestrel.wire.Command.deal:type_name -> kestrel.wire.Deal
+	39, // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
+	52, // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
 	7,  // 6: kestrel.wire.Operation.write:type_name -> kestrel.wire.Write
 	10, // 7: kestrel.wire.Operation.acquire:type_name -> kestrel.wire.Acquire
 	11, // 8: kestrel.wire.Operation.cancel:type_name -> kestrel.wire.Cancel
@@ -4958,44 +5386,49 @@ var file_wire_cell_proto_depIdxs = []int32{
 	0,  // 24: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
 	22, // 25: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
 	33, // 26: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
-	2,  // 27: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
-	24, // 28: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
-	25, // 29: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
-	26, // 30: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
-	27, // 31: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
-	28, // 32: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
-	0,  // 33: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
-	33, // 34: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
-	30, // 35: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
-	22, // 36: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
-	31, // 37: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
-	32, // 38: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
-	34, // 39: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
-	3,  // 40: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
-	30, // 41: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
-	33, // 42: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
-	45, // 43: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
-	44, // 44: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
-	50, // 45: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
-	4,  // 46: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
-	39, // 47: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
-	47, // 48: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
-	9,  // 49: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
-	38, // 50: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
-	38, // 51: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
-	9,  // 52: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	48, // 53: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	49, // 54: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
-	9,  // 55: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	43, // 56: kestrel.wire.Stats.Attached.samples:type_name -> kestrel.wire.Stats.Sample
-	46, // 57: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	43, // 58: kestrel.wire.Stats.Pool.samples:type_name -> kestrel.wire.Stats.Sample
-	22, // 59: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	33, // 27: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
+	2,  // 28: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
+	24, // 29: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
+	25, // 30: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
+	26, // 31: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
+	27, // 32: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
+	28, // 33: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
+	0,  // 34: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
+	33, // 35: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
+	30, // 36: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
+	22, // 37: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
+	31, // 38: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
+	32, // 39: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
+	34, // 40: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
+	3,  // 41: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
+	30, // 42: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
+	33, // 43: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
+	48, // 44: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
+	47, // 45: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
+	53, // 46: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
+	4,  // 47: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
+	41, // 48: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
+	36, // 49: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
+	35, // 50: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
+	9,  // 51: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
+	50, // 52: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	9,  // 53: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
+	40, // 54: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
+	40, // 55: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
+	42, // 56: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
+	9,  // 57: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	51, // 58: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	52, // 59: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	9,  // 60: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	46, // 61: kestrel.wire.Stats.Attached.samples:type_name -> kestrel.wire.Stats.Sample
+	49, // 62: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	46, // 63: kestrel.wire.Stats.Pool.samples:type_name -> kestrel.wire.Stats.Sample
+	22, // 64: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }
@@ -5028,14 +5461,14 @@ func file_wire_cell_proto_init() {
 		(*Query_Stats)(nil),
 		(*Query_Export)(nil),
 	}
-	file_wire_cell_proto_msgTypes[34].OneofWrappers = []any{}
+	file_wire_cell_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cell_proto_rawDesc), len(file_wire_cell_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   44,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -94,16 +94,26 @@ class Client:
     def watch(self, prefix: str, after: int | None = None) -> Iterator[Change]:
         """Yield the changes under a prefix of one home, after a revision or from now.
 
-        If the connection falls silent, the watch resumes on a new one, or raises if that fails too.
+        It has started when this returns, so a later list and its changes together miss nothing. If the
+        connection falls silent, the watch resumes on a new one, or raises if that fails too.
         """
+        pages = self._watch({"prefix": prefix, "after": after})
+        next(pages)
+        return (
+            Change(change["kind"], int(change["revision"]), _record(change["record"]))
+            for page in pages
+            for change in page["changes"]
+        )
+
+    def _watch(self, request: Message) -> Iterator[Message]:
         while True:
             started = False
             try:
-                request = {"prefix": prefix, "after": after}
-                for page in self.transport.stream("Ownership/Watch", request):
-                    started, after = True, int(page["revision"])
-                    for change in page["changes"]:
-                        yield Change(change["kind"], int(change["revision"]), _record(change["record"]))
+                for page in self.transport.stream("Ownership/Watch", dict(request)):
+                    started, request["after"] = True, page["revision"]
+                    if "incarnation" in page:
+                        request["incarnation"] = page["incarnation"]
+                    yield page
                 raise Refused("the node ended the watch")
             except Unknown as error:
                 if not started or not isinstance(error.__cause__, TimeoutError):

@@ -6,6 +6,9 @@ from typing import Any
 class Error(Exception):
     """The base of this package's errors."""
 
+    # Whether an acquire ran into its session's own dealings, so that another will soon fare better.
+    ask_again = False
+
 
 class Unknown(Error):
     """The request may or may not have taken effect."""
@@ -61,4 +64,6 @@ def from_status(status: dict[str, Any]) -> Error:
     """Return the error for a google.rpc.Status."""
     exists = any(detail.get("reason") == "EXISTS" for detail in status.get("details", ()))
     kind = Exists if exists else _BY_CODE.get(status.get("code", 2), Unknown)
-    return kind(status.get("message", ""))
+    error = kind(status.get("message", ""))
+    error.ask_again = any(detail.get("ask_again") for detail in status.get("details", ()))
+    return error

@@ -4,9 +4,10 @@ import threading
 import time
 from base64 import b64encode
 from dataclasses import dataclass, field
+from functools import partial
 from typing import TYPE_CHECKING
 
-from .errors import Fenced
+from .errors import Error, Fenced, Unknown
 
 if TYPE_CHECKING:
     from .session import Session
@@ -40,6 +41,8 @@ class Lease:
     recalled: bool = False
     # The rest of a bundle that came with this lease. Releasing it releases them.
     mates: list["Lease"] = field(default_factory=list, repr=False)
+    _bundle: str = ""
+    _epoch: int = 0
 
     @property
     def lost(self) -> bool:
@@ -71,24 +74,26 @@ class Lease:
                 raise
 
     def release(self) -> None:
-        """Give the record up. With mates, all pass to their pool. After an error the session keeps trying."""
+        """Give the record up. With mates, all pass to their pool. After Unknown the session keeps trying."""
         session = self._session
         if session._forked:
             return
         with session._changed:
-            mates = [mate for mate in self.mates if not mate.lost]
-            for lease in self, *mates:
+            leases = [self, *(mate for mate in self.mates if not mate.lost)]
+            fences = {lease.key: lease.fence for lease in leases}
+            for lease in leases:
                 session._drop(lease)
-                session._begin_undo(lease.key)
-        terms = {"to_pool": self.recalled or bool(mates), "bundle_fences": [mate.fence for mate in mates]}
-        taken = False
+            session._owe(fences)
+        release = partial(session._release, fences, self.recalled or len(leases) > 1)
         try:
-            taken = session._insist("Release", self.key, fence=self.fence, **terms)
-        finally:
-            for mate in [] if taken else mates:
-                session._undo_later("Release", mate.key, fence=mate.fence, **terms)
-            for lease in self, *mates:
-                session._end_undo(lease.key)
+            release()
+        except Error as error:
+            session._undoer.later(fences, release)
+            raise Unknown(f"the release of {self.key!r} goes on: {error}") from error
+        except BaseException:
+            session._undoer.later(fences, release)
+            raise
+        session._undoer.end(fences)
 
     def __enter__(self) -> "Lease":
         return self

@@ -4,53 +4,30 @@ This client takes the simple way wherever that is safe: it inherits nothing, giv
 is handed to it, and treats a lease as lost when its home moves to another cell.
 """
 
+import math
 import os
 import secrets
 import socket
 import threading
 import time
 from base64 import b64decode, b64encode
-from collections import Counter
 from collections.abc import Callable, Mapping
 from contextlib import closing, suppress
-from dataclasses import dataclass, field
 from http.client import HTTPConnection
 
+from .claim import Claim
 from .client import Client
 from .errors import Error, Fenced, Held, Invalid, NotFound, Refused, Unknown
 from .lease import Attachment, Lease
 from .transport import SILENCE_SECONDS, Message, call_on, stream_on
+from .undo import RETRY_SECONDS, Debts, Undoer
 
-_RETRY_SECONDS = 0.2
 _REMEMBERED_RENEWALS = 100
 # A node's wish may stretch a renewal period by this much, or shorten it to no less than this.
 _STRETCH_SECONDS = 0.003
 _SHORTEST_SECONDS = 0.02
 # The share of the TTL that a lease is believed; the rest allows for clock drift.
 _BELIEVED = 31 / 32
-
-
-@dataclass
-class _Claim:
-    """An acquire that has not returned."""
-
-    key: str
-    terms: Message
-    lease: Lease | None = None
-    mates: list[Lease] = field(default_factory=list)
-    accepted: bool = False
-    disturbed: bool = False
-    # Whether the session has given up a grant of the key meanwhile, which the request may have run into.
-    crossed: bool = False
-
-    @property
-    def firm(self) -> bool:
-        """Whether a lease that is recalled at once is the outcome, since asking again would not help."""
-        return "create" in self.terms or "recall" in self.terms
-
-    @property
-    def leases(self) -> list[Lease]:
-        return [self.lease, *self.mates] if self.lease else self.mates
 
 
 class Session:
@@ -72,9 +49,11 @@ class Session:
         self._changed = threading.Condition()
         self._attachments: dict[str, Attachment] = {}
         self._leases: dict[str, Lease] = {}
-        self._claims: dict[int, _Claim] = {}
-        # For each key, how many releases and cancels the cell has yet to take.
-        self._undoing: Counter[str] = Counter()
+        self._claims: dict[int, Claim] = {}
+        self._undoer = Undoer(self._changed, self._closed)
+        self._cancelling: set[int] = set()
+        self._moving: set[str] = set()
+        self._sequence = 0
         opened = self._call("OpenSession", **self._description)
         self._description |= {"site": opened["site"], "ttl_ms": opened["ttl_ms"]}
         self._ttl: float = opened["ttl_ms"] / 1000
@@ -113,7 +92,7 @@ class Session:
 
     @property
     def _forked(self) -> bool:
-        """Whether this is a child's copy, which no thread keeps true and whose locks may be taken for good."""
+        """Whether this is a child's copy, which no thread keeps true and whose locks may stay taken."""
         return os.getpid() != self._process
 
     def _refuse_if_forked(self) -> None:
@@ -122,39 +101,46 @@ class Session:
 
     def _acquire(self, key: str, terms: Message) -> Lease:
         self._refuse_if_forked()
-        wait = terms.get("queue", False)
-        deadline = None if wait else time.monotonic() + self._transport.timeout
-        while True:
-            request_id, claim = secrets.randbits(63) | 1, _Claim(key, terms)
-            with self._changed:
-                self._await_turn(key, deadline)
-                self._claims[request_id] = claim
-            undo = True
-            try:
-                if lease := self._attempt(request_id, claim, deadline):
-                    undo = False
-                    return lease
-                if "create" in terms:
+        deadline = None if terms.get("queue") else time.monotonic() + self._transport.timeout
+        # The requests so far that may have applied. Each has been cancelled.
+        made: list[Claim] = []
+        try:
+            while not (lease := self._try(key, terms, deadline, made)):
+                if made and "create" in terms:
                     raise Unknown(f"{key!r} may have been created, but its lease has ended")
-            except Error as error:
-                undo = isinstance(error, Unknown) or bool(claim.leases) or claim.accepted
-                if "create" in terms and claim.accepted and not isinstance(error, Unknown):
-                    raise Unknown(f"{key!r} was created, but {error}") from error
-                if not isinstance(error, Held):
-                    raise
-                if (own := self._leases.get(key)) and own is not claim.lease and not own.lost:
-                    raise
-                # A queue refuses only the owner, so the cell still counts a lease that is over here.
-                if (not wait or claim.firm) and not claim.crossed:
-                    raise
-            finally:
-                with self._changed:
-                    del self._claims[request_id]
-                    if undo:
-                        for granted in claim.leases:
-                            self._drop(granted)
-                        self._undo_later("Cancel", key, request_id=request_id)
-            time.sleep(_RETRY_SECONDS)
+                time.sleep(RETRY_SECONDS)
+            return lease
+        except Error as error:
+            with self._changed:
+                undone = not self._closed.is_set() and not any(c.id in self._cancelling for c in made)
+            # A cancel that the cell has taken leaves nothing of a request for an existing record.
+            if made and not (undone and terms.get("if_exists")) and not isinstance(error, Unknown):
+                raise Unknown(f"a request for {key!r} may have applied; then {error}") from error
+            raise
+
+    def _try(self, key: str, terms: Message, deadline: float | None, made: list[Claim]) -> Lease | None:
+        """Make one request, and return its lease, or None if another is needed. Cancel what is left of it."""
+        with self._changed:
+            self._await_turn(key, deadline)
+            claim = Claim(key, terms, self._sequence + 1)
+            self._claims[claim.id] = claim
+        refused = False
+        try:
+            return self._attempt(claim, deadline)
+        except Error as error:
+            refused = claim.deleted or not (isinstance(error, Unknown) or claim.leases or claim.accepted)
+            held = isinstance(error, Held)
+            if held and (own := self._leases.get(key)) and own is not claim.lease and not own.lost:
+                raise
+            # A queue refuses only the owner, so the cell still counts a lease that is over here.
+            if error.ask_again or held and (terms.get("queue") and not claim.firm or claim.crossed):
+                return None
+            raise
+        finally:
+            with self._changed:
+                if self._claims.pop(claim.id, None) and not refused:
+                    made.append(claim)
+                    self._cancel(claim)
 
     def close(self) -> None:
         """End every lease, and pass each record to its queue or pool."""
@@ -178,7 +164,7 @@ class Session:
 
     def _await_turn(self, key: str, deadline: float | None) -> None:
         """Wait until the session has given a key back, so that the next request does not run into it."""
-        timely = self._wait_for(lambda: key not in self._undoing or self._closed.is_set(), deadline)
+        timely = self._wait_for(lambda: not self._undoer.busy(key) or self._closed.is_set(), deadline)
         if self._closed.is_set():
             raise Refused("the session is closed")
         if not timely or (deadline is not None and time.monotonic() > deadline):
@@ -187,77 +173,62 @@ class Session:
     def _wait_for(self, condition: Callable[[], bool], deadline: float | None) -> bool:
         return self._changed.wait_for(condition, None if deadline is None else deadline - time.monotonic())
 
-    def _attempt(self, request_id: int, claim: _Claim, deadline: float | None) -> Lease | None:
-        """Return the lease once it is held, or None if the request must be made again."""
+    def _attempt(self, claim: Claim, deadline: float | None) -> Lease | None:
+        """Return the lease once it is held, and forget the claim. None says that it has come to nothing."""
         sent = time.monotonic()
-        answer = self._call("Acquire", key=claim.key, request_id=request_id, **claim.terms)
+        answer = self._call("Acquire", key=claim.key, request_id=claim.id, renewal=claim.date, **claim.terms)
         with self._changed:
-            claim.accepted = True
-            attachment = self._attachment(answer["cursor"])
-            if attachment is None:
-                return None
+            attachment = claim.accepted = self._attachment(answer["cursor"]) or Attachment(0, ended=True)
+            claim.epoch = int(answer.get("epoch", 0))
             if answer["fresh"]:
                 self._extend(attachment, sent)
-            if "grant" in answer and not claim.lease:
+            # A grant from before its home set out comes again from the next cell.
+            if "grant" in answer and not claim.lease and claim.epoch >= claim.frozen:
                 claim.lease = self._lease(answer["grant"], attachment)
-
-            def held() -> Lease | None:
-                if not claim.lease or claim.disturbed or attachment.partial:
-                    return None
-                if any(lease.lost or lease.recalled and not claim.firm for lease in claim.leases):
-                    return None
-                claim.lease.mates = claim.mates
-                return claim.lease if time.monotonic() < attachment.deadline else None
-
-            def decided() -> bool:
-                lost = any(lease.lost for lease in claim.leases)
-                return bool(held()) or lost or claim.disturbed or attachment.ended
-
-            if not self._wait_for(decided, deadline):
+            if not self._wait_for(
+                lambda: bool(claim.held() or claim.over() or self._closed.is_set()), deadline
+            ):
                 raise Refused("the cell confirms no renewal")
-            return held()
+            if claim.deleted:
+                raise NotFound(f"{claim.key!r} was deleted")
+            if lease := claim.held():
+                del self._claims[claim.id]
+            return lease
 
     def _call(self, method: str, **request: object) -> Message:
         return self._transport.call(f"Ownership/{method}", {"session": self._token, **request})
 
-    def _insist(self, method: str, key: str, **request: object) -> bool:
-        """Return whether the lease was still there to end."""
-        try:
-            self._call(method, key=key, **request)
-            return True
-        except (Fenced, NotFound):
-            return False
-        except (Refused, Unknown):
-            self._undo_later(method, key, **request)
-            raise
+    def _owe(self, debts: Debts) -> None:
+        self._undoer.begin(debts)
+        for claim in self._claims.values():
+            claim.crossed |= claim.key in debts
 
-    def _undo_later(self, method: str, key: str, **request: object) -> None:
-        """Repeat a release or cancel until the cell has taken it."""
+    def _cancel(self, claim: Claim) -> None:
+        def cancel() -> None:
+            with suppress(Invalid):
+                self._call("Cancel", key=claim.key, request_id=claim.id, renewal=claim.date)
+            with self._changed:
+                self._cancelling.discard(claim.id)
 
-        def repeat() -> None:
-            while not self._closed.is_set():
-                with suppress(Error):
-                    with suppress(Fenced, NotFound, Invalid):
-                        self._call(method, key=key, **request)
-                    break
-                self._closed.wait(_RETRY_SECONDS)
-            self._end_undo(key)
+        for lease in claim.leases:
+            self._drop(lease)
+        self._cancelling.add(claim.id)
+        self._owe({claim.key: None})
+        self._undoer.later({claim.key: None}, cancel)
 
-        self._begin_undo(key)
-        threading.Thread(target=repeat, daemon=True).start()
+    def _release(self, fences: Mapping[str, int], to_pool: bool) -> None:
+        """End leases of one bundle in one step. That one of them is over says nothing of the others."""
+        left = list(fences.items())
+        while left:
+            (key, fence), *left = left
+            with suppress(Fenced, NotFound, Invalid):
+                mates = [number for _, number in left]
+                self._call("Release", key=key, fence=fence, to_pool=to_pool, bundle_fences=mates)
+                return
 
-    def _begin_undo(self, key: str) -> None:
-        with self._changed:
-            self._undoing[key] += 1
-            for claim in self._claims.values():
-                claim.crossed |= claim.key == key
-
-    def _end_undo(self, key: str) -> None:
-        with self._changed:
-            self._undoing[key] -= 1
-            if not self._undoing[key]:
-                del self._undoing[key]
-                self._changed.notify_all()
+    def _give_back(self, fences: Mapping[str, int]) -> None:
+        self._owe(fences)
+        self._undoer.later(fences, lambda: self._release(fences, to_pool=True))
 
     def _reopen(self, connection: HTTPConnection) -> None:
         with self._changed:
@@ -266,7 +237,8 @@ class Session:
                 for cell, attachment in self._attachments.items()
                 if not attachment.ended
             ]
-        request = {"session": self._token, "cursors": cursors, **self._description}
+            moving = sorted(self._moving)
+        request = {"session": self._token, "cursors": cursors, "moving_homes": moving, **self._description}
         call_on(connection, "Ownership/OpenSession", request)
 
     def _attachment(self, cursor: Message) -> Attachment | None:
@@ -284,7 +256,8 @@ class Session:
     def _lease(self, grant: Message, attachment: Attachment) -> Lease:
         value = b64decode(grant["value"])
         lease = Lease(grant["key"], int(grant["fence"]), value, int(grant["version"]), self, attachment)
-        lease.recalled = grant["recalled"]
+        lease.recalled, lease._bundle = grant["recalled"], grant["bundle"]
+        lease._epoch = int(grant.get("epoch", 0))
         known = self._leases.get(lease.key)
         if known and known.fence > lease.fence:
             lease._ended = True
@@ -303,11 +276,10 @@ class Session:
 
     def _renew(self) -> None:
         sent: dict[int, float] = {}
-        sequence = 0
         while not self._closed.is_set():
             with suppress(Error), closing(self._transport.connect(self._ttl / 2)) as connection:
                 while not self._closed.is_set():
-                    sequence += 1
+                    sequence = self._sequence = self._sequence + 1
                     sent[sequence] = time.monotonic()
                     sent.pop(sequence - _REMEMBERED_RENEWALS, None)
                     request = {"session": self._token, "sequence": sequence}
@@ -350,33 +322,57 @@ class Session:
                 for page in stream_on(connection, "Ownership/Events", {"session": self._token}):
                     self._apply(page)
             broken = True
-            self._closed.wait(_RETRY_SECONDS / 2)
+            self._closed.wait(RETRY_SECONDS / 2)
 
     def _apply(self, page: Message) -> None:
         with self._changed:
-            if attachment := self._attachment(page["cursor"]):
-                if int(page.get("after", attachment.position)) != attachment.position:
-                    raise Refused("the stream skips or repeats events")
-                for event in page["events"]:
-                    if event["kind"] == "MOVING":
-                        self._home_moving(event["home"] + "/")
-                    elif "grant" in event:
-                        self._grant_changed(event["grant"], event["kind"] == "REVOKED", attachment)
+            attachment = self._attachment(page["cursor"])
+            if attachment and int(page.get("after", attachment.position)) != attachment.position:
+                raise Refused("the stream skips or repeats events")
+            for event in page["events"]:
+                if event["kind"] == "MOVED":
+                    self._home_moved(event, attachment)
+                elif attachment and event["kind"] == "MOVING":
+                    self._home_moving(event, attachment)
+                elif attachment and "grant" in event:
+                    self._grant_changed(event["grant"], event["kind"] == "REVOKED", attachment)
+            if attachment:
                 last = page["events"][-1] if page["events"] else {}
                 attachment.partial = last.get("grant", {}).get("bundle_follows", False)
                 attachment.position = max(attachment.position, int(page["cursor"]["position"]))
             self._changed.notify_all()
 
-    def _home_moving(self, prefix: str) -> None:
-        for claim in self._claims.values():
-            claim.disturbed |= claim.key.startswith(prefix)
-        for lease in [lease for lease in self._leases.values() if lease.key.startswith(prefix)]:
-            self._drop(lease)
-            self._undo_later("Release", lease.key, fence=lease.fence, to_pool=True)
+    def _claims_in(self, home: str) -> list[Claim]:
+        return [claim for claim in self._claims.values() if claim.key.startswith(home + "/")]
+
+    def _home_moving(self, event: Message, attachment: Attachment) -> None:
+        home, epoch = event["home"], int(event.get("epoch", 0)) or math.inf
+        self._moving.add(home)
+        claimed: set[Lease] = set()
+        for claim in self._claims_in(home):
+            claim.frozen, claim.moved = max(claim.frozen, epoch), None
+            claimed.update(claim.leases)
+        lots: dict[tuple[str, str], dict[str, int]] = {}
+        for key, lease in list(self._leases.items()):
+            if lease._attachment is attachment and lease._epoch < epoch and key.startswith(home + "/"):
+                self._drop(lease)
+                if lease not in claimed:
+                    lots.setdefault((lease._bundle, "" if lease._bundle else key), {})[key] = lease.fence
+        for fences in lots.values():
+            self._give_back(fences)
+
+    def _home_moved(self, event: Message, attachment: Attachment | None) -> None:
+        self._moving.discard(event["home"])
+        waiting = {int(request_id) for request_id in event["waiting"]}
+        for claim in self._claims_in(event["home"]):
+            claim.moved = attachment if attachment and claim.id in waiting else Attachment(0, ended=True)
 
     def _grant_changed(self, grant: Message, revoked: bool, attachment: Attachment) -> None:
         key, fence = grant["key"], int(grant["fence"])
         lease, claim = self._leases.get(key), self._claims.get(int(grant["request_id"]))
+        if claim and grant.get("deleted"):
+            claim.deleted = True
+            return
         if lease and lease.fence < fence:
             self._drop(lease)
         known = lease is not None and lease.fence == fence
@@ -396,5 +392,9 @@ class Session:
             claim.mates.append(self._lease(grant, attachment))
         elif not revoked and claim and not claim.lease:
             claim.lease = self._lease(grant, attachment)
-        elif not revoked:
-            self._undo_later("Release", key, fence=fence, to_pool=True)
+        elif (
+            not revoked
+            and not self._undoer.owes(key, fence)
+            and int(grant["request_id"]) not in self._cancelling
+        ):
+            self._give_back({key: fence})

@@ -18,12 +18,15 @@ type waiter struct {
 }
 
 func (s *State) acquire(operation *wire.Operation, h *home, acquire *wire.Acquire) *wire.Result {
-	if refusal := s.checkAcquire(h, acquire); refusal != nil {
+	if refusal := cmp.Or(s.voided.refuse(h.Name, operation), s.checkAcquire(h, acquire)); refusal != nil {
 		return refusal
 	}
 	c, result := s.attach(operation, acquire.Controller)
 	if c == nil {
 		return result
+	}
+	if s.current() {
+		result.Epoch = h.Epoch
 	}
 	mine := waiter{claim: claim{c, operation.Id}, existing: acquire.Existing, recall: acquire.Recall, heir: acquire.Heir}
 	if len(acquire.Create) > 0 {
@@ -31,7 +34,8 @@ func (s *State) acquire(operation *wire.Operation, h *home, acquire *wire.Acquir
 		return result
 	}
 	r := s.records[acquire.Key]
-	if r == nil {
+	absent := r == nil
+	if absent {
 		r = s.create(h, acquire.Key)
 	}
 	s.settle(r)
@@ -51,10 +55,8 @@ func (s *State) acquire(operation *wire.Operation, h *home, acquire *wire.Acquir
 		s.passLot(r.unownedLot(), c)
 		result.Code = wire.Code_QUEUED
 	default:
-		if acquire.Bundle != "" && acquire.Bundle != r.bundle {
-			s.setBundle(r, acquire.Bundle)
-		}
-		s.grant(r, mine.claim, acquired)
+		s.grantLabelled(r, mine.claim, acquired, acquire.Bundle)
+		r.blank = absent && s.current()
 		result.Grant = &wire.Grant{Fence: uint64(r.fence)}
 	}
 	return result
@@ -108,6 +110,7 @@ func (s *State) createWhole(h *home, acquire *wire.Acquire, to claim, result *wi
 		s.grant(r, to, how)
 		s.put(r, m.Value)
 		r.together = how == passed
+		s.joinRecall(r)
 		if how == acquired {
 			result.Grant = &wire.Grant{Fence: uint64(r.fence)}
 		}
@@ -120,7 +123,7 @@ func (s *State) enqueue(r *record, mine waiter, queue bool, result *wire.Result)
 	case slices.ContainsFunc(r.queue, func(w waiter) bool { return w.claim == mine.claim }):
 		result.Code = wire.Code_QUEUED
 	case !queue || r.owner.session == mine.session || mine.recall && r.held() && !mine.recalls(r):
-		result.Code, result.Owner = wire.Code_HELD, r.ownerName()
+		result.Code, result.Owner, result.AskAgain = wire.Code_HELD, r.ownerName(), r.owner.session == mine.session && s.current()
 	case len(r.queue) >= limits.QueueLength:
 		result.Code, result.Detail = wire.Code_FULL, "the record's queue is at its limit"
 	default:
@@ -154,9 +157,11 @@ func (s *State) dequeue(r *record, match func(waiter) bool) {
 }
 
 // turnAway is dequeue for waiters that have not asked for it, and must be told.
-func (s *State) turnAway(r *record, match func(waiter) bool) {
+func (s *State) turnAway(r *record, deleted bool, match func(waiter) bool) {
 	for _, w := range r.queue {
-		if match(w) {
+		if match(w) && deleted {
+			s.notify(w.session, &wire.Grant{Kind: wire.Grant_REVOKED, Key: r.key, Fence: uint64(r.fence), Acquire: w.acquire, Deleted: true})
+		} else if match(w) {
 			s.revoked(w.session, r)
 		}
 	}
@@ -165,71 +170,13 @@ func (s *State) turnAway(r *record, match func(waiter) bool) {
 
 // pass grants a record through a session's stream, as the answer to its place in the queue if it has one.
 func (s *State) pass(r *record, to claim) {
+	label := ""
 	if i := slices.IndexFunc(r.queue, func(w waiter) bool { return w.session == to.session }); i >= 0 {
 		w := r.queue[i]
 		s.reindex(r, func() { r.queue = slices.Delete(r.queue, i, i+1) })
 		if to = w.claim; w.bundle != "" && w.bundle != r.bundle && s.bundleTakes(r.home, w.bundle, w.Controller, 1) {
-			s.setBundle(r, w.bundle)
+			label = w.bundle
 		}
 	}
-	s.grant(r, to, passed)
-}
-
-func (s *State) cancel(id SessionID, h *home, cancel *wire.Cancel) *wire.Result {
-	// The receipt stops an acquire that has yet to arrive.
-	s.keepReceipt(cancel.Acquire, cancelledIn(h))
-	r, cancelled := s.records[cancel.Key], claim{s.sessions[id], cancel.Acquire}
-	if r == nil || cancel.Acquire == 0 {
-		return &wire.Result{}
-	}
-	s.dequeue(r, func(w waiter) bool { return w.claim == cancelled })
-	if s.legacy() {
-		if r.owner == cancelled {
-			s.vacate(r, true)
-		}
-		return &wire.Result{}
-	}
-	granted := matching(slices.Clone(r.mates()), func(mate *record) bool { return s.undo(mate, id, cancel.Acquire) })
-	if len(granted) > 0 {
-		if granted[0].together {
-			// The rest of the lot may have come without an acquire, or in answer to another.
-			for _, mate := range s.heldLot(granted[0]) {
-				if !slices.Contains(granted, mate) {
-					s.recallOne(mate, succession{})
-				}
-			}
-		}
-		s.giveUp(granted)
-	}
-	return &wire.Result{}
-}
-
-// undo takes back what an acquire did to a record, even if its lease has ended since. Its caller
-// was told that it failed, so neither failback nor the pool may bring the record to it. The result
-// says that the acquire's own lease has yet to be ended.
-func (s *State) undo(r *record, caller SessionID, acquire uint64) (granted bool) {
-	if r.originAcquire() != acquire || r.owner.acquire == acquire && r.owner.id != caller {
-		return false
-	}
-	if s.settle(r); r.originAcquire() != acquire {
-		return false
-	}
-	granted = r.owner.acquire == acquire
-	returned, free := r.held() && r.owner.id == caller, r.provisional
-	s.reindex(r, func() {
-		if r.origin, r.acquired, r.provisional = "", 0, false; r.next.to == caller {
-			r.next = succession{}
-		}
-		if returned && free {
-			r.pool = ""
-		}
-	})
-	switch {
-	case r.orphan && free:
-		s.vacate(r, false)
-	case returned && !granted:
-		// The grant may be on its way, and a client does not take up one that comes recalled.
-		s.recall(r, succession{})
-	}
-	return granted
+	s.grantLabelled(r, to, passed, label)
 }

@@ -133,6 +133,18 @@ func (s *State) arrived(lot []*record) {
 	}
 }
 
+// joinRecall follows the grant of a record that its owner has added to a lot. The owner may not know
+// yet that the lot is recalled, and the record must leave with the rest.
+func (s *State) joinRecall(r *record) {
+	if !s.current() {
+		return
+	}
+	mates := r.mates()
+	if i := slices.IndexFunc(mates, func(mate *record) bool { return mate.recalled && mate.owner.session == r.owner.session }); i >= 0 {
+		s.recallOne(r, mates[i].next)
+	}
+}
+
 // regather is called with the function that ends a lease by itself, for which others may have waited.
 func (s *State) regather(r *record, end func()) {
 	if !r.recalled || r.bundle == "" || r.owner.session == nil {

@@ -346,3 +346,18 @@ func TestALeavingSessionHearsOfHomesThatHaveSetOut(t *testing.T) {
 	detach := &wire.Operation_Detach{Detach: &wire.Detach{Attachment: c.sessions[1].Attachment}}
 	require.Equal(t, []string{"h"}, c.ok(&wire.Operation{Session: 1, Kind: detach}).Moving)
 }
+
+func TestARecordThatJoinsARecalledBundleLeavesWithIt(t *testing.T) {
+	joins := acquire(1, "h/new")
+	joins.GetAcquire().Bundle = "chain"
+	for _, operation := range []*wire.Operation{createBundle(1, "chain", "h/new"), joins} {
+		c := chainCell(t)
+		c.expect(wire.Code_QUEUED, request(2, chain[0]))
+		require.True(t, c.ok(operation).Grant.Recalled)
+		c.letGo(chain...)
+		c.chainIsAt("")
+		c.letGo("h/new")
+		c.chainIsAt("c@site")
+		require.Equal(t, "c@site", c.read("h/new").Owner)
+	}
+}

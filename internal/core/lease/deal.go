@@ -54,10 +54,8 @@ func (s *State) deal(named []*wire.Deal_Heir) {
 		clear(dealers)
 	}
 	for _, r := range records {
-		// Unless something else has a say in where it goes, a record is spared a stay among the orphans.
-		plain := r.bundle == "" && len(r.queue) == 0 && r.next.to == 0 && !r.held() && r.owner.session != nil && !s.legacy()
-		if d := dealers[r.pool]; plain && d != nil && d.give([]*record{r}, nil) {
-			budget--
+		if lot, keeper := s.plainLot(r); lot != nil && dealers[r.pool] != nil && dealers[r.pool].give(lot, keeper) {
+			budget -= len(lot)
 		} else {
 			s.settle(r)
 		}
@@ -69,6 +67,24 @@ func (s *State) deal(named []*wire.Deal_Heir) {
 		}
 	}
 	s.effort += (DealRecords - budget) * dealtRecordEffort
+}
+
+// plainLot returns what moves with a record of an ended session, unless something else than its pool
+// has a say in where that goes. Such a lot is spared a stay among the orphans.
+func (s *State) plainLot(r *record) (lot []*record, keeper *session) {
+	if r.held() || r.owner.session == nil || s.legacy() || r.bundle != "" && !s.current() {
+		return nil, nil
+	}
+	if lot = []*record{r}; r.bundle != "" {
+		lot = slices.Concat(s.heldLot(r), r.gathered(r.owner.id))
+		_, keeper = s.orphanedLot(r)
+	}
+	if slices.ContainsFunc(lot, func(mate *record) bool {
+		return awaited(mate) || mate.next.to != 0 || mate.gathering || mate.pool != r.pool
+	}) {
+		return nil, nil
+	}
+	return lot, keeper
 }
 
 // unsettled lists one deal's worth of the records of ended sessions, each session's in key order.

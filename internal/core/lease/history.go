@@ -103,7 +103,7 @@ func (s *State) noteLeaving(r *record) {
 	case r.next.handed:
 		s.notePlanned(r, wire.Episode_HANDOFF)
 	case !r.recalled:
-	case slices.ContainsFunc(r.queue, func(w waiter) bool { return w.recall }) || r.next.to == c.id:
+	case requested(r) || r.next.to == c.id:
 		s.notePlanned(r, wire.Episode_REQUEST)
 	case c.Draining:
 		s.notePlanned(r, wire.Episode_DRAIN)

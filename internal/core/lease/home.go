@@ -47,13 +47,17 @@ func checkHomeName(name string) *wire.Result {
 	return nil
 }
 
-func (s *State) addHome(name string) *wire.Result {
+func (s *State) addHome(name string, floor uint64) *wire.Result {
 	if refusal := checkHomeName(name); refusal != nil {
 		return refusal
 	}
 	h := s.homes[name]
 	if h == nil {
 		h = s.newHome(&wire.HomeState{Name: strings.Clone(name)})
+		if s.current() {
+			// A watcher of an earlier home of this name must not take the new changes for the next of its own.
+			h.Revision = floor
+		}
 	}
 	return &wire.Result{Home: proto.CloneOf(h.HomeState)}
 }

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -64,7 +65,7 @@ func (s *State) freeze(h *home, step *wire.MoveStep) {
 		if c.session == nil {
 			return nil
 		}
-		if !told[c.session] {
+		if !told[c.session] && !s.current() {
 			told[c.session] = true
 			s.notify(c.session, &wire.Grant{Kind: wire.Grant_MOVING, Key: h.Name})
 		}
@@ -76,6 +77,9 @@ func (s *State) freeze(h *home, step *wire.MoveStep) {
 		for _, r := range records {
 			s.settle(r)
 		}
+	}
+	if s.current() {
+		s.tellMoving(h, step.Epoch, records)
 	}
 	for _, r := range records {
 		s.settle(r)
@@ -95,15 +99,16 @@ func (s *State) freeze(h *home, step *wire.MoveStep) {
 
 // serve brings parked claims to life. Their sessions start a new round and a new timer here: a
 // controller may still believe in a lease on the word of the cell that froze it. After a thaw that
-// cell is this one, so a session that stayed attached keeps its timer.
+// cell is this one, so a session that stayed attached keeps its timer. So does one that only waits
+// in this home and holds records of another, which a new timer would keep from their heirs.
 func (s *State) serve(h *home) {
 	thawing := h.Phase == wire.HomeState_FROZEN
-	adopt := func(parked *wire.Claim) claim {
+	adopt := func(parked *wire.Claim, owns bool) claim {
 		if parked == nil || checkController(SessionID(parked.Session), parked.Controller) != nil {
 			return claim{}
 		}
 		c := s.sessions[SessionID(parked.Session)]
-		stayed := thawing && c != nil
+		stayed := c != nil && (thawing || !owns && c.held > 0 && s.current())
 		if c == nil {
 			c = s.admit(SessionID(parked.Session), parked.Controller, parked.Identity)
 		}
@@ -125,14 +130,17 @@ func (s *State) serve(h *home) {
 	for _, r := range records {
 		s.reindex(r, func() {
 			parked := r.parked
-			r.parked, r.owner = nil, adopt(parked.owner)
+			r.parked, r.owner = nil, adopt(parked.owner, true)
 			for _, waiter := range parked.queue {
-				if adopted := adopt(waiter); adopted.session != nil {
+				if adopted := adopt(waiter, false); adopted.session != nil {
 					r.queue = append(r.queue, savedWaiter(adopted, waiter))
 				}
 			}
 			if r.orphan = r.owner.session == nil && r.pool != "" && !r.gathering; r.owner.session != nil {
 				r.position, r.quiet, r.repeated = s.nextPosition(r.owner.session, true), false, true
+				if r.inherited && s.current() && r.owner.Capacity < math.MaxUint32 {
+					r.owner.Capacity++
+				}
 			}
 		})
 		if !r.held() && !r.gathering && len(r.queue) > 0 {
@@ -146,6 +154,9 @@ func (s *State) serve(h *home) {
 func (s *State) purge(h *home, most int) {
 	for _, r := range s.recordsOf(h, most) {
 		s.remove(r)
+	}
+	for _, entry := range s.voidedIn(h) {
+		s.takeVoided(nameOf(entry))
 	}
 	s.events.forget(h)
 	h.Installed = ""
@@ -209,11 +220,15 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 	for _, id := range page.Cancelled {
 		s.keepReceipt(id, cancelledIn(h))
 	}
+	s.installVoided(h, page.Voided)
 	s.saved.Fence, h.Installed = max(s.saved.Fence, page.Fence), strings.Clone(page.Next)
 	if !page.Restore {
 		h.Revision, h.Source = page.Revision, page.Source
 	}
 	if page.Next == "" {
+		for _, moved := range page.Sessions {
+			s.welcome(moved)
+		}
 		s.serve(h)
 	}
 	return &wire.Result{}
@@ -286,7 +301,12 @@ func (s *State) export(query *wire.ExportQuery) *wire.Answer {
 		return true
 	})
 	if page.Next == "" && !h.serving() {
-		page.Cancelled = s.receipts.matching(cancelledIn(h))
+		page.Cancelled, page.Voided = s.receipts.matching(cancelledIn(h)), s.voidedIn(h)
+		page.Sessions = s.movedSessions(h)
+		if len(page.Records) > 0 && page.SizeVT() > size+exportPageBytes/2 {
+			// So much needs a page of its own.
+			page.Next, page.Cancelled, page.Voided, page.Sessions = page.Records[len(page.Records)-1].Key, nil, nil, nil
+		}
 	}
 	return &wire.Answer{Page: page, Home: h.HomeState}
 }

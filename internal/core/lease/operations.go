@@ -23,8 +23,9 @@ func (s *State) execute(operation *wire.Operation) *wire.Result {
 	case *wire.Operation_Move:
 		return s.move(kind.Move)
 	case *wire.Operation_AddHome:
-		s.saved.Fence = max(s.saved.Fence, min(kind.AddHome.GetFloor(), uint64(MaxFence)))
-		return s.addHome(kind.AddHome.GetHome())
+		floor := min(kind.AddHome.GetFloor(), uint64(MaxFence))
+		s.saved.Fence = max(s.saved.Fence, floor)
+		return s.addHome(kind.AddHome.GetHome(), floor)
 	}
 	name, err := homeOf(operation)
 	if err != nil {
@@ -95,11 +96,14 @@ func (s *State) dispatch(operation *wire.Operation, h *home) *wire.Result {
 	return failure(wire.Code_INVALID, "unknown operation")
 }
 
-// complete adds to a result what receipts leave out: the value that comes with a grant, and the
-// places in a home's queues.
+// complete adds to a result what receipts leave out: the value that comes with a grant, the
+// places in a home's queues, and the homes that a drain has counted.
 func (s *State) complete(operation *wire.Operation, result *wire.Result) *wire.Result {
 	if c, home := s.sessions[SessionID(operation.Session)], operation.GetAttach().GetHome(); c != nil && home != "" {
 		result.Waiting = c.waitingIn(home)
+	}
+	if drain := operation.GetDrain(); drain.GetController()+drain.GetSite() != "" && result.Code == wire.Code_OK && s.current() {
+		s.countDrained(drain, result)
 	}
 	if result.Grant == nil {
 		return result

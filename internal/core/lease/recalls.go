@@ -175,11 +175,16 @@ func (p *plan) roomsIn(pool string) []*room {
 	return rooms
 }
 
-func (s *State) drain(own SessionID, drain *wire.Drain) *wire.Result {
+// drained returns the test of whether a drain names a controller.
+func drained(drain *wire.Drain) func(*wire.Controller) bool {
 	name, site := drain.GetController(), drain.GetSite()
-	named := func(c *wire.Controller) bool {
+	return func(c *wire.Controller) bool {
 		return name+site != "" && (name == "" || name == c.Name || name == fullName(c)) && (site == "" || site == c.Site)
 	}
+}
+
+func (s *State) drain(own SessionID, drain *wire.Drain) *wire.Result {
+	name, site, named := drain.GetController(), drain.GetSite(), drained(drain)
 	result := &wire.Result{}
 	if name+site == "" {
 		result.Moving = s.movedSince(s.sessions[own], drain.GetDelivered())
@@ -191,6 +196,7 @@ func (s *State) drain(own SessionID, drain *wire.Drain) *wire.Result {
 			if c.Draining = !drain.GetUndo(); !c.Draining || drain.GetSuccessor() != 0 {
 				c.Successor, c.Chosen = drain.GetSuccessor(), drain.GetChosen()
 			}
+			c.DrainHeard = s.current()
 			s.unsaved.session(c.id)
 			result.Count += uint64(c.records.Len())
 		}
@@ -232,7 +238,7 @@ func (s *State) detach(operation *wire.Operation, detach *wire.Detach) *wire.Res
 	case c == nil || c.Attachment != detach.GetAttachment():
 	case detach.IfIdle && operation.Renewal < c.Renewal:
 		return superseded()
-	case detach.IfIdle && (c.records.Len() > 0 || len(c.waits) > 0):
+	case detach.IfIdle && (c.records.Len() > 0 || len(c.waits) > 0 || s.current() && len(s.movedSince(c, detach.Delivered)) > 0):
 		c.Capacity, c.Renewal = 0, operation.Renewal
 		s.unsaved.session(c.id)
 		return &wire.Result{Code: wire.Code_HELD}

@@ -48,8 +48,8 @@ func (r *receipts) encode(result *wire.Result) (encoded []byte) {
 	return encoded
 }
 
-// cancelledIn is the receipt of an acquire that was cancelled before it arrived. It moves with its
-// home, since the acquire may still be following the home from cell to cell.
+// cancelledIn is the receipt that entries before 0.5.0 leave for an acquire that was cancelled before
+// it arrived. It moves with its home, since the acquire may still be following that from cell to cell.
 func cancelledIn(h *home) *wire.Result {
 	return &wire.Result{Code: wire.Code_CANCELLED, Home: &wire.HomeState{Name: h.Name}}
 }

@@ -37,6 +37,8 @@ type record struct {
 	lastOwner SessionID
 	// acquired is the acquire that gave the record its origin, once that lease has ended.
 	acquired uint64
+	// before is what that acquire overwrote, while the record is provisional. It is never changed in place.
+	before *wire.Before
 	// episode is the one in which the record left its last owner, until it has found its place.
 	episode *episode
 
@@ -45,8 +47,9 @@ type record struct {
 	gathering bool
 	// together says that the lease began in one step with others of its bundle.
 	together bool
-	// provisional says that the record is in a pool only because of its last acquire.
-	provisional bool
+	// provisional says that nobody has written since the last acquire, whose cancel would therefore put
+	// back what it overwrote. Blank says that there was no record. Before 0.5.0 only an empty pool was put back.
+	provisional, blank bool
 
 	unsaved, removed bool
 	// size is that of the value.
@@ -225,6 +228,7 @@ func (s *State) grant(r *record, to claim, how way) {
 	s.reindex(r, func() {
 		// A failover and the failback after it leave the record owed to the same acquire.
 		if s.disown(r); to.acquire != 0 || how == passed && to.name != r.origin {
+			r.commit()
 			r.acquired, r.provisional = 0, to.acquire != 0 && r.pool == "" && !s.legacy()
 		}
 		s.notePlaced(r, to.session)
@@ -262,11 +266,18 @@ func (s *State) disown(r *record) {
 // vacate ends the lease. The record goes to the first in the queue, or else waits for an heir if
 // toPool is set and it has a pool, or else is free.
 func (s *State) vacate(r *record, toPool bool) {
+	// A lease that has expired, or was given back unused, may yet be cancelled.
+	undoable := toPool && r.provisional && s.current()
 	toPool = toPool && r.pool != ""
 	s.regather(r, func() {
 		if len(r.queue) > 0 {
 			s.pass(r, r.queue[0].claim)
-			r.provisional = !toPool && !s.legacy()
+			if !s.current() {
+				r.provisional = !toPool && !s.legacy()
+			} else if !toPool {
+				// Without this waiter the record would be free.
+				r.before = compact(&wire.Before{Bundle: r.before.GetBundle()})
+			}
 			s.heedRequests(r)
 			return
 		}
@@ -275,7 +286,10 @@ func (s *State) vacate(r *record, toPool bool) {
 		s.reindex(r, func() {
 			s.disown(r)
 			if r.orphan, r.gathering, r.next = toPool, false, (succession{}); !toPool {
-				r.pool, r.origin, r.acquired, r.provisional = "", "", 0, false
+				if r.pool, r.origin = "", ""; !undoable {
+					r.acquired = 0
+					r.commit()
+				}
 				s.notePlaced(r, nil)
 			}
 		})
@@ -301,7 +315,7 @@ func (s *State) describeGrant(r *record) *wire.Grant { return r.grantWith(s.valu
 func (r *record) grantWith(value []byte) *wire.Grant {
 	return &wire.Grant{
 		Key: r.key, Fence: uint64(r.fence), Value: value, Version: r.version, Bundle: r.bundle,
-		Acquire: r.owner.acquire, Recalled: r.recalled, Repeated: r.repeated,
+		Acquire: r.owner.acquire, Recalled: r.recalled, Repeated: r.repeated, Epoch: r.home.Epoch,
 	}
 }
 

@@ -47,11 +47,18 @@ func (s *State) release(operation *wire.Operation, release *wire.Release) *wire.
 			s.unsaved.record(mate)
 		}
 	}
+	if release.Unseen && byOwner && s.grantAgain(matching(lot, func(mate *record) bool {
+		return mate == r || slices.Contains(release.BundleFences, uint64(mate.fence))
+	})) {
+		return result
+	}
 	if release.ToPool && r.together && r.sequence == 0 {
 		// A client gives back the grants that it cannot use one by one.
 		s.recall(r, succession{})
 	}
-	if release.To == "" && !r.recalled && len(release.BundleFences) == 0 {
+	// A record that nobody asks for any more would return to its owner, who has no more use for it.
+	unasked := s.current() && !release.ToPool && r.next.to == owner.id && !slices.ContainsFunc(slices.Concat(lot, r.gathered(owner.id)), requested)
+	if release.To == "" && (!r.recalled || unasked) && len(release.BundleFences) == 0 {
 		s.vacate(r, release.ToPool)
 	} else {
 		// Only the owner knows that it has stopped believing in the other leases.
@@ -72,6 +79,27 @@ func (s *State) release(operation *wire.Operation, release *wire.Release) *wire.
 		s.notify(owner, &wire.Grant{Kind: wire.Grant_REVOKED, Key: r.key, Fence: release.Fence})
 	}
 	return result
+}
+
+// grantAgain gives an owner new leases of records that were pushed to it, and whose grants a move of
+// their home has kept from it. It could not tell their repeats from those of leases that it has ended.
+func (s *State) grantAgain(lot []*record) (granted bool) {
+	if slices.ContainsFunc(lot, func(r *record) bool { return !r.repeated || r.recalled || r.owner.acquire != 0 || r.sequence > 0 }) {
+		return false
+	}
+	for _, r := range lot {
+		how := passed
+		if r.inherited {
+			how = inherited
+		}
+		s.grant(r, r.owner, how)
+	}
+	s.arrived(lot)
+	return true
+}
+
+func requested(r *record) bool {
+	return slices.ContainsFunc(r.queue, func(w waiter) bool { return w.recall })
 }
 
 // addressee finds the newest session of the name that may hold some records of one owner: an older

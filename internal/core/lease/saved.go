@@ -17,6 +17,7 @@ const (
 	cellKey       = "c"
 	episodePrefix = "e/"
 	homePrefix    = "h/"
+	voidedPrefix  = "n/"
 	recordPrefix  = "r/"
 	sessionPrefix = "s/"
 	valuePrefix   = "v/"
@@ -118,6 +119,7 @@ func (r *record) save() *wire.SavedRecord {
 		Position: r.position, Quiet: r.quiet, Repeated: r.repeated, Inherited: r.inherited, Recalled: r.recalled,
 		Successor: uint64(r.next.to), Bequeathed: r.next.inherits, Handed: r.next.handed, Orphan: r.orphan, Owner: r.owner.save(),
 		Acquired: r.acquired, Provisional: r.provisional, LastOwner: uint64(r.lastOwner), Gathering: r.gathering, Together: r.together, ValueBytes: &r.size,
+		Before: r.before, Blank: r.blank,
 	}
 	for _, waiter := range r.queue {
 		saved.Queue = append(saved.Queue, waiter.save())
@@ -152,6 +154,9 @@ func (s *State) restore(r *record, saved *wire.SavedRecord) {
 	r.recalled, r.next, r.orphan = saved.Recalled, succession{SessionID(saved.Successor), saved.Bequeathed, saved.Handed}, saved.Orphan
 	r.acquired, r.provisional, r.lastOwner, r.gathering = saved.Acquired, saved.Provisional, SessionID(saved.LastOwner), saved.Gathering
 	r.together, r.parked = saved.Together, &parkedClaims{saved.Owner, saved.Queue}
+	if r.blank = saved.Blank; saved.Before != nil {
+		r.before = detached(saved.Before)
+	}
 	s.setBundle(r, saved.Bundle)
 }
 
@@ -163,12 +168,13 @@ func (s *State) Load(table replica.Table, scan replica.Scanner) error {
 		displaced: map[string]*recordTree{}, changed: map[string]struct{}{},
 		receipts: receipts{places: map[uint64]uint64{}, unsaved: math.MaxUint64},
 		unsaved:  unsaved{sessions: map[SessionID]struct{}{}},
+		voided:   voided{entries: map[voidedName]*wire.Voided{}},
 	}
 	// The order matters: records refer to the cell's counter, to homes, sessions and episodes.
 	err := errors.Join(
 		scan(cellKey, func(_ string, value []byte) error { return s.saved.UnmarshalVT(value) }),
 		scan(homePrefix, s.loadHome), scan(sessionPrefix, s.loadSession), scan(episodePrefix, s.loadEpisode),
-		scan(recordPrefix, s.loadRecord), scan(receiptPrefix, s.loadReceipts),
+		scan(recordPrefix, s.loadRecord), scan(receiptPrefix, s.loadReceipts), scan(voidedPrefix, s.loadVoided),
 	)
 	if err == nil && len(s.unsaved.records) > 0 {
 		err = scan(valuePrefix, s.loadSize)

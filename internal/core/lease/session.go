@@ -180,7 +180,7 @@ func (s *State) recertify(c *session, prefixes []string) {
 	}
 	s.unsaved.session(c.id)
 	for _, r := range c.awaited() {
-		s.turnAway(r, func(w waiter) bool { return w.session == c && !s.mayHold(c, r) })
+		s.turnAway(r, false, func(w waiter) bool { return w.session == c && !s.mayHold(c, r) })
 	}
 	var outside []*record
 	c.records.Ascend(func(r *record) bool {

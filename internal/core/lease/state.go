@@ -54,6 +54,7 @@ type State struct {
 	// written is the result of the last write that applied. Each is encoded before the next.
 	written   wire.Result
 	receipts  receipts
+	voided    voided
 	history   history
 	events    eventLog
 	unsaved   unsaved
@@ -74,6 +75,9 @@ func (s *State) SetFormat(format replica.Format) { s.format = format }
 
 // legacy reports whether the entry being applied has the meaning that it had up to release 0.3.0.
 func (s *State) legacy() bool { return s.format == replica.Format030 }
+
+// current reports whether the entry being applied has the meaning that it has had since release 0.5.0.
+func (s *State) current() bool { return s.format >= replica.Format050 }
 
 // Apply executes a wire.Command, and returns wire.Results if they are wanted.
 func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {

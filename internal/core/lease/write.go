@@ -128,7 +128,8 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 }
 
 func (s *State) put(r *record, value []byte) {
-	r.version, r.provisional = r.version+1, false
+	r.version++
+	r.commit()
 	s.setValue(r, value)
 	s.emit(wire.Event_PUT, r, value)
 }
@@ -140,7 +141,7 @@ func (s *State) delete(r *record, tellOwner bool) {
 	if tellOwner {
 		s.revoked(r.owner.session, r)
 	}
-	s.turnAway(r, func(w waiter) bool { return w.existing })
+	s.turnAway(r, s.current(), func(w waiter) bool { return w.existing })
 	if len(r.queue) == 0 {
 		s.regather(r, func() { s.remove(r) })
 		return
@@ -148,5 +149,14 @@ func (s *State) delete(r *record, tellOwner bool) {
 	s.table.Delete(r.valueKey)
 	r.version, r.written = 0, nil
 	s.resize(r, 0)
-	s.vacate(r, false)
+	if !s.current() {
+		s.vacate(r, false)
+		return
+	}
+	s.regather(r, func() {
+		s.setBundle(r, "")
+		s.reindex(r, func() { r.pool, r.origin = "", "" })
+		s.vacate(r, false)
+		r.blank = true
+	})
 }

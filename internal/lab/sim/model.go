@@ -130,7 +130,7 @@ func (m *model) apply(l *ledger, index uint64, encoded []byte) {
 		}
 	}
 	for _, home := range homes {
-		m.observe(l, home)
+		m.observe(l, home, command)
 	}
 	for _, c := range w.controllers {
 		m.checkBeliefs(c)
@@ -261,7 +261,7 @@ func (m *model) grant(key string, fence, session uint64) {
 }
 
 // observe compares the records of a home with the model's, if the cell serves it.
-func (m *model) observe(l *ledger, home string) {
+func (m *model) observe(l *ledger, home string, command *wire.Command) {
 	answer := l.query(&wire.Query{Kind: &wire.Query_Export{Export: &wire.ExportQuery{Home: home}}})
 	cell, served := m.servedBy[home]
 	switch serves := answer.Page != nil && answer.Home.Phase == wire.HomeState_SERVING; {
@@ -282,10 +282,17 @@ func (m *model) observe(l *ledger, home string) {
 			saved := &wire.SavedRecord{}
 			if i := slices.IndexFunc(answer.Page.Records, func(r *wire.SavedRecord) bool { return r.Key == key }); i >= 0 {
 				saved = answer.Page.Records[i]
+			} else if r := m.records[key]; r.version == 0 && cancels(command, key) {
+				// A cancel removes a record that its acquire made, unless that has been written.
+				r.fact = fact{}
 			}
 			m.observeRecord(l, key, saved)
 		}
 	}
+}
+
+func cancels(command *wire.Command, key string) bool {
+	return slices.ContainsFunc(command.Operations, func(op *wire.Operation) bool { return op.GetCancel().GetKey() == key })
 }
 
 func (m *model) observeRecord(l *ledger, key string, saved *wire.SavedRecord) {

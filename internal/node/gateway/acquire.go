@@ -29,21 +29,23 @@ func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish f
 	requestID := cmp.Or(request.RequestId, rand.Uint64()|1)
 	body := who.operation(requestID)
 	body.Renewal = s.renewal.Load()
+	date := cmp.Or(request.Renewal, body.Renewal)
 	body.Kind = &wire.Operation_Acquire{Acquire: &wire.Acquire{
 		Key: request.Key, Queue: request.Queue, Bundle: request.Bundle, Controller: s.certified.Load(),
-		Existing: request.IfExists, Recall: request.Recall, Create: created, Heir: s.hasCapacity(),
+		Existing: request.IfExists, Recall: request.Recall, Create: created, Heir: s.hasCapacity(), Date: date,
 	}}
 	return s.attaching(&route.Operation{Body: body, Home: home}, true, func(l *link, result *wire.Result, err error) {
 		var response *kestrelv1.AcquireResponse
 		if err = resultError(result, err, request.Key); err == nil {
-			response = &kestrelv1.AcquireResponse{RequestId: requestID, Cursor: cursor(l.cell, result.Attachment, result.Newest), Fresh: result.Fresh}
+			response = &kestrelv1.AcquireResponse{RequestId: requestID, Cursor: s.cursor(l.cell, result.Attachment, result.Newest), Fresh: result.Fresh}
+			response.Epoch = max(result.Epoch, result.Grant.GetEpoch())
 			if result.Grant != nil {
 				response.Grant = s.grant(result.Grant)
 			}
 		} else if request.RequestId == 0 && asFailure(err).detail.Reason == kestrelv1.Failure_UNKNOWN {
 			// This caller could not cancel the request itself. One that chose the ID must, because it
 			// may have had the grant as an event and believe in the lease.
-			s.insist(cancellation(who, request.Key, requestID), home)
+			s.insist(cancellation(who, request.Key, requestID, date), home)
 		}
 		s.after = append(s.after, func() { finish(&kestrelv1.OperationResult{Acquire: response}, err) })
 	}), nil
@@ -81,13 +83,13 @@ func creation(who caller, request *kestrelv1.AcquireRequest) (records []*wire.Mu
 	return records, err
 }
 
-func cancellation(who caller, key string, requestID uint64) *wire.Operation {
+func cancellation(who caller, key string, requestID, date uint64) *wire.Operation {
 	body := who.operation(0)
-	body.Kind = &wire.Operation_Cancel{Cancel: &wire.Cancel{Key: key, Acquire: requestID ^ who.mask}}
+	body.Kind = &wire.Operation_Cancel{Cancel: &wire.Cancel{Key: key, Acquire: requestID ^ who.mask, Date: date}}
 	return body
 }
 
-func cancel(who caller, request *kestrelv1.CancelRequest, finish finisher) (*route.Operation, error) {
+func (g *Server) cancel(who caller, request *kestrelv1.CancelRequest, finish finisher) (*route.Operation, error) {
 	home, err := who.homeToLeave(request.GetKey())
 	if err != nil {
 		return nil, err
@@ -95,7 +97,13 @@ func cancel(who caller, request *kestrelv1.CancelRequest, finish finisher) (*rou
 	if who.session == 0 || request.RequestId == 0 {
 		return nil, invalidf("a cancel needs the acquire's session and request ID")
 	}
-	return simple(cancellation(who, request.Key, request.RequestId), home, request.Key, finish), nil
+	date := request.Renewal
+	if date == 0 {
+		if s, err := g.session(who); err == nil {
+			date = s.renewal.Load()
+		}
+	}
+	return simple(cancellation(who, request.Key, request.RequestId, date), home, request.Key, finish), nil
 }
 
 func (s *session) hasCapacity() bool {

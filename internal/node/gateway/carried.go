@@ -45,8 +45,14 @@ func (s *session) credible(cursors []*kestrelv1.Cursor) (taken []*kestrelv1.Curs
 		}
 	}
 	unknown := 0
+	s.bygone = bygone{answersLeft: bygoneFor}
 	for _, cursor := range cursors {
-		if !s.server.knows(group.ID(cursor.Cell)) {
+		cell, own := s.incarnation.cell(cursor.Cell)
+		if !own {
+			s.bygone.ended = append(s.bygone.ended, &kestrelv1.Confirmation{Cell: cursor.Cell, Attachment: cursor.Attachment, Ended: true})
+			continue
+		}
+		if !s.server.knows(cell) {
 			if unknown++; unknown > maxUnknownCells {
 				continue
 			}
@@ -58,7 +64,7 @@ func (s *session) credible(cursors []*kestrelv1.Cursor) (taken []*kestrelv1.Curs
 
 // verifyCarried renews with the cells that have become known, and counts those that have yet to answer.
 func (s *session) verifyCarried() {
-	unverified := 0
+	unverified := len(s.bygone.ended)
 	for _, l := range s.links {
 		if l.carried = l.carried && l.attached() && l.sequence == 0; l.carried {
 			s.follow(l, l.claimed)

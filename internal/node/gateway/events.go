@@ -25,6 +25,9 @@ type page struct {
 	link     *link
 	response *kestrelv1.EventsResponse
 	bytes    int
+	// more says that the cell had more to send, and leaving holds the notices of moves.
+	more    bool
+	leaving []*wire.Grant
 }
 
 // Events implements kestrelv1.OwnershipServer.
@@ -87,10 +90,10 @@ func (s *session) nextPage(stream signal) (*kestrelv1.EventsResponse, error) {
 		return nil, errReplaced
 	}
 	for home, m := range s.moves {
-		if l := m.link; l != nil && l.delivered >= m.position {
+		if l := m.link; l != nil && l.delivered >= m.position && !l.behind {
 			delete(s.moves, home)
 			moved := &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_MOVED, Home: home, Waiting: m.waiting}
-			return &kestrelv1.EventsResponse{Cursor: cursor(l.cell, l.attachment, l.delivered), Events: []*kestrelv1.SessionEvent{moved}, After: new(l.delivered)}, nil
+			return &kestrelv1.EventsResponse{Cursor: s.cursor(l.cell, l.attachment, l.delivered), Events: []*kestrelv1.SessionEvent{moved}, After: new(l.delivered)}, nil
 		}
 	}
 	if len(s.pages) == 0 {
@@ -98,12 +101,11 @@ func (s *session) nextPage(stream signal) (*kestrelv1.EventsResponse, error) {
 	}
 	next := s.pages[0]
 	s.pages = slices.Delete(s.pages, 0, 1)
-	for _, event := range next.response.Events {
-		if event.Kind == kestrelv1.SessionEvent_MOVING {
-			s.startMove(event.Home)
-		}
-	}
 	l := next.link
+	l.behind = next.more
+	for _, notice := range next.leaving {
+		s.homeLeaves(l, notice)
+	}
 	next.response.After = new(l.delivered)
 	l.delivered = next.response.Cursor.Position
 	l.reading.Consumed(next.bytes)
@@ -111,8 +113,8 @@ func (s *session) nextPage(stream signal) (*kestrelv1.EventsResponse, error) {
 	return next.response, nil
 }
 
-func cursor(cell group.ID, attachment, position uint64) *kestrelv1.Cursor {
-	return &kestrelv1.Cursor{Cell: uint64(cell), Attachment: attachment, Position: position}
+func (s *session) cursor(cell group.ID, attachment, position uint64) *kestrelv1.Cursor {
+	return &kestrelv1.Cursor{Cell: s.incarnation.public(cell), Attachment: attachment, Position: position}
 }
 
 // read subscribes to a link's events, unless that has been done.
@@ -175,8 +177,9 @@ func (s *session) pushed(l *link, r *reading, push route.Response) {
 		s.stopReading(l)
 	default:
 		r.position, r.early = answer.Position, false
-		events := &kestrelv1.EventsResponse{Cursor: cursor(l.cell, l.attachment, answer.Position), Events: s.translate(l, answer.Grants)}
-		s.pages = append(s.pages, page{l, events, len(push.Body)})
+		events := &kestrelv1.EventsResponse{Cursor: s.cursor(l.cell, l.attachment, answer.Position), Events: s.translate(l, answer.Grants)}
+		leaving := slices.DeleteFunc(answer.Grants, func(grant *wire.Grant) bool { return grant.Kind != wire.Grant_MOVING })
+		s.pages = append(s.pages, page{l, events, len(push.Body), answer.More, leaving})
 		s.events.notify()
 	}
 }
@@ -186,9 +189,13 @@ func (s *session) translate(l *link, grants []*wire.Grant) []*kestrelv1.SessionE
 	for _, grant := range grants {
 		switch grant.Kind {
 		case wire.Grant_MOVING:
-			events = append(events, &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_MOVING, Home: grant.Key})
+			events = append(events, &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_MOVING, Home: grant.Key, Epoch: grant.Epoch})
 		case wire.Grant_REVOKED:
-			events = append(events, &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_REVOKED, Grant: &kestrelv1.Grant{Key: grant.Key, Fence: grant.Fence}})
+			ended := &kestrelv1.Grant{Key: grant.Key, Fence: grant.Fence, Deleted: grant.Deleted}
+			if grant.Deleted {
+				ended.RequestId = grant.Acquire ^ s.who.mask
+			}
+			events = append(events, &kestrelv1.SessionEvent{Kind: kestrelv1.SessionEvent_REVOKED, Grant: ended})
 		default:
 			s.follow(l, true)
 			s.server.metrics.grants.Inc()

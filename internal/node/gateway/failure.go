@@ -112,7 +112,7 @@ func resultError(result *wire.Result, err error, key string) error {
 		return nil
 	}
 	f := asFailure(err)
-	f.detail.Owner, f.detail.Versions = result.GetOwner(), result.GetVersions()
+	f.detail.Owner, f.detail.Versions, f.detail.AskAgain = result.GetOwner(), result.GetVersions(), result.GetAskAgain()
 	if f.detail.Reason == kestrelv1.Failure_HELD && result.Owner != "" {
 		f.detail.Message = fmt.Sprintf("%s is held by %s", key, result.Owner)
 	}

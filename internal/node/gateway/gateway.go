@@ -61,6 +61,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// Codec is the one that the gRPC server uses.
 	Codec *Codec
+	// Incarnation, if set, tells the cluster from any that it replaces. It never changes once it is known.
+	Incarnation func() (mark uint32, known bool)
 	// ReadBytes and WatchBytes, if set, replace those shares of the node's memory.
 	ReadBytes, WatchBytes int64
 }

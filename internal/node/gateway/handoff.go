@@ -31,6 +31,9 @@ func (g *Server) release(who caller, request *kestrelv1.ReleaseRequest, deadline
 	if request.To != "" && request.ToPool {
 		return nil, invalidf("a record goes to a controller or to its pool, not both")
 	}
+	if request.Unseen && !request.ToPool {
+		return nil, invalidf("only a release to the pool can be of unseen leases")
+	}
 	if count := len(request.BundleFences); count > limits.BundleRecords || count > 0 && (who.session == 0 || request.To == "" && !request.ToPool) {
 		return nil, invalidf("the owner's session gives up at most %d records of a bundle, to a controller or to their pool", limits.BundleRecords)
 	}
@@ -41,7 +44,7 @@ func (g *Server) release(who caller, request *kestrelv1.ReleaseRequest, deadline
 		}
 		body.Retry = request.Retry
 		body.Kind = &wire.Operation_Release{Release: &wire.Release{
-			Key: request.Key, Fence: request.Fence, To: request.To, ToPool: request.ToPool, BundleFences: request.BundleFences,
+			Key: request.Key, Fence: request.Fence, To: request.To, ToPool: request.ToPool, BundleFences: request.BundleFences, Unseen: request.Unseen,
 		}}
 		op := simple(body, home, request.Key, finish)
 		op.Deadline = deadline

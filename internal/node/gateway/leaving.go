@@ -25,7 +25,7 @@ func (s *session) holdings() holdings {
 	h := holdings{map[group.ID]*kestrelv1.Cursor{}, slices.Collect(maps.Keys(s.moves))}
 	for cell, l := range s.links {
 		if l.attached() {
-			h.cursors[cell] = cursor(cell, l.attachment, l.delivered)
+			h.cursors[cell] = s.cursor(cell, l.attachment, l.delivered)
 		}
 	}
 	return h
@@ -74,7 +74,7 @@ func (g *Server) followHomes(ctx context.Context, s *session, homes []string) (f
 		body.Kind = &wire.Operation_Attach{Attach: &wire.Attach{Controller: s.certified.Load(), Home: home}}
 		g.config.Caller.Submit(&route.Operation{Body: body, Home: home, Deadline: deadline, Done: func(cell group.ID, result *wire.Result, err error) {
 			if err = resultError(result, err, home); err == nil && found.cursors[cell] == nil {
-				found.cursors[cell] = cursor(cell, result.Attachment, result.Newest)
+				found.cursors[cell] = s.cursor(cell, result.Attachment, result.Newest)
 			}
 			done <- err
 		}})

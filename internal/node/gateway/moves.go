@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"strings"
 	"time"
 
 	"example.com/kestrel/internal/node/route"
@@ -15,13 +16,27 @@ type move struct {
 	link     *link
 	position uint64
 	waiting  []uint64
+	// inherited is how much of the session's capacity is on its way with the home.
+	inherited int
 }
 
 // startMove begins to look for a home's new cell, and supersedes an earlier search.
 func (s *session) startMove(home string) {
 	m := &move{}
+	if earlier := s.moves[home]; earlier != nil {
+		m.inherited = earlier.inherited
+	}
 	s.moves[home] = m
 	s.pursue(home, m)
+}
+
+// homeLeaves takes a cell's notice of a move, with which the cell has lowered the session's capacity.
+func (s *session) homeLeaves(l *link, notice *wire.Grant) {
+	home, inherited := strings.Clone(notice.Key), int(notice.Inherited)
+	if s.startMove(home); inherited > 0 {
+		s.moves[home].inherited = inherited
+		l.offered, l.inherited, l.exact = max(l.offered-inherited, 0), max(l.inherited-inherited, 0), false
+	}
 }
 
 // pursue attaches the session to whichever cell serves a moving home.
@@ -37,6 +52,9 @@ func (s *session) pursue(home string, m *move) {
 		}
 		if err == nil && result.Code == wire.Code_OK && l.attached() && result.Attachment == l.attachment {
 			m.link, m.position = l, result.Newest
+			if m.inherited > 0 && s.moves[home] == m {
+				l.offered, l.inherited, l.exact, m.inherited = l.offered+m.inherited, int(result.Count), false, 0
+			}
 			for _, acquire := range result.Waiting {
 				m.waiting = append(m.waiting, acquire^s.who.mask)
 			}

@@ -59,6 +59,9 @@ func (s *session) adjustOffers(now time.Time) {
 	for _, l := range s.links {
 		spare -= l.committed(now)
 	}
+	for _, m := range s.moves {
+		spare -= m.inherited
+	}
 	for cell := range s.plan {
 		s.link(cell)
 	}
@@ -105,7 +108,7 @@ func (s *session) leaveIfIdle(l *link, now time.Time) {
 	l.usedAt = now
 	attachment := l.attachment
 	l.adjusting = true
-	s.detach(l.cell, &wire.Detach{Attachment: attachment, IfIdle: true}, func(result *wire.Result, err error) {
+	s.detach(l.cell, &wire.Detach{Attachment: attachment, IfIdle: true, Delivered: l.delivered}, func(result *wire.Result, err error) {
 		if err == nil && result.Code == wire.Code_OK {
 			s.end(l, attachment)
 			s.unfollowIfOver(l)

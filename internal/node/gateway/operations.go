@@ -27,11 +27,13 @@ type task struct {
 	tag     uint64
 	kind    string
 	started time.Time
+	// retry says that an earlier attempt may have applied, or may yet.
+	retry bool
 }
 
 func (t *task) finish(result *kestrelv1.OperationResult, err error) {
 	if err != nil {
-		result = &kestrelv1.OperationResult{Failure: asFailure(err).detail, Credit: result.GetCredit()}
+		result = &kestrelv1.OperationResult{Failure: t.outcome(asFailure(err)).detail, Credit: result.GetCredit()}
 	}
 	result.Tag = t.tag
 	t.server.metrics.observe(t.kind, t.started, err)
@@ -39,11 +41,21 @@ func (t *task) finish(result *kestrelv1.OperationResult, err error) {
 	t.server.busy.Add(-1)
 }
 
+// outcome is the failure of the operation, given that of this attempt. Only the cell can settle a
+// retry: a write that it refuses uses up its sequence, but a handoff leaves the lease as it was.
+func (t *task) outcome(f failure) failure {
+	reason := f.detail.Reason
+	if t.retry && (reason == kestrelv1.Failure_DENIED || reason == kestrelv1.Failure_REFUSED && t.kind != writeKind) {
+		return failf(kestrelv1.Failure_UNKNOWN, "an earlier attempt may still apply; this one failed: %v", f)
+	}
+	return f
+}
+
 // begin checks an operation and returns what to submit for it, or nil if nothing is left to do.
 // Either way the recipient has one result by the deadline.
 func (g *Server) begin(who caller, op *kestrelv1.Operation, deadline time.Time, to recipient, held charge) *route.Operation {
 	g.busy.Add(1)
-	begun := task{server: g, to: to, held: held, tag: op.Tag, started: time.Now()}
+	begun := task{server: g, to: to, held: held, tag: op.Tag, started: time.Now(), retry: op.GetBatch().GetRetry() || op.GetRelease().GetRetry()}
 	if request, isWrite := op.Kind.(*kestrelv1.Operation_Batch); isWrite {
 		return beginWrite(begun, who, request.Batch, deadline)
 	}
@@ -57,7 +69,7 @@ func (g *Server) begin(who caller, op *kestrelv1.Operation, deadline time.Time, 
 		routed, err = g.acquire(who, request.Acquire, finish)
 	case *kestrelv1.Operation_Cancel:
 		t.kind = "cancel"
-		routed, err = cancel(who, request.Cancel, finish)
+		routed, err = g.cancel(who, request.Cancel, finish)
 	case *kestrelv1.Operation_Release:
 		t.kind = "release"
 		routed, err = g.release(who, request.Release, deadline, finish)
@@ -134,5 +146,5 @@ func (g *Server) giveBack(who caller, key string, requestID uint64) {
 	home, _ := limits.Home(key)
 	s.mu.Lock()
 	defer s.unlock()
-	s.insist(cancellation(who, key, requestID), home)
+	s.insist(cancellation(who, key, requestID, 0), home)
 }

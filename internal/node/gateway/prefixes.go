@@ -49,7 +49,7 @@ func (s *session) declarePrefixes(l *link) {
 func (s *session) grant(grant *wire.Grant) *kestrelv1.Grant {
 	public := &kestrelv1.Grant{
 		Key: grant.Key, Fence: grant.Fence, Value: grant.Value, Version: grant.Version, Bundle: grant.Bundle,
-		Recalled: grant.Recalled, Repeated: grant.Repeated, BundleFollows: grant.BundleFollows,
+		Recalled: grant.Recalled, Repeated: grant.Repeated, BundleFollows: grant.BundleFollows, Epoch: grant.Epoch,
 	}
 	if !s.mayHold(grant.Key) {
 		public.Value, public.Version, public.Recalled = nil, 0, true

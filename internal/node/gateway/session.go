@@ -48,6 +48,9 @@ type link struct {
 	// delivered is how far the client has been sent the cell's events, and newest how far they go.
 	delivered, newest uint64
 	reading           *reading
+	// behind says that the last page was not all that the cell had. The next may hold the rest of a
+	// bundle, or say that a home has left again, so no move may be called over in between.
+	behind bool
 
 	offer
 }
@@ -60,10 +63,11 @@ func (l *link) attached() bool { return l.attachment > l.goneAt }
 // session is a node's soft state of one controller. It has no goroutine or timer of its own: its
 // upkeep runs when the controller renews, so a controller that hangs attaches nowhere.
 type session struct {
-	server     *Server
-	who        caller
-	controller *wire.Controller
-	openedAt   time.Time
+	server      *Server
+	who         caller
+	controller  *wire.Controller
+	openedAt    time.Time
+	incarnation incarnation
 	// certified is the controller with its key prefixes, and renewal the last that came to this node.
 	certified atomic.Pointer[wire.Controller]
 	renewal   atomic.Uint64
@@ -79,6 +83,7 @@ type session struct {
 	dismissed bool
 	links     map[group.ID]*link
 	moves     map[string]*move
+	bygone    bygone
 	// keepAlive and events wake the current streams. A stream ends once its own is replaced.
 	keepAlive, events signal
 	briefRepeats      bool
@@ -96,9 +101,9 @@ type session struct {
 	after []func()
 }
 
-func newSession(server *Server, who caller, controller *wire.Controller) *session {
+func newSession(server *Server, who caller, controller *wire.Controller, mark incarnation) *session {
 	s := &session{
-		server: server, who: who, controller: controller, openedAt: time.Now(), renewedAt: time.Now(),
+		server: server, who: who, controller: controller, incarnation: mark, openedAt: time.Now(), renewedAt: time.Now(),
 		links: map[group.ID]*link{}, moves: map[string]*move{},
 	}
 	s.certify(who)
@@ -133,10 +138,11 @@ func (s *session) resume(request *kestrelv1.OpenSessionRequest) {
 	for _, l := range s.links {
 		l.delivered, l.sequence, l.barrier, l.news = 0, 0, 0, true
 		// Another node may have spoken for the session meanwhile.
-		l.declared, l.exact = nil, false
+		l.declared, l.exact, l.behind = nil, false, false
 	}
 	for _, cursor := range s.credible(request.Cursors) {
-		l := s.link(group.ID(cursor.Cell))
+		cell, _ := s.incarnation.cell(cursor.Cell)
+		l := s.link(cell)
 		if l.abandoned && cursor.Attachment == l.attachment {
 			// The client had left, and has kept up elsewhere.
 			l.attachment, l.goneAt = 0, 0
@@ -248,7 +254,7 @@ func (s *session) end(l *link, goneAt uint64) {
 	}
 	s.stopReading(l)
 	l.sequence, l.barrier, l.withheld, l.delivered, l.newest = 0, 0, confirmed{}, 0, 0
-	l.offered, l.inherited = 0, 0
+	l.offered, l.inherited, l.behind = 0, 0, false
 	s.tell(l)
 	for home, m := range s.moves {
 		if m.link == l {

@@ -112,7 +112,11 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 	if err := g.checkUnverified(who, len(request.Cursors)); err != nil {
 		return nil, err
 	}
-	s, err := g.admit(who, controller)
+	mark, err := g.incarnation(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s, err := g.admit(who, controller, mark)
 	if err != nil {
 		return nil, err
 	}
@@ -154,7 +158,7 @@ func (g *Server) checkOpen(who caller, controller *wire.Controller, request *kes
 	return checkInput(problems...)
 }
 
-func (g *Server) admit(who caller, controller *wire.Controller) (*session, error) {
+func (g *Server) admit(who caller, controller *wire.Controller, mark incarnation) (*session, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s := g.sessions[who.session]
@@ -169,7 +173,7 @@ func (g *Server) admit(who caller, controller *wire.Controller) (*session, error
 	case !g.seats.Take(who.name, 1):
 		return nil, failf(kestrelv1.Failure_REFUSED, "this identity has its share of the %d sessions that a node serves", maxSessions)
 	}
-	s = newSession(g, who, controller)
+	s = newSession(g, who, controller, mark)
 	g.sessions[who.session] = s
 	g.config.Renewals.Open(who.session, time.Duration(controller.TtlMs)*time.Millisecond, s.confirmed)
 	return s, nil

@@ -10,6 +10,7 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -87,21 +88,54 @@ func (g *Server) Drain(ctx context.Context, request *kestrelv1.DrainRequest) (*k
 	}
 	successor, err := g.drainSuccessor(ctx, who, request, held.cells())
 	if err != nil {
-		return nil, err
+		return nil, failf(kestrelv1.Failure_UNKNOWN, "the session inherits no more, but: %v", err)
 	}
-	left, err := g.toCells(ctx, held.cells(), func(cell group.ID) *wire.Operation {
-		body := who.operation(0)
-		body.Kind = &wire.Operation_Drain{Drain: &wire.Drain{
-			Controller: request.Controller, Site: request.Site, Undo: request.Undo, Successor: successor, Chosen: request.To != "",
-			Delivered: held.cursors[cell].GetPosition(),
-		}}
-		return body
-	})
-	if err != nil {
-		return nil, failf(kestrelv1.Failure_UNKNOWN, "not every cell was reached; repeat the call: %v", err)
+	ctx, cancel := bound(ctx)
+	defer cancel()
+	for {
+		left, err := g.toCells(ctx, held.cells(), func(cell group.ID) *wire.Operation {
+			body := who.operation(0)
+			body.Kind = &wire.Operation_Drain{Drain: &wire.Drain{
+				Controller: request.Controller, Site: request.Site, Undo: request.Undo, Successor: successor, Chosen: request.To != "",
+				Delivered: held.cursors[cell].GetPosition(),
+			}}
+			return body
+		})
+		if err != nil {
+			return nil, failf(kestrelv1.Failure_UNKNOWN, "not every cell was reached; repeat the call: %v", err)
+		}
+		// A home that is between cells counts as one record, until its next cell can say better.
+		underway := uint64(len(held.moving) + len(left.Moving) + missedHomes(left.Homes))
+		// It takes the drain along, so an undoing is not done until it has reached that cell too.
+		if !request.Undo || underway+left.Frozen == 0 {
+			return &kestrelv1.DrainResponse{Remaining: left.Count + underway}, nil
+		}
+		if !sleep.For(ctx, limits.RenewalPeriod) {
+			return nil, failf(kestrelv1.Failure_UNKNOWN, "a home is moving between cells; repeat the call")
+		}
+		if held, err = g.toDrain(who, request); err != nil {
+			return nil, failf(kestrelv1.Failure_UNKNOWN, "not every cell was reached; repeat the call: %v", err)
+		}
 	}
-	// A home that is between cells counts as one record, until its next cell can say better.
-	return &kestrelv1.DrainResponse{Remaining: left.Count + uint64(len(held.moving)+len(left.Moving))}, nil
+}
+
+// missedHomes counts the homes that one cell had dropped when it answered, and that none had yet.
+func missedHomes(homes []*wire.HomeState) (missed int) {
+	left, counted := map[string]uint64{}, map[string]uint64{}
+	for _, h := range homes {
+		switch {
+		case h.Phase == wire.HomeState_MOVED:
+			left[h.Name] = max(left[h.Name], h.Epoch)
+		case h.Phase == wire.HomeState_SERVING, h.Phase == wire.HomeState_FROZEN, h.Restoring:
+			counted[h.Name] = max(counted[h.Name], h.Epoch)
+		}
+	}
+	for name, epoch := range left {
+		if counted[name] < epoch {
+			missed++
+		}
+	}
+	return missed
 }
 
 func (g *Server) toDrain(who caller, request *kestrelv1.DrainRequest) (held holdings, _ error) {
@@ -143,7 +177,7 @@ func (s *session) setDraining(draining bool) {
 	s.draining = draining
 }
 
-// toCells sends an operation to each cell, and returns their counts and moving homes together,
+// toCells sends an operation to each cell, and returns their counts and homes together,
 // and one of their errors.
 func (g *Server) toCells(ctx context.Context, cells []group.ID, operation func(group.ID) *wire.Operation) (total *wire.Result, err error) {
 	ctx, cancel := bound(ctx)
@@ -166,6 +200,7 @@ func (g *Server) toCells(ctx context.Context, cells []group.ID, operation func(g
 	for range cells {
 		o := <-outcomes
 		total.Count, total.Moving = total.Count+o.result.GetCount(), append(total.Moving, o.result.GetMoving()...)
+		total.Frozen, total.Homes = total.Frozen+o.result.GetFrozen(), append(total.Homes, o.result.GetHomes()...)
 		if o.err != nil {
 			err = o.err
 		}

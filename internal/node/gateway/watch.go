@@ -50,14 +50,22 @@ func (g *Server) Watch(request *kestrelv1.WatchRequest, stream kestrelv1.Ownersh
 	defer cancel()
 	defer context.AfterFunc(g.leaving, cancel)()
 	w := &watcher{read: r, stream: stream, home: home, prefix: request.Prefix, wake: newSignal()}
-	if err = w.run(ctx, request.After); g.leaving.Err() != nil {
+	if err = w.run(ctx, request); g.leaving.Err() != nil {
 		return failf(kestrelv1.Failure_REFUSED, "this node is stopping; resume the watch on another")
 	}
 	return err
 }
 
-func (w *watcher) run(ctx context.Context, after *uint64) error {
+func (w *watcher) run(ctx context.Context, request *kestrelv1.WatchRequest) error {
 	w.pace(ctx, readPace)
+	mark, err := w.server.incarnation(ctx)
+	if err != nil {
+		return err
+	}
+	after := request.After
+	if after != nil && request.Incarnation != nil && incarnation(*request.Incarnation) != mark {
+		return failf(kestrelv1.Failure_COMPACTED, "revision %d is of a cluster that this one has replaced", *after)
+	}
 	now, err := w.server.position(ctx, w.home)
 	if err != nil {
 		return err
@@ -69,7 +77,7 @@ func (w *watcher) run(ctx context.Context, after *uint64) error {
 		}
 	}
 	w.told, w.toldAt = w.after, time.Now()
-	if err := w.stream.Send(&kestrelv1.WatchResponse{Revision: w.after}); err != nil {
+	if err := w.stream.Send(&kestrelv1.WatchResponse{Revision: w.after, Incarnation: new(uint32(mark))}); err != nil {
 		return err
 	}
 	for {

@@ -1,0 +1,136 @@
+package lease
+
+import (
+	"slices"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// grantLabelled starts a lease, and gives the record a label unless that is empty. If an acquire has
+// asked for it, the record keeps what a cancel would have to put back.
+func (s *State) grantLabelled(r *record, to claim, how way, label string) {
+	before := &wire.Before{Pool: r.pool, Bundle: r.bundle, LastOwner: uint64(r.lastOwner)}
+	// A caller that is told of a failure must not get the record by failback either.
+	if r.origin != "" && r.origin != to.name {
+		before.Origin, before.Acquired = r.origin, r.originAcquire()
+	}
+	if r.owner.session != nil && r.bundle != "" {
+		before.LastOwner = uint64(r.owner.id)
+	}
+	if label != "" && label != r.bundle {
+		s.setBundle(r, label)
+	}
+	if s.grant(r, to, how); to.acquire != 0 && s.current() {
+		r.provisional, r.before = true, compact(before)
+		s.joinRecall(r)
+	}
+}
+
+// compact spares the records that were free the memory for what they were before.
+func compact(before *wire.Before) *wire.Before {
+	if before.SizeVT() == 0 {
+		return nil
+	}
+	return before
+}
+
+// commit makes what the last acquire did to the record final.
+func (r *record) commit() { r.provisional, r.blank, r.before = false, false, nil }
+
+func (s *State) cancel(id SessionID, h *home, cancel *wire.Cancel) *wire.Result {
+	if s.current() {
+		s.void(h, id, cancel)
+	} else {
+		s.keepReceipt(cancel.Acquire, cancelledIn(h))
+	}
+	r, cancelled := s.records[cancel.Key], claim{s.sessions[id], cancel.Acquire}
+	if r == nil || cancel.Acquire == 0 {
+		return &wire.Result{}
+	}
+	s.dequeue(r, func(w waiter) bool { return w.claim == cancelled })
+	if s.legacy() {
+		if r.owner == cancelled {
+			s.vacate(r, true)
+		}
+		return &wire.Result{}
+	}
+	granted := matching(slices.Clone(r.mates()), func(mate *record) bool { return s.undo(mate, id, cancel.Acquire) })
+	if len(granted) == 0 {
+		return &wire.Result{}
+	}
+	if granted[0].together {
+		// The rest of the lot may have come without an acquire, or in answer to another.
+		for _, mate := range s.heldLot(granted[0]) {
+			if !slices.Contains(granted, mate) {
+				s.recallOne(mate, succession{})
+			}
+		}
+	}
+	lastOwner := SessionID(granted[0].before.GetLastOwner())
+	for _, r := range granted {
+		r.commit()
+	}
+	s.giveUp(granted)
+	for _, r := range granted {
+		if lastOwner != 0 && r.owner.session == nil && !r.gathering {
+			// It rejoins the lot that the acquire took it from.
+			r.lastOwner = lastOwner
+		}
+	}
+	return &wire.Result{}
+}
+
+// undo takes back what an acquire did to a record, even if its lease has ended since. Its caller
+// was told that it failed, so neither failback nor the pool may bring the record to it. The result
+// says that the acquire's own lease has yet to be ended.
+func (s *State) undo(r *record, caller SessionID, acquire uint64) (granted bool) {
+	if r.before.GetAcquired() == acquire {
+		// A later acquire must not put this one's origin back.
+		r.before = detached(r.before)
+		r.before.Origin, r.before.Acquired = "", 0
+		s.unsaved.record(r)
+	}
+	if r.originAcquire() != acquire || r.owner.acquire == acquire && r.owner.id != caller {
+		return false
+	}
+	if s.settle(r); r.originAcquire() != acquire {
+		return false
+	}
+	granted = r.owner.acquire == acquire
+	returned, unused, before := r.held() && r.owner.id == caller, r.provisional, r.before
+	if r.blank && (granted || !r.held()) {
+		s.delete(r, false)
+		return false
+	}
+	// An heir of the caller's pool keeps a record that was in no other.
+	strayed := unused && r.held() && !returned && before.GetPool() != "" && before.GetPool() != r.pool
+	s.reindex(r, func() {
+		if r.origin, r.acquired = "", 0; r.next.to == caller {
+			r.next = succession{}
+		}
+		if unused && (returned || strayed || !r.held() && s.current()) {
+			r.pool = before.GetPool()
+		}
+		if unused {
+			r.origin, r.acquired = before.GetOrigin(), before.GetAcquired()
+		}
+		if r.provisional = false; !granted {
+			r.commit()
+		}
+	})
+	// An owner knows its record's label, so that stays until the lease is over.
+	if unused && s.current() && r.bundle != before.GetBundle() && (granted || !r.held() && !r.gathering) {
+		s.regather(r, func() {
+			s.setBundle(r, before.GetBundle())
+			r.lastOwner = SessionID(before.GetLastOwner())
+		})
+	}
+	switch {
+	case r.orphan && unused && before.GetPool() == "":
+		s.vacate(r, false)
+	case returned && !granted, strayed:
+		// The grant may be on its way, and a client does not take up one that comes recalled.
+		s.recall(r, succession{})
+	}
+	return granted
+}

@@ -1,0 +1,99 @@
+package lease
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// A home takes along what its records' future depends on: beside their owners and waiters, who is
+// draining, who is to succeed them, and the capacity that inherited records have used up.
+
+// departing is the sessions that a home concerns, in the order in which its records name them.
+type departing struct {
+	sessions []*session
+	notices  map[*session]*wire.Grant
+}
+
+// tellMoving comes before a home's claims are parked. Each session that is told follows the home.
+func (s *State) tellMoving(h *home, epoch uint64, records []*record) {
+	d := departing{notices: map[*session]*wire.Grant{}}
+	tell := func(c *session) {
+		if c != nil && d.notices[c] == nil {
+			d.sessions, d.notices[c] = append(d.sessions, c), &wire.Grant{Kind: wire.Grant_MOVING, Key: h.Name, Epoch: epoch}
+		}
+	}
+	for _, r := range records {
+		if owner := r.owner.session; owner != nil {
+			tell(owner)
+			tell(s.successorOf(owner))
+			if r.inherited {
+				d.notices[owner].Inherited++
+			}
+		}
+		for _, w := range r.queue {
+			tell(w.session)
+		}
+		tell(s.sessions[r.next.to])
+	}
+	for _, c := range d.sessions {
+		c.Capacity -= min(c.Capacity, d.notices[c].Inherited)
+		s.notify(c, d.notices[c])
+	}
+}
+
+// movedSessions lists what a frozen home's claims do not say of its sessions.
+func (s *State) movedSessions(h *home) (moved []*wire.MovedSession) {
+	found := map[*session]bool{}
+	s.ascend(h.Name+"/", "", func(r *record) bool {
+		if owner := s.sessions[SessionID(r.parked.owner.GetSession())]; owner != nil && owner.Draining {
+			found[owner], found[s.successorOf(owner)] = true, true
+		}
+		found[s.sessions[r.next.to]] = true
+		return true
+	})
+	delete(found, nil)
+	for _, c := range slices.SortedFunc(maps.Keys(found), func(a, b *session) int { return cmp.Compare(a.id, b.id) }) {
+		moved = append(moved, &wire.MovedSession{
+			Session: uint64(c.id), Controller: c.Controller, Identity: c.Identity, Draining: c.Draining, Successor: c.Successor, Chosen: c.Chosen,
+		})
+	}
+	return moved
+}
+
+// welcome attaches a session that comes with a home, and gives it time to find the way.
+func (s *State) welcome(moved *wire.MovedSession) {
+	id := SessionID(moved.Session)
+	if checkController(id, moved.Controller) != nil || slices.Contains(s.endedNow, id) {
+		return
+	}
+	c := s.sessions[id]
+	if c == nil {
+		c = s.admit(id, moved.Controller, moved.Identity)
+		c.adoptedAt, c.arrivedAt = s.index, s.index
+	}
+	if moved.Draining && !c.DrainHeard {
+		c.Draining, c.Successor, c.Chosen = true, moved.Successor, moved.Chosen
+		s.unsaved.session(id)
+	}
+}
+
+// countDrained adds to the result of a drain by name what shows whether the counts of all cells,
+// which are of different moments, have missed a home.
+func (s *State) countDrained(drain *wire.Drain, result *wire.Result) {
+	named := drained(drain)
+	result.Frozen = s.countFrozen(named)
+	result.Count = result.Frozen
+	for _, c := range s.attached {
+		if named(c.Controller) {
+			result.Count += uint64(c.records.Len())
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.homes)) {
+		if h := s.homes[name]; h.Epoch > 0 {
+			result.Homes = append(result.Homes, &wire.HomeState{Name: name, Phase: h.Phase, Epoch: h.Epoch, Restoring: h.Restoring})
+		}
+	}
+}

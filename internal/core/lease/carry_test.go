@@ -1,0 +1,102 @@
+package lease
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/wire"
+)
+
+func drainByName(name string, undo bool) *wire.Operation {
+	return &wire.Operation{Kind: &wire.Operation_Drain{Drain: &wire.Drain{Controller: name, Undo: undo}}}
+}
+
+// inheritedChain has session 2 inherit the chain, which fills it.
+func inheritedChain(t *testing.T) *testCell {
+	c := chainCell(t)
+	c.ok(standBy(2, 3))
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(2)})
+	return c
+}
+
+func TestAMoveCarriesADrainAndItsSuccessor(t *testing.T) {
+	for _, recalled := range []bool{false, true} {
+		old, next := chainCell(t), emptyCell(t)
+		attachment := old.ok(standBy(4, 0)).Attachment
+		if old.ok(drainTo(1, 4, true)); recalled {
+			old.planAndRecall(10)
+		}
+		old.moveTo(next, 1)
+		told, _ := old.streamed(4, attachment, 0)
+		require.Len(t, told.Grants, 1, "the successor does not follow the home")
+		next.planAndRecall(10)
+		require.True(t, next.records[chain[0]].recalled)
+		next.letGo(chain...)
+		next.chainIsAt("e@site")
+	}
+}
+
+func TestAMoveRevivesNoDrainThatWasUndone(t *testing.T) {
+	old, next := chainCell(t), emptyCell(t)
+	old.ok(drainByName("b", false))
+	next.all(standBy(1, 0), drainByName("b", true))
+	old.moveTo(next, 1)
+	require.False(t, next.sessions[1].Draining)
+}
+
+func TestCapacityMovesWithTheRecordsThatFillIt(t *testing.T) {
+	old, next := inheritedChain(t), emptyCell(t)
+	next.ok(standBy(2, 5))
+	old.moveTo(next, 1)
+	require.Zero(t, old.sessions[2].room())
+	require.Equal(t, 5, next.sessions[2].room())
+}
+
+func TestASessionIsNotIdleUntilItHasHeardOfAMove(t *testing.T) {
+	c := chainCell(t)
+	leave := func() *wire.Detach {
+		return &wire.Detach{Attachment: c.sessions[1].Attachment, IfIdle: true, Delivered: c.sessions[1].Newest}
+	}
+	before := leave()
+	c.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))
+	c.expect(wire.Code_HELD, &wire.Operation{Session: 1, Kind: &wire.Operation_Detach{Detach: before}})
+	c.ok(&wire.Operation{Session: 1, Kind: &wire.Operation_Detach{Detach: leave()}})
+}
+
+func TestOnlyAnArrivingOwnerGetsANewTimer(t *testing.T) {
+	old, next := newCell(t), emptyCell(t)
+	old.all(acquire(1, "h/a"), acquire(2, "h/a"))
+	next.ok(&wire.Operation{Kind: &wire.Operation_AddHome{AddHome: &wire.AddHome{Home: "g"}}})
+	next.all(acquire(1, "g/1"), acquire(2, "g/2"))
+	owner, waiter := next.expiry(1), next.expiry(2)
+	old.moveTo(next, 1)
+	require.NotEqual(t, owner[0].Round, next.expiry(1)[0].Round)
+	require.Equal(t, waiter[0].Round, next.expiry(2)[0].Round)
+}
+
+func TestGrantsThatAMoveOvertookAreMadeAgain(t *testing.T) {
+	for _, used := range []bool{false, true} {
+		old, next := inheritedChain(t), emptyCell(t)
+		if used {
+			old.ok(write(&wire.Mutation{Key: chain[1], Fence: old.read(chain[1]).Fence, Sequence: 1}))
+		}
+		old.moveTo(next, 1)
+		told, _ := next.ask(&wire.Query{Kind: &wire.Query_Stream{Stream: &wire.StreamQuery{Session: 2, BriefRepeats: true}}})
+		require.Equal(t, "chain", told.Grants[0].Bundle)
+		require.EqualValues(t, 1, told.Grants[0].Epoch)
+		first := told.Grants[0]
+		next.ok(release(2, &wire.Release{
+			Key: first.Key, Fence: first.Fence, BundleFences: []uint64{told.Grants[1].Fence, told.Grants[2].Fence}, ToPool: true, Unseen: true,
+		}))
+		if used {
+			next.chainIsAt("")
+			continue
+		}
+		again, _ := next.streamed(2, told.Index, told.Position)
+		require.Len(t, again.Grants, len(chain))
+		require.False(t, again.Grants[0].Repeated)
+		require.Greater(t, again.Grants[0].Fence, told.Grants[2].Fence)
+		require.Equal(t, len(chain), next.sessions[2].inherited)
+	}
+}

@@ -1,0 +1,149 @@
+package lease
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// An acquire that its cancel has overtaken may be on its way for any length of time, as in a node
+// that is paused. So the cancel leaves a mark that other work does not push out, as it would a receipt.
+const (
+	// A home names this many of a session's overtaken acquires. A floor on dates stands for the rest.
+	maxVoided = 256
+	// Past maxVoidedWeight names and floors, a cell lets names give way to floors. Only once it has
+	// that many floors does it forget the oldest, beginning with sessions that are not attached.
+	maxVoidedWeight = 1 << 15
+)
+
+type voidedName struct {
+	home    string
+	session SessionID
+}
+
+func (n voidedName) key() string { return numberedKey(voidedPrefix+n.home+"/", uint64(n.session)) }
+
+func nameOf(v *wire.Voided) voidedName { return voidedName{v.Home, SessionID(v.Session)} }
+
+// voided is the acquires that were cancelled before they arrived.
+type voided struct {
+	entries map[voidedName]*wire.Voided
+	weight  int
+}
+
+// refuse returns the answer to an acquire that must not apply, or nil.
+func (v *voided) refuse(home string, operation *wire.Operation) *wire.Result {
+	switch entry := v.entries[voidedName{home, SessionID(operation.Session)}]; {
+	case entry == nil:
+	case slices.Contains(entry.Acquires, operation.Id):
+		return &wire.Result{Code: wire.Code_CANCELLED}
+	case entry.Floor != 0 && operation.GetAcquire().Date <= entry.Floor:
+		return &wire.Result{Code: wire.Code_CANCELLED, AskAgain: true, Detail: "the request is no newer than some that its session has cancelled"}
+	}
+	return nil
+}
+
+// void makes sure that an acquire never applies from now on.
+func (s *State) void(h *home, session SessionID, cancel *wire.Cancel) {
+	if s.receipts.find(cancel.Acquire) != nil {
+		// It has arrived, and the horizon stops any copy that outlasts its receipt.
+		return
+	}
+	entry := s.takeVoided(voidedName{h.Name, session})
+	if !slices.Contains(entry.Acquires, cancel.Acquire) {
+		entry.Acquires, entry.Dates = append(entry.Acquires, cancel.Acquire), append(entry.Dates, cancel.Date)
+	}
+	entry.Index = s.index
+	s.putVoided(entry, maxVoided)
+	s.trimVoided()
+}
+
+// takeVoided removes an entry and returns it, or an empty one.
+func (s *State) takeVoided(name voidedName) *wire.Voided {
+	entry := s.voided.entries[name]
+	if entry == nil {
+		return &wire.Voided{Home: name.home, Session: uint64(name.session)}
+	}
+	delete(s.voided.entries, name)
+	s.voided.weight -= 1 + len(entry.Acquires)
+	s.table.Delete(name.key())
+	return entry
+}
+
+// putVoided adds an entry, whose floor takes the place of all but its latest few names.
+func (s *State) putVoided(entry *wire.Voided, names int) {
+	if excess := len(entry.Acquires) - names; excess > 0 {
+		entry.Floor = max(entry.Floor, slices.Max(entry.Dates[:excess]))
+		entry.Acquires, entry.Dates = slices.Clone(entry.Acquires[excess:]), slices.Clone(entry.Dates[excess:])
+	}
+	s.voided.add(entry)
+	s.table.Set(nameOf(entry).key(), wire.Encode(entry))
+}
+
+func (v *voided) add(entry *wire.Voided) {
+	v.entries[nameOf(entry)] = entry
+	v.weight += 1 + len(entry.Acquires)
+}
+
+// trimVoided makes room in one go for many more, since it looks at all entries.
+func (s *State) trimVoided() {
+	if s.voided.weight <= maxVoidedWeight {
+		return
+	}
+	attached := func(entry *wire.Voided) int {
+		if s.sessions[SessionID(entry.Session)] != nil {
+			return 1
+		}
+		return 0
+	}
+	oldest := slices.SortedFunc(maps.Values(s.voided.entries), func(a, b *wire.Voided) int {
+		return cmp.Or(attached(a)-attached(b), cmp.Compare(a.Index, b.Index), cmp.Compare(a.Session, b.Session), strings.Compare(a.Home, b.Home))
+	})
+	full := func() bool { return s.voided.weight > maxVoidedWeight*7/8 }
+	for _, entry := range oldest {
+		if full() && len(entry.Acquires) > 0 {
+			s.putVoided(s.takeVoided(nameOf(entry)), 0)
+		}
+	}
+	for _, entry := range oldest {
+		if full() {
+			s.takeVoided(nameOf(entry))
+		}
+	}
+}
+
+// voidedIn lists a home's entries.
+func (s *State) voidedIn(h *home) (entries []*wire.Voided) {
+	for name, entry := range s.voided.entries {
+		if name.home == h.Name {
+			entries = append(entries, entry)
+		}
+	}
+	slices.SortFunc(entries, func(a, b *wire.Voided) int { return cmp.Compare(a.Session, b.Session) })
+	return entries
+}
+
+// installVoided takes the entries of a home that has moved here.
+func (s *State) installVoided(h *home, entries []*wire.Voided) {
+	for _, entry := range entries {
+		if len(entry.Acquires) == len(entry.Dates) {
+			entry = detached(entry)
+			entry.Home, entry.Index = h.Name, s.index
+			s.takeVoided(nameOf(entry))
+			s.putVoided(entry, maxVoided)
+		}
+	}
+	s.trimVoided()
+}
+
+func (s *State) loadVoided(_ string, value []byte) error {
+	entry := &wire.Voided{}
+	if err := entry.UnmarshalVT(value); err != nil {
+		return err
+	}
+	s.voided.add(entry)
+	return nil
+}
