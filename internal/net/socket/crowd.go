@@ -1,14 +1,21 @@
 package socket
 
 import (
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// lobbyPart of a crowd's places is kept for connections that have yet to say whose they are.
-const lobbyPart = 16
+const (
+	// lobbyPart of a crowd's places is kept for connections that have yet to say whose they are.
+	lobbyPart = 16
+	// Only as many of them may have sent more than briefBytes. TLS would keep 256 KiB of each one's handshake.
+	briefBytes = 48 << 10
+)
+
+var errWordy = errors.New("too many strangers are sending long handshakes")
 
 // Crowd bounds the connections of some listeners together, and shares them among identities.
 //
@@ -23,8 +30,9 @@ type Crowd struct {
 	mu sync.Mutex
 	// members has the connections of each identity, and the strangers' under no name.
 	members map[string]map[*member]struct{}
-	count   int
-	dropped atomic.Int64
+	// count is all members, and wordy the strangers that have sent more than briefBytes.
+	count, wordy int
+	dropped      atomic.Int64
 }
 
 // NewCrowd admits so many connections. One is idle once it has carried nothing for idleAfter.
@@ -101,6 +109,19 @@ func (c *Crowd) name(newcomer *member, identity string) *member {
 	return loser
 }
 
+// indulge reports whether a stranger may go on with a long handshake.
+func (c *Crowd) indulge(m *member) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if _, stranger := c.members[""][m]; stranger && !m.wordy {
+		if c.wordy > c.limit/lobbyPart {
+			return false
+		}
+		m.wordy, c.wordy = true, c.wordy+1
+	}
+	return true
+}
+
 func (c *Crowd) idlest(identity string) (idlest *member) {
 	for m := range c.members[identity] {
 		if idlest == nil || m.usedAt.Load() < idlest.usedAt.Load() {
@@ -124,6 +145,9 @@ func (c *Crowd) remove(m *member) (present bool) {
 	its := c.members[m.identity]
 	if _, present = its[m]; present {
 		c.count--
+		if m.wordy {
+			m.wordy, c.wordy = false, c.wordy-1
+		}
 		if delete(its, m); len(its) == 0 {
 			delete(c.members, m.identity)
 		}
@@ -144,8 +168,11 @@ type member struct {
 	crowd  *Crowd
 	usedAt atomic.Int64
 	named  atomic.Bool
-	// identity is guarded by the crowd's lock.
+	// read counts a stranger's bytes, for its one reader.
+	read int
+	// These are guarded by the crowd's lock.
 	identity string
+	wordy    bool
 }
 
 // memberAddr is how a member is found under the layers that wrap it.
@@ -169,7 +196,15 @@ func (m *member) touch() { m.usedAt.Store(int64(time.Since(m.crowd.began))) }
 
 func (m *member) Read(buffer []byte) (int, error) {
 	defer m.touch()
-	return m.Conn.Read(buffer)
+	if m.named.Load() {
+		return m.Conn.Read(buffer)
+	}
+	if m.read > briefBytes && !m.crowd.indulge(m) {
+		return 0, errWordy
+	}
+	n, err := m.Conn.Read(buffer)
+	m.read += n
+	return n, err
 }
 
 func (m *member) Write(data []byte) (int, error) {

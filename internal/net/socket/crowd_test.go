@@ -95,3 +95,32 @@ func TestACrowdIsSharedAmongIdentities(t *testing.T) {
 		require.NoError(t, conns["late"][limit].SetDeadline(time.Time{}), "an identity's leaked connections lock it out")
 	})
 }
+
+func TestFewStrangersMaySendMuch(t *testing.T) {
+	crowd, port := socket.NewCrowd(32, time.Second), pipes{arriving: make(chan net.Conn, 1)}
+	sendMuch := func(identity string) (net.Conn, error) {
+		near, far := net.Pipe()
+		t.Cleanup(func() { near.Close() })
+		go near.Write(make([]byte, 200<<10)) //nolint:errcheck // The reader says how far it came.
+		port.arriving <- far
+		conn, err := crowd.Listener(port).Accept()
+		require.NoError(t, err)
+		if identity != "" {
+			socket.Identify(conn, func() string { return identity })
+		}
+		_, err = io.CopyN(io.Discard, conn, 200<<10)
+		return conn, err
+	}
+	var indulged []net.Conn
+	for range 20 {
+		if conn, err := sendMuch(""); err == nil {
+			indulged = append(indulged, conn)
+		}
+	}
+	require.Len(t, indulged, 3)
+	_, err := sendMuch("known")
+	require.NoError(t, err)
+	indulged[0].Close()
+	_, err = sendMuch("")
+	require.NoError(t, err)
+}

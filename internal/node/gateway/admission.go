@@ -15,6 +15,8 @@ import (
 const (
 	// An operation costs its size and an allowance for its bookkeeping, or for the value it returns.
 	valueCost = 64 << 10
+	// A handoff may wait for its target in a goroutine.
+	handoffCost = 8 << 10
 	// A stream may have freeBytes in progress for each cell outside the node's pool, so that a
 	// greedy program with the same identity costs a modest one nothing. Operations that give leases
 	// up, and refusals, need no room in the pool either. All these are charged to the stream's connection.
@@ -141,6 +143,9 @@ func (g *Server) cost(op *kestrelv1.Operation) (bytes int, cell group.ID, shedda
 	case *kestrelv1.Operation_Get:
 		bytes, key = bytes+valueCost, request.Get.GetKey()
 	default:
+		if op.GetRelease().GetTo() != "" {
+			bytes += handoffCost
+		}
 		return bytes, 0, false
 	}
 	cell, _ = g.config.Caller.Table().Home(limits.HomeOf(key))
