@@ -1141,7 +1141,9 @@ type Release struct {
 	// The fences of other records of the bundle, which are given up in the same step.
 	BundleFences []uint64 `protobuf:"varint,5,rep,packed,name=bundle_fences,json=bundleFences,proto3" json:"bundle_fences,omitempty"`
 	// As in the API.
-	Unseen        bool `protobuf:"varint,6,opt,name=unseen,proto3" json:"unseen,omitempty"`
+	Unseen bool `protobuf:"varint,6,opt,name=unseen,proto3" json:"unseen,omitempty"`
+	// The caller's certificate does not cover the key, so only the owner's own session may give it up.
+	OwnerOnly     bool `protobuf:"varint,12,opt,name=owner_only,json=ownerOnly,proto3" json:"owner_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1214,6 +1216,13 @@ func (x *Release) GetBundleFences() []uint64 {
 func (x *Release) GetUnseen() bool {
 	if x != nil {
 		return x.Unseen
+	}
+	return false
+}
+
+func (x *Release) GetOwnerOnly() bool {
+	if x != nil {
+		return x.OwnerOnly
 	}
 	return false
 }
@@ -4892,14 +4901,16 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06Cancel\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aacquire\x18\x02 \x01(\x06R\aacquire\x12\x12\n" +
-	"\x04date\x18\x03 \x01(\x04R\x04date\"\x97\x01\n" +
+	"\x04date\x18\x03 \x01(\x04R\x04date\"\xb6\x01\n" +
 	"\aRelease\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x17\n" +
 	"\ato_pool\x18\x04 \x01(\bR\x06toPool\x12#\n" +
 	"\rbundle_fences\x18\x05 \x03(\x04R\fbundleFences\x12\x16\n" +
-	"\x06unseen\x18\x06 \x01(\bR\x06unseen\"\xab\x01\n" +
+	"\x06unseen\x18\x06 \x01(\bR\x06unseen\x12\x1d\n" +
+	"\n" +
+	"owner_only\x18\f \x01(\bR\townerOnly\"\xab\x01\n" +
 	"\x06Attach\x128\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\v2\x18.kestrel.wire.ControllerR\n" +

@@ -9,7 +9,10 @@ import (
 
 // execute applies an operation unless it has been applied before.
 func (s *State) execute(operation *wire.Operation) *wire.Result {
-	if result := s.receipts.find(operation.Id); result != nil {
+	// The steps of a move and the founding of a home guard themselves against repeats. Their IDs can
+	// be foreseen, so a receipt under one is a client's.
+	guarded := s.current() && (operation.GetMove() != nil || operation.GetAddHome() != nil)
+	if result := s.receipts.find(operation.Id); result != nil && !guarded {
 		// The cancel may have found no receipt only because the acquire's had been dropped.
 		if result.Code == wire.Code_CANCELLED && operation.Since < s.saved.Horizon {
 			return &wire.Result{Code: wire.Code_TOO_OLD}
@@ -18,7 +21,6 @@ func (s *State) execute(operation *wire.Operation) *wire.Result {
 		result.Fresh = false
 		return result
 	}
-	// The steps of a move and the founding of a home guard themselves against repeats.
 	switch kind := operation.Kind.(type) {
 	case *wire.Operation_Move:
 		return s.move(kind.Move)

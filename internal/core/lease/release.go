@@ -31,7 +31,7 @@ func fenced(operation *wire.Operation, key string, fence uint64) *wire.Result {
 
 func (s *State) release(operation *wire.Operation, release *wire.Release) *wire.Result {
 	r := s.leased(operation, release.Key, release.Fence)
-	if r == nil {
+	if r == nil || release.OwnerOnly && r.owner.id != SessionID(operation.Session) {
 		return fenced(operation, release.Key, release.Fence)
 	}
 	owner, lot, result := r.owner.session, s.heldLot(r), &wire.Result{}

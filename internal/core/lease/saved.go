@@ -167,6 +167,7 @@ func (s *State) Load(table replica.Table, scan replica.Scanner) error {
 		homes: map[string]*home{}, records: map[string]*record{}, sessions: map[SessionID]*session{}, pools: map[string]*pool{},
 		displaced: map[string]*recordTree{}, changed: map[string]struct{}{},
 		receipts: receipts{places: map[uint64]uint64{}, unsaved: math.MaxUint64},
+		places:   map[string]int{},
 		unsaved:  unsaved{sessions: map[SessionID]struct{}{}},
 		voided:   voided{entries: map[voidedName]*wire.Voided{}},
 	}

@@ -133,8 +133,8 @@ func (s *State) attach(operation *wire.Operation, controller *wire.Controller) (
 	c := s.sessions[id]
 	fresh := c == nil
 	switch {
-	case fresh && len(s.sessions) >= limits.CellSessions:
-		return nil, failure(wire.Code_FULL, "the cell has %d sessions, which is the limit", limits.CellSessions)
+	case fresh && !s.hasPlace(operation.Identity):
+		return nil, failure(wire.Code_FULL, "the identity has %d sessions in the cell, which is its share of the limit", s.places[operation.Identity])
 	case fresh && slices.Contains(s.endedNow, id):
 		// An attachment is known by its log index, so one entry must not hold two of a session.
 		return nil, &wire.Result{Code: wire.Code_TOO_OLD}
@@ -147,6 +147,16 @@ func (s *State) attach(operation *wire.Operation, controller *wire.Controller) (
 		s.recertify(c, controller.Prefixes)
 	}
 	return c, &wire.Result{Attachment: c.Attachment, Fresh: fresh, Newest: c.Newest}
+}
+
+// hasPlace reports whether an identity may attach one more session. It may have twice as many as it
+// leaves places free, so that there is always room for a newcomer.
+func (s *State) hasPlace(identity string) bool {
+	if !s.current() {
+		return len(s.sessions) < limits.CellSessions
+	}
+	free := limits.CellPlaces - len(s.sessions) - 1
+	return free >= 0 && s.places[identity] < max(2*free, 1)
 }
 
 // offer attaches a session, and sets how much it may inherit.
@@ -209,6 +219,7 @@ func (s *State) admit(id SessionID, controller *wire.Controller, identity string
 
 func (s *State) register(c *session) {
 	s.sessions[c.id] = c
+	s.places[c.Identity]++
 	i, _ := slices.BinarySearchFunc(s.attached, c.id, func(other *session, id SessionID) int { return cmp.Compare(other.id, id) })
 	s.attached = slices.Insert(s.attached, i, c)
 }
@@ -245,6 +256,9 @@ func (s *State) end(c *session) {
 	}
 	c.ended, s.endedNow = true, append(s.endedNow, c.id)
 	delete(s.sessions, c.id)
+	if s.places[c.Identity]--; s.places[c.Identity] == 0 {
+		delete(s.places, c.Identity)
+	}
 	s.attached = slices.DeleteFunc(s.attached, func(other *session) bool { return other == c })
 	if c.records.Len() > 0 {
 		s.addEnded(c)

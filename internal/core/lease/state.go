@@ -41,6 +41,8 @@ type State struct {
 	records  map[string]*record
 	ordered  *recordTree
 	sessions map[SessionID]*session
+	// places counts them by identity.
+	places map[string]int
 	// attached lists the sessions in the order of their IDs.
 	attached []*session
 	// ended lists, in the order of their attachment, the ended sessions whose records still name them.

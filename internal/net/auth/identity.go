@@ -126,13 +126,6 @@ func (id Identity) MayCall(method string) error {
 	return id.MayAdminister()
 }
 
-// MayUseHome reports whether the caller may use any key of a home.
-func (id Identity) MayUseHome(home string) bool {
-	return id.MayUseKey(home+"/") == nil || slices.ContainsFunc(id.Prefixes, func(prefix string) bool {
-		return strings.HasPrefix(prefix, home+"/") || strings.HasPrefix(prefix, limits.AnyHome)
-	})
-}
-
 // MayControl checks opening a session, and other calls of controllers that name no key.
 func (id Identity) MayControl() error {
 	return id.allowIf(id.Role == RoleController, "act as a controller")

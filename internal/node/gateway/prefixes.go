@@ -60,7 +60,7 @@ func (s *session) grant(grant *wire.Grant) *kestrelv1.Grant {
 }
 
 // homeToLeave is like home for a caller that gives a record up, which its session may do whatever
-// has become of its prefixes.
+// has become of its prefixes. Any token names a session, so the cell must see that it is the owner's.
 func (c caller) homeToLeave(key string) (string, error) {
 	home, err := c.home(key)
 	if home != "" && c.session != 0 {

@@ -17,10 +17,11 @@ const (
 	NameBytes      = 128 // Of a controller, pool, bundle or home.
 	BatchRecords   = 256
 	BatchBytes     = 4 << 20
-	QueueLength    = 256  // Controllers waiting for one record.
-	BundleRecords  = 1024 // Records of one home with the same bundle label.
-	CellSessions   = 8192 // Sessions attached to one cell.
-	ListRecords    = 1000 // Records in one page of a list.
+	QueueLength    = 256                  // Controllers waiting for one record.
+	BundleRecords  = 1024                 // Records of one home with the same bundle label.
+	CellSessions   = 8192                 // Sessions of one identity attached to one cell.
+	CellPlaces     = CellSessions * 3 / 2 // Those of all identities.
+	ListRecords    = 1000                 // Records in one page of a list.
 	MinimumTTL     = 500 * time.Millisecond
 	DefaultTTL     = 1600 * time.Millisecond
 	MaximumTTL     = 10 * time.Second
