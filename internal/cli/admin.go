@@ -160,16 +160,9 @@ func retireSiteCommand() *cobra.Command {
 		Short: "Drain a site and remove it from the cluster; its home stays",
 		Args:  cobra.ExactArgs(1),
 	}, func(ctx context.Context, c change, args []string) error {
-		request := &kestrelv1.RetireSiteRequest{Site: args[0], Force: force, DryRun: true}
-		retire := func(ctx context.Context) (*kestrelv1.Progress, error) { return c.admin.RetireSite(ctx, request) }
-		if err := c.follow(ctx, "", retire); err != nil {
-			return err
-		}
-		if err := c.drainControllers(ctx, args[0], false); err != nil {
-			return err
-		}
-		request.DryRun = false
-		return c.follow(ctx, "site "+args[0]+" is retired: stop its node and revoke its certificate", retire)
+		return c.follow(ctx, "site "+args[0]+" is retired: stop its node and revoke its certificate", func(ctx context.Context) (*kestrelv1.Progress, error) {
+			return c.admin.RetireSite(ctx, &kestrelv1.RetireSiteRequest{Site: args[0], Force: force})
+		})
 	})
 	command.Flags().BoolVar(&force, "force", false, "go ahead even if groups will have fewer voters")
 	return command

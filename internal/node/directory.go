@@ -43,12 +43,13 @@ func (n *Node) startMaps() (err error) {
 	}
 	news := cache.Watch()
 	n.Maps = mapcache.NewClient(mapcache.NewGossip(n.Site.Name, n.Network, cache, n.Topology), n.Caller)
+	file := n.Topology()
 	n.followMaps()
 	n.Go("maps", func(ctx context.Context) error {
 		// Unconfirmed maps may have the only current addresses, or another fleet's. So they take turns
 		// with the known ones, until the node has found its cluster.
 		var known *topology.Topology
-		for turn := time.After(addressPeriod); ; {
+		for turn, turns := time.After(addressPeriod), 1; ; {
 			select {
 			case <-ctx.Done():
 				return nil
@@ -63,6 +64,12 @@ func (n *Node) startMaps() (err error) {
 						n.SetTopology(known)
 						known = nil
 					}
+				} else {
+					if !n.Maps.Gossip.Reached() {
+						turn = time.After(addressPeriod)
+					}
+					n.tryFileAddresses(file, turns)
+					turns++
 				}
 			}
 		}
@@ -75,6 +82,26 @@ func (n *Node) followMaps() {
 	n.membership.learn(atlas.Root().GetIncarnation())
 	n.takeTopology(atlas)
 	n.Maps.Route()
+}
+
+// tryFileAddresses has the addresses of the topology file take turns with those of the maps until some
+// site has answered, since a node that was away, or has only its founding maps, may know none that is current.
+func (n *Node) tryFileAddresses(file *topology.Topology, turn int) {
+	if turn%2 == 0 || n.Maps.Gossip.Reached() {
+		n.takeTopology(n.Maps.Atlas())
+		return
+	}
+	mapped := n.Topology()
+	fleet := mapped.Edited(func(site *topology.Site) bool {
+		if listed, found := file.Site(site.Name); found {
+			site.PeerAddr = listed.PeerAddr
+		}
+		return true
+	})
+	if !reflect.DeepEqual(fleet.Regions, mapped.Regions) {
+		n.SetTopology(fleet)
+		n.Log.Warn("no site answers at the addresses in the maps; trying those of the topology file")
+	}
 }
 
 // takeTopology lets maps overrule the topology file, unless they are from before the site was added.
@@ -132,13 +159,16 @@ const parentPatience = 5 * time.Second
 
 // replicasReady waits for a parent that has no leader only while patient, because a restart must need none.
 func (n *Node) replicasReady(patient bool) error {
-	replicas := n.Host.Replicas()
+	replicas, mapped := n.Host.Replicas(), n.Maps.Atlas().GroupsAt(n.Site.Name)
 	for _, status := range replicas {
+		if stray(status, mapped) && n.Maps.Gossip.Reached() {
+			continue
+		}
 		if id := group.ID(status.Group); !status.Standing && (patient || id.IsCell() || status.Leader != "") {
 			return fmt.Errorf("the replica of %v is catching up", id)
 		}
 	}
-	for _, placed := range n.Maps.Atlas().GroupsAt(n.Site.Name) {
+	for _, placed := range mapped {
 		voters, _ := n.Routes.Voters(placed.ID)
 		if slices.Contains(voters, n.Site.Name) && slices.Contains(placed.Desired, n.Site.Name) && (patient || placed.ID.IsCell()) &&
 			!slices.ContainsFunc(replicas, func(s *wire.ReplicaStatus) bool { return s.Group == placed.Group }) {
@@ -146,6 +176,13 @@ func (n *Node) replicasReady(patient bool) error {
 		}
 	}
 	return nil
+}
+
+// stray reports whether a replica is an empty one that nobody will fill, as a former voter that returns
+// makes those that it remembers start.
+func stray(status *wire.ReplicaStatus, mapped []directory.Placed) bool {
+	return status.Applied == 0 && !status.Opening && status.Leader == "" &&
+		!slices.ContainsFunc(mapped, func(p directory.Placed) bool { return p.Group == status.Group })
 }
 
 // groupsWhole holds up a starting node while one of its groups is getting back a voter that it did without.

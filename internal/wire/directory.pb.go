@@ -71,7 +71,7 @@ func (x SiteEntry_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SiteEntry_State.Descriptor instead.
 func (SiteEntry_State) EnumDescriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{4, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type RegionEntry_State int32
@@ -120,7 +120,7 @@ func (x RegionEntry_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RegionEntry_State.Descriptor instead.
 func (RegionEntry_State) EnumDescriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{5, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type ChangeResult_Code int32
@@ -170,7 +170,7 @@ func (x ChangeResult_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeResult_Code.Descriptor instead.
 func (ChangeResult_Code) EnumDescriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{8, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Echo_Past int32
@@ -226,7 +226,7 @@ func (x Echo_Past) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Echo_Past.Descriptor instead.
 func (Echo_Past) EnumDescriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{12, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Map is the whole state of the root quorum or of a region quorum.
@@ -253,7 +253,8 @@ type Map struct {
 	FenceFloor uint64 `protobuf:"varint,20,opt,name=fence_floor,json=fenceFloor,proto3" json:"fence_floor,omitempty"`
 	// In the root's map: the backup that was last restored.
 	Restored uint64 `protobuf:"fixed64,21,opt,name=restored,proto3" json:"restored,omitempty"`
-	// The root decides these, and a region lists its own once it has let go of them.
+	// The root decides these, and a region lists its own once it has let go of them. A region also
+	// lists the cells that it gave up creating.
 	Retired []*RetiredCell `protobuf:"bytes,22,rep,name=retired,proto3" json:"retired,omitempty"`
 	// In the root's map: drawn once, so that it tells apart clusters founded from the same files.
 	Incarnation uint64 `protobuf:"fixed64,30,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -263,8 +264,10 @@ type Map struct {
 	RetiredSites []string `protobuf:"bytes,32,rep,name=retired_sites,json=retiredSites,proto3" json:"retired_sites,omitempty"`
 	// In the root's map: the clusters that this one replaces have used at least so many generations.
 	SpentGenerations uint32 `protobuf:"varint,33,opt,name=spent_generations,json=spentGenerations,proto3" json:"spent_generations,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In the root's map: the commits that the last change of the fleet's sites may still make.
+	Turn          []*MapVersion `protobuf:"bytes,34,rep,name=turn,proto3" json:"turn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Map) Reset() {
@@ -409,6 +412,65 @@ func (x *Map) GetSpentGenerations() uint32 {
 	return 0
 }
 
+func (x *Map) GetTurn() []*MapVersion {
+	if x != nil {
+		return x.Turn
+	}
+	return nil
+}
+
+type MapVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapVersion) Reset() {
+	*x = MapVersion{}
+	mi := &file_wire_directory_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapVersion) ProtoMessage() {}
+
+func (x *MapVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapVersion.ProtoReflect.Descriptor instead.
+func (*MapVersion) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MapVersion) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *MapVersion) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // RetiredCell is a cell that lost its majority for good. No node runs a replica of it again.
 type RetiredCell struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -430,7 +492,7 @@ type RetiredCell struct {
 
 func (x *RetiredCell) Reset() {
 	*x = RetiredCell{}
-	mi := &file_wire_directory_proto_msgTypes[1]
+	mi := &file_wire_directory_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +504,7 @@ func (x *RetiredCell) String() string {
 func (*RetiredCell) ProtoMessage() {}
 
 func (x *RetiredCell) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[1]
+	mi := &file_wire_directory_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +517,7 @@ func (x *RetiredCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredCell.ProtoReflect.Descriptor instead.
 func (*RetiredCell) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{1}
+	return file_wire_directory_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RetiredCell) GetGroup() uint64 {
@@ -525,7 +587,7 @@ type Quorum struct {
 
 func (x *Quorum) Reset() {
 	*x = Quorum{}
-	mi := &file_wire_directory_proto_msgTypes[2]
+	mi := &file_wire_directory_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +599,7 @@ func (x *Quorum) String() string {
 func (*Quorum) ProtoMessage() {}
 
 func (x *Quorum) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[2]
+	mi := &file_wire_directory_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +612,7 @@ func (x *Quorum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quorum.ProtoReflect.Descriptor instead.
 func (*Quorum) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{2}
+	return file_wire_directory_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Quorum) GetGroup() uint64 {
@@ -607,7 +669,7 @@ type HomeEntry struct {
 
 func (x *HomeEntry) Reset() {
 	*x = HomeEntry{}
-	mi := &file_wire_directory_proto_msgTypes[3]
+	mi := &file_wire_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +681,7 @@ func (x *HomeEntry) String() string {
 func (*HomeEntry) ProtoMessage() {}
 
 func (x *HomeEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[3]
+	mi := &file_wire_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +694,7 @@ func (x *HomeEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeEntry.ProtoReflect.Descriptor instead.
 func (*HomeEntry) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{3}
+	return file_wire_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HomeEntry) GetName() string {
@@ -657,20 +719,22 @@ func (x *HomeEntry) GetEpoch() uint64 {
 }
 
 type SiteEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Addr          string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
-	PeerAddr      string                 `protobuf:"bytes,3,opt,name=peer_addr,json=peerAddr,proto3" json:"peer_addr,omitempty"`
-	HttpAddr      string                 `protobuf:"bytes,4,opt,name=http_addr,json=httpAddr,proto3" json:"http_addr,omitempty"`
-	Weight        uint32                 `protobuf:"varint,5,opt,name=weight,proto3" json:"weight,omitempty"`
-	State         SiteEntry_State        `protobuf:"varint,6,opt,name=state,proto3,enum=kestrel.wire.SiteEntry_State" json:"state,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Addr     string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
+	PeerAddr string                 `protobuf:"bytes,3,opt,name=peer_addr,json=peerAddr,proto3" json:"peer_addr,omitempty"`
+	HttpAddr string                 `protobuf:"bytes,4,opt,name=http_addr,json=httpAddr,proto3" json:"http_addr,omitempty"`
+	Weight   uint32                 `protobuf:"varint,5,opt,name=weight,proto3" json:"weight,omitempty"`
+	State    SiteEntry_State        `protobuf:"varint,6,opt,name=state,proto3,enum=kestrel.wire.SiteEntry_State" json:"state,omitempty"`
+	// The site was added to a running cluster, and has not answered yet.
+	Awaited       bool `protobuf:"varint,7,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteEntry) Reset() {
 	*x = SiteEntry{}
-	mi := &file_wire_directory_proto_msgTypes[4]
+	mi := &file_wire_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +746,7 @@ func (x *SiteEntry) String() string {
 func (*SiteEntry) ProtoMessage() {}
 
 func (x *SiteEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[4]
+	mi := &file_wire_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +759,7 @@ func (x *SiteEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteEntry.ProtoReflect.Descriptor instead.
 func (*SiteEntry) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{4}
+	return file_wire_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SiteEntry) GetName() string {
@@ -740,6 +804,13 @@ func (x *SiteEntry) GetState() SiteEntry_State {
 	return SiteEntry_ACTIVE
 }
 
+func (x *SiteEntry) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
+}
+
 type RegionEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The region's quorum.
@@ -756,7 +827,7 @@ type RegionEntry struct {
 
 func (x *RegionEntry) Reset() {
 	*x = RegionEntry{}
-	mi := &file_wire_directory_proto_msgTypes[5]
+	mi := &file_wire_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +839,7 @@ func (x *RegionEntry) String() string {
 func (*RegionEntry) ProtoMessage() {}
 
 func (x *RegionEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[5]
+	mi := &file_wire_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +852,7 @@ func (x *RegionEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionEntry.ProtoReflect.Descriptor instead.
 func (*RegionEntry) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{5}
+	return file_wire_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RegionEntry) GetGroup() uint64 {
@@ -831,7 +902,7 @@ type PlacementSettings struct {
 
 func (x *PlacementSettings) Reset() {
 	*x = PlacementSettings{}
-	mi := &file_wire_directory_proto_msgTypes[6]
+	mi := &file_wire_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +914,7 @@ func (x *PlacementSettings) String() string {
 func (*PlacementSettings) ProtoMessage() {}
 
 func (x *PlacementSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[6]
+	mi := &file_wire_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +927,7 @@ func (x *PlacementSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementSettings.ProtoReflect.Descriptor instead.
 func (*PlacementSettings) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{6}
+	return file_wire_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PlacementSettings) GetSitesPerCell() uint32 {
@@ -903,15 +974,17 @@ type Change struct {
 	Restored   uint64         `protobuf:"fixed64,21,opt,name=restored,proto3" json:"restored,omitempty"`
 	Retired    []*RetiredCell `protobuf:"bytes,22,rep,name=retired,proto3" json:"retired,omitempty"`
 	// Counts only if the map has none.
-	Incarnation   uint64   `protobuf:"fixed64,30,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	RetiredSites  []string `protobuf:"bytes,32,rep,name=retired_sites,json=retiredSites,proto3" json:"retired_sites,omitempty"`
+	Incarnation  uint64   `protobuf:"fixed64,30,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	RetiredSites []string `protobuf:"bytes,32,rep,name=retired_sites,json=retiredSites,proto3" json:"retired_sites,omitempty"`
+	// Replaces the map's, unless it is empty.
+	Turn          []*MapVersion `protobuf:"bytes,34,rep,name=turn,proto3" json:"turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_wire_directory_proto_msgTypes[7]
+	mi := &file_wire_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +996,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[7]
+	mi := &file_wire_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1009,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{7}
+	return file_wire_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Change) GetVersion() uint64 {
@@ -1051,6 +1124,13 @@ func (x *Change) GetRetiredSites() []string {
 	return nil
 }
 
+func (x *Change) GetTurn() []*MapVersion {
+	if x != nil {
+		return x.Turn
+	}
+	return nil
+}
+
 type ChangeResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          ChangeResult_Code      `protobuf:"varint,1,opt,name=code,proto3,enum=kestrel.wire.ChangeResult_Code" json:"code,omitempty"`
@@ -1061,7 +1141,7 @@ type ChangeResult struct {
 
 func (x *ChangeResult) Reset() {
 	*x = ChangeResult{}
-	mi := &file_wire_directory_proto_msgTypes[8]
+	mi := &file_wire_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1153,7 @@ func (x *ChangeResult) String() string {
 func (*ChangeResult) ProtoMessage() {}
 
 func (x *ChangeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[8]
+	mi := &file_wire_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1166,7 @@ func (x *ChangeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResult.ProtoReflect.Descriptor instead.
 func (*ChangeResult) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{8}
+	return file_wire_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChangeResult) GetCode() ChangeResult_Code {
@@ -1118,7 +1198,7 @@ type SavedMaps struct {
 
 func (x *SavedMaps) Reset() {
 	*x = SavedMaps{}
-	mi := &file_wire_directory_proto_msgTypes[9]
+	mi := &file_wire_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1210,7 @@ func (x *SavedMaps) String() string {
 func (*SavedMaps) ProtoMessage() {}
 
 func (x *SavedMaps) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[9]
+	mi := &file_wire_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1223,7 @@ func (x *SavedMaps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedMaps.ProtoReflect.Descriptor instead.
 func (*SavedMaps) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{9}
+	return file_wire_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SavedMaps) GetFormat() uint32 {
@@ -1201,7 +1281,7 @@ type DirectoryMessage struct {
 
 func (x *DirectoryMessage) Reset() {
 	*x = DirectoryMessage{}
-	mi := &file_wire_directory_proto_msgTypes[10]
+	mi := &file_wire_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1293,7 @@ func (x *DirectoryMessage) String() string {
 func (*DirectoryMessage) ProtoMessage() {}
 
 func (x *DirectoryMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[10]
+	mi := &file_wire_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1306,7 @@ func (x *DirectoryMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryMessage.ProtoReflect.Descriptor instead.
 func (*DirectoryMessage) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{10}
+	return file_wire_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DirectoryMessage) GetVersions() map[uint64]uint64 {
@@ -1324,7 +1404,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_wire_directory_proto_msgTypes[11]
+	mi := &file_wire_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1416,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[11]
+	mi := &file_wire_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1429,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{11}
+	return file_wire_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Probe) GetId() uint64 {
@@ -1412,7 +1492,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_wire_directory_proto_msgTypes[12]
+	mi := &file_wire_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1504,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[12]
+	mi := &file_wire_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1517,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{12}
+	return file_wire_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Echo) GetId() uint64 {
@@ -1499,7 +1579,7 @@ type RegionEntry_RoundTrip struct {
 
 func (x *RegionEntry_RoundTrip) Reset() {
 	*x = RegionEntry_RoundTrip{}
-	mi := &file_wire_directory_proto_msgTypes[13]
+	mi := &file_wire_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1591,7 @@ func (x *RegionEntry_RoundTrip) String() string {
 func (*RegionEntry_RoundTrip) ProtoMessage() {}
 
 func (x *RegionEntry_RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[13]
+	mi := &file_wire_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1604,7 @@ func (x *RegionEntry_RoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionEntry_RoundTrip.ProtoReflect.Descriptor instead.
 func (*RegionEntry_RoundTrip) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{5, 0}
+	return file_wire_directory_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *RegionEntry_RoundTrip) GetRegion() string {
@@ -1545,7 +1625,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\"\xfb\x04\n" +
+	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\"\xa9\x05\n" +
 	"\x03Map\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
@@ -1564,7 +1644,12 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\vincarnation\x18\x1e \x01(\x06R\vincarnation\x12%\n" +
 	"\x0eawaits_restore\x18\x1f \x01(\bR\rawaitsRestore\x12#\n" +
 	"\rretired_sites\x18  \x03(\tR\fretiredSites\x12+\n" +
-	"\x11spent_generations\x18! \x01(\rR\x10spentGenerations\"\xce\x01\n" +
+	"\x11spent_generations\x18! \x01(\rR\x10spentGenerations\x12,\n" +
+	"\x04turn\x18\" \x03(\v2\x18.kestrel.wire.MapVersionR\x04turn\"<\n" +
+	"\n" +
+	"MapVersion\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xce\x01\n" +
 	"\vRetiredCell\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\x04R\x06target\x12\x16\n" +
@@ -1583,14 +1668,15 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\tHomeEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xea\x01\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x84\x02\n" +
 	"\tSiteEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x1b\n" +
 	"\tpeer_addr\x18\x03 \x01(\tR\bpeerAddr\x12\x1b\n" +
 	"\thttp_addr\x18\x04 \x01(\tR\bhttpAddr\x12\x16\n" +
 	"\x06weight\x18\x05 \x01(\rR\x06weight\x123\n" +
-	"\x05state\x18\x06 \x01(\x0e2\x1d.kestrel.wire.SiteEntry.StateR\x05state\".\n" +
+	"\x05state\x18\x06 \x01(\x0e2\x1d.kestrel.wire.SiteEntry.StateR\x05state\x12\x18\n" +
+	"\aawaited\x18\a \x01(\bR\aawaited\".\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\v\n" +
@@ -1614,7 +1700,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x11PlacementSettings\x12$\n" +
 	"\x0esites_per_cell\x18\x01 \x01(\rR\fsitesPerCell\x12!\n" +
 	"\fvoter_spread\x18\x02 \x01(\tR\vvoterSpread\x12\x18\n" +
-	"\arevised\x18\x03 \x01(\bR\arevised\"\x83\x05\n" +
+	"\arevised\x18\x03 \x01(\bR\arevised\"\xb1\x05\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\aquorums\x18\x02 \x03(\v2\x14.kestrel.wire.QuorumR\aquorums\x12-\n" +
@@ -1634,7 +1720,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\brestored\x18\x15 \x01(\x06R\brestored\x123\n" +
 	"\aretired\x18\x16 \x03(\v2\x19.kestrel.wire.RetiredCellR\aretired\x12 \n" +
 	"\vincarnation\x18\x1e \x01(\x06R\vincarnation\x12#\n" +
-	"\rretired_sites\x18  \x03(\tR\fretiredSites\"\x88\x01\n" +
+	"\rretired_sites\x18  \x03(\tR\fretiredSites\x12,\n" +
+	"\x04turn\x18\" \x03(\v2\x18.kestrel.wire.MapVersionR\x04turn\"\x88\x01\n" +
 	"\fChangeResult\x123\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1f.kestrel.wire.ChangeResult.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\"+\n" +
@@ -1698,61 +1785,64 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_wire_directory_proto_goTypes = []any{
 	(SiteEntry_State)(0),          // 0: kestrel.wire.SiteEntry.State
 	(RegionEntry_State)(0),        // 1: kestrel.wire.RegionEntry.State
 	(ChangeResult_Code)(0),        // 2: kestrel.wire.ChangeResult.Code
 	(Echo_Past)(0),                // 3: kestrel.wire.Echo.Past
 	(*Map)(nil),                   // 4: kestrel.wire.Map
-	(*RetiredCell)(nil),           // 5: kestrel.wire.RetiredCell
-	(*Quorum)(nil),                // 6: kestrel.wire.Quorum
-	(*HomeEntry)(nil),             // 7: kestrel.wire.HomeEntry
-	(*SiteEntry)(nil),             // 8: kestrel.wire.SiteEntry
-	(*RegionEntry)(nil),           // 9: kestrel.wire.RegionEntry
-	(*PlacementSettings)(nil),     // 10: kestrel.wire.PlacementSettings
-	(*Change)(nil),                // 11: kestrel.wire.Change
-	(*ChangeResult)(nil),          // 12: kestrel.wire.ChangeResult
-	(*SavedMaps)(nil),             // 13: kestrel.wire.SavedMaps
-	(*DirectoryMessage)(nil),      // 14: kestrel.wire.DirectoryMessage
-	(*Probe)(nil),                 // 15: kestrel.wire.Probe
-	(*Echo)(nil),                  // 16: kestrel.wire.Echo
-	(*RegionEntry_RoundTrip)(nil), // 17: kestrel.wire.RegionEntry.RoundTrip
-	nil,                           // 18: kestrel.wire.DirectoryMessage.VersionsEntry
-	(*ReplicaStatus)(nil),         // 19: kestrel.wire.ReplicaStatus
+	(*MapVersion)(nil),            // 5: kestrel.wire.MapVersion
+	(*RetiredCell)(nil),           // 6: kestrel.wire.RetiredCell
+	(*Quorum)(nil),                // 7: kestrel.wire.Quorum
+	(*HomeEntry)(nil),             // 8: kestrel.wire.HomeEntry
+	(*SiteEntry)(nil),             // 9: kestrel.wire.SiteEntry
+	(*RegionEntry)(nil),           // 10: kestrel.wire.RegionEntry
+	(*PlacementSettings)(nil),     // 11: kestrel.wire.PlacementSettings
+	(*Change)(nil),                // 12: kestrel.wire.Change
+	(*ChangeResult)(nil),          // 13: kestrel.wire.ChangeResult
+	(*SavedMaps)(nil),             // 14: kestrel.wire.SavedMaps
+	(*DirectoryMessage)(nil),      // 15: kestrel.wire.DirectoryMessage
+	(*Probe)(nil),                 // 16: kestrel.wire.Probe
+	(*Echo)(nil),                  // 17: kestrel.wire.Echo
+	(*RegionEntry_RoundTrip)(nil), // 18: kestrel.wire.RegionEntry.RoundTrip
+	nil,                           // 19: kestrel.wire.DirectoryMessage.VersionsEntry
+	(*ReplicaStatus)(nil),         // 20: kestrel.wire.ReplicaStatus
 }
 var file_wire_directory_proto_depIdxs = []int32{
-	6,  // 0: kestrel.wire.Map.quorums:type_name -> kestrel.wire.Quorum
-	7,  // 1: kestrel.wire.Map.homes:type_name -> kestrel.wire.HomeEntry
-	8,  // 2: kestrel.wire.Map.sites:type_name -> kestrel.wire.SiteEntry
-	9,  // 3: kestrel.wire.Map.regions:type_name -> kestrel.wire.RegionEntry
-	10, // 4: kestrel.wire.Map.settings:type_name -> kestrel.wire.PlacementSettings
-	5,  // 5: kestrel.wire.Map.retired:type_name -> kestrel.wire.RetiredCell
-	5,  // 6: kestrel.wire.RetiredCell.abandoned:type_name -> kestrel.wire.RetiredCell
-	4,  // 7: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
-	0,  // 8: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
-	17, // 9: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
-	1,  // 10: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
-	6,  // 11: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
-	7,  // 12: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
-	8,  // 13: kestrel.wire.Change.sites:type_name -> kestrel.wire.SiteEntry
-	9,  // 14: kestrel.wire.Change.regions:type_name -> kestrel.wire.RegionEntry
-	10, // 15: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
-	4,  // 16: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
-	5,  // 17: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
-	2,  // 18: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
-	18, // 19: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
-	4,  // 20: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
-	15, // 21: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
-	16, // 22: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
-	6,  // 23: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
-	19, // 24: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
-	3,  // 25: kestrel.wire.Echo.past:type_name -> kestrel.wire.Echo.Past
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	7,  // 0: kestrel.wire.Map.quorums:type_name -> kestrel.wire.Quorum
+	8,  // 1: kestrel.wire.Map.homes:type_name -> kestrel.wire.HomeEntry
+	9,  // 2: kestrel.wire.Map.sites:type_name -> kestrel.wire.SiteEntry
+	10, // 3: kestrel.wire.Map.regions:type_name -> kestrel.wire.RegionEntry
+	11, // 4: kestrel.wire.Map.settings:type_name -> kestrel.wire.PlacementSettings
+	6,  // 5: kestrel.wire.Map.retired:type_name -> kestrel.wire.RetiredCell
+	5,  // 6: kestrel.wire.Map.turn:type_name -> kestrel.wire.MapVersion
+	6,  // 7: kestrel.wire.RetiredCell.abandoned:type_name -> kestrel.wire.RetiredCell
+	4,  // 8: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
+	0,  // 9: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
+	18, // 10: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
+	1,  // 11: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
+	7,  // 12: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
+	8,  // 13: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
+	9,  // 14: kestrel.wire.Change.sites:type_name -> kestrel.wire.SiteEntry
+	10, // 15: kestrel.wire.Change.regions:type_name -> kestrel.wire.RegionEntry
+	11, // 16: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
+	4,  // 17: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
+	6,  // 18: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
+	5,  // 19: kestrel.wire.Change.turn:type_name -> kestrel.wire.MapVersion
+	2,  // 20: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
+	19, // 21: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
+	4,  // 22: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
+	16, // 23: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
+	17, // 24: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
+	7,  // 25: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
+	20, // 26: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
+	3,  // 27: kestrel.wire.Echo.past:type_name -> kestrel.wire.Echo.Past
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -1767,7 +1857,7 @@ func file_wire_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

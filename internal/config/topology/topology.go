@@ -14,6 +14,8 @@ type Site struct {
 	Addr, PeerAddr, HTTPAddr string
 	// Weight is the expected load of the site's home, relative to other sites. Zero counts as one.
 	Weight uint32
+	// Awaited says that the site was added to a running cluster and has not answered yet. It gets no role.
+	Awaited bool
 }
 
 // Region is a set of sites that can fail together.
@@ -29,6 +31,19 @@ func (r Region) SiteNames() []string {
 	names := make([]string, len(r.Sites))
 	for i, site := range r.Sites {
 		names[i] = site.Name
+	}
+	return names
+}
+
+// StartedNames is SiteNames without the sites that are awaited, unless all are.
+func (r Region) StartedNames() (names []string) {
+	for _, site := range r.Sites {
+		if !site.Awaited {
+			names = append(names, site.Name)
+		}
+	}
+	if len(names) == 0 {
+		return r.SiteNames()
 	}
 	return names
 }
@@ -61,6 +76,26 @@ func New(regions []Region) *Topology {
 		}
 	}
 	return t
+}
+
+// Edited returns a copy with each site as edit leaves it, and without those for which it returns false
+// or the regions that are then empty.
+func (t *Topology) Edited(edit func(*Site) (keep bool)) *Topology {
+	var regions []Region
+	for _, region := range t.Regions {
+		var sites []Site
+		for _, site := range region.Sites {
+			if edit(&site) {
+				sites = append(sites, site)
+			}
+		}
+		if region.Sites = sites; len(sites) > 0 {
+			regions = append(regions, region)
+		}
+	}
+	edited := New(regions)
+	edited.Cluster, edited.Settings, edited.Search = t.Cluster, t.Settings, t.Search
+	return edited
 }
 
 // Site finds a site by name.

@@ -34,9 +34,9 @@ type Server struct {
 
 // Status implements kestrelv1.AdminServer.
 func (s *Server) Status(ctx context.Context, request *kestrelv1.StatusRequest) (*kestrelv1.StatusResponse, error) {
-	return serve(ctx, func(context.Context) (*kestrelv1.StatusResponse, error) {
+	return serve(ctx, func(ctx context.Context) (*kestrelv1.StatusResponse, error) {
 		if request.Region != "" {
-			if _, err := s.region(request.Region); err != nil {
+			if _, err := s.findRegion(ctx, request.Region); err != nil {
 				return nil, err
 			}
 		}
@@ -105,6 +105,16 @@ func (s *Server) region(name string) (*wire.RegionEntry, error) {
 		return region, nil
 	}
 	return nil, failf(errNotFound, "there is no region %q", name)
+}
+
+// findRegion says that there is no such region only on the root's word.
+func (s *Server) findRegion(ctx context.Context, name string) (*wire.RegionEntry, error) {
+	if s.atlas().Region(name) == nil {
+		if _, err := s.Steward.Maps.Read(ctx, group.Root); err != nil {
+			return nil, err
+		}
+	}
+	return s.region(name)
 }
 
 func (s *Server) activeRegion(name string) (group.ID, error) {

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -18,6 +20,9 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
+// probedFounders is how many sites of each region are asked whether they could found a new region's quorum.
+const probedFounders = 6
+
 // ApplyTopology implements kestrelv1.AdminServer.
 func (s *Server) ApplyTopology(ctx context.Context, request *kestrelv1.ApplyTopologyRequest) (*kestrelv1.ApplyTopologyResponse, error) {
 	return serve(ctx, func(ctx context.Context) (*kestrelv1.ApplyTopologyResponse, error) {
@@ -28,27 +33,43 @@ func (s *Server) ApplyTopology(ctx context.Context, request *kestrelv1.ApplyTopo
 		if cluster := s.Steward.Topology().Cluster; file.Cluster != cluster {
 			return nil, failf(route.ErrInvalid, "the file describes cluster %s, and this is cluster %s", file.Cluster, cluster)
 		}
-		if _, err := s.Steward.Maps.Read(ctx, group.Root); err != nil {
-			return nil, err
-		}
-		plan, err := planApply(s.atlas(), file, request.Revive...)
-		if err != nil || request.DryRun {
-			return plan.response, err
-		}
-		// The root goes first, so that no site is ever without a home.
-		for i, id := range plan.order {
-			err := s.Steward.Maps.Update(ctx, id, func(*wire.Map) (*wire.Change, error) {
-				current, err := planApply(s.atlas(), file, request.Revive...)
-				return current.changes[id], err
-			})
-			if err != nil && i > 0 {
-				return nil, failf(route.ErrUnknown, "the topology is applied only in part, so apply it again: %v", err)
-			} else if err != nil {
+		var response *kestrelv1.ApplyTopologyResponse
+		founders := sync.OnceValue(func() *topology.Topology { return s.answeringSites(ctx) })
+		err = s.inTurn(ctx, func(atlas directory.Atlas) (changes, error) {
+			plan, err := planApply(atlas, file, founders, request.Revive...)
+			// A later plan lacks what an earlier one has committed.
+			if response = cmp.Or(response, plan.response); err != nil || request.DryRun {
 				return nil, err
 			}
-		}
-		return plan.response, nil
+			return plan.changes, nil
+		})
+		return response, err
 	})
+}
+
+// answeringSites is the fleet cut down to a few open sites of each region that answer now.
+func (s *Server) answeringSites(ctx context.Context) *topology.Topology {
+	atlas := s.atlas()
+	fleet, open := atlas.Staying(s.Steward.Topology()), atlas.OpenSites()
+	planner := plannerFor(fleet, atlas)
+	var sites []string
+	for _, region := range fleet.Regions {
+		best := slices.DeleteFunc(planner.Candidates(group.Root, region.Name), func(site string) bool { return !open[site] })
+		sites = append(sites, best[:min(len(best), probedFounders)]...)
+	}
+	echoes := s.Steward.Prober.ProbeAll(ctx, sites)
+	return fleet.Edited(func(site *topology.Site) bool {
+		at := slices.Index(sites, site.Name)
+		return at >= 0 && echoes[at] != nil
+	})
+}
+
+func plannerFor(fleet *topology.Topology, atlas directory.Atlas) *placement.Planner {
+	planner := placement.NewPlanner(fleet)
+	for _, placed := range atlas.Groups() {
+		planner.Add(placed.ID, placed.Desired)
+	}
+	return planner
 }
 
 // application is the changes that bring the maps in line with a topology file.
@@ -56,7 +77,7 @@ type application struct {
 	atlas    directory.Atlas
 	file     *topology.Topology
 	response *kestrelv1.ApplyTopologyResponse
-	changes  map[group.ID]*wire.Change
+	changes  changes
 	order    []group.ID
 }
 
@@ -72,9 +93,10 @@ func (a *application) change(id group.ID, format string, args ...any) *wire.Chan
 	return a.changes[id]
 }
 
-// planApply is pure. It refuses a file that would leave the maps describing no valid topology.
-func planApply(atlas directory.Atlas, file *topology.Topology, revive ...string) (*application, error) {
-	a := &application{atlas: atlas, file: file, response: &kestrelv1.ApplyTopologyResponse{}, changes: map[group.ID]*wire.Change{}}
+// planApply refuses a file that would leave the maps describing no valid topology. It asks for the sites
+// that can found a quorum only if the file adds a region.
+func planApply(atlas directory.Atlas, file *topology.Topology, founders func() *topology.Topology, revive ...string) (*application, error) {
+	a := &application{atlas: atlas, file: file, response: &kestrelv1.ApplyTopologyResponse{}, changes: changes{}}
 	if !atlas.Complete() {
 		return a, failf(route.ErrRefused, "this site does not have every region's map yet")
 	}
@@ -91,14 +113,20 @@ func planApply(atlas directory.Atlas, file *topology.Topology, revive ...string)
 	number := len(atlas.Root().Regions)
 	for _, region := range file.Regions {
 		entry := atlas.Region(region.Name)
-		switch {
-		case entry == nil:
+		if entry == nil {
 			number++
-			a.addRegion(group.Region(number), region)
-		case entry.State != wire.RegionEntry_ACTIVE:
-			return a, failf(route.ErrInvalid, "region %s is being retired: take it out of the file", region.Name)
-		default:
+			if err := a.addRegion(group.Region(number), region, founders()); err != nil {
+				return a, err
+			}
+		} else {
 			a.updateRegion(entry, region, current)
+		}
+		switch id := group.ID(entry.GetGroup()); {
+		case a.changes[id] == nil:
+		case entry.State != wire.RegionEntry_ACTIVE:
+			return a, failf(route.ErrInvalid, "region %s is being retired, so its sites cannot change", region.Name)
+		case directory.Quorum(atlas.Root(), id).GetCreating():
+			return a, failf(route.ErrRefused, "region %s is still being created, so its sites cannot change yet", region.Name)
 		}
 		for _, site := range region.Sites {
 			if other := current.RegionOf(site.Name); other != "" && other != region.Name {
@@ -152,22 +180,31 @@ func checkRetired(atlas directory.Atlas, file *topology.Topology, revive []strin
 	return cmp.Or(refusals...)
 }
 
-// addRegion founds the region's quorum as if the file's sites were all up: a majority of its
-// voters is in other regions, and it is repaired like any other.
-func (a *application) addRegion(id group.ID, region topology.Region) {
-	planner, open := placement.NewPlanner(a.file), a.atlas.OpenSites()
-	for _, placed := range a.atlas.Groups() {
-		planner.Add(placed.ID, placed.Desired)
+// addRegion founds the region's quorum on sites that run already, since a group needs all its founders.
+// Repair moves it home once the region has started.
+func (a *application) addRegion(id group.ID, region topology.Region, founders *topology.Topology) error {
+	if len(founders.Regions) == 0 {
+		return failf(route.ErrRefused, "no site answers that could found the quorum of region %s", region.Name)
 	}
-	voters := planner.Voters(id, region.Name, nil, func(site string) bool { return open[site] || a.file.RegionOf(site) == region.Name })
-	if voters == nil {
-		voters = planner.Voters(id, region.Name, nil, func(string) bool { return true })
+	nearest := slices.MinFunc(founders.Regions, func(a, b topology.Region) int {
+		return cmp.Compare(region.RoundTrips[a.Name], region.RoundTrips[b.Name])
+	})
+	voters := plannerFor(founders, a.atlas).Voters(id, nearest.Name, nil, func(string) bool { return true })
+	// The file need not list a region that is being retired. It then counts as far away.
+	region.RoundTrips = maps.Clone(region.RoundTrips)
+	for _, other := range a.atlas.Regions() {
+		if _, listed := region.RoundTrips[other.Name]; !listed && other.State == wire.RegionEntry_RETIRING && len(region.RoundTrips) > 0 {
+			region.RoundTrips[other.Name] = slices.Max(slices.Collect(maps.Values(region.RoundTrips)))
+		}
+	}
+	first := directory.FirstMap(id, region)
+	for _, site := range first.Sites {
+		site.Awaited = true
 	}
 	root := a.change(group.Root, "add region %s with %s", region.Name, overview.Count(len(region.Sites), "site"))
 	root.Regions = append(root.Regions, directory.RegionEntry(id, region))
-	root.Quorums = append(root.Quorums, &wire.Quorum{
-		Group: uint64(id), Voters: voters, Desired: voters, Creating: true, Founding: directory.FirstMap(id, region),
-	})
+	root.Quorums = append(root.Quorums, &wire.Quorum{Group: uint64(id), Voters: voters, Desired: voters, Creating: true, Founding: first})
+	return nil
 }
 
 func (a *application) updateRegion(entry *wire.RegionEntry, region topology.Region, current *topology.Topology) {
@@ -179,17 +216,17 @@ func (a *application) updateRegion(entry *wire.RegionEntry, region topology.Regi
 			known.RoundTrips[name], changed = roundTrip, true
 		}
 	}
-	if changed {
+	if changed && entry.State == wire.RegionEntry_ACTIVE {
 		root := a.change(group.Root, "change the round trips of region %s", region.Name)
 		root.Regions = append(root.Regions, directory.RegionEntry(id, known))
 	}
 	for _, site := range region.Sites {
 		before, found := current.Site(site.Name)
-		if before == site {
+		if site.Awaited = before.Awaited; before == site {
 			continue
 		}
 		verb, added := "add", directory.SiteEntry(site)
-		if found {
+		if added.Awaited = !found || before.Awaited; found {
 			verb, added.State = "change", directory.Site(a.atlas.Map(id), site.Name).GetState()
 		}
 		change := a.change(id, "%s site %s in region %s", verb, site.Name, region.Name)

@@ -7,9 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
 )
 
 func fleetOf(roundTrip time.Duration, sizes ...int) *topology.Topology {
@@ -21,12 +26,14 @@ func foundedAtlas() directory.Atlas {
 	return atlas
 }
 
+func allAnswer() *topology.Topology { return fleetOf(0, 3, 3, 3) }
+
 func TestApplyingAFileMakesTheMapsDescribeIt(t *testing.T) {
 	file := fleetOf(time.Millisecond, 4, 3, 3, 2, 1)
 	file.Regions[1].Sites[0].PeerAddr = "elsewhere.test:1"
 	file.Settings.VoterSpread = "1-2-2"
 	atlas := foundedAtlas()
-	plan, err := planApply(atlas, file)
+	plan, err := planApply(atlas, file, allAnswer)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -37,7 +44,14 @@ func TestApplyingAFileMakesTheMapsDescribeIt(t *testing.T) {
 		}
 		atlas, _ = atlas.With(next)
 	}
-	if got := atlas.Topology(file); !reflect.DeepEqual(got.Regions, file.Regions) || got.Settings != file.Settings {
+	got := atlas.Topology(file).Edited(func(site *topology.Site) bool {
+		if _, founded := allAnswer().Site(site.Name); site.Awaited == founded {
+			t.Errorf("site %s: awaited is %v", site.Name, site.Awaited)
+		}
+		site.Awaited = false
+		return true
+	})
+	if !reflect.DeepEqual(got.Regions, file.Regions) || got.Settings != file.Settings {
 		t.Fatalf("the maps describe %+v", got.Regions)
 	}
 	for site := range file.Sites() {
@@ -45,13 +59,13 @@ func TestApplyingAFileMakesTheMapsDescribeIt(t *testing.T) {
 			t.Errorf("the home of %s is %v", site.Name, home)
 		}
 	}
-	if again, err := planApply(atlas, file); err != nil || len(again.order) > 0 {
+	if again, err := planApply(atlas, file, allAnswer); err != nil || len(again.order) > 0 {
 		t.Fatalf("applying it again would %v (%v)", again.response.Changes, err)
 	}
 }
 
 func TestApplyRemovesNothing(t *testing.T) {
-	plan, err := planApply(foundedAtlas(), fleetOf(0, 3, 2))
+	plan, err := planApply(foundedAtlas(), fleetOf(0, 3, 2), allAnswer)
 	if got := fmt.Sprint(plan.response.Kept); err != nil || len(plan.order) > 0 || got != "[site r1-s2 region r2]" {
 		t.Fatal(got, plan.response.Changes, err)
 	}
@@ -67,8 +81,41 @@ func TestApplyRefusesAFileThatDoesNotFit(t *testing.T) {
 	} {
 		regions := fleetOf(0, 3, 3).Regions
 		edit(regions)
-		if _, err := planApply(foundedAtlas(), topology.New(regions)); err == nil || !strings.Contains(err.Error(), reason) {
+		if _, err := planApply(foundedAtlas(), topology.New(regions), allAnswer); err == nil || !strings.Contains(err.Error(), reason) {
 			t.Errorf("%s: got %v", reason, err)
 		}
 	}
+}
+
+func TestANewRegionIsFoundedOnSitesThatAnswer(t *testing.T) {
+	answering := func() *topology.Topology {
+		return allAnswer().Edited(func(site *topology.Site) bool { return site.Region != "r2" })
+	}
+	plan, err := planApply(foundedAtlas(), fleetOf(0, 3, 3, 3, 3), answering)
+	require.NoError(t, err)
+	voters := plan.changes[group.Root].Quorums[0].Voters
+	require.Len(t, voters, 5)
+	for _, site := range voters {
+		require.NotEmpty(t, answering().RegionOf(site), site)
+	}
+}
+
+func TestARetiringRegionBlocksNoNewOne(t *testing.T) {
+	atlas := foundedAtlas()
+	retiring := proto.CloneOf(atlas.Region("r2"))
+	retiring.State, retiring.Successor = wire.RegionEntry_RETIRING, atlas.Region("r1").Group
+	root, err := directory.Changed(atlas.Root(), &wire.Change{Version: 1, Regions: []*wire.RegionEntry{retiring}})
+	require.NoError(t, err)
+	atlas, _ = atlas.With(root)
+
+	_, err = planApply(atlas, fleetOf(0, 3, 3, 3, 2), allAnswer)
+	require.NoError(t, err, "with it in the file")
+	without := fleetOf(0, 3, 3, 3, 2).Edited(func(site *topology.Site) bool { return site.Region != "r2" })
+	for _, region := range without.Regions {
+		delete(region.RoundTrips, "r2")
+	}
+	_, err = planApply(atlas, without, allAnswer)
+	require.NoError(t, err, "without it")
+	_, err = planApply(atlas, fleetOf(0, 3, 3, 4), allAnswer)
+	require.ErrorContains(t, err, "its sites cannot change")
 }

@@ -54,6 +54,9 @@ func (s *Server) AddHome(ctx context.Context, request *kestrelv1.AddHomeRequest)
 // GrowRegion implements kestrelv1.AdminServer.
 func (s *Server) GrowRegion(ctx context.Context, request *kestrelv1.GrowRegionRequest) (*kestrelv1.Progress, error) {
 	return serve(ctx, func(ctx context.Context) (*kestrelv1.Progress, error) {
+		if _, err := s.findRegion(ctx, request.Region); err != nil {
+			return nil, err
+		}
 		region, err := s.activeRegion(request.Region)
 		if err != nil {
 			return nil, err
@@ -90,6 +93,11 @@ func (s *Server) MoveHome(ctx context.Context, request *kestrelv1.MoveHomeReques
 	return serve(ctx, func(ctx context.Context) (*kestrelv1.MoveHomeResponse, error) {
 		if err := topology.CheckName(request.Home); err != nil {
 			return nil, failf(route.ErrInvalid, "home: %v", err)
+		}
+		if len(s.cells(request.To)) == 0 {
+			if err := s.Steward.Maps.Refresh(ctx); err != nil {
+				return nil, err
+			}
 		}
 		cells := s.cells(request.To)
 		if len(cells) == 0 {

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/control/overview"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
@@ -20,43 +22,70 @@ import (
 func (s *Server) DrainSite(ctx context.Context, request *kestrelv1.DrainSiteRequest) (*kestrelv1.Progress, error) {
 	return serve(ctx, func(ctx context.Context) (*kestrelv1.Progress, error) {
 		site := request.Site
-		err := s.updateSite(ctx, site, func(m *wire.Map, entry *wire.SiteEntry) (*wire.Change, error) {
-			if request.Undo {
+		// A drain needs only the site's own region, but what it reports depends on all.
+		unread := s.Steward.Maps.Refresh(ctx)
+		_, region := s.atlas().Site(site)
+		if region == nil {
+			return nil, cmp.Or(unread, missingSite(site))
+		}
+		err := s.Steward.Maps.Update(ctx, group.ID(region.Group), func(m *wire.Map) (*wire.Change, error) {
+			switch entry := directory.Site(m, site); {
+			case entry == nil:
+				return nil, missingSite(site)
+			case m.Sealed && !request.Undo:
+				return nil, nil
+			case request.Undo:
 				return withState(m, entry, wire.SiteEntry_ACTIVE), nil
+			default:
+				return withState(m, entry, max(entry.State, wire.SiteEntry_DRAINED)), nil
 			}
-			return withState(m, entry, max(entry.State, wire.SiteEntry_DRAINED)), nil
 		})
 		if err != nil {
 			return nil, err
 		}
 		atlas := s.atlas()
-		groups, open := atlas.GroupsAt(site), atlas.OpenSites()
+		groups := atlas.GroupsAt(site)
 		replicas := overview.Count(len(groups), "replica")
 		switch {
 		case request.Undo:
 			return done("site %s may hold replicas", site)
+		case unread != nil:
+			return waiting("site %s holds %s, and perhaps more: %v", site, replicas, unread)
 		case len(groups) == 0:
 			return done("site %s holds no replicas", site)
-		case !placement.NewPlanner(atlas.Staying(s.Steward.Topology())).Fits(func(site string) bool { return open[site] }):
+		case !s.fits(atlas):
 			return done("site %s keeps %s, for which no other site has room", site, replicas)
 		}
 		return waiting("site %s still holds %s", site, replicas)
 	})
 }
 
+func missingSite(name string) error { return failf(errNotFound, "there is no site %q", name) }
+
+// fits reports whether the sites that may be given replicas have room for a group's voters.
+func (s *Server) fits(atlas directory.Atlas) bool {
+	open := atlas.OpenSites()
+	return placement.NewPlanner(atlas.Staying(s.Steward.Topology())).Fits(func(site string) bool { return open[site] })
+}
+
 // RetireSite implements kestrelv1.AdminServer.
 func (s *Server) RetireSite(ctx context.Context, request *kestrelv1.RetireSiteRequest) (*kestrelv1.Progress, error) {
 	return serve(ctx, func(ctx context.Context) (*kestrelv1.Progress, error) {
 		site := request.Site
-		err := s.updateSite(ctx, site, func(m *wire.Map, entry *wire.SiteEntry) (*wire.Change, error) {
+		err := s.inTurn(ctx, func(atlas directory.Atlas) (changes, error) {
+			entry, region := atlas.Site(site)
+			if entry == nil {
+				return nil, missingSite(site)
+			}
+			m := atlas.Map(group.ID(region.Group))
 			if !slices.ContainsFunc(m.Sites, func(other *wire.SiteEntry) bool { return other != entry && other.State != wire.SiteEntry_RETIRING }) {
 				return nil, failf(route.ErrRefused, "%s is the last site of its region: retire the region instead", site)
 			}
 			change := withState(m, entry, wire.SiteEntry_RETIRING)
-			if err := s.checkShrinking(m, change, request.Force); err != nil || request.DryRun {
+			if err := s.checkShrinking(atlas, m, change, request.Force); err != nil || request.DryRun {
 				return nil, err
 			}
-			return change, nil
+			return changes{group.ID(m.Group): change}, nil
 		})
 		switch {
 		case err != nil:
@@ -64,21 +93,14 @@ func (s *Server) RetireSite(ctx context.Context, request *kestrelv1.RetireSiteRe
 		case request.DryRun:
 			return done("site %s can be retired", site)
 		}
-		return waiting("site %s still holds %s", site, overview.Count(len(s.atlas().GroupsAt(site)), "replica"))
-	})
-}
-
-func (s *Server) updateSite(ctx context.Context, name string, plan func(*wire.Map, *wire.SiteEntry) (*wire.Change, error)) error {
-	missing := failf(errNotFound, "there is no site %q", name)
-	_, region := s.atlas().Site(name)
-	if region == nil {
-		return missing
-	}
-	return s.Steward.Maps.Update(ctx, group.ID(region.Group), func(m *wire.Map) (*wire.Change, error) {
-		if site := directory.Site(m, name); site != nil {
-			return plan(m, site)
+		if replicas := len(s.atlas().GroupsAt(site)); replicas > 0 {
+			return waiting("site %s still holds %s", site, overview.Count(replicas, "replica"))
 		}
-		return nil, missing
+		held, err := s.Steward.HeldAt(ctx, site)
+		if err != nil {
+			return waiting("site %s stays until every cell has said that its controllers hold nothing: %v", site, err)
+		}
+		return waiting("the controllers of site %s hold %s", site, overview.Count(int(held[site]), "record"))
 	})
 }
 
@@ -95,29 +117,53 @@ func withState(m *wire.Map, site *wire.SiteEntry, state wire.SiteEntry_State) *w
 	return change
 }
 
-// checkShrinking refuses a retirement that would weaken every group, unless it is forced.
-func (s *Server) checkShrinking(m *wire.Map, change *wire.Change, force bool) error {
+// checkShrinking refuses a retirement whose replicas would have nowhere to go and, unless it is forced,
+// one that would weaken every group.
+func (s *Server) checkShrinking(atlas directory.Atlas, m *wire.Map, change *wire.Change, force bool) error {
+	if directory.Empty(change) {
+		return nil
+	}
 	next, err := directory.Changed(m, change)
 	if err != nil {
 		return failf(route.ErrRefused, "%v", err)
 	}
-	atlas := s.atlas()
 	shrunk, _ := atlas.With(next)
 	before, after := atlas.Staying(s.Steward.Topology()), shrunk.Staying(s.Steward.Topology())
+	var drained []string
+	vacating := false
+	for site := range before.Sites() {
+		if _, stays := after.Site(site.Name); !stays {
+			vacating = vacating || len(atlas.GroupsAt(site.Name)) > 0
+		} else if entry, _ := atlas.Site(site.Name); entry.State == wire.SiteEntry_DRAINED {
+			drained = append(drained, site.Name)
+		}
+	}
+	regionsBefore, regionsAfter := startedRegions(before), startedRegions(after)
 	switch had, left := placement.NewPlanner(before).Size(), placement.NewPlanner(after).Size(); {
+	case regionsAfter == 0:
+		return failf(route.ErrRefused, "no site that has ever run would be left")
+	case vacating && len(drained) > 0 && !s.fits(shrunk):
+		return failf(route.ErrRefused, "its replicas would have nowhere to go while these sites are drained: %s", strings.Join(drained, " "))
 	case force:
-	case len(before.Regions) >= 3 && len(after.Regions) < 3:
-		return failf(route.ErrRefused, "with %s left, records would not survive the loss of one; force goes ahead", overview.Count(len(after.Regions), "region"))
+	case regionsBefore >= 3 && regionsAfter < 3:
+		return failf(route.ErrRefused, "with %s left, records would not survive the loss of one; force goes ahead", overview.Count(regionsAfter, "region"))
 	case left < had:
 		return failf(route.ErrRefused, "groups would have %s instead of %d; force goes ahead", overview.Count(left, "voter"), had)
 	}
 	return nil
 }
 
+func startedRegions(fleet *topology.Topology) int {
+	return len(fleet.Edited(func(site *topology.Site) bool { return !site.Awaited }).Regions)
+}
+
 // RetireRegion implements kestrelv1.AdminServer.
 func (s *Server) RetireRegion(ctx context.Context, request *kestrelv1.RetireRegionRequest) (*kestrelv1.Progress, error) {
 	return serve(ctx, func(ctx context.Context) (*kestrelv1.Progress, error) {
-		err := s.Steward.Maps.Update(ctx, group.Root, func(root *wire.Map) (*wire.Change, error) { return s.planRetirement(root, request) })
+		err := s.inTurn(ctx, func(atlas directory.Atlas) (changes, error) {
+			change, err := s.planRetirement(atlas, request)
+			return changes{group.Root: change}, err
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -129,7 +175,8 @@ func (s *Server) RetireRegion(ctx context.Context, request *kestrelv1.RetireRegi
 	})
 }
 
-func (s *Server) planRetirement(root *wire.Map, request *kestrelv1.RetireRegionRequest) (*wire.Change, error) {
+func (s *Server) planRetirement(atlas directory.Atlas, request *kestrelv1.RetireRegionRequest) (*wire.Change, error) {
+	root := atlas.Root()
 	region, err := s.region(request.Region)
 	if err != nil || region.State == wire.RegionEntry_RETIRING {
 		return nil, err
@@ -140,8 +187,12 @@ func (s *Server) planRetirement(root *wire.Map, request *kestrelv1.RetireRegionR
 			return nil, failf(route.ErrRefused, "region %s is still being retired", other.Name)
 		}
 	}
-	ranked := placement.Rank(s.atlas().Staying(s.Steward.Topology()), region.Name)
-	if len(ranked) < 2 || request.Successor == region.Name {
+	// A region that has not been founded could adopt nothing.
+	unfounded := func(name string) bool {
+		return name != region.Name && directory.Quorum(root, group.ID(atlas.Region(name).GetGroup())).GetCreating()
+	}
+	ranked := slices.DeleteFunc(placement.Rank(atlas.Staying(s.Steward.Topology()), region.Name), unfounded)
+	if len(ranked) < 2 || request.Successor == region.Name || unfounded(request.Successor) {
 		return nil, failf(route.ErrInvalid, "region %s needs another region to take its cells", region.Name)
 	}
 	successor, err := s.activeRegion(cmp.Or(request.Successor, ranked[1]))
@@ -151,5 +202,5 @@ func (s *Server) planRetirement(root *wire.Map, request *kestrelv1.RetireRegionR
 	region = proto.CloneOf(region)
 	region.State, region.Successor = wire.RegionEntry_RETIRING, uint64(successor)
 	change := &wire.Change{Version: root.Version, Regions: []*wire.RegionEntry{region}}
-	return change, s.checkShrinking(root, change, request.Force)
+	return change, s.checkShrinking(atlas, root, change, request.Force)
 }

@@ -20,6 +20,9 @@ func (s *Server) addSpace(ctx context.Context, space, region string) (*kestrelv1
 		}
 	}
 	if region != "" {
+		if _, err := s.findRegion(ctx, region); err != nil {
+			return nil, err
+		}
 		if _, err := s.activeRegion(region); err != nil {
 			return nil, err
 		}

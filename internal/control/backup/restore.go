@@ -182,8 +182,8 @@ func (k *Keeper) raiseFences(ctx context.Context, s *survey, floor uint64, wante
 	}
 	for _, home := range s.atlas.Root().Homes {
 		h, placed := s.holders[home.Name]
-		// Only a restore or a recovery will create these, and then above the floor.
-		if !wanted[home.Name] && (!placed && home.Epoch == placedEpoch || s.stranded(home.Name) != nil) {
+		// Whoever creates these will do so above the floor.
+		if !wanted[home.Name] && (!placed || s.stranded(home.Name) != nil) {
 			continue
 		}
 		if h.state == nil || h.state.GetPhase() == wire.HomeState_FROZEN || s.accounts[h.cell] == nil || s.accounts[h.cell].stats.Fence < floor {

@@ -26,6 +26,7 @@ func describe(s *survey) *kestrelv1.StatusResponse {
 	judge(status, s.fleet)
 	describeRecords(status, cells, s.fleet)
 	status.Warnings = append(status.Warnings, closedHomes(cells)...)
+	status.Warnings = append(status.Warnings, retirementWarnings(status.Regions)...)
 	degrade(status, unservedWarnings(s)...)
 	explainStalls(status, s.groups)
 	return status

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
 )
@@ -52,5 +53,27 @@ func unservedWarnings(s *survey) (warnings []string) {
 	warn(uncreated, "%s not created yet", Count(len(uncreated), "home"))
 	warn(creating, "%s not founded yet, for which all its first voters must run", Count(len(creating), "group"))
 	warn(unread, "This site could not read the map of a parent, and so may not know of every cell")
+	return warnings
+}
+
+// retirementWarnings says what each retirement waits for.
+func retirementWarnings(regions []*kestrelv1.RegionStatus) (warnings []string) {
+	warn := func(what string, replicas int, otherwise string) {
+		if replicas > 0 {
+			otherwise = fmt.Sprintf("%s have moved, to sites that answer and are not drained. Add some if there are too few", Count(replicas, "replica"))
+		}
+		warnings = append(warnings, fmt.Sprintf("%s is retired once %s.", what, otherwise))
+	}
+	for _, region := range regions {
+		replicas := 0
+		for _, site := range region.Sites {
+			if replicas += int(site.Replicas); site.Duty == kestrelv1.SiteStatus_RETIRING && !region.Retiring {
+				warn("Site "+site.Name, int(site.Replicas), "every cell says that its controllers hold no records")
+			}
+		}
+		if region.Retiring {
+			warn("Region "+region.Name, replicas, "its quorum has handed its cells to its successor's")
+		}
+	}
 	return warnings
 }

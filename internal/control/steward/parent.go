@@ -38,7 +38,8 @@ type parent struct {
 	// balancing is set while the balancer's moves run, and halted when they must end.
 	balancing, halted atomic.Bool
 	stats             map[group.ID]*wire.Stats
-	statsAt           time.Time
+	// statsAt is when the statistics were last read, and holdingAt when leaving sites were last found to hold records.
+	statsAt, holdingAt time.Time
 	// background holds probes and moves, which outlast a pass.
 	background sync.WaitGroup
 	probed     chan probeOutcome
@@ -90,6 +91,7 @@ func (p *parent) pass(ctx context.Context) error {
 	v := newView(time.Now(), p.Maps.Atlas(), own, p.Topology(), leaders)
 	if !v.isRoot() {
 		p.readStats(ctx, v)
+		p.findHolding(ctx, v)
 	}
 	change := p.repairer.planChange(v, p.stats)
 	if p.wantedCells > len(own.Quorums) && p.wantedCells > int(own.LeastCells) {
@@ -224,9 +226,7 @@ func (p *parent) instruct(ctx context.Context, own *wire.Map, leaders map[group.
 				err = p.Caller.SetDesiredVoters(ctx, id, &wire.DesiredVoters{Epoch: status.Desired.GetEpoch() + 1, Sites: quorum.Desired})
 			}
 			if homes := uncreated(own, id, p.stats[id]); err == nil && id.IsCell() && p.stats[id] != nil && len(homes) > 0 {
-				if err = p.Maps.Publish(ctx, id); err == nil {
-					_, err = p.Caller.Command(ctx, id, directory.AddHomes(homes[:min(len(homes), homesPerCommand)], status.Applied, own.FenceFloor))
-				}
+				err = p.createHomes(ctx, id, homes[:min(len(homes), homesPerCommand)], status.Applied)
 			}
 			if err != nil {
 				p.Log.Debug("a group will be instructed again", "group", id, "error", err)
@@ -234,6 +234,19 @@ func (p *parent) instruct(ctx context.Context, own *wire.Map, leaders map[group.
 		})
 	}
 	calls.Wait()
+}
+
+// createHomes takes the floor of fences from the root itself, since a restore may have raised it
+// before this cell existed.
+func (p *parent) createHomes(ctx context.Context, cell group.ID, homes []string, since uint64) error {
+	root, err := p.Maps.Read(ctx, group.Root)
+	if err == nil {
+		err = p.Maps.Publish(ctx, cell)
+	}
+	if err == nil {
+		_, err = p.Caller.Command(ctx, cell, directory.AddHomes(homes, since, root.FenceFloor))
+	}
+	return err
 }
 
 func (p *parent) logChange(before *wire.Map, change *wire.Change) {
@@ -250,6 +263,12 @@ func (p *parent) logChange(before *wire.Map, change *wire.Change) {
 	}
 	if len(change.Homes) > 0 {
 		p.Log.Info("recorded the places of homes", "group", p.id, "homes", len(change.Homes))
+	}
+	for _, site := range change.Sites {
+		p.Log.Info("a new site has answered", "new", site.Name)
+	}
+	for _, retired := range change.Retired {
+		p.Log.Info("let go of a cell", "group", group.ID(retired.Group))
 	}
 	for _, site := range change.RemoveSites {
 		p.Log.Info("site retired", "retired", site)

@@ -1,7 +1,10 @@
 package steward
 
 import (
+	"cmp"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
@@ -29,6 +32,10 @@ func (r *repairer) planRegion(v *view) *wire.Change {
 	if dropRetired(v, change); len(change.Retired) > 0 {
 		return change
 	}
+	if r.abandonCells(v, change); len(change.Retired) > 0 {
+		return change
+	}
+	r.welcomeSites(v, change)
 	change.Quorums = r.plan(v)
 	complete := r.addCells(v, change)
 	recordMoves(v, change)
@@ -37,11 +44,52 @@ func (r *repairer) planRegion(v *view) *wire.Change {
 		assignHomes(v, change)
 	}
 	for _, site := range v.own.Sites {
-		if site.State == wire.SiteEntry_RETIRING && len(v.atlas.GroupsAt(site.Name)) == 0 {
+		if v.leaving(site) && !v.holding[site.Name] {
 			change.RemoveSites = append(change.RemoveSites, site.Name)
 		}
 	}
 	return change
+}
+
+// leaving reports whether a site is to be retired, and holds no replicas any more.
+func (v *view) leaving(site *wire.SiteEntry) bool {
+	return site.State == wire.SiteEntry_RETIRING && len(v.atlas.GroupsAt(site.Name)) == 0
+}
+
+// welcomeSites probes the sites that are awaited, and records those that have answered.
+func (r *repairer) welcomeSites(v *view, change *wire.Change) {
+	for _, site := range v.own.Sites {
+		if !site.Awaited {
+			continue
+		}
+		if r.scout.watch(site.Name); r.scout.answers(v.now, site.Name) {
+			started := proto.CloneOf(site)
+			started.Awaited = false
+			change.Sites = append(change.Sites, started)
+		}
+	}
+}
+
+// abandonCells gives up new cells that have lost a founder before their first leader, since nothing
+// repairs a group without one. They hold nothing, and others take their places.
+func (r *repairer) abandonCells(v *view, change *wire.Change) {
+	for _, quorum := range v.own.Quorums {
+		id := group.ID(quorum.Group)
+		if !quorum.Creating || v.leaders[id] != nil {
+			delete(r.unfounded, id)
+			continue
+		}
+		r.unfounded[id] = cmp.Or(r.unfounded[id], v.now)
+		if v.now.Sub(r.unfounded[id]) < awayAfter/2 {
+			continue
+		}
+		for _, site := range quorum.Voters {
+			r.scout.watch(site)
+		}
+		if v.now.Sub(r.unfounded[id]) >= awayAfter && slices.ContainsFunc(quorum.Voters, func(site string) bool { return r.scout.doubts(v.now, site) }) {
+			change.Retired, change.RemoveQuorums = append(change.Retired, &wire.RetiredCell{Group: quorum.Group}), append(change.RemoveQuorums, quorum.Group)
+		}
+	}
 }
 
 // adopt takes over the cells and homes of a retiring region. No data moves but by repair.
@@ -101,6 +149,10 @@ func (r *repairer) addCells(v *view, change *wire.Change) bool {
 		}
 	}
 	lacking := v.leastCells() - len(v.own.Quorums)
+	// A new region's cells wait for its first site, or they would all begin abroad.
+	if len(v.own.Quorums) == 0 && !slices.ContainsFunc(v.own.Sites, func(site *wire.SiteEntry) bool { return !site.Awaited }) {
+		return false
+	}
 	for i := range min(lacking, foundedAtOnce-creating) {
 		id := group.Cell(number, serial+1+i)
 		voters := v.planner.Voters(id, v.home(id), nil, func(site string) bool { return v.open[site] && r.scout.answers(v.now, site) })

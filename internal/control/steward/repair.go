@@ -47,13 +47,15 @@ type repairer struct {
 	absences absences
 	// beforeRescue holds the former desired voters of the groups that are being rescued.
 	beforeRescue map[group.ID][]string
+	// unfounded holds since when each new cell has been seen without a leader.
+	unfounded map[group.ID]time.Time
 	// versions is the sum of all maps' versions, which has been the same since calmSince.
 	versions  uint64
 	calmSince time.Time
 }
 
 func newRepairer() *repairer {
-	return &repairer{scout: newScout(), beforeRescue: map[group.ID][]string{}}
+	return &repairer{scout: newScout(), beforeRescue: map[group.ID][]string{}, unfounded: map[group.ID]time.Time{}}
 }
 
 // view is what one pass of a steward has to go on.
@@ -67,6 +69,9 @@ type view struct {
 
 	// stats holds the latest statistics of its cells.
 	stats map[group.ID]*wire.Stats
+
+	// holding has those of its leaving sites whose controllers may still hold records.
+	holding map[string]bool
 
 	staying *topology.Topology
 	planner *placement.Planner

@@ -53,13 +53,15 @@ func (r *repairer) revisedSettings(v *view) *wire.PlacementSettings {
 // vacated reports whether a retiring region's cells have been adopted and its sites hold no replicas.
 func vacated(v *view, region *wire.RegionEntry) bool {
 	sealed := v.atlas.Map(group.ID(region.Group))
-	if !sealed.GetSealed() {
+	// A region changes nothing until the root has recorded its founding, so one without that needs no seal.
+	unfounded := directory.Quorum(v.own, group.ID(region.Group)).GetCreating() && len(sealed.GetQuorums()) == 0
+	if !sealed.GetSealed() && !unfounded {
 		return false
 	}
 	quorums, homes := notAdopted(sealed, v.atlas.Map(group.ID(region.Successor)))
 	return len(quorums)+len(homes) == 0 && !slices.ContainsFunc(v.atlas.Groups(), func(placed directory.Placed) bool {
 		// The region's own quorum has nothing left to decide, and may have lost its majority.
-		return placed.Group != region.Group && slices.ContainsFunc(sealed.Sites, func(site *wire.SiteEntry) bool { return placed.Names(site.Name) })
+		return placed.Group != region.Group && slices.ContainsFunc(sealed.GetSites(), func(site *wire.SiteEntry) bool { return placed.Names(site.Name) })
 	})
 }
 

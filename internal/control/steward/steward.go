@@ -5,7 +5,8 @@
 // preferred placement, creates cells and homes, records moves and evens out load. It only
 // requests: desired voters are committed to the parent's map first and then sent to the group,
 // whose own log decides, so a group without a majority is never touched. The leader of a cell
-// drives the moves of its frozen homes to their end, with no parent.
+// drives the moves of its frozen homes to their end, with no parent, and drains the controllers of
+// the sites that the maps have off duty.
 //
 // A steward saves nothing. Two that overlap, as after a split, can waste work but do no harm:
 // maps change by compare-and-swap, and desired voters and moves carry epochs.
@@ -136,6 +137,7 @@ func (s *Steward) Run(ctx context.Context) {
 				tasks[id] = t
 				if id.IsCell() {
 					running.Go(func() { s.tendCell(taskCtx, id, t.wake) })
+					running.Go(func() { s.keepDrains(taskCtx, id) })
 				} else {
 					running.Go(func() { s.tendParent(taskCtx, id, t.wake) })
 				}

@@ -66,15 +66,17 @@ func (a Atlas) Site(name string) (*wire.SiteEntry, *wire.RegionEntry) {
 	return nil, nil
 }
 
-// Retired reports whether a recovery has ended the cell.
-func (a Atlas) Retired(id group.ID) bool { return Retired(a.Root(), id) != nil }
+// Retired reports whether a recovery has ended the cell, or its parent has given up creating it.
+func (a Atlas) Retired(id group.ID) bool {
+	return slices.ContainsFunc(a, func(m *wire.Map) bool { return Retired(m, id) != nil })
+}
 
 // OpenSites holds the sites that may be given replicas.
 func (a Atlas) OpenSites() map[string]bool {
 	open := map[string]bool{}
 	for _, region := range a.Regions() {
 		for _, site := range a.Map(group.ID(region.Group)).GetSites() {
-			open[site.Name] = site.State == wire.SiteEntry_ACTIVE && region.State == wire.RegionEntry_ACTIVE
+			open[site.Name] = site.State == wire.SiteEntry_ACTIVE && !site.Awaited && region.State == wire.RegionEntry_ACTIVE
 		}
 	}
 	return open
@@ -179,6 +181,7 @@ func (a Atlas) topology(base *topology.Topology, include func(*wire.RegionEntry,
 			if include(entry, site) {
 				region.Sites = append(region.Sites, topology.Site{
 					Name: site.Name, Region: entry.Name, Addr: site.Addr, PeerAddr: site.PeerAddr, HTTPAddr: site.HttpAddr, Weight: site.Weight,
+					Awaited: site.Awaited,
 				})
 			}
 		}

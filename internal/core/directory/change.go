@@ -49,6 +49,10 @@ func Changed(old *wire.Map, change *wire.Change) (*wire.Map, error) {
 		RetiredSites:  upsert(old.RetiredSites, change.RetiredSites, func(name string) string { return name }),
 
 		SpentGenerations: old.SpentGenerations,
+		Turn:             old.Turn,
+	}
+	if len(change.Turn) > 0 {
+		next.Turn = change.Turn
 	}
 	if change.Settings != nil {
 		next.Settings = change.Settings

@@ -41,6 +41,8 @@ type Planner struct {
 	// size is the number of voters in a group, and perRegion the most that one region may have.
 	size, perRegion int
 	spread          []int
+	// startedRegions counts the regions with a site that is not awaited.
+	startedRegions int
 	// ranks and cycles hold the results of Rank and successors, for the regions looked at so far.
 	ranks, cycles map[string][]string
 	// duties has the other work of each site, counted in replicas, for the regions looked at so far.
@@ -61,23 +63,34 @@ func NewPlanner(fleet *topology.Topology) *Planner {
 		fleet: fleet, ranks: map[string][]string{}, cycles: map[string][]string{}, siblings: map[siblingsAt]int{},
 		duties: map[string]map[string]int{}, replicas: map[string]int{}, leads: map[string]int{},
 	}
-	seats := 0
+	sites, seats := 0, 0
 	for _, region := range fleet.Regions {
-		seats += min(len(region.Sites), 2)
+		started := 0
+		for _, site := range region.Sites {
+			if !site.Awaited {
+				started++
+			}
+		}
+		sites, seats, p.startedRegions = sites+started, seats+min(started, 2), p.startedRegions+min(started, 1)
 	}
 	switch {
-	case len(fleet.Regions) < 3:
-		p.size = min(5, (fleet.SiteCount()-1)|1)
-		p.perRegion = p.size
+	case p.startedRegions < 3:
+		p.resize(min(5, max(sites-1, 0)|1))
 	case seats >= 5:
-		p.size, p.perRegion = 5, 2
+		p.resize(5)
 	default:
-		p.size, p.perRegion = 3, 1
-	}
-	if p.spread = fleet.Settings.Spread(); p.size < 5 {
-		p.spread = slices.Repeat([]int{1}, p.size)
+		p.resize(3)
 	}
 	return p
+}
+
+func (p *Planner) resize(size int) {
+	if p.size, p.perRegion = size, size; p.startedRegions >= 3 {
+		p.perRegion = max(size/2, 1)
+	}
+	if p.spread = p.fleet.Settings.Spread(); size < 5 {
+		p.spread = slices.Repeat([]int{1}, size)
+	}
 }
 
 // Size is the number of voters that each group should have.
@@ -213,7 +226,7 @@ func tieBreak(id group.ID, site string) uint64 {
 // Voters chooses the voters of a group that is led from home, in the order in which they should
 // lead. It takes usable sites and keeps as many current voters as the spread allows. Seats that no
 // usable site can fill stay with their current voters, ranked last. If the rules cannot be met
-// even so, it returns current.
+// even so, a group that has yet to grow keeps its size, and otherwise it returns current.
 func (p *Planner) Voters(id group.ID, home string, current []string, usable func(site string) bool) []string {
 	var options [][]string
 	seats := 0
@@ -242,10 +255,15 @@ func (p *Planner) Voters(id group.ID, home string, current []string, usable func
 			taken[region]++
 		}
 	}
-	if len(voters) < p.size {
-		return current
+	switch {
+	case len(voters) == p.size:
+		return voters
+	case len(current) < p.size && len(current)%2 == 1:
+		smaller := *p
+		smaller.resize(len(current))
+		return smaller.Voters(id, home, current, usable)
 	}
-	return voters
+	return current
 }
 
 // options lists the usable sites that could vote for a region, current voters first.

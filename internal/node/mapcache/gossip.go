@@ -69,8 +69,12 @@ func (g *Gossip) Run(ctx context.Context, log *slog.Logger) {
 	timer := time.NewTimer(rand.N(comparePeriod))
 	defer timer.Stop()
 	announce, saved := !g.cache.Atlas().Complete(), time.Time{}
+	var fleet *topology.Topology
+	var sites []string
 	for turn := 0; ; turn++ {
-		sites := neighbours(g.topology(), g.site)
+		if now := g.topology(); now != fleet {
+			fleet, sites = now, neighbours(now.Edited(func(site *topology.Site) bool { return !site.Awaited || site.Name == g.site }), g.site)
+		}
 		if announce {
 			for _, site := range sites {
 				g.sendVersions(site, false)

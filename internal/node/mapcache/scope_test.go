@@ -2,6 +2,7 @@ package mapcache
 
 import (
 	"context"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -183,5 +184,25 @@ func TestANodeWithoutMapsRefusesAndThenFetchesThemOverTCP(t *testing.T) {
 		}
 		time.Sleep(deafAfter + comparePeriod)
 		require.Equal(t, len(w.truth.Cells()), len(client.Atlas().Cells()))
+	})
+}
+
+func TestNewAddressesAreSavedAtOnce(t *testing.T) {
+	withWorld(t, topologytest.Reference(3, 2), "", func(w *world) {
+		client, region := w.clients["r0-s0"], w.truth.Map(group.Region(2))
+		ctx, stop := context.WithCancel(w.t.Context())
+		defer stop()
+		go client.Gossip.Run(ctx, quiet)
+		for _, addr := range []string{"first.test:1", "second.test:1"} {
+			var err error
+			region, err = directory.Changed(region, &wire.Change{Version: region.Version, Sites: []*wire.SiteEntry{{Name: "r1-s0", PeerAddr: addr}}})
+			require.NoError(t, err)
+			client.Learn(region)
+			time.Sleep(comparePeriod + announceGap)
+			onDisk, err := Open(filepath.Dir(client.path), "id", nil, quiet)
+			require.NoError(t, err)
+			site, _ := onDisk.Atlas().Site("r1-s0")
+			require.Equal(t, addr, site.GetPeerAddr())
+		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
@@ -18,8 +19,8 @@ const (
 	deafAfter = 6 * comparePeriod
 	// strangerPeriod is how often a node that hears its neighbours asks another site, in case they are all behind.
 	strangerPeriod = time.Minute
-	// A node without maps asks so many sites at once, since those added with it may not run yet.
-	strangersAtOnce = 4
+	// A node that the maps do not list yet asks so many sites at once, since those added with it may not run.
+	strangersAtOnce = 8
 )
 
 // swapWithStrangers swaps with sites picked at random: in every period until one has answered and
@@ -29,15 +30,16 @@ func (g *Gossip) swapWithStrangers(ctx context.Context) {
 		g.mu.Lock()
 		due := time.Since(g.heardAt) >= deafAfter || time.Since(g.swappedAt) >= strangerPeriod
 		g.mu.Unlock()
-		count := 1
-		if !g.cache.Atlas().Complete() {
+		atlas, count := g.cache.Atlas(), 1
+		// The maps lack a retired site too, which has no reason to hurry.
+		if own, _ := atlas.Site(g.site); !atlas.Complete() || own == nil && directory.Home(atlas.Root(), g.site) == nil {
 			count = strangersAtOnce
 		} else if !due {
 			continue
 		}
 		var sites []string
 		for site := range g.topology().Sites() {
-			if site.Name != g.site {
+			if site.Name != g.site && !site.Awaited {
 				sites = append(sites, site.Name)
 			}
 		}

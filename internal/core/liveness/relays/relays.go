@@ -37,12 +37,12 @@ type Layout struct {
 	firstRelay map[int]int
 }
 
-// Of lays out a region. Where one relay will do, that is the last site, and the one before is kept free
+// Of lays out the sites of a region that have ever run. Where one relay will do, that is the last site, and the one before is kept free
 // to stand in. Otherwise each role goes to the winner of a draw among all sites, so that a new site
 // seldom changes any.
 func Of(fleet *topology.Topology, region string) *Layout {
 	found, _ := fleet.Region(region)
-	names := found.SiteNames()
+	names := found.StartedNames()
 	l := &Layout{firstRelay: map[int]int{}}
 	// Regions are taken to be numbered in the topology's order and to have their usual cells. Where
 	// they are not, only the balance suffers.

@@ -1,0 +1,18 @@
+package overview
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/config/topology/topologytest"
+)
+
+func TestAHomeThatNoCellHasIsNotHealthy(t *testing.T) {
+	s := surveyOf(topologytest.Reference(3, 2))
+	s.groups[len(s.groups)-1].stats.Homes = nil
+	status := describe(s)
+	require.Equal(t, kestrelv1.StatusResponse_DEGRADED, status.Health)
+	require.Contains(t, status.Warnings[0], "2 homes not created yet")
+}

@@ -1,0 +1,108 @@
+package steward
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/shared/sleep"
+	"example.com/kestrel/internal/wire"
+)
+
+// cellsAtOnce bounds the cells that are asked together what a site's controllers hold.
+const cellsAtOnce = 64
+
+func (s *Steward) keepDrains(ctx context.Context, cell group.ID) {
+	for drained, live := map[string]bool{}, true; live; live = sleep.For(ctx, sleep.ToBeat(passPeriod)) {
+		s.drainSites(ctx, cell, drained)
+	}
+}
+
+// drainSites drains, in a cell that the node leads, the controllers of sites that are drained or
+// retiring, also those that attach later. It undoes that for the sites in drained that are back in service.
+func (s *Steward) drainSites(ctx context.Context, cell group.ID, drained map[string]bool) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	send := func(site string, undo bool) bool {
+		result, err := s.Caller.Do(ctx, cell, &wire.Operation{Kind: &wire.Operation_Drain{Drain: &wire.Drain{Site: site, Undo: undo}}})
+		return err == nil && result.Code == wire.Code_OK
+	}
+	atlas := s.Maps.Atlas()
+	for site := range drained {
+		if entry, _ := atlas.Site(site); entry == nil || entry.State == wire.SiteEntry_ACTIVE && send(site, true) {
+			delete(drained, site)
+		}
+	}
+	off := map[string]bool{}
+	for _, region := range atlas.Regions() {
+		for _, site := range atlas.Map(group.ID(region.Group)).GetSites() {
+			if site.State != wire.SiteEntry_ACTIVE {
+				off[site.Name] = true
+			}
+		}
+	}
+	if len(off) == 0 {
+		return
+	}
+	stats, _ := s.Caller.Census(ctx, cell, s.Site, &wire.StatsQuery{Controllers: true})
+	for _, attached := range stats.GetControllers() {
+		if site := attached.Controller.GetSite(); off[site] && !attached.Draining {
+			off[site], drained[site] = false, true
+			send(site, false)
+		}
+	}
+}
+
+// HeldAt counts the records that the controllers of some sites hold, in all cells.
+func (s *Steward) HeldAt(ctx context.Context, sites ...string) (map[string]uint64, error) {
+	atlas, err := s.Maps.Current(ctx)
+	if err != nil {
+		return nil, err
+	}
+	counts := make([]atomic.Uint64, len(sites))
+	var asking errgroup.Group
+	asking.SetLimit(cellsAtOnce)
+	for _, cell := range atlas.Cells() {
+		asking.Go(func() error {
+			stats, err := s.Caller.Census(ctx, cell.ID, "", &wire.StatsQuery{Controllers: true})
+			for _, attached := range stats.GetControllers() {
+				if at := slices.Index(sites, attached.Controller.GetSite()); at >= 0 {
+					counts[at].Add(uint64(attached.Held))
+				}
+			}
+			return err
+		})
+	}
+	err, held := asking.Wait(), map[string]uint64{}
+	for at, site := range sites {
+		held[site] = counts[at].Load()
+	}
+	return held, err
+}
+
+// findHolding keeps a leaving site in the map while its controllers hold records, which would lose
+// their leases with it. It asks every cell, so after a no it waits before it asks again.
+func (p *parent) findHolding(ctx context.Context, v *view) {
+	var sites []string
+	v.holding = map[string]bool{}
+	for _, site := range v.own.Sites {
+		if v.leaving(site) {
+			sites, v.holding[site.Name] = append(sites, site.Name), true
+		}
+	}
+	if len(sites) == 0 || v.now.Sub(p.holdingAt) < statsPeriod/2 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*stepTimeout)
+	defer cancel()
+	held, err := p.HeldAt(ctx, sites...)
+	for _, site := range sites {
+		if v.holding[site] = err != nil || held[site] > 0; v.holding[site] {
+			p.holdingAt = time.Now()
+		}
+	}
+}
