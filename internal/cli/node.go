@@ -74,14 +74,15 @@ func configCommand() *cobra.Command {
 	command := &cobra.Command{Use: "config", Short: "Work with a node's configuration"}
 	command.AddCommand(withNodeConfig(&cobra.Command{
 		Use:   "check",
-		Short: "Check a node's configuration, topology and certificates without starting it",
+		Short: "Check a node's configuration, topology, founding file and certificates without starting it",
 	}, func(command *cobra.Command, cfg *config.Config) error {
 		fleet, site, topologyErr := cfg.LoadTopology()
 		keyring, keyringErr := pki.OpenKeyring(cfg.TLS, cfg.Site)
 		if topologyErr == nil && keyringErr == nil {
 			keyringErr = keyring.Serves(site.Addr, site.HTTPAddr)
 		}
-		if err := errors.Join(topologyErr, keyringErr); err != nil {
+		_, foundingErr := node.ReadFounding(cfg)
+		if err := errors.Join(topologyErr, keyringErr, foundingErr); err != nil {
 			return codedError{exitUsage, err}
 		}
 		fmt.Fprintf(command.OutOrStdout(), "OK: site %s in region %s of cluster %s (%d regions, %d sites). Its certificate expires on %s.\n",

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"encoding/json"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -52,6 +53,17 @@ func TestWrongUsageSaysWhatIsRight(t *testing.T) {
 	}
 	out, _ := runIn(t, dir, "cert list")
 	require.NotContains(t, out, "agent/a")
+}
+
+func TestConfigCheckOpensTheFoundingFile(t *testing.T) {
+	dir := newFleet(t)
+	const check = "config check --config fleet/sites/nyc/node.yaml"
+	_, code := runIn(t, dir, check)
+	require.Zero(t, code)
+	require.NoError(t, os.Truncate(filepath.Join(dir, "fleet/sites/nyc/founding.maps"), 100))
+	out, code := runIn(t, dir, check)
+	require.Equal(t, 2, code)
+	require.Contains(t, out, "founding")
 }
 
 func TestCertificatesAreListedAsJSON(t *testing.T) {

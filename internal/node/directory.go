@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/control/probe"
 	"example.com/kestrel/internal/control/steward"
@@ -27,12 +28,22 @@ const (
 	addressPeriod = 10 * time.Second
 )
 
+// ReadFounding returns the maps that a site's cluster was founded with, or none if it joined later.
+func ReadFounding(cfg *config.Config) ([]*wire.Map, error) {
+	if cfg.Founding == "" {
+		return nil, nil
+	}
+	maps, _, err := mapfile.Read(cfg.Founding, cfg.ClusterID)
+	if err != nil {
+		return nil, fmt.Errorf("founding: %w", err)
+	}
+	return maps, nil
+}
+
 // startMaps fills the route table and the topology from disk. It needs no other node.
 func (n *Node) startMaps() (err error) {
-	if n.Config.Founding != "" {
-		if n.founding, _, err = mapfile.Read(n.Config.Founding, n.Config.ClusterID); err != nil {
-			return fmt.Errorf("founding: %w", err)
-		}
+	if n.founding, err = ReadFounding(n.Config); err != nil {
+		return err
 	}
 	cache, err := mapcache.Open(n.Config.DataDir, n.Config.ClusterID, n.founding, n.Log)
 	if err != nil {
