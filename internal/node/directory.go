@@ -175,7 +175,7 @@ func (n *Node) replicasReady(patient bool) error {
 		if stray(status, mapped) && n.Maps.Gossip.Reached() {
 			continue
 		}
-		if id := group.ID(status.Group); !status.Standing && (patient || id.IsCell() || status.Leader != "") {
+		if id := group.ID(status.Group); (!status.Standing || status.Lagging) && (patient || id.IsCell() || status.Leader != "") {
 			return fmt.Errorf("the replica of %v is catching up", id)
 		}
 	}

@@ -1257,7 +1257,7 @@ type Heartbeat struct {
 	Lossy  bool   `protobuf:"varint,46,opt,name=lossy,proto3" json:"lossy,omitempty"`
 	// How long the sender's disk has lately taken over a write, if that is slow.
 	DiskMs uint32 `protobuf:"varint,47,opt,name=disk_ms,json=diskMs,proto3" json:"disk_ms,omitempty"`
-	// The index that a leader has applied.
+	// The index that the sender has applied.
 	Applied uint64 `protobuf:"varint,48,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The sender is behind its leader, or has no room for more of the log.
 	Lagging bool `protobuf:"varint,49,opt,name=lagging,proto3" json:"lagging,omitempty"`

@@ -28,6 +28,7 @@ func describe(s *survey) *kestrelv1.StatusResponse {
 	status.Warnings = append(status.Warnings, closedHomes(cells)...)
 	status.Warnings = append(status.Warnings, retirementWarnings(status.Regions)...)
 	degrade(status, unservedWarnings(s)...)
+	degrade(status, laggingWarnings(s.groups)...)
 	explainStalls(status, s.groups)
 	return status
 }
@@ -44,10 +45,15 @@ func describeGroup(g surveyed, homes []string) *kestrelv1.GroupStatus {
 	if voters := probe.Voters(g.Status); len(voters) > 0 && g.Status.MembersIndex >= g.MembersIndex {
 		out.Voters = voters
 	}
-	able := func(site string) bool { return g.Echoes[site].GetStatus().GetStanding() }
 	if g.Status.GetLeading() {
 		out.Leader = g.Status.Leader
-		able = func(site string) bool { return slices.Contains(probe.Able(g.Status), site) }
+	}
+	able := func(site string) bool {
+		own, led := g.Echoes[site].GetStatus(), out.Leader != ""
+		if led && !slices.Contains(probe.Able(g.Status), site) {
+			return false
+		}
+		return own.GetStanding() && !own.Lagging || led && g.Echoes[site] == nil
 	}
 	out.Absent = slices.DeleteFunc(slices.Clone(out.Voters), able)
 	out.Joining = slices.DeleteFunc(slices.Clone(g.Desired), func(site string) bool { return slices.Contains(out.Voters, site) })

@@ -71,8 +71,8 @@ func (o *Observer) look(region string) *survey {
 	s := &survey{site: o.Site, atlas: o.Maps.Atlas(), fleet: o.Topology(), paths: map[string]probe.Paths{}}
 	started, glance := time.Now(), o.Prober.Glance(s.site, s.fleet, s.atlas)
 	var first sync.WaitGroup
-	first.Go(func() { s.groups = o.inspect(glance, s.atlas, firstLook) })
 	sites := sample(s.fleet, region)
+	first.Go(func() { s.groups = o.inspect(glance, s.atlas, sites, firstLook) })
 	for i, paths := range glance.TryPaths(context.Background(), sites) {
 		s.paths[sites[i]] = paths
 	}
@@ -86,13 +86,13 @@ func (o *Observer) look(region string) *survey {
 			break
 		}
 		s.atlas, again = atlas, false
-		s.groups = o.inspect(glance, s.atlas, secondLook)
+		s.groups = o.inspect(glance, s.atlas, sites, secondLook)
 	}
 	s.atlas = o.Maps.Atlas()
 	return s
 }
 
-func (o *Observer) inspect(glance *probe.Glance, atlas directory.Atlas, timeout time.Duration) []surveyed {
+func (o *Observer) inspect(glance *probe.Glance, atlas directory.Atlas, sampled []string, timeout time.Duration) []surveyed {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	placed := atlas.Groups()
@@ -101,6 +101,9 @@ func (o *Observer) inspect(glance *probe.Glance, atlas directory.Atlas, timeout 
 	for i, p := range placed {
 		all.Go(func() {
 			g := surveyed{Placed: p, Sighting: glance.Inspect(ctx, p.Quorum)}
+			if g.Status.GetLeading() {
+				all.Go(func() { glance.AskVoters(ctx, g.Sighting, append([]string{o.Site}, sampled...)) })
+			}
 			if p.ID.IsCell() && g.Status.GetLeading() {
 				g.stats, _ = o.Caller.Census(ctx, p.ID, g.Status.Leader, &wire.StatsQuery{Controllers: true, Episodes: shownEpisodes})
 			} else if g.Status.GetLeading() {

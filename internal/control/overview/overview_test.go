@@ -68,3 +68,20 @@ func TestTheVerdictSaysWhatRecordsCanSurvive(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoterThatIsOnlyHeardDoesNotCount(t *testing.T) {
+	for says, harm := range map[string]func(g surveyed, peer *wire.ReplicaStatus_Peer){
+		"Catching up":     func(_ surveyed, peer *wire.ReplicaStatus_Peer) { peer.Standing, peer.Lagging = false, true },
+		"Disk is used up": func(_ surveyed, peer *wire.ReplicaStatus_Peer) { peer.Standing, peer.Exhausted = false, true },
+		// It has come back on an empty disk, and its leader has yet to miss it.
+		"any 1 site": func(g surveyed, peer *wire.ReplicaStatus_Peer) { g.Echoes[peer.Site] = &wire.Echo{} },
+	} {
+		s := surveyOf(topologytest.Reference(3, 5))
+		cell := s.groups[slices.IndexFunc(s.groups, func(g surveyed) bool { return g.ID.IsCell() })]
+		harm(cell, cell.Status.Peers[0])
+		status := describe(s)
+		if text := status.Verdict + strings.Join(status.Warnings, " "); status.Health != kestrelv1.StatusResponse_DEGRADED || status.SurvivesSites != 1 || !strings.Contains(text, says) {
+			t.Errorf("%s: %v %s", says, status.Health, text)
+		}
+	}
+}

@@ -31,7 +31,7 @@ func judge(status *kestrelv1.StatusResponse, fleet *topology.Topology) {
 			down = append(down, g.Name)
 			continue
 		}
-		status.SurvivesSites = min(status.SurvivesSites, g.Slack)
+		status.SurvivesSites = min(status.SurvivesSites, max(g.Slack, 0))
 		for region, count := range votes(g, fleet) {
 			if count > g.Slack && !slices.Contains(status.CriticalRegions, region) {
 				status.CriticalRegions = append(status.CriticalRegions, region)

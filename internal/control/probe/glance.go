@@ -2,6 +2,7 @@ package probe
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -57,6 +58,23 @@ func (p *Prober) Glance(site string, fleet *topology.Topology, atlas directory.A
 // Inspect is [Prober.Inspect].
 func (g *Glance) Inspect(ctx context.Context, quorum *wire.Quorum) Sighting {
 	return g.prober.inspect(ctx, quorum, g.probe)
+}
+
+// AskVoters adds to a sighting the own word of those voters among the sites that its leader calls able. The leader's
+// is as old as their last heartbeats.
+func (g *Glance) AskVoters(ctx context.Context, sighting Sighting, sites []string) {
+	voters := slices.DeleteFunc(Able(sighting.Status), func(site string) bool { return sighting.Echoes[site] != nil || !slices.Contains(sites, site) })
+	echoes := make([]*wire.Echo, len(voters))
+	var all sync.WaitGroup
+	for i, site := range voters {
+		all.Go(func() { echoes[i] = g.probe(ctx, site, group.ID(sighting.Status.Group)) })
+	}
+	all.Wait()
+	for i, echo := range echoes {
+		if echo != nil {
+			sighting.Echoes[voters[i]] = echo
+		}
+	}
 }
 
 func (g *Glance) probe(ctx context.Context, site string, id group.ID) *wire.Echo {

@@ -15,7 +15,7 @@ type peer struct {
 	heartbeat *wire.Heartbeat
 	// heardAt is the time of the last heartbeat, and heardRan how long this replica had run by then.
 	heardAt, heardRan time.Duration
-	// soundSince is when the peer's current spell of being heard and able to vote began.
+	// soundSince is when the peer's current spell of being heard, able to vote and not lagging began.
 	soundSince time.Duration
 	// pledged is the identity under which the peer pledged to the recovery election that this leader won.
 	pledged uint64
@@ -85,7 +85,7 @@ func (r *Replica) onHeartbeat(from string, heartbeat *wire.Heartbeat) {
 		return
 	}
 	p := r.addPeer(from)
-	if !r.hears(p) || !heartbeat.Standing || heartbeat.Replica != p.heartbeat.Replica {
+	if !r.hears(p) || !heartbeat.Standing || heartbeat.Lagging || heartbeat.Replica != p.heartbeat.Replica {
 		p.soundSince = r.now
 	}
 	// The answer to a peer that has just appeared, or that does not hear this replica, goes at once.
@@ -148,7 +148,7 @@ func (r *Replica) heartbeatFor(p *peer) *wire.Heartbeat {
 		SavedTerm:    r.table.saved.Term, SavedIndex: r.table.saved.Index,
 		Standing: r.mayVote(), Leading: r.Leading(), Led: r.led() || r.redeeming(), InTouch: r.inTouch() && !r.resigned,
 		HearsYou: r.hears(p), HasState: r.remembers(), NamesYou: r.membership.names(p.site), Eager: r.now < r.queries.eagerUntil,
-		Shortage: r.footprint.Shortage, DiskMs: uint32(r.diskTime().Milliseconds()),
+		Applied: r.applied, Lagging: r.lagging(), Shortage: r.footprint.Shortage, DiskMs: uint32(r.diskTime().Milliseconds()),
 		Kept: r.kept(), Trust: r.trust(), Content: r.content(), Stalling: r.role == raft.StateLeader && r.stalledFor() > stallingAfter,
 	}
 	if p.toldContent = heartbeat.Content; heartbeat.Stalling {

@@ -245,9 +245,9 @@ func (r *Replica) unpark(topic string, answered func(*parkedQuery) bool) {
 }
 
 // leaving reports whether those who wait here for news should go elsewhere: the replica is leaving
-// its group, or is cut off from it.
+// its group, is behind it, or is cut off from it.
 func (r *Replica) leaving() bool {
-	return r.resigned || !r.seated() || r.stalled() || !r.led() && !r.inTouch() && r.now-r.election.ledAt > 2*suspectAfter
+	return r.resigned || !r.seated() || r.stalled() || r.behind() || !r.led() && !r.inTouch() && r.now-r.election.ledAt > 2*suspectAfter
 }
 
 func (r *Replica) expireQueries() {

@@ -82,6 +82,7 @@ type Replica struct {
 	snapshots snapshots
 
 	lastWrite lastWrite
+	lag       lag
 
 	resigned, dismissed, vouched, founder bool
 	halted                                error
@@ -278,6 +279,7 @@ func (r *Replica) Advance() time.Duration {
 	next = min(next, r.propose())
 	next = min(next, r.issueReads())
 	r.drainWithin(r.cycleBytes())
+	r.noteLag()
 	r.answerQueries()
 	r.announceLeader()
 	next = min(next, r.takeTurns())

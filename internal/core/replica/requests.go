@@ -46,7 +46,7 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 	case request.Snapshot != nil && request.Stale && r.hasState():
 		c.path = PathBulk
 		r.onSnapshotRequest(c, request.Snapshot, true)
-	case !r.seated() || r.stalled() || r.resigned && r.role != raft.StateLeader && r.hasLeader():
+	case !r.seated() || r.stalled() || r.behind() || r.resigned && r.role != raft.StateLeader && r.hasLeader():
 		r.reply(c, wire.Reply_UNAVAILABLE, nil)
 	case !request.Stale && r.CutFromLeader():
 		r.reply(c, wire.Reply_UNAVAILABLE, nil)

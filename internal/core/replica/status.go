@@ -18,7 +18,7 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 		Term: r.identity.Term, Applied: r.applied, MembersIndex: m.Index, Desired: m.Desired, Shortage: r.Shortage(),
 	}
 	status.Trust, status.ExpiryNear = r.trust(), status.Leading && r.steering.expiryNear
-	status.Forgetful = r.hasState() && !r.remembers()
+	status.Lagging, status.Forgetful = r.lagging(), r.hasState() && !r.remembers()
 	status.LastTerm, status.LastIndex = r.log.last()
 	sites := slices.Clone(m.voterSites)
 	for _, learner := range m.Learners {
@@ -31,6 +31,12 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 		seat := m.seat(site)
 		described := &wire.ReplicaStatus_Peer{Site: site, Voter: seat != 0, Standing: seat != 0 && r.sound(seat, site) && !m.joining(seat)}
 		described.Joining = seat != 0 && m.joining(seat)
+		if p := r.peer(site); p == nil {
+			described.Lagging, described.Exhausted = status.Lagging, r.footprint.Shortage.GetDisk() == wire.Shortage_EXHAUSTED
+		} else if r.hears(p) {
+			described.Lagging, described.Exhausted = p.heartbeat.Lagging, p.heartbeat.Shortage.GetDisk() == wire.Shortage_EXHAUSTED
+		}
+		described.Standing = described.Standing && !described.Lagging
 		if p := r.peer(site); p != nil && (!p.heartbeat.Content || !r.hears(p)) {
 			described.SilentMs, described.BeyondLink = uint64((r.ran - p.heardRan).Milliseconds()), r.beyondLink(p)
 		}

@@ -76,6 +76,9 @@ func (r *Replica) steer() {
 		r.Resign()
 		return
 	}
+	if r.full() && r.handOver(soundFor, r.membership.desires) {
+		return
+	}
 	if r.now-s.changedAt >= changePause {
 		r.changeMembers()
 	}

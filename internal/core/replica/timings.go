@@ -47,6 +47,11 @@ const (
 	slowestWrite    = 4 * time.Second
 	slowWriteCounts = 10 * time.Second
 
+	// A replica is behind while it lacks what a peer had applied this long ago.
+	lagAfter = 3 * time.Second
+	// One that has just started goes by what its leader has applied, or after this long by any peer.
+	informedAfter = 2 * suspectAfter
+
 	// A group with no voter to spare does without one that has been silent for this long, by when a
 	// failover's burst is over.
 	benchAfter = 4 * time.Second

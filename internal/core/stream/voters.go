@@ -190,7 +190,7 @@ func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *
 			v.unfit, v.restUntil = true, now.Add(restTime)
 		}
 	case wire.Reply_OK:
-		v.unfit = reply.Leader == "" || reply.Status != nil && !reply.Status.Standing
+		v.unfit = reply.Leader == "" || reply.Status != nil && (!reply.Status.Standing || reply.Status.Lagging && reply.Leader != site)
 	}
 	return news || v.usable(now) && (!wasUsable || v.way() != wasWay)
 }

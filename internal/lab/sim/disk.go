@@ -176,6 +176,8 @@ func (d *disk) sync(q *diskQueue) {
 	finish = func() {
 		switch {
 		case d.member.stopped:
+		case s.savesStall && q == &d.saves:
+			s.w.after(100*time.Millisecond, finish)
 		case s.stalledUntil > s.w.now:
 			s.w.after(min(s.stalledUntil-s.w.now, 100*time.Millisecond), finish)
 		default:

@@ -28,6 +28,8 @@ type site struct {
 	roster     roster
 	// A stalled disk finishes no write. A clogged site's streams stand still, while its datagrams pass.
 	stalledUntil, cloggedUntil time.Duration
+	// savesStall holds up the writes of the state alone.
+	savesStall bool
 	// widest, if set, is the most bytes that reach the site in one message of a stream. A larger one stands still.
 	widest             int
 	backup             [cellCount]*image
