@@ -11,6 +11,7 @@ import (
 	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/disk/datadir"
+	"example.com/kestrel/internal/disk/store"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
@@ -23,6 +24,7 @@ const (
 	// its own, is the stranger.
 	strangerWitnesses = 2
 	strangerPatience  = 3 * time.Second
+	stampRetry        = time.Second
 )
 
 // membership binds a node's disk and its connections to one cluster.
@@ -119,7 +121,14 @@ func (m *membership) learn(incarnation uint64) {
 		return
 	}
 	m.stamp.Incarnation = incarnation
-	if err := m.stamp.Write(m.dataDir); err != nil {
+	m.save(m.stamp)
+}
+
+// save goes on trying while the disk is full. The stamp never changes again.
+func (m *membership) save(stamp datadir.Stamp) {
+	if err := stamp.Write(m.dataDir); store.IsFull(err) {
+		time.AfterFunc(stampRetry, func() { m.save(stamp) })
+	} else if err != nil {
 		m.fail(err)
 	}
 }

@@ -1262,7 +1262,11 @@ type Heartbeat struct {
 	// The sender is behind its leader, or has no room for more of the log.
 	Lagging bool `protobuf:"varint,49,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	// Sent along with unconfirmed.
-	History       *History `protobuf:"bytes,51,opt,name=history,proto3" json:"history,omitempty"`
+	History *History `protobuf:"bytes,51,opt,name=history,proto3" json:"history,omitempty"`
+	// The receiver's view that the sender is copying.
+	Copying uint64 `protobuf:"varint,52,opt,name=copying,proto3" json:"copying,omitempty"`
+	// The sender's disk is used up, or has lately had no room for a copy of the state.
+	Exhausted     bool `protobuf:"varint,53,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1512,6 +1516,20 @@ func (x *Heartbeat) GetHistory() *History {
 		return x.History
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetCopying() uint64 {
+	if x != nil {
+		return x.Copying
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetExhausted() bool {
+	if x != nil {
+		return x.Exhausted
+	}
+	return false
 }
 
 // History is what a disk from before stamps can show of whose it is.
@@ -1791,7 +1809,9 @@ type SnapshotRequest struct {
 	// Zero opens a new view.
 	View uint64 `protobuf:"varint,1,opt,name=view,proto3" json:"view,omitempty"`
 	// The chunk starts at this key.
-	From          []byte `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	From []byte `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	// If set, asks for a chunk smaller than usual.
+	Bytes         uint32 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1838,6 +1858,13 @@ func (x *SnapshotRequest) GetFrom() []byte {
 		return x.From
 	}
 	return nil
+}
+
+func (x *SnapshotRequest) GetBytes() uint32 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
 }
 
 type SnapshotChunk struct {
@@ -2663,7 +2690,7 @@ type ReplicaStatus_Peer struct {
 	Joining bool `protobuf:"varint,6,opt,name=joining,proto3" json:"joining,omitempty"`
 	// Whether the site is heard, and is behind or has no room for more of the log.
 	Lagging bool `protobuf:"varint,7,opt,name=lagging,proto3" json:"lagging,omitempty"`
-	// Whether it is heard, and something has used up its disk.
+	// Whether it is heard, and its disk is used up or has lately had no room for a copy of the state.
 	Exhausted     bool `protobuf:"varint,8,opt,name=exhausted,proto3" json:"exhausted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2875,7 +2902,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"beyondLink\x12\x18\n" +
 	"\ajoining\x18\x06 \x01(\bR\ajoining\x12\x18\n" +
 	"\alagging\x18\a \x01(\bR\alagging\x12\x1c\n" +
-	"\texhausted\x18\b \x01(\bR\texhausted\"\x92\a\n" +
+	"\texhausted\x18\b \x01(\bR\texhausted\"\xca\a\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2911,7 +2938,9 @@ const file_wire_group_proto_rawDesc = "" +
 	"\adisk_ms\x18/ \x01(\rR\x06diskMs\x12\x18\n" +
 	"\aapplied\x180 \x01(\x04R\aapplied\x12\x18\n" +
 	"\alagging\x181 \x01(\bR\alagging\x12/\n" +
-	"\ahistory\x183 \x01(\v2\x15.kestrel.wire.HistoryR\ahistoryJ\x04\b\x12\x10\x13\"h\n" +
+	"\ahistory\x183 \x01(\v2\x15.kestrel.wire.HistoryR\ahistory\x12\x18\n" +
+	"\acopying\x184 \x01(\x04R\acopying\x12\x1c\n" +
+	"\texhausted\x185 \x01(\bR\texhaustedJ\x04\b\x12\x10\x13\"h\n" +
 	"\aHistory\x12\x1f\n" +
 	"\vcommit_term\x18\x01 \x01(\x04R\n" +
 	"commitTerm\x12!\n" +
@@ -2938,10 +2967,11 @@ const file_wire_group_proto_rawDesc = "" +
 	"\areplica\x18\x02 \x01(\x06R\areplica\x12\x1b\n" +
 	"\thas_state\x18\x03 \x01(\bR\bhasState\x12)\n" +
 	"\x05trust\x18\x04 \x01(\x0e2\x13.kestrel.wire.TrustR\x05trust\x12\x12\n" +
-	"\x04kept\x18\x05 \x01(\x06R\x04kept\"9\n" +
+	"\x04kept\x18\x05 \x01(\x06R\x04kept\"O\n" +
 	"\x0fSnapshotRequest\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x04R\x04view\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\fR\x04from\"\xb1\x01\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\rR\x05bytes\"\xb1\x01\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\x04R\x04view\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x12\n" +

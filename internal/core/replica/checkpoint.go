@@ -25,7 +25,7 @@ const (
 	// Behind its checkpoint a replica keeps at most this many checkpoints' worth of log in memory,
 	// and a leader the second figure for a live follower that stands still.
 	checkpointsKept, maxCheckpointsKept = 4, 48
-	// For a follower that is catching up it keeps this much. Past that the follower starts a new snapshot.
+	// For a follower that is catching up it keeps this much, in memory or on disk. Past that the follower starts a new snapshot.
 	defaultHeldLogBytes = 1 << 30
 )
 
@@ -61,7 +61,7 @@ func (r *Replica) checkpointDue() bool {
 		threshold *= maxCheckpointsJoined
 	case f.Hushed || r.now-r.election.termAt < calmAfterElection:
 		threshold *= maxCheckpointsPutOff
-	case f.live > 0 && r.hasState() && f.savedLive-f.live > max(minCheckpointBytes, min(f.live/shrinkParts, f.Disk)):
+	case t.freesLog, f.live > 0 && r.hasState() && f.savedLive-f.live > max(minCheckpointBytes, min(f.live/shrinkParts, f.Disk)):
 		return true
 	}
 	// One checkpoint is written while the next one's log builds up.
@@ -99,15 +99,21 @@ func (r *Replica) takeCheckpoint() StateWrite {
 	}
 	r.table.takenAt = r.now
 	checkpoint := &wire.Checkpoint{Index: r.applied, Term: r.appliedTerm, Membership: r.membership.Membership, Format: uint32(CurrentFormat)}
-	return StateWrite{Generation: r.table.generation, Changes: r.table.take(), Checkpoint: checkpoint, Live: true, LiveBytes: r.footprint.savedLive}
+	keptAfter := min(r.logToKeep(), r.applied)
+	r.log.spill.keptAfter, r.table.freesLog = keptAfter, false
+	return StateWrite{
+		Generation: r.table.generation, Changes: r.table.take(), Checkpoint: checkpoint,
+		Live: true, LiveBytes: r.footprint.savedLive, KeptEntries: r.applied - keptAfter,
+	}
 }
 
 // compact drops the log in memory up to the previous checkpoint, or further if that lies far back,
 // but spares what a live follower needs while there is room for it.
 func (r *Replica) compact(previous uint64) {
 	wanted, awaited := r.logNeeded()
-	first, _ := r.log.FirstIndex()
+	first, _ := r.log.MemoryStorage.FirstIndex()
 	kept := &r.footprint.kept
+	r.spillOver(nil, awaited)
 	if *kept = 0; first > r.table.saved.Index {
 		return
 	}
@@ -119,6 +125,7 @@ func (r *Replica) compact(previous uint64) {
 		index, size := entry.GetIndex(), len(entry.Data)+entryOverheadBytes
 		spare := index <= previous || *kept >= checkpointsKept*r.CheckpointBytes
 		if spare && index <= min(wanted, awaited) || index <= awaited && *kept >= maxCheckpointsKept*r.CheckpointBytes || *kept+size > limit {
+			r.spillOver(entries[:index-first+1], awaited)
 			must(r.log.Compact(index))
 			return
 		}
@@ -127,9 +134,9 @@ func (r *Replica) compact(previous uint64) {
 }
 
 // logNeeded returns the index after which some live follower wants the log, and that after which
-// one needs it that is making progress, through a snapshot or through the log.
+// one needs it that is making progress, through a snapshot or through the log. Either may be the greatest index.
 func (r *Replica) logNeeded() (wanted, awaited uint64) {
-	wanted, awaited = r.table.saved.Index, r.table.saved.Index
+	wanted, awaited = math.MaxUint64, math.MaxUint64
 	if r.role != raft.StateLeader {
 		return wanted, awaited
 	}

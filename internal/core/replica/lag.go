@@ -42,8 +42,11 @@ func (r *Replica) behind() bool { return !r.lag.keepsUp && r.role != raft.StateL
 
 // full reports whether the replica needs room that only an overdue checkpoint could make.
 func (r *Replica) full() bool {
-	return r.table.saving != nil && r.now-r.table.takenAt > stallAfter &&
-		(r.logRoom() <= 0 || r.footprint.Shortage.GetDisk() == wire.Shortage_EXHAUSTED)
+	return r.table.saving != nil && r.now-r.table.takenAt > stallAfter && (r.logRoom() <= 0 || r.exhausted())
+}
+
+func (r *Replica) exhausted() bool {
+	return r.footprint.Shortage.GetDisk() == wire.Shortage_EXHAUSTED || r.now < r.snapshots.noRoomUntil && r.behind()
 }
 
 // lagging is the opposite of having caught up, and being able to take more.

@@ -11,10 +11,11 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// logStorage is the synced tail of the log, held in memory. The disk's copy is read only at start.
+// logStorage is the synced tail of the log, held in memory. The disk's copy is read at start, and for the spill.
 type logStorage struct {
 	*raft.MemoryStorage
 	replica *Replica
+	spill   spill
 }
 
 func (s *logStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {

@@ -82,7 +82,7 @@ func (r *Replica) enqueue(message *raftpb.Message) {
 		p.small = append(p.small, message)
 		return
 	case raftpb.MsgSnap:
-		p.announcedAt = r.now
+		p.announcedAt, message.Index = r.now, new(message.GetSnapshot().GetMetadata().GetIndex())
 	}
 	if len(p.stream) == 0 {
 		p.heldSince = r.now

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/kestrel/internal/wire"
 )
@@ -36,6 +37,7 @@ func (*loner) Get(uint64, string) ([]byte, bool)           { return nil, false }
 func (l *loner) View(uint64) View                          { return l }
 func (l *loner) Checkpoint() *wire.Checkpoint              { return l.checkpoint }
 func (*loner) Scan(string, func(string, []byte) bool)      {}
+func (*loner) ReadLog(_, _ uint64) []*raftpb.Entry         { return nil }
 func (*loner) Close()                                      {}
 
 func (l *loner) Save(write StateWrite, done func()) {

@@ -148,7 +148,7 @@ func (r *Replica) heartbeatFor(p *peer) *wire.Heartbeat {
 		SavedTerm:    r.table.saved.Term, SavedIndex: r.table.saved.Index,
 		Standing: r.mayVote(), Leading: r.Leading(), Led: r.led() || r.redeeming(), InTouch: r.inTouch() && !r.resigned,
 		HearsYou: r.hears(p), HasState: r.remembers(), NamesYou: r.membership.names(p.site), Eager: r.now < r.queries.eagerUntil,
-		Applied: r.applied, Lagging: r.lagging(), Shortage: r.footprint.Shortage, DiskMs: uint32(r.diskTime().Milliseconds()),
+		Copying: r.snapshots.copying(p.site), Exhausted: r.exhausted(), Applied: r.applied, Lagging: r.lagging(), Shortage: r.footprint.Shortage, DiskMs: uint32(r.diskTime().Milliseconds()),
 		Kept: r.kept(), Trust: r.trust(), Content: r.content(), Stalling: r.role == raft.StateLeader && r.stalledFor() > stallingAfter,
 	}
 	if p.toldContent = heartbeat.Content; heartbeat.Stalling {

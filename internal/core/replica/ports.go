@@ -107,8 +107,10 @@ type StateWrite struct {
 	Changes []Change
 	// Checkpoint, if set, describes the generation after the changes.
 	Checkpoint *wire.Checkpoint
-	// Live says that the generation is the identity's, so the log up to the checkpoint may go.
-	Live bool
+	// Live says that the generation is the identity's, so the log up to the checkpoint may go, but for
+	// its last KeptEntries.
+	Live        bool
+	KeptEntries uint64
 	// LiveBytes is about the size of the whole state after the changes, or zero if that is unknown.
 	LiveBytes int
 }
@@ -122,6 +124,8 @@ type Disk interface {
 	// Get reads the saved state, and returns a value that the caller may keep.
 	Get(generation uint64, key string) ([]byte, bool)
 	View(generation uint64) View
+	// ReadLog returns a synced entry, and some that follow it in its term. It returns none if that is gone.
+	ReadLog(index, term uint64) []*raftpb.Entry
 }
 
 // View is an unchanging copy of one generation of the state.

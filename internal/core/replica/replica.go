@@ -186,7 +186,7 @@ func (r *Replica) load() error {
 	} else if err := r.log.ApplySnapshot(raftSnapshot(checkpoint)); err != nil {
 		return fmt.Errorf("load the checkpoint: %w", err)
 	}
-	r.table.saved = checkpoint
+	r.table.saved, r.log.spill = checkpoint, spill{keptAfter: checkpoint.Index}
 	// The disk learns the state's size, and can drop what a snapshot replaced, with the next checkpoint.
 	r.footprint.kept, r.footprint.savedLive = 0, math.MaxInt
 	r.applied, r.appliedTerm, r.barrier = checkpoint.Index, checkpoint.Term, 0
@@ -276,7 +276,7 @@ func (r *Replica) Advance() time.Duration {
 	r.shareTail()
 	next := r.driveElection()
 	r.drainWithin(r.cycleBytes())
-	next = min(next, r.propose())
+	next = min(next, r.leaveJoint(), r.propose())
 	next = min(next, r.issueReads())
 	r.drainWithin(r.cycleBytes())
 	r.noteLag()
@@ -322,6 +322,7 @@ func (r *Replica) tick() {
 	r.tickStreams()
 	r.expireQueries()
 	r.tickSnapshots()
+	r.table.freesLog = r.log.spill.keptAfter < r.table.saved.Index && r.logToKeep() >= r.table.saved.Index
 }
 
 // needed reports whether a leader with a majority has the replica in its group, whatever another site says.

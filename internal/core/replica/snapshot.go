@@ -2,6 +2,8 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -15,12 +17,19 @@ import (
 // Past this many open views the oldest is closed, and its reader starts again.
 const maxViews = 8
 
+// A copy's first chunk is small, since nothing is known of the link.
+const firstChunkBytes, leastChunkBytes = 64 << 10, 4 << 10
+
 // snapshots copies the state between replicas. The receiver pulls one chunk while it writes the
 // last into the next generation on its disk, so memory stays bounded and its old state stays whole until the
 // one write that switches generations.
 type snapshots struct {
 	views []*openView
 	fetch *fetch
+	// slowness is by how much the last chunk took longer than it should.
+	slowness time.Duration
+	// noRoomUntil is set when a copy has used up the disk.
+	noRoomUntil time.Duration
 }
 
 type openView struct {
@@ -35,8 +44,10 @@ type fetch struct {
 	site         string
 	leader, term uint64
 	request      *wire.SnapshotRequest
-	// askedAt is when the request was last sent, and heardAt when a chunk last came.
-	askedAt, heardAt time.Duration
+	// wantedAt and askedAt are when the request was first and last sent, and heardAt when a chunk last came.
+	wantedAt, askedAt, heardAt time.Duration
+	// appended is the replica's when the copy began.
+	appended uint64
 	// writing is set while a chunk is on its way to the disk, staged from the last chunk on, and
 	// installing once Raft has accepted the snapshot.
 	writing, staged, installing bool
@@ -88,9 +99,9 @@ func (r *Replica) readChunk(reader string, request *wire.SnapshotRequest, salvag
 	view := s.views[i]
 	view.usedAt = r.now
 	chunk := &wire.SnapshotChunk{View: id, From: request.From, Checkpoint: view.Checkpoint()}
-	size := 0
+	size, limit := 0, min(r.ChunkBytes, cmp.Or(int(request.Bytes), r.ChunkBytes))
 	view.Scan(string(request.From), func(key string, value []byte) bool {
-		if size >= r.ChunkBytes {
+		if size >= limit {
 			chunk.Next = []byte(key)
 			return false
 		}
@@ -104,7 +115,7 @@ func (r *Replica) readChunk(reader string, request *wire.SnapshotRequest, salvag
 
 func (r *Replica) closeViews(unusedSince time.Duration) {
 	r.snapshots.views = slices.DeleteFunc(r.snapshots.views, func(view *openView) bool {
-		if view.usedAt >= unusedSince {
+		if reader := r.peer(view.reader); view.usedAt >= unusedSince || unusedSince != never && reader != nil && r.hears(reader) && reader.heartbeat.Copying == view.id {
 			return false
 		}
 		view.Close()
@@ -120,21 +131,47 @@ func (r *Replica) Fetching() bool {
 		return false
 	}
 	source := r.peer(f.site)
-	return source != nil && r.hears(source) && r.now-f.heardAt < chunkRetry/2
+	return source != nil && r.hears(source) && r.now-f.heardAt < chunkRetry/2+2*r.snapshots.slowness
 }
 
 // startFetch answers a leader's announcement of a snapshot.
 func (r *Replica) startFetch(from string, announcement *raftpb.Message) {
+	if index := announcement.GetIndex(); index != 0 && index <= r.applied {
+		// Raft answers how far this replica has come.
+		announcement.Snapshot = raftSnapshot(r.table.saved)
+		r.step(announcement)
+		return
+	}
 	current := r.snapshots.fetch
-	if announcement.GetTerm() < r.identity.Term ||
+	if announcement.GetTerm() < r.identity.Term || r.now < r.snapshots.noRoomUntil ||
 		current != nil && (current.writing || current.staged || current.term >= announcement.GetTerm() || r.Fetching()) {
 		return
 	}
 	r.snapshots.fetch = &fetch{
 		site: from, leader: announcement.GetFrom(), term: announcement.GetTerm(),
-		request: &wire.SnapshotRequest{}, heardAt: r.now,
+		request: &wire.SnapshotRequest{Bytes: firstChunkBytes}, wantedAt: r.now, heardAt: r.now, appended: r.appended,
 	}
 	r.askForChunk()
+}
+
+// abandonFetch frees what has been copied.
+func (r *Replica) abandonFetch() {
+	r.snapshots.fetch = nil
+	r.Disk.Save(StateWrite{Generation: r.identity.Generation + 1, Clear: true}, func() {})
+}
+
+// copying is the view that the replica is reading at a site, or zero.
+func (s *snapshots) copying(site string) uint64 {
+	if s.fetch == nil || s.fetch.site != site {
+		return 0
+	}
+	return s.fetch.request.GetView()
+}
+
+// nextChunkBytes asks for what the link carries in chunkTime.
+func nextChunkBytes(last int, took time.Duration) uint32 {
+	carried := float64(last) * chunkTime.Seconds() / max(took, chunkTime/16).Seconds()
+	return uint32(min(max(carried, leastChunkBytes), math.MaxInt32))
 }
 
 func (r *Replica) askForChunk() {
@@ -150,14 +187,24 @@ func (r *Replica) onChunk(from string, chunk *wire.SnapshotChunk) {
 		len(chunk.Keys) != len(chunk.Values) || chunk.GetCheckpoint().GetMembership() == nil || !r.reads(chunk.Checkpoint.Format) {
 		return
 	}
-	// The node's other replicas need what is left of its disk. The copy starts again, and frees its part.
-	if r.footprint.Shortage.GetDisk() == wire.Shortage_EXHAUSTED {
-		return
-	}
 	if f.writing {
 		f.early = chunk
 		return
 	}
+	// The node's other replicas need what is left of its disk.
+	if r.footprint.Shortage.GetDisk() == wire.Shortage_EXHAUSTED {
+		r.Logger.Warn("no room for a copy of the state")
+		r.snapshots.noRoomUntil = r.now + noRoomFor
+		r.abandonFetch()
+		return
+	}
+	// The announcement was an old one, and the log has caught on since.
+	if r.appended > f.appended {
+		r.abandonFetch()
+		return
+	}
+	took := r.now - f.wantedAt
+	r.snapshots.slowness = min(max(took-chunkTime, 0), slowestChunk)
 	write := StateWrite{Generation: r.identity.Generation + 1, Clear: len(chunk.From) == 0}
 	for i, key := range chunk.Keys {
 		write.Changes = append(write.Changes, Change{string(key), append([]byte{}, chunk.Values[i]...)})
@@ -166,7 +213,8 @@ func (r *Replica) onChunk(from string, chunk *wire.SnapshotChunk) {
 	if f.staged {
 		write.Checkpoint = chunk.Checkpoint
 	} else {
-		f.request = &wire.SnapshotRequest{View: chunk.View, From: chunk.Next}
+		f.request = &wire.SnapshotRequest{View: chunk.View, From: chunk.Next, Bytes: nextChunkBytes(chunk.SizeVT(), took)}
+		f.wantedAt = r.now
 		r.askForChunk()
 	}
 	r.Disk.Save(write, func() {
@@ -194,7 +242,7 @@ func (r *Replica) offerSnapshot(checkpoint *wire.Checkpoint) {
 	})
 	r.drain()
 	if !f.installing {
-		r.snapshots.fetch = nil
+		r.abandonFetch()
 	}
 }
 
@@ -209,9 +257,15 @@ func (r *Replica) finishInstall() {
 func (r *Replica) tickSnapshots() {
 	r.closeViews(r.now - snapshotPatience)
 	if f := r.snapshots.fetch; f != nil && !f.writing && !f.staged {
-		if r.now-f.heardAt > snapshotPatience {
-			r.snapshots.fetch = nil
-		} else if r.now-f.askedAt > chunkRetry {
+		if s := &r.snapshots; r.now-f.heardAt > snapshotPatience+2*s.slowness {
+			// The source may be gone, or the link too slow for even one chunk.
+			if source := r.peer(f.site); source != nil && r.hears(source) && source.heartbeat.Leading {
+				s.slowness = min(s.slowness+chunkRetry, slowestChunk)
+			}
+			r.abandonFetch()
+		} else if r.now-f.askedAt > chunkRetry+2*s.slowness {
+			// The first answer may only be slow, and the next chunk would wait behind the second.
+			f.request.Bytes = leastChunkBytes
 			r.askForChunk()
 		}
 	}

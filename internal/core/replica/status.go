@@ -32,9 +32,9 @@ func (r *Replica) Status() *wire.ReplicaStatus {
 		described := &wire.ReplicaStatus_Peer{Site: site, Voter: seat != 0, Standing: seat != 0 && r.sound(seat, site) && !m.joining(seat)}
 		described.Joining = seat != 0 && m.joining(seat)
 		if p := r.peer(site); p == nil {
-			described.Lagging, described.Exhausted = status.Lagging, r.footprint.Shortage.GetDisk() == wire.Shortage_EXHAUSTED
+			described.Lagging, described.Exhausted = status.Lagging, r.exhausted()
 		} else if r.hears(p) {
-			described.Lagging, described.Exhausted = p.heartbeat.Lagging, p.heartbeat.Shortage.GetDisk() == wire.Shortage_EXHAUSTED
+			described.Lagging, described.Exhausted = p.heartbeat.Lagging, p.heartbeat.Exhausted
 		}
 		described.Standing = described.Standing && !described.Lagging
 		if p := r.peer(site); p != nil && (!p.heartbeat.Content || !r.hears(p)) {

@@ -24,6 +24,8 @@ type steering struct {
 	expiryNear bool
 	// yieldedAt is when the next change of voters first waited for an expiry, or zero.
 	yieldedAt time.Duration
+	// joinedAt is when this leader proposed a joint membership, until it has proposed its end.
+	joinedAt time.Duration
 	// called is the index of the entry that the next voters must acknowledge, or zero.
 	called uint64
 	// progressAt is when the log was last seen fully applied or moving.
@@ -100,7 +102,7 @@ func (r *Replica) changeMembers() {
 	// An answer counts only for a change that has been ready ever since.
 	r.steering.called = 0
 	if len(m.Outgoing) > 0 {
-		r.steering.yieldedAt = 0
+		r.steering.yieldedAt, r.steering.joinedAt = 0, 0
 		r.proposeChange(raftpb.ConfChangeTransitionAuto, nil, nil)
 		return
 	}
@@ -119,6 +121,20 @@ func (r *Replica) changeMembers() {
 		}
 	}
 	r.swapVoters(called)
+}
+
+// leaveJoint ends a joint membership soon, since a split can leave it no majority on either side. Renewals get as
+// long to be acknowledged as the change kept them waiting. It returns when to look again.
+func (r *Replica) leaveJoint() time.Duration {
+	s := &r.steering
+	if s.joinedAt == 0 || len(r.membership.Outgoing) == 0 || r.barrier > r.applied || !r.Leading() {
+		return never
+	}
+	if due := s.changedAt + min(s.changedAt-s.joinedAt, changePause); r.now < due {
+		return due
+	}
+	r.changeMembers()
+	return never
 }
 
 func (r *Replica) caughtUp(replica uint64) bool {

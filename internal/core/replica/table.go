@@ -26,6 +26,8 @@ type table struct {
 	// while it is being written.
 	unsavedBytes, savingBytes int
 	takenAt                   time.Duration
+	// freesLog says that the disk keeps log which nobody awaits any more.
+	freesLog bool
 	// waiting runs after the next checkpoint.
 	waiting []func()
 }

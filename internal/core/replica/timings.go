@@ -122,9 +122,14 @@ const (
 	calmAfterElection = 4 * time.Second
 	// Under heavy writes a checkpoint waits this long after the last. Fewer and larger ones cost much less for each write.
 	minCheckpointGap = 5 * time.Second
-	// A chunk is asked for again after chunkRetry. Both ends give up after snapshotPatience.
+	// A chunk is asked for again after chunkRetry, and the copy given up after snapshotPatience. Both
+	// wait longer on a link that has needed over chunkTime for one, up to slowestChunk.
 	chunkRetry       = 5 * time.Second
 	snapshotPatience = 16 * time.Second
+	chunkTime        = time.Second
+	slowestChunk     = 30 * time.Second
+	// A copy that has used up the disk is not tried again for this long.
+	noRoomFor = 30 * time.Second
 	// A replica whose tick comes lateTick late twice within lateAgain is short of processor time for
 	// strainedFor. Once is only a pause.
 	lateAgain   = 2 * time.Second

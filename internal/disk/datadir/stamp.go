@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -98,14 +99,17 @@ func matches(name string, patterns ...string) bool {
 	})
 }
 
-// Write stamps a directory durably.
+// Write stamps a directory durably. It needs no room if the directory has that stamp.
 func (s Stamp) Write(dir string) error {
 	encoded, err := json.Marshal(savedStamp{s, s.checksum()})
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(filepath.Join(dir, stampFile), append(encoded, '\n'), 0o600, renameio.WithTempDir(dir)); err != nil {
-		return err
+	path, encoded := filepath.Join(dir, stampFile), append(encoded, '\n')
+	if present, _ := os.ReadFile(path); !bytes.Equal(present, encoded) {
+		if err := renameio.WriteFile(path, encoded, 0o600, renameio.WithTempDir(dir)); err != nil {
+			return err
+		}
 	}
 	return wal.Sync(dir)
 }

@@ -51,9 +51,10 @@ func Read(path, clusterID string) (maps []*wire.Map, named bool, err error) {
 func decode(data []byte, saved *wire.SavedMaps) ([]*wire.Map, error) {
 	err := saved.UnmarshalVT(data)
 	switch {
-	case err == nil && saved.Format > fileFormat:
+	// The checksum does not cover the format. A later one must keep its maps in another field, to be told from damage.
+	case err == nil && saved.Format > fileFormat && len(saved.Maps) == 0 && saved.Checksum == 0:
 		return nil, fmt.Errorf("the format is %d: this release reads format %d", saved.Format, fileFormat)
-	case err != nil || len(saved.Maps) == 0 || saved.Checksum != checksum(saved):
+	case err != nil || saved.Format > fileFormat || len(saved.Maps) == 0 || saved.Checksum != checksum(saved):
 		return nil, ErrDamaged
 	}
 	maps := make([]*wire.Map, len(saved.Maps))

@@ -25,6 +25,13 @@ func TestDamagedNewerAndForeignFilesAreToldApart(t *testing.T) {
 	if _, _, err := Read(path, "another"); !errors.Is(err, ErrForeign) {
 		t.Error(err)
 	}
+	for bit := range 8 * len(good) {
+		damaged := slices.Clone(good)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if _, err := decode(damaged, &wire.SavedMaps{}); err != nil && !errors.Is(err, ErrDamaged) {
+			t.Errorf("bit %d: %v", bit, err)
+		}
+	}
 	flipped := slices.Clone(good)
 	flipped[len(good)/2] ^= 1
 	for name, data := range map[string][]byte{"empty": nil, "short": good[:len(good)-9], "flipped": flipped, "newer": wire.Encode(&wire.SavedMaps{Format: 2})} {

@@ -20,19 +20,19 @@ const compactionCategory = "pebble-compaction"
 // tableFS is the file system, with larger writes to tables, and patience when the disk is full.
 type tableFS struct {
 	vfs.FS
-	node *Shared
+	store *Store
 }
 
 func (fs tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := patiently(fs.node, func() (vfs.File, error) { return fs.FS.Create(name, category) })
+	file, err := patiently(fs.store.Shared, func() (vfs.File, error) { return fs.FS.Create(name, category) })
 	if err != nil {
 		return nil, err
 	}
 	// A compaction that waited would hold on to the last free space. It fails, and is tried again.
 	if category == compactionCategory {
-		file = scratchFile{file, fs.node}
+		file = scratchFile{file, fs.store.Shared}
 	} else {
-		file = patientFile{file, fs.node}
+		file = patientFile{file, fs.store}
 	}
 	if !strings.HasSuffix(name, ".sst") {
 		return file, nil
@@ -41,34 +41,37 @@ func (fs tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 }
 
 func (fs tableFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	return patiently(fs.node, func() (vfs.File, error) { return fs.FS.Open(name, options...) })
+	return patiently(fs.store.Shared, func() (vfs.File, error) { return fs.FS.Open(name, options...) })
 }
 
 func (fs tableFS) OpenDir(name string) (vfs.File, error) {
-	return patiently(fs.node, func() (vfs.File, error) { return fs.FS.OpenDir(name) })
+	return patiently(fs.store.Shared, func() (vfs.File, error) { return fs.FS.OpenDir(name) })
 }
 
 func (fs tableFS) Link(from, to string) error {
-	return fs.node.whenRoom(func() error { return fs.FS.Link(from, to) })
+	return fs.store.whenRoom(func() error { return fs.FS.Link(from, to) })
 }
 
 func (fs tableFS) MkdirAll(dir string, mode os.FileMode) error {
-	return fs.node.whenRoom(func() error { return fs.FS.MkdirAll(dir, mode) })
+	return fs.store.whenRoom(func() error { return fs.FS.MkdirAll(dir, mode) })
 }
 
 // patientFile waits for room.
 type patientFile struct {
 	vfs.File
-	node *Shared
+	store *Store
 }
 
 func (f patientFile) Write(data []byte) (written int, err error) {
-	err = f.node.whenRoom(func() error {
+	err = f.store.whenRoom(func() error {
 		n, err := f.File.Write(data[written:])
 		written += n
 		return err
 	})
-	f.node.wrote(written)
+	if f.store.Shared.wrote(written); err == nil {
+		// Pebble ends the process if its manifest takes less.
+		written = len(data)
+	}
 	return written, err
 }
 

@@ -170,6 +170,43 @@ func TestADiskThatOthersFillStallsTheNodeAndLosesNothing(t *testing.T) {
 	}
 }
 
+func TestANodeStartsOnAFullDisk(t *testing.T) {
+	cluster := onSmallDisk(t, 64)
+	if cluster == nil {
+		return
+	}
+	site := cluster.Sites[0]
+	ballast := filepath.Join(site.DataDir, "ballast")
+	require.NoError(t, site.Start())
+	launchtest.WaitReady(t, cluster)
+	site.Kill()
+	fill(t, ballast, 0)
+	require.NoError(t, site.Start())
+	await(t, "a replica to wait", func() bool { return strings.Contains(site.LogTail(), "waits for room") })
+	require.NoError(t, os.Remove(ballast))
+	launchtest.WaitReady(t, cluster)
+}
+
+func TestAnAbandonedStoreWaitsForNoRoom(t *testing.T) {
+	cluster := onSmallDisk(t, 16)
+	if cluster == nil {
+		return
+	}
+	dir := cluster.Sites[0].DataDir
+	config := store.Config{
+		Dir: filepath.Join(dir, "replica"), MarkFile: filepath.Join(t.TempDir(), "mark"), Logger: slog.New(slog.DiscardHandler),
+		Failed: func(err error) { panic(err) }, Finished: func(...func()) {},
+	}
+	config.Shared = store.NewShared(dir, 64<<20, config.Logger)
+	defer config.Shared.Close()
+	disk, err := store.Open(config)
+	require.NoError(t, err)
+	fill(t, filepath.Join(dir, "ballast"), 0)
+	disk.Append(replica.LogWrite{Identity: &wire.Identity{Writes: 1}}, nil)
+	disk.Save(replica.StateWrite{Changes: []replica.Change{{Key: "key", Value: value("key", 1<<20)}}}, nil)
+	disk.Abandon()
+}
+
 // fill grows a file until its disk has only so much room.
 func fill(t *testing.T, path string, room int64) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)

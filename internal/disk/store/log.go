@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"sync"
@@ -55,8 +56,45 @@ func (s *spans) firstNeeded(checkpoint uint64) wal.Segment {
 	return s.list[0].segment
 }
 
+// reaching lists the segments that may hold an index.
+func (s *spans) reaching(index uint64) (segments []wal.Segment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, span := range s.list {
+		if span.last >= index {
+			segments = append(segments, span.segment)
+		}
+	}
+	return segments
+}
+
+// ReadLog reads to the end of the entry's segment. What it cannot read, a snapshot makes up for.
+func (s *Store) ReadLog(index, term uint64) []*raftpb.Entry {
+	var entries []*wire.Entry
+	for _, segment := range s.spans.reaching(index) {
+		var first *wire.LogRecord
+		err := s.log.Read(segment, func(_ wal.Segment, encoded []byte) error {
+			record := &wire.LogRecord{}
+			if record.UnmarshalVTUnsafe(encoded) != nil || first != nil && record.Seal != first.Seal {
+				return wal.ErrStale
+			}
+			first = cmp.Or(first, record)
+			for _, entry := range record.Entries {
+				if entry.Index == index+uint64(len(entries)) && entry.Term == term {
+					entries = append(entries, entry)
+				}
+			}
+			return nil
+		})
+		if err != nil || len(entries) > 0 {
+			break
+		}
+	}
+	return replica.EntriesFromWire(entries)
+}
+
 func (s *Store) truncateLog(checkpoint uint64) {
-	s.check(s.Shared.whenRoom(func() error { return s.log.Remove(s.spans.firstNeeded(checkpoint)) }))
+	s.check(s.whenRoom(func() error { return s.log.Remove(s.spans.firstNeeded(checkpoint)) }))
 }
 
 // newSeal draws the secret of the segments that one run writes.

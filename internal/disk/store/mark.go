@@ -106,7 +106,7 @@ func RemoveMark(path string) error {
 	switch err := datadir.MakePrivate(filepath.Dir(path)); {
 	case err == nil:
 		return os.RemoveAll(path)
-	case errors.Is(err, datadir.ErrNotPrivate), isFull(err):
+	case errors.Is(err, datadir.ErrNotPrivate), IsFull(err):
 		return nil
 	default:
 		return err

@@ -67,7 +67,7 @@ func (s *Store) openLog() (err error) {
 	if s.log, err = wal.Open(s.Dir, found.visit); err != nil {
 		return err
 	}
-	s.log.WhenRoom = s.Shared.whenRoom
+	s.log.WhenRoom = s.whenRoom
 	identity := found.identity
 	view := s.View(identity.GetGeneration())
 	defer view.Close()

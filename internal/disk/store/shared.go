@@ -140,15 +140,16 @@ func (n *Shared) Rest(duration time.Duration) { n.restUntil.Store(new(time.Now()
 
 func (n *Shared) restLeft() time.Duration { return time.Until(*n.restUntil.Load()) }
 
-func isFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
+// IsFull reports whether a write found no room.
+func IsFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
 
 func lacksRoom(err error) bool {
-	return isFull(err) || errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE)
+	return IsFull(err) || errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE)
 }
 
-// whenRoom repeats a call for as long as the disk is full or no descriptor is free. Its replica meanwhile
+// WhenRoom repeats a call for as long as the disk is full or no descriptor is free. Its replica meanwhile
 // withdraws from its group, as for any stalled disk, and the node serves its clients through the other voters.
-func (n *Shared) whenRoom(call func() error) error {
+func (n *Shared) WhenRoom(call func() error) error {
 	err := call()
 	if lacksRoom(err) {
 		n.log.Error("a replica waits for room", "error", err)
@@ -159,9 +160,9 @@ func (n *Shared) whenRoom(call func() error) error {
 	return err
 }
 
-// patiently is whenRoom for a call with a result.
+// patiently is WhenRoom for a call with a result.
 func patiently[T any](n *Shared, call func() (T, error)) (result T, err error) {
-	err = n.whenRoom(func() (err error) {
+	err = n.WhenRoom(func() (err error) {
 		result, err = call()
 		return err
 	})

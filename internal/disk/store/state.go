@@ -2,11 +2,13 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,8 +23,9 @@ const stateDir = "state"
 
 // Each key is a generation's number, one of these tags, and for the state its own key.
 const (
-	checkpointTag = 'c'
-	stateTag      = 's'
+	checkpointTag   = 'c'
+	stateTag        = 's'
+	generationBytes = 8
 )
 
 const (
@@ -39,24 +42,29 @@ const (
 	filterBitsPerKey                                         = 10
 )
 
-func stateOptions(config Config) *pebble.Options {
-	node := config.Shared
+func (s *Store) stateOptions() *pebble.Options {
+	config, node := s.Config, s.Shared
+	failed := func(err error) {
+		if !s.abandoned.Load() {
+			config.Failed(classify(err))
+		}
+	}
 	// Earlier table formats have no checksum in their footers.
 	options := &pebble.Options{
-		FS: tableFS{vfs.Default, node}, Cache: node.cache, FileCache: node.tables, MemTableSize: memTableBytes,
+		FS: tableFS{vfs.Default, s}, Cache: node.cache, FileCache: node.tables, MemTableSize: memTableBytes,
 		FormatMajorVersion: pebble.FormatTableFormatV6, DisableWAL: true, Logger: logger{config},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
-				if !isFull(err) {
-					config.Failed(classify(err))
+				if !IsFull(err) {
+					failed(err)
 				}
 				config.Logger.Warn("no room for a compaction", "error", err)
 				node.Rest(restWhenFull)
 			},
-			DataCorruption: func(info pebble.DataCorruptionInfo) { config.Failed(classify(info.Details)) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) { failed(info.Details) },
 		},
 	}
-	options.Experimental.CompactionScheduler = newScheduler(node)
+	options.Experimental.CompactionScheduler, options.Experimental.SpanPolicyFunc = newScheduler(node), endOfGeneration
 	checkpoints := int(min(max(node.memory/checkpointReadBytes, minCheckpointsPerCompaction), maxCheckpointsPerCompaction))
 	// Pebble starts a compaction at half its threshold.
 	options.L0CompactionThreshold, options.L0StopWritesThreshold = 2*checkpoints, compactionsBehind*checkpoints
@@ -70,7 +78,7 @@ func stateOptions(config Config) *pebble.Options {
 }
 
 func (s *Store) openState(readOnly bool) (err error) {
-	s.options = stateOptions(s.Config)
+	s.options = s.stateOptions()
 	s.options.ReadOnly = readOnly
 	s.db, err = openState(filepath.Join(s.Dir, stateDir), s.options)
 	return classify(err)
@@ -99,11 +107,22 @@ func openState(dir string, options *pebble.Options) (*pebble.DB, error) {
 	return db, err
 }
 
-// dropGenerations need not be durable: it is repeated at each start.
-func (s *Store) dropGenerations(before uint64) {
-	if before > 0 {
-		s.check(s.db.DeleteRange(generationKey(0), generationKey(before), pebble.NoSync))
+// dropGenerations deletes their tables. A deletion of their keys would need a compaction to free them, and so room for a third copy.
+func (s *Store) dropGenerations(from, before uint64) {
+	start, end := generationKey(from), generationKey(before)
+	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter(start, end))
+	if s.check(err); from < before && slices.ContainsFunc(levels, func(tables []pebble.SSTableInfo) bool { return len(tables) > 0 }) {
+		s.check(s.db.Excise(context.Background(), pebble.KeyRange{Start: start, End: end}))
+		s.measureTables()
 	}
+}
+
+// endOfGeneration keeps compactions from writing two generations into one table, which neither's end would free.
+func endOfGeneration(key []byte) (pebble.SpanPolicy, []byte, error) {
+	if len(key) < generationBytes {
+		return pebble.SpanPolicy{}, nil, nil
+	}
+	return pebble.SpanPolicy{}, generationKey(binary.BigEndian.Uint64(key) + 1), nil
 }
 
 // Get reads one key of the state.

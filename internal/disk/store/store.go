@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -48,6 +50,9 @@ type Store struct {
 	// obsolete is the generation below which the next save drops the state, or zero.
 	obsolete atomic.Uint64
 
+	// abandoned is set once the files are only waiting to be deleted.
+	abandoned atomic.Bool
+
 	// ctx ends when the store closes.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -86,13 +91,15 @@ func Open(config Config) (_ *Store, err error) {
 		return nil, errors.Join(err, s.db.Close())
 	}
 	if identity := s.saved.Identity; identity != nil {
-		s.dropGenerations(identity.Generation)
 		if s.saved.Proven = s.mark.proves(identity); s.saved.Proven {
 			// The disk may be a write ahead of the mark, and the replica is about to vouch for that write.
 			s.mark.set(identity)
 		}
 		s.saved.Disproved = s.mark.disproves(identity)
 	}
+	// Later generations hold a copy that was cut short.
+	s.dropGenerations(0, s.saved.Identity.GetGeneration())
+	s.dropGenerations(s.saved.Identity.GetGeneration()+1, math.MaxUint64)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.measureTables()
 	s.Shared.join(s)
@@ -109,9 +116,24 @@ func classify(err error) error {
 }
 
 func (s *Store) check(err error) {
-	if err != nil {
-		s.Failed(classify(err))
+	if err == nil {
+		return
 	}
+	// Only the store's own goroutines are left by then.
+	if s.abandoned.Load() {
+		runtime.Goexit()
+	}
+	s.Failed(classify(err))
+}
+
+// whenRoom waits for room to make a write, unless that no longer matters.
+func (s *Store) whenRoom(write func() error) error {
+	return s.Shared.WhenRoom(func() error {
+		if err := write(); !IsFull(err) || !s.abandoned.Load() {
+			return err
+		}
+		return nil
+	})
 }
 
 // Open hands over what the disk held, once.
@@ -137,6 +159,12 @@ func (s *Store) Append(write replica.LogWrite, done func()) {
 
 // Save queues a change to the state.
 func (s *Store) Save(write replica.StateWrite, done func()) { s.saves.push(write, done) }
+
+// Abandon closes the store without waiting for room, and leaves files that are good only for deleting.
+func (s *Store) Abandon() {
+	s.abandoned.Store(true)
+	_ = s.Close() // Writes that were dropped may well make it fail.
+}
 
 // Close finishes the queued writes and releases the files.
 func (s *Store) Close() error {

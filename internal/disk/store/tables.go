@@ -24,6 +24,15 @@ const (
 // batch would copy every value twice more on its way into the same tables.
 func (s *Store) writeState(writes []replica.StateWrite) {
 	for _, write := range writes {
+		if before := s.obsolete.Swap(0); before > 0 {
+			s.dropGenerations(0, before)
+		}
+		if write.Clear {
+			s.dropGenerations(write.Generation, write.Generation+1)
+		}
+		if write.Checkpoint == nil && len(write.Changes) == 0 {
+			continue
+		}
 		s.awaitCompaction()
 		bytes := 0
 		for _, change := range write.Changes {
@@ -38,7 +47,7 @@ func (s *Store) writeState(writes []replica.StateWrite) {
 			s.check(err)
 			table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat()))
 			if len(paths) == 0 {
-				s.check(s.writeHead(table, write))
+				s.check(writeCheckpoint(table, write))
 			}
 			changes, err = writeChanges(table, write, changes)
 			s.check(errors.Join(err, table.Close()))
@@ -48,7 +57,7 @@ func (s *Store) writeState(writes []replica.StateWrite) {
 		s.measureTables()
 		s.usage.note(write, int64(bytes))
 		if write.Live {
-			s.truncateLog(write.Checkpoint.Index)
+			s.truncateLog(write.Checkpoint.Index - write.KeptEntries)
 		}
 	}
 }
@@ -70,27 +79,20 @@ func (s *Store) awaitCompaction() {
 	}
 }
 
-// writeHead writes what sorts before the changes. A table's deletions of ranges spare its own keys.
-func (s *Store) writeHead(table *sstable.Writer, write replica.StateWrite) (err error) {
-	if before := s.obsolete.Swap(0); before > 0 {
-		err = table.DeleteRange(generationKey(0), generationKey(before))
-	}
-	if write.Clear {
-		err = errors.Join(err, table.DeleteRange(generationKey(write.Generation), generationKey(write.Generation+1)))
-	}
+// writeCheckpoint writes what sorts before the changes.
+func writeCheckpoint(table *sstable.Writer, write replica.StateWrite) error {
 	if write.Checkpoint == nil {
-		return err
+		return nil
 	}
-	encoded, encodeErr := write.Checkpoint.MarshalVT()
-	return errors.Join(err, encodeErr, table.Set(append(generationKey(write.Generation), checkpointTag), encoded))
+	encoded, err := write.Checkpoint.MarshalVT()
+	return errors.Join(err, table.Set(append(generationKey(write.Generation), checkpointTag), encoded))
 }
 
 // writeChanges fills one table, and returns the changes that are left for the next.
 func writeChanges(table *sstable.Writer, write replica.StateWrite, changes []replica.Change) (_ []replica.Change, err error) {
 	key := stateKey(write.Generation, "")
 	prefix := len(key)
-	// Tables that are adopted together must not overlap, and one that clears spans its generation.
-	for size := 0; len(changes) > 0 && err == nil && (size < tableBytes || write.Clear); changes = changes[1:] {
+	for size := 0; len(changes) > 0 && err == nil && size < tableBytes; changes = changes[1:] {
 		change := changes[0]
 		if key = append(key[:prefix], change.Key...); change.Value == nil {
 			err = table.Delete(key)

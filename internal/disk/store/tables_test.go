@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -16,7 +17,8 @@ import (
 func TestCheckpointsWaitForCompactions(t *testing.T) {
 	config := newDisk(t).config
 	config.Dir = t.TempDir()
-	s := &Store{Config: config, options: stateOptions(config), ctx: t.Context()}
+	s := &Store{Config: config, ctx: t.Context()}
+	s.options = s.stateOptions()
 	s.options.DisableAutomaticCompactions = true
 	var err error
 	s.db, err = openState(filepath.Join(config.Dir, "state"), s.options)
@@ -43,13 +45,13 @@ func TestCheckpointsWaitForCompactions(t *testing.T) {
 	require.Equal(t, "new", string(value))
 }
 
-// A start leaves the deletion of old generations in Pebble's memory, and the first checkpoint after
-// a snapshot overlaps it. The log is cut as soon as that checkpoint returns.
+// The log is cut as soon as a checkpoint returns, so it must not wait behind anything in Pebble's memory.
 func TestACheckpointOverUnflushedDeletionsSurvivesAPowerCut(t *testing.T) {
 	config, disk := newDisk(t).config, vfs.NewCrashableMem()
 	config.Dir = "/"
 	open := func(fs vfs.FS) *Store {
-		s := &Store{Config: config, options: stateOptions(config), ctx: t.Context()}
+		s := &Store{Config: config, ctx: t.Context()}
+		s.options = s.stateOptions()
 		s.options.FS = fs
 		var err error
 		s.db, err = openState("/state", s.options)
@@ -63,7 +65,7 @@ func TestACheckpointOverUnflushedDeletionsSurvivesAPowerCut(t *testing.T) {
 		}
 		return nil
 	})))
-	s.dropGenerations(1)
+	require.NoError(t, s.db.DeleteRange(generationKey(0), generationKey(3), pebble.NoSync))
 	s.obsolete.Store(2)
 	s.writeState([]replica.StateWrite{{Generation: 2, Changes: []replica.Change{{Key: "key", Value: []byte("saved")}}}})
 

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -18,5 +19,11 @@ func openSynced(path string, flags int) (*os.File, error) {
 
 func writeSynced(file *os.File, data []byte, offset int64) error {
 	_, err := file.WriteAt(data, offset)
+	if errors.Is(err, unix.EINVAL) {
+		// The device's sectors are larger than the log's blocks, so it needs the page cache.
+		if _, err = unix.FcntlInt(file.Fd(), unix.F_SETFL, 0); err == nil {
+			_, err = file.WriteAt(data, offset)
+		}
+	}
 	return err
 }

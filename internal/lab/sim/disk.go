@@ -150,7 +150,7 @@ func (d *disk) Save(write replica.StateWrite, done func()) {
 			d.member.ledger().checkCheckpoint(d.member, g, write.Live)
 		}
 		if write.Live {
-			maps.DeleteFunc(d.log, func(index uint64, _ *raftpb.Entry) bool { return index <= write.Checkpoint.Index })
+			maps.DeleteFunc(d.log, func(index uint64, _ *raftpb.Entry) bool { return index <= write.Checkpoint.Index-write.KeptEntries })
 		}
 	})
 }
@@ -208,6 +208,15 @@ func (d *disk) crash() {
 			}
 		}
 	}
+}
+
+// ReadLog implements replica.Disk.
+func (d *disk) ReadLog(index, term uint64) (entries []*raftpb.Entry) {
+	const most = 8
+	for ; len(entries) < most && d.log[index] != nil && d.log[index].GetTerm() == term; index++ {
+		entries = append(entries, d.log[index])
+	}
+	return entries
 }
 
 // Get implements replica.Disk.

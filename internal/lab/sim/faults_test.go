@@ -63,7 +63,7 @@ func TestLeaderLosesItsDiskAsAChangeEnds(t *testing.T) {
 		leader := s.byName["A1"]
 		s.operator.desire(0, []string{"A1", "C1", "C2"})
 		s.await(5*time.Second, "a joint membership", func() bool { return len(s.cell.membership.Outgoing) > 0 })
-		s.await(5*time.Second, "the last entry to arrive", func() bool {
+		s.awaitMoment(5*time.Second, "the last entry to arrive", func() bool {
 			im := s.byName["C2"].images[0]
 			last := im.log[s.byName["C2"].members[0].core.LastIndex()]
 			return last.GetType() != raftpb.EntryNormal && last.GetIndex() > s.cell.membership.Index && len(decodeChange(last).Changes) == 0

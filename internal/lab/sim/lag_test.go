@@ -66,11 +66,8 @@ func TestAVoterThatCanSaveNoCheckpointNeitherLeadsNorCounts(t *testing.T) {
 			owner, h := s.owner("A2", 0)
 			s.runFor(5 * time.Second)
 			site := s.byName[victim]
-			site.savesStall, site.members[0].core.Room = true, func(use replica.Use) replica.Room {
-				room := replica.Ample(use)
-				room.Disk = 0
-				return room
-			}
+			site.savesStall = true
+			s.confine(victim, func(room *replica.Room) { room.Disk = 0 })
 			for range 6 {
 				s.operator.put(&wire.Mutation{Key: key, Fence: 1 << 50, Value: make([]byte, 512<<10)}, identity)
 			}

@@ -23,13 +23,6 @@ func (s scene) awaitLeader(limit time.Duration) {
 	s.await(limit, "a leader", func() bool { return s.cell.leader() != nil })
 }
 
-// awaitRecoveryElection returns while A1's is still on its way, which takes less than one step of await.
-func (s scene) awaitRecoveryElection(floor uint64) {
-	for until := s.now + 5*time.Second; s.identity("A1").Floor == floor; s.runFor(time.Millisecond) {
-		require.Less(s.t, s.now, until, "A1 holds no recovery election")
-	}
-}
-
 // failRecovery has A1 and B1, which have proof, pledge to a recovery election that D1 and E1 then desert. C1, the
 // third with proof, is cut off. An operator has vouched for D1.
 func (s scene) failRecovery() {
@@ -39,7 +32,7 @@ func (s scene) failRecovery() {
 	s.powerCut(s.at("D1", "E1")...)
 	s.byName["A1"].start()
 	s.byName["D1"].members[0].receive("D2", &wire.Envelope{Request: &wire.Request{Vouch: true}})
-	s.awaitRecoveryElection(floor)
+	s.awaitMoment(5*time.Second, "a recovery election", func() bool { return s.identity("A1").Floor > floor })
 	s.network.split(s.at("D1", "E1"), s.sites)
 	s.await(time.Second, "a pledge", func() bool { return s.identity("B1").Floor > floor })
 }
@@ -148,7 +141,7 @@ func TestRivalRecoveryElectionsAreSettledAtOnce(t *testing.T) {
 		s.runFor(2 * time.Second)
 		floor := s.identity("A1").Floor
 		s.powerCut(s.sites...)
-		s.awaitRecoveryElection(floor)
+		s.awaitMoment(5*time.Second, "a recovery election", func() bool { return s.identity("A1").Floor > floor })
 		require.Equal(t, floor, s.identity("C1").Floor)
 		status := s.byName["A1"].members[0].core.Status()
 		rival := &wire.RecoveryElection{Nonce: 1, Term: status.Term, LastTerm: status.LastTerm, LastIndex: status.LastIndex}

@@ -45,6 +45,16 @@ func (s scene) await(limit time.Duration, what string, condition func() bool) ti
 	return s.now - began
 }
 
+// awaitMoment is for a condition that may last less than one step of await.
+func (s scene) awaitMoment(limit time.Duration, what string, condition func() bool) {
+	s.t.Helper()
+	for until := s.now + limit; !condition(); s.runFor(time.Millisecond) {
+		if s.now >= until {
+			s.t.Fatalf("waited %v for %s%s", limit, what, s.cell.describe())
+		}
+	}
+}
+
 func (s scene) at(names ...string) []*site {
 	var sites []*site
 	for _, name := range names {

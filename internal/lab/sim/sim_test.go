@@ -94,7 +94,6 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		skipsFenceCheck:        oldFenceFails,
 		acknowledgesBeforeSync: savedByMajority,
 		trustsOldDisk:          replicasAgree,
-		countsStaleSilence:     oneBeliever,
 	} {
 		t.Run(string(planted), func(t *testing.T) {
 			var caught atomic.Uint64
@@ -131,6 +130,33 @@ func TestHeirsThatDoNotWaitAreCaught(t *testing.T) {
 			heir := s.waiter("A1")
 			s.network.split(s.region(2), s.except(s.region(2)...))
 			s.take(heir)
+		}).Err
+		require.Equal(t, planted != "", errors.As(err, &broken), "%v", err)
+		require.Equal(t, expected, broken.rule)
+	}
+}
+
+// Three voters in turn miss the owner for a little over its TTL. About one random run in a thousand comes to that.
+func TestStaleSilenceIsCaught(t *testing.T) {
+	for planted, expected := range map[bug]rule{"": "", countsStaleSilence: oneBeliever} {
+		w := newWorld(1, story(t))
+		w.shape, w.quiet, w.bug = plainShape(), true, planted
+		var broken violation
+		err := w.play(func() {
+			w.found()
+			s := scene{w, t, w.ledgers[0], w.addOperator(w.sites[len(w.sites)-1])}
+			s.await(5*time.Second, "the cells to start", func() bool { return w.unsettled() == "" })
+			s.owner("E2", 0)
+			s.waiter("A2")
+			// Such loss excuses the expiry itself, which leaves the owner's belief to be checked.
+			s.loss = 2 * mildLoss
+			for range 10 {
+				for _, voter := range s.at("B1", "C1", "D1") {
+					s.after(2200*time.Millisecond, s.network.cut(s.region(4), []*site{voter}))
+					s.runFor(1200 * time.Millisecond)
+				}
+				s.runFor(10 * time.Second)
+			}
 		}).Err
 		require.Equal(t, planted != "", errors.As(err, &broken), "%v", err)
 		require.Equal(t, expected, broken.rule)

@@ -28,6 +28,9 @@ type site struct {
 	roster     roster
 	// A stalled disk finishes no write. A clogged site's streams stand still, while its datagrams pass.
 	stalledUntil, cloggedUntil time.Duration
+	// bulkRate, if set, is how many bytes of snapshots reach the site in a second. Its link is busy until bulkUntil.
+	bulkRate  int
+	bulkUntil time.Duration
 	// savesStall holds up the writes of the state alone.
 	savesStall bool
 	// widest, if set, is the most bytes that reach the site in one message of a stream. A larger one stands still.
@@ -181,6 +184,12 @@ func (s *site) advanceRenewals() {
 func (s *site) Send(to string, path replica.Path, envelope *wire.Envelope) {
 	s.w.ledgers[cellOf(envelope.Group)].noteSent(envelope)
 	s.w.tellMessage(s, to, envelope)
+	if far := s.w.byName[to]; far != nil && far.bulkRate > 0 && path == replica.PathBulk {
+		encoded := wire.Encode(envelope)
+		far.bulkUntil = max(far.bulkUntil, s.w.now) + time.Duration(len(encoded))*time.Second/time.Duration(far.bulkRate)
+		s.w.after(far.bulkUntil-s.w.now, func() { s.w.network.send(s, to, path, transport.KindGroup, encoded) })
+		return
+	}
 	s.w.network.send(s, to, path, transport.KindGroup, wire.Encode(envelope))
 }
 

@@ -179,3 +179,18 @@ func TestRegionLostAtAnyMomentOfAChange(t *testing.T) {
 		}
 	}
 }
+
+// A split can leave a joint membership no majority on either side.
+func TestAJointMembershipLastsOnlyAFewRoundTrips(t *testing.T) {
+	script(t, func(s scene) {
+		for _, row := range s.network.roundTrips {
+			for i := range row {
+				row[i] = min(row[i], 20*time.Millisecond)
+			}
+		}
+		s.runFor(3 * time.Second)
+		s.operator.desire(0, []string{"A1", "B1", "C1", "D1", "E2"})
+		s.awaitMoment(5*time.Second, "a joint membership", func() bool { return len(s.cell.halves()) == 2 })
+		s.awaitMoment(150*time.Millisecond, "its end", func() bool { return len(s.cell.halves()) == 1 })
+	})
+}

@@ -20,6 +20,7 @@ import (
 	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/auth"
+	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/net/transport/transporttest"
 	"example.com/kestrel/internal/node/gateway"
 	"example.com/kestrel/internal/node/host"
@@ -41,10 +42,11 @@ var (
 
 type testNode struct {
 	*gateway.Server
-	caller *route.Caller
-	codec  gateway.Codec
-	addr   string
-	stop   func()
+	caller  *route.Caller
+	network transport.Network
+	codec   gateway.Codec
+	addr    string
+	stop    func()
 }
 
 // cluster is real gateways and replicas in one process, on a network without delay.
@@ -115,7 +117,7 @@ func (c *cluster) start(fleet *topology.Topology, site string, listener net.List
 			require.NoError(c.t, replicas.Found(cell, sites, nil))
 		}
 	}
-	n := &testNode{caller: caller, addr: listener.Addr().String()}
+	n := &testNode{caller: caller, network: network, addr: listener.Addr().String()}
 	n.Server = gateway.New(gateway.Config{
 		Site: site, Network: network, Topology: layout, Caller: caller, Renewals: replicas.Renewals(),
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("site", site),

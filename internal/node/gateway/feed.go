@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"sort"
@@ -11,6 +12,7 @@ import (
 	"github.com/gammazero/deque"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/wire"
@@ -20,6 +22,8 @@ const (
 	// watchWait is how long a replica keeps a feed's question. Nothing else would show that the
 	// replica has died, so this bounds how long changes can then be held up.
 	watchWait = 3 * time.Second
+	// voterPatience is how long each voter has to show changes that the nearest lacks.
+	voterPatience = 2 * time.Second
 	// A home has up to this many feeds for one prefix each, which spare the link the rest of the
 	// home's changes. Watchers of further prefixes share a feed of the whole home.
 	maxNarrowFeeds = 4
@@ -156,7 +160,29 @@ func (g *Server) events(ctx context.Context, home, prefix string, after uint64, 
 	if err != nil {
 		return found{}, err
 	}
+	if answer.Code == wire.Code_COMPACTED {
+		answer.Answer = cmp.Or(g.eventsElsewhere(ctx, answer.cell, query), answer.Answer)
+	}
 	return answer, codeError(answer.Code, answer.Detail, prefix)
+}
+
+// eventsElsewhere asks each voter in turn, and returns nil if none has the changes. One that has just started, or
+// copied a snapshot, has fewer than the others.
+func (g *Server) eventsElsewhere(ctx context.Context, cell group.ID, query *wire.Query) *wire.Answer {
+	voters, _ := g.config.Caller.Table().Voters(cell)
+	for _, site := range voters {
+		request := route.CellQuery{Query: query, Stale: true}.Request(cell)
+		request.Site = site
+		ctx, cancel := context.WithTimeout(ctx, voterPatience)
+		response, err := g.config.Caller.Call(ctx, request)
+		if cancel(); err != nil {
+			continue
+		}
+		if answer, err := response.Answer(); err == nil && answer.Code == wire.Code_OK && (answer.Position > query.GetWatch().After || answer.More) {
+			return answer
+		}
+	}
+	return nil
 }
 
 func publicChanges(events []*wire.Event) []*kestrelv1.Change {

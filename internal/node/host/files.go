@@ -3,19 +3,15 @@ package host
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 
-	"github.com/google/renameio/v2"
-
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/disk/store"
 	"example.com/kestrel/internal/disk/wal"
-	"example.com/kestrel/internal/wire"
 )
 
 const (
@@ -23,8 +19,6 @@ const (
 	// are being deleted.
 	corruptSuffix = ".corrupt"
 	discardSuffix = ".discard"
-	// tombstoneSuffix names the few bytes that outlive a dismissed replica.
-	tombstoneSuffix = ".tombstone"
 )
 
 func (h *Host) savedGroups() ([]group.ID, error) {
@@ -90,43 +84,7 @@ func (h *Host) pruneDamaged(id group.ID) (err error) {
 	return err
 }
 
-func tombstoneChecksum(tombstone *wire.Tombstone) uint32 {
-	return crc32.ChecksumIEEE(wire.Encode(&wire.Tombstone{Term: tombstone.Term, Index: tombstone.Index}))
-}
-
-// readTombstone returns nil if the group has never dismissed this site. A damaged tombstone is a
-// lost one, as on an emptied disk: a wrong position would pass for committed.
-func (h *Host) readTombstone(id group.ID) (*wire.Tombstone, error) {
-	path, tombstone := h.replicaDir(id)+tombstoneSuffix, &wire.Tombstone{}
-	encoded, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	if tombstone.UnmarshalVT(encoded) != nil || len(tombstone.ProtoReflect().GetUnknown()) > 0 ||
-		tombstone.Checksum != 0 && tombstone.Checksum != tombstoneChecksum(tombstone) {
-		h.Logger.Error("ignoring a corrupt tombstone", "file", path)
-		return nil, nil
-	}
-	return tombstone, nil
-}
-
-// Ended reports whether the group has been retired, or has ever dismissed this site.
-func (h *Host) Ended(id group.ID) bool {
-	tombstone, err := h.readTombstone(id)
-	return tombstone != nil || err != nil || h.Retired(id)
-}
-
-func (h *Host) discard(id group.ID, tombstone *wire.Tombstone) error {
-	if tombstone != nil {
-		encoded, err := (&wire.Tombstone{Term: tombstone.Term, Index: tombstone.Index, Checksum: tombstoneChecksum(tombstone)}).MarshalVT()
-		// renameio syncs the file but not its name, which must be durable before the replica goes.
-		path := h.replicaDir(id) + tombstoneSuffix
-		if err := errors.Join(err, renameio.WriteFile(path, encoded, 0o600), wal.Sync(filepath.Dir(path))); err != nil {
-			return err
-		}
-	}
+func (h *Host) discard(id group.ID) error {
 	doomed := h.replicaDir(id) + discardSuffix
 	return errors.Join(os.RemoveAll(doomed), h.rename(id, doomed), os.RemoveAll(doomed))
 }

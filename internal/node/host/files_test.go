@@ -25,10 +25,14 @@ func TestDamagedTombstoneIsLostAndNeverMisread(t *testing.T) {
 	h := &Host{Config: Config{DataDir: t.TempDir(), MarkDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}}
 	require.NoError(t, os.MkdirAll(h.replicaDir(group.Root), 0o700))
 	written := &wire.Tombstone{Term: 7, Index: 123_456}
-	require.NoError(t, h.discard(group.Root, written))
-	path := h.replicaDir(group.Root) + tombstoneSuffix
-	whole, err := os.ReadFile(path)
+	require.NoError(t, errors.Join(h.writeTombstone(group.Root, &wire.Tombstone{Term: 1, Index: 5}), h.writeTombstone(group.Root, written)))
+	named, err := h.tombstoneFiles(group.Root)
 	require.NoError(t, err)
+	require.Len(t, named, 1)
+	found, err := h.readTombstone(group.Root)
+	require.NoError(t, errors.Join(err, os.Remove(named[0])))
+	require.Equal(t, []uint64{7, 123_456}, []uint64{found.Term, found.Index})
+	path, whole := h.replicaDir(group.Root)+tombstoneSuffix, wire.Encode(found)
 	read := func(encoded []byte) []uint64 {
 		require.NoError(t, os.WriteFile(path, encoded, 0o600))
 		tombstone, err := h.readTombstone(group.Root)

@@ -79,7 +79,11 @@ func (r *runner) stampFiles(stamp datadir.Stamp, found datadir.Finding, proven b
 		r.reportConfirmed()
 	}
 	p.stamp.Unconfirmed = p.unreported
-	return p.stamp.Write(r.host.replicaDir(r.id))
+	return r.writeStamp()
+}
+
+func (r *runner) writeStamp() error {
+	return r.host.room.disk.WhenRoom(func() error { return r.probation.stamp.Write(r.host.replicaDir(r.id)) })
 }
 
 func (r *runner) reportConfirmed() {
@@ -92,7 +96,7 @@ func (r *runner) reportConfirmed() {
 func (r *runner) endProbation() {
 	if p := &r.probation; p.stamp.Unconfirmed {
 		p.stamp.Unconfirmed = false
-		if err := p.stamp.Write(r.host.replicaDir(r.id)); err != nil {
+		if err := r.writeStamp(); err != nil {
 			r.fail(err)
 		}
 	}
@@ -174,11 +178,10 @@ func contradicted(own *wire.ReplicaStatus, history *wire.History, others []*wire
 // setAsideUnconfirmed keeps the files, which may be the last copy of something in another cluster.
 func (r *runner) setAsideUnconfirmed() error {
 	h := r.host
-	dir := h.replicaDir(r.id)
 	aside, err := os.MkdirTemp(h.DataDir, r.id.String()+"-*"+unconfirmedSuffix)
 	if err != nil {
 		return err
 	}
 	r.log.Warn("nothing shows that the replica's files are this cluster's; it will catch up from its group instead", "kept_in", aside)
-	return errors.Join(os.Remove(aside), os.RemoveAll(dir+tombstoneSuffix), h.rename(r.id, aside))
+	return errors.Join(os.Remove(aside), h.removeTombstones(r.id, ""), h.rename(r.id, aside))
 }

@@ -157,16 +157,26 @@ func (r *runner) run() {
 	r.cell.Store(nil)
 	r.core.Close()
 	r.host.Network.Keep(r.id.String(), transport.LaneLog, nil)
-	err = disk.Close()
-	if err == nil && r.probation.stamp.Unconfirmed && (r.discard || r.probation.unneeded) {
-		err = r.setAsideUnconfirmed()
-	} else if err == nil && r.discard {
-		r.log.Info("replica removed")
-		err = r.host.discard(r.id, r.tombstone)
-	}
-	if err != nil {
+	if err := r.close(disk); err != nil {
 		r.fail(err)
 	}
+}
+
+// close leaves the replica's files, sets them aside or deletes them.
+func (r *runner) close(disk *store.Store) error {
+	unconfirmed := r.probation.stamp.Unconfirmed
+	if r.discard && !unconfirmed {
+		if err := r.host.room.disk.WhenRoom(func() error { return r.host.writeTombstone(r.id, r.tombstone) }); err != nil {
+			return err
+		}
+		disk.Abandon()
+		r.log.Info("replica removed")
+		return r.host.discard(r.id)
+	}
+	if err := disk.Close(); err != nil || !unconfirmed || !r.discard && !r.probation.unneeded {
+		return err
+	}
+	return r.setAsideUnconfirmed()
 }
 
 // vacate gives the replica's memory back to the node.
@@ -188,7 +198,7 @@ func (r *runner) open() (*store.Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := h.declareFormat(); err != nil {
+	if err := h.room.disk.WhenRoom(h.declareFormat); err != nil {
 		return nil, err
 	}
 	disk, err := store.Open(store.Config{

@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/wire"
+)
+
+// confine changes what a site's replica is told of its room.
+func (s scene) confine(site string, change func(*replica.Room)) {
+	s.byName[site].members[0].core.Room = func(use replica.Use) replica.Room {
+		room := replica.Ample(use)
+		change(&room)
+		return room
+	}
+}
+
+// staged counts the keys of a copy that the site has not installed.
+func (s scene) staged(site string) int {
+	im := s.byName[site].images[0]
+	return len(im.generation(im.identity.Generation + 1).values)
+}
+
+func TestLogThatDoesNotFitInMemoryIsHeldOnDisk(t *testing.T) {
+	fleet := plainShape()
+	fleet.checkpointBytes = 300
+	scriptIn(t, fleet, 1, func(s scene) {
+		s.lagBehind(s.byName["D1"])
+		s.confine("A1", func(room *replica.Room) { room.Log = 16 << 10 })
+		stop := s.writeOn()
+		s.await(2*time.Minute, "D1 to catch up", s.caughtUp("D1"))
+		require.Equal(t, 1, s.counts.Snapshots)
+		stop()
+		leader := s.byName["A1"].images[0]
+		s.await(15*time.Second, "the log to go", func() bool { return leader.log[leader.checkpoint().Index] == nil })
+	})
+}
+
+func TestACopyThatIsGivenUpFreesItsPart(t *testing.T) {
+	for name, end := range map[string]func(s scene){
+		"the source is gone": func(s scene) { s.network.split(s.at("D1"), s.sites) },
+		"the disk is used up": func(s scene) {
+			s.confine("D1", func(room *replica.Room) { room.Shortage = &wire.Shortage{Disk: wire.Shortage_EXHAUSTED} })
+		},
+	} {
+		script(t, func(s scene) {
+			s.lagBehind(s.byName["D1"])
+			s.await(10*time.Second, "part of a copy", func() bool { return s.staged("D1") > 20 })
+			end(s)
+			s.await(20*time.Second, "it to go, since "+name, func() bool { return s.staged("D1") == 0 })
+		})
+	}
+}
+
+func TestAnOldAnnouncementStartsNoCopy(t *testing.T) {
+	script(t, func(s scene) {
+		owner, _ := s.owner("A2", 0)
+		s.hoard(owner, 1500)
+		s.runFor(10 * time.Second)
+		announcement := &wire.RaftMessage{Type: int32(raftpb.MsgSnap), From: 1, To: 2, Term: s.identity("B1").Term, Index: s.cell.last() - 1}
+		s.byName["B1"].members[0].receive("A1", &wire.Envelope{Raft: []*wire.RaftMessage{announcement}})
+		require.False(t, s.runUntil(5*time.Second, func() bool { return s.staged("B1") > 0 }))
+	})
+}
+
+func TestACopyEndsOnASlowLink(t *testing.T) {
+	fleet := plainShape()
+	fleet.chunkBytes = 2 << 20
+	scriptIn(t, fleet, 1, func(s scene) {
+		owner, _ := s.owner("A2", 0)
+		s.hoard(owner, 15_000)
+		slow := s.byName["D1"]
+		slow.crash()
+		slow.damageDisk(wiped)
+		slow.bulkRate = 16 << 10
+		slow.start()
+		s.await(3*time.Minute, "the copy", func() bool { return slow.working(0) })
+	})
+}
