@@ -276,7 +276,7 @@ func (r *Replica) Advance() time.Duration {
 	r.shareTail()
 	next := r.driveElection()
 	r.drainWithin(r.cycleBytes())
-	next = min(next, r.leaveJoint(), r.propose())
+	next = min(next, r.pressOn(), r.propose())
 	next = min(next, r.issueReads())
 	r.drainWithin(r.cycleBytes())
 	r.noteLag()

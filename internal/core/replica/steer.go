@@ -123,14 +123,16 @@ func (r *Replica) changeMembers() {
 	r.swapVoters(called)
 }
 
-// leaveJoint ends a joint membership soon, since a split can leave it no majority on either side. Renewals get as
-// long to be acknowledged as the change kept them waiting. It returns when to look again.
-func (r *Replica) leaveJoint() time.Duration {
+// pressOn takes the steps of a change of voters without waiting for a tick. From the call of the new voters until the
+// joint membership ends, a split can leave neither side a majority. It returns when to look again.
+func (r *Replica) pressOn() time.Duration {
 	s := &r.steering
-	if s.joinedAt == 0 || len(r.membership.Outgoing) == 0 || r.barrier > r.applied || !r.Leading() {
+	answered, joint := s.called != 0 && r.applied >= s.called, s.joinedAt != 0 && len(r.membership.Outgoing) > 0
+	if !answered && !joint || r.barrier > r.applied || r.resigned || !r.Leading() {
 		return never
 	}
-	if due := s.changedAt + min(s.changedAt-s.joinedAt, changePause); r.now < due {
+	// Renewals get as long to be acknowledged as the change kept them waiting.
+	if due := s.changedAt + min(s.changedAt-s.joinedAt, changePause); joint && r.now < due {
 		return due
 	}
 	r.changeMembers()

@@ -190,7 +190,10 @@ func TestAJointMembershipLastsOnlyAFewRoundTrips(t *testing.T) {
 		}
 		s.runFor(3 * time.Second)
 		s.operator.desire(0, []string{"A1", "B1", "C1", "D1", "E2"})
-		s.awaitMoment(5*time.Second, "a joint membership", func() bool { return len(s.cell.halves()) == 2 })
+		s.await(5*time.Second, "a learner", func() bool { return len(s.cell.membership.Learners) > 0 })
+		added := s.cell.last()
+		s.awaitMoment(5*time.Second, "the call of the new voters", func() bool { return s.cell.last() > added })
+		s.awaitMoment(100*time.Millisecond, "a joint membership", func() bool { return len(s.cell.halves()) == 2 })
 		s.awaitMoment(150*time.Millisecond, "its end", func() bool { return len(s.cell.halves()) == 1 })
 	})
 }

@@ -37,5 +37,5 @@ func TestWatchAsksOtherVotersForChangesThatTheNearestLacks(t *testing.T) {
 	})
 	resumed, err := c.api("r2-s1", auth.Anyone).Watch(c.ctx, &kestrelv1.WatchRequest{Prefix: "east/w", After: &started.Revision})
 	require.NoError(t, err)
-	requireVersions(t, resumed, lease.Key(), uint64(version), uint64(version))
+	requireVersions(t, resumed, lease.Key(), version, version)
 }
