@@ -66,6 +66,8 @@ type modelRecord struct {
 	holder, sequence uint64
 	// seized lists the fences of leases that were ended over their holders' heads.
 	seized []uint64
+	// cancelled says that the last command to find the home served had a cancel. It may have frozen the home too.
+	cancelled bool
 	// expired has, by fence, when each lease expired that no caller has learnt to have ended.
 	expired map[uint64]time.Duration
 	history []datedFact
@@ -264,6 +266,11 @@ func (m *model) grant(key string, fence, session uint64) {
 func (m *model) observe(l *ledger, home string, command *wire.Command) {
 	answer := l.query(&wire.Query{Kind: &wire.Query_Export{Export: &wire.ExportQuery{Home: home}}})
 	cell, served := m.servedBy[home]
+	for _, key := range keys {
+		if r := m.records[key]; homeOf(key) == home && served && cell == l.cell {
+			r.cancelled = cancels(command, key)
+		}
+	}
 	switch serves := answer.Page != nil && answer.Home.Phase == wire.HomeState_SERVING; {
 	case !serves:
 		if cell == l.cell {
@@ -282,7 +289,7 @@ func (m *model) observe(l *ledger, home string, command *wire.Command) {
 			saved := &wire.SavedRecord{}
 			if i := slices.IndexFunc(answer.Page.Records, func(r *wire.SavedRecord) bool { return r.Key == key }); i >= 0 {
 				saved = answer.Page.Records[i]
-			} else if r := m.records[key]; r.version == 0 && cancels(command, key) {
+			} else if r := m.records[key]; r.version == 0 && (r.cancelled || cancels(command, key)) {
 				// A cancel removes a record that its acquire made, unless that has been written.
 				r.fact = fact{}
 			}
