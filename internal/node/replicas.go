@@ -2,10 +2,13 @@ package node
 
 import (
 	"context"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/node/host"
 	"example.com/kestrel/internal/wire"
 )
@@ -15,8 +18,9 @@ const resignTimeout = 3 * time.Second
 
 // startReplicas runs the replicas that the disk holds, and any that their groups ask for later.
 func (n *Node) startReplicas() (err error) {
+	network := &heldNetwork{Network: n.Network}
 	n.Host, err = host.New(host.Config{
-		Site: n.Site.Name, DataDir: n.Config.DataDir, MarkDir: n.Config.MarkDir, Network: n.Network,
+		Site: n.Site.Name, DataDir: n.Config.DataDir, MarkDir: n.Config.MarkDir, Network: network,
 		Topology: n.Topology, Roster: n.Routes, Retired: n.retired, Directory: directory.NewMachine, Logger: n.Log, Metrics: n.Metrics,
 		ClusterID: n.Config.ClusterID, Confirmed: n.Maps.Confirm, Failed: n.Fail,
 	})
@@ -29,7 +33,39 @@ func (n *Node) startReplicas() (err error) {
 		n.Host.Resign(ctx)
 		n.Host.Close()
 	})
+	saved := slices.DeleteFunc(n.Host.Replicas(), func(status *wire.ReplicaStatus) bool { return !group.ID(status.Group).IsCell() })
+	if len(saved) == 0 || n.Topology().SiteCount() == 1 {
+		network.released.Store(true)
+		return nil
+	}
+	n.Go("retirements", func(ctx context.Context) error {
+		defer network.released.Store(true)
+		rootVoters, _ := n.Routes.Voters(group.Root)
+		n.Maps.Gossip.Settle(ctx, rootVoters)
+		n.Maps.Route()
+		for _, status := range saved {
+			if id := group.ID(status.Group); n.retired(id) {
+				n.Host.Drop(id)
+			}
+		}
+		return nil
+	})
 	return nil
+}
+
+// heldNetwork keeps a starting node's replicas deaf until it has asked for newer maps. Otherwise the
+// voters of a cell that was retired while they were down could elect a leader, and serve, before they hear of it.
+type heldNetwork struct {
+	transport.Network
+	released atomic.Bool
+}
+
+func (h *heldNetwork) Handle(kind transport.Kind, handler transport.Handler) {
+	h.Network.Handle(kind, func(from string, payload []byte) {
+		if kind != transport.KindGroup || h.released.Load() {
+			handler(from, payload)
+		}
+	})
 }
 
 // retired reports whether the maps have ended a cell, or the region of a region quorum.

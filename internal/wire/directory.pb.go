@@ -484,8 +484,9 @@ type RetiredCell struct {
 	Sites []string `protobuf:"bytes,5,rep,name=sites,proto3" json:"sites,omitempty"`
 	// The targets and floors that the recovery has given up, oldest first.
 	Abandoned []*RetiredCell `protobuf:"bytes,6,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
-	// The homes whose records the salvage has.
+	// The homes whose records the salvage has, and the cell's others.
 	Homes         []string `protobuf:"bytes,7,rep,name=homes,proto3" json:"homes,omitempty"`
+	LostHomes     []string `protobuf:"bytes,8,rep,name=lost_homes,json=lostHomes,proto3" json:"lost_homes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +566,13 @@ func (x *RetiredCell) GetAbandoned() []*RetiredCell {
 func (x *RetiredCell) GetHomes() []string {
 	if x != nil {
 		return x.Homes
+	}
+	return nil
+}
+
+func (x *RetiredCell) GetLostHomes() []string {
+	if x != nil {
+		return x.LostHomes
 	}
 	return nil
 }
@@ -1274,7 +1282,9 @@ type DirectoryMessage struct {
 	// Numbers a swap over TCP, whose answer has versions and every newer map.
 	Swap uint64 `protobuf:"fixed64,10,opt,name=swap,proto3" json:"swap,omitempty"`
 	// The swap is answered only once the receiver's maps are on its disk.
-	Save          bool `protobuf:"varint,11,opt,name=save,proto3" json:"save,omitempty"`
+	Save bool `protobuf:"varint,11,opt,name=save,proto3" json:"save,omitempty"`
+	// In a swap's answer: the sender has run long enough to have current maps, or has them from one that has.
+	Settled       bool `protobuf:"varint,12,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1382,6 +1392,13 @@ func (x *DirectoryMessage) GetSwap() uint64 {
 func (x *DirectoryMessage) GetSave() bool {
 	if x != nil {
 		return x.Save
+	}
+	return false
+}
+
+func (x *DirectoryMessage) GetSettled() bool {
+	if x != nil {
+		return x.Settled
 	}
 	return false
 }
@@ -1649,7 +1666,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
 	"MapVersion\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xce\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xed\x01\n" +
 	"\vRetiredCell\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\x04R\x06target\x12\x16\n" +
@@ -1657,7 +1674,9 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x12\x14\n" +
 	"\x05sites\x18\x05 \x03(\tR\x05sites\x127\n" +
 	"\tabandoned\x18\x06 \x03(\v2\x19.kestrel.wire.RetiredCellR\tabandoned\x12\x14\n" +
-	"\x05homes\x18\a \x03(\tR\x05homes\"\xc0\x01\n" +
+	"\x05homes\x18\a \x03(\tR\x05homes\x12\x1d\n" +
+	"\n" +
+	"lost_homes\x18\b \x03(\tR\tlostHomes\"\xc0\x01\n" +
 	"\x06Quorum\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12#\n" +
@@ -1734,7 +1753,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x04maps\x18\x02 \x03(\fR\x04maps\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\tR\tclusterId\"\xc1\x03\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\"\xdb\x03\n" +
 	"\x10DirectoryMessage\x12H\n" +
 	"\bversions\x18\x01 \x03(\v2,.kestrel.wire.DirectoryMessage.VersionsEntryR\bversions\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\bR\x06answer\x12\x12\n" +
@@ -1747,7 +1766,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\twarm_logs\x18\t \x03(\tR\bwarmLogs\x12\x12\n" +
 	"\x04swap\x18\n" +
 	" \x01(\x06R\x04swap\x12\x12\n" +
-	"\x04save\x18\v \x01(\bR\x04save\x1a;\n" +
+	"\x04save\x18\v \x01(\bR\x04save\x12\x18\n" +
+	"\asettled\x18\f \x01(\bR\asettled\x1a;\n" +
 	"\rVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa7\x01\n" +

@@ -110,6 +110,7 @@ func TestANodeWithoutMapsAnswersForNoFleet(t *testing.T) {
 	for _, command := range [][]string{{"controllers"}, {"failovers"}, {"admin", "drain", "r0-s0"}} {
 		o.Expect(4, "", command...)
 	}
+	o.Expect(5, "no map of the cluster", "drain", "--site", "r0-s0")
 }
 
 func TestAFounderWithANewDiskFindsSitesThatHaveMoved(t *testing.T) {

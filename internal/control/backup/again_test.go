@@ -5,7 +5,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,6 +17,7 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/launch/launchtest"
+	"example.com/kestrel/internal/shared/limits"
 )
 
 func TestTheSameFileFillsAHomeAgainInAnotherGeneration(t *testing.T) {
@@ -103,7 +106,7 @@ func TestOnlyAWholeBackupOpensOtherHomesAndCopiesSpendGenerations(t *testing.T) 
 // interruptRecovery loses a cell and retires it towards a target, and returns the command that resumes.
 func (o *operator) interruptRecovery(cell group.ID, to string) []string {
 	o.loseReplicas(cell, o.Sites[1:]...)
-	plan := o.Expect(0, "has no majority", "admin", "recover-cell", cell.String())
+	plan := o.plan(cell.String())
 	command := []string{"admin", "recover-cell", cell.String(), "--confirm", tokenInPlan.FindStringSubmatch(plan)[1], "--save", filepath.Join(o.T.TempDir(), "salvage")}
 	o.Expect(5, "is retired", append(command, "--to", to, "--wait", "1ms")...)
 	return command
@@ -173,4 +176,48 @@ func TestARestoreNeedsOnlyTheRegionsThatGetHomes(t *testing.T) {
 	o.Expect(2, "quorum does not answer", "restore", file, "--generation", "1")
 	o.Expect(0, "restored 2 records", "restore", file, "--generation", "1", "--region", "r1")
 	o.Expect(0, "saved 2 records of 4 homes", "backup", filepath.Join(t.TempDir(), "backup"))
+}
+
+func TestAHomeThatWasMovingToARetiredCellIsServedAgain(t *testing.T) {
+	t.Parallel()
+	o, source, target := start(t, 1, 1, 1), group.Cell(1, 1), group.Cell(2, 1)
+	old := o.put(o.session(client.Controller{Name: "writer"}), "r0-s0/key", []byte("saved"))
+	for i := range 24 {
+		o.put(o.session(client.Controller{Name: "large"}), "r0-s0/"+strconv.Itoa(i), make([]byte, limits.ValueBytes))
+	}
+	want := o.contents("r0-s0/")
+	move := o.Command("admin", "move-home", "r0-s0", target.String(), "--timeout", "1m")
+	before := o.applied(target.String(), "r0-s0")
+	require.NoError(t, move.Start())
+	for deadline := time.Now().Add(launchtest.Patience); o.applied(target.String(), "r0-s0") < before+2; {
+		require.True(t, time.Now().Before(deadline), "the move does not begin")
+	}
+	o.loseReplicas(target, o.Sites[1:]...)
+	_ = move.Wait() // Its node has crashed.
+
+	// The old cell's replicas are out of the way during the recovery.
+	aside := t.TempDir()
+	swap := func(away bool) {
+		for _, site := range o.Sites {
+			site.Kill()
+		}
+		for _, site := range o.Sites {
+			from, to := filepath.Join(site.DataDir, "replicas-v1", strconv.Itoa(int(source))), filepath.Join(aside, site.Name)
+			if !away {
+				require.NoError(t, os.RemoveAll(from))
+				from, to = to, from
+			}
+			require.NoError(t, os.Rename(from, to))
+		}
+		require.NoError(t, o.Start())
+		o.await("the third cell", func() bool { _, exit := o.Run("list", "r2-s0/"); return exit == 0 })
+	}
+	swap(true)
+	o.Expect(0, "recovered", "admin", "recover-cell", target.String(),
+		"--confirm", tokenInPlan.FindStringSubmatch(o.plan(target.String()))[1], "--save", filepath.Join(t.TempDir(), "salvage"))
+	swap(false)
+	o.await("the home", func() bool { _, exit := o.Run("get", "r0-s0/key", "--timeout", "2s"); return exit == 0 })
+	require.Equal(t, want, o.contents("r0-s0/"))
+	o.Expect(3, "", "put", "r0-s0/key", "stale", "--fence", strconv.FormatUint(uint64(old.Fence()), 10))
+	o.await("no frozen home", func() bool { return len(o.groups()[source.String()].GetMovingHomes()) == 0 })
 }

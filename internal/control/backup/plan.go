@@ -107,12 +107,17 @@ func (k *Keeper) plan(ctx context.Context, name string) (*survey, *kestrelv1.Rec
 	return s, plan, nil
 }
 
+// changing reports whether a replica is in the midst of a change of voters.
+func changing(status *wire.ReplicaStatus) bool {
+	return slices.ContainsFunc(status.Peers, (*wire.ReplicaStatus_Peer).GetJoining)
+}
+
 // checkGone refuses a cell whose sites could still elect a leader, and lists those that are silent.
 func checkGone(a *account) (silent []string, err error) {
-	voters, index := a.Voters, a.MembersIndex
+	voters, index, joint := a.Voters, a.MembersIndex, false
 	for _, echo := range a.echoes {
 		if status := echo.Status; status.GetApplied() > 0 && status.MembersIndex >= index {
-			voters, index = probe.Voters(status), status.MembersIndex
+			voters, index, joint = probe.Voters(status), status.MembersIndex, changing(status)
 		}
 	}
 	standing, withState := 0, 0
@@ -124,13 +129,17 @@ func checkGone(a *account) (silent []string, err error) {
 		if echo.GetStatus().GetStanding() {
 			standing++
 		}
-		if echo.GetStatus().GetApplied() > 0 {
+		if echo.GetStatus().GetApplied() > 0 && (len(a.echoes) >= len(voters) || !echo.Status.Forgetful) {
 			withState++
 		}
 	}
-	// The last two are the cases in which replicas without proof hold a recovery election.
-	if n := len(voters); standing > n/2 || n >= 4 && withState >= n-1 || len(silent) == 0 && 2*withState >= n {
+	switch n := len(voters); {
+	case joint:
+		// An election needs enough of the old voters and of the new, so no count of them all foretells one. The vigil shows it.
+	case 2*(n-len(silent)) > n && 2*standing >= n, len(silent) == 0 && 2*withState >= n:
 		return nil, refusef("%d of the %d voters of %v answer with their disks, so it can elect a leader", withState, n, a.ID)
+	case n >= 4 && withState >= n-1:
+		return nil, refusef("%d of the %d voters of %v answer with their disks, so it can elect a leader after admin vouch: see status", withState, n, a.ID)
 	}
 	slices.Sort(silent)
 	for _, echo := range a.echoes {

@@ -69,6 +69,20 @@ func (o *operator) settle(cell string, sites ...string) {
 	})
 }
 
+// plan waits out the vigil over a cell that has no majority, before which there must be no plan.
+func (o *operator) plan(cell string) (plan string) {
+	began := time.Now()
+	o.await("a plan", func() bool {
+		var exit int
+		plan, exit = o.Run("admin", "recover-cell", cell)
+		require.Contains(o.T, []int{0, 4}, exit, plan)
+		return exit == 0
+	})
+	require.Greater(o.T, time.Since(began), limits.MaximumTTL, "a lease may still be believed in")
+	require.Contains(o.T, plan, "has no majority")
+	return plan
+}
+
 func TestRecoverCell(t *testing.T) {
 	t.Parallel()
 	o, ctx, salvage := start(t, 3, 3, 3), t.Context(), filepath.Join(t.TempDir(), "salvage")
@@ -224,7 +238,7 @@ func recoverInMove(t *testing.T, lost group.ID) (unfinished bool) {
 	o.loseReplicas(lost, o.Sites[1:]...)
 	_ = move.Wait() // Its node has crashed.
 
-	plan := o.Expect(0, "has no majority", "admin", "recover-cell", lost.String())
+	plan := o.plan(lost.String())
 	require.NotContains(t, plan, "loses ALL")
 	// Until the move has ended, the old cell has the home: frozen if it stands, and in the plan if not.
 	unfinished = lost == group.Cell(1, 1) && strings.Contains(plan, "24 records") ||
@@ -267,7 +281,8 @@ func TestCellWithNoSurvivorIsRefilledFromBackup(t *testing.T) {
 	want, highest := o.contents(""), o.nextFence("r1-s0/later")
 	o.loseReplicas(group.Cell(2, 1), o.Sites...)
 
-	plan := o.Expect(0, "home r1-s0 loses ALL its records", "admin", "recover-cell", "cell-2-1")
+	plan := o.plan("cell-2-1")
+	require.Contains(t, plan, "home r1-s0 loses ALL its records")
 	o.Expect(0, "gives up their records: r1-s0 spare", "admin", "recover-cell", "cell-2-1", "--to", "r2",
 		"--confirm", tokenInPlan.FindStringSubmatch(plan)[1], "--save", filepath.Join(dir, "salvage"))
 	o.requireClosed("r1-s0/key")

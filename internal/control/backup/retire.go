@@ -135,7 +135,9 @@ func (k *Keeper) retire(ctx context.Context, request *kestrelv1.RetireCellReques
 	slices.Sort(sites)
 	retired := &wire.RetiredCell{Group: lost.Group, Target: uint64(target), Source: request.Source, Sites: slices.Compact(sites)}
 	for _, home := range plan.Homes {
-		if !home.Lost {
+		if home.Lost {
+			retired.LostHomes = append(retired.LostHomes, home.Name)
+		} else {
 			retired.Homes = append(retired.Homes, home.Name)
 		}
 	}

@@ -40,6 +40,19 @@ func TestHolderOfAMovingHome(t *testing.T) {
 	}
 }
 
+func TestRecoveryInMidChangeOfVoters(t *testing.T) {
+	a := &account{Placed: directory.Placed{Quorum: &wire.Quorum{}}, echoes: map[string]*wire.Echo{}}
+	status := &wire.ReplicaStatus{Applied: 9, Standing: true}
+	for site, hasDisk := range map[string]bool{"leaving": true, "a": true, "b": true, "c": false, "d": false, "joining": false} {
+		status.Peers = append(status.Peers, &wire.ReplicaStatus_Peer{Site: site, Voter: true, Joining: site == "joining"})
+		if a.echoes[site] = (&wire.Echo{}); hasDisk {
+			a.echoes[site].Status = status
+		}
+	}
+	_, err := checkGone(a)
+	require.NoError(t, err)
+}
+
 func TestRecoveryRefusesWhileAMajorityIsPossible(t *testing.T) {
 	// Each voter is standing, rebooted, empty, long gone, or was heard a moment ago (?).
 	for voters, refusal := range map[string]string{

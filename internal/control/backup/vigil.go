@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
+	"example.com/kestrel/internal/control/probe"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/wire"
@@ -21,8 +21,8 @@ const (
 	freshFor   = 5 * time.Second
 )
 
-// vigil is an unbroken watch over a cell's silent sites by several witnesses. One node's probes
-// cannot tell a dead site from a broken link, nor one look a dead site from a restart.
+// vigil is an unbroken watch over a cell by several witnesses. One node's probes cannot tell a dead
+// site from a broken link, nor one look a dead site from a restart, or that the cell's leases have run out.
 type vigil struct {
 	silent []string
 
@@ -37,12 +37,9 @@ type vigil struct {
 // watch is one witness's unbroken run of answers.
 type watch struct{ since, last time.Time }
 
-// checkSilence refuses a recovery until most of the root's voters have watched the silent sites for
+// checkSilence refuses a recovery until most of the root's voters have watched the cell for
 // goneAfter, with no sign of life to them, to the cell's parent or to this node. Its first call starts the watch.
 func (k *Keeper) checkSilence(cell directory.Placed, silent []string) error {
-	if len(silent) == 0 {
-		return nil
-	}
 	name := fmt.Sprint(cell.ID, silent)
 	stored, _ := k.vigils.LoadOrStore(name, &vigil{silent: silent, watches: map[string]*watch{}})
 	v := stored.(*vigil)
@@ -83,6 +80,8 @@ func (v *vigil) note(witness string, began, ended time.Time, echo *wire.Echo) bo
 		v.sign, v.signAt = fmt.Sprintf("%s heard %s", witness, echo.Heard[at]), ended
 	} else if echo.GetStatus().GetLeading() {
 		v.sign, v.signAt = fmt.Sprintf("%s found it led by %s", witness, echo.Status.Leader), ended
+	} else if echo.GetStatus().GetApplied() > 0 && probe.Slack(echo.Status) >= 0 && !changing(echo.Status) {
+		v.sign, v.signAt = witness+" found most voters able to renew leases", ended
 	}
 	if ended.After(v.until) {
 		delete(v.watches, witness)
@@ -102,8 +101,7 @@ func (v *vigil) verdict(now time.Time, cell group.ID, judges []string) error {
 		}
 	}
 	if 2*sure <= len(judges) {
-		return refusef("the root's voters must watch the silent sites of %v (%s) for %v first. They have begun: ask this node again after that",
-			cell, strings.Join(v.silent, " "), goneAfter)
+		return refusef("the root's voters must watch %v for %v first, which outlasts every lease. They have begun: ask this node again after that", cell, goneAfter)
 	}
 	return nil
 }

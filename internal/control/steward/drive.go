@@ -70,6 +70,9 @@ func (s *Steward) drive(ctx context.Context, cell group.ID, home *wire.HomeState
 	if leftovers(home) {
 		return s.dropLeftovers(ctx, cell, home)
 	}
+	if s.Caller.Table().Retired(target) {
+		return s.endOrphanedMove(ctx, cell, home)
+	}
 	last, started := wire.MoveStep_FINISH, time.Now()
 	failure := s.copyHome(ctx, cell, home)
 	if failure != nil && ctx.Err() != nil {

@@ -112,10 +112,11 @@ func (s *Steward) isNew(ctx context.Context, charter directory.Charter, witnesse
 	reminder := time.NewTicker(founderReminder)
 	defer reminder.Stop()
 	for allowed := false; ; {
-		if len(silent) == 0 && 2*len(unwilling) < len(charter.Voters) && len(unmet) <= (len(witnesses)+1)/2 {
-			if allowed || !running() {
-				return true, nil
-			}
+		if len(silent) == 0 && 2*len(unwilling) < len(charter.Voters) && len(unmet) <= (len(witnesses)+1)/2 && (allowed || !running()) {
+			return true, nil
+		}
+		// Also while founders are unwilling: they may be those that have asked the parent already.
+		if running() {
 			askParent()
 		}
 		select {

@@ -71,6 +71,8 @@ func (s *State) beginRestore(h *home, step *wire.MoveStep) *wire.Result {
 	switch {
 	case page.GetSource() == 0 || Fence(page.Fence) > MaxFence:
 		return failure(wire.Code_INVALID, "the step has no valid page")
+	case page.Restore:
+		return s.revive(h, step)
 	case h == nil:
 	case h.Source == page.Source:
 		return &wire.Result{}
@@ -84,6 +86,29 @@ func (s *State) beginRestore(h *home, step *wire.MoveStep) *wire.Result {
 	h = s.begin(h, step)
 	h.Source, h.Restoring, h.Revision = page.Source, true, max(h.Revision, page.Revision)
 	s.saved.Fence = max(s.saved.Fence, page.Fence)
+	s.changed[homeTopic(h.Name)] = struct{}{}
+	return &wire.Result{}
+}
+
+// revive restores a frozen home from its own records, once the cell that it was moving to is retired.
+// That cell may have served it, so unlike a thaw this ends its leases and queues, and takes a new floor.
+func (s *State) revive(h *home, step *wire.MoveStep) *wire.Result {
+	if h == nil || h.Phase != wire.HomeState_FROZEN || h.Target != step.Target || step.Epoch <= h.Epoch {
+		return failure(wire.Code_WRONG_CELL, "home %q is not frozen for that cell", step.Home)
+	}
+	for _, r := range s.recordsOf(h, maxRecords) {
+		s.reindex(r, func() {
+			if owner := r.parked.owner; owner != nil && r.bundle != "" {
+				r.lastOwner = SessionID(owner.Session)
+			}
+			r.parked, r.next = &parkedClaims{}, succession{}
+			r.recalled, r.inherited, r.together, r.gathering = false, false, false, false
+		})
+	}
+	s.events.forget(h)
+	h.Epoch, h.Source, h.Revision = step.Epoch, step.Page.Source, max(h.Revision, step.Page.Revision)
+	s.saved.Fence = max(s.saved.Fence, step.Page.Fence)
+	s.serve(h)
 	s.changed[homeTopic(h.Name)] = struct{}{}
 	return &wire.Result{}
 }

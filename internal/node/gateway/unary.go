@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
@@ -86,12 +87,18 @@ func (g *Server) Drain(ctx context.Context, request *kestrelv1.DrainRequest) (*k
 	if err != nil {
 		return nil, asFailure(err)
 	}
+	ctx, cancel := bound(ctx)
+	defer cancel()
+	// The cells that the node knows are drained in any case.
+	var unsure error
+	if request.Session == "" {
+		unsure = g.config.Caller.Table().Resolver().ResolveCells(ctx)
+		held = g.allCells()
+	}
 	successor, err := g.drainSuccessor(ctx, who, request, held.cells())
 	if err != nil {
 		return nil, failf(kestrelv1.Failure_UNKNOWN, "the session inherits no more, but: %v", err)
 	}
-	ctx, cancel := bound(ctx)
-	defer cancel()
 	for {
 		left, err := g.toCells(ctx, held.cells(), func(cell group.ID) *wire.Operation {
 			body := who.operation(0)
@@ -101,7 +108,7 @@ func (g *Server) Drain(ctx context.Context, request *kestrelv1.DrainRequest) (*k
 			}}
 			return body
 		})
-		if err != nil {
+		if err = cmp.Or(err, unsure); err != nil {
 			return nil, failf(kestrelv1.Failure_UNKNOWN, "not every cell was reached; repeat the call: %v", err)
 		}
 		// A home that is between cells counts as one record, until its next cell can say better.
@@ -164,11 +171,15 @@ func (g *Server) toDrain(who caller, request *kestrelv1.DrainRequest) (held hold
 	if _, known := g.config.Topology().Site(request.Site); request.Site != "" && !known {
 		return held, invalidf("unknown site %q", request.Site)
 	}
+	return g.allCells(), nil
+}
+
+func (g *Server) allCells() (held holdings) {
 	held.cursors = map[group.ID]*kestrelv1.Cursor{}
 	for _, cell := range g.config.Caller.Table().Cells() {
 		held.cursors[cell] = nil
 	}
-	return held, nil
+	return held
 }
 
 func (s *session) setDraining(draining bool) {

@@ -23,7 +23,7 @@ const (
 	announceGap = 200 * time.Millisecond
 	// wantGap is how long a node waits for a map before it asks another site for that version.
 	wantGap = time.Second
-	// savePeriod is the least time between two writes of the cache, unless its sites have changed.
+	// savePeriod is the least time between two writes of the cache, unless its sites or retired cells have changed.
 	savePeriod = 10 * time.Second
 )
 
@@ -42,13 +42,15 @@ type Gossip struct {
 	swaps  map[uint64]chan *wire.DirectoryMessage
 	// heardAt is when a neighbour's versions last came, and swappedAt when a swap last succeeded.
 	heardAt, swappedAt time.Time
+	// settledAt is when the node's maps count as current: see [Gossip.Settle].
+	settledAt time.Time
 }
 
 // NewGossip returns gossip that starts with Run and is fed by Receive.
 func NewGossip(site string, network transport.Network, cache *Cache, fleet func() *topology.Topology) *Gossip {
 	return &Gossip{
 		site: site, network: network, cache: cache, topology: fleet, news: cache.Watch(),
-		wanted: map[uint64]time.Time{}, swaps: map[uint64]chan *wire.DirectoryMessage{}, heardAt: time.Now(),
+		wanted: map[uint64]time.Time{}, swaps: map[uint64]chan *wire.DirectoryMessage{}, heardAt: time.Now(), settledAt: time.Now().Add(deafAfter),
 	}
 }
 
@@ -85,8 +87,8 @@ func (g *Gossip) Run(ctx context.Context, log *slog.Logger) {
 		case <-ctx.Done():
 			return
 		case <-g.news:
-			// After a power cut, nodes with old addresses could not find each other.
-			if announce = true; !sameSites(onDisk, g.cache.Atlas()) {
+			// After a power cut, nodes with old addresses could not find each other, and would not know of a recovery.
+			if announce = true; !sameOutline(onDisk, g.cache.Atlas()) {
 				save()
 			}
 		case <-timer.C:
@@ -103,9 +105,9 @@ func (g *Gossip) Run(ctx context.Context, log *slog.Logger) {
 	}
 }
 
-func sameSites(a, b directory.Atlas) bool {
+func sameOutline(a, b directory.Atlas) bool {
 	return slices.EqualFunc(a, b, func(a, b *wire.Map) bool {
-		return slices.EqualFunc(a.Sites, b.Sites, func(a, b *wire.SiteEntry) bool { return a.Name == b.Name && a.PeerAddr == b.PeerAddr })
+		return len(a.Retired) == len(b.Retired) && slices.EqualFunc(a.Sites, b.Sites, func(a, b *wire.SiteEntry) bool { return a.Name == b.Name && a.PeerAddr == b.PeerAddr })
 	})
 }
 

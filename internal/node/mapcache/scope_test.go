@@ -206,3 +206,23 @@ func TestNewAddressesAreSavedAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAStartingNodeAsksUntilItsMapsAreCurrent(t *testing.T) {
+	withWorld(t, topologytest.Reference(3, 20), "", func(w *world) {
+		rootVoters, idle := directory.Quorum(w.truth.Root(), group.Root).Voters, w.idle()
+		idle = slices.DeleteFunc(idle, func(site string) bool { return slices.Contains(rootVoters, site) })
+		root, err := directory.Changed(w.truth.Root(), &wire.Change{Version: 1, Retired: []*wire.RetiredCell{{Group: uint64(group.Cell(1, 1))}}})
+		require.NoError(t, err)
+		// Every node has just started, so the word of any but the root's voters is worth nothing.
+		for _, site := range rootVoters[:3] {
+			w.clients[site].Learn(root)
+		}
+		w.clients[idle[0]].Gossip.Settle(w.t.Context(), rootVoters)
+		require.True(t, w.clients[idle[0]].Atlas().Retired(group.Cell(1, 1)))
+
+		w.hub.Drop(func(transporttest.Message) bool { return true })
+		began := time.Now()
+		w.clients[idle[1]].Gossip.Settle(w.t.Context(), rootVoters)
+		require.Equal(t, settleTimeout, time.Since(began), "it starts without anyone")
+	})
+}

@@ -21,6 +21,8 @@ const (
 	strangerPeriod = time.Minute
 	// A node that the maps do not list yet asks so many sites at once, since those added with it may not run.
 	strangersAtOnce = 8
+	// A starting node gives the sites that it asks first settlePatience, and all settleTimeout.
+	settlePatience, settleTimeout = 100 * time.Millisecond, 2 * time.Second
 )
 
 // swapWithStrangers swaps with sites picked at random: in every period until one has answered and
@@ -37,17 +39,59 @@ func (g *Gossip) swapWithStrangers(ctx context.Context) {
 		} else if !due {
 			continue
 		}
-		var sites []string
-		for site := range g.topology().Sites() {
-			if site.Name != g.site && !site.Awaited {
-				sites = append(sites, site.Name)
-			}
-		}
 		var swaps sync.WaitGroup
-		for _, i := range rand.Perm(len(sites))[:min(count, len(sites))] {
-			swaps.Go(func() { g.Swap(ctx, sites[i]) })
+		for _, site := range g.strangers(count, "") {
+			swaps.Go(func() { g.Swap(ctx, site) })
 		}
 		swaps.Wait()
+	}
+}
+
+// strangers picks up to so many other sites that have ever run, of one region if it is named.
+func (g *Gossip) strangers(count int, region string) (sites []string) {
+	for site := range g.topology().Sites() {
+		if site.Name != g.site && !site.Awaited && (region == "" || site.Region == region) {
+			sites = append(sites, site.Name)
+		}
+	}
+	rand.Shuffle(len(sites), func(i, j int) { sites[i], sites[j] = sites[j], sites[i] })
+	return sites[:min(count, len(sites))]
+}
+
+// Settle brings a starting node's maps up to date: from a site that is settled itself or, if none
+// answers at once, from most of the root's voters. It needs neither, and gives up after settleTimeout.
+func (g *Gossip) Settle(ctx context.Context, rootVoters []string) {
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	near := append(g.strangers(2, g.topology().RegionOf(g.site)), g.strangers(2, "")...)
+	type outcome struct{ settled, ofRoot bool }
+	answers := make(chan outcome, len(near)+len(rootVoters))
+	ask := func(sites []string, root bool) {
+		for _, site := range sites {
+			go func() {
+				answer := g.ask(ctx, site, &wire.DirectoryMessage{})
+				answers <- outcome{answer.GetSettled(), answer != nil && root}
+			}()
+		}
+	}
+	ask(near, false)
+	for roots, widen := 0, time.After(settlePatience); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-widen:
+			ask(rootVoters, true)
+		case answer := <-answers:
+			if answer.ofRoot {
+				roots++
+			}
+			if answer.settled || 2*roots > len(rootVoters) {
+				g.mu.Lock()
+				defer g.mu.Unlock()
+				g.settledAt = time.Time{}
+				return
+			}
+		}
 	}
 }
 
@@ -99,9 +143,12 @@ func (g *Gossip) ask(ctx context.Context, site string, question *wire.DirectoryM
 
 func (g *Gossip) receiveSwap(from string, message *wire.DirectoryMessage) {
 	reply := func() {
+		g.mu.Lock()
+		settled := time.Now().After(g.settledAt)
+		g.mu.Unlock()
 		atlas := g.cache.Atlas()
 		g.send(from, transport.LaneRequest, &wire.DirectoryMessage{
-			Swap: message.Swap, Answer: true, Versions: versionsOf(atlas), Maps: newerThan(atlas, message.Versions),
+			Swap: message.Swap, Answer: true, Settled: settled, Versions: versionsOf(atlas), Maps: newerThan(atlas, message.Versions),
 		})
 	}
 	switch {
