@@ -107,7 +107,7 @@ func TestANodeWithoutMapsAnswersForNoFleet(t *testing.T) {
 	o.At = added[0]
 	require.NoError(t, o.At.Start())
 	require.Eventually(t, func() bool { _, exit := o.Run("status"); return exit == 0 }, launchtest.Patience, 100*time.Millisecond)
-	for _, command := range [][]string{{"controllers"}, {"failovers"}, {"admin", "drain", "r0-s0"}} {
+	for _, command := range [][]string{{"list"}, {"controllers"}, {"failovers"}, {"admin", "drain", "r0-s0"}} {
 		o.Expect(4, "", command...)
 	}
 	o.Expect(5, "no map of the cluster", "drain", "--site", "r0-s0")

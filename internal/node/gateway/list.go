@@ -42,8 +42,13 @@ func (g *Server) List(ctx context.Context, request *kestrelv1.ListRequest) (resp
 	case len(request.After) > limits.KeyBytes || len(request.Owner) > 2*limits.NameBytes+1:
 		return nil, invalidf("the owner or the key to start after is too long")
 	}
+	bounded, cancel := bound(ctx)
+	defer cancel()
 	prefixes := []string{request.Prefix}
 	if home == "" {
+		if err := g.config.Caller.Table().Resolver().ResolveHomes(bounded, request.Prefix); err != nil {
+			return nil, asFailure(err)
+		}
 		if prefixes = g.homesToList(request); len(prefixes) == 0 {
 			return &kestrelv1.ListResponse{}, nil
 		}
@@ -57,8 +62,6 @@ func (g *Server) List(ctx context.Context, request *kestrelv1.ListRequest) (resp
 		return nil, err
 	}
 	defer place.Release()
-	bounded, cancel := bound(ctx)
-	defer cancel()
 	least := leastAnswerBytes
 	if request.After != "" && request.Limit == 0 {
 		least = leastPageBytes
