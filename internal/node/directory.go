@@ -133,6 +133,7 @@ func (n *Node) startDirectory() error {
 		Site: n.Site.Name, Topology: n.Topology, Network: n.Network, Host: n.Host, Maps: n.Maps, Caller: n.Caller,
 		Prober: probe.New(n.Network, n.Routes, n.Host.Replicas, transport.HasBBR()), Log: n.Log,
 	})
+	n.Steward.Prober.Room = n.Host.Room
 	n.Metrics.MustRegister(n.Steward)
 	n.Network.Handle(transport.KindDirectory, func(from string, payload []byte) {
 		if message := (&wire.DirectoryMessage{}); message.UnmarshalVT(payload) == nil {

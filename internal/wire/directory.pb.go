@@ -1496,8 +1496,9 @@ type Echo struct {
 	Id     uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Status *ReplicaStatus         `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	// Whether the site's kernel lets it use BBR.
-	Bbr  bool      `protobuf:"varint,3,opt,name=bbr,proto3" json:"bbr,omitempty"`
-	Past Echo_Past `protobuf:"varint,4,opt,name=past,proto3,enum=kestrel.wire.Echo_Past" json:"past,omitempty"`
+	Bbr  bool       `protobuf:"varint,3,opt,name=bbr,proto3" json:"bbr,omitempty"`
+	Past Echo_Past  `protobuf:"varint,4,opt,name=past,proto3,enum=kestrel.wire.Echo_Past" json:"past,omitempty"`
+	Room *Echo_Room `protobuf:"bytes,30,opt,name=room,proto3" json:"room,omitempty"`
 	// The site's release.
 	Version string `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
 	Padding []byte `protobuf:"bytes,6,opt,name=padding,proto3" json:"padding,omitempty"`
@@ -1563,6 +1564,13 @@ func (x *Echo) GetPast() Echo_Past {
 		return x.Past
 	}
 	return Echo_UNKNOWN
+}
+
+func (x *Echo) GetRoom() *Echo_Room {
+	if x != nil {
+		return x.Room
+	}
+	return nil
 }
 
 func (x *Echo) GetVersion() string {
@@ -1634,6 +1642,59 @@ func (x *RegionEntry_RoundTrip) GetRegion() string {
 func (x *RegionEntry_RoundTrip) GetNanoseconds() int64 {
 	if x != nil {
 		return x.Nanoseconds
+	}
+	return 0
+}
+
+// Room is the site's free disk, and how much of that must stay free.
+type Echo_Room struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Free          int64                  `protobuf:"varint,1,opt,name=free,proto3" json:"free,omitempty"`
+	Reserve       int64                  `protobuf:"varint,2,opt,name=reserve,proto3" json:"reserve,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Echo_Room) Reset() {
+	*x = Echo_Room{}
+	mi := &file_wire_directory_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Echo_Room) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Echo_Room) ProtoMessage() {}
+
+func (x *Echo_Room) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_directory_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Echo_Room.ProtoReflect.Descriptor instead.
+func (*Echo_Room) Descriptor() ([]byte, []int) {
+	return file_wire_directory_proto_rawDescGZIP(), []int{13, 0}
+}
+
+func (x *Echo_Room) GetFree() int64 {
+	if x != nil {
+		return x.Free
+	}
+	return 0
+}
+
+func (x *Echo_Room) GetReserve() int64 {
+	if x != nil {
+		return x.Reserve
 	}
 	return 0
 }
@@ -1777,15 +1838,19 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x04past\x18\x03 \x01(\bR\x04past\x12\x1a\n" +
 	"\bdatagram\x18\x04 \x01(\bR\bdatagram\x12\x18\n" +
 	"\apadding\x18\x05 \x01(\fR\apadding\x12.\n" +
-	"\ainspect\x18\x14 \x01(\v2\x14.kestrel.wire.QuorumR\ainspect\"\x8c\x02\n" +
+	"\ainspect\x18\x14 \x01(\v2\x14.kestrel.wire.QuorumR\ainspect\"\xef\x02\n" +
 	"\x04Echo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x06status\x18\x02 \x01(\v2\x1b.kestrel.wire.ReplicaStatusR\x06status\x12\x10\n" +
 	"\x03bbr\x18\x03 \x01(\bR\x03bbr\x12+\n" +
-	"\x04past\x18\x04 \x01(\x0e2\x17.kestrel.wire.Echo.PastR\x04past\x12\x18\n" +
+	"\x04past\x18\x04 \x01(\x0e2\x17.kestrel.wire.Echo.PastR\x04past\x12+\n" +
+	"\x04room\x18\x1e \x01(\v2\x17.kestrel.wire.Echo.RoomR\x04room\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\tR\aversion\x12\x18\n" +
 	"\apadding\x18\x06 \x01(\fR\apadding\x12\x14\n" +
-	"\x05heard\x18\x14 \x03(\tR\x05heard\"6\n" +
+	"\x05heard\x18\x14 \x03(\tR\x05heard\x1a4\n" +
+	"\x04Room\x12\x12\n" +
+	"\x04free\x18\x01 \x01(\x03R\x04free\x12\x18\n" +
+	"\areserve\x18\x02 \x01(\x03R\areserve\"6\n" +
 	"\x04Past\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\t\n" +
 	"\x05BLANK\x10\x01\x12\f\n" +
@@ -1805,7 +1870,7 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_wire_directory_proto_goTypes = []any{
 	(SiteEntry_State)(0),          // 0: kestrel.wire.SiteEntry.State
 	(RegionEntry_State)(0),        // 1: kestrel.wire.RegionEntry.State
@@ -1827,7 +1892,8 @@ var file_wire_directory_proto_goTypes = []any{
 	(*Echo)(nil),                  // 17: kestrel.wire.Echo
 	(*RegionEntry_RoundTrip)(nil), // 18: kestrel.wire.RegionEntry.RoundTrip
 	nil,                           // 19: kestrel.wire.DirectoryMessage.VersionsEntry
-	(*ReplicaStatus)(nil),         // 20: kestrel.wire.ReplicaStatus
+	(*Echo_Room)(nil),             // 20: kestrel.wire.Echo.Room
+	(*ReplicaStatus)(nil),         // 21: kestrel.wire.ReplicaStatus
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	7,  // 0: kestrel.wire.Map.quorums:type_name -> kestrel.wire.Quorum
@@ -1856,13 +1922,14 @@ var file_wire_directory_proto_depIdxs = []int32{
 	16, // 23: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
 	17, // 24: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
 	7,  // 25: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
-	20, // 26: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
+	21, // 26: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
 	3,  // 27: kestrel.wire.Echo.past:type_name -> kestrel.wire.Echo.Past
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	20, // 28: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -1877,7 +1944,7 @@ func file_wire_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,6 +26,8 @@ const (
 type Prober struct {
 	// Past answers AskPast. It is set before the first call of Receive.
 	Past func(group.ID) wire.Echo_Past
+	// Room, if it is set by then, describes the site's disk.
+	Room func() *wire.Echo_Room
 
 	network  transport.Network
 	roster   group.Roster
@@ -59,6 +61,9 @@ func (p *Prober) Receive(from string, message *wire.DirectoryMessage) {
 			if status.Group == probe.Group {
 				echo.Status = status
 			}
+		}
+		if p.Room != nil {
+			echo.Room = p.Room()
 		}
 		if probe.Past {
 			echo.Past = p.Past(group.ID(probe.Group))

@@ -21,6 +21,8 @@ const (
 	// The steward must itself have seen an absence for so long. That gives voters that return
 	// together, as after a split, time to all be heard.
 	confirmAway, confirmMissed = 3 * time.Second, 1500 * time.Millisecond
+	// fullAfter is how long a site may be unable to work for lack of disk.
+	fullAfter = 20 * time.Second
 	// stuckAfter is how long a site that is heard may take to catch up and vote.
 	stuckAfter = 10 * time.Minute
 )
@@ -35,6 +37,8 @@ type absence struct {
 	// since is when that was first seen, and awaySince when its silence was first seen past awayAfter.
 	since, awaySince time.Time
 	silence          time.Duration
+	// fullSince is when its disk was first seen to be used up, or zero.
+	fullSince time.Time
 	// exposes says that the group has no voter to spare, and light that it has little to copy.
 	exposes, light bool
 }
@@ -57,10 +61,13 @@ func findAbsences(v *view, led []*wire.Quorum, old absences, scout *scout) absen
 				if peer := status.Peers[at]; !peer.BeyondLink {
 					a.silence = time.Duration(peer.SilentMs) * time.Millisecond
 				}
+				if status.Peers[at].Exhausted {
+					a.fullSince = cmp.Or(old[s].fullSince, v.now)
+				}
 			} else if scout.watch(site); !scout.answers(v.now, site) {
 				a.silence = v.now.Sub(a.since)
 			}
-			if a.silence >= awayAfter/2 {
+			if a.silence >= awayAfter/2 || !a.fullSince.IsZero() {
 				scout.explore(v, s.id)
 			}
 			if a.silence >= awayAfter {
@@ -76,7 +83,8 @@ func findAbsences(v *view, led []*wire.Quorum, old absences, scout *scout) absen
 
 func (all absences) away(now time.Time, s seat) bool {
 	a, absent := all[s]
-	return absent && (!a.awaySince.IsZero() && now.Sub(a.awaySince) >= confirmAway || now.Sub(a.since) >= stuckAfter)
+	lasted := func(since time.Time, period time.Duration) bool { return !since.IsZero() && now.Sub(since) >= period }
+	return absent && (lasted(a.awaySince, confirmAway) || lasted(a.fullSince, fullAfter) || lasted(a.since, stuckAfter))
 }
 
 func (all absences) missed(now time.Time, s seat) bool {

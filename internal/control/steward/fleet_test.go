@@ -25,6 +25,8 @@ type fleet struct {
 	groups    map[group.ID]*modelGroup
 	repairers map[group.ID]*repairer
 	downSince map[string]time.Time
+	// full holds the sites whose disks are used up.
+	full map[string]bool
 	// records is how many each cell has.
 	records uint64
 	// commits counts the changes to maps, and mostChanging the most groups of one parent that were
@@ -126,7 +128,7 @@ func (f *fleet) status(id group.ID) *wire.ReplicaStatus {
 	status := &wire.ReplicaStatus{Group: uint64(id), Leading: true, FailingOver: g.failingOver, MembersIndex: g.index, Desired: &wire.DesiredVoters{Sites: g.desired}}
 	for _, site := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.voters, g.desired)))) {
 		votes := slices.Contains(g.voters, site)
-		peer := &wire.ReplicaStatus_Peer{Site: site, Voter: votes, Standing: votes && f.up(site)}
+		peer := &wire.ReplicaStatus_Peer{Site: site, Voter: votes, Standing: votes && f.up(site) && !f.full[site], Exhausted: f.full[site]}
 		if !f.up(site) {
 			peer.SilentMs = uint64(f.now.Sub(f.downSince[site]).Milliseconds())
 		}

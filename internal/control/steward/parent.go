@@ -85,6 +85,7 @@ func (p *parent) pass(ctx context.Context) error {
 		outcome := <-p.probed
 		for i, site := range outcome.sites {
 			p.repairer.scout.record(time.Now(), site, p.Topology().RegionOf(site), outcome.echoes[i] != nil)
+			p.repairer.scout.rooms[site] = outcome.echoes[i].GetRoom()
 		}
 	}
 

@@ -197,9 +197,28 @@ func (r *repairer) desiredVoters(v *view, quorum *wire.Quorum) ([]string, urgenc
 	}
 	r.scout.explore(v, id)
 	if why == repairing {
-		return choose(false, func(site string) bool { return r.scout.answers(v.now, site) }), why
+		return r.replace(v, quorum, keep, func(site string) bool { return r.scout.answers(v.now, site) }), why
 	}
-	return choose(v.now.Sub(r.calmSince) >= calmFor, func(site string) bool { return r.scout.steady(v.now, site, v.staying.RegionOf(site)) }), why
+	bytes := v.bytes(id)
+	return choose(v.now.Sub(r.calmSince) >= calmFor, func(site string) bool {
+		return r.scout.steady(v.now, site, v.staying.RegionOf(site)) && r.scout.roomy(site, bytes)
+	}), why
+}
+
+// replace fills the seats that are not to be kept. A site that would be short of disk makes its cells refuse growth,
+// so it gets only a seat that is empty, and that no other can take.
+func (r *repairer) replace(v *view, quorum *wire.Quorum, keep, candidate func(site string) bool) []string {
+	id, current := group.ID(quorum.Group), quorum.Desired
+	bytes := v.bytes(id)
+	among := func(hasRoom func(string, int64) bool) []string {
+		return v.planner.Voters(id, v.home(id), current, v.usable(current, keep, func(site string) bool { return candidate(site) && hasRoom(site, bytes) }))
+	}
+	sites, able := among(r.scout.roomy), probe.Able(v.leaders[id])
+	stays := func(site string) bool { return keep(site) || slices.Contains(able, site) }
+	if slices.ContainsFunc(sites, func(site string) bool { return slices.Contains(current, site) && !stays(site) }) {
+		return among(r.scout.fits)
+	}
+	return sites
 }
 
 // usable says which sites may vote in a group: those of its present ones to keep, and open candidates.

@@ -14,11 +14,15 @@ const lightBurst = 1 << 20
 
 // light reports whether a group is known to have next to nothing to copy.
 func (v *view) light(id group.ID) bool {
-	burst := uint64(0)
+	return !id.IsCell() || v.stats[id] != nil && v.bytes(id) <= lightBurst
+}
+
+// bytes is about the size of a group's state, as far as it is known.
+func (v *view) bytes(id group.ID) (bytes int64) {
 	for _, home := range v.stats[id].GetHomes() {
-		burst += burstOf(home)
+		bytes += int64(burstOf(home))
 	}
-	return !id.IsCell() || v.stats[id] != nil && burst <= lightBurst
+	return bytes
 }
 
 // rescue returns desired voters with one new site if the present ones leave the group no voter to spare, and
@@ -39,7 +43,7 @@ func (r *repairer) rescue(v *view, quorum *wire.Quorum) []string {
 	likely := func(site string) bool {
 		return r.scout.answers(v.now, site) || up[v.staying.RegionOf(site)] && !r.scout.doubts(v.now, site)
 	}
-	whole := v.planner.Voters(id, v.home(id), current, v.usable(current, keep, likely))
+	whole := r.replace(v, quorum, keep, likely)
 	first := slices.IndexFunc(whole, func(site string) bool { return !slices.Contains(current, site) })
 	if first < 0 {
 		return nil

@@ -48,6 +48,12 @@ func newRoom(h *Host, replicas int) *room {
 	return m
 }
 
+// Room describes the node's disk to those who place replicas.
+func (h *Host) Room() *wire.Echo_Room {
+	space := h.room.disk.Space()
+	return &wire.Echo_Room{Free: space.Free, Reserve: space.Reserve}
+}
+
 // hush is called while a failover is near.
 func (m *room) hush(now time.Duration) {
 	if until := m.hushedUntil.Load(); (until == 0 || now > time.Duration(until)+hushFor) && m.hushedUntil.CompareAndSwap(until, int64(now+hushFor)) {
