@@ -39,14 +39,14 @@ func (s *Steward) Genesis(ctx context.Context, dataDir string, founding []*wire.
 	}
 	var all errgroup.Group
 	charters := directory.Charters(founding)
-	for _, charter := range charters {
+	for i, charter := range charters {
 		if !slices.Contains(charter.Voters, s.Site) {
 			continue
 		}
 		s.founding.Store(charter.ID, true)
 		all.Go(func() error {
 			defer s.founding.Delete(charter.ID)
-			switch isNew, err := s.isNew(ctx, charter, witnesses(charters, charter), parentOf(founding, charter.ID), running); {
+			switch isNew, err := s.isNew(ctx, charter, witnesses(slices.Concat(charters[i+1:], charters[:i]), charter), parentOf(founding, charter.ID), running); {
 			case err != nil:
 				return err
 			case isNew:
@@ -65,7 +65,7 @@ func (s *Steward) Genesis(ctx context.Context, dataDir string, founding []*wire.
 	return wal.Sync(dataDir)
 }
 
-// witnesses picks sites that found other groups, the root's first.
+// witnesses picks sites that found the next groups, so that no site of a large fleet is asked by all.
 func witnesses(charters []directory.Charter, own directory.Charter) (sites []string) {
 	for _, charter := range charters {
 		for _, site := range charter.Voters {

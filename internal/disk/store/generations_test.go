@@ -3,6 +3,7 @@ package store
 import (
 	"math"
 	"math/rand/v2"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,32 +14,39 @@ import (
 const bulkBytes = 1 << 20
 
 // saveBulk writes a generation that does not compress.
-func (d *disk) saveBulk(generation uint64) {
+func (d *disk) saveBulk(generation, checkpoint uint64) {
 	value := make([]byte, bulkBytes)
 	_, _ = rand.NewChaCha8([32]byte{byte(generation)}).Read(value)
-	d.save(replica.StateWrite{Generation: generation, Clear: true, Changes: []replica.Change{{Key: "bulk", Value: value}}}, 1)
+	d.save(replica.StateWrite{Generation: generation, Clear: true, Changes: []replica.Change{{Key: "bulk", Value: value}}}, checkpoint)
 }
 
 func (d *disk) copiesHeld() int64 { return int64(d.db.Metrics().Table.Local.LiveSize) / bulkBytes }
 
 func TestAGenerationThatEndsIsFreedWithoutACompaction(t *testing.T) {
 	d := newDisk(t)
-	d.saveBulk(0)
-	d.saveBulk(1)
+	d.saveBulk(0, 1)
+	d.saveBulk(1, 1)
 	require.NoError(t, d.db.Compact(t.Context(), generationKey(0), generationKey(math.MaxUint64), false))
 	d.identity.Generation = 1
 	d.write(replica.LogWrite{Clear: true})
 	d.save(replica.StateWrite{Generation: 1, Live: true}, 1)
 	require.EqualValues(t, 1, d.copiesHeld(), "after a snapshot")
 
-	d.saveBulk(2)
+	d.saveBulk(2, 1)
 	d.save(replica.StateWrite{Generation: 2, Clear: true}, 0)
 	require.EqualValues(t, 1, d.copiesHeld(), "after a copy was given up")
 
-	d.saveBulk(2)
+	d.saveBulk(2, 0)
 	d.reopen()
 	require.EqualValues(t, 1, d.copiesHeld(), "after a restart cut one short")
 	require.Equal(t, []string{"bulk"}, keysOf(d.View(1)))
+
+	d.close()
+	for _, segment := range d.segments() {
+		require.NoError(t, os.Remove(segment))
+	}
+	d.reopen()
+	require.EqualValues(t, 1, d.copiesHeld(), "a state whose log is lost may be the last copy")
 }
 
 func TestKeptEntriesCanBeReadUntilTheyAreLetGo(t *testing.T) {

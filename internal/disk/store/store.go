@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"math"
 	"os"
 	"runtime"
 	"sync"
@@ -97,15 +96,24 @@ func Open(config Config) (_ *Store, err error) {
 		}
 		s.saved.Disproved = s.mark.disproves(identity)
 	}
-	// Later generations hold a copy that was cut short.
-	s.dropGenerations(0, s.saved.Identity.GetGeneration())
-	s.dropGenerations(s.saved.Identity.GetGeneration()+1, math.MaxUint64)
+	s.dropLeftovers(s.saved.Identity.GetGeneration())
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.measureTables()
 	s.Shared.join(s)
 	s.appends.start(&s.writers, s.writeLog, config.Finished)
 	s.saves.start(&s.writers, s.writeState, config.Finished)
 	return s, nil
+}
+
+// dropLeftovers frees the generations before the live one, and a copy that was cut short. A whole one stays: if the
+// log has been lost, it is the state.
+func (s *Store) dropLeftovers(live uint64) {
+	s.dropGenerations(0, live)
+	next := s.View(live + 1)
+	whole := next.Checkpoint() != nil
+	if next.Close(); !whole {
+		s.dropGenerations(live+1, live+2)
+	}
 }
 
 func classify(err error) error {
