@@ -14,6 +14,7 @@
   One seed in 1,500 then waited 10 s for the pledge of a voter that had rebooted again. A candidate that hears of that now stands again at once.
 - **Cost:** availability. While one voter of five is away, a power cut of the rest, or two reboots at once, stops the group until that voter returns
   or an operator vouches. Before, it recovered alone. Status names both cures. Time cannot stand in for them: it proves nothing about a disk.
+  The drill `dark-then-reboot` had relied on the old rule: its two sites were, by chance, two of a third cell's last three voters. It now picks two that share no cell.
 - **Left:** all of the old voters can still revive their membership, if each one that ended it has gone back or been wiped, tombstone and all.
 - **Tests:** `models/recovery.pml` now changes its voters, and finds this bug with six or seven sites (variant 7), and the wrong guesses (variant 9).
   `TestFormerVotersAndOldDisksReviveNothing`, `TestPledgeToALaterRecoveryElectionMakesNoBareMajority` and `TestANewGroupStartsWithoutOneFounder` in the

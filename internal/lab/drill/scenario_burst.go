@@ -48,7 +48,7 @@ var burstScenarios = []Scenario{
 		restore := d.darken(0)
 		fault.awaitFailover()
 		d.sleep(rebootAfter - fault.age())
-		d.rebootNodes(d.lastVoters())
+		d.rebootNodes(d.lastVotersApart())
 		heirs := d.workersOf(d.region(1))[0].Controllers
 		second := d.begin(check.Fault{Name: "some heirs freeze", Silenced: slices.Concat(d.region(0), heirs)})
 		fault.followWith(second, heirs, func() {})
@@ -70,8 +70,29 @@ func underHeavyLoad(name, summary string, play func(*Drill)) Scenario {
 // lastVoters picks one of the three voters that each of two cells has without the first region: the
 // likely new leader of one, and a follower of the other. Neither cell has a majority without its own.
 func (l *layout) lastVoters() sites {
-	survivors := func(cell int) sites { return without(l.voters(l.cells[cell]), l.region(0)) }
-	return slices.Compact(sites{survivors(0)[0], survivors(min(1, len(l.cells)-1))[majority-1]})
+	return slices.Compact(sites{l.survivors(0)[0], l.survivors(1)[majority-1]})
+}
+
+func (l *layout) survivors(cell int) sites {
+	return without(l.voters(l.cells[min(cell, len(l.cells)-1)]), l.region(0))
+}
+
+// lastVotersApart is like lastVoters, but picks two that vote in no cell together. Two reboots at once beside an absent
+// voter need an operator.
+func (l *layout) lastVotersApart() sites {
+	for first := range 2 {
+		leader := l.survivors(first)[0]
+		for _, follower := range l.survivors(1 - first)[1:] {
+			together := false
+			for _, cell := range l.cells {
+				together = together || len(without(sites{leader, follower}, l.voters(cell))) == 0
+			}
+			if !together {
+				return sites{leader, follower}
+			}
+		}
+	}
+	return l.survivors(0)[:1]
 }
 
 func (d *Drill) rebootNodes(set sites) {
