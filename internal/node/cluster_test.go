@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -179,6 +180,27 @@ func TestOneForeignDiskAmongUnstampedOnesWinsNothing(t *testing.T) {
 	for _, f.At = range f.Sites {
 		f.Expect(0, "saved", "get", "r0-s0/key")
 	}
+}
+
+func TestVouchingRestartsUnstampedDisks(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t)
+	f.awaitIncarnation()
+	// One of the three that return is behind, and so does not stand itself.
+	f.Sites[2].Kill()
+	f.put("r0-s0/key", "saved")
+	for _, site := range f.Sites {
+		require.NoError(t, errors.Join(site.Reboot(), site.Backdate()))
+		f.unstamp(site.DataDir)
+	}
+	for _, site := range f.Sites[:3] {
+		require.NoError(t, site.Start())
+	}
+	f.await("the record", func() bool {
+		f.Run("admin", "vouch", "r0-s0", "r0-s1", "r0-s2")
+		value, _ := f.Run("get", "r0-s0/key", "--timeout", "2s")
+		return strings.Contains(value, "saved")
+	})
 }
 
 func TestFormattedVotersFoundNoCellOfARunningCluster(t *testing.T) {
