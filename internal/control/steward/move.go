@@ -49,22 +49,14 @@ func (s *Steward) Move(ctx context.Context, home string, from, to group.ID) erro
 	if state.Phase != wire.HomeState_SERVING {
 		return fmt.Errorf("%w: home %s is already moving", route.ErrRefused, home)
 	}
-	target := s.awaitSlack(ctx, groups[at].Quorum)
-	if target == nil {
-		return fmt.Errorf("%w: %v has no voter to spare", route.ErrRefused, to)
-	}
-
-	if shortage := target.Shortage; shortage != nil {
-		return fmt.Errorf("%w: %v is short of room at site %s", route.ErrRefused, to, shortage.Site)
-	}
-
 	if err := s.Maps.Publish(ctx, to); err != nil {
 		return err
 	}
-	epoch := state.Epoch + 1
-	if !s.prepare(ctx, from, target) || !s.awaitExpiry(ctx, from) {
-		return fmt.Errorf("%w: the time ran out before the move began", route.ErrRefused)
+	target, err := s.readyMove(ctx, from, groups[at].Quorum)
+	if err != nil {
+		return err
 	}
+	epoch := state.Epoch + 1
 	result, err := s.moveStep(ctx, from, &wire.MoveStep{
 		Step: wire.MoveStep_FREEZE, Home: home, Epoch: epoch, Target: uint64(to), TargetVoters: probe.Voters(target),
 	})
@@ -89,6 +81,30 @@ func (s *Steward) Move(ctx context.Context, home string, from, to group.ID) erro
 		return &wire.Change{Homes: []*wire.HomeEntry{{Name: home, Group: uint64(to), Epoch: epoch}}}, nil
 	})
 	return nil
+}
+
+// readyMove does what comes before a freeze, and returns the status of the target's leader. That takes
+// seconds, so the target is looked at again at the end.
+func (s *Steward) readyMove(ctx context.Context, from group.ID, to *wire.Quorum) (*wire.ReplicaStatus, error) {
+	target, err := s.fitTarget(ctx, to)
+	if err != nil {
+		return nil, err
+	}
+	if !s.prepare(ctx, from, target) || !s.awaitExpiry(ctx, from) {
+		return nil, fmt.Errorf("%w: the time ran out before the move began", route.ErrRefused)
+	}
+	return s.fitTarget(ctx, to)
+}
+
+func (s *Steward) fitTarget(ctx context.Context, to *wire.Quorum) (*wire.ReplicaStatus, error) {
+	switch target := s.awaitSlack(ctx, to); {
+	case target == nil:
+		return nil, fmt.Errorf("%w: %v has no voter to spare", route.ErrRefused, group.ID(to.Group))
+	case target.Shortage != nil:
+		return nil, fmt.Errorf("%w: %v is short of room at site %s", route.ErrRefused, group.ID(to.Group), target.Shortage.Site)
+	default:
+		return target, nil
+	}
 }
 
 // awaitSlack returns the status of a cell's leader, or nil if the cell has no voter to spare: a home

@@ -1,0 +1,56 @@
+package steward
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/control/probe"
+	"example.com/kestrel/internal/net/transport"
+	"example.com/kestrel/internal/net/transport/transporttest"
+	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/wire"
+)
+
+func TestNoHomeFreezesForATargetThatDiesWhileTheMoveIsPrepared(t *testing.T) {
+	for _, dies := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			hub, base, table := transporttest.NewHub(), topologytest.Reference(2, 1), route.NewTable()
+			defer hub.Close()
+			var dead atomic.Bool
+			prober := func(network transport.Network, replicas ...*wire.ReplicaStatus) *probe.Prober {
+				p := probe.New(network, table, func() []*wire.ReplicaStatus { return replicas }, false)
+				network.Handle(transport.KindDirectory, func(from string, payload []byte) {
+					message := &wire.DirectoryMessage{}
+					require.NoError(t, message.UnmarshalVT(payload))
+					if len(message.WarmRequests) > 0 {
+						dead.Store(dies)
+					} else if !dead.Load() {
+						p.Receive(from, message)
+					}
+				})
+				return p
+			}
+			target := &wire.Quorum{Group: uint64(firstCell + 1), Voters: []string{"r1-s0"}}
+			prober(hub.Join("r1-s0"), &wire.ReplicaStatus{Group: target.Group, Leading: true, Leader: "r1-s0"})
+			network, layout := hub.Join("r0-s0"), func() *topology.Topology { return base }
+			serveCell(t, network, "r0-s0")
+			table.Learn(firstCell, []string{"r0-s0"}, 0)
+			caller := route.NewCaller(route.Config{Site: "r0-s0", Network: network, Topology: layout, Table: table})
+			defer caller.Close()
+			s := &Steward{Config: Config{Site: "r0-s0", Network: network, Topology: layout, Caller: caller, Prober: prober(network)}}
+			_, err := caller.Stats(t.Context(), firstCell, "")
+			require.NoError(t, err)
+
+			if _, err = s.readyMove(t.Context(), firstCell, target); dies {
+				require.ErrorIs(t, err, route.ErrRefused)
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
+}
