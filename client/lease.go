@@ -32,6 +32,8 @@ type Lease struct {
 	recalled, recallUnseen bool
 	// parted says that the controller's last event was Released. Only Resumed may follow that.
 	parted bool
+	// unwanted says that Release was called during a handoff or delete, whose refusal then resumes nothing.
+	unwanted bool
 	// recallDue says that a recall has come, which waits while the lease is hidden.
 	recallDue bool
 	// working is whether Work runs, and worked whether it has started since the last interruption.
@@ -245,6 +247,10 @@ func (l *Lease) end(cause error) {
 // restore takes the lease up again after the cell has refused to end it.
 func (l *Lease) restore() {
 	if l.line == nil || l.session.closing {
+		return
+	}
+	if l.unwanted {
+		l.settle(ErrUnknown, false, false)
 		return
 	}
 	l.ended, l.doubted, l.departure = nil, true, nil

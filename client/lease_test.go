@@ -164,7 +164,7 @@ func TestAReleaseIsRepeatedUntilTheCellTakesIt(t *testing.T) {
 		lease := s.inherit()
 		outcome := start(func() error { return lease.Release(s.Context()) })
 		s.a.next().fail(kestrelv1.Failure_REFUSED)
-		s.is(<-outcome, client.ErrRefused)
+		s.isUnknown(<-outcome)
 		again := s.a.next()
 		s.holds(again.GetRelease().GetFence() == 7, "got %v", again.Operation)
 		again.succeed()

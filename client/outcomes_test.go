@@ -120,6 +120,17 @@ func TestALeaseDoesNotResumeAfterAnUnknownHandoff(t *testing.T) {
 	})
 }
 
+func TestALeaseThatIsReleasedDuringAHandoffDoesNotResume(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		lease := s.inherit()
+		start(func() error { return lease.Handoff(s.Context(), "next") })
+		s.is(lease.Release(s.Context()), client.ErrFenced)
+		s.a.next().fail(kestrelv1.Failure_REFUSED)
+		s.told(client.Released)
+		s.holds(s.a.next().GetRelease().GetFence() == 7, "the record was kept")
+	})
+}
+
 func TestOnlyResumedFollowsReleased(t *testing.T) {
 	playAlone(t, func(s *scene) {
 		lease := s.inherit()

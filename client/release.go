@@ -12,7 +12,7 @@ import (
 
 // Release ends the lease at once for the controller, lets its writes in flight finish, and then
 // frees the record for the next in its queue. [ErrFenced] says that the lease was over already.
-// After any other error the library keeps trying.
+// Any other error is [ErrUnknown], and the library keeps trying.
 func (l *Lease) Release(ctx context.Context) error {
 	return l.leaveAndWait(ctx, &kestrelv1.ReleaseRequest{})
 }
@@ -62,6 +62,7 @@ func (l *Lease) leaveAndWait(ctx context.Context, request *kestrelv1.ReleaseRequ
 		d = l.leave(request)
 	} else if d == nil || d.request.To == "" || d.request.To != request.To || d.request.Key == l.key {
 		defer s.unlock()
+		l.unwanted = l.unwanted || request.To == ""
 		return l.over()
 	}
 	s.unlock()
@@ -159,7 +160,8 @@ func (l *Lease) depart(d *departure, mates []*Lease) {
 	err := s.do(releaseOperation(request))
 	s.mu.Lock()
 	defer s.unlock()
-	if err != nil && d.abandoned && !errors.Is(err, errNowFenced) {
+	// Only a handoff whose caller still waits ends with its refusal. The library goes on with anything else.
+	if err != nil && !errors.Is(err, ErrUnknown) && (d.abandoned || request.To == "" && !errors.Is(err, ErrFenced)) {
 		err = failf(ErrUnknown, "%v", err)
 	}
 	if d.err = err; errors.Is(err, errNowFenced) && request.To == "" {

@@ -36,7 +36,8 @@ func TestNoHomeFreezesForATargetThatDiesWhileTheMoveIsPrepared(t *testing.T) {
 				return p
 			}
 			target := &wire.Quorum{Group: uint64(firstCell + 1), Voters: []string{"r1-s0"}}
-			prober(hub.Join("r1-s0"), &wire.ReplicaStatus{Group: target.Group, Leading: true, Leader: "r1-s0"})
+			voters := []*wire.ReplicaStatus_Peer{{Site: "r1-s0", Voter: true, Standing: true}}
+			prober(hub.Join("r1-s0"), &wire.ReplicaStatus{Group: target.Group, Leading: true, Leader: "r1-s0", Peers: voters})
 			network, layout := hub.Join("r0-s0"), func() *topology.Topology { return base }
 			serveCell(t, network, "r0-s0")
 			table.Learn(firstCell, []string{"r0-s0"}, 0)
