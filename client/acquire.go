@@ -25,7 +25,8 @@ func (s *Session) TryAcquire(ctx context.Context, key string, options ...Acquire
 
 // Acquire is like [Session.TryAcquire], but waits its turn if the record is held. The client's
 // timeout bounds only getting into the queue; after that it waits for as long as ctx lasts. It then
-// takes up to a second more to leave the queue, and the error is [ErrUnknown] if that is not enough.
+// takes up to a second more to leave the queue. The error is [ErrUnknown] if that is not enough, or if
+// its turn came first and may have created the record.
 func (s *Session) Acquire(ctx context.Context, key string, options ...AcquireOption) (*Lease, error) {
 	return s.acquire(ctx, key, terms{queue: true}.with(options))
 }
@@ -86,7 +87,7 @@ type claim struct {
 	// request is on its way to the cell. Date is zero until it has left.
 	request *operation
 	date    uint64
-	// refused says that the cell has turned it down, and undone that the cell has taken its cancel.
+	// refused says that the cell has turned it down, and undone that its cancel has left nothing of it.
 	refused, undone bool
 	// line is set while the claim is queued, and lease once it is granted.
 	line  *lifeline
@@ -97,10 +98,12 @@ type claim struct {
 	mates []*Lease
 	// waits says that the caller is willing to queue, and withdrawn that it has been told of a failure.
 	waits, withdrawn bool
+	// existing says that it creates no record.
+	existing bool
 	// whole says that the lease is the last of a bundle that comes as one.
 	whole bool
 	// firm says that the caller gets its lease even if that is recalled first, rather than ask again:
-	// a creation cannot be repeated, and requests could give way to each other for ever.
+	// a creation cannot be repeated, and a waiter would lose its place.
 	firm bool
 	// Events can overtake the answer. These record the ones that would make it out of date.
 	revoked  Fence
@@ -219,11 +222,11 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 		case l != nil && l.claim == nil && l.ended == nil && w.create == nil && !l.recalled:
 			s.unlock()
 			return l, nil, nil
-		case earlier != nil && earlier.line != nil && !w.queue:
+		case earlier != nil && earlier.line != nil && earlier.waits && !w.queue:
 			s.unlock()
 			return nil, nil, failf(ErrHeld, "the session is already waiting for %q", key)
 		case earlier != nil:
-			w.patient = w.patient || earlier.line != nil
+			w.patient = w.patient || earlier.line != nil && earlier.waits
 			busy = earlier.cleared
 		case l != nil:
 			if l.dropped == nil {
@@ -247,7 +250,7 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 func (w *waiter) send(key string) *claim {
 	s := w.session
 	c := &claim{
-		session: s, key: key, id: newRequestID(), waits: w.queue, whole: w.recall, firm: w.recall || w.create != nil,
+		session: s, key: key, id: newRequestID(), waits: w.queue, existing: w.existing, whole: w.recall, firm: w.queue || w.create != nil,
 		outcome: make(chan error, 1), cleared: make(chan struct{}),
 	}
 	s.claims[key], c.stale = c, s.leases[key]
@@ -313,9 +316,7 @@ func (w *waiter) finishClaim(c *claim) (*Lease, error) {
 	if c.date != 0 && !c.refused {
 		c.withdrawn = !errors.Is(err, errRestart)
 		c.cancel()
-		if w.last = c; !c.wasQueued {
-			w.uncertain = true
-		}
+		w.uncertain, w.last = w.uncertain || !c.wasQueued || w.last != nil && !w.last.undone, c
 		return nil, err
 	}
 	c.clear()
@@ -333,13 +334,13 @@ func (c *claim) cancel() {
 	s, request := c.session, &kestrelv1.CancelRequest{Key: c.key, RequestId: c.id, Renewal: c.date}
 	s.cancelling[c.id] = struct{}{}
 	go func() {
-		err := s.insist(func(uint64, bool) *kestrelv1.Operation {
+		result := s.insist(func(uint64, bool) *kestrelv1.Operation {
 			return &kestrelv1.Operation{Kind: &kestrelv1.Operation_Cancel{Cancel: request}}
 		})
 		s.mu.Lock()
 		defer s.unlock()
 		delete(s.cancelling, c.id)
-		c.undone = err == nil
+		c.undone = result != nil && (!result.Late || c.existing)
 		c.clear()
 	}()
 }

@@ -168,3 +168,17 @@ func TestAfterAnUnknownHandoffABundleGoesToThePoolAsOne(t *testing.T) {
 		s.is(<-outcome, client.ErrUnknown)
 	})
 }
+
+func TestNoWorkStartsOnPartOfABundleThatComesRecalled(t *testing.T) {
+	work := func(context.Context, *client.Lease) { t.Error("work began on a recalled bundle") }
+	play(t, client.Controller{Work: work}, []string{"a:1"}, func(s *scene) {
+		outcome := start(func() error { _, err := s.session.Request(s.Context(), "home/2"); return err })
+		request := s.a.next()
+		request.queue(at(1, 10, 0))
+		id := request.GetAcquire().RequestId
+		first, second := bundled("home/1", 7, id, true), bundled("home/2", 8, id, false)
+		first.Grant.Recalled, second.Grant.Recalled = true, true
+		s.a.push(at(1, 10, 2), first, second)
+		s.is(<-outcome, nil)
+	})
+}

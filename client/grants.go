@@ -94,6 +94,8 @@ func (s *Session) take(a *attachment, grant *kestrelv1.Grant, asker *claim) {
 	if c != nil && c != asker && c.line != nil {
 		c.restart()
 	}
+	// To join may reveal the lease, and its recalled mates must not leave without it.
+	l.recallDue = grant.Recalled
 	l.join(a.lifeline)
 	if grant.Recalled {
 		l.recall()
@@ -185,7 +187,7 @@ func (s *Session) homeMoved(a *attachment, home string, waiting []uint64) {
 // refuse gives back some new grants of one bundle. One that a cancel is about to undo is left to that:
 // a release would pass the record to this session's pool.
 func (s *Session) refuse(grants ...*kestrelv1.Grant) {
-	var unseen []*kestrelv1.Grant
+	var unseen []fenced
 	for _, grant := range grants {
 		key, fence := strings.Clone(grant.GetKey()), Fence(grant.GetFence())
 		switch _, undone := s.cancelling[grant.GetRequestId()]; {
@@ -194,36 +196,21 @@ func (s *Session) refuse(grants ...*kestrelv1.Grant) {
 			s.shun(key, fence)
 		case grant.GetRepeated() && grant.RequestId == 0 && !s.closing && !s.claims[key].shuns():
 			s.shun(key, fence)
-			unseen = append(unseen, &kestrelv1.Grant{Key: key, Fence: grant.Fence})
+			unseen = append(unseen, fenced{key, fence})
 		default:
 			s.discard(key, fence)
 		}
 	}
 	if len(unseen) > 0 {
-		go s.askAgain(unseen)
-	}
-}
-
-// askAgain has the cell replace repeated grants, whose originals a move may have overtaken, with new ones.
-func (s *Session) askAgain(grants []*kestrelv1.Grant) {
-	for i, first := range grants {
-		request := &kestrelv1.ReleaseRequest{Key: first.Key, Fence: first.Fence, ToPool: true, Unseen: true}
-		for _, mate := range grants[i+1:] {
-			request.BundleFences = append(request.BundleFences, mate.Fence)
-		}
-		// That one fence was out of date says nothing of the others.
-		if s.insist(releaseOperation(request)) == nil {
-			return
-		}
+		// A move may have overtaken their originals. The cell then grants them again.
+		go s.releaseLot(unseen, true)
 	}
 }
 
 // discard releases a grant that the controller does not hold, in case the cell thinks that it does.
 func (s *Session) discard(key string, fence Fence) {
 	if s.shun(key, fence); !s.closing {
-		go func() {
-			_ = s.insist(releaseOperation(&kestrelv1.ReleaseRequest{Key: key, Fence: uint64(fence), ToPool: true}))
-		}()
+		go s.releaseLot([]fenced{{key, fence}}, false)
 	}
 }
 

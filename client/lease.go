@@ -32,8 +32,9 @@ type Lease struct {
 	recalled, recallUnseen bool
 	// parted says that the controller's last event was Released. Only Resumed may follow that.
 	parted bool
-	// unwanted says that Release was called during a handoff or delete, whose refusal then resumes nothing.
-	unwanted bool
+	// undecided says that a handoff or delete is under way, whose refusal resumes the lease. Unwanted
+	// says that Release has been called since, so that it does not.
+	undecided, unwanted bool
 	// recallDue says that a recall has come, which waits while the lease is hidden.
 	recallDue bool
 	// working is whether Work runs, and worked whether it has started since the last interruption.
@@ -246,11 +247,11 @@ func (l *Lease) end(cause error) {
 
 // restore takes the lease up again after the cell has refused to end it.
 func (l *Lease) restore() {
-	if l.line == nil || l.session.closing {
+	if l.undecided = false; l.line == nil || l.session.closing {
 		return
 	}
 	if l.unwanted {
-		l.settle(ErrUnknown, false, false)
+		l.insistOnRelease(false)
 		return
 	}
 	l.ended, l.doubted, l.departure = nil, true, nil

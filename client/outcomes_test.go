@@ -42,21 +42,37 @@ func TestClosingDoesNotRefuseACreationThatHasLeft(t *testing.T) {
 }
 
 func TestAWaiterIsRefusedOnlyOnceItHasLeftTheQueue(t *testing.T) {
-	for _, taken := range []bool{true, false} {
-		playAlone(t, func(s *scene) {
-			ctx, giveUp := context.WithCancel(s.Context())
-			outcome := start(func() error { _, err := s.session.Acquire(ctx, key); return err })
-			acquire := s.a.next()
-			acquire.queue(at(1, 10, 0))
-			giveUp()
-			if cancel := s.cancelOf(acquire); taken {
-				cancel.succeed()
-				s.is(<-outcome, client.ErrRefused)
-			} else {
-				s.isUnknown(<-outcome)
-			}
-		})
+	for want, answers := range map[error][]*kestrelv1.OperationResult{client.ErrRefused: {{}}, client.ErrUnknown: {nil, {Late: true}}} {
+		for _, answer := range answers {
+			playAlone(t, func(s *scene) {
+				ctx, giveUp := context.WithCancel(s.Context())
+				outcome := start(func() error { _, err := s.session.Acquire(ctx, key); return err })
+				acquire := s.a.next()
+				acquire.queue(at(1, 10, 0))
+				giveUp()
+				if cancel := s.cancelOf(acquire); answer != nil {
+					cancel.answer(answer)
+				}
+				s.is(<-outcome, want)
+			})
+		}
 	}
+}
+
+func TestABundleWhoseDeleteIsUnknownGoesToItsPoolWhole(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		leases := s.inheritPair()
+		ctx, giveUp := context.WithCancel(s.Context())
+		outcome := start(func() error {
+			_, err := s.session.Write(ctx, client.Mutation{Lease: leases[0], Delete: true}, client.Mutation{Lease: leases[1], Delete: true})
+			return err
+		})
+		s.a.next()
+		giveUp()
+		s.isUnknown(<-outcome)
+		s.holds(len(s.a.next().GetRelease().GetBundleFences()) == 1, "the bundle is given up in parts")
+		s.a.expectNothing()
+	})
 }
 
 func TestAnAcquireThatIsGivenUpBeforeItLeavesNeverDoes(t *testing.T) {
@@ -124,6 +140,7 @@ func TestALeaseThatIsReleasedDuringAHandoffDoesNotResume(t *testing.T) {
 	playAlone(t, func(s *scene) {
 		lease := s.inherit()
 		start(func() error { return lease.Handoff(s.Context(), "next") })
+		s.is(<-putAsync(lease, ""), client.ErrRefused)
 		s.is(lease.Release(s.Context()), client.ErrFenced)
 		s.a.next().fail(kestrelv1.Failure_REFUSED)
 		s.told(client.Released)

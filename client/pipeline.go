@@ -138,24 +138,29 @@ func (s *Session) expireOperations() {
 }
 
 // do makes an operation and waits for its outcome. Only the session's end interrupts it.
-func (s *Session) do(encode encoder) error {
-	outcome, now := make(chan error, 1), time.Now()
+func (s *Session) do(encode encoder) (result *kestrelv1.OperationResult, err error) {
+	done, now := make(chan struct{}), time.Now()
 	s.mu.Lock()
 	s.submit(&operation{
-		Request:  functions{newRequestID(), encode, func(_ *kestrelv1.OperationResult, err error) { outcome <- err }},
+		Request: functions{newRequestID(), encode, func(answer *kestrelv1.OperationResult, failure error) {
+			result, err = answer, failure
+			close(done)
+		}},
 		Deadline: now.Add(s.client.timeout),
 	}, now)
 	s.unlock()
-	return <-outcome
+	<-done
+	return result, err
 }
 
-// insist repeats a release or a cancel, which are safe to repeat, until the cell has taken it.
-func (s *Session) insist(encode encoder) error {
+// insist repeats a release or a cancel, which are safe to repeat, until the cell has taken it. It
+// returns the result, or nil if there was nothing to do or the session has ended.
+func (s *Session) insist(encode encoder) *kestrelv1.OperationResult {
 	for {
-		err := s.do(encode)
+		result, err := s.do(encode)
 		again := errors.Is(err, ErrRefused) || errors.Is(err, ErrUnknown) && !errors.Is(err, errNowFenced)
 		if !again || !sleep.For(s.life, limits.RenewalPeriod) {
-			return err
+			return result
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -107,6 +108,9 @@ func endedByLease(ctx context.Context) bool {
 
 // over is the error for using a lease that has ended.
 func (l *Lease) over() error {
+	if l.undecided && l.line != nil && !l.unwanted && (l.departure == nil || !l.departure.abandoned) {
+		return failf(ErrRefused, "%q is being handed off or deleted, and its lease resumes if that is refused", l.key)
+	}
 	return failf(ErrFenced, "%q under fence %d: %v", l.key, l.fence, l.ended)
 }
 
@@ -144,7 +148,7 @@ func (l *Lease) leave(request *kestrelv1.ReleaseRequest) *departure {
 	}
 	for _, leaving := range append([]*Lease{l}, mates...) {
 		leaving.end(ErrReleased)
-		leaving.departure = d
+		leaving.departure, leaving.undecided = d, request.To != ""
 		leaving.whenIdle = func() {
 			if d.writing.Add(-1) == 0 {
 				l.depart(d, mates)
@@ -157,7 +161,7 @@ func (l *Lease) leave(request *kestrelv1.ReleaseRequest) *departure {
 
 func (l *Lease) depart(d *departure, mates []*Lease) {
 	s, request := l.session, d.request
-	err := s.do(releaseOperation(request))
+	_, err := s.do(releaseOperation(request))
 	s.mu.Lock()
 	defer s.unlock()
 	// Only a handoff whose caller still waits ends with its refusal. The library goes on with anything else.
@@ -168,39 +172,89 @@ func (l *Lease) depart(d *departure, mates []*Lease) {
 		d.err = nil
 	}
 	close(d.done)
-	if len(mates) > 0 && errors.Is(err, ErrUnknown) {
-		// Unless the handoff has applied, the bundle goes to its pool in one piece.
-		s.unlock()
-		_ = s.insist(releaseOperation(&kestrelv1.ReleaseRequest{Key: l.key, Fence: request.Fence, ToPool: true, BundleFences: request.BundleFences}))
-		s.mu.Lock()
-	}
-	l.settle(err, request.To != "", request.ToPool || request.To != "")
-	// That one fence was out of date says nothing of the others.
-	if errors.Is(err, errNowFenced) {
-		err = ErrUnknown
-	} else if errors.Is(err, ErrFenced) {
-		err = ErrRefused
-	}
-	for _, mate := range mates {
-		mate.settle(err, true, true)
+	switch {
+	case request.To == "" && err != nil && !errors.Is(err, ErrFenced) && !errors.Is(err, errNowFenced):
+		l.insistOnRelease(request.ToPool)
+	case err == nil:
+		for _, left := range append(mates, l) {
+			left.drop()
+		}
+	case errors.Is(err, errNowFenced):
+		l.drop()
+		s.giveToPool(mates)
+	case errors.Is(err, ErrUnknown):
+		s.giveToPool(append([]*Lease{l}, mates...))
+	default:
+		// That one fence was out of date says nothing of the others.
+		if errors.Is(err, ErrFenced) {
+			l.drop()
+		}
+		for _, left := range append([]*Lease{l}, mates...) {
+			left.restore()
+		}
 	}
 }
 
-// settle acts on the outcome of a release, handoff or delete. If the controller cannot resume the
-// lease and the cell may still hold it, the library insists on a release.
-func (l *Lease) settle(err error, resumable, toPool bool) {
+// insistOnRelease is for a lease that the controller cannot resume, and that the cell may still hold.
+func (l *Lease) insistOnRelease(toPool bool) {
 	s := l.session
-	switch {
-	case err == nil || errors.Is(err, ErrFenced) || errors.Is(err, errNowFenced):
+	go func() {
+		s.insist(releaseOperation(&kestrelv1.ReleaseRequest{Key: l.key, Fence: uint64(l.fence), ToPool: toPool}))
+		s.mu.Lock()
+		defer s.unlock()
 		l.drop()
-	case resumable && !errors.Is(err, ErrUnknown):
-		l.restore()
-	default:
+	}()
+}
+
+// fenced names a lease as the cell knows it.
+type fenced struct {
+	key   string
+	fence Fence
+}
+
+// releaseLot gives leases of one bundle to their pool in one step, and returns once the cell has taken that.
+func (s *Session) releaseLot(lot []fenced, unseen bool) {
+	var fences []uint64
+	for _, mate := range lot[1:] {
+		fences = append(fences, uint64(mate.fence))
+	}
+	through := func(one fenced) bool {
+		request := &kestrelv1.ReleaseRequest{Key: one.key, Fence: uint64(one.fence), BundleFences: fences, ToPool: true, Unseen: unseen}
+		return s.insist(releaseOperation(request)) != nil
+	}
+	if through(lot[0]) {
+		return
+	}
+	// That one fence was out of date says nothing of the others. The first that is not takes all along.
+	var rest sync.WaitGroup
+	for _, mate := range lot[1:] {
+		rest.Go(func() { through(mate) })
+	}
+	rest.Wait()
+}
+
+// giveToPool is for leases whose handoff or delete may have applied. If not, each bundle goes to its pool in one piece.
+func (s *Session) giveToPool(leases []*Lease) {
+	lots := map[[2]string][]*Lease{}
+	for _, l := range leases {
+		name := [2]string{l.bundle}
+		if l.undecided = false; l.bundle == "" {
+			name[1] = l.key
+		}
+		lots[name] = append(lots[name], l)
+	}
+	for _, lot := range lots {
 		go func() {
-			_ = s.insist(releaseOperation(&kestrelv1.ReleaseRequest{Key: l.key, Fence: uint64(l.fence), ToPool: toPool}))
+			names := make([]fenced, len(lot))
+			for i, l := range lot {
+				names[i] = fenced{l.key, l.fence}
+			}
+			s.releaseLot(names, false)
 			s.mu.Lock()
 			defer s.unlock()
-			l.drop()
+			for _, l := range lot {
+				l.drop()
+			}
 		}()
 	}
 }

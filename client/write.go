@@ -149,6 +149,7 @@ func (s *Session) startWrite(ctx context.Context, w *write) error {
 	for _, m := range batch {
 		if m.Delete {
 			m.Lease.end(ErrReleased)
+			m.Lease.undecided = true
 		}
 	}
 	return nil
@@ -234,23 +235,25 @@ func (w *write) finish(result *kestrelv1.OperationResult, err error) {
 	if err == nil && len(versions) != len(w.mutations) {
 		err = failf(ErrUnknown, "the node answered %d mutations with %d versions", len(w.mutations), len(versions))
 	}
-	fenced := errors.Is(err, ErrFenced) || errors.Is(err, errNowFenced)
+	over := errors.Is(err, ErrFenced) || errors.Is(err, errNowFenced)
+	var perhapsDeleted []*Lease
 	for i, m := range w.mutations {
 		l := m.Lease
 		switch {
-		case fenced && len(w.mutations) == 1:
+		case over && len(w.mutations) == 1, m.Delete && err == nil:
 			l.drop()
-		case m.Delete && errors.Is(err, ErrFenced):
+		case m.Delete && errors.Is(err, ErrUnknown):
+			perhapsDeleted = append(perhapsDeleted, l)
+		case m.Delete:
 			// The cell does not say which of a batch's fences was out of date. That lease ends by its own notice.
 			l.restore()
-		case m.Delete && fenced:
-			l.settle(ErrUnknown, false, true)
-		case m.Delete:
-			l.settle(err, true, true)
 		case err == nil && versions[i] > l.version:
 			l.value, l.version = m.Value, versions[i]
 		}
 		l.review()
+	}
+	if len(perhapsDeleted) > 0 {
+		s.giveToPool(perhapsDeleted)
 	}
 	if w.versions, w.err = versions, err; s.lastEnded == nil {
 		s.ended = w

@@ -5,4 +5,4 @@
 - **Cause:** a delete with a queue cleared only value and version.
 - **Fix:** it clears label, pool and origin too.
 - **Cost:** none.
-- **Test:** `TestCancelledWaitersDoNotBringADeletedRecordBack` in `internal/core/lease`.
+- **Test:** `TestACancelSaysWhetherItsWaiterMayHaveBeenGranted` in `internal/core/lease`.

@@ -24,6 +24,7 @@ class ScriptedSession(kestrel.Session):
     def __init__(self) -> None:
         self.calls: SimpleQueue[tuple[str, Message]] = SimpleQueue()
         self.bundle, self.fence, self.released = "", 0, threading.Event()
+        self.failures: list[kestrel.Error] = []
         super().__init__(kestrel.Client("http://127.0.0.1:1"), "scripted")
 
     def _renew(self) -> None: ...
@@ -35,6 +36,8 @@ class ScriptedSession(kestrel.Session):
             return {"site": "site", "ttl_ms": 3_600_000, "renewal_period_ms": 200}
         if method != "Acquire" or request["queue"]:
             self.calls.put((method, request))
+        if self.failures:
+            raise self.failures.pop()
         if method == "Release":
             self.released.wait()
         answer: Message = {"cursor": cursor(1, 0), "fresh": True}
@@ -60,6 +63,16 @@ class MoveTest(unittest.TestCase):
         self.assertTrue(all(lease.lost for lease in leases))
         self.assertEqual(self.session.calls.get(timeout=30)[1]["bundle_fences"], [2, 3])
 
+    def test_a_failed_release_is_repeated_in_one_step(self) -> None:
+        first, *mates = (self.session.acquire(f"h/{i}") for i in range(3))
+        first.mates = mates
+        self.session.failures.append(kestrel.Refused("the node is stopping"))
+        self.assertRaises(kestrel.Unknown, first.release)
+        for _ in range(2):
+            _, request = self.session.calls.get(timeout=30)
+            self.assertEqual((request["fence"], request["bundle_fences"]), (1, [2, 3]))
+        self.assertTrue(self.session.calls.empty())
+
     def test_many_leases_take_few_threads(self) -> None:
         for i in range(200):
             self.session.acquire(f"h/{i}")
@@ -68,6 +81,22 @@ class MoveTest(unittest.TestCase):
         self.assertLess(threading.active_count() - before, 20)
         self.session.released.set()
         self.assertEqual(len({self.session.calls.get(timeout=30)[1]["key"] for _ in range(200)}), 200)
+
+    def test_a_lease_that_was_lost_on_the_way_is_given_back(self) -> None:
+        lease = self.session.acquire("h/a")
+        self.session._confirm([{**cursor(1, 0), "ended": True, "sequence": 0}], {})
+        repeated = {"kind": "GRANTED", "grant": grant("h/a", lease.fence, epoch="1")}
+        self.session._apply({"cursor": cursor(2, 1), "events": [repeated]})
+        self.assertEqual(self.session.calls.get(timeout=30)[0], "Release")
+
+    def test_a_waiter_takes_a_lease_that_comes_recalled(self) -> None:
+        threads = ThreadPoolExecutor()
+        self.addCleanup(threads.shutdown, wait=False)
+        waiting = threads.submit(self.session.acquire, "h/a", wait=True)
+        request_id = self.session.calls.get(timeout=30)[1]["request_id"]
+        granted = {"kind": "GRANTED", "grant": grant("h/a", 9, request_id=request_id, recalled=True)}
+        self.session._apply({"cursor": cursor(1, 1), "events": [granted]})
+        self.assertTrue(waiting.result(timeout=30).recalled)
 
     def test_a_waiter_keeps_its_place(self) -> None:
         threads = ThreadPoolExecutor()

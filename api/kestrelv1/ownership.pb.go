@@ -1273,7 +1273,8 @@ type AcquireRequest struct {
 	// The records of a home that one session holds under the same label move as one.
 	Bundle string `protobuf:"bytes,4,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	// Unique within the session, and needed with `queue`. With zero, the node chooses one, and itself
-	// cancels the acquire if it cannot report the outcome.
+	// cancels the acquire if it cannot report the outcome. That dies with the node, so a session that
+	// is to outlive its node must choose its IDs.
 	RequestId uint64 `protobuf:"fixed64,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Fail with NOT_FOUND rather than create the record. If it is deleted while the request is
 	// queued, a REVOKED event names its key, and the request is over.
@@ -1593,7 +1594,10 @@ func (x *CancelRequest) GetRenewal() uint64 {
 }
 
 type CancelResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The acquire was not waiting in the queue, so it may have been granted first. The record then has its
+	// pool and label back, but one that the grant made, as after a delete, still exists.
+	Late          bool `protobuf:"varint,1,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1626,6 +1630,13 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
 	return file_kestrel_v1_ownership_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CancelResponse) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
 }
 
 type ReleaseRequest struct {
@@ -2090,7 +2101,7 @@ type Mutation struct {
 	// owner's session. Zero is a write by someone who only knows the fence.
 	Sequence uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The sequence of the lease's previous write if that is still in flight, and otherwise zero.
-	// This write then waits for that one, and is refused if that one never applies.
+	// This write then waits until the cell has applied or refused that one, and is refused if it never arrives.
 	After         uint64 `protobuf:"varint,7,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2561,7 +2572,9 @@ type OperationResult struct {
 	// For a batch: how much the stream should have unanswered for this home, counting an operation as
 	// its size plus 1,024. More only waits at the node, which stops reading the stream or refuses it.
 	// Releases before 0.4.0 leave it zero.
-	Credit        uint32 `protobuf:"varint,6,opt,name=credit,proto3" json:"credit,omitempty"`
+	Credit uint32 `protobuf:"varint,6,opt,name=credit,proto3" json:"credit,omitempty"`
+	// For a cancel: as in CancelResponse.
+	Late          bool `protobuf:"varint,7,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2636,6 +2649,13 @@ func (x *OperationResult) GetCredit() uint32 {
 		return x.Credit
 	}
 	return 0
+}
+
+func (x *OperationResult) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
 }
 
 type Record struct {
@@ -3756,8 +3776,9 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x06R\trequestId\x12\x18\n" +
-	"\arenewal\x18\x04 \x01(\x04R\arenewal\"\x10\n" +
-	"\x0eCancelResponse\"\xed\x01\n" +
+	"\arenewal\x18\x04 \x01(\x04R\arenewal\"$\n" +
+	"\x0eCancelResponse\x12\x12\n" +
+	"\x04late\x18\x01 \x01(\bR\x04late\"\xed\x01\n" +
 	"\x0eReleaseRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -3823,14 +3844,15 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x03get\x18\a \x01(\v2\x16.kestrel.v1.GetRequestH\x00R\x03getB\x06\n" +
 	"\x04kind\"H\n" +
 	"\x0fOperateResponse\x125\n" +
-	"\aresults\x18\x01 \x03(\v2\x1b.kestrel.v1.OperationResultR\aresults\"\xe9\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x1b.kestrel.v1.OperationResultR\aresults\"\xfd\x01\n" +
 	"\x0fOperationResult\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12-\n" +
 	"\afailure\x18\x02 \x01(\v2\x13.kestrel.v1.FailureR\afailure\x12\x1a\n" +
 	"\bversions\x18\x03 \x03(\x04R\bversions\x125\n" +
 	"\aacquire\x18\x04 \x01(\v2\x1b.kestrel.v1.AcquireResponseR\aacquire\x12*\n" +
 	"\x06record\x18\x05 \x01(\v2\x12.kestrel.v1.RecordR\x06record\x12\x16\n" +
-	"\x06credit\x18\x06 \x01(\rR\x06credit\"\xb8\x01\n" +
+	"\x06credit\x18\x06 \x01(\rR\x06credit\x12\x12\n" +
+	"\x04late\x18\a \x01(\bR\x04late\"\xb8\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

@@ -1773,8 +1773,10 @@ type Result struct {
 	Epoch uint64 `protobuf:"varint,14,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// For a drain by name: the homes that have ever moved from or to the cell, with only name, phase and
 	// epoch, and how much of the count is in frozen ones.
-	Homes         []*HomeState `protobuf:"bytes,15,rep,name=homes,proto3" json:"homes,omitempty"`
-	Frozen        uint64       `protobuf:"varint,16,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	Homes  []*HomeState `protobuf:"bytes,15,rep,name=homes,proto3" json:"homes,omitempty"`
+	Frozen uint64       `protobuf:"varint,16,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// For a cancel: as in the API.
+	Late          bool `protobuf:"varint,17,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1919,6 +1921,13 @@ func (x *Result) GetFrozen() uint64 {
 		return x.Frozen
 	}
 	return 0
+}
+
+func (x *Result) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
 }
 
 // Grant is a lease with the record's last value, or in a stream a change to a lease.
@@ -3767,9 +3776,7 @@ type SavedRecord struct {
 	// The lease began in one step with others of its bundle.
 	Together bool `protobuf:"varint,26,opt,name=together,proto3" json:"together,omitempty"`
 	// Absent if all of it is empty.
-	Before *Before `protobuf:"bytes,27,opt,name=before,proto3" json:"before,omitempty"`
-	// The record exists only because of a provisional acquire.
-	Blank         bool `protobuf:"varint,28,opt,name=blank,proto3" json:"blank,omitempty"`
+	Before        *Before `protobuf:"bytes,27,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3991,13 +3998,6 @@ func (x *SavedRecord) GetBefore() *Before {
 		return x.Before
 	}
 	return nil
-}
-
-func (x *SavedRecord) GetBlank() bool {
-	if x != nil {
-		return x.Blank
-	}
-	return false
 }
 
 // Before is what a grant overwrote of a record.
@@ -4962,7 +4962,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04THAW\x10\x05\x12\v\n" +
 	"\aRESTORE\x10\x06\"9\n" +
 	"\aResults\x12.\n" +
-	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xe2\x03\n" +
+	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xf6\x03\n" +
 	"\x06Result\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
@@ -4982,7 +4982,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\task_again\x18\r \x01(\bR\baskAgain\x12\x14\n" +
 	"\x05epoch\x18\x0e \x01(\x04R\x05epoch\x12-\n" +
 	"\x05homes\x18\x0f \x03(\v2\x17.kestrel.wire.HomeStateR\x05homes\x12\x16\n" +
-	"\x06frozen\x18\x10 \x01(\x04R\x06frozen\"\x9a\x03\n" +
+	"\x06frozen\x18\x10 \x01(\x04R\x06frozen\x12\x12\n" +
+	"\x04late\x18\x11 \x01(\bR\x04late\"\x9a\x03\n" +
 	"\x05Grant\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.kestrel.wire.Grant.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -5193,7 +5194,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06bundle\x18\x06 \x01(\tR\x06bundle\x12\x1a\n" +
 	"\bexisting\x18\a \x01(\bR\bexisting\x12\x16\n" +
 	"\x06recall\x18\b \x01(\bR\x06recall\x12\x12\n" +
-	"\x04heir\x18\t \x01(\bR\x04heir\"\xbc\x06\n" +
+	"\x04heir\x18\t \x01(\bR\x04heir\"\xa6\x06\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -5226,8 +5227,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"valueBytes\x88\x01\x01\x12\x18\n" +
 	"\aepisode\x18\x19 \x01(\x04R\aepisode\x12\x1a\n" +
 	"\btogether\x18\x1a \x01(\bR\btogether\x12,\n" +
-	"\x06before\x18\x1b \x01(\v2\x14.kestrel.wire.BeforeR\x06before\x12\x14\n" +
-	"\x05blank\x18\x1c \x01(\bR\x05blankB\x0e\n" +
+	"\x06before\x18\x1b \x01(\v2\x14.kestrel.wire.BeforeR\x06beforeB\x0e\n" +
 	"\f_value_bytes\"\x87\x01\n" +
 	"\x06Before\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x16\n" +

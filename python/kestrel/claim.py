@@ -33,7 +33,7 @@ class Claim:
     @property
     def firm(self) -> bool:
         """Whether a lease that is recalled at once is the outcome, since asking again would not help."""
-        return "create" in self.terms or "recall" in self.terms
+        return "create" in self.terms or bool(self.terms.get("queue"))
 
     @property
     def leases(self) -> list[Lease]:

@@ -64,6 +64,8 @@ class Session:
     def acquire(self, key: str, *, wait: bool = False, if_exists: bool = False) -> Lease:
         """Take a record's lease, or raise Held. With wait, queue for it without a time limit.
 
+        A lease that was waited for may come recalled, if someone further back has requested the record.
+
         With if_exists, raise NotFound rather than create the record. Held is also raised while this
         session has a lease of the record that is not lost. After any other error the caller is not the
         owner and will not become it.
@@ -133,7 +135,7 @@ class Session:
             if held and (own := self._leases.get(key)) and own is not claim.lease and not own.lost:
                 raise
             # A queue refuses only the owner, so the cell still counts a lease that is over here.
-            if error.ask_again or held and (terms.get("queue") and not claim.firm or claim.crossed):
+            if error.ask_again or held and (terms.get("queue") and "recall" not in terms or claim.crossed):
                 return None
             raise
         finally:
@@ -373,8 +375,10 @@ class Session:
         if claim and grant.get("deleted"):
             claim.deleted = True
             return
-        if lease and lease.fence < fence:
+        if lease and (lease.fence < fence or lease.lost):
+            # One that ended with its attachment may live on in the cell that its home has moved to.
             self._drop(lease)
+            lease = None
         known = lease is not None and lease.fence == fence
         handed = not known and not int(grant["request_id"])
         if revoked or grant["recalled"] or handed:

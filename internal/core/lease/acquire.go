@@ -34,8 +34,7 @@ func (s *State) acquire(operation *wire.Operation, h *home, acquire *wire.Acquir
 		return result
 	}
 	r := s.records[acquire.Key]
-	absent := r == nil
-	if absent {
+	if r == nil {
 		r = s.create(h, acquire.Key)
 	}
 	s.settle(r)
@@ -56,7 +55,6 @@ func (s *State) acquire(operation *wire.Operation, h *home, acquire *wire.Acquir
 		result.Code = wire.Code_QUEUED
 	default:
 		s.grantLabelled(r, mine.claim, acquired, acquire.Bundle)
-		r.blank = absent && s.current()
 		result.Grant = &wire.Grant{Fence: uint64(r.fence)}
 	}
 	return result

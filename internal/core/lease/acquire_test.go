@@ -69,7 +69,6 @@ func TestACancelledAcquireNeverComesBackToItsCaller(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, unknown := newCell(t), acquire(1, "h/a")
-			c.ok(release(4, &wire.Release{Key: "h/a", Fence: c.take(4, "h/a")}))
 			c.all(unknown, standBy(2, 1))
 			before(c)
 			c.restart()

@@ -35,7 +35,7 @@ func compact(before *wire.Before) *wire.Before {
 }
 
 // commit makes what the last acquire did to the record final.
-func (r *record) commit() { r.provisional, r.blank, r.before = false, false, nil }
+func (r *record) commit() { r.provisional, r.before = false, nil }
 
 func (s *State) cancel(id SessionID, h *home, cancel *wire.Cancel) *wire.Result {
 	if s.current() {
@@ -44,19 +44,21 @@ func (s *State) cancel(id SessionID, h *home, cancel *wire.Cancel) *wire.Result 
 		s.keepReceipt(cancel.Acquire, cancelledIn(h))
 	}
 	r, cancelled := s.records[cancel.Key], claim{s.sessions[id], cancel.Acquire}
+	mine := func(w waiter) bool { return w.claim == cancelled }
+	result := &wire.Result{Late: s.current() && (r == nil || !slices.ContainsFunc(r.queue, mine))}
 	if r == nil || cancel.Acquire == 0 {
-		return &wire.Result{}
+		return result
 	}
-	s.dequeue(r, func(w waiter) bool { return w.claim == cancelled })
+	s.dequeue(r, mine)
 	if s.legacy() {
 		if r.owner == cancelled {
 			s.vacate(r, true)
 		}
-		return &wire.Result{}
+		return result
 	}
 	granted := matching(slices.Clone(r.mates()), func(mate *record) bool { return s.undo(mate, id, cancel.Acquire) })
 	if len(granted) == 0 {
-		return &wire.Result{}
+		return result
 	}
 	if granted[0].together {
 		// The rest of the lot may have come without an acquire, or in answer to another.
@@ -77,7 +79,7 @@ func (s *State) cancel(id SessionID, h *home, cancel *wire.Cancel) *wire.Result 
 			r.lastOwner = lastOwner
 		}
 	}
-	return &wire.Result{}
+	return result
 }
 
 // undo takes back what an acquire did to a record, even if its lease has ended since. Its caller
@@ -98,10 +100,6 @@ func (s *State) undo(r *record, caller SessionID, acquire uint64) (granted bool)
 	}
 	granted = r.owner.acquire == acquire
 	returned, unused, before := r.held() && r.owner.id == caller, r.provisional, r.before
-	if r.blank && (granted || !r.held()) {
-		s.delete(r, false)
-		return false
-	}
 	// An heir of the caller's pool keeps a record that was in no other.
 	strayed := unused && r.held() && !returned && before.GetPool() != "" && before.GetPool() != r.pool
 	s.reindex(r, func() {

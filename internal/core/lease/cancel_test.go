@@ -102,22 +102,14 @@ func TestACancelPutsBackWhatItsGrantOverwrote(t *testing.T) {
 	}
 }
 
-func TestACancelLeavesWhatItsLeaseHasWritten(t *testing.T) {
-	c, used := newCell(t), acquire(1, "h/a")
-	c.ok(write(&wire.Mutation{Key: "h/a", Fence: c.ok(used).Grant.Fence, Value: []byte("saved")}))
-	c.ok(cancel(1, "h/a", used.Id))
-	require.Equal(t, "saved", string(c.read("h/a").Value))
-}
-
-func TestCancelledWaitersDoNotBringADeletedRecordBack(t *testing.T) {
+func TestACancelSaysWhetherItsWaiterMayHaveBeenGranted(t *testing.T) {
 	c, first, second := newCell(t), inPool("", acquire(2, "h/a")), acquire(3, "h/a")
 	fence := c.ok(createBundle(1, "label", "h/a")).Grant.Fence
 	c.all(first, second)
 	c.ok(write(&wire.Mutation{Key: "h/a", Fence: fence, Delete: true}))
 	require.Empty(t, c.read("h/a").Bundle+c.read("h/a").Pool, "the new record has what the deleted one had")
-	c.restart()
-	c.all(cancel(2, "h/a", first.Id), cancel(3, "h/a", second.Id))
-	require.Empty(t, c.records)
+	require.False(t, c.ok(cancel(3, "h/a", second.Id)).Late)
+	require.True(t, c.ok(cancel(2, "h/a", first.Id)).Late)
 }
 
 func TestADeleteNamesTheWaitThatItEnds(t *testing.T) {

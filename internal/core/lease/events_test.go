@@ -22,9 +22,7 @@ func TestEachEventIsOneChange(t *testing.T) {
 				if e.kind == wire.Event_OWNER && e.owner != "" {
 					require.Greater(t, e.fence, before.fence, "%s is granted", e.key)
 				} else {
-					// A cancel removes a record that only its acquire made, even if that lease has ended.
-					blank := e.kind == wire.Event_DELETE && e.version == 1 && before.fence != 0
-					require.True(t, before.owner != "" || blank, "%s has no owner before %v", e.key, e.kind)
+					require.NotEmpty(t, before.owner, "%s has no owner before %v", e.key, e.kind)
 					require.Equal(t, before.fence, e.fence, e.key)
 				}
 				if mirror[e.key] = e; e.kind == wire.Event_DELETE {

@@ -155,7 +155,7 @@ func TestCancelUndoesAnAcquireAtAnyStage(t *testing.T) {
 	c.ok(cancel(2, "h/1", granted.Id))
 	require.Equal(t, "b@site", c.read("h/1").Owner, "another session cancelled it")
 	c.ok(cancel(1, "h/1", granted.Id))
-	require.Empty(t, c.records)
+	require.Empty(t, c.read("h/1").Owner)
 	c.expect(wire.Code_UNKNOWN, granted)
 }
 

@@ -48,8 +48,8 @@ type record struct {
 	// together says that the lease began in one step with others of its bundle.
 	together bool
 	// provisional says that nobody has written since the last acquire, whose cancel would therefore put
-	// back what it overwrote. Blank says that there was no record. Before 0.5.0 only an empty pool was put back.
-	provisional, blank bool
+	// back what it overwrote. Before 0.5.0 only an empty pool was put back.
+	provisional bool
 
 	unsaved, removed bool
 	// size is that of the value.

@@ -157,6 +157,5 @@ func (s *State) delete(r *record, tellOwner bool) {
 		s.setBundle(r, "")
 		s.reindex(r, func() { r.pool, r.origin = "", "" })
 		s.vacate(r, false)
-		r.blank = true
 	})
 }

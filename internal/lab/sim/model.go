@@ -66,8 +66,6 @@ type modelRecord struct {
 	holder, sequence uint64
 	// seized lists the fences of leases that were ended over their holders' heads.
 	seized []uint64
-	// cancelled says that the last command to find the home served had a cancel. It may have frozen the home too.
-	cancelled bool
 	// expired has, by fence, when each lease expired that no caller has learnt to have ended.
 	expired map[uint64]time.Duration
 	history []datedFact
@@ -132,7 +130,7 @@ func (m *model) apply(l *ledger, index uint64, encoded []byte) {
 		}
 	}
 	for _, home := range homes {
-		m.observe(l, home, command)
+		m.observe(l, home)
 	}
 	for _, c := range w.controllers {
 		m.checkBeliefs(c)
@@ -263,14 +261,9 @@ func (m *model) grant(key string, fence, session uint64) {
 }
 
 // observe compares the records of a home with the model's, if the cell serves it.
-func (m *model) observe(l *ledger, home string, command *wire.Command) {
+func (m *model) observe(l *ledger, home string) {
 	answer := l.query(&wire.Query{Kind: &wire.Query_Export{Export: &wire.ExportQuery{Home: home}}})
 	cell, served := m.servedBy[home]
-	for _, key := range keys {
-		if r := m.records[key]; homeOf(key) == home && served && cell == l.cell {
-			r.cancelled = cancels(command, key)
-		}
-	}
 	switch serves := answer.Page != nil && answer.Home.Phase == wire.HomeState_SERVING; {
 	case !serves:
 		if cell == l.cell {
@@ -289,17 +282,10 @@ func (m *model) observe(l *ledger, home string, command *wire.Command) {
 			saved := &wire.SavedRecord{}
 			if i := slices.IndexFunc(answer.Page.Records, func(r *wire.SavedRecord) bool { return r.Key == key }); i >= 0 {
 				saved = answer.Page.Records[i]
-			} else if r := m.records[key]; r.version == 0 && (r.cancelled || cancels(command, key)) {
-				// A cancel removes a record that its acquire made, unless that has been written.
-				r.fact = fact{}
 			}
 			m.observeRecord(l, key, saved)
 		}
 	}
-}
-
-func cancels(command *wire.Command, key string) bool {
-	return slices.ContainsFunc(command.Operations, func(op *wire.Operation) bool { return op.GetCancel().GetKey() == key })
 }
 
 func (m *model) observeRecord(l *ledger, key string, saved *wire.SavedRecord) {

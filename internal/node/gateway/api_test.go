@@ -291,7 +291,6 @@ func TestOnlyWhoeverChoseItsIDCancelsAnUnknownAcquire(t *testing.T) {
 		require.NoError(t, err)
 		return read.Record.Owner
 	}
-	require.NoError(t, c.open(c.nodes["r0-s0"].addr, client.Controller{Name: "maker"}).hold("east/nodes", "").Release(c.ctx))
 	_, err := api.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: token, Key: "east/first"})
 	require.NoError(t, err)
 

@@ -101,10 +101,10 @@ func (c caller) home(key string) (string, error) {
 	return home, c.MayUseKey(key)
 }
 
-// simple is an operation whose result says only whether it succeeded, and the new versions.
+// simple is an operation whose result says little more than whether it succeeded.
 func simple(body *wire.Operation, home, key string, finish finisher) *route.Operation {
 	return &route.Operation{Body: body, Home: home, Done: func(_ group.ID, result *wire.Result, err error) {
-		finish(&kestrelv1.OperationResult{Versions: result.GetVersions()}, resultError(result, err, key))
+		finish(&kestrelv1.OperationResult{Versions: result.GetVersions(), Late: result.GetLate()}, resultError(result, err, key))
 	}}
 }
 

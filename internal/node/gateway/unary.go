@@ -23,8 +23,8 @@ func (g *Server) Acquire(ctx context.Context, request *kestrelv1.AcquireRequest)
 
 // Cancel implements kestrelv1.OwnershipServer.
 func (g *Server) Cancel(ctx context.Context, request *kestrelv1.CancelRequest) (*kestrelv1.CancelResponse, error) {
-	_, err := g.run(ctx, request.Session, &kestrelv1.Operation{Kind: &kestrelv1.Operation_Cancel{Cancel: request}})
-	return &kestrelv1.CancelResponse{}, err
+	result, err := g.run(ctx, request.Session, &kestrelv1.Operation{Kind: &kestrelv1.Operation_Cancel{Cancel: request}})
+	return &kestrelv1.CancelResponse{Late: result.GetLate()}, err
 }
 
 // Release implements kestrelv1.OwnershipServer.
