@@ -8,6 +8,6 @@ Found by an independent model-run test, `cases/restore/recover-cell-retires-heal
 
 **Fix.** A plan starts a vigil: the root's voters, the cell's parent's voters and the node itself probe the cell without a break. There is no plan until most of the root's voters have watched for 12 s and nobody has heard a silent site or found a leader. The retirement makes the plan again. A cell that is cut off from all of these still looks dead, so the manual still asks that its sites be stopped.
 
-**Cost.** The first `recover-cell` at a node is always refused, however long the cell has been dead, and must be repeated there after 12 s.
+**Cost.** The first `recover-cell` at a node takes 12 s longer, however long the cell has been dead. At first it was refused instead, which broke scripts that ask once.
 
 **Test.** `TestARecoveryNeedsWitnessesOfAnUnbrokenSilence`.

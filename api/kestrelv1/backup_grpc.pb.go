@@ -41,7 +41,8 @@ type BackupClient interface {
 	// BeginRestore raises the cluster's fences, and closes the homes until their last pages arrive.
 	BeginRestore(ctx context.Context, in *BeginRestoreRequest, opts ...grpc.CallOption) (*Intake, error)
 	RestorePage(ctx context.Context, in *RestorePageRequest, opts ...grpc.CallOption) (*RestorePageResponse, error)
-	// PlanRecovery changes nothing. It refuses while the cell could still find a majority.
+	// PlanRecovery changes nothing. It refuses while the cell could still find a majority. A node's first
+	// plan for a cell takes about 15 s, and with less time is refused: call again.
 	PlanRecovery(ctx context.Context, in *PlanRecoveryRequest, opts ...grpc.CallOption) (*RecoveryPlan, error)
 	// RetireCell ends a cell for ever, and readies another to be sent its homes by RestorePage.
 	RetireCell(ctx context.Context, in *RetireCellRequest, opts ...grpc.CallOption) (*Intake, error)
@@ -138,7 +139,8 @@ type BackupServer interface {
 	// BeginRestore raises the cluster's fences, and closes the homes until their last pages arrive.
 	BeginRestore(context.Context, *BeginRestoreRequest) (*Intake, error)
 	RestorePage(context.Context, *RestorePageRequest) (*RestorePageResponse, error)
-	// PlanRecovery changes nothing. It refuses while the cell could still find a majority.
+	// PlanRecovery changes nothing. It refuses while the cell could still find a majority. A node's first
+	// plan for a cell takes about 15 s, and with less time is refused: call again.
 	PlanRecovery(context.Context, *PlanRecoveryRequest) (*RecoveryPlan, error)
 	// RetireCell ends a cell for ever, and readies another to be sent its homes by RestorePage.
 	RetireCell(context.Context, *RetireCellRequest) (*Intake, error)

@@ -7,12 +7,16 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/control/overview"
 )
+
+// vigilTime is how long, beyond the timeout, a node may have a cell watched before it gives a plan.
+const vigilTime = 25 * time.Second
 
 type recoverOptions struct{ confirm, save, to string }
 
@@ -23,7 +27,8 @@ func recoverCellCommand() *cobra.Command {
 		Short: "Give up a cell whose majority is gone for good, and salvage its homes",
 		Long: `Give up a cell whose majority is gone for good, and salvage its homes into another cell.
 
-Acknowledged writes may be lost. Without --confirm, the command only shows what it would do.`,
+Acknowledged writes may be lost. Without --confirm, the command only shows what it would do,
+after it has watched the cell for 12 s.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, c change, args []string) error { return c.recoverCell(ctx, args[0], options) })
 	flags := command.Flags()
@@ -36,16 +41,23 @@ Acknowledged writes may be lost. Without --confirm, the command only shows what 
 
 func (c change) recoverCell(ctx context.Context, cell string, options recoverOptions) error {
 	server := kestrelv1.NewBackupClient(c.Conn())
-	if options.confirm == "" {
-		ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	makePlan := func() (*kestrelv1.RecoveryPlan, error) {
+		ctx, cancel := context.WithTimeout(ctx, c.timeout+vigilTime)
 		defer cancel()
-		plan, err := server.PlanRecovery(ctx, &kestrelv1.PlanRecoveryRequest{Cell: cell})
+		return server.PlanRecovery(ctx, &kestrelv1.PlanRecoveryRequest{Cell: cell})
+	}
+	if options.confirm == "" {
+		plan, err := makePlan()
 		if err != nil {
 			return err
 		}
 		return c.printMessage(plan, "%s", describePlan(cell, plan))
 	}
 	if _, err := os.Stat(options.save); errors.Is(err, fs.ErrNotExist) {
+		// This node may not be the one that has watched the cell.
+		if _, err := makePlan(); err != nil {
+			return err
+		}
 		if _, err := saveBackup(ctx, c.connection, options.save, &kestrelv1.ReadBackupRequest{Cell: cell}); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,20 +15,27 @@ import (
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
 )
 
 // goneAfter is the least silence of a voter that is to count as gone. It outlasts every lease.
 const goneAfter = limits.MaximumTTL + 2*time.Second
 
-// PlanRecovery says what the recovery of a cell would save and lose.
+// PlanRecovery says what the recovery of a cell would save and lose. It waits out the vigil if ctx leaves time for that.
 func (k *Keeper) PlanRecovery(ctx context.Context, request *kestrelv1.PlanRecoveryRequest) (*kestrelv1.RecoveryPlan, error) {
 	root, err := k.readRoot(ctx)
 	if err != nil || retiredCell(root, request.Cell) != nil {
 		return &kestrelv1.RecoveryPlan{Retired: true}, err
 	}
-	_, plan, err := k.plan(ctx, request.Cell)
-	return plan, err
+	for {
+		began := time.Now()
+		_, plan, err := k.plan(ctx, request.Cell)
+		deadline, _ := ctx.Deadline()
+		if !errors.Is(err, errWatching) || time.Until(deadline) < 2*(time.Since(began)+vigilPause) || !sleep.For(ctx, vigilPause) {
+			return plan, err
+		}
+	}
 }
 
 func (k *Keeper) readRoot(ctx context.Context) (*wire.Map, error) {

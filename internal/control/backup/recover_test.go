@@ -69,17 +69,11 @@ func (o *operator) settle(cell string, sites ...string) {
 	})
 }
 
-// plan waits out the vigil over a cell that has no majority, before which there must be no plan.
+// plan asks for the recovery of a cell that has just lost its majority.
 func (o *operator) plan(cell string) (plan string) {
 	began := time.Now()
-	o.await("a plan", func() bool {
-		var exit int
-		plan, exit = o.Run("admin", "recover-cell", cell)
-		require.Contains(o.T, []int{0, 4}, exit, plan)
-		return exit == 0
-	})
+	plan = o.Expect(0, "has no majority", "admin", "recover-cell", cell)
 	require.Greater(o.T, time.Since(began), limits.MaximumTTL, "a lease may still be believed in")
-	require.Contains(o.T, plan, "has no majority")
 	return plan
 }
 

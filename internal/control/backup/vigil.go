@@ -21,6 +21,8 @@ const (
 	freshFor   = 5 * time.Second
 )
 
+var errWatching = refusef("the root's voters must watch the cell for %v first, which outlasts every lease. They have begun: ask this node again after that", goneAfter)
+
 // vigil is an unbroken watch over a cell by several witnesses. One node's probes cannot tell a dead
 // site from a broken link, nor one look a dead site from a restart, or that the cell's leases have run out.
 type vigil struct {
@@ -101,7 +103,7 @@ func (v *vigil) verdict(now time.Time, cell group.ID, judges []string) error {
 		}
 	}
 	if 2*sure <= len(judges) {
-		return refusef("the root's voters must watch %v for %v first, which outlasts every lease. They have begun: ask this node again after that", cell, goneAfter)
+		return errWatching
 	}
 	return nil
 }
