@@ -70,7 +70,7 @@ func TestAnOldAnnouncementStartsNoCopy(t *testing.T) {
 
 func TestACopyEndsOnASlowLink(t *testing.T) {
 	fleet := plainShape()
-	fleet.chunkBytes = 2 << 20
+	fleet.chunkBytes = 200 << 10
 	scriptIn(t, fleet, 1, func(s scene) {
 		owner, _ := s.owner("A2", 0)
 		s.hoard(owner, 15_000)

@@ -16,6 +16,7 @@ import (
 	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/disk/datadir"
 	"example.com/kestrel/internal/net/transport/transporttest"
 	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/wire"
@@ -64,6 +65,25 @@ func TestDamagedCopiesOutliveLaterDamage(t *testing.T) {
 	require.Empty(t, saved)
 	require.NoError(t, h.pruneDamaged(group.Root))
 	require.Equal(t, 1, h.damagedCopies(group.Root))
+}
+
+func TestFilesFromAStartThatWasCutShortAreNotInDoubt(t *testing.T) {
+	hub, fleet := transporttest.NewHub(), topologytest.Fleet([]int{1}, func(int, int) time.Duration { return 0 })
+	t.Cleanup(hub.Close)
+	config := Config{
+		Site: "r0-s0", DataDir: t.TempDir(), MarkDir: t.TempDir(), Network: hub.Join("r0-s0"), Roster: route.NewTable(),
+		Topology: func() *topology.Topology { return fleet }, Retired: func(group.ID) bool { return false },
+		Directory: func(group.ID) replica.Machine { return &picky{} }, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+	}
+	dir := (&Host{Config: config}).replicaDir(group.Root)
+	require.NoError(t, os.MkdirAll(filepath.Join(dir, "state"), 0o700))
+	h, err := New(config)
+	require.NoError(t, err)
+	h.Close()
+	stamp, found, err := datadir.Inspect(dir, "", "r0-s0", "*")
+	require.NoError(t, err)
+	require.Equal(t, datadir.Stamped, found)
+	require.False(t, stamp.Unconfirmed)
 }
 
 // picky is a state machine of a release that may not understand what it finds.

@@ -208,6 +208,10 @@ func (r *runner) open() (*store.Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A start that was cut short leaves files without a stamp, and without data.
+	if found != datadir.Stamped && disk.Unused() {
+		found = datadir.Blank
+	}
 	if err := r.stampFiles(stamp, found, disk.Proven()); err != nil {
 		return nil, errors.Join(err, disk.Close())
 	}
