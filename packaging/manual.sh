@@ -6,7 +6,7 @@ target=$(cd "$1" && pwd)
 cd "$(dirname "$0")/.."
 
 tar -cf - ./*.md docs journal examples proto/kestrel packaging/alerts.yaml \
-	audit/README.md bench/etcd/README.md internal/lab/README.md internal/lab/sim/README.md models/README.md |
+	audit/README.md bench/etcd/README.md cases/README.md internal/lab/README.md internal/lab/sim/README.md models/README.md |
 	tar -xf - -C "$target"
 # The deployment guide starts from these.
 cp examples/topology/three-regions.yaml packaging/alerts.yaml "$target"
