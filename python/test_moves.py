@@ -84,9 +84,10 @@ class MoveTest(unittest.TestCase):
 
     def test_a_lease_that_was_lost_on_the_way_is_given_back(self) -> None:
         lease = self.session.acquire("h/a")
-        self.session._confirm([{**cursor(1, 0), "ended": True, "sequence": 0}], {})
         repeated = {"kind": "GRANTED", "grant": grant("h/a", lease.fence, epoch="1")}
         self.session._apply({"cursor": cursor(2, 1), "events": [repeated]})
+        self.session._confirm([{**cursor(1, 0), "ended": True, "sequence": 0}], {})
+        self.assertTrue(lease.lost)
         self.assertEqual(self.session.calls.get(timeout=30)[0], "Release")
 
     def test_a_waiter_takes_a_lease_that_comes_recalled(self) -> None:

@@ -350,10 +350,13 @@ class Session:
     def _home_moving(self, event: Message, attachment: Attachment) -> None:
         home, epoch = event["home"], int(event.get("epoch", 0)) or math.inf
         self._moving.add(home)
-        claimed: set[Lease] = set()
         for claim in self._claims_in(home):
             claim.frozen, claim.moved = max(claim.frozen, epoch), None
-            claimed.update(claim.leases)
+        self._lose_home(home, epoch, attachment)
+
+    def _lose_home(self, home: str, epoch: float, attachment: Attachment) -> None:
+        """Give up the leases that a home has taken along from an attachment's cell."""
+        claimed = {lease for claim in self._claims_in(home) for lease in claim.leases}
         lots: dict[tuple[str, str], dict[str, int]] = {}
         for key, lease in list(self._leases.items()):
             if lease._attachment is attachment and lease._epoch < epoch and key.startswith(home + "/"):
@@ -375,10 +378,12 @@ class Session:
         if claim and grant.get("deleted"):
             claim.deleted = True
             return
-        if lease and (lease.fence < fence or lease.lost):
-            # One that ended with its attachment may live on in the cell that its home has moved to.
-            self._drop(lease)
+        if lease and lease._epoch < (epoch := int(grant.get("epoch", 0))):
+            # The old cell's notice of the move is late, and never comes if that attachment ends first.
+            self._lose_home(key.partition("/")[0], epoch, lease._attachment)
             lease = None
+        if lease and lease.fence < fence:
+            self._drop(lease)
         known = lease is not None and lease.fence == fence
         handed = not known and not int(grant["request_id"])
         if revoked or grant["recalled"] or handed:
