@@ -13,6 +13,9 @@ const (
 	eventOverheadBytes = 160
 	// A value keeps its whole log entry in memory, so an event also goes after this much more log.
 	maxPinnedBytes = 4 * maxEventBytes
+	// A waiting watcher is moved on once it is this many changes of other keys behind. Until then
+	// another home's writes can push those out, so a home keeps as many keys of the events that it drops.
+	maxPassedOver = 256
 )
 
 type event struct {
@@ -60,8 +63,12 @@ func (s *State) emit(kind wire.Event_Kind, r *record, value []byte) {
 
 func (log *eventLog) dropOldest() {
 	oldest := log.order.at(0)
-	if oldest.home.events.len() > 0 {
-		log.bytes -= oldest.home.events.pop().size()
+	if h := oldest.home; h.events.len() > 0 {
+		e := h.events.pop()
+		log.bytes -= e.size()
+		if h.dropped.push(e.key); h.dropped.len() > maxPassedOver {
+			h.dropped.pop()
+		}
 	}
 	if oldest.count--; oldest.count == 0 {
 		log.order.pop()
@@ -80,6 +87,20 @@ func (log *eventLog) forget(h *home) {
 	for h.events.len() > 0 {
 		log.bytes -= h.events.pop().size()
 	}
+	h.dropped = fifo[string]{}
+}
+
+// droppedUnder reports whether any of the last so many dropped events had a prefix, or may have.
+func (h *home) droppedUnder(prefix string, count uint64) bool {
+	if count > uint64(h.dropped.len()) {
+		return true
+	}
+	for i := h.dropped.len() - int(count); i < h.dropped.len(); i++ {
+		if strings.HasPrefix(*h.dropped.at(i), prefix) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *State) watch(query *wire.WatchQuery, maxBytes int) (*wire.Answer, bool) {
@@ -93,11 +114,11 @@ func (s *State) watch(query *wire.WatchQuery, maxBytes int) (*wire.Answer, bool)
 		return &wire.Answer{Position: query.After}, false
 	}
 	before := h.Revision - uint64(h.events.len())
-	if query.After < before {
+	if query.After < before && h.droppedUnder(query.Prefix, before-query.After) {
 		return &wire.Answer{Code: wire.Code_COMPACTED, Position: before}, true
 	}
-	answer := &wire.Answer{Position: query.After}
-	p, first := page{answer: answer, limit: maxBytes}, int(query.After-before)
+	answer := &wire.Answer{Position: max(query.After, before)}
+	p, first := page{answer: answer, limit: maxBytes}, int(answer.Position-before)
 	for i := first; i < h.events.len(); i++ {
 		e := h.events.at(i)
 		wanted := strings.HasPrefix(e.key, query.Prefix)
@@ -112,5 +133,5 @@ func (s *State) watch(query *wire.WatchQuery, maxBytes int) (*wire.Answer, bool)
 	}
 	s.effort += int(answer.Position-query.After) * scannedEffort
 	// A watcher of a quiet prefix in a busy home is moved on before its place is forgotten.
-	return answer, len(answer.Events) > 0 || answer.More || answer.Position-query.After >= uint64(min(256, h.events.len()/4))
+	return answer, len(answer.Events) > 0 || answer.More || answer.Position-query.After >= uint64(min(maxPassedOver, h.events.len()/4))
 }

@@ -38,3 +38,19 @@ func TestEachEventIsOneChange(t *testing.T) {
 		}
 	})
 }
+
+func TestAnotherHomesWritesDoNotEndAWatchThatHasMissedNothing(t *testing.T) {
+	c := newCell(t)
+	c.ok(&wire.Operation{Kind: &wire.Operation_AddHome{AddHome: &wire.AddHome{Home: "busy"}}})
+	c.fill(10, 0)
+	flood := &wire.Mutation{Key: "busy/a", Fence: c.take(1, "busy/a"), Value: make([]byte, 1<<20)}
+	for range maxEventBytes>>20 + 1 {
+		c.ok(write(flood))
+	}
+	for prefix, code := range map[string]wire.Code{"h/00008": wire.Code_OK, "h/00009": wire.Code_COMPACTED} {
+		answer, news := c.ask(&wire.Query{Kind: &wire.Query_Watch{Watch: &wire.WatchQuery{Prefix: prefix, After: 9}}})
+		require.Equal(t, code, answer.Code)
+		require.True(t, news)
+		require.EqualValues(t, 10, answer.Position)
+	}
+}

@@ -15,6 +15,8 @@ type home struct {
 	// bundles holds the records of each bundle in key order.
 	bundles map[string][]*record
 	events  fifo[event]
+	// dropped holds the keys of the last few events before those.
+	dropped fifo[string]
 }
 
 func (h *home) serving() bool { return h.Phase == wire.HomeState_SERVING }

@@ -40,7 +40,7 @@ func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish f
 			response = &kestrelv1.AcquireResponse{RequestId: requestID, Cursor: s.cursor(l.cell, result.Attachment, result.Newest), Fresh: result.Fresh}
 			response.Epoch = max(result.Epoch, result.Grant.GetEpoch())
 			if result.Grant != nil {
-				response.Grant = s.grant(result.Grant)
+				response.Grant = s.askedGrant(result.Grant)
 			}
 		} else if request.RequestId == 0 && asFailure(err).detail.Reason == kestrelv1.Failure_UNKNOWN {
 			// This caller could not cancel the request itself. One that chose the ID must, because it
@@ -49,6 +49,14 @@ func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish f
 		}
 		s.after = append(s.after, func() { finish(&kestrelv1.OperationResult{Acquire: response}, err) })
 	}), nil
+}
+
+// askedGrant is a grant in the answer to its acquire. The certificate of that call covers the key,
+// whatever prefixes another connection has given the session since, and the caller will use the value.
+func (s *session) askedGrant(grant *wire.Grant) *kestrelv1.Grant {
+	public := s.grant(grant)
+	public.Value, public.Version, public.Recalled, public.RequestId = grant.Value, grant.Version, grant.Recalled, grant.Acquire^s.who.mask
+	return public
 }
 
 func checkAcquire(request *kestrelv1.AcquireRequest) error {

@@ -8,6 +8,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/net/auth"
+	"example.com/kestrel/internal/net/transport/transporttest"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -36,4 +37,26 @@ func TestADrainIsNotOverWhileNoCellHasCountedAHome(t *testing.T) {
 	drained, err := c.api("r1-s1", auth.Anyone).Drain(c.ctx, &kestrelv1.DrainRequest{Controller: "owner"})
 	require.NoError(t, err)
 	require.NotZero(t, drained.Remaining)
+}
+
+func TestAnAcquireGetsItsValueWhileAnotherConnectionHasFewerPrefixes(t *testing.T) {
+	c := newCluster(t)
+	require.NoError(t, c.open(c.nodes["r0-s0"].addr, client.Controller{Name: "maker"}).hold("east/a", "saved").Release(c.ctx))
+	wide, narrow := c.api("r0-s1", tenant("tuner", "east/", "west/")), c.api("r0-s1", tenant("tuner", "west/"))
+	token := c.session(wide, "tuner")
+	// The cell's answer is held up until the other connection has spoken many times.
+	c.hub.Drop(func(m transporttest.Message) bool { return m.To == "r0-s1" })
+	answers := make(chan *kestrelv1.AcquireResponse, 1)
+	go func() {
+		acquired, _ := wide.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: token, Key: "east/a"})
+		answers <- acquired
+	}()
+	for sequence := uint64(1); len(answers) == 0; sequence++ {
+		_, err := narrow.Renew(c.ctx, &kestrelv1.RenewRequest{Session: token, Sequence: sequence})
+		require.NoError(t, err)
+		if sequence == 100 {
+			c.hub.Drop(nil)
+		}
+	}
+	require.Equal(t, "saved", string((<-answers).GetGrant().GetValue()))
 }
