@@ -88,6 +88,8 @@ type Server struct {
 	room      *room
 	// seats shares maxSessions among identities.
 	seats *budget.Pool
+	// presented shares maxPresented, and pursuits maxPursuits.
+	presented, pursuits *budget.Pool
 	// changed tells Run that the sessions or their cells have changed.
 	changed signal
 
@@ -103,6 +105,8 @@ func New(config Config) *Server {
 		reads:       newShares(cmp.Or(config.ReadBytes, budget.Bytes(budget.Reads))),
 		watches:     newWatches(cmp.Or(config.WatchBytes, budget.Bytes(budget.Watches))),
 		seats:       budget.NewPool(maxSessions),
+		presented:   budget.NewPool(maxPresented),
+		pursuits:    budget.NewPool(maxPursuits),
 		changed:     newSignal(),
 		sessions:    map[uint64]*session{},
 		invitations: map[uint64]chan *wire.InvitationAnswer{},

@@ -121,6 +121,10 @@ func (s *session) renew(request *kestrelv1.RenewRequest) error {
 		}
 		s.read(l)
 	}
+	if len(s.moves) == 0 && s.presented > 0 {
+		s.moves = map[string]*move{}
+		s.present(0)
+	}
 	for home, m := range s.moves {
 		s.pursue(home, m)
 	}

@@ -9,6 +9,25 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
+// These are for all of a node's sessions, and one identity can have two thirds of each.
+const (
+	// maxPresented bounds the homes that are moving only by their clients' word. Past it, OpenSession is refused.
+	maxPresented = 4 * maxCarried
+	// maxPursuits bounds the searches for a home's new cell. Past it, they wait for a later renewal.
+	maxPursuits = 2 * maxCarried
+)
+
+// present notes how many moving homes the session has been opened with, and returns those before to their pool.
+func (s *session) present(homes int) {
+	before := s.presented
+	if s.presented = homes; s.closed {
+		before, s.presented = before+homes, 0
+	}
+	if before > 0 {
+		s.server.presented.Give(s.who.name, int64(before))
+	}
+}
+
 // move is a home that the session has been told is moving.
 type move struct {
 	asking bool
@@ -41,12 +60,13 @@ func (s *session) homeLeaves(l *link, notice *wire.Grant) {
 
 // pursue attaches the session to whichever cell serves a moving home.
 func (s *session) pursue(home string, m *move) {
-	if m.asking || m.link != nil || !s.live(time.Now()) {
+	if m.asking || m.link != nil || !s.live(time.Now()) || !s.server.pursuits.Take(s.who.name, 1) {
 		return
 	}
 	m.asking = true
 	s.attach(&route.Operation{Home: home}, &wire.Attach{}, func(l *link, result *wire.Result, err error) {
 		m.asking = false
+		s.server.pursuits.Give(s.who.name, 1)
 		if errors.Is(err, route.ErrUnknownHome) && s.moves[home] == m {
 			delete(s.moves, home)
 		}

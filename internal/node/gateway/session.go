@@ -83,6 +83,8 @@ type session struct {
 	dismissed bool
 	links     map[group.ID]*link
 	moves     map[string]*move
+	// presented is how many of them the client named, until all are over.
+	presented int
 	bygone    bygone
 	// keepAlive and events wake the current streams. A stream ends once its own is replaced.
 	keepAlive, events signal
@@ -161,7 +163,9 @@ func (s *session) resume(request *kestrelv1.OpenSessionRequest) {
 		}
 	}
 	s.verifyCarried()
-	clear(s.moves)
+	// A cleared map would keep its size.
+	s.moves = map[string]*move{}
+	s.present(len(request.MovingHomes))
 	for _, home := range request.MovingHomes {
 		s.startMove(home)
 	}
@@ -171,6 +175,7 @@ func (s *session) close() {
 	s.mu.Lock()
 	defer s.unlock()
 	s.closed = true
+	s.present(0)
 	s.replaceEvents(nil)
 	s.keepAlive.notify()
 }

@@ -116,8 +116,13 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 	if err != nil {
 		return nil, err
 	}
+	moving := int64(len(request.MovingHomes))
+	if !g.presented.Take(who.name, moving) {
+		return nil, failf(kestrelv1.Failure_REFUSED, "this identity's sessions have their share of the %d moving homes that a node takes", maxPresented)
+	}
 	s, err := g.admit(who, controller, mark)
 	if err != nil {
+		g.presented.Give(who.name, moving)
 		return nil, err
 	}
 	s.resume(request)
