@@ -15,3 +15,6 @@ Bytes arrive unasked, so at their limit whoever holds most yields; everything el
 On a small node a stream's window is 1 MiB, and over HTTP/2 a connection's is 64 KiB, which slows large uploads from afar.
 
 **Tests:** `TestIdleStreamsAreSharedByIdentity`, `TestWhatWaitsUnreadOnStreamsIsCharged`, `TestRequestIsChargedUntilItsHandlerReturns`, `TestUnreadAnswersAreCharged`.
+
+**Under a real cap:** with the floods of all six cases at once, a node in a cgroup of 256 MiB peaked at 170 MiB, and another identity's lease held.
+900 connections that wrote to a dead cell and read nothing took it to 214 MiB. One further flood [killed it](bug-unread-grants-kill-node.md), and was fixed.

@@ -12,12 +12,17 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/launch/launchtest"
 	"example.com/kestrel/internal/node/inflow"
 	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 // post reads only the header of its answer, on a connection that buffers little of the rest.
@@ -78,4 +83,76 @@ func TestJSONHoldsBoundedMemory(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, http.StatusBadRequest, response.StatusCode)
 	require.Contains(t, string(text), "fields")
+}
+
+func TestGrantedValuesThatAreNotReadHoldBoundedMemory(t *testing.T) {
+	site := launchtest.Start(t, launch.Spec{Sites: []int{1}, Env: []string{"GOMEMLIMIT=180MiB"}}).Sites[0]
+	dial := func() kestrelv1.OwnershipClient {
+		conn, err := grpc.NewClient(site.Addr, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
+		require.NoError(t, err)
+		t.Cleanup(func() { conn.Close() })
+		return kestrelv1.NewOwnershipClient(conn)
+	}
+	reader, deaf := dial(), dial()
+	opened, err := reader.OpenSession(t.Context(), &kestrelv1.OpenSessionRequest{TtlMs: uint32(limits.MaximumTTL.Milliseconds())})
+	require.NoError(t, err)
+	go func() {
+		for sequence := uint64(1); sleep.For(t.Context(), limits.RenewalPeriod); sequence++ {
+			_, _ = reader.Renew(t.Context(), &kestrelv1.RenewRequest{Session: opened.Session, Sequence: sequence})
+		}
+	}()
+	acquire := &kestrelv1.AcquireRequest{Session: opened.Session, Key: "r0-s0/large", RequestId: 1}
+	granted, err := reader.Acquire(t.Context(), acquire)
+	require.NoError(t, err)
+	_, err = reader.Put(t.Context(), &kestrelv1.PutRequest{Key: acquire.Key, Fence: granted.Grant.Fence, Value: make([]byte, limits.ValueBytes)})
+	require.NoError(t, err)
+
+	const repeats = 80
+	stream, err := deaf.Operate(t.Context())
+	require.NoError(t, err)
+	operations := slices.Repeat([]*kestrelv1.Operation{{Kind: &kestrelv1.Operation_Acquire{Acquire: acquire}}}, repeats)
+	require.NoError(t, stream.Send(&kestrelv1.OperateRequest{Session: opened.Session, Operations: operations}))
+	require.Eventually(t, func() bool { _, err := deaf.Acquire(t.Context(), acquire); return err != nil }, patience, interval)
+	// This one is answered after all the repeats.
+	_, err = reader.Acquire(t.Context(), &kestrelv1.AcquireRequest{Session: opened.Session, Key: "r0-s0/small"})
+	require.NoError(t, err)
+	values := 0
+	for results := 0; results < repeats; {
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		for _, result := range response.Results {
+			if results++; result.Failure == nil {
+				values++
+			} else {
+				require.Equal(t, kestrelv1.Failure_UNKNOWN, result.Failure.Reason, "the lease is granted")
+			}
+		}
+	}
+	require.Less(t, values, repeats/2)
+	require.Eventually(t, func() bool { _, err := deaf.Acquire(t.Context(), acquire); return err == nil }, patience, interval)
+}
+
+func TestASmallNodeGrantsManyLargeValuesAtOnce(t *testing.T) {
+	site := launchtest.Start(t, launch.Spec{Sites: []int{1}, Env: []string{"GOMEMLIMIT=180MiB"}}).Sites[0]
+	c, err := client.Dial([]string{site.Addr})
+	require.NoError(t, err)
+	defer c.Close()
+	session, err := c.Open(t.Context(), client.Controller{Name: "taker", TTL: limits.MaximumTTL})
+	require.NoError(t, err)
+	const records = 48
+	for i := range records {
+		lease, err := session.TryAcquire(t.Context(), fmt.Sprint("r0-s0/", i))
+		require.NoError(t, err)
+		_, err = lease.Put(t.Context(), make([]byte, limits.ValueBytes))
+		require.NoError(t, err)
+		require.NoError(t, lease.Release(t.Context()))
+	}
+	var acquires errgroup.Group
+	for i := range records {
+		acquires.Go(func() error {
+			_, err := session.TryAcquire(t.Context(), fmt.Sprint("r0-s0/", i))
+			return err
+		})
+	}
+	require.NoError(t, acquires.Wait())
 }

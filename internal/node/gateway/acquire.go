@@ -37,6 +37,9 @@ func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish f
 	return s.attaching(&route.Operation{Body: body, Home: home}, true, func(l *link, result *wire.Result, err error) {
 		var response *kestrelv1.AcquireResponse
 		if err = resultError(result, err, request.Key); err == nil {
+			err = checkRoomForValue(who.share, result.Grant.GetValue())
+		}
+		if err == nil {
 			response = &kestrelv1.AcquireResponse{RequestId: requestID, Cursor: s.cursor(l.cell, result.Attachment, result.Newest), Fresh: result.Fresh}
 			response.Epoch = max(result.Epoch, result.Grant.GetEpoch())
 			if result.Grant != nil {

@@ -9,6 +9,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/node/budget"
+	"example.com/kestrel/internal/node/inflow"
 	"example.com/kestrel/internal/shared/limits"
 )
 
@@ -150,6 +151,18 @@ func (g *Server) cost(op *kestrelv1.Operation) (bytes int, cell group.ID, shedda
 	}
 	cell, _ = g.config.Caller.Table().Home(limits.HomeOf(key))
 	return bytes, cell, true
+}
+
+// checkRoomForValue keeps a granted value that is larger than was allowed for from a connection that
+// has its share. The grant stands, and a repeat of the request fetches it.
+func checkRoomForValue(share *inflow.Share, value []byte) error {
+	if extra := len(value) - valueCost; extra > 0 {
+		if !share.Take(extra) {
+			return failf(kestrelv1.Failure_UNKNOWN, "the connection has too many large values waiting to be sent; repeat the request")
+		}
+		share.Give(extra)
+	}
+	return nil
 }
 
 // admitCall charges for a unary call, which is refused at once if there is no room. Calls have a

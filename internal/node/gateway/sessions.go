@@ -18,6 +18,7 @@ import (
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/auth"
+	"example.com/kestrel/internal/node/inflow"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -40,6 +41,7 @@ type caller struct {
 	token string
 	// connection is the address that the call came from.
 	connection string
+	share      *inflow.Share
 	// session is derived from the identity and the token, so that nobody can use another's.
 	session uint64
 	// mask keeps the request IDs of different sessions apart.
@@ -48,7 +50,7 @@ type caller struct {
 
 func newCaller(ctx context.Context, token string) caller {
 	identity := auth.From(ctx)
-	who := caller{Identity: identity, name: identity.String(), token: token}
+	who := caller{Identity: identity, name: identity.String(), token: token, share: inflow.ShareOf(ctx)}
 	if from, known := peer.FromContext(ctx); known {
 		who.connection = from.Addr.String()
 	}
