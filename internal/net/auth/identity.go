@@ -46,6 +46,8 @@ type Identity struct {
 	// Prefixes are the beginnings of the keys that a controller may use. One that starts with
 	// limits.AnyHome holds in every home.
 	Prefixes []string
+	// Withdrawn, if set, reports whether the caller's certificate has since expired or been revoked.
+	Withdrawn func() bool
 }
 
 // Anyone is every caller of a development cluster.

@@ -54,7 +54,13 @@ func (g *Gate) admit(conn *gatedConn, state tls.ConnectionState) error {
 // Identify names the caller on an admitted connection.
 func (g *Gate) Identify(state tls.ConnectionState) (auth.Identity, error) {
 	proof, err := g.keyring.Prove(state)
-	return proof.Identity, err
+	id := proof.Identity
+	id.Withdrawn = func() bool { return g.withdrawn(proof, time.Now()) }
+	return id, err
+}
+
+func (g *Gate) withdrawn(proof Proof, now time.Time) bool {
+	return now.After(proof.Expires) || !g.keyring.Trusts(proof)
 }
 
 // Sweep closes the connections whose certificate has been revoked or has expired, and names their callers.
@@ -62,7 +68,7 @@ func (g *Gate) Sweep(now time.Time) (cut []string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for conn, proof := range g.open {
-		if now.After(proof.Expires) || !g.keyring.Trusts(proof) {
+		if g.withdrawn(proof, now) {
 			delete(g.open, conn)
 			conn.Conn.Close()
 			if name := proof.String(); !slices.Contains(cut, name) {

@@ -12,14 +12,26 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// A session outlives its certificate. It has the prefixes of the one that was last used with it, and
+// A session outlives its certificate. It has the prefixes of the newest connection that has named it, and
 // its node tells them to the cells, which then recall whatever lies outside.
 
 // noKey is a prefix of no key. It heads every list, since to a cell an empty one allows all keys.
 const noKey = "/"
 
-// certify gives the session the prefixes of a caller that has named it.
+// certifier is the connection whose prefixes a session has.
+type certifier struct {
+	place     uint64
+	withdrawn func() bool
+}
+
+// certify gives the session the prefixes of a caller that has named it, under the server's lock. A client
+// that has a new certificate may still have connections from before. They count again only once that
+// certificate is withdrawn, or its rights would outlast it.
 func (s *session) certify(who caller) {
+	if by := s.certifier; who.share.Place() < by.place && (by.withdrawn == nil || !by.withdrawn()) {
+		return
+	}
+	s.certifier = certifier{who.share.Place(), who.Withdrawn}
 	if known := s.certified.Load(); known == nil || !who.IsOperator() && !slices.Equal(known.Prefixes[1:], who.Prefixes) {
 		described := proto.CloneOf(s.controller)
 		if !who.IsOperator() {

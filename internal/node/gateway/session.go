@@ -71,6 +71,7 @@ type session struct {
 	// certified is the controller with its key prefixes, and renewal the last that came to this node.
 	certified atomic.Pointer[wire.Controller]
 	renewal   atomic.Uint64
+	certifier certifier
 	// guest is set while the session is only renewed here, and served by another node.
 	guest atomic.Bool
 	// unverified counts the links that are carried.
@@ -109,6 +110,8 @@ func newSession(server *Server, who caller, controller *wire.Controller, mark in
 		links: map[group.ID]*link{}, moves: map[string]*move{},
 	}
 	s.certify(who)
+	// The session outlives the connection, and must not keep its buffers.
+	s.who.share = nil
 	return s
 }
 

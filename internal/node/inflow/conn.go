@@ -52,7 +52,7 @@ func (m meteredCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials
 		return nil, nil, err
 	}
 	return &conn{
-		Conn: secured, share: &Share{meter: m.meter, hangUp: raw.Close}, reader: bufio.NewReaderSize(secured, readBytes),
+		Conn: secured, share: m.meter.connect(raw.Close), reader: bufio.NewReaderSize(secured, readBytes),
 		toRead: len(http2.ClientPreface), streams: map[uint32]*call{},
 	}, info, nil
 }

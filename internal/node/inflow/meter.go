@@ -13,6 +13,7 @@ import (
 	"iter"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/internal/shared/sleep"
@@ -50,7 +51,8 @@ type holding [serving + 1]int64
 
 // Meter counts what the calls on all of a node's ports hold.
 type Meter struct {
-	limits holding
+	limits      holding
+	connections atomic.Uint64
 
 	mu      sync.Mutex
 	held    holding
@@ -66,6 +68,7 @@ type party struct {
 // Share is one connection's part of a [Meter]. A nil Share has no limit.
 type Share struct {
 	meter *Meter
+	place uint64
 	// hangUp closes the connection, and does not block.
 	hangUp   func() error
 	identity string
@@ -80,6 +83,18 @@ type Share struct {
 func NewMeter(arrivingBytes, servingBytes int64) *Meter {
 	arrivingBytes = max(arrivingBytes, leastBytes)
 	return &Meter{limits: holding{arrivingBytes, arrivingBytes, max(servingBytes, leastBytes)}, parties: map[string]*party{}}
+}
+
+func (m *Meter) connect(hangUp func() error) *Share {
+	return &Share{meter: m, place: m.connections.Add(1), hangUp: hangUp}
+}
+
+// Place is higher for a connection that was made later.
+func (s *Share) Place() uint64 {
+	if s == nil {
+		return 0
+	}
+	return s.place
 }
 
 // ShareOf returns the share that a call is charged to.

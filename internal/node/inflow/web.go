@@ -32,7 +32,7 @@ func (m *Meter) Guard(server *http.Server) (wrap func(http.Handler) http.Handler
 	server.HTTP2 = &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: webWindowBytes, MaxReceiveBufferPerStream: webWindowBytes}
 	inner := server.ConnContext
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		return context.WithValue(inner(ctx, conn), shareKey{}, &Share{meter: m, hangUp: conn.Close})
+		return context.WithValue(inner(ctx, conn), shareKey{}, m.connect(conn.Close))
 	}
 	return func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { m.serveHTTP(next, w, r) })
