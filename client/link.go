@@ -9,17 +9,10 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/shared/pipeline"
-	"example.com/kestrel/internal/shared/sleep"
 )
 
-const (
-	// lingerTime is how long operations may take to finish on a node that the session has left.
-	lingerTime = 3 * time.Second
-	// A session that is away from its first node tries that one every returnPeriod, and goes back
-	// once it has worked returnProofs times in a row.
-	returnPeriod = time.Second
-	returnProofs = 3
-)
+// lingerTime is how long operations may take to finish on a node that the session has left.
+const lingerTime = 3 * time.Second
 
 // link is a session's streams to one node. If any of them fails, the session starts a new link.
 type link struct {
@@ -36,6 +29,8 @@ type link struct {
 	later *time.Timer
 	// moveTo carries the addresses that a stopping node names.
 	moveTo chan []string
+	// blocked is nudged when the node says that it can get no write through.
+	blocked chan struct{}
 	// drafts belongs to the sender, and holds the writes of its next message.
 	drafts []draft
 
@@ -45,7 +40,7 @@ type link struct {
 // connect opens the session on a node, with all that it knows of its cells. The context bounds only
 // this call.
 func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
-	l := &link{node: n, wake: make(chan struct{}, 1), moveTo: make(chan []string, 1)}
+	l := &link{node: n, wake: make(chan struct{}, 1), moveTo: make(chan []string, 1), blocked: make(chan struct{}, 1)}
 	l.later = time.AfterFunc(0, l.signal)
 	s.mu.Lock()
 	l.confirmed, l.answeredAt = s.renewals.last, time.Now()
@@ -128,6 +123,7 @@ func (s *Session) serve(l *link) (moveTo []string) {
 	s.mu.Lock()
 	s.pipeline.links++
 	s.pipeline.link, l.number = l, s.pipeline.links
+	s.resumeStall()
 	s.unlock()
 	for _, stream := range []func(*link){s.readConfirmations, s.readEvents, s.readResults} {
 		go stream(l)
@@ -145,50 +141,23 @@ func (s *Session) serve(l *link) (moveTo []string) {
 		}
 	}()
 
-	recovered := make(chan *node, 1)
-	if l.node.addr != s.client.listed[0] {
-		go s.awaitFirstNode(l.life, recovered)
-	}
-	return s.keepAlive(l, recovered)
-}
-
-// awaitFirstNode says when the first listed node serves again. A session that stayed away would
-// lose its leases to a later fault of a site that is not its own. A node can accept connections and
-// yet be cut off, so the proof is a read of one of the session's records through it.
-func (s *Session) awaitFirstNode(ctx context.Context, recovered chan<- *node) {
-	n, err := s.client.node(s.client.listed[0])
-	for proofs := 0; err == nil && sleep.For(ctx, returnPeriod); {
-		if proofs++; !s.servedBy(ctx, n) {
-			proofs = 0
-		} else if proofs == returnProofs {
-			recovered <- n
-			return
-		}
-	}
-}
-
-func (s *Session) servedBy(ctx context.Context, n *node) bool {
-	if !ready(ctx, n.data) {
-		return false
-	}
-	var key string
-	s.mu.Lock()
-	for key = range s.leases {
-		break
-	}
-	s.unlock()
-	if key == "" {
-		return true
-	}
-	ctx, cancel := context.WithTimeout(ctx, connectPatience)
+	ctx, cancel := context.WithCancel(l.life)
 	defer cancel()
-	_, err := kestrelv1.NewOwnershipClient(n.data).Get(ctx, &kestrelv1.GetRequest{Key: key})
-	return err == nil
+	// Each of the two finds one node at most.
+	better := make(chan *node, 2)
+	go s.escapeBlockedNode(ctx, l, better)
+	if l.node.addr != s.client.listed[0] {
+		go s.awaitFirstNode(ctx, better)
+	}
+	return s.keepAlive(l, better)
 }
 
-func (l *link) signal() {
+func (l *link) signal() { nudge(l.wake) }
+
+// nudge wakes whoever waits on a channel with room for one, now or later.
+func nudge(wake chan<- struct{}) {
 	select {
-	case l.wake <- struct{}{}:
+	case wake <- struct{}{}:
 	default:
 	}
 }

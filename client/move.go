@@ -19,7 +19,7 @@ func (s *Session) move(from *link, moveTo []string) *link {
 	go func() {
 		for sleep.For(ctx, limits.RenewalPeriod) {
 			s.mu.Lock()
-			request := &kestrelv1.RenewRequest{Session: s.token, Sequence: s.renewals.next(time.Now()), NodeWorks: time.Since(s.blockedAt) > blockedFor}
+			request := s.renewal(s.renewals.next(time.Now()), true)
 			s.unlock()
 			for _, n := range []*node{from.node, from.guestOf} {
 				if n != nil {
@@ -31,7 +31,8 @@ func (s *Session) move(from *link, moveTo []string) *link {
 	return s.reconnect(moveTo)
 }
 
-func (s *Session) renewOnce(n *node, request *kestrelv1.RenewRequest) {
+// renewOnce returns the newest renewal that the node has had confirmed.
+func (s *Session) renewOnce(n *node, request *kestrelv1.RenewRequest) (confirmed uint64) {
 	ctx, cancel := context.WithTimeout(s.life, connectPatience)
 	defer cancel()
 	response, _ := kestrelv1.NewOwnershipClient(n.control).Renew(ctx, request)
@@ -39,7 +40,9 @@ func (s *Session) renewOnce(n *node, request *kestrelv1.RenewRequest) {
 	defer s.unlock()
 	for _, confirmation := range response.GetConfirmations() {
 		s.confirm(confirmation)
+		confirmed = max(confirmed, confirmation.Sequence)
 	}
+	return confirmed
 }
 
 // reconnect returns a new link, or nil once the session is over. It takes the first node that is ready,

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,8 +13,12 @@ import (
 	"example.com/kestrel/internal/shared/sleep"
 )
 
-// A neighbour is left for the next when so many renewals in a row have had no answer.
-const nextNeighbourAfter = neighbourAfter + 1
+const (
+	// A neighbour is left for the next when so many renewals in a row have had no answer.
+	nextNeighbourAfter = neighbourAfter + 1
+	// Each further one is called when those before it have had this share of their time to answer.
+	headStartShare = 6
+)
 
 // neighbour renews a session through a second node, which does nothing else for it.
 type neighbour struct {
@@ -40,19 +45,65 @@ func (n *neighbour) renew(request *kestrelv1.RenewRequest) {
 	n.renewals <- request
 }
 
-// callNeighbour renews through each of the nodes in turn, for as long as that one answers.
+// host is a neighbour that has been told of the session, when that had had so many attachments.
+type host struct {
+	*node
+	attached uint64
+}
+
+// callNeighbour renews through one of the nodes for as long as that answers, and then through the next.
 func (s *Session) callNeighbour(addrs []string) *neighbour {
 	ctx, cancel := context.WithCancel(s.life)
 	second := &neighbour{cancel: cancel, renewals: make(chan *kestrelv1.RenewRequest, 1)}
 	go func() {
-		for i := 0; ctx.Err() == nil; i++ {
-			if n, err := s.client.node(addrs[i%len(addrs)]); err == nil {
-				s.renewAsGuest(ctx, n, second)
+		for ctx.Err() == nil {
+			if h, found := s.findHost(ctx, addrs); found {
+				s.renewAsGuest(ctx, h, second)
+				next := slices.Index(addrs, h.addr) + 1
+				addrs = slices.Concat(addrs[next:], addrs[:next])
 			}
 			sleep.For(ctx, redialPause)
 		}
 	}()
 	return second
+}
+
+// findHost returns the first node to take the session as a guest. A TTL has no room for the silent ones to
+// be given up one by one. Where nodes have been slow the calls are further apart, since more would not help.
+func (s *Session) findHost(ctx context.Context, addrs []string) (h host, found bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	headStart := time.Duration(s.neighbourPatience()) * limits.RenewalPeriod / headStartShare
+	answers := make(chan host, len(addrs))
+	for called, failed := 0, 0; failed < len(addrs) && ctx.Err() == nil; {
+		var next <-chan time.Time
+		if called < len(addrs) {
+			go func(addr string) { answers <- s.visit(ctx, addr) }(addrs[called])
+			called, next = called+1, time.After(headStart)
+		}
+		select {
+		case h = <-answers:
+			if h.node != nil {
+				return h, true
+			}
+			failed++
+		case <-next:
+		}
+	}
+	return host{}, false
+}
+
+// visit returns no node if that does not take the guest in time.
+func (s *Session) visit(ctx context.Context, addr string) host {
+	n, err := s.client.node(addr)
+	if err != nil {
+		return host{}
+	}
+	attached, err := s.openAsGuest(ctx, kestrelv1.NewOwnershipClient(n.control))
+	if err != nil {
+		return host{}
+	}
+	return host{n, attached}
 }
 
 // neighbourPatience is how many renewals a neighbour may take to answer.
@@ -73,15 +124,11 @@ func (s *Session) openAsGuest(ctx context.Context, api kestrelv1.OwnershipClient
 	return attached, err
 }
 
-func (s *Session) renewAsGuest(ctx context.Context, n *node, second *neighbour) {
+func (s *Session) renewAsGuest(ctx context.Context, h host, second *neighbour) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	api := kestrelv1.NewOwnershipClient(n.control)
-	attached, err := s.openAsGuest(ctx, api)
-	if err != nil {
-		return
-	}
-	second.host.Store(n)
+	api, attached := kestrelv1.NewOwnershipClient(h.control), h.attached
+	second.host.Store(h.node)
 	stream, err := api.KeepAlive(ctx, grpc.ForceCodecV2(kestrelv1.Codec{}))
 	if err != nil {
 		return

@@ -31,8 +31,6 @@ const (
 	// moveTime is how long after a node's last answer a session keeps its leases while it finds another.
 	// Nodes that are all short of processor time take seconds to open one.
 	moveTime = 5 * time.Second
-	// blockedFor is how long a node's word that no write gets through is believed, of other nodes too.
-	blockedFor = 10 * time.Second
 )
 
 type keepAliveStream = grpc.BidiStreamingClient[kestrelv1.RenewRequest, kestrelv1.RenewResponse]
@@ -45,21 +43,25 @@ type renewing struct {
 	// than confirmed.
 	unanswered, unconfirmed int
 	// outdone counts the renewals at which a neighbour did better, less those at which none did.
-	outdone    int
-	confirmed  uint64
-	answeredAt time.Time
+	outdone   int
+	confirmed uint64
+	// answeredAt is when the node last said anything, and stumbledAt when that last ended a silence.
+	answeredAt, stumbledAt time.Time
+	// standingBy is the node's latest word on that.
+	standingBy bool
 	// guestOf is the neighbour through which the session was renewing when the link ended, if any.
 	guestOf *node
 }
 
 // keepAlive renews over a link until that should end, and returns the addresses to go on with.
-func (s *Session) keepAlive(l *link, recovered <-chan *node) (moveTo []string) {
+func (s *Session) keepAlive(l *link, better <-chan *node) (moveTo []string) {
 	var second *neighbour
 	defer func() { l.guestOf = second.stop() }()
 	for first, onTime := true, 0; ; first = false {
-		sequence, late, leave, works := s.nextRenewal(l)
+		renewal, late, leave := s.nextRenewal(l)
 		others := s.otherNodes(l.node)
-		request := &kestrelv1.RenewRequest{Sequence: sequence}
+		// The own node need not be told what it has said itself.
+		request := &kestrelv1.RenewRequest{Sequence: renewal.Sequence, Stalled: renewal.Stalled, Slow: renewal.Slow && renewal.NodeWorks}
 		if first {
 			request.Session = s.token
 		}
@@ -70,7 +72,7 @@ func (s *Session) keepAlive(l *link, recovered <-chan *node) (moveTo []string) {
 			if onTime = 0; second == nil {
 				second = s.callNeighbour(others)
 			}
-			second.renew(&kestrelv1.RenewRequest{Session: s.token, Sequence: sequence, NodeWorks: works})
+			second.renew(renewal)
 		} else if onTime > guestFor {
 			second.stop()
 			second = nil
@@ -90,7 +92,13 @@ func (s *Session) keepAlive(l *link, recovered <-chan *node) (moveTo []string) {
 				return others
 			}
 			return addrs
-		case n := <-recovered:
+		case n := <-better:
+			s.mu.Lock()
+			if s.blocked {
+				// What waits there would not finish.
+				l.stop()
+			}
+			s.unlock()
 			return []string{n.addr}
 		case <-l.life.Done():
 			// A node that fails every link at once must not make the session spin.
@@ -115,12 +123,12 @@ func (s *Session) otherNodes(than *node) []string {
 	return slices.Concat(all[at+1:], all[:max(at, 0)])
 }
 
-// nextRenewal numbers a renewal that is about to be sent. It says how many before it are late,
-// whether to leave the node, and whether that is at worst slow.
-func (s *Session) nextRenewal(l *link) (sequence uint64, late int, leave, works bool) {
+// nextRenewal makes a renewal that is about to be sent. It says how many before it are late, and
+// whether to leave the node.
+func (s *Session) nextRenewal(l *link) (renewal *kestrelv1.RenewRequest, late int, leave bool) {
 	s.mu.Lock()
 	defer s.unlock()
-	if len(s.leases)+len(s.claims) == 0 {
+	if !s.needsConfirming(l) {
 		l.unconfirmed = 0
 	}
 	if s.guestConfirmed > l.confirmed && s.guestConfirmed+moveAfter > s.renewals.last {
@@ -131,11 +139,37 @@ func (s *Session) nextRenewal(l *link) (sequence uint64, late int, leave, works 
 	s.patience.Pass(limits.RenewalPeriod)
 	late = max(l.unanswered, l.unconfirmed-neighbourAfter)
 	leave = l.unanswered >= moveAfter+s.extraRenewals() || l.outdone >= preferAfter || late >= tryAnotherAfter
-	works = time.Since(l.answeredAt) < moveTime && time.Since(s.blockedAt) > blockedFor
+	leave = s.watchStall(l) || leave
 	l.unanswered++
 	l.unconfirmed++
 	l.due.Reset(limits.RenewalPeriod)
-	return s.renewals.next(time.Now()), late, leave, works
+	return s.renewal(s.renewals.next(time.Now()), time.Since(l.answeredAt) < moveTime), late, leave
+}
+
+// renewal makes the message for any node. It vouches for the session's own as far as that is heard, and says so itself.
+// The caller holds the lock.
+func (s *Session) renewal(sequence uint64, nodeHeard bool) *kestrelv1.RenewRequest {
+	return &kestrelv1.RenewRequest{
+		Session: s.token, Sequence: sequence, Stalled: s.stall.stalled,
+		NodeWorks: nodeHeard && !s.blocked, Slow: nodeHeard && (s.onlySlow || !s.blocked && s.stall.slow()),
+	}
+}
+
+// needsConfirming reports whether a session that gets no confirmations is missing anything. A standby is: it
+// would inherit nothing. The caller holds the lock.
+func (s *Session) needsConfirming(l *link) bool {
+	standsBy := s.controller.Capacity > 0 && !s.draining && !s.closing
+	return len(s.leases)+len(s.claims) > 0 || standsBy && (!l.standingBy || s.hasAttachments())
+}
+
+// hasAttachments reports whether any cell times the session. The caller holds the lock.
+func (s *Session) hasAttachments() bool {
+	for _, a := range s.attachments {
+		if !a.ended {
+			return true
+		}
+	}
+	return false
 }
 
 // extraRenewals is how many more renewals than usual a node may leave unanswered. The caller holds the lock.
@@ -144,8 +178,15 @@ func (s *Session) extraRenewals() int { return int(s.patience.Extra() / limits.R
 func (s *Session) readConfirmations(l *link) {
 	follow(s, l, l.keepAlive.Recv, func(response *kestrelv1.RenewResponse) {
 		s.patience.Raise(min(stumbleFactor*(time.Since(l.answeredAt)-stumbleAfter), mostPatience))
-		if l.unanswered, l.answeredAt = 0, time.Now(); response.Blocked {
-			s.blockedAt = l.answeredAt
+		if time.Since(l.answeredAt) > stumbleAfter {
+			l.stumbledAt = time.Now()
+		}
+		l.unanswered, l.answeredAt, l.standingBy = 0, time.Now(), response.StandingBy
+		if s.blocked, s.onlySlow = response.Blocked, response.OnlySlow; s.blocked && !s.onlySlow {
+			nudge(l.blocked)
+		}
+		if len(response.Neighbours) > 0 && l.node.addr == s.client.listed[0] {
+			s.neighbours = response.Neighbours
 		}
 		for _, confirmation := range response.Confirmations {
 			if s.confirm(confirmation); confirmation.Sequence > l.confirmed {

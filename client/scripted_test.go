@@ -42,6 +42,8 @@ type scriptedNode struct {
 	openTakes, closeDelay, closeTakes time.Duration
 	// strict makes the node forget a session that closes, and refuse to close one that it does not know.
 	strict bool
+	// stalled is what the last renewal said.
+	stalled bool
 	// readable says that the node reaches its cells.
 	readable bool
 	drains   []error
@@ -171,7 +173,7 @@ func (n *scriptedNode) KeepAlive(stream kestrelv1.Ownership_KeepAliveServer) err
 				return
 			}
 			n.locked(func() {
-				n.renewed, n.nodeWorks = renewal.Sequence, renewal.NodeWorks
+				n.renewed, n.nodeWorks, n.stalled = renewal.Sequence, renewal.NodeWorks, renewal.Stalled
 				word := &kestrelv1.RenewResponse{Blocked: n.blocked}
 				for _, c := range n.confirming {
 					word.Confirmations = append(word.Confirmations,
@@ -228,6 +230,16 @@ type scene struct {
 }
 
 func play(t *testing.T, controller client.Controller, addrs []string, script func(*scene), options ...client.Option) {
+	direct := func(ctx context.Context, addr string, dial dialer) (net.Conn, error) { return dial(ctx, addr) }
+	playThrough(t, controller, addrs, direct, script, options...)
+}
+
+type dialer = func(context.Context, string) (net.Conn, error)
+
+// playThrough is play with a network between the client and the nodes.
+func playThrough(t *testing.T, controller client.Controller, addrs []string, network func(context.Context, string, dialer) (net.Conn, error),
+	script func(*scene), options ...client.Option,
+) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &scene{T: t}
 		for _, n := range []**scriptedNode{&s.a, &s.b} {
@@ -241,11 +253,14 @@ func play(t *testing.T, controller client.Controller, addrs []string, script fun
 			(*n).confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 10})
 			defer func() { (*n).server.Stop() }()
 		}
-		c, err := client.Dial(addrs, append(options, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		dial := func(ctx context.Context, addr string) (net.Conn, error) {
 			n := map[string]*scriptedNode{"a:1": s.a, "b:1": s.b}[addr]
 			var listener *bufconn.Listener
 			n.locked(func() { listener = n.listener })
 			return listener.DialContext(ctx)
+		}
+		c, err := client.Dial(addrs, append(options, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			return network(ctx, addr, dial)
 		}))...)
 		s.is(err, nil)
 		defer c.Close()

@@ -52,8 +52,9 @@ type Session struct {
 	guestConfirmed uint64
 	// patience comes from the silences of its nodes that have ended.
 	patience patience.Patience
-	// blockedAt is when a node last said that it can get no write through.
-	blockedAt time.Time
+	// These are the latest word of any of its nodes on whether writes get through to the cells.
+	blocked, onlySlow bool
+	stall             stall
 	// moving holds what the session has in each home that is between cells.
 	moving map[string]*lifeline
 	// discarded holds the highest fence under which each key was lately given back.

@@ -110,18 +110,23 @@ func (w *silenceWatch) check() {
 
 // ignoresProbe reports whether the node sent nothing at all in the time that it had to answer.
 func (w *silenceWatch) ignoresProbe(conn *grpc.ClientConn) bool {
-	ctx, cancel := context.WithCancel(context.Background())
+	return leavesUnanswered(context.Background(), conn, probePatience) && w.silence() >= probePatience
+}
+
+// leavesUnanswered sends a probe behind whatever waits on a connection, and reports whether its time ran out.
+func leavesUnanswered(ctx context.Context, conn *grpc.ClientConn, patience time.Duration) bool {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// The time starts once the probe has a stream: a connection may have none to spare.
 	probe, err := conn.NewStream(ctx, &grpc.StreamDesc{}, healthpb.Health_Check_FullMethodName)
 	if err != nil {
 		return false
 	}
-	defer time.AfterFunc(probePatience, cancel).Stop()
+	timeUp := time.AfterFunc(patience, cancel)
 	if probe.SendMsg(&healthpb.HealthCheckRequest{}) == nil {
 		_ = probe.RecvMsg(&healthpb.HealthCheckResponse{})
 	}
-	return ctx.Err() != nil && w.silence() >= probePatience
+	return !timeUp.Stop()
 }
 
 type watchedSocket struct {

@@ -625,7 +625,12 @@ type RenewRequest struct {
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// A guest's own node is only slow: it has answered in the last few seconds, and has not lately said
 	// that it is blocked. Without this, a guest's renewals keep its leases only for a moment.
-	NodeWorks     bool `protobuf:"varint,3,opt,name=node_works,json=nodeWorks,proto3" json:"node_works,omitempty"`
+	NodeWorks bool `protobuf:"varint,3,opt,name=node_works,json=nodeWorks,proto3" json:"node_works,omitempty"`
+	// The session's requests do not reach its node, although its renewals do. These then keep its
+	// leases only for a moment, since an owner that can get no write through counts as cut off.
+	Stalled bool `protobuf:"varint,20,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// The session's writes get through only too late: its own node says so, or it has just left a blocked one with requests unanswered.
+	Slow          bool `protobuf:"varint,21,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -681,10 +686,28 @@ func (x *RenewRequest) GetNodeWorks() bool {
 	return false
 }
 
+func (x *RenewRequest) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
+func (x *RenewRequest) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
+}
+
 type RenewResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node can get no write through to one of the session's cells.
-	Blocked       bool            `protobuf:"varint,20,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	Blocked bool `protobuf:"varint,20,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	// With blocked: that cell does answer, only too late.
+	OnlySlow bool `protobuf:"varint,22,opt,name=only_slow,json=onlySlow,proto3" json:"only_slow,omitempty"`
+	// Set when the neighbours of OpenSessionResponse have changed.
+	Neighbours    []string        `protobuf:"bytes,21,rep,name=neighbours,proto3" json:"neighbours,omitempty"`
 	Confirmations []*Confirmation `protobuf:"bytes,1,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
 	// The node is about to stop. Carry the session to one of these addresses now, let operations
 	// in flight here finish, and then close the streams.
@@ -734,6 +757,20 @@ func (x *RenewResponse) GetBlocked() bool {
 		return x.Blocked
 	}
 	return false
+}
+
+func (x *RenewResponse) GetOnlySlow() bool {
+	if x != nil {
+		return x.OnlySlow
+	}
+	return false
+}
+
+func (x *RenewResponse) GetNeighbours() []string {
+	if x != nil {
+		return x.Neighbours
+	}
+	return nil
 }
 
 func (x *RenewResponse) GetConfirmations() []*Confirmation {
@@ -3688,14 +3725,20 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\falternatives\x18\x05 \x03(\tR\falternatives\x12\x1e\n" +
 	"\n" +
 	"neighbours\x18\x06 \x03(\tR\n" +
-	"neighbours\"c\n" +
+	"neighbours\"\x91\x01\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
-	"node_works\x18\x03 \x01(\bR\tnodeWorks\"\xf0\x01\n" +
+	"node_works\x18\x03 \x01(\bR\tnodeWorks\x12\x18\n" +
+	"\astalled\x18\x14 \x01(\bR\astalled\x12\x12\n" +
+	"\x04slow\x18\x15 \x01(\bR\x04slow\"\xad\x02\n" +
 	"\rRenewResponse\x12\x18\n" +
-	"\ablocked\x18\x14 \x01(\bR\ablocked\x12>\n" +
+	"\ablocked\x18\x14 \x01(\bR\ablocked\x12\x1b\n" +
+	"\tonly_slow\x18\x16 \x01(\bR\bonlySlow\x12\x1e\n" +
+	"\n" +
+	"neighbours\x18\x15 \x03(\tR\n" +
+	"neighbours\x12>\n" +
 	"\rconfirmations\x18\x01 \x03(\v2\x18.kestrel.v1.ConfirmationR\rconfirmations\x12\x17\n" +
 	"\amove_to\x18\x02 \x03(\tR\x06moveTo\x12#\n" +
 	"\rstandby_cells\x18\x03 \x01(\rR\fstandbyCells\x12\x1f\n" +

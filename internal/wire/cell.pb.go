@@ -4644,13 +4644,15 @@ func (x *Stats_Pool) GetSamples() []*Stats_Sample {
 }
 
 type Stats_Pool_Room struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	Capacity      uint32                 `protobuf:"varint,2,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	Inherited     uint32                 `protobuf:"varint,3,opt,name=inherited,proto3" json:"inherited,omitempty"`
-	Held          uint32                 `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
-	Session       uint64                 `protobuf:"fixed64,5,opt,name=session,proto3" json:"session,omitempty"`
-	Draining      bool                   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Site      string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Capacity  uint32                 `protobuf:"varint,2,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Inherited uint32                 `protobuf:"varint,3,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Held      uint32                 `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	Session   uint64                 `protobuf:"fixed64,5,opt,name=session,proto3" json:"session,omitempty"`
+	Draining  bool                   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The replica does not hear the session, or not well enough for it to inherit.
+	Unfit         bool `protobuf:"varint,20,opt,name=unfit,proto3" json:"unfit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4723,6 +4725,13 @@ func (x *Stats_Pool_Room) GetSession() uint64 {
 func (x *Stats_Pool_Room) GetDraining() bool {
 	if x != nil {
 		return x.Draining
+	}
+	return false
+}
+
+func (x *Stats_Pool_Room) GetUnfit() bool {
+	if x != nil {
+		return x.Unfit
 	}
 	return false
 }
@@ -5073,7 +5082,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\t\n" +
-	"\x05OWNER\x10\x02\"\xb3\b\n" +
+	"\x05OWNER\x10\x02\"\xc9\b\n" +
 	"\x05Stats\x12-\n" +
 	"\x05homes\x18\x01 \x03(\v2\x17.kestrel.wire.HomeStateR\x05homes\x12.\n" +
 	"\x05pools\x18\x02 \x03(\v2\x18.kestrel.wire.Stats.PoolR\x05pools\x12\x1a\n" +
@@ -5099,21 +5108,22 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04room\x18\x05 \x01(\rR\x04room\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x124\n" +
 	"\asamples\x18\a \x03(\v2\x1a.kestrel.wire.Stats.SampleR\asamples\x12%\n" +
-	"\x0etotal_capacity\x18\b \x01(\rR\rtotalCapacity\x1a\xda\x02\n" +
+	"\x0etotal_capacity\x18\b \x01(\rR\rtotalCapacity\x1a\xf0\x02\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x18\n" +
 	"\aorphans\x18\x03 \x01(\x04R\aorphans\x123\n" +
 	"\x05rooms\x18\x04 \x03(\v2\x1d.kestrel.wire.Stats.Pool.RoomR\x05rooms\x124\n" +
 	"\asamples\x18\n" +
-	" \x03(\v2\x1a.kestrel.wire.Stats.SampleR\asamples\x1a\x9e\x01\n" +
+	" \x03(\v2\x1a.kestrel.wire.Stats.SampleR\asamples\x1a\xb4\x01\n" +
 	"\x04Room\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\rR\bcapacity\x12\x1c\n" +
 	"\tinherited\x18\x03 \x01(\rR\tinherited\x12\x12\n" +
 	"\x04held\x18\x04 \x01(\rR\x04held\x12\x18\n" +
 	"\asession\x18\x05 \x01(\x06R\asession\x12\x1a\n" +
-	"\bdraining\x18\x06 \x01(\bR\bdraining\"\xab\x03\n" +
+	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x14\n" +
+	"\x05unfit\x18\x14 \x01(\bR\x05unfit\"\xab\x03\n" +
 	"\tHomeState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.kestrel.wire.HomeState.PhaseR\x05phase\x12\x14\n" +

@@ -42,7 +42,10 @@ type RenewalMessage struct {
 	// From a voter to whoever sent it a digest.
 	Ack *DigestAck `protobuf:"bytes,6,opt,name=ack,proto3" json:"ack,omitempty"`
 	// From a region's first relay to the others: it has just sent its digests.
-	Beat          bool `protobuf:"varint,10,opt,name=beat,proto3" json:"beat,omitempty"`
+	Beat bool `protobuf:"varint,10,opt,name=beat,proto3" json:"beat,omitempty"`
+	// In a relay's answer: no cell's majority has answered its last digests, or some cell's just has.
+	Stranded      bool `protobuf:"varint,13,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	Served        bool `protobuf:"varint,14,opt,name=served,proto3" json:"served,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +157,20 @@ func (x *RenewalMessage) GetBeat() bool {
 	return false
 }
 
+func (x *RenewalMessage) GetStranded() bool {
+	if x != nil {
+		return x.Stranded
+	}
+	return false
+}
+
+func (x *RenewalMessage) GetServed() bool {
+	if x != nil {
+		return x.Served
+	}
+	return false
+}
+
 // Renewal renews a session with some cells of one block, which is a run of consecutive cell IDs.
 type Renewal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -164,6 +181,8 @@ type Renewal struct {
 	Cells uint64 `protobuf:"varint,6,opt,name=cells,proto3" json:"cells,omitempty"`
 	// Those of the cells with which the site has not lately exchanged messages in good time.
 	Unproven uint64 `protobuf:"varint,7,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	// Those of the unproven cells that do answer, only late.
+	Slow uint64 `protobuf:"varint,11,opt,name=slow,proto3" json:"slow,omitempty"`
 	// The hash of the session's standings in the cells, as the site knows them.
 	Known uint64 `protobuf:"fixed64,8,opt,name=known,proto3" json:"known,omitempty"`
 	// A confirmation is late, so the renewal takes a second way, and waits for no beat.
@@ -233,6 +252,13 @@ func (x *Renewal) GetCells() uint64 {
 func (x *Renewal) GetUnproven() uint64 {
 	if x != nil {
 		return x.Unproven
+	}
+	return 0
+}
+
+func (x *Renewal) GetSlow() uint64 {
+	if x != nil {
+		return x.Slow
 	}
 	return 0
 }
@@ -391,13 +417,15 @@ func (x *CellVoters) GetVoters() []string {
 
 // Digest carries renewals to one voter. Sessions, sequences and unproven run in parallel.
 type Digest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MembersIndex  uint64                 `protobuf:"varint,1,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
-	Sessions      []uint64               `protobuf:"fixed64,2,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
-	Sequences     []uint64               `protobuf:"varint,3,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
-	Relayed       bool                   `protobuf:"varint,4,opt,name=relayed,proto3" json:"relayed,omitempty"`
-	Calls         []*RollCall            `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
-	Unproven      []bool                 `protobuf:"varint,6,rep,packed,name=unproven,proto3" json:"unproven,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	MembersIndex uint64                 `protobuf:"varint,1,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
+	Sessions     []uint64               `protobuf:"fixed64,2,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
+	Sequences    []uint64               `protobuf:"varint,3,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	Relayed      bool                   `protobuf:"varint,4,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	Calls        []*RollCall            `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
+	Unproven     []bool                 `protobuf:"varint,6,rep,packed,name=unproven,proto3" json:"unproven,omitempty"`
+	// The places in those lists of the unproven renewals that are only slow, in order.
+	Slow          []uint32 `protobuf:"varint,7,rep,packed,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -470,6 +498,13 @@ func (x *Digest) GetCalls() []*RollCall {
 func (x *Digest) GetUnproven() []bool {
 	if x != nil {
 		return x.Unproven
+	}
+	return nil
+}
+
+func (x *Digest) GetSlow() []uint32 {
+	if x != nil {
+		return x.Slow
 	}
 	return nil
 }
@@ -939,8 +974,14 @@ type Silence struct {
 	SilentRounds []uint64 `protobuf:"varint,2,rep,packed,name=silent_rounds,json=silentRounds,proto3" json:"silent_rounds,omitempty"`
 	SilentLeftUs []uint64 `protobuf:"varint,5,rep,packed,name=silent_left_us,json=silentLeftUs,proto3" json:"silent_left_us,omitempty"`
 	// Sessions that it reported and has heard again.
-	Heard         []uint64 `protobuf:"fixed64,3,rep,packed,name=heard,proto3" json:"heard,omitempty"`
-	HeardRounds   []uint64 `protobuf:"varint,4,rep,packed,name=heard_rounds,json=heardRounds,proto3" json:"heard_rounds,omitempty"`
+	Heard       []uint64 `protobuf:"fixed64,3,rep,packed,name=heard,proto3" json:"heard,omitempty"`
+	HeardRounds []uint64 `protobuf:"varint,4,rep,packed,name=heard_rounds,json=heardRounds,proto3" json:"heard_rounds,omitempty"`
+	// From a leader, in place of a report: sessions that it does not hear itself.
+	Missed []uint64 `protobuf:"fixed64,6,rep,packed,name=missed,proto3" json:"missed,omitempty"`
+	// The answer: those that the voter has just heard, those of them that may inherit, and those that are steady.
+	Found         []uint64 `protobuf:"fixed64,7,rep,packed,name=found,proto3" json:"found,omitempty"`
+	Fit           []uint64 `protobuf:"fixed64,8,rep,packed,name=fit,proto3" json:"fit,omitempty"`
+	Steady        []uint64 `protobuf:"fixed64,9,rep,packed,name=steady,proto3" json:"steady,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1010,11 +1051,39 @@ func (x *Silence) GetHeardRounds() []uint64 {
 	return nil
 }
 
+func (x *Silence) GetMissed() []uint64 {
+	if x != nil {
+		return x.Missed
+	}
+	return nil
+}
+
+func (x *Silence) GetFound() []uint64 {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
+func (x *Silence) GetFit() []uint64 {
+	if x != nil {
+		return x.Fit
+	}
+	return nil
+}
+
+func (x *Silence) GetSteady() []uint64 {
+	if x != nil {
+		return x.Steady
+	}
+	return nil
+}
+
 var File_wire_liveness_proto protoreflect.FileDescriptor
 
 const file_wire_liveness_proto_rawDesc = "" +
 	"\n" +
-	"\x13wire/liveness.proto\x12\fkestrel.wire\"\xbe\x03\n" +
+	"\x13wire/liveness.proto\x12\fkestrel.wire\"\xf2\x03\n" +
 	"\x0eRenewalMessage\x121\n" +
 	"\brenewals\x18\x01 \x03(\v2\x15.kestrel.wire.RenewalR\brenewals\x12\x18\n" +
 	"\acollect\x18\v \x01(\bR\acollect\x120\n" +
@@ -1028,13 +1097,16 @@ const file_wire_liveness_proto_rawDesc = "" +
 	"\x06briefs\x18\a \x03(\v2\x13.kestrel.wire.BriefR\x06briefs\x12)\n" +
 	"\x03ack\x18\x06 \x01(\v2\x17.kestrel.wire.DigestAckR\x03ack\x12\x12\n" +
 	"\x04beat\x18\n" +
-	" \x01(\bR\x04beatJ\x04\b\b\x10\t\"\xc3\x01\n" +
+	" \x01(\bR\x04beat\x12\x1a\n" +
+	"\bstranded\x18\r \x01(\bR\bstranded\x12\x16\n" +
+	"\x06served\x18\x0e \x01(\bR\x06servedJ\x04\b\b\x10\t\"\xd7\x01\n" +
 	"\aRenewal\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05block\x18\x05 \x01(\x04R\x05block\x12\x14\n" +
 	"\x05cells\x18\x06 \x01(\x04R\x05cells\x12\x1a\n" +
-	"\bunproven\x18\a \x01(\x04R\bunproven\x12\x14\n" +
+	"\bunproven\x18\a \x01(\x04R\bunproven\x12\x12\n" +
+	"\x04slow\x18\v \x01(\x04R\x04slow\x12\x14\n" +
 	"\x05known\x18\b \x01(\x06R\x05known\x12\x12\n" +
 	"\x04late\x18\n" +
 	" \x01(\bR\x04lateJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\t\x10\n" +
@@ -1049,14 +1121,15 @@ const file_wire_liveness_proto_rawDesc = "" +
 	"CellVoters\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12#\n" +
 	"\rmembers_index\x18\x02 \x01(\x04R\fmembersIndex\x12\x16\n" +
-	"\x06voters\x18\x03 \x03(\tR\x06voters\"\xcb\x01\n" +
+	"\x06voters\x18\x03 \x03(\tR\x06voters\"\xdf\x01\n" +
 	"\x06Digest\x12#\n" +
 	"\rmembers_index\x18\x01 \x01(\x04R\fmembersIndex\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\x06R\bsessions\x12\x1c\n" +
 	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12\x18\n" +
 	"\arelayed\x18\x04 \x01(\bR\arelayed\x12,\n" +
 	"\x05calls\x18\x05 \x03(\v2\x16.kestrel.wire.RollCallR\x05calls\x12\x1a\n" +
-	"\bunproven\x18\x06 \x03(\bR\bunproven\"\x96\x01\n" +
+	"\bunproven\x18\x06 \x03(\bR\bunproven\x12\x12\n" +
+	"\x04slow\x18\a \x03(\rR\x04slow\"\x96\x01\n" +
 	"\x04Roll\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\x12 \n" +
@@ -1097,13 +1170,17 @@ const file_wire_liveness_proto_rawDesc = "" +
 	"\x06newest\x18\x05 \x01(\x04R\x06newest\x12\x18\n" +
 	"\abarrier\x18\x06 \x01(\x04R\abarrier\x12\x17\n" +
 	"\agone_at\x18\a \x01(\x04R\x06goneAt\x12\x12\n" +
-	"\x04echo\x18\t \x01(\x04R\x04echoJ\x04\b\b\x10\t\"\xa5\x01\n" +
+	"\x04echo\x18\t \x01(\x04R\x04echoJ\x04\b\b\x10\t\"\xfd\x01\n" +
 	"\aSilence\x12\x16\n" +
 	"\x06silent\x18\x01 \x03(\x06R\x06silent\x12#\n" +
 	"\rsilent_rounds\x18\x02 \x03(\x04R\fsilentRounds\x12$\n" +
 	"\x0esilent_left_us\x18\x05 \x03(\x04R\fsilentLeftUs\x12\x14\n" +
 	"\x05heard\x18\x03 \x03(\x06R\x05heard\x12!\n" +
-	"\fheard_rounds\x18\x04 \x03(\x04R\vheardRoundsB#Z!example.com/kestrel/internal/wireb\x06proto3"
+	"\fheard_rounds\x18\x04 \x03(\x04R\vheardRounds\x12\x16\n" +
+	"\x06missed\x18\x06 \x03(\x06R\x06missed\x12\x14\n" +
+	"\x05found\x18\a \x03(\x06R\x05found\x12\x10\n" +
+	"\x03fit\x18\b \x03(\x06R\x03fit\x12\x16\n" +
+	"\x06steady\x18\t \x03(\x06R\x06steadyB#Z!example.com/kestrel/internal/wireb\x06proto3"
 
 var (
 	file_wire_liveness_proto_rawDescOnce sync.Once

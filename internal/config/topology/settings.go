@@ -11,9 +11,10 @@ const (
 	defaultCluster     = "kestrel"
 	defaultVoterSpread = "2-2-1"
 
-	// By default a region's first sites get small cells, so that its burst is shared by several
-	// leaders. Further cells are larger, because every node of a large fleet comes to deal with many of them.
-	firstSites, sitesPerFirstCell, sitesPerFurtherCell = 20, 5, 7
+	// Every cell is standing work for the whole fleet, so by default they are large. Only a small
+	// region has smaller ones, so that two leaders share its burst.
+	defaultSitesPerCell        = 20
+	leastCells, leastCellSites = 2, 5
 
 	voters          = 5
 	votersPerRegion = 2
@@ -39,7 +40,7 @@ func (s Settings) Cells(sites int) int {
 	if s.SitesPerCell > 0 {
 		return max(1, cellsOf(sites, s.SitesPerCell))
 	}
-	return max(1, cellsOf(min(sites, firstSites), sitesPerFirstCell)+cellsOf(max(sites-firstSites, 0), sitesPerFurtherCell))
+	return max(1, min(cellsOf(sites, leastCellSites), leastCells), cellsOf(sites, defaultSitesPerCell))
 }
 
 // Spread is VoterSpread as numbers, or nil if it is not five voters with at most two in a region.

@@ -122,7 +122,7 @@ func (b *balancer) plan(cells []group.ID, expected map[string]float64) []planned
 		}
 		sizes.add(home, slices.Repeat([]float64{size(home)}, balancePeriods))
 		loads.add(home, home.rates)
-		if burstOf(home.HomeState) <= largestMove && !b.observedAt.Before(home.restUntil) {
+		if b.movable(home) {
 			movable[home.cell] = append(movable[home.cell], home)
 		}
 	}
@@ -130,6 +130,10 @@ func (b *balancer) plan(cells []group.ID, expected map[string]float64) []planned
 		return moves
 	}
 	return even(cells, movable, loads, loads)
+}
+
+func (b *balancer) movable(home *homeLoad) bool {
+	return burstOf(home.HomeState) <= largestMove && !b.observedAt.Before(home.restUntil)
 }
 
 // scale is one measure of a region's cells.

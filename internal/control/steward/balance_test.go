@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -21,7 +22,9 @@ type loadedRegion struct {
 	cells []group.ID
 	homes map[string]*loadedHome
 	// sites bounds the number of cells, and expected has the least sizes of homes.
-	sites    int
+	sites int
+	// least is how many cells the settings give it, if not all that it has.
+	least    int
 	expected map[string]float64
 }
 
@@ -64,7 +67,7 @@ func (r *loadedRegion) run(duration time.Duration, noise float64) (moved []strin
 			}
 			r.reset()
 		}
-		for _, move := range r.plan(r.cells, r.expected) {
+		for _, move := range r.arrange(r.cells, cmp.Or(r.least, len(r.cells)), r.expected) {
 			h := r.homes[move.home]
 			h.cell, h.epoch, moved = move.to, h.epoch+1, append(moved, move.home)
 		}
@@ -151,10 +154,10 @@ func TestCellsStaySmallAsTheyGrow(t *testing.T) {
 		want           []int
 	}{
 		"small":               {100, 100 << 10, 30, []int{20}},
-		"by bytes":            {10, 3200 << 10, 30, []int{5, 5, 5, 5}},
-		"by records":          {3200, 0, 0, []int{5, 5, 5, 5}},
+		"by bytes":            {10, 6400 << 10, 30, []int{5, 5, 5, 5}},
+		"by records":          {6400, 0, 0, []int{5, 5, 5, 5}},
 		"by rate":             {10, 0, 400, []int{5, 5, 5, 5}},
-		"more than is of use": {6500, 12 << 20, 30, slices.Repeat([]int{2}, 10)},
+		"more than is of use": {13000, 24 << 20, 30, slices.Repeat([]int{2}, 10)},
 	} {
 		r := newLoadedRegion(times(20, test.rate))
 		r.sites = 20
@@ -172,7 +175,7 @@ func TestSmallHomesLeaveAHugeOneItsCell(t *testing.T) {
 	r := newLoadedRegion(times(5, 1), times(5, 1), times(5, 1), times(5, 1))
 	r.sites = 20
 	for _, h := range r.homes {
-		h.records = 2600
+		h.records = 5200
 	}
 	r.homes["0-0"].records = 650_000
 	r.run(time.Hour, 0)
@@ -200,4 +203,24 @@ func TestSizeAndLoadDoNotUndoEachOther(t *testing.T) {
 		r.run(time.Hour, 0)
 		require.Empty(t, r.run(time.Hour, 0))
 	}
+}
+
+func TestARegionWithManySmallCellsEmptiesTheRestAndUsesThemAgainAsItGrows(t *testing.T) {
+	// The load is enough for a cell to shed homes, if an empty one were on offer.
+	r := newLoadedRegion(slices.Repeat([][]float64{times(5, 33)}, 8)...)
+	r.sites, r.least = 40, 2
+	fill := func(records uint64) {
+		for _, h := range r.homes {
+			h.records, h.bytes = records, records<<10
+		}
+	}
+	fill(650)
+	require.Len(t, r.run(5*time.Minute, 0.25), 30)
+	require.Equal(t, []int{0, 0, 0, 0, 0, 0, 20, 20}, r.homesPerCell())
+	require.Empty(t, r.run(6*time.Hour, 0.25))
+
+	fill(1600)
+	r.run(time.Hour, 0.25)
+	require.Equal(t, []int{0, 0, 0, 0, 10, 10, 10, 10}, r.homesPerCell())
+	require.Empty(t, r.run(6*time.Hour, 0.25))
 }

@@ -186,7 +186,7 @@ func (p *parent) balance(ctx context.Context, v *view, healthy, calm bool) {
 		return
 	}
 	roomy := slices.DeleteFunc(slices.Sorted(maps.Keys(stats)), func(cell group.ID) bool { return v.leaders[cell].GetShortage() != nil })
-	moves := p.balancer.plan(roomy, expectedSizes(v))
+	moves := p.balancer.arrange(roomy, v.leastCells(), expectedSizes(v))
 	if len(moves) == 0 {
 		return
 	}

@@ -247,7 +247,7 @@ func TestNewCellsGetNewHomes(t *testing.T) {
 }
 
 func TestAnUpgradedFleetGetsTheLayoutOfANewOne(t *testing.T) {
-	base := topologytest.Reference(3, 60)
+	base := topologytest.Reference(3, 20)
 	base.Settings.SitesPerCell = formerSitesPerCell
 	f := newFleet(t, base)
 	f.requireRest()
@@ -269,6 +269,6 @@ func TestAnUpgradedFleetGetsTheLayoutOfANewOne(t *testing.T) {
 			replicas[site]++
 		}
 	}
-	require.Equal(t, map[string]int{"r1": 5, "r2": 5}, successors)
-	require.GreaterOrEqual(t, len(replicas), 47, "of 50 replicas that fail over together")
+	require.Equal(t, map[string]int{"r1": 1, "r2": 1}, successors)
+	require.Len(t, replicas, 10, "replicas that fail over together")
 }

@@ -1,15 +1,19 @@
 package steward
 
 import (
+	"cmp"
+	"maps"
 	"math"
+	"slices"
 
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/wire"
 )
 
 const (
 	// cellBurst is what a cell should have to send and take back when all its owners are lost: its
-	// values, and recordBurst for the work on each record. Small machines do that in about a second.
-	cellBurst   = 16 << 20
+	// values, and recordBurst for the work on each record. Small machines do that in about two seconds.
+	cellBurst   = 32 << 20
 	recordBurst = 1 << 10
 	// cellRate is how many events a second a cell should have.
 	cellRate = 2000
@@ -22,6 +26,8 @@ const (
 	largeCell = 1.25
 	// No home counts as larger than this. It fills a cell, and its small neighbours should still leave.
 	largestHome = 2
+	// An empty home counts as this large when cells are emptied, so that such homes are spread too.
+	leastHome = 0.001
 )
 
 func burstOf(home *wire.HomeState) uint64 { return home.Bytes + home.Records*recordBurst }
@@ -34,15 +40,56 @@ func (b *balancer) cellsWanted(cells, sites int) int {
 	if b.periods < balancePeriods {
 		return cells
 	}
+	if filled := b.filled(); filled > outgrown*float64(cells) {
+		return max(cells, min(int(math.Round(filled)), sites/leastSitesPerCell))
+	}
+	return cells
+}
+
+// filled is how many cells the region's records or their rate of change would fill.
+func (b *balancer) filled() float64 {
 	var bySize, byRate float64
 	for _, home := range b.homes {
 		// One home cannot fill more than one cell.
 		bySize, byRate = bySize+min(home.size(), 1), byRate+min(home.leastRate()/cellRate, 1)
 	}
-	if filled := max(bySize, byRate); filled > outgrown*float64(cells) {
-		return max(cells, min(int(math.Round(filled)), sites/leastSitesPerCell))
+	return max(bySize, byRate)
+}
+
+// arrange plans moves among as many cells as the region needs, and at least so many. A cell with homes is standing
+// work for the whole fleet, so a region that uses far more empties the smallest. They stay, for when it grows.
+func (b *balancer) arrange(cells []group.ID, least int, expected map[string]float64) []plannedMove {
+	if b.periods < balancePeriods {
+		return nil
 	}
-	return cells
+	size := func(h *homeLoad) float64 { return max(h.size(), expected[h.Name], leastHome) }
+	sizes := map[group.ID]float64{}
+	for _, name := range slices.Sorted(maps.Keys(b.homes)) {
+		if home := b.homes[name]; slices.Contains(cells, home.cell) {
+			sizes[home.cell] += size(home)
+		}
+	}
+	bySize := func(a, b group.ID) int { return cmp.Compare(sizes[a], sizes[b]) }
+	cells = slices.SortedStableFunc(slices.Values(cells), func(a, b group.ID) int { return bySize(b, a) })
+	needed := min(max(least, int(math.Ceil(b.filled())), 1), len(cells))
+	if float64(len(sizes)) <= outgrown*float64(needed) {
+		return b.plan(slices.Sorted(slices.Values(cells[:max(needed, len(sizes))])), expected)
+	}
+	var moves []plannedMove
+	for _, name := range slices.Sorted(maps.Keys(b.homes)) {
+		home := b.homes[name]
+		if home.Phase == wire.HomeState_FROZEN {
+			return nil
+		}
+		if slices.Contains(cells[needed:], home.cell) && b.movable(home) {
+			to := slices.MinFunc(cells[:needed], bySize)
+			moves, sizes[to] = append(moves, plannedMove{name, home.cell, to}), sizes[to]+size(home)
+		}
+	}
+	if len(moves) == 0 {
+		return b.plan(slices.Sorted(slices.Values(cells[:needed])), expected)
+	}
+	return moves
 }
 
 // expectedSizes shares out the cells that the settings give a region among its sites' homes, by

@@ -38,7 +38,7 @@ func (c *Cell) prepareBurst() bool {
 	}
 	left := preloadStep
 	c.state.Sessions(func(session lease.Session) bool {
-		if session.Held > 0 && !c.alive(session) {
+		if session.Held > 0 && !c.stands(session, heard) {
 			left -= c.state.Preload(session.ID, left)
 		}
 		return left > 0

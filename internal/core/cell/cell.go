@@ -22,9 +22,10 @@ type Cell struct {
 	// dueAt is when the cell last asked to be advanced.
 	dueAt time.Duration
 
-	// cleared is set once the log has voided whatever an earlier run of this voter reported.
-	cleared bool
-	clearAt time.Duration
+	// cleared is set once nothing that an earlier run of this voter reported can be contradicted. binding
+	// says that this is about to be so, because the voter knows every round that such a run can have seen.
+	cleared, binding bool
+	clearAt          time.Duration
 	// shifted is the last change of the voters that the timers have been restarted for.
 	shifted uint64
 	// committingAt is when the cell was last seen to have a working leader.
@@ -32,10 +33,12 @@ type Cell struct {
 	// reportedTo is the leader that last got this voter's report.
 	reportedTo       string
 	scanAt, repeatAt time.Duration
+	warnAt           time.Duration
 	burst            burst
 	// rationing is set while a change of shortage is on its way to the log.
 	rationing bool
 	warden
+	hearsay
 }
 
 // New starts a cell's replica from whatever its disk holds.
@@ -51,6 +54,7 @@ func New(config replica.Config, acks Acknowledger, guard Guard, now time.Duratio
 		warden:  warden{cases: map[lease.SessionID]*silenceCase{}},
 	}
 	member.ExpiryNear = c.expiryNear
+	state.Unfit = func(id lease.SessionID) bool { return !c.standsByID(fit)(id) }
 	return c, nil
 }
 
@@ -66,6 +70,7 @@ func (c *Cell) SetTime(now time.Duration) {
 func (c *Cell) Receive(from string, envelope *wire.Envelope) {
 	if envelope.Silence != nil {
 		c.onSilence(from, c.now, envelope.Silence)
+		c.onHearsay(from, envelope.Silence)
 	} else {
 		c.Replica.Receive(from, envelope)
 	}
@@ -90,9 +95,11 @@ func (c *Cell) advance() time.Duration {
 	// A voter that is copying the state would not see its request applied.
 	if !c.cleared && c.now >= c.clearAt && c.Leader() != "" && !c.Fetching() {
 		c.clearAt, busy = c.now+clearRetry, true
-		c.propose(&wire.Command{KeepAll: true}, 0, func(applied bool) { c.cleared = c.cleared || applied })
+		c.clear()
 	}
 	c.report()
+	c.warn()
+	c.inquire()
 	if c.Leading() && c.judge() {
 		busy = true
 	}
@@ -107,6 +114,17 @@ func (c *Cell) advance() time.Duration {
 		return c.now
 	}
 	return min(next, c.scanAt)
+}
+
+// clear deals with whatever an earlier run of this voter reported. A new round for all is the quickest
+// way, but it would void the warnings too. Then an entry that changes nothing only marks the voter's start.
+func (c *Cell) clear() {
+	keepAll := !c.witness.mayHaveWarned()
+	c.propose(&wire.Command{KeepAll: keepAll}, 0, func(applied bool) {
+		if applied && !c.cleared {
+			c.cleared, c.binding = true, !keepAll
+		}
+	})
 }
 
 func (c *Cell) propose(command *wire.Command, heldUntil time.Duration, done func(applied bool)) {
@@ -137,19 +155,30 @@ func (c *Cell) report() {
 	c.reportedTo = leader
 }
 
+// warn sends this voter's warnings to every voter, so that they outlive its restart and the leader's.
+func (c *Cell) warn() {
+	if c.now < c.warnAt {
+		return
+	}
+	c.warnAt = c.now + warnRetry
+	warning, madeAt := c.witness.warn(c.now)
+	c.onSilence(c.Site, madeAt, warning)
+	c.sendReport("", warning)
+}
+
 func (c *Cell) sendReport(leader string, report *wire.Silence) {
 	voters, _ := c.Voters()
 	for start := 0; start < max(len(report.Silent), len(report.Heard)); start += sessionsPerDatagram / 2 {
 		part := func(all []uint64) []uint64 {
 			return all[min(start, len(all)):min(start+sessionsPerDatagram/2, len(all))]
 		}
-		envelope := &wire.Envelope{Group: uint64(c.Group), Silence: &wire.Silence{
+		silence := &wire.Silence{
 			Silent: part(report.Silent), SilentRounds: part(report.SilentRounds), SilentLeftUs: part(report.SilentLeftUs),
 			Heard: part(report.Heard), HeardRounds: part(report.HeardRounds),
-		}}
+		}
 		for _, site := range voters {
 			if site != c.Site && (site == leader || leader == "") {
-				c.Network.Send(site, replica.PathDatagram, envelope)
+				c.sendSilence(site, silence)
 			}
 		}
 	}

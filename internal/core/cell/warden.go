@@ -51,7 +51,8 @@ func (c *Cell) onSilence(from string, at time.Duration, report *wire.Silence) {
 	for i, id := range report.Silent {
 		if found := c.caseOf(id, report.SilentRounds[i]); found != nil {
 			ends := at + time.Duration(report.SilentLeftUs[i])*time.Microsecond
-			if earlier, reported := found.silentAt[from]; !reported || ends < earlier {
+			// A later warning may allow more time than an earlier one.
+			if earlier, reported := found.silentAt[from]; !reported || ends < earlier || ends > at+limits.MostHold {
 				found.silentAt[from] = ends
 			}
 		}
@@ -65,11 +66,11 @@ func (c *Cell) onSilence(from string, at time.Duration, report *wire.Silence) {
 }
 
 // beliefEnds is the earliest time by which a majority of the reports say that a session has stopped
-// believing, or Never if they are no majority.
+// believing, or Never if they are no majority. A warning counts once it is as near as a report would be.
 func (c *Cell) beliefEnds(found *silenceCase) time.Duration {
 	ends := liveness.Never
 	for _, by := range found.silentAt {
-		if by < ends && c.Majority(func(site string) bool { at, reported := found.silentAt[site]; return reported && at <= by }) {
+		if by < ends && by <= c.now+limits.MostHold && c.Majority(func(site string) bool { at, reported := found.silentAt[site]; return reported && at <= by }) {
 			ends = by
 		}
 	}
@@ -115,10 +116,7 @@ func (c *Cell) judge() bool {
 	}
 	if !c.recalling && c.now >= c.recallAt {
 		c.recallAt = c.now + replica.TickPeriod/2
-		command.Recalls = c.state.PlanRecalls(openRecalls, func(id lease.SessionID) bool {
-			session, _ := c.state.Session(id)
-			return c.alive(session)
-		}, c.witness.steady)
+		command.Recalls = c.state.PlanRecalls(openRecalls, c.standsByID(fit), c.standsByID(steady))
 	}
 	if command.Deal == nil && len(command.Expire)+len(command.Keep)+len(command.Recalls) == 0 {
 		return false
@@ -205,16 +203,11 @@ func (c *Cell) owners(sessions []*wire.SessionRound) (held int, sites []string) 
 	return held, sites
 }
 
-func (c *Cell) alive(session lease.Session) bool {
-	found := c.cases[session.ID]
-	return c.witness.heardWithin(session.ID, heirHeardWithin) && (found == nil || found.round != session.Round || !found.proposed)
-}
-
 // expiryNear reports whether an owner has gone unheard.
 func (c *Cell) expiryNear() bool {
 	near := false
 	c.state.Sessions(func(session lease.Session) bool {
-		near = session.Held > 0 && !c.alive(session)
+		near = session.Held > 0 && !c.stands(session, heard)
 		return !near
 	})
 	return near
@@ -230,7 +223,7 @@ func (c *Cell) heirs(records int, anyPool bool) []*wire.Deal_Heir {
 	var candidates []candidate
 	here := c.Geography.RegionOf(c.Site)
 	c.state.Sessions(func(session lease.Session) bool {
-		if session.Room > 0 && (anyPool || c.state.Orphans(session.Pool) > 0) && c.alive(session) {
+		if session.Room > 0 && (anyPool || c.state.Orphans(session.Pool) > 0) && c.stands(session, fit) {
 			distance := c.Geography.RoundTrip(here, c.Geography.RegionOf(session.Site))
 			candidates = append(candidates, candidate{session, uint32(distance / tierWidth)})
 		}

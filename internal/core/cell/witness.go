@@ -71,6 +71,10 @@ func (c *Cell) brief() {
 	if c.state.TakeSessionsChanged() {
 		w.voter.Copy(c.state.Sessions)
 	}
+	if c.binding {
+		c.binding = false
+		w.voter.Bind()
+	}
 	if shifted := c.Shifted(); shifted != c.shifted {
 		c.shifted = shifted
 		w.voter.Restart()
@@ -98,14 +102,37 @@ func (w *witness) report(now time.Duration) (report *wire.Silence, at time.Durat
 	return report, at, isNew, wait
 }
 
-func (w *witness) heardWithin(session lease.SessionID, period time.Duration) bool {
+// warn is the voter's warnings, and the time at which they were made.
+func (w *witness) warn(now time.Duration) (warning *wire.Silence, at time.Duration) {
 	w.Lock()
 	defer w.Unlock()
-	return w.voter.HeardWithin(session, period)
+	at = w.voter.SetTime(now, w.inTouch)
+	return w.voter.Warn(), at
 }
 
-func (w *witness) steady(session lease.SessionID) bool {
+func (w *witness) mayHaveWarned() bool {
 	w.Lock()
 	defer w.Unlock()
-	return w.voter.Steady(session)
+	return w.voter.MayHaveWarned()
+}
+
+// standing is what the voter makes of a session, if it has heard it that recently.
+func (w *witness) standing(session lease.SessionID, within time.Duration) standing {
+	w.Lock()
+	defer w.Unlock()
+	switch {
+	case !w.voter.HeardWithin(session, within):
+		return unheard
+	case !w.voter.Fit(session, within):
+		return heard
+	case !w.voter.Steady(session):
+		return fit
+	}
+	return steady
+}
+
+func (w *witness) missed() []uint64 {
+	w.Lock()
+	defer w.Unlock()
+	return w.voter.Reported()
 }

@@ -30,6 +30,9 @@ const (
 
 // State is a cell's state. It implements replica.Machine.
 type State struct {
+	// Unfit, if set, names the sessions that cannot inherit now. It is local, and bears only on statistics.
+	Unfit func(SessionID) bool
+
 	table replica.Table
 	saved *wire.SavedCell
 	// index is the log index being applied.

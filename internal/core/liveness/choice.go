@@ -1,9 +1,11 @@
 package liveness
 
 import (
+	"slices"
 	"time"
 
 	"example.com/kestrel/internal/shared/patience"
+	"example.com/kestrel/internal/wire"
 )
 
 // choice picks the relays or collectors to send to.
@@ -17,6 +19,12 @@ type candidate struct {
 	askedAt time.Duration
 	// strikes grows by one strike for each late answer.
 	strikes patience.Patience
+	// strandedAt is when it last said that no cell answers it, and servedAt that one does.
+	strandedAt, servedAt time.Duration
+}
+
+func (c *candidate) stranded(now time.Duration) bool {
+	return c.strandedAt > c.servedAt && now-c.strandedAt < lateFor
 }
 
 // slowness is how much later than usual it may well answer. One late answer may have been a blip.
@@ -29,7 +37,7 @@ func (c *choice) candidate(site string) *candidate {
 		c.known = map[string]*candidate{}
 	}
 	if c.known[site] == nil {
-		c.known[site] = &candidate{askedAt: Never}
+		c.known[site] = &candidate{askedAt: Never, strandedAt: longAgo, servedAt: longAgo}
 	}
 	return c.known[site]
 }
@@ -51,12 +59,32 @@ func (c *choice) pick(now time.Duration, candidates []string, late bool) []strin
 		if now-c.candidate(site).askedAt > period/2+slowness {
 			continue
 		}
+		if answering := c.candidate(site); answering.stranded(now) && answering.slowness() == 0 {
+			return c.goRound(now, candidates, i)
+		}
 		if !late || c.candidate(candidates[i+1]).slowness() > 0 {
 			return candidates[:i+1]
 		}
 		late = false
 	}
 	return candidates
+}
+
+// goRound passes a relay that reaches no cell, and is not just slow. There is no time to try the others one by one, so all are
+// asked until one is served. One that is stranded too is left alone for a while, which is what spares
+// a region that is cut off as a whole.
+func (c *choice) goRound(now time.Duration, candidates []string, stranded int) []string {
+	picked := slices.Clone(candidates[:stranded+1])
+	for _, site := range candidates[stranded+1:] {
+		next := c.candidate(site)
+		if next.stranded(now) {
+			continue
+		}
+		if picked = append(picked, site); now-next.servedAt < gapAfter {
+			break
+		}
+	}
+	return picked
 }
 
 // slowness is what the first candidate shares with its stand-in.
@@ -70,6 +98,18 @@ func (c *choice) slowness(candidates []string) time.Duration {
 func (c *choice) asked(now time.Duration, site string) {
 	asked := c.candidate(site)
 	asked.askedAt = min(asked.askedAt, now)
+}
+
+// answered takes an answer from a relay or a collector.
+func (c *choice) answered(now time.Duration, site string, answer *wire.RenewalMessage) {
+	c.heard(now, site)
+	switch known := c.known[site]; {
+	case known == nil:
+	case answer.Stranded:
+		known.strandedAt = now
+	case answer.Served:
+		known.servedAt = now
+	}
 }
 
 func (c *choice) heard(now time.Duration, site string) {

@@ -18,8 +18,8 @@ type Collector struct {
 	layout  func() *relays.Layout
 	relays  choice
 	haste   haste
-	// sessions says which site last renewed each session.
-	sessions map[uint64]origin
+	// sessions says which sites have lately renewed each session, the last first.
+	sessions map[uint64][]origin
 	sites    map[string]*served
 	// waiting are the sites with renewals to pass on, owed those with an answer in the making.
 	waiting, owed []*served
@@ -32,6 +32,9 @@ type Collector struct {
 	// wakeAt is what Advance last returned.
 	wakeAt time.Duration
 }
+
+// A session is renewed at its own site, at one where it is a guest, and at one that it moves to.
+const mostOrigins = 3
 
 type origin struct {
 	site   *served
@@ -55,7 +58,7 @@ type served struct {
 func NewCollector(network Network, roster group.Roster, layout func() *relays.Layout) *Collector {
 	return &Collector{
 		network: network, roster: roster, layout: layout,
-		sessions: map[uint64]origin{}, sites: map[string]*served{},
+		sessions: map[uint64][]origin{}, sites: map[string]*served{},
 		passAt: Never, answerAt: Never, wakeAt: Never, passedAt: longAgo,
 	}
 }
@@ -72,7 +75,7 @@ func (c *Collector) Collect(now time.Duration, from string, renewals []*wire.Ren
 		// One that has only just missed the beat can still make the relay's.
 		if c.passAt = min(c.passAt, c.beat.next(now)); c.beat.since(now) < beatLead/2 {
 			c.passAt = min(c.passAt, max(now+gatherFor, c.passedAt+2*gatherFor))
-		} else if last := c.sessions[renewal.Session]; renewal.Late && (last.site == nil || now-last.seenAt > gapAfter) {
+		} else if last := c.sessions[renewal.Session]; renewal.Late && (len(last) == 0 || now-last[0].seenAt > gapAfter) {
 			if soon := max(now+gatherFor, c.passedAt+2*repeatGap); soon < c.passAt && c.haste.take(now) {
 				c.passAt = soon
 			}
@@ -81,24 +84,27 @@ func (c *Collector) Collect(now time.Duration, from string, renewals []*wire.Ren
 			c.waiting = append(c.waiting, site)
 		}
 		site.renewals.add(renewal)
-		c.sessions[renewal.Session] = origin{site, now}
+		others := slices.DeleteFunc(c.sessions[renewal.Session], func(o origin) bool { return o.site == site || now-o.seenAt > forgetAfter })
+		c.sessions[renewal.Session] = slices.Insert(others[:min(len(others), mostOrigins-1)], 0, origin{site, now})
 	}
 }
 
 // Distribute takes a relay's answer.
 func (c *Collector) Distribute(now time.Duration, from string, message *wire.RenewalMessage) {
-	c.relays.heard(now, from)
+	c.relays.answered(now, from, message)
 	if !c.paced && message.WaitUs > 0 {
 		c.paced = true
 		c.beat.precede(c.passedAt, message.WaitUs)
 	}
 	for _, brief := range message.Briefs {
-		if answer := c.answerFor(now, brief.Session, brief.Block); answer != nil {
+		for _, o := range c.sessions[brief.Session] {
+			answer := c.answerFor(now, o.site, brief.Session, brief.Block)
 			answer.Briefs = append(answer.Briefs, brief)
 		}
 	}
 	for _, confirmation := range message.Confirmations {
-		if answer := c.answerFor(now, confirmation.Session, confirmation.Cell/blockCells); answer != nil {
+		for _, o := range c.sessions[confirmation.Session] {
+			answer := c.answerFor(now, o.site, confirmation.Session, confirmation.Cell/blockCells)
 			answer.Confirmations = append(answer.Confirmations, confirmation)
 		}
 	}
@@ -114,12 +120,8 @@ func (c *Collector) Distribute(now time.Duration, from string, message *wire.Ren
 	}
 }
 
-// answerFor returns the answer that an item for a session and block belongs in, or nil.
-func (c *Collector) answerFor(now time.Duration, session, block uint64) *wire.RenewalMessage {
-	site := c.sessions[session].site
-	if site == nil {
-		return nil
-	}
+// answerFor returns a site's answer, to which an item for a session and block is about to be added.
+func (c *Collector) answerFor(now time.Duration, site *served, session, block uint64) *wire.RenewalMessage {
 	c.owe(now, site)
 	site.awaited = slices.DeleteFunc(site.awaited, func(r *wire.Renewal) bool { return r.Session == session && r.Block == block })
 	if len(site.awaited) == 0 {
@@ -195,5 +197,5 @@ func (c *Collector) forget(now time.Duration) {
 	}
 	c.forgetAt = now + forgetAfter
 	maps.DeleteFunc(c.sites, func(_ string, site *served) bool { return site.answer == nil && now-site.seenAt > forgetAfter })
-	maps.DeleteFunc(c.sessions, func(_ uint64, s origin) bool { return now-s.seenAt > forgetAfter })
+	maps.DeleteFunc(c.sessions, func(_ uint64, origins []origin) bool { return now-origins[0].seenAt > forgetAfter })
 }

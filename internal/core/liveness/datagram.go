@@ -30,6 +30,8 @@ type row struct {
 	standing
 	// weak marks an unproven renewal in a digest, and an echo in an acknowledgement.
 	weak bool
+	// slow says of an unproven renewal that its site does get answers, only late.
+	slow bool
 }
 
 func (r row) size() int {
@@ -72,8 +74,8 @@ func inDatagrams[T interface{ SizeVT() int }](items []T, send func([]T)) {
 	out.flush()
 }
 
-// renewals holds only the newest renewal of each session and block, so that a node that has fallen
-// behind has less to do for each datagram, and catches up.
+// renewals holds one renewal for each session and block, so that a node that has fallen behind has less
+// to do for each datagram, and catches up.
 type renewals []*wire.Renewal
 
 func (r *renewals) add(renewal *wire.Renewal) {
@@ -81,17 +83,45 @@ func (r *renewals) add(renewal *wire.Renewal) {
 	i, found := slices.BinarySearchFunc(*r, renewal, func(a, b *wire.Renewal) int {
 		return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.Block, b.Block))
 	})
-	if !found {
+	if found {
+		(*r)[i] = join((*r)[i], renewal)
+	} else {
 		*r = slices.Insert(*r, i, renewal)
-	} else if held := (*r)[i]; renewal.Sequence >= held.Sequence {
-		(*r)[i] = renewal
 	}
+}
+
+// join makes one renewal of two. They may come from two sites, a session's own and one where it is a
+// guest, which need not follow the same cells or know the same of them.
+func join(older, newer *wire.Renewal) *wire.Renewal {
+	if older.Sequence > newer.Sequence {
+		older, newer = newer, older
+	}
+	joined := &wire.Renewal{
+		Session: newer.Session, Sequence: newer.Sequence, Block: newer.Block, Cells: newer.Cells,
+		Unproven: newer.Unproven, Slow: newer.Slow, Known: newer.Known, Late: newer.Late,
+	}
+	onlyOlder := older.Cells &^ newer.Cells
+	joined.Cells |= onlyOlder
+	joined.Unproven |= older.Unproven & onlyOlder
+	joined.Slow |= older.Slow & onlyOlder
+	if older.Sequence == newer.Sequence {
+		joined.Unproven &^= older.Cells &^ older.Unproven
+		joined.Slow = (joined.Slow | older.Slow) & joined.Unproven
+	}
+	if older.Known != newer.Known {
+		// No brief would do for both.
+		joined.Known = 0
+	}
+	return joined
 }
 
 // sendAnswer sends an answer to renewals, in as many datagrams as it takes. One goes even when there
 // is nothing to say, since a site leaves a silent relay.
 func sendAnswer(network Network, site string, whole *wire.RenewalMessage) {
-	part := &wire.RenewalMessage{FromRelay: true, Collected: whole.Collected, UnknownCells: whole.UnknownCells, WaitUs: whole.WaitUs}
+	part := &wire.RenewalMessage{
+		FromRelay: true, Collected: whole.Collected, UnknownCells: whole.UnknownCells, WaitUs: whole.WaitUs,
+		Stranded: whole.Stranded, Served: whole.Served,
+	}
 	out := datagram{size: part.SizeVT(), send: func() {
 		network.ToNode(site, part)
 		part = &wire.RenewalMessage{FromRelay: true, Collected: whole.Collected}
@@ -111,14 +141,17 @@ func sendAnswer(network Network, site string, whole *wire.RenewalMessage) {
 func sendDigest(network Network, site string, cell group.ID, digest *wire.Digest, listed []row, calls []*wire.RollCall) {
 	out := datagram{send: func() {
 		network.ToVoter(site, &wire.Envelope{Group: uint64(cell), Digest: digest})
-		digest.Sessions, digest.Sequences, digest.Unproven, digest.Calls = nil, nil, nil, nil
+		digest.Sessions, digest.Sequences, digest.Unproven, digest.Slow, digest.Calls = nil, nil, nil, nil, nil
 	}}
 	for _, call := range calls {
 		out.reserve(call.SizeVT() + framingBytes)
 		digest.Calls = append(digest.Calls, call)
 	}
 	for _, item := range listed {
-		out.reserve(protowire.SizeFixed64() + protowire.SizeVarint(item.sequence) + flagBytes)
+		out.reserve(protowire.SizeFixed64() + protowire.SizeVarint(item.sequence) + 2*flagBytes)
+		if item.slow {
+			digest.Slow = append(digest.Slow, uint32(len(digest.Sessions)))
+		}
 		digest.Unproven = append(digest.Unproven, item.weak)
 		digest.Sessions, digest.Sequences = append(digest.Sessions, item.session), append(digest.Sequences, item.sequence)
 	}

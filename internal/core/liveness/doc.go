@@ -14,6 +14,8 @@
 // Being heard is not enough to stay alive. A renewal is proven if its site has lately had timely
 // answers from the cell, and can get writes through to it. A voter takes unproven renewals only for a
 // short while after the last proven one, whichever sites they come from, and then merely echoes them.
+// But lateness must cost time and not leases, so it goes on taking those that are only slow for as long
+// as lateness is common in other regions too.
 //
 // # Patience
 //
@@ -35,6 +37,6 @@
 //
 // # What is saved
 //
-// Nothing. A voter that restarts has forgotten its reports, so its cell commits a new round for
-// every session before that voter acknowledges any.
+// Nothing. A voter that restarts has forgotten its reports, so it acknowledges a session only in a round
+// that began after its start.
 package liveness

@@ -175,6 +175,38 @@ func TestAPairThatStaysDownInterruptsNothingAgain(t *testing.T) {
 	require.Less(t, longestWait(fleet, time.Minute), 3*limits.RenewalPeriod)
 }
 
+func TestRenewalsGoRoundRelaysThatHaveLostTheirUplink(t *testing.T) {
+	for _, sites := range []int{10, 101} {
+		for phase := range 4 {
+			fleet := renewalsim.New(renewalsim.Shape{Sites: sites, Cells: 1})
+			fleet.Run(settled + time.Duration(phase)*limits.RenewalPeriod/4)
+			for _, relay := range fleet.Layout(0).Ring[:2] {
+				fleet.Named(relay).Stranded = true
+			}
+			require.Less(t, longestWait(fleet, 8*time.Second), limits.DefaultTTL-limits.MostHold, "%d sites", sites)
+		}
+	}
+}
+
+// The relays and collectors fall behind bit by bit, until no answer is in time, and stay so for a minute. The voters are punctual.
+func TestAFleetThatIsShortOfTimeEvictsNobody(t *testing.T) {
+	for _, sites := range []int{12, 70} {
+		fleet := renewalsim.New(renewalsim.Shape{Sites: sites, Cells: 1})
+		fleet.Run(settled)
+		for step := range 300 {
+			for region := range 3 {
+				for _, name := range fleet.Layout(region).Ring {
+					fleet.Named(name).Lag = min(time.Duration(step)*30*time.Millisecond, 1200*time.Millisecond)
+				}
+			}
+			fleet.Run(limits.RenewalPeriod)
+			for _, site := range fleet.All() {
+				require.Zero(t, site.Reported(), "%d sites, at %v", sites, fleet.Now)
+			}
+		}
+	}
+}
+
 // The ages are those of a controller's newest confirmed renewal as it gets a newer one.
 func TestABlipAtAnyMomentCausesNoDoubt(t *testing.T) {
 	for _, sites := range []int{10, 70} {

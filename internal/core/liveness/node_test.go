@@ -55,7 +55,7 @@ func (n *testNode) renew(times int) {
 	for range times {
 		n.now, n.sequence, n.digests = n.now+limits.RenewalPeriod, n.sequence+1, nil
 		clear(n.messages)
-		n.Renew(n.now, 1, n.sequence, false)
+		n.Renew(n.now, 1, n.sequence, WayWell)
 		n.Advance(n.now)
 	}
 }
@@ -167,10 +167,10 @@ func TestWhatElseLeavesARenewalUnproven(t *testing.T) {
 	for name, act := range map[string]func(*testNode){
 		"following again": func(n *testNode) { n.Unfollow(1, cell); n.Follow(1, cell, true); n.renew(1) },
 		"a long absence":  func(n *testNode) { n.now += 10 * time.Second; n.renew(1) },
-		"no way to write": func(n *testNode) { n.SetCut(map[group.ID]bool{cell: true}); n.renew(1) },
+		"no way to write": func(n *testNode) { n.SetWays(map[group.ID]Way{cell: WayCut}); n.renew(1) },
 		"being a guest": func(n *testNode) {
 			clear(n.messages)
-			n.Renew(n.now, 1, n.sequence+1, true)
+			n.Renew(n.now, 1, n.sequence+1, WayCut)
 			n.Advance(n.now + period)
 		},
 	} {
@@ -217,7 +217,7 @@ func TestHungControllerIsNotRenewed(t *testing.T) {
 	n := following(true)
 	n.renew(1)
 	clear(n.messages)
-	n.Renew(n.now, 1, n.sequence, false)
+	n.Renew(n.now, 1, n.sequence, WayWell)
 	require.Equal(t, Never, n.Advance(time.Minute))
 	require.Empty(t, n.messages)
 }
@@ -244,7 +244,7 @@ func TestEveryMessageFitsADatagram(t *testing.T) {
 		for serial := range 450 {
 			site.Follow(session, group.Cell(300, serial), true)
 		}
-		site.Renew(0, session, large, false)
+		site.Renew(0, session, large, WayWell)
 	}
 	site.Advance(0)
 	for _, message := range site.messages["r1"] {

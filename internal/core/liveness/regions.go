@@ -10,8 +10,8 @@ import (
 type region struct {
 	// heardAt is the time of its last digest, on the voter's clock.
 	heardAt time.Duration
-	// named and unproven count its sessions, as of the last report.
-	named, unproven int
+	// census is as of the last report.
+	census
 	// One patience is for single sessions, and the other for all falling silent at once.
 	sessions, whole patience.Patience
 }
@@ -33,7 +33,9 @@ func (v *Voter) timeGap(t *timer) {
 		return
 	}
 	if t.usual > 0 {
-		v.sender.learn(gap - t.usual)
+		if v.sender.learn(gap - t.usual); gap-t.usual > sessionSlack {
+			t.lateAt = v.now
+		}
 		t.usual += (min(gap, t.TTL) - t.usual) / 8
 	} else if t.sequence > 0 {
 		t.usual = max(gap, period)
@@ -66,31 +68,4 @@ func (v *Voter) patienceWithRegion(t *timer) time.Duration {
 		return max(v.patienceWith(t), v.lateness.allowance())
 	}
 	return max(min(t.region.whole.Extra(), mostSilence-t.TTL), v.lateness.allowance())
-}
-
-// countSessions notes how many sessions each region has named, and how many of those are unproven.
-func (v *Voter) countSessions() {
-	for _, r := range v.regions {
-		r.named, r.unproven = 0, 0
-	}
-	for _, t := range v.order {
-		if t.region == nil {
-			continue
-		}
-		if t.region.named++; t.unproven && v.now-max(t.heardAt, t.distrustedAt) < forgetAfter {
-			t.region.unproven++
-		}
-	}
-}
-
-// swamped reports whether the whole fleet seems too slow to prove anything: this voter is short of time, and
-// most sessions outside a region are unproven too. Heirs would do no better, and each failover is more work.
-func (v *Voter) swamped(besides *region) bool {
-	named, unproven := 0, 0
-	for _, r := range v.regions {
-		if r != besides {
-			named, unproven = named+r.named, unproven+r.unproven
-		}
-	}
-	return v.lateness.allowance() > 0 && unproven >= leastCrowd && 2*unproven > named
 }

@@ -27,6 +27,9 @@ type Relay struct {
 	flushAt, earlyAt time.Duration
 	// pacedAt is when another relay last gave the beat, and gaveBeatAt when this one did.
 	pacedAt, gaveBeatAt time.Duration
+	// unanswered counts the beats since any cell's majority answered, and served says that one has since the relay was idle.
+	unanswered int
+	served     bool
 	// fresh holds the renewals that the next Advance notes and answers, and overdue those that it answers again.
 	fresh, overdue bySite
 }
@@ -76,7 +79,7 @@ type relayedCell struct {
 type relayed struct {
 	tally
 	session, renewal uint64
-	unproven         bool
+	unproven, slow   bool
 	seenAt           time.Duration
 	// last is the renewal as it came, and from the site that sent it.
 	last *wire.Renewal
@@ -117,11 +120,7 @@ func (r *Relay) Receive(now time.Duration, from string, message *wire.RenewalMes
 	}
 	if ack := message.Ack; ack != nil && wellFormed(ack) {
 		if cell := r.cells[group.ID(ack.Cell)]; cell != nil && cell.take(now, from, ack) {
-			for _, entry := range cell.order {
-				if entry.due(now) {
-					r.overdue.add(entry.from, entry.last)
-				}
-			}
+			r.majorityAnswered(now, cell)
 		}
 	}
 	for _, renewal := range message.Renewals {
@@ -133,8 +132,21 @@ func (r *Relay) Receive(now time.Duration, from string, message *wire.RenewalMes
 	}
 }
 
-// take takes a voter's answer, and reports whether that makes the majority that the sites await.
-func (c *relayedCell) take(now time.Duration, voter string, ack *wire.DigestAck) (awaited bool) {
+// majorityAnswered tells the sites at once, if they await that.
+func (r *Relay) majorityAnswered(now time.Duration, cell *relayedCell) {
+	if r.unanswered, r.served = 0, true; !cell.awaited {
+		return
+	}
+	cell.awaited = false
+	for _, entry := range cell.order {
+		if entry.due(now) {
+			r.overdue.add(entry.from, entry.last)
+		}
+	}
+}
+
+// take takes a voter's answer, and reports whether that makes a majority.
+func (c *relayedCell) take(now time.Duration, voter string, ack *wire.DigestAck) bool {
 	for i, session := range ack.Sessions {
 		if entry := c.sessions[session]; entry != nil {
 			entry.add(voter, ack, listed(ack, i))
@@ -145,11 +157,11 @@ func (c *relayedCell) take(now time.Duration, voter string, ack *wire.DigestAck)
 	}
 	if !slices.Contains(c.answering, voter) {
 		if c.answering = append(c.answering, voter); len(c.answering) >= int(ack.Quorum) {
-			awaited = c.awaited
-			c.answeredAt, c.answering, c.unanswered, c.awaited = now, c.answering[:0], 0, false
+			c.answeredAt, c.answering, c.unanswered = now, c.answering[:0], 0
+			return true
 		}
 	}
-	return awaited
+	return false
 }
 
 // Owes reports whether Advance has work before the time that it last returned.
@@ -157,7 +169,8 @@ func (r *Relay) Owes() bool { return len(r.fresh.sites)+len(r.overdue.sites) > 0
 
 // answer tells a site what the voters have said of the sessions that it renews.
 func (r *Relay) answer(now time.Duration, site string, renewals renewals, waitUs uint32) {
-	answer := wire.RenewalMessage{WaitUs: waitUs}
+	stranded := r.unanswered >= strandedBeats
+	answer := wire.RenewalMessage{WaitUs: waitUs, Stranded: stranded, Served: r.served && !stranded}
 	for _, renewal := range renewals {
 		var entries [blockCells]*relayed
 		var known standings
@@ -195,7 +208,9 @@ func (r *Relay) note(now time.Duration, from string, cell *relayedCell, renewal 
 		r.earlyAt = min(r.earlyAt, max(cell.earlyAt(), now+gatherFor))
 	}
 	// A neighbour's unproven copy of a renewal takes nothing from the proof of the session's own site.
-	entry.unproven = renewal.Unproven&bitOf(cell.id) != 0 && (entry.unproven || renewal.Sequence > entry.renewal)
+	again := renewal.Sequence == entry.renewal
+	entry.unproven = renewal.Unproven&bitOf(cell.id) != 0 && (entry.unproven || !again)
+	entry.slow = entry.unproven && (renewal.Slow&bitOf(cell.id) != 0 || entry.slow && again)
 	entry.renewal, entry.seenAt, entry.last, entry.from = renewal.Sequence, now, renewal, from
 }
 
@@ -203,7 +218,7 @@ func (r *Relay) cell(now time.Duration, id group.ID) *relayedCell {
 	cell := r.cells[id]
 	if cell == nil {
 		if len(r.order) == 0 {
-			r.flushAt = r.beat.next(now)
+			r.flushAt, r.unanswered, r.served = r.beat.next(now), 0, false
 		}
 		voters, _ := r.roster.Voters(id)
 		cell = &relayedCell{id: id, sessions: map[uint64]*relayed{}, unknown: len(voters) == 0, sentAt: longAgo, answeredAt: longAgo}
@@ -246,6 +261,7 @@ func (r *Relay) flush(now time.Duration) {
 	onBeat := now >= r.flushAt
 	if r.earlyAt = Never; onBeat {
 		r.flushAt = r.beat.following(now)
+		r.unanswered++
 		r.giveBeat(now)
 	}
 	r.order = slices.DeleteFunc(r.order, func(cell *relayedCell) bool {

@@ -15,10 +15,11 @@ const rememberedRenewals = uint64(limits.MaximumTTL/period) + 1
 
 // renewed is what a site knows of one of its sessions.
 type renewed struct {
-	ttl        time.Duration
-	sequence   uint64
-	due, guest bool
-	came       [rememberedRenewals]arrival
+	ttl      time.Duration
+	sequence uint64
+	due      bool
+	way      Way
+	came     [rememberedRenewals]arrival
 	// cells is in the order of their IDs.
 	cells []*followed
 }
@@ -36,6 +37,8 @@ type followed struct {
 	// in good time. askedAt is the time of the first renewal since then, or Never.
 	answered            uint64
 	answeredAt, askedAt time.Duration
+	// heardAt is when a majority last answered a newer renewal, however late.
+	heardAt time.Duration
 	// It is renewed through a second relay until lateUntil, and was last renewed directly at directAt.
 	lateUntil, directAt time.Duration
 	// direct adds up the answers that bypass the relays.
@@ -74,6 +77,18 @@ func (s *renewed) block(block uint64) ([]*followed, uint64) {
 	return s.cells[first:end], known.hash()
 }
 
+// proof says whether a renewal with a cell is unproven, and whether that is for lateness alone.
+func (s *renewed) proof(now time.Duration, f *followed, way Way) (unproven, slow bool) {
+	// What a long TTL already allows for comes off the wait, so the two fit in the bound on a failover.
+	patience := max(min(unprovenAfter, mostSilence-s.ttl), directAfter)
+	untimely := f.waited(now) > patience || now-f.answeredAt > s.ttl+patience
+	if way = max(way.For(s.ttl), s.way); way == WayCut || untimely && now-f.heardAt > unprovenAfter {
+		return true, false
+	}
+	slow = untimely || way == WaySlow
+	return slow, slow
+}
+
 // directRenewal is a renewal that should go to a cell's voters directly as well.
 type directRenewal struct {
 	*followed
@@ -81,9 +96,7 @@ type directRenewal struct {
 }
 
 // renewals appends what goes to the relays, and what should go to voters directly.
-func (s *renewed) renewals(now time.Duration, id uint64, cut map[group.ID]bool, renewals []*wire.Renewal, direct []directRenewal) ([]*wire.Renewal, []directRenewal) {
-	// What a long TTL already allows for comes off the wait, so the two fit in the bound on a failover.
-	patience := max(min(unprovenAfter, mostSilence-s.ttl), directAfter)
+func (s *renewed) renewals(now time.Duration, id uint64, ways map[group.ID]Way, renewals []*wire.Renewal, direct []directRenewal) ([]*wire.Renewal, []directRenewal) {
 	for rest := s.cells; len(rest) > 0; {
 		block := uint64(rest[0].cell) / blockCells
 		cells, known := s.block(block)
@@ -91,9 +104,12 @@ func (s *renewed) renewals(now time.Duration, id uint64, cut map[group.ID]bool, 
 		for _, f := range cells {
 			f.askedAt = min(f.askedAt, now)
 			waited := f.waited(now)
-			unproven := s.guest || cut[f.cell] || waited > patience || now-f.answeredAt > s.ttl+patience
+			unproven, slow := s.proof(now, f, ways[f.cell])
 			if renewal.Cells |= bitOf(f.cell); unproven {
 				renewal.Unproven |= bitOf(f.cell)
+			}
+			if slow {
+				renewal.Slow |= bitOf(f.cell)
 			}
 			// A new cell's first answer may take handshakes, and more ways to it would only take more of them.
 			expected := f.answeredAt != longAgo || waited > firstAnswerTime
@@ -102,7 +118,7 @@ func (s *renewed) renewals(now time.Duration, id uint64, cut map[group.ID]bool, 
 			}
 			renewal.Late = renewal.Late || now < f.lateUntil
 			if expected && f.holds && s.due && waited > directAfter && now-f.directAt >= min(waited-directAfter, mostDirectPause) {
-				direct = append(direct, directRenewal{f, row{session: id, sequence: s.sequence, weak: unproven}})
+				direct = append(direct, directRenewal{f, row{session: id, sequence: s.sequence, weak: unproven, slow: slow}})
 			}
 		}
 		renewals, rest = append(renewals, renewal), rest[len(cells):]
@@ -137,7 +153,7 @@ func (s *renewed) take(now time.Duration, c *wire.Confirmation) bool {
 		return false
 	}
 	if answered := max(c.Sequence, c.Echo); answered > f.answered {
-		f.answered = answered
+		f.answered, f.heardAt = answered, now
 		if came := s.came[answered%rememberedRenewals]; came.sequence == answered && now-came.at < max(s.ttl-period, alwaysTimely) {
 			f.answeredAt, f.askedAt = now, Never
 		}

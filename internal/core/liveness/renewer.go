@@ -26,8 +26,8 @@ type Renewer struct {
 	relays     choice
 	haste      haste
 	sessions   map[uint64]*renewed
-	// cut holds the cells to which the site can get no write through.
-	cut map[group.ID]bool
+	// ways holds the cells to which the site's writes do not get through as they should.
+	ways map[group.ID]Way
 
 	beat beat
 	// pacer is the relay whose answer to the last send sets the beat, until that has come.
@@ -68,7 +68,7 @@ func (r *Renewer) Follow(session uint64, cell group.ID, holds bool) {
 	if s := r.sessions[session]; s != nil {
 		i, found := s.find(cell)
 		if !found {
-			s.cells = slices.Insert(s.cells, i, &followed{cell: cell, askedAt: Never, answeredAt: longAgo, directAt: longAgo})
+			s.cells = slices.Insert(s.cells, i, &followed{cell: cell, askedAt: Never, answeredAt: longAgo, heardAt: longAgo, directAt: longAgo})
 		}
 		s.cells[i].holds = holds
 	}
@@ -83,17 +83,17 @@ func (r *Renewer) Unfollow(session uint64, cell group.ID) {
 	}
 }
 
-// SetCut replaces the set of cells to which the site can get no write through. Renewals with those are unproven.
-func (r *Renewer) SetCut(cells map[group.ID]bool) { r.cut = cells }
+// SetWays replaces the ways that are not well. Renewals with their cells are unproven.
+func (r *Renewer) SetWays(ways map[group.ID]Way) { r.ways = ways }
 
-// Renew passes on a controller's renewal. A controller that hangs is renewed no more. One whose
-// writes go through another site is a guest here, and its renewals are unproven.
-func (r *Renewer) Renew(now time.Duration, session, sequence uint64, guest bool) {
+// Renew passes on a controller's renewal. A controller that hangs is renewed no more. The way
+// is how its writes fare before they reach this site, or at its own if it is a guest here.
+func (r *Renewer) Renew(now time.Duration, session, sequence uint64, way Way) {
 	s := r.sessions[session]
 	if s == nil || sequence <= s.sequence {
 		return
 	}
-	s.sequence, s.guest, s.came[sequence%rememberedRenewals] = sequence, guest, arrival{sequence, now}
+	s.sequence, s.way, s.came[sequence%rememberedRenewals] = sequence, way, arrival{sequence, now}
 	if !s.due {
 		if s.due, r.due = true, r.due+1; r.due == 1 {
 			r.dueSince = now
@@ -151,7 +151,7 @@ func (r *Renewer) Advance(now time.Duration) time.Duration {
 	for _, id := range slices.Sorted(maps.Keys(r.sessions)) {
 		s := r.sessions[id]
 		if s.due || repeats && now-s.newest().at < gapAfter {
-			renewals, direct = s.renewals(now, id, r.cut, renewals, direct)
+			renewals, direct = s.renewals(now, id, r.ways, renewals, direct)
 		}
 		s.due = false
 	}
@@ -210,7 +210,7 @@ func (r *Renewer) send(now time.Duration, renewals []*wire.Renewal) {
 // Receive takes a relay's or a voter's answer, and returns the confirmations that hold news.
 func (r *Renewer) Receive(now time.Duration, from string, message *wire.RenewalMessage) []*wire.Confirmation {
 	if message.FromRelay && r.laidOut != nil && message.Collected == (r.laidOut.CollectorCount > 0) {
-		r.relays.heard(now, from)
+		r.relays.answered(now, from, message)
 		if r.silentSince = Never; from == r.pacer && message.WaitUs > 0 {
 			r.pacer = ""
 			r.beat.precede(r.sentAt, message.WaitUs)

@@ -66,7 +66,7 @@ func (r *rolls) digest(now time.Duration, entries []*relayed) (calls []*call, li
 		case entry.called || !entry.due(now):
 			entry.called = false
 		default:
-			if listed = append(listed, row{session: entry.session, sequence: entry.renewal, weak: entry.unproven}); entry.enrollable(now) {
+			if listed = append(listed, row{session: entry.session, sequence: entry.renewal, weak: entry.unproven, slow: entry.slow}); entry.enrollable(now) {
 				r.debt++
 			}
 		}

@@ -43,7 +43,7 @@ func wellFormed(ack *wire.DigestAck) bool {
 
 // listed is item i of an acknowledgement's lists.
 func listed(ack *wire.DigestAck, i int) row {
-	return row{ack.Sessions[i], ack.Sequences[i], standing{ack.Attachments[i], ack.Newest[i], ack.Barriers[i]}, ack.Echoes[i]}
+	return row{session: ack.Sessions[i], sequence: ack.Sequences[i], standing: standing{ack.Attachments[i], ack.Newest[i], ack.Barriers[i]}, weak: ack.Echoes[i]}
 }
 
 // add takes one item of a voter's acknowledgement.

@@ -12,6 +12,9 @@ const Never = time.Duration(1<<63 - 1)
 // longAgo is a time before any other that differences with it cannot overflow.
 const longAgo = -Never / 2
 
+// LongTTL is the longest that leaves room, within the bound on a failover, to start it all over again.
+const LongTTL = 5 * time.Second
+
 // The protocol's durations. TestTimings holds the inequalities between them.
 const (
 	period = limits.RenewalPeriod
@@ -50,6 +53,8 @@ const (
 	// A relay's late answer is a strike against it, and it may have so many. They excuse it for up to mostSlowness.
 	strike, mostStrikes = 1500 * time.Millisecond, 4
 	mostSlowness        = 2 * period
+	// A relay is stranded when no cell has answered the digests of so many beats.
+	strandedBeats = 3
 	// Collectors and relays pass on so many late renewals at once, and then one in each hasteEvery.
 	hasteBurst, hasteEvery = 4, time.Second
 
@@ -84,6 +89,10 @@ const (
 	// A session gets this much longer to be heard for the first time, and after its first leases arrive
 	// from another cell, because its renewals must first find the way here, through new connections.
 	grace = 3 * time.Second
+	// A session with a long TTL is warned of after this much silence.
+	warnAfter = 3 * time.Second
+	// Losing touch is a blip if it takes no more than this off the voter's clock.
+	mostBlip = 2 * time.Second
 	// A longer gap between two looks at the clock was a pause, and counts as only this much silence.
 	maxStep = 300 * time.Millisecond
 
@@ -94,6 +103,8 @@ const (
 	mostRegionPatience          = 3 * time.Second
 	// It takes so many sessions to show that a region has gone, or that the fleet is swamped.
 	leastCrowd = 5
+	// Lateness is common while one session in commonShare has shown it within mostSilence.
+	commonShare = 4
 	// Patience takes no silence past mostSilence.
 	mostSilence = 6 * time.Second
 

@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"example.com/kestrel/internal/core/lease"
@@ -20,6 +21,8 @@ type Voter struct {
 	clock, now time.Duration
 	// counted is how long the clock has been running without a break.
 	counted time.Duration
+	// uncounted is how much time the clock has missed since it last ran.
+	uncounted time.Duration
 	// noticeLag is how long it takes the voter to notice that it has lost touch.
 	noticeLag time.Duration
 	// leaderlessAt is when the cell last had no leader.
@@ -46,9 +49,14 @@ type timer struct {
 	// These are on the voter's clock. No acknowledgement of this voter's extends a belief past
 	// deadline. provenAt is the time of the session's last proven renewal.
 	deadline, provenAt time.Duration
-	// region last named the session, and unproven says that its newest renewal was.
-	region   *region
-	unproven bool
+	// believesUntil is the deadline in real time, and blips what the clock has missed in them since provenAt.
+	believesUntil, blips time.Duration
+	// region last named the session.
+	region *region
+	// unproven and slow say that its newest renewal was, and trusted that it was proven or excused.
+	unproven, slow, trusted bool
+	// lateAt is the real time of its last renewal that was later than is usual for it.
+	lateAt time.Duration
 	// returnedAt is when it was first heard after a silence that left no room for its TTL.
 	returnedAt time.Duration
 	// shakyAt is the real time of its last renewal that was unproven, or followed a long gap.
@@ -59,6 +67,9 @@ type timer struct {
 	heardAt, distrustedAt time.Duration
 	// reported is the last round in which the voter reported the session.
 	reported uint64
+	// warned is the last round in which it warned of the session, whose deadline was then warnedOf.
+	warned   uint64
+	warnedOf time.Duration
 	dropped  bool
 }
 
@@ -77,9 +88,11 @@ func (v *Voter) SetTime(now time.Duration, inTouch bool) time.Duration {
 	if inTouch {
 		step := min(now-v.now, maxStep)
 		v.clock, v.counted = v.clock+step, v.counted+step
+		v.noteBlip()
 	} else {
 		// The silence since the last word from the majority was the voter's own, not the sessions'.
-		v.clock, v.counted = v.clock-min(v.counted, v.noticeLag), 0
+		back := min(v.counted, v.noticeLag)
+		v.clock, v.counted, v.uncounted = v.clock-back, 0, v.uncounted+back+now-v.now
 	}
 	v.lateness.pass(now - v.now)
 	for _, r := range v.regions {
@@ -88,6 +101,16 @@ func (v *Voter) SetTime(now time.Duration, inTouch bool) time.Duration {
 	}
 	v.now = now
 	return now
+}
+
+// noteBlip ends a time out of touch. A short one leaves the majority in reach, and so counts against the bound on a failover.
+func (v *Voter) noteBlip() {
+	if 0 < v.uncounted && v.uncounted <= mostBlip {
+		for _, t := range v.order {
+			t.blips += v.uncounted
+		}
+	}
+	v.uncounted = 0
 }
 
 // Overdue tells the voter that it was woken so much later than it had asked to be.
@@ -111,9 +134,9 @@ func (v *Voter) Restart() {
 // allow gives a session at least its TTL from now, and as much more as the bound on a failover leaves room for.
 func (v *Voter) allow(t *timer, more time.Duration) {
 	more = max(min(more, limits.MaximumTTL-t.TTL), 0)
-	t.deadline = max(t.deadline, v.clock+t.TTL+more)
+	t.deadline, t.believesUntil = max(t.deadline, v.clock+t.TTL+more), max(t.believesUntil, v.now+t.TTL+more)
 	if more > 0 {
-		t.provenAt = max(t.provenAt, v.clock+more)
+		t.prove(v.clock + more)
 	}
 }
 
@@ -138,14 +161,18 @@ func (v *Voter) Copy(sessions func(visit func(lease.Session) bool)) {
 func (v *Voter) update(session lease.Session) *timer {
 	t := v.timers[session.ID]
 	if t == nil || t.Attachment != session.Attachment {
-		t = &timer{deadline: longAgo, provenAt: v.clock + firstTrust, heardAt: v.now, distrustedAt: longAgo, shakyAt: v.now}
+		t = &timer{deadline: longAgo, provenAt: v.clock + firstTrust, heardAt: v.now, distrustedAt: longAgo, lateAt: longAgo, shakyAt: v.now}
 		t.TTL, v.timers[session.ID] = session.TTL, t
 		if v.allow(t, grace); session.Attachment <= v.known {
 			t.heardAt = longAgo
 		}
 	}
-	if t.AdoptedAt != session.AdoptedAt || t.Idle && !session.Idle {
+	if t.AdoptedAt != session.AdoptedAt {
 		v.allow(t, 0)
+	}
+	if t.Idle && !session.Idle {
+		// A first record starts the TTL again, unless that would let one that has died with its last owner outlast the bound.
+		t.deadline = max(t.deadline, min(v.clock, t.deadline+limits.MaximumTTL-2*t.TTL)+t.TTL)
 	}
 	if t.ArrivedAt < session.ArrivedAt {
 		// Another move must wait until the session has found its way here.
@@ -163,7 +190,8 @@ func (v *Voter) Hear(region string, digest *wire.Digest, vouching bool, header *
 	v.sender.heardAt = v.clock
 	acks := newAcknowledger(header, send)
 	for i, id := range digest.Sessions[:min(len(digest.Sessions), len(digest.Sequences), len(digest.Unproven))] {
-		acks.list(v.hear(row{session: id, sequence: digest.Sequences[i], weak: digest.Unproven[i]}, vouching, new(*timer)))
+		_, slow := slices.BinarySearch(digest.Slow, uint32(i))
+		acks.list(v.hear(row{session: id, sequence: digest.Sequences[i], weak: digest.Unproven[i], slow: slow}, vouching, new(*timer)))
 	}
 	for _, call := range digest.Calls {
 		acks.answer(v.hearCall(call, vouching, acks))
@@ -181,20 +209,11 @@ func (v *Voter) hear(renewal row, vouching bool, kept **timer) row {
 		return answer
 	}
 	answer.standing, t.region = standing{t.Attachment, t.Newest, t.Barrier}, v.sender
-	unable := !vouching || t.reported == t.Round
+	unable := !vouching || t.reported == t.Round || t.warned == t.Round
 	if unable && v.stranded {
 		answer.sequence = 0
 	}
-	if !renewal.weak && renewal.sequence >= t.sequence && !v.mayBeStale(t) {
-		t.provenAt, t.unproven = max(t.provenAt, v.clock), false
-	} else if renewal.sequence > t.sequence {
-		if t.unproven = true; v.swamped(t.region) {
-			t.provenAt = max(t.provenAt, v.clock-unprovenLife)
-		}
-	}
-	if t.unproven || v.now-t.heardAt > max(directAfter, t.TTL/2) {
-		t.shakyAt = v.now
-	}
+	v.weigh(t, renewal)
 	switch {
 	case renewal.sequence <= t.sequence:
 	case v.distrusts(t):
@@ -202,29 +221,10 @@ func (v *Voter) hear(renewal row, vouching bool, kept **timer) row {
 		return answer
 	default:
 		v.timeGap(t)
-		t.sequence, t.deadline, t.heardAt = renewal.sequence, v.clock+t.TTL, v.now
+		t.sequence, t.deadline, t.believesUntil, t.heardAt = renewal.sequence, v.clock+t.TTL, v.now+t.TTL, v.now
 	}
 	answer.weak = unable
 	return answer
-}
-
-// distrusts reports whether a renewal would keep a session for too long after its last proven one.
-func (v *Voter) distrusts(t *timer) bool {
-	unproven := v.clock - t.provenAt
-	return unproven > 0 && unproven+t.TTL > min(unprovenLife+max(v.lateness.allowance(), v.patienceWith(t)), mostUnproven)
-}
-
-// mayBeStale reports whether a proven renewal may be from before a fault that has delayed it, and would
-// take a long TTL past the bound on a failover. Such renewals stop being proven sooner than staleFor.
-func (v *Voter) mayBeStale(t *timer) bool {
-	takenAt := t.deadline - t.TTL
-	if t.sequence == 0 || v.clock+t.TTL-takenAt < latestDeadline || v.clock > t.deadline {
-		return false
-	}
-	if t.returnedAt <= takenAt {
-		t.returnedAt = v.clock
-	}
-	return v.clock-t.returnedAt < staleFor
 }
 
 // hearCall hears each renewal that a call stands for. Answers that differ from the roll are listed.
@@ -260,6 +260,12 @@ func (v *Voter) Unheard(session lease.SessionID) time.Duration {
 func (v *Voter) HeardWithin(session lease.SessionID, period time.Duration) bool {
 	t := v.timers[session]
 	return t != nil && v.now-t.heardAt <= period
+}
+
+// Fit reports whether the session may be given records: it has renewed that recently, and as far as the
+// voter can tell it could act on them. Attaching shows neither.
+func (v *Voter) Fit(session lease.SessionID, period time.Duration) bool {
+	return v.HeardWithin(session, period) && v.timers[session].trusted
 }
 
 // Steady reports whether the session's renewals have been proven, with no long gap, for a while.

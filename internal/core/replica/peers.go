@@ -155,9 +155,10 @@ func (r *Replica) heartbeatFor(p *peer) *wire.Heartbeat {
 		r.blame(r.Site)
 	}
 	for _, other := range r.peers {
-		if heard := r.hears(other); !heard && heartbeat.Leading {
+		if !r.exchanges(other) {
 			heartbeat.Misses = append(heartbeat.Misses, other.site)
-		} else if heard && slices.Contains(p.heartbeat.Misses, other.site) {
+		}
+		if r.hears(other) && p.heartbeat.Leading && slices.Contains(p.heartbeat.Misses, other.site) {
 			heartbeat.Finds = append(heartbeat.Finds, other.site)
 		}
 	}

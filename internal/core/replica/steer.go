@@ -26,6 +26,8 @@ type steering struct {
 	yieldedAt time.Duration
 	// joinedAt is when this leader proposed a joint membership, until it has proposed its end.
 	joinedAt time.Duration
+	// outreachedSince is since when some other voter has reached more of the voters.
+	outreachedSince time.Duration
 	// called is the index of the entry that the next voters must acknowledge, or zero.
 	called uint64
 	// progressAt is when the log was last seen fully applied or moving.
@@ -78,7 +80,7 @@ func (r *Replica) steer() {
 		r.Resign()
 		return
 	}
-	if r.full() && r.handOver(soundFor, r.membership.desires) {
+	if r.full() && r.handOver(soundFor, r.membership.desires) || r.bridge() {
 		return
 	}
 	if r.now-s.changedAt >= changePause {
@@ -169,6 +171,9 @@ func (r *Replica) followWriters() {
 	rank := r.membership.rank(r.Site)
 	busiest := func(site string) bool { return r.steering.commands[r.Geography.RegionOf(site)]*3 > total*2 }
 	r.handOver(soundFor, func(site string) bool {
+		if r.moreMissed(site) > 0 {
+			return false
+		}
 		better := r.membership.rank(site) < rank
 		if total < minCommands {
 			return better

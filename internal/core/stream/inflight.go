@@ -117,7 +117,7 @@ func (c *Caller) acknowledged(g *groupState, reply *wire.Reply) {
 	s.closed = s.closed || missing
 	// Nothing has got through to a leader that lacks the frames, or that cannot commit them.
 	if !missing && time.Duration(reply.StalledMs)*time.Millisecond < idleAfter {
-		defer func() { g.answer(c.now, len(s.frames)+g.queue.weight > 0) }()
+		g.answer(c.now)
 	}
 	lost := func(f *frame) bool { return f.sequence <= reply.Answered || missing && f.sequence > reply.Taken }
 	switch {

@@ -43,7 +43,9 @@ type Operation struct {
 
 	number      uint64
 	submittedAt time.Time
-	weight      int
+	// sentAt is when it first went into a frame, or zero.
+	sentAt time.Time
+	weight int
 	// cell is where the operation was last queued, and flow and class its place there.
 	cell  group.ID
 	flow  *flow

@@ -158,6 +158,9 @@ func (c *Caller) sendFrame(g *groupState) bool {
 		if op.open++; op.open == 1 {
 			op.Body.Since = g.applied
 		}
+		if op.sentAt.IsZero() {
+			op.sentAt = c.now
+		}
 		c.bridge(op)
 		command.Operations[i] = op.Body
 	}

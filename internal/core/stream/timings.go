@@ -41,8 +41,9 @@ const (
 	maxMovePause = 200 * time.Millisecond
 	// idleAfter is how long a stream must have had no work for its wait for an answer to be over.
 	idleAfter = maxPingPause + pingPeriod
-	// answerWorth is how much of a stream's wait one answer makes up for.
-	answerWorth = 2500 * time.Millisecond
+	// A stream with no word for lapseAfter has lapsed, until none of its operations has waited for over caughtUpWithin.
+	lapseAfter     = 1500 * time.Millisecond
+	caughtUpWithin = time.Second
 	// freshFor is how long a reply's leader and log index are relied on, and an idle stream is kept.
 	freshFor = 5 * time.Second
 	// farFor is how long a stream or a subscription stays on a longer way before it looks for the best.

@@ -35,8 +35,10 @@ type Site struct {
 	Name    string
 	Session uint64
 	Load
-	// Cut drops all that the site sends and is sent.
-	Cut bool
+	// Cut drops all that the site sends and is sent, and Stranded all that is for or from another region.
+	Cut, Stranded bool
+	// Lag delays all that it is sent, as a want of processor time does.
+	Lag time.Duration
 
 	fleet    *Fleet
 	region   int
@@ -67,6 +69,16 @@ func (s *Site) Restart() {
 // Votes reports whether the site has heard a digest as a voter.
 func (s *Site) Votes() bool { return len(s.voters) > 0 }
 
+// Reported counts the sessions that the site's voters report.
+func (s *Site) Reported() (sessions int) {
+	for _, voter := range s.voters {
+		voter.SetTime(s.fleet.Now, true)
+		report, _, _ := voter.Report()
+		sessions += len(report.Silent)
+	}
+	return sessions
+}
+
 // renew is a controller on a busy machine, whose renewals reach its node up to 10 ms late.
 func (s *Site) renew() {
 	f, wait := s.fleet, limits.RenewalPeriod
@@ -78,7 +90,7 @@ func (s *Site) renew() {
 		if s.sequence++; f.Renewed != nil {
 			f.Renewed(s.Session, s.sequence)
 		}
-		s.step(func() { s.node.Renew(f.Now, s.Session, s.sequence, false) })
+		s.step(func() { s.node.Renew(f.Now, s.Session, s.sequence, liveness.WayWell) })
 	})
 }
 
@@ -148,14 +160,14 @@ func (s *Site) send(site string, message interface{ MarshalVT() ([]byte, error) 
 	if far {
 		f.WideAreaBytes, delay = f.WideAreaBytes+size, 45*time.Millisecond
 	}
-	if s.Cut || to.Cut || far && (f.Split || f.random.Float64() < f.Loss) || !far && to != s && f.random.Float64() < f.NearLoss {
+	if s.Cut || to.Cut || far && (f.Split || s.Stranded || to.Stranded || f.random.Float64() < f.Loss) || !far && to != s && f.random.Float64() < f.NearLoss {
 		return
 	}
 	for again := true; again; again = far && f.random.Float64() < f.Duplication {
 		if f.random.Float64() < f.Late {
 			delay += f.upTo(5 * time.Second)
 		}
-		f.after(delay, func() { to.step(func() { deliver(to, payload) }) })
+		f.after(delay+to.Lag, func() { to.step(func() { deliver(to, payload) }) })
 	}
 }
 

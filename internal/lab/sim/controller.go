@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/kestrel/internal/core/liveness"
 	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/shared/beat"
 	"example.com/kestrel/internal/shared/limits"
@@ -110,7 +111,7 @@ func (c *controller) renew() {
 				s.renewals.Unfollow(c.session, cellID(cell))
 			}
 		}
-		s.renewals.Renew(s.clock(), c.session, sequence, false)
+		s.renewals.Renew(s.clock(), c.session, sequence, liveness.WayWell)
 		s.advanceRenewals()
 	})
 	for cell := range c.links {

@@ -38,6 +38,11 @@ func (g *Server) Events(request *kestrelv1.EventsRequest, stream kestrelv1.Owner
 	}
 	wake := newSignal()
 	s.mu.Lock()
+	if s.guest.Load() {
+		// A guest's opening that the client had given up came after the real one. The client opens again.
+		s.mu.Unlock()
+		return errReplaced
+	}
 	s.briefRepeats = request.BriefRepeats
 	s.replaceEvents(wake)
 	s.unlock()

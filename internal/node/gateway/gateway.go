@@ -23,6 +23,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/liveness"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/node/route"
@@ -43,9 +44,9 @@ type Renewals interface {
 	Open(session uint64, ttl time.Duration, confirmed func([]*wire.Confirmation))
 	Follow(session uint64, cell group.ID, holds bool)
 	Unfollow(session uint64, cell group.ID)
-	Renew(session, sequence uint64, guest bool)
+	Renew(session, sequence uint64, way liveness.Way)
 	UntilBeat() time.Duration
-	SetCut(cells map[group.ID]bool)
+	SetWays(ways map[group.ID]liveness.Way)
 	Unheard(wait time.Duration) []group.ID
 	Close(session uint64)
 }
@@ -75,6 +76,8 @@ type Server struct {
 	surveyor *surveyor
 	reporter reporter
 	reach    reach
+	// named is the neighbours as of the last upkeep. Each change makes a new slice.
+	named atomic.Pointer[[]string]
 	// leaving ends when the node starts to stop.
 	leaving context.Context
 	leave   context.CancelFunc
@@ -137,6 +140,7 @@ func (g *Server) Run(ctx context.Context) error {
 				g.forget(s)
 			}
 		}
+		g.reviewNeighbours()
 		g.report(sessions, now)
 		kept = g.keepConnections(sessions, kept)
 		paths.keep(g.config)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/liveness"
 )
 
 var errReplaced = noSession("the session was opened again, closed, or given a newer stream")
@@ -98,7 +99,7 @@ func (s *session) renew(request *kestrelv1.RenewRequest) error {
 	if sequence == 0 {
 		return invalidf("a renewal's sequence starts at 1")
 	}
-	s.server.config.Renewals.Renew(s.who.session, sequence, s.guest.Load() && !request.NodeWorks)
+	s.server.config.Renewals.Renew(s.who.session, sequence, s.wayOf(request))
 	s.mu.Lock()
 	defer s.unlock()
 	if s.closed {
@@ -140,9 +141,9 @@ func (s *session) status(everything bool) *kestrelv1.RenewResponse {
 	s.standing = s.standbyStatus()
 	response := &kestrelv1.RenewResponse{StandbyCells: s.standing.cells, StandingBy: s.standing.complete}
 	response.NextRenewalUs = uint32(s.server.config.Renewals.UntilBeat().Microseconds())
-	told, cut := make([]*link, 0, 64), s.server.reach.cut.Load()
+	told, worst := make([]*link, 0, 64), s.worstWay()
+	response.Blocked, response.OnlySlow = worst != liveness.WayWell, worst == liveness.WaySlow
 	for _, l := range s.links {
-		response.Blocked = response.Blocked || cut != nil && (*cut)[l.cell] && l.attached()
 		if l.attachment != 0 && (l.news || everything) {
 			told = append(told, l)
 		}
@@ -155,6 +156,7 @@ func (s *session) status(everything bool) *kestrelv1.RenewResponse {
 		response.Confirmations[i] = &confirmations[i]
 	}
 	response.Confirmations = append(response.Confirmations, s.bygone.tell(everything)...)
+	response.Neighbours = s.newNeighbours()
 	if s.server.leaving.Err() != nil {
 		response.MoveTo, s.dismissed = s.server.alternatives(), true
 	}

@@ -8,6 +8,9 @@ import (
 	"example.com/kestrel/internal/net/transport"
 )
 
+// readyRelays is how many of a cell's relays hold keys for its voters. The third is for when two lose their uplink.
+const readyRelays = 3
+
 // renewalPaths is where a node may have to send renewals, its own or those of others.
 type renewalPaths struct {
 	// layout was derived from fleet.
@@ -38,7 +41,7 @@ func (p *renewalPaths) keep(config Config) {
 			if p.layout.CollectorCount > 0 {
 				serving = p.layout.ForBlock(uint64(cell) / relays.BlockCells)
 			}
-			if slices.Contains(firstTwo(serving), config.Site) {
+			if slices.Contains(serving[:min(readyRelays, len(serving))], config.Site) {
 				voters, _ := table.Voters(cell)
 				sites = append(sites, voters...)
 			}

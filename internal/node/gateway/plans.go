@@ -138,7 +138,10 @@ func (v *surveyor) demand(cell group.ID, pool, before *wire.Stats_Pool, members 
 			continue
 		}
 		free := max(int(r.Capacity)-int(r.Inherited), 0)
-		if room += free; region == succeeds && free > 0 {
+		if !r.Unfit {
+			room += free
+		}
+		if region == succeeds && free > 0 {
 			d.SuccessorRoom, d.SuccessorHeirs = d.SuccessorRoom+free, d.SuccessorHeirs+1
 		}
 		if member := members[r.Session]; member != nil && r.Held > 0 {

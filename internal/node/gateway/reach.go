@@ -8,7 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/liveness"
 	"example.com/kestrel/internal/node/route"
 )
 
@@ -19,6 +21,12 @@ const (
 	worriedAfter  = 2900 * time.Millisecond
 	worriedPeriod = 250 * time.Millisecond
 	cutAfter      = 3900 * time.Millisecond
+	// A long TTL leaves less time for that. For its sake a node looks every worriedPeriod and asks at
+	// probeSoonAfter, and a way is doubtful at doubtfulAfter.
+	probeSoonAfter = 600 * time.Millisecond
+	doubtfulAfter  = 1800 * time.Millisecond
+	// Operations that fail come again as new ones, so a doubt about them lasts until those have had their time.
+	doubtLasts = doubtfulAfter + 2*worriedPeriod
 	// Past hopelessAfter, asking once in each upkeep will do.
 	hopelessAfter = 15 * time.Second
 	// The log tells of a way that has been cut, or of renewals that have gone unanswered, for this long.
@@ -30,8 +38,10 @@ const (
 type reach struct {
 	// cutAt holds when each cell that is cut became so.
 	cutAt map[group.ID]time.Time
-	// cut is the same set, for any goroutine.
-	cut      atomic.Pointer[map[group.ID]bool]
+	// doubtedAt holds when operations for a cell last waited too long, if that was lately.
+	doubtedAt map[group.ID]time.Time
+	// unwell is what the renewer was last told, for any goroutine.
+	unwell   atomic.Pointer[map[group.ID]liveness.Way]
 	lookedAt time.Time
 	turn     int
 	// These say what the log has been told.
@@ -43,28 +53,44 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 	r, again := &g.reach, upkeepPeriod
 	// A node that has not run has not asked, and cannot blame the way.
 	late := !r.lookedAt.IsZero() && now.Sub(r.lookedAt) > upkeepPeriod*3/2
-	cutAt, cut := map[group.ID]time.Time{}, map[group.ID]bool{}
+	askAfter, pressed := probeAfter, slices.ContainsFunc(sessions, (*session).hasLongTTL)
+	if pressed {
+		askAfter, again = probeSoonAfter, worriedPeriod
+	}
+	if maps.DeleteFunc(r.doubtedAt, func(_ group.ID, at time.Time) bool { return now.Sub(at) > doubtLasts }); r.doubtedAt == nil {
+		r.doubtedAt = map[group.ID]time.Time{}
+	}
+	cutAt, unwell := map[group.ID]time.Time{}, map[group.ID]liveness.Way{}
 	for _, ways := range g.waysByRegion(sessions) {
 		best := slices.MaxFunc(ways, func(a, b route.Way) int { return a.ServedAt.Compare(b.ServedAt) })
 		silence := now.Sub(best.ServedAt)
 		for i, way := range ways {
 			// If the fault is that leader's alone, another shows it. They take turns, since each may cost handshakes.
-			if silence > worriedAfter && i == r.turn%len(ways) || silence > probeAfter && way.Group == best.Group {
+			if silence > worriedAfter && i == r.turn%len(ways) || silence > askAfter && way.Group == best.Group {
 				g.config.Caller.Probe(way.Group)
 			}
 			// Over a way that loses most packets some probe gets through, and no write does.
 			blocked, since := max(silence, way.Unanswered), r.cutAt[way.Group]
-			if blocked > cutAfter && (!late || !since.IsZero()) {
-				cutAt[way.Group], cut[way.Group] = cmp.Or(since, now), true
+			behind := max(blocked, way.Unsaved)
+			if max(way.Unanswered, way.Unsaved) > doubtfulAfter {
+				r.doubtedAt[way.Group] = now
 			}
-			if blocked > worriedAfter && now.Sub(cmp.Or(since, now)) < hopelessAfter {
+			switch {
+			case blocked > cutAfter && (!late || !since.IsZero()):
+				cutAt[way.Group], unwell[way.Group] = cmp.Or(since, now), liveness.WayCut
+			case way.Unsaved > cutAfter:
+				unwell[way.Group] = liveness.WaySlow
+			case pressed && (silence > doubtfulAfter || !r.doubtedAt[way.Group].IsZero()):
+				unwell[way.Group] = liveness.WayDoubtful
+			}
+			if behind > worriedAfter && now.Sub(cmp.Or(since, now)) < hopelessAfter {
 				again = worriedPeriod
 			}
 		}
 	}
-	if !maps.Equal(cutAt, r.cutAt) {
-		g.config.Renewals.SetCut(cut)
-		r.cut.Store(&cut)
+	if told := r.unwell.Load(); told == nil || !maps.Equal(unwell, *told) {
+		g.config.Renewals.SetWays(unwell)
+		r.unwell.Store(&unwell)
 	}
 	if r.cutAt, r.lookedAt = cutAt, now; len(sessions) == 0 {
 		r.lookedAt = time.Time{}
@@ -72,6 +98,36 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 	r.turn++
 	g.logReach(now)
 	return again
+}
+
+func (s *session) ttl() time.Duration { return time.Duration(s.controller.TtlMs) * time.Millisecond }
+
+func (s *session) hasLongTTL() bool { return !s.guest.Load() && s.ttl() > liveness.LongTTL }
+
+// worstWay is that of the cells to which the session is attached. Its client must know, or its renewals through
+// a neighbour would prove what those through this node do not.
+func (s *session) worstWay() (worst liveness.Way) {
+	if unwell := s.server.reach.unwell.Load(); unwell != nil {
+		for cell, way := range *unwell {
+			if l := s.links[cell]; l != nil && l.attached() {
+				worst = max(worst, way.For(s.ttl()))
+			}
+		}
+	}
+	return worst
+}
+
+// wayOf is how the session's writes fare before they reach this node, or at its own if it is a guest here.
+func (s *session) wayOf(renewal *kestrelv1.RenewRequest) liveness.Way {
+	switch {
+	case renewal.Stalled:
+		return liveness.WayCut
+	case renewal.Slow:
+		return liveness.WaySlow
+	case s.guest.Load() && !renewal.NodeWorks:
+		return liveness.WayCut
+	}
+	return liveness.WayWell
 }
 
 // waysByRegion groups the cells to which sessions are attached by the region that they are led from.

@@ -50,6 +50,36 @@ func TestAGuestsRenewalsAloneDoNotKeepItsLeases(t *testing.T) {
 	}, patience, 100*time.Millisecond)
 }
 
+func TestAStalledSessionsRenewalsDoNotKeepItsLeases(t *testing.T) {
+	c := newCluster(t)
+	api := c.api("r0-s1", auth.Anyone)
+	opened, err := api.OpenSession(c.ctx, &kestrelv1.OpenSessionRequest{Name: "owner"})
+	require.NoError(t, err)
+	_, err = api.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: opened.Session, Key: "east/a"})
+	require.NoError(t, err)
+	sequence, neighbours := uint64(0), []string(nil)
+	require.Eventually(t, func() bool {
+		sequence++
+		renewed, err := api.Renew(c.ctx, &kestrelv1.RenewRequest{Session: opened.Session, Sequence: sequence, Stalled: true})
+		neighbours = append(neighbours, renewed.GetNeighbours()...)
+		return err == nil && renewed.Confirmations[0].Ended
+	}, patience, 100*time.Millisecond)
+	require.Equal(t, opened.Neighbours, neighbours, "renewals tell of the neighbours once for each change")
+}
+
+func TestAGuestsOpeningThatComesLateMakesTheClientOpenAgain(t *testing.T) {
+	c := newCluster(t)
+	api := c.api("r0-s1", auth.Anyone)
+	opened, err := api.OpenSession(c.ctx, &kestrelv1.OpenSessionRequest{Name: "owner"})
+	require.NoError(t, err)
+	_, err = api.OpenSession(c.ctx, &kestrelv1.OpenSessionRequest{Session: opened.Session, Name: "owner", Guest: true})
+	require.NoError(t, err)
+	events, err := api.Events(c.ctx, &kestrelv1.EventsRequest{Session: opened.Session})
+	require.NoError(t, err)
+	_, err = events.Recv()
+	requireFailure(t, kestrelv1.Failure_NO_SESSION, err)
+}
+
 func TestInventedCursorsAreBounded(t *testing.T) {
 	c := newCluster(t)
 	api := c.api("r0-s1", auth.Anyone)

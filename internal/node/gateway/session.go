@@ -87,6 +87,8 @@ type session struct {
 	// presented is how many of them the client named, until all are over.
 	presented int
 	bygone    bygone
+	// toldNeighbours is those that the client was last told of.
+	toldNeighbours *[]string
 	// keepAlive and events wake the current streams. A stream ends once its own is replaced.
 	keepAlive, events signal
 	briefRepeats      bool

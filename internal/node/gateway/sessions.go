@@ -15,7 +15,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/node/inflow"
@@ -30,8 +29,6 @@ const (
 	maxSessions = 6144
 	// maxCarried bounds the cursors, and the moving homes, that a session may present.
 	maxCarried = 4096
-	// maxStandIns is how many other nodes a client is told of.
-	maxStandIns = 3
 )
 
 // caller is who makes a call, and under which session if any.
@@ -196,47 +193,4 @@ func (g *Server) forget(s *session) {
 		g.seats.Give(s.who.name, 1)
 		g.config.Renewals.Close(s.who.session)
 	}
-}
-
-// alternatives returns the addresses to which this node's sessions can go.
-func (g *Server) alternatives() (addresses []string) {
-	for _, site := range standIns(g.config.Topology(), g.config.Site) {
-		addresses = append(addresses, site.Addr)
-	}
-	return addresses
-}
-
-// neighbours returns the alternatives that are in this node's region. A session that went any farther
-// unasked would keep its records from heirs that are nearer to their cells.
-func (g *Server) neighbours() (addresses []string) {
-	fleet := g.config.Topology()
-	for _, site := range standIns(fleet, g.config.Site) {
-		if fleet.RegionOf(site.Name) == fleet.RegionOf(g.config.Site) {
-			addresses = append(addresses, site.Addr)
-		}
-	}
-	return addresses
-}
-
-// standIns returns a few other sites of a site's region, or of the nearest others if it has too few.
-func standIns(fleet *topology.Topology, name string) (sites []topology.Site) {
-	here := fleet.RegionOf(name)
-	distance := func(region topology.Region) time.Duration {
-		if region.Name == here {
-			return -1
-		}
-		return fleet.RoundTrip(here, region.Name)
-	}
-	regions := slices.Clone(fleet.Regions)
-	slices.SortStableFunc(regions, func(a, b topology.Region) int { return cmp.Compare(distance(a), distance(b)) })
-	for _, region := range regions {
-		at := slices.IndexFunc(region.Sites, func(site topology.Site) bool { return site.Name == name })
-		// Earlier sites come first: a restart in the topology's order has finished with them.
-		for _, site := range slices.Backward(slices.Concat(region.Sites[at+1:], region.Sites[:max(at, 0)])) {
-			if sites = append(sites, site); len(sites) == maxStandIns {
-				return sites
-			}
-		}
-	}
-	return sites
 }

@@ -78,9 +78,9 @@ func (r *Renewals) Unfollow(session uint64, cell group.ID) {
 	r.with(func() { r.node.Unfollow(session, cell) })
 }
 
-// Renew passes on a controller's renewal. A guest's writes go through another node.
-func (r *Renewals) Renew(session, sequence uint64, guest bool) {
-	r.with(func() { r.node.Renew(r.host.now(), session, sequence, guest) })
+// Renew passes on a controller's renewal. Its writes may fare badly elsewhere than at this node.
+func (r *Renewals) Renew(session, sequence uint64, way liveness.Way) {
+	r.with(func() { r.node.Renew(r.host.now(), session, sequence, way) })
 }
 
 // UntilBeat is how long controllers should wait with their next renewals.
@@ -90,8 +90,8 @@ func (r *Renewals) UntilBeat() time.Duration {
 	return r.node.UntilBeat(r.host.now())
 }
 
-// SetCut names the cells to which this node can get no write through, and so cannot keep leases in.
-func (r *Renewals) SetCut(cells map[group.ID]bool) { r.with(func() { r.node.SetCut(cells) }) }
+// SetWays names the cells to which this node's writes do not get through as they should.
+func (r *Renewals) SetWays(ways map[group.ID]liveness.Way) { r.with(func() { r.node.SetWays(ways) }) }
 
 // Unheard lists the cells with leases that have left this node's renewals unanswered for so long.
 func (r *Renewals) Unheard(wait time.Duration) (cells []group.ID) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/net/transport/transporttest"
 )
@@ -77,4 +78,21 @@ func TestAStreamThatIsStuckAtAProxyReturnsToTheDirectWay(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The leader is heard again after a lapse, while a write that was sent before it still waits.
+func TestAWordFromTheLeaderIsNoSavedWrite(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		require.NoError(t, f.write(1).err)
+		f.hub.Drop(func(transporttest.Message) bool { return true })
+		done := f.startLarge()
+		time.Sleep(2 * time.Second)
+		f.hub.Drop(func(m transporttest.Message) bool { return len(m.Payload) > 4<<10 })
+		time.Sleep(3 * time.Second)
+		require.Equal(t, 5*time.Second, f.Ways([]group.ID{cell})[0].Unsaved)
+
+		f.hub.Drop(func(transporttest.Message) bool { return false })
+		require.NoError(t, (<-done).err)
+		require.Zero(t, f.Ways([]group.ID{cell})[0].Unsaved)
+	})
 }

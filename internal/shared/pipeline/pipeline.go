@@ -83,6 +83,9 @@ type Pipeline[T any] struct {
 	ready   []*lane[T]
 	sent    map[uint64]*Operation[T]
 	counter uint64
+	// answers counts the node's verdicts, and awaited says that an attempt has left since the last or still waited then.
+	answers uint64
+	awaited bool
 	// credited is the last link on which credit came. Its node lets a write go on past a failed one.
 	credited Link
 
@@ -100,6 +103,11 @@ func (p *Pipeline[T]) Full(bytes int) bool {
 
 // Waiting reports whether any operation has yet to be sent.
 func (p *Pipeline[T]) Waiting() bool { return len(p.ready) > 0 }
+
+// Progress counts the answers so far. It also says whether one has been awaited since the last, and whether one still is.
+func (p *Pipeline[T]) Progress() (answers uint64, awaited, inFlight bool) {
+	return p.answers, p.awaited, len(p.sent) > 0
+}
 
 // Submit adds an operation, behind the others of its home and of its leases.
 func (p *Pipeline[T]) Submit(o *Operation[T], now time.Time) {
@@ -182,7 +190,7 @@ func (p *Pipeline[T]) launch(o *Operation[T], link Link, now time.Time, newMessa
 	if p.sent == nil {
 		p.sent = map[uint64]*Operation[T]{}
 	}
-	p.sent[o.tag] = o
+	p.sent[o.tag], p.awaited = o, true
 	return Attempt{Tag: o.tag, Timeout: min(max(left-answerTime, left/2), limits.RequestTimeout), Retry: o.uncertain, Last: o.last}
 }
 
@@ -220,7 +228,7 @@ const (
 // operation if that is over, and the caller must then End it.
 func (p *Pipeline[T]) Answer(tag uint64, verdict Verdict, credit int, now time.Time) *Operation[T] {
 	o := p.sent[tag]
-	if o == nil {
+	if p.answers, p.awaited = p.answers+1, len(p.sent) > 1 || o == nil && len(p.sent) > 0; o == nil {
 		return nil
 	}
 	if l := o.lane; verdict == Decided && len(o.Places) > 0 {

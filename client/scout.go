@@ -1,0 +1,133 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/shared/sleep"
+)
+
+const (
+	// A session that is away from its first node tries that one every returnPeriod, and goes back once it has
+	// served returnProofs reads in a row and then had a renewal confirmed within returnRenewals.
+	returnPeriod   = time.Second
+	returnProofs   = 3
+	returnRenewals = 10
+	// A blocked node has escapePatience to serve a read after all. When no other does better, the pause
+	// before the next round of them doubles from that, up to mostEscapePause.
+	escapePatience  = 800 * time.Millisecond
+	mostEscapePause = 8 * time.Second
+)
+
+// awaitFirstNode says when the first listed node serves again. A session that stayed away would
+// lose its leases to a later fault of a site that is not its own. A node can accept connections and
+// yet be cut off, from TCP or from UDP, so it must show both.
+func (s *Session) awaitFirstNode(ctx context.Context, better chan<- *node) {
+	n, err := s.client.node(s.client.listed[0])
+	for proofs := 0; err == nil && sleep.For(ctx, returnPeriod); {
+		if proofs++; !s.reads(ctx, n, s.anyKey(), connectPatience) {
+			proofs = 0
+		} else if proofs == returnProofs {
+			if proofs = 0; s.renewsThrough(ctx, n) {
+				better <- n
+				return
+			}
+		}
+	}
+}
+
+// escapeBlockedNode finds a node that serves a read which the link's own, being blocked, does not. If
+// the fault is the cell's or the region's, or all are slow, there is none, and the session stays.
+func (s *Session) escapeBlockedNode(ctx context.Context, l *link, better chan<- *node) {
+	for turn, pause := 0, escapePatience; ; turn++ {
+		select {
+		case <-l.blocked:
+		case <-ctx.Done():
+			return
+		}
+		began, others := time.Now(), s.otherNodes(l.node)
+		if len(others) > 0 {
+			if n, err := s.client.node(others[turn%len(others)]); err == nil && s.outdoes(ctx, n, l.node) {
+				better <- n
+				return
+			}
+		}
+		wait := escapePatience
+		if (turn+1)%max(len(others), 1) == 0 {
+			wait, pause = pause, min(2*pause, mostEscapePause)
+		}
+		sleep.For(ctx, wait-time.Since(began))
+		s.mu.Lock()
+		if !s.blocked {
+			pause = escapePatience
+		}
+		s.unlock()
+	}
+}
+
+func (s *Session) outdoes(ctx context.Context, n, own *node) bool {
+	key, ownReads := s.anyKey(), make(chan bool, 1)
+	go func() { ownReads <- s.reads(ctx, own, key, escapePatience) }()
+	if !s.reads(ctx, n, key, connectPatience) || <-ownReads {
+		return false
+	}
+	s.mu.Lock()
+	defer s.unlock()
+	return s.blocked
+}
+
+// anyKey is that of a record which the session holds or awaits, or else one at its own site.
+func (s *Session) anyKey() string {
+	s.mu.Lock()
+	defer s.unlock()
+	for key := range s.leases {
+		return key
+	}
+	for key := range s.claims {
+		return key
+	}
+	return s.site + "/" + s.controller.Name
+}
+
+// reads reports whether a node answers a read in time. That it may not be made says nothing against the node.
+func (s *Session) reads(ctx context.Context, n *node, key string, patience time.Duration) bool {
+	if !ready(ctx, n.data) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_, err := kestrelv1.NewOwnershipClient(n.data).Get(ctx, &kestrelv1.GetRequest{Key: key})
+	if err == nil {
+		return true
+	}
+	err = ReadError(err)
+	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrDenied) || errors.Is(err, ErrInvalid)
+}
+
+// renewsThrough reports whether a node gets the session's renewals confirmed, if any cell would.
+func (s *Session) renewsThrough(ctx context.Context, n *node) bool {
+	s.mu.Lock()
+	first, attached := s.renewals.last, s.hasAttachments()
+	s.unlock()
+	if !attached {
+		return true
+	}
+	if _, err := s.openAsGuest(ctx, kestrelv1.NewOwnershipClient(n.control)); err != nil {
+		return false
+	}
+	for range returnRenewals {
+		s.mu.Lock()
+		request := s.renewal(s.renewals.last, true)
+		s.unlock()
+		if s.renewOnce(n, request) >= first {
+			return true
+		}
+		if !sleep.For(ctx, limits.RenewalPeriod) {
+			break
+		}
+	}
+	return false
+}

@@ -1,0 +1,104 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/client"
+)
+
+func TestABlockedNodeIsLeftOnlyForOneThatServes(t *testing.T) {
+	for name, test := range map[string]struct{ own, other, moves bool }{
+		"only the other serves": {other: true, moves: true},
+		"both do":               {own: true, other: true},
+		"neither does":          {},
+	} {
+		playWithNeighbour(t, func(s *scene) {
+			s.a.locked(func() { s.a.blocked, s.a.readable = true, test.own })
+			s.b.locked(func() { s.b.readable = test.other })
+			time.Sleep(1500 * time.Millisecond)
+			s.holds(s.moved() == test.moves, "%s: moved is %v", name, s.moved())
+			s.told()
+		})
+	}
+}
+
+func TestASessionDoesNotReturnToANodeThatConfirmsNothing(t *testing.T) {
+	playWithNeighbour(t, func(s *scene) {
+		s.a.say(&kestrelv1.RenewResponse{MoveTo: []string{"b:1"}})
+		s.a.locked(func() { s.a.readable, s.a.confirming, s.a.opened = true, nil, nil })
+		for range 300 {
+			time.Sleep(100 * time.Millisecond)
+			s.a.locked(func() { s.holds(s.a.opened == nil || s.a.opened.Guest, "the session went back") })
+		}
+		s.told()
+	})
+}
+
+func TestAStandbyLeavesANodeThatConfirmsNothing(t *testing.T) {
+	play(t, client.Controller{Pool: "p", Capacity: 1}, []string{"a:1", "b:1"}, func(s *scene) {
+		time.Sleep(time.Second)
+		s.holds(!s.moved(), "the session has moved already")
+		s.a.confirm()
+		time.Sleep(5 * time.Second)
+		s.holds(s.moved(), "the session has not moved")
+	})
+}
+
+func TestSilentNeighboursDoNotHoldUpOneThatWorks(t *testing.T) {
+	playBehind(t, []string{"a:1"}, nil, func(s *scene) {
+		s.inherit()
+		s.a.say(&kestrelv1.RenewResponse{Neighbours: []string{"dark:1", "dark:2", "dark:3", "b:1"}})
+		s.a.hangFor(5 * time.Second)
+		s.holds(s.moved(), "the session has not moved")
+		s.told()
+	})
+}
+
+func TestASessionWhoseWritesDoNotReachItsNodeSaysSo(t *testing.T) {
+	for _, holed := range []bool{false, true} {
+		var hole atomic.Bool
+		playBehind(t, []string{"a:1"}, &hole, func(s *scene) {
+			lease := s.inherit()
+			hole.Store(holed)
+			// Without the hole the node has the write, and the cell is just slow.
+			putAsync(lease, strings.Repeat("x", 4<<10))
+			time.Sleep(4 * time.Second)
+			s.a.locked(func() { s.holds(s.a.stalled == holed, "stalled is %v", s.a.stalled) })
+
+			hole.Store(false)
+			s.a.next().succeed(4)
+			time.Sleep(time.Second)
+			s.a.locked(func() { s.holds(!s.a.stalled, "the session is still stalled") })
+		})
+	}
+}
+
+// playBehind plays with addresses that never answer, and a hole that holds up large packets and all behind them.
+func playBehind(t *testing.T, addrs []string, hole *atomic.Bool, script func(*scene)) {
+	playThrough(t, client.Controller{}, addrs, func(ctx context.Context, addr string, dial dialer) (net.Conn, error) {
+		if strings.HasPrefix(addr, "dark") {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		conn, err := dial(ctx, addr)
+		return holedConn{conn, hole}, err
+	}, script)
+}
+
+type holedConn struct {
+	net.Conn
+	hole *atomic.Bool
+}
+
+func (c holedConn) Write(data []byte) (int, error) {
+	for c.hole != nil && c.hole.Load() && len(data) > 1000 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return c.Conn.Write(data)
+}

@@ -1,0 +1,77 @@
+package client
+
+import (
+	"time"
+
+	"example.com/kestrel/internal/shared/limits"
+)
+
+const (
+	// A session whose requests have had no answer for stallProbeAfter asks whether they even reach its
+	// node, and gives that stallPatience to say so.
+	stallProbeAfter = time.Second
+	stallPatience   = 2400 * time.Millisecond
+	// A node takes up to judgingTime to find out that it gets writes through no better than the last.
+	judgingTime = 2500 * time.Millisecond
+	// A stall is forgotten once the session has gone so long with no request to make.
+	stallLasts = limits.RequestTimeout
+)
+
+// stall finds out whether a session's requests fail to reach its node although its renewals do, as on a path
+// that drops large packets. A cell that is only slow is no stall: the node answers the probe. The session's lock guards it.
+type stall struct {
+	answers uint64
+	// quietSince is when an answer last came or none was awaited, and busyAt when one last was.
+	quietSince, busyAt time.Time
+	probing            bool
+	// stalled lasts until requests are known to arrive, on whichever node. The session tries one other for it.
+	stalled, moved bool
+	// Until slowUntil the requests that a blocked node left unanswered count as slow at the next.
+	slowUntil time.Time
+}
+
+// watchStall runs with each renewal, and reports whether the session should try another node.
+func (s *Session) watchStall(l *link) (leave bool) {
+	st, now := &s.stall, time.Now()
+	answers, awaited, inFlight := s.pipeline.Progress()
+	if inFlight {
+		st.busyAt = now
+	}
+	if answers != st.answers || !awaited || now.Sub(st.busyAt) > stallLasts {
+		*st = stall{answers: answers, quietSince: now, busyAt: st.busyAt, probing: st.probing}
+	}
+	if inFlight && !st.probing && now.Sub(st.quietSince) >= stallProbeAfter {
+		st.probing = true
+		go s.probeStall(l)
+	}
+	leave = st.stalled && !st.moved
+	st.moved = st.stalled
+	return leave
+}
+
+func (s *Session) probeStall(l *link) {
+	began := time.Now()
+	unanswered := leavesUnanswered(l.life, l.node.data, stallPatience)
+	s.mu.Lock()
+	defer s.unlock()
+	st := &s.stall
+	st.probing = false
+	switch {
+	case l.life.Err() != nil || st.quietSince.After(began):
+	case !unanswered:
+		st.stalled, st.quietSince = false, time.Now()
+	case l.unanswered <= 1 && l.stumbledAt.Before(began):
+		// A node that was late with the renewals too is only slow.
+		st.stalled = true
+	}
+}
+
+// resumeStall gives a new link's requests their time to be answered. That must not be a fresh start for a
+// session that can write nowhere, or it would keep its leases by moving.
+func (s *Session) resumeStall() {
+	if s.stall.quietSince = time.Now(); s.blocked {
+		s.stall.slowUntil = time.Now().Add(judgingTime)
+	}
+}
+
+func (st *stall) slow() bool { return time.Now().Before(st.slowUntil) }

@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"slices"
+	"time"
+)
+
+// bridgeAfter is how long another voter must have reached more than the leader. It outlasts the time for
+// which a resting follower takes a dead peer to be there.
+const bridgeAfter = restPeriod + HeardFor + 300*time.Millisecond
+
+// exchanges reports whether heartbeats pass both ways.
+func (r *Replica) exchanges(p *peer) bool { return r.hears(p) && p.heartbeat.HearsYou }
+
+// moreMissed is how many more of the voters a peer misses than this replica does.
+func (r *Replica) moreMissed(site string) (more int) {
+	other := r.peer(site)
+	if other == nil {
+		return 0
+	}
+	for _, voter := range r.membership.voterSites {
+		if slices.Contains(other.heartbeat.Misses, voter) {
+			more++
+		}
+		if p := r.peer(voter); p != nil && !r.exchanges(p) {
+			more--
+		}
+	}
+	return more
+}
+
+// bridge hands the leadership to a voter that reaches more of the others, and reports whether it has. One beyond
+// a broken link gets no log, so it cannot vouch for a new attachment, and the controllers there need it for their majority.
+func (r *Replica) bridge() bool {
+	s := &r.steering
+	better := func(site string) bool {
+		p := r.peer(site)
+		return p != nil && r.exchanges(p) && r.moreMissed(site) < 0
+	}
+	if s.outreachedSince == 0 || !slices.ContainsFunc(r.membership.voterSites, better) {
+		s.outreachedSince = r.now
+	}
+	if r.now-s.outreachedSince < bridgeAfter || !r.handOver(bridgeAfter, better) {
+		return false
+	}
+	s.outreachedSince = r.now
+	return true
+}

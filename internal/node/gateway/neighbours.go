@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/kestrel/internal/config/topology"
+)
+
+// maxStandIns is how many sites stand in for another.
+const maxStandIns = 3
+
+// alternatives returns the addresses to which this node's sessions can go.
+func (g *Server) alternatives() (addresses []string) {
+	for _, site := range standIns(g.config.Topology(), g.config.Site) {
+		addresses = append(addresses, site.Addr)
+	}
+	return addresses
+}
+
+// neighbours returns the alternatives that are in this node's region. A session that went any farther
+// unasked would keep its records from heirs that are nearer to their cells. The topology does not say which
+// sites run, so the voters of this site's cell follow: repair replaces those that do not.
+func (g *Server) neighbours() (addresses []string) {
+	fleet, table := g.config.Topology(), g.config.Caller.Table()
+	sites := standIns(fleet, g.config.Site)
+	own, _ := table.Home(g.config.Site)
+	voters, _ := table.Voters(own)
+	for _, name := range voters {
+		if site, known := fleet.Site(name); known && name != g.config.Site {
+			sites = append(sites, site)
+		}
+	}
+	for _, site := range sites {
+		if fleet.RegionOf(site.Name) == fleet.RegionOf(g.config.Site) && !slices.Contains(addresses, site.Addr) {
+			addresses = append(addresses, site.Addr)
+		}
+	}
+	return addresses
+}
+
+// reviewNeighbours notes any change of the neighbours, for the sessions to pass on.
+func (g *Server) reviewNeighbours() {
+	if now, before := g.neighbours(), g.named.Load(); before == nil || !slices.Equal(now, *before) {
+		g.named.Store(&now)
+	}
+}
+
+// newNeighbours returns the neighbours, unless the client has been told of them.
+func (s *session) newNeighbours() []string {
+	named := s.server.named.Load()
+	if named == s.toldNeighbours {
+		return nil
+	}
+	s.toldNeighbours = named
+	return *named
+}
+
+// standIns returns a few other sites of a site's region, or of the nearest others if it has too few.
+func standIns(fleet *topology.Topology, name string) (sites []topology.Site) {
+	here := fleet.RegionOf(name)
+	distance := func(region topology.Region) time.Duration {
+		if region.Name == here {
+			return -1
+		}
+		return fleet.RoundTrip(here, region.Name)
+	}
+	regions := slices.Clone(fleet.Regions)
+	slices.SortStableFunc(regions, func(a, b topology.Region) int { return cmp.Compare(distance(a), distance(b)) })
+	for _, region := range regions {
+		at := slices.IndexFunc(region.Sites, func(site topology.Site) bool { return site.Name == name })
+		// Earlier sites come first: a restart in the topology's order has finished with them.
+		for _, site := range slices.Backward(slices.Concat(region.Sites[at+1:], region.Sites[:max(at, 0)])) {
+			if sites = append(sites, site); len(sites) == maxStandIns {
+				return sites
+			}
+		}
+	}
+	return sites
+}
