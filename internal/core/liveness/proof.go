@@ -9,8 +9,8 @@ import (
 // census counts sessions.
 type census struct {
 	named int
-	// These are still heard: all whose renewals are unproven, and those of them that are only slow.
-	unproven, slow int
+	// unproven are still heard.
+	unproven int
 	// late are slow, or have lately been later than usual.
 	late int
 }
@@ -29,9 +29,7 @@ func (v *Voter) countSessions() {
 			c.late++
 		}
 		if heard && t.unproven {
-			if c.unproven++; t.slow {
-				c.slow++
-			}
+			c.unproven++
 		}
 	}
 }
@@ -40,7 +38,7 @@ func (v *Voter) countSessions() {
 func (v *Voter) elsewhere(besides *region) (sum census) {
 	for _, r := range v.regions {
 		if r != besides {
-			sum = census{sum.named + r.named, sum.unproven + r.unproven, sum.slow + r.slow, sum.late + r.late}
+			sum = census{sum.named + r.named, sum.unproven + r.unproven, sum.late + r.late}
 		}
 	}
 	return sum
@@ -68,17 +66,17 @@ func (v *Voter) weigh(t *timer, renewal row) {
 // do no better, and each failover is more work.
 //
 // A slow session exchanges messages with the cell, so no bound is at stake: it is replaced only while lateness
-// is rare. One that is cut off must be replaced in time, unless most others can prove nothing either for want of time.
+// is rare. One that is cut off must be replaced in time, unless a crowd of others is too and most are late.
 func (v *Voter) excuses(t *timer) bool {
 	others, starved := v.elsewhere(t.region), v.lateness.allowance() > 0
 	if t.slow {
 		return starved || others.late > 0 && others.late*commonShare >= others.named
 	}
-	swamped := others.slow
+	late := others.late
 	if starved {
-		swamped = others.unproven
+		late = max(late, others.unproven)
 	}
-	return swamped >= leastCrowd && 2*swamped > others.named
+	return others.unproven >= leastCrowd && 2*late > others.named
 }
 
 // distrusts reports whether a renewal would keep a session for too long after its last proven one.
