@@ -43,7 +43,7 @@ func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 	l := &link{node: n, wake: make(chan struct{}, 1), moveTo: make(chan []string, 1), blocked: make(chan struct{}, 1)}
 	l.later = time.AfterFunc(0, l.signal)
 	s.mu.Lock()
-	l.confirmed, l.answeredAt = s.renewals.last, time.Now()
+	l.confirmed, l.answeredAt, l.opened = s.renewals.last, time.Now(), s.attached.Load()
 	s.unlock()
 	l.due = time.NewTimer(limits.RenewalPeriod)
 	l.life, l.stop = context.WithCancel(s.life)
@@ -123,7 +123,9 @@ func (s *Session) serve(l *link) (moveTo []string) {
 	s.mu.Lock()
 	s.pipeline.links++
 	s.pipeline.link, l.number = l, s.pipeline.links
-	s.resumeStall()
+	if s.resumeStall(); s.attached.Load() != l.opened {
+		s.reopen()
+	}
 	s.unlock()
 	for _, stream := range []func(*link){s.readConfirmations, s.readEvents, s.readResults} {
 		go stream(l)

@@ -28,7 +28,15 @@ func (s *Session) move(from *link, moveTo []string) *link {
 			}
 		}
 	}()
-	return s.reconnect(moveTo)
+	l := s.reconnect(moveTo)
+	switch {
+	case l == nil:
+	case l.node != from.node:
+		l.former, l.leftAt = from.node, time.Now()
+	default:
+		l.former, l.leftAt = from.former, from.leftAt
+	}
+	return l
 }
 
 // renewOnce returns the newest renewal that the node has had confirmed.
@@ -38,9 +46,13 @@ func (s *Session) renewOnce(n *node, request *kestrelv1.RenewRequest) (confirmed
 	response, _ := kestrelv1.NewOwnershipClient(n.control).Renew(ctx, request)
 	s.mu.Lock()
 	defer s.unlock()
+	known := s.attached.Load()
 	for _, confirmation := range response.GetConfirmations() {
 		s.confirm(confirmation)
 		confirmed = max(confirmed, confirmation.Sequence)
+	}
+	if s.attached.Load() != known {
+		s.reopen()
 	}
 	return confirmed
 }
@@ -71,5 +83,13 @@ func (s *Session) reconnect(moveTo []string) *link {
 		if !sleep.For(s.life, redialPause/2) {
 			return nil
 		}
+	}
+}
+
+// reopen has the session opened again, because another node than its own has named an attachment. Its own
+// would not renew it there. The caller holds the lock.
+func (s *Session) reopen() {
+	if l := s.pipeline.link; l != nil {
+		l.stop()
 	}
 }

@@ -26,6 +26,8 @@ type neighbour struct {
 	// renewals holds the newest that has yet to be sent.
 	renewals chan *kestrelv1.RenewRequest
 	host     atomic.Pointer[node]
+	// news, if set, is called under the session's lock when the neighbour names an attachment that the session did not know.
+	news func()
 }
 
 // stop returns the node at which the session was last a guest, if any. The neighbour may be nil.
@@ -52,9 +54,9 @@ type host struct {
 }
 
 // callNeighbour renews through one of the nodes for as long as that answers, and then through the next.
-func (s *Session) callNeighbour(addrs []string) *neighbour {
+func (s *Session) callNeighbour(addrs []string, news func()) *neighbour {
 	ctx, cancel := context.WithCancel(s.life)
-	second := &neighbour{cancel: cancel, renewals: make(chan *kestrelv1.RenewRequest, 1)}
+	second := &neighbour{cancel: cancel, renewals: make(chan *kestrelv1.RenewRequest, 1), news: news}
 	go func() {
 		for ctx.Err() == nil {
 			if h, found := s.findHost(ctx, addrs); found {
@@ -139,9 +141,13 @@ func (s *Session) renewAsGuest(ctx context.Context, h host, second *neighbour) {
 		for response, err := stream.Recv(); err == nil; response, err = stream.Recv() {
 			unanswered.Store(0)
 			s.mu.Lock()
+			known := s.attached.Load()
 			for _, confirmation := range response.Confirmations {
 				s.confirm(confirmation)
 				s.guestConfirmed = max(s.guestConfirmed, confirmation.Sequence)
+			}
+			if second.news != nil && s.attached.Load() != known {
+				second.news()
 			}
 			s.unlock()
 		}

@@ -28,6 +28,9 @@ const (
 	// If its node answers and a neighbour does no better, the fault is likely the cells', and it
 	// only tries another now and then.
 	tryAnotherAfter = 50
+	// A node may have attached a session to a cell just as that left it, for a handoff or an acquire, and
+	// no other would renew it there. So the session stays its guest for farewellTime, to hear of that.
+	farewellTime = 6 * time.Second
 	// moveTime is how long after a node's last answer a session keeps its leases while it finds another.
 	// Nodes that are all short of processor time take seconds to open one.
 	moveTime = 5 * time.Second
@@ -47,16 +50,28 @@ type renewing struct {
 	confirmed uint64
 	// answeredAt is when the node last said anything, and stumbledAt when that last ended a silence.
 	answeredAt, stumbledAt time.Time
-	// standingBy is the node's latest word on that.
+	// standingBy is the node's latest word on that, and unplaced counts the renewals for which a standby has had no cell.
 	standingBy bool
+	unplaced   int
+	// former is the node that the session was last served by before this one, if any, until leftAt.
+	former *node
+	leftAt time.Time
+	// opened is how many attachments the session had had when it was opened on the node.
+	opened uint64
 	// guestOf is the neighbour through which the session was renewing when the link ended, if any.
 	guestOf *node
 }
 
 // keepAlive renews over a link until that should end, and returns the addresses to go on with.
 func (s *Session) keepAlive(l *link, better <-chan *node) (moveTo []string) {
-	var second *neighbour
-	defer func() { l.guestOf = second.stop() }()
+	var second, former *neighbour
+	defer func() {
+		former.stop()
+		l.guestOf = second.stop()
+	}()
+	if l.former != nil && time.Since(l.leftAt) < farewellTime {
+		former = s.callNeighbour([]string{l.former.addr}, s.reopen)
+	}
 	for first, onTime := true, 0; ; first = false {
 		renewal, late, leave := s.nextRenewal(l)
 		others := s.otherNodes(l.node)
@@ -68,9 +83,14 @@ func (s *Session) keepAlive(l *link, better <-chan *node) (moveTo []string) {
 		if l.keepAlive.Send(request) != nil {
 			return nil
 		}
+		if former != nil && time.Since(l.leftAt) < farewellTime {
+			former.renew(renewal)
+		} else {
+			former.stop()
+		}
 		if onTime++; late >= neighbourAfter && len(others) > 0 {
 			if onTime = 0; second == nil {
-				second = s.callNeighbour(others)
+				second = s.callNeighbour(others, nil)
 			}
 			second.renew(renewal)
 		} else if onTime > guestFor {
@@ -128,8 +148,13 @@ func (s *Session) otherNodes(than *node) []string {
 func (s *Session) nextRenewal(l *link) (renewal *kestrelv1.RenewRequest, late int, leave bool) {
 	s.mu.Lock()
 	defer s.unlock()
-	if !s.needsConfirming(l) {
+	// A standby that is not confirmed would inherit nothing. One that is attached nowhere has no use for a neighbour.
+	standsBy, attached := s.controller.Capacity > 0 && !s.draining && !s.closing, s.hasAttachments()
+	if len(s.leases)+len(s.claims) == 0 && (!standsBy || !attached) {
 		l.unconfirmed = 0
+	}
+	if l.unplaced++; !standsBy || attached || l.standingBy {
+		l.unplaced = 0
 	}
 	if s.guestConfirmed > l.confirmed && s.guestConfirmed+moveAfter > s.renewals.last {
 		l.outdone++
@@ -138,7 +163,7 @@ func (s *Session) nextRenewal(l *link) (renewal *kestrelv1.RenewRequest, late in
 	}
 	s.patience.Pass(limits.RenewalPeriod)
 	late = max(l.unanswered, l.unconfirmed-neighbourAfter)
-	leave = l.unanswered >= moveAfter+s.extraRenewals() || l.outdone >= preferAfter || late >= tryAnotherAfter
+	leave = l.unanswered >= moveAfter+s.extraRenewals() || l.outdone >= preferAfter || max(late, l.unplaced) >= tryAnotherAfter
 	leave = s.watchStall(l) || leave
 	l.unanswered++
 	l.unconfirmed++
@@ -153,13 +178,6 @@ func (s *Session) renewal(sequence uint64, nodeHeard bool) *kestrelv1.RenewReque
 		Session: s.token, Sequence: sequence, Stalled: s.stall.stalled,
 		NodeWorks: nodeHeard && !s.blocked, Slow: nodeHeard && (s.onlySlow || !s.blocked && s.stall.slow()),
 	}
-}
-
-// needsConfirming reports whether a session that gets no confirmations is missing anything. A standby is: it
-// would inherit nothing. The caller holds the lock.
-func (s *Session) needsConfirming(l *link) bool {
-	standsBy := s.controller.Capacity > 0 && !s.draining && !s.closing
-	return len(s.leases)+len(s.claims) > 0 || standsBy && (!l.standingBy || s.hasAttachments())
 }
 
 // hasAttachments reports whether any cell times the session. The caller holds the lock.
