@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -40,9 +41,15 @@ func TestASessionFollowsItsNarrowedCertificate(t *testing.T) {
 			require.NoError(t, owner.Close(c.ctx))
 			require.Equal(t, "east/open", heir.awaitPush().Key())
 			require.NoError(t, kept.Err())
-			record, err := owner.client.Get(c.ctx, "far/secret")
-			require.NoError(t, err)
-			require.Empty(t, record.Owner)
+			// A cell that has yet to hear of the new certificate may deal the record, which is then given straight back.
+			require.Eventually(t, func() bool {
+				record, err := owner.client.Get(c.ctx, "far/secret")
+				return err == nil && record.Owner == ""
+			}, patience, 10*time.Millisecond)
+			for _, lease := range heir.Leases() {
+				value, _ := lease.Value()
+				require.True(t, strings.HasPrefix(lease.Key(), "east/") || len(value) == 0, "the heir has the value of %s", lease.Key())
+			}
 		})
 	}
 }
