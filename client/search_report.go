@@ -1,20 +1,20 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/connectivity"
-
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/shared/table"
 )
 
 // ReportInterval is how often a host should report. One that is silent for more than 2.5 seconds
-// flags its site in answers, until after 15 seconds its node takes it to be off.
+// flags its site in answers, for 15 seconds if it alone is silent, and otherwise until it returns.
 const ReportInterval = time.Second
 
 const (
@@ -48,6 +48,8 @@ type nodeClock struct {
 	sync.Mutex
 	// away has the hosts that were last reported to another node than the first listed.
 	away map[string]*node
+	// failing has the nodes that are passed over until they answer a probe, and whether one is under way.
+	failing map[*node]bool
 
 	peer         clock.Peer
 	heard        clock.Time
@@ -57,33 +59,50 @@ type nodeClock struct {
 // Report tells the client's node about hosts of its site. Nothing is saved: report again every
 // [ReportInterval], and after an error too. One call for many hosts costs far less than one for each.
 //
-// Reports go to the first node that [Dial] was given. They go to another only while that one is
-// down, and hosts that come back are retired from the other.
+// A report that is over five seconds old fails the call with [ErrRefused], but the others are taken.
+//
+// Reports go to the first node that [Dial] was given. They go to another only while that one takes
+// none, and hosts that come back are retired from the other.
 func (c *Client) Report(ctx context.Context, hosts ...HostReport) error {
-	called := clock.Now()
-	born := called
-	for _, host := range hosts {
-		if !host.Measured.IsZero() {
-			born = min(born, called.Add(-time.Since(host.Measured)))
-		}
-	}
+	// Read in this order, a pause between the two only makes the reports older.
+	called, at := clock.Now(), time.Now()
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
+	var tooOld error
 	for part := range slices.Chunk(hosts, reportsPerCall) {
-		if err := c.report(ctx, part, born); err != nil {
+		born := slices.Repeat([]clock.Time{called}, len(part))
+		for i, host := range part {
+			if !host.Measured.IsZero() {
+				born[i] = called.Add(-min(max(at.Sub(host.Measured), 0), time.Hour))
+			}
+		}
+		accepted, err := c.report(ctx, part, born)
+		if err != nil {
 			return err
 		}
+		if !accepted {
+			tooOld = cmp.Or(tooOld, failf(ErrRefused, "a report was more than five seconds old when it reached the node"))
+		}
 	}
-	return nil
+	return tooOld
 }
 
-func (c *Client) report(ctx context.Context, hosts []HostReport, born clock.Time) error {
-	for range reportAttempts {
-		if accepted, err := c.offer(ctx, hosts, born); accepted || err != nil {
-			return err
-		}
+func (c *Client) report(ctx context.Context, hosts []HostReport, born []clock.Time) (accepted bool, err error) {
+	for attempt := 0; attempt < reportAttempts && !accepted && err == nil; attempt++ {
+		accepted, err = c.offer(ctx, hosts, born)
 	}
-	return failf(ErrRefused, "the report was more than five seconds old when it reached the node")
+	return accepted, err
+}
+
+// ForgetSilent tells the first node that [Dial] was given that the hosts which have fallen silent at its
+// site are gone and not cut off, so that they flag no more answers. It needs an operator's identity.
+func (c *Client) ForgetSilent(ctx context.Context) error {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	if _, err := kestrelv1.NewHostSearchClient(c.listedNodes()[0].data).Report(ctx, &kestrelv1.ReportRequest{ForgetSilent: true}, generatedCodec); err != nil {
+		return ReadError(err)
+	}
+	return nil
 }
 
 // Announce tells the node that some hosts are about to report. From its return on, an answer that
@@ -104,7 +123,7 @@ func (c *Client) announce(ctx context.Context, ids []string, last bool) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	for part := range slices.Chunk(hosts, reportsPerCall) {
-		if _, err := c.offer(ctx, part, clock.Forever); err != nil {
+		if _, err := c.offer(ctx, part, nil); err != nil {
 			return err
 		}
 	}
@@ -112,13 +131,9 @@ func (c *Client) announce(ctx context.Context, ids []string, last bool) error {
 }
 
 // offer sends hosts to the node. If no reading dates them it announces them, and fetches one.
-func (c *Client) offer(ctx context.Context, hosts []HostReport, born clock.Time) (accepted bool, err error) {
-	to, err := c.reportee(ctx)
-	if err != nil {
-		return false, err
-	}
-	reading, compact := c.nodeClock.at(born)
-	request := &kestrelv1.ReportRequest{Clock: reading}
+func (c *Client) offer(ctx context.Context, hosts []HostReport, born []clock.Time) (accepted bool, err error) {
+	request := &kestrelv1.ReportRequest{}
+	compact := c.nodeClock.date(request, born)
 	for _, host := range hosts {
 		request.Percentages = append(request.Percentages, host.Percentages...)
 		request.Sizes = append(request.Sizes, host.Sizes...)
@@ -135,38 +150,22 @@ func (c *Client) offer(ctx context.Context, hosts []HostReport, born clock.Time)
 			request.Hosts = append(request.Hosts, &kestrelv1.HostReport{Id: host.ID, Attrs: host.Attrs, Labels: host.Labels, Last: host.Last})
 		}
 	}
-	response, err := kestrelv1.NewHostSearchClient(to.data).Report(ctx, request, generatedCodec)
+	to, response, err := c.sendReport(ctx, request)
 	if err != nil {
-		return false, ReadError(err)
+		return false, err
 	}
 	c.nodeClock.observe(request.Clock, response)
-	for left, retired := range c.nodeClock.move(hosts, to, to == c.firstNode()) {
+	for left, retired := range c.nodeClock.move(hosts, to, to == c.listedNodes()[0]) {
 		go c.retireFrom(left, retired)
 	}
 	return response.Accepted, nil
 }
 
-func (c *Client) firstNode() *node {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.nodes[c.listed[0]]
-}
-
-// reportee is the first listed node whenever it is connected: that is the hosts' own site.
-func (c *Client) reportee(ctx context.Context) (*node, error) {
-	first := c.firstNode()
-	if first.data.GetState() == connectivity.Ready {
-		return first, nil
-	}
-	first.data.Connect()
-	return c.reach(ctx)
-}
-
-// retireFrom spares a node the wait for hosts that have left it. If it fails, the wait runs out.
+// retireFrom tells a node that hosts have left it. Until it hears that, it takes them to be cut off.
 func (c *Client) retireFrom(left *node, hosts []*kestrelv1.HostReport) {
-	ctx, cancel := c.bound(c.life)
-	defer cancel()
-	_, _ = kestrelv1.NewHostSearchClient(left.data).Report(ctx, &kestrelv1.ReportRequest{Hosts: hosts}, generatedCodec)
+	for c.life.Err() == nil && !c.tell(left, &kestrelv1.ReportRequest{Hosts: hosts}) {
+		sleep.For(c.life, ReportInterval)
+	}
 }
 
 // move notes where some hosts now report, and returns their last words for the stand-ins that they left.
@@ -203,12 +202,19 @@ func (n *nodeClock) observe(given *kestrelv1.NodeClock, response *kestrelv1.Repo
 	n.peer.Observe(clock.Epoch(reading.GetEpoch()), clock.FromMicroseconds(reading.GetMicroseconds()), n.heard)
 }
 
-// at returns a reading that the node's clock had passed at a local time, or nil if it knows none.
-func (n *nodeClock) at(local clock.Time) (reading *kestrelv1.NodeClock, takesCompact bool) {
+// date gives a request readings that the node's clock had passed at some local times, if it knows any.
+func (n *nodeClock) date(request *kestrelv1.ReportRequest, born []clock.Time) (takesCompact bool) {
 	n.Lock()
 	defer n.Unlock()
-	if n.peer.Epoch == 0 || local.Sub(n.heard) > readingLife {
-		return nil, false
+	if n.peer.Epoch == 0 || len(born) == 0 || slices.Max(born).Sub(n.heard) > readingLife {
+		return false
 	}
-	return &kestrelv1.NodeClock{Epoch: uint32(n.peer.Epoch), Microseconds: n.peer.At(local).Microseconds()}, n.takesCompact
+	oldest := n.peer.At(slices.Min(born)).Microseconds()
+	request.Clock = &kestrelv1.NodeClock{Epoch: uint32(n.peer.Epoch), Microseconds: oldest}
+	if slices.Min(born) != slices.Max(born) {
+		for _, local := range born {
+			request.LaterUs = append(request.LaterUs, uint64(max(n.peer.At(local).Microseconds()-oldest, 0)))
+		}
+	}
+	return n.takesCompact
 }

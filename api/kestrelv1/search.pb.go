@@ -38,6 +38,8 @@ const (
 	Coverage_TOO_OLD Coverage_Gap = 4
 	// The search stopped early, and then fell short of its limit.
 	Coverage_CUT_SHORT Coverage_Gap = 5
+	// Two nodes disagree on the fleet's sites, so the search may have left some out.
+	Coverage_OTHER_SITES Coverage_Gap = 6
 )
 
 // Enum value maps for Coverage_Gap.
@@ -49,6 +51,7 @@ var (
 		3: "UNREACHABLE",
 		4: "TOO_OLD",
 		5: "CUT_SHORT",
+		6: "OTHER_SITES",
 	}
 	Coverage_Gap_value = map[string]int32{
 		"NONE":        0,
@@ -57,6 +60,7 @@ var (
 		"UNREACHABLE": 3,
 		"TOO_OLD":     4,
 		"CUT_SHORT":   5,
+		"OTHER_SITES": 6,
 	}
 )
 
@@ -224,8 +228,13 @@ type ReportRequest struct {
 	Compact []byte `protobuf:"bytes,3,opt,name=compact,proto3" json:"compact,omitempty"`
 	// Optional: the attributes that some host gives in per cent, and in bytes. The call is refused if
 	// the topology gives one of them the other unit.
-	Percentages   []string `protobuf:"bytes,4,rep,name=percentages,proto3" json:"percentages,omitempty"`
-	Sizes         []string `protobuf:"bytes,5,rep,name=sizes,proto3" json:"sizes,omitempty"`
+	Percentages []string `protobuf:"bytes,4,rep,name=percentages,proto3" json:"percentages,omitempty"`
+	Sizes       []string `protobuf:"bytes,5,rep,name=sizes,proto3" json:"sizes,omitempty"`
+	// Optional: for each host, those of compact first, how many microseconds after the reading it was
+	// measured, at the least.
+	LaterUs []uint64 `protobuf:"varint,6,rep,packed,name=later_us,json=laterUs,proto3" json:"later_us,omitempty"`
+	// An operator's word that the site's silent hosts are gone, and not cut off.
+	ForgetSilent  bool `protobuf:"varint,7,opt,name=forget_silent,json=forgetSilent,proto3" json:"forget_silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,9 +304,24 @@ func (x *ReportRequest) GetSizes() []string {
 	return nil
 }
 
+func (x *ReportRequest) GetLaterUs() []uint64 {
+	if x != nil {
+		return x.LaterUs
+	}
+	return nil
+}
+
+func (x *ReportRequest) GetForgetSilent() bool {
+	if x != nil {
+		return x.ForgetSilent
+	}
+	return false
+}
+
 type ReportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False if the request's clock was missing, from before a restart, or over five seconds old.
+	// Hosts that later_us makes younger than that were taken.
 	// Measure again and resend with the new reading.
 	Accepted bool       `protobuf:"varint,1,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	Clock    *NodeClock `protobuf:"bytes,2,opt,name=clock,proto3" json:"clock,omitempty"`
@@ -922,13 +946,15 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbc\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfc\x01\n" +
 	"\rReportRequest\x12+\n" +
 	"\x05clock\x18\x01 \x01(\v2\x15.kestrel.v1.NodeClockR\x05clock\x12,\n" +
 	"\x05hosts\x18\x02 \x03(\v2\x16.kestrel.v1.HostReportR\x05hosts\x12\x18\n" +
 	"\acompact\x18\x03 \x01(\fR\acompact\x12 \n" +
 	"\vpercentages\x18\x04 \x03(\tR\vpercentages\x12\x14\n" +
-	"\x05sizes\x18\x05 \x03(\tR\x05sizes\"~\n" +
+	"\x05sizes\x18\x05 \x03(\tR\x05sizes\x12\x19\n" +
+	"\blater_us\x18\x06 \x03(\x04R\alaterUs\x12#\n" +
+	"\rforget_silent\x18\a \x01(\bR\fforgetSilent\"~\n" +
 	"\x0eReportResponse\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12+\n" +
 	"\x05clock\x18\x02 \x01(\v2\x15.kestrel.v1.NodeClockR\x05clock\x12#\n" +
@@ -977,7 +1003,7 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\runknown_names\x18\x05 \x03(\tR\funknownNames\x12+\n" +
 	"\x05pulls\x18\x06 \x03(\v2\x15.kestrel.v1.GroupPullR\x05pulls\x120\n" +
 	"\bcoverage\x18\a \x03(\v2\x14.kestrel.v1.CoverageR\bcoverage\x12\x1c\n" +
-	"\ttruncated\x18\b \x01(\bR\ttruncated\"\x94\x02\n" +
+	"\ttruncated\x18\b \x01(\bR\ttruncated\"\xa5\x02\n" +
 	"\bCoverage\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
@@ -985,7 +1011,7 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x06age_ms\x18\x04 \x01(\rR\x05ageMs\x12\x1f\n" +
 	"\vsilent_host\x18\x05 \x01(\tR\n" +
 	"silentHost\x12!\n" +
-	"\fsilent_hosts\x18\x06 \x01(\rR\vsilentHosts\"U\n" +
+	"\fsilent_hosts\x18\x06 \x01(\rR\vsilentHosts\"f\n" +
 	"\x03Gap\x12\b\n" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
@@ -993,7 +1019,8 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\aPARTIAL\x10\x02\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x03\x12\v\n" +
 	"\aTOO_OLD\x10\x04\x12\r\n" +
-	"\tCUT_SHORT\x10\x05\"\x87\x01\n" +
+	"\tCUT_SHORT\x10\x05\x12\x0f\n" +
+	"\vOTHER_SITES\x10\x06\"\x87\x01\n" +
 	"\tGroupPull\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x16\n" +

@@ -75,7 +75,7 @@ type Options struct {
 	Small bool
 }
 
-// flagLimit is how long answers may be flagged once all hosts behave: a host is forgotten after
+// flagLimit is how long answers may be flagged once all hosts behave: a host that has stopped is forgotten after
 // 15 s, and the batch before that counts for 3 s and is made up to 1.1 s early.
 const flagLimit = 20 * time.Second
 

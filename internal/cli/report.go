@@ -15,6 +15,7 @@ func init() { commands = append(commands, reportCommand) }
 
 func reportCommand() *cobra.Command {
 	var labels []string
+	var forget bool
 	command := clientCommand(&cobra.Command{
 		Use:   "report HOST [NAME=VALUE...]",
 		Short: "Send one report of a host to a site",
@@ -22,8 +23,19 @@ func reportCommand() *cobra.Command {
 			"a unit, is an attribute; any other is a label. The report is gone after five seconds: to keep a\n" +
 			"host searchable, run kestrel agent on it.",
 		Example: "  kestrel report web-7 cpu=12 ram_free=8GiB arch=arm64 --label version=1.10",
-		Args:    cobra.MinimumNArgs(1),
+		Args: func(command *cobra.Command, args []string) error {
+			if forget {
+				return cobra.NoArgs(command, args)
+			}
+			return cobra.MinimumNArgs(1)(command, args)
+		},
 	}, func(ctx context.Context, c *connection, args []string) error {
+		if forget {
+			if err := c.ForgetSilent(ctx); err != nil {
+				return err
+			}
+			return c.print(map[string]bool{"forgotten": true}, "the site no longer waits for its silent hosts")
+		}
 		report, err := parseReport(args[0], args[1:], labels)
 		if err != nil {
 			return err
@@ -35,6 +47,7 @@ func reportCommand() *cobra.Command {
 		return c.print(map[string]string{"reported": report.ID}, "reported %s", report.ID)
 	})
 	labelFlag(command, &labels)
+	command.Flags().BoolVar(&forget, "forget-silent", false, "in place of a report, declare the site's silent hosts gone, so that they flag no more answers")
 	return command
 }
 

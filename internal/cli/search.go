@@ -170,9 +170,12 @@ func printGaps(out io.Writer, gaps []client.Gap) {
 	places := map[string][]string{}
 	for _, gap := range gaps {
 		name := gap.Name()
-		if gap.SilentHosts > 1 {
+		switch {
+		case gap.SilentHosts > 0 && gap.SilentHost == "":
+			name += fmt.Sprintf(" (%d not heard since its node started)", gap.SilentHosts)
+		case gap.SilentHosts > 1:
 			name += fmt.Sprintf(" (%s and %d more are silent)", gap.SilentHost, gap.SilentHosts-1)
-		} else if gap.SilentHosts == 1 {
+		case gap.SilentHosts == 1:
 			name += fmt.Sprintf(" (%s is silent)", gap.SilentHost)
 		}
 		places[gap.Reason] = append(places[gap.Reason], name)

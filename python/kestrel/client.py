@@ -11,7 +11,8 @@ from .errors import Refused, Unknown
 from .identity import Identity
 from .transport import Message, Transport
 
-_FRESH_MS = 5000
+_FRESH_MS = 4900  # This leaves time to return a report within the promised 5 s.
+_CUT_MS_PER_HOST = 0.0005
 _DRIFT = 1.011  # Two clocks may differ in rate by this factor.
 _COVERED_MS = 3000
 _SPACE_HOMES = 64
@@ -159,20 +160,31 @@ class Client:
         pages = list(self.transport.stream("HostSearch/Search", {"query": query, "limit": limit}))
         if not pages or "summary" not in pages[-1]:
             raise Refused("the answer was cut short")
-        elapsed_ms = (time.monotonic() - sent) * 1000
+        summary = pages[-1]["summary"]
 
-        def age_ms(page: Message, item: Message) -> float:
-            return float((item["age_ms"] + elapsed_ms) * _DRIFT - int(page["waited_us"]) / 1000)
+        def age_when_sent(page: Message, item: Message) -> float:
+            return float(item["age_ms"] * _DRIFT - int(page["waited_us"]) / 1000)
 
+        places = [(place, age_when_sent(pages[-1], place)) for place in summary["coverage"]]
+        ages = [age_when_sent(page, host) for page in pages for host in page["hosts"]]
         found = [
-            Host(host["id"], host["site"], age_ms(page, host), host["attrs"], host["labels"])
+            Host(host["id"], host["site"], 0, host["attrs"], host["labels"])
             for page in pages
             for host in page["hosts"]
         ]
-        hosts = [host for host in found if host.age_ms <= _FRESH_MS]
-        summary = pages[-1]["summary"]
-        stale = [place for place in summary["coverage"] if age_ms(pages[-1], place) > _COVERED_MS]
-        missing = {place["site"] or place["region"] for place in summary["missing"] + stale}
-        missing |= {host.site for host in found if host.age_ms > _FRESH_MS}
+        pages.clear()
+        # The cut of a long answer takes time too, so it is made as of a moment that it must not outlast.
+        allowance_ms = 1 + len(found) * _CUT_MS_PER_HOST
+        while True:
+            elapsed_ms = (time.monotonic() - sent) * 1000 + allowance_ms
+            for host, age_ms in zip(found, ages, strict=True):
+                object.__setattr__(host, "age_ms", age_ms + elapsed_ms * _DRIFT)
+            hosts = [host for host in found if host.age_ms <= _FRESH_MS]
+            missing = {host.site for host in found if host.age_ms > _FRESH_MS}
+            if (time.monotonic() - sent) * 1000 <= elapsed_ms:
+                break
+            allowance_ms *= 2
+        stale = [place for place, age_ms in places if age_ms + elapsed_ms * _DRIFT > _COVERED_MS]
+        missing |= {place["site"] or place["region"] or "*" for place in summary["missing"] + stale}
         limit_reached = summary["limit_reached"] and len(hosts) == len(found)
         return Answer(hosts, summary["incomplete"] or bool(missing), sorted(missing), limit_reached)

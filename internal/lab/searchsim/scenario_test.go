@@ -10,6 +10,7 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/core/search/groups"
 	"example.com/kestrel/internal/lab/searchcheck"
 	"example.com/kestrel/internal/shared/clock"
@@ -61,21 +62,24 @@ func TestAnAnswerNamesWhatIsMissing(t *testing.T) {
 	s.Run(1500 * time.Millisecond)
 	request := &kestrelv1.SearchRequest{Regions: []string{"r1"}}
 	require.Equal(t, []string{"r1/r1-s3 PARTIAL"}, missing(s.await(t, "r0-s0", request)))
-	s.Run(2 * time.Second)
+	s.Run(gossip.SilenceLimit - time.Second)
 	require.Empty(t, s.await(t, "r0-s0", request).Missing)
 
 	request.MaxAgeMs = 100
 	require.Contains(t, missing(s.await(t, "r0-s0", request)), "r1/ TOO_OLD")
 }
 
-func TestASiteWhoseHostsAllFallSilentIsFlaggedForAWhile(t *testing.T) {
+func TestASiteWhoseHostsAllFallSilentIsFlaggedUntilTheyAreDeclaredGone(t *testing.T) {
 	s := warm(1, 3, 60, 0)
 	s.PauseClient(s.Site("r0-s1"), time.Hour)
 	s.Run(5 * time.Second)
 	for range 8 {
 		require.Equal(t, []string{"r0/r0-s1 PARTIAL"}, missing(s.await(t, "r0-s0", &kestrelv1.SearchRequest{})))
 	}
-	s.Run(8 * time.Second)
+	s.Run(10 * time.Minute)
+	require.Equal(t, []string{"r0/r0-s1 PARTIAL"}, missing(s.await(t, "r0-s0", &kestrelv1.SearchRequest{})))
+	s.step(s.Site("r0-s1"), s.Site("r0-s1").Node.(*KestrelNode).ForgetSilent)
+	s.Run(2 * time.Second)
 	require.Empty(t, s.await(t, "r0-s0", &kestrelv1.SearchRequest{}).Missing)
 }
 

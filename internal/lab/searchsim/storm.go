@@ -90,9 +90,9 @@ func (s *Sim) starve(*Site) {
 	s.awhile(func() { s.Lag = 0 })
 }
 
-// holdAwhile never extends a hold, because after a longer silence a host counts as off.
+// holdAwhile extends no hold of a site's only host, which after a longer silence counts as off.
 func (s *Sim) holdAwhile(site *Site) {
-	if s.now > site.inlet.pausedUntil+2*time.Second {
+	if site.index+len(s.Sites) < s.Hosts || s.now > site.inlet.pausedUntil+2*time.Second {
 		s.HoldReports(site, s.upTo(longestDelay))
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/core/search/query"
 	"example.com/kestrel/internal/net/auth"
+	"example.com/kestrel/internal/node/inflow"
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/handover"
 	"example.com/kestrel/internal/shared/quantity"
@@ -44,6 +45,7 @@ const leastAnswerBytes, spelledRowBytes = 2 << 10, 1 << 10
 
 var (
 	errStopping = status.Error(codes.Unavailable, "the node is stopping")
+	errUnlisted = status.Error(codes.Unavailable, "the site is retired, or not yet in the fleet: report to another")
 	errTooBusy  = status.Error(codes.ResourceExhausted, "the node has too many searches under way")
 	errStrained = status.Error(codes.ResourceExhausted, "the node is short of CPU and rations queries")
 	errTooOften = status.Errorf(codes.ResourceExhausted, "the node takes at most %d queries a second", MaxQueriesPerSecond)
@@ -57,11 +59,18 @@ func identity(ctx context.Context) string {
 	return string(caller.Role) + " " + caller.Name
 }
 
-// Report takes all of a request's reports or none.
+// Report takes none of a request's reports if one is invalid.
 func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) (*kestrelv1.ReportResponse, error) {
 	caller := auth.From(ctx)
 	if count := len(request.Hosts) + table.Len(request.Compact); count > agentReports && !caller.IsOperator() {
 		return nil, status.Errorf(codes.PermissionDenied, "%s may report only its own host, not %d", caller, count)
+	}
+	if request.ForgetSilent && !caller.IsOperator() {
+		return nil, status.Errorf(codes.PermissionDenied, "%s may not declare other hosts gone", caller)
+	}
+	if s.Listed != nil && !s.Listed() {
+		s.refusedReports.Store(true)
+		return nil, errUnlisted
 	}
 	rows, err := readReports(request)
 	if err == nil {
@@ -70,7 +79,12 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 	if err != nil {
 		return nil, invalid(err)
 	}
+	var line gossip.Line
+	if found, ok := inflow.LineOf(ctx); ok {
+		line = found
+	}
 	for i := range rows {
+		rows[i].Line = line
 		if err := caller.MayReport(rows[i].ID); err != nil {
 			return nil, err
 		}
@@ -83,6 +97,9 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 	refusal, err := await(ctx, s, s.upkeep, func(now clock.Time, done func(error)) {
 		born := clock.FromMicroseconds(request.Clock.GetMicroseconds())
 		reading = s.node.Reading(now)
+		if request.ForgetSilent {
+			s.node.ForgetSilent(now)
+		}
 		done(s.node.Report(rows, clock.Epoch(request.Clock.GetEpoch()), born, now))
 	})
 	switch {
@@ -130,6 +147,12 @@ func readReports(request *kestrelv1.ReportRequest) ([]gossip.Report, error) {
 	reports := make([]gossip.Report, len(rows))
 	for i, row := range rows {
 		reports[i] = gossip.Report{Row: row, Last: i >= compact && request.Hosts[i-compact].GetLast()}
+	}
+	if len(request.LaterUs) > 0 && len(request.LaterUs) != len(reports) {
+		return nil, fmt.Errorf("later_us has %d entries for %d hosts", len(request.LaterUs), len(reports))
+	}
+	for i, later := range request.LaterUs {
+		reports[i].Later = time.Duration(min(later, math.MaxInt64/1000)) * time.Microsecond
 	}
 	return reports, table.Check(rows)
 }
@@ -218,6 +241,7 @@ func (s *Service) search(ctx context.Context, request *kestrelv1.SearchRequest) 
 			if result.Misspelling != nil {
 				done(outcome{err: invalid(result.Misspelling)})
 			} else {
+				s.standstill.age(&result)
 				done(outcome{Result: result})
 			}
 		}) {

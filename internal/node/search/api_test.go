@@ -128,3 +128,20 @@ func TestUnreadAnswersCountAgainstTheirOwnCallerOnly(t *testing.T) {
 	}
 	require.Zero(t, s.answers.Used())
 }
+
+func TestARetiredSiteRefusesReports(t *testing.T) {
+	s, ctx := start(t)
+	now := reading(ctx, t, s)
+	s.Listed = func() bool { return false }
+	_, err := s.Report(ctx, &kestrelv1.ReportRequest{Clock: now, Hosts: reports(0, 1)})
+	require.Equal(t, codes.Unavailable, status.Code(err))
+}
+
+func TestOnlyAnOperatorDeclaresHostsGone(t *testing.T) {
+	s, ctx := start(t)
+	request := &kestrelv1.ReportRequest{ForgetSilent: true}
+	_, err := s.Report(auth.With(ctx, auth.Identity{Role: auth.RoleAgent, Name: "h0"}), request)
+	require.Equal(t, codes.PermissionDenied, status.Code(err))
+	_, err = s.Report(ctx, request)
+	require.NoError(t, err)
+}

@@ -45,6 +45,9 @@ const (
 type Service struct {
 	kestrelv1.UnimplementedHostSearchServer
 
+	// Listed, if set before Run, reports whether the other nodes will go on searching this site.
+	Listed func() bool
+
 	network transport.Network
 	fleet   func() *topology.Topology
 	metrics *metrics
@@ -66,8 +69,9 @@ type Service struct {
 	departures      Departures
 
 	// Only Run's goroutine uses these.
-	node *gossip.Node
-	seen *topology.Topology
+	node       *gossip.Node
+	seen       *topology.Topology
+	standstill standstill
 }
 
 // Departures tells when answers have left the node, which gRPC does not.
@@ -133,6 +137,7 @@ func (s *Service) Run(ctx context.Context) error {
 			}
 			s.step(e)
 		}
+		s.standstill.look()
 		now := clock.Now()
 		if fleet := s.fleet(); fleet != s.seen {
 			s.adopt(fleet, now)

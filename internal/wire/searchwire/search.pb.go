@@ -93,11 +93,13 @@ type Message struct {
 	// The message shows that its sender hears the receiver.
 	Reply bool `protobuf:"varint,6,opt,name=reply,proto3" json:"reply,omitempty"`
 	// The roll of the last batch that the sender, as a member, had from the receiver's site.
-	YourRoll *uint64 `protobuf:"fixed64,12,opt,name=your_roll,json=yourRoll,proto3,oneof" json:"your_roll,omitempty"`
+	YourRoll *uint32 `protobuf:"varint,12,opt,name=your_roll,json=yourRoll,proto3,oneof" json:"your_roll,omitempty"`
 	// The message needs no reply.
 	Heartbeat bool `protobuf:"varint,13,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	// The sender dropped a delivery, which had no reading of its clock.
-	Undated       bool      `protobuf:"varint,14,opt,name=undated,proto3" json:"undated,omitempty"`
+	Undated bool `protobuf:"varint,14,opt,name=undated,proto3" json:"undated,omitempty"`
+	// A hash of the regions and sites that the sender knows.
+	Fleet         uint64    `protobuf:"fixed64,16,opt,name=fleet,proto3" json:"fleet,omitempty"`
 	Offer         *Offer    `protobuf:"bytes,7,opt,name=offer,proto3" json:"offer,omitempty"`
 	Receipt       *Receipt  `protobuf:"bytes,8,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Delivery      *Delivery `protobuf:"bytes,15,opt,name=delivery,proto3" json:"delivery,omitempty"`
@@ -180,7 +182,7 @@ func (x *Message) GetReply() bool {
 	return false
 }
 
-func (x *Message) GetYourRoll() uint64 {
+func (x *Message) GetYourRoll() uint32 {
 	if x != nil && x.YourRoll != nil {
 		return *x.YourRoll
 	}
@@ -199,6 +201,13 @@ func (x *Message) GetUndated() bool {
 		return x.Undated
 	}
 	return false
+}
+
+func (x *Message) GetFleet() uint64 {
+	if x != nil {
+		return x.Fleet
+	}
+	return 0
 }
 
 func (x *Message) GetOffer() *Offer {
@@ -258,8 +267,8 @@ type Batch struct {
 	// Tables whose ages count back from when the batch was made. An offer has one for each group of
 	// the shard, and other messages only that of their own group.
 	Parts [][]byte `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
-	// A hash of the hosts that the site expects. It is absent while a restarted site waits for them.
-	Roll *uint64 `protobuf:"fixed64,8,opt,name=roll,proto3,oneof" json:"roll,omitempty"`
+	// How many hosts the site expects. It is absent while a restarted site waits for them.
+	Roll *uint32 `protobuf:"varint,8,opt,name=roll,proto3,oneof" json:"roll,omitempty"`
 	// One of so many expected hosts whose silence makes the batch partial.
 	SilentHost    string `protobuf:"bytes,9,opt,name=silent_host,json=silentHost,proto3" json:"silent_host,omitempty"`
 	SilentHosts   uint32 `protobuf:"varint,10,opt,name=silent_hosts,json=silentHosts,proto3" json:"silent_hosts,omitempty"`
@@ -346,7 +355,7 @@ func (x *Batch) GetParts() [][]byte {
 	return nil
 }
 
-func (x *Batch) GetRoll() uint64 {
+func (x *Batch) GetRoll() uint32 {
 	if x != nil && x.Roll != nil {
 		return *x.Roll
 	}
@@ -910,7 +919,7 @@ var File_wire_search_proto protoreflect.FileDescriptor
 
 const file_wire_search_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\xda\x04\n" +
+	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\xf0\x04\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\aR\x05epoch\x12\x18\n" +
@@ -919,9 +928,10 @@ const file_wire_search_proto_rawDesc = "" +
 	"your_epoch\x18\x04 \x01(\aR\tyourEpoch\x12!\n" +
 	"\fyour_reading\x18\x05 \x01(\x03R\vyourReading\x12\x14\n" +
 	"\x05reply\x18\x06 \x01(\bR\x05reply\x12 \n" +
-	"\tyour_roll\x18\f \x01(\x06H\x00R\byourRoll\x88\x01\x01\x12\x1c\n" +
+	"\tyour_roll\x18\f \x01(\rH\x00R\byourRoll\x88\x01\x01\x12\x1c\n" +
 	"\theartbeat\x18\r \x01(\bR\theartbeat\x12\x18\n" +
-	"\aundated\x18\x0e \x01(\bR\aundated\x120\n" +
+	"\aundated\x18\x0e \x01(\bR\aundated\x12\x14\n" +
+	"\x05fleet\x18\x10 \x01(\x06R\x05fleet\x120\n" +
 	"\x05offer\x18\a \x01(\v2\x1a.kestrel.wire.search.OfferR\x05offer\x126\n" +
 	"\areceipt\x18\b \x01(\v2\x1c.kestrel.wire.search.ReceiptR\areceipt\x129\n" +
 	"\bdelivery\x18\x0f \x01(\v2\x1d.kestrel.wire.search.DeliveryR\bdelivery\x123\n" +
@@ -939,7 +949,7 @@ const file_wire_search_proto_rawDesc = "" +
 	"\apartial\x18\x05 \x01(\bR\apartial\x12\x14\n" +
 	"\x05names\x18\x06 \x01(\tR\x05names\x12\x14\n" +
 	"\x05parts\x18\a \x03(\fR\x05parts\x12\x17\n" +
-	"\x04roll\x18\b \x01(\x06H\x00R\x04roll\x88\x01\x01\x12\x1f\n" +
+	"\x04roll\x18\b \x01(\rH\x00R\x04roll\x88\x01\x01\x12\x1f\n" +
 	"\vsilent_host\x18\t \x01(\tR\n" +
 	"silentHost\x12!\n" +
 	"\fsilent_hosts\x18\n" +

@@ -21,8 +21,8 @@ type batch struct {
 	silent   handover.Silent
 	names    query.Vocabulary
 	parts    [][]byte
-	// roll is nil while the site waits for the hosts of its last run.
-	roll *uint64
+	// roll counts the hosts that the site expects. It is nil while the site waits for the hosts of its last run.
+	roll *uint32
 
 	// A member decodes the rows.
 	blocks []table.Block

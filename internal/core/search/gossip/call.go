@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -147,6 +148,9 @@ func (n *Node) onAnswer(at arrival, answer *searchwire.Answer) {
 		return
 	}
 	j := c.job
+	if answer.Status == searchwire.Answer_DONE && at.from != n.layout.Self {
+		j.compared, j.disputed = true, j.disputed || !at.agrees
+	}
 	switch answer.Status {
 	case searchwire.Answer_WORKING:
 		c.hedgeAt = clock.Forever
@@ -180,6 +184,13 @@ func (n *Node) absorb(c *call, base clock.Time, answer *searchwire.Answer) bool 
 	rows, err := table.Decode(answer.Rows, base)
 	if err != nil {
 		return false
+	}
+	if answer.Truncated && j.query.Order() != "" {
+		last := math.Inf(-1)
+		if len(rows) > 0 {
+			last = j.query.Rank(&rows[len(rows)-1])
+		}
+		j.horizon = min(j.horizon, last)
 	}
 	n.merge(j, rows)
 	j.Truncated = j.Truncated || answer.Truncated

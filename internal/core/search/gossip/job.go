@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -47,6 +48,11 @@ type job struct {
 	charged int64
 	// positions finds a host in Rows.
 	positions map[string]int
+	// horizon is the rank past which some ordered answer has left out matches. Rows beyond it must not
+	// take the places of better ones that expire or are duplicates.
+	horizon float64
+	// compared says that another node has answered, and disputed that one of those knows other sites.
+	compared, disputed bool
 
 	started, widenAt, deadline clock.Time
 	// groups are those that the job has yet to pull, and regions those that it has yet to ask a relay for.
@@ -84,6 +90,7 @@ func (n *Node) start(j *job, regions []string, budget time.Duration) bool {
 		return false
 	}
 	n.asker.jobs = append(n.asker.jobs, j)
+	j.horizon = math.Inf(1)
 	j.started, j.widenAt, j.deadline = n.now, n.now.Add(headStart), n.now.Add(budget)
 	if j.Unknown = j.query.Custom(n.layout); j.Unknown != 0 {
 		j.Unknown &^= knownIn(j.query, j.Unknown, n.vocabulary())
@@ -239,6 +246,10 @@ func (n *Node) finish(j *job) {
 	for _, c := range j.calls {
 		delete(n.asker.calls, c.id)
 	}
+	// A place that the node has not heard of sends no sign of itself.
+	if j.disputed || !j.compared && n.now.Sub(n.disputed) < handover.Covered {
+		j.Covers = append(j.Covers, handover.Cover{Gap: kestrelv1.Coverage_OTHER_SITES})
+	}
 	n.arrange(j)
 	if j.done != nil {
 		j.Misspelling = n.misspelling(j.query, &j.Result)
@@ -258,7 +269,9 @@ func (n *Node) arrange(j *job) {
 	if j.query.Order() != "" {
 		best := shortlist{query: j.query}
 		for i := range j.Rows {
-			best.add(j.Rows[i], j.query.Rank(&j.Rows[i]))
+			if rank := j.query.Rank(&j.Rows[i]); rank <= j.horizon {
+				best.add(j.Rows[i], rank)
+			}
 		}
 		j.Rows = best.appendRows(j.Rows[:0])
 		j.Truncated = j.Truncated || best.truncated

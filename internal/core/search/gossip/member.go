@@ -20,7 +20,7 @@ type member struct {
 	// order has the places of the batches, as the last scan left them shuffled.
 	order []int
 	// rolls outlast the batches, for a site that restarts.
-	rolls map[string]*uint64
+	rolls map[string]*uint32
 
 	joined, lastExchange, lastDelivery clock.Time
 	// A member opens exchanges only while porters or askers use it, and keeps its batches while
@@ -62,7 +62,7 @@ func (n *Node) join(group *groups.Group, active bool) *member {
 	if m == nil {
 		m = &member{
 			joined: n.now, lastExchange: clock.Never, lastDelivery: clock.Never, activeUntil: clock.Never, nextExchange: n.now,
-			rolls: map[string]*uint64{},
+			rolls: map[string]*uint32{},
 		}
 		n.members = append(n.members, m)
 		n.regroup(m, group)
@@ -114,6 +114,7 @@ func (n *Node) adopt(m *member, b *batch) bool {
 	if !n.fits(batchWeight*held, batchWeight*b.bytes(), len(m.batches)) {
 		b.partial, b.parts = true, [][]byte{nil}
 	}
+	b.partial = b.partial || n.doubled(b.site)
 	b.read()
 	if m.put(position, b); b.roll != nil {
 		m.rolls[b.site] = b.roll

@@ -25,7 +25,7 @@ import (
 	"example.com/kestrel/internal/wire/searchwire"
 )
 
-const wireVersion = 3
+const wireVersion = 4
 
 // Output receives what a node does. It must not call the node.
 type Output interface {
@@ -51,7 +51,9 @@ type Node struct {
 	loopback []*searchwire.Message
 
 	// dialTime is how long a new connection may take.
-	dialTime  time.Duration
+	dialTime time.Duration
+	// disputed is when a peer last showed that it knows other sites than this node does.
+	disputed  clock.Time
 	strain    strain
 	peers     map[string]*peer
 	site      site
@@ -79,7 +81,7 @@ func NewNode(fleet *topology.Topology, self string, memory Memory, random *rand.
 	n := &Node{
 		memory: memory, output: output, random: random, epoch: clock.Epoch(random.Uint32() | 1),
 		time:     fleetTime{local: now, ahead: -now.Sub(0)},
-		dialTime: longestDial, peers: map[string]*peer{}, Counters: Counters{PullsServed: map[string]uint64{}},
+		dialTime: longestDial, disputed: clock.Never, peers: map[string]*peer{}, Counters: Counters{PullsServed: map[string]uint64{}},
 	}
 	n.strain.sampleAt = clock.Forever
 	n.asker = asker{calls: map[uint64]*call{}, lastID: uint64(random.Uint32())}
@@ -194,6 +196,8 @@ func (n *Node) end() {
 // arrival is a message's sender and the time that its ages count back from.
 type arrival struct {
 	from string
+	// agrees says that the sender knows the same sites.
+	agrees bool
 	// base is Never if the sender had no reading of this node's clock.
 	base clock.Time
 }
@@ -209,9 +213,15 @@ func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 	}
 	n.catchUp(clock.FromMicroseconds(message.Reading))
 	p := n.hear(from, message.Reply)
+	if p.clock.Epoch != 0 && p.clock.Epoch != clock.Epoch(message.Epoch) {
+		p.changedRun = n.now
+	}
 	p.clock.Observe(clock.Epoch(message.Epoch), clock.FromMicroseconds(message.Reading), n.time.local)
 	n.site.recall(message.YourRoll)
-	at := arrival{from, clock.FromMicroseconds(message.YourReading)}
+	at := arrival{from, message.Fleet == n.layout.Roster, clock.FromMicroseconds(message.YourReading)}
+	if !at.agrees {
+		n.disputed = n.now
+	}
 	if clock.Epoch(message.YourEpoch) != n.epoch || at.base > n.now {
 		at.base = clock.Never
 	}
@@ -243,6 +253,7 @@ func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 // send stamps a message with both clocks. The ages in it must be as of n.now.
 func (n *Node) send(to string, message *searchwire.Message) {
 	message.Version, message.Epoch, message.Reading = wireVersion, uint32(n.epoch), n.now.Microseconds()
+	message.Fleet = n.layout.Roster
 	if to == n.layout.Self {
 		message.YourEpoch, message.YourReading = message.Epoch, message.Reading
 		n.loopback = append(n.loopback, message)

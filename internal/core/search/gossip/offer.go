@@ -2,10 +2,7 @@ package gossip
 
 import (
 	"cmp"
-	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/handover"
@@ -61,31 +58,6 @@ func (n *Node) onReceipt(receipt *searchwire.Receipt) {
 	}
 }
 
-// FirstRun says that the site has never had a node, so it has no earlier hosts to wait for.
-func (n *Node) FirstRun() { n.site.firstRun = true }
-
-// recall takes a member's word on the hosts that the site had. Members that disagree leave it
-// waiting for the whole time.
-func (s *site) recall(roll *uint64) {
-	if s.recallUntil != clock.Never && roll != nil && len(s.recalled) < 2 && !slices.Contains(s.recalled, *roll) {
-		s.recalled = append(s.recalled, *roll)
-	}
-}
-
-func (n *Node) dropHosts() {
-	s := &n.site
-	s.hosts = slices.DeleteFunc(s.hosts, func(h *host) bool {
-		// On a machine short of CPU, silence says little about the host.
-		awaited := n.now < h.expectedUntil || h.expectedUntil != clock.Never && n.Strain() == 1
-		if awaited || n.now.Sub(h.row.Born) <= handover.Window {
-			return false
-		}
-		delete(s.byID, h.id)
-		return true
-	})
-	n.forgetNames()
-}
-
 func (n *Node) makeBatch() *batch {
 	s := &n.site
 	s.batches++
@@ -93,11 +65,11 @@ func (n *Node) makeBatch() *batch {
 	parts := make([][]table.Row, len(n.layout.Own.Groups))
 	s.grid, s.vacant = n.layout.Own.Grid, true
 	var behind time.Duration
-	var roll uint64
+	var roll uint32
 	for _, h := range s.hosts {
 		expected := h.expectedUntil != clock.Never
 		if expected {
-			roll ^= xxhash.Sum64String(h.id)
+			roll++
 		}
 		// A host that is late may be alive, and its report would expire before the batch does.
 		lag := n.now.Sub(h.row.Born)
@@ -111,10 +83,10 @@ func (n *Node) makeBatch() *batch {
 			s.vacant = false
 		}
 	}
-	if n.now >= s.recallUntil || !b.partial && (s.firstRun || slices.Equal(s.recalled, []uint64{roll})) {
+	if s.recallOver(roll, b.partial, n.now) {
 		s.recallUntil, b.roll = clock.Never, &roll
 	} else {
-		b.partial = true
+		b.partial, b.silent.Hosts = true, b.silent.Hosts+s.unreturned(roll)
 	}
 	b.behindMs = n.now.AgeMs(n.now.Add(-behind))
 	for _, rows := range parts {

@@ -20,12 +20,15 @@ type peer struct {
 	nextProbe, heard, replied clock.Time
 	// dialled is when a cold peer was first asked, and Never once it has been heard.
 	dialled clock.Time
+	// changedRun is when a message last came from another process than the one before.
+	changedRun clock.Time
 }
 
 func (n *Node) peer(name string) *peer {
 	p := n.peers[name]
 	if p == nil {
 		p = &peer{overdue: clock.Forever, nextProbe: clock.Never, heard: clock.Never, replied: clock.Never, dialled: clock.Never}
+		p.changedRun = clock.Never
 		n.peers[name] = p
 	}
 	return p
@@ -53,6 +56,13 @@ func (n *Node) hear(name string, isReply bool) *peer {
 		p.overdue, p.replied = clock.Forever, n.now
 	}
 	return p
+}
+
+// doubled reports whether two machines may be speaking for a site, so that a batch of either lacks the
+// other's hosts. It also holds just after a restart, when the site is partial anyway.
+func (n *Node) doubled(site string) bool {
+	p := n.peers[site]
+	return p != nil && n.now.Sub(p.changedRun) < doubledMemory
 }
 
 // responsive reports whether a node is not suspect, and otherwise probes it now and then.

@@ -60,6 +60,7 @@ func (n *Node) onOffer(at arrival, offer *searchwire.Offer) {
 		n.porters = append(n.porters, p)
 	}
 	b := decodeBatch(offer.Batch, at.base)
+	b.partial = b.partial || n.doubled(b.site)
 	if i := slices.IndexFunc(p.waiting, func(held numbered) bool { return held.site == b.site }); i >= 0 {
 		if p.waiting[i].made >= b.made {
 			return

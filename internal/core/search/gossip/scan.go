@@ -100,7 +100,7 @@ func (s *scanner) take(block *table.Block, rows table.Set) bool {
 	return true
 }
 
-// shortlist keeps the rows that come first in a query's order.
+// shortlist keeps the hosts that come first in a query's order.
 type shortlist struct {
 	query     *query.Query
 	entries   []ranked
@@ -116,12 +116,17 @@ func (s *shortlist) add(row table.Row, rank float64) {
 	if s.truncated && rank >= s.entries[s.query.Wanted()-1].rank {
 		return
 	}
-	if s.entries = append(s.entries, ranked{rank, row}); len(s.entries) == 2*s.query.Wanted() {
+	if s.entries = append(s.entries, ranked{rank, row}); len(s.entries) >= 2*s.query.Wanted() {
 		s.trim()
 	}
 }
 
 func (s *shortlist) trim() {
+	// A host that has moved has a row at each site for a while. The younger counts.
+	slices.SortFunc(s.entries, func(a, b ranked) int {
+		return cmp.Or(cmp.Compare(a.row.ID, b.row.ID), cmp.Compare(b.row.Born, a.row.Born))
+	})
+	s.entries = slices.CompactFunc(s.entries, func(a, b ranked) bool { return a.row.ID == b.row.ID })
 	slices.SortFunc(s.entries, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) })
 	if wanted := s.query.Wanted(); len(s.entries) > wanted {
 		s.entries, s.truncated = s.entries[:wanted], true

@@ -26,14 +26,22 @@ type Report struct {
 	table.Row
 	// Last says that no report follows.
 	Last bool
+	// Later is how long after the time of its call the report was made, at the least.
+	Later time.Duration
+	// Line may be nil.
+	Line Line
 }
 
 type host struct {
 	id string
 	// row has no site while the host is only announced. Its first report is then made after Born.
 	row table.Row
-	// expectedUntil is when the node stops waiting for another report, and Never after the last.
+	// expectedUntil is when the node next asks whether to stop waiting for a report, and Never after the last.
 	expectedUntil clock.Time
+	// heard is when the host last spoke, and line by what. stopped says that its silence since is no cut.
+	heard   clock.Time
+	line    Line
+	stopped bool
 	// batched is the number of the last batch before the row came.
 	batched uint64
 	stays   []stay
@@ -46,11 +54,11 @@ type site struct {
 	names map[table.Entry]clock.Time
 	// partialUntil ends the time in which some live hosts may not have been heard.
 	partialUntil clock.Time
-	// A restarted site is partial until it expects the hosts that it did before, which a member
-	// remembers by their roll, or until recallUntil.
-	firstRun    bool
-	recalled    []uint64
-	recallUntil clock.Time
+	// A restarted site is partial until recallUntil, and then for as long as it lacks most of the hosts
+	// that it had. Members have recalled their number, and so many have retired since the start.
+	firstRun          bool
+	recalled, retired uint32
+	recallUntil       clock.Time
 
 	// last is the newest of so many batches, and heard counts the hosts that have reported since.
 	last      *batch
@@ -79,9 +87,9 @@ func newSite(now clock.Time, random *rand.Rand) site {
 func (n *Node) Hosts() int { return len(n.site.hosts) }
 
 // Report takes the reports of hosts of this site, made no earlier than born, which counts from a
-// [Node.Reading]. It takes all or none, and expects to hear again from hosts that it refuses with
-// ErrStaleClock. The zero epoch only announces them.
-// Any error but that and ErrSiteFull is the fault of the reports.
+// [Node.Reading]. ErrStaleClock says that it has left out some that are undated or too old, and expects
+// to hear again from those. The zero epoch only announces them. After any other error it has taken
+// none, and unless that is ErrSiteFull the reports are at fault.
 func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time) error {
 	n.begin(now)
 	defer n.end()
@@ -103,25 +111,40 @@ func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time)
 	if len(reports) > 0 && dated && now.Sub(born) > handover.LiveLag {
 		n.markPartial()
 	}
-	if !dated || now.Sub(born) > handover.Window {
-		n.expect(reports, epoch != 0 || now < s.partialUntil || s.recallUntil != clock.Never)
+	fresh, stale := make([]Report, 0, len(reports)), []Report(nil)
+	for _, report := range reports {
+		if dated && report.Later <= now.Sub(born) && now.Sub(born)-report.Later <= handover.Window {
+			fresh = append(fresh, report)
+		} else {
+			stale = append(stale, report)
+		}
+	}
+	n.expect(stale, epoch != 0 || now < s.partialUntil || s.recallUntil != clock.Never)
+	if len(fresh) > 0 {
+		n.take(fresh, born)
+	}
+	if !dated || len(stale) > 0 {
 		return ErrStaleClock
 	}
+	return nil
+}
+
+func (n *Node) take(reports []Report, born clock.Time) {
+	s, now := &n.site, n.now
 	names := len(s.names)
 	n.noteNames(reports)
 	for _, report := range reports {
-		report.Site, report.Born = n.layout.Self, born
+		report.Site, report.Born = n.layout.Self, born.Add(report.Later)
 		n.store(report)
 	}
-	if s.heard >= len(s.hosts) && len(reports) > 0 {
+	if s.heard >= len(s.hosts) {
 		s.nextBatch = min(s.nextBatch, max(now, s.last.made.Add(shortestInterval)))
 	}
-	if s.vacant && len(reports) > 0 || len(s.names) > names {
+	if s.vacant || len(s.names) > names {
 		s.nextBatch = min(s.nextBatch, now.Add(earlyBatchDelay))
 	}
 	n.tickSite()
 	n.Counters.Reports += uint64(len(reports))
-	return nil
 }
 
 // expect notes hosts whose reports are to come, or no longer. unheard says that they may have been
@@ -132,10 +155,10 @@ func (n *Node) expect(reports []Report, unheard bool) {
 		since = clock.Never
 	}
 	for i := range reports {
-		if !reports[i].Last {
-			n.site.host(reports[i].ID, since).expectedUntil = n.now.Add(SilenceLimit)
-		} else if h := n.site.byID[reports[i].ID]; h != nil {
-			h.expectedUntil = clock.Never
+		if reports[i].Last {
+			n.site.retire(reports[i].ID)
+		} else {
+			n.site.host(reports[i].ID, since).hear(reports[i].Line, n.now)
 		}
 	}
 }
@@ -160,7 +183,7 @@ func (s *site) discount(pause time.Duration) {
 	}
 	for _, h := range s.hosts {
 		if h.expectedUntil != clock.Never {
-			h.expectedUntil = h.expectedUntil.Add(pause)
+			h.expectedUntil, h.heard = h.expectedUntil.Add(pause), h.heard.Add(pause)
 		}
 	}
 }
@@ -178,11 +201,14 @@ func (n *Node) markPartial() { n.site.partialUntil = n.now.Add(handover.Covered)
 func (n *Node) store(report Report) {
 	row := report.Row
 	h := n.site.host(row.ID, row.Born)
-	if h.row.Site != "" && row.Born < h.row.Born {
-		return
+	overtaken := h.row.Site != "" && row.Born < h.row.Born
+	if report.Last {
+		n.site.retire(h.id)
+	} else if !overtaken || h.expectedUntil != clock.Never {
+		h.hear(report.Line, n.now)
 	}
-	if h.expectedUntil = n.now.Add(SilenceLimit); report.Last {
-		h.expectedUntil = clock.Never
+	if overtaken {
+		return
 	}
 	h.row = row
 	if h.batched != n.site.batches {

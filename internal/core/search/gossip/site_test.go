@@ -1,6 +1,8 @@
 package gossip
 
 import (
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/handover"
 	"example.com/kestrel/internal/shared/table"
+	"example.com/kestrel/internal/wire/searchwire"
 )
 
 type unbounded struct{}
@@ -74,6 +77,99 @@ func TestASiteIsFlaggedWhileAnExpectedHostIsSilent(t *testing.T) {
 			n.run(2 * time.Second)
 			require.False(t, n.flagged(t))
 			require.Zero(t, n.Hosts())
+		})
+	}
+}
+
+type line struct{ hungUp bool }
+
+func (l *line) HungUp() bool { return l.hungUp }
+
+func (n lone) tell(t *testing.T, by Line, ids ...string) {
+	var reports []Report
+	for _, id := range ids {
+		reports = append(reports, Report{Row: table.Row{ID: id}, Line: by})
+	}
+	require.NoError(t, n.Report(reports, n.epoch, n.now, n.now))
+}
+
+func TestHostsThatFallSilentTogetherAreAwaitedUnlessTheirConnectionShowsNoCut(t *testing.T) {
+	for name, c := range map[string]struct {
+		hangUpAfter int
+		carriesOn   bool
+		left        int
+	}{
+		"cut":                     {hangUpAfter: 99, left: 2},
+		"cut, and given up later": {hangUpAfter: 15, left: 2},
+		"their process ended":     {},
+		"left out by a collector": {hangUpAfter: 99, carriesOn: true, left: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, by := newLone(), &line{}
+			n.tell(t, by, "a", "b")
+			for second := range 60 {
+				if by.hungUp = second >= c.hangUpAfter; c.carriesOn {
+					n.tell(t, by, "c")
+				}
+				n.run(time.Second)
+			}
+			require.Equal(t, c.left, n.Hosts())
+			require.Equal(t, c.left == 2, n.site.last.partial)
+		})
+	}
+}
+
+func TestEachReportOfACallHasItsOwnAge(t *testing.T) {
+	n := newLone()
+	n.run(time.Minute)
+	n.tell(t, nil, "quick", "leaving")
+	n.run(time.Second)
+	reports := []Report{
+		{Row: table.Row{ID: "ancient"}},
+		{Row: table.Row{ID: "quick"}, Later: 6 * time.Second},
+		{Row: table.Row{ID: "leaving"}, Later: 3 * time.Second, Last: true},
+	}
+	require.ErrorIs(t, n.Report(reports, n.epoch, n.now.Add(-6*time.Second), n.now), ErrStaleClock)
+	require.Empty(t, n.site.byID["ancient"].row.Site)
+	require.Equal(t, n.now, n.site.byID["quick"].row.Born)
+	require.Equal(t, clock.Never, n.site.byID["leaving"].expectedUntil)
+}
+
+func TestWorseHostsNeverTakeThePlacesOfTheBest(t *testing.T) {
+	for name, c := range map[string]struct {
+		age   time.Duration
+		sites []string
+		want  []string
+	}{
+		"when the best expire on the way": {age: handover.Window, sites: []string{"s"}, want: []string{"3", "4"}},
+		"when the best have moved":        {sites: []string{"s", "t", "u"}, want: []string{"0", "1", "2", "3", "4"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newLone()
+			q, err := query.Compile(&kestrelv1.SearchRequest{OrderBy: "cpu", Limit: 3})
+			require.NoError(t, err)
+			j := &job{query: q, horizon: math.Inf(1)}
+			for _, lowest := range []int{0, 80} {
+				best := shortlist{query: q}
+				for cpu := lowest; cpu < lowest+20; cpu++ {
+					for _, site := range c.sites {
+						row := new(table.Builder).Row(fmt.Sprint(cpu), map[string]float64{"cpu": float64(cpu)}, nil)
+						if row.Site, row.Born = site, n.now; cpu < 3 {
+							row.Born = n.now.Add(-c.age)
+						}
+						best.add(row, q.Rank(&row))
+					}
+				}
+				rows := table.Encode(best.appendRows(nil), n.now)
+				require.True(t, n.absorb(&call{job: j}, n.now, &searchwire.Answer{Rows: rows, Truncated: best.truncated}))
+			}
+			n.arrange(j)
+			var ids []string
+			for _, row := range j.Rows {
+				ids = append(ids, row.ID)
+			}
+			require.Equal(t, c.want, ids)
+			require.True(t, j.Truncated)
 		})
 	}
 }

@@ -20,9 +20,11 @@ const (
 	earlyBatchDelay = 50 * time.Millisecond
 	// MaxReportGap is the longest silence of a host that does not flag its site.
 	MaxReportGap = 2500 * time.Millisecond
-	// SilenceLimit is the silence after which a node takes an expected host to be off. Until then
+	// SilenceLimit is the silence after which a node may take an expected host to be off. Until then
 	// its reports may be on their way, so the site is partial.
 	SilenceLimit = 15 * time.Second
+	// together is how close in time two hosts must fall silent for one cut to be the likelier cause.
+	together = 10 * time.Second
 	// pauseThreshold is how overdue a timer must be for the node to conclude that it was paused. A
 	// pause that goes unnoticed and one interval between reports add up to less than MaxReportGap.
 	pauseThreshold = 400 * time.Millisecond
@@ -92,6 +94,8 @@ const (
 	coldAfter, longestDial = time.Minute, 3 * time.Second
 	// probeInterval spaces the messages that ask whether a silent node is back.
 	probeInterval = 2 * time.Second
+	// doubledMemory spans several probes, which are all that a second machine of a site may send.
+	doubledMemory = 10 * time.Second
 	// sampleDelay spaces the timers that a node sets, when it is watched, only to see how late they are.
 	sampleDelay = 200 * time.Millisecond
 	// longestSample keeps one pause from passing for a lasting shortage.

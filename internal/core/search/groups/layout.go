@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/core/rendezvous"
 	"example.com/kestrel/internal/core/search/query"
@@ -25,6 +27,8 @@ type Layout struct {
 	Relays []string
 	// Watched are the members of the next region that this node sends heartbeats.
 	Watched []string
+	// Roster tells the fleet's regions and sites from any others.
+	Roster uint64
 
 	shards map[string][]*Shard
 }
@@ -36,6 +40,9 @@ func NewLayout(fleet *topology.Topology, self string) *Layout {
 	}
 	l.Own, l.Relays = l.ShardOf(self), rendezvous.Ranked(self, chooseRelays(l.Shards(l.Region)))
 	l.Watched = l.watched()
+	for site := range fleet.Sites() {
+		l.Roster += xxhash.Sum64String(site.Region + " " + site.Name)
+	}
 	return l
 }
 

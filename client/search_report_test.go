@@ -1,0 +1,68 @@
+package client
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"example.com/kestrel/api/kestrelv1"
+)
+
+// reportedNode keeps the last request that had hosts. While it is deaf it answers none.
+type reportedNode struct {
+	kestrelv1.UnimplementedHostSearchServer
+	deaf atomic.Bool
+	last atomic.Pointer[kestrelv1.ReportRequest]
+}
+
+func (n *reportedNode) Report(ctx context.Context, request *kestrelv1.ReportRequest) (*kestrelv1.ReportResponse, error) {
+	if n.deaf.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	if len(request.Hosts) > 0 {
+		n.last.Store(request)
+	}
+	return &kestrelv1.ReportResponse{Accepted: request.Clock != nil, Clock: &kestrelv1.NodeClock{Epoch: 1, Microseconds: time.Now().UnixMicro()}}, nil
+}
+
+func dialReported(t *testing.T, nodes ...*reportedNode) *Client {
+	var addrs []string
+	for _, node := range nodes {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		server := grpc.NewServer()
+		kestrelv1.RegisterHostSearchServer(server, node)
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(server.Stop)
+		addrs = append(addrs, listener.Addr().String())
+	}
+	c, err := Dial(addrs)
+	require.NoError(t, err)
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func TestASlowHostDoesNotAgeTheOthersOfItsCall(t *testing.T) {
+	node, now := &reportedNode{}, time.Now()
+	c := dialReported(t, node)
+	require.NoError(t, c.Report(t.Context(), HostReport{ID: "quick", Measured: now}, HostReport{ID: "slow", Measured: now.Add(-4 * time.Second)}))
+	require.InDeltaSlice(t, []uint64{4e6, 0}, node.last.Load().LaterUs, 1e5)
+}
+
+func TestReportsLeaveANodeThatIsConnectedButSilentAndComeBack(t *testing.T) {
+	home, standIn := &reportedNode{}, &reportedNode{}
+	c := dialReported(t, home, standIn)
+	report := func() error { return c.Report(t.Context(), HostReport{ID: "h"}) }
+	require.NoError(t, report())
+	home.deaf.Store(true)
+	require.NoError(t, report())
+	require.NotNil(t, standIn.last.Load())
+	home.deaf.Store(false)
+	require.Eventually(t, func() bool { return report() == nil && standIn.last.Load().Hosts[0].Last }, time.Minute, 50*time.Millisecond)
+}

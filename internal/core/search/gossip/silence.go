@@ -1,0 +1,124 @@
+package gossip
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/handover"
+)
+
+// A host that is cut off and a machine that has died are equally silent. But machines die one at a
+// time, and a cut takes several. So a host that falls silent alone is forgotten after SilenceLimit, as
+// is one whose connection shows that it was not cut. Others keep their site partial until they return,
+// retire, or are declared gone.
+
+// Line is the connection that a report came by. It must be comparable.
+type Line interface {
+	// HungUp reports whether the connection has ended.
+	HungUp() bool
+}
+
+func (h *host) hear(line Line, now clock.Time) {
+	h.heard, h.line, h.stopped, h.expectedUntil = now, line, false, now.Add(SilenceLimit)
+}
+
+func (h *host) silent(now clock.Time) bool {
+	return h.expectedUntil != clock.Never && now.Sub(h.heard) > MaxReportGap
+}
+
+func (s *site) retire(id string) {
+	if s.recallUntil != clock.Never {
+		s.retired++
+	}
+	if h := s.byID[id]; h != nil {
+		h.expectedUntil = clock.Never
+	}
+}
+
+// unexplained returns the silent hosts that may be cut off. A host has only stopped if its connection
+// goes on to carry others' reports, or ends at once. Neither side of a cut gives up so soon.
+func (s *site) unexplained(now clock.Time) (silent []*host) {
+	if !slices.ContainsFunc(s.hosts, func(h *host) bool { return h.silent(now) }) {
+		return nil
+	}
+	used := map[Line]clock.Time{}
+	for _, h := range s.hosts {
+		if h.line != nil {
+			used[h.line] = max(used[h.line], h.heard)
+		}
+	}
+	for _, h := range s.hosts {
+		if !h.silent(now) || h.stopped {
+			continue
+		}
+		h.stopped = h.line != nil && (used[h.line].Sub(h.heard) > MaxReportGap || now.Sub(h.heard) <= handover.Window && h.line.HungUp())
+		if !h.stopped {
+			silent = append(silent, h)
+		}
+	}
+	return silent
+}
+
+// awaitCutHosts goes on expecting the hosts that fell silent together. The last of them to be missing
+// so has a whole SilenceLimit after the others' return.
+func (s *site) awaitCutHosts(now clock.Time) {
+	silent := s.unexplained(now)
+	slices.SortFunc(silent, func(a, b *host) int { return cmp.Compare(a.heard, b.heard) })
+	for i := 1; i < len(silent); i++ {
+		if a, b := silent[i-1], silent[i]; b.heard.Sub(a.heard) <= together && now.Sub(b.heard) > handover.Window {
+			a.expectedUntil, b.expectedUntil = now.Add(SilenceLimit), now.Add(SilenceLimit)
+		}
+	}
+}
+
+func (n *Node) dropHosts() {
+	s := &n.site
+	s.awaitCutHosts(n.now)
+	s.hosts = slices.DeleteFunc(s.hosts, func(h *host) bool {
+		// On a machine short of CPU, silence says little about the host.
+		awaited := n.now < h.expectedUntil || h.expectedUntil != clock.Never && n.Strain() == 1
+		if awaited || n.now.Sub(h.row.Born) <= handover.Window {
+			return false
+		}
+		delete(s.byID, h.id)
+		return true
+	})
+	n.forgetNames()
+}
+
+// ForgetSilent takes an operator's word that the hosts which the site lacks are gone.
+func (n *Node) ForgetSilent(now clock.Time) {
+	n.begin(now)
+	defer n.end()
+	n.site.recallUntil = clock.Never
+	for _, h := range n.site.hosts {
+		if h.silent(n.now) {
+			h.expectedUntil = clock.Never
+		}
+	}
+}
+
+// FirstRun says that the site has never had a node, so it has no earlier hosts to wait for.
+func (n *Node) FirstRun() { n.site.firstRun = true }
+
+// recall takes a member's word on how many hosts the site had. Others may have joined unknown to the
+// member, so that can only lengthen the wait.
+func (s *site) recall(roll *uint32) {
+	if s.recallUntil != clock.Never && roll != nil {
+		s.recalled = max(s.recalled, *roll)
+	}
+}
+
+// unreturned is how many hosts of its last run a site that expects so many still lacks, at the least.
+func (s *site) unreturned(expected uint32) uint32 {
+	return s.recalled - min(s.recalled, expected+s.retired)
+}
+
+// recallOver reports whether a site has waited long enough for the hosts of its last run. It does not
+// know when they fell silent, so only the lack of half of them counts as a cut.
+func (s *site) recallOver(expected uint32, partial bool, now clock.Time) bool {
+	lacking := s.unreturned(expected)
+	cut := lacking > 1 && 2*lacking >= s.recalled
+	return s.recallUntil == clock.Never || s.firstRun && !partial || now >= s.recallUntil && !cut
+}

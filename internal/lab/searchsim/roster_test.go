@@ -1,0 +1,63 @@
+package searchsim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/config/topology"
+	"example.com/kestrel/internal/core/search/groups"
+	"example.com/kestrel/internal/shared/clock"
+)
+
+func (s *Sim) forget(name string, unknown func(*topology.Site) bool) {
+	site, fleet := s.Site(name), s.Fleet.Edited(func(site *topology.Site) bool { return !unknown(site) })
+	s.step(site, func(now clock.Time) { site.Node.SetTopology(fleet, now) })
+}
+
+func TestANodeThatLacksARegionFlagsItsAnswers(t *testing.T) {
+	s := warm(3, 3, 90, 0)
+	s.forget("r0-s1", func(site *topology.Site) bool { return site.Region == "r2" })
+	s.Run(3 * time.Second)
+	for _, query := range []string{"", "region not in (r0, r1)"} {
+		require.Contains(t, missing(s.await(t, "r0-s1", &kestrelv1.SearchRequest{Query: query})), "/ OTHER_SITES", query)
+	}
+}
+
+func TestARelayThatLacksASiteFlagsItsAnswers(t *testing.T) {
+	s := warm(2, 6, 120, 0)
+	relays := groups.NewLayout(s.Fleet, "r0-s0").Relays
+	for _, relay := range relays {
+		s.forget(relay, func(site *topology.Site) bool { return site.Name == "r1-s5" })
+	}
+	for _, site := range s.Sites[:6] {
+		// The API refuses a site that the asked node does not know.
+		if slices.Contains(relays, site.Name) {
+			continue
+		}
+		require.NotEmpty(t, s.await(t, site.Name, &kestrelv1.SearchRequest{Sites: []string{"r1-s5"}}).Missing, site.Name)
+	}
+}
+
+func TestASecondMachineOfASiteHidesNoHost(t *testing.T) {
+	s := warm(1, 6, 60, 50)
+	site := s.Sites[3]
+	twin := &Site{Site: site.Site, server: s.newProcess(), wakeAt: clock.Forever}
+	twin.Node = s.Start(Boot{
+		Fleet: s.Fleet, Self: site.Name, Random: rand.New(rand.NewPCG(7, 7)), Now: s.read(&twin.server),
+		Send: func(to string, payload []byte) { s.send(twin, to, payload) },
+	})
+	s.step(twin, func(clock.Time) {})
+	// Answers reach whichever machine connected last.
+	for range 20 {
+		for _, reached := range []*Site{twin, site} {
+			s.byName[site.Name] = reached
+			s.Run(time.Second)
+		}
+	}
+	require.Empty(t, s.Check(0, 0).Examples)
+}

@@ -1,0 +1,27 @@
+"""The last cut of an answer, against a stand-in for the transport and the clock."""
+
+import unittest
+from typing import Any
+from unittest import mock
+
+import kestrel
+from kestrel import client
+
+
+class LastCutTest(unittest.TestCase):
+    def test_the_time_that_building_an_answer_takes_counts(self) -> None:
+        ages = {"young": 0, "old": 4700}
+        hosts = [{"id": name, "site": name, "age_ms": ages[name], "attrs": {}, "labels": {}} for name in ages]
+        summary = {"coverage": [], "missing": [], "incomplete": False, "limit_reached": False}
+        asker, clock, build = mock.Mock(), mock.Mock(), client.Host
+        asker.transport.stream.return_value = [{"hosts": hosts, "waited_us": 0, "summary": summary}]
+        clock.monotonic.return_value = 0.0
+
+        def slowly(*fields: Any) -> client.Host:
+            clock.monotonic.return_value += 0.25
+            return build(*fields)
+
+        with mock.patch.object(client, "time", clock), mock.patch.object(client, "Host", slowly):
+            answer = kestrel.Client.search(asker, "")
+        self.assertEqual([host.id for host in answer.hosts], ["young"])
+        self.assertGreaterEqual(answer.hosts[0].age_ms, 500)
