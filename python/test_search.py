@@ -1,7 +1,6 @@
 """The last cut of an answer, against a stand-in for the transport and the clock."""
 
 import unittest
-from typing import Any
 from unittest import mock
 
 import kestrel
@@ -13,11 +12,11 @@ class LastCutTest(unittest.TestCase):
         ages = {"young": 0, "old": 4700}
         hosts = [{"id": name, "site": name, "age_ms": ages[name], "attrs": {}, "labels": {}} for name in ages]
         summary = {"coverage": [], "missing": [], "incomplete": False, "limit_reached": False}
-        asker, clock, build = mock.Mock(), mock.Mock(), client.Host
+        asker, clock, build = mock.Mock(), mock.Mock(), mock.Mock(wraps=client.Host)
         asker.transport.stream.return_value = [{"hosts": hosts, "waited_us": 0, "summary": summary}]
         clock.monotonic.return_value = 0.0
 
-        def slowly(*fields: Any) -> client.Host:
+        def slowly(*fields: object) -> object:
             clock.monotonic.return_value += 0.25
             return build(*fields)
 
