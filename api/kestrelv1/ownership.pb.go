@@ -2987,9 +2987,11 @@ func (x *ListRequest) GetWaiting() bool {
 
 // ReadPoint is a place in a cell's log.
 type ReadPoint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  uint64                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// Stands for the homes that a list of several has found to exist.
+	Homes         uint64 `protobuf:"fixed64,3,opt,name=homes,proto3" json:"homes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3034,6 +3036,13 @@ func (x *ReadPoint) GetCell() uint64 {
 func (x *ReadPoint) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *ReadPoint) GetHomes() uint64 {
+	if x != nil {
+		return x.Homes
 	}
 	return 0
 }
@@ -3917,10 +3926,11 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06values\x18\x05 \x01(\bR\x06values\x12.\n" +
 	"\aread_at\x18\x06 \x01(\v2\x15.kestrel.v1.ReadPointR\x06readAt\x12\x18\n" +
-	"\awaiting\x18\a \x01(\bR\awaiting\"5\n" +
+	"\awaiting\x18\a \x01(\bR\awaiting\"K\n" +
 	"\tReadPoint\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9c\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05homes\x18\x03 \x01(\x06R\x05homes\"\x9c\x01\n" +
 	"\fListResponse\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.kestrel.v1.RecordR\arecords\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1a\n" +

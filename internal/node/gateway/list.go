@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/node/route"
@@ -44,12 +46,15 @@ func (g *Server) List(ctx context.Context, request *kestrelv1.ListRequest) (resp
 	}
 	bounded, cancel := bound(ctx)
 	defer cancel()
-	prefixes := []string{request.Prefix}
+	prefixes, homes := []string{request.Prefix}, uint64(0)
 	if home == "" {
-		if err := g.config.Caller.Table().Resolver().ResolveHomes(bounded, request.Prefix); err != nil {
-			return nil, asFailure(err)
+		if prefixes, homes = g.homesToList(request); homes != request.ReadAt.GetHomes() {
+			if err := g.config.Caller.Table().Resolver().ResolveHomes(bounded, request.Prefix); err != nil {
+				return nil, asFailure(err)
+			}
+			prefixes, homes = g.homesToList(request)
 		}
-		if prefixes = g.homesToList(request); len(prefixes) == 0 {
+		if len(prefixes) == 0 {
 			return &kestrelv1.ListResponse{}, nil
 		}
 	}
@@ -74,23 +79,27 @@ func (g *Server) List(ctx context.Context, request *kestrelv1.ListRequest) (resp
 		return nil, err
 	}
 	if home == "" {
-		response.Revision = 0
+		response.Revision, response.ReadAt = 0, cmp.Or(response.ReadAt, &kestrelv1.ReadPoint{})
+		response.ReadAt.Homes = homes
 	}
 	r.answer(ctx, response, claim)
 	return response, nil
 }
 
-// homesToList returns, in key order, the prefixes of the homes that a list has yet to finish.
-func (g *Server) homesToList(request *kestrelv1.ListRequest) (prefixes []string) {
+// homesToList returns, in key order, the prefixes of the homes that a list has yet to finish. The
+// digest, which is never zero, is of all that the table has for it: a node whose digest is that of the
+// page before knows the homes that the directory named then.
+func (g *Server) homesToList(request *kestrelv1.ListRequest) (prefixes []string, digest uint64) {
 	for _, homes := range g.config.Caller.Table().Homes(func(home string) bool { return strings.HasPrefix(home, request.Prefix) }) {
 		for _, home := range homes {
+			digest += xxhash.Sum64String(home)
 			if prefix := home + "/"; prefix > request.After || strings.HasPrefix(request.After, prefix) {
 				prefixes = append(prefixes, prefix)
 			}
 		}
 	}
 	slices.Sort(prefixes)
-	return prefixes
+	return prefixes, digest | 1
 }
 
 // listPage fills a page from prefixes that are in key order and each within one home, or says what
