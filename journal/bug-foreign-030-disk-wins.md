@@ -4,8 +4,8 @@
 - **Showed:** a fleet of 0.3.0 was rebooted into a later release, one voter on another cluster's disk. Its log had the latest term, and replaced the cell's own.
 - **Cause:** such disks name no cluster, and where none had a mark, the best log won.
 - **Fix:** unconfirmed replicas hear every voter first, and compare logs. One sets its files aside if no other has what it calls committed while most lack it, if most have
-  committed what it lacks, or if most have another last entry at its position.
+  committed what it lacks, or if their entries prove to be another group's.
 - **Cost:** in that one upgrade, a voter that was behind copies the state again. Two own disks that have both gone back look like one foreign disk;
   the third's files are then kept, as `.unconfirmed`.
-- **Left:** a foreign log of the same term that ends among the group's last, uncommitted entries.
-- **Test:** `TestOneForeignDiskAmongUnstampedOnesWinsNothing` in `internal/node`.
+- **Left:** a foreign log of the same term that ends among the group's last, uncommitted entries, where checkpoints leave nothing to compare.
+- **Test:** `TestForeignDisksAmongUnstampedOnesWinNothing` in `internal/node`.

@@ -153,33 +153,82 @@ func TestForeignDisks(t *testing.T) {
 	}
 }
 
-func TestOneForeignDiskAmongUnstampedOnesWinsNothing(t *testing.T) {
-	t.Parallel()
-	other := startFleet(t).withLongerPast()
-	foreign := other.image(other.Sites[0])
-	other.unstamp(foreign)
-	for _, site := range other.Sites {
-		site.Kill()
+func TestForeignDisksAmongUnstampedOnesWinNothing(t *testing.T) {
+	for _, count := range []int{1, 2} {
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			t.Parallel()
+			other := startFleet(t)
+			for range 4 {
+				other.put("r0-s0/key", "foreign")
+			}
+			other.awaitIncarnation()
+			f := startFleet(t)
+			f.put("r0-s0/key", "saved")
+			f.awaitIncarnation()
+			for _, site := range slices.Concat(f.Sites, other.Sites) {
+				site.Pause()
+			}
+			for _, site := range slices.Concat(f.Sites, other.Sites) {
+				require.NoError(t, errors.Join(site.Reboot(), site.Backdate()))
+			}
+			for i, site := range f.Sites {
+				f.unstamp(site.DataDir)
+				if other.unstamp(other.Sites[i].DataDir); i < count {
+					f.startOn(site, other.Sites[i].DataDir)
+				} else {
+					require.NoError(t, site.Start())
+				}
+			}
+			// Two bear each other out. If checkpoints have replaced the entries that would tell, an operator decides.
+			for _, site := range f.Sites[:count] {
+				f.await(site.Name+" to doubt its files", func() bool {
+					aside, _ := filepath.Glob(filepath.Join(site.DataDir, "cell-*.unconfirmed"))
+					return len(aside) > 0 || count > 1 && strings.Contains(site.LogTail(), "run admin vouch for this site\" site="+site.Name+" group=cell-")
+				})
+			}
+			for _, site := range f.Sites[:count] {
+				if count > 1 {
+					require.NoError(t, errors.Join(site.Wipe(), site.Start()))
+				}
+			}
+			launchtest.WaitReady(t, f.Cluster)
+			for _, f.At = range f.Sites {
+				f.Expect(0, "saved", "get", "r0-s0/key")
+			}
+		})
 	}
+}
 
-	f := startFleet(t)
-	f.put("r0-s0/key", "saved")
-	f.awaitIncarnation()
-	for _, site := range f.Sites {
-		site.Pause()
+func TestACellStartsWhileItsRegionsQuorumLacksAFounder(t *testing.T) {
+	t.Parallel()
+	cluster, err := launch.Create(launch.Spec{Dir: t.TempDir(), Binary: launchtest.Binary(t), Sites: []int{16}})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
+	f := &fleet{launchtest.Operator{Cluster: cluster, T: t, At: cluster.Sites[0]}}
+	cfg, err := config.Load(f.Files.Config(f.At.Name))
+	require.NoError(t, err)
+	founding, _, err := mapfile.Read(cfg.Founding, cfg.ClusterID)
+	require.NoError(t, err)
+	root, region, cell := founding[0].Quorums[0].Voters, founding[0].Quorums[1].Voters, founding[1].Quorums[0].Voters
+	late := region[slices.IndexFunc(region, func(site string) bool { return !slices.Contains(root, site) && !slices.Contains(cell, site) })]
+	start := func(ofCell bool) {
+		for _, site := range f.Sites {
+			if site.Name != late && (slices.Contains(cell, site.Name) && !slices.Contains(root, site.Name)) == ofCell {
+				require.NoError(t, site.Start())
+			}
+		}
 	}
-	for _, site := range f.Sites {
-		require.NoError(t, errors.Join(site.Reboot(), site.Backdate()))
-		f.unstamp(site.DataDir)
-	}
-	f.startOn(f.Sites[0], foreign)
-	for _, site := range f.Sites[1:] {
-		require.NoError(t, site.Start())
-	}
-	launchtest.WaitReady(t, f.Cluster)
-	for _, f.At = range f.Sites {
-		f.Expect(0, "saved", "get", "r0-s0/key")
-	}
+	start(false)
+	f.await("the root", func() bool {
+		stamp, _, _ := datadir.Inspect(f.Site(root[0]).DataDir, cfg.ClusterID, root[0], "replicas-v*")
+		return stamp.Incarnation != 0
+	})
+	start(true)
+	f.At = f.Site(root[0])
+	f.await("the cell", func() bool {
+		_, exit := f.Run("get", founding[1].Homes[0].Name+"/key", "--timeout", "2s")
+		return exit == 6
+	})
 }
 
 func TestVouchingRestartsUnstampedDisks(t *testing.T) {

@@ -137,7 +137,7 @@ func checkGone(a *account) (silent []string, err error) {
 		if echo.GetStatus().GetStanding() {
 			standing++
 		}
-		if echo.GetStatus().GetApplied() > 0 && (len(a.echoes) >= len(voters) || !echo.Status.Forgetful) {
+		if echo.GetStatus().GetApplied() > 0 && !echo.Status.Forgetful {
 			withState++
 		}
 	}

@@ -54,10 +54,10 @@ func TestRecoveryInMidChangeOfVoters(t *testing.T) {
 }
 
 func TestRecoveryRefusesWhileAMajorityIsPossible(t *testing.T) {
-	// Each voter is standing, rebooted, empty, long gone, or was heard a moment ago (?).
+	// Each voter is standing, rebooted, empty, behind its mark (o), long gone, or was heard a moment ago (?).
 	for voters, refusal := range map[string]string{
 		"sssgg": "can elect", "srrrg": "can elect", "rrree": "can elect", "ssgg?": "could still answer", "s??": "could still answer",
-		"ssggg": "", "ssrgg": "", "sseee": "", "rrreg": "", "ggggg": "", "sgg": "", "rrg": "",
+		"ssggg": "", "ssrgg": "", "sseee": "", "ssooo": "", "rrreg": "", "ggggg": "", "sgg": "", "rrg": "",
 	} {
 		a := &account{Placed: directory.Placed{Quorum: &wire.Quorum{}}, echoes: map[string]*wire.Echo{}}
 		var peers []*wire.ReplicaStatus_Peer
@@ -72,6 +72,8 @@ func TestRecoveryRefusesWhileAMajorityIsPossible(t *testing.T) {
 			switch kind {
 			case 's', 'r':
 				a.echoes[a.Voters[i]] = &wire.Echo{Status: &wire.ReplicaStatus{Applied: 9, Standing: kind == 's', Peers: peers}}
+			case 'o':
+				a.echoes[a.Voters[i]] = &wire.Echo{Status: &wire.ReplicaStatus{Applied: 5, Forgetful: true, Peers: peers}}
 			case 'e':
 				a.echoes[a.Voters[i]] = &wire.Echo{}
 			}

@@ -12,7 +12,7 @@ import (
 // explainStalls names what would restart the groups whose voters cannot prove their disks current, and keeps one
 // that is doing without a voter from passing for healthy.
 func explainStalls(status *kestrelv1.StatusResponse, groups []surveyed) {
-	var unproven, forgetful stall
+	var unproven, forgetful, hopeless stall
 	for i, g := range groups {
 		described := status.Groups[i]
 		if len(described.Voters) < len(g.Desired) {
@@ -29,12 +29,18 @@ func explainStalls(status *kestrelv1.StatusResponse, groups []surveyed) {
 		behind := with((*wire.ReplicaStatus).GetForgetful)
 		// A group restarts by itself with all its voters, or with a majority if half of all are current.
 		switch voters := len(described.Voters); {
+		case described.Leader == "" && len(away) == 0 && 2*len(behind) > voters:
+			hopeless.add(described.Name, behind, nil)
 		case described.Leader != "" || len(away) == 0 || voters-len(away) < majority(described) || 2*len(current) >= voters:
 		case 2*(len(current)+len(doubted)) >= voters:
 			unproven.add(described.Name, doubted, away)
 		case len(behind) > 0:
 			forgetful.add(described.Name, behind, away)
 		}
+	}
+	if len(hopeless.groups) > 0 {
+		degrade(status, fmt.Sprintf("%s stopped because most disks were replaced or rolled back, on %s (%s). Bring back their own, or recover: see admin recover-cell.",
+			Count(len(hopeless.groups), "group"), list(hopeless.sites), list(hopeless.groups)))
 	}
 	if len(forgetful.groups) > 0 {
 		degrade(status, fmt.Sprintf("%s stopped because the disks of %s were replaced or rolled back, and lack writes (%s). Bring back %s.",

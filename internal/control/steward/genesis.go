@@ -146,10 +146,14 @@ func (s *Steward) pastByParent(ctx context.Context, parent, id group.ID) wire.Ec
 	if id == group.Root {
 		return wire.Echo_USED
 	}
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	step, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	current, err := s.Maps.Read(ctx, parent)
+	current, err := s.Maps.Read(step, parent)
 	if err != nil {
+		// A region's quorum may itself be waiting for a founder, and then has seen nothing.
+		if parent != group.Root && s.pastByParent(ctx, group.Root, parent) == wire.Echo_BLANK {
+			return wire.Echo_BLANK
+		}
 		return wire.Echo_UNKNOWN
 	}
 	if quorum := directory.Quorum(current, id); quorum == nil || quorum.MembersIndex > 0 {

@@ -1,11 +1,8 @@
 package replica
 
 import (
-	"math"
 	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"example.com/kestrel/internal/wire"
 )
@@ -93,18 +90,6 @@ func (r *Replica) Vouching() (view uint64, quorum int) {
 func (r *Replica) LastIndex() uint64 {
 	_, index := r.log.last()
 	return index
-}
-
-// History describes the log to other replicas that cannot prove whose their disks are.
-func (r *Replica) History() *wire.History {
-	history := &wire.History{CommitIndex: min(r.identity.Commit, r.LastIndex())}
-	history.CommitTerm, _ = r.log.Term(history.CommitIndex)
-	if last := r.LastIndex(); last > r.table.saved.Index {
-		entries, err := r.log.Entries(last, last+1, math.MaxUint64)
-		must(err)
-		history.LastSum = xxhash.Sum64(entries[0].Data)
-	}
-	return history
 }
 
 // Shifted is the index of the last change of the voters after which this one must outwait what was

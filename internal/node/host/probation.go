@@ -41,6 +41,8 @@ type probation struct {
 	// heard holds each site's last heartbeat, and heardSince when the first came.
 	heard      map[string]*wire.Heartbeat
 	heardSince time.Duration
+	// disputed keeps the replica out of recovery elections.
+	disputed bool
 	// unneeded is set when the group does without the files.
 	unneeded bool
 }
@@ -51,7 +53,7 @@ func (p *probation) Send(to string, path replica.Path, envelope *wire.Envelope) 
 		envelope.Heartbeat.Unconfirmed, envelope.Heartbeat.History = true, p.history()
 	}
 	if p.stamp.Unconfirmed {
-		if envelope.DismissedAt != 0 || p.unneeded {
+		if envelope.DismissedAt != 0 || p.unneeded || p.disputed && (envelope.Pledge != nil || envelope.RecoveryElection != nil) {
 			return
 		}
 		if envelope.Pledge != nil || envelope.RecoveryElection != nil {
@@ -132,12 +134,21 @@ func (r *runner) screen(from string, envelope *wire.Envelope, now time.Duration)
 			}
 		}
 	}
+	var contradicted, disputed bool
+	if len(others) == len(voters)-1 {
+		contradicted, disputed = r.compareLogs(others)
+	}
+	if disputed && !contradicted && !p.disputed {
+		r.log.Error("most voters lack what this disk has committed: either it is another cluster's, or one of theirs is old. " +
+			"Empty it, or if it is this cluster's, run admin vouch for this site")
+	}
+	p.disputed = disputed
 	heardEnough := len(others) == len(voters)-1 || len(others) > 0 && now-p.heardSince > hearingFor
-	if envelope.Raft, envelope.Consignments = nil, nil; !heardEnough {
+	if envelope.Raft, envelope.Consignments = nil, nil; !heardEnough || disputed {
 		envelope.RecoveryElection = nil
 	}
 	switch {
-	case known > len(voters)/2, len(others) == len(voters)-1 && contradicted(r.core.Status(), p.history(), others):
+	case known > len(voters)/2, contradicted:
 		p.unneeded = true
 	case !envelope.Heartbeat.GetLed():
 	case p.ledSince == 0 || now-p.ledSince > 2*ledFor:
@@ -148,31 +159,33 @@ func (r *runner) screen(from string, envelope *wire.Envelope, now time.Duration)
 	r.stop = r.stop || p.unneeded
 }
 
-// contradicted reports whether the logs of most voters speak against a replica's being of their group, or show
-// that they have no need of it. Others holds all voters but the replica.
-func contradicted(own *wire.ReplicaStatus, history *wire.History, others []*wire.Heartbeat) bool {
+// compareLogs reports whether the logs of most voters speak against the replica's being of their group, or show that
+// they have no need of it. If they only disagree with a minority that bears it out, either side may be the wrong
+// one, and it is disputed. Others holds all voters but the replica.
+func (r *runner) compareLogs(others []*wire.Heartbeat) (contradicted, disputed bool) {
 	before := func(term, index, laterTerm, laterIndex uint64) bool {
 		return cmp.Or(cmp.Compare(term, laterTerm), cmp.Compare(index, laterIndex)) < 0
 	}
+	own, history := r.core.Status(), r.core.History()
 	var borneOut bool
-	var lacking, ahead, differing int
+	var lacking, ahead, alien int
 	for _, other := range others {
 		switch theirs := other.History; {
 		case !other.HasState:
+		case r.core.Alien(other):
+			alien++
 		case before(other.LastTerm, other.LastIndex, history.CommitTerm, history.CommitIndex):
 			lacking++
 		case before(own.LastTerm, own.LastIndex, theirs.GetCommitTerm(), theirs.GetCommitIndex()):
 			borneOut, ahead = true, ahead+1
-		case own.LastTerm == other.LastTerm && own.LastIndex == other.LastIndex &&
-			history.LastSum != 0 && theirs.GetLastSum() != 0 && history.LastSum != theirs.GetLastSum():
-			differing++
 		default:
 			borneOut = true
 		}
 	}
 	// What is committed is on a majority of the group's own disks.
 	half := (len(others) + 1) / 2
-	return lacking+differing > half && !borneOut || ahead+differing > half
+	disputed = lacking+alien > half && own.Trust != wire.Trust_VOUCHED
+	return disputed && !borneOut || ahead+alien > half, disputed
 }
 
 // setAsideUnconfirmed keeps the files, which may be the last copy of something in another cluster.

@@ -44,6 +44,7 @@ type core interface {
 	Dismissed() (*wire.Tombstone, bool)
 	Status() *wire.ReplicaStatus
 	History() *wire.History
+	Alien(peer *wire.Heartbeat) bool
 	Voters() ([]string, uint64)
 	Close()
 }
