@@ -157,11 +157,7 @@ func TestForeignDisksAmongUnstampedOnesWinNothing(t *testing.T) {
 	for _, count := range []int{1, 2} {
 		t.Run(fmt.Sprint(count), func(t *testing.T) {
 			t.Parallel()
-			other := startFleet(t)
-			for range 4 {
-				other.put("r0-s0/key", "foreign")
-			}
-			other.awaitIncarnation()
+			other := startFleet(t).withLongerPast()
 			f := startFleet(t)
 			f.put("r0-s0/key", "saved")
 			f.awaitIncarnation()
@@ -186,10 +182,8 @@ func TestForeignDisksAmongUnstampedOnesWinNothing(t *testing.T) {
 					return len(aside) > 0 || count > 1 && strings.Contains(site.LogTail(), "run admin vouch for this site\" site="+site.Name+" group=cell-")
 				})
 			}
-			for _, site := range f.Sites[:count] {
-				if count > 1 {
-					require.NoError(t, errors.Join(site.Wipe(), site.Start()))
-				}
+			if count > 1 {
+				require.NoError(t, errors.Join(f.Sites[0].Wipe(), f.Sites[1].Wipe(), f.Start()))
 			}
 			launchtest.WaitReady(t, f.Cluster)
 			for _, f.At = range f.Sites {
@@ -211,19 +205,17 @@ func TestACellStartsWhileItsRegionsQuorumLacksAFounder(t *testing.T) {
 	require.NoError(t, err)
 	root, region, cell := founding[0].Quorums[0].Voters, founding[0].Quorums[1].Voters, founding[1].Quorums[0].Voters
 	late := region[slices.IndexFunc(region, func(site string) bool { return !slices.Contains(root, site) && !slices.Contains(cell, site) })]
-	start := func(ofCell bool) {
-		for _, site := range f.Sites {
-			if site.Name != late && (slices.Contains(cell, site.Name) && !slices.Contains(root, site.Name)) == ofCell {
-				require.NoError(t, site.Start())
-			}
+	last := cell[slices.IndexFunc(cell, func(site string) bool { return !slices.Contains(root, site) })]
+	for _, site := range f.Sites {
+		if site.Name != late && site.Name != last {
+			require.NoError(t, site.Start())
 		}
 	}
-	start(false)
 	f.await("the root", func() bool {
 		stamp, _, _ := datadir.Inspect(f.Site(root[0]).DataDir, cfg.ClusterID, root[0], "replicas-v*")
 		return stamp.Incarnation != 0
 	})
-	start(true)
+	require.NoError(t, f.Site(last).Start())
 	f.At = f.Site(root[0])
 	f.await("the cell", func() bool {
 		_, exit := f.Run("get", founding[1].Homes[0].Name+"/key", "--timeout", "2s")

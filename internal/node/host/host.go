@@ -11,6 +11,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -57,6 +58,8 @@ type Host struct {
 	renewals *Renewals
 	metrics  *metrics
 	room     *room
+	// foreignDisk is set once one unconfirmed replica has turned out to be another cluster's.
+	foreignDisk atomic.Bool
 
 	mu      sync.RWMutex
 	runners map[group.ID]*runner

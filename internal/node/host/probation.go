@@ -138,6 +138,8 @@ func (r *runner) screen(from string, envelope *wire.Envelope, now time.Duration)
 	if len(others) == len(voters)-1 {
 		contradicted, disputed = r.compareLogs(others)
 	}
+	// Another group's logs may be too alike to tell, but its replica shares the disk.
+	contradicted = contradicted || r.host.foreignDisk.Load()
 	if disputed && !contradicted && !p.disputed {
 		r.log.Error("most voters lack what this disk has committed: either it is another cluster's, or one of theirs is old. " +
 			"Empty it, or if it is this cluster's, run admin vouch for this site")
@@ -159,8 +161,8 @@ func (r *runner) screen(from string, envelope *wire.Envelope, now time.Duration)
 	r.stop = r.stop || p.unneeded
 }
 
-// compareLogs reports whether the logs of most voters speak against the replica's being of their group, or show that
-// they have no need of it. If they only disagree with a minority that bears it out, either side may be the wrong
+// compareLogs reports whether the logs of most voters show that they have no need of the replica, and tells the host if they
+// show its disk to be foreign. If they only disagree with a minority that bears it out, either side may be the wrong
 // one, and it is disputed. Others holds all voters but the replica.
 func (r *runner) compareLogs(others []*wire.Heartbeat) (contradicted, disputed bool) {
 	before := func(term, index, laterTerm, laterIndex uint64) bool {
@@ -185,7 +187,10 @@ func (r *runner) compareLogs(others []*wire.Heartbeat) (contradicted, disputed b
 	// What is committed is on a majority of the group's own disks.
 	half := (len(others) + 1) / 2
 	disputed = lacking+alien > half && own.Trust != wire.Trust_VOUCHED
-	return disputed && !borneOut || ahead+alien > half, disputed
+	if disputed && !borneOut || alien > half {
+		r.host.foreignDisk.Store(true)
+	}
+	return ahead+alien > half, disputed
 }
 
 // setAsideUnconfirmed keeps the files, which may be the last copy of something in another cluster.
