@@ -6,5 +6,6 @@
 - **Fix:** replicas also compare terms and hashes of entries, which can prove two logs to be of different groups. Where checkpoints leave nothing to compare, the disputed disks keep out of
   recovery elections, and log the choice: empty them, or vouch for them.
   A replica that is found out speaks against the others on its disk: in the test an idle region quorum's foreign log passed, and spread its cluster's addresses.
+  The test also showed that a voter with an empty disk was not counted as heard, so that nothing was compared.
 - **Cost:** in that one upgrade, an old image beside two laggards needs an operator too.
 - **Test:** `TestForeignDisksAmongUnstampedOnesWinNothing` in `internal/node`.

@@ -121,7 +121,7 @@ func (r *runner) screen(from string, envelope *wire.Envelope, now time.Duration)
 	if !p.stamp.Unconfirmed {
 		return
 	}
-	if heartbeat := envelope.Heartbeat; heartbeat.GetNamesYou() {
+	if heartbeat := envelope.Heartbeat; heartbeat != nil {
 		p.heard[from], p.heardSince = heartbeat, cmp.Or(p.heardSince, now)
 	}
 	var others []*wire.Heartbeat
@@ -129,15 +129,12 @@ func (r *runner) screen(from string, envelope *wire.Envelope, now time.Duration)
 	voters, _ := r.core.Voters()
 	for _, site := range voters {
 		if heartbeat := p.heard[site]; heartbeat != nil {
-			if others = append(others, heartbeat); heartbeat.HasState && !heartbeat.Unconfirmed {
+			if others = append(others, heartbeat); heartbeat.NamesYou && heartbeat.HasState && !heartbeat.Unconfirmed {
 				known++
 			}
 		}
 	}
-	var contradicted, disputed bool
-	if len(others) == len(voters)-1 {
-		contradicted, disputed = r.compareLogs(others)
-	}
+	contradicted, disputed := r.compareLogs(others, len(voters))
 	// Another group's logs may be too alike to tell, but its replica shares the disk.
 	contradicted = contradicted || r.host.foreignDisk.Load()
 	if disputed && !contradicted && !p.disputed {
@@ -163,8 +160,8 @@ func (r *runner) screen(from string, envelope *wire.Envelope, now time.Duration)
 
 // compareLogs reports whether the logs of most voters show that they have no need of the replica, and tells the host if they
 // show its disk to be foreign. If they only disagree with a minority that bears it out, either side may be the wrong
-// one, and it is disputed. Others holds all voters but the replica.
-func (r *runner) compareLogs(others []*wire.Heartbeat) (contradicted, disputed bool) {
+// one, and it is disputed. Others holds the voters that have been heard.
+func (r *runner) compareLogs(others []*wire.Heartbeat, voters int) (contradicted, disputed bool) {
 	before := func(term, index, laterTerm, laterIndex uint64) bool {
 		return cmp.Or(cmp.Compare(term, laterTerm), cmp.Compare(index, laterIndex)) < 0
 	}
@@ -185,9 +182,9 @@ func (r *runner) compareLogs(others []*wire.Heartbeat) (contradicted, disputed b
 		}
 	}
 	// What is committed is on a majority of the group's own disks.
-	half := (len(others) + 1) / 2
+	half := voters / 2
 	disputed = lacking+alien > half && own.Trust != wire.Trust_VOUCHED
-	if disputed && !borneOut || alien > half {
+	if disputed && !borneOut && len(others) == voters-1 || alien > half {
 		r.host.foreignDisk.Store(true)
 	}
 	return ahead+alien > half, disputed
