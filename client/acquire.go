@@ -26,7 +26,7 @@ func (s *Session) TryAcquire(ctx context.Context, key string, options ...Acquire
 // Acquire is like [Session.TryAcquire], but waits its turn if the record is held. The client's
 // timeout bounds only getting into the queue; after that it waits for as long as ctx lasts. It then
 // takes up to a second more to leave the queue. The error is [ErrUnknown] if that is not enough, or if
-// its turn came first and may have created the record.
+// its turn may have come first.
 func (s *Session) Acquire(ctx context.Context, key string, options ...AcquireOption) (*Lease, error) {
 	return s.acquire(ctx, key, terms{queue: true}.with(options))
 }
@@ -98,8 +98,6 @@ type claim struct {
 	mates []*Lease
 	// waits says that the caller is willing to queue, and withdrawn that it has been told of a failure.
 	waits, withdrawn bool
-	// existing says that it creates no record.
-	existing bool
 	// whole says that the lease is the last of a bundle that comes as one.
 	whole bool
 	// firm says that the caller gets its lease even if that is recalled first, rather than ask again:
@@ -250,7 +248,7 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 func (w *waiter) send(key string) *claim {
 	s := w.session
 	c := &claim{
-		session: s, key: key, id: newRequestID(), waits: w.queue, existing: w.existing, whole: w.recall, firm: w.queue || w.create != nil,
+		session: s, key: key, id: newRequestID(), waits: w.queue, whole: w.recall, firm: w.queue || w.create != nil,
 		outcome: make(chan error, 1), cleared: make(chan struct{}),
 	}
 	s.claims[key], c.stale = c, s.leases[key]
@@ -340,7 +338,7 @@ func (c *claim) cancel() {
 		s.mu.Lock()
 		defer s.unlock()
 		delete(s.cancelling, c.id)
-		c.undone = result != nil && (!result.Late || c.existing)
+		c.undone = result != nil && !result.Late
 		c.clear()
 	}()
 }

@@ -41,12 +41,23 @@ func TestClosingDoesNotRefuseACreationThatHasLeft(t *testing.T) {
 	})
 }
 
+func TestClosingWaitsOnlyBrieflyForACancel(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		outcome := start(func() error { _, err := s.session.Acquire(s.Context(), key); return err })
+		s.a.next().queue(at(1, 10, 0))
+		began := time.Now()
+		s.is(s.session.Close(s.Context()), nil)
+		s.holds(time.Since(began) < 2*time.Second, "it took %v", time.Since(began))
+		s.isUnknown(<-outcome)
+	})
+}
+
 func TestAWaiterIsRefusedOnlyOnceItHasLeftTheQueue(t *testing.T) {
 	for want, answers := range map[error][]*kestrelv1.OperationResult{client.ErrRefused: {{}}, client.ErrUnknown: {nil, {Late: true}}} {
 		for _, answer := range answers {
 			playAlone(t, func(s *scene) {
 				ctx, giveUp := context.WithCancel(s.Context())
-				outcome := start(func() error { _, err := s.session.Acquire(ctx, key); return err })
+				outcome := start(func() error { _, err := s.session.Acquire(ctx, key, client.IfExists()); return err })
 				acquire := s.a.next()
 				acquire.queue(at(1, 10, 0))
 				giveUp()

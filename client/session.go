@@ -238,7 +238,9 @@ func (s *Session) Close(ctx context.Context) error {
 	defer cancel()
 	deadline, _ := ctx.Deadline()
 	graceEnds := time.Now().Add(min(closeGrace, time.Until(deadline)/2))
-	for !s.quiet() && time.Now().Before(graceEnds) && sleep.For(ctx, 5*time.Millisecond) {
+	// A cancel that cannot get through must not keep the records of other cells from their heirs.
+	cancelsEnd := time.Now().Add(withdrawGrace)
+	for !s.quiet(cancelsEnd) && time.Now().Before(graceEnds) && sleep.For(ctx, 5*time.Millisecond) {
 		continue
 	}
 	s.mu.Lock()
@@ -272,8 +274,8 @@ func (s *Session) tell(ctx context.Context, call func() error) error {
 	}
 }
 
-// quiet reports whether the controller has finished with every lease, and no acquire has yet to be undone.
-func (s *Session) quiet() bool {
+// quiet reports whether the controller has finished with every lease, and its acquires are undone or out of time.
+func (s *Session) quiet(cancelsEnd time.Time) bool {
 	s.mu.Lock()
 	defer s.unlock()
 	for _, l := range s.leases {
@@ -281,7 +283,7 @@ func (s *Session) quiet() bool {
 			return false
 		}
 	}
-	return len(s.claims) == 0
+	return len(s.claims) == 0 || time.Now().After(cancelsEnd)
 }
 
 // shutDown ends everything that is left when the session's life is over.

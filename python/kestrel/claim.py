@@ -27,6 +27,8 @@ class Claim:
     moved: Attachment | None = None
     disturbed: bool = False
     deleted: bool = False
+    # Whether its cancel found it still in the queue, so that it had no effect.
+    undone: bool = False
     # Whether the session has given up a grant of the key meanwhile, which the request may have run into.
     crossed: bool = False
 

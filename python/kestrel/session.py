@@ -113,10 +113,7 @@ class Session:
                 time.sleep(RETRY_SECONDS)
             return lease
         except Error as error:
-            with self._changed:
-                undone = not self._closed.is_set() and not any(c.id in self._cancelling for c in made)
-            # A cancel that the cell has taken leaves nothing of a request for an existing record.
-            if made and not (undone and terms.get("if_exists")) and not isinstance(error, Unknown):
+            if not all(claim.undone for claim in made) and not isinstance(error, Unknown):
                 raise Unknown(f"a request for {key!r} may have applied; then {error}") from error
             raise
 
@@ -208,7 +205,8 @@ class Session:
     def _cancel(self, claim: Claim) -> None:
         def cancel() -> None:
             with suppress(Invalid):
-                self._call("Cancel", key=claim.key, request_id=claim.id, renewal=claim.date)
+                answer = self._call("Cancel", key=claim.key, request_id=claim.id, renewal=claim.date)
+                claim.undone = not answer.get("late")
             with self._changed:
                 self._cancelling.discard(claim.id)
 
