@@ -32,6 +32,8 @@ type Weather struct {
 	Dial time.Duration
 	// OneWay lets a split's higher side be heard by the lower.
 	OneWay bool
+	// Severed, if set, reports whether what one site sends another is lost.
+	Severed func(from, to *Site) bool
 }
 
 func (s *Sim) send(from *Site, to string, payload []byte) {
@@ -41,6 +43,9 @@ func (s *Sim) send(from *Site, to string, payload []byte) {
 		s.Links[pair] = s.now + s.Dial
 	}
 	if from.Side != target.Side && (!s.OneWay || from.Side < target.Side) || s.random.Float64() < s.Lost {
+		return
+	}
+	if s.Severed != nil && s.Severed(from, target) {
 		return
 	}
 	for copies := true; copies; copies = s.random.Float64() < s.Doubled {

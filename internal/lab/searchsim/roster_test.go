@@ -48,7 +48,7 @@ func TestASecondMachineOfASiteHidesNoHost(t *testing.T) {
 	site := s.Sites[3]
 	twin := &Site{Site: site.Site, server: s.newProcess(), wakeAt: clock.Forever}
 	twin.Node = s.Start(Boot{
-		Fleet: s.Fleet, Self: site.Name, Random: rand.New(rand.NewPCG(7, 7)), Now: s.read(&twin.server),
+		FirstRun: true, Fleet: s.Fleet, Self: site.Name, Random: rand.New(rand.NewPCG(7, 7)), Now: s.read(&twin.server),
 		Send: func(to string, payload []byte) { s.send(twin, to, payload) },
 	})
 	s.step(twin, func(clock.Time) {})

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -57,6 +58,14 @@ func invalid(err error) error { return status.Error(codes.InvalidArgument, err.E
 func identity(ctx context.Context) string {
 	caller := auth.From(ctx)
 	return string(caller.Role) + " " + caller.Name
+}
+
+// sharer is who a query's rate is counted to. Callers without certificates are told apart by their connections.
+func sharer(ctx context.Context) string {
+	if from, known := peer.FromContext(ctx); known && auth.From(ctx).Name == auth.Anyone.Name {
+		return identity(ctx) + " " + from.Addr.String()
+	}
+	return identity(ctx)
 }
 
 // Report takes none of a request's reports if one is invalid.
@@ -222,7 +231,7 @@ func (s *Service) search(ctx context.Context, request *kestrelv1.SearchRequest) 
 	if err := auth.From(ctx).MaySearch(); err != nil {
 		return nil, gossip.Result{}, err
 	}
-	if !s.queryRate.allow(identity(ctx), 1, time.Now()) {
+	if !s.queryRate.allow(sharer(ctx), 1, time.Now()) {
 		return nil, gossip.Result{}, errTooOften
 	}
 	if err := s.ration(ctx); err != nil {
@@ -257,7 +266,7 @@ func (s *Service) search(ctx context.Context, request *kestrelv1.SearchRequest) 
 // ration leaves a strained machine's CPU to renewals and writes. A caller who asks one query at a
 // time is slowed, and a flood is refused.
 func (s *Service) ration(ctx context.Context) error {
-	if s.rations.allow(identity(ctx), 1, time.Now()) {
+	if s.rations.allow(sharer(ctx), 1, time.Now()) {
 		return nil
 	}
 	s.pressed.Store(true)
@@ -266,7 +275,7 @@ func (s *Service) ration(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, rationWait)
 	defer cancel()
-	if s.rations.wait(ctx, identity(ctx)) != nil {
+	if s.rations.wait(ctx, sharer(ctx)) != nil {
 		return errStrained
 	}
 	return nil

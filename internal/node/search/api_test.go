@@ -3,12 +3,14 @@ package search
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -19,6 +21,8 @@ import (
 	"example.com/kestrel/internal/net/transport/transporttest"
 	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/shared/table"
+	"example.com/kestrel/internal/wire"
+	"example.com/kestrel/internal/wire/searchwire"
 )
 
 func start(t *testing.T) (*Service, context.Context) {
@@ -144,4 +148,27 @@ func TestOnlyAnOperatorDeclaresHostsGone(t *testing.T) {
 	require.Equal(t, codes.PermissionDenied, status.Code(err))
 	_, err = s.Report(ctx, request)
 	require.NoError(t, err)
+}
+
+func TestCallersWithoutCertificatesShareTheRateByConnection(t *testing.T) {
+	s, ctx := start(t)
+	s.queryRate = newFairRate(10, 10)
+	search := func(port int) error {
+		_, _, err := s.search(peer.NewContext(ctx, &peer.Peer{Addr: &net.TCPAddr{Port: port}}), &kestrelv1.SearchRequest{})
+		return err
+	}
+	for search(1) == nil {
+		continue
+	}
+	require.NoError(t, search(2))
+}
+
+func TestBulkRequestsCrowdOutOnlyEachOther(t *testing.T) {
+	hub, fleet := transporttest.NewHub(), topologytest.Reference(1, 2)
+	t.Cleanup(hub.Close)
+	s := New("r0-s0", func() *topology.Topology { return fleet }, hub.Join("r0-s0"), nil, prometheus.NewRegistry())
+	for _, bulk := range append(slices.Repeat([]bool{true}, 2*queueLength), false) {
+		s.receive("r0-s1", wire.Encode(&searchwire.Message{Request: &searchwire.Request{Bulk: bulk}}))
+	}
+	require.False(t, (<-s.queries).message.Request.Bulk)
 }

@@ -55,8 +55,9 @@ type Service struct {
 	epoch   clock.Epoch
 
 	// upkeep goes before queries, so that a flood of queries cannot make the batches stale.
-	upkeep, queries chan event
-	stopped         chan struct{}
+	// bulk has other nodes' requests for identities with many under way, so that those crowd out only each other.
+	upkeep, queries, bulk chan event
+	stopped               chan struct{}
 
 	queryRate, reportRate *fairRate
 	// strain has the bits of [gossip.Node.Strain]. That share of queries must wait for a ration.
@@ -94,7 +95,7 @@ func New(self string, fleet func() *topology.Topology, network transport.Network
 	part := budget.Bytes(budget.Search) / (jobParts + 2*batchParts + queueParts)
 	s := &Service{
 		network: network, fleet: fleet, seen: fleet(), stopped: make(chan struct{}),
-		upkeep: make(chan event, queueLength), queries: make(chan event, queueLength),
+		upkeep: make(chan event, queueLength), queries: make(chan event, queueLength), bulk: make(chan event, queueLength),
 		answers: budget.NewPool(jobParts * part), queued: budget.NewPool(queueParts * part), departures: departures,
 		queryRate:  newFairRate(MaxQueriesPerSecond, MaxQueriesPerSecond),
 		rations:    newFairRate(rationsPerSecond, 2*rationsPerSecond),
@@ -132,10 +133,9 @@ func (s *Service) Run(ctx context.Context) error {
 		case e := <-s.upkeep:
 			s.step(e)
 		case e := <-s.queries:
-			for range min(len(s.upkeep), upkeepShare) {
-				s.step(<-s.upkeep)
-			}
-			s.step(e)
+			s.serve(e)
+		case e := <-s.bulk:
+			s.serve(e)
 		}
 		s.standstill.look()
 		now := clock.Now()
@@ -178,6 +178,13 @@ func (s *Service) noteRefusals(now clock.Time) {
 	}
 }
 
+func (s *Service) serve(query event) {
+	for range min(len(s.upkeep), upkeepShare) {
+		s.step(<-s.upkeep)
+	}
+	s.step(query)
+}
+
 func (s *Service) step(e event) {
 	defer s.dequeue(e)
 	switch now := clock.Now(); {
@@ -203,7 +210,9 @@ func (s *Service) receive(from string, payload []byte) {
 		return
 	}
 	if e.message.Request != nil {
-		e.arrived, queue = clock.Now(), s.queries
+		if e.arrived, queue = clock.Now(), s.queries; e.message.Request.Bulk {
+			queue = s.bulk
+		}
 	}
 	select {
 	case queue <- e:

@@ -698,9 +698,11 @@ type Request struct {
 	Search *kestrelv1.SearchRequest `protobuf:"bytes,2,opt,name=search,proto3" json:"search,omitempty"`
 	Group  *Group                   `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
 	// Over how many members the sender spreads its pulls.
-	Width         uint32   `protobuf:"varint,4,opt,name=width,proto3" json:"width,omitempty"`
-	Regions       []string `protobuf:"bytes,5,rep,name=regions,proto3" json:"regions,omitempty"`
-	BudgetMs      uint32   `protobuf:"varint,6,opt,name=budget_ms,json=budgetMs,proto3" json:"budget_ms,omitempty"`
+	Width    uint32   `protobuf:"varint,4,opt,name=width,proto3" json:"width,omitempty"`
+	Regions  []string `protobuf:"bytes,5,rep,name=regions,proto3" json:"regions,omitempty"`
+	BudgetMs uint32   `protobuf:"varint,6,opt,name=budget_ms,json=budgetMs,proto3" json:"budget_ms,omitempty"`
+	// The identity that asks has many queries under way. Its requests wait apart from others'.
+	Bulk          bool `protobuf:"varint,7,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -777,6 +779,13 @@ func (x *Request) GetBudgetMs() uint32 {
 	return 0
 }
 
+func (x *Request) GetBulk() bool {
+	if x != nil {
+		return x.Bulk
+	}
+	return false
+}
+
 type Answer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -796,7 +805,9 @@ type Answer struct {
 	// How many hosts the group has.
 	Hosts uint32 `protobuf:"varint,11,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	// The tag of the batch that the member holds of the receiver's site.
-	YourTag       *uint32 `protobuf:"varint,12,opt,name=your_tag,json=yourTag,proto3,oneof" json:"your_tag,omitempty"`
+	YourTag *uint32 `protobuf:"varint,12,opt,name=your_tag,json=yourTag,proto3,oneof" json:"your_tag,omitempty"`
+	// The member has long been in the group, and yet hears less than half of its sites.
+	Isolated      bool `protobuf:"varint,13,opt,name=isolated,proto3" json:"isolated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -915,6 +926,13 @@ func (x *Answer) GetYourTag() uint32 {
 	return 0
 }
 
+func (x *Answer) GetIsolated() bool {
+	if x != nil {
+		return x.Isolated
+	}
+	return false
+}
+
 var File_wire_search_proto protoreflect.FileDescriptor
 
 const file_wire_search_proto_rawDesc = "" +
@@ -975,14 +993,15 @@ const file_wire_search_proto_rawDesc = "" +
 	"\x06Gossip\x120\n" +
 	"\x05group\x18\x01 \x01(\v2\x1a.kestrel.wire.search.GroupR\x05group\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x124\n" +
-	"\abatches\x18\x03 \x03(\v2\x1a.kestrel.wire.search.BatchR\abatches\"\xcb\x01\n" +
+	"\abatches\x18\x03 \x03(\v2\x1a.kestrel.wire.search.BatchR\abatches\"\xdf\x01\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x06search\x18\x02 \x01(\v2\x19.kestrel.v1.SearchRequestR\x06search\x120\n" +
 	"\x05group\x18\x03 \x01(\v2\x1a.kestrel.wire.search.GroupR\x05group\x12\x14\n" +
 	"\x05width\x18\x04 \x01(\rR\x05width\x12\x18\n" +
 	"\aregions\x18\x05 \x03(\tR\aregions\x12\x1b\n" +
-	"\tbudget_ms\x18\x06 \x01(\rR\bbudgetMs\"\xcb\x03\n" +
+	"\tbudget_ms\x18\x06 \x01(\rR\bbudgetMs\x12\x12\n" +
+	"\x04bulk\x18\a \x01(\bR\x04bulk\"\xe7\x03\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12:\n" +
 	"\x06status\x18\x02 \x01(\x0e2\".kestrel.wire.search.Answer.StatusR\x06status\x12\x12\n" +
@@ -997,7 +1016,8 @@ const file_wire_search_proto_rawDesc = "" +
 	" \x01(\rR\n" +
 	"latenessMs\x12\x14\n" +
 	"\x05hosts\x18\v \x01(\rR\x05hosts\x12\x1e\n" +
-	"\byour_tag\x18\f \x01(\rH\x00R\ayourTag\x88\x01\x01\"6\n" +
+	"\byour_tag\x18\f \x01(\rH\x00R\ayourTag\x88\x01\x01\x12\x1a\n" +
+	"\bisolated\x18\r \x01(\bR\bisolated\"6\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\v\n" +
 	"\aWORKING\x10\x01\x12\b\n" +

@@ -84,7 +84,7 @@ func (n *Node) attempt(c *call) bool {
 	if to == "" || len(c.tried) > 0 && !n.mayRetry() {
 		return false
 	}
-	request := &searchwire.Request{Id: c.id, Search: c.job.query.Request}
+	request := &searchwire.Request{Id: c.id, Search: c.job.query.Request, Bulk: c.job.bulk}
 	if c.group != nil {
 		request.Group, request.Width = groupName(c.group), uint32(n.width(c.group))
 	} else {
@@ -103,6 +103,9 @@ func (n *Node) next(c *call) string {
 	candidates, width, size := n.layout.Relays, 1, standIns
 	if c.group != nil {
 		candidates, width, size = c.group.Candidates, n.width(c.group), c.group.Size
+	} else if len(candidates) > 1 && n.leastDoubted(candidates[:2])[0] != candidates[0] {
+		// Only two take turns, or a dark region would have every node dial every relay.
+		candidates = slices.Concat(candidates[1:2], candidates[:1], candidates[2:])
 	}
 	if c.answered {
 		// Only the usual members can know more than the one that has answered.
@@ -112,7 +115,7 @@ func (n *Node) next(c *call) string {
 	if len(c.tried) == callAttempts {
 		return ""
 	}
-	to := n.favourite(n.team(candidates, width, c.tried))
+	to := n.favourite(n.leastDoubted(n.team(candidates, width, c.tried)))
 	switch {
 	case to != "" || c.answered:
 		return to
@@ -150,6 +153,9 @@ func (n *Node) onAnswer(at arrival, answer *searchwire.Answer) {
 	j := c.job
 	if answer.Status == searchwire.Answer_DONE && at.from != n.layout.Self {
 		j.compared, j.disputed = true, j.disputed || !at.agrees
+	}
+	if answer.Isolated || c.group == nil && reachedNone(answer.Coverage) {
+		n.peer(at.from).doubtedUntil = n.now.Add(doubtMemory)
 	}
 	switch answer.Status {
 	case searchwire.Answer_WORKING:
@@ -211,6 +217,10 @@ func (n *Node) absorb(c *call, base clock.Time, answer *searchwire.Answer) bool 
 		n.site.seen = true
 	}
 	return true
+}
+
+func reachedNone(coverage []*kestrelv1.Coverage) bool {
+	return len(coverage) > 0 && !slices.ContainsFunc(coverage, func(c *kestrelv1.Coverage) bool { return c.Gap != kestrelv1.Coverage_UNREACHABLE })
 }
 
 func gaps(covers []handover.Cover) (count int) {

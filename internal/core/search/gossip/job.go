@@ -17,6 +17,9 @@ import (
 // One draw of a group in blindDraws ignores the sizes, which may have changed.
 const blindDraws = 16
 
+// modestJobs is how many queries an identity may have under way at a node before further ones are bulk.
+const modestJobs = 8
+
 // Result is an answer before its last cut.
 type Result struct {
 	// Rows are distinct and in their final order. Spare ones follow the limit.
@@ -46,6 +49,7 @@ type job struct {
 	// owner has been charged so many bytes for the job.
 	owner   string
 	charged int64
+	bulk    bool
 	// positions finds a host in Rows.
 	positions map[string]int
 	// horizon is the rank past which some ordered answer has left out matches. Rows beyond it must not
@@ -71,14 +75,24 @@ type job struct {
 func (n *Node) Search(identity string, q *query.Query, now clock.Time, done func(Result)) bool {
 	n.begin(now)
 	defer n.end()
-	return n.start(&job{query: q, owner: identity, done: done}, n.layout.Scope(q), Deadline)
+	others := 0
+	for _, j := range n.asker.jobs {
+		if j.owner == identity {
+			others++
+		}
+	}
+	return n.start(&job{query: q, owner: identity, bulk: others >= modestJobs, done: done}, n.layout.Scope(q), Deadline)
 }
 
 // serveRegions takes a query as a relay.
 func (n *Node) serveRegions(from string, request *searchwire.Request, q *query.Query) {
 	n.Counters.Relayed++
 	budget := min(time.Duration(request.BudgetMs)*time.Millisecond, Deadline)
-	if n.start(&job{query: q, owner: from, parent: from, parentID: request.Id}, request.Regions, budget) {
+	owner := from
+	if request.Bulk {
+		owner += " in bulk"
+	}
+	if n.start(&job{query: q, owner: owner, bulk: request.Bulk, parent: from, parentID: request.Id}, request.Regions, budget) {
 		n.signal(from, request.Id, searchwire.Answer_WORKING)
 	} else {
 		n.refuse(from, request.Id)
@@ -86,7 +100,8 @@ func (n *Node) serveRegions(from string, request *searchwire.Request, q *query.Q
 }
 
 func (n *Node) start(j *job, regions []string, budget time.Duration) bool {
-	if !n.charge(j, n.memory.JobBytes) {
+	// A node that is its own relay has charged the query already.
+	if j.parent != n.layout.Self && !n.charge(j, n.memory.JobBytes) {
 		return false
 	}
 	n.asker.jobs = append(n.asker.jobs, j)

@@ -140,6 +140,17 @@ func (m *member) settled(now clock.Time) bool {
 	return now.Sub(m.joined) > settleTime && (m.fed(now) || now.Sub(m.lastExchange) < 3*gossipInterval)
 }
 
+// isolated reports whether the member hears so few sites that the fault may well be its own.
+func (m *member) isolated(now clock.Time) bool {
+	heard := 0
+	for _, b := range m.batches {
+		if b != nil && now.Sub(b.made) <= handover.Covered {
+			heard++
+		}
+	}
+	return now.Sub(m.joined) > settleTime && 2*heard < len(m.batches)
+}
+
 // adoptAll returns the batches that were news.
 func (n *Node) adoptAll(m *member, at arrival, batches []*searchwire.Batch) (news []*batch) {
 	for _, coded := range batches {

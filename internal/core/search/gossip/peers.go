@@ -22,6 +22,8 @@ type peer struct {
 	dialled clock.Time
 	// changedRun is when a message last came from another process than the one before.
 	changedRun clock.Time
+	// doubtedUntil is set by an answer which shows that the peer itself reaches little.
+	doubtedUntil clock.Time
 }
 
 func (n *Node) peer(name string) *peer {
@@ -75,8 +77,9 @@ func (n *Node) responsive(name string) bool {
 	if n.now < suspectAt {
 		return true
 	}
-	// Probes go only with traffic, so a suspicion from before a lull says nothing of the present.
-	if n.now.Sub(max(suspectAt, p.nextProbe)) > probeInterval {
+	// Probes go only with traffic, so a suspicion from before a lull says little of the present. But a query
+	// has no time to find out again about a far group, so there it stands until the probe is answered.
+	if n.layout.Fleet.RegionOf(name) == n.layout.Region && n.now.Sub(max(suspectAt, p.nextProbe)) > probeInterval {
 		p.overdue = clock.Forever
 		return true
 	}
@@ -105,6 +108,21 @@ func (n *Node) team(candidates []string, width int, tried []string) []string {
 		return slices.DeleteFunc(slow, func(name string) bool { return slices.Contains(tried, name) })
 	}
 	return found
+}
+
+// leastDoubted returns those of some nodes that are not in doubt, or else the one that has been for longest.
+func (n *Node) leastDoubted(names []string) []string {
+	doubt := func(name string) clock.Time {
+		if p := n.peers[name]; p != nil {
+			return max(p.doubtedUntil, n.now)
+		}
+		return n.now
+	}
+	least := clock.Forever
+	for _, name := range names {
+		least = min(least, doubt(name))
+	}
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return doubt(name) > least })
 }
 
 // favourite picks one of some nodes, or none. A node keeps to the same one, so it needs few

@@ -89,7 +89,10 @@ func (n *Node) servePull(from string, request *searchwire.Request, q *query.Quer
 	m := n.join(group, true)
 	found, covers := n.scan(m, q), n.covers(m, q)
 	answer.Truncated, answer.Known, answer.Hosts = found.truncated, uint64(n.known(m, q)), uint32(m.hosts)
-	answer.Unsettled = !m.settled(n.now) && slices.ContainsFunc(covers, func(c handover.Cover) bool { return c.Site != "" })
+	if slices.ContainsFunc(covers, func(c handover.Cover) bool { return c.Site != "" }) {
+		answer.Isolated = m.isolated(n.now)
+		answer.Unsettled = answer.Isolated || !m.settled(n.now)
+	}
 	if request.Group.Roster != group.Shard.Roster {
 		covers = append(covers, unknown)
 	}

@@ -27,11 +27,13 @@ func (h *host) silent(now clock.Time) bool {
 	return h.expectedUntil != clock.Never && now.Sub(h.heard) > MaxReportGap
 }
 
-func (s *site) retire(id string) {
-	if s.recallUntil != clock.Never {
+func (s *site) retire(report *Report) {
+	h := s.byID[report.ID]
+	// A stranger's last report with values is its only one, so it was no host of the last run.
+	if s.recallUntil != clock.Never && (h != nil && h.expectedUntil != clock.Never || len(report.Attrs())+len(report.Labels()) == 0) {
 		s.retired++
 	}
-	if h := s.byID[id]; h != nil {
+	if h != nil {
 		h.expectedUntil = clock.Never
 	}
 }

@@ -156,7 +156,7 @@ func (n *Node) expect(reports []Report, unheard bool) {
 	}
 	for i := range reports {
 		if reports[i].Last {
-			n.site.retire(reports[i].ID)
+			n.site.retire(&reports[i])
 		} else {
 			n.site.host(reports[i].ID, since).hear(reports[i].Line, n.now)
 		}
@@ -168,7 +168,7 @@ func (s *site) host(id string, since clock.Time) *host {
 	h := s.byID[id]
 	if h == nil {
 		// The key must not keep a whole request in memory.
-		h = &host{row: table.Row{ID: strings.Clone(id), Born: since}}
+		h = &host{expectedUntil: clock.Never, row: table.Row{ID: strings.Clone(id), Born: since}}
 		h.id = h.row.ID
 		s.byID[h.id] = h
 		s.hosts = append(s.hosts, h)
@@ -203,7 +203,7 @@ func (n *Node) store(report Report) {
 	h := n.site.host(row.ID, row.Born)
 	overtaken := h.row.Site != "" && row.Born < h.row.Born
 	if report.Last {
-		n.site.retire(h.id)
+		n.site.retire(&report)
 	} else if !overtaken || h.expectedUntil != clock.Never {
 		h.hear(report.Line, n.now)
 	}

@@ -173,3 +173,18 @@ func TestWorseHostsNeverTakeThePlacesOfTheBest(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyRetirementsExcuseTheHostsThatARestartedSiteLacks(t *testing.T) {
+	n := lone{NewNode(topologytest.Reference(1, 1), "r0-s0", plenty, rand.New(rand.NewPCG(1, 1)), nil, 0)}
+	n.site.recall(new(uint32(4)))
+	last := func(attrs map[string]float64) {
+		for i := range 4 {
+			require.NoError(t, n.Report([]Report{{Row: new(table.Builder).Row(fmt.Sprint(i), attrs, nil), Last: true}}, n.epoch, n.now, n.now))
+		}
+		n.run(time.Minute)
+	}
+	last(map[string]float64{"cpu": 1})
+	require.True(t, n.site.last.partial, "after single reports of strangers")
+	last(nil)
+	require.False(t, n.site.last.partial)
+}

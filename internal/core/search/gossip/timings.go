@@ -94,6 +94,8 @@ const (
 	coldAfter, longestDial = time.Minute, 3 * time.Second
 	// probeInterval spaces the messages that ask whether a silent node is back.
 	probeInterval = 2 * time.Second
+	// doubtMemory is how long others are preferred to a node that answers, but reaches little.
+	doubtMemory = time.Minute
 	// doubledMemory spans several probes, which are all that a second machine of a site may send.
 	doubledMemory = 10 * time.Second
 	// sampleDelay spaces the timers that a node sets, when it is watched, only to see how late they are.
