@@ -175,16 +175,17 @@ func TestForeignDisksAmongUnstampedOnesWinNothing(t *testing.T) {
 					require.NoError(t, site.Start())
 				}
 			}
-			// Two bear each other out. If checkpoints have replaced the entries that would tell, an operator decides.
+			// If checkpoints have replaced the entries that would tell, an operator decides.
 			for _, site := range f.Sites[:count] {
 				f.await(site.Name+" to doubt its files", func() bool {
 					aside, _ := filepath.Glob(filepath.Join(site.DataDir, "cell-*.unconfirmed"))
-					return len(aside) > 0 || count > 1 && strings.Contains(site.LogTail(), "run admin vouch for this site\" site="+site.Name+" group=cell-")
+					return len(aside) > 0 || strings.Contains(site.LogTail(), "run admin vouch for this site\" site="+site.Name+" group=cell-")
 				})
 			}
-			if count > 1 {
-				require.NoError(t, errors.Join(f.Sites[0].Wipe(), f.Sites[1].Wipe(), f.Start()))
+			for _, site := range f.Sites[:count] {
+				require.NoError(t, site.Wipe())
 			}
+			require.NoError(t, f.Start())
 			launchtest.WaitReady(t, f.Cluster)
 			for _, f.At = range f.Sites {
 				f.Expect(0, "saved", "get", "r0-s0/key")
@@ -220,6 +221,37 @@ func TestACellStartsWhileItsRegionsQuorumLacksAFounder(t *testing.T) {
 	f.await("the cell", func() bool {
 		_, exit := f.Run("get", founding[1].Homes[0].Name+"/key", "--timeout", "2s")
 		return exit == 6
+	})
+}
+
+func TestTheLastGoodUnstampedDiskIsKept(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t)
+	f.put("r0-s0/key", "first")
+	f.awaitIncarnation()
+	var images []string
+	for _, site := range f.Sites[1:] {
+		images = append(images, f.image(site))
+	}
+	require.NoError(t, errors.Join(f.Sites[1].Start(), f.Sites[2].Start()))
+	launchtest.WaitReady(t, f.Cluster, f.Sites[:3]...)
+	for range 3 {
+		f.put("r0-s0/key", "second")
+	}
+	for _, site := range f.Sites {
+		require.NoError(t, errors.Join(site.Reboot(), site.Backdate()))
+	}
+	f.unstamp(f.At.DataDir)
+	for i, image := range images {
+		f.unstamp(image)
+		f.startOn(f.Sites[i+1], image)
+	}
+	require.NoError(t, f.At.Start())
+	f.await("the dispute", func() bool { return strings.Contains(f.At.LogTail(), "run admin vouch for this site") })
+	f.await("the record", func() bool {
+		f.Run("admin", "vouch", f.At.Name)
+		value, _ := f.Run("get", "r0-s0/key", "--timeout", "2s")
+		return strings.Contains(value, "second")
 	})
 }
 

@@ -138,7 +138,7 @@ func (r *runner) screen(from string, envelope *wire.Envelope, now time.Duration)
 	// Another group's logs may be too alike to tell, but its replica shares the disk.
 	contradicted = contradicted || r.host.foreignDisk.Load()
 	if disputed && !contradicted && !p.disputed {
-		r.log.Error("most voters lack what this disk has committed: either it is another cluster's, or one of theirs is old. " +
+		r.log.Error("most voters lack what this disk has committed: either it is another cluster's, or some of theirs are old. " +
 			"Empty it, or if it is this cluster's, run admin vouch for this site")
 	}
 	p.disputed = disputed
@@ -159,14 +159,13 @@ func (r *runner) screen(from string, envelope *wire.Envelope, now time.Duration)
 }
 
 // compareLogs reports whether the logs of most voters show that they have no need of the replica, and tells the host if they
-// show its disk to be foreign. If they only disagree with a minority that bears it out, either side may be the wrong
-// one, and it is disputed. Others holds the voters that have been heard.
+// prove its disk foreign. If they only lack what it has committed, it may as well be the last good one, and
+// it is disputed. Others holds the voters that have been heard.
 func (r *runner) compareLogs(others []*wire.Heartbeat, voters int) (contradicted, disputed bool) {
 	before := func(term, index, laterTerm, laterIndex uint64) bool {
 		return cmp.Or(cmp.Compare(term, laterTerm), cmp.Compare(index, laterIndex)) < 0
 	}
 	own, history := r.core.Status(), r.core.History()
-	var borneOut bool
 	var lacking, ahead, alien int
 	for _, other := range others {
 		switch theirs := other.History; {
@@ -176,15 +175,13 @@ func (r *runner) compareLogs(others []*wire.Heartbeat, voters int) (contradicted
 		case before(other.LastTerm, other.LastIndex, history.CommitTerm, history.CommitIndex):
 			lacking++
 		case before(own.LastTerm, own.LastIndex, theirs.GetCommitTerm(), theirs.GetCommitIndex()):
-			borneOut, ahead = true, ahead+1
-		default:
-			borneOut = true
+			ahead++
 		}
 	}
 	// What is committed is on a majority of the group's own disks.
 	half := voters / 2
 	disputed = lacking+alien > half && own.Trust != wire.Trust_VOUCHED
-	if disputed && !borneOut && len(others) == voters-1 || alien > half {
+	if alien > half {
 		r.host.foreignDisk.Store(true)
 	}
 	return ahead+alien > half, disputed
