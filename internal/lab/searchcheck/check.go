@@ -33,6 +33,7 @@ const (
 	Duplicate   Rule = "a host is returned twice"
 	Hidden      Rule = "a sure match is missing from an unflagged answer"
 	Misordered  Rule = "an ordered answer is out of order"
+	Skipped     Rule = "an unflagged ordered answer passes over a better host"
 	Overreach   Rule = "a group that cannot hold a match was pulled"
 	Miscounted  Rule = "an answer disagrees with its count or limit"
 )
@@ -118,14 +119,17 @@ func (c *checker) check(a *Answer) {
 			c.violate(Overreach, a, "%s", group)
 		}
 	}
-	c.checkHosts(a, period)
+	last := c.checkHosts(a, period)
 	if c.query.Count || !a.Incomplete && (limit == 0 || a.Count < limit) {
 		c.checkCompleteness(a)
+	} else if !a.Incomplete && last != nil && c.query.MaxAge == 0 {
+		c.checkBest(a, c.query.Rank(last))
 	}
 }
 
-func (c *checker) checkHosts(a *Answer, period *Period) {
-	var last *Report
+// checkHosts returns the last report of an ordered answer, if that is in order.
+func (c *checker) checkHosts(a *Answer, period *Period) (last *Report) {
+	sorted := true
 	for i, host := range a.Hosts {
 		if host < 0 || int(host) >= c.Hosts {
 			c.violate(Invented, a, "no such host")
@@ -151,6 +155,7 @@ func (c *checker) checkHosts(a *Answer, period *Period) {
 		}
 		if c.query.Rank != nil {
 			if last != nil && c.query.Rank(&report) < c.query.Rank(last) {
+				sorted = false
 				c.violate(Misordered, a, "%+v follows %+v", report, *last)
 			}
 			last = new(report)
@@ -158,6 +163,28 @@ func (c *checker) checkHosts(a *Answer, period *Period) {
 		period.Ages.Add(age.Truncate(time.Millisecond) + time.Millisecond)
 	}
 	c.summary.HostsChecked += int64(len(a.Hosts))
+	if !sorted {
+		return nil
+	}
+	return last
+}
+
+// checkBest looks for a host that is not in an answer, although it matched and ranked before the last throughout.
+func (c *checker) checkBest(a *Answer, lastRank float64) {
+	for site := range c.Sites {
+		first, end := c.madeBy(site, a.At.Add(-window-c.ClockError)), c.madeBy(site, a.At.Add(c.ClockError))
+		if !c.query.reaches(c.Sites[a.Site], c.Sites[site]) || !c.reportsThroughout(site, first, end, a.At) {
+			continue
+		}
+		for _, host := range c.matches(site, first) {
+			if c.returnedIn[host] != a && !slices.ContainsFunc(c.rounds[site][first:end], func(round Round) bool {
+				report := c.Report(int(host), round)
+				return !c.query.Matches(&report) || c.query.Rank(&report) >= lastRank
+			}) {
+				c.violate(Skipped, a, "%s of %s", HostID(int(host)), c.Sites[site].Name)
+			}
+		}
+	}
 }
 
 // madeBy is the number of a site's rounds up to a time.

@@ -102,6 +102,9 @@ func TestTheCheckerNoticesPlantedBugs(t *testing.T) {
 		}},
 		"no last cut":     {rule: searchcheck.Stale, skipCut: true},
 		"a range is lost": {rule: searchcheck.Hidden, tamper: dropHosts(inOneRange)},
+		"the best are lost": {rule: searchcheck.Skipped, tamper: dropHosts(func(_ *gossip.Node, _ int, row *table.Row) bool {
+			return query.Range{Attribute: table.Attribute("cpu"), Low: 0, High: 10}.Holds(row)
+		})},
 		"never partial": {rule: searchcheck.Hidden, tamper: func(_ *gossip.Node, m *searchwire.Message, _ clock.Time) {
 			for _, batch := range batchesOf(m) {
 				batch.Partial = false
