@@ -217,9 +217,12 @@ func (s *Session) takeOperations(l *link, request *kestrelv1.OperateRequest) (cu
 func (s *Session) readResults(l *link) {
 	for response := new(kestrelv1.OperateResponse); l.operate.RecvMsg(response) == nil; {
 		s.mu.Lock()
-		now := time.Now()
+		now, known := time.Now(), s.attached.Load()
 		for _, result := range response.Results {
 			s.answered(l, result, now)
+		}
+		if l != s.pipeline.link && s.attached.Load() != known {
+			s.reopen()
 		}
 		s.pipeline.rouse()
 		s.unlock()

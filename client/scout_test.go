@@ -120,3 +120,17 @@ func TestAnAttachmentThatTheLastNodeMadeIsCarriedToTheNext(t *testing.T) {
 		s.told()
 	})
 }
+
+func TestAnAttachmentFromALateAnswerIsCarriedToTheNextNode(t *testing.T) {
+	playWithNeighbour(t, func(s *scene) {
+		start(func() error { _, err := s.session.TryAcquire(s.Context(), "other/key"); return err })
+		inFlight := s.a.next()
+		s.a.say(&kestrelv1.RenewResponse{MoveTo: []string{"b:1"}})
+		time.Sleep(time.Second)
+		inFlight.answer(&kestrelv1.OperationResult{Acquire: &kestrelv1.AcquireResponse{
+			Cursor: at(2, 20, 0), Fresh: true, Grant: &kestrelv1.Grant{Key: "other/key", Fence: 9},
+		}})
+		time.Sleep(time.Second)
+		s.holds(s.moved() && len(s.b.opened.Cursors) == 2, "b was opened with %v", s.b.opened)
+	})
+}

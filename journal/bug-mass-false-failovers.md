@@ -24,7 +24,7 @@ could follow reached its controller only after the next owner's.
 
 ## Runs
 
-Three at a time, on ten cores each of an otherwise idle machine. All were made before the last fix of the table, which has not run at this size.
+Two or three at a time, on ten cores each of an otherwise idle machine. Only the last two rows have the last fix of the table.
 
 | Build | Result |
 |---|---|
@@ -33,6 +33,8 @@ Three at a time, on ten cores each of an otherwise idle machine. All were made b
 | This, two runs beside one with 56 cells | **All three collapsed** after the region's return, and moved 67,000 to 83,000 records. In the two, hardly a lease was in doubt, half the writes were saved, and a replica never caught up. We do not know why |
 | With the last rule for cut sessions, and tracing; five runs | Stopped at 185 s. One had finished, with 1 false failover. Each had 8 to 25 expiries of healthy sessions with records, and we looked at the first few: each had one record, and was not heard in that cell |
 | 800 sites on 32 cores, dark until repaired; one run | Passed: no false failover, write gap p99 3.3 s |
+| With the last fix, two at a time | Both passed: no false failover or violation. Write gap p99 3.7 and 3.9 s |
+| The same, three at a time, while the host withheld some time | Two were stopped at 225 s, before their checks. The third had no false failover, but **2,531 violations**; those printed were grants after 15 s, and the gap's p99 was 22 s. We did not find out whether the stricter rule for heirs adds to that |
 
 With 56 cells on ten cores, or 40 on seven, the fleet still collapses: writes fall to a tenth and failovers take over 15 s.
 
