@@ -66,6 +66,7 @@ func TestASessionWhoseWritesDoNotReachItsNodeSaysSo(t *testing.T) {
 		playBehind(t, []string{"a:1"}, &hole, func(s *scene) {
 			lease := s.inherit()
 			hole.Store(holed)
+			defer hole.Store(false)
 			// Without the hole the node has the write, and the cell is just slow.
 			putAsync(lease, strings.Repeat("x", 4<<10))
 			time.Sleep(4 * time.Second)

@@ -1249,7 +1249,7 @@ type Heartbeat struct {
 	// Set while the sender's node is short of room.
 	Shortage *Shortage `protobuf:"bytes,31,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	Trust    Trust     `protobuf:"varint,42,opt,name=trust,proto3,enum=kestrel.wire.Trust" json:"trust,omitempty"`
-	// A leader names the sites that it does not hear, and is told which of them others do.
+	// The sites with which the sender exchanges no heartbeats. A leader is told which of its own others hear.
 	Misses []string `protobuf:"bytes,43,rep,name=misses,proto3" json:"misses,omitempty"`
 	Finds  []string `protobuf:"bytes,44,rep,name=finds,proto3" json:"finds,omitempty"`
 	// Counts the sender's heartbeats to the receiver. The sender has lately missed most of the receiver's.

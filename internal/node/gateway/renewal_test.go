@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -74,7 +75,10 @@ func TestAGuestsOpeningThatComesLateMakesTheClientOpenAgain(t *testing.T) {
 	require.NoError(t, err)
 	_, err = api.OpenSession(c.ctx, &kestrelv1.OpenSessionRequest{Session: opened.Session, Name: "owner", Guest: true})
 	require.NoError(t, err)
-	events, err := api.Events(c.ctx, &kestrelv1.EventsRequest{Session: opened.Session})
+	// A node forgets a session that is not renewed, with the same error, but only later.
+	ctx, cancel := context.WithTimeout(c.ctx, 20*time.Second)
+	defer cancel()
+	events, err := api.Events(ctx, &kestrelv1.EventsRequest{Session: opened.Session})
 	require.NoError(t, err)
 	_, err = events.Recv()
 	requireFailure(t, kestrelv1.Failure_NO_SESSION, err)
