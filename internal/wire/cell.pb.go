@@ -2458,7 +2458,10 @@ type StatsQuery struct {
 	// Asks for Stats.controllers.
 	Controllers bool `protobuf:"varint,1,opt,name=controllers,proto3" json:"controllers,omitempty"`
 	// Asks for the newest so many failovers, and as many planned moves.
-	Episodes      uint32 `protobuf:"varint,2,opt,name=episodes,proto3" json:"episodes,omitempty"`
+	Episodes uint32 `protobuf:"varint,2,opt,name=episodes,proto3" json:"episodes,omitempty"`
+	// Asks for Stats.owed and each pool's waiting lots, told apart by which of the prefixes cover them.
+	Survey        bool     `protobuf:"varint,3,opt,name=survey,proto3" json:"survey,omitempty"`
+	Prefixes      []string `protobuf:"bytes,4,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2505,6 +2508,20 @@ func (x *StatsQuery) GetEpisodes() uint32 {
 		return x.Episodes
 	}
 	return 0
+}
+
+func (x *StatsQuery) GetSurvey() bool {
+	if x != nil {
+		return x.Survey
+	}
+	return false
+}
+
+func (x *StatsQuery) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
 }
 
 type ExportQuery struct {
@@ -2899,7 +2916,9 @@ type Stats struct {
 	FailoverRecords uint64            `protobuf:"varint,8,opt,name=failover_records,json=failoverRecords,proto3" json:"failover_records,omitempty"`
 	Controllers     []*Stats_Attached `protobuf:"bytes,9,rep,name=controllers,proto3" json:"controllers,omitempty"`
 	// Newest first within each kind.
-	Episodes      []*Episode `protobuf:"bytes,10,rep,name=episodes,proto3" json:"episodes,omitempty"`
+	Episodes []*Episode `protobuf:"bytes,10,rep,name=episodes,proto3" json:"episodes,omitempty"`
+	// The controllers, as name@site, to which records are to fail back.
+	Owed          []string `protobuf:"bytes,21,rep,name=owed,proto3" json:"owed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3000,6 +3019,13 @@ func (x *Stats) GetControllers() []*Stats_Attached {
 func (x *Stats) GetEpisodes() []*Episode {
 	if x != nil {
 		return x.Episodes
+	}
+	return nil
+}
+
+func (x *Stats) GetOwed() []string {
+	if x != nil {
+		return x.Owed
 	}
 	return nil
 }
@@ -4464,6 +4490,87 @@ func (x *Stats_Sample) GetLot() uint32 {
 	return 0
 }
 
+// Lots is records, or whole bundles, that need an heir.
+type Stats_Lots struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many records each lot has.
+	Size  uint32 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	Count uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// The query's prefixes that cover these keys cover the lots.
+	Keys []string `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Their owner is draining, and keeps them until there is room.
+	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	// The cell has found room, and asked their owner for them.
+	Recalled      bool `protobuf:"varint,5,opt,name=recalled,proto3" json:"recalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stats_Lots) Reset() {
+	*x = Stats_Lots{}
+	mi := &file_wire_cell_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stats_Lots) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stats_Lots) ProtoMessage() {}
+
+func (x *Stats_Lots) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cell_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stats_Lots.ProtoReflect.Descriptor instead.
+func (*Stats_Lots) Descriptor() ([]byte, []int) {
+	return file_wire_cell_proto_rawDescGZIP(), []int{27, 1}
+}
+
+func (x *Stats_Lots) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Stats_Lots) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Stats_Lots) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Stats_Lots) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+func (x *Stats_Lots) GetRecalled() bool {
+	if x != nil {
+		return x.Recalled
+	}
+	return false
+}
+
 type Stats_Attached struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Session    uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -4481,7 +4588,7 @@ type Stats_Attached struct {
 
 func (x *Stats_Attached) Reset() {
 	*x = Stats_Attached{}
-	mi := &file_wire_cell_proto_msgTypes[42]
+	mi := &file_wire_cell_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4493,7 +4600,7 @@ func (x *Stats_Attached) String() string {
 func (*Stats_Attached) ProtoMessage() {}
 
 func (x *Stats_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[42]
+	mi := &file_wire_cell_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4506,7 +4613,7 @@ func (x *Stats_Attached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Attached.ProtoReflect.Descriptor instead.
 func (*Stats_Attached) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{27, 1}
+	return file_wire_cell_proto_rawDescGZIP(), []int{27, 2}
 }
 
 func (x *Stats_Attached) GetSession() uint64 {
@@ -4574,13 +4681,14 @@ type Stats_Pool struct {
 	Rooms []*Stats_Pool_Room `protobuf:"bytes,4,rep,name=rooms,proto3" json:"rooms,omitempty"`
 	// A few of the orphans, if controllers were asked for.
 	Samples       []*Stats_Sample `protobuf:"bytes,10,rep,name=samples,proto3" json:"samples,omitempty"`
+	Waiting       []*Stats_Lots   `protobuf:"bytes,11,rep,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stats_Pool) Reset() {
 	*x = Stats_Pool{}
-	mi := &file_wire_cell_proto_msgTypes[43]
+	mi := &file_wire_cell_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4592,7 +4700,7 @@ func (x *Stats_Pool) String() string {
 func (*Stats_Pool) ProtoMessage() {}
 
 func (x *Stats_Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[43]
+	mi := &file_wire_cell_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4605,7 +4713,7 @@ func (x *Stats_Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Pool.ProtoReflect.Descriptor instead.
 func (*Stats_Pool) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{27, 2}
+	return file_wire_cell_proto_rawDescGZIP(), []int{27, 3}
 }
 
 func (x *Stats_Pool) GetName() string {
@@ -4643,6 +4751,13 @@ func (x *Stats_Pool) GetSamples() []*Stats_Sample {
 	return nil
 }
 
+func (x *Stats_Pool) GetWaiting() []*Stats_Lots {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
 type Stats_Pool_Room struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Site      string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -4659,7 +4774,7 @@ type Stats_Pool_Room struct {
 
 func (x *Stats_Pool_Room) Reset() {
 	*x = Stats_Pool_Room{}
-	mi := &file_wire_cell_proto_msgTypes[44]
+	mi := &file_wire_cell_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4671,7 +4786,7 @@ func (x *Stats_Pool_Room) String() string {
 func (*Stats_Pool_Room) ProtoMessage() {}
 
 func (x *Stats_Pool_Room) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[44]
+	mi := &file_wire_cell_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4684,7 +4799,7 @@ func (x *Stats_Pool_Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Pool_Room.ProtoReflect.Descriptor instead.
 func (*Stats_Pool_Room) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{27, 2, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{27, 3, 0}
 }
 
 func (x *Stats_Pool_Room) GetSite() string {
@@ -4747,7 +4862,7 @@ type Deal_Heir struct {
 
 func (x *Deal_Heir) Reset() {
 	*x = Deal_Heir{}
-	mi := &file_wire_cell_proto_msgTypes[45]
+	mi := &file_wire_cell_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4759,7 +4874,7 @@ func (x *Deal_Heir) String() string {
 func (*Deal_Heir) ProtoMessage() {}
 
 func (x *Deal_Heir) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[45]
+	mi := &file_wire_cell_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4799,7 +4914,7 @@ type SavedSession_Notice struct {
 
 func (x *SavedSession_Notice) Reset() {
 	*x = SavedSession_Notice{}
-	mi := &file_wire_cell_proto_msgTypes[46]
+	mi := &file_wire_cell_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4811,7 +4926,7 @@ func (x *SavedSession_Notice) String() string {
 func (*SavedSession_Notice) ProtoMessage() {}
 
 func (x *SavedSession_Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[46]
+	mi := &file_wire_cell_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5039,11 +5154,13 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"WatchQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"J\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"~\n" +
 	"\n" +
 	"StatsQuery\x12 \n" +
 	"\vcontrollers\x18\x01 \x01(\bR\vcontrollers\x12\x1a\n" +
-	"\bepisodes\x18\x02 \x01(\rR\bepisodes\"7\n" +
+	"\bepisodes\x18\x02 \x01(\rR\bepisodes\x12\x16\n" +
+	"\x06survey\x18\x03 \x01(\bR\x06survey\x12\x1a\n" +
+	"\bprefixes\x18\x04 \x03(\tR\bprefixes\"7\n" +
 	"\vExportQuery\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\"\xff\x03\n" +
@@ -5082,7 +5199,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\t\n" +
-	"\x05OWNER\x10\x02\"\xc9\b\n" +
+	"\x05OWNER\x10\x02\"\x87\n" +
+	"\n" +
 	"\x05Stats\x12-\n" +
 	"\x05homes\x18\x01 \x03(\v2\x17.kestrel.wire.HomeStateR\x05homes\x12.\n" +
 	"\x05pools\x18\x02 \x03(\v2\x18.kestrel.wire.Stats.PoolR\x05pools\x12\x1a\n" +
@@ -5094,10 +5212,17 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x10failover_records\x18\b \x01(\x04R\x0ffailoverRecords\x12>\n" +
 	"\vcontrollers\x18\t \x03(\v2\x1c.kestrel.wire.Stats.AttachedR\vcontrollers\x121\n" +
 	"\bepisodes\x18\n" +
-	" \x03(\v2\x15.kestrel.wire.EpisodeR\bepisodes\x1a,\n" +
+	" \x03(\v2\x15.kestrel.wire.EpisodeR\bepisodes\x12\x12\n" +
+	"\x04owed\x18\x15 \x03(\tR\x04owed\x1a,\n" +
 	"\x06Sample\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
-	"\x03lot\x18\x02 \x01(\rR\x03lot\x1a\x9d\x02\n" +
+	"\x03lot\x18\x02 \x01(\rR\x03lot\x1at\n" +
+	"\x04Lots\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\rR\x04size\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12\x12\n" +
+	"\x04keys\x18\x03 \x03(\tR\x04keys\x12\x12\n" +
+	"\x04held\x18\x04 \x01(\bR\x04held\x12\x1a\n" +
+	"\brecalled\x18\x05 \x01(\bR\brecalled\x1a\x9d\x02\n" +
 	"\bAttached\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x128\n" +
 	"\n" +
@@ -5108,14 +5233,15 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04room\x18\x05 \x01(\rR\x04room\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x124\n" +
 	"\asamples\x18\a \x03(\v2\x1a.kestrel.wire.Stats.SampleR\asamples\x12%\n" +
-	"\x0etotal_capacity\x18\b \x01(\rR\rtotalCapacity\x1a\xf0\x02\n" +
+	"\x0etotal_capacity\x18\b \x01(\rR\rtotalCapacity\x1a\xa4\x03\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x18\n" +
 	"\aorphans\x18\x03 \x01(\x04R\aorphans\x123\n" +
 	"\x05rooms\x18\x04 \x03(\v2\x1d.kestrel.wire.Stats.Pool.RoomR\x05rooms\x124\n" +
 	"\asamples\x18\n" +
-	" \x03(\v2\x1a.kestrel.wire.Stats.SampleR\asamples\x1a\xb4\x01\n" +
+	" \x03(\v2\x1a.kestrel.wire.Stats.SampleR\asamples\x122\n" +
+	"\awaiting\x18\v \x03(\v2\x18.kestrel.wire.Stats.LotsR\awaiting\x1a\xb4\x01\n" +
 	"\x04Room\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\rR\bcapacity\x12\x1c\n" +
@@ -5322,7 +5448,7 @@ func file_wire_cell_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_cell_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_wire_cell_proto_goTypes = []any{
 	(Code)(0),                   // 0: kestrel.wire.Code
 	(MoveStep_Step)(0),          // 1: kestrel.wire.MoveStep.Step
@@ -5371,13 +5497,14 @@ var file_wire_cell_proto_goTypes = []any{
 	(*SavedCell)(nil),           // 44: kestrel.wire.SavedCell
 	(*SavedReceipts)(nil),       // 45: kestrel.wire.SavedReceipts
 	(*Stats_Sample)(nil),        // 46: kestrel.wire.Stats.Sample
-	(*Stats_Attached)(nil),      // 47: kestrel.wire.Stats.Attached
-	(*Stats_Pool)(nil),          // 48: kestrel.wire.Stats.Pool
-	(*Stats_Pool_Room)(nil),     // 49: kestrel.wire.Stats.Pool.Room
-	(*Deal_Heir)(nil),           // 50: kestrel.wire.Deal.Heir
-	(*SavedSession_Notice)(nil), // 51: kestrel.wire.SavedSession.Notice
-	(*Shortage)(nil),            // 52: kestrel.wire.Shortage
-	(*Episode)(nil),             // 53: kestrel.wire.Episode
+	(*Stats_Lots)(nil),          // 47: kestrel.wire.Stats.Lots
+	(*Stats_Attached)(nil),      // 48: kestrel.wire.Stats.Attached
+	(*Stats_Pool)(nil),          // 49: kestrel.wire.Stats.Pool
+	(*Stats_Pool_Room)(nil),     // 50: kestrel.wire.Stats.Pool.Room
+	(*Deal_Heir)(nil),           // 51: kestrel.wire.Deal.Heir
+	(*SavedSession_Notice)(nil), // 52: kestrel.wire.SavedSession.Notice
+	(*Shortage)(nil),            // 53: kestrel.wire.Shortage
+	(*Episode)(nil),             // 54: kestrel.wire.Episode
 }
 var file_wire_cell_proto_depIdxs = []int32{
 	6,  // 0: kestrel.wire.Command.operations:type_name -> kestrel.wire.Operation
@@ -5385,7 +5512,7 @@ var file_wire_cell_proto_depIdxs = []int32{
 	37, // 2: kestrel.wire.Command.keep:type_name -> kestrel.wire.SessionRound
 	38, // 3: kestrel.wire.Command.deal:type_name -> kestrel.wire.Deal
 	39, // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
-	52, // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
+	53, // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
 	7,  // 6: kestrel.wire.Operation.write:type_name -> kestrel.wire.Write
 	10, // 7: kestrel.wire.Operation.acquire:type_name -> kestrel.wire.Acquire
 	11, // 8: kestrel.wire.Operation.cancel:type_name -> kestrel.wire.Cancel
@@ -5424,32 +5551,33 @@ var file_wire_cell_proto_depIdxs = []int32{
 	3,  // 41: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
 	30, // 42: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
 	33, // 43: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
-	48, // 44: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
-	47, // 45: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
-	53, // 46: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
+	49, // 44: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
+	48, // 45: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
+	54, // 46: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
 	4,  // 47: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
 	41, // 48: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
 	36, // 49: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
 	35, // 50: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
 	9,  // 51: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
-	50, // 52: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	51, // 52: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
 	9,  // 53: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
 	40, // 54: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
 	40, // 55: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
 	42, // 56: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
 	9,  // 57: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	51, // 58: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	52, // 59: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	52, // 58: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	53, // 59: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
 	9,  // 60: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
 	46, // 61: kestrel.wire.Stats.Attached.samples:type_name -> kestrel.wire.Stats.Sample
-	49, // 62: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	50, // 62: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
 	46, // 63: kestrel.wire.Stats.Pool.samples:type_name -> kestrel.wire.Stats.Sample
-	22, // 64: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	47, // 64: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	22, // 65: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }
@@ -5489,7 +5617,7 @@ func file_wire_cell_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cell_proto_rawDesc), len(file_wire_cell_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -132,7 +132,9 @@ type PoolMember struct {
 	// The keys that the session may hold, or empty for all.
 	Prefixes []string `protobuf:"bytes,6,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	// The prefixes are left out, and are those of the message's member before.
-	SamePrefixes  bool `protobuf:"varint,7,opt,name=same_prefixes,json=samePrefixes,proto3" json:"same_prefixes,omitempty"`
+	SamePrefixes bool `protobuf:"varint,7,opt,name=same_prefixes,json=samePrefixes,proto3" json:"same_prefixes,omitempty"`
+	// The session's name@site, if records fail back to it.
+	Origin        string `protobuf:"bytes,8,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +216,13 @@ func (x *PoolMember) GetSamePrefixes() bool {
 		return x.SamePrefixes
 	}
 	return false
+}
+
+func (x *PoolMember) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
 }
 
 // StandbyPlan divides a session's capacity among cells. Its lists run in parallel.
@@ -457,7 +466,7 @@ const file_wire_standby_proto_rawDesc = "" +
 	"invitation\x12K\n" +
 	"\x11invitation_answer\x18\x05 \x01(\v2\x1e.kestrel.wire.InvitationAnswerR\x10invitationAnswer\x12\x0e\n" +
 	"\x02to\x18\x06 \x01(\tR\x02to\x12\x16\n" +
-	"\x06origin\x18\a \x01(\tR\x06origin\"\xe3\x01\n" +
+	"\x06origin\x18\a \x01(\tR\x06origin\"\xfb\x01\n" +
 	"\n" +
 	"PoolMember\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x1a\n" +
@@ -466,7 +475,8 @@ const file_wire_standby_proto_rawDesc = "" +
 	"\aholding\x18\x04 \x03(\x04R\aholding\x12-\n" +
 	"\x04plan\x18\x05 \x01(\v2\x19.kestrel.wire.StandbyPlanR\x04plan\x12\x1a\n" +
 	"\bprefixes\x18\x06 \x03(\tR\bprefixes\x12#\n" +
-	"\rsame_prefixes\x18\a \x01(\bR\fsamePrefixes\"]\n" +
+	"\rsame_prefixes\x18\a \x01(\bR\fsamePrefixes\x12\x16\n" +
+	"\x06origin\x18\b \x01(\tR\x06origin\"]\n" +
 	"\vStandbyPlan\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05cells\x18\x02 \x03(\x04R\x05cells\x12\x1e\n" +

@@ -2,10 +2,13 @@ package lease
 
 import "example.com/kestrel/internal/wire"
 
-// census adds to a cell's statistics what only operators ask for.
+// census adds to a cell's statistics what only operators and surveyors ask for.
 func (s *State) census(query *wire.StatsQuery, stats *wire.Stats) *wire.Stats {
 	stats.Episodes = s.history.latest(int(query.GetEpisodes()))
 	s.effort += len(s.attached) * scannedEffort
+	if query.GetSurvey() {
+		s.survey(query.Prefixes, stats)
+	}
 	if !query.GetControllers() {
 		return stats
 	}

@@ -6,28 +6,18 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// A plan sets room aside for at most this many orphans of a pool. More than that are waiting for an
-// heir that the pool does not have.
-const maxOrphansPlanned = 2 * DealRecords
-
 // plan is the recalls chosen so far, and the room that they leave.
 type plan struct {
 	*State
 	ready   func(SessionID) bool
 	recalls []*wire.Recall
 	seen    map[lotName]bool
-	// rooms lists each pool's heirs, once the pool has been looked at.
-	rooms map[string][]*room
-}
-
-// room is what an heir can still inherit once the planned moves are over.
-type room struct {
-	heir *session
-	left int
+	// rooms has the pools that have been looked at.
+	rooms map[string]*rooms
 }
 
 func (s *State) newPlan(ready func(SessionID) bool) *plan {
-	return &plan{State: s, ready: ready, seen: map[lotName]bool{}, rooms: map[string][]*room{}}
+	return &plan{State: s, ready: ready, seen: map[lotName]bool{}, rooms: map[string]*rooms{}}
 }
 
 // PlanRecalls chooses the next leases that should move by plan: those of draining sessions that
@@ -67,9 +57,21 @@ func (p *plan) add(lot []*record, next succession) {
 
 func awaited(r *record) bool { return len(r.queue) > 0 }
 
+func allAwaited(lot []*record) bool {
+	return !slices.ContainsFunc(lot, func(r *record) bool { return !awaited(r) })
+}
+
 func (p *plan) failBack(c *session, displaced *recordTree, limit int) {
 	displaced.Ascend(func(r *record) bool {
 		switch {
+		case r.orphan:
+			if name := r.lotName(); !p.seen[name] {
+				p.seen[name] = true
+				if lot := r.unownedLot(); p.mayHold(c, lot...) {
+					p.add([]*record{r}, succession{to: c.id})
+					limit -= len(lot)
+				}
+			}
 		case !r.held() || awaited(r) || !p.mayHold(c, r):
 		case r.recalled:
 			limit--
@@ -88,22 +90,52 @@ func (p *plan) drain(c *session, limit int) {
 		// It has only just attached, or will soon expire.
 		return
 	}
-	c.records.Ascend(func(r *record) bool {
-		if limit <= 0 {
-			return false
-		}
-		if r.recalled {
-			return true
-		}
-		if lot := p.newLot(r); len(lot) > 0 {
-			next := p.bequeath(c, lot)
-			if next.to != 0 || !slices.ContainsFunc(lot, func(r *record) bool { return !awaited(r) }) || p.reserve(r.pool, nil, lot) {
+	var lots [][]*record
+	listed := 0
+	// The largest lots go first, while there is most room.
+	recall := func() {
+		slices.SortStableFunc(lots, func(a, b []*record) int { return len(b) - len(a) })
+		for _, lot := range lots {
+			if limit <= 0 {
+				break
+			}
+			if next := p.bequeath(c, lot); next.to != 0 || allAwaited(lot) || p.reserve(lot[0].pool, lot) {
 				p.add(lot, next)
 				limit -= len(lot)
 			}
 		}
-		return true
+		lots, listed = lots[:0], 0
+	}
+	c.records.Ascend(func(r *record) bool {
+		if !r.recalled {
+			if lot := p.newLot(r); len(lot) > 0 {
+				lots, listed = append(lots, lot), listed+len(lot)
+			}
+		}
+		if listed >= DealRecords {
+			recall()
+		}
+		return limit > 0
 	})
+	recall()
+}
+
+// applyRecall carries out one of PlanRecalls' choices, unless the record has changed hands since.
+func (s *State) applyRecall(recall *wire.Recall) {
+	r, next := s.records[recall.Key], succession{to: SessionID(recall.Successor), inherits: recall.Bequeathed}
+	switch to := s.sessions[next.to]; {
+	case r == nil || !r.home.serving() || r.fence != Fence(recall.Fence):
+	case r.held():
+		s.recall(r, next)
+	case s.current() && r.orphan && to != nil && to.name == r.origin && to.Controller.Failback && !to.Draining:
+		// An orphan fails back with nobody to ask.
+		if lot := r.unownedLot(); s.mayHold(to, lot...) {
+			for _, mate := range lot {
+				s.pass(mate, claim{session: to})
+			}
+			s.arrived(lot)
+		}
+	}
 }
 
 func (s *State) successorOf(c *session) *session {
@@ -113,66 +145,19 @@ func (s *State) successorOf(c *session) *session {
 	return nil
 }
 
+func (c *session) replacedBy(successor *session) bool { return c.Chosen || successor.name == c.name }
+
 // bequeath gives a lot to a leaving session's successor, if that can take it. One that takes the
 // session's place holds each record as the session did.
 func (p *plan) bequeath(c *session, lot []*record) succession {
 	switch successor := p.successorOf(c); {
 	case successor == nil || !p.mayHold(successor, lot...):
-	case c.Chosen || successor.name == c.name:
+	case c.replacedBy(successor):
 		return succession{to: successor.id, inherits: lot[0].inherited}
-	case p.reserve(lot[0].pool, successor, lot):
+	case p.reserveWith(lot[0].pool, successor, lot):
 		return succession{to: successor.id, inherits: true}
 	}
 	return succession{}
-}
-
-// reserve sets room aside for a lot with an heir of a pool, or with the given one only.
-func (p *plan) reserve(pool string, only *session, lot []*record) bool {
-	for _, room := range p.roomsIn(pool) {
-		if room.left >= len(lot) && (only == nil || room.heir == only) && p.mayHold(room.heir, lot...) {
-			room.left -= len(lot)
-			return true
-		}
-	}
-	return false
-}
-
-// roomsIn is the room in a pool that orphans and open recalls will not fill.
-func (p *plan) roomsIn(pool string) []*room {
-	rooms, known := p.rooms[pool]
-	if known || p.pools[pool] == nil {
-		return rooms
-	}
-	for _, c := range p.attached {
-		if c.Controller.Pool == pool && c.room() > 0 && p.ready(c.id) {
-			rooms = append(rooms, &room{c, c.room()})
-		}
-	}
-	if p.rooms[pool] = rooms; len(rooms) == 0 {
-		return nil
-	}
-	left := maxOrphansPlanned
-	p.pools[pool].orphans.Ascend(func(r *record) bool {
-		p.reserve(pool, nil, []*record{r})
-		left--
-		return left > 0
-	})
-	counted := map[lotName]bool{}
-	for _, c := range p.attached {
-		left := c.recalled
-		// A recall moves a record to the end of its owner's stream.
-		c.records.Descend(func(r *record) bool {
-			if r.recalled {
-				left--
-			}
-			if name := r.lotName(); r.recalled && r.pool == pool && !awaited(r) && (r.next.to == 0 || r.next.inherits) && !counted[name] {
-				counted[name] = true
-				p.reserve(pool, p.sessions[r.next.to], slices.Concat(p.heldLot(r), r.gathered(c.id)))
-			}
-			return left > 0
-		})
-	}
-	return rooms
 }
 
 // drained returns the test of whether a drain names a controller.

@@ -86,7 +86,9 @@ func byFence() *recordTree {
 
 func (r *record) held() bool { return r.owner.session != nil && !r.owner.ended }
 
-func (r *record) displaced() bool { return r.origin != "" && r.held() && r.owner.name != r.origin }
+func (r *record) displaced() bool {
+	return r.origin != "" && (r.orphan || r.held() && r.owner.name != r.origin)
+}
 
 // originAcquire is the acquire that last decided the record's pool and origin, or zero.
 func (r *record) originAcquire() uint64 { return cmp.Or(r.owner.acquire, r.acquired) }
@@ -202,7 +204,7 @@ func (s *State) unlink(r *record) {
 			delete(s.pools, r.pool)
 		}
 	}
-	if r.origin == "" || r.owner.session == nil || r.owner.name == r.origin {
+	if r.origin == "" || !r.orphan && (r.owner.session == nil || r.owner.name == r.origin) {
 		return
 	}
 	if displaced := s.displaced[r.origin]; displaced != nil {

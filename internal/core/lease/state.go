@@ -53,7 +53,7 @@ type State struct {
 	// endedNow lists the sessions that the current entry has ended.
 	endedNow []SessionID
 	pools    map[string]*pool
-	// displaced holds, by the controller that they return to, the records that another one holds.
+	// displaced holds, by the controller that they return to, the records that another one holds or nobody does.
 	displaced map[string]*recordTree
 
 	// written is the result of the last write that applied. Each is encoded before the next.
@@ -122,9 +122,7 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 		s.deal(command.Deal.Heirs)
 	}
 	for _, recall := range command.Recalls {
-		if r := s.records[recall.Key]; r != nil && r.home.serving() && r.held() && r.fence == Fence(recall.Fence) {
-			s.recall(r, succession{to: SessionID(recall.Successor), inherits: recall.Bequeathed})
-		}
+		s.applyRecall(recall)
 	}
 	return answer
 }

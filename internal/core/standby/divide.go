@@ -7,17 +7,17 @@ import (
 	"example.com/kestrel/internal/core/group"
 )
 
-// divide shares a member's free capacity among its cells: first to records that wait for an heir,
+// divide shares a member's free capacity among its cells: first what it has promised to lots that wait,
 // and the rest by what each cell would ask of this member.
 func divide(s *seat, demands map[group.ID]Demand, heirs map[group.ID]int) Plan {
 	plan := Plan{}
 	cells := slices.Sorted(maps.Keys(s.cells))
-	starved, weights := make([]float64, len(cells)), make([]float64, len(cells))
-	waiting := 0
+	weights := make([]float64, len(cells))
 	for i, cell := range cells {
-		d := demands[cell]
-		starved[i], weights[i] = float64(d.Starved), float64(d.need())/float64(heirs[cell])
-		waiting += d.Starved
+		weights[i] = float64(demands[cell].need()) / float64(heirs[cell])
+	}
+	for _, cell := range s.Owed {
+		plan[cell] = 0
 	}
 	if len(cells) > 0 {
 		// A cell without records gets a little, for those that it may have before the next plan.
@@ -28,11 +28,9 @@ func divide(s *seat, demands map[group.ID]Demand, heirs map[group.ID]int) Plan {
 		for i := range weights {
 			weights[i] = max(weights[i], least)
 		}
-		// All that waits is offered, not a share of it, because it may be one bundle.
-		urgent := min(s.free(), waiting)
-		first, rest := apportion(urgent, starved, s.Session), apportion(s.free()-urgent, weights, s.Session)
+		rest := apportion(s.unpromised(), weights, s.Session)
 		for i, cell := range cells {
-			plan[cell] = first[i] + rest[i]
+			plan[cell] = s.promised[cell] + rest[i]
 		}
 	}
 	for cell, count := range s.Inherited {
@@ -64,7 +62,7 @@ func apportion(total int, weights []float64, seed uint64) []int {
 }
 
 // goodEnough reports whether a member's current plan is within a quarter of the ideal one.
-func goodEnough(s *seat, ideal Plan, demands map[group.ID]Demand) bool {
+func goodEnough(s *seat, ideal Plan) bool {
 	if s.Current == nil || len(s.Current) != len(ideal) {
 		return false
 	}
@@ -72,7 +70,7 @@ func goodEnough(s *seat, ideal Plan, demands map[group.ID]Demand) bool {
 	for cell, capacity := range ideal {
 		current, had := s.Current[cell]
 		room, wantedRoom := current-s.Inherited[cell], capacity-s.Inherited[cell]
-		if !had || room < wantedRoom-wantedRoom/4 || demands[cell].Starved > 0 && room < wantedRoom {
+		if !had || room < wantedRoom-wantedRoom/4 || room < s.promised[cell] {
 			return false
 		}
 		committed += max(current, s.Inherited[cell])

@@ -7,6 +7,9 @@
 // takes one of that region's cells, so that its records spread evenly, and members at the sites that
 // will then be busiest take none. Other regions stand by only where room is short. A plan changes
 // as little as it can, because each change is an entry in a cell's log.
+//
+// Lots that wait for an heir come before all that. Each is promised room at one member that may hold
+// all of it, and at others if the cell leaves that room unused.
 package standby
 
 import (
@@ -14,6 +17,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"example.com/kestrel/internal/core/group"
 )
@@ -60,8 +64,11 @@ type Demand struct {
 	// SuccessorRoom is what members in the succeeding region can still inherit, and SuccessorHeirs
 	// how many of them have room.
 	SuccessorRoom, SuccessorHeirs int
-	// Starved is how many records have lost their owner and find no heir.
-	Starved int
+	// Waiting is what finds no heir, as of the time At, which is not zero.
+	Waiting []Lots
+	At      time.Duration
+	// starved is how many of those records some member could take.
+	starved int
 }
 
 // need is how many records the planning region should be ready to inherit.
@@ -88,6 +95,8 @@ type Member struct {
 	Session  uint64
 	Capacity int
 	Site     string
+	// Prefixes are those of the keys that it may hold, or empty for all.
+	Prefixes []string
 	// Relays says that the site carries the renewals of others.
 	Relays bool
 	// Home is the cell of the member's site, with which it always stands by, or zero.
@@ -97,6 +106,10 @@ type Member struct {
 	Inherited map[group.ID]int
 	// Current is nil for a member that has no plan yet.
 	Current Plan
+	// Promises is carried from one plan to the next.
+	Promises Promises
+	// Owed is the cells with records that are to fail back to it, which they can only while it is attached.
+	Owed []group.ID
 }
 
 func (m Member) free() int {
@@ -111,6 +124,8 @@ func (m Member) free() int {
 type seat struct {
 	Member
 	cells map[group.ID]bool
+	// promised is the room that is set aside for lots that wait.
+	promised map[group.ID]int
 	// load counts the member's cells in the region being dealt.
 	load int
 }
@@ -120,7 +135,7 @@ func Plans(members []Member, demands []Demand) []Plan {
 	seats := make([]*seat, len(members))
 	var open []*seat
 	for i, m := range members {
-		seats[i] = &seat{Member: m, cells: map[group.ID]bool{}}
+		seats[i] = &seat{Member: m, cells: map[group.ID]bool{}, promised: map[group.ID]int{}}
 		if m.free() > 0 {
 			open = append(open, seats[i])
 		}
@@ -129,7 +144,12 @@ func Plans(members []Member, demands []Demand) []Plan {
 
 	regions := map[string][]Demand{}
 	byCell := map[group.ID]Demand{}
+	claims, starved := claimsOn(open, demands), map[group.ID]int{}
+	for _, c := range claims {
+		starved[c.cell] += c.Size * c.Count
+	}
 	for _, d := range demands {
+		d.starved, d.Records = starved[d.Cell], max(d.Records, starved[d.Cell])
 		byCell[d.Cell] = d
 		regions[d.Region] = append(regions[d.Region], d)
 	}
@@ -139,10 +159,11 @@ func Plans(members []Member, demands []Demand) []Plan {
 		able := unburdened(open, cells)
 		deal(able, cells, wantedHeirs(able, cells, len(demands) <= fewCells))
 	}
+	promiseRoom(seats, claims, byCell)
 
 	heirs := map[group.ID]int{}
 	for _, s := range seats {
-		if s.Home != 0 {
+		if s.Home != 0 && s.Capacity > 0 {
 			s.cells[s.Home] = true
 		}
 		for cell := range s.cells {
@@ -151,7 +172,7 @@ func Plans(members []Member, demands []Demand) []Plan {
 	}
 	plans := make([]Plan, len(seats))
 	for i, s := range seats {
-		if plans[i] = divide(s, byCell, heirs); goodEnough(s, plans[i], byCell) {
+		if plans[i] = divide(s, byCell, heirs); goodEnough(s, plans[i]) {
 			plans[i] = s.Current
 		}
 	}
@@ -163,7 +184,7 @@ func Plans(members []Member, demands []Demand) []Plan {
 func unburdened(open []*seat, cells []Demand) []*seat {
 	need, voters := 0, map[string]bool{}
 	for _, d := range cells {
-		if d.Role == Leads || d.Starved > 0 {
+		if d.Role == Leads || d.starved > 0 {
 			return open
 		}
 		need += d.need()
@@ -198,8 +219,8 @@ func wantedHeirs(open []*seat, cells []Demand, smallFleet bool) []int {
 		if d.need() > 0 || smallFleet {
 			share = max(share, fewHeirs)
 		}
-		if d.Starved > 0 {
-			share = max(share, fewHeirs+2*d.Starved*len(open)/free)
+		if d.starved > 0 {
+			share = max(share, fewHeirs+2*d.starved*len(open)/free)
 		}
 		wanted[i] = min(share, len(open))
 	}
@@ -255,7 +276,7 @@ func deal(open []*seat, cells []Demand, wanted []int) {
 					best = s
 				}
 			}
-			if best.load >= limit && counts[i] >= max(fewHeirs, wanted[i]-wanted[i]/4) && d.Starved == 0 {
+			if best.load >= limit && counts[i] >= max(fewHeirs, wanted[i]-wanted[i]/4) && d.starved == 0 {
 				break
 			}
 			give(best, i)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -126,7 +127,7 @@ func TestOrphansComeFirst(t *testing.T) {
 	members, demands := reference(200, 2)
 	follow(t, members, demands)
 	starved := &demands[70]
-	starved.Starved = 300
+	starved.Waiting = []Lots{{Size: 1, Count: 300}}
 	follow(t, members, demands)
 	_, total := room(members, starved.Cell)
 	require.GreaterOrEqual(t, total, 300)
@@ -135,7 +136,7 @@ func TestOrphansComeFirst(t *testing.T) {
 func TestInheritedRecordsUseUpCapacity(t *testing.T) {
 	members, demands := reference(3, 10)
 	members[0].Inherited = map[group.ID]int{demands[30].Cell: 10}
-	demands[31].Starved = 5
+	demands[31].Waiting = []Lots{{Size: 1, Count: 5}}
 	follow(t, members, demands)
 	require.Equal(t, Plan{members[0].Home: 0, demands[30].Cell: 10}, members[0].Current)
 }
@@ -189,6 +190,31 @@ func TestLeasesInManyCellsChangeNoPlan(t *testing.T) {
 		members[i].Holding = []group.ID{demands[20+i%60].Cell, demands[20+i%7].Cell}
 	}
 	require.Zero(t, follow(t, members, demands))
+}
+
+func TestRoomForARecalledLotGoesToNoOtherDrain(t *testing.T) {
+	members := []Member{{Session: 1, Capacity: 10, Promises: Promises{}}}
+	demands := []Demand{
+		{Cell: group.Cell(1, 1), Waiting: []Lots{{Size: 8, Count: 1, Recalled: true}}},
+		{Cell: group.Cell(1, 2), Waiting: []Lots{{Size: 9, Count: 1, Held: true}}},
+	}
+	for now := time.Second; now < 10*patience; now += time.Second {
+		demands[0].At, demands[1].At = now, now
+		follow(t, members, demands)
+		require.GreaterOrEqual(t, members[0].Current[demands[0].Cell], 8)
+	}
+}
+
+func TestAMemberAttachesWhereverItIsOwedRecords(t *testing.T) {
+	members, demands := reference(200, 1950)
+	follow(t, members, demands)
+	for _, d := range demands {
+		members[0].Owed = append(members[0].Owed, d.Cell)
+	}
+	members[1].Capacity, members[1].Owed = 0, members[0].Owed[70:71]
+	follow(t, members, demands)
+	require.Len(t, members[0].Current, len(demands))
+	require.Equal(t, Plan{demands[70].Cell: 0}, members[1].Current)
 }
 
 func BenchmarkPlans(b *testing.B) {

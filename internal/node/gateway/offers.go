@@ -47,7 +47,10 @@ type standbyStatus struct {
 	complete bool
 }
 
-func (s *session) standsBy() bool { return s.capacity > 0 && !s.draining }
+// standsBy reports whether the session follows a plan: to inherit, or to get back what its name has lost.
+func (s *session) standsBy() bool {
+	return (s.capacity > 0 || s.controller.Failback && s.controller.Pool != "") && !s.draining
+}
 
 // adjustOffers moves the session's attachments towards its plan. Capacity is taken back from one
 // cell before it is given to another, so that the session inherits no more than it asked for.
@@ -77,7 +80,7 @@ func (s *session) adjustOffers(now time.Time) {
 			if !l.attached() || !l.exact || wanted != l.offered {
 				s.setOffer(l, wanted)
 			}
-		case !l.attached() || s.standsBy() && s.plan == nil:
+		case !l.attached() || s.standsBy() && s.capacity > 0 && s.plan == nil:
 		case s.mayLeave(l, now) && (l.offered > 0 || now.Sub(l.usedAt) > idleAfter):
 			s.leaveIfIdle(l, now)
 		case l.offered > 0:
@@ -143,7 +146,7 @@ func (s *session) detach(cell group.ID, detach *wire.Detach, done func(*wire.Res
 }
 
 func (s *session) standbyStatus() standbyStatus {
-	status := standbyStatus{complete: s.plan != nil && s.standsBy()}
+	status := standbyStatus{complete: s.plan != nil && s.standsBy() && s.capacity > 0}
 	for cell := range s.plan {
 		if l := s.links[cell]; l != nil && l.attached() && (l.exact || l.offered > 0) {
 			status.cells++

@@ -32,14 +32,17 @@ func teamName(e *enrolment) string {
 // reaches reports whether a member may hold some key of these homes.
 func (t *team) reaches(homes []*wire.HomeState) bool {
 	for prefix := range t.prefixes {
-		within := func(home *wire.HomeState) bool {
-			return home.Phase != wire.HomeState_MOVED && (strings.HasPrefix(home.Name, prefix) || strings.HasPrefix(prefix, home.Name+"/"))
-		}
-		if strings.HasPrefix(prefix, limits.AnyHome) || slices.ContainsFunc(homes, within) {
+		if reaches(prefix, homes) {
 			return true
 		}
 	}
 	return len(t.prefixes) == 0
+}
+
+func reaches(prefix string, homes []*wire.HomeState) bool {
+	return strings.HasPrefix(prefix, limits.AnyHome) || slices.ContainsFunc(homes, func(home *wire.HomeState) bool {
+		return home.Phase != wire.HomeState_MOVED && (strings.HasPrefix(home.Name, prefix) || strings.HasPrefix(prefix, home.Name+"/"))
+	})
 }
 
 // teams sorts the members by pool and by team.
@@ -51,6 +54,12 @@ func (v *surveyor) teams() map[string]map[string]*team {
 		first      *string
 	}
 	pools, names := map[string]map[string]*team{}, map[listKey]string{}
+	owed := map[string][]group.ID{}
+	for cell, c := range v.cells {
+		for _, name := range c.owed {
+			owed[name] = append(owed[name], cell)
+		}
+	}
 	for session, e := range v.members {
 		if pools[e.Pool] == nil {
 			pools[e.Pool] = map[string]*team{}
@@ -74,6 +83,7 @@ func (v *surveyor) teams() map[string]map[string]*team {
 		t.members[session] = &standby.Member{
 			Session: session, Capacity: int(e.Capacity), Site: e.site, Relays: slices.Contains(carriers, e.site),
 			Home: group.ID(e.HomeCell), Inherited: map[group.ID]int{}, Current: e.plan,
+			Prefixes: e.Prefixes, Promises: e.promises, Owed: owed[e.Origin],
 		}
 	}
 	return pools
@@ -94,9 +104,9 @@ func (v *surveyor) replan(cells []group.ID) {
 			demands := make([]standby.Demand, len(cells))
 			for i, cell := range cells {
 				c := censuses[cell]
-				d := v.demand(cell, c.pools[pool], c.before[pool], t.members)
+				d := v.demand(cell, c, pool, t.members)
 				if !t.reaches(c.homes) {
-					d.Records, d.Starved = 0, 0
+					d.Records = 0
 				}
 				// The successor's heirs may all be of another team.
 				if len(teams) > 1 {
@@ -115,8 +125,8 @@ func (v *surveyor) replan(cells []group.ID) {
 
 // demand sums up a cell's account of a pool, and notes in members what each holds there. A member
 // that is being drained is taken out, so that its plan stays as it is.
-func (v *surveyor) demand(cell group.ID, pool, before *wire.Stats_Pool, members map[uint64]*standby.Member) standby.Demand {
-	fleet := v.config.Topology()
+func (v *surveyor) demand(cell group.ID, c census, name string, members map[uint64]*standby.Member) standby.Demand {
+	fleet, pool := v.config.Topology(), c.pools[name]
 	voters, _ := v.config.Caller.Table().Voters(cell)
 	leads, succeeds := placement.Succession(fleet, voters)
 	d := standby.Demand{Cell: cell, Region: leads, Voters: voters, Records: int(pool.GetRecords())}
@@ -148,12 +158,34 @@ func (v *surveyor) demand(cell group.ID, pool, before *wire.Stats_Pool, members 
 			member.Holding, member.Inherited[cell] = append(member.Holding, cell), int(r.Inherited)
 		}
 	}
-	// Orphans that the cell has room for and is still dealing out need no help.
-	if orphans := int(pool.GetOrphans()); orphans > room || pool.GetOrphans() == before.GetOrphans() {
-		d.Starved = orphans
+	// A cell that has stopped answering can use no room.
+	if time.Since(c.at) < answerWait+surveyPeriod && needsHelp(cell, pool, c.before[name], room, members) {
+		d.At = c.at.Sub(v.began)
+		for _, lots := range pool.Waiting {
+			d.Waiting = append(d.Waiting, standby.Lots{Size: int(lots.Size), Count: int(lots.Count), Keys: lots.Keys, Held: lots.Held, Recalled: lots.Recalled})
+		}
 	}
-	d.Records = max(d.Records, d.Starved)
 	return d
+}
+
+// needsHelp is false for a cell that has room for what waits, was promised none of it, and is still dealing.
+func needsHelp(cell group.ID, pool, before *wire.Stats_Pool, room int, members map[uint64]*standby.Member) bool {
+	count := func(pool *wire.Stats_Pool) (records int) {
+		for _, lots := range pool.GetWaiting() {
+			records += int(lots.Size) * int(lots.Count)
+		}
+		return records
+	}
+	waiting, waited := count(pool), count(before)
+	if waiting == 0 {
+		return false
+	}
+	for _, member := range members {
+		if _, promised := member.Promises[cell]; promised {
+			return true
+		}
+	}
+	return waiting > room || waited > 0 && waiting >= waited
 }
 
 func (v *surveyor) publish(members []standby.Member, plans []standby.Plan) {

@@ -39,3 +39,14 @@ func TestADrainPassesOverAnotherTenantsControllerOfTheName(t *testing.T) {
 	require.NoError(t, old.DrainTo(c.ctx, "next"))
 	require.Equal(t, "east/a", next.awaitPush().Key())
 }
+
+func TestARecordFailsBackToAControllerWithoutCapacity(t *testing.T) {
+	c := newCluster(t)
+	origin := client.Controller{Name: "owner", Pool: "pool", Failback: true, TTL: limits.DefaultTTL}
+	heir := c.open(c.nodes["r2-s1"].addr, client.Controller{Name: "heir", Pool: "pool", Capacity: 10})
+	owner := c.open(c.nodes["r0-s1"].addr, origin)
+	owner.hold("west/a", "value")
+	owner.client.Close()
+	require.Equal(t, "west/a", heir.awaitPush().Key())
+	require.Equal(t, "west/a", c.open(c.nodes["r0-s1"].addr, origin).awaitPush().Key())
+}

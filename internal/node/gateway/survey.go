@@ -43,21 +43,30 @@ type enrolment struct {
 	site   string
 	seenAt time.Time
 	plan   standby.Plan
+	// promises belongs to the goroutine that plans.
+	promises standby.Promises
 }
 
 // census is a cell's latest account of its pools, and the one before.
 type census struct {
 	pools, before map[string]*wire.Stats_Pool
 	homes         []*wire.HomeState
+	// owed names the controllers to which records are to fail back.
+	owed []string
+	at   time.Time
 	// restsUntil is when the cell is next worth asking.
 	restsUntil time.Time
 }
+
+// waits reports whether a pool has records that need an heir.
+func waits(pool *wire.Stats_Pool) bool { return pool.Orphans > 0 || len(pool.Waiting) > 0 }
 
 // surveyor plans the standbys of the pool members that report to it, normally a whole region's.
 // One node asks the cells so that each of hundreds need not, and sees enough members to deal the
 // cells out evenly. Its state is soft: members bring their plans to the next surveyor.
 type surveyor struct {
 	config  Config
+	began   time.Time
 	arrival signal
 	// awaited holds the cells that have been asked and have yet to answer.
 	awaited sync.Map
@@ -74,7 +83,7 @@ type surveyor struct {
 }
 
 func newSurveyor(config Config) *surveyor {
-	return &surveyor{config: config, arrival: newSignal(), members: map[uint64]*enrolment{}, cells: map[group.ID]census{}}
+	return &surveyor{config: config, began: time.Now(), arrival: newSignal(), members: map[uint64]*enrolment{}, cells: map[group.ID]census{}}
 }
 
 // enrol takes a node's report, and answers with the plans that the node does not have.
@@ -96,7 +105,7 @@ func (v *surveyor) enrol(site string, members []*wire.PoolMember) {
 		}
 		e, followed := v.members[member.Plan.Session], decodePlan(member.Plan)
 		if e == nil {
-			e = &enrolment{}
+			e = &enrolment{promises: standby.Promises{}}
 			v.members[member.Plan.Session] = e
 			v.arrival.notify()
 			if len(followed) > 0 {
@@ -149,9 +158,9 @@ func (v *surveyor) scope(now time.Time) (cells, far []group.ID) {
 		clear(v.cells)
 		return nil, nil
 	}
-	used, pools := map[group.ID]bool{}, map[string]bool{}
+	used, pools, origins := map[group.ID]bool{}, map[string]bool{}, map[string]bool{}
 	for _, e := range v.members {
-		used[group.ID(e.HomeCell)], pools[e.Pool] = true, true
+		used[group.ID(e.HomeCell)], pools[e.Pool], origins[e.Origin] = true, true, true
 		for _, cell := range e.Holding {
 			used[group.ID(cell)] = true
 		}
@@ -160,8 +169,9 @@ func (v *surveyor) scope(now time.Time) (cells, far []group.ID) {
 	here := fleet.RegionOf(v.config.Site)
 	for _, cell := range table.Cells() {
 		for name, pool := range v.cells[cell].pools {
-			used[cell] = used[cell] || pools[name] && pool.Orphans > 0
+			used[cell] = used[cell] || pools[name] && waits(pool)
 		}
+		used[cell] = used[cell] || slices.ContainsFunc(v.cells[cell].owed, func(name string) bool { return origins[name] })
 		voters, _ := table.Voters(cell)
 		if fleet.SiteCount() <= smallFleet || used[cell] || slices.ContainsFunc(voters, func(site string) bool { return fleet.RegionOf(site) == here }) {
 			cells = append(cells, cell)
@@ -189,13 +199,14 @@ func (v *surveyor) due(cells, far []group.ID, now time.Time) []group.ID {
 // survey asks the nearest replica of each cell for its pools. A late answer serves the next plan.
 func (v *surveyor) survey(cells []group.ID) {
 	answers := make(chan struct{}, len(cells))
-	query := route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{}}}, Stale: true}
 	// A cell that is slow to answer is not asked again meanwhile.
 	cells = slices.DeleteFunc(cells, func(cell group.ID) bool {
 		_, awaited := v.awaited.LoadOrStore(cell, true)
 		return awaited
 	})
 	for _, cell := range cells {
+		stats := &wire.StatsQuery{Survey: true, Prefixes: v.prefixesFor(cell)}
+		query := route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Stats{Stats: stats}}, Stale: true}
 		v.config.Caller.Start(query.Request(cell), time.Now().Add(answerWait), func(response route.Response, err error) {
 			defer func() {
 				v.awaited.Delete(cell)
@@ -219,15 +230,35 @@ func (v *surveyor) survey(cells []group.ID) {
 	}
 }
 
+// prefixesFor lists the prefixes by which a cell must tell its waiting lots apart, if it had any when last asked.
+func (v *surveyor) prefixesFor(cell group.ID) []string {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	c, prefixes := v.cells[cell], map[string]bool{}
+	if !c.waits() {
+		return nil
+	}
+	for _, e := range v.members {
+		if pool := c.pools[e.Pool]; pool != nil && waits(pool) {
+			for _, prefix := range e.Prefixes {
+				prefixes[prefix] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Collect(maps.Keys(prefixes)), func(prefix string) bool { return !reaches(prefix, c.homes) })
+}
+
+func (c census) waits() bool { return slices.ContainsFunc(slices.Collect(maps.Values(c.pools)), waits) }
+
 func (v *surveyor) record(cell group.ID, stats *wire.Stats) {
 	fleet, now := v.config.Topology(), time.Now()
-	c := census{pools: map[string]*wire.Stats_Pool{}, homes: stats.GetHomes()}
+	c := census{pools: map[string]*wire.Stats_Pool{}, homes: stats.GetHomes(), owed: stats.GetOwed(), at: now}
 	for _, pool := range stats.GetPools() {
 		c.pools[pool.Name] = pool
 	}
 	voters, _ := v.config.Caller.Table().Voters(cell)
 	leads, succeeds := placement.Succession(fleet, voters)
-	if here := fleet.RegionOf(v.config.Site); here != leads && here != succeeds && stats.GetOrphans() == 0 {
+	if here := fleet.RegionOf(v.config.Site); here != leads && here != succeeds && stats.GetOrphans() == 0 && !c.waits() {
 		c.restsUntil = now.Add(restPeriod - surveyPeriod/2)
 	}
 	v.mu.Lock()

@@ -1,0 +1,193 @@
+package lease
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/core/standby"
+	"example.com/kestrel/internal/wire"
+)
+
+// fleet is cells, and regions of standbys that are planned apart. Session 1 owns every record at first.
+type fleet struct {
+	cells   []*testCell
+	regions [][]standby.Member
+	lots    []fleetLot
+	// unheard holds the sessions that a cell never deals to.
+	unheard map[[2]uint64]bool
+}
+
+type fleetLot struct {
+	cell int
+	keys []string
+}
+
+var tenants = []string{"*/a/", "*/b/", "h/c/"}
+
+func (c *testCell) takeLot(name string, size int) (keys []string) {
+	for i := range size {
+		keys = append(keys, fmt.Sprintf("h/%s/%d", name, i))
+		operation := acquire(1, keys[i])
+		if size > 1 {
+			operation.GetAcquire().Bundle = fmt.Sprint(c.ids - uint64(i))
+		}
+		c.ok(operation)
+	}
+	return keys
+}
+
+func randomFleet(t *testing.T, random *rand.Rand) *fleet {
+	f, session := &fleet{unheard: map[[2]uint64]bool{}}, uint64(100)
+	for cell := range 1 + random.IntN(5) {
+		f.cells = append(f.cells, newCell(t))
+		for lot := range random.IntN(12) {
+			name := fmt.Sprintf("%c/%d", 'a'+random.IntN(3), lot)
+			f.lots = append(f.lots, fleetLot{cell, f.cells[cell].takeLot(name, max(1, random.IntN(30)-10))})
+		}
+	}
+	for range 1 + random.IntN(3) {
+		var members []standby.Member
+		for range 1 + random.IntN(8) {
+			session += 2
+			m := standby.Member{Session: session, Capacity: 1 + random.IntN(1<<random.IntN(8)), Promises: standby.Promises{}}
+			m.Prefixes = slices.DeleteFunc(slices.Clone(tenants), func(string) bool { return random.IntN(3) > 0 })
+			members = append(members, m)
+			f.unheard[[2]uint64{uint64(random.IntN(3 * len(f.cells))), session}] = true
+		}
+		f.regions = append(f.regions, members)
+	}
+	return f
+}
+
+func (f *fleet) inherited(session uint64) (byCell map[group.ID]int, total int) {
+	byCell = map[group.ID]int{}
+	for i, c := range f.cells {
+		byCell[group.Cell(1, i+1)] = c.held(session)
+		total += c.held(session)
+	}
+	return byCell, total
+}
+
+// second is one survey, the offers that follow from it, and what the cells do with them.
+func (f *fleet) second(now int) {
+	var demands []standby.Demand
+	for i, c := range f.cells {
+		answer, _ := c.ask(&wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{Survey: true, Prefixes: tenants}}})
+		d := standby.Demand{Cell: group.Cell(1, i+1), At: time.Duration(now) * time.Second}
+		for _, pool := range answer.Stats.Pools {
+			d.Records = int(pool.Records)
+			for _, lots := range pool.Waiting {
+				d.Waiting = append(d.Waiting, standby.Lots{Size: int(lots.Size), Count: int(lots.Count), Keys: lots.Keys, Held: lots.Held, Recalled: lots.Recalled})
+			}
+		}
+		demands = append(demands, d)
+	}
+	for _, members := range f.regions {
+		for i, m := range members {
+			members[i].Inherited, _ = f.inherited(m.Session)
+		}
+		for i, plan := range standby.Plans(members, demands) {
+			members[i].Current = plan
+			for cell, c := range f.cells {
+				offer := standBy(members[i].Session, uint32(plan[group.Cell(1, cell+1)]))
+				offer.GetAttach().Controller.Prefixes = members[i].Prefixes
+				c.ok(offer)
+			}
+		}
+	}
+	for cell, c := range f.cells {
+		heard := func(id SessionID) bool { return !f.unheard[[2]uint64{uint64(cell), uint64(id)}] }
+		var heirs []uint64
+		for _, m := range slices.Concat(f.regions...) {
+			if heard(SessionID(m.Session)) {
+				heirs = append(heirs, m.Session)
+			}
+		}
+		c.command(&wire.Command{Deal: deal(heirs...)})
+		for c.releaseRecalled(heard) {
+			c.command(&wire.Command{Deal: deal(heirs...)})
+			require.Zero(c.t, c.Orphans("pool"), "a drain took records that no heir took")
+		}
+	}
+}
+
+// releaseRecalled has session 1 give up what the leader recalls next, and reports whether that was anything.
+func (c *testCell) releaseRecalled(ready func(SessionID) bool) bool {
+	recalls := c.PlanRecalls(128, ready, ready)
+	c.command(&wire.Command{Recalls: recalls})
+	for _, recall := range recalls {
+		c.ok(release(1, &wire.Release{Key: recall.Key, Fence: recall.Fence}))
+	}
+	return len(recalls) > 0
+}
+
+func TestEveryLotThatFitsAWorkingMemberFindsAnHeir(t *testing.T) {
+	// The rest of the 15 s is for the owner to expire.
+	const seconds = 10
+	for seed := range uint64(300) {
+		f := randomFleet(t, rand.New(rand.NewPCG(seed, 0)))
+		f.second(1)
+		for _, c := range f.cells {
+			if seed%2 == 0 {
+				c.command(&wire.Command{Expire: c.expiry(1), Deal: deal()})
+			} else {
+				c.ok(&wire.Operation{Session: 1, Kind: &wire.Operation_Drain{Drain: &wire.Drain{}}})
+			}
+		}
+		for now := range seconds {
+			f.second(2 + now)
+		}
+		for _, m := range slices.Concat(f.regions...) {
+			_, inherited := f.inherited(m.Session)
+			require.LessOrEqual(t, inherited, m.Capacity, "seed %d", seed)
+			for _, lot := range f.lots {
+				c := f.cells[lot.cell]
+				r := c.records[lot.keys[0]]
+				waits := !r.held() || r.owner.id == 1
+				fits := len(lot.keys) <= m.Capacity-inherited && c.allows(&wire.Controller{Prefixes: m.Prefixes}, r.key)
+				require.False(t, waits && fits && !f.unheard[[2]uint64{uint64(lot.cell), m.Session}],
+					"seed %d: the %d records of %s in cell %d fit %+v", seed, len(lot.keys), r.key, lot.cell, m)
+			}
+		}
+	}
+}
+
+func TestADrainLeavesTheLargeHeirToTheLargeBundle(t *testing.T) {
+	for _, heirs := range [][2]uint64{{2, 4}, {4, 2}} {
+		c := newCell(t)
+		c.takeLot("a", 30)
+		c.takeLot("b", 50)
+		c.all(standBy(heirs[0], 60), standBy(heirs[1], 40), &wire.Operation{Session: 1, Kind: &wire.Operation_Drain{Drain: &wire.Drain{}}})
+		named := deal(heirs[:]...)
+		named.Heirs[1].Tier = 1
+		for c.releaseRecalled(anyone) {
+			c.command(&wire.Command{Deal: named})
+		}
+		require.Equal(t, []int{50, 30}, []int{c.held(heirs[0]), c.held(heirs[1])})
+	}
+}
+
+func TestOrphansFailBackOutsideTheCapacity(t *testing.T) {
+	c := newCell(t)
+	c.takeLot("a", 5)
+	c.takeLot("b", 1)
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal()})
+	c.restart()
+	owed := func() []string {
+		answer, _ := c.ask(&wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{Survey: true}}})
+		return answer.Stats.Owed
+	}
+	require.Equal(t, []string{"b@site"}, owed())
+	// Session 27 has session 1's name.
+	c.ok(standBy(27, 0))
+	require.Empty(t, c.PlanRecalls(10, anyone, func(SessionID) bool { return false }), "it is not steady")
+	c.command(&wire.Command{Recalls: c.PlanRecalls(10, anyone, anyone)})
+	require.Equal(t, 6, c.held(27))
+	require.Empty(t, owed())
+}

@@ -1,0 +1,143 @@
+package lease
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+// A survey counts at most this many single records of one stretch of keys, or of one draining session.
+// Whoever may hold them has enough to do until the next.
+const maxSurveyed = 32 * DealRecords
+
+// stretches cuts the keys wherever some prefix begins or ends. A certificate with those prefixes
+// covers all of a stretch or none of it.
+type stretches []string
+
+// afterPrefix, at the end of a prefix, sorts after every key that has the prefix: UTF-8 has no such byte.
+const afterPrefix = "\xff"
+
+func (s *State) stretchesOf(prefixes []string) stretches {
+	cuts := stretches{"", afterPrefix}
+	for _, prefix := range prefixes {
+		within, everywhere := strings.CutPrefix(prefix, limits.AnyHome)
+		if !everywhere {
+			cuts = append(cuts, prefix, prefix+afterPrefix)
+			continue
+		}
+		for home := range s.homes {
+			cuts = append(cuts, home+"/"+within, home+"/"+within+afterPrefix)
+		}
+	}
+	slices.Sort(cuts)
+	return slices.Compact(cuts)
+}
+
+func (cuts stretches) of(key string) int {
+	i, found := slices.BinarySearch(cuts, key)
+	if found {
+		return i
+	}
+	return i - 1
+}
+
+// tally counts the lots of one pool that need an heir, by size and by the stretches that they touch.
+type tally struct {
+	cuts  stretches
+	kinds map[string]*wire.Stats_Lots
+	lots  []*wire.Stats_Lots
+	// name and keys are memory that add uses again.
+	name []byte
+	keys []string
+}
+
+// add takes a lot in key order.
+func (t *tally) add(lot []*record) {
+	owned := slices.ContainsFunc(lot, (*record).held)
+	recalled := slices.ContainsFunc(lot, func(r *record) bool { return r.recalled })
+	t.name, t.keys = binary.AppendUvarint(t.name[:0], uint64(len(lot))), t.keys[:0]
+	last := -1
+	for _, r := range lot {
+		if stretch := t.cuts.of(r.key); stretch != last {
+			t.name, t.keys, last = binary.AppendUvarint(t.name, uint64(stretch)+1), append(t.keys, r.key), stretch
+		}
+	}
+	if recalled {
+		t.name = append(t.name, 0, 0)
+	} else if owned {
+		t.name = append(t.name, 0)
+	}
+	kind := t.kinds[string(t.name)]
+	if kind == nil {
+		kind = &wire.Stats_Lots{Size: uint32(len(lot)), Keys: slices.Clone(t.keys), Held: owned && !recalled, Recalled: recalled}
+		t.kinds[string(t.name)], t.lots = kind, append(t.lots, kind)
+	}
+	kind.Count++
+}
+
+// survey adds to a cell's statistics what those who plan the standbys must know.
+func (s *State) survey(prefixes []string, stats *wire.Stats) {
+	stats.Owed = slices.Sorted(maps.Keys(s.displaced))
+	cuts, tallies, seen := s.stretchesOf(prefixes), map[string]*tally{}, map[lotName]bool{}
+	for _, pool := range stats.Pools {
+		tallies[pool.Name] = &tally{cuts: cuts, kinds: map[string]*wire.Stats_Lots{}}
+	}
+	singles := 0
+	// first reports whether a record is the first of its lot to be met.
+	first := func(r *record) bool {
+		if s.effort += scannedEffort; r.bundle == "" {
+			singles++
+			return true
+		}
+		met := seen[r.lotName()]
+		seen[r.lotName()] = true
+		return !met
+	}
+	for name, p := range s.pools {
+		for i := 1; i < len(cuts) && p.orphans.Len() > 0; i++ {
+			singles = 0
+			p.orphans.AscendRange(&record{key: cuts[i-1]}, &record{key: cuts[i]}, func(r *record) bool {
+				if first(r) {
+					tallies[name].add(r.unownedLot())
+				}
+				return singles < maxSurveyed
+			})
+		}
+	}
+	for _, c := range s.attached {
+		if !c.Draining {
+			continue
+		}
+		singles = 0
+		c.records.Descend(func(r *record) bool {
+			if first(r) && r.pool != "" {
+				if lot := s.leavingLot(r); s.needsRoom(c, lot) {
+					tallies[r.pool].add(lot)
+				}
+			}
+			return singles < maxSurveyed
+		})
+	}
+	for _, pool := range stats.Pools {
+		pool.Waiting = tallies[pool.Name].lots
+	}
+}
+
+// leavingLot lists, in key order, what will reach the next owner together with a held record.
+func (s *State) leavingLot(r *record) []*record {
+	return matching(r.mates(), func(mate *record) bool {
+		return mate.owner.session == r.owner.session || mate.gathering && mate.lastOwner == r.owner.id
+	})
+}
+
+// needsRoom reports whether a draining session's lot can leave only for an heir's capacity.
+func (s *State) needsRoom(c *session, lot []*record) bool {
+	if successor := s.successorOf(c); successor != nil && c.replacedBy(successor) && s.mayHold(successor, lot...) {
+		return false
+	}
+	return !allAwaited(lot)
+}
