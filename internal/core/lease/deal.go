@@ -53,7 +53,7 @@ func (s *State) deal(named []*wire.Deal_Heir) {
 	if left, _ := s.Backlog(); left > largeBurst && !s.legacy() && !s.adjoin(records) {
 		clear(dealers)
 	}
-	for _, r := range records {
+	for _, r := range s.largestFirst(records) {
 		if lot, keeper := s.plainLot(r); lot != nil && dealers[r.pool] != nil && dealers[r.pool].give(lot, keeper) {
 			budget -= len(lot)
 		} else {
@@ -67,6 +67,15 @@ func (s *State) deal(named []*wire.Deal_Heir) {
 		}
 	}
 	s.effort += (DealRecords - budget) * dealtRecordEffort
+}
+
+// largestFirst orders records by the size of their bundles, so that small lots do not take the only room
+// that a large one fits.
+func (s *State) largestFirst(records []*record) []*record {
+	if s.current() && slices.ContainsFunc(records, func(r *record) bool { return r.bundle != "" }) {
+		slices.SortStableFunc(records, func(a, b *record) int { return len(b.mates()) - len(a.mates()) })
+	}
+	return records
 }
 
 // plainLot returns what moves with a record of an ended session, unless something else than its pool
@@ -165,7 +174,7 @@ func (d *dealer) dealOrphans(p *pool, budget int) int {
 	})
 	dealt := 0
 	tried := map[*record]bool{}
-	for _, r := range orphans {
+	for _, r := range s.largestFirst(orphans) {
 		if !r.orphan || dealt >= budget {
 			continue
 		}

@@ -191,3 +191,17 @@ func TestOrphansFailBackOutsideTheCapacity(t *testing.T) {
 	require.Equal(t, 6, c.held(27))
 	require.Empty(t, owed())
 }
+
+func TestADealPlacesTheLargestLotsFirst(t *testing.T) {
+	for _, first := range []*wire.Deal{deal(2, 4), deal()} {
+		c := newCell(t)
+		for i := range 5 {
+			c.takeLot(fmt.Sprint("a", i), 1)
+		}
+		c.takeLot("b", 8)
+		c.all(standBy(2, 8), standBy(4, 5))
+		c.command(&wire.Command{Expire: c.expiry(1), Deal: first})
+		c.command(&wire.Command{Deal: deal(2, 4)})
+		require.Equal(t, []int{8, 5}, []int{c.held(2), c.held(4)})
+	}
+}
