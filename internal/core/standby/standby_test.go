@@ -192,6 +192,16 @@ func TestLeasesInManyCellsChangeNoPlan(t *testing.T) {
 	require.Zero(t, follow(t, members, demands))
 }
 
+func TestLotsThatAMemberMayNotHoldTakeNoneOfItsRoom(t *testing.T) {
+	members := []Member{{Session: 1, Capacity: 100, Prefixes: []string{"*/radios/"}}}
+	demands := []Demand{
+		{Cell: group.Cell(1, 1), Waiting: []Lots{{Size: 2, Count: 1500, Keys: []string{"a/chains/1"}}}},
+		{Cell: group.Cell(1, 2), Waiting: []Lots{{Size: 1, Count: 50, Keys: []string{"b/radios/1"}}}},
+	}
+	follow(t, members, demands)
+	require.GreaterOrEqual(t, members[0].Current[demands[1].Cell], 50)
+}
+
 func TestRoomForARecalledLotGoesToNoOtherDrain(t *testing.T) {
 	members := []Member{{Session: 1, Capacity: 10, Promises: Promises{}}}
 	demands := []Demand{
