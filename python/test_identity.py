@@ -3,8 +3,11 @@
 import os
 import shutil
 import tempfile
+import threading
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import kestrel
 
@@ -27,6 +30,25 @@ class IdentityTest(unittest.TestCase):
         self.assertRaisesRegex(kestrel.Error, "revoked", list, changes)
         self.assertRaisesRegex(kestrel.Error, "revoked", self.client.get, self.key)
         self.assertRaisesRegex(kestrel.Refused, "revoked", self.client.get, self.key)
+
+    def test_no_caller_waits_for_a_thread_that_stands_still(self) -> None:
+        """In a forked child, the parent's other threads stand still for good."""
+        identity, inside, go_on = kestrel.Identity(self.folder), threading.Event(), threading.Event()
+        state = kestrel.identity._state
+
+        def stand_still_once(path: Path) -> tuple[int, int, int] | None:
+            if not inside.is_set():
+                inside.set()
+                go_on.wait()
+            return state(path)
+
+        with mock.patch("kestrel.identity._state", stand_still_once), ThreadPoolExecutor(2) as threads:
+            try:
+                threads.submit(identity.context)
+                inside.wait()
+                self.assertIsNotNone(threads.submit(identity.context).result(timeout=20))
+            finally:
+                go_on.set()
 
     def test_a_list_may_be_missing_but_not_damaged(self) -> None:
         lines = (self.folder / "ca.crl").read_text().splitlines()

@@ -4,7 +4,6 @@ import http.client
 import os
 import re
 import ssl
-import threading
 from base64 import b64decode
 from contextlib import suppress
 from pathlib import Path
@@ -20,8 +19,7 @@ class Identity:
 
     def __init__(self, folder: str | os.PathLike[str]) -> None:
         self._folder = Path(folder)
-        self._lock = threading.Lock()
-        self._loaded: list[tuple[int, int, int] | None] = []
+        self._loaded: tuple[list[tuple[int, int, int] | None], ssl.SSLContext] | None = None
         self._revoked: set[int] = set()
         try:
             self.context()
@@ -30,15 +28,17 @@ class Identity:
 
     def context(self) -> ssl.SSLContext:
         """The context for the files as they are now: the same one, until they change."""
-        with self._lock:
-            if (state := [_state(self._folder / name) for name in _FILES]) != self._loaded:
-                # The revocations come first, so that no other file holds them up. Older folders have none.
-                with suppress(FileNotFoundError):
-                    self._revoked |= _read_revoked(self._folder / "ca.crl")
-                context = ssl.create_default_context(cafile=self._folder / "ca.crt")
-                context.load_cert_chain(self._folder / "tls.crt", self._folder / "tls.key")
-                self._loaded, self._context = state, context
-            return self._context
+        # A lock would stay taken in a forked child. Threads that race here only load the files twice.
+        loaded = self._loaded
+        state = [_state(self._folder / name) for name in _FILES]
+        if loaded is None or loaded[0] != state:
+            # The revocations come first, so that no other file holds them up. Older folders have none.
+            with suppress(FileNotFoundError):
+                self._revoked.update(_read_revoked(self._folder / "ca.crl"))
+            context = ssl.create_default_context(cafile=self._folder / "ca.crt")
+            context.load_cert_chain(self._folder / "tls.crt", self._folder / "tls.key")
+            loaded = self._loaded = state, context
+        return loaded[1]
 
     def revokes(self, serial: int) -> bool:
         with suppress(OSError):
