@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"os"
 
@@ -60,7 +59,7 @@ func readValues(id, path string) (client.HostReport, error) {
 		return client.HostReport{}, err
 	}
 	var values map[string]yaml.Node
-	if err := yamlfile.Decode(data, &values); err != nil && !errors.Is(err, yamlfile.ErrEmpty) {
+	if err := yamlfile.Decode(data, &values); err != nil {
 		return client.HostReport{}, usagef("%s: %w", path, err)
 	}
 	var pairs, labels []string

@@ -20,6 +20,8 @@ func misreadNumbers(node *yaml.Node, into reflect.Type) (mistakes []string) {
 	}
 	zero := reflect.Zero(into)
 	switch whole := into.PkgPath() == "" && (zero.CanInt() || zero.CanUint()); {
+	case into == reflect.TypeFor[yaml.Node]():
+		// The decoder has left this part alone, so it has not refused an alias that contains itself.
 	case node.Kind == yaml.AliasNode:
 		return misreadNumbers(node.Alias, into)
 	case node.Kind == yaml.MappingNode:

@@ -20,9 +20,6 @@ const MaxBytes = 8 << 20
 // maxErrors bounds a report, since one mistake can repeat on every site.
 const maxErrors = 5
 
-// ErrEmpty says that a file holds nothing but comments and blank lines.
-var ErrEmpty = errors.New("the file is empty")
-
 // The decoder names Go types in its errors, which mean nothing to the file's author.
 var (
 	unknownField = regexp.MustCompile(`field (.*) not found in type \S+`)
@@ -49,7 +46,7 @@ func Decode(data []byte, into any) error {
 	decoder.KnownFields(true)
 	err := decoder.Decode(into)
 	if errors.Is(err, io.EOF) {
-		return ErrEmpty
+		return errors.New("the file is empty")
 	}
 	if mistakes, ok := errors.AsType[*yaml.TypeError](err); ok {
 		return reword(mistakes.Errors)
