@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/internal/cli/spool"
+	"example.com/kestrel/internal/shared/halt"
 )
 
 const (
@@ -34,6 +35,7 @@ func spoolOutput(command *cobra.Command) {
 		gap = func(dropped int) []byte { return fmt.Appendf(nil, `{"event":"dropped","lines":%d}`+"\n", dropped) }
 	}
 	command.SetOut(spool.New(command.OutOrStdout(), eventBytes, gap))
+	halt.LastWords = func() { flushOutput(command) }
 }
 
 // flush waits until an output has been written, and returns its last error.

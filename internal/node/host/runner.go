@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +19,7 @@ import (
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/node/threads"
+	"example.com/kestrel/internal/shared/halt"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -267,7 +267,7 @@ func (r *runner) fail(err error) {
 		r.setAside(err)
 	}
 	r.log.Error("a replica cannot go on; stopping", "error", err)
-	os.Exit(1)
+	halt.Now()
 }
 
 func (r *runner) loop() {
