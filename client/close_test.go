@@ -48,3 +48,14 @@ func TestCloseOutlastsARestartOfTheNode(t *testing.T) {
 		s.is(<-outcome, nil)
 	})
 }
+
+func TestCloseLeavesANodeThatHangs(t *testing.T) {
+	playWithNeighbour(t, func(s *scene) {
+		s.a.locked(func() { s.a.hung, s.a.closeDelay = true, 20*time.Second })
+		began := time.Now()
+		s.is(s.session.Close(s.Context()), nil)
+		s.holds(time.Since(began) < 3*time.Second, "it took %v", time.Since(began))
+		s.b.locked(func() { s.holds(s.b.closed, "the neighbour was not told") })
+		time.Sleep(20 * time.Second)
+	})
+}

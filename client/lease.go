@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -39,7 +40,9 @@ type Lease struct {
 	recallDue bool
 	// working is whether Work runs, and worked whether it has started since the last interruption.
 	working, worked bool
-	ctx             *leaseContext
+	// workFrom, once Work is due, is the sequence of the first write that it does not wait for.
+	workFrom uint64
+	ctx      *leaseContext
 
 	value   []byte
 	version uint64
@@ -146,7 +149,7 @@ func (l *Lease) interrupt(cause error) {
 	if l.ctx != nil {
 		l.ctx.cancel(cause)
 	}
-	l.ctx, l.worked = nil, false
+	l.ctx, l.worked, l.workFrom = nil, false, 0
 }
 
 // join puts the lease on the lifeline that decides its deadline from now on.
@@ -190,10 +193,12 @@ func (l *Lease) review() {
 	case l.working:
 	case l.recalled:
 		l.releaseRecalled()
-	case !l.recalled && !l.doubted && !l.worked && l.writes.Len() == 0 && s.controller.Work != nil:
-		// Work waits for earlier writes, so that it starts from their value.
-		l.working, l.worked = true, true
-		go l.work(l.context(nil))
+	case !l.doubted && !l.worked && s.controller.Work != nil:
+		// Work waits for earlier writes, so that it starts from their value. Later ones may never stop coming.
+		if l.workFrom = cmp.Or(l.workFrom, l.writes.Next()); l.writes.FinishedBefore(l.workFrom) {
+			l.working, l.worked = true, true
+			go l.work(l.context(nil))
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
 )
 
@@ -108,5 +109,14 @@ func TestANeighbourHearsOfANewAttachment(t *testing.T) {
 		s.a.push(at(2, 20, 0))
 		s.a.hangFor(time.Second)
 		s.holds(!s.moved() && len(s.b.opened.Cursors) == 2, "b was opened with %v", s.b.opened)
+	})
+}
+
+func TestANodeThatOwesEventsIsLeftAsSoonAsANeighbourShowsThat(t *testing.T) {
+	playWithNeighbour(t, func(s *scene) {
+		s.a.confirm()
+		s.b.confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 10, Barrier: 2})
+		time.Sleep(1500 * time.Millisecond)
+		s.holds(s.moved(), "the session has stayed")
 	})
 }

@@ -258,7 +258,7 @@ func verdictOf(failure *kestrelv1.Failure) pipeline.Verdict {
 		return pipeline.Decided
 	case reason == kestrelv1.Failure_NO_SESSION:
 		return pipeline.NoSession
-	case reason == kestrelv1.Failure_UNKNOWN && failure.Fenced:
+	case reason == kestrelv1.Failure_UNKNOWN && (failure.Fenced || failure.Final):
 		return pipeline.Lost
 	case reason == kestrelv1.Failure_UNKNOWN:
 		return pipeline.Unknown

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"math"
 	"time"
@@ -17,6 +18,41 @@ import (
 // error that leaves the outcome open is of the fallback kind.
 func (c *Client) repeat(ctx context.Context, fallback error, call func(context.Context, kestrelv1.OwnershipClient) error) error {
 	return c.repeatAt(ctx, c.reach, fallback, call)
+}
+
+// read is repeat for a call that changes nothing. A node may hang, or be cut off from the cell and still
+// answer, so one that refuses or uses up its part of the time is left for the next, until each has had its turn.
+func (c *Client) read(ctx context.Context, call func(context.Context, kestrelv1.OwnershipClient) error) error {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	deadline, _ := ctx.Deadline()
+	for turns := len(c.listed); ; turns-- {
+		var asked *node
+		turn, cancel := context.WithTimeout(ctx, turnLength(deadline, turns))
+		err := c.repeatAt(turn, func(ctx context.Context) (n *node, err error) {
+			if n, err = c.reach(ctx); err == nil {
+				asked = n
+			}
+			return n, err
+		}, ErrRefused, call)
+		late := turn.Err() != nil
+		if cancel(); !passing(err) || errors.Is(ctx.Err(), context.Canceled) || asked == nil && !late {
+			return err
+		}
+		if c.leave(asked); turns == 1 || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// turnLength is how long a node has to answer, if so many have yet to be asked by a deadline.
+func turnLength(deadline time.Time, turns int) time.Duration {
+	return time.Until(deadline) / time.Duration(min(turns, 2))
+}
+
+// passing reports whether a read's refusal may not hold at another node or time.
+func passing(err error) bool {
+	return errors.Is(err, ErrRefused) && !errors.Is(err, ErrCompacted) && !errors.Is(err, ErrDenied) && !errors.Is(err, ErrClosed)
 }
 
 // nodeFinder waits for the node that a call should go to next.
@@ -66,7 +102,7 @@ func (c *Client) Get(ctx context.Context, key string) (record Record, err error)
 	if err := checkKey(key); err != nil {
 		return Record{}, err
 	}
-	err = c.repeat(ctx, ErrRefused, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
+	err = c.read(ctx, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
 		response, err := api.Get(ctx, &kestrelv1.GetRequest{Key: key})
 		record = recordOf(response.GetRecord())
 		return err
@@ -79,7 +115,7 @@ func (c *Client) Locate(ctx context.Context, key string) (location Location, err
 	if err := checkKey(key); err != nil {
 		return Location{}, err
 	}
-	err = c.repeat(ctx, ErrRefused, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
+	err = c.read(ctx, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
 		response, err := api.Locate(ctx, &kestrelv1.LocateRequest{Key: key})
 		location = Location{response.GetCell(), response.GetLeader(), response.GetVoters()}
 		return err
@@ -130,7 +166,7 @@ func (c *Client) readPage(ctx context.Context, filter Filter, previous *kestrelv
 	read := make(chan listPage, 1)
 	go func() {
 		var page listPage
-		page.err = c.repeat(ctx, ErrRefused, func(ctx context.Context, api kestrelv1.OwnershipClient) (err error) {
+		page.err = c.read(ctx, func(ctx context.Context, api kestrelv1.OwnershipClient) (err error) {
 			page.ListResponse, err = api.List(ctx, request, generatedCodec)
 			return err
 		})

@@ -99,6 +99,7 @@ func (s *Session) keepAlive(l *link, better <-chan *node) (moveTo []string) {
 		}
 		if len(others) > 0 && leave {
 			l.stop()
+			s.abandonClose()
 			s.client.leave(l.node)
 			return others
 		}
@@ -157,7 +158,10 @@ func (s *Session) nextRenewal(l *link) (renewal *kestrelv1.RenewRequest, late in
 		l.unplaced = 0
 	}
 	if s.guestConfirmed > l.confirmed && s.guestConfirmed+moveAfter > s.renewals.last {
-		l.outdone++
+		if l.outdone++; l.unconfirmed >= 2*neighbourAfter && s.missesEvents() {
+			// No neighbour's confirmation counts until the session has a node that delivers them.
+			l.outdone = preferAfter
+		}
 	} else {
 		l.outdone = max(l.outdone-1, 0)
 	}
@@ -184,6 +188,16 @@ func (s *Session) renewal(sequence uint64, nodeHeard bool) *kestrelv1.RenewReque
 func (s *Session) hasAttachments() bool {
 	for _, a := range s.attachments {
 		if !a.ended {
+			return true
+		}
+	}
+	return false
+}
+
+// missesEvents reports whether a confirmation waits for events. The caller holds the lock.
+func (s *Session) missesEvents() bool {
+	for _, a := range s.attachments {
+		if !a.ended && len(a.held) > 0 {
 			return true
 		}
 	}

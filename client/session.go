@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -66,6 +67,8 @@ type Session struct {
 	events            []Event
 	notifying         bool
 	draining, closing bool
+	// cancelClose gives up the latest call that asked a node to close the session.
+	cancelClose context.CancelFunc
 
 	// telling is full while a node is asked to open or close the session; see [Session.tell].
 	telling chan struct{}
@@ -252,14 +255,39 @@ func (s *Session) Close(ctx context.Context) error {
 	// Its leases are over whatever the node says, and their records pass on when they expire.
 	made := attempts{mayApply: true}
 	return made.outcome(s.client.repeatAt(ctx, s.node, ErrUnknown, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
-		return s.tell(ctx, func() error {
-			_, err := api.CloseSession(ctx, &kestrelv1.CloseSessionRequest{Session: s.token})
-			if err == nil {
-				s.stop()
-			}
-			return err
-		})
+		return s.tell(ctx, func() error { return s.closeAt(ctx, api) })
 	}))
+}
+
+var errNodeLeft = status.Error(codes.Unavailable, "the session has left the node")
+
+// closeAt makes one attempt to close the session, which lasts until the session gives its node up.
+func (s *Session) closeAt(ctx context.Context, api kestrelv1.OwnershipClient) error {
+	attempt, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.mu.Lock()
+	l := s.pipeline.link
+	s.cancelClose = cancel
+	s.unlock()
+	if l == nil || l.life.Err() != nil {
+		return errNodeLeft
+	}
+	_, err := api.CloseSession(attempt, &kestrelv1.CloseSessionRequest{Session: s.token})
+	if err == nil {
+		s.stop()
+	} else if attempt.Err() != nil && ctx.Err() == nil {
+		return errNodeLeft
+	}
+	return err
+}
+
+// abandonClose frees a session that leaves a failed node from the call that waits there.
+func (s *Session) abandonClose() {
+	s.mu.Lock()
+	defer s.unlock()
+	if s.cancelClose != nil {
+		s.cancelClose()
+	}
 }
 
 // tell makes a call that opens or closes the session, one at a time. A node ends the streams as it

@@ -33,14 +33,16 @@ func (c *Client) Watch(ctx context.Context, prefix string, after uint64) iter.Se
 			return
 		}
 		w := watch{client: c, prefix: prefix, after: after, yield: yield, giveUp: time.Now().Add(c.timeout)}
-		for {
-			err := w.follow(ctx)
+		for w.turns = len(c.listed); ; w.turns = max(w.turns-1, 1) {
+			asked, err := w.follow(ctx)
 			if err == nil || ctx.Err() != nil {
 				return
 			}
 			final := ReadError(err)
-			again := transient(err) || w.started && errors.Is(final, ErrRefused) &&
-				!errors.Is(final, ErrCompacted) && !errors.Is(final, ErrDenied) && !errors.Is(final, ErrClosed)
+			if passing(final) {
+				c.leave(asked)
+			}
+			again := transient(err) || passing(final) && (w.started || asked != nil && w.turns > 1)
 			if !again || time.Now().After(w.giveUp) {
 				yield(Change{}, final)
 				return
@@ -62,19 +64,32 @@ type watch struct {
 	yield       func(Change, error) bool
 	started     bool
 	giveUp      time.Time
+	// turns is how many nodes have yet to be asked by giveUp.
+	turns int
 }
 
-// follow reads one stream until it fails. It returns nil if the consumer has had enough.
-func (w *watch) follow(ctx context.Context) error {
+// follow reads one stream until it fails, and returns the node that it asked, if any. The error is nil if
+// the consumer has had enough.
+func (w *watch) follow(ctx context.Context) (*node, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timeout := time.AfterFunc(time.Until(w.giveUp), cancel)
 	defer timeout.Stop()
+	n, err := w.client.reach(ctx)
+	if err != nil {
+		return nil, err
+	}
+	timeout.Reset(turnLength(w.giveUp, w.turns))
+	return n, w.followAt(ctx, n, timeout)
+}
+
+// followAt stops the timeout once the node has answered.
+func (w *watch) followAt(ctx context.Context, n *node, timeout *time.Timer) error {
 	request := &kestrelv1.WatchRequest{Prefix: w.prefix, Incarnation: w.incarnation}
 	if w.after != Now {
 		request.After = new(w.after)
 	}
-	stream, err := kestrelv1.NewOwnershipClient(w.client.Conn()).Watch(ctx, request, generatedCodec)
+	stream, err := kestrelv1.NewOwnershipClient(n.data).Watch(ctx, request, generatedCodec)
 	if err != nil {
 		return err
 	}
@@ -82,7 +97,7 @@ func (w *watch) follow(ctx context.Context) error {
 		response, err := stream.Recv()
 		if err != nil {
 			if resumed {
-				w.giveUp = time.Now().Add(w.client.timeout)
+				w.giveUp, w.turns = time.Now().Add(w.client.timeout), len(w.client.listed)+1
 			} else if ctx.Err() != nil {
 				return status.Error(codes.DeadlineExceeded, "the home's cell did not answer in time")
 			}

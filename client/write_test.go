@@ -174,3 +174,12 @@ func TestARepeatedAddressDoesNotTrapASession(t *testing.T) {
 		s.told()
 	})
 }
+
+func TestAWriteIsNotRepeatedAfterAnUnknownThatIsFinal(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		outcome := putAsync(s.inherit(), "value")
+		s.a.next().answer(&kestrelv1.OperationResult{Failure: &kestrelv1.Failure{Reason: kestrelv1.Failure_UNKNOWN, Final: true}})
+		s.holds(len(outcome) == 1, "the write goes on")
+		s.is(<-outcome, client.ErrUnknown)
+	})
+}

@@ -88,6 +88,29 @@ class FaultTest(ClusterCase):
         again.result().release()
         self.assertTrue(old.lost)
 
+    def test_the_end_of_a_deleted_records_lease_does_not_undo_a_create(self) -> None:
+        session = self.session("owner", self.proxy.client)
+        old = session.acquire(self.key)
+        self.proxy.held_answers.update({b"Events", b"Acquire"})
+        self.client.delete(self.key, old.fence)
+        creating = self.threads.submit(session.create, self.key, b"new")
+        self.eventually(lambda: list(self.client.records(self.key)))
+        self.proxy.held_answers.discard(b"Events")
+        self.eventually(lambda: old.lost)
+        self.proxy.held_answers.clear()
+        self.assertEqual(creating.result().value, b"new")
+
+    def test_two_requests_for_one_bundle_each_get_all_of_it(self) -> None:
+        keys = [f"{self.key}/{name}" for name in "abc"]
+        held = self.session("owner", pool="p").create_bundle("both", dict.fromkeys(keys, b"x"))
+        asker = self.session("asker", pool="p")
+        requests = [self.threads.submit(asker.request, key) for key in keys[:2]]
+        self.eventually(lambda: all(self.client.get(key).queue for key in keys[:2]))
+        held.release()
+        for request in requests:
+            lease = request.result(30)
+            self.assertCountEqual([one.key for one in (lease, *lease.mates)], keys)
+
     def test_an_acquire_waits_for_the_sessions_own_release(self) -> None:
         session = self.session("owner", self.proxy.client)
         for wait in True, False:

@@ -245,7 +245,9 @@ type Failure struct {
 	Fenced bool `protobuf:"varint,5,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// For an acquire: it ran into the session's own dealings, and a new request will soon fare better.
 	// With HELD the session itself is the owner, and its grant or its release is on the way.
-	AskAgain      bool `protobuf:"varint,6,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
+	AskAgain bool `protobuf:"varint,6,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
+	// For UNKNOWN: the request will not apply from now on, and a repeat would learn no more.
+	Final         bool `protobuf:"varint,7,opt,name=final,proto3" json:"final,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +320,13 @@ func (x *Failure) GetFenced() bool {
 func (x *Failure) GetAskAgain() bool {
 	if x != nil {
 		return x.AskAgain
+	}
+	return false
+}
+
+func (x *Failure) GetFinal() bool {
+	if x != nil {
+		return x.Final
 	}
 	return false
 }
@@ -816,7 +825,7 @@ type Confirmation struct {
 	// The newest renewal that the cell acknowledged, or zero.
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The sequence extends the deadline only once the client has applied the cell's events up to
-	// this position. The node has sent them, but on another stream.
+	// this position. The node has sent them on another stream, unless the session is its guest.
 	Barrier uint64 `protobuf:"varint,4,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	// The attachment has ended: its leases are lost and its places in queues are gone.
 	Ended         bool `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`
@@ -3681,14 +3690,15 @@ var File_kestrel_v1_ownership_proto protoreflect.FileDescriptor
 const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\n" +
 	"\x1akestrel/v1/ownership.proto\x12\n" +
-	"kestrel.v1\"\xe2\x02\n" +
+	"kestrel.v1\"\xf8\x02\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.kestrel.v1.Failure.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1a\n" +
 	"\bversions\x18\x04 \x03(\x04R\bversions\x12\x16\n" +
 	"\x06fenced\x18\x05 \x01(\bR\x06fenced\x12\x1b\n" +
-	"\task_again\x18\x06 \x01(\bR\baskAgain\"\xa1\x01\n" +
+	"\task_again\x18\x06 \x01(\bR\baskAgain\x12\x14\n" +
+	"\x05final\x18\a \x01(\bR\x05final\"\xa1\x01\n" +
 	"\x06Reason\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\n" +
 	"\n" +

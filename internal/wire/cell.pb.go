@@ -4116,6 +4116,8 @@ type SavedSession struct {
 	Notices    []*SavedSession_Notice `protobuf:"bytes,9,rep,name=notices,proto3" json:"notices,omitempty"`
 	// The position of the newest notice that was dropped.
 	Dropped uint64 `protobuf:"varint,10,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// The most records that it held and awaited when it was given a notice.
+	MostClaims uint32 `protobuf:"varint,21,opt,name=most_claims,json=mostClaims,proto3" json:"most_claims,omitempty"`
 	// The highest Operation.renewal.
 	Renewal uint64 `protobuf:"varint,11,opt,name=renewal,proto3" json:"renewal,omitempty"`
 	// As in Drain.
@@ -4224,6 +4226,13 @@ func (x *SavedSession) GetNotices() []*SavedSession_Notice {
 func (x *SavedSession) GetDropped() uint64 {
 	if x != nil {
 		return x.Dropped
+	}
+	return 0
+}
+
+func (x *SavedSession) GetMostClaims() uint32 {
+	if x != nil {
+		return x.MostClaims
 	}
 	return 0
 }
@@ -5371,7 +5380,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06bundle\x18\x03 \x01(\tR\x06bundle\x12\x1a\n" +
 	"\bacquired\x18\x04 \x01(\x06R\bacquired\x12\x1d\n" +
 	"\n" +
-	"last_owner\x18\x05 \x01(\x06R\tlastOwner\"\xc4\x04\n" +
+	"last_owner\x18\x05 \x01(\x06R\tlastOwner\"\xe5\x04\n" +
 	"\fSavedSession\x128\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
@@ -5387,7 +5396,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\abarrier\x18\b \x01(\x04R\abarrier\x12;\n" +
 	"\anotices\x18\t \x03(\v2!.kestrel.wire.SavedSession.NoticeR\anotices\x12\x18\n" +
 	"\adropped\x18\n" +
-	" \x01(\x04R\adropped\x12\x18\n" +
+	" \x01(\x04R\adropped\x12\x1f\n" +
+	"\vmost_claims\x18\x15 \x01(\rR\n" +
+	"mostClaims\x12\x18\n" +
 	"\arenewal\x18\v \x01(\x04R\arenewal\x12\x1c\n" +
 	"\tsuccessor\x18\f \x01(\x06R\tsuccessor\x12\x16\n" +
 	"\x06chosen\x18\r \x01(\bR\x06chosen\x12%\n" +

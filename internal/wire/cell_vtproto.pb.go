@@ -4083,6 +4083,13 @@ func (m *SavedSession) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MostClaims != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MostClaims))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.DrainHeard {
 		i--
 		if m.DrainHeard {
@@ -6172,6 +6179,9 @@ func (m *SavedSession) SizeVT() (n int) {
 	}
 	if m.DrainHeard {
 		n += 3
+	}
+	if m.MostClaims != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MostClaims))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16411,6 +16421,25 @@ func (m *SavedSession) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DrainHeard = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MostClaims", wireType)
+			}
+			m.MostClaims = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MostClaims |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27236,6 +27265,25 @@ func (m *SavedSession) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DrainHeard = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MostClaims", wireType)
+			}
+			m.MostClaims = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MostClaims |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

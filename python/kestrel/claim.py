@@ -26,6 +26,8 @@ class Claim:
     frozen: float = 0
     moved: Attachment | None = None
     disturbed: bool = False
+    # The highest fence of the key whose end has overtaken the answer.
+    revoked: int = 0
     deleted: bool = False
     # Whether its cancel found it still in the queue, so that it had no effect.
     undone: bool = False
@@ -40,6 +42,17 @@ class Claim:
     @property
     def leases(self) -> list[Lease]:
         return [self.lease, *self.mates] if self.lease else self.mates
+
+    def note_revoked(self, fence: int, known: bool) -> None:
+        """Take the end of a grant of the key. Known says that the session has a lease with that fence."""
+        if self.lease:
+            self.disturbed |= self.lease.fence == fence
+        elif known:
+            return
+        elif self.accepted:
+            self.disturbed = True
+        else:
+            self.revoked = max(self.revoked, fence)
 
     def held(self) -> Lease | None:
         """Return the lease, once the controller may act on it."""

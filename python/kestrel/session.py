@@ -184,6 +184,8 @@ class Session:
             # A grant from before its home set out comes again from the next cell.
             if "grant" in answer and not claim.lease and claim.epoch >= claim.frozen:
                 claim.lease = self._lease(answer["grant"], attachment)
+            if claim.revoked:
+                claim.disturbed |= not claim.lease or claim.lease.fence <= claim.revoked
             if not self._wait_for(
                 lambda: bool(claim.held() or claim.over() or self._closed.is_set()), deadline
             ):
@@ -192,7 +194,18 @@ class Session:
                 raise NotFound(f"{claim.key!r} was deleted")
             if lease := claim.held():
                 del self._claims[claim.id]
+                if "recall" in claim.terms and lease._bundle:
+                    lease.mates = self._mates(lease)
             return lease
+
+    def _mates(self, lease: Lease) -> list[Lease]:
+        """Return the rest of a bundle, some of which may have come in answer to other requests."""
+        home = lease.key.partition("/")[0] + "/"
+        return [
+            mate
+            for key, mate in self._leases.items()
+            if mate._bundle == lease._bundle and key.startswith(home) and mate is not lease and not mate.lost
+        ]
 
     def _call(self, method: str, **request: object) -> Message:
         return self._transport.call(f"Ownership/{method}", {"session": self._token, **request})
@@ -384,10 +397,14 @@ class Session:
             self._drop(lease)
         known = lease is not None and lease.fence == fence
         handed = not known and not int(grant["request_id"])
-        if revoked or grant["recalled"] or handed:
+        if revoked:
+            for pending in self._claims.values():
+                if pending.key == key:
+                    pending.note_revoked(fence, known)
+        elif grant["recalled"] or handed:
             # The event may have overtaken the answer to the acquire, or have used up its place in the queue.
             for pending in self._claims.values():
-                if revoked or not (pending is claim and pending.firm):
+                if not (pending is claim and pending.firm):
                     pending.disturbed |= pending.key == key and (
                         not pending.lease or pending.lease.fence == fence
                     )

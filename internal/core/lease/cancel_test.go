@@ -102,6 +102,13 @@ func TestACancelPutsBackWhatItsGrantOverwrote(t *testing.T) {
 	}
 }
 
+func TestACancelLeavesWhatItsLeaseHasWritten(t *testing.T) {
+	c, used := newCell(t), acquire(1, "h/a")
+	c.ok(write(&wire.Mutation{Key: "h/a", Fence: c.ok(used).Grant.Fence, Value: []byte("saved")}))
+	c.ok(cancel(1, "h/a", used.Id))
+	require.Equal(t, "saved", string(c.read("h/a").Value))
+}
+
 func TestACancelSaysWhetherItsWaiterMayHaveBeenGranted(t *testing.T) {
 	c, first, second := newCell(t), inPool("", acquire(2, "h/a")), acquire(3, "h/a")
 	fence := c.ok(createBundle(1, "label", "h/a")).Grant.Fence

@@ -175,6 +175,24 @@ func TestStream(t *testing.T) {
 	require.Equal(t, wire.Code_NOT_FOUND, answer.Code)
 }
 
+func TestAStreamOutlastsTheEndOfAllItsSessionsWaits(t *testing.T) {
+	c, deletes := newCell(t), []*wire.Operation(nil)
+	attachment := c.ok(acquire(2, "h/own")).Attachment
+	for i := range 3 * maxNotices {
+		key := fmt.Sprint("h/", i)
+		deletes = append(deletes, write(&wire.Mutation{Key: key, Fence: c.take(1, key), Delete: true}))
+		wait := acquire(2, key)
+		wait.GetAcquire().Existing = true
+		c.expect(wire.Code_QUEUED, wait)
+	}
+	c.all(deletes[:2*maxNotices]...)
+	c.restart()
+	c.all(deletes[2*maxNotices:]...)
+	answer, _ := c.streamed(2, attachment, 0)
+	require.Equal(t, wire.Code_OK, answer.Code)
+	require.Len(t, answer.Grants, len(deletes))
+}
+
 func TestStreamWaitsForAnAttachmentThatItDoesNotName(t *testing.T) {
 	c := newCell(t)
 	_, news := c.streamed(2, 0, 0)

@@ -59,7 +59,11 @@ func (s *State) release(operation *wire.Operation, release *wire.Release) *wire.
 	// A record that nobody asks for any more would return to its owner, who has no more use for it.
 	unasked := s.current() && !release.ToPool && r.next.to == owner.id && !slices.ContainsFunc(slices.Concat(lot, r.gathered(owner.id)), requested)
 	if release.To == "" && (!r.recalled || unasked) && len(release.BundleFences) == 0 {
-		s.vacate(r, release.ToPool)
+		alone := s.current() && !release.ToPool && !r.recalled && len(r.queue) == 0
+		if s.vacate(r, release.ToPool); alone {
+			// It would count against the label's limit for ever.
+			s.setBundle(r, "")
+		}
 	} else {
 		// Only the owner knows that it has stopped believing in the other leases.
 		leaving := slices.DeleteFunc(slices.Clone(lot), func(mate *record) bool {

@@ -1,12 +1,14 @@
 package lease
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -79,4 +81,15 @@ func TestEventsYieldToTheNode(t *testing.T) {
 	room.Events = 100_000
 	c.Confine(room)
 	require.InDelta(t, 95_000, c.Use().Events, 5_000)
+}
+
+func TestReleasedRecordsDoNotCountAgainstTheirLabel(t *testing.T) {
+	c := newCell(t)
+	for i := range limits.BundleRecords {
+		take := acquire(1, fmt.Sprint("h/old", i))
+		take.GetAcquire().Bundle = "label"
+		c.ok(release(1, &wire.Release{Key: take.GetAcquire().Key, Fence: c.ok(take).Grant.Fence}))
+	}
+	c.restart()
+	c.ok(createBundle(2, "label", "h/new"))
 }

@@ -14,8 +14,12 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// A session keeps this many notices. One whose reader falls further behind must detach.
-const maxNotices = 1024
+// A session keeps maxNotices notices, or as many as fit maxNoticeBytes and are two for each record that it
+// has held or awaited at one time, since all those may end at once. One whose reader falls further behind must detach.
+const (
+	maxNotices     = 1024
+	maxNoticeBytes = limits.ValueBytes
+)
 
 // SessionID identifies a session across all cells.
 type SessionID uint64
@@ -36,13 +40,19 @@ type session struct {
 	waits   map[*record]struct{}
 
 	held, inherited, recalled int
+	noticeBytes               int
 	// adoptedAt is the log index at which the session last gained leases from a moving home, and
 	// arrivedAt the last at which it did so while it held and awaited none here. Neither is saved.
 	adoptedAt, arrivedAt uint64
 }
 
 func newSession(id SessionID, saved *wire.SavedSession) *session {
+	noticeBytes := 0
+	for _, notice := range saved.Notices {
+		noticeBytes += notice.SizeVT()
+	}
 	return &session{
+		noticeBytes:  noticeBytes,
 		SavedSession: saved, id: id, name: fullName(saved.Controller), topic: sessionTopic(id),
 		described: Session{
 			ID: id, Attachment: saved.Attachment, TTL: time.Duration(saved.Controller.GetTtlMs()) * time.Millisecond,
@@ -291,10 +301,15 @@ func (s *State) nextPosition(c *session, push bool) uint64 {
 // extend none of its leases here until it has read that.
 func (s *State) notify(c *session, notice *wire.Grant) {
 	c.Barrier = s.nextPosition(c, true)
-	if len(c.Notices) == maxNotices {
-		c.Dropped, c.Notices = c.Notices[0].Position, c.Notices[1:]
+	if s.current() {
+		c.MostClaims = max(c.MostClaims, uint32(c.held+len(c.waits)))
 	}
-	c.Notices = append(c.Notices, &wire.SavedSession_Notice{Position: c.Barrier, Grant: notice})
+	kept := &wire.SavedSession_Notice{Position: c.Barrier, Grant: notice}
+	c.Notices, c.noticeBytes = append(c.Notices, kept), c.noticeBytes+kept.SizeVT()
+	for len(c.Notices) > maxNotices && (len(c.Notices) > 2*int(c.MostClaims) || c.noticeBytes > maxNoticeBytes) {
+		oldest := c.Notices[0]
+		c.Dropped, c.Notices, c.noticeBytes = oldest.Position, c.Notices[1:], c.noticeBytes-oldest.SizeVT()
+	}
 }
 
 // Session is what the timing of sessions needs to know of one.

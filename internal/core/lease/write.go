@@ -8,6 +8,9 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
+// Unrecorded is the detail of an UNKNOWN for a repeat of which the cell has no receipt, and never will.
+const Unrecorded = "an earlier attempt may have applied"
+
 // provenNew reports whether the sequence numbers of a write show that it has never been applied,
 // so that it needs no receipt to tell.
 func (s *State) provenNew(operation *wire.Operation) bool {
@@ -90,7 +93,7 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 		}
 	}
 	if repeat && refusal.GetCode() != wire.Code_UNKNOWN {
-		refusal = failure(wire.Code_UNKNOWN, "an earlier attempt may have applied")
+		refusal = failure(wire.Code_UNKNOWN, Unrecorded)
 	}
 
 	// A write that is refused uses up its sequence numbers too: it can then never apply, and the

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -20,7 +21,7 @@ const (
 	handoffCost = 8 << 10
 	// A stream may have freeBytes in progress for each cell outside the node's pool, so that a
 	// greedy program with the same identity costs a modest one nothing. Operations that give leases
-	// up, and refusals, need no room in the pool either. All these are charged to the stream's connection.
+	// up, as far as half of maxFreeBytes, and refusals need no room in the pool either. All these are charged to the stream's connection.
 	// Past its share, or maxFreeBytes, the stream is not read.
 	freeBytes    = 2*valueCost + 16<<10
 	maxFreeBytes = 4 << 20
@@ -133,7 +134,7 @@ func (c charge) refusal() string {
 // cost returns what an operation is charged, the cell that it is likely for, and whether it may be
 // refused for lack of room.
 func (g *Server) cost(op *kestrelv1.Operation) (bytes int, cell group.ID, sheddable bool) {
-	bytes, key := limits.OperationWeight+op.SizeVT(), ""
+	bytes, key, sheddable := limits.OperationWeight+op.SizeVT(), "", true
 	switch request := op.Kind.(type) {
 	case *kestrelv1.Operation_Batch:
 		if mutations := request.Batch.GetMutations(); len(mutations) > 0 {
@@ -145,12 +146,12 @@ func (g *Server) cost(op *kestrelv1.Operation) (bytes int, cell group.ID, shedda
 		bytes, key = bytes+valueCost, request.Get.GetKey()
 	default:
 		if op.GetRelease().GetTo() != "" {
-			bytes += handoffCost
+			return bytes + handoffCost, 0, false
 		}
-		return bytes, 0, false
+		key, sheddable = cmp.Or(op.GetRelease().GetKey(), op.GetCancel().GetKey()), false
 	}
 	cell, _ = g.config.Caller.Table().Home(limits.HomeOf(key))
-	return bytes, cell, true
+	return bytes, cell, sheddable
 }
 
 // checkRoomForValue keeps a granted value that is larger than was allowed for from a connection that
@@ -194,6 +195,8 @@ func (p *pipeline) reserve(ctx context.Context, who caller, op *kestrelv1.Operat
 	c := charge{account: a, bytes: bytes}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	// Releases and cancels that wait for a dead cell must leave the stream room for its other cells.
+	sheddable = sheddable || cell != 0 && p.free >= maxFreeBytes/2
 	free := sheddable && a.spent+bytes <= freeBytes && p.takeFree(bytes)
 	if sheddable && !free {
 		if c.pooled = a.waiting.Load() == 0 && room.Take(a.owner, int64(bytes)); !c.pooled {

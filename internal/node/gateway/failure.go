@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/lease"
 	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
@@ -100,6 +101,7 @@ func codeError(code wire.Code, detail, key string) error {
 	}
 	unknown := failf(kestrelv1.Failure_UNKNOWN, "%s: an earlier attempt may have applied (%s)", key, detail)
 	unknown.detail.Fenced = detail == "fenced"
+	unknown.detail.Final = code == wire.Code_UNKNOWN && detail == lease.Unrecorded
 	return unknown
 }
 

@@ -312,9 +312,10 @@ func (s *session) confirmed(confirmations []*wire.Confirmation) {
 	}
 }
 
-// passBarrier lets the client see a confirmation once it has been sent the events before it.
+// passBarrier lets the client see a confirmation once it has been sent the events before it. A guest
+// is sent none here, and learns from the barrier that its own node owes it some.
 func (s *session) passBarrier(l *link) {
-	if c := l.withheld; c.sequence != 0 && c.barrier <= l.delivered {
+	if c := l.withheld; c.sequence != 0 && (c.barrier <= l.delivered || s.guest.Load()) {
 		l.sequence, l.barrier, l.withheld = c.sequence, c.barrier, confirmed{}
 		s.tell(l)
 	}

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"crypto/rand"
+	"slices"
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -46,6 +48,8 @@ func (g *Server) Watch(request *kestrelv1.WatchRequest, stream kestrelv1.Ownersh
 		return err
 	}
 	defer place.Release()
+	// Each watch has a share of its own, or one whose reader is busy would hold up the others on its connection.
+	r.path = append(slices.Clip(r.path), rand.Text())
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
 	defer context.AfterFunc(g.leaving, cancel)()

@@ -11,6 +11,18 @@ type Chain[T any] struct {
 // Len is how many writes are unfinished.
 func (c *Chain[T]) Len() int { return len(c.writes) }
 
+// Next is the sequence that the next write will have.
+func (c *Chain[T]) Next() uint64 { return c.sequence + 1 }
+
+// FinishedBefore reports whether every write with a lower sequence has finished.
+func (c *Chain[T]) FinishedBefore(sequence uint64) bool {
+	return len(c.writes) == 0 || c.sequenceOf(c.writes[0]) >= sequence
+}
+
+func (c *Chain[T]) sequenceOf(o *Operation[T]) uint64 {
+	return o.Places[slices.IndexFunc(o.Places, func(p Place[T]) bool { return p.Chain == c })].Sequence
+}
+
 // Place is a write's place in one lease's chain.
 type Place[T any] struct {
 	Chain    *Chain[T]
@@ -34,8 +46,7 @@ func (p Place[T]) After(o *Operation[T]) uint64 {
 	if i == 0 {
 		return 0
 	}
-	places := p.Chain.writes[i-1].Places
-	return places[slices.IndexFunc(places, func(other Place[T]) bool { return other.Chain == p.Chain })].Sequence
+	return p.Chain.sequenceOf(p.Chain.writes[i-1])
 }
 
 // leave takes a write out of the chain, and returns the one after it, if any.

@@ -1,0 +1,76 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/test/bufconn"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/client"
+)
+
+// readNode answers a read once its fault has returned nil.
+type readNode struct {
+	kestrelv1.UnimplementedOwnershipServer
+	fault func(context.Context) error
+}
+
+func (n readNode) Get(ctx context.Context, _ *kestrelv1.GetRequest) (*kestrelv1.GetResponse, error) {
+	return &kestrelv1.GetResponse{}, n.fault(ctx)
+}
+
+func (n readNode) Watch(_ *kestrelv1.WatchRequest, stream kestrelv1.Ownership_WatchServer) error {
+	if err := n.fault(stream.Context()); err != nil {
+		return err
+	}
+	return stream.Send(&kestrelv1.WatchResponse{})
+}
+
+func TestReadsLeaveANodeThatDoesNotServeThem(t *testing.T) {
+	faults := map[string]func(context.Context) error{
+		"hung":    func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
+		"cut off": func(context.Context) error { return status.Error(codes.ResourceExhausted, "no majority") },
+	}
+	reads := map[string]func(context.Context, *client.Client) error{
+		"get": func(ctx context.Context, c *client.Client) error { _, err := c.Get(ctx, key); return err },
+		"watch": func(ctx context.Context, c *client.Client) (err error) {
+			for _, err = range c.Watch(ctx, key, client.Now) {
+				break
+			}
+			return err
+		},
+	}
+	for faultName, fault := range faults {
+		for readName, read := range reads {
+			t.Run(faultName+" "+readName, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					listeners := map[string]*bufconn.Listener{}
+					for addr, fault := range map[string]func(context.Context) error{"a:1": fault, "b:1": context.Cause} {
+						listener, server := bufconn.Listen(1<<16), grpc.NewServer()
+						listeners[addr] = listener
+						kestrelv1.RegisterOwnershipServer(server, readNode{fault: fault})
+						go func() { _ = server.Serve(listener) }()
+						defer server.Stop()
+					}
+					c, err := client.Dial([]string{"a:1", "b:1"}, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+						return listeners[addr].DialContext(ctx)
+					}))
+					require.NoError(t, err)
+					defer c.Close()
+					require.NoError(t, read(t.Context(), c))
+					began := time.Now()
+					require.NoError(t, read(t.Context(), c))
+					require.Zero(t, time.Since(began), "the client went back to the first node")
+				})
+			})
+		}
+	}
+}
