@@ -41,8 +41,28 @@ func (s *Session) Create(ctx context.Context, key string, value []byte, options 
 // Request takes an existing record over, with its whole bundle. An owner in the session's pool has
 // it recalled, and finishes its work first; with any other the error is [ErrHeld]. Like
 // [Session.Acquire] it waits for as long as ctx lasts.
+//
+// A lease that the session has inherited is returned at once, and no longer fails back once the cell has heard.
 func (s *Session) Request(ctx context.Context, key string) (*Lease, error) {
-	return s.acquire(ctx, key, terms{queue: true, existing: true, recall: true})
+	l, err := s.acquire(ctx, key, terms{queue: true, existing: true, recall: true})
+	if err == nil && l.pushed {
+		l.kept.Do(func() { go l.keep() })
+	}
+	return l, err
+}
+
+// keep tells the cell that the controller has asked for a lease that came unasked.
+func (l *Lease) keep() {
+	encode := func(id uint64, _ bool) *kestrelv1.Operation {
+		request := &kestrelv1.AcquireRequest{Key: l.key, RequestId: id, IfExists: true, KeepFence: uint64(l.fence)}
+		return &kestrelv1.Operation{Kind: &kestrelv1.Operation_Acquire{Acquire: request}}
+	}
+	for !l.Deadline().IsZero() {
+		_, err := l.session.do(encode)
+		if !passing(err) && !errors.Is(err, ErrUnknown) || !sleep.For(l.session.life, limits.RenewalPeriod) {
+			return
+		}
+	}
 }
 
 // terms is what an acquire asks for.

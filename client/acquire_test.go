@@ -220,3 +220,17 @@ func TestADeleteOfUnknownOutcomeLeavesTheRecordToItsPool(t *testing.T) {
 		s.holds(next.GetRelease().ToPool, "the record was freed")
 	})
 }
+
+func TestARequestForAnInheritedLeaseTellsTheCellOnce(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		inherited := s.inherit()
+		for range 2 {
+			lease, err := s.session.Request(s.Context(), key)
+			s.holds(lease == inherited, "got another lease, and %v", err)
+		}
+		keep := s.a.next()
+		s.holds(keep.GetAcquire().GetKeepFence() == 7, "the node got %v", keep.Operation)
+		keep.succeed()
+		s.a.expectNothing()
+	})
+}

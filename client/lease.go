@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"example.com/kestrel/internal/shared/pipeline"
@@ -17,6 +18,7 @@ type Lease struct {
 	pushed      bool
 	// companions came with this lease in answer to its acquire.
 	companions []*Lease
+	kept       sync.Once
 
 	// The rest is guarded by the session's lock.
 

@@ -1332,7 +1332,10 @@ type AcquireRequest struct {
 	// `if_exists` and `recall`.
 	Create *Creation `protobuf:"bytes,8,opt,name=create,proto3" json:"create,omitempty"`
 	// The sequence of the session's next renewal, which dates the request; see CancelRequest.
-	Renewal       uint64 `protobuf:"varint,9,opt,name=renewal,proto3" json:"renewal,omitempty"`
+	Renewal uint64 `protobuf:"varint,9,opt,name=renewal,proto3" json:"renewal,omitempty"`
+	// Grant nothing, but make the lease that the session has under this fence, and its bundle, count as
+	// acquired, so that no failback takes them. It fails with FENCED if that has ended or is recalled.
+	KeepFence     uint64 `protobuf:"varint,10,opt,name=keep_fence,json=keepFence,proto3" json:"keep_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1426,6 +1429,13 @@ func (x *AcquireRequest) GetCreate() *Creation {
 func (x *AcquireRequest) GetRenewal() uint64 {
 	if x != nil {
 		return x.Renewal
+	}
+	return 0
+}
+
+func (x *AcquireRequest) GetKeepFence() uint64 {
+	if x != nil {
+		return x.KeepFence
 	}
 	return 0
 }
@@ -3808,7 +3818,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x05epoch\x18\v \x01(\x04R\x05epoch\"/\n" +
 	"\x13CloseSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\"\x16\n" +
-	"\x14CloseSessionResponse\"\x86\x02\n" +
+	"\x14CloseSessionResponse\"\xa5\x02\n" +
 	"\x0eAcquireRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -3819,7 +3829,10 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\tif_exists\x18\x06 \x01(\bR\bifExists\x12\x16\n" +
 	"\x06recall\x18\a \x01(\bR\x06recall\x12,\n" +
 	"\x06create\x18\b \x01(\v2\x14.kestrel.v1.CreationR\x06create\x12\x18\n" +
-	"\arenewal\x18\t \x01(\x04R\arenewal\"\x81\x01\n" +
+	"\arenewal\x18\t \x01(\x04R\arenewal\x12\x1d\n" +
+	"\n" +
+	"keep_fence\x18\n" +
+	" \x01(\x04R\tkeepFence\"\x81\x01\n" +
 	"\bCreation\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12/\n" +
 	"\x05mates\x18\x02 \x03(\v2\x19.kestrel.v1.Creation.MateR\x05mates\x1a.\n" +

@@ -1025,6 +1025,11 @@ func (m *AcquireRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepFence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepFence))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Renewal != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Renewal))
 		i--
@@ -3591,6 +3596,9 @@ func (m *AcquireRequest) SizeVT() (n int) {
 	}
 	if m.Renewal != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Renewal))
+	}
+	if m.KeepFence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeepFence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7052,6 +7060,25 @@ func (m *AcquireRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Renewal |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepFence", wireType)
+			}
+			m.KeepFence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepFence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14645,6 +14672,25 @@ func (m *AcquireRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Renewal |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepFence", wireType)
+			}
+			m.KeepFence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepFence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

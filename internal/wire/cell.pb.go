@@ -970,7 +970,9 @@ type Acquire struct {
 	// The session has a capacity, and so expects records that it has not asked for.
 	Heir bool `protobuf:"varint,8,opt,name=heir,proto3" json:"heir,omitempty"`
 	// The session's renewal at which the request was made.
-	Date          uint64 `protobuf:"varint,9,opt,name=date,proto3" json:"date,omitempty"`
+	Date uint64 `protobuf:"varint,9,opt,name=date,proto3" json:"date,omitempty"`
+	// As in AcquireRequest.
+	KeepFence     uint64 `protobuf:"varint,10,opt,name=keep_fence,json=keepFence,proto3" json:"keep_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1064,6 +1066,13 @@ func (x *Acquire) GetHeir() bool {
 func (x *Acquire) GetDate() uint64 {
 	if x != nil {
 		return x.Date
+	}
+	return 0
+}
+
+func (x *Acquire) GetKeepFence() uint64 {
+	if x != nil {
+		return x.KeepFence
 	}
 	return 0
 }
@@ -5018,7 +5027,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x03 \x01(\rR\x05ttlMs\x12\x12\n" +
 	"\x04pool\x18\x04 \x01(\tR\x04pool\x12\x1a\n" +
 	"\bfailback\x18\x05 \x01(\bR\bfailback\x12\x1a\n" +
-	"\bprefixes\x18\x06 \x03(\tR\bprefixes\"\x8f\x02\n" +
+	"\bprefixes\x18\x06 \x03(\tR\bprefixes\"\xae\x02\n" +
 	"\aAcquire\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\bR\x05queue\x12\x16\n" +
@@ -5030,7 +5039,10 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06recall\x18\x06 \x01(\bR\x06recall\x12.\n" +
 	"\x06create\x18\a \x03(\v2\x16.kestrel.wire.MutationR\x06create\x12\x12\n" +
 	"\x04heir\x18\b \x01(\bR\x04heir\x12\x12\n" +
-	"\x04date\x18\t \x01(\x04R\x04date\"H\n" +
+	"\x04date\x18\t \x01(\x04R\x04date\x12\x1d\n" +
+	"\n" +
+	"keep_fence\x18\n" +
+	" \x01(\x04R\tkeepFence\"H\n" +
 	"\x06Cancel\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aacquire\x18\x02 \x01(\x06R\aacquire\x12\x12\n" +

@@ -702,6 +702,11 @@ func (m *Acquire) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepFence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepFence))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Date != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Date))
 		i--
@@ -4782,6 +4787,9 @@ func (m *Acquire) SizeVT() (n int) {
 	if m.Date != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Date))
 	}
+	if m.KeepFence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeepFence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7948,6 +7956,25 @@ func (m *Acquire) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Date |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepFence", wireType)
+			}
+			m.KeepFence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepFence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -18585,6 +18612,25 @@ func (m *Acquire) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Date |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepFence", wireType)
+			}
+			m.KeepFence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepFence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -18,6 +18,9 @@ type waiter struct {
 }
 
 func (s *State) acquire(operation *wire.Operation, h *home, acquire *wire.Acquire) *wire.Result {
+	if acquire.KeepFence != 0 {
+		return s.keepLease(operation, acquire)
+	}
 	if refusal := cmp.Or(s.voided.refuse(h.Name, operation), s.checkAcquire(h, acquire)); refusal != nil {
 		return refusal
 	}
@@ -58,6 +61,23 @@ func (s *State) acquire(operation *wire.Operation, h *home, acquire *wire.Acquir
 		result.Grant = &wire.Grant{Fence: uint64(r.fence)}
 	}
 	return result
+}
+
+// keepLease makes a lot's owner its origin, as an acquire would have.
+func (s *State) keepLease(operation *wire.Operation, acquire *wire.Acquire) *wire.Result {
+	r := s.leased(operation, acquire.Key, acquire.KeepFence)
+	if r == nil || r.recalled || r.owner.id != SessionID(operation.Session) {
+		return fenced(operation, acquire.Key, acquire.KeepFence)
+	}
+	for _, mate := range s.heldLot(r) {
+		s.reindex(mate, func() {
+			mate.commit()
+			if mate.origin, mate.acquired = "", 0; mate.owner.Controller.Failback {
+				mate.origin = mate.owner.name
+			}
+		})
+	}
+	return &wire.Result{Attachment: r.owner.Attachment, Newest: r.owner.Newest}
 }
 
 // checkAcquire returns a refusal that does not depend on who holds the record, or nil.

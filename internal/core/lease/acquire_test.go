@@ -141,3 +141,21 @@ func TestANodeThatWasLeftTakesNoCapacityAway(t *testing.T) {
 	session, _ := c.Session(2)
 	require.Equal(t, 10, session.Room)
 }
+
+func TestAnHeirThatKeepsALeaseEndsItsBundlesFailback(t *testing.T) {
+	c := newCell(t)
+	c.all(createBundle(1, "label", "h/a", "h/b"), standBy(2, 10))
+	c.command(&wire.Command{Expire: c.expiry(1)})
+	c.command(&wire.Command{Deal: deal(2)})
+	keep := func(session uint64) *wire.Operation {
+		operation := acquire(session, "h/a")
+		operation.GetAcquire().KeepFence = c.read("h/a").Fence
+		return operation
+	}
+	c.expect(wire.Code_FENCED, keep(3))
+	c.restart()
+	require.NotEmpty(t, c.displaced)
+	c.ok(keep(2))
+	c.restart()
+	require.Empty(t, c.displaced)
+}

@@ -32,7 +32,7 @@ func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish f
 	date := cmp.Or(request.Renewal, body.Renewal)
 	body.Kind = &wire.Operation_Acquire{Acquire: &wire.Acquire{
 		Key: request.Key, Queue: request.Queue, Bundle: request.Bundle, Controller: s.certified.Load(),
-		Existing: request.IfExists, Recall: request.Recall, Create: created, Heir: s.hasCapacity(), Date: date,
+		Existing: request.IfExists, Recall: request.Recall, Create: created, Heir: s.hasCapacity(), Date: date, KeepFence: request.KeepFence,
 	}}
 	return s.attaching(&route.Operation{Body: body, Home: home}, true, func(l *link, result *wire.Result, err error) {
 		var response *kestrelv1.AcquireResponse
@@ -70,6 +70,8 @@ func checkAcquire(request *kestrelv1.AcquireRequest) error {
 		return invalidf("an acquire that may queue, or that creates several records, needs a request ID")
 	case request.Create != nil && (request.Queue || request.IfExists || request.Recall):
 		return invalidf("an acquire that creates a record cannot also queue for, recall or require one")
+	case request.KeepFence != 0 && (request.Create != nil || request.Queue || request.Bundle != ""):
+		return invalidf("an acquire that keeps a lease cannot also create, queue for or label the record")
 	case several && request.Bundle == "":
 		return invalidf("records that are created together need a bundle")
 	case request.Recall && (!request.Queue || request.Bundle != ""):
