@@ -15,6 +15,7 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
+// The connection has room for more than one of these values, and less than two.
 func TestAWatchThatIsNotReadHoldsUpNoOtherOnItsConnection(t *testing.T) {
 	c := newCluster(t)
 	owner := c.open(c.nodes["r0-s1"].addr, client.Controller{Name: "owner"})
@@ -26,10 +27,10 @@ func TestAWatchThatIsNotReadHoldsUpNoOtherOnItsConnection(t *testing.T) {
 	require.NoError(t, err)
 	stream, err := c.watch(kestrelv1.NewOwnershipClient(conn), &kestrelv1.WatchRequest{Prefix: read.Key()})
 	require.NoError(t, err)
-	_, err = unread.Put(c.ctx, make([]byte, 600<<10))
+	_, err = unread.Put(c.ctx, make([]byte, 300<<10))
 	require.NoError(t, err)
 	for range 3 {
-		version, err := read.Put(c.ctx, make([]byte, 600<<10))
+		version, err := read.Put(c.ctx, make([]byte, 300<<10))
 		require.NoError(t, err)
 		requireVersions(t, stream, read.Key(), version, version)
 	}
