@@ -116,6 +116,8 @@ type claim struct {
 	stale *Lease
 	// mates holds the rest of a bundle that came with the lease.
 	mates []*Lease
+	// lot is all that was new in that bundle, some of which may have been pushed or answer another claim.
+	lot []*kestrelv1.Grant
 	// waits says that the caller is willing to queue, and withdrawn that it has been told of a failure.
 	waits, withdrawn bool
 	// whole says that the lease is the last of a bundle that comes as one.
@@ -330,6 +332,7 @@ func (w *waiter) finishClaim(c *claim) (*Lease, error) {
 	for _, mate := range c.mates {
 		mate.drop()
 	}
+	c.abandonLot()
 	s.giveUp(c.request, err)
 	if c.date != 0 && !c.refused {
 		c.withdrawn = !errors.Is(err, errRestart)

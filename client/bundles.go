@@ -129,6 +129,9 @@ func (s *Session) takeLot(a *attachment) {
 		s.refuseLot(a, lot, askers)
 		return
 	}
+	for _, c := range askers {
+		c.lot = slices.DeleteFunc(slices.Clone(lot), func(grant *kestrelv1.Grant) bool { return !s.isNew(grant) })
+	}
 	var answers []*kestrelv1.Grant
 	for _, grant := range lot {
 		if c := askers[grant.RequestId]; c != nil && c.key == grant.Key {
@@ -165,6 +168,24 @@ func (s *Session) refuseLot(a *attachment, lot []*kestrelv1.Grant, askers map[ui
 		unwanted = append(unwanted, grant)
 	}
 	s.refuse(unwanted...)
+}
+
+// abandonLot gives up what came in one piece with a failed claim's lease. The cancel has the cell
+// recall it too, but work could begin on it before that is heard.
+func (c *claim) abandonLot() {
+	var rest []*Lease
+	for _, grant := range c.lot {
+		switch l := c.session.leases[grant.Key]; {
+		case l == nil || l.fence != Fence(grant.Fence):
+		case l.claim != nil:
+			l.drop()
+		default:
+			l.recallDue, rest = true, append(rest, l)
+		}
+	}
+	for _, l := range rest {
+		l.recall()
+	}
 }
 
 // markWhole flags the last grant among the events that follow so many.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
@@ -181,4 +182,44 @@ func TestNoWorkStartsOnPartOfABundleThatComesRecalled(t *testing.T) {
 		s.a.push(at(1, 10, 2), first, second)
 		s.is(<-outcome, nil)
 	})
+}
+
+func TestNoPartOfABundleIsAskedForAgainWithoutTheRest(t *testing.T) {
+	playBetweenCells(t, func(s *scene) {
+		const withdrawnRequest = 99
+		s.a.push(at(2, 20, 2), repeat(bundled("home/1", 7, 0, true)), repeat(bundled("home/2", 8, withdrawnRequest, false)))
+		for range 2 {
+			release := s.a.next().GetRelease()
+			s.holds(release.GetToPool() && !release.GetUnseen(), "got %v", release)
+		}
+		s.told()
+	})
+}
+
+func TestNoWorkStartsOnWhatCameWithTheAnswerToAWithdrawnRequest(t *testing.T) {
+	for name, asked := range map[string]bool{"pushed": false, "the answer to another request": true} {
+		t.Run(name, func(t *testing.T) {
+			work := func(context.Context, *client.Lease) { t.Error("work began on part of the bundle") }
+			play(t, client.Controller{Work: work}, []string{"a:1"}, func(s *scene) {
+				queue := func(ctx context.Context, key string) uint64 {
+					start(func() error { _, err := s.session.Request(ctx, key); return err })
+					request := s.a.next()
+					request.queue(at(2, 20, 0))
+					return request.GetAcquire().RequestId
+				}
+				ctx, giveUp := context.WithCancel(s.Context())
+				withdrawn, other := queue(ctx, "home/1"), uint64(0)
+				if asked {
+					other = queue(s.Context(), "home/2")
+				}
+				// The cell has yet to confirm a renewal, so the answers wait.
+				s.a.push(at(2, 20, 2), bundled("home/1", 7, withdrawn, true), bundled("home/2", 8, other, false))
+				giveUp()
+				synctest.Wait()
+				s.a.confirm(&kestrelv1.Confirmation{Cell: 2, Attachment: 20})
+				time.Sleep(time.Second)
+				s.holds(len(s.session.Leases()) == 0, "part of the bundle is held")
+			})
+		})
+	}
 }

@@ -187,6 +187,11 @@ func (s *Session) homeMoved(a *attachment, home string, waiting []uint64) {
 // refuse gives back some new grants of one bundle. One that a cancel is about to undo is left to that:
 // a release would pass the record to this session's pool.
 func (s *Session) refuse(grants ...*kestrelv1.Grant) {
+	// A move may have overtaken their originals. The cell then grants them again, so all must be named or none.
+	overtaken := !s.closing && !slices.ContainsFunc(grants, func(grant *kestrelv1.Grant) bool {
+		key := grant.GetKey()
+		return !grant.GetRepeated() || grant.RequestId != 0 || Fence(grant.Fence) <= s.discarded[key] || s.claims[key].shuns()
+	})
 	var unseen []fenced
 	for _, grant := range grants {
 		key, fence := strings.Clone(grant.GetKey()), Fence(grant.GetFence())
@@ -194,7 +199,7 @@ func (s *Session) refuse(grants ...*kestrelv1.Grant) {
 		case fence <= s.discarded[key]:
 		case undone:
 			s.shun(key, fence)
-		case grant.GetRepeated() && grant.RequestId == 0 && !s.closing && !s.claims[key].shuns():
+		case overtaken:
 			s.shun(key, fence)
 			unseen = append(unseen, fenced{key, fence})
 		default:
@@ -202,7 +207,6 @@ func (s *Session) refuse(grants ...*kestrelv1.Grant) {
 		}
 	}
 	if len(unseen) > 0 {
-		// A move may have overtaken their originals. The cell then grants them again.
 		go s.releaseLot(unseen, true)
 	}
 }

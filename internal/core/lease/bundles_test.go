@@ -361,3 +361,15 @@ func TestARecordThatJoinsARecalledBundleLeavesWithIt(t *testing.T) {
 		require.Equal(t, "c@site", c.read("h/new").Owner)
 	}
 }
+
+func TestALotThatAnswersTwoCancelledRequestsStaysWhole(t *testing.T) {
+	c, first, second := chainCell(t), request(2, "h/1"), request(2, "h/3")
+	c.all(first, second)
+	c.letGo(chain...)
+	c.chainIsAt("c@site")
+	c.ok(cancel(2, "h/1", first.Id))
+	c.restart()
+	c.ok(cancel(2, "h/3", second.Id))
+	c.expect(wire.Code_QUEUED, request(4, "h/2"))
+	c.chainIsAt("e@site")
+}

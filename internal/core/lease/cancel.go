@@ -60,7 +60,9 @@ func (s *State) cancel(id SessionID, h *home, cancel *wire.Cancel) *wire.Result 
 	if len(granted) == 0 {
 		return result
 	}
+	leaving := granted
 	if granted[0].together {
+		leaving = slices.Concat(granted, granted[0].gathered(id))
 		// The rest of the lot may have come without an acquire, or in answer to another.
 		for _, mate := range s.heldLot(granted[0]) {
 			if !slices.Contains(granted, mate) {
@@ -73,9 +75,9 @@ func (s *State) cancel(id SessionID, h *home, cancel *wire.Cancel) *wire.Result 
 		r.commit()
 	}
 	s.giveUp(granted)
-	for _, r := range granted {
+	for _, r := range leaving {
 		if lastOwner != 0 && r.owner.session == nil && !r.gathering {
-			// It rejoins the lot that the acquire took it from.
+			// It rejoins the lot that the acquire took it from, with all that has waited for it.
 			r.lastOwner = lastOwner
 		}
 	}
