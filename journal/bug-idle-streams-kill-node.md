@@ -14,6 +14,8 @@ Bytes arrive unasked, so at their limit whoever holds most yields; everything el
 **Cost:** a node of 256 MB serves about 1,300 open calls of one connection, or some 500 Go sessions of one identity; the limit grows with memory. Each message of over 64 bytes is read once more to weigh it.
 On a small node a stream's window is 1 MiB, and over HTTP/2 a connection's is 64 KiB, which slows large uploads from afar.
 
+The one limit for calls and messages was a mistake: it [blocked writes](bug-idle-sessions-block-writes.md) and [cost leases](bug-node-death-evicts-sessions.md). Those pages have the present limits.
+
 **Tests:** `TestIdleStreamsAreSharedByIdentity`, `TestWhatWaitsUnreadOnStreamsIsCharged`, `TestRequestIsChargedUntilItsHandlerReturns`, `TestUnreadAnswersAreCharged`.
 
 **Under a real cap:** with the floods of all six cases at once, a node in a cgroup of 256 MiB peaked at 170 MiB, and another identity's lease held.

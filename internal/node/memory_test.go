@@ -18,6 +18,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/launch/launchtest"
 	"example.com/kestrel/internal/node/inflow"
@@ -83,6 +84,40 @@ func TestJSONHoldsBoundedMemory(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, http.StatusBadRequest, response.StatusCode)
 	require.Contains(t, string(text), "fields")
+}
+
+func TestFullNodeTakesSessionsThatMove(t *testing.T) {
+	site := launchtest.Start(t, launch.Spec{Sites: []int{1}, Env: []string{"GOMEMLIMIT=180MiB"}}).Sites[0]
+	dial := func() kestrelv1.OwnershipClient {
+		conn, err := grpc.NewClient(site.Addr, grpc.WithTransportCredentials(insecure.NewCredentials()))
+		require.NoError(t, err)
+		t.Cleanup(func() { conn.Close() })
+		return kestrelv1.NewOwnershipClient(conn)
+	}
+	// A session of the Go library keeps three streams open. Each of these is shown to work.
+	open := func(api kestrelv1.OwnershipClient, cursors ...*kestrelv1.Cursor) error {
+		if _, err := api.OpenSession(t.Context(), &kestrelv1.OpenSessionRequest{Cursors: cursors}); err != nil {
+			return err
+		}
+		for range 3 {
+			stream, err := api.Operate(t.Context())
+			require.NoError(t, err)
+			require.NoError(t, stream.Send(&kestrelv1.OperateRequest{Operations: []*kestrelv1.Operation{{}}}))
+			_, err = stream.Recv()
+			require.NoError(t, err)
+		}
+		return nil
+	}
+	resident, moving := dial(), dial()
+	sessions, err := 0, open(resident)
+	for ; err == nil; err = open(resident) {
+		sessions++
+	}
+	require.ErrorContains(t, err, "kept for those of a node that fails")
+	require.Greater(t, sessions, 500)
+	for range sessions / 2 {
+		require.NoError(t, open(moving, &kestrelv1.Cursor{Cell: uint64(group.Cell(1, 1)), Attachment: 1}))
+	}
 }
 
 func TestGrantedValuesThatAreNotReadHoldBoundedMemory(t *testing.T) {

@@ -63,7 +63,7 @@ func (n *Node) openPorts() (err error) {
 		credentials = auth.TLS(n.gate.Config("h2"), n.gate.Identify)
 	}
 	n.GRPC = jsonapi.Wrap(n.HTTP, inflow.NewServer(
-		inflow.NewMeter(budget.Bytes(budget.Arriving), budget.CallBytes()), &n.codec, credentials,
+		inflow.NewMeter(budget.Bytes(budget.Arriving), budget.CallBytes(), budget.MessageBytes()), &n.codec, credentials,
 		experimental.BufferPool(buffers.Pool{}),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.MaxConcurrentStreams(maxStreams),

@@ -5,11 +5,18 @@ import "golang.org/x/sys/unix"
 // connectionBytes is the node's memory for each client connection: a few times what an idle one takes.
 const connectionBytes = 256 << 10
 
-const callPercent = 12
+const (
+	callPercent    = 25
+	messagePercent = 12
+)
 
-// CallBytes is the memory for the calls that clients have open, with their requests and answers. It has
-// no ceiling, since a larger machine serves more sessions. Much of it is also counted in the shares.
+// CallBytes is the memory for the calls that clients have open. It has no ceiling, since a larger
+// machine serves more sessions.
 func CallBytes() int64 { return Memory() / 100 * callPercent }
+
+// MessageBytes is the memory for those calls' decoded requests and unsent answers. Much of it is also
+// counted in the shares.
+func MessageBytes() int64 { return Memory() / 100 * messagePercent }
 
 // ClientConnections is how many connections clients may have open. They get half of the process's
 // descriptors, so that its files and its peers always find one.

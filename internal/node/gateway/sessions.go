@@ -119,7 +119,7 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 	if !g.presented.Take(who.name, moving) {
 		return nil, failf(kestrelv1.Failure_REFUSED, "this identity's sessions have their share of the %d moving homes that a node takes", maxPresented)
 	}
-	s, err := g.admit(who, controller, mark)
+	s, err := g.admit(who, controller, mark, len(request.Cursors) > 0)
 	if err != nil {
 		g.presented.Give(who.name, moving)
 		return nil, err
@@ -162,7 +162,9 @@ func (g *Server) checkOpen(who caller, controller *wire.Controller, request *kes
 	return checkInput(problems...)
 }
 
-func (g *Server) admit(who caller, controller *wire.Controller, mark incarnation) (*session, error) {
+// admit finds or makes a session. One that is attached to cells may have leases to lose, so it may use
+// the room that is kept from others.
+func (g *Server) admit(who caller, controller *wire.Controller, mark incarnation, attached bool) (*session, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s := g.sessions[who.session]
@@ -174,6 +176,8 @@ func (g *Server) admit(who caller, controller *wire.Controller, mark incarnation
 	case s != nil:
 		s.certify(who)
 		return s, nil
+	case !attached && !who.share.HasSpare():
+		return nil, failf(kestrelv1.Failure_REFUSED, "this client has as many sessions as its share of the node's memory allows; the rest is kept for those of a node that fails")
 	case !g.seats.Take(who.name, 1):
 		return nil, failf(kestrelv1.Failure_REFUSED, "this identity has its share of the %d sessions that a node serves", maxSessions)
 	}

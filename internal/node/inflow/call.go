@@ -44,7 +44,7 @@ type call struct {
 	// unread is the bytes that wait for the handler. They take buffered bytes of a class.
 	unread, buffered int64
 	class            use
-	// These are served: the call itself, its latest request and its answers.
+	// These are charged for the call itself, its latest request and its answers.
 	own, decoded, unsent int64
 }
 
@@ -75,7 +75,7 @@ func weighHeaders(headers map[string][]string) (bytes int64) {
 func (s *Share) admit(bytes int64, streams bool) *call {
 	s.meter.mu.Lock()
 	defer s.meter.mu.Unlock()
-	if !s.take(bytes) {
+	if !s.take(calling, bytes) {
 		return nil
 	}
 	c := &call{Share: s, streams: streams, open: true, own: bytes}
@@ -120,7 +120,8 @@ func (c *call) settle() {
 	}
 	if !c.running && !c.open {
 		c.consume(c.unread)
-		c.add(serving, -c.own-c.unsent)
+		c.add(calling, -c.own)
+		c.add(serving, -c.unsent)
 		c.own, c.unsent = 0, 0
 		c.calls.Remove(c.place)
 	}
@@ -176,12 +177,12 @@ func (c *call) accept(ctx context.Context, bytes, weight int64) error {
 	err := refusal(c.streams)
 	c.meter.await(ctx, func() bool {
 		switch {
-		case c.refused, !c.meter.fits(weight, weight, weight):
+		case c.refused, !c.meter.fits(serving, weight, weight, weight):
 		case !c.running:
 			err = errGone
 		case !c.streams && c.unread > bytes:
 			err = errMalformed
-		case c.take(weight):
+		case c.take(serving, weight):
 			c.consume(bytes)
 			c.decoded, c.received, err = c.decoded+weight, !c.streams, nil
 		default:
@@ -200,7 +201,7 @@ func (c *call) answer(ctx context.Context, bytes int64) error {
 			return true
 		case c.unsent == 0:
 			c.add(serving, bytes)
-		case !c.take(bytes):
+		case !c.take(serving, bytes):
 			return false
 		}
 		c.unsent += bytes

@@ -92,7 +92,7 @@ func serve(t testing.TB) *fixture { return serveWith(t, mostArriving) }
 
 func serveWith(t testing.TB, bytes int64) *fixture {
 	f := &fixture{listener: bufconn.Listen(1 << 16), sink: sink{stuck: make(chan struct{})}}
-	f.Server = NewServer(NewMeter(bytes, bytes), kestrelv1.Codec{}, named{auth.Plain(auth.Anyone), f})
+	f.Server = NewServer(NewMeter(bytes, bytes, bytes), kestrelv1.Codec{}, named{auth.Plain(auth.Anyone), f})
 	f.caller.Store(&auth.Anyone)
 	kestrelv1.RegisterOwnershipServer(f.Server, &f.sink)
 	go func() { _ = f.Serve(f.listener) }()
@@ -176,8 +176,25 @@ func TestFloodOnOneConnectionIsRefusedInPart(t *testing.T) {
 	})
 }
 
+// fill takes the last byte of room for arriving requests, as one more stalled sender of the same identity.
+func (f *fixture) fill(t *testing.T) (empty func()) {
+	synctest.Wait()
+	share := f.connectAs(f.caller.Load().String())
+	c, room := share.admit(callBytes, false), f.limits[arriving]-f.holds(arriving)
+	c.arrive(room, room)
+	require.Equal(t, f.limits[arriving], f.holds(arriving))
+	return c.close
+}
+
+// nearlyAndQuiteFull runs a test twice. Only at a meter that is quite full may a small request displace a large one.
+func nearlyAndQuiteFull(t *testing.T, test func(t *testing.T, displaced int)) {
+	for displaced, name := range []string{"nearly full", "quite full"} {
+		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { test(t, displaced) }) })
+	}
+}
+
 func TestStalledSendersLeaveRoomForSmallRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	nearlyAndQuiteFull(t, func(t *testing.T, displaced int) {
 		const sent, senders = 8 << 20, mostArriving/(8<<20) - 1
 		f, resume, outcomes := serve(t), make(chan struct{}), make(chan error, senders)
 		large := &kestrelv1.PutRequest{Value: make([]byte, sent+256<<10)}
@@ -193,16 +210,26 @@ func TestStalledSendersLeaveRoomForSmallRequests(t *testing.T) {
 			}()
 		}
 		synctest.Wait()
-		api := f.dial(t, func(int) {})
+		api, empty := f.dial(t, func(int) {}), func() {}
 		_, err := api.Put(t.Context(), &kestrelv1.PutRequest{Value: make([]byte, sent*3/2)})
-		require.Equal(t, kestrelv1.Failure_REFUSED, reason(err))
+		assert.Equal(t, kestrelv1.Failure_REFUSED, reason(err))
+		if displaced > 0 {
+			empty = f.fill(t)
+		}
 		_, err = api.Put(t.Context(), &kestrelv1.PutRequest{Value: make([]byte, 32<<10)})
-		require.NoError(t, err)
+		assert.NoError(t, err)
 
 		close(resume)
+		refused := 0
 		for range senders {
-			require.NoError(t, <-outcomes)
+			if err := <-outcomes; err != nil {
+				assert.Equal(t, kestrelv1.Failure_REFUSED, reason(err), err)
+				refused++
+			}
 		}
+		require.Equal(t, displaced, refused)
+		require.EqualValues(t, senders-displaced+1, f.sink.served.Load())
+		empty()
 		synctest.Wait()
 		require.True(t, f.empty())
 	})
@@ -218,7 +245,7 @@ func operate(t *testing.T, api kestrelv1.OwnershipClient, request *kestrelv1.Ope
 }
 
 func TestStalledStreamsAreBoundedAndLeaveRoomForOrdinaryMessages(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	nearlyAndQuiteFull(t, func(t *testing.T, displaced int) {
 		// The streams that fit leave room for the ends of their messages.
 		const sent, senders = 10 << 20, 24
 		message := func(size int) *kestrelv1.OperateRequest {
@@ -235,9 +262,13 @@ func TestStalledStreamsAreBoundedAndLeaveRoomForOrdinaryMessages(t *testing.T) {
 			synctest.Wait()
 			assert.LessOrEqual(t, f.holds(arriving), int64(mostArriving))
 		}
-		api := f.dial(t, func(int) {})
-		assert.ErrorIs(t, operate(t, api, message(300<<10)), io.EOF)
+		api, empty := f.dial(t, func(int) {}), func() {}
 		assert.Equal(t, codes.ResourceExhausted, status.Code(operate(t, api, message(sent))))
+		if displaced > 0 {
+			empty = f.fill(t)
+		}
+		assert.ErrorIs(t, operate(t, api, message(300<<10)), io.EOF)
+		empty()
 
 		close(resume)
 		served := 0
@@ -248,7 +279,7 @@ func TestStalledStreamsAreBoundedAndLeaveRoomForOrdinaryMessages(t *testing.T) {
 				assert.Equal(t, codes.ResourceExhausted, status.Code(err), err)
 			}
 		}
-		require.Equal(t, mostArriving/sent, served)
+		require.Equal(t, mostArriving/sent-displaced, served)
 		require.Equal(t, codes.ResourceExhausted, status.Code(operate(t, api, message(MaxRequestBytes))))
 		require.ErrorIs(t, operate(t, api, &kestrelv1.OperateRequest{}), io.EOF)
 		synctest.Wait()
@@ -303,7 +334,7 @@ func TestRequestWithTooManyFieldsIsNotDecoded(t *testing.T) {
 }
 
 func BenchmarkMeteringOneCall(b *testing.B) {
-	share := &Share{meter: NewMeter(0, 0)}
+	share := &Share{meter: NewMeter(0, 0, 0)}
 	for b.Loop() {
 		c := share.admit(callBytes, false)
 		c.arrive(100, 100)

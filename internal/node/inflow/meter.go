@@ -4,7 +4,8 @@
 //
 // Bytes arrive whether or not anybody wants them, so at their limit whoever holds most yields: its
 // newest requests are refused, and their handlers never run. All else is asked for first. An identity
-// gets a share of what is left, and each of its connections a share of that.
+// gets a share of what is left, and each of its connections a share of that. Open calls may stay for
+// ever, so they have a limit apart from their messages, which wait only for other messages.
 package inflow
 
 import (
@@ -26,9 +27,6 @@ const (
 	MaxHeaderBytes = 16 << 10
 	// leastBytes of each limit let the largest request through, however little memory a node has.
 	leastBytes = 2 * MaxRequestBytes
-	// allowanceBytes is what a connection may always be served with, so that no flood refuses a
-	// session's few calls. The limit on connections bounds the sum.
-	allowanceBytes = 5 * callBytes
 	// greed is how many times the room that it leaves an identity, or a connection within it, may hold.
 	greed = 4
 	// roomPoll is how often a stream that waits looks for room.
@@ -43,11 +41,17 @@ const (
 	arriving use = iota
 	// lingering is such bytes of calls that have been answered. gRPC keeps them until the answer has left.
 	lingering
-	// serving is calls, their decoded requests and their unsent answers.
+	// calling is open calls and their headers.
+	calling
+	// serving is decoded requests and unsent answers.
 	serving
 )
 
 type holding [serving + 1]int64
+
+// allowance is what a connection may always hold, so that no flood refuses a session's few calls. The
+// limit on connections bounds the sum.
+var allowance = holding{calling: 4 * (callBytes + 1<<10), serving: 16 << 10}
 
 // Meter counts what the calls on all of a node's ports hold.
 type Meter struct {
@@ -79,10 +83,11 @@ type Share struct {
 	refusing int
 }
 
-// NewMeter returns a meter with limits on the bytes that are arriving, and on the calls that are served.
-func NewMeter(arrivingBytes, servingBytes int64) *Meter {
+// NewMeter returns a meter with limits on the bytes that are arriving, on open calls, and on their messages.
+func NewMeter(arrivingBytes, callingBytes, servingBytes int64) *Meter {
 	arrivingBytes = max(arrivingBytes, leastBytes)
-	return &Meter{limits: holding{arrivingBytes, arrivingBytes, max(servingBytes, leastBytes)}, parties: map[string]*party{}}
+	limits := holding{arrivingBytes, arrivingBytes, max(callingBytes, leastBytes), max(servingBytes, leastBytes)}
+	return &Meter{limits: limits, parties: map[string]*party{}}
 }
 
 func (m *Meter) connect(hangUp func() error) *Share {
@@ -112,7 +117,7 @@ func (s *Share) Take(bytes int) bool {
 	}
 	s.meter.mu.Lock()
 	defer s.meter.mu.Unlock()
-	return s.take(int64(bytes))
+	return s.take(serving, int64(bytes))
 }
 
 // Overdraw charges bytes that cannot be refused. The connection gets no more until it is within its share.
@@ -127,12 +132,29 @@ func (s *Share) Overdraw(bytes int) {
 // Give returns bytes. It may come after the end of the call that took them.
 func (s *Share) Give(bytes int) { s.Overdraw(-bytes) }
 
+// HasSpare reports whether the connection could still open calls if every identity had half as many
+// again, as when two nodes share the sessions of a third. Sessions that hold nothing yet need that.
+func (s *Share) HasSpare() bool {
+	if s == nil {
+		return true
+	}
+	m := s.meter
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if s.held[calling] <= allowance[calling] {
+		return true
+	}
+	var all int64
+	for _, p := range m.parties {
+		// No identity can grow past its share, so one that floods does not take the others' spare too.
+		all += min(p.held[calling]*3/2, m.limits[calling]*greed/(greed+1))
+	}
+	return m.fits(calling, all, m.parties[s.identity].held[calling]*3/2, s.held[calling]-allowance[calling])
+}
+
 // counted is how much of a change falls to the identity and the node.
 func (s *Share) counted(u use, change int64) int64 {
-	if u != serving {
-		return change
-	}
-	return max(s.held[u]+change, allowanceBytes) - max(s.held[u], allowanceBytes)
+	return max(s.held[u]+change, allowance[u]) - max(s.held[u], allowance[u])
 }
 
 func (s *Share) add(u use, change int64) {
@@ -156,23 +178,23 @@ func (s *Share) add(u use, change int64) {
 	}
 }
 
-func (s *Share) take(bytes int64) bool {
-	if counted := s.counted(serving, bytes); counted > 0 {
+func (s *Share) take(u use, bytes int64) bool {
+	if counted := s.counted(u, bytes); counted > 0 {
 		var identity int64
 		if p := s.meter.parties[s.identity]; p != nil {
-			identity = p.held[serving]
+			identity = p.held[u]
 		}
-		if !s.meter.fits(s.meter.held[serving]+counted, identity+counted, s.held[serving]+bytes-allowanceBytes) {
+		if !s.meter.fits(u, s.meter.held[u]+counted, identity+counted, s.held[u]+bytes-allowance[u]) {
 			return false
 		}
 	}
-	s.add(serving, bytes)
+	s.add(u, bytes)
 	return true
 }
 
-// fits reports whether a connection may be served with so much, beside what its identity and all would hold.
-func (m *Meter) fits(all, identity, connection int64) bool {
-	room := (greed*(m.limits[serving]-all) - identity) / (greed + 1)
+// fits reports whether a connection may hold so much, beside what its identity and all would hold.
+func (m *Meter) fits(u use, all, identity, connection int64) bool {
+	room := (greed*(m.limits[u]-all) - identity) / (greed + 1)
 	return connection <= greed*room
 }
 

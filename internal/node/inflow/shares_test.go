@@ -75,6 +75,67 @@ func TestIdleStreamsAreSharedByIdentity(t *testing.T) {
 	})
 }
 
+func TestIdleStreamsLeaveRoomForMessages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := serveWith(t, 0)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		api := f.as(t, auth.RoleController, "busy")
+		stream, err := api.Operate(ctx)
+		require.NoError(t, err)
+		for range leastBytes / callBytes {
+			_, _ = api.KeepAlive(ctx)
+		}
+		_, err = api.Put(ctx, &kestrelv1.PutRequest{})
+		require.Equal(t, kestrelv1.Failure_REFUSED, reason(err), "the connection has all the calls that it may")
+		require.NoError(t, stream.Send(&kestrelv1.OperateRequest{Session: strings.Repeat("s", MaxRequestBytes-64)}))
+		_, err = stream.Recv()
+		require.ErrorIs(t, err, io.EOF)
+	})
+}
+
+func (m *Meter) connectAs(identity string) *Share {
+	share := m.connect(nil)
+	share.identity = identity
+	return share
+}
+
+func TestIdentitiesThatGrewAlikeHaveRoomForHalfAsMuchAgain(t *testing.T) {
+	for _, identities := range []int{1, 2, 10} {
+		meter, rounds := NewMeter(0, 0, 0), 0
+		var resident, moving []*Share
+		for i := range identities {
+			resident, moving = append(resident, meter.connectAs(fmt.Sprint(i))), append(moving, meter.connectAs(fmt.Sprint(i)))
+		}
+		openOnEach := func(shares []*Share) {
+			for _, share := range shares {
+				require.NotNil(t, share.admit(callBytes, true))
+			}
+		}
+		for ; resident[0].HasSpare(); rounds++ {
+			openOnEach(resident)
+		}
+		require.Greater(t, rounds*identities, leastBytes/callBytes/3)
+		for range rounds / 2 {
+			openOnEach(moving)
+		}
+	}
+}
+
+func TestFloodOfStreamsLeavesOthersSpareRoom(t *testing.T) {
+	meter := NewMeter(0, 0, 0)
+	for range 20 {
+		for share := meter.connectAs("greedy"); share.admit(callBytes, true) != nil; {
+			continue
+		}
+	}
+	other := meter.connectAs("other")
+	for range 150 {
+		require.True(t, other.HasSpare())
+		require.NotNil(t, other.admit(callBytes, true))
+	}
+}
+
 func TestWhatWaitsUnreadOnStreamsIsCharged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := serveWith(t, 0)
@@ -134,7 +195,7 @@ func TestUnreadAnswersAreCharged(t *testing.T) {
 }
 
 func TestStalledUploadsYieldToAnotherIdentity(t *testing.T) {
-	meter := NewMeter(0, 0)
+	meter := NewMeter(0, 0, 0)
 	web := httptest.NewUnstartedServer(nil)
 	web.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context { return ctx }
 	metered := meter.Guard(web.Config)(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
