@@ -1445,7 +1445,9 @@ type Drain struct {
 	Successor uint64 `protobuf:"fixed64,4,opt,name=successor,proto3" json:"successor,omitempty"`
 	Chosen    bool   `protobuf:"varint,5,opt,name=chosen,proto3" json:"chosen,omitempty"`
 	// For a session's own: how far its stream has reached the client.
-	Delivered     uint64 `protobuf:"varint,6,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	Delivered uint64 `protobuf:"varint,6,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	// The steward's, for a site that is off duty. It takes over no other drain, and undoes only its own.
+	OffDuty       bool `protobuf:"varint,7,opt,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1520,6 +1522,13 @@ func (x *Drain) GetDelivered() uint64 {
 		return x.Delivered
 	}
 	return 0
+}
+
+func (x *Drain) GetOffDuty() bool {
+	if x != nil {
+		return x.OffDuty
+	}
+	return false
 }
 
 // AddHome creates an empty home. It does nothing if the cell has ever known the name.
@@ -2912,11 +2921,13 @@ func (x *Event) GetRecord() *Record {
 }
 
 type Stats struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Homes    []*HomeState           `protobuf:"bytes,1,rep,name=homes,proto3" json:"homes,omitempty"`
-	Pools    []*Stats_Pool          `protobuf:"bytes,2,rep,name=pools,proto3" json:"pools,omitempty"`
-	Sessions uint64                 `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	Records  uint64                 `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sites of the sessions that drain only because those are off duty, in order.
+	OffDuty  []string      `protobuf:"bytes,40,rep,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
+	Homes    []*HomeState  `protobuf:"bytes,1,rep,name=homes,proto3" json:"homes,omitempty"`
+	Pools    []*Stats_Pool `protobuf:"bytes,2,rep,name=pools,proto3" json:"pools,omitempty"`
+	Sessions uint64        `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
+	Records  uint64        `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
 	// Records whose owner died and that wait for an heir.
 	Orphans uint64 `protobuf:"varint,5,opt,name=orphans,proto3" json:"orphans,omitempty"`
 	Fence   uint64 `protobuf:"varint,6,opt,name=fence,proto3" json:"fence,omitempty"`
@@ -2960,6 +2971,13 @@ func (x *Stats) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Stats.ProtoReflect.Descriptor instead.
 func (*Stats) Descriptor() ([]byte, []int) {
 	return file_wire_cell_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Stats) GetOffDuty() []string {
+	if x != nil {
+		return x.OffDuty
+	}
+	return nil
 }
 
 func (x *Stats) GetHomes() []*HomeState {
@@ -4134,7 +4152,9 @@ type SavedSession struct {
 	Chosen        bool   `protobuf:"varint,13,opt,name=chosen,proto3" json:"chosen,omitempty"`
 	TotalCapacity uint32 `protobuf:"varint,14,opt,name=total_capacity,json=totalCapacity,proto3" json:"total_capacity,omitempty"`
 	// A drain, or its undoing, has reached this attachment itself, and so overrules a moving home's word.
-	DrainHeard    bool `protobuf:"varint,20,opt,name=drain_heard,json=drainHeard,proto3" json:"drain_heard,omitempty"`
+	DrainHeard bool `protobuf:"varint,20,opt,name=drain_heard,json=drainHeard,proto3" json:"drain_heard,omitempty"`
+	// It drains only because its site is off duty.
+	OffDuty       bool `protobuf:"varint,30,opt,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4277,6 +4297,13 @@ func (x *SavedSession) GetTotalCapacity() uint32 {
 func (x *SavedSession) GetDrainHeard() bool {
 	if x != nil {
 		return x.DrainHeard
+	}
+	return false
+}
+
+func (x *SavedSession) GetOffDuty() bool {
+	if x != nil {
+		return x.OffDuty
 	}
 	return false
 }
@@ -5073,7 +5100,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tdelivered\x18\x04 \x01(\x04R\tdelivered\"0\n" +
 	"\x06Revoke\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\xa3\x01\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\xbe\x01\n" +
 	"\x05Drain\x12\x1e\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\tR\n" +
@@ -5082,7 +5109,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04undo\x18\x03 \x01(\bR\x04undo\x12\x1c\n" +
 	"\tsuccessor\x18\x04 \x01(\x06R\tsuccessor\x12\x16\n" +
 	"\x06chosen\x18\x05 \x01(\bR\x06chosen\x12\x1c\n" +
-	"\tdelivered\x18\x06 \x01(\x04R\tdelivered\"3\n" +
+	"\tdelivered\x18\x06 \x01(\x04R\tdelivered\x12\x19\n" +
+	"\boff_duty\x18\a \x01(\bR\aoffDuty\"3\n" +
 	"\aAddHome\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\"#\n" +
@@ -5220,9 +5248,10 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\t\n" +
-	"\x05OWNER\x10\x02\"\x87\n" +
+	"\x05OWNER\x10\x02\"\xa2\n" +
 	"\n" +
-	"\x05Stats\x12-\n" +
+	"\x05Stats\x12\x19\n" +
+	"\boff_duty\x18( \x03(\tR\aoffDuty\x12-\n" +
 	"\x05homes\x18\x01 \x03(\v2\x17.kestrel.wire.HomeStateR\x05homes\x12.\n" +
 	"\x05pools\x18\x02 \x03(\v2\x18.kestrel.wire.Stats.PoolR\x05pools\x12\x1a\n" +
 	"\bsessions\x18\x03 \x01(\x04R\bsessions\x12\x18\n" +
@@ -5392,7 +5421,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06bundle\x18\x03 \x01(\tR\x06bundle\x12\x1a\n" +
 	"\bacquired\x18\x04 \x01(\x06R\bacquired\x12\x1d\n" +
 	"\n" +
-	"last_owner\x18\x05 \x01(\x06R\tlastOwner\"\xe5\x04\n" +
+	"last_owner\x18\x05 \x01(\x06R\tlastOwner\"\x80\x05\n" +
 	"\fSavedSession\x128\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
@@ -5416,7 +5445,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06chosen\x18\r \x01(\bR\x06chosen\x12%\n" +
 	"\x0etotal_capacity\x18\x0e \x01(\rR\rtotalCapacity\x12\x1f\n" +
 	"\vdrain_heard\x18\x14 \x01(\bR\n" +
-	"drainHeard\x1aO\n" +
+	"drainHeard\x12\x19\n" +
+	"\boff_duty\x18\x1e \x01(\bR\aoffDuty\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
 	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\x9a\x02\n" +

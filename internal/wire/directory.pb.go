@@ -1648,9 +1648,11 @@ func (x *RegionEntry_RoundTrip) GetNanoseconds() int64 {
 
 // Room is the site's free disk, and how much of that must stay free.
 type Echo_Room struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Free          int64                  `protobuf:"varint,1,opt,name=free,proto3" json:"free,omitempty"`
-	Reserve       int64                  `protobuf:"varint,2,opt,name=reserve,proto3" json:"reserve,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Free    int64                  `protobuf:"varint,1,opt,name=free,proto3" json:"free,omitempty"`
+	Reserve int64                  `protobuf:"varint,2,opt,name=reserve,proto3" json:"reserve,omitempty"`
+	// Its largest replica, for a second copy of which the reserve has room.
+	Largest       int64 `protobuf:"varint,3,opt,name=largest,proto3" json:"largest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1695,6 +1697,13 @@ func (x *Echo_Room) GetFree() int64 {
 func (x *Echo_Room) GetReserve() int64 {
 	if x != nil {
 		return x.Reserve
+	}
+	return 0
+}
+
+func (x *Echo_Room) GetLargest() int64 {
+	if x != nil {
+		return x.Largest
 	}
 	return 0
 }
@@ -1838,7 +1847,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x04past\x18\x03 \x01(\bR\x04past\x12\x1a\n" +
 	"\bdatagram\x18\x04 \x01(\bR\bdatagram\x12\x18\n" +
 	"\apadding\x18\x05 \x01(\fR\apadding\x12.\n" +
-	"\ainspect\x18\x14 \x01(\v2\x14.kestrel.wire.QuorumR\ainspect\"\xef\x02\n" +
+	"\ainspect\x18\x14 \x01(\v2\x14.kestrel.wire.QuorumR\ainspect\"\x89\x03\n" +
 	"\x04Echo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x06status\x18\x02 \x01(\v2\x1b.kestrel.wire.ReplicaStatusR\x06status\x12\x10\n" +
@@ -1847,10 +1856,11 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x04room\x18\x1e \x01(\v2\x17.kestrel.wire.Echo.RoomR\x04room\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\tR\aversion\x12\x18\n" +
 	"\apadding\x18\x06 \x01(\fR\apadding\x12\x14\n" +
-	"\x05heard\x18\x14 \x03(\tR\x05heard\x1a4\n" +
+	"\x05heard\x18\x14 \x03(\tR\x05heard\x1aN\n" +
 	"\x04Room\x12\x12\n" +
 	"\x04free\x18\x01 \x01(\x03R\x04free\x12\x18\n" +
-	"\areserve\x18\x02 \x01(\x03R\areserve\"6\n" +
+	"\areserve\x18\x02 \x01(\x03R\areserve\x12\x18\n" +
+	"\alargest\x18\x03 \x01(\x03R\alargest\"6\n" +
 	"\x04Past\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\t\n" +
 	"\x05BLANK\x10\x01\x12\f\n" +

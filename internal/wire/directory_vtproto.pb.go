@@ -1321,6 +1321,11 @@ func (m *Echo_Room) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Largest != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Largest))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Reserve != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reserve))
 		i--
@@ -1977,6 +1982,9 @@ func (m *Echo_Room) SizeVT() (n int) {
 	}
 	if m.Reserve != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reserve))
+	}
+	if m.Largest != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Largest))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5351,6 +5359,25 @@ func (m *Echo_Room) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Reserve |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Largest", wireType)
+			}
+			m.Largest = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Largest |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9051,6 +9078,25 @@ func (m *Echo_Room) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Reserve |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Largest", wireType)
+			}
+			m.Largest = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Largest |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

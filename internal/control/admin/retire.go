@@ -18,6 +18,8 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
+const needsDisk = "a replica moves only to a site with spare disk for two copies of it"
+
 // DrainSite implements kestrelv1.AdminServer.
 func (s *Server) DrainSite(ctx context.Context, request *kestrelv1.DrainSiteRequest) (*kestrelv1.Progress, error) {
 	return serve(ctx, func(ctx context.Context) (*kestrelv1.Progress, error) {
@@ -43,6 +45,10 @@ func (s *Server) DrainSite(ctx context.Context, request *kestrelv1.DrainSiteRequ
 		if err != nil {
 			return nil, err
 		}
+		if unread != nil && !request.Undo {
+			// The cells' voters have the maps of a parent that does not answer.
+			_, unread = s.Steward.Maps.Current(ctx)
+		}
 		atlas := s.atlas()
 		groups := atlas.GroupsAt(site)
 		replicas := overview.Count(len(groups), "replica")
@@ -56,7 +62,7 @@ func (s *Server) DrainSite(ctx context.Context, request *kestrelv1.DrainSiteRequ
 		case !s.fits(atlas):
 			return done("site %s keeps %s, for which no other site has room", site, replicas)
 		}
-		return waiting("site %s still holds %s", site, replicas)
+		return waiting("site %s still holds %s; %s", site, replicas, needsDisk)
 	})
 }
 
@@ -94,7 +100,7 @@ func (s *Server) RetireSite(ctx context.Context, request *kestrelv1.RetireSiteRe
 			return done("site %s can be retired", site)
 		}
 		if replicas := len(s.atlas().GroupsAt(site)); replicas > 0 {
-			return waiting("site %s still holds %s", site, overview.Count(replicas, "replica"))
+			return waiting("site %s still holds %s; %s", site, overview.Count(replicas, "replica"), needsDisk)
 		}
 		held, err := s.Steward.HeldAt(ctx, site)
 		if err != nil {

@@ -60,7 +60,7 @@ func unservedWarnings(s *survey) (warnings []string) {
 func retirementWarnings(regions []*kestrelv1.RegionStatus) (warnings []string) {
 	warn := func(what string, replicas int, otherwise string) {
 		if replicas > 0 {
-			otherwise = fmt.Sprintf("%s have moved, to sites that answer and are not drained. Add some if there are too few", Count(replicas, "replica"))
+			otherwise = fmt.Sprintf("%s have moved, to sites that answer, are not drained and have spare disk for two copies of each. Add sites or disk if there is too little", Count(replicas, "replica"))
 		}
 		warnings = append(warnings, fmt.Sprintf("%s is retired once %s.", what, otherwise))
 	}

@@ -16,3 +16,8 @@ func TestAHomeThatNoCellHasIsNotHealthy(t *testing.T) {
 	require.Equal(t, kestrelv1.StatusResponse_DEGRADED, status.Health)
 	require.Contains(t, status.Warnings[0], "2 homes not created yet")
 }
+
+func TestARetirementSaysThatReplicasNeedDisk(t *testing.T) {
+	site := &kestrelv1.SiteStatus{Name: "leaving", Duty: kestrelv1.SiteStatus_RETIRING, Replicas: 1}
+	require.Contains(t, retirementWarnings([]*kestrelv1.RegionStatus{{Sites: []*kestrelv1.SiteStatus{site}}})[0], "spare disk")
+}

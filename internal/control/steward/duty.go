@@ -17,27 +17,21 @@ import (
 const cellsAtOnce = 64
 
 func (s *Steward) keepDrains(ctx context.Context, cell group.ID) {
-	for drained, live := map[string]bool{}, true; live; live = sleep.For(ctx, sleep.ToBeat(passPeriod)) {
-		s.drainSites(ctx, cell, drained)
+	for live := true; live; live = sleep.For(ctx, sleep.ToBeat(passPeriod)) {
+		s.drainSites(ctx, cell)
 	}
 }
 
 // drainSites drains, in a cell that the node leads, the controllers of sites that are drained or
-// retiring, also those that attach later. It undoes that for the sites in drained that are back in service.
-func (s *Steward) drainSites(ctx context.Context, cell group.ID, drained map[string]bool) {
+// retiring, also those that attach later. It undoes that for sites that are back in service, whichever
+// leader did it. What fails is found again in the next pass.
+func (s *Steward) drainSites(ctx context.Context, cell group.ID) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	send := func(site string, undo bool) bool {
-		result, err := s.Caller.Do(ctx, cell, &wire.Operation{Kind: &wire.Operation_Drain{Drain: &wire.Drain{Site: site, Undo: undo}}})
-		return err == nil && result.Code == wire.Code_OK
+	send := func(site string, undo bool) {
+		_, _ = s.Caller.Do(ctx, cell, &wire.Operation{Kind: &wire.Operation_Drain{Drain: &wire.Drain{Site: site, Undo: undo, OffDuty: true}}})
 	}
-	atlas := s.Maps.Atlas()
-	for site := range drained {
-		if entry, _ := atlas.Site(site); entry == nil || entry.State == wire.SiteEntry_ACTIVE && send(site, true) {
-			delete(drained, site)
-		}
-	}
-	off := map[string]bool{}
+	atlas, off := s.Maps.Atlas(), map[string]bool{}
 	for _, region := range atlas.Regions() {
 		for _, site := range atlas.Map(group.ID(region.Group)).GetSites() {
 			if site.State != wire.SiteEntry_ACTIVE {
@@ -45,13 +39,15 @@ func (s *Steward) drainSites(ctx context.Context, cell group.ID, drained map[str
 			}
 		}
 	}
-	if len(off) == 0 {
-		return
+	stats, _ := s.Caller.Census(ctx, cell, s.Site, &wire.StatsQuery{Controllers: len(off) > 0})
+	for _, site := range stats.GetOffDuty() {
+		if entry, _ := atlas.Site(site); entry != nil && entry.State == wire.SiteEntry_ACTIVE {
+			send(site, true)
+		}
 	}
-	stats, _ := s.Caller.Census(ctx, cell, s.Site, &wire.StatsQuery{Controllers: true})
 	for _, attached := range stats.GetControllers() {
 		if site := attached.Controller.GetSite(); off[site] && !attached.Draining {
-			off[site], drained[site] = false, true
+			off[site] = false
 			send(site, false)
 		}
 	}

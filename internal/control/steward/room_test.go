@@ -64,3 +64,13 @@ func TestAVoterWhoseDiskIsUsedUpIsReplaced(t *testing.T) {
 	f.run(catchUpTime + 4*passPeriod)
 	require.NotContains(t, g.voters, full)
 }
+
+func TestTheReserveHoldsTheSecondCopyOfASmallerReplica(t *testing.T) {
+	s := newScout()
+	s.rooms["used"] = &wire.Echo_Room{Free: 100, Reserve: 60, Largest: 30}
+	s.rooms["empty"] = &wire.Echo_Room{Free: 70, Reserve: 30}
+	require.True(t, s.roomy("used", 35))
+	require.False(t, s.roomy("used", 36))
+	require.True(t, s.roomy("empty", 20))
+	require.False(t, s.roomy("empty", 21))
+}

@@ -113,10 +113,10 @@ func (s *scout) answers(now time.Time, site string) bool {
 }
 
 // roomy reports whether a site could take a replica of some size, and the second copy that it may need, and not be
-// short of disk. One that has not said is taken to.
+// short of disk. The reserve already holds a copy of its largest. One that has not said is taken to.
 func (s *scout) roomy(site string, bytes int64) bool {
 	room := s.rooms[site]
-	return room == nil || room.Free-room.Reserve >= 2*bytes
+	return room == nil || room.Free-room.Reserve >= bytes+max(bytes-room.Largest, 0)
 }
 
 // fits reports whether the replica would fit at all, with a quarter of the reserve left.

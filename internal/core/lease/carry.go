@@ -56,8 +56,10 @@ func (s *State) movedSessions(h *home) (moved []*wire.MovedSession) {
 	})
 	delete(found, nil)
 	for _, c := range slices.SortedFunc(maps.Keys(found), func(a, b *session) int { return cmp.Compare(a.id, b.id) }) {
+		// Each cell's leader drains the sites that are off duty by itself.
+		draining := c.Draining && !c.OffDuty
 		moved = append(moved, &wire.MovedSession{
-			Session: uint64(c.id), Controller: c.Controller, Identity: c.Identity, Draining: c.Draining, Successor: c.Successor, Chosen: c.Chosen,
+			Session: uint64(c.id), Controller: c.Controller, Identity: c.Identity, Draining: draining, Successor: c.Successor, Chosen: c.Chosen,
 		})
 	}
 	return moved
@@ -75,7 +77,7 @@ func (s *State) welcome(moved *wire.MovedSession) {
 		c.adoptedAt, c.arrivedAt = s.index, s.index
 	}
 	if moved.Draining && !c.DrainHeard {
-		c.Draining, c.Successor, c.Chosen = true, moved.Successor, moved.Chosen
+		c.Draining, c.OffDuty, c.Successor, c.Chosen = true, false, moved.Successor, moved.Chosen
 		s.unsaved.session(id)
 	}
 }

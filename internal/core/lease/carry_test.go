@@ -100,3 +100,38 @@ func TestGrantsThatAMoveOvertookAreMadeAgain(t *testing.T) {
 		require.Equal(t, len(chain), next.sessions[2].inherited)
 	}
 }
+
+func offDuty(undo bool) *wire.Operation {
+	return &wire.Operation{Kind: &wire.Operation_Drain{Drain: &wire.Drain{Site: "site", OffDuty: true, Undo: undo}}}
+}
+
+func TestASiteBackOnDutyEndsOnlyItsOwnDrains(t *testing.T) {
+	c := newCell(t)
+	sites := func() []string {
+		answer, _ := c.ask(&wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{}}})
+		return answer.Stats.OffDuty
+	}
+	c.all(standBy(1, 1), standBy(2, 1), standBy(4, 1))
+	c.all(drainByName("b", false), offDuty(false), drainTo(2, 0, false))
+	c.restart()
+	require.True(t, c.sessions[4].Draining)
+	require.Equal(t, []string{"site"}, sites(), "what the next leader finds")
+	c.ok(offDuty(true))
+	require.True(t, c.sessions[1].Draining, "drained by name before")
+	require.True(t, c.sessions[2].Draining, "by its own wish since")
+	require.False(t, c.sessions[4].Draining)
+	require.Empty(t, sites())
+}
+
+func TestAMoveTellsADrainByNameFromASiteOffDuty(t *testing.T) {
+	for _, named := range []bool{false, true} {
+		old, next := chainCell(t), emptyCell(t)
+		if old.ok(offDuty(false)); named {
+			old.ok(drainByName("b", false))
+		}
+		next.all(standBy(1, 0), offDuty(false))
+		old.moveTo(next, 1)
+		next.ok(offDuty(true))
+		require.Equal(t, named, next.sessions[1].Draining)
+	}
+}

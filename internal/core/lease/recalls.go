@@ -178,10 +178,15 @@ func (s *State) drain(own SessionID, drain *wire.Drain) *wire.Result {
 	}
 	for _, c := range s.attached {
 		if named(c.Controller) || name+site == "" && c.id == own {
-			if c.Draining = !drain.GetUndo(); !c.Draining || drain.GetSuccessor() != 0 {
-				c.Successor, c.Chosen = drain.GetSuccessor(), drain.GetChosen()
+			switch {
+			case !drain.GetOffDuty():
+				if c.Draining = !drain.GetUndo(); !c.Draining || drain.GetSuccessor() != 0 {
+					c.Successor, c.Chosen = drain.GetSuccessor(), drain.GetChosen()
+				}
+				c.DrainHeard, c.OffDuty = s.current(), false
+			case c.OffDuty || !c.Draining:
+				c.Draining, c.OffDuty = !drain.GetUndo(), !drain.GetUndo()
 			}
-			c.DrainHeard = s.current()
 			s.unsaved.session(c.id)
 			result.Count += uint64(c.records.Len())
 		}

@@ -52,6 +52,9 @@ func (s *HomeSearch) Obstacle() string {
 	if s.closed {
 		return "is closed until it is restored from a backup"
 	}
+	if s.Lost {
+		return "has not been created yet, or is moving between cells"
+	}
 	return "is moving between cells"
 }
 

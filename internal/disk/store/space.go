@@ -25,6 +25,8 @@ type Space struct {
 	// Reserve is what must stay free: a second copy of the largest replica, which a compaction or a
 	// snapshot needs, and a margin for logs and checkpoints.
 	Reserve int64
+	// Largest is the size of that replica.
+	Largest int64
 	// LogBytes is how much log a replica may build up beyond its checkpoint. A checkpoint writes that
 	// a second time, and may have to be compacted.
 	LogBytes int64
@@ -61,7 +63,7 @@ func (n *Shared) measure() {
 func spaceOf(total, free, largest int64) Space {
 	margin := min(max(total/marginParts, minMarginBytes), maxMarginBytes, total/3)
 	spare := free - largest
-	space := Space{Free: free, Reserve: largest + margin, LogBytes: max(spare, 0) / 4}
+	space := Space{Free: free, Reserve: largest + margin, Largest: largest, LogBytes: max(spare, 0) / 4}
 	switch {
 	case free < margin/8:
 		space.Shortage = wire.Shortage_EXHAUSTED

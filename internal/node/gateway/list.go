@@ -152,7 +152,8 @@ func (g *Server) listAll(ctx context.Context, request *kestrelv1.ListRequest, pr
 		asking.Go(func() {
 			home, _, _ := strings.Cut(prefix, "/")
 			query := listQuery(&wire.ListQuery{Prefix: prefix, Owner: request.Owner, After: request.After, Limit: uint32(limit), Values: request.Values, Waiting: request.Waiting})
-			query.MaxBytes = uint32(maxBytes)
+			// A list of one home gives a revision to watch from, which only a home that exists has.
+			query.MaxBytes, query.MayBeUncreated = uint32(maxBytes), prefix != request.Prefix
 			answers[i], errs[i] = g.listHome(ctx, home, query, request.ReadAt)
 		})
 	}

@@ -107,7 +107,7 @@ func (g *Server) query(ctx context.Context, home string, query route.CellQuery) 
 	if err != nil {
 		return found{}, asFailure(err)
 	}
-	if !query.Stale {
+	if !query.Stale && cell != 0 {
 		g.distances.observe(cell, g.config.Caller.Leader(cell), time.Since(started))
 	}
 	return found{answer, cell}, nil

@@ -3,7 +3,9 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -89,18 +91,16 @@ func (g *Server) Drain(ctx context.Context, request *kestrelv1.DrainRequest) (*k
 	}
 	ctx, cancel := bound(ctx)
 	defer cancel()
-	// The cells that the node knows are drained in any case.
-	var unsure error
+	send := g.toCells
 	if request.Session == "" {
-		unsure = g.config.Caller.Table().Resolver().ResolveCells(ctx)
-		held = g.allCells()
+		send = g.toEveryCell
 	}
 	successor, err := g.drainSuccessor(ctx, who, request, held.cells())
 	if err != nil {
 		return nil, failf(kestrelv1.Failure_UNKNOWN, "the session inherits no more, but: %v", err)
 	}
 	for {
-		left, err := g.toCells(ctx, held.cells(), func(cell group.ID) *wire.Operation {
+		left, err := send(ctx, held.cells(), func(cell group.ID) *wire.Operation {
 			body := who.operation(0)
 			body.Kind = &wire.Operation_Drain{Drain: &wire.Drain{
 				Controller: request.Controller, Site: request.Site, Undo: request.Undo, Successor: successor, Chosen: request.To != "",
@@ -108,7 +108,7 @@ func (g *Server) Drain(ctx context.Context, request *kestrelv1.DrainRequest) (*k
 			}}
 			return body
 		})
-		if err = cmp.Or(err, unsure); err != nil {
+		if err != nil {
 			return nil, failf(kestrelv1.Failure_UNKNOWN, "not every cell was reached; repeat the call: %v", err)
 		}
 		// A home that is between cells counts as one record, until its next cell can say better.
@@ -188,6 +188,25 @@ func (s *session) setDraining(draining bool) {
 	s.draining = draining
 }
 
+// toEveryCell is toCells for the known cells, and for those that the directory adds. The known ones
+// do not wait for the directory, which may take all the time there is.
+func (g *Server) toEveryCell(ctx context.Context, known []group.ID, operation func(group.ID) *wire.Operation) (total *wire.Result, err error) {
+	var sending sync.WaitGroup
+	sending.Go(func() { total, err = g.toCells(ctx, known, operation) })
+	table := g.config.Caller.Table()
+	unsure := table.Resolver().ResolveCells(ctx)
+	added := slices.DeleteFunc(table.Cells(), func(cell group.ID) bool { return slices.Contains(known, cell) })
+	more, unreached := g.toCells(ctx, added, operation)
+	sending.Wait()
+	addCounts(total, more)
+	return total, cmp.Or(err, unreached, unsure)
+}
+
+func addCounts(total, result *wire.Result) {
+	total.Count, total.Moving = total.Count+result.GetCount(), append(total.Moving, result.GetMoving()...)
+	total.Frozen, total.Homes = total.Frozen+result.GetFrozen(), append(total.Homes, result.GetHomes()...)
+}
+
 // toCells sends an operation to each cell, and returns their counts and homes together,
 // and one of their errors.
 func (g *Server) toCells(ctx context.Context, cells []group.ID, operation func(group.ID) *wire.Operation) (total *wire.Result, err error) {
@@ -210,8 +229,7 @@ func (g *Server) toCells(ctx context.Context, cells []group.ID, operation func(g
 	total = &wire.Result{}
 	for range cells {
 		o := <-outcomes
-		total.Count, total.Moving = total.Count+o.result.GetCount(), append(total.Moving, o.result.GetMoving()...)
-		total.Frozen, total.Homes = total.Frozen+o.result.GetFrozen(), append(total.Homes, o.result.GetHomes()...)
+		addCounts(total, o.result)
 		if o.err != nil {
 			err = o.err
 		}

@@ -51,7 +51,7 @@ func newRoom(h *Host, replicas int) *room {
 // Room describes the node's disk to those who place replicas.
 func (h *Host) Room() *wire.Echo_Room {
 	space := h.room.disk.Space()
-	return &wire.Echo_Room{Free: space.Free, Reserve: space.Reserve}
+	return &wire.Echo_Room{Free: space.Free, Reserve: space.Reserve, Largest: space.Largest}
 }
 
 // hush is called while a failover is near.

@@ -3,6 +3,7 @@ package route
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/kestrel/internal/core/group"
@@ -77,6 +78,8 @@ type CellQuery struct {
 	// Stale lets the nearest replica answer from what it has, after up to Wait without news.
 	Stale bool
 	Wait  time.Duration
+	// MayBeUncreated has QueryHome give an empty answer, from no cell, for a home that its first cell has yet to create.
+	MayBeUncreated bool
 }
 
 // Request encodes the query for a cell.
@@ -115,12 +118,24 @@ func (c *Caller) QueryHome(ctx context.Context, home string, query CellQuery) (*
 			search.Found(c.config.Table)
 			return answer, cell, nil
 		}
+		if query.MayBeUncreated && answer.Home == nil && c.uncreated(ctx, home, cell) {
+			return &wire.Answer{}, 0, nil
+		}
 		select {
 		case <-time.After(search.Miss(c.config.Table, answer.Home)):
 		case <-ctx.Done():
 			return nil, 0, stream.Failure(false, "home %q %s", home, search.Obstacle())
 		}
 	}
+}
+
+// uncreated reports whether a cell is a home's first, and has never had it. A cell forgets no home.
+func (c *Caller) uncreated(ctx context.Context, home string, cell group.ID) bool {
+	if !c.config.Table.firstAt(home, cell) {
+		return false
+	}
+	stats, err := c.Stats(ctx, cell, "")
+	return err == nil && !slices.ContainsFunc(stats.GetHomes(), func(h *wire.HomeState) bool { return h.Name == home })
 }
 
 // Do submits one operation to a cell and waits for its result.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/stream"
 )
@@ -63,6 +64,13 @@ func (t *Table) Home(home string) (cell group.ID, known bool) {
 	defer t.mu.RUnlock()
 	place, known := t.homes[home]
 	return place.cell, known
+}
+
+// firstAt reports whether a cell is the first that a home was given to.
+func (t *Table) firstAt(home string, cell group.ID) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.homes[home] == placement{cell, directory.FirstEpoch}
 }
 
 // Homes returns the known homes for which match is true, by cell.
