@@ -135,3 +135,19 @@ func TestAFounderWithANewDiskFindsSitesThatHaveMoved(t *testing.T) {
 	require.NoError(t, o.At.Start())
 	launchtest.WaitReady(t, o.Cluster, o.At)
 }
+
+func TestADrainEndsWithoutAnotherRegionsQuorum(t *testing.T) {
+	o := start(t, "r0-s0", 3, 2, 2)
+	o.Expect(0, "holds no replicas", "admin", "drain", "r0-s0")
+	// The root is group 1, so this is group 4.
+	far := groupNamed(o.await("a healthy cluster", healthy), "region-3")
+	for _, site := range far.Voters[:3] {
+		o.Site(site).Kill()
+	}
+	for _, site := range far.Voters[:3] {
+		require.NoError(t, os.RemoveAll(filepath.Join(o.Site(site).DataDir, "replicas-v1", "4")))
+		require.NoError(t, o.Site(site).Start())
+	}
+	o.Expect(0, "holds no replicas", "admin", "drain", "r0-s0", "--wait", "1m")
+	require.Empty(t, groupNamed(o.Status(), "region-3").Leader)
+}
