@@ -321,16 +321,19 @@ func TestSessionThatMissedRevocationsLosesItsAttachment(t *testing.T) {
 	api := c.api("r0-s1", auth.Anyone)
 	token := c.session(api, "deaf")
 	var revoking sync.WaitGroup
-	for i := range revocations {
-		revoking.Go(func() {
-			key := fmt.Sprint("east/", i)
-			_, err := api.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: token, Key: key})
-			assert.NoError(t, err)
-			_, err = api.Revoke(c.ctx, &kestrelv1.RevokeRequest{Key: key, Force: true})
-			assert.NoError(t, err)
-		})
+	// A cell keeps at most two notices for each lease that the session has held at one time.
+	for range 3 {
+		for i := range revocations {
+			revoking.Go(func() {
+				key := fmt.Sprint("east/", i)
+				_, err := api.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: token, Key: key})
+				assert.NoError(t, err)
+				_, err = api.Revoke(c.ctx, &kestrelv1.RevokeRequest{Key: key, Force: true})
+				assert.NoError(t, err)
+			})
+		}
+		revoking.Wait()
 	}
-	revoking.Wait()
 	_, err := api.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: token, Key: "east/kept"})
 	require.NoError(t, err)
 	c.awaitApplied(east)
