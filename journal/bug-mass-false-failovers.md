@@ -15,7 +15,7 @@ We ran a smaller fleet with each report's reasons printed.
 |---|---|
 | Cells of 5 to 7 sites used up the slack | 20 sites again, and twice the bytes before a region gets more. A region that uses over 1.5 times the cells it needs empties the smallest |
 | A collector answered only the site that had last renewed a session, and a relay kept only that site's cells. So a guest made the session's own node deaf, and the session moved. Regions of up to 64 sites have collectors only in a fleet of over 16 cells | Both sites are answered, and their renewals are joined |
-| Voters evicted a session that they still heard after 7 s without proof, unless they were late themselves. The queue was at relays and leaders | A site says whether it is cut off or only slow. A slow one stays while a quarter of the sessions in other regions are late. A cut one stays while five others are unproven and most are late |
+| Voters evicted a session that they still heard after 7 s without proof, unless they were late themselves. The queue was at relays and leaders | A site says whether it is cut off or only slow. A slow one stays while a quarter of the sessions in other regions are late. A cut one stayed while five others were unproven and most were late. **Both went too far, and were [cut back](bug-cut-owners-excuse-each-other.md)** |
 | Nine reports in ten were of standbys that were heard, and attached again at once | One that holds and awaits nothing is not reported while it is heard. It inherits nothing until it is proven |
 | A node attached a session for a handoff just as the session left. No node renewed it there, so the record was lost when that attachment expired | The Go client stays a guest of the node that it left for 6 s, and opens again if that names a new attachment |
 
@@ -25,6 +25,7 @@ could follow reached its controller only after the next owner's.
 ## Runs
 
 Two or three at a time, on ten cores each of an otherwise idle machine. Only the last two rows have the last fix of the table.
+All had the excuses that were later cut back, so they do not show what the release does.
 
 | Build | Result |
 |---|---|
@@ -39,6 +40,6 @@ Two or three at a time, on ten cores each of an otherwise idle machine. Only the
 With 56 cells on ten cores, or 40 on seven, the fleet still collapses: writes fall to a tenth and failovers take over 15 s.
 
 - **Cost:** an idle machine's failover is shared by fewer leaders. [Smaller cells](cell-size.md) had gained up to a second there, which we did not measure again.
-  An owner whose answers come too late keeps leases that it cannot act on, for as long as others are late too. A move costs 6 s of a guest's renewals.
-- **Tests:** `TestAFleetThatIsShortOfTimeEvictsNobody`, `TestLatenessThatOthersShareCostsNoLease` and `TestAGuestTakesNothingFromTheSessionsOwnSite` in
+  An owner whose answers come too late keeps leases that it cannot act on, for as long as no other session stays proven. A move costs 6 s of a guest's renewals.
+- **Tests:** `TestAFleetThatIsShortOfTimeEvictsNobody`, `TestLatenessCostsNoLeaseWhileNobodyDoesBetter` and `TestAGuestTakesNothingFromTheSessionsOwnSite` in
   `internal/core/liveness`, `TestAnAttachmentThatTheLastNodeMadeIsCarriedToTheNext` in `client`, and `TestARegionWithManySmallCellsEmptiesTheRestAndUsesThemAgainAsItGrows` in `internal/control/steward`.

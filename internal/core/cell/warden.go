@@ -15,6 +15,8 @@ import (
 const (
 	// A deal names at least this many heirs of a pool, if it has them, and more if they lack room.
 	heirsPerPool = 64
+	// An heir that is slow counts as so many tiers further off, which puts it behind all that are proven.
+	slowTiers = 1 << 16
 	// At most this many deals are on their way through the log.
 	maxDeals = 16
 	// A session has at most this many leases recalled at once, which makes planned moves gradual.
@@ -225,7 +227,11 @@ func (c *Cell) heirs(records int, anyPool bool) []*wire.Deal_Heir {
 	c.state.Sessions(func(session lease.Session) bool {
 		if session.Room > 0 && (anyPool || c.state.Orphans(session.Pool) > 0) && c.stands(session, fit) {
 			distance := c.Geography.RoundTrip(here, c.Geography.RegionOf(session.Site))
-			candidates = append(candidates, candidate{session, uint32(distance / tierWidth)})
+			tier := uint32(distance / tierWidth)
+			if c.witness.excused(session.ID) {
+				tier += slowTiers
+			}
+			candidates = append(candidates, candidate{session, tier})
 		}
 		return true
 	})

@@ -131,6 +131,12 @@ func (w *witness) standing(session lease.SessionID, within time.Duration) standi
 	return steady
 }
 
+func (w *witness) excused(session lease.SessionID) bool {
+	w.Lock()
+	defer w.Unlock()
+	return w.voter.Excused(session)
+}
+
 func (w *witness) missed() []uint64 {
 	w.Lock()
 	defer w.Unlock()

@@ -14,8 +14,8 @@
 // Being heard is not enough to stay alive. A renewal is proven if its site has lately had timely
 // answers from the cell, and can get writes through to it. A voter takes unproven renewals only for a
 // short while after the last proven one, whichever sites they come from, and then merely echoes them.
-// But lateness must cost time and not leases, so it goes on taking those that are only slow for as long
-// as lateness is common in other regions too.
+// But a failover helps only if an heir does better. So while lateness is common in other regions too,
+// that while starts, for renewals that are only slow, when some other session begins to stay proven.
 //
 // # Patience
 //

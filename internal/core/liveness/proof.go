@@ -15,8 +15,9 @@ type census struct {
 	late int
 }
 
-// countSessions takes each region's census.
+// countSessions takes each region's census, and finds the session that has been proven for longest.
 func (v *Voter) countSessions() {
+	v.provenSince = Never
 	for _, r := range v.regions {
 		r.census = census{}
 	}
@@ -30,6 +31,8 @@ func (v *Voter) countSessions() {
 		}
 		if heard && t.unproven {
 			c.unproven++
+		} else if heard && t.trusted {
+			v.provenSince = min(v.provenSince, t.provenSince)
 		}
 	}
 }
@@ -49,12 +52,16 @@ func (t *timer) prove(at time.Duration) { t.provenAt, t.blips = max(t.provenAt, 
 // weigh notes what a renewal shows of its session's way to the cell.
 func (v *Voter) weigh(t *timer, renewal row) {
 	if !renewal.weak && renewal.sequence >= t.sequence && !v.mayBeStale(t) {
+		if t.unproven || !t.trusted {
+			t.provenSince = v.clock
+		}
 		t.unproven, t.slow, t.trusted = false, false, true
 		t.prove(v.clock)
 	} else if renewal.sequence > t.sequence {
 		t.unproven, t.slow = true, renewal.slow
-		if t.trusted = v.excuses(t) && !v.mayBeStale(t); t.trusted {
-			t.prove(v.clock)
+		until := v.excusedUntil(t)
+		if t.trusted = until != longAgo; until > t.provenAt {
+			t.prove(until)
 		}
 	}
 	if t.unproven || v.now-t.heardAt > max(directAfter, t.TTL/2) {
@@ -62,28 +69,35 @@ func (v *Voter) weigh(t *timer, renewal row) {
 	}
 }
 
-// excuses reports whether a session's want of proof is the fleet's fault and not its own. Heirs would then
-// do no better, and each failover is more work.
+// excusedUntil is the time up to which a session's want of proof is the fleet's fault and not its own, or longAgo.
 //
-// A slow session exchanges messages with the cell, so no bound is at stake: it is replaced only while lateness
-// is rare. One that is cut off must be replaced in time, unless a crowd of others is too and most are late.
-func (v *Voter) excuses(t *timer) bool {
+// While lateness is common, a slow session's time runs only as long as some other stays proven: until then
+// no heir would do better. One that is cut off is excused only by a starved voter, along with most others.
+func (v *Voter) excusedUntil(t *timer) time.Duration {
 	others, starved := v.elsewhere(t.region), v.lateness.allowance() > 0
-	if t.slow {
-		return starved || others.late > 0 && others.late*commonShare >= others.named
+	common := starved || others.late > 0 && others.late*commonShare >= others.named
+	switch {
+	case t.TTL > LongTTL && !t.Idle, v.mayBeStale(t):
+		// A long TTL takes all the time that a failover has, and at first its cut way passes for a slow one.
+		return longAgo
+	case starved && others.unproven >= leastCrowd && 2*others.unproven > others.named:
+		return v.clock
+	case !t.slow || !common:
+		return longAgo
+	case t.Idle:
+		return v.clock
 	}
-	late := others.late
-	if starved {
-		late = max(late, others.unproven)
-	}
-	return others.unproven >= leastCrowd && 2*late > others.named
+	return min(v.clock, v.provenSince)
 }
 
 // distrusts reports whether a renewal would keep a session for too long after its last proven one.
 func (v *Voter) distrusts(t *timer) bool {
 	unproven := v.clock - t.provenAt
-	life := min(unprovenLife+max(v.lateness.allowance(), v.patienceWith(t)), mostUnproven, limits.MaximumTTL-t.blips)
-	return unproven > 0 && unproven+t.TTL > life
+	life := mostUnproven
+	if !t.trusted {
+		life = min(life, unprovenLife+max(v.lateness.allowance(), v.patienceWith(t)))
+	}
+	return unproven > 0 && unproven+t.TTL > min(life, limits.MaximumTTL-t.blips)
 }
 
 // mayBeStale reports whether a proven renewal may be from before a fault that has delayed it, and would

@@ -30,8 +30,8 @@ func (c *crowd) step(unprovenUpTo uint64, slow func(id uint64) bool, silent ...u
 	}
 }
 
-func TestLatenessThatOthersShareCostsNoLease(t *testing.T) {
-	all, allButFirst := func(uint64) bool { return true }, func(id uint64) bool { return id > 1 }
+func TestLatenessCostsNoLeaseWhileNobodyDoesBetter(t *testing.T) {
+	all, none, allButFirst := allSlow, func(uint64) bool { return false }, func(id uint64) bool { return id > 1 }
 	for name, test := range map[string]struct {
 		unprovenUpTo uint64
 		slow         func(uint64) bool
@@ -39,11 +39,14 @@ func TestLatenessThatOthersShareCostsNoLease(t *testing.T) {
 		spared       bool
 	}{
 		"everyone is slow":                       {16, all, nil, true},
-		"its region is slow, and others stumble": {8, all, []uint64{9, 10}, true},
+		"its region is slow, and others stumble": {8, all, []uint64{9, 10}, false},
 		"its region alone is slow":               {8, all, nil, false},
 		"one other session stumbles":             {8, all, []uint64{9}, false},
 		"it is cut off, and others stumble":      {1, allButFirst, []uint64{9, 10, 11, 12, 13, 14}, false},
-		"it is cut off, and most others slow":    {13, allButFirst, nil, true},
+		"it is cut off, and most others slow":    {13, allButFirst, nil, false},
+		"it is cut off, and all others slow":     {16, allButFirst, nil, false},
+		"everyone is slow but one":               {15, all, nil, false},
+		"most are cut off, and stumble":          {15, none, []uint64{9, 10, 11, 12, 13, 14, 15}, false},
 	} {
 		c, reported := startCrowd(ttl), false
 		for range (limits.MaximumTTL + period) / period {
@@ -58,6 +61,46 @@ func TestLatenessThatOthersShareCostsNoLease(t *testing.T) {
 		require.Equal(t, test.spared, !reported, name)
 		require.Equal(t, test.spared, c.Fit(1, period), name)
 	}
+}
+
+func allSlow(uint64) bool { return true }
+
+func TestASlowOwnersTimeRunsFromWhenAnotherIsProven(t *testing.T) {
+	for _, sessionTTL := range []time.Duration{ttl, LongTTL} {
+		c := startCrowd(sessionTTL)
+		// Session 16 is proven for half of the time, and never for long.
+		for range time.Minute / period {
+			c.step(15+c.sequence/5%2, allSlow)
+			report, _, _ := c.Report()
+			require.Empty(t, report.Silent)
+		}
+		c.step(16, allSlow)
+		began := c.now
+		for ; !slices.Contains(c.Reported(), 1) && c.now-began < time.Minute; c.Report() {
+			c.step(15, allSlow)
+		}
+		require.InDelta(t, mostUnproven, c.now-began, float64(3*period), "TTL %v", sessionTTL)
+	}
+}
+
+func TestAnOwnerWithALongTTLIsNeverExcused(t *testing.T) {
+	c := startCrowd(limits.MaximumTTL)
+	for range limits.MaximumTTL / period {
+		c.step(16, allSlow)
+		c.Report()
+	}
+	require.Contains(t, c.Reported(), uint64(1))
+}
+
+func TestASlowStandbyStaysFitWhileLatenessIsCommon(t *testing.T) {
+	c := startCrowd(ttl)
+	c.sessions[0].Idle = true
+	for range time.Minute / period {
+		c.step(15, allSlow)
+		c.Report()
+	}
+	require.True(t, c.Fit(1, period) && c.Excused(1))
+	require.True(t, c.Fit(16, period) && !c.Excused(16))
 }
 
 func TestOnlyAProvenRenewalMakesASessionFitToInherit(t *testing.T) {

@@ -31,6 +31,8 @@ type Voter struct {
 	known    uint64
 	lateness lateness
 	regions  map[string]*region
+	// provenSince is the earliest of the sessions that were proven at the last report, or Never.
+	provenSince time.Duration
 	// sender is the region of the digest being heard.
 	sender   *region
 	stranded bool
@@ -55,6 +57,8 @@ type timer struct {
 	region *region
 	// unproven and slow say that its newest renewal was, and trusted that it was proven or excused.
 	unproven, slow, trusted bool
+	// provenSince is when its last run of proven renewals began, on the voter's clock.
+	provenSince time.Duration
 	// lateAt is the real time of its last renewal that was later than is usual for it.
 	lateAt time.Duration
 	// returnedAt is when it was first heard after a silence that left no room for its TTL.
@@ -266,6 +270,12 @@ func (v *Voter) HeardWithin(session lease.SessionID, period time.Duration) bool 
 // voter can tell it could act on them. Attaching shows neither.
 func (v *Voter) Fit(session lease.SessionID, period time.Duration) bool {
 	return v.HeardWithin(session, period) && v.timers[session].trusted
+}
+
+// Excused reports whether the session is fit only because others are late too.
+func (v *Voter) Excused(session lease.SessionID) bool {
+	t := v.timers[session]
+	return t != nil && t.trusted && t.unproven
 }
 
 // Steady reports whether the session's renewals have been proven, with no long gap, for a while.

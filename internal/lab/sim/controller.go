@@ -21,6 +21,8 @@ type controller struct {
 	session  uint64
 	spec     *wire.Controller
 	capacity uint32
+	// way is what it says of its writes.
+	way liveness.Way
 	// sent holds, for each renewal, when it was sent by the controller's clock and in true time.
 	sent  [][2]time.Duration
 	links [cellCount]link
@@ -111,7 +113,7 @@ func (c *controller) renew() {
 				s.renewals.Unfollow(c.session, cellID(cell))
 			}
 		}
-		s.renewals.Renew(s.clock(), c.session, sequence, liveness.WayWell)
+		s.renewals.Renew(s.clock(), c.session, sequence, c.way)
 		s.advanceRenewals()
 	})
 	for cell := range c.links {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/kestrel/internal/core/liveness"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -21,6 +22,21 @@ func TestAStandbyThatOnlyTheLeaderMissesInherits(t *testing.T) {
 		s.runFor(3 * time.Second)
 		owner.die()
 		s.await(grantWithin, "the standby to inherit", func() bool { return standby.holds(key) })
+	})
+}
+
+// The slow standbys are each other's excuse, and one of them is nearest to the leader.
+func TestAProvenStandbyInheritsBeforeASlowOne(t *testing.T) {
+	script(t, func(s scene) {
+		owner := s.addController(s.byName["B2"], &wire.Controller{Name: "owner", Pool: "p"}, 0)
+		s.take(owner)
+		for _, site := range []string{"A2", "C2"} {
+			s.addController(s.byName[site], &wire.Controller{Name: "slow", Pool: "p"}, 10).way = liveness.WaySlow
+		}
+		standby := s.addController(s.byName["D2"], &wire.Controller{Name: "standby", Pool: "p"}, 10)
+		s.runFor(10 * time.Second)
+		owner.die()
+		s.await(5*time.Second, "the proven standby to inherit", func() bool { return standby.holds(key) })
 	})
 }
 
