@@ -46,8 +46,8 @@ type HostReport struct {
 // nodeClock is what the client knows of the node that it reports to, and of its clock.
 type nodeClock struct {
 	sync.Mutex
-	// away has the hosts that were last reported to another node than the first listed.
-	away map[string]*node
+	// away has, for each host, the nodes other than the first listed that may expect it.
+	away map[string][]*node
 	// failing has the nodes that are passed over until they answer a probe, and whether one is under way.
 	failing map[*node]bool
 
@@ -150,12 +150,12 @@ func (c *Client) offer(ctx context.Context, hosts []HostReport, born []clock.Tim
 			request.Hosts = append(request.Hosts, &kestrelv1.HostReport{Id: host.ID, Attrs: host.Attrs, Labels: host.Labels, Last: host.Last})
 		}
 	}
-	to, response, err := c.sendReport(ctx, request)
+	to, response, err := c.sendReport(ctx, request, func(standIn *node) { c.nodeClock.visit(hosts, standIn) })
 	if err != nil {
 		return false, err
 	}
 	c.nodeClock.observe(request.Clock, response)
-	for left, retired := range c.nodeClock.move(hosts, to, to == c.listedNodes()[0]) {
+	for left, retired := range c.nodeClock.move(hosts, to) {
 		go c.retireFrom(left, retired)
 	}
 	return response.Accepted, nil
@@ -168,23 +168,37 @@ func (c *Client) retireFrom(left *node, hosts []*kestrelv1.HostReport) {
 	}
 }
 
-// move notes where some hosts now report, and returns their last words for the stand-ins that they left.
-func (n *nodeClock) move(hosts []HostReport, to *node, isFirst bool) map[*node][]*kestrelv1.HostReport {
+// visit notes that hosts are being sent to a stand-in, which may take them even if the call fails.
+func (n *nodeClock) visit(hosts []HostReport, standIn *node) {
 	n.Lock()
 	defer n.Unlock()
-	if isFirst && len(n.away) == 0 {
-		return nil
-	}
 	if n.away == nil {
-		n.away = map[string]*node{}
+		n.away = map[string][]*node{}
+	}
+	for _, host := range hosts {
+		if !slices.Contains(n.away[host.ID], standIn) {
+			n.away[host.ID] = append(n.away[host.ID], standIn)
+		}
+	}
+}
+
+// move notes that a node has taken some hosts, and returns their last words for the stand-ins that they left.
+func (n *nodeClock) move(hosts []HostReport, to *node) map[*node][]*kestrelv1.HostReport {
+	n.Lock()
+	defer n.Unlock()
+	if len(n.away) == 0 {
+		return nil
 	}
 	left := map[*node][]*kestrelv1.HostReport{}
 	for _, host := range hosts {
-		if last := n.away[host.ID]; last != nil && last != to {
-			left[last] = append(left[last], &kestrelv1.HostReport{Id: host.ID, Last: true})
-		}
-		if n.away[host.ID] = to; isFirst || host.Last {
-			delete(n.away, host.ID)
+		visited := n.away[host.ID]
+		delete(n.away, host.ID)
+		for _, standIn := range visited {
+			if standIn != to {
+				left[standIn] = append(left[standIn], &kestrelv1.HostReport{Id: host.ID, Last: true})
+			} else if !host.Last {
+				n.away[host.ID] = []*node{to}
+			}
 		}
 	}
 	return left

@@ -66,3 +66,14 @@ func TestReportsLeaveANodeThatIsConnectedButSilentAndComeBack(t *testing.T) {
 	home.deaf.Store(false)
 	require.Eventually(t, func() bool { return report() == nil && standIn.last.Load().Hosts[0].Last }, time.Minute, 50*time.Millisecond)
 }
+
+func TestHostsAreRetiredFromAStandInThatNeverAnswered(t *testing.T) {
+	home, mute, standIn := &reportedNode{}, &reportedNode{}, &reportedNode{}
+	c := dialReported(t, home, mute, standIn)
+	report := func() bool { return c.Report(t.Context(), HostReport{ID: "h"}) == nil }
+	home.deaf.Store(true)
+	mute.deaf.Store(true)
+	require.Eventually(t, report, time.Minute, 50*time.Millisecond)
+	mute.deaf.Store(false)
+	require.Eventually(t, func() bool { return mute.last.Load() != nil && mute.last.Load().Hosts[0].Last }, time.Minute, 50*time.Millisecond)
+}

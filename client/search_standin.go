@@ -27,12 +27,15 @@ func (c *Client) listedNodes() (nodes []*node) {
 }
 
 // sendReport gives a request to the first listed node that takes reports. It goes by their answers,
-// because a connection whose packets are dropped looks sound for a long time.
-func (c *Client) sendReport(ctx context.Context, request *kestrelv1.ReportRequest) (*node, *kestrelv1.ReportResponse, error) {
+// because a connection whose packets are dropped looks sound for a long time. It calls visit before it tries a stand-in.
+func (c *Client) sendReport(ctx context.Context, request *kestrelv1.ReportRequest, visit func(*node)) (*node, *kestrelv1.ReportResponse, error) {
 	nodes := c.listedNodes()
 	for _, to := range nodes {
 		if len(nodes) == 1 || ctx.Err() != nil || c.passedOver(to) {
 			continue
+		}
+		if to != nodes[0] {
+			visit(to)
 		}
 		began := time.Now()
 		response, err := callReport(ctx, to, request)
@@ -47,6 +50,9 @@ func (c *Client) sendReport(ctx context.Context, request *kestrelv1.ReportReques
 	to, err := c.reach(ctx)
 	if err != nil {
 		return nil, nil, err
+	}
+	if to != nodes[0] {
+		visit(to)
 	}
 	response, err := kestrelv1.NewHostSearchClient(to.data).Report(ctx, request, generatedCodec)
 	if err != nil {

@@ -3,7 +3,7 @@
 - **Found by** an independent model-run test (`cases/search/cut-hosts-vanish-unflagged`).
 - **Showed:** 57 of 232 answers lacked five hosts, from 15 s into a cut until it had healed.
 - **Cause:** every host was forgotten after 15 s of silence.
-- **Fix:** hosts that fall silent together are awaited until they return, retire, or an operator runs `kestrel report --forget-silent`. One that is silent alone, or whose connection ended at once or carries others' reports, is forgotten as before. Members remember how many hosts a site had, so the flag outlasts a restart if half are missing.
+- **Fix:** hosts that fall silent together are awaited until they return, retire, or an operator runs `kestrel report --forget-silent`. One that is silent alone, or whose connection ended at once or carries others' reports, is forgotten as before. Members remember [which hosts](bug-guests-pass-for-cut-hosts.md) a site had, so the flag outlasts a restart if half are missing.
 - **Cost:** a rack that loses power for good flags its site until the operator says so.
 - **Test:** the case, and `TestALongCutOfHostsIsFlaggedThroughoutAndAcrossARestart` and `TestHostsThatFallSilentTogetherAreAwaitedUnlessTheirConnectionShowsNoCut`.
 

@@ -76,7 +76,7 @@ func (x Answer_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Status.Descriptor instead.
 func (Answer_Status) EnumDescriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{8, 0}
+	return file_wire_search_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // Message has at most one body. One without a body asks for a reply, or is one.
@@ -93,7 +93,9 @@ type Message struct {
 	// The message shows that its sender hears the receiver.
 	Reply bool `protobuf:"varint,6,opt,name=reply,proto3" json:"reply,omitempty"`
 	// The roll of the last batch that the sender, as a member, had from the receiver's site.
-	YourRoll *uint32 `protobuf:"varint,12,opt,name=your_roll,json=yourRoll,proto3,oneof" json:"your_roll,omitempty"`
+	YourRoll *Roll `protobuf:"bytes,17,opt,name=your_roll,json=yourRoll,proto3" json:"your_roll,omitempty"`
+	// Hosts that the receiver's site misses, and that other sites hear.
+	Moved []uint64 `protobuf:"fixed64,18,rep,packed,name=moved,proto3" json:"moved,omitempty"`
 	// The message needs no reply.
 	Heartbeat bool `protobuf:"varint,13,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	// The sender dropped a delivery, which had no reading of its clock.
@@ -182,11 +184,18 @@ func (x *Message) GetReply() bool {
 	return false
 }
 
-func (x *Message) GetYourRoll() uint32 {
-	if x != nil && x.YourRoll != nil {
-		return *x.YourRoll
+func (x *Message) GetYourRoll() *Roll {
+	if x != nil {
+		return x.YourRoll
 	}
-	return 0
+	return nil
+}
+
+func (x *Message) GetMoved() []uint64 {
+	if x != nil {
+		return x.Moved
+	}
+	return nil
 }
 
 func (x *Message) GetHeartbeat() bool {
@@ -267,8 +276,8 @@ type Batch struct {
 	// Tables whose ages count back from when the batch was made. An offer has one for each group of
 	// the shard, and other messages only that of their own group.
 	Parts [][]byte `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
-	// How many hosts the site expects. It is absent while a restarted site waits for them.
-	Roll *uint32 `protobuf:"varint,8,opt,name=roll,proto3,oneof" json:"roll,omitempty"`
+	// Only a shard's first group is sent the roll. A restarted site has none until it has recalled its last.
+	Roll *Roll `protobuf:"bytes,11,opt,name=roll,proto3" json:"roll,omitempty"`
 	// One of so many expected hosts whose silence makes the batch partial.
 	SilentHost    string `protobuf:"bytes,9,opt,name=silent_host,json=silentHost,proto3" json:"silent_host,omitempty"`
 	SilentHosts   uint32 `protobuf:"varint,10,opt,name=silent_hosts,json=silentHosts,proto3" json:"silent_hosts,omitempty"`
@@ -355,11 +364,11 @@ func (x *Batch) GetParts() [][]byte {
 	return nil
 }
 
-func (x *Batch) GetRoll() uint32 {
-	if x != nil && x.Roll != nil {
-		return *x.Roll
+func (x *Batch) GetRoll() *Roll {
+	if x != nil {
+		return x.Roll
 	}
-	return 0
+	return nil
 }
 
 func (x *Batch) GetSilentHost() string {
@@ -376,6 +385,59 @@ func (x *Batch) GetSilentHosts() uint32 {
 	return 0
 }
 
+// Roll has the hosts that a site expects, as hashes of their IDs in rising order.
+type Roll struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Heard         []uint64               `protobuf:"fixed64,1,rep,packed,name=heard,proto3" json:"heard,omitempty"`
+	Missing       []uint64               `protobuf:"fixed64,2,rep,packed,name=missing,proto3" json:"missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Roll) Reset() {
+	*x = Roll{}
+	mi := &file_wire_search_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Roll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Roll) ProtoMessage() {}
+
+func (x *Roll) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_search_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Roll.ProtoReflect.Descriptor instead.
+func (*Roll) Descriptor() ([]byte, []int) {
+	return file_wire_search_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Roll) GetHeard() []uint64 {
+	if x != nil {
+		return x.Heard
+	}
+	return nil
+}
+
+func (x *Roll) GetMissing() []uint64 {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
 // Offer hands a porter its sender's batch.
 type Offer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -389,7 +451,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_wire_search_proto_msgTypes[2]
+	mi := &file_wire_search_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +463,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[2]
+	mi := &file_wire_search_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +476,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{2}
+	return file_wire_search_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Offer) GetBatch() *Batch {
@@ -448,7 +510,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_wire_search_proto_msgTypes[3]
+	mi := &file_wire_search_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +522,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[3]
+	mi := &file_wire_search_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +535,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{3}
+	return file_wire_search_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Receipt) GetTag() uint32 {
@@ -503,7 +565,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_wire_search_proto_msgTypes[4]
+	mi := &file_wire_search_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +577,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[4]
+	mi := &file_wire_search_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +590,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{4}
+	return file_wire_search_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Group) GetShard() uint32 {
@@ -573,7 +635,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_wire_search_proto_msgTypes[5]
+	mi := &file_wire_search_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +647,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[5]
+	mi := &file_wire_search_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +660,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{5}
+	return file_wire_search_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Delivery) GetGroup() *Group {
@@ -642,7 +704,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_wire_search_proto_msgTypes[6]
+	mi := &file_wire_search_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +716,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[6]
+	mi := &file_wire_search_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +729,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{6}
+	return file_wire_search_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Gossip) GetGroup() *Group {
@@ -709,7 +771,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_wire_search_proto_msgTypes[7]
+	mi := &file_wire_search_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +783,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[7]
+	mi := &file_wire_search_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +796,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{7}
+	return file_wire_search_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Request) GetId() uint64 {
@@ -814,7 +876,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_wire_search_proto_msgTypes[8]
+	mi := &file_wire_search_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +888,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[8]
+	mi := &file_wire_search_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +901,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{8}
+	return file_wire_search_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -937,7 +999,7 @@ var File_wire_search_proto protoreflect.FileDescriptor
 
 const file_wire_search_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\xf0\x04\n" +
+	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\x8e\x05\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\aR\x05epoch\x12\x18\n" +
@@ -945,8 +1007,9 @@ const file_wire_search_proto_rawDesc = "" +
 	"\n" +
 	"your_epoch\x18\x04 \x01(\aR\tyourEpoch\x12!\n" +
 	"\fyour_reading\x18\x05 \x01(\x03R\vyourReading\x12\x14\n" +
-	"\x05reply\x18\x06 \x01(\bR\x05reply\x12 \n" +
-	"\tyour_roll\x18\f \x01(\rH\x00R\byourRoll\x88\x01\x01\x12\x1c\n" +
+	"\x05reply\x18\x06 \x01(\bR\x05reply\x126\n" +
+	"\tyour_roll\x18\x11 \x01(\v2\x19.kestrel.wire.search.RollR\byourRoll\x12\x14\n" +
+	"\x05moved\x18\x12 \x03(\x06R\x05moved\x12\x1c\n" +
 	"\theartbeat\x18\r \x01(\bR\theartbeat\x12\x18\n" +
 	"\aundated\x18\x0e \x01(\bR\aundated\x12\x14\n" +
 	"\x05fleet\x18\x10 \x01(\x06R\x05fleet\x120\n" +
@@ -956,9 +1019,7 @@ const file_wire_search_proto_rawDesc = "" +
 	"\x06gossip\x18\t \x01(\v2\x1b.kestrel.wire.search.GossipR\x06gossip\x126\n" +
 	"\arequest\x18\n" +
 	" \x01(\v2\x1c.kestrel.wire.search.RequestR\arequest\x123\n" +
-	"\x06answer\x18\v \x01(\v2\x1b.kestrel.wire.search.AnswerR\x06answerB\f\n" +
-	"\n" +
-	"_your_roll\"\x8d\x02\n" +
+	"\x06answer\x18\v \x01(\v2\x1b.kestrel.wire.search.AnswerR\x06answer\"\x9a\x02\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\rR\x03tag\x12\x15\n" +
@@ -966,13 +1027,15 @@ const file_wire_search_proto_rawDesc = "" +
 	"\tbehind_ms\x18\x04 \x01(\rR\bbehindMs\x12\x18\n" +
 	"\apartial\x18\x05 \x01(\bR\apartial\x12\x14\n" +
 	"\x05names\x18\x06 \x01(\tR\x05names\x12\x14\n" +
-	"\x05parts\x18\a \x03(\fR\x05parts\x12\x17\n" +
-	"\x04roll\x18\b \x01(\rH\x00R\x04roll\x88\x01\x01\x12\x1f\n" +
+	"\x05parts\x18\a \x03(\fR\x05parts\x12-\n" +
+	"\x04roll\x18\v \x01(\v2\x19.kestrel.wire.search.RollR\x04roll\x12\x1f\n" +
 	"\vsilent_host\x18\t \x01(\tR\n" +
 	"silentHost\x12!\n" +
 	"\fsilent_hosts\x18\n" +
-	" \x01(\rR\vsilentHostsB\a\n" +
-	"\x05_roll\"r\n" +
+	" \x01(\rR\vsilentHosts\"6\n" +
+	"\x04Roll\x12\x14\n" +
+	"\x05heard\x18\x01 \x03(\x06R\x05heard\x12\x18\n" +
+	"\amissing\x18\x02 \x03(\x06R\amissing\"r\n" +
 	"\x05Offer\x120\n" +
 	"\x05batch\x18\x01 \x01(\v2\x1a.kestrel.wire.search.BatchR\x05batch\x12#\n" +
 	"\rwants_receipt\x18\x02 \x01(\bR\fwantsReceipt\x12\x12\n" +
@@ -1038,44 +1101,47 @@ func file_wire_search_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_search_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_search_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_wire_search_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_wire_search_proto_goTypes = []any{
 	(Answer_Status)(0),              // 0: kestrel.wire.search.Answer.Status
 	(*Message)(nil),                 // 1: kestrel.wire.search.Message
 	(*Batch)(nil),                   // 2: kestrel.wire.search.Batch
-	(*Offer)(nil),                   // 3: kestrel.wire.search.Offer
-	(*Receipt)(nil),                 // 4: kestrel.wire.search.Receipt
-	(*Group)(nil),                   // 5: kestrel.wire.search.Group
-	(*Delivery)(nil),                // 6: kestrel.wire.search.Delivery
-	(*Gossip)(nil),                  // 7: kestrel.wire.search.Gossip
-	(*Request)(nil),                 // 8: kestrel.wire.search.Request
-	(*Answer)(nil),                  // 9: kestrel.wire.search.Answer
-	(*kestrelv1.SearchRequest)(nil), // 10: kestrel.v1.SearchRequest
-	(*kestrelv1.Coverage)(nil),      // 11: kestrel.v1.Coverage
-	(*kestrelv1.GroupPull)(nil),     // 12: kestrel.v1.GroupPull
+	(*Roll)(nil),                    // 3: kestrel.wire.search.Roll
+	(*Offer)(nil),                   // 4: kestrel.wire.search.Offer
+	(*Receipt)(nil),                 // 5: kestrel.wire.search.Receipt
+	(*Group)(nil),                   // 6: kestrel.wire.search.Group
+	(*Delivery)(nil),                // 7: kestrel.wire.search.Delivery
+	(*Gossip)(nil),                  // 8: kestrel.wire.search.Gossip
+	(*Request)(nil),                 // 9: kestrel.wire.search.Request
+	(*Answer)(nil),                  // 10: kestrel.wire.search.Answer
+	(*kestrelv1.SearchRequest)(nil), // 11: kestrel.v1.SearchRequest
+	(*kestrelv1.Coverage)(nil),      // 12: kestrel.v1.Coverage
+	(*kestrelv1.GroupPull)(nil),     // 13: kestrel.v1.GroupPull
 }
 var file_wire_search_proto_depIdxs = []int32{
-	3,  // 0: kestrel.wire.search.Message.offer:type_name -> kestrel.wire.search.Offer
-	4,  // 1: kestrel.wire.search.Message.receipt:type_name -> kestrel.wire.search.Receipt
-	6,  // 2: kestrel.wire.search.Message.delivery:type_name -> kestrel.wire.search.Delivery
-	7,  // 3: kestrel.wire.search.Message.gossip:type_name -> kestrel.wire.search.Gossip
-	8,  // 4: kestrel.wire.search.Message.request:type_name -> kestrel.wire.search.Request
-	9,  // 5: kestrel.wire.search.Message.answer:type_name -> kestrel.wire.search.Answer
-	2,  // 6: kestrel.wire.search.Offer.batch:type_name -> kestrel.wire.search.Batch
-	5,  // 7: kestrel.wire.search.Delivery.group:type_name -> kestrel.wire.search.Group
-	2,  // 8: kestrel.wire.search.Delivery.batches:type_name -> kestrel.wire.search.Batch
-	5,  // 9: kestrel.wire.search.Gossip.group:type_name -> kestrel.wire.search.Group
-	2,  // 10: kestrel.wire.search.Gossip.batches:type_name -> kestrel.wire.search.Batch
-	10, // 11: kestrel.wire.search.Request.search:type_name -> kestrel.v1.SearchRequest
-	5,  // 12: kestrel.wire.search.Request.group:type_name -> kestrel.wire.search.Group
-	0,  // 13: kestrel.wire.search.Answer.status:type_name -> kestrel.wire.search.Answer.Status
-	11, // 14: kestrel.wire.search.Answer.coverage:type_name -> kestrel.v1.Coverage
-	12, // 15: kestrel.wire.search.Answer.pulls:type_name -> kestrel.v1.GroupPull
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	3,  // 0: kestrel.wire.search.Message.your_roll:type_name -> kestrel.wire.search.Roll
+	4,  // 1: kestrel.wire.search.Message.offer:type_name -> kestrel.wire.search.Offer
+	5,  // 2: kestrel.wire.search.Message.receipt:type_name -> kestrel.wire.search.Receipt
+	7,  // 3: kestrel.wire.search.Message.delivery:type_name -> kestrel.wire.search.Delivery
+	8,  // 4: kestrel.wire.search.Message.gossip:type_name -> kestrel.wire.search.Gossip
+	9,  // 5: kestrel.wire.search.Message.request:type_name -> kestrel.wire.search.Request
+	10, // 6: kestrel.wire.search.Message.answer:type_name -> kestrel.wire.search.Answer
+	3,  // 7: kestrel.wire.search.Batch.roll:type_name -> kestrel.wire.search.Roll
+	2,  // 8: kestrel.wire.search.Offer.batch:type_name -> kestrel.wire.search.Batch
+	6,  // 9: kestrel.wire.search.Delivery.group:type_name -> kestrel.wire.search.Group
+	2,  // 10: kestrel.wire.search.Delivery.batches:type_name -> kestrel.wire.search.Batch
+	6,  // 11: kestrel.wire.search.Gossip.group:type_name -> kestrel.wire.search.Group
+	2,  // 12: kestrel.wire.search.Gossip.batches:type_name -> kestrel.wire.search.Batch
+	11, // 13: kestrel.wire.search.Request.search:type_name -> kestrel.v1.SearchRequest
+	6,  // 14: kestrel.wire.search.Request.group:type_name -> kestrel.wire.search.Group
+	0,  // 15: kestrel.wire.search.Answer.status:type_name -> kestrel.wire.search.Answer.Status
+	12, // 16: kestrel.wire.search.Answer.coverage:type_name -> kestrel.v1.Coverage
+	13, // 17: kestrel.wire.search.Answer.pulls:type_name -> kestrel.v1.GroupPull
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_wire_search_proto_init() }
@@ -1083,16 +1149,14 @@ func file_wire_search_proto_init() {
 	if File_wire_search_proto != nil {
 		return
 	}
-	file_wire_search_proto_msgTypes[0].OneofWrappers = []any{}
-	file_wire_search_proto_msgTypes[1].OneofWrappers = []any{}
-	file_wire_search_proto_msgTypes[8].OneofWrappers = []any{}
+	file_wire_search_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_search_proto_rawDesc), len(file_wire_search_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,8 +21,8 @@ type batch struct {
 	silent   handover.Silent
 	names    query.Vocabulary
 	parts    [][]byte
-	// roll counts the hosts that the site expects. It is nil while the site waits for the hosts of its last run.
-	roll *uint32
+	// roll may be nil, and is never changed.
+	roll *searchwire.Roll
 
 	// A member decodes the rows.
 	blocks []table.Block

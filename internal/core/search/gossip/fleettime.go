@@ -37,6 +37,7 @@ func (n *Node) catchUp(reading clock.Time) {
 	if n.now < n.site.partialUntil {
 		n.site.partialUntil = n.site.partialUntil.Add(leap)
 	}
+	n.site.discount(leap)
 	n.passTo(reading)
 }
 

@@ -20,7 +20,7 @@ type member struct {
 	// order has the places of the batches, as the last scan left them shuffled.
 	order []int
 	// rolls outlast the batches, for a site that restarts.
-	rolls map[string]*uint32
+	rolls map[string]keptRoll
 
 	joined, lastExchange, lastDelivery clock.Time
 	// A member opens exchanges only while porters or askers use it, and keeps its batches while
@@ -62,7 +62,7 @@ func (n *Node) join(group *groups.Group, active bool) *member {
 	if m == nil {
 		m = &member{
 			joined: n.now, lastExchange: clock.Never, lastDelivery: clock.Never, activeUntil: clock.Never, nextExchange: n.now,
-			rolls: map[string]*uint32{},
+			rolls: map[string]keptRoll{},
 		}
 		n.members = append(n.members, m)
 		n.regroup(m, group)
@@ -117,7 +117,7 @@ func (n *Node) adopt(m *member, b *batch) bool {
 	b.partial = b.partial || n.doubled(b.site)
 	b.read()
 	if m.put(position, b); b.roll != nil {
-		m.rolls[b.site] = b.roll
+		m.keepRoll(b)
 	}
 	return true
 }
@@ -160,10 +160,7 @@ func (n *Node) adoptAll(m *member, at arrival, batches []*searchwire.Batch) (new
 		}
 		news = append(news, b)
 		n.Counters.BatchesAdopted++
-		// Every group hears of every site, so one is enough to remind a site that has restarted.
-		if roll := m.rolls[b.site]; b.roll == nil && roll != nil && m.group.Index == 0 {
-			n.send(b.site, &searchwire.Message{YourRoll: roll, Heartbeat: true})
-		}
+		n.remind(m, b)
 	}
 	return news
 }

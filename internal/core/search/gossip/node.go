@@ -162,23 +162,26 @@ func (n *Node) Shed(from string, message *searchwire.Message, now clock.Time) {
 func (n *Node) begin(now clock.Time) {
 	n.time.local = now
 	n.strain.sample(n.due, n.Reading(now))
-	n.passTo(n.Reading(now))
+	if pause := n.passTo(n.Reading(now)); pause > 0 {
+		n.site.discount(pause)
+	}
 }
 
-// passTo lets time pass, and notices if the node has not run meanwhile.
-func (n *Node) passTo(now clock.Time) {
+// passTo lets time pass, and returns for how much of it the node has failed to run.
+func (n *Node) passTo(now clock.Time) (pause time.Duration) {
 	last := n.now
 	if n.now = now; now.Sub(n.due) < pauseThreshold {
-		return
+		return 0
 	}
 	// The hosts' reports and the peers' replies may still be in the socket buffers.
 	n.Counters.Pauses++
 	n.markPartial()
-	n.site.discount(now.Sub(max(n.due, last)))
+	pause = now.Sub(max(n.due, last))
 	n.due = now
 	for _, p := range n.peers {
 		p.overdue = clock.Forever
 	}
+	return pause
 }
 
 func (n *Node) end() {
@@ -217,7 +220,6 @@ func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 		p.changedRun = n.now
 	}
 	p.clock.Observe(clock.Epoch(message.Epoch), clock.FromMicroseconds(message.Reading), n.time.local)
-	n.site.recall(message.YourRoll)
 	at := arrival{from, message.Fleet == n.layout.Roster, clock.FromMicroseconds(message.YourReading)}
 	if !at.agrees {
 		n.disputed = n.now
@@ -226,6 +228,9 @@ func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 		at.base = clock.Never
 	}
 	inRegion := n.layout.Fleet.RegionOf(from) == n.layout.Region
+	if inRegion {
+		n.onReminder(at, message)
+	}
 	switch {
 	case (message.Offer != nil || message.Delivery != nil || message.Gossip != nil) && !inRegion:
 		n.Counters.ForeignBatches++

@@ -65,12 +65,8 @@ func (n *Node) makeBatch() *batch {
 	parts := make([][]table.Row, len(n.layout.Own.Groups))
 	s.grid, s.vacant = n.layout.Own.Grid, true
 	var behind time.Duration
-	var roll uint32
 	for _, h := range s.hosts {
 		expected := h.expectedUntil != clock.Never
-		if expected {
-			roll++
-		}
 		// A host that is late may be alive, and its report would expire before the batch does.
 		lag := n.now.Sub(h.row.Born)
 		if lag <= MaxReportGap {
@@ -83,11 +79,7 @@ func (n *Node) makeBatch() *batch {
 			s.vacant = false
 		}
 	}
-	if s.recallOver(roll, b.partial, n.now) {
-		s.recallUntil, b.roll = clock.Never, &roll
-	} else {
-		b.partial, b.silent.Hosts = true, b.silent.Hosts+s.unreturned(roll)
-	}
+	n.callRoll(b)
 	b.behindMs = n.now.AgeMs(n.now.Add(-behind))
 	for _, rows := range parts {
 		b.parts = append(b.parts, table.Encode(rows, n.now))

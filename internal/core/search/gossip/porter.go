@@ -124,8 +124,13 @@ func (n *Node) deliver(p *porter, group *groups.Group) {
 	bytes := 0
 	for _, b := range p.waiting {
 		if b.number > f.sent && bytes < maxBatchBytes {
-			delivery.Batches = append(delivery.Batches, b.encode(n.now, b.parts[group.Index:group.Index+1]))
-			f.sent, bytes = b.number, bytes+len(b.parts[group.Index])
+			coded := b.encode(n.now, b.parts[group.Index:group.Index+1])
+			// Every group hears of every site, so one is enough to keep the rolls.
+			if group.Index != 0 {
+				coded.Roll = nil
+			}
+			delivery.Batches = append(delivery.Batches, coded)
+			f.sent, bytes = b.number, bytes+len(b.parts[group.Index])+coded.Roll.SizeVT()
 		}
 	}
 	switch message := (&searchwire.Message{Delivery: delivery}); {

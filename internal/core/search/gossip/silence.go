@@ -11,7 +11,7 @@ import (
 // A host that is cut off and a machine that has died are equally silent. But machines die one at a
 // time, and a cut takes several. So a host that falls silent alone is forgotten after SilenceLimit, as
 // is one whose connection shows that it was not cut. Others keep their site partial until they return,
-// retire, or are declared gone.
+// retire, are heard at another site, or are declared gone.
 
 // Line is the connection that a report came by. It must be comparable.
 type Line interface {
@@ -28,12 +28,8 @@ func (h *host) silent(now clock.Time) bool {
 }
 
 func (s *site) retire(report *Report) {
-	h := s.byID[report.ID]
-	// A stranger's last report with values is its only one, so it was no host of the last run.
-	if s.recallUntil != clock.Never && (h != nil && h.expectedUntil != clock.Never || len(report.Attrs())+len(report.Labels()) == 0) {
-		s.retired++
-	}
-	if h != nil {
+	s.meet(hashID(report.ID))
+	if h := s.byID[report.ID]; h != nil {
 		h.expectedUntil = clock.Never
 	}
 }
@@ -103,24 +99,3 @@ func (n *Node) ForgetSilent(now clock.Time) {
 
 // FirstRun says that the site has never had a node, so it has no earlier hosts to wait for.
 func (n *Node) FirstRun() { n.site.firstRun = true }
-
-// recall takes a member's word on how many hosts the site had. Others may have joined unknown to the
-// member, so that can only lengthen the wait.
-func (s *site) recall(roll *uint32) {
-	if s.recallUntil != clock.Never && roll != nil {
-		s.recalled = max(s.recalled, *roll)
-	}
-}
-
-// unreturned is how many hosts of its last run a site that expects so many still lacks, at the least.
-func (s *site) unreturned(expected uint32) uint32 {
-	return s.recalled - min(s.recalled, expected+s.retired)
-}
-
-// recallOver reports whether a site has waited long enough for the hosts of its last run. It does not
-// know when they fell silent, so only the lack of half of them counts as a cut.
-func (s *site) recallOver(expected uint32, partial bool, now clock.Time) bool {
-	lacking := s.unreturned(expected)
-	cut := lacking > 1 && 2*lacking >= s.recalled
-	return s.recallUntil == clock.Never || s.firstRun && !partial || now >= s.recallUntil && !cut
-}

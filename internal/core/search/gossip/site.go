@@ -33,7 +33,8 @@ type Report struct {
 }
 
 type host struct {
-	id string
+	id   string
+	hash uint64
 	// row has no site while the host is only announced. Its first report is then made after Born.
 	row table.Row
 	// expectedUntil is when the node next asks whether to stop waiting for a report, and Never after the last.
@@ -55,10 +56,10 @@ type site struct {
 	// partialUntil ends the time in which some live hosts may not have been heard.
 	partialUntil clock.Time
 	// A restarted site is partial until recallUntil, and then for as long as it lacks most of the hosts
-	// that it had. Members have recalled their number, and so many have retired since the start.
-	firstRun          bool
-	recalled, retired uint32
-	recallUntil       clock.Time
+	// that it had.
+	firstRun    bool
+	recall      recall
+	recallUntil clock.Time
 
 	// last is the newest of so many batches, and heard counts the hosts that have reported since.
 	last      *batch
@@ -77,7 +78,8 @@ func newSite(now clock.Time, random *rand.Rand) site {
 	return site{
 		byID: map[string]*host{}, names: map[table.Entry]clock.Time{},
 		partialUntil: now.Add(handover.Covered), recallUntil: now.Add(SilenceLimit),
-		last: &batch{made: now}, batches: uint64(random.Uint32()) + 1, offerAt: clock.Forever, vacant: true,
+		recall: recall{hosts: map[uint64]bool{}, met: map[uint64]bool{}, settled: clock.Forever},
+		last:   &batch{made: now}, batches: uint64(random.Uint32()) + 1, offerAt: clock.Forever, vacant: true,
 		// A random phase keeps a region's sites from sending at once.
 		nextBatch: now.Add(time.Duration(random.Int64N(int64(Interval)))),
 	}
@@ -169,7 +171,7 @@ func (s *site) host(id string, since clock.Time) *host {
 	if h == nil {
 		// The key must not keep a whole request in memory.
 		h = &host{expectedUntil: clock.Never, row: table.Row{ID: strings.Clone(id), Born: since}}
-		h.id = h.row.ID
+		h.id, h.hash = h.row.ID, hashID(id)
 		s.byID[h.id] = h
 		s.hosts = append(s.hosts, h)
 	}

@@ -176,15 +176,27 @@ func TestWorseHostsNeverTakeThePlacesOfTheBest(t *testing.T) {
 
 func TestOnlyRetirementsExcuseTheHostsThatARestartedSiteLacks(t *testing.T) {
 	n := lone{NewNode(topologytest.Reference(1, 1), "r0-s0", plenty, rand.New(rand.NewPCG(1, 1)), nil, 0)}
-	n.site.recall(new(uint32(4)))
-	last := func(attrs map[string]float64) {
+	roll := &searchwire.Roll{Heard: []uint64{hashID("h0"), hashID("h1"), hashID("h2"), hashID("h3")}}
+	n.onReminder(arrival{}, &searchwire.Message{YourRoll: roll})
+	last := func(prefix string, attrs map[string]float64) {
 		for i := range 4 {
-			require.NoError(t, n.Report([]Report{{Row: new(table.Builder).Row(fmt.Sprint(i), attrs, nil), Last: true}}, n.epoch, n.now, n.now))
+			require.NoError(t, n.Report([]Report{{Row: new(table.Builder).Row(fmt.Sprint(prefix, i), attrs, nil), Last: true}}, n.epoch, n.now, n.now))
 		}
 		n.run(time.Minute)
 	}
-	last(map[string]float64{"cpu": 1})
+	last("stranger", map[string]float64{"cpu": 1})
 	require.True(t, n.site.last.partial, "after single reports of strangers")
-	last(nil)
+	last("stranger", nil)
+	require.True(t, n.site.last.partial, "after retirements of strangers")
+	last("h", nil)
 	require.False(t, n.site.last.partial)
+}
+
+func TestALeapOfTheFleetsTimeIsNoSilence(t *testing.T) {
+	for _, leap := range []time.Duration{pauseThreshold / 2, time.Hour} {
+		n := newLone()
+		n.tell(t, nil, "h")
+		n.catchUp(n.now.Add(leap))
+		require.Equal(t, SilenceLimit, n.site.byID["h"].expectedUntil.Sub(n.now))
+	}
 }

@@ -25,6 +25,11 @@ const (
 	SilenceLimit = 15 * time.Second
 	// together is how close in time two hosts must fall silent for one cut to be the likelier cause.
 	together = 10 * time.Second
+	// reminderTime is how long a restarted site that has regained its region leaves members to remind it.
+	reminderTime = 10 * time.Second
+	// witnessAge is the age up to which another site's batch shows that a host has moved there. The host
+	// has then spoken within handover.Window.
+	witnessAge = handover.Window - MaxReportGap
 	// pauseThreshold is how overdue a timer must be for the node to conclude that it was paused. A
 	// pause that goes unnoticed and one interval between reports add up to less than MaxReportGap.
 	pauseThreshold = 400 * time.Millisecond
