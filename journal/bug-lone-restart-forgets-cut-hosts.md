@@ -6,5 +6,3 @@
 - **Fix:** the wait lasts until 10 s after another node of the region has first heard this run.
 - **Cost:** a node that restarts alone flags its own site for as long as it is alone.
 - **Test:** the case, and `TestASiteAwaitsJustThoseOfItsHostsThatAreNowhere`.
-
-**Not fixed:** if the whole region restarts, no member remembers (`cases/search/region-restart-forgets-cut-hosts`). That needs the roll on disk.

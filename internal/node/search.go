@@ -17,6 +17,7 @@ func (n *Node) startSearch() error {
 	}
 	kestrelv1.RegisterHostSearchServer(n.GRPC, service)
 	n.Search = service
+	n.Go("search roll", service.OpenRoll(n.Config.DataDir, n.Log).Run)
 	n.Go("search", service.Run)
 	return nil
 }

@@ -69,6 +69,9 @@ type Service struct {
 	answers, queued *budget.Pool
 	departures      Departures
 
+	// roll is the site's newest, or nil.
+	roll atomic.Pointer[searchwire.Roll]
+
 	// Only Run's goroutine uses these.
 	node       *gossip.Node
 	seen       *topology.Topology
@@ -154,6 +157,7 @@ func (s *Service) Run(ctx context.Context) error {
 		if s.pressed.Swap(false) {
 			s.node.Watch(now)
 		}
+		s.roll.Store(s.node.Roll())
 		s.strain.Store(math.Float64bits(s.node.Strain()))
 		if due := s.node.Due(); due != armed {
 			armed = due

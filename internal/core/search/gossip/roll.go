@@ -31,6 +31,21 @@ type recall struct {
 	settled clock.Time
 	// inTouch says that another node of the region has heard this run.
 	inTouch bool
+	// saved stands in for the members' word, which is newer, if none comes.
+	saved *searchwire.Roll
+}
+
+// Roll returns the roll of the site's last batch, or nil. It must not be changed.
+func (n *Node) Roll() *searchwire.Roll { return n.site.last.roll }
+
+// Remember gives a node that has just started the last [Node.Roll] of its previous run.
+func (n *Node) Remember(roll *searchwire.Roll) { n.site.recall.saved = roll }
+
+func (r *recall) add(roll *searchwire.Roll, settled clock.Time) {
+	r.settled = min(r.settled, settled)
+	for _, hash := range slices.Concat(roll.Heard, roll.Missing) {
+		r.hosts[hash] = true
+	}
 }
 
 func (s *site) meet(hash uint64) {
@@ -50,6 +65,9 @@ func (n *Node) callRoll(b *batch) {
 		default:
 			roll.Heard = append(roll.Heard, h.hash)
 		}
+	}
+	if r := &s.recall; r.saved != nil && r.settled == clock.Forever && s.recallUntil != clock.Never && n.now >= s.recallUntil {
+		r.add(r.saved, n.now)
 	}
 	var unreturned []uint64
 	for hash := range s.recall.hosts {
@@ -90,10 +108,7 @@ func (n *Node) onReminder(at arrival, message *searchwire.Message) {
 		r.inTouch = r.inTouch || dated && at.from != n.layout.Self
 		// Others may have joined unknown to the member, so its word can only lengthen the wait.
 		if roll := message.YourRoll; roll != nil {
-			r.settled = min(r.settled, n.now.Add(handover.Covered))
-			for _, hash := range slices.Concat(roll.Heard, roll.Missing) {
-				r.hosts[hash] = true
-			}
+			r.add(roll, n.now.Add(handover.Covered))
 		}
 	}
 	if len(message.Moved) == 0 || !dated {

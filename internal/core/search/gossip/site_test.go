@@ -200,3 +200,20 @@ func TestALeapOfTheFleetsTimeIsNoSilence(t *testing.T) {
 		require.Equal(t, SilenceLimit, n.site.byID["h"].expectedUntil.Sub(n.now))
 	}
 }
+
+func TestASavedRollCountsOnlyIfNoMemberRemembers(t *testing.T) {
+	before := newLone()
+	before.tell(t, nil, "a", "b")
+	before.run(2 * time.Second)
+	for _, word := range []*searchwire.Roll{nil, {}} {
+		n := lone{NewNode(topologytest.Reference(1, 1), "r0-s0", plenty, rand.New(rand.NewPCG(1, 1)), nil, 0)}
+		n.Remember(before.Roll())
+		n.onReminder(arrival{}, &searchwire.Message{YourRoll: word})
+		n.run(time.Minute)
+		require.Equal(t, word == nil, n.site.last.partial)
+		n.ForgetSilent(n.now)
+		n.run(2 * time.Second)
+		require.False(t, n.site.last.partial)
+		require.Empty(t, n.Roll().Missing)
+	}
+}

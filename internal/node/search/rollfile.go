@@ -1,0 +1,71 @@
+package search
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/google/renameio/v2"
+
+	"example.com/kestrel/internal/core/search/gossip"
+	"example.com/kestrel/internal/shared/sleep"
+	"example.com/kestrel/internal/wire"
+	"example.com/kestrel/internal/wire/searchwire"
+)
+
+// RollFile keeps on disk which hosts a site expects, for when its whole region restarts. Members
+// remember them too, so a failure of the disk does not stop search.
+type RollFile struct {
+	service *Service
+	path    string
+	log     *slog.Logger
+	saved   []uint64
+}
+
+// OpenRoll reminds the service, before Run, of the hosts of its last run.
+func (s *Service) OpenRoll(dataDir string, log *slog.Logger) *RollFile {
+	f, roll := &RollFile{service: s, path: filepath.Join(dataDir, "search-roll"), log: log}, &searchwire.Roll{}
+	encoded, err := os.ReadFile(f.path)
+	if err == nil {
+		err = roll.UnmarshalVT(encoded)
+	}
+	if err == nil {
+		f.saved = roll.Missing
+		s.node.Remember(roll)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		log.Warn("cannot read which hosts the site had", "file", f.path, "error", err)
+	}
+	return f
+}
+
+// Run saves each change of the roll until ctx ends.
+func (f *RollFile) Run(ctx context.Context) error {
+	for running, failing := true, false; running; {
+		running = sleep.For(ctx, gossip.Interval)
+		err := f.save(f.service.roll.Load())
+		if err != nil && !failing {
+			f.log.Warn("cannot save which hosts the site has", "file", f.path, "error", err)
+		}
+		failing = err != nil
+	}
+	return nil
+}
+
+func (f *RollFile) save(roll *searchwire.Roll) error {
+	if roll == nil {
+		return nil
+	}
+	hosts := slices.Concat(roll.Heard, roll.Missing)
+	if slices.Sort(hosts); slices.Equal(hosts, f.saved) {
+		return nil
+	}
+	err := renameio.WriteFile(f.path, wire.Encode(&searchwire.Roll{Missing: hosts}), 0o600, renameio.WithTempDir(filepath.Dir(f.path)))
+	if err == nil {
+		f.saved = hosts
+	}
+	return err
+}
