@@ -44,11 +44,16 @@ var burstScenarios = []Scenario{
 		})
 	}),
 	underHeavyLoad("dark-then-reboot", "after 7 s a voter of two cells reboots, and then a controller freezes: no operator is needed", func(d *Drill) {
+		pair, err := d.lastVotersApart()
+		if err != nil {
+			d.abort(err)
+			return
+		}
 		fault := d.begin(check.Fault{Name: "region r0 goes dark", Silenced: d.region(0)})
 		restore := d.darken(0)
 		fault.awaitFailover()
 		d.sleep(rebootAfter - fault.age())
-		d.rebootNodes(d.lastVotersApart())
+		d.rebootNodes(pair)
 		heirs := d.workersOf(d.region(1))[0].Controllers
 		second := d.begin(check.Fault{Name: "some heirs freeze", Silenced: slices.Concat(d.region(0), heirs)})
 		fault.followWith(second, heirs, func() {})
@@ -79,7 +84,7 @@ func (l *layout) survivors(cell int) sites {
 
 // lastVotersApart is like lastVoters, but picks two that vote in no cell together. Two reboots at once beside an absent
 // voter need an operator.
-func (l *layout) lastVotersApart() sites {
+func (l *layout) lastVotersApart() (sites, error) {
 	for first := range 2 {
 		leader := l.survivors(first)[0]
 		for _, follower := range l.survivors(1 - first)[1:] {
@@ -88,11 +93,11 @@ func (l *layout) lastVotersApart() sites {
 				together = together || len(without(sites{leader, follower}, l.voters(cell))) == 0
 			}
 			if !together {
-				return sites{leader, follower}
+				return sites{leader, follower}, nil
 			}
 		}
 	}
-	return l.survivors(0)[:1]
+	return nil, errors.New("the drill reboots a voter of each of two cells, and this layout has no such pair that shares no cell")
 }
 
 func (d *Drill) rebootNodes(set sites) {
