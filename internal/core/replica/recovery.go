@@ -218,7 +218,12 @@ func (r *Replica) recoveryDue() bool {
 	if !all && !e.tried {
 		wait += stragglerWait
 	}
-	return (e.renews || r.now-e.turnsFrom >= wait) && r.atRest()
+	// With a voter absent, a pledge counts only if the candidate had heard of the one before it. To stand
+	// again before the peers' heartbeats tell of this term would waste a whole attempt.
+	informed := all || !slices.ContainsFunc(r.peers, func(p *peer) bool {
+		return e.asked[p.site] != nil && r.willPledge(p) && p.heartbeat.Term < r.identity.Term
+	})
+	return (e.renews && informed || r.now-e.turnsFrom >= wait) && r.atRest()
 }
 
 func (r *Replica) openRecovery() {

@@ -169,6 +169,25 @@ func TestRecoveryElectionIsBriefDespiteLossAndWildClocks(t *testing.T) {
 	}
 }
 
+// With a voter absent the others wait for an operator's word, and must then be as quick.
+func TestVouchedRecoveryElectionIsBriefWithAVoterAbsent(t *testing.T) {
+	for seed := range uint64(60) {
+		scriptIn(t, plainShape(), seed, func(s scene) {
+			s.runFor(2 * time.Second)
+			for _, site := range s.sites {
+				site.reboot()
+				site.drift = s.random.Int64N(2*wildDrift) - wildDrift
+			}
+			s.loss = 0.1
+			s.repair(s.except(s.byName["E1"]))
+			for _, site := range s.at("A1", "B1", "C1", "D1") {
+				site.members[0].receive("D2", &wire.Envelope{Request: &wire.Request{Vouch: true}})
+			}
+			s.awaitLeader(4 * time.Second)
+		})
+	}
+}
+
 // With three voters of five left, two candidates in one term both lose.
 func TestRivalCandidatesDoNotSplitTheVotes(t *testing.T) {
 	for leap := range 20 {
