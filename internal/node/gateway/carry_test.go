@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
@@ -21,13 +22,43 @@ func tenant(name string, prefixes ...string) auth.Identity {
 	return auth.Identity{Role: auth.RoleController, Name: name, Prefixes: prefixes}
 }
 
+// tappedStream shows each grant that a node pushes. The client library hides those that it gives straight back.
+type tappedStream struct {
+	grpc.ServerStream
+	see func(*kestrelv1.Grant)
+}
+
+func (s tappedStream) SendMsg(message any) error {
+	response, _ := message.(*kestrelv1.EventsResponse)
+	for _, event := range response.GetEvents() {
+		if event.Kind == kestrelv1.SessionEvent_GRANTED {
+			s.see(event.Grant)
+		}
+	}
+	return s.ServerStream.SendMsg(message)
+}
+
+func tapGrants(see func(*kestrelv1.Grant)) grpc.ServerOption {
+	return grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+		return handle(server, tappedStream{stream, see})
+	})
+}
+
+func requireUseless(t *testing.T, grant *kestrelv1.Grant) {
+	t.Helper()
+	require.Empty(t, grant.Value, grant.Key)
+	require.Zero(t, grant.Version, grant.Key)
+	require.True(t, grant.Recalled, grant.Key)
+}
+
 func TestASessionFollowsItsNarrowedCertificate(t *testing.T) {
 	for _, second := range []string{"r0-s1", "r1-s1"} {
 		t.Run(second, func(t *testing.T) {
 			c := newCluster(t)
-			wide := c.listen()
+			wide, narrow, pushed := c.listen(), c.listen(), make(chan *kestrelv1.Grant, 1<<12)
+			c.serve(c.nodes[second], narrow, tenant("billing", "east/"), tapGrants(func(grant *kestrelv1.Grant) { pushed <- grant }))
 			revoke := c.serve(c.nodes["r0-s1"], wide, tenant("billing", "east/", "far/"))
-			heir := c.open(wide.Addr().String(), client.Controller{Name: "heir", Pool: "pool", Capacity: 10}, c.addrFor(second, tenant("billing", "east/")))
+			heir := c.open(wide.Addr().String(), client.Controller{Name: "heir", Pool: "pool", Capacity: 10}, narrow.Addr().String())
 			require.NoError(t, heir.WaitStandby(c.ctx))
 			kept, outside := heir.hold("east/kept", "value"), heir.hold("far/held", "value")
 			owner := c.open(c.nodes["r2-s1"].addr, client.Controller{Name: "owner", Pool: "pool"})
@@ -50,8 +81,57 @@ func TestASessionFollowsItsNarrowedCertificate(t *testing.T) {
 				value, _ := lease.Value()
 				require.True(t, strings.HasPrefix(lease.Key(), "east/") || len(value) == 0, "the heir has the value of %s", lease.Key())
 			}
+			var inside []string
+			for len(pushed) > 0 {
+				if grant := <-pushed; strings.HasPrefix(grant.Key, "east/") {
+					inside = append(inside, grant.Key)
+				} else {
+					requireUseless(t, grant)
+				}
+			}
+			require.Contains(t, inside, "east/open")
 		})
 	}
+}
+
+// A node declares a session's prefixes when the session renews there. This one never does, so the cell goes by the old ones.
+func TestAGrantDealtBeforeACellHearsOfANarrowedCertificateComesEmpty(t *testing.T) {
+	c := newCluster(t)
+	owner := c.open(c.nodes["r2-s1"].addr, client.Controller{Name: "owner", Pool: "pool"})
+	owner.hold("far/secret", "value")
+	wide, narrow := c.api("r0-s1", tenant("billing", "east/", "far/")), c.api("r1-s1", tenant("billing", "east/"))
+	open := &kestrelv1.OpenSessionRequest{
+		Session: "a token of sixteen bytes", Name: "heir", Site: "r0-s1", Pool: "pool", Capacity: 10, TtlMs: uint32(limits.MaximumTTL.Milliseconds()),
+	}
+	_, err := wide.OpenSession(c.ctx, open)
+	require.NoError(t, err)
+	heir := &overrun{cluster: c, open: open}
+	var status *kestrelv1.RenewResponse
+	for !status.GetStandingBy() {
+		time.Sleep(limits.RenewalPeriod)
+		heir.sequence++
+		status, err = wide.Renew(c.ctx, &kestrelv1.RenewRequest{Session: open.Session, Sequence: heir.sequence})
+		require.NoError(t, err)
+	}
+	for _, confirmation := range status.Confirmations {
+		open.Cursors = append(open.Cursors, &kestrelv1.Cursor{Cell: confirmation.Cell, Attachment: confirmation.Attachment})
+	}
+	// An offer of capacity would carry the prefixes too.
+	open.Capacity = 0
+	_, err = narrow.OpenSession(c.ctx, open)
+	require.NoError(t, err)
+	events, err := narrow.Events(c.ctx, &kestrelv1.EventsRequest{Session: open.Session})
+	require.NoError(t, err)
+
+	var page *kestrelv1.EventsResponse
+	heir.renewWhile(wide, func() {
+		for err = owner.Close(c.ctx); err == nil && len(page.GetEvents()) == 0; {
+			page, err = events.Recv()
+		}
+	})
+	require.NoError(t, err)
+	require.Equal(t, "far/secret", page.Events[0].Grant.GetKey())
+	requireUseless(t, page.Events[0].Grant)
 }
 
 // overrun is a session, driven by hand, with more notices than its cell keeps.

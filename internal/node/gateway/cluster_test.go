@@ -139,8 +139,8 @@ func (c *cluster) start(fleet *topology.Topology, site string, listener net.List
 	c.nodes[site] = n
 }
 
-func (c *cluster) serve(n *testNode, listener net.Listener, who auth.Identity) (stop func()) {
-	server := grpc.NewServer(grpc.Creds(auth.Plain(who)), grpc.MaxRecvMsgSize(16<<20), grpc.ForceServerCodecV2(&n.codec))
+func (c *cluster) serve(n *testNode, listener net.Listener, who auth.Identity, more ...grpc.ServerOption) (stop func()) {
+	server := grpc.NewServer(append(more, grpc.Creds(auth.Plain(who)), grpc.MaxRecvMsgSize(16<<20), grpc.ForceServerCodecV2(&n.codec))...)
 	kestrelv1.RegisterOwnershipServer(server, n.Server)
 	go func() { _ = server.Serve(listener) }()
 	c.t.Cleanup(server.Stop)
