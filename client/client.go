@@ -14,6 +14,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -35,6 +36,8 @@ type Client struct {
 	current *node
 	// reached is whether any node has ever accepted a connection.
 	reached bool
+	// reader, if set, has served reads that the current node did not.
+	reader atomic.Pointer[node]
 
 	nodeClock nodeClock
 }

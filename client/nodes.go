@@ -143,8 +143,13 @@ func (c *Client) leave(n *node) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.current == n {
-		c.current = c.nodes[c.listed[(slices.Index(c.listed, n.addr)+1)%len(c.listed)]]
+		c.current = c.listedAfter(n)
 	}
+}
+
+// listedAfter needs the lock.
+func (c *Client) listedAfter(n *node) *node {
+	return c.nodes[c.listed[(slices.Index(c.listed, n.addr)+1)%len(c.listed)]]
 }
 
 func ready(ctx context.Context, conn *grpc.ClientConn) bool {

@@ -34,6 +34,44 @@ func (n readNode) Watch(_ *kestrelv1.WatchRequest, stream kestrelv1.Ownership_Wa
 	return stream.Send(&kestrelv1.WatchResponse{})
 }
 
+// dialReadNodes returns a client that lists two nodes.
+func dialReadNodes(t *testing.T, first, second func(context.Context) error) *client.Client {
+	listeners := map[string]*bufconn.Listener{}
+	for addr, fault := range map[string]func(context.Context) error{"a:1": first, "b:1": second} {
+		listener, server := bufconn.Listen(1<<16), grpc.NewServer()
+		listeners[addr] = listener
+		kestrelv1.RegisterOwnershipServer(server, readNode{fault: fault})
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(server.Stop)
+	}
+	c, err := client.Dial([]string{"a:1", "b:1"}, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		return listeners[addr].DialContext(ctx)
+	}))
+	require.NoError(t, err)
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func TestASlowReadKeepsItsWholeTimeAndMovesNoSession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := func(ctx context.Context) error {
+			select {
+			case <-ctx.Done():
+			case <-time.After(8 * time.Second):
+			}
+			return ctx.Err()
+		}
+		_, err := dialReadNodes(t, slow, slow).Get(t.Context(), key)
+		require.NoError(t, err)
+
+		c := dialReadNodes(t, func(context.Context) error { return status.Error(codes.ResourceExhausted, "the first node") }, context.Cause)
+		_, err = c.Get(t.Context(), key)
+		require.NoError(t, err)
+		_, err = kestrelv1.NewOwnershipClient(c.Conn()).Get(t.Context(), &kestrelv1.GetRequest{Key: key})
+		require.ErrorContains(t, err, "the first node", "other calls have moved")
+	})
+}
+
 func TestReadsLeaveANodeThatDoesNotServeThem(t *testing.T) {
 	faults := map[string]func(context.Context) error{
 		"hung":    func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
@@ -52,19 +90,7 @@ func TestReadsLeaveANodeThatDoesNotServeThem(t *testing.T) {
 		for readName, read := range reads {
 			t.Run(faultName+" "+readName, func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
-					listeners := map[string]*bufconn.Listener{}
-					for addr, fault := range map[string]func(context.Context) error{"a:1": fault, "b:1": context.Cause} {
-						listener, server := bufconn.Listen(1<<16), grpc.NewServer()
-						listeners[addr] = listener
-						kestrelv1.RegisterOwnershipServer(server, readNode{fault: fault})
-						go func() { _ = server.Serve(listener) }()
-						defer server.Stop()
-					}
-					c, err := client.Dial([]string{"a:1", "b:1"}, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
-						return listeners[addr].DialContext(ctx)
-					}))
-					require.NoError(t, err)
-					defer c.Close()
+					c := dialReadNodes(t, fault, context.Cause)
 					require.NoError(t, read(t.Context(), c))
 					began := time.Now()
 					require.NoError(t, read(t.Context(), c))

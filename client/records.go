@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"iter"
 	"math"
 	"time"
@@ -18,41 +17,6 @@ import (
 // error that leaves the outcome open is of the fallback kind.
 func (c *Client) repeat(ctx context.Context, fallback error, call func(context.Context, kestrelv1.OwnershipClient) error) error {
 	return c.repeatAt(ctx, c.reach, fallback, call)
-}
-
-// read is repeat for a call that changes nothing. A node may hang, or be cut off from the cell and still
-// answer, so one that refuses or uses up its part of the time is left for the next, until each has had its turn.
-func (c *Client) read(ctx context.Context, call func(context.Context, kestrelv1.OwnershipClient) error) error {
-	ctx, cancel := c.bound(ctx)
-	defer cancel()
-	deadline, _ := ctx.Deadline()
-	for turns := len(c.listed); ; turns-- {
-		var asked *node
-		turn, cancel := context.WithTimeout(ctx, turnLength(deadline, turns))
-		err := c.repeatAt(turn, func(ctx context.Context) (n *node, err error) {
-			if n, err = c.reach(ctx); err == nil {
-				asked = n
-			}
-			return n, err
-		}, ErrRefused, call)
-		late := turn.Err() != nil
-		if cancel(); !passing(err) || errors.Is(ctx.Err(), context.Canceled) || asked == nil && !late {
-			return err
-		}
-		if c.leave(asked); turns == 1 || ctx.Err() != nil {
-			return err
-		}
-	}
-}
-
-// turnLength is how long a node has to answer, if so many have yet to be asked by a deadline.
-func turnLength(deadline time.Time, turns int) time.Duration {
-	return time.Until(deadline) / time.Duration(min(turns, 2))
-}
-
-// passing reports whether a read's refusal may not hold at another node or time.
-func passing(err error) bool {
-	return errors.Is(err, ErrRefused) && !errors.Is(err, ErrCompacted) && !errors.Is(err, ErrDenied) && !errors.Is(err, ErrClosed)
 }
 
 // nodeFinder waits for the node that a call should go to next.
@@ -98,29 +62,25 @@ func recordOf(r *kestrelv1.Record) Record {
 }
 
 // Get reads a record linearizably, with its owner and queue.
-func (c *Client) Get(ctx context.Context, key string) (record Record, err error) {
+func (c *Client) Get(ctx context.Context, key string) (Record, error) {
 	if err := checkKey(key); err != nil {
 		return Record{}, err
 	}
-	err = c.read(ctx, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
+	return read(ctx, c, func(ctx context.Context, api kestrelv1.OwnershipClient) (Record, error) {
 		response, err := api.Get(ctx, &kestrelv1.GetRequest{Key: key})
-		record = recordOf(response.GetRecord())
-		return err
+		return recordOf(response.GetRecord()), err
 	})
-	return record, err
 }
 
 // Locate names the cell that stores a key, whether or not the record exists.
-func (c *Client) Locate(ctx context.Context, key string) (location Location, err error) {
+func (c *Client) Locate(ctx context.Context, key string) (Location, error) {
 	if err := checkKey(key); err != nil {
 		return Location{}, err
 	}
-	err = c.read(ctx, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
+	return read(ctx, c, func(ctx context.Context, api kestrelv1.OwnershipClient) (Location, error) {
 		response, err := api.Locate(ctx, &kestrelv1.LocateRequest{Key: key})
-		location = Location{response.GetCell(), response.GetLeader(), response.GetVoters()}
-		return err
+		return Location{response.GetCell(), response.GetLeader(), response.GetVoters()}, err
 	})
-	return location, err
 }
 
 // List yields records in key order, and ends after an error. It reads them in pages, each with its
@@ -163,16 +123,15 @@ func (c *Client) readPage(ctx context.Context, filter Filter, previous *kestrelv
 		Prefix: filter.Prefix, Owner: filter.Owner, Values: filter.Values, Waiting: filter.Waiting,
 		After: previous.GetNext(), ReadAt: previous.GetReadAt(),
 	}
-	read := make(chan listPage, 1)
+	coming := make(chan listPage, 1)
 	go func() {
 		var page listPage
-		page.err = c.read(ctx, func(ctx context.Context, api kestrelv1.OwnershipClient) (err error) {
-			page.ListResponse, err = api.List(ctx, request, generatedCodec)
-			return err
+		page.ListResponse, page.err = read(ctx, c, func(ctx context.Context, api kestrelv1.OwnershipClient) (*kestrelv1.ListResponse, error) {
+			return api.List(ctx, request, generatedCodec)
 		})
-		read <- page
+		coming <- page
 	}()
-	return read
+	return coming
 }
 
 // checkText turns away what the protocol cannot carry. The node checks the rest.

@@ -39,8 +39,8 @@ func (c *Client) Watch(ctx context.Context, prefix string, after uint64) iter.Se
 				return
 			}
 			final := ReadError(err)
-			if passing(final) {
-				c.leave(asked)
+			if passing(final) && asked != nil {
+				c.readFrom(c.after(asked))
 			}
 			again := transient(err) || passing(final) && (w.started || asked != nil && w.turns > 1)
 			if !again || time.Now().After(w.giveUp) {
@@ -75,7 +75,7 @@ func (w *watch) follow(ctx context.Context) (*node, error) {
 	defer cancel()
 	timeout := time.AfterFunc(time.Until(w.giveUp), cancel)
 	defer timeout.Stop()
-	n, err := w.client.reach(ctx)
+	n, err := w.client.reachReader(ctx, w.client.reader.Load())
 	if err != nil {
 		return nil, err
 	}

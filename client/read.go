@@ -1,0 +1,95 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+)
+
+// read is repeat for a call that changes nothing. A node may hang, or be cut off from the cell and still answer,
+// so when one refuses or uses up its part of the time, the next is asked as well. The first answer counts.
+func read[T any](ctx context.Context, c *Client, call func(context.Context, kestrelv1.OwnershipClient) (T, error)) (T, error) {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	type answer struct {
+		from  *node
+		value T
+		err   error
+	}
+	answers := make(chan answer, len(c.listed))
+	ask := func(preferred *node) {
+		var a answer
+		a.err = c.repeatAt(ctx, func(ctx context.Context) (_ *node, err error) {
+			a.from, err = c.reachReader(ctx, preferred)
+			return a.from, err
+		}, ErrRefused, func(ctx context.Context, api kestrelv1.OwnershipClient) (err error) {
+			a.value, err = call(ctx, api)
+			return err
+		})
+		answers <- a
+	}
+	deadline, _ := ctx.Deadline()
+	last := c.reader.Load()
+	go ask(last)
+	for unasked, waiting := len(c.listed)-1, 1; ; unasked, waiting = unasked-1, waiting+1 {
+		for overdue := false; !overdue; {
+			var turnEnds <-chan time.Time
+			if unasked > 0 && ctx.Err() == nil {
+				turnEnds = time.After(turnLength(deadline, unasked+1))
+			}
+			select {
+			case <-turnEnds:
+				overdue = true
+			case a := <-answers:
+				if !passing(a.err) {
+					c.readFrom(a.from)
+					return a.value, a.err
+				}
+				waiting--
+				if overdue = turnEnds != nil && a.from != nil; !overdue && waiting == 0 {
+					return a.value, a.err
+				}
+			}
+		}
+		last = c.after(last)
+		go ask(last)
+	}
+}
+
+// reachReader is reach for reads, which may prefer another node than sessions do. Nil prefers none.
+func (c *Client) reachReader(ctx context.Context, preferred *node) (*node, error) {
+	if preferred != nil && ready(ctx, preferred.data) {
+		return preferred, nil
+	}
+	return c.reach(ctx)
+}
+
+// readFrom has later reads begin at a node. It leaves the current one as it is, since that names a new session's site.
+func (c *Client) readFrom(n *node) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n == c.current {
+		n = nil
+	}
+	c.reader.Store(n)
+}
+
+// after is the listed node that follows one, or with nil the current one.
+func (c *Client) after(n *node) *node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.listedAfter(cmp.Or(n, c.current))
+}
+
+// turnLength is how long a node has to answer, if so many have yet to be asked by a deadline.
+func turnLength(deadline time.Time, turns int) time.Duration {
+	return time.Until(deadline) / time.Duration(min(turns, 2))
+}
+
+// passing reports whether a read's refusal may not hold at another node or time.
+func passing(err error) bool {
+	return errors.Is(err, ErrRefused) && !errors.Is(err, ErrCompacted) && !errors.Is(err, ErrDenied) && !errors.Is(err, ErrClosed)
+}
