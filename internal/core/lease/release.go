@@ -188,6 +188,12 @@ func (s *State) revoke(operation *wire.Operation, revoke *wire.Revoke) *wire.Res
 		return &wire.Result{}
 	}
 	result := &wire.Result{Owner: r.owner.name}
+	if s.current() && r.origin == r.owner.name {
+		// Failback returns what a controller has lost, not what an operator has taken from it.
+		for _, mate := range s.heldLot(r) {
+			s.reindex(mate, func() { mate.origin = "" })
+		}
+	}
 	if revoke.Force {
 		s.notePlanned(r, wire.Episode_REVOKE)
 		s.revoked(r.owner.session, r)
