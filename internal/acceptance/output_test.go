@@ -63,8 +63,9 @@ func TestNoCommandBlocksOrDiesOnItsLog(t *testing.T) {
 			}
 			session := []string{"--addr", site.Addr, "--pool", "pool", "--ttl", longTTL.String(), "--name"}
 
-			holder := u.startInto(spoil, append(append([]string{binary, "hold", u.key}, session...), "holder", "--", "sleep", "600")...)
-			u.eventually("hold has the record", owns("holder"))
+			trail := u.file("trail", nil)
+			holder := u.startInto(spoil, append(append([]string{binary, "hold", u.key}, session...), "holder", "--", "sh", "-c", `echo runs >"$0"; exec sleep 600`, trail)...)
+			u.eventually("hold runs its program", func() bool { return len(u.words(trail)) > 0 })
 			standby := u.startInto(spoil, append(append([]string{binary, "standby"}, session...), "standby")...)
 			holder.signal(syscall.SIGTERM).exits(0)
 			u.eventually("the standby inherits", owns("standby"))

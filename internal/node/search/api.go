@@ -120,6 +120,8 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 	case refusal != nil && !errors.Is(refusal, gossip.ErrStaleClock):
 		return nil, invalid(refusal)
 	}
+	// The hosts have retired even if the disk fails. The roll's next save logs that.
+	_ = s.retired.note(rows, time.Now())
 	return &kestrelv1.ReportResponse{
 		Accepted: refusal == nil, TakesCompact: true,
 		Clock: &kestrelv1.NodeClock{Epoch: uint32(s.epoch), Microseconds: reading.Microseconds()},

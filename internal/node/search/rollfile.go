@@ -3,11 +3,10 @@ package search
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -29,15 +28,16 @@ type RollFile struct {
 // OpenRoll reminds the service, before Run, of the hosts of its last run.
 func (s *Service) OpenRoll(dataDir string, log *slog.Logger) *RollFile {
 	f, roll := &RollFile{service: s, path: filepath.Join(dataDir, "search-roll"), log: log}, &searchwire.Roll{}
-	encoded, err := os.ReadFile(f.path)
-	if err == nil {
-		err = roll.UnmarshalVT(encoded)
-	}
-	if err == nil {
+	rollErr := readRoll(f.path, roll)
+	if rollErr == nil && len(roll.Missing) > 0 {
 		f.saved = roll.Missing
 		s.node.Remember(roll)
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		log.Warn("cannot read which hosts the site had", "file", f.path, "error", err)
+	}
+	retired, hosts, retiredErr := openRetired(filepath.Join(dataDir, "search-retired"), time.Now())
+	s.retired = retired
+	s.node.RememberRetired(hosts)
+	if err := errors.Join(rollErr, retiredErr); err != nil {
+		log.Warn("cannot read which hosts the site had", "dir", dataDir, "error", err)
 	}
 	return f
 }
@@ -46,7 +46,7 @@ func (s *Service) OpenRoll(dataDir string, log *slog.Logger) *RollFile {
 func (f *RollFile) Run(ctx context.Context) error {
 	for running, failing := true, false; running; {
 		running = sleep.For(ctx, gossip.Interval)
-		err := f.save(f.service.roll.Load())
+		err := errors.Join(f.save(f.service.roll.Load()), f.service.retired.prune(time.Now()))
 		if err != nil && !failing {
 			f.log.Warn("cannot save which hosts the site has", "file", f.path, "error", err)
 		}

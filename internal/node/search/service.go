@@ -71,6 +71,8 @@ type Service struct {
 
 	// roll is the site's newest, or nil.
 	roll atomic.Pointer[searchwire.Roll]
+	// retired is nil until OpenRoll.
+	retired *retiredFile
 
 	// Only Run's goroutine uses these.
 	node       *gossip.Node

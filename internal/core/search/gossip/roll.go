@@ -12,7 +12,8 @@ import (
 // A site's roll names the hosts that it expects. The members of a shard's first group keep every site's.
 // So they can remind a site that has restarted, and tell one that the hosts it misses have moved.
 
-func hashID(id string) uint64 {
+// HashID is a host's name in a roll.
+func HashID(id string) uint64 {
 	hash := fnv.New64a()
 	hash.Write([]byte(id))
 	return hash.Sum64()
@@ -40,6 +41,13 @@ func (n *Node) Roll() *searchwire.Roll { return n.site.last.roll }
 
 // Remember gives a node that has just started the last [Node.Roll] of its previous run.
 func (n *Node) Remember(roll *searchwire.Roll) { n.site.recall.saved = roll }
+
+// RememberRetired gives a node that has just started the hosts that retired at the end of its previous run.
+func (n *Node) RememberRetired(hashes []uint64) {
+	for _, hash := range hashes {
+		n.site.meet(hash)
+	}
+}
 
 func (r *recall) add(roll *searchwire.Roll, settled clock.Time) {
 	r.settled = min(r.settled, settled)

@@ -28,7 +28,7 @@ func (h *host) silent(now clock.Time) bool {
 }
 
 func (s *site) retire(report *Report) {
-	s.meet(hashID(report.ID))
+	s.meet(HashID(report.ID))
 	if h := s.byID[report.ID]; h != nil {
 		h.expectedUntil = clock.Never
 	}

@@ -171,7 +171,7 @@ func (s *site) host(id string, since clock.Time) *host {
 	if h == nil {
 		// The key must not keep a whole request in memory.
 		h = &host{expectedUntil: clock.Never, row: table.Row{ID: strings.Clone(id), Born: since}}
-		h.id, h.hash = h.row.ID, hashID(id)
+		h.id, h.hash = h.row.ID, HashID(id)
 		s.byID[h.id] = h
 		s.hosts = append(s.hosts, h)
 	}

@@ -176,7 +176,7 @@ func TestWorseHostsNeverTakeThePlacesOfTheBest(t *testing.T) {
 
 func TestOnlyRetirementsExcuseTheHostsThatARestartedSiteLacks(t *testing.T) {
 	n := lone{NewNode(topologytest.Reference(1, 1), "r0-s0", plenty, rand.New(rand.NewPCG(1, 1)), nil, 0)}
-	roll := &searchwire.Roll{Heard: []uint64{hashID("h0"), hashID("h1"), hashID("h2"), hashID("h3")}}
+	roll := &searchwire.Roll{Heard: []uint64{HashID("h0"), HashID("h1"), HashID("h2"), HashID("h3")}}
 	n.onReminder(arrival{}, &searchwire.Message{YourRoll: roll})
 	last := func(prefix string, attrs map[string]float64) {
 		for i := range 4 {
