@@ -3,7 +3,7 @@ package halt
 
 import "os"
 
-// LastWords, if a process sets it as it starts, passes on what its log still holds.
+// LastWords passes on what the log still holds. A process may set it as it starts.
 var LastWords = func() {}
 
 // Now exits with a failure, and runs no deferred call.
