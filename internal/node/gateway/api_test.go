@@ -198,7 +198,7 @@ func TestConfirmationWaitsForTheRevocationBeforeIt(t *testing.T) {
 }
 
 func TestWithoutAMajorityAnAcquireFailsInTime(t *testing.T) {
-	c := newCluster(t)
+	c := newLoneCluster(t)
 	api := c.api("r0-s1", auth.Anyone)
 	token := c.session(api, "hopeful")
 	for _, site := range voters[east] {
@@ -283,7 +283,7 @@ func TestWatchResumesOnAnotherNode(t *testing.T) {
 
 // The caller may have had the grant as an event, and would then believe in a cancelled lease.
 func TestOnlyWhoeverChoseItsIDCancelsAnUnknownAcquire(t *testing.T) {
-	c := newCluster(t)
+	c := newLoneCluster(t)
 	api := c.api("r0-s1", auth.Anyone)
 	token := c.session(api, "unsure")
 	owner := func(key string) string {

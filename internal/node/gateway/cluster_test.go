@@ -59,6 +59,12 @@ type cluster struct {
 
 func newCluster(t *testing.T) *cluster {
 	t.Parallel()
+	return newLoneCluster(t)
+}
+
+// newLoneCluster is for a test whose answer must come within the answer's margin. Under the race detector, the
+// clusters of parallel tests can hold the whole process still for about as long.
+func newLoneCluster(t *testing.T) *cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
 	t.Cleanup(cancel)
 	c := &cluster{t: t, ctx: ctx, hub: transporttest.NewHub(), nodes: map[string]*testNode{}}
