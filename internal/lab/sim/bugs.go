@@ -19,19 +19,24 @@ const (
 	trustsOldDisk bug = "voting from an old disk"
 	// countsStaleSilence has a report of silence come again, and count in later rounds.
 	countsStaleSilence bug = "a stale silence report"
+	// dropsDrains has a home move without its owners' drains, and dropsGrants without the grants that it overtook.
+	dropsDrains bug = "a move that forgets drains"
+	dropsGrants bug = "a move that loses handoffs"
 	// ignoresHold has callers learn of an expiry as soon as it is applied.
 	ignoresHold bug = "heirs that do not wait"
 )
 
+func (b bug) altersCommands() bool {
+	return b == skipsFenceCheck || b == dropsDrains || b == dropsGrants
+}
+
 // tamper changes a message on its way into a replica, to the same effect as a planted bug in there.
 func (w *world) tamper(p packet, envelope *wire.Envelope) {
 	switch {
-	case w.bug == skipsFenceCheck && envelope.GetRequest().GetCommand() != nil:
+	case w.bug.altersCommands() && envelope.GetRequest().GetCommand() != nil && !w.directories:
 		command := decode[wire.Command](envelope.Request.Command)
 		for _, op := range command.Operations {
-			for _, mutation := range op.GetWrite().GetMutations() {
-				mutation.Fence = w.model.records[mutation.Key].fence
-			}
+			w.tamperWith(op)
 		}
 		envelope.Request.Command = wire.Encode(command)
 	case w.bug == countsStaleSilence && envelope.Silence != nil:
@@ -42,5 +47,18 @@ func (w *world) tamper(p packet, envelope *wire.Envelope) {
 			session, _ := w.ledgers[cellOf(envelope.Group)].state.Session(lease.SessionID(id))
 			envelope.Silence.SilentRounds[i] = session.Round
 		}
+	}
+}
+
+func (w *world) tamperWith(op *wire.Operation) {
+	switch page, release := op.GetMove().GetPage(), op.GetRelease(); {
+	case w.bug == skipsFenceCheck:
+		for _, mutation := range op.GetWrite().GetMutations() {
+			mutation.Fence = w.model.records[mutation.Key].fence
+		}
+	case w.bug == dropsDrains && page != nil:
+		page.Sessions = nil
+	case w.bug == dropsGrants && release != nil:
+		release.Unseen = false
 	}
 }

@@ -142,7 +142,7 @@ func (c *controller) granted(cell int, grant *wire.Grant) {
 		h = &holding{key: grant.Key, fence: grant.Fence, version: grant.Version, cell: cell}
 		asked := waiting != nil && waiting.id == grant.Acquire
 		if pushed := grant.Acquire == 0 && !grant.Recalled && !grant.Repeated; !asked && !pushed || c.gaveUp(h) {
-			c.release(h, &wire.Release{ToPool: true})
+			c.release(h, &wire.Release{ToPool: true, Unseen: grant.Repeated && grant.Acquire == 0 && !c.gaveUp(h)})
 			return
 		}
 		if c.holdings = append(c.holdings, h); asked {

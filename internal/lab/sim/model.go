@@ -25,6 +25,7 @@ const (
 	refusedIsFinal  rule = "what is refused never applies"
 	readsAreCurrent rule = "reads are linearizable"
 	oneCellServes   rule = "one cell serves a home"
+	movesCarry      rule = "a move carries the grants and drains that are under way"
 	editsSwap       rule = "a map changes only by compare-and-swap"
 	oneBeliever     rule = "nobody believes in a lease that has ended"
 	healthyOwners   rule = "a healthy owner does not expire"
@@ -50,6 +51,7 @@ type model struct {
 	commands map[uint64]*commandFate
 	// requests finds the command of a request, by its ID and sequence.
 	requests map[[2]uint64]*commandFate
+	cargo
 }
 
 // fact is what a read shows of a record.
@@ -64,6 +66,8 @@ type modelRecord struct {
 	// highest is the highest fence ever granted, which outlives a delete.
 	highest          uint64
 	holder, sequence uint64
+	// pushed says that the holder did not ask for the lease, and that it has not been recalled.
+	pushed bool
 	// seized lists the fences of leases that were ended over their holders' heads.
 	seized []uint64
 	// expired has, by fence, when each lease expired that no caller has learnt to have ended.
@@ -86,6 +90,7 @@ func (w *world) newModel() model {
 	m := model{
 		w: w, records: map[string]*modelRecord{}, servedBy: map[string]int{},
 		issued: map[uint64]*operation{}, commands: map[uint64]*commandFate{}, requests: map[[2]uint64]*commandFate{},
+		cargo: cargo{drained: map[leaseName]string{}, undone: map[string]bool{}},
 	}
 	for _, key := range keys {
 		m.records[key] = &modelRecord{history: []datedFact{{}}, expired: map[uint64]time.Duration{}}
@@ -119,7 +124,7 @@ func (m *model) apply(l *ledger, index uint64, encoded []byte) {
 			w.counts.TooOld++
 		}
 		if op := m.issued[sent.Id]; op != nil && !op.applied && results[i].Code == wire.Code_OK {
-			m.takeEffect(op, results[i])
+			m.takeEffect(l, op, results[i])
 		}
 	}
 	for _, session := range threatened {
@@ -132,6 +137,7 @@ func (m *model) apply(l *ledger, index uint64, encoded []byte) {
 	for _, home := range homes {
 		m.observe(l, home)
 	}
+	m.checkGrantsArrived()
 	for _, c := range w.controllers {
 		m.checkBeliefs(c)
 	}
@@ -153,7 +159,7 @@ func (m *model) noteRequest(request *wire.Request) {
 // checkReply judges the answer to a command as it leaves, whether or not it will reach its caller.
 func (m *model) checkReply(from *site, reply *wire.Reply) {
 	switch fate := m.requests[[2]uint64{reply.Id, reply.Sequence}]; {
-	case fate == nil || reply.Outcome == wire.Reply_UNKNOWN || m.w.bug == skipsFenceCheck:
+	case fate == nil || reply.Outcome == wire.Reply_UNKNOWN || m.w.bug.altersCommands():
 	case reply.Outcome != wire.Reply_OK:
 		fate.refused++
 		m.checkFate(fate)
@@ -169,6 +175,7 @@ func (m *model) checkReply(from *site, reply *wire.Reply) {
 }
 
 func (m *model) noteExpiry(cell int, session uint64) {
+	m.forgetDrains(session)
 	for _, key := range keys {
 		servedBy, served := m.servedBy[homeOf(key)]
 		if r := m.records[key]; r.owned && r.holder == session && served && servedBy == cell {
@@ -192,7 +199,7 @@ func (m *model) checkFate(fate *commandFate) {
 
 // takeEffect runs for the first success of an operation. If a later one changes anything, the
 // records will differ from the model's.
-func (m *model) takeEffect(op *operation, result *wire.Result) {
+func (m *model) takeEffect(l *ledger, op *operation, result *wire.Result) {
 	op.applied, op.versions = true, result.Versions
 	m.checkOutcome(op)
 	switch kind := op.body.Kind.(type) {
@@ -210,7 +217,12 @@ func (m *model) takeEffect(op *operation, result *wire.Result) {
 		if !r.owned || r.fence != kind.Release.Fence {
 			m.w.fail(oldFenceFails, "%s was released under fence %d; it is %+v", kind.Release.Key, kind.Release.Fence, r.fact)
 		}
+		m.noteRelease(op.body)
 		r.owned = false
+	case *wire.Operation_Detach:
+		m.forgetDrains(op.body.Session)
+	case *wire.Operation_Drain:
+		m.noteDrain(l, kind.Drain)
 	case *wire.Operation_Revoke:
 		if r := m.records[kind.Revoke.Key]; kind.Revoke.Force {
 			r.owned, r.seized = false, append(r.seized, r.fence)
@@ -276,6 +288,7 @@ func (m *model) observe(l *ledger, home string) {
 		m.w.counts.Moves++
 		m.w.delicate()
 		m.servedBy[home] = l.cell
+		defer m.checkDrainsArrived(l, home)
 	}
 	for _, key := range keys {
 		if homeOf(key) == home {
@@ -295,6 +308,7 @@ func (m *model) observeRecord(l *ledger, key string, saved *wire.SavedRecord) {
 	if saved.Fence != r.fence || owned && (!r.owned || holder != r.holder) {
 		m.grant(key, saved.Fence, holder)
 	}
+	r.pushed = owned && saved.Owner.Acquire == 0 && !saved.Recalled
 	if r.owned = owned; saved.Version != r.version || string(saved.Value) != r.value {
 		m.w.fail(writesLast, "%s is %q at version %d, and should be %+v", key, saved.Value, saved.Version, r.fact)
 	}

@@ -34,6 +34,7 @@ func (o *operator) work() {
 		{4, o.borrowFence},
 		{some(4), func() { o.freeze(pick(w, homes[cellCount:]...)) }},
 		{some(2), func() { o.changeDesiredVoters(w.random.IntN(cellCount)) }},
+		{some(4), o.moveUnderWay},
 		{some(1), func() {
 			key := pick(w, keys...)
 			o.submit(&operation{home: homeOf(key), body: &wire.Operation{Kind: &wire.Operation_Revoke{Revoke: &wire.Revoke{Key: key, Force: w.chance(0.5)}}}})

@@ -18,7 +18,7 @@ type Counts struct {
 	Messages, Entries, Faults, DamagedDisks                   int
 	Elections, VoterChanges, Snapshots, Dismissals            int
 	Sessions, Grants, Writes, Reads, Expiries, Recalls, Moves int
-	TooOld, Edits, Consignments                               int
+	TooOld, Edits, Consignments, DrainsMoved, GrantsOvertaken int
 	Simulated                                                 time.Duration
 	// MajoritiesLost counts the runs in which the healed sites stopped being a majority.
 	MajoritiesLost int
@@ -33,7 +33,8 @@ func (c *Counts) Add(other Counts) {
 		c.Elections + other.Elections, c.VoterChanges + other.VoterChanges, c.Snapshots + other.Snapshots, c.Dismissals + other.Dismissals,
 		c.Sessions + other.Sessions, c.Grants + other.Grants, c.Writes + other.Writes, c.Reads + other.Reads,
 		c.Expiries + other.Expiries, c.Recalls + other.Recalls, c.Moves + other.Moves, c.TooOld + other.TooOld, c.Edits + other.Edits,
-		c.Consignments + other.Consignments, c.Simulated + other.Simulated, c.MajoritiesLost + other.MajoritiesLost, max(c.SlowestGrant, other.SlowestGrant),
+		c.Consignments + other.Consignments, c.DrainsMoved + other.DrainsMoved, c.GrantsOvertaken + other.GrantsOvertaken,
+		c.Simulated + other.Simulated, c.MajoritiesLost + other.MajoritiesLost, max(c.SlowestGrant, other.SlowestGrant),
 	}
 }
 

@@ -94,6 +94,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		skipsFenceCheck:        oldFenceFails,
 		acknowledgesBeforeSync: savedByMajority,
 		trustsOldDisk:          replicasAgree,
+		dropsDrains:            movesCarry,
+		dropsGrants:            movesCarry,
 	} {
 		t.Run(string(planted), func(t *testing.T) {
 			var caught atomic.Uint64

@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"maps"
+
+	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/wire"
+)
+
+// cargo follows what is under way when a home moves, and must arrive with it.
+type cargo struct {
+	// drained has the owner's site for each lease that a drain reached while its home was served.
+	drained map[leaseName]string
+	// undone holds the sites whose drain has ever been undone. Either cell may have heard of that first.
+	undone map[string]bool
+	// overtaken holds the releases of grants that a move kept from their sessions, in the entry being applied.
+	overtaken []*wire.Operation
+}
+
+// leaseName tells a lease from all others.
+type leaseName struct {
+	key   string
+	fence uint64
+}
+
+// moveUnderWay moves a home just as the owner of one of its records is drained, or hands the record over.
+func (o *operator) moveUnderWay() {
+	w, home := o.w, pick(o.w, homes[cellCount:]...)
+	inHome := func(h *holding) bool { return homeOf(h.key) == home }
+	owner := find(w.controllers, func(c *controller) bool { return find(c.holdings, inHome) != nil })
+	if owner == nil {
+		return
+	}
+	h := find(owner.holdings, inHome)
+	if w.chance(0.5) {
+		drain := &wire.Operation{Kind: &wire.Operation_Drain{Drain: &wire.Drain{Site: owner.spec.Site}}}
+		o.submit(&operation{cell: h.cell, body: drain})
+	} else {
+		owner.run(func() {
+			if owner.holding(h.key) == h {
+				owner.release(h, &wire.Release{To: pick(w, w.controllers...).spec.Name})
+			}
+		})
+	}
+	o.freeze(home)
+}
+
+func (m *model) noteDrain(l *ledger, drain *wire.Drain) {
+	if drain.Undo {
+		m.undone[drain.Site] = true
+		return
+	}
+	for _, key := range keys {
+		r := m.records[key]
+		owner, _ := l.state.Session(lease.SessionID(r.holder))
+		if cell, served := m.servedBy[homeOf(key)]; served && cell == l.cell && r.owned && owner.Site == drain.Site {
+			m.drained[leaseName{key, r.fence}] = drain.Site
+		}
+	}
+}
+
+// forgetDrains ends the drains of a session that has expired or closed.
+func (m *model) forgetDrains(session uint64) {
+	maps.DeleteFunc(m.drained, func(held leaseName, _ string) bool { return m.records[held.key].holder == session })
+}
+
+// checkDrainsArrived runs when a cell has come to serve a home.
+func (m *model) checkDrainsArrived(l *ledger, home string) {
+	maps.DeleteFunc(m.drained, func(held leaseName, site string) bool {
+		r := m.records[held.key]
+		return m.undone[site] || !r.owned || r.fence != held.fence
+	})
+	pools := l.query(&wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{}}}).Stats.Pools
+	for _, key := range keys {
+		r := m.records[key]
+		if _, drained := m.drained[leaseName{key, r.fence}]; !drained || homeOf(key) != home {
+			continue
+		}
+		for _, pool := range pools {
+			if room := find(pool.Rooms, func(room *wire.Stats_Pool_Room) bool { return room.Session == r.holder }); room != nil {
+				if m.w.counts.DrainsMoved++; !room.Draining {
+					m.w.fail(movesCarry, "session %d was draining when %s left, and is not in cell %d", r.holder, home, l.cell)
+				}
+			}
+		}
+	}
+}
+
+// noteRelease runs before a release takes effect in the model.
+func (m *model) noteRelease(op *wire.Operation) {
+	// Whoever has written under a lease has seen it, and a recalled one is meant to leave.
+	release := op.GetRelease()
+	if r := m.records[release.Key]; release.Unseen && r.pushed && r.sequence == 0 && r.holder == op.Session {
+		m.overtaken = append(m.overtaken, op)
+	}
+}
+
+// checkGrantsArrived runs after an entry. A handoff or an inheritance must reach its session although a move overtook it.
+func (m *model) checkGrantsArrived() {
+	for _, op := range m.overtaken {
+		key := op.GetRelease().Key
+		if _, served := m.servedBy[homeOf(key)]; !served {
+			// The same entry froze the home again, so the model has not seen the outcome.
+			continue
+		}
+		m.w.counts.GrantsOvertaken++
+		if r := m.records[key]; !r.owned || r.holder != op.Session {
+			m.w.fail(movesCarry, "%v left the record %+v with session %d", op, r.fact, r.holder)
+		}
+	}
+	m.overtaken = nil
+}
