@@ -63,6 +63,16 @@ class MoveTest(unittest.TestCase):
         self.assertTrue(all(lease.lost for lease in leases))
         self.assertEqual(self.session.calls.get(timeout=30)[1]["bundle_fences"], [2, 3])
 
+    def test_a_release_does_not_overtake_the_return_of_its_lost_bundle(self) -> None:
+        self.session.bundle = "label"
+        first, *mates = (self.session.acquire(f"h/{i}") for i in range(3))
+        first.mates = mates
+        self.session.freeze()
+        self.session.released.set()
+        first.release()
+        self.assertEqual(self.session.calls.get(timeout=30)[1]["bundle_fences"], [2, 3])
+        self.assertTrue(self.session.calls.empty())
+
     def test_a_failed_release_is_repeated_in_one_step(self) -> None:
         first, *mates = (self.session.acquire(f"h/{i}") for i in range(3))
         first.mates = mates

@@ -79,12 +79,13 @@ class Lease:
         if session._forked:
             return
         with session._changed:
-            leases = [self, *(mate for mate in self.mates if not mate.lost)]
+            # The session may be giving an ended lease back with its bundle, which a second release could split.
+            leases = [lease for lease in (self, *self.mates) if not lease._ended]
             fences = {lease.key: lease.fence for lease in leases}
             for lease in leases:
                 session._drop(lease)
             session._owe(fences)
-        release = partial(session._release, fences, self.recalled or len(leases) > 1)
+        release = partial(session._release, fences, self.recalled or leases != [self])
         try:
             release()
         except Error as error:
