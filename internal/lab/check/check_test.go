@@ -138,7 +138,7 @@ func TestLivenessFindings(t *testing.T) {
 	if s := Check(dark, failover(0)[:1]); !s.WriteGap.Quantile(0.5).Infinite() {
 		t.Errorf("a record that never moved has the gap %v", s.WriteGap.Spread())
 	}
-	for _, s := range []*Summary{Check(Run{}, failover(12)), Check(dark, failover(5))} {
+	for _, s := range []*Summary{Check(Run{}, failover(12)), Check(dark, failover(5)), Check(dark, failover(46))} {
 		if s.FalseFailovers != 1 {
 			t.Errorf("%d false failovers among %+v", s.FalseFailovers, s.Run.Faults)
 		}

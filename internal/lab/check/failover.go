@@ -25,13 +25,14 @@ func (r *record) findFalseFailovers() {
 }
 
 // excuseAfterHealing lets an expiry that a fault caused reach its last records, and a controller
-// that returns learn of grants made to it while it was away.
+// that returns learn of grants made to it while it was away. Such a lease must then end within a failover's time.
 const excuseAfterHealing = 5 * time.Second
 
 func (r *record) excused(grant, end *history.Op) bool {
 	for _, fault := range r.faults {
 		named := fault.silenced[grant.Controller] || fault.excused[grant.Controller]
-		if named && !r.before(end.End, fault.At) && grant.End < fault.Healed.Add(excuseAfterHealing) {
+		during := !r.before(end.End, fault.At) && !r.before(fault.Healed.Add(Deadline), end.End)
+		if named && during && grant.End < fault.Healed.Add(excuseAfterHealing) {
 			return true
 		}
 	}

@@ -23,6 +23,7 @@ var diskScenarios = []Scenario{
 		Play: func(d *Drill) {
 			const imageAge = 3 * time.Second
 			image := func(node *launch.Site) string { return node.DataDir + ".image" }
+			// No node of the region runs meanwhile, so its controllers are cut off.
 			copying := d.begin(check.Fault{Name: "the disks of r0 are copied", Excused: d.region(0)})
 			d.killNodes(d.region(0))
 			d.eachNode(d.region(0), func(node *launch.Site) error { return os.CopyFS(image(node), os.DirFS(node.DataDir)) })
@@ -67,13 +68,12 @@ func (d *Drill) relyOnFirstRegion() {
 	fault.end()
 }
 
-// stopAll stops all nodes under running controllers. Those whose nodes are the last to start may
-// rightly lose their leases.
+// stopAll stops all nodes under running controllers, none of which may lose a lease.
 func stopAll(name, summary string, stop func(*launch.Site) error) Scenario {
 	return Scenario{
 		Name: name, Summary: summary,
 		Play: func(d *Drill) {
-			fault := d.begin(check.Fault{Name: "every node stops", Excused: d.all()})
+			fault := d.begin(check.Fault{Name: "every node stops"})
 			d.eachNode(d.all(), stop)
 			fault.last(shortFault)
 			d.startNodes(d.all())

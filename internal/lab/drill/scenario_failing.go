@@ -54,7 +54,7 @@ var failingDiskScenarios = []Scenario{
 		Prepare: (*Drill).mountDisks,
 		Demand:  someFailover,
 		Play: func(d *Drill) {
-			fault := d.begin(check.Fault{Name: "the disks of r0 are full", Excused: d.region(0)})
+			fault := d.begin(check.Fault{Name: "the disks of r0 are full"})
 			d.eachDisk((*testdisk.Disk).Fill)
 			d.supervise(longPause)
 			d.eachDisk((*testdisk.Disk).Free)
@@ -71,6 +71,7 @@ var failingDiskScenarios = []Scenario{
 		Demand:  someFailover,
 		Play: func(d *Drill) {
 			d.sleep(shortFault) // Every cell has a checkpoint by then.
+			// The region's nodes are all killed, which cuts its controllers off.
 			fault := d.begin(check.Fault{Name: "the disks of r0 are corrupt", Excused: d.region(0)})
 			d.eachNode(d.region(0), d.corrupt)
 			d.supervise(shortFault)

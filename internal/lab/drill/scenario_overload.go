@@ -77,12 +77,12 @@ var overloadScenarios = []Scenario{
 				d.watchRecovery(fault.Name)
 			}
 			pass(check.Fault{Name: "a leader crashes"}, func() { d.killNodes(d.firstLeader()); d.supervise(restartPause) })
-			pass(check.Fault{Name: "all nodes freeze", Excused: d.all()}, func() {
+			pass(check.Fault{Name: "all nodes freeze"}, func() {
 				d.pauseNodes(d.all())
 				d.sleep(d.spellLength())
 				d.resumeNodes(d.all())
 			})
-			pass(check.Fault{Name: "all regions split", Excused: d.all()}, func() {
+			pass(check.Fault{Name: "all regions split"}, func() {
 				d.cutBetween(func(int, int) bool { return true })
 				d.sleep(d.spellLength())
 				d.heal()

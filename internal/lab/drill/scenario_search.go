@@ -51,6 +51,7 @@ var searchScenarios = []Scenario{
 	searchScenario("search-members-die", "Every member of a group and its porters die, and come back empty", func(d *Drill) {
 		shard := d.searchLayout().Own
 		victims := d.numbers(slices.Concat(shard.Groups[0].Usual(), shard.Porters.Usual())...)
+		// They are most of the region, so a controller may lose every node that it knows of.
 		fault := d.begin(check.Fault{Name: "the members of a group of r0 and its porters die", Excused: victims})
 		d.killNodes(victims)
 		fault.last(longPause)
@@ -62,7 +63,7 @@ var searchScenarios = []Scenario{
 		search := d.searchLayout()
 		members := search.Own.Groups[0].Candidates
 		victims := d.numbers(members[0], members[min(1, len(members)-1)], search.Relays[0])
-		fault := d.begin(check.Fault{Name: "two members and a relay of r0 freeze", Excused: victims})
+		fault := d.begin(check.Fault{Name: "two members and a relay of r0 freeze"})
 		d.pauseNodes(victims)
 		fault.last(longPause)
 		d.resumeNodes(victims)
