@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from urllib.parse import urlsplit
 
 import kestrel
+from kestrel.stall import Stall
 from test_cluster import ClusterCase
 
 
@@ -31,6 +32,8 @@ class Proxy:
     held_requests: set[bytes] = field(default_factory=set)
     held_answers: set[bytes] = field(default_factory=set)
     flows: list[Flow] = field(default_factory=list)
+    # A connection dies of a larger piece of a request, as on a path that drops large packets.
+    largest: int = 1 << 16
 
     def __post_init__(self) -> None:
         self._listener = socket.create_server(("127.0.0.1", 0))
@@ -62,6 +65,9 @@ class Proxy:
             while (data := source.recv(1 << 16)) and not flow.dead:
                 if data.startswith(b"POST "):
                     flow.last_request = data.split()[1].rpartition(b"/")[2]
+                if source is flow.sockets[0] and len(data) > self.largest:
+                    flow.dead = True
+                    return
                 while flow.last_request in held:
                     time.sleep(0.01)
                 sink.sendall(data)
@@ -87,6 +93,29 @@ class FaultTest(ClusterCase):
         self.proxy.held_answers.clear()
         again.result().release()
         self.assertTrue(old.lost)
+
+    def test_an_owner_whose_writes_do_not_arrive_is_replaced(self) -> None:
+        lease = self.session("owner", self.proxy.client).acquire(self.key)
+        waiting = self.threads.submit(self.session("waiter").acquire, self.key, wait=True)
+        self.proxy.largest = 1000
+        self.threads.submit(lease.put, bytes(4096))
+        self.eventually(waiting.done)
+        self.assertFalse(lease.held)
+        self.assertGreater(waiting.result().fence, lease.fence)
+
+    def test_a_write_that_is_only_slow_is_no_stall(self) -> None:
+        session = self.session("owner", self.proxy.client)
+        lease, stall = session.acquire(self.key), Stall(self.proxy.client.transport, session._token)
+        self.proxy.held_answers.add(b"Batch")
+        writing = self.threads.submit(lease.put, bytes(4096))
+        probes: set[object] = {None}
+        while len(probes) < 4:
+            self.assertFalse(stall.check() or writing.done())
+            probes.add(stall._probe)
+            time.sleep(0.02)
+        self.proxy.held_answers.clear()
+        writing.result()
+        self.assertIsNone(self.proxy.client.transport.writes.waiting())
 
     def test_the_end_of_a_deleted_records_lease_does_not_undo_a_create(self) -> None:
         session = self.session("owner", self.proxy.client)

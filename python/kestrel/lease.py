@@ -79,7 +79,7 @@ class Lease:
         if session._forked:
             return
         with session._changed:
-            # The session may be giving an ended lease back with its bundle, which a second release could split.
+            # An ended lease may be on its way back with its bundle, which a second release could split.
             leases = [lease for lease in (self, *self.mates) if not lease._ended]
             fences = {lease.key: lease.fence for lease in leases}
             for lease in leases:

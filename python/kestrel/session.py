@@ -19,6 +19,7 @@ from .claim import Claim
 from .client import Client
 from .errors import Error, Fenced, Held, Invalid, NotFound, Refused, Unknown
 from .lease import Attachment, Lease
+from .stall import Stall
 from .transport import SILENCE_SECONDS, Message, call_on, stream_on
 from .undo import RETRY_SECONDS, Debts, Undoer
 
@@ -289,6 +290,7 @@ class Session:
 
     def _renew(self) -> None:
         sent: dict[int, float] = {}
+        stall = Stall(self._transport, self._token)
         while not self._closed.is_set():
             with suppress(Error), closing(self._transport.connect(self._ttl / 2)) as connection:
                 while not self._closed.is_set():
@@ -296,10 +298,13 @@ class Session:
                     sent[sequence] = time.monotonic()
                     sent.pop(sequence - _REMEMBERED_RENEWALS, None)
                     request = {"session": self._token, "sequence": sequence}
+                    if stall.check():
+                        request["stalled"] = True
                     answer = call_on(connection, "Ownership/Renew", request)
                     self._confirm(answer["confirmations"], sent)
                     age = time.monotonic() - sent[sequence]
                     self._closed.wait(self._pause(age, answer.get("next_renewal_us", 0) / 1e6))
+            stall.stumble()
             self._closed.wait(self._renewal_period)
 
     def _pause(self, age: float, wished: float) -> float:

@@ -9,12 +9,13 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager, nullcontext, suppress
 from typing import Any
 from urllib.parse import urlsplit
 
-from .errors import Invalid, Refused, Unknown, from_status
+from .errors import Error, Invalid, Refused, Unknown, from_status
 from .identity import Identity, IdentityConnection
+from .writes import Writes
 
 Message = dict[str, Any]
 
@@ -22,6 +23,7 @@ Message = dict[str, Any]
 # as after its node has lost power, of which TCP alone would tell a reader nothing.
 SILENCE_SECONDS = 4.0
 _ENDLESS = {"Ownership/Events", "Ownership/Watch"}
+_WRITES = {"Ownership/Put", "Ownership/Batch"}
 _FRESH_SECONDS = 1.0
 # A node hangs up on a larger request, which would leave its outcome unknown.
 _MAX_BODY_BYTES = 8 << 20
@@ -41,6 +43,7 @@ class Transport:
             raise Invalid("an identity or a TLS context needs an https address")
         self._secure, self._address, self._tls = parts.scheme == "https", parts.netloc, tls
         self.timeout = timeout
+        self.writes = Writes()
         self._idle: _Idle = deque()
         weakref.finalize(self, _close_all, self._idle)
 
@@ -60,8 +63,9 @@ class Transport:
         return connection
 
     def call(self, method: str, request: Message) -> Message:
-        with self._borrow() as connection:
-            return call_on(connection, method, request)
+        body = json.dumps(request)
+        with self._noted(len(body)) if method in _WRITES else nullcontext(), self._borrow() as connection:
+            return _answer(connection, method, body)
 
     def stream(self, method: str, request: Message) -> Iterator[Message]:
         endless = method in _ENDLESS
@@ -69,6 +73,17 @@ class Transport:
             if endless:
                 connection.sock.settimeout(SILENCE_SECONDS)
             yield from stream_on(connection, method, request)
+
+    @contextmanager
+    def _noted(self, size: int) -> Iterator[None]:
+        write, answered = self.writes.begin(size), True
+        try:
+            yield
+        except Error as error:
+            answered = not unanswered(error)
+            raise
+        finally:
+            self.writes.end(write, answered)
 
     @contextmanager
     def _borrow(self) -> Iterator[http.client.HTTPConnection]:
@@ -92,6 +107,11 @@ class Transport:
         return None
 
 
+def unanswered(error: Error) -> bool:
+    """Return whether a call failed on its connection, and not by what the node said."""
+    return isinstance(error.__cause__, OSError | http.client.HTTPException)
+
+
 def _hung_up(connection: http.client.HTTPConnection) -> bool:
     with selectors.DefaultSelector() as selector:
         selector.register(connection.sock, selectors.EVENT_READ)
@@ -103,22 +123,26 @@ def _close_all(idle: _Idle) -> None:
         connection.close()
 
 
-def call_on(connection: http.client.HTTPConnection, method: str, request: Message) -> Message:
-    responses = list(_lines(connection, method, request))
+def call_on(connection: http.client.HTTPConnection, method: str, request: Message, size: int = 0) -> Message:
+    """Make a call, whose body is padded to a size."""
+    return _answer(connection, method, json.dumps(request).ljust(size))
+
+
+def _answer(connection: http.client.HTTPConnection, method: str, body: str) -> Message:
+    responses = list(_lines(connection, method, body))
     if not responses:
         raise Unknown(f"{method}: the answer is empty")
     return responses[0]
 
 
 def stream_on(connection: http.client.HTTPConnection, method: str, request: Message) -> Iterator[Message]:
-    for line in _lines(connection, method, request):
+    for line in _lines(connection, method, json.dumps(request)):
         if "error" in line:
             raise from_status(line["error"])
         yield line["result"]
 
 
-def _lines(connection: http.client.HTTPConnection, method: str, request: Message) -> Iterator[Message]:
-    body = json.dumps(request)
+def _lines(connection: http.client.HTTPConnection, method: str, body: str) -> Iterator[Message]:
     if len(body) > _MAX_BODY_BYTES:
         raise Invalid(f"the request is over the limit of {_MAX_BODY_BYTES} bytes")
     headers = {"Content-Type": "application/json"}
