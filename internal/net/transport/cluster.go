@@ -31,20 +31,20 @@ func (s *stream) greet(lane Lane) error {
 	return greeting{lane, s.ours, s.link.transport.options.Membership.Cluster()}.write(s.conn)
 }
 
-// hearGreeting reads what opens the other direction, and refuses a node of another cluster.
+// hearGreeting reads what opens the other direction, and refuses a node of another cluster, or one that has been replaced.
 func (t *Transport) hearGreeting(s *stream) (greeting, error) {
 	theirs, err := readGreeting(s.conn)
 	if err != nil {
 		return theirs, err
 	}
 	if err := t.options.Membership.Admit(s.proof.Name, theirs.cluster); err != nil {
-		if !s.dialled {
+		if !s.dialled() {
 			// The dialler can then say why, too.
 			_ = greeting{cluster: t.options.Membership.Cluster()}.write(s.conn)
 		}
 		return theirs, fmt.Errorf("%w: %w", errRefused, err)
 	}
-	return theirs, nil
+	return theirs, t.peer(s.proof.Name).meet(s, theirs.stamp.process())
 }
 
 // noteProtocols makes a server's configuration report whether its caller is a node of another release.

@@ -88,15 +88,16 @@ func (l *link) open(packet packet, from netip.Addr) ([]byte, verdict) {
 	if k := ks.find(packet.keyID); k != nil {
 		payload, verdict := k.open(packet)
 		if verdict == accepted {
-			ks.target.hear(from)
+			if ks.target.hear(from); l.peer.processes.contests(k.process) {
+				l.rekey()
+			}
 		}
 		return payload, verdict
 	}
 	// This node has probably restarted, and the sender cannot know. Anyone could have sent the
 	// packet, so it earns only a handshake with the real site, and rarely if there are keys already.
 	if !l.busy && (len(ks.known) == 0 || time.Since(ks.installed) > settleTime && l.transport.rekeys.Allow()) {
-		ks.stale = true
-		l.advance()
+		l.rekey()
 	}
 	return nil, unknownKey
 }

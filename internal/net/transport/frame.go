@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"math/rand/v2"
 	"net"
 	"sync"
 
@@ -35,11 +37,15 @@ func (l Lane) maxPayload() int {
 	return MaxMessage
 }
 
-// stamp numbers the connections that a process takes into use, from a random start.
+// stamp numbers the connections that a process takes into use. Its upper half names the process.
 type stamp uint64
 
+func firstStamp() stamp { return stamp(1+rand.Uint32N(math.MaxUint32)) << 32 }
+
+func (s stamp) process() process { return process(s >> 32) }
+
 // precedes reports whether one process gave out s and then later.
-func (s stamp) precedes(later stamp) bool { return later-s < 1<<32 }
+func (s stamp) precedes(later stamp) bool { return s.process() == later.process() && s <= later }
 
 type greeting struct {
 	lane    Lane

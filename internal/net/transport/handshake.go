@@ -37,6 +37,7 @@ func (l *link) dial() error {
 	fleet := t.options.Topology()
 	roundTrip := fleet.RoundTrip(fleet.RegionOf(t.options.Site), fleet.RegionOf(l.peer.name))
 	t.pacer.admitDial()
+	began := time.Now()
 	raw, err := t.connect(addr, roundTrip*5/4+hedgeSlack)
 	if err != nil {
 		return err
@@ -44,7 +45,7 @@ func (l *link) dial() error {
 	socket := corkable(raw.(*net.TCPConn))
 	conn := tls.Client(socket, peerConfig(t.options.Keyring.DialConfig(l.peer.name, protocol)))
 	err = t.handshake(conn, socket, func(s *stream) (bool, error) {
-		s.link, s.dialled = l, true
+		s.link, s.dialledAt = l, began
 		if l.lane == LaneDatagram {
 			return false, l.offerKey(s, addr)
 		}
@@ -152,7 +153,7 @@ func (t *Transport) authenticate(conn *tls.Conn, socket *corkedConn) (*stream, e
 	case state.NegotiatedProtocol != protocol:
 		return nil, errOtherRelease
 	}
-	return &stream{conn: conn, socket: socket, proof: proof, signal: make(chan struct{}, 1)}, nil
+	return &stream{conn: conn, socket: socket, proof: proof, ours: stamp(t.stamps.Load()), signal: make(chan struct{}, 1)}, nil
 }
 
 // isOutage tells a peer that is down or out of reach from one that says no.

@@ -49,6 +49,14 @@ func (ks *keys) dropIf(doomed func(*key) bool) {
 	ks.known = slices.DeleteFunc(ks.known, doomed)
 }
 
+// rekey asks for a handshake, unless one is under way. The caller holds the lock.
+func (l *link) rekey() {
+	if !l.busy {
+		l.peer.keys.stale = true
+		l.advance()
+	}
+}
+
 // installKey derives a key from a handshake and starts to accept packets under it.
 func (l *link) installKey(s *stream) (*key, error) {
 	state := s.conn.ConnectionState()
@@ -56,14 +64,14 @@ func (l *link) installKey(s *stream) (*key, error) {
 	if err != nil {
 		return nil, err
 	}
-	k, err := newKey(material, s.dialled)
+	k, err := newKey(material, s.dialled())
 	if err != nil {
 		return nil, err
 	}
-	k.proof = s.proof
+	k.proof, k.process = s.proof, s.theirs.process()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.transport.options.Keyring.Trusts(k.proof) {
+	if !l.transport.options.Keyring.Trusts(k.proof) || l.peer.processes.ousted(k.process) {
 		return nil, errRefused
 	}
 	ks := &l.peer.keys
@@ -112,9 +120,13 @@ func (l *link) offerKey(s *stream, advertised string) error {
 	if err := writeFrames(s.conn, s.socket, held); err != nil {
 		return err
 	}
-	if _, err := l.transport.hearGreeting(s); err != nil {
+	theirs, err := l.transport.hearGreeting(s)
+	if err != nil {
 		return err
 	}
+	l.mu.Lock()
+	k.process = theirs.stamp.process()
+	l.mu.Unlock()
 	remote := s.socket.RemoteAddr().(*net.TCPAddr).AddrPort()
 	l.useKey(k, advertised, netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port()), remote.Addr())
 	return nil

@@ -144,8 +144,8 @@ func (l *link) adopt(s *stream) bool {
 	defer l.mu.Unlock()
 	t := l.transport
 	s.ours = stamp(t.stamps.Add(1))
-	// Trust is checked again under the lock, or a revocation during the handshake would be missed.
-	if s.dialled && l.current != nil || !t.options.Keyring.Trusts(s.proof) || !t.spawn(s.serve) {
+	// Trust is checked again under the lock, or a revocation or ousting during the handshake would be missed.
+	if s.dialled() && l.current != nil || !t.options.Keyring.Trusts(s.proof) || l.peer.processes.ousted(s.theirs.process()) || !t.spawn(s.serve) {
 		return false
 	}
 	l.streams = append(l.streams, s)

@@ -60,6 +60,8 @@ type key struct {
 	id    uint64
 	aead  cipher.AEAD
 	proof pki.Proof
+	// process is the other end's.
+	process process
 	// dialled says which end this is. It is part of the nonce, so a reflected packet is a forgery.
 	dialled bool
 	sent    uint64

@@ -29,13 +29,14 @@ var zeros [paddingChunk]byte
 
 // stream is one authenticated connection, with a goroutine that reads and one that writes.
 type stream struct {
-	link    *link
-	conn    *tls.Conn
-	socket  *corkedConn
-	proof   pki.Proof
-	dialled bool
-	ours    stamp
-	signal  chan struct{}
+	link   *link
+	conn   *tls.Conn
+	socket *corkedConn
+	proof  pki.Proof
+	// dialledAt is zero for a connection that was accepted.
+	dialledAt time.Time
+	ours      stamp
+	signal    chan struct{}
 	// active is set by traffic in either direction, and cleared by each sweep.
 	active atomic.Bool
 
@@ -52,6 +53,8 @@ type stream struct {
 	// warmed is the largest Warm that the connection has carried.
 	warmed int
 }
+
+func (s *stream) dialled() bool { return !s.dialledAt.IsZero() }
 
 func (s *stream) wake() {
 	select {
@@ -110,7 +113,7 @@ func (s *stream) serve() {
 
 func (s *stream) readLoop() error {
 	l, frames := s.link, frameReader{in: s.conn, limit: MaxMessage}
-	if s.dialled {
+	if s.dialled() {
 		theirs, err := l.transport.hearGreeting(s)
 		if err != nil {
 			return err
@@ -123,6 +126,9 @@ func (s *stream) readLoop() error {
 			return err
 		}
 		s.active.Store(true)
+		if l.peer.processes.contests(s.theirs.process()) {
+			l.peer.verify(0)
+		}
 		if m.kind != kindPadding {
 			l.transport.deliver(l.peer.name, l.lane, m)
 		}

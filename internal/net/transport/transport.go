@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"math"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
@@ -89,6 +88,8 @@ type peer struct {
 	links [laneCount]link
 	keys  keys
 	path  narrowing
+
+	processes processes
 }
 
 // Listen binds the peer port. Nothing is accepted until Start.
@@ -104,7 +105,7 @@ func Listen(options Options) (*Transport, error) {
 	if err := t.bind(); err != nil {
 		return nil, err
 	}
-	t.stamps.Store(rand.Uint64())
+	t.stamps.Store(uint64(firstStamp()))
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	for lane := range t.local {
 		t.local[lane].total, t.queued[lane].limit = &t.queued[lane], cmp.Or(options.QueueBytes, defaultLaneBytes)
