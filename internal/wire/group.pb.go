@@ -2621,7 +2621,10 @@ type LogRecord struct {
 	Entries []*Entry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	// A secret that all records of one segment share, so that a stored value cannot pass for a record.
 	// Zero in the segments of 0.3.0.
-	Seal          uint64 `protobuf:"fixed64,4,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal uint64 `protobuf:"fixed64,4,opt,name=seal,proto3" json:"seal,omitempty"`
+	// How many of the replica's writes were synced before this one was begun. Releases up to 0.4.0 left it zero.
+	// A search of damaged files takes these two fields for the record's last bytes.
+	Synced        uint64 `protobuf:"fixed64,5,opt,name=synced,proto3" json:"synced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2680,6 +2683,13 @@ func (x *LogRecord) GetEntries() []*Entry {
 func (x *LogRecord) GetSeal() uint64 {
 	if x != nil {
 		return x.Seal
+	}
+	return 0
+}
+
+func (x *LogRecord) GetSynced() uint64 {
+	if x != nil {
+		return x.Synced
 	}
 	return 0
 }
@@ -3053,12 +3063,13 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x98\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xb0\x01\n" +
 	"\tLogRecord\x122\n" +
 	"\bidentity\x18\x01 \x01(\v2\x16.kestrel.wire.IdentityR\bidentity\x12\x14\n" +
 	"\x05clear\x18\x02 \x01(\bR\x05clear\x12-\n" +
 	"\aentries\x18\x03 \x03(\v2\x13.kestrel.wire.EntryR\aentries\x12\x12\n" +
-	"\x04seal\x18\x04 \x01(\x06R\x04seal*I\n" +
+	"\x04seal\x18\x04 \x01(\x06R\x04seal\x12\x16\n" +
+	"\x06synced\x18\x05 \x01(\x06R\x06synced*I\n" +
 	"\x05Trust\x12\f\n" +
 	"\bNO_TRUST\x10\x00\x12\f\n" +
 	"\bUNPROVEN\x10\x01\x12\v\n" +

@@ -2,8 +2,6 @@ package store
 
 import (
 	"cmp"
-	"crypto/rand"
-	"encoding/binary"
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -97,20 +95,15 @@ func (s *Store) truncateLog(checkpoint uint64) {
 	s.check(s.whenRoom(func() error { return s.log.Remove(s.spans.firstNeeded(checkpoint)) }))
 }
 
-// newSeal draws the secret of the segments that one run writes.
-func newSeal() uint64 {
-	var secret [8]byte
-	_, _ = rand.Read(secret[:]) // It never fails.
-	return binary.LittleEndian.Uint64(secret[:]) | 1
-}
-
 func (s *Store) writeLog(writes []replica.LogWrite) {
 	for len(writes) > 0 {
 		var records []wal.Record
 		bytes := 0
 		for ; len(records) < len(writes) && bytes < maxSyncBytes; bytes += records[len(records)-1].SizeVT() {
 			write := writes[len(records)]
-			records = append(records, &wire.LogRecord{Identity: write.Identity, Clear: write.Clear, Entries: replica.EntriesToWire(write.Entries), Seal: s.seal})
+			records = append(records, &wire.LogRecord{
+				Identity: write.Identity, Clear: write.Clear, Entries: replica.EntriesToWire(write.Entries), Seal: s.seal, Synced: writes[0].Identity.Writes - 1,
+			})
 		}
 		segment, err := s.log.Append(records)
 		s.check(err)

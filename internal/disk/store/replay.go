@@ -67,7 +67,10 @@ func (s *Store) openLog() (err error) {
 	if s.log, err = wal.Open(s.Dir, found.visit); err != nil {
 		return err
 	}
-	s.log.WhenRoom = s.whenRoom
+	if err = found.checkEnd(s.log); err != nil {
+		return err
+	}
+	s.log.WhenRoom, s.seal = s.whenRoom, newSeal(found.seal)
 	identity := found.identity
 	view := s.View(identity.GetGeneration())
 	defer view.Close()

@@ -449,7 +449,7 @@ func TestOldBytesBehindATornAppendAreIgnored(t *testing.T) {
 	for name, forge := range map[string]func(*disk, *wire.LogRecord){
 		"an earlier record":                     func(d *disk, record *wire.LogRecord) { record.Identity.Writes, record.Seal = 1, d.seal },
 		"a value that imitates the next record": func(*disk, *wire.LogRecord) {},
-		"the same with a guess at the seal":     func(_ *disk, record *wire.LogRecord) { record.Seal = newSeal() },
+		"the same with a guess at the seal":     func(_ *disk, record *wire.LogRecord) { record.Seal = newSeal(0) },
 	} {
 		d := newDisk(t)
 		d.append(1, 1, 2)

@@ -8,7 +8,8 @@
 // The file of a removed segment serves again for a later one, which spares the disk those zeros.
 // Every append ends with a header of zeros. If a crash tears that off, old bytes follow the last
 // record and may look like one, so the caller must be able to tell its next record from any other,
-// and from whatever a user may have stored.
+// and from whatever a user may have stored. Damage ends a segment just as a tear does, and only the
+// caller can tell the two apart, by what Search finds beyond that end.
 //
 //	record: length (4) | CRC-32C of the payload (4) | payload
 package wal
@@ -109,16 +110,47 @@ func (l *Log) Read(segment Segment, visit func(Segment, []byte) error) error {
 	return err
 }
 
-// next returns nil at zeros, and at a record that is torn.
+// Search looks at every byte of the segments from one on for a whole record that matches, and returns
+// its segment, or zero. Match also sees bytes that are no record, and must be quick.
+func (l *Log) Search(from Segment, match func(Segment, []byte) bool) (Segment, error) {
+	segments, err := l.numbered(suffix)
+	first, _ := slices.BinarySearch(segments, from)
+	for _, segment := range segments[first:] {
+		data, err := os.ReadFile(l.path(segment))
+		if err != nil {
+			return 0, err
+		}
+		for ; len(data) > 0; data = data[1:] {
+			if record := payload(data); record != nil && match(segment, record) && intact(data, record) {
+				return segment, nil
+			}
+		}
+	}
+	return 0, err
+}
+
+// next returns nil at zeros, and at a record that is torn or damaged.
 func next(data []byte) (record, rest []byte) {
+	if record = payload(data); record == nil || !intact(data, record) {
+		return nil, nil
+	}
+	return record, data[headerBytes+len(record):]
+}
+
+// payload is what a header at the start of data describes, or nil.
+func payload(data []byte) []byte {
 	if len(data) < headerBytes {
-		return nil, nil
+		return nil
 	}
-	length, sum, body := int64(binary.LittleEndian.Uint32(data)), binary.LittleEndian.Uint32(data[4:]), data[headerBytes:]
-	if length == 0 || length > int64(len(body)) || crc32.Checksum(body[:length], castagnoli) != sum {
-		return nil, nil
+	length, body := int64(binary.LittleEndian.Uint32(data)), data[headerBytes:]
+	if length == 0 || length > int64(len(body)) {
+		return nil
 	}
-	return body[:length], body[length:]
+	return body[:length]
+}
+
+func intact(header, record []byte) bool {
+	return crc32.Checksum(record, castagnoli) == binary.LittleEndian.Uint32(header[4:])
 }
 
 func (l *Log) path(segment Segment) string {
@@ -175,12 +207,12 @@ func (l *Log) Append(records []Record) (Segment, error) {
 	for _, record := range records {
 		start := len(buffer)
 		buffer = buffer[:start+headerBytes+record.SizeVT()]
-		payload := buffer[start+headerBytes:]
-		if _, err := record.MarshalToSizedBufferVT(payload); err != nil {
+		body := buffer[start+headerBytes:]
+		if _, err := record.MarshalToSizedBufferVT(body); err != nil {
 			return 0, err
 		}
-		binary.LittleEndian.PutUint32(buffer[start:], uint32(len(payload)))
-		binary.LittleEndian.PutUint32(buffer[start+4:], crc32.Checksum(payload, castagnoli))
+		binary.LittleEndian.PutUint32(buffer[start:], uint32(len(body)))
+		binary.LittleEndian.PutUint32(buffer[start+4:], crc32.Checksum(body, castagnoli))
 	}
 	clear(buffer[end:length])
 	// Each attempt writes every byte again, so nothing rests on what a failed one left.

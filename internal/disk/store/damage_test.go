@@ -1,0 +1,97 @@
+package store
+
+import (
+	"bytes"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/kestrel/internal/core/replica"
+	"example.com/kestrel/internal/wire"
+)
+
+// appendTogether makes a write of each entry, and has them share one sync.
+func (d *disk) appendTogether(term, first, last uint64) {
+	var writes []replica.LogWrite
+	for index := first; index <= last; index++ {
+		d.identity.Writes++
+		entry := &raftpb.Entry{Term: &term, Index: &index, Data: entryData(term, index)}
+		writes = append(writes, replica.LogWrite{Identity: proto.CloneOf(d.identity), Entries: []*raftpb.Entry{entry}})
+	}
+	d.writeLog(writes)
+}
+
+// lastSegment closes the store as a power cut would, and reads its newest file.
+func (d *disk) lastSegment() (path string, data []byte) {
+	d.close()
+	require.NoError(d.t, os.Remove(d.config.MarkFile))
+	path = slices.Max(d.segments())
+	data, err := os.ReadFile(path)
+	require.NoError(d.t, err)
+	return path, data
+}
+
+func TestDamageBeforeTheLastAppendIsNoTornEnd(t *testing.T) {
+	for name, begin := range map[string]func(*disk){
+		"the only segment":    func(*disk) {},
+		"the first of a run":  func(d *disk) { d.write(replica.LogWrite{}); d.reopen() },
+		"before an empty one": func(*disk) {},
+	} {
+		d := newDisk(t)
+		begin(d)
+		d.append(1, 1, 1)
+		d.appendTogether(1, 2, 3)
+		before, err := os.ReadFile(slices.Max(d.segments()))
+		require.NoError(t, err)
+		synced := len(bytes.TrimRight(before, "\x00"))
+		d.append(1, 4, 4)
+		path, whole := d.lastSegment()
+		if name == "before an empty one" {
+			require.NoError(t, os.WriteFile(path[:len(path)-len("1.log")]+"2.log", nil, 0o600))
+		}
+		for at := 0; at < synced; at += 7 {
+			flipped, blank := slices.Clone(whole[:4096]), slices.Clone(whole[:4096])
+			flipped[at] ^= 4
+			clear(blank[at:synced])
+			for _, damaged := range [][]byte{flipped, blank} {
+				require.NoError(t, os.WriteFile(path, damaged, 0o600))
+				require.ErrorIs(t, d.open(), ErrCorrupt, "%s, byte %d", name, at)
+			}
+		}
+	}
+}
+
+// A power cut may leave any part of an append, so its later records say nothing against the disk.
+func TestAHoleInTheLastAppendIsATornEnd(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		d := newDisk(t)
+		if d.append(1, 1, 1); restarts {
+			d.reopen()
+		}
+		d.appendTogether(1, 2, 5)
+		d.damage(1, 2)
+		saved := d.reopen()
+		require.Equal(t, []string{"1.1"}, logOf(t, saved))
+		d.identity = saved.Identity
+		d.append(2, 2, 2)
+		require.Equal(t, []string{"1.1", "2.2"}, logOf(t, d.reopen()))
+	}
+}
+
+// A reused file has users' values behind the log's end.
+func TestAValueCannotPassForALaterAppend(t *testing.T) {
+	for _, seal := range []uint64{0, 1, newSeal(0)} {
+		d := newDisk(t)
+		d.append(1, 1, 2)
+		path, data := d.lastSegment()
+		forged := segmentOf(t, &wire.LogRecord{Identity: &wire.Identity{Writes: 9}, Seal: seal, Synced: 8})
+		copy(data[1000:], forged)
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+		require.NoError(t, os.WriteFile(path[:len(path)-len("1.log")]+"2.log", append(make([]byte, 4096), forged...), 0o600))
+		require.Equal(t, []string{"1.1", "1.2"}, logOf(t, d.reopen()))
+	}
+}

@@ -1,0 +1,11 @@
+# Damage in the last log segment passed for a torn end
+
+- **Found by** the developers, reading the log's code.
+- **Showed:** with one bit flipped in the newest segment, the store opened without the entries from there on, and said nothing. A mark caught that. After a reboot the disk counted as
+  one that remembers, and an operator could vouch for it.
+- **Cause:** a bad record ended its segment, and only the next segment showed the gap.
+- **Fix:** each record says how many writes were synced before its append began. A start searches the bytes beyond the log's end, and the replica is corrupt if a record there says more than was found.
+  Any whole record would not do, since a power cut can leave the later records of one append. Nor may a stored value count, so the record must bear the seal. Each run's seal is now near the last, in case a segment's first record is the damaged one.
+- **Cost:** 9 bytes a record, and one more reading of the last segment at a start.
+- **What cannot be told:** damage that leaves no later append whole looks exactly like a power cut during the first damaged one. Segments of 0.4.0 and earlier have no counts. Such a disk is an old one: its mark shows that, or else it is among the minority that the promises allow for.
+- **Test:** `TestDamageBeforeTheLastAppendIsNoTornEnd`. `TestAHoleInTheLastAppendIsATornEnd` and `TestAValueCannotPassForALaterAppend` guard against false alarms.
