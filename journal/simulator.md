@@ -122,7 +122,9 @@ that learnt of it from a snapshot kept its old timer. A snapshot now restarts ev
   change of voters is not over until one of the healed sites knows it.
 - A change of voters that is under way when the split comes can leave the healed sites without a majority.
   At first any such loss was excused, then any ballot or change begun within 1.4 s of the split. Now no ballot is, and
-  only a change that had been sent before the split. Such runs count as `MajoritiesLost`, and the batch fails at 2%.
+  only a change that had been sent before the split. Such runs count as `MajoritiesLost`, and the batch fails at 1%.
+  The limit was 2% of the 133 seeds, rounded down, so two such runs failed it. At the true rate (9 of 3,600 seeds, 14 of 3,000 in another build) chance alone did that after
+  up to one change in eight. A batch with even one now grows to 800 seeds. That is likelier than before to catch any rate from 1% up, and takes six times as long in about one build of three.
 - "No voter has a majority" counted a disk that had been slow for a second as gone, and so called it a false failover
   when an owner that was cut off from two voters of three expired.
 - An owner that was cut off counted as healthy if no voter had a majority either. A pulse that arrives

@@ -24,6 +24,12 @@ var (
 	tracing   = flag.Bool("story", false, "print everything that happens")
 )
 
+// Fewer than maxLostShare of the runs may lose their majority to a change of voters, out of at least rateSeeds.
+const (
+	maxLostShare = 0.01
+	rateSeeds    = 800
+)
+
 func TestMain(m *testing.M) {
 	// A run keeps little and throws much away.
 	debug.SetGCPercent(1000)
@@ -59,7 +65,7 @@ func TestSeeds(t *testing.T) {
 	var mu sync.Mutex
 	var total Counts
 	trace := story(t)
-	eachSeed(*firstSeed, *seedCount, func(seed uint64) bool {
+	check := func(seed uint64) bool {
 		outcome := Run(seed, trace)
 		mu.Lock()
 		defer mu.Unlock()
@@ -71,10 +77,17 @@ func TestSeeds(t *testing.T) {
 			t.Errorf("seed %d: %v\nreplay: go test ./internal/lab/sim -run TestSeeds -seeds 1 -seed %d -story", seed, outcome.Err, seed)
 		}
 		return true
-	})
-	t.Logf("%d seeds: %+v", *seedCount, total)
-	if *seedCount >= 100 {
-		require.Less(t, total.MajoritiesLost, int(*seedCount)/50)
+	}
+	count := *seedCount
+	eachSeed(*firstSeed, count, check)
+	// Some runs must lose their majority, and a small batch cannot tell how many do.
+	if count >= 100 && count < rateSeeds && total.MajoritiesLost > 0 {
+		eachSeed(*firstSeed+count, rateSeeds-count, check)
+		count = rateSeeds
+	}
+	t.Logf("%d seeds: %+v", count, total)
+	if count >= 100 {
+		require.Less(t, float64(total.MajoritiesLost), maxLostShare*float64(count))
 		total.MajoritiesLost = 1
 		require.NotContains(t, fmt.Sprintf("%+v", total), ":0 ", "something that the runs should exercise never happened")
 	}
