@@ -35,7 +35,7 @@ func (fs tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 		file = patientFile{file, fs.store}
 	}
 	if !strings.HasSuffix(name, ".sst") {
-		return file, nil
+		return &rewritingFile{File: file, store: fs.store}, nil
 	}
 	return tableFile{file, bufio.NewWriterSize(file, tableWriteBytes)}, nil
 }
@@ -45,7 +45,11 @@ func (fs tableFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error)
 }
 
 func (fs tableFS) OpenDir(name string) (vfs.File, error) {
-	return patiently(fs.store.Shared, func() (vfs.File, error) { return fs.FS.OpenDir(name) })
+	dir, err := patiently(fs.store.Shared, func() (vfs.File, error) { return fs.FS.OpenDir(name) })
+	if err != nil {
+		return nil, err
+	}
+	return &rewritingFile{File: dir, store: fs.store}, nil
 }
 
 func (fs tableFS) Link(from, to string) error {
@@ -73,6 +77,39 @@ func (f patientFile) Write(data []byte) (written int, err error) {
 		written = len(data)
 	}
 	return written, err
+}
+
+// rewritingFile waits for room to sync a directory, or one of Pebble's small files. The kernel forgets what a
+// failed sync left unsaved, and would let the next succeed, so that is written again first.
+type rewritingFile struct {
+	vfs.File
+	store    *Store
+	synced   int64
+	unsynced []byte
+}
+
+func (f *rewritingFile) Write(data []byte) (int, error) {
+	f.unsynced = append(f.unsynced, data...)
+	return f.File.Write(data)
+}
+
+func (f *rewritingFile) SyncData() error { return f.Sync() }
+
+func (f *rewritingFile) Sync() error {
+	var lost []byte
+	err := f.store.whenRoom(func() error {
+		if len(lost) > 0 {
+			if _, err := f.WriteAt(lost, f.synced); err != nil {
+				return err
+			}
+		}
+		lost = f.unsynced
+		return f.File.Sync()
+	})
+	if err == nil && len(f.unsynced) > 0 {
+		f.synced, f.unsynced = f.synced+int64(len(f.unsynced)), nil
+	}
+	return err
 }
 
 // scratchFile is a compaction's output, whose size the disk is about to get back.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"example.com/kestrel/internal/shared/sleep"
@@ -37,6 +38,7 @@ type Shared struct {
 	dir    string
 	memory int64
 	log    *slog.Logger
+	files  vfs.FS
 	cache  *pebble.Cache
 	tables *pebble.FileCache
 
@@ -62,7 +64,7 @@ type Shared struct {
 // NewShared prepares for stores on the file system of dir, which together use about so much memory.
 func NewShared(dir string, memory int64, log *slog.Logger) *Shared {
 	n := &Shared{
-		dir: dir, memory: memory, log: log, cache: pebble.NewCache(min(memory/2, maxCacheBytes)), tables: pebble.NewFileCache(1, maxOpenTables),
+		dir: dir, memory: memory, log: log, files: vfs.Default, cache: pebble.NewCache(min(memory/2, maxCacheBytes)), tables: pebble.NewFileCache(1, maxOpenTables),
 		turn: make(chan struct{}, 1), poke: make(chan struct{}, 1), stores: map[*Store]struct{}{},
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())

@@ -13,7 +13,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
@@ -51,7 +50,7 @@ func (s *Store) stateOptions() *pebble.Options {
 	}
 	// Earlier table formats have no checksum in their footers.
 	options := &pebble.Options{
-		FS: tableFS{vfs.Default, s}, Cache: node.cache, FileCache: node.tables, MemTableSize: memTableBytes,
+		FS: tableFS{node.files, s}, Cache: node.cache, FileCache: node.tables, MemTableSize: memTableBytes,
 		FormatMajorVersion: pebble.FormatTableFormatV6, DisableWAL: true, Logger: logger{config},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {

@@ -41,16 +41,12 @@ func (s *Store) writeState(writes []replica.StateWrite) {
 		changes := replica.Sorted(write.Changes)
 		var paths []string
 		for len(paths) == 0 || len(changes) > 0 {
-			// A file that a crash left under this name is unlinked, never overwritten.
-			path := filepath.Join(s.Dir, fmt.Sprintf("incoming-%d.sst", len(paths)))
-			file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
-			s.check(err)
-			table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat()))
-			if len(paths) == 0 {
-				s.check(writeCheckpoint(table, write))
-			}
-			changes, err = writeChanges(table, write, changes)
-			s.check(errors.Join(err, table.Close()))
+			path, rest := filepath.Join(s.Dir, fmt.Sprintf("incoming-%d.sst", len(paths))), changes
+			// Nothing of a table is known to be saved if its sync finds no room, so all of it is written again.
+			s.check(s.whenRoom(func() (err error) {
+				changes, err = s.writeTable(path, write, rest, len(paths) == 0)
+				return err
+			}))
 			paths = append(paths, path)
 		}
 		s.check(s.db.Ingest(context.Background(), paths))
@@ -60,6 +56,20 @@ func (s *Store) writeState(writes []replica.StateWrite) {
 			s.truncateLog(write.Checkpoint.Index - write.KeptEntries)
 		}
 	}
+}
+
+// writeTable returns the changes that are left for the next table. A file that is in its way is unlinked, never overwritten.
+func (s *Store) writeTable(path string, write replica.StateWrite, changes []replica.Change, first bool) ([]replica.Change, error) {
+	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat()))
+	if first {
+		s.check(writeCheckpoint(table, write))
+	}
+	changes, err = writeChanges(table, write, changes)
+	return changes, errors.Join(err, table.Close())
 }
 
 // awaitCompaction holds a write back while compactions are far behind, as Pebble does for batches

@@ -47,12 +47,19 @@ func (h *Host) markFile(id group.ID) string {
 	return filepath.Join(h.MarkDir, strconv.FormatUint(uint64(id), 10))
 }
 
-// rename takes a replica's files out of use in one step. It replaces nothing.
+// rename takes a replica's files out of use in one step. It replaces nothing, and may be repeated if its sync fails.
 func (h *Host) rename(id group.ID, path string) error {
 	if err := store.RemoveMark(h.markFile(id)); err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(h.replicaDir(id), path), wal.Sync(filepath.Dir(path)))
+	if err := os.Rename(h.replicaDir(id), path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return wal.Sync(filepath.Dir(path))
+}
+
+func (h *Host) renameWhenRoom(id group.ID, path string) error {
+	return h.room.disk.WhenRoom(func() error { return h.rename(id, path) })
 }
 
 // damagedCopy is where a replica's files lie that were set aside after so many others.
@@ -86,5 +93,5 @@ func (h *Host) pruneDamaged(id group.ID) (err error) {
 
 func (h *Host) discard(id group.ID) error {
 	doomed := h.replicaDir(id) + discardSuffix
-	return errors.Join(os.RemoveAll(doomed), h.rename(id, doomed), os.RemoveAll(doomed))
+	return errors.Join(os.RemoveAll(doomed), h.renameWhenRoom(id, doomed), os.RemoveAll(doomed))
 }

@@ -195,5 +195,5 @@ func (r *runner) setAsideUnconfirmed() error {
 		return err
 	}
 	r.log.Warn("nothing shows that the replica's files are this cluster's; it will catch up from its group instead", "kept_in", aside)
-	return errors.Join(os.Remove(aside), h.removeTombstones(r.id, ""), h.rename(r.id, aside))
+	return errors.Join(os.Remove(aside), h.removeTombstones(r.id, ""), h.renameWhenRoom(r.id, aside))
 }
