@@ -185,6 +185,7 @@ func (SessionEvent_Kind) EnumDescriptor() ([]byte, []int) {
 type Change_Kind int32
 
 const (
+	// A record that is created with a value begins with this, at version 1. The OWNER of its grant comes next.
 	Change_PUT    Change_Kind = 0
 	Change_DELETE Change_Kind = 1
 	// The record was granted or became unowned. The change carries no value.
@@ -2157,8 +2158,10 @@ type Mutation struct {
 	// owner's session. Zero is a write by someone who only knows the fence.
 	Sequence uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The sequence of the lease's previous write if that is still in flight, and otherwise zero.
-	// This write then waits until the cell has applied or refused that one, and is refused if it never arrives.
-	After         uint64 `protobuf:"varint,7,opt,name=after,proto3" json:"after,omitempty"`
+	// This write then waits for that one, and is refused if that one never applies.
+	After uint64 `protobuf:"varint,7,opt,name=after,proto3" json:"after,omitempty"`
+	// With `after`: this write only keeps its turn, and may apply although the cell has refused that one.
+	Independent   bool `protobuf:"varint,8,opt,name=independent,proto3" json:"independent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2240,6 +2243,13 @@ func (x *Mutation) GetAfter() uint64 {
 		return x.After
 	}
 	return 0
+}
+
+func (x *Mutation) GetIndependent() bool {
+	if x != nil {
+		return x.Independent
+	}
+	return false
 }
 
 type BatchRequest struct {
@@ -3884,7 +3894,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12.\n" +
 	"\x10expected_version\x18\x03 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01B\x13\n" +
 	"\x11_expected_version\"\x10\n" +
-	"\x0eDeleteResponse\"\xd7\x01\n" +
+	"\x0eDeleteResponse\"\xf9\x01\n" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x14\n" +
@@ -3892,7 +3902,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x06delete\x18\x04 \x01(\bR\x06delete\x12.\n" +
 	"\x10expected_version\x18\x05 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05after\x18\a \x01(\x04R\x05afterB\x13\n" +
+	"\x05after\x18\a \x01(\x04R\x05after\x12 \n" +
+	"\vindependent\x18\b \x01(\bR\vindependentB\x13\n" +
 	"\x11_expected_version\"\xb4\x01\n" +
 	"\fBatchRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x122\n" +

@@ -780,7 +780,9 @@ type Mutation struct {
 	// Rises with each write of a lease. Zero is a write by someone who only knows the fence.
 	Sequence uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The sequence of an unfinished earlier write that must apply first, or zero.
-	After         uint64 `protobuf:"varint,7,opt,name=after,proto3" json:"after,omitempty"`
+	After uint64 `protobuf:"varint,7,opt,name=after,proto3" json:"after,omitempty"`
+	// It is refused if that one was.
+	Depends       bool `protobuf:"varint,8,opt,name=depends,proto3" json:"depends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -862,6 +864,13 @@ func (x *Mutation) GetAfter() uint64 {
 		return x.After
 	}
 	return 0
+}
+
+func (x *Mutation) GetDepends() bool {
+	if x != nil {
+		return x.Depends
+	}
+	return false
 }
 
 // Controller describes a session. Only its prefixes change, with its certificate.
@@ -3829,7 +3838,9 @@ type SavedRecord struct {
 	// The lease began in one step with others of its bundle.
 	Together bool `protobuf:"varint,26,opt,name=together,proto3" json:"together,omitempty"`
 	// Absent if all of it is empty.
-	Before        *Before `protobuf:"bytes,27,opt,name=before,proto3" json:"before,omitempty"`
+	Before *Before `protobuf:"bytes,27,opt,name=before,proto3" json:"before,omitempty"`
+	// The sequence of the lease's last write that was refused.
+	Refused       uint64 `protobuf:"varint,28,opt,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4051,6 +4062,13 @@ func (x *SavedRecord) GetBefore() *Before {
 		return x.Before
 	}
 	return nil
+}
+
+func (x *SavedRecord) GetRefused() uint64 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
 }
 
 // Before is what a grant overwrote of a record.
@@ -5037,7 +5055,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\arenewal\x18\x11 \x01(\x04R\arenewalB\x06\n" +
 	"\x04kind\"=\n" +
 	"\x05Write\x124\n" +
-	"\tmutations\x18\x01 \x03(\v2\x16.kestrel.wire.MutationR\tmutations\"\xd7\x01\n" +
+	"\tmutations\x18\x01 \x03(\v2\x16.kestrel.wire.MutationR\tmutations\"\xf1\x01\n" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x14\n" +
@@ -5045,7 +5063,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06delete\x18\x04 \x01(\bR\x06delete\x12.\n" +
 	"\x10expected_version\x18\x05 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05after\x18\a \x01(\x04R\x05afterB\x13\n" +
+	"\x05after\x18\a \x01(\x04R\x05after\x12\x18\n" +
+	"\adepends\x18\b \x01(\bR\adependsB\x13\n" +
 	"\x11_expected_version\"\x97\x01\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
@@ -5380,7 +5399,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06bundle\x18\x06 \x01(\tR\x06bundle\x12\x1a\n" +
 	"\bexisting\x18\a \x01(\bR\bexisting\x12\x16\n" +
 	"\x06recall\x18\b \x01(\bR\x06recall\x12\x12\n" +
-	"\x04heir\x18\t \x01(\bR\x04heir\"\xa6\x06\n" +
+	"\x04heir\x18\t \x01(\bR\x04heir\"\xc0\x06\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -5413,7 +5432,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"valueBytes\x88\x01\x01\x12\x18\n" +
 	"\aepisode\x18\x19 \x01(\x04R\aepisode\x12\x1a\n" +
 	"\btogether\x18\x1a \x01(\bR\btogether\x12,\n" +
-	"\x06before\x18\x1b \x01(\v2\x14.kestrel.wire.BeforeR\x06beforeB\x0e\n" +
+	"\x06before\x18\x1b \x01(\v2\x14.kestrel.wire.BeforeR\x06before\x12\x18\n" +
+	"\arefused\x18\x1c \x01(\x04R\arefusedB\x0e\n" +
 	"\f_value_bytes\"\x87\x01\n" +
 	"\x06Before\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x16\n" +

@@ -125,8 +125,15 @@ func (s *State) createWhole(h *home, acquire *wire.Acquire, to claim, result *wi
 	for _, m := range acquire.Create {
 		r := s.create(h, m.Key)
 		s.setBundle(r, acquire.Bundle)
-		s.grant(r, to, how)
-		s.put(r, m.Value)
+		if s.current() {
+			// A watcher must not see the record before it has its value.
+			s.startLease(r, to, how)
+			s.put(r, m.Value)
+			s.emit(wire.Event_OWNER, r, nil)
+		} else {
+			s.grant(r, to, how)
+			s.put(r, m.Value)
+		}
 		r.together = how == passed
 		s.joinRecall(r)
 		if how == acquired {

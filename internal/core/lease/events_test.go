@@ -18,8 +18,13 @@ func TestEachEventIsOneChange(t *testing.T) {
 			h := c.homes["h"]
 			for ; seen < h.events.len(); seen++ {
 				e := *h.events.at(seen)
-				before := mirror[e.key]
-				if e.kind == wire.Event_OWNER && e.owner != "" {
+				before, exists := mirror[e.key]
+				if e.kind == wire.Event_PUT && !exists {
+					// A creation is its value, and then its grant.
+					seen++
+					require.Equal(t, event{kind: wire.Event_OWNER, key: e.key, owner: e.owner, version: 1, fence: e.fence}, *h.events.at(seen))
+					require.NotEmpty(t, e.owner)
+				} else if e.kind == wire.Event_OWNER && e.owner != "" {
 					require.Greater(t, e.fence, before.fence, "%s is granted", e.key)
 				} else {
 					require.NotEmpty(t, before.owner, "%s has no owner before %v", e.key, e.kind)
@@ -52,5 +57,17 @@ func TestAnotherHomesWritesDoNotEndAWatchThatHasMissedNothing(t *testing.T) {
 		require.Equal(t, code, answer.Code)
 		require.True(t, news)
 		require.EqualValues(t, 10, answer.Position)
+	}
+}
+
+func TestAWatchNeverShowsACreatedRecordEmpty(t *testing.T) {
+	c := newCell(t)
+	c.all(createBundle(1, "", "h/a"), createBundle(1, "pair", "h/b", "h/c"))
+	answer, _ := c.ask(&wire.Query{Kind: &wire.Query_Watch{Watch: &wire.WatchQuery{Prefix: "h/"}}})
+	require.Len(t, answer.Events, 6)
+	for i, e := range answer.Events {
+		require.Equal(t, []wire.Event_Kind{wire.Event_PUT, wire.Event_OWNER}[i%2], e.Kind)
+		require.EqualValues(t, 1, e.Record.Version)
+		require.Equal(t, "b@site", e.Record.Owner)
 	}
 }

@@ -234,3 +234,21 @@ func TestCancelDoesNotCallAForgottenAcquireRefused(t *testing.T) {
 	granted.Since = c.last
 	c.expect(wire.Code_CANCELLED, granted)
 }
+
+func TestAWriteThatDependsOnARefusedOneIsRefused(t *testing.T) {
+	c := newCell(t)
+	fence := c.take(1, "h/a")
+	next := func(sequence uint64, depends bool) *wire.Operation {
+		return write(&wire.Mutation{Key: "h/a", Fence: fence, Sequence: sequence, After: sequence - 1, Depends: depends})
+	}
+	c.expect(wire.Code_VERSION_MISMATCH, write(&wire.Mutation{Key: "h/a", Fence: fence, Sequence: 1, ExpectedVersion: new(uint64(7))}))
+	c.restart()
+	c.expect(wire.Code_CANCELLED, next(2, true))
+	moved := emptyCell(t)
+	c.moveTo(moved, 1)
+	moved.ids = c.ids
+	moved.expect(wire.Code_CANCELLED, next(3, true))
+	moved.ok(next(4, false))
+	moved.ok(next(5, true))
+	require.EqualValues(t, 2, moved.read("h/a").Version)
+}

@@ -15,8 +15,8 @@ type record struct {
 	home          *home
 	version       uint64
 	fence         Fence
-	// sequence is that of the lease's last write.
-	sequence uint64
+	// sequence is that of the lease's last write, and refused that of the last which did not apply.
+	sequence, refused uint64
 	// written is the value if it has changed since the table was last told, and otherwise nil.
 	written []byte
 
@@ -225,8 +225,13 @@ const (
 	inherited
 )
 
-// grant starts a new lease.
+// grant starts a new lease, and tells the watchers.
 func (s *State) grant(r *record, to claim, how way) {
+	s.startLease(r, to, how)
+	s.emit(wire.Event_OWNER, r, nil)
+}
+
+func (s *State) startLease(r *record, to claim, how way) {
 	s.reindex(r, func() {
 		// A failover and the failback after it leave the record owed to the same acquire.
 		if s.disown(r); to.acquire != 0 || how == passed && to.name != r.origin {
@@ -234,7 +239,7 @@ func (s *State) grant(r *record, to claim, how way) {
 			r.acquired, r.provisional = 0, to.acquire != 0 && r.pool == "" && !s.legacy()
 		}
 		s.notePlaced(r, to.session)
-		r.owner, r.fence, r.sequence, r.lastOwner = to, s.nextFence(), 0, 0
+		r.owner, r.fence, r.sequence, r.refused, r.lastOwner = to, s.nextFence(), 0, 0, 0
 		r.quiet, r.inherited = how == acquired, how == inherited
 		r.repeated, r.orphan, r.gathering, r.next = false, false, false, succession{}
 		r.position = s.nextPosition(to.session, !r.quiet)
@@ -248,7 +253,6 @@ func (s *State) grant(r *record, to claim, how way) {
 			r.origin = to.name
 		}
 	})
-	s.emit(wire.Event_OWNER, r, nil)
 }
 
 // disown clears the owner of a record that is being reindexed, and keeps what must be known of it.

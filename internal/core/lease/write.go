@@ -90,14 +90,14 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 			repeat = true
 		case m.After > r.sequence:
 			return &wire.Result{Code: wire.Code_EARLY}
+		case m.Depends && m.After <= r.refused && refusal == nil:
+			refusal = failure(wire.Code_CANCELLED, "the write to %q comes after one that was refused", m.Key)
 		}
 	}
 	if repeat && refusal.GetCode() != wire.Code_UNKNOWN {
 		refusal = failure(wire.Code_UNKNOWN, Unrecorded)
 	}
 
-	// A write that is refused uses up its sequence numbers too: it can then never apply, and the
-	// writes behind it need not wait.
 	s.written.Versions = append(s.written.Versions[:0], make([]uint64, len(mutations))...)
 	versions := s.written.Versions
 	for i, r := range records {
@@ -105,8 +105,7 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 			continue
 		}
 		m := mutations[i]
-		r.sequence, versions[i] = max(r.sequence, m.Sequence), r.version
-		s.unsaved.record(r)
+		versions[i] = r.version
 		if refusal == nil && m.ExpectedVersion != nil && *m.ExpectedVersion != r.version {
 			refusal = failure(wire.Code_VERSION_MISMATCH, "%q is at version %d, not %d", m.Key, r.version, *m.ExpectedVersion)
 			refusal.Versions = versions
@@ -114,6 +113,16 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 	}
 	if refusal == nil {
 		refusal = s.refuseGrowth(mutations)
+	}
+	// A write that is refused uses up its sequence numbers too: it can then never apply, and the
+	// writes behind it need not wait.
+	for i, r := range records {
+		if sequence := mutations[i].Sequence; r != nil && sequence > r.sequence {
+			if r.sequence = sequence; refusal != nil && s.current() {
+				r.refused = sequence
+			}
+			s.unsaved.record(r)
+		}
 	}
 	if refusal != nil {
 		return refusal

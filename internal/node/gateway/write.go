@@ -42,7 +42,7 @@ func beginWrite(t task, who caller, request *kestrelv1.BatchRequest, deadline ti
 		}
 		*mutation = wire.Mutation{
 			Key: m.Key, Fence: m.Fence, Value: m.Value, Delete: m.Delete,
-			ExpectedVersion: m.ExpectedVersion, Sequence: m.Sequence, After: m.After,
+			ExpectedVersion: m.ExpectedVersion, Sequence: m.Sequence, After: m.After, Depends: m.After != 0 && !m.Independent,
 		}
 		w.batch.Mutations = append(w.batch.Mutations, mutation)
 	}
