@@ -1,8 +1,10 @@
-# An acquire without a request ID outlives its node (open)
+# An acquire without a request ID outlived its node
 
 - **Found by** an independent model-run test (`cases/history/unnumbered-acquire-stays`).
 - **Showed:** its node was killed before it answered, and 16 s later 3 of 3 records were held for a caller that had no ID to cancel.
-- **Cause:** the ID and the duty to cancel live only in that node's memory (`node/gateway/acquire.go`), and no event names the grant.
-- **Fix:** none yet, and no code was tried. Ending the lease could make two believers, and requiring an ID would break the manual's curl steps. Pushing the grant as an event too is untried.
-- **Cost:** none.
-- **Test:** the case, which is expected to fail.
+- **Cause:** the ID and the duty to cancel lived only in that node's memory.
+- **Fix:** the cell keeps the duty. The grant is *unanswered* until its first write, or until the node has had a renewal after answering. The session's next opening, on any node, withdraws it: the stream says `REVOKED`, no confirmation counts until that is read, and the node cancels the acquire a TTL and 2 s later. A caller that did get the answer has stopped believing by then.
+- **Options that lost:** ending the lease at once could make two believers. Requiring an ID would break the manual's curl steps. Pushing the grant as an event frees nothing, and the node could no longer cancel what a caller may have read there.
+- **Left:** an answer that is lost after it has left the node, while renewals go on and the session is not opened again, cannot be told from one that arrived. A caller that needs that must choose its ID.
+- **Cost:** one more log entry for each such acquire, and 8 bytes for each record. A caller that got its answer loses the lease if it opens the session again at once. A carried session declares itself to each of its cells also when it has no prefixes.
+- **Test:** `TestANewOpeningWithdrawsOnlyGrantsThatMayNotHaveArrived` in `internal/core/lease`, `TestAnUnnumberedGrantWhoseAnswerMayBeLostDoesNotOutliveItsOpening` in `internal/node/gateway`, and the case.

@@ -24,8 +24,17 @@ func (c *checker) checkWatches() {
 		}
 		revisions[name] = e
 	}
+	created := map[[2]string]bool{}
+	for _, e := range c.kinds[record.Put] {
+		if e.Detail == record.Created {
+			created[[2]string{e.Key, e.Value}] = true
+		}
+	}
+	creates := func(e *record.Entry) bool {
+		return e.Detail == "put" && e.Version == 1 && created[[2]string{e.Key, e.Value}]
+	}
 	for _, name := range slices.Sorted(maps.Keys(watches)) {
-		c.checkWatch(watches[name])
+		c.checkWatch(watches[name], creates)
 	}
 }
 
@@ -33,8 +42,10 @@ func content(e *record.Entry) string {
 	return fmt.Sprint(e.Key, " ", e.Detail, " ", e.Fence, " ", e.Version, " ", e.Value, " ", e.Owner)
 }
 
-func (c *checker) checkWatch(changes []*record.Entry) {
-	var previous *record.Entry
+func (c *checker) checkWatch(changes []*record.Entry, creates func(*record.Entry) bool) {
+	// A create shows as its put and then its grant. Releases before 0.5.0 showed the grant first.
+	var previous, ungranted *record.Entry
+	var grantOwed bool
 	latest, seen := map[string]*record.Entry{}, map[string]bool{}
 	for _, e := range changes {
 		if e.Fence == 0 {
@@ -43,7 +54,14 @@ func (c *checker) checkWatch(changes []*record.Entry) {
 		if previous != nil && e.Revision <= previous.Revision {
 			c.broken("watch-order", "a change came twice or out of order", e, previous)
 		}
-		if before := latest[e.Key]; before != nil && !follows(before, e) {
+		before, made := latest[e.Key], ungranted
+		switch ungranted = nil; {
+		case made != nil && grants(e, made):
+		case made != nil && grantOwed:
+			c.broken("watch-complete", "a create is not followed by its grant", e, made)
+		case creates(e) && e.Owner != "" && (before == nil || before.Detail == "delete" && e.Fence > before.Fence):
+			ungranted, grantOwed = e, before != nil
+		case before != nil && !follows(before, e):
 			c.broken("watch-complete", "the change cannot follow the record's last one", e, before)
 		}
 		previous, latest[e.Key] = e, e
@@ -75,6 +93,11 @@ func (c *checker) checkWatch(changes []*record.Entry) {
 			}
 		}
 	}
+}
+
+// grants reports whether a change is the grant that belongs to the put of a create.
+func grants(e, put *record.Entry) bool {
+	return e.Detail == "owner" && e.Key == put.Key && e.Revision == put.Revision+1 && e.Fence == put.Fence && e.Version == 1 && e.Owner == put.Owner
 }
 
 // follows is the model of a record, as a step from one change to the next.

@@ -184,7 +184,7 @@ func (x MoveStep_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MoveStep_Step.Descriptor instead.
 func (MoveStep_Step) EnumDescriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{14, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type Grant_Kind int32
@@ -236,7 +236,7 @@ func (x Grant_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Grant_Kind.Descriptor instead.
 func (Grant_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{17, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type Event_Kind int32
@@ -286,7 +286,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{26, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type HomeState_Phase int32
@@ -341,7 +341,7 @@ func (x HomeState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HomeState_Phase.Descriptor instead.
 func (HomeState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{28, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{29, 0}
 }
 
 // Command is the body of a request that changes a cell. The reply's body is a Results.
@@ -468,10 +468,13 @@ type Operation struct {
 	//	*Operation_AddHome
 	//	*Operation_Move
 	//	*Operation_RaiseFences
+	//	*Operation_Answered
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
 	// For an attach, acquire or idle detach: the session's last renewal at the sending node. What a
 	// node that the session has left says of its capacity and prefixes is ignored.
-	Renewal       uint64 `protobuf:"varint,17,opt,name=renewal,proto3" json:"renewal,omitempty"`
+	Renewal uint64 `protobuf:"varint,17,opt,name=renewal,proto3" json:"renewal,omitempty"`
+	// For an attach or acquire: random, and new each time that the session is opened on a node.
+	Opening       uint64 `protobuf:"fixed64,18,opt,name=opening,proto3" json:"opening,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -647,9 +650,25 @@ func (x *Operation) GetRaiseFences() *RaiseFences {
 	return nil
 }
 
+func (x *Operation) GetAnswered() *Answered {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_Answered); ok {
+			return x.Answered
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetRenewal() uint64 {
 	if x != nil {
 		return x.Renewal
+	}
+	return 0
+}
+
+func (x *Operation) GetOpening() uint64 {
+	if x != nil {
+		return x.Opening
 	}
 	return 0
 }
@@ -702,6 +721,10 @@ type Operation_RaiseFences struct {
 	RaiseFences *RaiseFences `protobuf:"bytes,16,opt,name=raise_fences,json=raiseFences,proto3,oneof"`
 }
 
+type Operation_Answered struct {
+	Answered *Answered `protobuf:"bytes,19,opt,name=answered,proto3,oneof"`
+}
+
 func (*Operation_Write) isOperation_Kind() {}
 
 func (*Operation_Acquire) isOperation_Kind() {}
@@ -723,6 +746,8 @@ func (*Operation_AddHome) isOperation_Kind() {}
 func (*Operation_Move) isOperation_Kind() {}
 
 func (*Operation_RaiseFences) isOperation_Kind() {}
+
+func (*Operation_Answered) isOperation_Kind() {}
 
 // Write changes records of one home, each at most once, all or none.
 type Write struct {
@@ -981,7 +1006,9 @@ type Acquire struct {
 	// The session's renewal at which the request was made.
 	Date uint64 `protobuf:"varint,9,opt,name=date,proto3" json:"date,omitempty"`
 	// As in AcquireRequest.
-	KeepFence     uint64 `protobuf:"varint,10,opt,name=keep_fence,json=keepFence,proto3" json:"keep_fence,omitempty"`
+	KeepFence uint64 `protobuf:"varint,10,opt,name=keep_fence,json=keepFence,proto3" json:"keep_fence,omitempty"`
+	// The caller does not know the ID, and so cannot cancel. The grant needs an Answered.
+	Unnumbered    bool `protobuf:"varint,11,opt,name=unnumbered,proto3" json:"unnumbered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1086,6 +1113,67 @@ func (x *Acquire) GetKeepFence() uint64 {
 	return 0
 }
 
+func (x *Acquire) GetUnnumbered() bool {
+	if x != nil {
+		return x.Unnumbered
+	}
+	return false
+}
+
+// Answered says that the grant of an unnumbered acquire has been passed to its caller. Until then, or
+// until its first write, the session's next opening withdraws it.
+type Answered struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Acquire       uint64                 `protobuf:"fixed64,2,opt,name=acquire,proto3" json:"acquire,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Answered) Reset() {
+	*x = Answered{}
+	mi := &file_wire_cell_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Answered) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Answered) ProtoMessage() {}
+
+func (x *Answered) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cell_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Answered.ProtoReflect.Descriptor instead.
+func (*Answered) Descriptor() ([]byte, []int) {
+	return file_wire_cell_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Answered) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Answered) GetAcquire() uint64 {
+	if x != nil {
+		return x.Acquire
+	}
+	return 0
+}
+
 // Cancel undoes an acquire, whether it has been granted, is queued or has yet to arrive.
 type Cancel struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1099,7 +1187,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_wire_cell_proto_msgTypes[6]
+	mi := &file_wire_cell_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1199,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[6]
+	mi := &file_wire_cell_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1212,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{6}
+	return file_wire_cell_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Cancel) GetKey() string {
@@ -1168,7 +1256,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_wire_cell_proto_msgTypes[7]
+	mi := &file_wire_cell_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1268,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[7]
+	mi := &file_wire_cell_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1281,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{7}
+	return file_wire_cell_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Release) GetKey() string {
@@ -1261,7 +1349,7 @@ type Attach struct {
 
 func (x *Attach) Reset() {
 	*x = Attach{}
-	mi := &file_wire_cell_proto_msgTypes[8]
+	mi := &file_wire_cell_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1361,7 @@ func (x *Attach) String() string {
 func (*Attach) ProtoMessage() {}
 
 func (x *Attach) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[8]
+	mi := &file_wire_cell_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1374,7 @@ func (x *Attach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attach.ProtoReflect.Descriptor instead.
 func (*Attach) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{8}
+	return file_wire_cell_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Attach) GetController() *Controller {
@@ -1332,7 +1420,7 @@ type Detach struct {
 
 func (x *Detach) Reset() {
 	*x = Detach{}
-	mi := &file_wire_cell_proto_msgTypes[9]
+	mi := &file_wire_cell_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1432,7 @@ func (x *Detach) String() string {
 func (*Detach) ProtoMessage() {}
 
 func (x *Detach) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[9]
+	mi := &file_wire_cell_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1445,7 @@ func (x *Detach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detach.ProtoReflect.Descriptor instead.
 func (*Detach) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{9}
+	return file_wire_cell_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Detach) GetAttachment() uint64 {
@@ -1399,7 +1487,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_wire_cell_proto_msgTypes[10]
+	mi := &file_wire_cell_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1499,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[10]
+	mi := &file_wire_cell_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1512,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{10}
+	return file_wire_cell_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Revoke) GetKey() string {
@@ -1463,7 +1551,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_wire_cell_proto_msgTypes[11]
+	mi := &file_wire_cell_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1563,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[11]
+	mi := &file_wire_cell_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1576,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{11}
+	return file_wire_cell_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Drain) GetController() string {
@@ -1552,7 +1640,7 @@ type AddHome struct {
 
 func (x *AddHome) Reset() {
 	*x = AddHome{}
-	mi := &file_wire_cell_proto_msgTypes[12]
+	mi := &file_wire_cell_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1652,7 @@ func (x *AddHome) String() string {
 func (*AddHome) ProtoMessage() {}
 
 func (x *AddHome) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[12]
+	mi := &file_wire_cell_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1665,7 @@ func (x *AddHome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHome.ProtoReflect.Descriptor instead.
 func (*AddHome) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{12}
+	return file_wire_cell_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AddHome) GetHome() string {
@@ -1604,7 +1692,7 @@ type RaiseFences struct {
 
 func (x *RaiseFences) Reset() {
 	*x = RaiseFences{}
-	mi := &file_wire_cell_proto_msgTypes[13]
+	mi := &file_wire_cell_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1704,7 @@ func (x *RaiseFences) String() string {
 func (*RaiseFences) ProtoMessage() {}
 
 func (x *RaiseFences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[13]
+	mi := &file_wire_cell_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1717,7 @@ func (x *RaiseFences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFences.ProtoReflect.Descriptor instead.
 func (*RaiseFences) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{13}
+	return file_wire_cell_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RaiseFences) GetFloor() uint64 {
@@ -1656,7 +1744,7 @@ type MoveStep struct {
 
 func (x *MoveStep) Reset() {
 	*x = MoveStep{}
-	mi := &file_wire_cell_proto_msgTypes[14]
+	mi := &file_wire_cell_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1756,7 @@ func (x *MoveStep) String() string {
 func (*MoveStep) ProtoMessage() {}
 
 func (x *MoveStep) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[14]
+	mi := &file_wire_cell_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1769,7 @@ func (x *MoveStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveStep.ProtoReflect.Descriptor instead.
 func (*MoveStep) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{14}
+	return file_wire_cell_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MoveStep) GetStep() MoveStep_Step {
@@ -1735,7 +1823,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_wire_cell_proto_msgTypes[15]
+	mi := &file_wire_cell_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1835,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[15]
+	mi := &file_wire_cell_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1848,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{15}
+	return file_wire_cell_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Results) GetResults() []*Result {
@@ -1803,14 +1891,18 @@ type Result struct {
 	Homes  []*HomeState `protobuf:"bytes,15,rep,name=homes,proto3" json:"homes,omitempty"`
 	Frozen uint64       `protobuf:"varint,16,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// For a cancel: as in the API.
-	Late          bool `protobuf:"varint,17,opt,name=late,proto3" json:"late,omitempty"`
+	Late bool `protobuf:"varint,17,opt,name=late,proto3" json:"late,omitempty"`
+	// For an attach or acquire: the keys and acquires of the session's withdrawn grants. Its stream up to
+	// `barrier` says that they have ended. The node cancels them once nobody can believe in them.
+	Withdrawn     []*Grant `protobuf:"bytes,18,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	Barrier       uint64   `protobuf:"varint,19,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_wire_cell_proto_msgTypes[16]
+	mi := &file_wire_cell_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1914,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[16]
+	mi := &file_wire_cell_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1927,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{16}
+	return file_wire_cell_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Result) GetCode() Code {
@@ -1957,6 +2049,20 @@ func (x *Result) GetLate() bool {
 	return false
 }
 
+func (x *Result) GetWithdrawn() []*Grant {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return nil
+}
+
+func (x *Result) GetBarrier() uint64 {
+	if x != nil {
+		return x.Barrier
+	}
+	return 0
+}
+
 // Grant is a lease with the record's last value, or in a stream a change to a lease.
 type Grant struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1987,7 +2093,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_wire_cell_proto_msgTypes[17]
+	mi := &file_wire_cell_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2105,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[17]
+	mi := &file_wire_cell_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2118,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{17}
+	return file_wire_cell_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Grant) GetKind() Grant_Kind {
@@ -2127,7 +2233,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_wire_cell_proto_msgTypes[18]
+	mi := &file_wire_cell_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2245,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[18]
+	mi := &file_wire_cell_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2258,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{18}
+	return file_wire_cell_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Query) GetKind() isQuery_Kind {
@@ -2285,7 +2391,7 @@ type ListQuery struct {
 
 func (x *ListQuery) Reset() {
 	*x = ListQuery{}
-	mi := &file_wire_cell_proto_msgTypes[19]
+	mi := &file_wire_cell_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2403,7 @@ func (x *ListQuery) String() string {
 func (*ListQuery) ProtoMessage() {}
 
 func (x *ListQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[19]
+	mi := &file_wire_cell_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2416,7 @@ func (x *ListQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuery.ProtoReflect.Descriptor instead.
 func (*ListQuery) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{19}
+	return file_wire_cell_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListQuery) GetPrefix() string {
@@ -2370,7 +2476,7 @@ type StreamQuery struct {
 
 func (x *StreamQuery) Reset() {
 	*x = StreamQuery{}
-	mi := &file_wire_cell_proto_msgTypes[20]
+	mi := &file_wire_cell_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2488,7 @@ func (x *StreamQuery) String() string {
 func (*StreamQuery) ProtoMessage() {}
 
 func (x *StreamQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[20]
+	mi := &file_wire_cell_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2501,7 @@ func (x *StreamQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamQuery.ProtoReflect.Descriptor instead.
 func (*StreamQuery) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{20}
+	return file_wire_cell_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StreamQuery) GetSession() uint64 {
@@ -2438,7 +2544,7 @@ type WatchQuery struct {
 
 func (x *WatchQuery) Reset() {
 	*x = WatchQuery{}
-	mi := &file_wire_cell_proto_msgTypes[21]
+	mi := &file_wire_cell_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2450,7 +2556,7 @@ func (x *WatchQuery) String() string {
 func (*WatchQuery) ProtoMessage() {}
 
 func (x *WatchQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[21]
+	mi := &file_wire_cell_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2463,7 +2569,7 @@ func (x *WatchQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchQuery.ProtoReflect.Descriptor instead.
 func (*WatchQuery) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{21}
+	return file_wire_cell_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchQuery) GetPrefix() string {
@@ -2495,7 +2601,7 @@ type StatsQuery struct {
 
 func (x *StatsQuery) Reset() {
 	*x = StatsQuery{}
-	mi := &file_wire_cell_proto_msgTypes[22]
+	mi := &file_wire_cell_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2613,7 @@ func (x *StatsQuery) String() string {
 func (*StatsQuery) ProtoMessage() {}
 
 func (x *StatsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[22]
+	mi := &file_wire_cell_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2626,7 @@ func (x *StatsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatsQuery.ProtoReflect.Descriptor instead.
 func (*StatsQuery) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{22}
+	return file_wire_cell_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StatsQuery) GetControllers() bool {
@@ -2561,7 +2667,7 @@ type ExportQuery struct {
 
 func (x *ExportQuery) Reset() {
 	*x = ExportQuery{}
-	mi := &file_wire_cell_proto_msgTypes[23]
+	mi := &file_wire_cell_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2679,7 @@ func (x *ExportQuery) String() string {
 func (*ExportQuery) ProtoMessage() {}
 
 func (x *ExportQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[23]
+	mi := &file_wire_cell_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2692,7 @@ func (x *ExportQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuery.ProtoReflect.Descriptor instead.
 func (*ExportQuery) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{23}
+	return file_wire_cell_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExportQuery) GetHome() string {
@@ -2634,7 +2740,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_wire_cell_proto_msgTypes[24]
+	mi := &file_wire_cell_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2752,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[24]
+	mi := &file_wire_cell_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2765,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{24}
+	return file_wire_cell_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Answer) GetCode() Code {
@@ -2785,7 +2891,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_wire_cell_proto_msgTypes[25]
+	mi := &file_wire_cell_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2903,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[25]
+	mi := &file_wire_cell_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2916,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{25}
+	return file_wire_cell_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Record) GetKey() string {
@@ -2880,7 +2986,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_wire_cell_proto_msgTypes[26]
+	mi := &file_wire_cell_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +2998,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[26]
+	mi := &file_wire_cell_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +3011,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{26}
+	return file_wire_cell_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -2954,7 +3060,7 @@ type Stats struct {
 
 func (x *Stats) Reset() {
 	*x = Stats{}
-	mi := &file_wire_cell_proto_msgTypes[27]
+	mi := &file_wire_cell_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +3072,7 @@ func (x *Stats) String() string {
 func (*Stats) ProtoMessage() {}
 
 func (x *Stats) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[27]
+	mi := &file_wire_cell_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3085,7 @@ func (x *Stats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats.ProtoReflect.Descriptor instead.
 func (*Stats) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{27}
+	return file_wire_cell_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Stats) GetOffDuty() []string {
@@ -3092,7 +3198,7 @@ type HomeState struct {
 
 func (x *HomeState) Reset() {
 	*x = HomeState{}
-	mi := &file_wire_cell_proto_msgTypes[28]
+	mi := &file_wire_cell_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3104,7 +3210,7 @@ func (x *HomeState) String() string {
 func (*HomeState) ProtoMessage() {}
 
 func (x *HomeState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[28]
+	mi := &file_wire_cell_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3117,7 +3223,7 @@ func (x *HomeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeState.ProtoReflect.Descriptor instead.
 func (*HomeState) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{28}
+	return file_wire_cell_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HomeState) GetName() string {
@@ -3228,7 +3334,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_wire_cell_proto_msgTypes[29]
+	mi := &file_wire_cell_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3240,7 +3346,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[29]
+	mi := &file_wire_cell_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3253,7 +3359,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{29}
+	return file_wire_cell_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExportPage) GetAfter() string {
@@ -3342,7 +3448,7 @@ type MovedSession struct {
 
 func (x *MovedSession) Reset() {
 	*x = MovedSession{}
-	mi := &file_wire_cell_proto_msgTypes[30]
+	mi := &file_wire_cell_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3460,7 @@ func (x *MovedSession) String() string {
 func (*MovedSession) ProtoMessage() {}
 
 func (x *MovedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[30]
+	mi := &file_wire_cell_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3473,7 @@ func (x *MovedSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovedSession.ProtoReflect.Descriptor instead.
 func (*MovedSession) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{30}
+	return file_wire_cell_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MovedSession) GetSession() uint64 {
@@ -3430,7 +3536,7 @@ type Voided struct {
 
 func (x *Voided) Reset() {
 	*x = Voided{}
-	mi := &file_wire_cell_proto_msgTypes[31]
+	mi := &file_wire_cell_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3442,7 +3548,7 @@ func (x *Voided) String() string {
 func (*Voided) ProtoMessage() {}
 
 func (x *Voided) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[31]
+	mi := &file_wire_cell_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3455,7 +3561,7 @@ func (x *Voided) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voided.ProtoReflect.Descriptor instead.
 func (*Voided) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{31}
+	return file_wire_cell_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Voided) GetHome() string {
@@ -3514,7 +3620,7 @@ type SessionRound struct {
 
 func (x *SessionRound) Reset() {
 	*x = SessionRound{}
-	mi := &file_wire_cell_proto_msgTypes[32]
+	mi := &file_wire_cell_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3526,7 +3632,7 @@ func (x *SessionRound) String() string {
 func (*SessionRound) ProtoMessage() {}
 
 func (x *SessionRound) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[32]
+	mi := &file_wire_cell_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3539,7 +3645,7 @@ func (x *SessionRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRound.ProtoReflect.Descriptor instead.
 func (*SessionRound) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{32}
+	return file_wire_cell_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SessionRound) GetSession() uint64 {
@@ -3580,7 +3686,7 @@ type Deal struct {
 
 func (x *Deal) Reset() {
 	*x = Deal{}
-	mi := &file_wire_cell_proto_msgTypes[33]
+	mi := &file_wire_cell_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3592,7 +3698,7 @@ func (x *Deal) String() string {
 func (*Deal) ProtoMessage() {}
 
 func (x *Deal) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[33]
+	mi := &file_wire_cell_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3605,7 +3711,7 @@ func (x *Deal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deal.ProtoReflect.Descriptor instead.
 func (*Deal) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{33}
+	return file_wire_cell_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Deal) GetHeirs() []*Deal_Heir {
@@ -3629,7 +3735,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_wire_cell_proto_msgTypes[34]
+	mi := &file_wire_cell_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3641,7 +3747,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[34]
+	mi := &file_wire_cell_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3654,7 +3760,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{34}
+	return file_wire_cell_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Recall) GetKey() string {
@@ -3705,7 +3811,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_wire_cell_proto_msgTypes[35]
+	mi := &file_wire_cell_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3717,7 +3823,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[35]
+	mi := &file_wire_cell_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3730,7 +3836,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{35}
+	return file_wire_cell_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Claim) GetSession() uint64 {
@@ -3840,14 +3946,17 @@ type SavedRecord struct {
 	// Absent if all of it is empty.
 	Before *Before `protobuf:"bytes,27,opt,name=before,proto3" json:"before,omitempty"`
 	// The sequence of the lease's last write that was refused.
-	Refused       uint64 `protobuf:"varint,28,opt,name=refused,proto3" json:"refused,omitempty"`
+	Refused uint64 `protobuf:"varint,28,opt,name=refused,proto3" json:"refused,omitempty"`
+	// The opening that has yet to send the grant's Answered, and whether a later one has come first.
+	Unanswered    uint64 `protobuf:"fixed64,29,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	Withdrawn     bool   `protobuf:"varint,30,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SavedRecord) Reset() {
 	*x = SavedRecord{}
-	mi := &file_wire_cell_proto_msgTypes[36]
+	mi := &file_wire_cell_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3859,7 +3968,7 @@ func (x *SavedRecord) String() string {
 func (*SavedRecord) ProtoMessage() {}
 
 func (x *SavedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[36]
+	mi := &file_wire_cell_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3872,7 +3981,7 @@ func (x *SavedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedRecord.ProtoReflect.Descriptor instead.
 func (*SavedRecord) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{36}
+	return file_wire_cell_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SavedRecord) GetKey() string {
@@ -4071,6 +4180,20 @@ func (x *SavedRecord) GetRefused() uint64 {
 	return 0
 }
 
+func (x *SavedRecord) GetUnanswered() uint64 {
+	if x != nil {
+		return x.Unanswered
+	}
+	return 0
+}
+
+func (x *SavedRecord) GetWithdrawn() bool {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return false
+}
+
 // Before is what a grant overwrote of a record.
 type Before struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4085,7 +4208,7 @@ type Before struct {
 
 func (x *Before) Reset() {
 	*x = Before{}
-	mi := &file_wire_cell_proto_msgTypes[37]
+	mi := &file_wire_cell_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4097,7 +4220,7 @@ func (x *Before) String() string {
 func (*Before) ProtoMessage() {}
 
 func (x *Before) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[37]
+	mi := &file_wire_cell_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4110,7 +4233,7 @@ func (x *Before) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Before.ProtoReflect.Descriptor instead.
 func (*Before) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{37}
+	return file_wire_cell_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Before) GetPool() string {
@@ -4172,14 +4295,17 @@ type SavedSession struct {
 	// A drain, or its undoing, has reached this attachment itself, and so overrules a moving home's word.
 	DrainHeard bool `protobuf:"varint,20,opt,name=drain_heard,json=drainHeard,proto3" json:"drain_heard,omitempty"`
 	// It drains only because its site is off duty.
-	OffDuty       bool `protobuf:"varint,30,opt,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
+	OffDuty bool `protobuf:"varint,30,opt,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
+	// The latest Operation.opening, and the renewal of the first operation that named it.
+	Opening       uint64 `protobuf:"fixed64,31,opt,name=opening,proto3" json:"opening,omitempty"`
+	OpenedAt      uint64 `protobuf:"varint,32,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SavedSession) Reset() {
 	*x = SavedSession{}
-	mi := &file_wire_cell_proto_msgTypes[38]
+	mi := &file_wire_cell_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4191,7 +4317,7 @@ func (x *SavedSession) String() string {
 func (*SavedSession) ProtoMessage() {}
 
 func (x *SavedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[38]
+	mi := &file_wire_cell_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4204,7 +4330,7 @@ func (x *SavedSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSession.ProtoReflect.Descriptor instead.
 func (*SavedSession) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{38}
+	return file_wire_cell_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SavedSession) GetController() *Controller {
@@ -4326,6 +4452,20 @@ func (x *SavedSession) GetOffDuty() bool {
 	return false
 }
 
+func (x *SavedSession) GetOpening() uint64 {
+	if x != nil {
+		return x.Opening
+	}
+	return 0
+}
+
+func (x *SavedSession) GetOpenedAt() uint64 {
+	if x != nil {
+		return x.OpenedAt
+	}
+	return 0
+}
+
 type SavedCell struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Fence    uint64                 `protobuf:"varint,1,opt,name=fence,proto3" json:"fence,omitempty"`
@@ -4347,7 +4487,7 @@ type SavedCell struct {
 
 func (x *SavedCell) Reset() {
 	*x = SavedCell{}
-	mi := &file_wire_cell_proto_msgTypes[39]
+	mi := &file_wire_cell_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4359,7 +4499,7 @@ func (x *SavedCell) String() string {
 func (*SavedCell) ProtoMessage() {}
 
 func (x *SavedCell) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[39]
+	mi := &file_wire_cell_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4372,7 +4512,7 @@ func (x *SavedCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCell.ProtoReflect.Descriptor instead.
 func (*SavedCell) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{39}
+	return file_wire_cell_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SavedCell) GetFence() uint64 {
@@ -4450,7 +4590,7 @@ type SavedReceipts struct {
 
 func (x *SavedReceipts) Reset() {
 	*x = SavedReceipts{}
-	mi := &file_wire_cell_proto_msgTypes[40]
+	mi := &file_wire_cell_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4462,7 +4602,7 @@ func (x *SavedReceipts) String() string {
 func (*SavedReceipts) ProtoMessage() {}
 
 func (x *SavedReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[40]
+	mi := &file_wire_cell_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4475,7 +4615,7 @@ func (x *SavedReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedReceipts.ProtoReflect.Descriptor instead.
 func (*SavedReceipts) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{40}
+	return file_wire_cell_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SavedReceipts) GetIds() []uint64 {
@@ -4511,7 +4651,7 @@ type Stats_Sample struct {
 
 func (x *Stats_Sample) Reset() {
 	*x = Stats_Sample{}
-	mi := &file_wire_cell_proto_msgTypes[41]
+	mi := &file_wire_cell_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4523,7 +4663,7 @@ func (x *Stats_Sample) String() string {
 func (*Stats_Sample) ProtoMessage() {}
 
 func (x *Stats_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[41]
+	mi := &file_wire_cell_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4536,7 +4676,7 @@ func (x *Stats_Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Sample.ProtoReflect.Descriptor instead.
 func (*Stats_Sample) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{27, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *Stats_Sample) GetKey() string {
@@ -4571,7 +4711,7 @@ type Stats_Lots struct {
 
 func (x *Stats_Lots) Reset() {
 	*x = Stats_Lots{}
-	mi := &file_wire_cell_proto_msgTypes[42]
+	mi := &file_wire_cell_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4583,7 +4723,7 @@ func (x *Stats_Lots) String() string {
 func (*Stats_Lots) ProtoMessage() {}
 
 func (x *Stats_Lots) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[42]
+	mi := &file_wire_cell_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4596,7 +4736,7 @@ func (x *Stats_Lots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Lots.ProtoReflect.Descriptor instead.
 func (*Stats_Lots) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{27, 1}
+	return file_wire_cell_proto_rawDescGZIP(), []int{28, 1}
 }
 
 func (x *Stats_Lots) GetSize() uint32 {
@@ -4651,7 +4791,7 @@ type Stats_Attached struct {
 
 func (x *Stats_Attached) Reset() {
 	*x = Stats_Attached{}
-	mi := &file_wire_cell_proto_msgTypes[43]
+	mi := &file_wire_cell_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4663,7 +4803,7 @@ func (x *Stats_Attached) String() string {
 func (*Stats_Attached) ProtoMessage() {}
 
 func (x *Stats_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[43]
+	mi := &file_wire_cell_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4676,7 +4816,7 @@ func (x *Stats_Attached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Attached.ProtoReflect.Descriptor instead.
 func (*Stats_Attached) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{27, 2}
+	return file_wire_cell_proto_rawDescGZIP(), []int{28, 2}
 }
 
 func (x *Stats_Attached) GetSession() uint64 {
@@ -4751,7 +4891,7 @@ type Stats_Pool struct {
 
 func (x *Stats_Pool) Reset() {
 	*x = Stats_Pool{}
-	mi := &file_wire_cell_proto_msgTypes[44]
+	mi := &file_wire_cell_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4763,7 +4903,7 @@ func (x *Stats_Pool) String() string {
 func (*Stats_Pool) ProtoMessage() {}
 
 func (x *Stats_Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[44]
+	mi := &file_wire_cell_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4776,7 +4916,7 @@ func (x *Stats_Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Pool.ProtoReflect.Descriptor instead.
 func (*Stats_Pool) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{27, 3}
+	return file_wire_cell_proto_rawDescGZIP(), []int{28, 3}
 }
 
 func (x *Stats_Pool) GetName() string {
@@ -4837,7 +4977,7 @@ type Stats_Pool_Room struct {
 
 func (x *Stats_Pool_Room) Reset() {
 	*x = Stats_Pool_Room{}
-	mi := &file_wire_cell_proto_msgTypes[45]
+	mi := &file_wire_cell_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4849,7 +4989,7 @@ func (x *Stats_Pool_Room) String() string {
 func (*Stats_Pool_Room) ProtoMessage() {}
 
 func (x *Stats_Pool_Room) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[45]
+	mi := &file_wire_cell_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4862,7 +5002,7 @@ func (x *Stats_Pool_Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Pool_Room.ProtoReflect.Descriptor instead.
 func (*Stats_Pool_Room) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{27, 3, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{28, 3, 0}
 }
 
 func (x *Stats_Pool_Room) GetSite() string {
@@ -4925,7 +5065,7 @@ type Deal_Heir struct {
 
 func (x *Deal_Heir) Reset() {
 	*x = Deal_Heir{}
-	mi := &file_wire_cell_proto_msgTypes[46]
+	mi := &file_wire_cell_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4937,7 +5077,7 @@ func (x *Deal_Heir) String() string {
 func (*Deal_Heir) ProtoMessage() {}
 
 func (x *Deal_Heir) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[46]
+	mi := &file_wire_cell_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4950,7 +5090,7 @@ func (x *Deal_Heir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deal_Heir.ProtoReflect.Descriptor instead.
 func (*Deal_Heir) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{33, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{34, 0}
 }
 
 func (x *Deal_Heir) GetSession() uint64 {
@@ -4977,7 +5117,7 @@ type SavedSession_Notice struct {
 
 func (x *SavedSession_Notice) Reset() {
 	*x = SavedSession_Notice{}
-	mi := &file_wire_cell_proto_msgTypes[47]
+	mi := &file_wire_cell_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4989,7 +5129,7 @@ func (x *SavedSession_Notice) String() string {
 func (*SavedSession_Notice) ProtoMessage() {}
 
 func (x *SavedSession_Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[47]
+	mi := &file_wire_cell_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5002,7 +5142,7 @@ func (x *SavedSession_Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSession_Notice.ProtoReflect.Descriptor instead.
 func (*SavedSession_Notice) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{38, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{39, 0}
 }
 
 func (x *SavedSession_Notice) GetPosition() uint64 {
@@ -5033,7 +5173,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\bkeep_all\x18\x04 \x01(\bR\akeepAll\x12&\n" +
 	"\x04deal\x18\x05 \x01(\v2\x12.kestrel.wire.DealR\x04deal\x12.\n" +
 	"\arecalls\x18\x06 \x03(\v2\x14.kestrel.wire.RecallR\arecalls\x122\n" +
-	"\bshortage\x18\a \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\"\xc1\x05\n" +
+	"\bshortage\x18\a \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\"\x91\x06\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x14\n" +
@@ -5051,8 +5191,10 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05drain\x18\r \x01(\v2\x13.kestrel.wire.DrainH\x00R\x05drain\x122\n" +
 	"\badd_home\x18\x0e \x01(\v2\x15.kestrel.wire.AddHomeH\x00R\aaddHome\x12,\n" +
 	"\x04move\x18\x0f \x01(\v2\x16.kestrel.wire.MoveStepH\x00R\x04move\x12>\n" +
-	"\fraise_fences\x18\x10 \x01(\v2\x19.kestrel.wire.RaiseFencesH\x00R\vraiseFences\x12\x18\n" +
-	"\arenewal\x18\x11 \x01(\x04R\arenewalB\x06\n" +
+	"\fraise_fences\x18\x10 \x01(\v2\x19.kestrel.wire.RaiseFencesH\x00R\vraiseFences\x124\n" +
+	"\banswered\x18\x13 \x01(\v2\x16.kestrel.wire.AnsweredH\x00R\banswered\x12\x18\n" +
+	"\arenewal\x18\x11 \x01(\x04R\arenewal\x12\x18\n" +
+	"\aopening\x18\x12 \x01(\x06R\aopeningB\x06\n" +
 	"\x04kind\"=\n" +
 	"\x05Write\x124\n" +
 	"\tmutations\x18\x01 \x03(\v2\x16.kestrel.wire.MutationR\tmutations\"\xf1\x01\n" +
@@ -5073,7 +5215,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x03 \x01(\rR\x05ttlMs\x12\x12\n" +
 	"\x04pool\x18\x04 \x01(\tR\x04pool\x12\x1a\n" +
 	"\bfailback\x18\x05 \x01(\bR\bfailback\x12\x1a\n" +
-	"\bprefixes\x18\x06 \x03(\tR\bprefixes\"\xae\x02\n" +
+	"\bprefixes\x18\x06 \x03(\tR\bprefixes\"\xce\x02\n" +
 	"\aAcquire\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\bR\x05queue\x12\x16\n" +
@@ -5088,7 +5230,13 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04date\x18\t \x01(\x04R\x04date\x12\x1d\n" +
 	"\n" +
 	"keep_fence\x18\n" +
-	" \x01(\x04R\tkeepFence\"H\n" +
+	" \x01(\x04R\tkeepFence\x12\x1e\n" +
+	"\n" +
+	"unnumbered\x18\v \x01(\bR\n" +
+	"unnumbered\"6\n" +
+	"\bAnswered\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\aacquire\x18\x02 \x01(\x06R\aacquire\"H\n" +
 	"\x06Cancel\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aacquire\x18\x02 \x01(\x06R\aacquire\x12\x12\n" +
@@ -5154,7 +5302,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04THAW\x10\x05\x12\v\n" +
 	"\aRESTORE\x10\x06\"9\n" +
 	"\aResults\x12.\n" +
-	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xf6\x03\n" +
+	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xc3\x04\n" +
 	"\x06Result\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
@@ -5175,7 +5323,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05epoch\x18\x0e \x01(\x04R\x05epoch\x12-\n" +
 	"\x05homes\x18\x0f \x03(\v2\x17.kestrel.wire.HomeStateR\x05homes\x12\x16\n" +
 	"\x06frozen\x18\x10 \x01(\x04R\x06frozen\x12\x12\n" +
-	"\x04late\x18\x11 \x01(\bR\x04late\"\x9a\x03\n" +
+	"\x04late\x18\x11 \x01(\bR\x04late\x121\n" +
+	"\twithdrawn\x18\x12 \x03(\v2\x13.kestrel.wire.GrantR\twithdrawn\x12\x18\n" +
+	"\abarrier\x18\x13 \x01(\x04R\abarrier\"\x9a\x03\n" +
 	"\x05Grant\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.kestrel.wire.Grant.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -5399,7 +5549,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06bundle\x18\x06 \x01(\tR\x06bundle\x12\x1a\n" +
 	"\bexisting\x18\a \x01(\bR\bexisting\x12\x16\n" +
 	"\x06recall\x18\b \x01(\bR\x06recall\x12\x12\n" +
-	"\x04heir\x18\t \x01(\bR\x04heir\"\xc0\x06\n" +
+	"\x04heir\x18\t \x01(\bR\x04heir\"\xfe\x06\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -5433,7 +5583,11 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\aepisode\x18\x19 \x01(\x04R\aepisode\x12\x1a\n" +
 	"\btogether\x18\x1a \x01(\bR\btogether\x12,\n" +
 	"\x06before\x18\x1b \x01(\v2\x14.kestrel.wire.BeforeR\x06before\x12\x18\n" +
-	"\arefused\x18\x1c \x01(\x04R\arefusedB\x0e\n" +
+	"\arefused\x18\x1c \x01(\x04R\arefused\x12\x1e\n" +
+	"\n" +
+	"unanswered\x18\x1d \x01(\x06R\n" +
+	"unanswered\x12\x1c\n" +
+	"\twithdrawn\x18\x1e \x01(\bR\twithdrawnB\x0e\n" +
 	"\f_value_bytes\"\x87\x01\n" +
 	"\x06Before\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x16\n" +
@@ -5441,7 +5595,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06bundle\x18\x03 \x01(\tR\x06bundle\x12\x1a\n" +
 	"\bacquired\x18\x04 \x01(\x06R\bacquired\x12\x1d\n" +
 	"\n" +
-	"last_owner\x18\x05 \x01(\x06R\tlastOwner\"\x80\x05\n" +
+	"last_owner\x18\x05 \x01(\x06R\tlastOwner\"\xb7\x05\n" +
 	"\fSavedSession\x128\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
@@ -5466,7 +5620,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x0etotal_capacity\x18\x0e \x01(\rR\rtotalCapacity\x12\x1f\n" +
 	"\vdrain_heard\x18\x14 \x01(\bR\n" +
 	"drainHeard\x12\x19\n" +
-	"\boff_duty\x18\x1e \x01(\bR\aoffDuty\x1aO\n" +
+	"\boff_duty\x18\x1e \x01(\bR\aoffDuty\x12\x18\n" +
+	"\aopening\x18\x1f \x01(\x06R\aopening\x12\x1b\n" +
+	"\topened_at\x18  \x01(\x04R\bopenedAt\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
 	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\x9a\x02\n" +
@@ -5521,7 +5677,7 @@ func file_wire_cell_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_cell_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_wire_cell_proto_goTypes = []any{
 	(Code)(0),                   // 0: kestrel.wire.Code
 	(MoveStep_Step)(0),          // 1: kestrel.wire.MoveStep.Step
@@ -5534,123 +5690,126 @@ var file_wire_cell_proto_goTypes = []any{
 	(*Mutation)(nil),            // 8: kestrel.wire.Mutation
 	(*Controller)(nil),          // 9: kestrel.wire.Controller
 	(*Acquire)(nil),             // 10: kestrel.wire.Acquire
-	(*Cancel)(nil),              // 11: kestrel.wire.Cancel
-	(*Release)(nil),             // 12: kestrel.wire.Release
-	(*Attach)(nil),              // 13: kestrel.wire.Attach
-	(*Detach)(nil),              // 14: kestrel.wire.Detach
-	(*Revoke)(nil),              // 15: kestrel.wire.Revoke
-	(*Drain)(nil),               // 16: kestrel.wire.Drain
-	(*AddHome)(nil),             // 17: kestrel.wire.AddHome
-	(*RaiseFences)(nil),         // 18: kestrel.wire.RaiseFences
-	(*MoveStep)(nil),            // 19: kestrel.wire.MoveStep
-	(*Results)(nil),             // 20: kestrel.wire.Results
-	(*Result)(nil),              // 21: kestrel.wire.Result
-	(*Grant)(nil),               // 22: kestrel.wire.Grant
-	(*Query)(nil),               // 23: kestrel.wire.Query
-	(*ListQuery)(nil),           // 24: kestrel.wire.ListQuery
-	(*StreamQuery)(nil),         // 25: kestrel.wire.StreamQuery
-	(*WatchQuery)(nil),          // 26: kestrel.wire.WatchQuery
-	(*StatsQuery)(nil),          // 27: kestrel.wire.StatsQuery
-	(*ExportQuery)(nil),         // 28: kestrel.wire.ExportQuery
-	(*Answer)(nil),              // 29: kestrel.wire.Answer
-	(*Record)(nil),              // 30: kestrel.wire.Record
-	(*Event)(nil),               // 31: kestrel.wire.Event
-	(*Stats)(nil),               // 32: kestrel.wire.Stats
-	(*HomeState)(nil),           // 33: kestrel.wire.HomeState
-	(*ExportPage)(nil),          // 34: kestrel.wire.ExportPage
-	(*MovedSession)(nil),        // 35: kestrel.wire.MovedSession
-	(*Voided)(nil),              // 36: kestrel.wire.Voided
-	(*SessionRound)(nil),        // 37: kestrel.wire.SessionRound
-	(*Deal)(nil),                // 38: kestrel.wire.Deal
-	(*Recall)(nil),              // 39: kestrel.wire.Recall
-	(*Claim)(nil),               // 40: kestrel.wire.Claim
-	(*SavedRecord)(nil),         // 41: kestrel.wire.SavedRecord
-	(*Before)(nil),              // 42: kestrel.wire.Before
-	(*SavedSession)(nil),        // 43: kestrel.wire.SavedSession
-	(*SavedCell)(nil),           // 44: kestrel.wire.SavedCell
-	(*SavedReceipts)(nil),       // 45: kestrel.wire.SavedReceipts
-	(*Stats_Sample)(nil),        // 46: kestrel.wire.Stats.Sample
-	(*Stats_Lots)(nil),          // 47: kestrel.wire.Stats.Lots
-	(*Stats_Attached)(nil),      // 48: kestrel.wire.Stats.Attached
-	(*Stats_Pool)(nil),          // 49: kestrel.wire.Stats.Pool
-	(*Stats_Pool_Room)(nil),     // 50: kestrel.wire.Stats.Pool.Room
-	(*Deal_Heir)(nil),           // 51: kestrel.wire.Deal.Heir
-	(*SavedSession_Notice)(nil), // 52: kestrel.wire.SavedSession.Notice
-	(*Shortage)(nil),            // 53: kestrel.wire.Shortage
-	(*Episode)(nil),             // 54: kestrel.wire.Episode
+	(*Answered)(nil),            // 11: kestrel.wire.Answered
+	(*Cancel)(nil),              // 12: kestrel.wire.Cancel
+	(*Release)(nil),             // 13: kestrel.wire.Release
+	(*Attach)(nil),              // 14: kestrel.wire.Attach
+	(*Detach)(nil),              // 15: kestrel.wire.Detach
+	(*Revoke)(nil),              // 16: kestrel.wire.Revoke
+	(*Drain)(nil),               // 17: kestrel.wire.Drain
+	(*AddHome)(nil),             // 18: kestrel.wire.AddHome
+	(*RaiseFences)(nil),         // 19: kestrel.wire.RaiseFences
+	(*MoveStep)(nil),            // 20: kestrel.wire.MoveStep
+	(*Results)(nil),             // 21: kestrel.wire.Results
+	(*Result)(nil),              // 22: kestrel.wire.Result
+	(*Grant)(nil),               // 23: kestrel.wire.Grant
+	(*Query)(nil),               // 24: kestrel.wire.Query
+	(*ListQuery)(nil),           // 25: kestrel.wire.ListQuery
+	(*StreamQuery)(nil),         // 26: kestrel.wire.StreamQuery
+	(*WatchQuery)(nil),          // 27: kestrel.wire.WatchQuery
+	(*StatsQuery)(nil),          // 28: kestrel.wire.StatsQuery
+	(*ExportQuery)(nil),         // 29: kestrel.wire.ExportQuery
+	(*Answer)(nil),              // 30: kestrel.wire.Answer
+	(*Record)(nil),              // 31: kestrel.wire.Record
+	(*Event)(nil),               // 32: kestrel.wire.Event
+	(*Stats)(nil),               // 33: kestrel.wire.Stats
+	(*HomeState)(nil),           // 34: kestrel.wire.HomeState
+	(*ExportPage)(nil),          // 35: kestrel.wire.ExportPage
+	(*MovedSession)(nil),        // 36: kestrel.wire.MovedSession
+	(*Voided)(nil),              // 37: kestrel.wire.Voided
+	(*SessionRound)(nil),        // 38: kestrel.wire.SessionRound
+	(*Deal)(nil),                // 39: kestrel.wire.Deal
+	(*Recall)(nil),              // 40: kestrel.wire.Recall
+	(*Claim)(nil),               // 41: kestrel.wire.Claim
+	(*SavedRecord)(nil),         // 42: kestrel.wire.SavedRecord
+	(*Before)(nil),              // 43: kestrel.wire.Before
+	(*SavedSession)(nil),        // 44: kestrel.wire.SavedSession
+	(*SavedCell)(nil),           // 45: kestrel.wire.SavedCell
+	(*SavedReceipts)(nil),       // 46: kestrel.wire.SavedReceipts
+	(*Stats_Sample)(nil),        // 47: kestrel.wire.Stats.Sample
+	(*Stats_Lots)(nil),          // 48: kestrel.wire.Stats.Lots
+	(*Stats_Attached)(nil),      // 49: kestrel.wire.Stats.Attached
+	(*Stats_Pool)(nil),          // 50: kestrel.wire.Stats.Pool
+	(*Stats_Pool_Room)(nil),     // 51: kestrel.wire.Stats.Pool.Room
+	(*Deal_Heir)(nil),           // 52: kestrel.wire.Deal.Heir
+	(*SavedSession_Notice)(nil), // 53: kestrel.wire.SavedSession.Notice
+	(*Shortage)(nil),            // 54: kestrel.wire.Shortage
+	(*Episode)(nil),             // 55: kestrel.wire.Episode
 }
 var file_wire_cell_proto_depIdxs = []int32{
 	6,  // 0: kestrel.wire.Command.operations:type_name -> kestrel.wire.Operation
-	37, // 1: kestrel.wire.Command.expire:type_name -> kestrel.wire.SessionRound
-	37, // 2: kestrel.wire.Command.keep:type_name -> kestrel.wire.SessionRound
-	38, // 3: kestrel.wire.Command.deal:type_name -> kestrel.wire.Deal
-	39, // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
-	53, // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
+	38, // 1: kestrel.wire.Command.expire:type_name -> kestrel.wire.SessionRound
+	38, // 2: kestrel.wire.Command.keep:type_name -> kestrel.wire.SessionRound
+	39, // 3: kestrel.wire.Command.deal:type_name -> kestrel.wire.Deal
+	40, // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
+	54, // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
 	7,  // 6: kestrel.wire.Operation.write:type_name -> kestrel.wire.Write
 	10, // 7: kestrel.wire.Operation.acquire:type_name -> kestrel.wire.Acquire
-	11, // 8: kestrel.wire.Operation.cancel:type_name -> kestrel.wire.Cancel
-	12, // 9: kestrel.wire.Operation.release:type_name -> kestrel.wire.Release
-	13, // 10: kestrel.wire.Operation.attach:type_name -> kestrel.wire.Attach
-	14, // 11: kestrel.wire.Operation.detach:type_name -> kestrel.wire.Detach
-	15, // 12: kestrel.wire.Operation.revoke:type_name -> kestrel.wire.Revoke
-	16, // 13: kestrel.wire.Operation.drain:type_name -> kestrel.wire.Drain
-	17, // 14: kestrel.wire.Operation.add_home:type_name -> kestrel.wire.AddHome
-	19, // 15: kestrel.wire.Operation.move:type_name -> kestrel.wire.MoveStep
-	18, // 16: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
-	8,  // 17: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
-	9,  // 18: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
-	8,  // 19: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
-	9,  // 20: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
-	1,  // 21: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
-	34, // 22: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
-	21, // 23: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
-	0,  // 24: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
-	22, // 25: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
-	33, // 26: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
-	33, // 27: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
-	2,  // 28: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
-	24, // 29: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
-	25, // 30: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
-	26, // 31: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
-	27, // 32: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
-	28, // 33: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
-	0,  // 34: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
-	33, // 35: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
-	30, // 36: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
-	22, // 37: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
-	31, // 38: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
-	32, // 39: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
-	34, // 40: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
-	3,  // 41: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
-	30, // 42: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
-	33, // 43: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
-	49, // 44: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
-	48, // 45: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
-	54, // 46: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
-	4,  // 47: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
-	41, // 48: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
-	36, // 49: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
-	35, // 50: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
-	9,  // 51: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
-	51, // 52: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
-	9,  // 53: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
-	40, // 54: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
-	40, // 55: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
-	42, // 56: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
-	9,  // 57: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	52, // 58: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	53, // 59: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
-	9,  // 60: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	46, // 61: kestrel.wire.Stats.Attached.samples:type_name -> kestrel.wire.Stats.Sample
-	50, // 62: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	46, // 63: kestrel.wire.Stats.Pool.samples:type_name -> kestrel.wire.Stats.Sample
-	47, // 64: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
-	22, // 65: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	12, // 8: kestrel.wire.Operation.cancel:type_name -> kestrel.wire.Cancel
+	13, // 9: kestrel.wire.Operation.release:type_name -> kestrel.wire.Release
+	14, // 10: kestrel.wire.Operation.attach:type_name -> kestrel.wire.Attach
+	15, // 11: kestrel.wire.Operation.detach:type_name -> kestrel.wire.Detach
+	16, // 12: kestrel.wire.Operation.revoke:type_name -> kestrel.wire.Revoke
+	17, // 13: kestrel.wire.Operation.drain:type_name -> kestrel.wire.Drain
+	18, // 14: kestrel.wire.Operation.add_home:type_name -> kestrel.wire.AddHome
+	20, // 15: kestrel.wire.Operation.move:type_name -> kestrel.wire.MoveStep
+	19, // 16: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
+	11, // 17: kestrel.wire.Operation.answered:type_name -> kestrel.wire.Answered
+	8,  // 18: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
+	9,  // 19: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
+	8,  // 20: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
+	9,  // 21: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
+	1,  // 22: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
+	35, // 23: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
+	22, // 24: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
+	0,  // 25: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
+	23, // 26: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
+	34, // 27: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
+	34, // 28: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
+	23, // 29: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
+	2,  // 30: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
+	25, // 31: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
+	26, // 32: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
+	27, // 33: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
+	28, // 34: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
+	29, // 35: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
+	0,  // 36: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
+	34, // 37: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
+	31, // 38: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
+	23, // 39: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
+	32, // 40: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
+	33, // 41: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
+	35, // 42: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
+	3,  // 43: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
+	31, // 44: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
+	34, // 45: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
+	50, // 46: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
+	49, // 47: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
+	55, // 48: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
+	4,  // 49: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
+	42, // 50: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
+	37, // 51: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
+	36, // 52: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
+	9,  // 53: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
+	52, // 54: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	9,  // 55: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
+	41, // 56: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
+	41, // 57: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
+	43, // 58: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
+	9,  // 59: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	53, // 60: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	54, // 61: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	9,  // 62: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	47, // 63: kestrel.wire.Stats.Attached.samples:type_name -> kestrel.wire.Stats.Sample
+	51, // 64: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	47, // 65: kestrel.wire.Stats.Pool.samples:type_name -> kestrel.wire.Stats.Sample
+	48, // 66: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	23, // 67: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }
@@ -5672,10 +5831,11 @@ func file_wire_cell_proto_init() {
 		(*Operation_AddHome)(nil),
 		(*Operation_Move)(nil),
 		(*Operation_RaiseFences)(nil),
+		(*Operation_Answered)(nil),
 	}
 	file_wire_cell_proto_msgTypes[3].OneofWrappers = []any{}
-	file_wire_cell_proto_msgTypes[8].OneofWrappers = []any{}
-	file_wire_cell_proto_msgTypes[18].OneofWrappers = []any{
+	file_wire_cell_proto_msgTypes[9].OneofWrappers = []any{}
+	file_wire_cell_proto_msgTypes[19].OneofWrappers = []any{
 		(*Query_Get)(nil),
 		(*Query_List)(nil),
 		(*Query_Stream)(nil),
@@ -5683,14 +5843,14 @@ func file_wire_cell_proto_init() {
 		(*Query_Stats)(nil),
 		(*Query_Export)(nil),
 	}
-	file_wire_cell_proto_msgTypes[36].OneofWrappers = []any{}
+	file_wire_cell_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cell_proto_rawDesc), len(file_wire_cell_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

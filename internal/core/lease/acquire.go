@@ -31,10 +31,24 @@ func (s *State) acquire(operation *wire.Operation, h *home, acquire *wire.Acquir
 	if s.current() {
 		result.Epoch = h.Epoch
 	}
+	if acquire.Unnumbered && c.left(operation) {
+		result.Code, result.AskAgain, result.Detail = wire.Code_CANCELLED, true, "the session has been opened again"
+		return result
+	}
+	if s.takeRecord(operation, h, c, result); acquire.Unnumbered && result.Grant != nil {
+		r := s.records[acquire.Key]
+		s.reindex(r, func() { r.unanswered = operation.Opening })
+	}
+	return result
+}
+
+// takeRecord grants a record, or queues for it, and completes the result.
+func (s *State) takeRecord(operation *wire.Operation, h *home, c *session, result *wire.Result) {
+	acquire := operation.GetAcquire()
 	mine := waiter{claim: claim{c, operation.Id}, existing: acquire.Existing, recall: acquire.Recall, heir: acquire.Heir}
 	if len(acquire.Create) > 0 {
 		s.createWhole(h, acquire, mine.claim, result)
-		return result
+		return
 	}
 	r := s.records[acquire.Key]
 	if r == nil {
@@ -60,7 +74,6 @@ func (s *State) acquire(operation *wire.Operation, h *home, acquire *wire.Acquir
 		s.grantLabelled(r, mine.claim, acquired, acquire.Bundle)
 		result.Grant = &wire.Grant{Fence: uint64(r.fence)}
 	}
-	return result
 }
 
 // keepLease makes a lot's owner its origin, as an acquire would have.

@@ -62,6 +62,8 @@ func homeOf(operation *wire.Operation) (string, error) {
 		return limits.Home(kind.Acquire.GetKey())
 	case *wire.Operation_Cancel:
 		return limits.Home(kind.Cancel.GetKey())
+	case *wire.Operation_Answered:
+		return limits.Home(kind.Answered.GetKey())
 	case *wire.Operation_Release:
 		return limits.Home(kind.Release.GetKey())
 	case *wire.Operation_Revoke:
@@ -78,6 +80,8 @@ func (s *State) dispatch(operation *wire.Operation, h *home) *wire.Result {
 		return s.acquire(operation, h, kind.Acquire)
 	case *wire.Operation_Cancel:
 		return s.cancel(SessionID(operation.Session), h, kind.Cancel)
+	case *wire.Operation_Answered:
+		return s.answered(SessionID(operation.Session), kind.Answered)
 	case *wire.Operation_Release:
 		return s.release(operation, kind.Release)
 	case *wire.Operation_Revoke:
@@ -99,10 +103,15 @@ func (s *State) dispatch(operation *wire.Operation, h *home) *wire.Result {
 }
 
 // complete adds to a result what receipts leave out: the value that comes with a grant, the
-// places in a home's queues, and the homes that a drain has counted.
+// places in a home's queues, withdrawn grants, and the homes that a drain has counted.
 func (s *State) complete(operation *wire.Operation, result *wire.Result) *wire.Result {
 	if c, home := s.sessions[SessionID(operation.Session)], operation.GetAttach().GetHome(); c != nil && home != "" {
 		result.Waiting = c.waitingIn(home)
+	}
+	if result.Attachment != 0 {
+		if c := s.sessions[SessionID(operation.Session)]; c != nil && c.Attachment == result.Attachment {
+			result.Withdrawn, result.Barrier = c.withdrawnGrants(), c.Barrier
+		}
 	}
 	if drain := operation.GetDrain(); drain.GetController()+drain.GetSite() != "" && result.Code == wire.Code_OK && s.current() {
 		s.countDrained(drain, result)
@@ -111,7 +120,7 @@ func (s *State) complete(operation *wire.Operation, result *wire.Result) *wire.R
 		return result
 	}
 	r := s.records[operation.GetAcquire().GetKey()]
-	if r == nil || !r.held() || r.fence != Fence(result.Grant.Fence) {
+	if r == nil || !r.held() || r.withdrawn || r.fence != Fence(result.Grant.Fence) {
 		return failure(wire.Code_UNKNOWN, "the lease that this request was granted has ended or is moving")
 	}
 	result.Grant = s.describeGrant(r)

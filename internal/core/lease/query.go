@@ -256,7 +256,7 @@ func (s *State) stream(query *wire.StreamQuery) (*wire.Answer, bool) {
 		return r.owner.session == c && r.position >= earlier.position && !r.quiet
 	}}
 	c.records.AscendGreaterOrEqual(&record{position: query.After + 1}, func(r *record) bool {
-		if r.quiet {
+		if r.quiet || r.withdrawn {
 			if skipped++; skipped == maxScanned && r.position < c.Newest {
 				noticesBefore(r.position)
 				answer.Position, answer.More = r.position, true

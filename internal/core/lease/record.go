@@ -39,6 +39,8 @@ type record struct {
 	acquired uint64
 	// before is what that acquire overwrote, while the record is provisional. It is never changed in place.
 	before *wire.Before
+	// unanswered is the opening that has yet to pass the grant to the owner, or zero.
+	unanswered uint64
 	// episode is the one in which the record left its last owner, until it has found its place.
 	episode *episode
 
@@ -50,6 +52,9 @@ type record struct {
 	// provisional says that nobody has written since the last acquire, whose cancel would therefore put
 	// back what it overwrote. Before 0.5.0 only an empty pool was put back.
 	provisional bool
+
+	// withdrawn says that the owner has been told that its unanswered lease is over.
+	withdrawn bool
 
 	unsaved, removed bool
 	// size is that of the value.
@@ -267,6 +272,7 @@ func (s *State) disown(r *record) {
 		}
 	}
 	r.owner, r.recalled, r.inherited, r.together = claim{}, false, false, false
+	r.unanswered, r.withdrawn = 0, false
 }
 
 // vacate ends the lease. The record goes to the first in the queue, or else waits for an heir if

@@ -3,7 +3,6 @@ package lease
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -37,7 +36,8 @@ type session struct {
 	episode *episode
 	// records is ordered by position.
 	records *recordTree
-	waits   map[*record]struct{}
+	// waits holds the records for which it is queued, and unanswered those whose grants it may not have had.
+	waits, unanswered map[*record]struct{}
 
 	held, inherited, recalled int
 	noticeBytes               int
@@ -59,7 +59,7 @@ func newSession(id SessionID, saved *wire.SavedSession) *session {
 			Site: saved.Controller.GetSite(), Pool: saved.Controller.GetPool(),
 		},
 		records: btree.NewG(treeDegree, func(a, b *record) bool { return a.position < b.position }),
-		waits:   map[*record]struct{}{},
+		waits:   map[*record]struct{}{}, unanswered: map[*record]struct{}{},
 	}
 }
 
@@ -124,6 +124,11 @@ func (c *session) count(r *record, delta int) {
 	if r.recalled {
 		c.recalled += delta
 	}
+	if r.unanswered != 0 && delta > 0 {
+		c.unanswered[r] = struct{}{}
+	} else if r.unanswered != 0 {
+		delete(c.unanswered, r)
+	}
 }
 
 func checkController(id SessionID, controller *wire.Controller) error {
@@ -156,6 +161,7 @@ func (s *State) attach(operation *wire.Operation, controller *wire.Controller) (
 		c.Renewal = operation.Renewal
 		s.recertify(c, controller.Prefixes)
 	}
+	s.noteOpening(c, operation)
 	return c, &wire.Result{Attachment: c.Attachment, Fresh: fresh, Newest: c.Newest}
 }
 
@@ -215,9 +221,7 @@ func (s *State) recertify(c *session, prefixes []string) {
 }
 
 // awaited lists in key order the records for which the session is queued.
-func (c *session) awaited() []*record {
-	return slices.SortedFunc(maps.Keys(c.waits), func(a, b *record) int { return strings.Compare(a.key, b.key) })
-}
+func (c *session) awaited() []*record { return inKeyOrder(c.waits) }
 
 func (s *State) admit(id SessionID, controller *wire.Controller, identity string) *session {
 	c := newSession(id, detached(&wire.SavedSession{Controller: controller, Identity: identity, Attachment: s.index, Round: s.index}))

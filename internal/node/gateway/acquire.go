@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"math/rand/v2"
+	"time"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/node/route"
@@ -33,6 +34,7 @@ func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish f
 	body.Kind = &wire.Operation_Acquire{Acquire: &wire.Acquire{
 		Key: request.Key, Queue: request.Queue, Bundle: request.Bundle, Controller: s.certified.Load(),
 		Existing: request.IfExists, Recall: request.Recall, Create: created, Heir: s.hasCapacity(), Date: date, KeepFence: request.KeepFence,
+		Unnumbered: request.RequestId == 0,
 	}}
 	return s.attaching(&route.Operation{Body: body, Home: home}, true, func(l *link, result *wire.Result, err error) {
 		var response *kestrelv1.AcquireResponse
@@ -44,6 +46,9 @@ func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish f
 			response.Epoch = max(result.Epoch, result.Grant.GetEpoch())
 			if result.Grant != nil {
 				response.Grant = s.askedGrant(result.Grant)
+			}
+			if result.Grant != nil && request.RequestId == 0 && body.Opening == s.opening.Load() {
+				s.answers = append(s.answers, answer{&wire.Answered{Key: request.Key, Acquire: requestID ^ who.mask}, time.Now()})
 			}
 		} else if request.RequestId == 0 && asFailure(err).detail.Reason == kestrelv1.Failure_UNKNOWN {
 			// This caller could not cancel the request itself. One that chose the ID must, because it

@@ -131,8 +131,9 @@ func (s *session) renew(request *kestrelv1.RenewRequest) error {
 	}
 	s.adjustOffers(now)
 	for _, l := range s.links {
-		s.declarePrefixes(l)
+		s.declare(l)
 	}
+	s.confirmAnswers(now)
 	return nil
 }
 

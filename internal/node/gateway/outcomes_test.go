@@ -1,7 +1,9 @@
 package gateway_test
 
 import (
+	"cmp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,6 +11,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/net/transport/transporttest"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -59,4 +62,42 @@ func TestAnAcquireGetsItsValueWhileAnotherConnectionHasFewerPrefixes(t *testing.
 		}
 	}
 	require.Equal(t, "saved", string((<-answers).GetGrant().GetValue()))
+}
+
+func TestAnUnnumberedGrantWhoseAnswerMayBeLostDoesNotOutliveItsOpening(t *testing.T) {
+	c := newCluster(t)
+	first, second := c.api("r0-s1", auth.Anyone), c.api("r1-s1", auth.Anyone)
+	open := &kestrelv1.OpenSessionRequest{Session: "a token of enough bytes", Name: "shell", Site: "r0-s1", TtlMs: 5000}
+	_, err := first.OpenSession(c.ctx, open)
+	require.NoError(t, err)
+	sequence := uint64(0)
+	renew := func(api kestrelv1.OwnershipClient) {
+		sequence++
+		_, _ = api.Renew(c.ctx, &kestrelv1.RenewRequest{Session: open.Session, Sequence: sequence})
+	}
+	owner := func(key string) string {
+		got, _ := second.Get(c.ctx, &kestrelv1.GetRequest{Key: key})
+		return cmp.Or(got.GetRecord(), &kestrelv1.Record{Owner: "unknown"}).Owner
+	}
+	_, err = first.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: open.Session, Key: "east/kept"})
+	require.NoError(t, err)
+	for range 3 {
+		time.Sleep(limits.RenewalPeriod)
+		renew(first)
+	}
+	lost, err := first.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: open.Session, Key: "east/lost"})
+	require.NoError(t, err)
+	open.Cursors = []*kestrelv1.Cursor{lost.Cursor}
+	_, err = second.OpenSession(c.ctx, open)
+	require.NoError(t, err)
+	carried := time.Now()
+	events, err := second.Events(c.ctx, &kestrelv1.EventsRequest{Session: open.Session})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { renew(second); return owner("east/lost") == "" }, patience, limits.RenewalPeriod)
+	require.Greater(t, time.Since(carried), 5*time.Second, "the caller may have had the grant")
+	require.Equal(t, "shell@r0-s1", owner("east/kept"))
+	page, err := events.Recv()
+	require.NoError(t, err)
+	require.Equal(t, kestrelv1.SessionEvent_REVOKED, page.Events[0].Kind)
+	require.Equal(t, lost.Grant.Fence, page.Events[0].Grant.Fence)
 }

@@ -46,10 +46,10 @@ func (s *session) mayHold(key string) bool {
 	return len(prefixes) == 0 || slices.ContainsFunc(prefixes, func(prefix string) bool { return limits.Covers(prefix, key) })
 }
 
-// declarePrefixes tells the session's prefixes to a cell that may know older ones.
-func (s *session) declarePrefixes(l *link) {
+// declare tells the session's prefixes and opening to a cell that may know older ones.
+func (s *session) declare(l *link) {
 	certified := s.certified.Load()
-	if l.declared == certified || len(certified.Prefixes) == 0 || !l.attached() || l.declaring || l.adjusting || l.attaching > 0 || !s.live(time.Now()) {
+	if l.declared == certified || !l.attached() || l.declaring || l.adjusting || l.attaching > 0 || !s.live(time.Now()) {
 		return
 	}
 	l.declaring = true

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,7 +36,7 @@ type link struct {
 	carried, claimed bool
 	// abandoned says that the client has been told that the attachment is over, and the cell has not.
 	abandoned bool
-	// declared is the description that the cell is known to have had from this node.
+	// declared is the description that the cell is known to have had from this opening.
 	declared  *wire.Controller
 	declaring bool
 
@@ -44,6 +45,8 @@ type link struct {
 	sequence, barrier uint64
 	withheld          confirmed
 	news              bool
+	// leastBarrier is one that the leader has named, and that other voters may not know yet.
+	leastBarrier uint64
 
 	// delivered is how far the client has been sent the cell's events, and newest how far they go.
 	delivered, newest uint64
@@ -72,6 +75,8 @@ type session struct {
 	certified atomic.Pointer[wire.Controller]
 	renewal   atomic.Uint64
 	certifier certifier
+	// opening tells the last OpenSession here from all others.
+	opening atomic.Uint64
 	// guest is set while the session is only renewed here, and served by another node.
 	guest atomic.Bool
 	// unverified counts the links that are carried.
@@ -94,6 +99,9 @@ type session struct {
 	briefRepeats      bool
 	// pages is the events that wait to be sent, at most one answer for each link.
 	pages []page
+	// answers has yet to be confirmed to the cells, and withdrawn holds the acquires that are about to be cancelled.
+	answers   []answer
+	withdrawn map[uint64]bool
 
 	capacity int
 	draining bool
@@ -109,7 +117,7 @@ type session struct {
 func newSession(server *Server, who caller, controller *wire.Controller, mark incarnation) *session {
 	s := &session{
 		server: server, who: who, controller: controller, incarnation: mark, openedAt: time.Now(), renewedAt: time.Now(),
-		links: map[group.ID]*link{}, moves: map[string]*move{},
+		links: map[group.ID]*link{}, moves: map[string]*move{}, withdrawn: map[uint64]bool{},
 	}
 	s.certify(who)
 	// The session outlives the connection, and must not keep its buffers.
@@ -141,6 +149,10 @@ func (s *session) resume(request *kestrelv1.OpenSessionRequest) {
 	defer s.unlock()
 	s.renewedAt, s.capacity, s.draining = time.Now(), int(request.Capacity), request.Draining
 	s.guest.Store(request.Guest)
+	s.opening.Store(rand.Uint64() | 1)
+	// Renewals from before the session left would date this opening too early.
+	s.renewal.Store(0)
+	s.answers = nil
 	s.replaceEvents(nil)
 	for _, l := range s.links {
 		l.delivered, l.sequence, l.barrier, l.news = 0, 0, 0, true
@@ -264,7 +276,7 @@ func (s *session) end(l *link, goneAt uint64) {
 	}
 	s.stopReading(l)
 	l.sequence, l.barrier, l.withheld, l.delivered, l.newest = 0, 0, confirmed{}, 0, 0
-	l.offered, l.inherited, l.behind = 0, 0, false
+	l.offered, l.inherited, l.behind, l.leastBarrier = 0, 0, false, 0
 	s.tell(l)
 	for home, m := range s.moves {
 		if m.link == l {
@@ -306,7 +318,7 @@ func (s *session) confirmed(confirmations []*wire.Confirmation) {
 		}
 		s.expect(l, c.Newest)
 		if c.Sequence > l.sequence && c.Sequence >= l.withheld.sequence {
-			l.withheld.sequence, l.withheld.barrier, l.heardAt = c.Sequence, c.Barrier, now
+			l.withheld.sequence, l.withheld.barrier, l.heardAt = c.Sequence, max(c.Barrier, l.leastBarrier), now
 			s.passBarrier(l)
 		}
 	}
@@ -325,6 +337,7 @@ func (s *session) passBarrier(l *link) {
 // there from before the operation leaves, and done runs under the session's lock.
 func (s *session) attaching(op *route.Operation, holds bool, done func(*link, *wire.Result, error)) *route.Operation {
 	var visited []*link
+	op.Body.Opening = s.opening.Load()
 	op.Sending = func(cell group.ID) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -341,8 +354,10 @@ func (s *session) attaching(op *route.Operation, holds bool, done func(*link, *w
 		if err == nil && !s.closed {
 			if s.adopt(l, result.Attachment); l.attached() && result.Attachment == l.attachment {
 				s.follow(l, holds)
+				s.cancelWithdrawn(l, result)
 				// Before its first renewal here, a session may be taken for one that has left.
-				if result.Fresh || op.Body.Renewal > 0 {
+				heeded := result.Fresh || op.Body.Renewal > 0 && op.Body.GetAcquire().GetKeepFence() == 0
+				if heeded && op.Body.Opening == s.opening.Load() {
 					l.declared = cmp.Or(op.Body.GetAttach().GetController(), op.Body.GetAcquire().GetController())
 				}
 			}

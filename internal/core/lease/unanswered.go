@@ -1,0 +1,71 @@
+package lease
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// The caller of an unnumbered acquire cannot cancel it, and the node that could may die. So its grant
+// is unanswered until that node says that it has passed it on. If the session is opened again first,
+// nobody knows whether the caller has it. It is then withdrawn: the session is told that the lease has
+// ended, and keeps the record from others until its new node, a TTL later, cancels the acquire.
+
+// noteOpening withdraws the unanswered grants of a session's earlier openings.
+func (s *State) noteOpening(c *session, operation *wire.Operation) {
+	if operation.Opening == 0 {
+		return
+	}
+	if operation.Opening != c.Opening {
+		if operation.Renewal < c.OpenedAt {
+			return
+		}
+		c.Opening, c.OpenedAt = operation.Opening, operation.Renewal
+		s.unsaved.session(c.id)
+	}
+	for _, r := range inKeyOrder(c.unanswered) {
+		if !r.withdrawn && r.unanswered != c.Opening {
+			r.withdrawn = true
+			s.unsaved.record(r)
+			s.revoked(c, r)
+		}
+	}
+}
+
+// left reports whether an operation comes from an opening that the session has since replaced. One from
+// before its opening's first renewal cannot be dated.
+func (c *session) left(operation *wire.Operation) bool {
+	return operation.Opening != c.Opening && operation.Renewal != 0
+}
+
+func (s *State) answered(id SessionID, answered *wire.Answered) *wire.Result {
+	if r := s.records[answered.Key]; r != nil && r.owner == (claim{s.sessions[id], answered.Acquire}) {
+		s.confirm(r)
+	}
+	return &wire.Result{}
+}
+
+// confirm notes that a record's owner has had its grant, unless it is too late for that.
+func (s *State) confirm(r *record) {
+	if r.unanswered != 0 && !r.withdrawn {
+		s.reindex(r, func() { r.unanswered = 0 })
+	}
+}
+
+func (c *session) withdrawnGrants() (grants []*wire.Grant) {
+	for _, r := range inKeyOrder(c.unanswered) {
+		if r.withdrawn {
+			grants = append(grants, &wire.Grant{Key: r.key, Acquire: r.owner.acquire})
+		}
+	}
+	return grants
+}
+
+func inKeyOrder(records map[*record]struct{}) []*record {
+	if len(records) == 0 {
+		return nil
+	}
+	return slices.SortedFunc(maps.Keys(records), func(a, b *record) int { return strings.Compare(a.key, b.key) })
+}
