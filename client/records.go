@@ -201,7 +201,7 @@ func (c *Client) Revoke(ctx context.Context, key string, force bool) error {
 // Controllers selects either one controller, as "name" or "name@site", or all those of a site.
 type Controllers struct{ Name, Site string }
 
-// Drain is [Session.Drain] for an operator.
+// Drain is [Session.Drain] for an operator. It holds until [Client.Undrain], also for controllers that restart.
 func (c *Client) Drain(ctx context.Context, which Controllers) error {
 	return c.drain(ctx, &kestrelv1.DrainRequest{Controller: which.Name, Site: which.Site}, c.reach, func() {})
 }

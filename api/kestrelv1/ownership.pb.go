@@ -3528,7 +3528,7 @@ func (*RevokeResponse) Descriptor() ([]byte, []int) {
 }
 
 // DrainRequest names exactly one of a session, a controller and a site. The last two need an
-// operator.
+// operator, and hold until they are undone, also for sessions that start later.
 type DrainRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -3539,7 +3539,10 @@ type DrainRequest struct {
 	Undo bool `protobuf:"varint,4,opt,name=undo,proto3" json:"undo,omitempty"`
 	// With a session: the name of a controller on this node that takes all its records, whatever
 	// its capacity. By default that is one of the same name and pool, if there is any.
-	To            string `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`
+	To string `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`
+	// With a site: the drain belongs to the site's own, by Admin.DrainSite, and ends with that. It takes
+	// over no other drain, and its undoing ends no other.
+	OffDuty       bool `protobuf:"varint,6,opt,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3607,6 +3610,13 @@ func (x *DrainRequest) GetTo() string {
 		return x.To
 	}
 	return ""
+}
+
+func (x *DrainRequest) GetOffDuty() bool {
+	if x != nil {
+		return x.OffDuty
+	}
+	return false
 }
 
 type DrainResponse struct {
@@ -4000,7 +4010,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\rRevokeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\x10\n" +
-	"\x0eRevokeResponse\"\x80\x01\n" +
+	"\x0eRevokeResponse\"\x9b\x01\n" +
 	"\fDrainRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x1e\n" +
 	"\n" +
@@ -4008,7 +4018,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"controller\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12\x12\n" +
 	"\x04undo\x18\x04 \x01(\bR\x04undo\x12\x0e\n" +
-	"\x02to\x18\x05 \x01(\tR\x02to\"-\n" +
+	"\x02to\x18\x05 \x01(\tR\x02to\x12\x19\n" +
+	"\boff_duty\x18\x06 \x01(\bR\aoffDuty\"-\n" +
 	"\rDrainResponse\x12\x1c\n" +
 	"\tremaining\x18\x01 \x01(\x04R\tremaining2\x89\n" +
 	"\n" +

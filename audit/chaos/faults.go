@@ -272,7 +272,7 @@ func (o *round) moveHomes() {
 	}
 }
 
-// drainController restarts the controller afterwards, which ends the drain whatever became of it.
+// drainController restarts the controller afterwards, and undoes the drain once the round's other faults are over.
 func (o *round) drainController() {
 	p := choose(o.run, o.actors)
 	if o.takenActors[p.site.Name] {
@@ -286,6 +286,17 @@ func (o *round) drainController() {
 	}, func() {
 		p.end(syscall.SIGTERM)
 		o.startActor(p)
+	})
+	o.last = append(o.last, func() {
+		ctx, cancel := context.WithTimeout(o.ctx, time.Minute)
+		defer cancel()
+		for ctx.Err() == nil {
+			err := o.reader.Client.Undrain(ctx, client.Controllers{Name: p.site.Name})
+			if o.say("undo drain: %v", err); err == nil {
+				return
+			}
+			o.sleep(time.Second)
+		}
 	})
 }
 

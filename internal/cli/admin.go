@@ -92,7 +92,7 @@ func adminError(err error) error {
 
 func (c change) drainControllers(ctx context.Context, site string, undo bool) error {
 	return c.follow(ctx, "", func(ctx context.Context) (*kestrelv1.Progress, error) {
-		drained, err := kestrelv1.NewOwnershipClient(c.Conn()).Drain(ctx, &kestrelv1.DrainRequest{Site: site, Undo: undo})
+		drained, err := kestrelv1.NewOwnershipClient(c.Conn()).Drain(ctx, &kestrelv1.DrainRequest{Site: site, Undo: undo, OffDuty: true})
 		if undo {
 			return &kestrelv1.Progress{Done: true, Detail: "the controllers of site " + site + " may inherit records"}, err
 		}

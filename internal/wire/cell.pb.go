@@ -1529,8 +1529,8 @@ func (x *Revoke) GetForce() bool {
 	return false
 }
 
-// Drain makes the attached sessions that match inherit nothing and give up their records
-// gradually, as far as others can take them. Result.count is how many they still hold.
+// Drain makes the sessions that match inherit nothing and give up their records gradually, as far as
+// others can take them. One by name or site holds for later attachments too. Result.count is how many they still hold.
 type Drain struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "name" or "name@site"; or a site; or, with both empty, the operation's own session.
@@ -1543,7 +1543,7 @@ type Drain struct {
 	Chosen    bool   `protobuf:"varint,5,opt,name=chosen,proto3" json:"chosen,omitempty"`
 	// For a session's own: how far its stream has reached the client.
 	Delivered uint64 `protobuf:"varint,6,opt,name=delivered,proto3" json:"delivered,omitempty"`
-	// The steward's, for a site that is off duty. It takes over no other drain, and undoes only its own.
+	// For a site that is off duty, which the steward repeats for later attachments. It takes over no other drain, and undoes only its own.
 	OffDuty       bool `protobuf:"varint,7,opt,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4480,7 +4480,9 @@ type SavedCell struct {
 	// What growth the cell refuses, for lack of room on a voter.
 	Shortage *Shortage `protobuf:"bytes,8,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	// The number of the newest episode.
-	Episode       uint64 `protobuf:"varint,9,opt,name=episode,proto3" json:"episode,omitempty"`
+	Episode uint64 `protobuf:"varint,9,opt,name=episode,proto3" json:"episode,omitempty"`
+	// The drains by name or site that are in force, and the undoings that make exceptions of some. The last match counts.
+	Drains        []*Drain `protobuf:"bytes,10,rep,name=drains,proto3" json:"drains,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4576,6 +4578,13 @@ func (x *SavedCell) GetEpisode() uint64 {
 		return x.Episode
 	}
 	return 0
+}
+
+func (x *SavedCell) GetDrains() []*Drain {
+	if x != nil {
+		return x.Drains
+	}
+	return nil
 }
 
 // SavedReceipts is one block of receipts. Its lists run in parallel.
@@ -5625,7 +5634,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\topened_at\x18  \x01(\x04R\bopenedAt\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
-	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\x9a\x02\n" +
+	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xc7\x02\n" +
 	"\tSavedCell\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -5635,7 +5644,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x10failover_records\x18\x06 \x01(\x04R\x0ffailoverRecords\x12\x14\n" +
 	"\x05index\x18\a \x01(\x04R\x05index\x122\n" +
 	"\bshortage\x18\b \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\x12\x18\n" +
-	"\aepisode\x18\t \x01(\x04R\aepisode\"Z\n" +
+	"\aepisode\x18\t \x01(\x04R\aepisode\x12+\n" +
+	"\x06drains\x18\n" +
+	" \x03(\v2\x13.kestrel.wire.DrainR\x06drains\"Z\n" +
 	"\rSavedReceipts\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\x1d\n" +
@@ -5799,17 +5810,18 @@ var file_wire_cell_proto_depIdxs = []int32{
 	9,  // 59: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
 	53, // 60: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
 	54, // 61: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
-	9,  // 62: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	47, // 63: kestrel.wire.Stats.Attached.samples:type_name -> kestrel.wire.Stats.Sample
-	51, // 64: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	47, // 65: kestrel.wire.Stats.Pool.samples:type_name -> kestrel.wire.Stats.Sample
-	48, // 66: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
-	23, // 67: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	17, // 62: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
+	9,  // 63: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	47, // 64: kestrel.wire.Stats.Attached.samples:type_name -> kestrel.wire.Stats.Sample
+	51, // 65: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	47, // 66: kestrel.wire.Stats.Pool.samples:type_name -> kestrel.wire.Stats.Sample
+	48, // 67: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	23, // 68: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }

@@ -160,40 +160,6 @@ func (p *plan) bequeath(c *session, lot []*record) succession {
 	return succession{}
 }
 
-// drained returns the test of whether a drain names a controller.
-func drained(drain *wire.Drain) func(*wire.Controller) bool {
-	name, site := drain.GetController(), drain.GetSite()
-	return func(c *wire.Controller) bool {
-		return name+site != "" && (name == "" || name == c.Name || name == fullName(c)) && (site == "" || site == c.Site)
-	}
-}
-
-func (s *State) drain(own SessionID, drain *wire.Drain) *wire.Result {
-	name, site, named := drain.GetController(), drain.GetSite(), drained(drain)
-	result := &wire.Result{}
-	if name+site == "" {
-		result.Moving = s.movedSince(s.sessions[own], drain.GetDelivered())
-	} else {
-		result.Count = s.countFrozen(named)
-	}
-	for _, c := range s.attached {
-		if named(c.Controller) || name+site == "" && c.id == own {
-			switch {
-			case !drain.GetOffDuty():
-				if c.Draining = !drain.GetUndo(); !c.Draining || drain.GetSuccessor() != 0 {
-					c.Successor, c.Chosen = drain.GetSuccessor(), drain.GetChosen()
-				}
-				c.DrainHeard, c.OffDuty = s.current(), false
-			case c.OffDuty || !c.Draining:
-				c.Draining, c.OffDuty = !drain.GetUndo(), !drain.GetUndo()
-			}
-			s.unsaved.session(c.id)
-			result.Count += uint64(c.records.Len())
-		}
-	}
-	return result
-}
-
 // movedSince lists the homes that have left with a session's claims after a position in its stream.
 func (s *State) movedSince(c *session, position uint64) (homes []string) {
 	if c == nil || s.legacy() {

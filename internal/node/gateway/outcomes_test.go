@@ -11,6 +11,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/net/transport/transporttest"
+	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
@@ -100,4 +101,17 @@ func TestAnUnnumberedGrantWhoseAnswerMayBeLostDoesNotOutliveItsOpening(t *testin
 	require.NoError(t, err)
 	require.Equal(t, kestrelv1.SessionEvent_REVOKED, page.Events[0].Kind)
 	require.Equal(t, lost.Grant.Fence, page.Events[0].Grant.Fence)
+}
+
+func TestUndoingASitesOwnDrainEndsNoOther(t *testing.T) {
+	c := newCluster(t)
+	c.open(c.nodes["r0-s1"].addr, client.Controller{Name: "owner"}).hold("east/a", "1")
+	api := c.api("r1-s1", auth.Anyone)
+	for _, drain := range []*kestrelv1.DrainRequest{{Controller: "owner"}, {Site: "r0-s1", OffDuty: true}, {Site: "r0-s1", OffDuty: true, Undo: true}} {
+		_, err := api.Drain(c.ctx, drain)
+		require.NoError(t, err)
+	}
+	stats, err := c.nodes["r2-s1"].caller.QueryCell(c.ctx, east, route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{Controllers: true}}}})
+	require.NoError(t, err)
+	require.True(t, stats.Stats.Controllers[0].Draining)
 }

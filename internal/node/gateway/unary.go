@@ -104,7 +104,7 @@ func (g *Server) Drain(ctx context.Context, request *kestrelv1.DrainRequest) (*k
 			body := who.operation(0)
 			body.Kind = &wire.Operation_Drain{Drain: &wire.Drain{
 				Controller: request.Controller, Site: request.Site, Undo: request.Undo, Successor: successor, Chosen: request.To != "",
-				Delivered: held.cursors[cell].GetPosition(),
+				Delivered: held.cursors[cell].GetPosition(), OffDuty: request.OffDuty,
 			}}
 			return body
 		})
@@ -153,6 +153,9 @@ func (g *Server) toDrain(who caller, request *kestrelv1.DrainRequest) (held hold
 	if named != 1 {
 		return held, invalidf("a drain names exactly one of a session, a controller and a site")
 	}
+	if request.OffDuty && request.Site == "" {
+		return held, invalidf("only a site can be off duty")
+	}
 	if request.Session != "" {
 		s, err := g.session(who)
 		if err != nil {
@@ -164,7 +167,10 @@ func (g *Server) toDrain(who caller, request *kestrelv1.DrainRequest) (held hold
 	if err := who.MayAdminister(); err != nil {
 		return held, err
 	}
-	name, site, _ := strings.Cut(request.Controller, "@")
+	name, site, qualified := strings.Cut(request.Controller, "@")
+	if qualified && (name == "" || site == "") {
+		return held, invalidf("a controller is named as \"name\" or \"name@site\", not %q", request.Controller)
+	}
 	if err := checkInput(limits.Name("controller name", name), limits.Name("site", site+request.Site)); err != nil {
 		return held, err
 	}

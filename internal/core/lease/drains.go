@@ -1,0 +1,94 @@
+package lease
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// maxDrains bounds the drains by name or site that a cell keeps. Past it, another is refused.
+const maxDrains = 4096
+
+// drained returns the test of whether a drain names a controller.
+func drained(drain *wire.Drain) func(*wire.Controller) bool {
+	name, site := drain.GetController(), drain.GetSite()
+	return func(c *wire.Controller) bool {
+		return name+site != "" && (name == "" || name == c.Name || name == fullName(c)) && (site == "" || site == c.Site)
+	}
+}
+
+func (s *State) drain(own SessionID, drain *wire.Drain) *wire.Result {
+	name, site, named := drain.GetController(), drain.GetSite(), drained(drain)
+	if name+site != "" && !drain.GetOffDuty() && s.current() {
+		if refusal := s.keepDrain(drain); refusal != nil {
+			return refusal
+		}
+	}
+	result := &wire.Result{}
+	if name+site == "" {
+		result.Moving = s.movedSince(s.sessions[own], drain.GetDelivered())
+	} else {
+		result.Count = s.countFrozen(named)
+	}
+	for _, c := range s.attached {
+		if named(c.Controller) || name+site == "" && c.id == own {
+			switch {
+			case !drain.GetOffDuty():
+				if c.Draining = !drain.GetUndo() || s.keptDrained(c.Controller); drain.GetUndo() || drain.GetSuccessor() != 0 {
+					c.Successor, c.Chosen = drain.GetSuccessor(), drain.GetChosen()
+				}
+				c.DrainHeard, c.OffDuty = s.current(), false
+			case c.OffDuty || !c.Draining:
+				c.Draining, c.OffDuty = !drain.GetUndo(), !drain.GetUndo()
+			}
+			s.unsaved.session(c.id)
+			result.Count += uint64(c.records.Len())
+		}
+	}
+	return result
+}
+
+// keepDrain saves a drain by name or site, or its undoing, in place of those that it overrules.
+func (s *State) keepDrain(drain *wire.Drain) *wire.Result {
+	kept := slices.DeleteFunc(slices.Clone(s.saved.Drains), func(earlier *wire.Drain) bool { return scopeOf(drain).covers(scopeOf(earlier)) })
+	kept = append(kept, &wire.Drain{Controller: strings.Clone(drain.Controller), Site: strings.Clone(drain.Site), Undo: drain.Undo})
+	var needed []*wire.Drain
+	for _, each := range kept {
+		if !each.Undo || slices.ContainsFunc(needed, func(earlier *wire.Drain) bool { return !earlier.Undo && scopeOf(each).meets(scopeOf(earlier)) }) {
+			needed = append(needed, each)
+		}
+	}
+	if len(needed) > maxDrains {
+		return failure(wire.Code_FULL, "the cell keeps %d drains, which is the limit: undo some", maxDrains)
+	}
+	s.saved.Drains = needed
+	return nil
+}
+
+// keptDrained reports whether a saved drain holds for a controller.
+func (s *State) keptDrained(controller *wire.Controller) bool {
+	for _, drain := range slices.Backward(s.saved.Drains) {
+		if scopeOf(drain).covers(scope{controller.Name, controller.Site}) {
+			return !drain.Undo
+		}
+	}
+	return false
+}
+
+// scope is the controllers that a drain names. An empty part stands for any.
+type scope struct{ name, site string }
+
+func scopeOf(drain *wire.Drain) scope {
+	name, site, _ := strings.Cut(drain.Controller, "@")
+	return scope{name, cmp.Or(site, drain.Site)}
+}
+
+func (a scope) covers(b scope) bool {
+	return (a.name == "" || a.name == b.name) && (a.site == "" || a.site == b.site)
+}
+
+func (a scope) meets(b scope) bool {
+	return (a.name == "" || b.name == "" || a.name == b.name) && (a.site == "" || b.site == "" || a.site == b.site)
+}

@@ -1,0 +1,52 @@
+package lease
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"example.com/kestrel/internal/wire"
+)
+
+func TestADrainByNameOutlastsItsSessions(t *testing.T) {
+	c := chainCell(t)
+	c.all(standBy(2, 3), drainByName("c", false))
+	c.command(&wire.Command{Expire: c.expiry(2)})
+	c.restart()
+	c.all(standBy(2, 3), offDuty(false), offDuty(true))
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(2)})
+	c.chainIsAt("")
+	c.ok(drainByName("c", true))
+	c.command(&wire.Command{Deal: deal(2)})
+	c.chainIsAt("c@site")
+	require.Empty(t, c.saved.Drains)
+}
+
+func TestSavedDrainsSayOfANewSessionWhatBecameOfAnOldOne(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c := newCell(t)
+		for session := range uint64(4) {
+			attach := standBy(session+1, 1)
+			described := attach.GetAttach().Controller
+			described.Name, described.Site = fmt.Sprint("n", session%2), fmt.Sprint("s", session/2)
+			c.ok(attach)
+		}
+		scopes := [][2]string{{"n0"}, {"n1"}, {"n0@s0"}, {"n1@s0"}, {"n1@s1"}, {"", "s0"}, {"", "s1"}}
+		want := map[*session]bool{}
+		for range 20 {
+			named := rapid.SampledFrom(scopes).Draw(t, "scope")
+			drain := &wire.Drain{Controller: named[0], Site: named[1], Undo: rapid.Bool().Draw(t, "undo")}
+			c.ok(&wire.Operation{Kind: &wire.Operation_Drain{Drain: drain}})
+			for _, attached := range c.attached {
+				if drained(drain)(attached.Controller) {
+					want[attached] = !drain.Undo
+				}
+				require.Equal(t, want[attached], c.keptDrained(attached.Controller), attached.name)
+				require.Equal(t, want[attached], attached.Draining, attached.name)
+			}
+			require.LessOrEqual(t, len(c.saved.Drains), len(scopes))
+		}
+	})
+}
