@@ -330,6 +330,10 @@ func (w *waiter) finishClaim(c *claim) (*Lease, error) {
 		l.drop()
 	}
 	for _, mate := range c.mates {
+		if mate.pushed {
+			// The cancel may find nothing to undo, and would then leave this one held.
+			s.discard(mate.key, mate.fence)
+		}
 		mate.drop()
 	}
 	c.abandonLot()

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -132,16 +133,21 @@ func (s *Session) takeLot(a *attachment) {
 	for _, c := range askers {
 		c.lot = slices.DeleteFunc(slices.Clone(lot), func(grant *kestrelv1.Grant) bool { return !s.isNew(grant) })
 	}
-	var answers []*kestrelv1.Grant
+	var answers, rest []*kestrelv1.Grant
+	var last *claim
 	for _, grant := range lot {
 		if c := askers[grant.RequestId]; c != nil && c.key == grant.Key {
-			answers = append(answers, grant)
+			answers, last = append(answers, grant), c
 		} else {
-			s.take(a, grant, c)
+			rest = append(rest, grant)
 		}
 	}
-	if len(answers) > 0 && len(lot) > 1 {
-		askers[answers[len(answers)-1].RequestId].whole = true
+	for _, grant := range rest {
+		// An answer stays hidden until the cell has confirmed a renewal, and so must what is pushed with it.
+		s.take(a, grant, cmp.Or(askers[grant.RequestId], last))
+	}
+	if last != nil && len(lot) > 1 {
+		last.whole = true
 	}
 	for _, grant := range answers {
 		s.take(a, grant, askers[grant.RequestId])

@@ -223,3 +223,31 @@ func TestNoWorkStartsOnWhatCameWithTheAnswerToAWithdrawnRequest(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatIsPushedWithAnAnswerWaitsForIt(t *testing.T) {
+	for _, withdrawn := range []bool{false, true} {
+		playAlone(t, func(s *scene) {
+			ctx, giveUp := context.WithCancel(s.Context())
+			defer giveUp()
+			outcome := start(func() error { _, err := s.session.Acquire(ctx, "home/1"); return err })
+			request := s.a.next()
+			request.queue(at(2, 20, 0))
+			// The cell has yet to confirm a renewal, so the answer waits.
+			s.a.push(at(2, 20, 2), bundled("home/1", 7, request.GetAcquire().RequestId, true), bundled("home/2", 8, 0, false))
+			s.told()
+			if withdrawn {
+				giveUp()
+				first, second := s.a.next(), s.a.next()
+				s.holds(first.GetRelease().GetFence()+second.GetRelease().GetFence() == 8, "the pushed record is not given back")
+				s.told()
+				return
+			}
+			s.a.confirm(&kestrelv1.Confirmation{Cell: 2, Attachment: 20})
+			time.Sleep(time.Second)
+			s.is(<-outcome, nil)
+			s.told(client.Granted, client.Granted)
+			mates := s.session.Leases()[0].Mates()
+			s.holds(!mates[0].Pushed() && mates[1].Pushed(), "the wrong lease counts as pushed")
+		})
+	}
+}

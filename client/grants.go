@@ -83,7 +83,7 @@ func (s *Session) take(a *attachment, grant *kestrelv1.Grant, asker *claim) {
 		s.refuse(grant)
 		return
 	}
-	l := &Lease{session: s, key: strings.Clone(grant.Key), bundle: strings.Clone(grant.Bundle), fence: fence, epoch: grant.Epoch, pushed: !asked, value: slices.Clip(grant.Value), version: grant.Version}
+	l := &Lease{session: s, key: strings.Clone(grant.Key), bundle: strings.Clone(grant.Bundle), fence: fence, epoch: grant.Epoch, pushed: grant.RequestId == 0, value: slices.Clip(grant.Value), version: grant.Version}
 	s.leases[l.key] = l
 	l.enterBundle()
 	if asked {
