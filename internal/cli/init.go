@@ -71,14 +71,16 @@ func initCommand() *cobra.Command {
 }
 
 func initForRestore(out io.Writer, dir provision.Dir, fleet *topology.Topology, options provision.Options) error {
-	if err := dir.InitForRestore(fleet, options); errors.Is(err, fs.ErrNotExist) {
+	former, err := dir.InitForRestore(fleet, options)
+	if errors.Is(err, fs.ErrNotExist) {
 		return usagef("--for-restore needs the old cluster's authority in %s: %w", dir.Authority(), err)
 	} else if err != nil {
 		return err
 	}
 	fmt.Fprintf(out, `Created cluster %s anew with %d sites in %d regions. Clients keep their certificates; the old nodes' are revoked.
   %s: copy each to its site, then run 'kestrel format' on an empty data directory, and 'kestrel node'
+  %s: the identity for a last backup of the old cluster, whose nodes the usual one now refuses
 Every home is closed until 'kestrel restore' has filled it.
-`, fleet.Cluster, fleet.SiteCount(), len(fleet.Regions), dir.Site("NAME"))
+`, fleet.Cluster, fleet.SiteCount(), len(fleet.Regions), dir.Site("NAME"), former.Operator())
 	return nil
 }

@@ -90,10 +90,11 @@ func newClusterID() string { return strings.ToLower(rand.Text()[:16]) }
 
 // InitForRestore creates a new cluster's files under the authority that the directory has, so that
 // clients keep their certificates. They can then call before the restore, so its homes begin closed.
-func (d Dir) InitForRestore(fleet *topology.Topology, options Options) error {
+// It returns where the old cluster's files have gone.
+func (d Dir) InitForRestore(fleet *topology.Topology, options Options) (former Dir, err error) {
 	authority, lock, err := d.lockAuthority()
 	if err != nil {
-		return err
+		return "", err
 	}
 	options.former = Dir(filepath.Join(string(d), "former", authority.ClusterID()))
 	err = d.setAside(string(options.former))
@@ -101,16 +102,16 @@ func (d Dir) InitForRestore(fleet *topology.Topology, options Options) error {
 		err = authority.PassTo(newClusterID())
 	}
 	if err := errors.Join(err, lock.Close()); err != nil {
-		return err
+		return "", err
 	}
 	maps := directory.Founding(fleet)
 	founded, err := fs.Glob(os.DirFS(string(d)), "former/*/"+foundingFile)
 	if err != nil {
-		return err
+		return "", err
 	}
 	// Each former cluster but the first was made for a restore, under a generation above the one before.
 	maps[0].AwaitsRestore, maps[0].SpentGenerations = true, uint32(max(len(founded)-1, 0))
-	return d.found(authority, fleet, maps, options)
+	return options.former, d.found(authority, fleet, maps, options)
 }
 
 // setAside keeps a cluster's files. The founding maps go first, so that what is left is no cluster.
@@ -123,7 +124,26 @@ func (d Dir) setAside(former string) error {
 			return err
 		}
 	}
-	return nil
+	return d.copyOperator(Dir(former))
+}
+
+// copyOperator keeps the operator's identity as it is before the old nodes are revoked, since it will then refuse them.
+func (d Dir) copyOperator(former Dir) error {
+	files, err := os.ReadDir(d.Operator())
+	if errors.Is(err, fs.ErrNotExist) {
+		// The operator has moved that identity away, so no revocation reaches it.
+		return nil
+	}
+	err = errors.Join(err, os.MkdirAll(former.Operator(), 0o700))
+	for _, file := range files {
+		if err == nil && !file.IsDir() {
+			var content []byte
+			if content, err = os.ReadFile(filepath.Join(d.Operator(), file.Name())); err == nil {
+				err = os.WriteFile(filepath.Join(former.Operator(), file.Name()), content, 0o600)
+			}
+		}
+	}
+	return err
 }
 
 func (d Dir) found(authority *pki.Authority, fleet *topology.Topology, maps []*wire.Map, options Options) error {

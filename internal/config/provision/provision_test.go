@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"io/fs"
 	"os"
@@ -27,6 +28,19 @@ func install(t *testing.T, dir Dir, site string) (*config.Config, error) {
 	require.NoError(t, err)
 	_, err = pki.OpenKeyring(cfg.TLS, site)
 	return cfg, err
+}
+
+func TestAFormerClustersOperatorStillTrustsItsNodes(t *testing.T) {
+	dir, fleet, options := Dir(t.TempDir()), topologytest.Reference(1, 1), Options{DataRoot: "/data"}
+	require.NoError(t, dir.Init(fleet, options))
+	oldNode := tls.ConnectionState{PeerCertificates: []*x509.Certificate{certificate(t, dir.Site("r0-s0"))}}
+	former, err := dir.InitForRestore(fleet, options)
+	require.NoError(t, err)
+	for identity, trusted := range map[string]bool{former.Operator(): true, dir.Operator(): false} {
+		config, err := pki.ClientConfig(identity)
+		require.NoError(t, err)
+		require.Equal(t, trusted, config.VerifyConnection(oldNode) == nil, identity)
+	}
 }
 
 func TestFleetGrowsAndRevokes(t *testing.T) {
@@ -85,7 +99,8 @@ func TestLaterCertificatesKeepWhatWasChosen(t *testing.T) {
 	require.NotEqual(t, renewed.AuthorityKeyId, certificate(t, site).AuthorityKeyId)
 	require.WithinDuration(t, renewed.NotAfter, certificate(t, site).NotAfter, time.Minute)
 
-	require.NoError(t, dir.InitForRestore(fleet, Options{DataRoot: "/data"}))
+	_, err = dir.InitForRestore(fleet, Options{DataRoot: "/data"})
+	require.NoError(t, err)
 	require.Equal(t, pki.HostsOf(renewed), pki.HostsOf(certificate(t, site)))
 
 	keyring, err := pki.OpenKeyring(pki.FilesIn(site), node.Name)

@@ -43,6 +43,8 @@ type Keeper struct {
 
 	// vigils holds a *vigil for each cell and set of silent sites.
 	vigils sync.Map
+	// restoresBegan holds, by cluster ID, the time at which this node first began to restore a backup of that cluster.
+	restoresBegan sync.Map
 }
 
 // answering reads the maps of some regions, and says which of them answered.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,6 +18,7 @@ import (
 	"example.com/kestrel/internal/lab/launch/launchtest"
 	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/net/pki"
+	"example.com/kestrel/internal/shared/limits"
 )
 
 // foundAgain wipes the sites, and founds a cluster on them from whatever files they have.
@@ -39,6 +41,18 @@ func TestAGenerationIsSpentForAClusterFoundedAgain(t *testing.T) {
 	o.Expect(2, "generation is spent", "restore", file, "--generation", "1")
 	o.Expect(0, "restored 1 record", "restore", file, "--generation", "2")
 	require.Greater(t, o.nextFence("r0-s0/key"), highest)
+}
+
+// An owner that cannot reach the new cluster believes for as long as the old one's last confirmation lasts.
+func TestARestoreOutlastsTheOldLeases(t *testing.T) {
+	t.Parallel()
+	o, file := start(t, 1), filepath.Join(t.TempDir(), "backup")
+	o.put(o.session(client.Controller{Name: "writer"}), "r0-s0/key", []byte("saved"))
+	o.Expect(0, "saved 1 record", "backup", file)
+	o.foundAgain(o.Sites...)
+	began := time.Now()
+	o.Expect(0, "restored 1 record", "restore", file, "--generation", "1")
+	require.Greater(t, time.Since(began), limits.MaximumTTL)
 }
 
 func TestRestoreKeepsTheAuthority(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config/topology"
@@ -54,6 +55,7 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 		intake.Opened, intake.Closed = sortOthers(s, request)
 		return intake, k.checkRooms(ctx, s, request, intake.Floor)
 	}
+	began, _ := k.restoresBegan.LoadOrStore(request.Summary.ClusterId, time.Now())
 	err = k.Maps.Update(ctx, group.Root, func(root *wire.Map) (*wire.Change, error) { return planRestore(regions, root, request) })
 	if err != nil {
 		return nil, err
@@ -69,6 +71,11 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 	}
 	if intake.Waiting, err = k.raiseFences(ctx, s, intake.Floor, wanted); err != nil || intake.Waiting != "" {
 		return intake, err
+	}
+	// The old cluster may have run until just before, and its owners may not hear from this one.
+	if time.Since(began.(time.Time)) < goneAfter {
+		intake.Waiting = fmt.Sprintf("waiting %v for the old cluster's leases to run out", goneAfter)
+		return intake, nil
 	}
 	err = k.closeHomes(ctx, s, intake, request.Source, request.Summary.Homes, func(name string) (group.ID, uint64) {
 		return s.holders[name].cell, s.holders[name].epoch + 1
