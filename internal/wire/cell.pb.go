@@ -1343,6 +1343,8 @@ type Attach struct {
 	Capacity *uint32 `protobuf:"varint,3,opt,name=capacity,proto3,oneof" json:"capacity,omitempty"`
 	// With a capacity: that of all cells together, which this one only reports.
 	TotalCapacity uint32 `protobuf:"varint,4,opt,name=total_capacity,json=totalCapacity,proto3" json:"total_capacity,omitempty"`
+	// How far the session has read its stream, whose notices up to there the cell need not keep.
+	Read          uint64 `protobuf:"varint,5,opt,name=read,proto3" json:"read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1401,6 +1403,13 @@ func (x *Attach) GetCapacity() uint32 {
 func (x *Attach) GetTotalCapacity() uint32 {
 	if x != nil {
 		return x.TotalCapacity
+	}
+	return 0
+}
+
+func (x *Attach) GetRead() uint64 {
+	if x != nil {
+		return x.Read
 	}
 	return 0
 }
@@ -4281,7 +4290,8 @@ type SavedSession struct {
 	Draining   bool                   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	Newest     uint64                 `protobuf:"varint,7,opt,name=newest,proto3" json:"newest,omitempty"`
 	Barrier    uint64                 `protobuf:"varint,8,opt,name=barrier,proto3" json:"barrier,omitempty"`
-	Notices    []*SavedSession_Notice `protobuf:"bytes,9,rep,name=notices,proto3" json:"notices,omitempty"`
+	// Only those that releases before 0.5.0 saved. Later ones have keys of their own.
+	Notices []*SavedSession_Notice `protobuf:"bytes,9,rep,name=notices,proto3" json:"notices,omitempty"`
 	// The position of the newest notice that was dropped.
 	Dropped uint64 `protobuf:"varint,10,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	// The most records that it held and awaited when it was given a notice.
@@ -4297,8 +4307,10 @@ type SavedSession struct {
 	// It drains only because its site is off duty.
 	OffDuty bool `protobuf:"varint,30,opt,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
 	// The latest Operation.opening, and the renewal of the first operation that named it.
-	Opening       uint64 `protobuf:"fixed64,31,opt,name=opening,proto3" json:"opening,omitempty"`
-	OpenedAt      uint64 `protobuf:"varint,32,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
+	Opening  uint64 `protobuf:"fixed64,31,opt,name=opening,proto3" json:"opening,omitempty"`
+	OpenedAt uint64 `protobuf:"varint,32,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
+	// The highest Attach.read.
+	Read          uint64 `protobuf:"varint,33,opt,name=read,proto3" json:"read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4462,6 +4474,13 @@ func (x *SavedSession) GetOpening() uint64 {
 func (x *SavedSession) GetOpenedAt() uint64 {
 	if x != nil {
 		return x.OpenedAt
+	}
+	return 0
+}
+
+func (x *SavedSession) GetRead() uint64 {
+	if x != nil {
+		return x.Read
 	}
 	return 0
 }
@@ -5258,14 +5277,15 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\rbundle_fences\x18\x05 \x03(\x04R\fbundleFences\x12\x16\n" +
 	"\x06unseen\x18\x06 \x01(\bR\x06unseen\x12\x1d\n" +
 	"\n" +
-	"owner_only\x18\f \x01(\bR\townerOnly\"\xab\x01\n" +
+	"owner_only\x18\f \x01(\bR\townerOnly\"\xbf\x01\n" +
 	"\x06Attach\x128\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
 	"controller\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12\x1f\n" +
 	"\bcapacity\x18\x03 \x01(\rH\x00R\bcapacity\x88\x01\x01\x12%\n" +
-	"\x0etotal_capacity\x18\x04 \x01(\rR\rtotalCapacityB\v\n" +
+	"\x0etotal_capacity\x18\x04 \x01(\rR\rtotalCapacity\x12\x12\n" +
+	"\x04read\x18\x05 \x01(\x04R\x04readB\v\n" +
 	"\t_capacity\"}\n" +
 	"\x06Detach\x12\x1e\n" +
 	"\n" +
@@ -5604,7 +5624,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06bundle\x18\x03 \x01(\tR\x06bundle\x12\x1a\n" +
 	"\bacquired\x18\x04 \x01(\x06R\bacquired\x12\x1d\n" +
 	"\n" +
-	"last_owner\x18\x05 \x01(\x06R\tlastOwner\"\xb7\x05\n" +
+	"last_owner\x18\x05 \x01(\x06R\tlastOwner\"\xcb\x05\n" +
 	"\fSavedSession\x128\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
@@ -5631,7 +5651,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"drainHeard\x12\x19\n" +
 	"\boff_duty\x18\x1e \x01(\bR\aoffDuty\x12\x18\n" +
 	"\aopening\x18\x1f \x01(\x06R\aopening\x12\x1b\n" +
-	"\topened_at\x18  \x01(\x04R\bopenedAt\x1aO\n" +
+	"\topened_at\x18  \x01(\x04R\bopenedAt\x12\x12\n" +
+	"\x04read\x18! \x01(\x04R\x04read\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
 	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xc7\x02\n" +

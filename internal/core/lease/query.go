@@ -242,23 +242,25 @@ func (s *State) stream(query *wire.StreamQuery) (*wire.Answer, bool) {
 	case query.After >= c.Newest:
 		return answer, false
 	}
-	notices := c.Notices
-	noticesBefore := func(position uint64) {
+	notices, size, skipped := c.noticesAfter(query.After), 0, 0
+	// noticesBefore reports whether they all fit the page.
+	noticesBefore := func(position uint64) bool {
 		for ; len(notices) > 0 && notices[0].Position < position; notices = notices[1:] {
-			if notices[0].Position > query.After {
-				answer.Grants = append(answer.Grants, notices[0].Grant)
+			if answer.More = size >= grantPageBytes; answer.More {
+				return false
 			}
+			answer.Grants, answer.Position = append(answer.Grants, notices[0].Grant), notices[0].Position
+			size += notices[0].SizeVT()
 		}
+		return true
 	}
-	size, skipped := 0, 0
 	var previous *record
 	values := runReader{State: s, wants: func(earlier, r *record) bool {
 		return r.owner.session == c && r.position >= earlier.position && !r.quiet
 	}}
 	c.records.AscendGreaterOrEqual(&record{position: query.After + 1}, func(r *record) bool {
 		if r.quiet || r.withdrawn {
-			if skipped++; skipped == maxScanned && r.position < c.Newest {
-				noticesBefore(r.position)
+			if skipped++; skipped == maxScanned && r.position < c.Newest && noticesBefore(r.position) {
 				answer.Position, answer.More = r.position, true
 			}
 			return r.position < c.Newest && !answer.More
@@ -266,18 +268,16 @@ func (s *State) stream(query *wire.StreamQuery) (*wire.Answer, bool) {
 		if previous != nil && sameBundle(previous, r) {
 			answer.Grants[len(answer.Grants)-1].BundleFollows = true
 		}
-		if answer.More = size >= grantPageBytes; answer.More {
+		if answer.More = size >= grantPageBytes || !noticesBefore(r.position); answer.More {
 			return false
 		}
 		previous = r
-		noticesBefore(r.position)
-		grant := values.streamedGrant(r, query.BriefRepeats, grantPageBytes-size)
+		grant := values.streamedGrant(r, query.BriefRepeats, max(grantPageBytes-size, 0))
 		answer.Grants, answer.Position = append(answer.Grants, grant), r.position
 		size += grant.SizeVT()
 		return true
 	})
-	if s.effort += skipped * scannedEffort; !answer.More {
-		noticesBefore(c.Newest + 1)
+	if s.effort += skipped * scannedEffort; !answer.More && noticesBefore(c.Newest+1) {
 		answer.Position = c.Newest
 	}
 	return answer, true

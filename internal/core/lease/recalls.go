@@ -165,8 +165,8 @@ func (s *State) movedSince(c *session, position uint64) (homes []string) {
 	if c == nil || s.legacy() {
 		return nil
 	}
-	for _, notice := range c.Notices {
-		if notice.Position > position && notice.Grant.Kind == wire.Grant_MOVING {
+	for _, notice := range c.noticesAfter(position) {
+		if notice.Grant.Kind == wire.Grant_MOVING {
 			homes = append(homes, notice.Grant.Key)
 		}
 	}
@@ -204,9 +204,9 @@ func (s *State) detach(operation *wire.Operation, detach *wire.Detach) *wire.Res
 		}
 		s.leaveTo(c)
 		s.noteEnd(c, nil)
-		s.end(c)
-		if !detach.IfIdle {
-			return &wire.Result{Moving: s.movedSince(c, detach.Delivered)}
+		moving := s.movedSince(c, detach.Delivered)
+		if s.end(c); !detach.IfIdle {
+			return &wire.Result{Moving: moving}
 		}
 	}
 	return &wire.Result{}

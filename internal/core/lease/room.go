@@ -13,8 +13,8 @@ const (
 	smallValueBytes = 4 << 10
 )
 
-// sizes adds up all records' keys and values.
-type sizes struct{ keys, values int }
+// sizes adds up all records' keys and values, and all sessions' notices.
+type sizes struct{ keys, values, notices, noticeBytes int }
 
 // resize is the one place where the size of a record's value changes.
 func (s *State) resize(r *record, bytes int) {
@@ -27,8 +27,8 @@ func (s *State) resize(r *record, bytes int) {
 func (s *State) Use() replica.Use {
 	records, receipts := len(s.records), len(s.receipts.blocks)*receiptsPerBlock
 	return replica.Use{
-		Saved:     1 + s.sizes.values + 2*s.sizes.keys + records*recordSavedBytes + receipts*receiptSavedBytes,
-		Index:     s.sizes.keys + records*recordIndexBytes + receipts*receiptIndexBytes,
+		Saved:     1 + s.sizes.values + 2*s.sizes.keys + records*recordSavedBytes + receipts*receiptSavedBytes + s.sizes.noticeBytes + s.sizes.notices*noticeSavedBytes,
+		Index:     s.sizes.keys + records*recordIndexBytes + receipts*receiptIndexBytes + s.sizes.noticeBytes + s.sizes.notices*noticeIndexBytes,
 		Preloaded: s.preloaded.bytes, Events: s.events.held(),
 	}
 }

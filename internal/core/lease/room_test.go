@@ -53,7 +53,7 @@ func TestSizesSurviveRestartsAndTheRecordsOfOldReleases(t *testing.T) {
 	kept, deleted := c.take(1, "h/kept"), c.take(1, "h/deleted")
 	c.ok(write(&wire.Mutation{Key: "h/kept", Fence: kept, Value: make([]byte, 700)}, &wire.Mutation{Key: "h/deleted", Fence: deleted, Value: make([]byte, 50)}))
 	c.ok(write(&wire.Mutation{Key: "h/deleted", Fence: deleted, Delete: true}))
-	want := sizes{keys: len("h/kept"), values: 700}
+	want := sizes{keys: len("h/kept"), values: 700, notices: 1, noticeBytes: c.sessions[1].notices[0].SizeVT()}
 	require.Equal(t, want, c.sizes)
 	c.restart()
 	require.Equal(t, want, c.sizes)

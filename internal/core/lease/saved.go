@@ -17,6 +17,7 @@ const (
 	cellKey       = "c"
 	episodePrefix = "e/"
 	homePrefix    = "h/"
+	noticePrefix  = "m/"
 	voidedPrefix  = "n/"
 	recordPrefix  = "r/"
 	sessionPrefix = "s/"
@@ -177,6 +178,7 @@ func (s *State) Load(table replica.Table, scan replica.Scanner) error {
 		scan(cellKey, func(_ string, value []byte) error { return s.saved.UnmarshalVT(value) }),
 		scan(homePrefix, s.loadHome), scan(sessionPrefix, s.loadSession), scan(episodePrefix, s.loadEpisode),
 		scan(recordPrefix, s.loadRecord), scan(receiptPrefix, s.loadReceipts), scan(voidedPrefix, s.loadVoided),
+		scan(noticePrefix, s.loadNotice),
 	)
 	if err == nil && len(s.unsaved.records) > 0 {
 		err = scan(valuePrefix, s.loadSize)
@@ -205,7 +207,11 @@ func (s *State) loadSession(key string, value []byte) error {
 	if err := errors.Join(err, saved.UnmarshalVT(value), checkController(SessionID(id), saved.Controller)); err != nil {
 		return fmt.Errorf("session %x: %w", id, err)
 	}
-	s.register(newSession(SessionID(id), saved))
+	c := newSession(SessionID(id), saved)
+	s.register(c)
+	for _, notice := range saved.Notices {
+		s.addNotice(c, notice)
+	}
 	return nil
 }
 

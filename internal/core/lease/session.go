@@ -13,13 +13,6 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
-// A session keeps maxNotices notices, or as many as fit maxNoticeBytes and are two for each record that it
-// has held or awaited at one time, since all those may end at once. One whose reader falls further behind must detach.
-const (
-	maxNotices     = 1024
-	maxNoticeBytes = limits.ValueBytes
-)
-
 // SessionID identifies a session across all cells.
 type SessionID uint64
 
@@ -40,19 +33,16 @@ type session struct {
 	waits, unanswered map[*record]struct{}
 
 	held, inherited, recalled int
-	noticeBytes               int
+	// notices is the stream's, oldest first, and noticeBytes their size.
+	notices     []*wire.SavedSession_Notice
+	noticeBytes int
 	// adoptedAt is the log index at which the session last gained leases from a moving home, and
 	// arrivedAt the last at which it did so while it held and awaited none here. Neither is saved.
 	adoptedAt, arrivedAt uint64
 }
 
 func newSession(id SessionID, saved *wire.SavedSession) *session {
-	noticeBytes := 0
-	for _, notice := range saved.Notices {
-		noticeBytes += notice.SizeVT()
-	}
 	return &session{
-		noticeBytes:  noticeBytes,
 		SavedSession: saved, id: id, name: fullName(saved.Controller), topic: sessionTopic(id),
 		described: Session{
 			ID: id, Attachment: saved.Attachment, TTL: time.Duration(saved.Controller.GetTtlMs()) * time.Millisecond,
@@ -181,6 +171,7 @@ func (s *State) offer(operation *wire.Operation, attach *wire.Attach) *wire.Resu
 	if c == nil {
 		return result
 	}
+	s.noteRead(c, attach.Read)
 	if attach.Capacity != nil {
 		if operation.Renewal < c.Renewal {
 			return superseded()
@@ -269,6 +260,9 @@ func (s *State) end(c *session) {
 	for _, r := range c.awaited() {
 		s.dequeue(r, func(w waiter) bool { return w.session == c })
 	}
+	for len(c.notices) > 0 {
+		s.dropNotice(c)
+	}
 	c.ended, s.endedNow = true, append(s.endedNow, c.id)
 	delete(s.sessions, c.id)
 	if s.places[c.Identity]--; s.places[c.Identity] == 0 {
@@ -300,21 +294,6 @@ func (s *State) nextPosition(c *session, push bool) uint64 {
 		s.changed[c.topic] = struct{}{}
 	}
 	return s.saved.Position
-}
-
-// notify tells a session that this cell has stopped keeping a lease alive. Acknowledged renewals
-// extend none of its leases here until it has read that.
-func (s *State) notify(c *session, notice *wire.Grant) {
-	c.Barrier = s.nextPosition(c, true)
-	if s.current() {
-		c.MostClaims = max(c.MostClaims, uint32(c.held+len(c.waits)))
-	}
-	kept := &wire.SavedSession_Notice{Position: c.Barrier, Grant: notice}
-	c.Notices, c.noticeBytes = append(c.Notices, kept), c.noticeBytes+kept.SizeVT()
-	for len(c.Notices) > maxNotices && (len(c.Notices) > 2*int(c.MostClaims) || c.noticeBytes > maxNoticeBytes) {
-		oldest := c.Notices[0]
-		c.Dropped, c.Notices, c.noticeBytes = oldest.Position, c.Notices[1:], c.noticeBytes-oldest.SizeVT()
-	}
 }
 
 // Session is what the timing of sessions needs to know of one.

@@ -113,6 +113,7 @@ func (s *session) nextPage(stream signal) (*kestrelv1.EventsResponse, error) {
 	}
 	next.response.After = new(l.delivered)
 	l.delivered = next.response.Cursor.Position
+	l.unreported.add(next.response)
 	l.reading.Consumed(next.bytes)
 	s.passBarrier(l)
 	return next.response, nil

@@ -132,6 +132,7 @@ func (s *session) renew(request *kestrelv1.RenewRequest) error {
 	s.adjustOffers(now)
 	for _, l := range s.links {
 		s.declare(l)
+		s.reportRead(l, now)
 	}
 	s.confirmAnswers(now)
 	return nil

@@ -51,6 +51,7 @@ type link struct {
 	// delivered is how far the client has been sent the cell's events, and newest how far they go.
 	delivered, newest uint64
 	reading           *reading
+	unreported        unreported
 	// behind says that the last page was not all that the cell had. The next may hold the rest of a
 	// bundle, or say that a home has left again, so no move may be called over in between.
 	behind bool
@@ -157,7 +158,7 @@ func (s *session) resume(request *kestrelv1.OpenSessionRequest) {
 	for _, l := range s.links {
 		l.delivered, l.sequence, l.barrier, l.news = 0, 0, 0, true
 		// Another node may have spoken for the session meanwhile.
-		l.declared, l.exact, l.behind = nil, false, false
+		l.declared, l.exact, l.behind, l.unreported = nil, false, false, unreported{}
 	}
 	for _, cursor := range s.credible(request.Cursors) {
 		cell, _ := s.incarnation.cell(cursor.Cell)
@@ -276,7 +277,7 @@ func (s *session) end(l *link, goneAt uint64) {
 	}
 	s.stopReading(l)
 	l.sequence, l.barrier, l.withheld, l.delivered, l.newest = 0, 0, confirmed{}, 0, 0
-	l.offered, l.inherited, l.behind, l.leastBarrier = 0, 0, false, 0
+	l.offered, l.inherited, l.behind, l.leastBarrier, l.unreported = 0, 0, false, 0, unreported{}
 	s.tell(l)
 	for home, m := range s.moves {
 		if m.link == l {
