@@ -2,9 +2,12 @@ package gateway
 
 import (
 	"errors"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/wire"
 )
@@ -31,6 +34,8 @@ func (s *session) present(homes int) {
 // move is a home that the session has been told is moving.
 type move struct {
 	asking bool
+	// gone says that the home does not exist, as after a restore. Any cell can then end the move, with nothing repeated.
+	gone bool
 	// link is the cell that serves the home now, whose events up to position repeat its leases.
 	link     *link
 	position uint64
@@ -64,12 +69,16 @@ func (s *session) pursue(home string, m *move) {
 		return
 	}
 	m.asking = true
-	s.attach(&route.Operation{Home: home}, &wire.Attach{}, func(l *link, result *wire.Result, err error) {
+	op := &route.Operation{Home: home}
+	if m.gone {
+		if cells := s.server.config.Caller.Table().Cells(); len(cells) > 0 {
+			op = &route.Operation{Cell: s.anyOf(cells)}
+		}
+	}
+	s.attach(op, &wire.Attach{}, func(l *link, result *wire.Result, err error) {
 		m.asking = false
 		s.server.pursuits.Give(s.who.name, 1)
-		if errors.Is(err, route.ErrUnknownHome) && s.moves[home] == m {
-			delete(s.moves, home)
-		}
+		m.gone = errors.Is(err, route.ErrUnknownHome) && !errors.Is(err, route.ErrNoRoot)
 		if err == nil && result.Code == wire.Code_OK && l.attached() && result.Attachment == l.attachment {
 			m.link, m.position = l, result.Newest
 			if m.inherited > 0 && s.moves[home] == m {
@@ -82,4 +91,13 @@ func (s *session) pursue(home string, m *move) {
 			s.events.notify()
 		}
 	})
+}
+
+// anyOf chooses a cell at random, so that a dead one holds nothing up for good, and one that knows the session if it can.
+func (s *session) anyOf(cells []group.ID) group.ID {
+	known := slices.DeleteFunc(slices.Clone(cells), func(cell group.ID) bool { return s.links[cell] == nil || !s.links[cell].attached() })
+	if len(known) > 0 {
+		cells = known
+	}
+	return cells[rand.IntN(len(cells))]
 }

@@ -115,3 +115,28 @@ func TestUndoingASitesOwnDrainEndsNoOther(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, stats.Stats.Controllers[0].Draining)
 }
+
+// A restore can leave out a home that a running controller last heard of as moving.
+func TestTheMoveOfAHomeThatDoesNotExistEnds(t *testing.T) {
+	c := newCluster(t)
+	api := c.api("r0-s1", auth.Anyone)
+	opened, err := api.OpenSession(c.ctx, &kestrelv1.OpenSessionRequest{Name: "owner", TtlMs: 10000, MovingHomes: []string{"nowhere"}})
+	require.NoError(t, err)
+	events, err := api.Events(c.ctx, &kestrelv1.EventsRequest{Session: opened.Session})
+	require.NoError(t, err)
+	pages := make(chan *kestrelv1.EventsResponse, 1)
+	go func() {
+		page, _ := events.Recv()
+		pages <- page
+	}()
+	sequence := uint64(0)
+	require.Eventually(t, func() bool {
+		sequence++
+		_, _ = api.Renew(c.ctx, &kestrelv1.RenewRequest{Session: opened.Session, Sequence: sequence})
+		return len(pages) > 0
+	}, patience, limits.RenewalPeriod)
+	moved := (<-pages).GetEvents()
+	require.Len(t, moved, 1)
+	require.Equal(t, kestrelv1.SessionEvent_MOVED, moved[0].Kind)
+	require.Equal(t, "nowhere", moved[0].Home)
+}

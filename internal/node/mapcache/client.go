@@ -154,7 +154,7 @@ func (c *Client) ResolveHome(ctx context.Context, home string) error {
 	case entry != nil:
 		return c.sharedRead(ctx, group.ID(entry.Group))
 	case err != nil && c.Atlas().Complete():
-		return fmt.Errorf("%w %q, by this node's maps: the root quorum did not answer", route.ErrUnknownHome, home)
+		return fmt.Errorf("%w %q, by this node's maps: %w", route.ErrUnknownHome, home, route.ErrNoRoot)
 	case err != nil:
 		return err
 	}

@@ -15,6 +15,8 @@ var (
 	ErrInvalid = stream.ErrInvalid
 	// ErrUnknownHome says that no cell stores the home.
 	ErrUnknownHome = errors.New("unknown home")
+	// ErrNoRoot comes with an ErrUnknownHome that only cached maps stand for.
+	ErrNoRoot = errors.New("the root quorum did not answer")
 )
 
 type (
