@@ -50,3 +50,12 @@ func TestSavedDrainsSayOfANewSessionWhatBecameOfAnOldOne(t *testing.T) {
 		}
 	})
 }
+
+// This is a known issue: when it is fixed, the test must demand the opposite.
+func TestACellThatIsFoundedAfterADrainDoesNotKnowIt(t *testing.T) {
+	old, founded := newCell(t), emptyCell(t)
+	old.ok(drainByName("c", false))
+	old.moveTo(founded, 1)
+	founded.ok(standBy(2, 3))
+	require.False(t, founded.sessions[2].Draining)
+}

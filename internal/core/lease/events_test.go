@@ -19,14 +19,15 @@ func TestEachEventIsOneChange(t *testing.T) {
 			for ; seen < h.events.len(); seen++ {
 				e := *h.events.at(seen)
 				before, exists := mirror[e.key]
-				if e.kind == wire.Event_PUT && !exists {
+				switch {
+				case e.kind == wire.Event_PUT && !exists:
 					// A creation is its value, and then its grant.
 					seen++
 					require.Equal(t, event{kind: wire.Event_OWNER, key: e.key, owner: e.owner, version: 1, fence: e.fence}, *h.events.at(seen))
 					require.NotEmpty(t, e.owner)
-				} else if e.kind == wire.Event_OWNER && e.owner != "" {
+				case e.kind == wire.Event_OWNER && e.owner != "":
 					require.Greater(t, e.fence, before.fence, "%s is granted", e.key)
-				} else {
+				default:
 					require.NotEmpty(t, before.owner, "%s has no owner before %v", e.key, e.kind)
 					require.Equal(t, before.fence, e.fence, e.key)
 				}

@@ -93,3 +93,20 @@ func TestReleasedRecordsDoNotCountAgainstTheirLabel(t *testing.T) {
 	c.restart()
 	c.ok(createBundle(2, "label", "h/new"))
 }
+
+// Lots of one label merge when one session comes to hold them, and no failover may be refused for that.
+func TestALabelsLimitCoversAllThatOneHeirMayGet(t *testing.T) {
+	c := newCell(t)
+	labelled := func(i int) *wire.Operation {
+		take := acquire(uint64(1+i%2), fmt.Sprint("h/", i))
+		take.GetAcquire().Bundle = "label"
+		return take
+	}
+	for i := range limits.BundleRecords {
+		c.ok(labelled(i))
+	}
+	c.expect(wire.Code_FULL, labelled(limits.BundleRecords))
+	c.ok(standBy(4, 2*limits.BundleRecords))
+	c.command(&wire.Command{Expire: append(c.expiry(1), c.expiry(2)...), Deal: deal(4)})
+	require.Len(t, c.heldLot(c.records["h/0"]), limits.BundleRecords)
+}
