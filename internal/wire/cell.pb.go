@@ -1746,7 +1746,9 @@ type MoveStep struct {
 	Target       uint64   `protobuf:"varint,4,opt,name=target,proto3" json:"target,omitempty"`
 	TargetVoters []string `protobuf:"bytes,5,rep,name=target_voters,json=targetVoters,proto3" json:"target_voters,omitempty"`
 	// For INSTALL.
-	Page          *ExportPage `protobuf:"bytes,6,opt,name=page,proto3" json:"page,omitempty"`
+	Page *ExportPage `protobuf:"bytes,6,opt,name=page,proto3" json:"page,omitempty"`
+	// For INSTALL: the old cell had applied the freeze at least so long before the step was sent.
+	FrozenMs      uint32 `protobuf:"varint,7,opt,name=frozen_ms,json=frozenMs,proto3" json:"frozen_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1821,6 +1823,13 @@ func (x *MoveStep) GetPage() *ExportPage {
 		return x.Page
 	}
 	return nil
+}
+
+func (x *MoveStep) GetFrozenMs() uint32 {
+	if x != nil {
+		return x.FrozenMs
+	}
+	return 0
 }
 
 type Results struct {
@@ -3336,7 +3345,9 @@ type ExportPage struct {
 	Cancelled []uint64  `protobuf:"fixed64,8,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`
 	Voided    []*Voided `protobuf:"bytes,20,rep,name=voided,proto3" json:"voided,omitempty"`
 	// On the last page of a move: the home's owners that are draining, and all successors.
-	Sessions      []*MovedSession `protobuf:"bytes,21,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	Sessions []*MovedSession `protobuf:"bytes,21,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	// On the last page of a move: the owners that the replica has not heard lately, with silent_ms.
+	Silent        []*SessionRound `protobuf:"bytes,22,rep,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3437,6 +3448,13 @@ func (x *ExportPage) GetVoided() []*Voided {
 func (x *ExportPage) GetSessions() []*MovedSession {
 	if x != nil {
 		return x.Sessions
+	}
+	return nil
+}
+
+func (x *ExportPage) GetSilent() []*SessionRound {
+	if x != nil {
+		return x.Silent
 	}
 	return nil
 }
@@ -5311,14 +5329,15 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\"#\n" +
 	"\vRaiseFences\x12\x14\n" +
-	"\x05floor\x18\x01 \x01(\x04R\x05floor\"\xb1\x02\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\"\xce\x02\n" +
 	"\bMoveStep\x12/\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1b.kestrel.wire.MoveStep.StepR\x04step\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06target\x18\x04 \x01(\x04R\x06target\x12#\n" +
 	"\rtarget_voters\x18\x05 \x03(\tR\ftargetVoters\x12,\n" +
-	"\x04page\x18\x06 \x01(\v2\x18.kestrel.wire.ExportPageR\x04page\"_\n" +
+	"\x04page\x18\x06 \x01(\v2\x18.kestrel.wire.ExportPageR\x04page\x12\x1b\n" +
+	"\tfrozen_ms\x18\a \x01(\rR\bfrozenMs\"_\n" +
 	"\x04Step\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -5519,7 +5538,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05MOVED\x10\x02\x12\x0e\n" +
 	"\n" +
 	"INSTALLING\x10\x03\x12\v\n" +
-	"\aREFUSED\x10\x04\"\xd3\x02\n" +
+	"\aREFUSED\x10\x04\"\x87\x03\n" +
 	"\n" +
 	"ExportPage\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x123\n" +
@@ -5531,7 +5550,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\arestore\x18\a \x01(\bR\arestore\x12\x1c\n" +
 	"\tcancelled\x18\b \x03(\x06R\tcancelled\x12,\n" +
 	"\x06voided\x18\x14 \x03(\v2\x14.kestrel.wire.VoidedR\x06voided\x126\n" +
-	"\bsessions\x18\x15 \x03(\v2\x1a.kestrel.wire.MovedSessionR\bsessions\"\xd0\x01\n" +
+	"\bsessions\x18\x15 \x03(\v2\x1a.kestrel.wire.MovedSessionR\bsessions\x122\n" +
+	"\x06silent\x18\x16 \x03(\v2\x1a.kestrel.wire.SessionRoundR\x06silent\"\xd0\x01\n" +
 	"\fMovedSession\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x128\n" +
 	"\n" +
@@ -5822,27 +5842,28 @@ var file_wire_cell_proto_depIdxs = []int32{
 	42, // 50: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
 	37, // 51: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
 	36, // 52: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
-	9,  // 53: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
-	52, // 54: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
-	9,  // 55: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
-	41, // 56: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
-	41, // 57: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
-	43, // 58: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
-	9,  // 59: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	53, // 60: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	54, // 61: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
-	17, // 62: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
-	9,  // 63: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	47, // 64: kestrel.wire.Stats.Attached.samples:type_name -> kestrel.wire.Stats.Sample
-	51, // 65: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	47, // 66: kestrel.wire.Stats.Pool.samples:type_name -> kestrel.wire.Stats.Sample
-	48, // 67: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
-	23, // 68: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	38, // 53: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
+	9,  // 54: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
+	52, // 55: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	9,  // 56: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
+	41, // 57: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
+	41, // 58: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
+	43, // 59: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
+	9,  // 60: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	53, // 61: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	54, // 62: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	17, // 63: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
+	9,  // 64: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	47, // 65: kestrel.wire.Stats.Attached.samples:type_name -> kestrel.wire.Stats.Sample
+	51, // 66: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	47, // 67: kestrel.wire.Stats.Pool.samples:type_name -> kestrel.wire.Stats.Sample
+	48, // 68: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	23, // 69: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }

@@ -8,6 +8,7 @@ import (
 
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -28,11 +29,13 @@ type copier struct {
 	installed  string
 	progressAt time.Time
 	served     bool
+	// frozenAt is a time by which the freeze had been applied.
+	frozenAt time.Time
 }
 
 // copyHome returns nil once the target serves the home under the move's epoch.
 func (s *Steward) copyHome(ctx context.Context, cell group.ID, home *wire.HomeState) error {
-	c := &copier{Steward: s, cell: cell, home: home, progressAt: time.Now()}
+	c := &copier{Steward: s, cell: cell, home: home, progressAt: time.Now(), frozenAt: time.Now()}
 	for !c.served {
 		// A target that is busy with earlier pages refuses later ones for a while.
 		if err := c.sendPages(ctx); err != nil {
@@ -103,6 +106,7 @@ func (c *copier) note(page *sentPage) error {
 func (c *copier) send(page *wire.ExportPage) *sentPage {
 	sent := &sentPage{next: page.Next, sentAt: time.Now(), done: make(chan struct{})}
 	step := &wire.MoveStep{Step: wire.MoveStep_INSTALL, Home: c.home.Name, Epoch: c.home.Epoch, Page: page}
+	step.FrozenMs = uint32(min(sent.sentAt.Sub(c.frozenAt), limits.MaximumTTL).Milliseconds())
 	c.Caller.Submit(&route.Operation{
 		Body: &wire.Operation{Kind: &wire.Operation_Move{Move: step}}, Cell: group.ID(c.home.Target), Deadline: sent.sentAt.Add(pageTimeout),
 		Done: func(_ group.ID, result *wire.Result, err error) {

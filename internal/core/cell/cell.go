@@ -55,6 +55,7 @@ func New(config replica.Config, acks Acknowledger, guard Guard, now time.Duratio
 	}
 	member.ExpiryNear = c.expiryNear
 	state.Unfit = func(id lease.SessionID) bool { return !c.standsByID(fit)(id) }
+	state.Unheard = c.witness.unheard
 	return c, nil
 }
 

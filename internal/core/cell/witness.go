@@ -67,9 +67,18 @@ func (c *Cell) brief() {
 	w := &c.witness
 	w.Lock()
 	defer w.Unlock()
+	// Until a voter has vouched, it may be replaying an arrival after which an earlier run acknowledged the session.
+	replaying := !w.vouching
 	w.stance = next
 	if c.state.TakeSessionsChanged() {
-		w.voter.Copy(c.state.Sessions)
+		w.voter.Copy(func(visit func(lease.Session) bool) {
+			c.state.Sessions(func(session lease.Session) bool {
+				if replaying {
+					session.Spent = 0
+				}
+				return visit(session)
+			})
+		})
 	}
 	if c.binding {
 		c.binding = false
@@ -141,4 +150,10 @@ func (w *witness) missed() []uint64 {
 	w.Lock()
 	defer w.Unlock()
 	return w.voter.Reported()
+}
+
+func (w *witness) unheard(session lease.SessionID) time.Duration {
+	w.Lock()
+	defer w.Unlock()
+	return w.voter.Unheard(session)
 }

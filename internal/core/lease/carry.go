@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -63,6 +65,31 @@ func (s *State) movedSessions(h *home) (moved []*wire.MovedSession) {
 		})
 	}
 	return moved
+}
+
+// leastSilence is the shortest silence that a moving home takes along.
+const leastSilence = time.Second
+
+// silentOwners lists the owners in a frozen home that have fallen silent, or have expired here.
+func (s *State) silentOwners(h *home) (silent []*wire.SessionRound) {
+	if s.Unheard == nil {
+		return nil
+	}
+	seen := map[uint64]bool{0: true}
+	s.ascend(h.Name+"/", "", func(r *record) bool {
+		id, unheard := r.parked.owner.GetSession(), limits.MaximumTTL
+		if seen[id] {
+			return true
+		}
+		if seen[id] = true; s.sessions[SessionID(id)] != nil {
+			unheard = min(unheard, s.Unheard(SessionID(id)))
+		}
+		if unheard >= leastSilence {
+			silent = append(silent, &wire.SessionRound{Session: id, SilentMs: uint32(unheard.Milliseconds())})
+		}
+		return true
+	})
+	return silent
 }
 
 // welcome attaches a session that comes with a home, and gives it time to find the way.

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -134,4 +135,22 @@ func TestAMoveTellsADrainByNameFromASiteOffDuty(t *testing.T) {
 		next.ok(offDuty(true))
 		require.Equal(t, named, next.sessions[1].Draining)
 	}
+}
+
+func TestAMoveCarriesTheSilenceOfOwnersThatTheNewCellDoesNotKnow(t *testing.T) {
+	old, next := newCell(t), emptyCell(t)
+	old.all(acquire(1, "h/heard"), acquire(2, "h/silent"), acquire(3, "h/long silent"), acquire(4, "h/known"))
+	old.Unheard = func(id SessionID) time.Duration { return time.Duration(id-1) * 3 * time.Second }
+	next.ok(standBy(4, 0))
+	old.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))
+	answer, _ := old.ask(&wire.Query{Kind: &wire.Query_Export{Export: &wire.ExportQuery{Home: "h"}}})
+	install := moveStep(wire.MoveStep_INSTALL, 1, answer.Page)
+	install.GetMove().FrozenMs = 5000
+	next.ok(install)
+	var spent []time.Duration
+	next.Sessions(func(session Session) bool {
+		spent = append(spent, session.Spent)
+		return true
+	})
+	require.Equal(t, []time.Duration{0, 3 * time.Second, 5 * time.Second, 0}, spent)
 }

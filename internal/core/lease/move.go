@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -112,7 +113,7 @@ func (s *State) serve(h *home) {
 		if c == nil {
 			c = s.admit(SessionID(parked.Session), parked.Controller, parked.Identity)
 		}
-		if !stayed {
+		if c.spent = 0; !stayed {
 			c.Round, c.adoptedAt = s.index, s.index
 			// A session that holds or awaits a lease here has no need to find the way.
 			if c.records.Len()+len(c.waits) == 0 {
@@ -226,10 +227,16 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 		h.Revision, h.Source = page.Revision, page.Source
 	}
 	if page.Next == "" {
+		strangers := slices.DeleteFunc(slices.Clone(page.Silent), func(silent *wire.SessionRound) bool { return s.sessions[SessionID(silent.Session)] != nil })
 		for _, moved := range page.Sessions {
 			s.welcome(moved)
 		}
 		s.serve(h)
+		for _, silent := range strangers {
+			if c := s.sessions[SessionID(silent.Session)]; c != nil {
+				c.spent = time.Duration(min(silent.SilentMs, step.FrozenMs)) * time.Millisecond
+			}
+		}
 	}
 	return &wire.Result{}
 }
@@ -302,10 +309,10 @@ func (s *State) export(query *wire.ExportQuery) *wire.Answer {
 	})
 	if page.Next == "" && !h.serving() {
 		page.Cancelled, page.Voided = s.receipts.matching(cancelledIn(h)), s.voidedIn(h)
-		page.Sessions = s.movedSessions(h)
+		page.Sessions, page.Silent = s.movedSessions(h), s.silentOwners(h)
 		if len(page.Records) > 0 && page.SizeVT() > size+exportPageBytes/2 {
 			// So much needs a page of its own.
-			page.Next, page.Cancelled, page.Voided, page.Sessions = page.Records[len(page.Records)-1].Key, nil, nil, nil
+			page.Next, page.Cancelled, page.Voided, page.Sessions, page.Silent = page.Records[len(page.Records)-1].Key, nil, nil, nil, nil
 		}
 	}
 	return &wire.Answer{Page: page, Home: h.HomeState}

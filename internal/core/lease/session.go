@@ -39,6 +39,8 @@ type session struct {
 	// adoptedAt is the log index at which the session last gained leases from a moving home, and
 	// arrivedAt the last at which it did so while it held and awaited none here. Neither is saved.
 	adoptedAt, arrivedAt uint64
+	// spent is as in Session, and is not saved either.
+	spent time.Duration
 }
 
 func newSession(id SessionID, saved *wire.SavedSession) *session {
@@ -307,12 +309,15 @@ type Session struct {
 	Held, Room                                               int
 	// Idle says that it holds and awaits nothing.
 	Idle bool
+	// Spent is how much of its TTL had passed in silence when a moving home attached it. It has had no other
+	// way to a lease here, and the old cell has extended none for that long.
+	Spent time.Duration
 }
 
 func (s *State) describeSession(c *session) Session {
 	d := c.described
 	d.Round, d.AdoptedAt, d.ArrivedAt, d.Newest, d.Barrier = s.round(c), c.adoptedAt, c.arrivedAt, c.Newest, c.Barrier
-	d.Held, d.Room, d.Idle = c.held, c.room(), c.idle()
+	d.Held, d.Room, d.Idle, d.Spent = c.held, c.room(), c.idle(), c.spent
 	return d
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
@@ -32,6 +33,8 @@ const (
 type State struct {
 	// Unfit, if set, names the sessions that cannot inherit now. It is local, and bears only on statistics.
 	Unfit func(SessionID) bool
+	// Unheard, if set, is how long a session has been silent. It is local, and bears only on exports.
+	Unheard func(SessionID) time.Duration
 
 	table replica.Table
 	saved *wire.SavedCell

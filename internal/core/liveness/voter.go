@@ -183,6 +183,9 @@ func (v *Voter) update(session lease.Session) *timer {
 		t.heardAt = longAgo
 		v.allow(t, grace)
 	}
+	if t.Attachment != session.Attachment && session.Spent > 0 {
+		v.deduct(t, session.Spent)
+	}
 	t.Session, t.dropped = session, false
 	return t
 }

@@ -1,0 +1,10 @@
+# An owner that died during a move got a whole new TTL
+
+- **Found by** the developers (`cases/moves/owner-dies-in-long-move`).
+- **Showed:** an owner with a TTL of 10 s was killed as its home of 40 MB froze. Its record was granted again after 15.3 s.
+- **Cause:** the new cell knew nothing of the silence, and started the TTL when the home arrived.
+- **Fix:** the last page names the owners that the old cell's leader has not heard, and the step says how long the home has been frozen. The new cell's voters take the shorter of the two off the first timer, and leave at least 3 s. That is safe because the old cell extends no lease once it has the freeze. A voter that may be replaying its log takes nothing off.
+- **Options that lost:** to hold the last page until the old cell has expired the owner would stall the whole home. To take off the frozen time alone would shorten healthy owners' TTLs.
+- **Left:** an owner that is also attached to the new cell still gets a whole TTL there, since one timer stands for all that it believes.
+- **Cost:** an owner that was silent during the move has less time to find the new cell.
+- **Test:** `TestAMoveCarriesTheSilenceOfOwnersThatTheNewCellDoesNotKnow` in `internal/core/lease`, `TestAnOwnerThatArrivesSilentGetsOnlyTheRestOfItsTTL` in `internal/core/liveness`, and the case.
