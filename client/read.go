@@ -9,9 +9,20 @@ import (
 	"example.com/kestrel/api/kestrelv1"
 )
 
-// read is repeat for a call that changes nothing. A node may hang, or be cut off from the cell and still answer,
-// so when one refuses or uses up its part of the time, the next is asked as well. The first answer counts.
+// read is repeat for a call that changes nothing.
 func read[T any](ctx context.Context, c *Client, call func(context.Context, kestrelv1.OwnershipClient) (T, error)) (T, error) {
+	return askAround(ctx, c, func(ctx context.Context, find nodeFinder) (value T, err error) {
+		err = c.repeatAt(ctx, find, ErrRefused, func(ctx context.Context, api kestrelv1.OwnershipClient) (err error) {
+			value, err = call(ctx, api)
+			return err
+		})
+		return value, err
+	})
+}
+
+// askAround makes a call that changes nothing. A node may hang, or be cut off from the cell and still answer,
+// so when one refuses or uses up its part of the time, the next is asked as well. The first answer counts.
+func askAround[T any](ctx context.Context, c *Client, call func(context.Context, nodeFinder) (T, error)) (T, error) {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	type answer struct {
@@ -22,12 +33,9 @@ func read[T any](ctx context.Context, c *Client, call func(context.Context, kest
 	answers := make(chan answer, len(c.listed))
 	ask := func(preferred *node) {
 		var a answer
-		a.err = c.repeatAt(ctx, func(ctx context.Context) (_ *node, err error) {
+		a.value, a.err = call(ctx, func(ctx context.Context) (_ *node, err error) {
 			a.from, err = c.reachReader(ctx, preferred)
 			return a.from, err
-		}, ErrRefused, func(ctx context.Context, api kestrelv1.OwnershipClient) (err error) {
-			a.value, err = call(ctx, api)
-			return err
 		})
 		answers <- a
 	}

@@ -20,6 +20,7 @@ import (
 // readNode answers a read once its fault has returned nil.
 type readNode struct {
 	kestrelv1.UnimplementedOwnershipServer
+	kestrelv1.UnimplementedHostSearchServer
 	fault func(context.Context) error
 }
 
@@ -34,6 +35,13 @@ func (n readNode) Watch(_ *kestrelv1.WatchRequest, stream kestrelv1.Ownership_Wa
 	return stream.Send(&kestrelv1.WatchResponse{})
 }
 
+func (n readNode) Search(_ *kestrelv1.SearchRequest, stream kestrelv1.HostSearch_SearchServer) error {
+	if err := n.fault(stream.Context()); err != nil {
+		return err
+	}
+	return stream.Send(&kestrelv1.SearchPage{Summary: &kestrelv1.SearchSummary{}})
+}
+
 // dialReadNodes returns a client that lists two nodes.
 func dialReadNodes(t *testing.T, first, second func(context.Context) error) *client.Client {
 	listeners := map[string]*bufconn.Listener{}
@@ -41,6 +49,7 @@ func dialReadNodes(t *testing.T, first, second func(context.Context) error) *cli
 		listener, server := bufconn.Listen(1<<16), grpc.NewServer()
 		listeners[addr] = listener
 		kestrelv1.RegisterOwnershipServer(server, readNode{fault: fault})
+		kestrelv1.RegisterHostSearchServer(server, readNode{fault: fault})
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)
 	}
@@ -79,6 +88,14 @@ func TestReadsLeaveANodeThatDoesNotServeThem(t *testing.T) {
 	}
 	reads := map[string]func(context.Context, *client.Client) error{
 		"get": func(ctx context.Context, c *client.Client) error { _, err := c.Get(ctx, key); return err },
+		"search": func(ctx context.Context, c *client.Client) error {
+			_, err := c.Search(ctx, client.Query{})
+			return err
+		},
+		"scan": func(ctx context.Context, c *client.Client) error {
+			_, err := c.Scan(ctx, client.Query{}, nil)
+			return err
+		},
 		"watch": func(ctx context.Context, c *client.Client) (err error) {
 			for _, err = range c.Watch(ctx, key, client.Now) {
 				break

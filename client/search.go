@@ -3,8 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
-	"io"
 	"math"
 	"time"
 
@@ -97,6 +95,7 @@ type Gap struct {
 func (g Gap) Name() string { return cmp.Or(g.Site, g.Region, "*") }
 
 var gapReasons = map[kestrelv1.Coverage_Gap]string{
+	kestrelv1.Coverage_NONE:        "has hosts that are taken to be dead",
 	kestrelv1.Coverage_SILENT:      "not heard from in the last 3 s",
 	kestrelv1.Coverage_PARTIAL:     "may not have heard all its hosts yet",
 	kestrelv1.Coverage_UNREACHABLE: "did not answer in time",
@@ -112,13 +111,16 @@ type Pull struct {
 }
 
 // Answer is the result of a search. One that is neither Incomplete nor LimitReached holds every
-// host that has kept reporting, and matching, for the last five seconds.
+// host that has kept reporting, and matching, for the last five seconds, but for those in Absent.
 type Answer struct {
 	Hosts []Host
 	// Count is the number of hosts returned or counted.
 	Count      int
 	Incomplete bool
 	Missing    []Gap
+	// Absent has the places with hosts that stopped without retiring and are taken to be dead. They
+	// do not make the answer incomplete, but it lacks them if they are only cut off.
+	Absent []Gap
 	// LimitReached says that more hosts may match.
 	LimitReached bool
 	// UnknownNames are names in the query that no host searched has reported. If that is why an
@@ -131,31 +133,37 @@ type Answer struct {
 
 // Search returns the hosts that match a query. Their reports are at most five seconds old when it
 // returns. A bad query fails with [ErrInvalid], and one past a rate limit with [ErrRefused].
+// When a node refuses or has used half of the time, the next that [Dial] was given is asked too.
 func (c *Client) Search(ctx context.Context, q Query) (*Answer, error) {
-	var pages [][]table.Row
-	total := 0
-	end, err := c.search(ctx, q, func(rows []table.Row) error {
-		pages, total = append(pages, rows), total+len(rows)
-		return nil
+	request, err := q.request()
+	if err != nil {
+		return nil, err
+	}
+	stream, err := askAround(ctx, c, func(ctx context.Context, find nodeFinder) (*searchStream, error) {
+		stream, err := openSearch(ctx, find, request)
+		for err == nil && !stream.ended {
+			err = stream.receive()
+		}
+		return stream, err
 	})
 	if err != nil {
 		return nil, err
 	}
 	var hosts []Host
 	if !q.Count {
-		hosts = make([]Host, 0, total)
+		hosts = make([]Host, 0, stream.rows)
 	}
 	// Read in this order, a pause between the two only makes the cut stricter.
 	at, now := time.Now(), clock.Now()
-	cut := handover.NewCut(end.request)
-	for _, rows := range pages {
+	cut := handover.NewCut(request)
+	for _, rows := range stream.pages {
 		for i := range rows {
 			if host, keep := keepHost(cut, &rows[i], now); keep && !q.Count {
 				hosts = append(hosts, host)
 			}
 		}
 	}
-	answer := end.answer(cut, at, now)
+	answer := stream.answer(cut, at, now)
 	answer.Hosts = hosts
 	return answer, nil
 }
@@ -169,20 +177,27 @@ func (c *Client) Scan(ctx context.Context, q Query, visit func(Host) error) (*An
 		return nil, err
 	}
 	cut := handover.NewCut(request)
-	end, err := c.search(ctx, q, func(rows []table.Row) error {
+	// The stream outlives askAround. No other node is asked once a host has been visited.
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	stream, err := askAround(ctx, c, func(_ context.Context, find nodeFinder) (*searchStream, error) {
+		return openSearch(ctx, find, request)
+	})
+	for ; err == nil && !stream.ended; err = stream.receive() {
+		rows := stream.pages[0]
+		stream.pages = nil
 		for i := range rows {
 			if host, keep := keepHost(cut, &rows[i], clock.Now()); keep && !q.Count {
 				if err := visit(host); err != nil {
-					return err
+					return nil, err
 				}
 			}
 		}
-		return nil
-	})
+	}
 	if err != nil {
 		return nil, err
 	}
-	return end.answer(cut, time.Now(), clock.Now()), nil
+	return stream.answer(cut, time.Now(), clock.Now()), nil
 }
 
 func keepHost(cut *handover.Cut, row *table.Row, now clock.Time) (Host, bool) {
@@ -204,61 +219,19 @@ func (q Query) request() (*kestrelv1.SearchRequest, error) {
 	}, nil
 }
 
-// searchEnd is the last page of an answer.
-type searchEnd struct {
-	request *kestrelv1.SearchRequest
-	summary *kestrelv1.SearchSummary
-	// written is a lower bound on when the node wrote the page.
-	written clock.Time
+func gapsOf(covers []handover.Cover) (gaps []Gap) {
+	for _, cover := range covers {
+		reason := cmp.Or(gapReasons[cover.Gap], cover.Gap.String())
+		gaps = append(gaps, Gap{cover.Region, cover.Site, reason, cover.Silent.Host, int(cover.Silent.Hosts)})
+	}
+	return gaps
 }
 
-func (c *Client) search(ctx context.Context, q Query, take func([]table.Row) error) (end searchEnd, err error) {
-	if end.request, err = q.request(); err != nil {
-		return end, err
-	}
-	ctx, cancel := c.bound(ctx)
-	defer cancel()
-	// Connecting first keeps the wait for a node out of the ages.
-	node, err := c.reach(ctx)
-	if err != nil {
-		return end, err
-	}
-	sent := clock.Now()
-	stream, err := kestrelv1.NewHostSearchClient(node.data).Search(ctx, end.request, generatedCodec)
-	if err != nil {
-		return end, ReadError(err)
-	}
-	for {
-		page, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			if end.summary == nil {
-				return end, failf(ErrRefused, "the node's answer has no summary")
-			}
-			return end, nil
-		} else if err != nil {
-			return end, ReadError(err)
-		}
-		end.summary, end.written = page.Summary, sent.Shift(time.Duration(page.WaitedUs)*time.Microsecond)
-		rows, err := table.Decode(page.Compact, end.written)
-		if err != nil {
-			return end, failf(ErrRefused, "the node's answer: %v", err)
-		}
-		if err := take(rows); err != nil {
-			return end, err
-		}
-	}
-}
-
-func (e searchEnd) answer(cut *handover.Cut, at time.Time, now clock.Time) *Answer {
+func (e *searchStream) answer(cut *handover.Cut, at time.Time, now clock.Time) *Answer {
 	verdict := cut.Judge(handover.DecodeCovers(e.summary.Coverage, e.written), e.summary.Truncated, now)
 	answer := &Answer{
 		Count: verdict.Count, Incomplete: len(verdict.Missing) > 0, LimitReached: verdict.LimitReached,
-		UnknownNames: e.summary.UnknownNames, At: at,
-	}
-	for _, cover := range verdict.Missing {
-		answer.Missing = append(answer.Missing, Gap{
-			cover.Region, cover.Site, cmp.Or(gapReasons[cover.Gap], cover.Gap.String()), cover.Silent.Host, int(cover.Silent.Hosts),
-		})
+		UnknownNames: e.summary.UnknownNames, At: at, Missing: gapsOf(verdict.Missing), Absent: gapsOf(verdict.Absent),
 	}
 	for _, pull := range e.summary.Pulls {
 		answer.Pulls = append(answer.Pulls, Pull{pull.Region, pull.Group, pull.Member, int(pull.Scanned), int(pull.Returned)})

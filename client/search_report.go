@@ -14,7 +14,7 @@ import (
 )
 
 // ReportInterval is how often a host should report. One that is silent for more than 2.5 seconds
-// flags its site in answers, for 15 seconds if it alone is silent, and otherwise until it returns.
+// flags its site in answers, for up to five minutes if it alone is silent, and otherwise until it returns.
 const ReportInterval = time.Second
 
 const (

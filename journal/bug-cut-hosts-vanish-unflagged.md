@@ -10,6 +10,6 @@
 A first version knew a collector only by which hosts shared a call, and ignored connections. Two agents that were killed within 10 s would have flagged their site for ever.
 
 **What cannot be known.** A machine that has lost power and one whose cable is pulled send the node the same: nothing. So flagging every cut of a single host means flagging every
-dead machine, and among 150,000 no answer would be complete. A proxy that closes its connections likewise looks like the end of the agents.
+dead machine, and among 150,000 no answer would be complete. A proxy that closes its connections likewise looks like the end of the agents. Answers now [name such hosts](bug-lone-cut-host-vanishes.md).
 
 This is the likely cause of the answers that lacked whole sites' hosts on starved machines ([patience](patience.md)). That drill was not run again with this fix.

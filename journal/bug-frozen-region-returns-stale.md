@@ -7,7 +7,7 @@
 - **Cost:** a date that is set forward by seconds empties and flags that node's answers for 5 s.
 - **Test:** the case, and `TestTimeThatOnlyTheDateShowsAgesAnswersForAWhile`.
 
-**What is left.** The case leaves the date running. If the date stands still too, and is corrected late or never, the window is as it was. `cases/search/frozen-date-returns-stale` shows that.
+**What is left.** The case leaves the date running. If the date stands still too, and is corrected late or never, the window is as it was. See [the next bug](bug-frozen-date-returns-stale.md).
 
 **What cannot be known.** Take a region that is cut off, and the same region frozen for a minute with every clock. Until a message comes from outside, each process reads the same
 in both, so it answers the same: old reports in the second, or nothing in the first. Waiting for another region before each answer would close the window, but a cut-off region

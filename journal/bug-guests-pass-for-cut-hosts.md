@@ -8,4 +8,4 @@
 - **Cost:** 8 bytes a host a second to the porter and to the members of one group, which keep them outside the budget for batches.
 - **Test:** the case, and `TestASiteAwaitsJustThoseOfItsHostsThatAreNowhere`.
 
-Members see only their own shard. A host that moves to another shard or region, and is not retired from the site that it left, is still awaited there.
+Members see only their own shard. A site [asks the others](bug-moved-hosts-flag-old-site.md) about hosts that move further.

@@ -12,9 +12,10 @@ class LastCutTest(unittest.TestCase):
         ages = {"young": 0, "old": 4700}
         hosts = [{"id": name, "site": name, "age_ms": ages[name], "attrs": {}, "labels": {}} for name in ages]
         summary = {"coverage": [], "missing": [], "incomplete": False, "limit_reached": False}
+        summary["absent"] = [{"site": "quiet", "region": "r"}]
         asker, clock, build = mock.Mock(), mock.Mock(), mock.Mock(wraps=client.Host)
         asker.transport.stream.return_value = [{"hosts": hosts, "waited_us": 0, "summary": summary}]
-        clock.monotonic.return_value = 0.0
+        clock.monotonic.return_value = clock.time.return_value = 0.0
 
         def slowly(*fields: object) -> object:
             clock.monotonic.return_value += 0.25
@@ -24,3 +25,4 @@ class LastCutTest(unittest.TestCase):
             answer = kestrel.Client.search(asker, "")
         self.assertEqual([host.id for host in answer.hosts], ["young"])
         self.assertGreaterEqual(answer.hosts[0].age_ms, 500)
+        self.assertEqual(answer.absent, ["quiet"])

@@ -401,7 +401,10 @@ type SearchRequest struct {
 	// List the groups that were pulled.
 	Explain bool `protobuf:"varint,9,opt,name=explain,proto3" json:"explain,omitempty"`
 	// Use SearchPage.compact, as the Go library does.
-	Compact       bool `protobuf:"varint,10,opt,name=compact,proto3" json:"compact,omitempty"`
+	Compact bool `protobuf:"varint,10,opt,name=compact,proto3" json:"compact,omitempty"`
+	// Optional: the caller's date, in microseconds since 1970. It can show a node that it was frozen with
+	// all its clocks. The first calls with a date over a second ahead of the node's take five seconds.
+	DateUs        int64 `protobuf:"varint,11,opt,name=date_us,json=dateUs,proto3" json:"date_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +507,13 @@ func (x *SearchRequest) GetCompact() bool {
 		return x.Compact
 	}
 	return false
+}
+
+func (x *SearchRequest) GetDateUs() int64 {
+	if x != nil {
+		return x.DateUs
+	}
+	return 0
 }
 
 // FoundHost is one report that satisfies the query.
@@ -671,7 +681,10 @@ type SearchSummary struct {
 	// the answer is used is missing.
 	Coverage []*Coverage `protobuf:"bytes,7,rep,name=coverage,proto3" json:"coverage,omitempty"`
 	// The search stopped before it had seen every match.
-	Truncated     bool `protobuf:"varint,8,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	Truncated bool `protobuf:"varint,8,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// Places with hosts that stopped without retiring and are taken to be dead. They do not make the
+	// answer incomplete, but it lacks them if they are only cut off.
+	Absent        []*Coverage `protobuf:"bytes,9,rep,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -762,6 +775,13 @@ func (x *SearchSummary) GetTruncated() bool {
 	return false
 }
 
+func (x *SearchSummary) GetAbsent() []*Coverage {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
+}
+
 // Coverage describes a site or, if site is empty, the other sites of a region.
 type Coverage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -769,7 +789,7 @@ type Coverage struct {
 	Site   string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
 	Gap    Coverage_Gap           `protobuf:"varint,3,opt,name=gap,proto3,enum=kestrel.v1.Coverage_Gap" json:"gap,omitempty"`
 	AgeMs  uint32                 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	// With PARTIAL: how many of the site's hosts have fallen silent without retiring, and one of them.
+	// With PARTIAL or NONE: how many of the place's hosts have fallen silent without retiring, and one of them.
 	SilentHost    string `protobuf:"bytes,5,opt,name=silent_host,json=silentHost,proto3" json:"silent_host,omitempty"`
 	SilentHosts   uint32 `protobuf:"varint,6,opt,name=silent_hosts,json=silentHosts,proto3" json:"silent_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -958,7 +978,7 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x0eReportResponse\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12+\n" +
 	"\x05clock\x18\x02 \x01(\v2\x15.kestrel.v1.NodeClockR\x05clock\x12#\n" +
-	"\rtakes_compact\x18\x03 \x01(\bR\ftakesCompact\"\x8e\x02\n" +
+	"\rtakes_compact\x18\x03 \x01(\bR\ftakesCompact\"\xa7\x02\n" +
 	"\rSearchRequest\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x19\n" +
@@ -973,7 +993,8 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x05count\x18\b \x01(\bR\x05count\x12\x18\n" +
 	"\aexplain\x18\t \x01(\bR\aexplain\x12\x18\n" +
 	"\acompact\x18\n" +
-	" \x01(\bR\acompact\"\xae\x02\n" +
+	" \x01(\bR\acompact\x12\x17\n" +
+	"\adate_us\x18\v \x01(\x03R\x06dateUs\"\xae\x02\n" +
 	"\tFoundHost\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x15\n" +
@@ -992,7 +1013,7 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x05hosts\x18\x01 \x03(\v2\x15.kestrel.v1.FoundHostR\x05hosts\x12\x1b\n" +
 	"\twaited_us\x18\x02 \x01(\x03R\bwaitedUs\x123\n" +
 	"\asummary\x18\x03 \x01(\v2\x19.kestrel.v1.SearchSummaryR\asummary\x12\x18\n" +
-	"\acompact\x18\x04 \x01(\fR\acompact\"\xbc\x02\n" +
+	"\acompact\x18\x04 \x01(\fR\acompact\"\xea\x02\n" +
 	"\rSearchSummary\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1e\n" +
 	"\n" +
@@ -1003,7 +1024,8 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\runknown_names\x18\x05 \x03(\tR\funknownNames\x12+\n" +
 	"\x05pulls\x18\x06 \x03(\v2\x15.kestrel.v1.GroupPullR\x05pulls\x120\n" +
 	"\bcoverage\x18\a \x03(\v2\x14.kestrel.v1.CoverageR\bcoverage\x12\x1c\n" +
-	"\ttruncated\x18\b \x01(\bR\ttruncated\"\xa5\x02\n" +
+	"\ttruncated\x18\b \x01(\bR\ttruncated\x12,\n" +
+	"\x06absent\x18\t \x03(\v2\x14.kestrel.v1.CoverageR\x06absent\"\xa5\x02\n" +
 	"\bCoverage\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
@@ -1076,16 +1098,17 @@ var file_kestrel_v1_search_proto_depIdxs = []int32{
 	9,  // 9: kestrel.v1.SearchSummary.missing:type_name -> kestrel.v1.Coverage
 	10, // 10: kestrel.v1.SearchSummary.pulls:type_name -> kestrel.v1.GroupPull
 	9,  // 11: kestrel.v1.SearchSummary.coverage:type_name -> kestrel.v1.Coverage
-	0,  // 12: kestrel.v1.Coverage.gap:type_name -> kestrel.v1.Coverage.Gap
-	3,  // 13: kestrel.v1.HostSearch.Report:input_type -> kestrel.v1.ReportRequest
-	5,  // 14: kestrel.v1.HostSearch.Search:input_type -> kestrel.v1.SearchRequest
-	4,  // 15: kestrel.v1.HostSearch.Report:output_type -> kestrel.v1.ReportResponse
-	7,  // 16: kestrel.v1.HostSearch.Search:output_type -> kestrel.v1.SearchPage
-	15, // [15:17] is the sub-list for method output_type
-	13, // [13:15] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 12: kestrel.v1.SearchSummary.absent:type_name -> kestrel.v1.Coverage
+	0,  // 13: kestrel.v1.Coverage.gap:type_name -> kestrel.v1.Coverage.Gap
+	3,  // 14: kestrel.v1.HostSearch.Report:input_type -> kestrel.v1.ReportRequest
+	5,  // 15: kestrel.v1.HostSearch.Search:input_type -> kestrel.v1.SearchRequest
+	4,  // 16: kestrel.v1.HostSearch.Report:output_type -> kestrel.v1.ReportResponse
+	7,  // 17: kestrel.v1.HostSearch.Search:output_type -> kestrel.v1.SearchPage
+	16, // [16:18] is the sub-list for method output_type
+	14, // [14:16] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_search_proto_init() }

@@ -84,6 +84,9 @@ func (r Reader) Search(ctx context.Context, q *record.Query) (complete bool) {
 		for _, gap := range answer.Missing {
 			q.Missing = append(q.Missing, gap.Name())
 		}
+		for _, gap := range answer.Absent {
+			q.Absent = append(q.Absent, gap.Name())
+		}
 		for _, host := range answer.Hosts {
 			attrs := host.Attrs()
 			e.Hosts = append(e.Hosts, record.Host{ID: host.ID, Site: host.Site, Age: host.Age, Serial: attrs["serial"], CPU: attrs["cpu"], RAM: attrs["ram_free"]})

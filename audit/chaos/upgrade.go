@@ -21,6 +21,7 @@ func (r *run) install(site *launch.Site) error {
 // then. They follow one by one, with no wait for health.
 func (r *run) upgrade() {
 	const filling, split, settling = 24 * time.Second, 18 * time.Second, 3 * time.Second
+	r.log.End(r.log.Begin(record.Entry{Kind: record.Earlier}), nil)
 	if r.ExcuseSilentHosts {
 		defer r.log.End(r.log.Begin(record.Entry{Kind: record.Upgrade}), nil)
 	}

@@ -47,6 +47,8 @@ const (
 	Hold Kind = "hold"
 	// Upgrade says that some nodes ran a release that makes no promise about silent hosts.
 	Upgrade Kind = "upgrade"
+	// Earlier says that the run began on an earlier release, which forgets a host after 15 s of silence.
+	Earlier Kind = "earlier"
 	// Stall says that the process did not run from Call to Return. It excuses nothing.
 	Stall Kind = "stall"
 	// Flood counts, in Size, the writes that a greedy client had saved.
@@ -179,6 +181,8 @@ type Query struct {
 	At                       time.Duration
 	// Missing names sites and regions, or is "*" for an answer that was cut short.
 	Missing []string `json:",omitempty"`
+	// Absent names those with hosts that are taken to be dead.
+	Absent []string `json:",omitempty"`
 }
 
 // Matches reports whether a report satisfies the query.

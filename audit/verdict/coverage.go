@@ -17,7 +17,8 @@ const (
 	// releasedGap is the same for the nodes of 0.1.0, which made no promise about silent hosts.
 	releasedGap = 2500 * time.Millisecond
 	// A silence has reached every answer after noticed: the host is late after 2.5 s, the next batch
-	// leaves within 1.1 s, and the one before counts for 3 s. The node may drop the host after forgotten.
+	// leaves within 1.1 s, and the one before counts for 3 s. After forgotten the answer may
+	// name the site for an absent host, in place of the flag.
 	noticed, forgotten = 7 * time.Second, 14900 * time.Millisecond
 )
 
@@ -75,9 +76,12 @@ func (c *checker) checkCoverage(e *record.Entry, hosts map[string]*host, returne
 		if len(made) == 0 || made[len(made)-1].Last || h.retired(q.At) {
 			continue
 		}
-		flagged := slices.Contains(q.Missing, h.site) || slices.Contains(q.Missing, region(h.site))
+		flagged := h.namedIn(q.Missing)
+		if heard := h.heard(q.At - freshness); heard != nil && q.At-heard.Call > forgotten {
+			flagged = flagged || h.namedIn(q.Absent) || len(c.kinds[record.Earlier]) > 0 && h.heldBetween(heard.Call, q.At) != nil
+		}
 		last := made[len(made)-1].entry
-		if silence := q.At - last.Call; upgraded && noticed < silence && silence < forgotten &&
+		if silence := q.At - last.Call; upgraded && noticed < silence && (silence < forgotten || len(c.kinds[record.Earlier]) == 0) &&
 			last.Outcome == record.OK && !c.restarted(h.site, last.Call, q.At) {
 			if c.Counts["silent hosts judged"]++; !flagged {
 				c.broken("search-silence", fmt.Sprintf("%s has been silent for %v, and its site is not flagged", h.id, silence), e, last)
@@ -123,10 +127,10 @@ func matchedThroughout(q *record.Query, made []report, gap time.Duration) bool {
 }
 
 // expected reports whether the node must still know of a host whose reports were held up. The host
-// must have joined, and not have been forgotten by its silence, or by a restart before others knew it.
+// must have joined, and not have been forgotten by a restart before others knew it.
 func (c *checker) expected(h *host, at time.Duration) bool {
 	heard := h.heard(at - freshness)
-	if heard == nil || at-heard.Call > forgotten {
+	if heard == nil {
 		return false
 	}
 	if !c.restarted(h.site, heard.Call, at) {
@@ -145,6 +149,10 @@ func (h *host) heard(by time.Duration) *record.Entry {
 		}
 	}
 	return nil
+}
+
+func (h *host) namedIn(places []string) bool {
+	return slices.Contains(places, h.site) || slices.Contains(places, region(h.site))
 }
 
 func (h *host) retired(by time.Duration) bool {

@@ -89,6 +89,7 @@ type answerObject struct {
 	Missing      []string     `json:"missing"`
 	LimitReached bool         `json:"limit_reached"`
 	Gaps         []gapObject  `json:"gaps,omitempty"`
+	Absent       []gapObject  `json:"absent,omitempty"`
 	UnknownNames []string     `json:"unknown_names,omitempty"`
 	Pulls        []pullObject `json:"pulls,omitempty"`
 }
@@ -104,6 +105,9 @@ func searchObject(answer *client.Answer) answerObject {
 	for _, gap := range answer.Missing {
 		object.Missing = append(object.Missing, gap.Name())
 		object.Gaps = append(object.Gaps, gapObject(gap))
+	}
+	for _, gap := range answer.Absent {
+		object.Absent = append(object.Absent, gapObject(gap))
 	}
 	object.Missing = slices.Compact(object.Missing)
 	for _, pull := range answer.Pulls {
@@ -140,7 +144,8 @@ func printAnswer(out, warnings io.Writer, q client.Query, answer *client.Answer)
 	if err := buffered.Flush(); err != nil {
 		return err
 	}
-	printGaps(warnings, answer.Missing)
+	printGaps(warnings, "incomplete", answer.Missing)
+	printGaps(warnings, "absent", answer.Absent)
 	if answer.LimitReached {
 		fmt.Fprintln(warnings, "limit reached: more hosts may match")
 	}
@@ -165,7 +170,7 @@ func describeHost(host client.Host) string {
 }
 
 // printGaps gives each reason one line, with the first few of its places.
-func printGaps(out io.Writer, gaps []client.Gap) {
+func printGaps(out io.Writer, kind string, gaps []client.Gap) {
 	const shown = 8
 	places := map[string][]string{}
 	for _, gap := range gaps {
@@ -185,6 +190,6 @@ func printGaps(out io.Writer, gaps []client.Gap) {
 		if len(names) > shown {
 			names = append(names[:shown], fmt.Sprintf("%d more", len(names)-shown))
 		}
-		fmt.Fprintf(out, "incomplete: %s: %s\n", strings.Join(names, ", "), reason)
+		fmt.Fprintf(out, "%s: %s: %s\n", kind, strings.Join(names, ", "), reason)
 	}
 }

@@ -60,7 +60,7 @@ func (n *Node) openPorts() (err error) {
 	if n.Config.Lab.PlainClients {
 		n.Log.Warn("clients need no identity: lab.plain_clients is set")
 	} else {
-		credentials = auth.TLS(n.gate.Config("h2"), n.gate.Identify)
+		credentials = auth.TLS(n.gate.Config("h2"), n.identify)
 	}
 	n.GRPC = jsonapi.Wrap(n.HTTP, inflow.NewServer(
 		inflow.NewMeter(budget.Bytes(budget.Arriving), budget.CallBytes(), budget.MessageBytes()), &n.codec, credentials,

@@ -1,11 +1,17 @@
 package node
 
 import (
+	"context"
+	"crypto/tls"
+	"errors"
 	"os"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config"
+	"example.com/kestrel/internal/net/auth"
+	"example.com/kestrel/internal/net/pki"
 	"example.com/kestrel/internal/node/search"
+	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -19,6 +25,34 @@ func (n *Node) startSearch() error {
 	n.Search = service
 	n.Go("search roll", service.OpenRoll(n.Config.DataDir, n.Log).Run)
 	n.Go("search", service.Run)
+	n.Go("agents", n.shedAgents)
+	return nil
+}
+
+// Agents only report, so a node that takes no reports takes none of their connections. That moves even
+// an agent or a balancer that goes by connections, and not by answers, to its next address.
+func (n *Node) unwanted(caller auth.Identity) bool {
+	return caller.Role == auth.RoleAgent && !n.listed()
+}
+
+// identify names the caller on a new gRPC connection.
+func (n *Node) identify(state tls.ConnectionState) (auth.Identity, error) {
+	caller, err := n.gate.Identify(state)
+	if err == nil && n.unwanted(caller) {
+		err = errors.New("the site takes no reports")
+	}
+	return caller, err
+}
+
+func (n *Node) shedAgents(ctx context.Context) error {
+	for sleep.For(ctx, sleep.ToBeat(certificateInterval)) {
+		if n.listed() {
+			continue
+		}
+		if cut := n.gate.Cut(func(proof pki.Proof) bool { return n.unwanted(proof.Identity) }); len(cut) > 0 {
+			n.Log.Info("cut agents, since the site is retired or not yet in the fleet", "agents", len(cut))
+		}
+	}
 	return nil
 }
 

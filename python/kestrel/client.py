@@ -5,7 +5,7 @@ import time
 import zlib
 from base64 import b64decode, b64encode
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from .errors import Refused, Unknown
 from .identity import Identity
@@ -48,12 +48,16 @@ class Host:
 
 @dataclass(frozen=True)
 class Answer:
-    """The hosts of a search. If it is incomplete, missing names the sites or regions at fault."""
+    """The hosts of a search. If it is incomplete, missing names the sites or regions at fault.
+
+    absent names those with hosts that are taken to be dead, and that it lacks if they are only cut off.
+    """
 
     hosts: list[Host]
     incomplete: bool
     missing: list[str]
     limit_reached: bool
+    absent: list[str] = field(default_factory=list)
 
 
 def space_key(space: str, name: str) -> str:
@@ -157,7 +161,8 @@ class Client:
     def search(self, query: str, limit: int = 0) -> Answer:
         """Find hosts whose reports match and are at most 5 s old when this returns."""
         sent = time.monotonic()
-        pages = list(self.transport.stream("HostSearch/Search", {"query": query, "limit": limit}))
+        request = {"query": query, "limit": limit, "date_us": int(time.time() * 1e6)}
+        pages = list(self.transport.stream("HostSearch/Search", request))
         if not pages or "summary" not in pages[-1]:
             raise Refused("the answer was cut short")
         summary = pages[-1]["summary"]
@@ -187,4 +192,5 @@ class Client:
         stale = [place for place, age_ms in places if age_ms + elapsed_ms * _DRIFT > _COVERED_MS]
         missing |= {place["site"] or place["region"] or "*" for place in summary["missing"] + stale}
         limit_reached = summary["limit_reached"] and len(hosts) == len(found)
-        return Answer(hosts, summary["incomplete"] or bool(missing), sorted(missing), limit_reached)
+        absent = [place["site"] or place["region"] for place in summary["absent"]]
+        return Answer(hosts, summary["incomplete"] or bool(missing), sorted(missing), limit_reached, absent)

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -173,7 +174,16 @@ func (r *Result) Verdict() string {
 	if r.Passed {
 		word = "PASSED"
 	}
-	return fmt.Sprintf("%s %s: %d violations, %d false failovers", r.Drill, word, r.Violations, r.FalseFailovers)
+	return fmt.Sprintf("%s %s: %d violations, %d false failovers", r.Drill, word, r.Violations, r.FalseFailovers) +
+		kinds(r.Broken) + kinds(cmp.Or(r.SearchDetail, &SearchResult{}).Broken)
+}
+
+// kinds keeps what was broken with the one line that may be all that is kept of a run.
+func kinds[Rule ~string](counts map[Rule]int64) (text string) {
+	for _, rule := range slices.Sorted(maps.Keys(counts)) {
+		text += fmt.Sprintf("; %s (%d)", rule, counts[rule])
+	}
+	return text
 }
 
 // Print writes the result as text.

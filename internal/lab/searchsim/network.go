@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/core/search/gossip"
+	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/node/budget"
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/wire"
@@ -37,6 +38,9 @@ type Weather struct {
 }
 
 func (s *Sim) send(from *Site, to string, payload []byte) {
+	if len(payload) > transport.MaxMessage {
+		return
+	}
 	target := s.byName[to]
 	pair := [2]string{min(from.Name, to), max(from.Name, to)}
 	if _, dialled := s.Links[pair]; !dialled {

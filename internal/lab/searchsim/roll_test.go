@@ -49,6 +49,87 @@ func (r *rack) retire() {
 	r.at = nil
 }
 
+// keepAsking has a site ask for all hosts every second.
+func (s *Sim) keepAsking(site *Site, each func(Answer)) {
+	s.Ask(site, &kestrelv1.SearchRequest{}, each)
+	s.after(time.Second, nil, func() { s.keepAsking(site, each) })
+}
+
+func TestEveryAnswerOwnsUpToAHostThatIsCutOffAlone(t *testing.T) {
+	for name, end := range map[string]func(r *rack, home, other *Site){
+		"it returns":           func(r *rack, home, _ *Site) { r.at = home },
+		"it returns next door": func(r *rack, _, other *Site) { r.at = other },
+		"it retires":           func(r *rack, home, _ *Site) { r.at = home; r.retire() },
+		"it is declared gone":  func(r *rack, home, _ *Site) { r.step(home, home.kestrel().ForgetSilent) },
+	} {
+		for _, restartAfter := range []time.Duration{0, 10 * time.Second, gossip.LoneLimit + time.Minute} {
+			t.Run(fmt.Sprint(name, " ", restartAfter), func(t *testing.T) {
+				s := New(Config{Seed: 1, Fleet: topologytest.Reference(2, 3)})
+				home, other := s.Sites[0], s.Sites[1]
+				r := s.newRack("cut", 1, home)
+				s.newRack("sound", 4, home)
+				s.Run(10 * time.Second)
+				var last Answer
+				cut := s.Now()
+				s.keepAsking(s.Sites[3], func(answer Answer) {
+					if last = answer; cut != 0 && len(answer.Rows) < 5 && len(answer.Missing) == 0 {
+						require.Greater(t, s.Now().Sub(cut), gossip.LoneLimit*99/100)
+						require.Len(t, answer.Absent, 1)
+						require.Equal(t, home.Name, answer.Absent[0].Site)
+						require.EqualValues(t, 1, answer.Absent[0].Silent.Hosts)
+					}
+				})
+				r.at = nil
+				if s.Run(restartAfter); restartAfter > 0 {
+					s.Restart(home)
+				}
+				if restartAfter < gossip.LoneLimit {
+					s.Run(gossip.LoneLimit)
+				}
+				s.Run(25 * time.Second)
+				require.Empty(t, last.Missing, "a dead host flags the fleet for good")
+				cut = 0
+				end(r, home, other)
+				s.Run(6 * time.Second)
+				require.Empty(t, last.Missing)
+				require.Empty(t, last.Absent)
+			})
+		}
+	}
+}
+
+func TestManyDeadHostsAreAllCountedInAShortList(t *testing.T) {
+	s := New(Config{Seed: 1, Fleet: topologytest.Reference(1, 14)})
+	for _, site := range s.Sites {
+		s.newRack(site.Name, 1, site).at = nil
+	}
+	var last Answer
+	s.keepAsking(s.Sites[0], func(answer Answer) { last = answer })
+	s.Run(gossip.LoneLimit + 10*time.Second)
+	require.Empty(t, last.Missing)
+	require.Len(t, last.Absent, 9)
+	require.Empty(t, last.Absent[0].Site)
+	require.EqualValues(t, 6, last.Absent[0].Silent.Hosts)
+	require.Equal(t, last.Absent[1].Site+"0", last.Absent[1].Silent.Host)
+}
+
+func TestHostsThatMoveToAnotherRegionWithoutAWordStopFlaggingTheirSite(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		s := New(Config{Seed: 1, Fleet: topologytest.Reference(2, 3)})
+		moving, cut := s.newRack("moving", 5, s.Sites[0]), s.newRack("cut", 5, s.Sites[1])
+		var last Answer
+		s.keepAsking(s.Sites[2], func(answer Answer) { last = answer })
+		s.Run(10 * time.Second)
+		if moving.at, cut.at = s.Sites[4], nil; restart {
+			s.Restart(s.Sites[0])
+		}
+		s.Run(45 * time.Second)
+		require.Len(t, last.Missing, 1)
+		require.Equal(t, s.Sites[1].Name, last.Missing[0].Site)
+		require.Empty(t, last.Absent)
+	}
+}
+
 func TestASiteAwaitsJustThoseOfItsHostsThatAreNowhere(t *testing.T) {
 	for name, c := range map[string]struct {
 		events  func(s *Sim, r *rack, home, other *Site)
@@ -103,12 +184,7 @@ func TestASiteAwaitsJustThoseOfItsHostsThatAreNowhere(t *testing.T) {
 				home, other := s.Sites[victim], s.Sites[(victim+1)%3]
 				r := s.newRack("host", 5, home)
 				var last Answer
-				var ask func()
-				ask = func() {
-					s.Ask(other, &kestrelv1.SearchRequest{}, func(answer Answer) { last = answer })
-					s.after(time.Second, nil, ask)
-				}
-				ask()
+				s.keepAsking(other, func(answer Answer) { last = answer })
 				s.Run(10 * time.Second)
 				require.Len(t, last.Rows, r.size)
 				c.events(s, r, home, other)

@@ -65,10 +65,15 @@ func (g *Gate) withdrawn(proof Proof, now time.Time) bool {
 
 // Sweep closes the connections whose certificate has been revoked or has expired, and names their callers.
 func (g *Gate) Sweep(now time.Time) (cut []string) {
+	return g.Cut(func(proof Proof) bool { return g.withdrawn(proof, now) })
+}
+
+// Cut closes the connections of some callers, and names those.
+func (g *Gate) Cut(unwanted func(Proof) bool) (cut []string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for conn, proof := range g.open {
-		if g.withdrawn(proof, now) {
+		if unwanted(proof) {
 			delete(g.open, conn)
 			conn.Conn.Close()
 			if name := proof.String(); !slices.Contains(cut, name) {

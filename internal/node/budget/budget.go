@@ -49,7 +49,7 @@ var shares = [...]struct{ percent, ceiling int64 }{
 	CellWrites:   {4, 128 * mib},
 	Reads:        {4, 128 * mib},
 	Watches:      {2, 256 * mib},
-	Search:       {3, 128 * mib},
+	Search:       {3, 512 * mib},
 	Arriving:     {4, 128 * mib},
 	Transport:    {4, 256 * mib},
 	Inbox:        {4, 256 * mib},

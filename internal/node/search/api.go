@@ -77,8 +77,7 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 	if request.ForgetSilent && !caller.IsOperator() {
 		return nil, status.Errorf(codes.PermissionDenied, "%s may not declare other hosts gone", caller)
 	}
-	if s.Listed != nil && !s.Listed() {
-		s.refusedReports.Store(true)
+	if !s.listed() {
 		return nil, errUnlisted
 	}
 	rows, err := readReports(request)
@@ -239,6 +238,9 @@ func (s *Service) search(ctx context.Context, request *kestrelv1.SearchRequest) 
 	if err := s.ration(ctx); err != nil {
 		return nil, gossip.Result{}, err
 	}
+	// The date is no part of the query, which other nodes are sent and cache.
+	date := request.DateUs
+	request.DateUs = 0
 	q, err := query.Compile(request)
 	if err == nil {
 		err = q.Check(s.layout.Load())
@@ -246,13 +248,17 @@ func (s *Service) search(ctx context.Context, request *kestrelv1.SearchRequest) 
 	if err != nil {
 		return nil, gossip.Result{}, invalid(err)
 	}
+	lost, err := s.dates.settle(ctx, identity(ctx), date)
+	if err != nil {
+		return nil, gossip.Result{}, err
+	}
 	queued := clock.Now()
 	found, err := await(ctx, s, s.queries, func(now clock.Time, done func(outcome)) {
 		if now.Sub(queued) > gossip.Deadline || !s.node.Search(identity(ctx), q, now, func(result gossip.Result) {
 			if result.Misspelling != nil {
 				done(outcome{err: invalid(result.Misspelling)})
 			} else {
-				s.standstill.age(&result)
+				s.standstill.age(&result, lost)
 				done(outcome{Result: result})
 			}
 		}) {
@@ -308,7 +314,7 @@ func (s *Service) summarise(q *query.Query, result *gossip.Result, cut *handover
 		Coverage: handover.EncodeCovers(result.Covers, now), Truncated: result.Truncated,
 	}
 	if !q.Request.Compact {
-		summary.Missing = handover.EncodeCovers(verdict.Missing, now)
+		summary.Missing, summary.Absent = handover.EncodeCovers(verdict.Missing, now), handover.EncodeCovers(verdict.Absent, now)
 	}
 	outcome := "complete"
 	if summary.Incomplete {

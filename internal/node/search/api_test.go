@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -25,10 +26,13 @@ import (
 	"example.com/kestrel/internal/wire/searchwire"
 )
 
-func start(t *testing.T) (*Service, context.Context) {
+func start(t *testing.T) (*Service, context.Context) { return startListed(t, nil) }
+
+func startListed(t *testing.T, listed func() bool) (*Service, context.Context) {
 	hub, fleet := transporttest.NewHub(), topologytest.Reference(1, 1)
 	t.Cleanup(hub.Close)
 	s := New("r0-s0", func() *topology.Topology { return fleet }, hub.Join("r0-s0"), nil, prometheus.NewRegistry())
+	s.Listed = listed
 	go func() { _ = s.Run(t.Context()) }()
 	return s, auth.With(t.Context(), auth.Anyone)
 }
@@ -134,9 +138,10 @@ func TestUnreadAnswersCountAgainstTheirOwnCallerOnly(t *testing.T) {
 }
 
 func TestARetiredSiteRefusesReports(t *testing.T) {
-	s, ctx := start(t)
+	var retired atomic.Bool
+	s, ctx := startListed(t, func() bool { return !retired.Load() })
 	now := reading(ctx, t, s)
-	s.Listed = func() bool { return false }
+	retired.Store(true)
 	_, err := s.Report(ctx, &kestrelv1.ReportRequest{Clock: now, Hosts: reports(0, 1)})
 	require.Equal(t, codes.Unavailable, status.Code(err))
 }

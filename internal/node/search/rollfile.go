@@ -22,15 +22,15 @@ type RollFile struct {
 	service *Service
 	path    string
 	log     *slog.Logger
-	saved   []uint64
+	saved   *searchwire.Roll
 }
 
 // OpenRoll reminds the service, before Run, of the hosts of its last run.
 func (s *Service) OpenRoll(dataDir string, log *slog.Logger) *RollFile {
 	f, roll := &RollFile{service: s, path: filepath.Join(dataDir, "search-roll"), log: log}, &searchwire.Roll{}
 	rollErr := readRoll(f.path, roll)
-	if rollErr == nil && len(roll.Missing) > 0 {
-		f.saved = roll.Missing
+	if rollErr == nil && len(roll.Missing)+len(roll.Absent) > 0 {
+		f.saved = roll
 		s.node.Remember(roll)
 	}
 	retired, hosts, retiredErr := openRetired(filepath.Join(dataDir, "search-retired"), time.Now())
@@ -59,11 +59,11 @@ func (f *RollFile) save(roll *searchwire.Roll) error {
 	if roll == nil {
 		return nil
 	}
-	hosts := slices.Concat(roll.Heard, roll.Missing)
-	if slices.Sort(hosts); slices.Equal(hosts, f.saved) {
+	hosts := &searchwire.Roll{Missing: slices.Concat(roll.Heard, roll.Missing), Absent: roll.Absent}
+	if slices.Sort(hosts.Missing); slices.Equal(hosts.Missing, f.saved.GetMissing()) && slices.Equal(hosts.Absent, f.saved.GetAbsent()) {
 		return nil
 	}
-	err := renameio.WriteFile(f.path, wire.Encode(&searchwire.Roll{Missing: hosts}), 0o600, renameio.WithTempDir(filepath.Dir(f.path)))
+	err := renameio.WriteFile(f.path, wire.Encode(hosts), 0o600, renameio.WithTempDir(filepath.Dir(f.path)))
 	if err == nil {
 		f.saved = hosts
 	}

@@ -69,6 +69,8 @@ type Service struct {
 	answers, queued *budget.Pool
 	departures      Departures
 
+	dates dates
+
 	// roll is the site's newest, or nil.
 	roll atomic.Pointer[searchwire.Roll]
 	// retired is nil until OpenRoll.
@@ -177,9 +179,11 @@ func (s *Service) adopt(fleet *topology.Topology, now clock.Time) {
 	}
 }
 
-// noteRefusals comes before anything that may make a batch.
+func (s *Service) listed() bool { return s.Listed == nil || s.Listed() }
+
+// noteRefusals comes before anything that may make a batch. An unlisted node turns agents away unheard.
 func (s *Service) noteRefusals(now clock.Time) {
-	if s.refusedReports.Swap(false) {
+	if s.refusedReports.Swap(false) || !s.listed() {
 		s.node.Refused(now)
 	}
 }

@@ -35,14 +35,17 @@ func (s *standstill) observe(before clock.Time, date time.Time, after clock.Time
 	s.zero = date.Add(-before.Sub(0))
 }
 
-func (s *standstill) age(result *gossip.Result) {
-	if s.look(); s.lost == 0 {
+// age adds the time that was lost, and any more that a caller's date suggests.
+func (s *standstill) age(result *gossip.Result, more time.Duration) {
+	s.look()
+	lost := s.lost + more
+	if lost == 0 {
 		return
 	}
 	for i := range result.Rows {
-		result.Rows[i].Born = result.Rows[i].Born.Add(-s.lost)
+		result.Rows[i].Born = result.Rows[i].Born.Add(-lost)
 	}
 	for i := range result.Covers {
-		result.Covers[i].Cut = result.Covers[i].Cut.Add(-s.lost)
+		result.Covers[i].Cut = result.Covers[i].Cut.Add(-lost)
 	}
 }

@@ -109,6 +109,8 @@ type Verdict struct {
 	LimitReached bool
 	// Missing is empty if the answer is complete.
 	Missing []Cover
+	// Absent has the places that are covered but for hosts which are taken to be dead.
+	Absent []Cover
 }
 
 // Judge ends the cut. truncated says that the search stopped before it had seen every match.
@@ -120,6 +122,8 @@ func (c *Cut) Judge(covers []Cover, truncated bool, now clock.Time) Verdict {
 		}
 		if cover.Gap != kestrelv1.Coverage_NONE && (cover.Gap != kestrelv1.Coverage_TOO_OLD || !c.full()) {
 			verdict.Missing = append(verdict.Missing, cover)
+		} else if cover.Silent.Hosts > 0 {
+			verdict.Absent = append(verdict.Absent, cover)
 		}
 	}
 	if !c.full() {
@@ -130,10 +134,15 @@ func (c *Cut) Judge(covers []Cover, truncated bool, now clock.Time) Verdict {
 			verdict.Missing = append(verdict.Missing, Cover{Gap: kestrelv1.Coverage_CUT_SHORT})
 		}
 	}
+	verdict.Missing, verdict.Absent = distinct(verdict.Missing), distinct(verdict.Absent)
+	return verdict
+}
+
+// distinct sorts covers, and keeps one of those that several groups gave.
+func distinct(covers []Cover) []Cover {
 	order := func(a, b Cover) int {
 		return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Site, b.Site), cmp.Compare(a.Gap, b.Gap))
 	}
-	slices.SortFunc(verdict.Missing, order)
-	verdict.Missing = slices.CompactFunc(verdict.Missing, func(a, b Cover) bool { return order(a, b) == 0 })
-	return verdict
+	slices.SortFunc(covers, order)
+	return slices.CompactFunc(covers, func(a, b Cover) bool { return order(a, b) == 0 })
 }

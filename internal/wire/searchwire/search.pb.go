@@ -96,6 +96,8 @@ type Message struct {
 	YourRoll *Roll `protobuf:"bytes,17,opt,name=your_roll,json=yourRoll,proto3" json:"your_roll,omitempty"`
 	// Hosts that the receiver's site misses, and that other sites hear.
 	Moved []uint64 `protobuf:"fixed64,18,rep,packed,name=moved,proto3" json:"moved,omitempty"`
+	// Hosts that the sender's site misses, and that the receiver's shard may hear.
+	Sought []uint64 `protobuf:"fixed64,19,rep,packed,name=sought,proto3" json:"sought,omitempty"`
 	// The message needs no reply.
 	Heartbeat bool `protobuf:"varint,13,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	// The sender dropped a delivery, which had no reading of its clock.
@@ -198,6 +200,13 @@ func (x *Message) GetMoved() []uint64 {
 	return nil
 }
 
+func (x *Message) GetSought() []uint64 {
+	if x != nil {
+		return x.Sought
+	}
+	return nil
+}
+
 func (x *Message) GetHeartbeat() bool {
 	if x != nil {
 		return x.Heartbeat
@@ -278,7 +287,7 @@ type Batch struct {
 	Parts [][]byte `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
 	// Only a shard's first group is sent the roll. A restarted site has none until it has recalled its last.
 	Roll *Roll `protobuf:"bytes,11,opt,name=roll,proto3" json:"roll,omitempty"`
-	// One of so many expected hosts whose silence makes the batch partial.
+	// One of so many hosts whose silence makes the batch partial or, if none does, that are absent.
 	SilentHost    string `protobuf:"bytes,9,opt,name=silent_host,json=silentHost,proto3" json:"silent_host,omitempty"`
 	SilentHosts   uint32 `protobuf:"varint,10,opt,name=silent_hosts,json=silentHosts,proto3" json:"silent_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -387,9 +396,11 @@ func (x *Batch) GetSilentHosts() uint32 {
 
 // Roll has the hosts that a site expects, as hashes of their IDs in rising order.
 type Roll struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Heard         []uint64               `protobuf:"fixed64,1,rep,packed,name=heard,proto3" json:"heard,omitempty"`
-	Missing       []uint64               `protobuf:"fixed64,2,rep,packed,name=missing,proto3" json:"missing,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Heard   []uint64               `protobuf:"fixed64,1,rep,packed,name=heard,proto3" json:"heard,omitempty"`
+	Missing []uint64               `protobuf:"fixed64,2,rep,packed,name=missing,proto3" json:"missing,omitempty"`
+	// Hosts that stopped without retiring, and that the site no longer waits for.
+	Absent        []uint64 `protobuf:"fixed64,3,rep,packed,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +445,13 @@ func (x *Roll) GetHeard() []uint64 {
 func (x *Roll) GetMissing() []uint64 {
 	if x != nil {
 		return x.Missing
+	}
+	return nil
+}
+
+func (x *Roll) GetAbsent() []uint64 {
+	if x != nil {
+		return x.Absent
 	}
 	return nil
 }
@@ -999,7 +1017,7 @@ var File_wire_search_proto protoreflect.FileDescriptor
 
 const file_wire_search_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\x8e\x05\n" +
+	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\xa6\x05\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\aR\x05epoch\x12\x18\n" +
@@ -1009,7 +1027,8 @@ const file_wire_search_proto_rawDesc = "" +
 	"\fyour_reading\x18\x05 \x01(\x03R\vyourReading\x12\x14\n" +
 	"\x05reply\x18\x06 \x01(\bR\x05reply\x126\n" +
 	"\tyour_roll\x18\x11 \x01(\v2\x19.kestrel.wire.search.RollR\byourRoll\x12\x14\n" +
-	"\x05moved\x18\x12 \x03(\x06R\x05moved\x12\x1c\n" +
+	"\x05moved\x18\x12 \x03(\x06R\x05moved\x12\x16\n" +
+	"\x06sought\x18\x13 \x03(\x06R\x06sought\x12\x1c\n" +
 	"\theartbeat\x18\r \x01(\bR\theartbeat\x12\x18\n" +
 	"\aundated\x18\x0e \x01(\bR\aundated\x12\x14\n" +
 	"\x05fleet\x18\x10 \x01(\x06R\x05fleet\x120\n" +
@@ -1032,10 +1051,11 @@ const file_wire_search_proto_rawDesc = "" +
 	"\vsilent_host\x18\t \x01(\tR\n" +
 	"silentHost\x12!\n" +
 	"\fsilent_hosts\x18\n" +
-	" \x01(\rR\vsilentHosts\"6\n" +
+	" \x01(\rR\vsilentHosts\"N\n" +
 	"\x04Roll\x12\x14\n" +
 	"\x05heard\x18\x01 \x03(\x06R\x05heard\x12\x18\n" +
-	"\amissing\x18\x02 \x03(\x06R\amissing\"r\n" +
+	"\amissing\x18\x02 \x03(\x06R\amissing\x12\x16\n" +
+	"\x06absent\x18\x03 \x03(\x06R\x06absent\"r\n" +
 	"\x05Offer\x120\n" +
 	"\x05batch\x18\x01 \x01(\v2\x1a.kestrel.wire.search.BatchR\x05batch\x12#\n" +
 	"\rwants_receipt\x18\x02 \x01(\bR\fwantsReceipt\x12\x12\n" +

@@ -63,6 +63,13 @@ func (b *batch) hosts() int {
 	return (len(b.blocks)-1)*table.BlockRows + b.blocks[len(b.blocks)-1].All.Len()
 }
 
+func (b *batch) silentHosts() int {
+	if b == nil {
+		return 0
+	}
+	return int(b.silent.Hosts)
+}
+
 // An age travels in digests as one byte: a count of steps, or a mark.
 const (
 	ageStep     = 20 * time.Millisecond

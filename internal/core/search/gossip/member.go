@@ -17,6 +17,8 @@ type member struct {
 	// whole says as of when each site is covered, or Never. Most pulls then need not touch the batches.
 	whole        []clock.Time
 	hosts, bytes int
+	// silent counts the silent hosts that the batches tell of.
+	silent int
 	// order has the places of the batches, as the last scan left them shuffled.
 	order []int
 	// rolls outlast the batches, for a site that restarts.
@@ -86,7 +88,7 @@ func (n *Node) Held() map[string]int {
 // regroup follows a change of the shard's sites.
 func (n *Node) regroup(m *member, group *groups.Group) {
 	held, sites := m.batches, len(group.Shard.Sites)
-	m.group, m.batches, m.hosts, m.bytes = group, make([]*batch, sites), 0, 0
+	m.group, m.batches, m.hosts, m.bytes, m.silent = group, make([]*batch, sites), 0, 0, 0
 	m.whole, m.order = slices.Repeat([]clock.Time{clock.Never}, sites), make([]int, sites)
 	for i := range m.order {
 		m.order[i] = i
@@ -125,6 +127,7 @@ func (n *Node) adopt(m *member, b *batch) bool {
 func (m *member) put(position int, b *batch) {
 	m.bytes += b.bytes() - m.batches[position].bytes()
 	m.hosts += b.hosts() - m.batches[position].hosts()
+	m.silent += b.silentHosts() - m.batches[position].silentHosts()
 	m.batches[position], m.whole[position] = b, clock.Never
 	if b != nil && !b.partial {
 		m.whole[position] = b.made.Back(b.behindMs)

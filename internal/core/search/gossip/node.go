@@ -231,6 +231,7 @@ func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 	if inRegion {
 		n.onReminder(at, message)
 	}
+	n.onMoved(at, message.Moved)
 	switch {
 	case (message.Offer != nil || message.Delivery != nil || message.Gossip != nil) && !inRegion:
 		n.Counters.ForeignBatches++
@@ -238,6 +239,8 @@ func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 		n.onOffer(at, message.Offer)
 	case message.Delivery != nil:
 		n.onDelivery(at, message.Delivery)
+	case len(message.Sought) > 0:
+		n.onSought(from, message.Sought)
 	case message.Undated:
 		n.onUndated(from)
 	case message.Gossip != nil:

@@ -22,15 +22,20 @@ func (n *Node) tickSite() {
 		// A batch that a member has been seen to hold excuses the next from a receipt.
 		n.offer(!s.seen)
 		s.seen = false
+		n.seekMissing()
 	} else if n.now >= s.offerAt {
 		n.offer(true)
 	}
 }
 
-// offer hands the last batch to a porter. A node that reaches none is its own.
+// offer hands the last batch to a porter. A node that reaches none is its own. So is one with a long
+// batch: a host that flaps is in several parts, so all may not fit in a message, though each does.
 func (n *Node) offer(wantsReceipt bool) {
 	s := &n.site
 	to := cmp.Or(n.favourite(n.team(n.layout.Own.Porters.Candidates, n.layout.Own.Porters.Size, nil)), n.layout.Self)
+	if s.last.bytes() > maxBatchBytes {
+		to = n.layout.Self
+	}
 	// A porter that is only slow has the batch on its way.
 	if to == s.offeredTo {
 		s.offerAt = clock.Forever
@@ -79,7 +84,9 @@ func (n *Node) makeBatch() *batch {
 			s.vacant = false
 		}
 	}
-	n.callRoll(b)
+	if n.callRoll(b); b.silent.Hosts == 0 {
+		b.silent = s.absentees()
+	}
 	b.behindMs = n.now.AgeMs(n.now.Add(-behind))
 	for _, rows := range parts {
 		b.parts = append(b.parts, table.Encode(rows, n.now))

@@ -25,6 +25,8 @@ const (
 	longAnswerBytes = 64 << 10
 	// maxAnswerBytes bounds an answer's rows. A longer one is truncated.
 	maxAnswerBytes = 12 << 20
+	// namedSites bounds the sites that a member names for their absent hosts. The rest count as their region's.
+	namedSites = 8
 )
 
 // load estimates the work of a whole group from one member's share of it.
@@ -93,6 +95,7 @@ func (n *Node) servePull(from string, request *searchwire.Request, q *query.Quer
 		answer.Isolated = m.isolated(n.now)
 		answer.Unsettled = answer.Isolated || !m.settled(n.now)
 	}
+	covers = append(covers, n.absences(m, q)...)
 	if request.Group.Roster != group.Shard.Roster {
 		covers = append(covers, unknown)
 	}
@@ -152,6 +155,25 @@ func (n *Node) covers(m *member, q *query.Query) []handover.Cover {
 	}
 	if rest.Cut != clock.Forever {
 		covers = append(covers, rest)
+	}
+	return covers
+}
+
+// absences has a cover, which flags nothing, for each site that can hold a match and has absent hosts.
+func (n *Node) absences(m *member, q *query.Query) (covers []handover.Cover) {
+	if m.silent == 0 {
+		return nil
+	}
+	for _, b := range m.batches {
+		if b.silentHosts() == 0 || b.partial || n.now.Sub(b.made) > handover.Covered || !q.MayMatchSite(b.site, n.layout.Region) {
+			continue
+		}
+		if len(covers) <= namedSites {
+			covers = append(covers, handover.Cover{Region: n.layout.Region, Site: b.site, Cut: b.made, Silent: b.silent})
+		} else {
+			rest := &covers[namedSites]
+			rest.Site, rest.Silent.Hosts = "", rest.Silent.Hosts+b.silent.Hosts
+		}
 	}
 	return covers
 }

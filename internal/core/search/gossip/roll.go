@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"hash/fnv"
+	"maps"
 	"slices"
 
 	"example.com/kestrel/internal/shared/clock"
@@ -49,14 +50,21 @@ func (n *Node) RememberRetired(hashes []uint64) {
 	}
 }
 
-func (r *recall) add(roll *searchwire.Roll, settled clock.Time) {
+func (s *site) recollect(roll *searchwire.Roll, settled clock.Time) {
+	r := &s.recall
 	r.settled = min(r.settled, settled)
 	for _, hash := range slices.Concat(roll.Heard, roll.Missing) {
 		r.hosts[hash] = true
 	}
+	for _, hash := range roll.Absent {
+		if !r.met[hash] {
+			s.noteAbsent(hash, s.absent[hash])
+		}
+	}
 }
 
 func (s *site) meet(hash uint64) {
+	delete(s.absent, hash)
 	if r := &s.recall; s.recallUntil != clock.Never && (r.hosts[hash] || len(r.met) < 2*MaxSiteHosts) {
 		r.met[hash] = true
 	}
@@ -75,7 +83,7 @@ func (n *Node) callRoll(b *batch) {
 		}
 	}
 	if r := &s.recall; r.saved != nil && r.settled == clock.Forever && s.recallUntil != clock.Never && n.now >= s.recallUntil {
-		r.add(r.saved, n.now)
+		s.recollect(r.saved, n.now)
 	}
 	var unreturned []uint64
 	for hash := range s.recall.hosts {
@@ -83,7 +91,12 @@ func (n *Node) callRoll(b *batch) {
 			unreturned = append(unreturned, hash)
 		}
 	}
-	if n.recallOver(len(unreturned), b.partial) {
+	if slices.Sort(unreturned); n.recallOver(len(unreturned), b.partial) {
+		if s.recallUntil != clock.Never {
+			for _, hash := range unreturned {
+				s.noteAbsent(hash, "")
+			}
+		}
 		s.recallUntil, s.recall = clock.Never, recall{settled: clock.Never}
 	} else {
 		b.partial, b.silent.Hosts = true, b.silent.Hosts+uint32(len(unreturned))
@@ -92,12 +105,13 @@ func (n *Node) callRoll(b *batch) {
 	if n.now >= s.recall.settled {
 		slices.Sort(roll.Heard)
 		slices.Sort(roll.Missing)
+		roll.Absent = slices.Sorted(maps.Keys(s.absent))
 		b.roll = roll
 	}
 }
 
 // recallOver reports whether the site has waited long enough for the hosts of its last run. It does not
-// know when they fell silent, so only the lack of half of them counts as a cut.
+// know when they fell silent, so fewer than half of them count as one that is silent alone.
 func (n *Node) recallOver(lacking int, partial bool) bool {
 	s := &n.site
 	if s.recallUntil == clock.Never || s.firstRun && !partial {
@@ -106,7 +120,10 @@ func (n *Node) recallOver(lacking int, partial bool) bool {
 	if !s.firstRun && !s.recall.inTouch && len(n.layout.Own.Sites) > 1 {
 		s.recallUntil = max(s.recallUntil, n.now.Add(reminderTime))
 	}
-	return n.now >= s.recallUntil && (lacking <= 1 || 2*lacking < len(s.recall.hosts))
+	if lacking == 0 {
+		return n.now >= s.recallUntil
+	}
+	return n.now.Sub(s.recallUntil) >= LoneLimit-SilenceLimit && (lacking == 1 || 2*lacking < len(s.recall.hosts))
 }
 
 // onReminder takes what a message from the region says of the site's hosts.
@@ -116,20 +133,25 @@ func (n *Node) onReminder(at arrival, message *searchwire.Message) {
 		r.inTouch = r.inTouch || dated && at.from != n.layout.Self
 		// Others may have joined unknown to the member, so its word can only lengthen the wait.
 		if roll := message.YourRoll; roll != nil {
-			r.add(roll, n.now.Add(handover.Covered))
+			s.recollect(roll, n.now.Add(handover.Covered))
 		}
 	}
-	if len(message.Moved) == 0 || !dated {
+}
+
+// onMoved takes a member's word that other sites hear some hosts.
+func (n *Node) onMoved(at arrival, moved []uint64) {
+	if len(moved) == 0 || at.base == clock.Never {
 		return
 	}
-	for _, hash := range message.Moved {
+	s := &n.site
+	for _, hash := range moved {
 		s.meet(hash)
 		delete(s.recall.hosts, hash)
 	}
 	for _, h := range s.hosts {
 		// Of two sites that a host has left, the later must go on waiting.
-		if at.base.Sub(h.heard) > handover.Window && lists(message.Moved, h.hash) {
-			h.stopped = true
+		if at.base.Sub(h.heard) > handover.Window && lists(moved, h.hash) {
+			h.stopped, h.moved = true, true
 		}
 	}
 }
@@ -148,9 +170,11 @@ func (m *member) keepRoll(b *batch) {
 	}
 	joined := without(b.roll.Heard, last.Heard)
 	for site, kept := range m.rolls {
-		had := func(hash uint64) bool { return lists(kept.Heard, hash) || lists(kept.Missing, hash) }
+		had := func(hash uint64) bool {
+			return lists(kept.Heard, hash) || lists(kept.Missing, hash) || lists(kept.Absent, hash)
+		}
 		if kept.made < b.made && slices.ContainsFunc(joined, had) {
-			kept.Roll = &searchwire.Roll{Heard: without(kept.Heard, joined), Missing: without(kept.Missing, joined)}
+			kept.Roll = &searchwire.Roll{Heard: without(kept.Heard, joined), Missing: without(kept.Missing, joined), Absent: without(kept.Absent, joined)}
 			m.rolls[site] = kept
 		}
 	}
@@ -168,7 +192,12 @@ func (n *Node) remind(m *member, b *batch) {
 		}
 		return
 	}
-	if len(b.roll.Missing) == 0 {
+	n.tellMoved(m, b.site, slices.Concat(b.roll.Missing, b.roll.Absent))
+}
+
+// tellMoved tells a site which of the hosts that it lacks are heard in the member's shard.
+func (n *Node) tellMoved(m *member, site string, lacking []uint64) {
+	if len(lacking) == 0 {
 		return
 	}
 	var moved []uint64
@@ -176,13 +205,13 @@ func (n *Node) remind(m *member, b *batch) {
 		if other == nil || other.roll == nil || n.now.Sub(other.made) > witnessAge {
 			continue
 		}
-		for _, hash := range b.roll.Missing {
+		for _, hash := range lacking {
 			if lists(other.roll.Heard, hash) {
 				moved = append(moved, hash)
 			}
 		}
 	}
 	if slices.Sort(moved); len(moved) > 0 {
-		n.send(b.site, &searchwire.Message{Moved: moved, Heartbeat: true})
+		n.send(site, &searchwire.Message{Moved: moved, Heartbeat: true})
 	}
 }

@@ -9,9 +9,10 @@ import (
 )
 
 // A host that is cut off and a machine that has died are equally silent. But machines die one at a
-// time, and a cut takes several. So a host that falls silent alone is forgotten after SilenceLimit, as
-// is one whose connection shows that it was not cut. Others keep their site partial until they return,
-// retire, are heard at another site, or are declared gone.
+// time, and a cut takes several. So hosts that fall silent together keep their site partial, and one
+// that does so alone only for LoneLimit, or SilenceLimit if its connection shows that it was not cut.
+// It is then absent: answers name it, but are not flagged. Either state ends when the host returns,
+// retires, is heard at another site, or is declared gone.
 
 // Line is the connection that a report came by. It must be comparable.
 type Line interface {
@@ -20,7 +21,7 @@ type Line interface {
 }
 
 func (h *host) hear(line Line, now clock.Time) {
-	h.heard, h.line, h.stopped, h.expectedUntil = now, line, false, now.Add(SilenceLimit)
+	h.heard, h.line, h.stopped, h.moved, h.expectedUntil = now, line, false, false, now.Add(SilenceLimit)
 }
 
 func (h *host) silent(now clock.Time) bool {
@@ -59,7 +60,7 @@ func (s *site) unexplained(now clock.Time) (silent []*host) {
 }
 
 // awaitCutHosts goes on expecting the hosts that fell silent together. The last of them to be missing
-// so has a whole SilenceLimit after the others' return.
+// so has a whole LoneLimit after the others' return.
 func (s *site) awaitCutHosts(now clock.Time) {
 	silent := s.unexplained(now)
 	slices.SortFunc(silent, func(a, b *host) int { return cmp.Compare(a.heard, b.heard) })
@@ -74,10 +75,16 @@ func (n *Node) dropHosts() {
 	s := &n.site
 	s.awaitCutHosts(n.now)
 	s.hosts = slices.DeleteFunc(s.hosts, func(h *host) bool {
+		expected, until := h.expectedUntil != clock.Never, h.expectedUntil
+		if !h.stopped {
+			until = until.Add(LoneLimit - SilenceLimit)
+		}
 		// On a machine short of CPU, silence says little about the host.
-		awaited := n.now < h.expectedUntil || h.expectedUntil != clock.Never && n.Strain() == 1
-		if awaited || n.now.Sub(h.row.Born) <= handover.Window {
+		if expected && (n.now < until || n.Strain() == 1) || n.now.Sub(h.row.Born) <= handover.Window {
 			return false
+		}
+		if expected && !h.moved {
+			s.noteAbsent(h.hash, h.id)
 		}
 		delete(s.byID, h.id)
 		return true
@@ -85,11 +92,29 @@ func (n *Node) dropHosts() {
 	n.forgetNames()
 }
 
+// noteAbsent keeps no more than a full site's worth. Answers go on naming the site.
+func (s *site) noteAbsent(hash uint64, id string) {
+	if len(s.absent) < MaxSiteHosts {
+		s.absent[hash] = id
+	}
+}
+
+// absentees sums up the absent hosts. Those from before a restart have no names.
+func (s *site) absentees() (all handover.Silent) {
+	for _, id := range s.absent {
+		if all.Hosts++; all.Host == "" || id != "" && id < all.Host {
+			all.Host = id
+		}
+	}
+	return all
+}
+
 // ForgetSilent takes an operator's word that the hosts which the site lacks are gone.
 func (n *Node) ForgetSilent(now clock.Time) {
 	n.begin(now)
 	defer n.end()
 	n.site.recallUntil = clock.Never
+	clear(n.site.absent)
 	for _, h := range n.site.hosts {
 		if h.silent(n.now) {
 			h.expectedUntil = clock.Never

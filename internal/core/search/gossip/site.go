@@ -39,10 +39,11 @@ type host struct {
 	row table.Row
 	// expectedUntil is when the node next asks whether to stop waiting for a report, and Never after the last.
 	expectedUntil clock.Time
-	// heard is when the host last spoke, and line by what. stopped says that its silence since is no cut.
-	heard   clock.Time
-	line    Line
-	stopped bool
+	// heard is when the host last spoke, and line by what. stopped says that its silence since is no cut,
+	// and moved that another site has heard it.
+	heard          clock.Time
+	line           Line
+	stopped, moved bool
 	// batched is the number of the last batch before the row came.
 	batched uint64
 	stays   []stay
@@ -51,12 +52,14 @@ type host struct {
 type site struct {
 	hosts []*host
 	byID  map[string]*host
+	// absent has the IDs, by their hashes, of hosts that stopped without a word and are no longer awaited.
+	absent map[uint64]string
+	seek   seek
 	// names says when each name without groups was last reported.
 	names map[table.Entry]clock.Time
 	// partialUntil ends the time in which some live hosts may not have been heard.
 	partialUntil clock.Time
-	// A restarted site is partial until recallUntil, and then for as long as it lacks most of the hosts
-	// that it had.
+	// A restarted site is partial until recallUntil, and then while it awaits the hosts that it had.
 	firstRun    bool
 	recall      recall
 	recallUntil clock.Time
@@ -76,7 +79,7 @@ type site struct {
 
 func newSite(now clock.Time, random *rand.Rand) site {
 	return site{
-		byID: map[string]*host{}, names: map[table.Entry]clock.Time{},
+		byID: map[string]*host{}, absent: map[uint64]string{}, names: map[table.Entry]clock.Time{},
 		partialUntil: now.Add(handover.Covered), recallUntil: now.Add(SilenceLimit),
 		recall: recall{hosts: map[uint64]bool{}, met: map[uint64]bool{}, settled: clock.Forever},
 		last:   &batch{made: now}, batches: uint64(random.Uint32()) + 1, offerAt: clock.Forever, vacant: true,

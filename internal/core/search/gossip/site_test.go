@@ -70,7 +70,7 @@ func TestASiteIsFlaggedWhileAnExpectedHostIsSilent(t *testing.T) {
 			n := newLone()
 			_ = n.Report([]Report{{Row: table.Row{ID: "h"}, Last: c.last}}, c.epoch(n), n.now, n.now)
 			n.run(handover.Window)
-			for range 10 {
+			for range (LoneLimit - handover.Window) / time.Second {
 				require.Equal(t, c.flagged, n.flagged(t))
 				n.run(time.Second)
 			}
