@@ -7,4 +7,9 @@
 - **Cost:** that second attempt waits for a heartbeat.
 - **Test:** `TestVouchedRecoveryElectionIsBriefWithAVoterAbsent`.
 
-**What is left.** Of 600 seeds, 7 still take over 3.9 s, and the worst 5.6 s. Before, 26 did.
+## Spoiled attempts were waited out
+
+Of 600 seeds, 7 still took over 3.9 s, where 26 had. In the six that we read, a candidate sat out an attempt that it could not win: its pledges were late, or a peer had pledged to a rival that it never heard.
+It now stands again as soon as the pledges or heartbeats show that. `TestASpoiledRecoveryElectionIsHeldAgainAtOnce` has both.
+
+None of those 600 seeds now takes over 3.9 s, and 5 of 2,000 do; the worst takes 6.6 s of the promise's 15. In the three that we read, lost packets kept two candidates from hearing each other, and the second undid the first's win.

@@ -188,6 +188,33 @@ func TestVouchedRecoveryElectionIsBriefWithAVoterAbsent(t *testing.T) {
 	}
 }
 
+// Just as A1 stands, C1 and D1 pledge to a rival that it never hears of. With E1 absent it cannot win that term.
+func TestASpoiledRecoveryElectionIsHeldAgainAtOnce(t *testing.T) {
+	for name, termsBehind := range map[string]uint64{"a rival in the same term": 0, "late pledges": 1} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(s scene) {
+				s.runFor(2 * time.Second)
+				s.byName["E1"].crash()
+				s.powerCut(s.at("A1", "B1", "C1", "D1")...)
+				s.runFor(2 * time.Second)
+				status := s.byName["A1"].members[0].core.Status()
+				rival := func(term uint64, sites ...string) {
+					for _, site := range s.at(sites...) {
+						site.members[0].receive("E1", &wire.Envelope{RecoveryElection: &wire.RecoveryElection{Nonce: 1, Term: term, LastTerm: status.LastTerm, LastIndex: status.LastIndex}})
+					}
+				}
+				rival(status.Term+1, "B1")
+				for _, site := range s.at("A1", "B1", "C1", "D1") {
+					site.members[0].receive("D2", &wire.Envelope{Request: &wire.Request{Vouch: true}})
+				}
+				s.awaitMoment(5*time.Second, "a recovery election", func() bool { return s.identity("A1").Floor == status.Term+2 })
+				rival(status.Term+2-termsBehind, "C1", "D1")
+				s.awaitLeader(time.Second)
+			})
+		})
+	}
+}
+
 // With three voters of five left, two candidates in one term both lose.
 func TestRivalCandidatesDoNotSplitTheVotes(t *testing.T) {
 	for leap := range 20 {
