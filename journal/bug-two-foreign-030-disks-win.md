@@ -9,3 +9,15 @@
   The test also showed that a voter with an empty disk was not counted as heard, so that nothing was compared.
 - **Cost:** in that one upgrade, an old image beside two laggards needs an operator too.
 - **Test:** `TestForeignDisksAmongUnstampedOnesWinNothing` in `internal/node`.
+
+## Laggards ended the dispute
+
+- **Found by** the developers.
+- **Showed:** a true voter that lagged set its files aside, since most voters were ahead of it, the foreign ones among them. It then no longer counted against those, which could win.
+  If the operator emptied them instead, too few disks were left to restart the group. Either would make the test above time out, as it did once; we kept no log of that run.
+- **Fix:** a log needs support, not merely too few objections. It is *borne out* if the disks that hold its last committed entry are too many to be all foreign, or if an operator vouches for it.
+  Only such a log takes part in an election or makes a laggard give up its files. Two logs that prove alien to each other both wait, and so does one that most are ahead of.
+- **Failed attempts, on paper:** counting an emptied disk against every other stops a group that has two honestly empty ones. Ignoring logs that are not borne out lets a foreign disk that is *behind* follow a true leader.
+- **Cost:** a last good disk among old ones always needs `admin vouch`. It used to get through in four runs of five, by this very bug, so `restore/upgrade-drops-only-good-disk` now vouches when the log asks for it.
+- **What cannot be told:** a foreign log that ends among the true logs' uncommitted entries, where checkpoints or differing terms leave no hash to compare. A true voter could have a log with the same positions, and 0.3.0 wrote no cluster's name. The promises assume it away.
+- **Tests:** `TestALaggardKeepsItsFilesBesideForeignDisks` in `internal/node`, and `TestNoForeignDiskOutlastsTheLaggards` in its `host`.

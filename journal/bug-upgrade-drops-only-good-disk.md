@@ -5,5 +5,5 @@
 - **Cause:** [the first fix for a foreign disk](bug-foreign-030-disk-wins.md) acted on positions alone, which are the same in both cases.
 - **Fix:** a disk that is ahead is set aside only if its entries prove it foreign. Otherwise it is [disputed](bug-two-foreign-030-disks-win.md), and the group waits for an operator.
 - **Cost:** that wait, also for one foreign disk if checkpoints leave nothing to compare. Only the node's log says why.
-- **Left:** the dispute ends if two laggards set their own files aside first. That let the case recover by itself in four runs of five. By the code it would also let an unproven foreign disk win.
+- **Left at first:** the dispute [ended if two laggards set their own files aside](bug-two-foreign-030-disks-win.md#laggards-ended-the-dispute).
 - **Test:** `TestTheLastGoodUnstampedDiskIsKept` in `internal/node`.

@@ -153,6 +153,15 @@ func TestForeignDisks(t *testing.T) {
 	}
 }
 
+func cellsSetAside(site *launch.Site) []string {
+	aside, _ := filepath.Glob(filepath.Join(site.DataDir, "cell-*.unconfirmed"))
+	return aside
+}
+
+func doubtsItsCell(site *launch.Site) bool {
+	return len(cellsSetAside(site)) > 0 || strings.Contains(site.LogTail(), "run admin vouch for this site\" site="+site.Name+" group=cell-")
+}
+
 func TestForeignDisksAmongUnstampedOnesWinNothing(t *testing.T) {
 	for _, count := range []int{1, 2} {
 		t.Run(fmt.Sprint(count), func(t *testing.T) {
@@ -177,10 +186,7 @@ func TestForeignDisksAmongUnstampedOnesWinNothing(t *testing.T) {
 			}
 			// If checkpoints have replaced the entries that would tell, an operator decides.
 			for _, site := range f.Sites[:count] {
-				f.await(site.Name+" to doubt its files", func() bool {
-					aside, _ := filepath.Glob(filepath.Join(site.DataDir, "cell-*.unconfirmed"))
-					return len(aside) > 0 || strings.Contains(site.LogTail(), "run admin vouch for this site\" site="+site.Name+" group=cell-")
-				})
+				f.await(site.Name+" to doubt its files", func() bool { return doubtsItsCell(site) })
 			}
 			for _, site := range f.Sites[:count] {
 				require.NoError(t, site.Wipe())
@@ -344,4 +350,38 @@ func TestUnstampedDisksOpenWhole(t *testing.T) {
 		f.Expect(0, "saved", "get", "added/key")
 		f.awaitIncarnation()
 	}
+}
+
+// Foreign disks are ahead of every true one. A laggard that gave up its files on their word would leave too few to outvote them, or to restart the group.
+func TestALaggardKeepsItsFilesBesideForeignDisks(t *testing.T) {
+	t.Parallel()
+	other := startFleet(t).withLongerPast()
+	images := []string{other.image(other.Sites[0]), other.image(other.Sites[1])}
+	for _, site := range other.Sites {
+		site.Kill()
+	}
+	f := startFleet(t)
+	f.awaitIncarnation()
+	laggard := f.Sites[4]
+	laggard.Kill()
+	for range 3 {
+		f.put("r0-s0/key", "saved")
+	}
+	for _, site := range f.Sites {
+		require.NoError(t, errors.Join(site.Reboot(), site.Backdate()))
+		f.unstamp(site.DataDir)
+	}
+	for i, image := range images {
+		other.unstamp(image)
+		f.startOn(f.Sites[i], image)
+	}
+	require.NoError(t, f.Start())
+	for _, site := range f.Sites[:2] {
+		f.await(site.Name+" to doubt its files", func() bool { return doubtsItsCell(site) || len(cellsSetAside(laggard)) > 0 })
+	}
+	require.NoError(t, errors.Join(f.Sites[0].Wipe(), f.Sites[1].Wipe()))
+	require.Empty(t, cellsSetAside(laggard))
+	require.NoError(t, f.Start())
+	launchtest.WaitReady(t, f.Cluster)
+	f.Expect(0, "saved", "get", "r0-s0/key")
 }

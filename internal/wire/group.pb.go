@@ -1539,8 +1539,10 @@ type History struct {
 	CommitTerm  uint64 `protobuf:"varint,1,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
 	CommitIndex uint64 `protobuf:"varint,2,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// Hashes of the last entry of its log and of that one, or zero where a checkpoint has replaced it.
-	LastSum       uint64 `protobuf:"fixed64,3,opt,name=last_sum,json=lastSum,proto3" json:"last_sum,omitempty"`
-	CommitSum     uint64 `protobuf:"fixed64,4,opt,name=commit_sum,json=commitSum,proto3" json:"commit_sum,omitempty"`
+	LastSum   uint64 `protobuf:"fixed64,3,opt,name=last_sum,json=lastSum,proto3" json:"last_sum,omitempty"`
+	CommitSum uint64 `protobuf:"fixed64,4,opt,name=commit_sum,json=commitSum,proto3" json:"commit_sum,omitempty"`
+	// So many voters have that committed entry that one of them must be of this cluster, or an operator vouches for the disk.
+	BorneOut      bool `protobuf:"varint,5,opt,name=borne_out,json=borneOut,proto3" json:"borne_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1601,6 +1603,13 @@ func (x *History) GetCommitSum() uint64 {
 		return x.CommitSum
 	}
 	return 0
+}
+
+func (x *History) GetBorneOut() bool {
+	if x != nil {
+		return x.BorneOut
+	}
+	return false
 }
 
 // Shortage says what a node lacks. With nothing set, it lacks nothing.
@@ -2958,14 +2967,15 @@ const file_wire_group_proto_rawDesc = "" +
 	"\alagging\x181 \x01(\bR\alagging\x12/\n" +
 	"\ahistory\x183 \x01(\v2\x15.kestrel.wire.HistoryR\ahistory\x12\x18\n" +
 	"\acopying\x184 \x01(\x04R\acopying\x12\x1c\n" +
-	"\texhausted\x185 \x01(\bR\texhaustedJ\x04\b\x12\x10\x13\"\x87\x01\n" +
+	"\texhausted\x185 \x01(\bR\texhaustedJ\x04\b\x12\x10\x13\"\xa4\x01\n" +
 	"\aHistory\x12\x1f\n" +
 	"\vcommit_term\x18\x01 \x01(\x04R\n" +
 	"commitTerm\x12!\n" +
 	"\fcommit_index\x18\x02 \x01(\x04R\vcommitIndex\x12\x19\n" +
 	"\blast_sum\x18\x03 \x01(\x06R\alastSum\x12\x1d\n" +
 	"\n" +
-	"commit_sum\x18\x04 \x01(\x06R\tcommitSum\"\x9d\x01\n" +
+	"commit_sum\x18\x04 \x01(\x06R\tcommitSum\x12\x1b\n" +
+	"\tborne_out\x18\x05 \x01(\bR\bborneOut\"\x9d\x01\n" +
 	"\bShortage\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12/\n" +
 	"\x04disk\x18\x02 \x01(\x0e2\x1b.kestrel.wire.Shortage.DiskR\x04disk\x12\x16\n" +

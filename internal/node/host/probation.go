@@ -41,8 +41,11 @@ type probation struct {
 	// heard holds each site's last heartbeat, and heardSince when the first came.
 	heard      map[string]*wire.Heartbeat
 	heardSince time.Duration
-	// disputed keeps the replica out of recovery elections.
-	disputed bool
+	// disputed keeps the replica out of recovery elections, and borneOut lets its log count against the others'.
+	disputed, borneOut bool
+	// accusedSince is when other voters' logs began to speak against the files, or zero. The operator is told once.
+	accusedSince time.Duration
+	told         bool
 	// unneeded is set when the group does without the files.
 	unneeded bool
 }
@@ -51,6 +54,7 @@ type probation struct {
 func (p *probation) Send(to string, path replica.Path, envelope *wire.Envelope) {
 	if envelope.Heartbeat != nil && p.unreported {
 		envelope.Heartbeat.Unconfirmed, envelope.Heartbeat.History = true, p.history()
+		envelope.Heartbeat.History.BorneOut = p.borneOut
 	}
 	if p.stamp.Unconfirmed {
 		if envelope.DismissedAt != 0 || p.unneeded || p.disputed && (envelope.Pledge != nil || envelope.RecoveryElection != nil) {
@@ -134,16 +138,16 @@ func (r *runner) screen(from string, envelope *wire.Envelope, now time.Duration)
 			}
 		}
 	}
-	contradicted, disputed := r.compareLogs(others, len(voters))
-	// Another group's logs may be too alike to tell, but its replica shares the disk.
-	contradicted = contradicted || r.host.foreignDisk.Load()
-	if disputed && !contradicted && !p.disputed {
-		r.log.Error("most voters lack what this disk has committed: either it is another cluster's, or some of theirs are old. " +
-			"Empty it, or if it is this cluster's, run admin vouch for this site")
+	logs := compareLogs(r.core.Status(), r.core.History(), others, len(voters), r.core.Alien)
+	if logs.foreign() {
+		r.host.foreignDisk.Store(true)
 	}
-	p.disputed = disputed
+	// Another group's logs may be too alike to tell, but its replica shares the disk.
+	contradicted := logs.outrun() || r.host.foreignDisk.Load()
+	p.borneOut, p.disputed = logs.borneOut(), logs.disputed()
+	r.tellOfDispute(p.disputed && logs.accused(), now)
 	heardEnough := len(others) == len(voters)-1 || len(others) > 0 && now-p.heardSince > hearingFor
-	if envelope.Raft, envelope.Consignments = nil, nil; !heardEnough || disputed {
+	if envelope.Raft, envelope.Consignments = nil, nil; !heardEnough || p.disputed {
 		envelope.RecoveryElection = nil
 	}
 	switch {
@@ -158,33 +162,16 @@ func (r *runner) screen(from string, envelope *wire.Envelope, now time.Duration)
 	r.stop = r.stop || p.unneeded
 }
 
-// compareLogs reports whether the logs of most voters show that they have no need of the replica, and tells the host if they
-// prove its disk foreign. If they only lack what it has committed, it may as well be the last good one, and
-// it is disputed. Others holds the voters that have been heard.
-func (r *runner) compareLogs(others []*wire.Heartbeat, voters int) (contradicted, disputed bool) {
-	before := func(term, index, laterTerm, laterIndex uint64) bool {
-		return cmp.Or(cmp.Compare(term, laterTerm), cmp.Compare(index, laterIndex)) < 0
+// tellOfDispute waits a little, since a foreign disk often finds itself out.
+func (r *runner) tellOfDispute(accused bool, now time.Duration) {
+	p := &r.probation
+	if !accused {
+		p.accusedSince, p.told = 0, false
+	} else if p.accusedSince = cmp.Or(p.accusedSince, now); !p.told && now-p.accusedSince >= hearingFor {
+		p.told = true
+		r.log.Error("other voters' logs do not bear this disk out: some disks are another cluster's, or old. " +
+			"Empty those of another cluster, and if this one is current and this cluster's, run admin vouch for this site")
 	}
-	own, history := r.core.Status(), r.core.History()
-	var lacking, ahead, alien int
-	for _, other := range others {
-		switch theirs := other.History; {
-		case !other.HasState:
-		case r.core.Alien(other):
-			alien++
-		case before(other.LastTerm, other.LastIndex, history.CommitTerm, history.CommitIndex):
-			lacking++
-		case before(own.LastTerm, own.LastIndex, theirs.GetCommitTerm(), theirs.GetCommitIndex()):
-			ahead++
-		}
-	}
-	// What is committed is on a majority of the group's own disks.
-	half := voters / 2
-	disputed = lacking+alien > half && own.Trust != wire.Trust_VOUCHED
-	if alien > half {
-		r.host.foreignDisk.Store(true)
-	}
-	return ahead+alien > half, disputed
 }
 
 // setAsideUnconfirmed keeps the files, which may be the last copy of something in another cluster.
