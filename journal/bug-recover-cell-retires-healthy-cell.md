@@ -11,3 +11,7 @@ Found by an independent model-run test, `cases/restore/recover-cell-retires-heal
 **Cost.** The first `recover-cell` at a node takes 12 s longer, however long the cell has been dead. At first it was refused instead, which broke scripts that ask once.
 
 **Test.** `TestARecoveryNeedsWitnessesOfAnUnbrokenSilence`.
+
+**Too few witnesses.** The developers then cut a cell off from just these, while it served the other sites (`cases/restore/recover-cell-misses-bystanders`). About 64 bystanders now watch too, from every region: in a smaller fleet, all sites.
+To ask all of a large fleet would open thousands of connections at one node, and would not settle it either. A cell that is cut off with its clients sends the rest exactly what a dead one does: nothing. A recovery that refused on silence
+could never run. Only a lease from the root could stop such a cell, and then the root's loss would stop every cell. The promises therefore assume that a retired cell's sites are stopped.

@@ -11,3 +11,7 @@ Found by an independent model-run test, `cases/restore/retired-cell-serves-again
 **Cost.** A restarted voter takes part one connection later; after a power cut of all sites, up to 2 s later.
 
 **Test.** `TestAStartingNodeAsksUntilItsMapsAreCurrent`.
+
+**Why no rule closes the rest.** A majority of the voters starts, and reaches no site that knows of a recovery. In one history there was none, and the third promise demands a grant. In another there was, and the first forbids it.
+Their disks and their messages are the same in both. To wait for the root would stop cells in ordinary faults, where the root has no part, and would not stop a majority that ran all along.
+So the choice lies with the one who retires the cell. The plan says so, and the promises assume it.

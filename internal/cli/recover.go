@@ -110,7 +110,8 @@ func describePlan(cell string, plan *kestrelv1.RecoveryPlan) string {
 	text.WriteString(warningLines(plan.Warnings))
 	if len(plan.SilentSites) > 0 {
 		fmt.Fprintf(&text, `Silent sites: %s. If they can come back, bring them back instead: then nothing is lost.
-If they are only cut off, the cell may still be serving there. Make sure that they are stopped.
+If they are only cut off, the cell may still be serving there. Make sure that they are stopped,
+and that they cannot start again while cut off from the fleet. Kestrel cannot check that.
 `, strings.Join(plan.SilentSites, " "))
 	}
 	fmt.Fprintf(&text, "Nothing has changed. To go ahead, add: --confirm %s --save FILE", plan.Token)

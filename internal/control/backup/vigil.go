@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/kestrel/internal/config/topology"
 	"example.com/kestrel/internal/control/probe"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
@@ -19,6 +20,8 @@ const (
 	// A witness looks again after vigilPause, and its word is good for freshFor.
 	vigilPause = 500 * time.Millisecond
 	freshFor   = 5 * time.Second
+	// So many sites watch beside the parents' voters: in a small fleet, all.
+	maxBystanders = 64
 )
 
 var errWatching = refusef("the root's voters must watch the cell for %v first, which outlasts every lease. They have begun: ask this node again after that", goneAfter)
@@ -40,7 +43,7 @@ type vigil struct {
 type watch struct{ since, last time.Time }
 
 // checkSilence refuses a recovery until most of the root's voters have watched the cell for
-// goneAfter, with no sign of life to them, to the cell's parent or to this node. Its first call starts the watch.
+// goneAfter, with no sign of life to them, to the cell's parent, to this node or to a bystander. Its first call starts the watch.
 func (k *Keeper) checkSilence(cell directory.Placed, silent []string) error {
 	name := fmt.Sprint(cell.ID, silent)
 	stored, _ := k.vigils.LoadOrStore(name, &vigil{silent: silent, watches: map[string]*watch{}})
@@ -52,7 +55,7 @@ func (k *Keeper) checkSilence(cell directory.Placed, silent []string) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.until = time.Now().Add(vigilFor)
-	for _, witness := range slices.Concat(judges, parents, []string{k.Site}) {
+	for _, witness := range slices.Concat(judges, parents, []string{k.Site}, bystanders(k.Topology(), silent)) {
 		if v.watches[witness] == nil {
 			v.watches[witness] = &watch{}
 			go func() {
@@ -65,6 +68,18 @@ func (k *Keeper) checkSilence(cell directory.Placed, silent []string) error {
 		}
 	}
 	return v.verdict(time.Now(), cell.ID, judges)
+}
+
+// bystanders picks sites from each region in turn, the same ones each time.
+func bystanders(fleet *topology.Topology, silent []string) (sites []string) {
+	for rank := 0; len(sites) < maxBystanders && rank < fleet.SiteCount(); rank++ {
+		for _, region := range fleet.Regions {
+			if rank < len(region.Sites) && !slices.Contains(silent, region.Sites[rank].Name) {
+				sites = append(sites, region.Sites[rank].Name)
+			}
+		}
+	}
+	return sites
 }
 
 // note takes a witness's answer, or nil, and reports whether it should look again.
