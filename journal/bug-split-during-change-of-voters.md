@@ -7,6 +7,8 @@
 - **Fix:** it takes both steps at once, pausing only as long as the first kept renewals waiting. The window is now at most about four round trips and syncs of the quorum. In the simulator
   one such split stalled the cell if it fell within 18 ms at round trips of 2 ms, 80 ms at 20 ms, and 0.3 s across its wide area. It is narrower, not closed: the case still failed in one run of five,
   on a busy machine, and 14 of 3,000 random runs, whose faults are drawn to changes, fell into it.
+- **Why it cannot close:** let the split fall after each message of the change in turn. At first only the old majority may serve, and at last only the new. Two neighbouring splits differ by one message, so one side cannot tell them apart, and does the same in both.
+  The right to serve therefore cannot pass from one side to the other in one step, and at some split neither has it. Adding the newcomer first only makes that split three against three of six.
 - **Failed attempt:** ending the joint membership sooner was not enough for the case, which split the sites between the call and the change.
 - **Cost:** renewals have less time between the two entries.
 - **Test:** `TestAJointMembershipLastsOnlyAFewRoundTrips` in the simulator.

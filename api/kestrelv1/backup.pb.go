@@ -381,7 +381,9 @@ type BackupSummary struct {
 	// The plan that a cell was salvaged under.
 	RecoveryToken string `protobuf:"bytes,7,opt,name=recovery_token,json=recoveryToken,proto3" json:"recovery_token,omitempty"`
 	// The salvage could not make sure that it knew of every home.
-	Partial       bool `protobuf:"varint,8,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,8,opt,name=partial,proto3" json:"partial,omitempty"`
+	// The command that wrote the file left a ledger of generations beside it, so a restore misses one that is not there.
+	WithLedger    bool `protobuf:"varint,9,opt,name=with_ledger,json=withLedger,proto3" json:"with_ledger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +470,13 @@ func (x *BackupSummary) GetRecoveryToken() string {
 func (x *BackupSummary) GetPartial() bool {
 	if x != nil {
 		return x.Partial
+	}
+	return false
+}
+
+func (x *BackupSummary) GetWithLedger() bool {
+	if x != nil {
+		return x.WithLedger
 	}
 	return false
 }
@@ -659,10 +668,12 @@ type Intake struct {
 	// The homes that the backup lacks, and that this call has opened empty, or in a dry run would.
 	Opened []string `protobuf:"bytes,8,rep,name=opened,proto3" json:"opened,omitempty"`
 	// How many homes the request adds to the cluster, and how many that could still take before.
-	AddedHomes    uint32 `protobuf:"varint,9,opt,name=added_homes,json=addedHomes,proto3" json:"added_homes,omitempty"`
-	RoomForHomes  uint32 `protobuf:"varint,10,opt,name=room_for_homes,json=roomForHomes,proto3" json:"room_for_homes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AddedHomes   uint32 `protobuf:"varint,9,opt,name=added_homes,json=addedHomes,proto3" json:"added_homes,omitempty"`
+	RoomForHomes uint32 `protobuf:"varint,10,opt,name=room_for_homes,json=roomForHomes,proto3" json:"room_for_homes,omitempty"`
+	// The cluster knows of spent generations itself: it was made for a restore, or has had one.
+	KnowsGenerations bool `protobuf:"varint,11,opt,name=knows_generations,json=knowsGenerations,proto3" json:"knows_generations,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Intake) Reset() {
@@ -763,6 +774,13 @@ func (x *Intake) GetRoomForHomes() uint32 {
 		return x.RoomForHomes
 	}
 	return 0
+}
+
+func (x *Intake) GetKnowsGenerations() bool {
+	if x != nil {
+		return x.KnowsGenerations
+	}
+	return false
 }
 
 type RestorePageRequest struct {
@@ -1260,7 +1278,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x06bundle\x18\x05 \x01(\tR\x06bundle\x12\x12\n" +
 	"\x04pool\x18\x06 \x01(\tR\x04pool\x12\x16\n" +
 	"\x06origin\x18\a \x01(\tR\x06origin\x12\x10\n" +
-	"\x03lot\x18\b \x01(\x04R\x03lot\"\x84\x02\n" +
+	"\x03lot\x18\b \x01(\x04R\x03lot\"\xa5\x02\n" +
 	"\rBackupSummary\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1d\n" +
 	"\n" +
@@ -1270,7 +1288,9 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x05homes\x18\x05 \x03(\v2\x16.kestrel.v1.BackupHomeR\x05homes\x12\x1a\n" +
 	"\bwarnings\x18\x06 \x03(\tR\bwarnings\x12%\n" +
 	"\x0erecovery_token\x18\a \x01(\tR\rrecoveryToken\x12\x18\n" +
-	"\apartial\x18\b \x01(\bR\apartial\"\x82\x01\n" +
+	"\apartial\x18\b \x01(\bR\apartial\x12\x1f\n" +
+	"\vwith_ledger\x18\t \x01(\bR\n" +
+	"withLedger\"\x82\x01\n" +
 	"\n" +
 	"BackupHome\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1286,7 +1306,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12\x17\n" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x14\n" +
-	"\x05whole\x18\x06 \x01(\bR\x05whole\"\xb7\x03\n" +
+	"\x05whole\x18\x06 \x01(\bR\x05whole\"\xe4\x03\n" +
 	"\x06Intake\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\tR\awaiting\x12-\n" +
 	"\x05homes\x18\x02 \x03(\v2\x17.kestrel.v1.Intake.HomeR\x05homes\x12\x1d\n" +
@@ -1300,7 +1320,8 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\vadded_homes\x18\t \x01(\rR\n" +
 	"addedHomes\x12$\n" +
 	"\x0eroom_for_homes\x18\n" +
-	" \x01(\rR\froomForHomes\x1a|\n" +
+	" \x01(\rR\froomForHomes\x12+\n" +
+	"\x11knows_generations\x18\v \x01(\bR\x10knowsGenerations\x1a|\n" +
 	"\x04Home\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +

@@ -54,7 +54,10 @@ func saveBackup(ctx context.Context, c *connection, path string, request *kestre
 		// A node that hangs must not hang a scheduled backup for ever.
 		defer time.AfterFunc(c.timeout+backupSilence, cancel).Stop()
 		frame, err := stream.Recv()
-		summary = frame.GetSummary()
+		if summary = frame.GetSummary(); summary != nil {
+			// Without it a restore could not tell a first restore from a lost ledger. The backup is worth having even so.
+			summary.WithLedger = backupfile.StartLedger(ledgerBeside(path)) == nil
+		}
 		return frame, err
 	})
 	if errors.Is(err, fs.ErrExist) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -24,6 +25,7 @@ type restoreOptions struct {
 	region, ledger string
 	homes          []string
 	dryRun         bool
+	newLedger      bool
 }
 
 func restoreCommand() *cobra.Command {
@@ -40,6 +42,7 @@ records: 1 for the first restore, and one more for each after it, from whichever
 	flags := command.Flags()
 	flags.Uint32Var(&options.generation, "generation", 0, "the generation of the new fences")
 	flags.StringVar(&options.ledger, "ledger", "", "the `file` that lists spent generations (default: "+backupfile.LedgerName+" beside FILE, and in the identity's folder)")
+	flags.BoolVar(&options.newLedger, "new-ledger", false, "go on without a ledger, since the generation is known to be unused")
 	flags.StringVar(&options.region, "region", "", "the `region` for homes whose own the cluster lacks")
 	flags.StringSliceVar(&options.homes, "home", nil, "restore only these `homes`")
 	flags.BoolVar(&options.dryRun, "dry-run", false, "only check the file, the generation and the cluster")
@@ -81,6 +84,15 @@ func (c change) restore(ctx context.Context, path string, options *restoreOption
 	if intake.AddedHomes > intake.RoomForHomes {
 		return usagef("the backup adds %s, and the cluster has room for %d", overview.Count(int(intake.AddedHomes), "home"), intake.RoomForHomes)
 	}
+	known := intake.KnowsGenerations || intake.ClusterId == summary.ClusterId || options.newLedger
+	if ledgers := c.ledgers(path, options.ledger); !known && !slices.ContainsFunc(ledgers, exists) {
+		const unknown = "no ledger says whether these records have been restored before, and a generation that is used twice repeats fences"
+		if summary.WithLedger {
+			return usagef("%s. Put it back as %s, or name it with --ledger. If it is lost, divide the highest fence that any device has seen by 2^44, "+
+				"name a generation above that, and add --new-ledger", unknown, ledgers[0])
+		}
+		summary.Warnings = append(summary.Warnings, unknown)
+	}
 	line := backupfile.Restore{Generation: options.generation, ClusterID: intake.ClusterId, Pending: intake.Incarnation}
 	claim := func(entered, dryRun bool) error {
 		return c.claimGeneration(path, options.ledger, line, entered, dryRun)
@@ -98,6 +110,7 @@ func (c change) restore(ctx context.Context, path string, options *restoreOption
 			slices.DeleteFunc(intake.Opened, func(name string) bool { return listed[name] }))
 		return c.printMessage(&kestrelv1.Progress{Done: true, Detail: detail}, "%s%s", warningLines(summary.Warnings), detail)
 	}
+	fmt.Fprint(c.command.ErrOrStderr(), warningLines(summary.Warnings))
 	// The generation is written down before the cluster can grant a fence of it.
 	if err := claim(intake.Resumed, false); err != nil {
 		return err
@@ -114,12 +127,30 @@ func (c change) restore(ctx context.Context, path string, options *restoreOption
 	})
 }
 
-// claimGeneration uses the ledger that is named, or else two: one beside the backup, and one with the
-// operator's identity, which also knows of restores from copies elsewhere. That folder may be read-only.
+func ledgerBeside(backup string) string {
+	return filepath.Join(filepath.Dir(backup), backupfile.LedgerName)
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// ledgers lists the one that is named, or else two: one beside the backup, and one with the
+// operator's identity, which also knows of restores from copies elsewhere.
+func (c change) ledgers(backup, named string) []string {
+	if named != "" || c.identity == "" {
+		return []string{cmp.Or(named, ledgerBeside(backup))}
+	}
+	return []string{ledgerBeside(backup), filepath.Join(c.identity, backupfile.LedgerName)}
+}
+
+// claimGeneration does without the identity's ledger if that folder is read-only.
 func (c change) claimGeneration(backup, ledger string, line backupfile.Restore, entered, dryRun bool) error {
-	err := backupfile.Claim(cmp.Or(ledger, filepath.Join(filepath.Dir(backup), backupfile.LedgerName)), line, entered, dryRun)
-	if err == nil && ledger == "" && c.identity != "" {
-		err = backupfile.Claim(filepath.Join(c.identity, backupfile.LedgerName), line, entered, dryRun)
+	ledgers := c.ledgers(backup, ledger)
+	err := backupfile.Claim(ledgers[0], line, entered, dryRun)
+	if err == nil && len(ledgers) > 1 {
+		err = backupfile.Claim(ledgers[1], line, entered, dryRun)
 		if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
 			return nil
 		}

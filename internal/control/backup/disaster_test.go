@@ -55,6 +55,20 @@ func TestARestoreOutlastsTheOldLeases(t *testing.T) {
 	require.Greater(t, time.Since(began), limits.MaximumTTL)
 }
 
+func TestARestoreThatCannotKnowTheSpentGenerationsRefuses(t *testing.T) {
+	t.Parallel()
+	old, file, fetched := start(t, 1), filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "backup")
+	old.put(old.session(client.Controller{Name: "writer"}), "r0-s0/key", []byte("saved"))
+	old.Expect(0, "saved 1 record", "backup", file)
+	require.NoError(t, os.Link(file, fetched))
+	first, second := start(t, 1), start(t, 1)
+	first.Expect(0, "restored 1 record", "restore", file, "--generation", "1")
+	second.Expect(2, "no ledger says", "restore", fetched, "--generation", "1")
+	second.Expect(2, "no ledger says", "restore", file, "--generation", "1", "--ledger", fetched+".lost")
+	second.Expect(0, "restored 1 record", "restore", fetched, "--generation", "2", "--new-ledger")
+	require.Greater(t, second.nextFence("r0-s0/key"), first.nextFence("r0-s0/key"))
+}
+
 func TestRestoreKeepsTheAuthority(t *testing.T) {
 	t.Parallel()
 	cluster := launchtest.Start(t, launch.Spec{Sites: []int{2}, ClientTLS: true})

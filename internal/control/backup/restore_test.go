@@ -66,7 +66,9 @@ func TestRestoreKeepsRecordsAndRaisesFences(t *testing.T) {
 	first.Expect(0, "can be restored", "restore", file, "--generation", "1", "--region", "r1", "--dry-run")
 	require.Empty(t, first.contents(""))
 	require.Less(t, first.nextFence("r0-s1/own"), client.Fence(10), "a refused restore raises nothing")
-	require.NoFileExists(t, filepath.Join(dir, backupfile.LedgerName))
+	ledger, err := os.ReadFile(filepath.Join(dir, backupfile.LedgerName))
+	require.NoError(t, err)
+	require.NotContains(t, string(ledger), "generation")
 	want["r0-s1/own"] = first.contents("")["r0-s1/own"]
 
 	first.Expect(0, "restored 11 records", "restore", file, "--generation", "1", "--region", "r1")

@@ -199,6 +199,7 @@ func markLost(summary *kestrelv1.BackupSummary) {
 // checkPages makes sure that the cells will take every page, and that the pages are the summary's.
 func (f *File) checkPages() (err error) {
 	counts, last, fence := map[string]uint64{}, &kestrelv1.BackupPage{}, uint64(0)
+	holderless := 0
 	f.Summary, err = f.read(func(page *kestrelv1.BackupPage) error {
 		if _, seen := counts[page.Home]; page.After != last.Next || seen != (page.After != "") || seen && page.Home != last.Home {
 			return damagedf("a page of home %q is out of order", page.Home)
@@ -209,6 +210,9 @@ func (f *File) checkPages() (err error) {
 				return damagedf("record %q is malformed or out of place", record.Key)
 			}
 			key, fence = record.Key, max(fence, record.Fence)
+			if record.Bundle != "" && record.Lot == 0 {
+				holderless++
+			}
 		}
 		if page.Next != "" && (page.Next != key || len(page.Records) == 0) {
 			return damagedf("a page of home %q ends wrongly", page.Home)
@@ -227,6 +231,10 @@ func (f *File) checkPages() (err error) {
 	}
 	if len(counts) > 0 || last.Next != "" || fence > f.Summary.Fence {
 		return damagedf("the pages are not as the summary says")
+	}
+	if holderless > 1 {
+		f.Summary.Warnings = append(f.Summary.Warnings, fmt.Sprintf(
+			"the file does not say who held %d records in bundles: those of one home, pool and label come back as one bundle", holderless))
 	}
 	return nil
 }

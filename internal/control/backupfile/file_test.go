@@ -65,6 +65,21 @@ func open(t testing.TB, path string, data []byte) error {
 	return err
 }
 
+func TestBundlesWithoutHoldersAreFlagged(t *testing.T) {
+	for lot, warnings := range []int{1, 0} {
+		bundled := page("a", "", "", "a/1", "a/2")
+		for _, record := range bundled.GetPage().Records {
+			record.Bundle, record.Lot = "chain", uint64(lot)
+		}
+		path, err := write(t, bundled, commit, homeB[0], commit, summary)
+		require.NoError(t, err)
+		file, err := Open(path)
+		require.NoError(t, err)
+		require.Len(t, file.Summary.Warnings, warnings)
+		require.NoError(t, file.Close())
+	}
+}
+
 func TestRewindLeavesNoTrace(t *testing.T) {
 	void := []*frame{page("b", "", "b/9", "b/7", "b/8", "b/9"), rewind}
 	require.Equal(t, whole(t), contents(t, slices.Concat(void, homeA, void, void, homeB, []*frame{summary})...))

@@ -37,6 +37,27 @@ type Restore struct {
 	Pending uint64 `yaml:"pending,omitempty"`
 }
 
+// StartLedger makes an empty ledger, unless there is one.
+func StartLedger(path string) error {
+	data, err := yamlfile.Encode(ledger{Version: ledgerVersion})
+	if err != nil {
+		return err
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o644))
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup() //nolint:errcheck // At worst a temporary name stays.
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync()); err != nil {
+		return err
+	}
+	if err := publish(file, path); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
 // Claim records that a cluster is about to enter a generation, or with dryRun only checks that it
 // may. It is called again, with entered, once the cluster has.
 //
