@@ -34,8 +34,8 @@ type recoveryElection struct {
 	turnsFrom time.Duration
 	// tried is set once a recovery election has been held, so that the next does not wait for stragglers again.
 	tried bool
-	// renews is set when the next is due at once: a lesser rival has stood in the same term, or a site
-	// that was asked has spoiled this one.
+	// renews is set when the next is due at once: a lesser rival has stood in the same term, a site
+	// that was asked has rebooted, or this one is hopeless.
 	renews bool
 	own    *wire.RecoveryElection
 	endsAt time.Duration
@@ -179,7 +179,9 @@ func (r *Replica) tickRecovery() {
 	if !open {
 		e.own, e.renews = nil, false
 	}
-	if open && slices.ContainsFunc(r.peers, e.spoiledBy) && !r.hasPledges() {
+	if open && (r.hopeless() || slices.ContainsFunc(r.peers, func(p *peer) bool {
+		return e.asked[p.site] != nil && e.pledges[p.site] == nil && e.asked[p.site].Replica != p.heartbeat.Replica
+	})) {
 		e.renews = true
 	}
 	if (!open || e.renews) && r.recoveryDue() {
@@ -190,20 +192,30 @@ func (r *Replica) tickRecovery() {
 	}
 }
 
-// spoiledBy reports whether a peer that was asked will give no pledge that counts: it has rebooted, it has
-// pledged to a lesser rival in the same term, or its pledge is late.
-func (e *recoveryElection) spoiledBy(p *peer) bool {
-	asked, now := e.asked[p.site], p.heartbeat
-	if asked == nil || e.pledges[p.site] != nil {
-		return e.late(p.site)
-	}
-	return asked.Replica != now.Replica || now.Term == e.own.Term && now.Kept != 0 && now.Kept != asked.Kept && now.Kept < e.own.Nonce
+// pledged is what a site's pledge says of its disk.
+func (e *recoveryElection) pledged(site string) disk {
+	pledge := e.pledges[site]
+	return disk{pledge.GetReplica(), pledge.GetHasState(), pledge.GetTrust(), pledge.GetKept() != 0 && pledge.GetKept() != e.asked[site].GetKept()}
 }
 
-// late reports whether a site was bound by a pledge that the candidate had not heard of.
-func (e *recoveryElection) late(site string) bool {
-	kept := e.pledges[site].GetKept()
-	return kept != 0 && kept != e.asked[site].GetKept()
+// hopeless reports whether the open recovery election is lost whatever pledges are still to come: too many
+// were late, or have gone to a lesser rival in the same term. A better rival stands again itself.
+func (r *Replica) hopeless() bool {
+	e := &r.recovery
+	enough, _ := r.membership.enough(func(site string) disk {
+		asked, p := e.asked[site], r.peer(site)
+		switch {
+		case asked == nil || e.pledges[site] != nil:
+			return e.pledged(site)
+		case p == nil:
+			return disk{r.identity.Replica, r.remembers(), r.trust(), false}
+		}
+		if now := p.heartbeat; now.Term == e.own.Term && now.Kept != 0 && now.Kept != asked.Kept && now.Kept < e.own.Nonce {
+			return disk{}
+		}
+		return disk{asked.Replica, asked.HasState, asked.Trust, false}
+	})
+	return !enough
 }
 
 // recoveryDue reports whether only a recovery election can bring a leader, and it is this replica's turn.
@@ -316,22 +328,13 @@ func (r *Replica) onPledge(from string, pledge *wire.Pledge) {
 	}
 }
 
-// hasPledges reports whether those made so far would win the recovery election.
-func (r *Replica) hasPledges() bool {
-	e := &r.recovery
-	enough, _ := r.membership.enough(func(site string) disk {
-		pledge := e.pledges[site]
-		return disk{pledge.GetReplica(), pledge.GetHasState(), pledge.GetTrust(), e.late(site)}
-	})
-	return enough
-}
-
 // countPledges makes the replica the leader of the recovery election's term if it has enough of them.
 func (r *Replica) countPledges() {
 	e := &r.recovery
+	enough, _ := r.membership.enough(e.pledged)
 	// A pledge that comes after the count costs its replica the long way round, as a learner.
 	patient := len(e.pledges) < len(e.asked) && r.now < e.endsAt-2*TickPeriod
-	if !r.hasPledges() || patient || e.pledges[r.Site] == nil || !r.atRest() || e.own.Term != r.identity.Term || r.leader != 0 {
+	if !enough || patient || e.pledges[r.Site] == nil || !r.atRest() || e.own.Term != r.identity.Term || r.leader != 0 {
 		return
 	}
 	term := e.own.Term
