@@ -95,10 +95,21 @@ func (c *Client) dial(addr string) (*grpc.ClientConn, error) {
 
 // reach waits until the client is connected to a node. Nothing has been sent when it fails.
 func (c *Client) reach(ctx context.Context) (*node, error) {
+	return c.reachOneOf(ctx, func(failed *node) *node {
+		if failed == c.current {
+			c.current = c.listedAfter(failed)
+		}
+		return c.current
+	})
+}
+
+// reachOneOf tries the nodes that next names. That is called under the lock, with the last one or at first nil.
+func (c *Client) reachOneOf(ctx context.Context, next func(failed *node) *node) (n *node, _ error) {
 	started := time.Now()
 	for tried := 1; ; tried++ {
 		c.mu.Lock()
-		n, reached := c.current, c.reached
+		n = next(n)
+		reached := c.reached
 		c.mu.Unlock()
 		if ready(ctx, n.data) {
 			if !reached {
@@ -117,7 +128,6 @@ func (c *Client) reach(ctx context.Context) (*node, error) {
 		if ctx.Err() != nil || !reached && tried >= len(c.listed) && time.Since(started) > firstContact {
 			return nil, failf(ErrRefused, "cannot reach the node at %s: %s", n.addr, c.explain(connectionError(n.data)))
 		}
-		c.leave(n)
 		if tried%len(c.listed) == 0 {
 			sleep.For(ctx, redialPause)
 		}

@@ -67,12 +67,20 @@ func askAround[T any](ctx context.Context, c *Client, call func(context.Context,
 	}
 }
 
-// reachReader is reach for reads, which may prefer another node than sessions do. Nil prefers none.
+// reachReader is reach for reads, which go round the listed nodes from one that they prefer, or else from
+// the current one, and leave that as it is.
 func (c *Client) reachReader(ctx context.Context, preferred *node) (*node, error) {
-	if preferred != nil && ready(ctx, preferred.data) {
-		return preferred, nil
-	}
-	return c.reach(ctx)
+	lap := 0
+	return c.reachOneOf(ctx, func(failed *node) *node {
+		if failed == nil {
+			return cmp.Or(preferred, c.current)
+		}
+		// A session may have gone to a node that is not listed.
+		if lap++; lap%(len(c.listed)+1) == len(c.listed) {
+			return c.current
+		}
+		return c.listedAfter(failed)
+	})
 }
 
 // readFrom has later reads begin at a node. It leaves the current one as it is, since that names a new session's site.

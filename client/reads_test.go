@@ -2,7 +2,11 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"net"
+	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,10 +46,18 @@ func (n readNode) Search(_ *kestrelv1.SearchRequest, stream kestrelv1.HostSearch
 	return stream.Send(&kestrelv1.SearchPage{Summary: &kestrelv1.SearchSummary{}})
 }
 
-// dialReadNodes returns a client that lists two nodes.
-func dialReadNodes(t *testing.T, first, second func(context.Context) error) *client.Client {
+// dialReadNodes returns a client that lists a node for each fault.
+func dialReadNodes(t *testing.T, faults ...func(context.Context) error) *client.Client {
+	return dialReadNodesBut(t, func(int) bool { return false }, faults...)
+}
+
+// dialReadNodesBut cannot connect to a node while that is down.
+func dialReadNodesBut(t *testing.T, down func(node int) bool, faults ...func(context.Context) error) *client.Client {
+	var addrs []string
 	listeners := map[string]*bufconn.Listener{}
-	for addr, fault := range map[string]func(context.Context) error{"a:1": first, "b:1": second} {
+	for i, fault := range faults {
+		addr := fmt.Sprintf("node%d:1", i)
+		addrs = append(addrs, addr)
 		listener, server := bufconn.Listen(1<<16), grpc.NewServer()
 		listeners[addr] = listener
 		kestrelv1.RegisterOwnershipServer(server, readNode{fault: fault})
@@ -53,7 +65,10 @@ func dialReadNodes(t *testing.T, first, second func(context.Context) error) *cli
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)
 	}
-	c, err := client.Dial([]string{"a:1", "b:1"}, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+	c, err := client.Dial(addrs, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		if down(slices.Index(addrs, addr)) {
+			return nil, syscall.ECONNREFUSED
+		}
 		return listeners[addr].DialContext(ctx)
 	}))
 	require.NoError(t, err)
@@ -78,6 +93,32 @@ func TestASlowReadKeepsItsWholeTimeAndMovesNoSession(t *testing.T) {
 		require.NoError(t, err)
 		_, err = kestrelv1.NewOwnershipClient(c.Conn()).Get(t.Context(), &kestrelv1.GetRequest{Key: key})
 		require.ErrorContains(t, err, "the first node", "other calls have moved")
+	})
+}
+
+func TestAReadPastANodeThatIsDownMovesNoSession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var back atomic.Bool
+		first := func(context.Context) error { return status.Error(codes.ResourceExhausted, "the first node") }
+		c := dialReadNodesBut(t, func(node int) bool { return node == 0 && !back.Load() }, first, context.Cause)
+		_, err := c.Get(t.Context(), key)
+		require.NoError(t, err)
+		back.Store(true)
+		time.Sleep(time.Minute)
+		_, err = kestrelv1.NewOwnershipClient(c.Conn()).Get(t.Context(), &kestrelv1.GetRequest{Key: key})
+		require.ErrorContains(t, err, "the first node", "other calls have moved")
+	})
+}
+
+func TestAWatchGoesPastANodeThatIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cutOff := func(context.Context) error { return status.Error(codes.ResourceExhausted, "no majority") }
+		c := dialReadNodesBut(t, func(node int) bool { return node == 1 }, cutOff, cutOff, context.Cause)
+		for change, err := range c.Watch(t.Context(), key, client.Now) {
+			require.NoError(t, err)
+			require.Equal(t, client.Started, change.Kind)
+			break
+		}
 	})
 }
 
