@@ -144,7 +144,9 @@ func (v *surveyor) demand(cell group.ID, c census, name string, members map[uint
 			d.Abroad += int(r.Held)
 		}
 		if r.Draining {
-			delete(members, r.Session)
+			if time.Since(c.ledAt) < drainsLast {
+				delete(members, r.Session)
+			}
 			continue
 		}
 		free := max(int(r.Capacity)-int(r.Inherited), 0)

@@ -25,6 +25,8 @@ const (
 	// every restPeriod, for as long as all their records have owners.
 	manyCells  = 16
 	restPeriod = 3 * surveyPeriod
+	// A cell that has had no leader, or given no answer, for drainsLast may have missed the end of a drain.
+	drainsLast = restPeriod + answerWait
 	// surveyPause is the least time between two surveys, when new members keep arriving. It grows with the cells.
 	surveyPause = 200 * time.Millisecond
 	// enrolmentLasts is how long a member that is no longer reported stays in the plans.
@@ -53,7 +55,8 @@ type census struct {
 	homes         []*wire.HomeState
 	// owed names the controllers to which records are to fail back.
 	owed []string
-	at   time.Time
+	// at is when the cell last answered, and ledAt when it last did so with a leader.
+	at, ledAt time.Time
 	// restsUntil is when the cell is next worth asking.
 	restsUntil time.Time
 }
@@ -216,7 +219,7 @@ func (v *surveyor) survey(cells []group.ID) {
 				return
 			}
 			if answer, err := response.Answer(); err == nil {
-				v.record(cell, answer.GetStats())
+				v.record(cell, answer.GetStats(), response.Leader != "")
 			}
 		})
 	}
@@ -250,7 +253,7 @@ func (v *surveyor) prefixesFor(cell group.ID) []string {
 
 func (c census) waits() bool { return slices.ContainsFunc(slices.Collect(maps.Values(c.pools)), waits) }
 
-func (v *surveyor) record(cell group.ID, stats *wire.Stats) {
+func (v *surveyor) record(cell group.ID, stats *wire.Stats, led bool) {
 	fleet, now := v.config.Topology(), time.Now()
 	c := census{pools: map[string]*wire.Stats_Pool{}, homes: stats.GetHomes(), owed: stats.GetOwed(), at: now}
 	for _, pool := range stats.GetPools() {
@@ -263,6 +266,8 @@ func (v *surveyor) record(cell group.ID, stats *wire.Stats) {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	c.before = v.cells[cell].pools
+	if c.before, c.ledAt = v.cells[cell].pools, v.cells[cell].ledAt; led {
+		c.ledAt = now
+	}
 	v.cells[cell], v.heardAt = c, now
 }

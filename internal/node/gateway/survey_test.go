@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -40,10 +41,33 @@ func TestAFarRegionOfALargeFleetFindsRecordsWithoutAnHeir(t *testing.T) {
 	require.Subset(t, asked, far)
 
 	for i, pool := range []*wire.Stats_Pool{{Name: "pool", Orphans: 1}, {Name: "other", Orphans: 1}, {Name: "pool", Records: 1}} {
-		v.record(group.Cell(1, i+1), &wire.Stats{Pools: []*wire.Stats_Pool{pool}})
+		v.record(group.Cell(1, i+1), &wire.Stats{Pools: []*wire.Stats_Pool{pool}}, true)
 	}
 	wider, _ := v.scope(now)
 	require.ElementsMatch(t, append(cells, group.Cell(1, 1)), wider)
+}
+
+func TestADeadCellsLastWordOfADrainKeepsNobodyOutOfThePlans(t *testing.T) {
+	for _, survivorAnswers := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			v := newSurveyor(newSurveyConfig(t, topologytest.Reference(3, 3), "r0-s0"))
+			dead, healthy := group.Cell(1, 1), group.Cell(2, 1)
+			v.members[1] = &enrolment{PoolMember: &wire.PoolMember{Pool: "pool", Capacity: 10}, site: "r0-s0"}
+			draining := &wire.Stats{Pools: []*wire.Stats_Pool{{Name: "pool", Rooms: []*wire.Stats_Pool_Room{{Session: 1, Draining: true}}}}}
+			orphans := &wire.Stats{Pools: []*wire.Stats_Pool{{Name: "pool", Records: 8, Waiting: []*wire.Stats_Lots{{Size: 8, Count: 1}}}}}
+			plan := func() int {
+				v.record(healthy, orphans, true)
+				v.replan([]group.ID{dead, healthy})
+				return v.members[1].plan[healthy]
+			}
+			v.record(dead, draining, true)
+			require.Zero(t, plan())
+			if time.Sleep(drainsLast); survivorAnswers {
+				v.record(dead, draining, false)
+			}
+			require.GreaterOrEqual(t, plan(), 8)
+		})
+	}
 }
 
 func TestALargeRegionWithLateSurveyorsDoesNotSurveyFromEveryNode(t *testing.T) {
