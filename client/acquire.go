@@ -58,7 +58,7 @@ func (l *Lease) keep() {
 		return &kestrelv1.Operation{Kind: &kestrelv1.Operation_Acquire{Acquire: request}}
 	}
 	for !l.Deadline().IsZero() {
-		_, err := l.session.do(encode)
+		_, err := l.session.do(l.key, encode)
 		if !passing(err) && !errors.Is(err, ErrUnknown) || !sleep.For(l.session.life, limits.RenewalPeriod) {
 			return
 		}
@@ -359,7 +359,7 @@ func (c *claim) cancel() {
 	s, request := c.session, &kestrelv1.CancelRequest{Key: c.key, RequestId: c.id, Renewal: c.date}
 	s.cancelling[c.id] = struct{}{}
 	go func() {
-		result := s.insist(func(uint64, bool) *kestrelv1.Operation {
+		result := s.insist(c.key, func(uint64, bool) *kestrelv1.Operation {
 			return &kestrelv1.Operation{Kind: &kestrelv1.Operation_Cancel{Cancel: request}}
 		})
 		s.mu.Lock()

@@ -137,8 +137,8 @@ func (s *Session) expireOperations() {
 	}
 }
 
-// do makes an operation and waits for its outcome. Only the session's end interrupts it.
-func (s *Session) do(encode encoder) (result *kestrelv1.OperationResult, err error) {
+// do makes an operation on a key and waits for its outcome. Only the session's end interrupts it.
+func (s *Session) do(key string, encode encoder) (result *kestrelv1.OperationResult, err error) {
 	done, now := make(chan struct{}), time.Now()
 	s.mu.Lock()
 	s.submit(&operation{
@@ -146,7 +146,7 @@ func (s *Session) do(encode encoder) (result *kestrelv1.OperationResult, err err
 			result, err = answer, failure
 			close(done)
 		}},
-		Deadline: now.Add(s.client.timeout),
+		Home: pipeline.Urgent(limits.HomeOf(key)), Deadline: now.Add(s.client.timeout),
 	}, now)
 	s.unlock()
 	<-done
@@ -155,9 +155,9 @@ func (s *Session) do(encode encoder) (result *kestrelv1.OperationResult, err err
 
 // insist repeats a release or a cancel, which are safe to repeat, until the cell has taken it. It
 // returns the result, or nil if there was nothing to do or the session has ended.
-func (s *Session) insist(encode encoder) *kestrelv1.OperationResult {
+func (s *Session) insist(key string, encode encoder) *kestrelv1.OperationResult {
 	for {
-		result, err := s.do(encode)
+		result, err := s.do(key, encode)
 		again := errors.Is(err, ErrRefused) || errors.Is(err, ErrUnknown) && !errors.Is(err, errNowFenced)
 		if !again || !sleep.For(s.life, limits.RenewalPeriod) {
 			return result

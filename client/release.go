@@ -161,7 +161,7 @@ func (l *Lease) leave(request *kestrelv1.ReleaseRequest) *departure {
 
 func (l *Lease) depart(d *departure, mates []*Lease) {
 	s, request := l.session, d.request
-	_, err := s.do(releaseOperation(request))
+	_, err := s.do(l.key, releaseOperation(request))
 	s.mu.Lock()
 	defer s.unlock()
 	// Only a handoff whose caller still waits ends with its refusal. The library goes on with anything else.
@@ -199,7 +199,7 @@ func (l *Lease) depart(d *departure, mates []*Lease) {
 func (l *Lease) insistOnRelease(toPool bool) {
 	s := l.session
 	go func() {
-		s.insist(releaseOperation(&kestrelv1.ReleaseRequest{Key: l.key, Fence: uint64(l.fence), ToPool: toPool}))
+		s.insist(l.key, releaseOperation(&kestrelv1.ReleaseRequest{Key: l.key, Fence: uint64(l.fence), ToPool: toPool}))
 		s.mu.Lock()
 		defer s.unlock()
 		l.drop()
@@ -220,7 +220,7 @@ func (s *Session) releaseLot(lot []fenced, unseen bool) {
 	}
 	through := func(one fenced) bool {
 		request := &kestrelv1.ReleaseRequest{Key: one.key, Fence: uint64(one.fence), BundleFences: fences, ToPool: true, Unseen: unseen}
-		return s.insist(releaseOperation(request)) != nil
+		return s.insist(one.key, releaseOperation(request)) != nil
 	}
 	if through(lot[0]) {
 		return

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -181,5 +182,40 @@ func TestAWriteIsNotRepeatedAfterAnUnknownThatIsFinal(t *testing.T) {
 		s.a.next().answer(&kestrelv1.OperationResult{Failure: &kestrelv1.Failure{Reason: kestrelv1.Failure_UNKNOWN, Final: true}})
 		s.holds(len(outcome) == 1, "the write goes on")
 		s.is(<-outcome, client.ErrUnknown)
+	})
+}
+
+func TestReleasesForASilentHomeHoldUpNoOthers(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		const silent = 9000
+		events := []*kestrelv1.SessionEvent{{Grant: &kestrelv1.Grant{Key: key, Fence: 1}}}
+		for i := range silent {
+			events = append(events, &kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: fmt.Sprint("silent/", i), Fence: uint64(2 + i)}})
+		}
+		s.a.push(at(1, 10, 1), events...)
+		go func() {
+			for {
+				select {
+				case r := <-s.a.operations:
+					if r.GetRelease().GetKey() == key {
+						_ = r.stream.Send(&kestrelv1.OperateResponse{Results: []*kestrelv1.OperationResult{{Tag: r.Tag}}})
+					}
+				case <-s.Context().Done():
+					return
+				}
+			}
+		}()
+		var healthy *client.Lease
+		for _, lease := range s.session.Leases() {
+			if lease.Key() == key {
+				healthy = lease
+			} else {
+				go lease.Release(s.Context()) //nolint:errcheck // The node never answers.
+			}
+		}
+		time.Sleep(time.Second)
+		began := time.Now()
+		s.is(healthy.Release(s.Context()), nil)
+		s.holds(time.Since(began) < time.Second, "it took %v", time.Since(began))
 	})
 }

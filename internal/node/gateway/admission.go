@@ -146,7 +146,7 @@ func (g *Server) cost(op *kestrelv1.Operation) (bytes int, cell group.ID, shedda
 		bytes, key = bytes+valueCost, request.Get.GetKey()
 	default:
 		if op.GetRelease().GetTo() != "" {
-			return bytes + handoffCost, 0, false
+			bytes += handoffCost
 		}
 		key, sheddable = cmp.Or(op.GetRelease().GetKey(), op.GetCancel().GetKey()), false
 	}
@@ -195,7 +195,7 @@ func (p *pipeline) reserve(ctx context.Context, who caller, op *kestrelv1.Operat
 	c := charge{account: a, bytes: bytes}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	// Releases and cancels that wait for a dead cell must leave the stream room for its other cells.
+	// Releases, handoffs and cancels that wait for a dead cell must leave the stream room for its other cells.
 	sheddable = sheddable || cell != 0 && p.free >= maxFreeBytes/2
 	free := sheddable && a.spent+bytes <= freeBytes && p.takeFree(bytes)
 	if sheddable && !free {

@@ -37,6 +37,11 @@ func TestAWatchThatIsNotReadHoldsUpNoOtherOnItsConnection(t *testing.T) {
 }
 
 func TestReleasesForASilentCellHoldUpNoOtherOnTheirStream(t *testing.T) {
+	t.Run("releases", func(t *testing.T) { getBehindReleases(t, "") })
+	t.Run("handoffs", func(t *testing.T) { getBehindReleases(t, "next") })
+}
+
+func getBehindReleases(t *testing.T, to string) {
 	const releases = 6000
 	c := newCluster(t)
 	c.open(c.nodes["r0-s1"].addr, client.Controller{Name: "owner"}).hold("west/a", "value")
@@ -49,7 +54,7 @@ func TestReleasesForASilentCellHoldUpNoOtherOnTheirStream(t *testing.T) {
 	})
 	request := &kestrelv1.OperateRequest{Session: opened.Session}
 	for i := range releases {
-		release := &kestrelv1.ReleaseRequest{Key: fmt.Sprint("east/", i), Fence: 1}
+		release := &kestrelv1.ReleaseRequest{Key: fmt.Sprint("east/", i), Fence: 1, To: to}
 		request.Operations = append(request.Operations, &kestrelv1.Operation{Tag: 1, Kind: &kestrelv1.Operation_Release{Release: release}})
 	}
 	request.Operations = append(request.Operations, &kestrelv1.Operation{Tag: 2, Kind: &kestrelv1.Operation_Get{Get: &kestrelv1.GetRequest{Key: "west/a"}}})

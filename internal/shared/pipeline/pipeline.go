@@ -31,7 +31,7 @@ const (
 // Operation is one request of a session. Its exported fields are set before Submit.
 type Operation[T any] struct {
 	Request T
-	// Home names the operation's lane. Those that give leases up have none, and so wait behind no write.
+	// Home names the operation's lane. Those that give leases up take the home's [Urgent] one.
 	Home     string
 	Bytes    int
 	Deadline time.Time
@@ -51,6 +51,9 @@ type Operation[T any] struct {
 	// uncertain is set once an attempt has ended without a definite answer.
 	uncertain, ended bool
 }
+
+// Urgent names a second lane of a home, whose operations wait behind no write, and for no other home.
+func Urgent(home string) string { return home + "/" }
 
 // Uncertain reports whether an attempt that had no definite answer may apply.
 func (o *Operation[T]) Uncertain() bool { return o.uncertain }
