@@ -164,8 +164,11 @@ func (c *call) refuse() {
 }
 
 func (c *call) forgetRequest() {
-	c.add(serving, -c.decoded)
-	c.decoded = 0
+	if c.decoded > 0 {
+		c.add(serving, -c.decoded)
+		c.decoded = 0
+		c.meter.serveWaiters()
+	}
 }
 
 // accept exchanges a request's bytes for what they will decode to. From then on a single request is

@@ -16,8 +16,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"example.com/kestrel/internal/shared/sleep"
 )
 
 const (
@@ -61,6 +59,8 @@ type Meter struct {
 	mu      sync.Mutex
 	held    holding
 	parties map[string]*party
+	// waiters holds a *waiter for each message that waits for room, the oldest first.
+	waiters list.List
 }
 
 // party is an identity that holds something.
@@ -198,15 +198,49 @@ func (m *Meter) fits(u use, all, identity, connection int64) bool {
 	return connection <= greed*room
 }
 
+// waiter is a message that has found no room.
+type waiter struct {
+	try func() bool
+	// done is set once a try has succeeded, which may be on another goroutine.
+	done bool
+	wake chan struct{}
+}
+
 // await repeats a try under the lock until it succeeds, and reports false if ctx ends first.
 func (m *Meter) await(ctx context.Context, try func() bool) bool {
-	for {
-		m.mu.Lock()
-		done := try()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if try() {
+		return true
+	}
+	w := &waiter{try: try, wake: make(chan struct{})}
+	defer m.waiters.Remove(m.waiters.PushBack(w))
+	for !w.done && ctx.Err() == nil {
 		m.mu.Unlock()
-		if done || !sleep.For(ctx, roomPoll) {
-			return done
+		select {
+		case <-w.wake:
+		case <-ctx.Done():
+		case <-time.After(roomPoll):
 		}
+		if m.mu.Lock(); ctx.Err() == nil {
+			w.retry()
+		}
+	}
+	return w.done
+}
+
+func (w *waiter) retry() {
+	if !w.done && w.try() {
+		w.done = true
+		close(w.wake)
+	}
+}
+
+// serveWaiters offers the room that there is to the messages that wait, in turn. Without that, a busy
+// stream would take back what it frees before any of them looked.
+func (m *Meter) serveWaiters() {
+	for e := m.waiters.Front(); e != nil; e = e.Next() {
+		e.Value.(*waiter).retry()
 	}
 }
 

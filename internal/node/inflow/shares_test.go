@@ -7,7 +7,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -231,4 +233,30 @@ func TestStalledUploadsYieldToAnotherIdentity(t *testing.T) {
 		conn.Close()
 	}
 	require.Eventually(t, meter.empty, time.Minute, time.Millisecond)
+}
+
+func TestAWaitingMessageGetsItsTurnAmongBusyStreams(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const streams, weight = 40, 1 << 20
+		meter := NewMeter(0, 0, 0)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		var running sync.WaitGroup
+		var served [streams]int
+		for i := range served {
+			c := meter.connectAs("busy").admit(callBytes, true)
+			require.NoError(t, c.start(nil))
+			running.Go(func() {
+				for c.accept(ctx, 0, weight) == nil && ctx.Err() == nil {
+					served[i]++
+					time.Sleep(7*time.Millisecond + time.Duration(i)*time.Microsecond)
+					meter.mu.Lock()
+					c.forgetRequest()
+					meter.mu.Unlock()
+				}
+			})
+		}
+		running.Wait()
+		require.Greater(t, 2*slices.Min(served[:]), slices.Max(served[:]), "%v", served)
+	})
 }
