@@ -8,6 +8,6 @@ Found by an independent model-run test, `cases/fleet/retire-waits-for-disk-unsai
 
 **Fix.** Status, `retire-site` and `admin drain` say what disk a replica needs. Sites report their largest replica, so the second copy is counted once.
 
-**Cost.** Such a retirement still waits, since a short disk would make the cell refuse growth. The messages state the rule, and do not name the site that lacks room.
+**Cost.** Such a retirement still waits, since a short disk would make the cell refuse growth. That is kept on purpose: the site that is leaving still works, and once it does not, its seat goes to any disk that the replica fits. The messages state the rule, and do not name the site that lacks room.
 
 **Test.** `TestARetirementSaysThatReplicasNeedDisk`, `TestTheReserveHoldsTheSecondCopyOfASmallerReplica`.

@@ -27,6 +27,9 @@ type fleet struct {
 	downSince map[string]time.Time
 	// full holds the sites whose disks are used up.
 	full map[string]bool
+	// lagging holds the sites that are heard but behind, and short the cells that refuse growth.
+	lagging map[string]bool
+	short   map[group.ID]*wire.Shortage
 	// records is how many each cell has.
 	records uint64
 	// commits counts the changes to maps, and mostChanging the most groups of one parent that were
@@ -125,10 +128,10 @@ func (f *fleet) follow(id group.ID) {
 
 func (f *fleet) status(id group.ID) *wire.ReplicaStatus {
 	g := f.groups[id]
-	status := &wire.ReplicaStatus{Group: uint64(id), Leading: true, FailingOver: g.failingOver, MembersIndex: g.index, Desired: &wire.DesiredVoters{Sites: g.desired}}
+	status := &wire.ReplicaStatus{Group: uint64(id), Leading: true, Shortage: f.short[id], FailingOver: g.failingOver, MembersIndex: g.index, Desired: &wire.DesiredVoters{Sites: g.desired}}
 	for _, site := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.voters, g.desired)))) {
 		votes := slices.Contains(g.voters, site)
-		peer := &wire.ReplicaStatus_Peer{Site: site, Voter: votes, Standing: votes && f.up(site) && !f.full[site], Exhausted: f.full[site]}
+		peer := &wire.ReplicaStatus_Peer{Site: site, Voter: votes, Standing: votes && f.up(site) && !f.full[site] && !f.lagging[site], Exhausted: f.full[site]}
 		if !f.up(site) {
 			peer.SilentMs = uint64(f.now.Sub(f.downSince[site]).Milliseconds())
 		}

@@ -155,7 +155,7 @@ func (r *repairer) addCells(v *view, change *wire.Change) bool {
 	}
 	for i := range min(lacking, foundedAtOnce-creating) {
 		id := group.Cell(number, serial+1+i)
-		voters := v.planner.Voters(id, v.home(id), nil, func(site string) bool { return v.open[site] && r.scout.answers(v.now, site) })
+		voters := r.founders(v, id)
 		if voters == nil {
 			break
 		}
@@ -167,6 +167,21 @@ func (r *repairer) addCells(v *view, change *wire.Change) bool {
 		r.scout.explore(v, group.Cell(number, serial+1))
 	}
 	return lacking <= 0 && creating == 0
+}
+
+// founders chooses a new cell's voters, or returns nil. One that is short of disk would have the cell refuse
+// growth, so it takes as few of those as it can.
+func (r *repairer) founders(v *view, id group.ID) []string {
+	up := func(site string) bool { return v.open[site] && r.scout.answers(v.now, site) }
+	roomy := func(site string) bool { return up(site) && r.scout.roomy(site, 0) }
+	if voters := v.planner.Voters(id, v.home(id), nil, roomy); voters != nil {
+		return voters
+	}
+	// Seats that no roomy site can fill stay with the others.
+	if voters := v.planner.Voters(id, v.home(id), nil, up); voters != nil {
+		return v.planner.Voters(id, v.home(id), voters, roomy)
+	}
+	return nil
 }
 
 // recordMoves enters the homes that the region's cells serve under a newer epoch.
@@ -182,7 +197,7 @@ func recordMoves(v *view, change *wire.Change) {
 	}
 }
 
-// assignHomes gives each home that the root has newly delegated to the cell with the fewest.
+// assignHomes gives each home that the root has newly delegated to the cell with the fewest, of those that have room.
 func assignHomes(v *view, change *wire.Change) {
 	known, counts := homesByName(v.own), map[uint64]int{}
 	for _, home := range v.own.Homes {
@@ -194,6 +209,10 @@ func assignHomes(v *view, change *wire.Change) {
 	cells := slices.DeleteFunc(slices.Clone(v.own.Quorums), func(q *wire.Quorum) bool {
 		return q.Creating || v.leaders[group.ID(q.Group)] == nil
 	})
+	short := func(q *wire.Quorum) bool { return v.leaders[group.ID(q.Group)].Shortage != nil }
+	if roomy := slices.DeleteFunc(slices.Clone(cells), short); len(roomy) > 0 {
+		cells = roomy
+	}
 	for _, home := range v.atlas.Root().Homes {
 		if home.Group == v.own.Group && home.Epoch == directory.FirstEpoch && known[home.Name] == nil && len(cells) > 0 {
 			cell := slices.MinFunc(cells, func(a, b *wire.Quorum) int { return counts[a.Group] - counts[b.Group] }).Group

@@ -213,8 +213,11 @@ func (r *repairer) replace(v *view, quorum *wire.Quorum, keep, candidate func(si
 	among := func(hasRoom func(string, int64) bool) []string {
 		return v.planner.Voters(id, v.home(id), current, v.usable(current, keep, func(site string) bool { return candidate(site) && hasRoom(site, bytes) }))
 	}
-	sites, able := among(r.scout.roomy), probe.Able(v.leaders[id])
-	stays := func(site string) bool { return keep(site) || slices.Contains(able, site) }
+	sites := among(r.scout.roomy)
+	// A voter that lags for a moment has not left its seat empty.
+	stays := func(site string) bool {
+		return !r.absences.away(v.now, seat{id, site}) && !r.absences.missed(v.now, seat{id, site})
+	}
 	if slices.ContainsFunc(sites, func(site string) bool { return slices.Contains(current, site) && !stays(site) }) {
 		return among(r.scout.fits)
 	}

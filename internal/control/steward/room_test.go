@@ -6,8 +6,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -73,4 +76,52 @@ func TestTheReserveHoldsTheSecondCopyOfASmallerReplica(t *testing.T) {
 	require.False(t, s.roomy("used", 36))
 	require.True(t, s.roomy("empty", 20))
 	require.False(t, s.roomy("empty", 21))
+}
+
+func TestANewCellKeepsOffShortDisks(t *testing.T) {
+	short := &wire.Echo_Room{Free: 9 << 20, Reserve: 32 << 20}
+	for _, roomy := range [][]string{{"r0-s1", "r0-s4", "r1-s0", "r1-s3", "r2-s4"}, {"r0-s4", "r1-s3", "r2-s4"}, nil} {
+		f := newFleet(t, topologytest.Reference(3, 5))
+		for site := range f.base.Sites() {
+			if !slices.Contains(roomy, site.Name) {
+				f.repairers[group.Region(1)].scout.rooms[site.Name] = short
+			}
+		}
+		cells := len(f.atlas.Map(group.Region(1)).Quorums)
+		f.commit(group.Region(1), &wire.Change{LeastCells: uint32(cells + 1)})
+		f.run(4 * passPeriod)
+		added := f.groups[group.Cell(1, cells+1)]
+		require.Len(t, added.voters, 5)
+		require.Subset(t, added.voters, roomy)
+	}
+}
+
+func TestANewHomeKeepsOffACellThatRefusesGrowth(t *testing.T) {
+	f := newFleet(t, topologytest.Reference(3, 5))
+	cells := len(f.atlas.Map(group.Region(1)).Quorums)
+	f.commit(group.Region(1), &wire.Change{LeastCells: uint32(cells + 1)})
+	f.run(5 * passPeriod)
+	empty := group.Cell(1, cells+1)
+	f.short = map[group.ID]*wire.Shortage{empty: {}}
+	f.commit(group.Root, &wire.Change{Homes: []*wire.HomeEntry{{Name: "new", Group: uint64(group.Region(1)), Epoch: directory.FirstEpoch}}})
+	f.run(2 * passPeriod)
+	require.NotEqual(t, uint64(empty), directory.Home(f.atlas.Map(group.Region(1)), "new").Group)
+}
+
+func TestAVoterThatLagsForAWhileKeepsItsSeat(t *testing.T) {
+	f := newFleet(t, topologytest.Reference(3, 5))
+	f.records = (10 << 20) / recordBurst
+	voters := f.groups[firstCell].voters
+	f.lagging = map[string]bool{voters[3]: true, voters[4]: true}
+	f.run(stuckAfter / 2)
+	require.Equal(t, voters, f.groups[firstCell].desired)
+
+	// Nor does its lag send a drain to a disk that it would otherwise wait out.
+	f.tellOfRoom(&wire.Echo_Room{Free: 40 << 20, Reserve: 32 << 20}, "")
+	entry, region := f.atlas.Site(voters[4])
+	drained := proto.CloneOf(entry)
+	drained.State = wire.SiteEntry_RETIRING
+	f.commit(group.ID(region.Group), &wire.Change{Sites: []*wire.SiteEntry{drained}})
+	f.run(time.Minute)
+	require.ElementsMatch(t, voters, f.groups[firstCell].desired)
 }
