@@ -46,6 +46,8 @@ type Call struct {
 	// open holds the unanswered attempts. The newest is current unless a later one was turned down.
 	open    []*attempt
 	current *attempt
+	// futile holds those that were turned down only after they had been given up on.
+	futile []*attempt
 	// undecided says that a replica answered UNKNOWN.
 	undecided            bool
 	busySince, notBefore time.Time
@@ -130,8 +132,9 @@ func (c *Caller) hopeless(a *attempt) bool {
 func (c *Caller) choose(k *Call) *voter {
 	g := k.group
 	best := c.nearest(g, func(v *voter) (tries int) {
-		for _, a := range k.open {
-			if a.voter == v && a.hub == "" {
+		for _, a := range slices.Concat(k.open, k.futile) {
+			// All but a stale query need the voter's link to the leader, whose fate its region is likely to share.
+			if a.hub == "" && (a.voter == v || a.voter.region == v.region && !k.Body.Stale) {
 				tries++
 			}
 		}
@@ -215,6 +218,8 @@ func (c *Caller) answered(a *attempt, reply *wire.Reply) {
 	}
 	if k.current == a {
 		k.current = nil
+	} else if !k.Body.Stale {
+		k.futile = append(k.futile, a)
 	}
 	c.advance(k)
 }

@@ -38,6 +38,7 @@ type Map interface {
 
 // Surroundings is the fleet as seen from the node.
 type Surroundings interface {
+	RegionOf(site string) string
 	RoundTrip(site string) time.Duration
 	// Neighbours are the sites of the node's region that serve as proxies.
 	Neighbours() []string

@@ -14,8 +14,8 @@ import (
 
 // voter is what the caller has seen of one replica.
 type voter struct {
-	site      string
-	roundTrip time.Duration
+	site, region string
+	roundTrip    time.Duration
 	// lot spreads the nodes of a region over voters that are equally near, and rank orders them all.
 	lot, rank time.Duration
 	// via is the proxy through which the site answers, or empty if it answers directly.
@@ -116,7 +116,7 @@ func (c *Caller) refreshVoters(g *groupState) {
 		}
 		v := g.voter(site)
 		if v == nil {
-			v = &voter{site: site, roundTrip: c.Surroundings.RoundTrip(site), slowness: &c.slowness}
+			v = &voter{site: site, region: c.Surroundings.RegionOf(site), roundTrip: c.Surroundings.RoundTrip(site), slowness: &c.slowness}
 			if site != c.Site {
 				v.lot = 1 + time.Duration(c.Random.IntN(1000))
 			}

@@ -107,6 +107,8 @@ func (r *router) Members(id group.ID) stream.Members {
 func (r *router) Suggest(group.ID, []string) {}
 
 // RoundTrip implements stream.Surroundings.
+func (r *router) RegionOf(site string) string { return r.site.w.network.RegionOf(site) }
+
 func (r *router) RoundTrip(to string) time.Duration {
 	n := &r.site.w.network
 	return n.RoundTrip(n.RegionOf(r.site.name), n.RegionOf(to))

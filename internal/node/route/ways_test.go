@@ -96,3 +96,16 @@ func TestAWordFromTheLeaderIsNoSavedWrite(t *testing.T) {
 		require.Zero(t, f.Ways([]group.ID{cell})[0].Unsaved)
 	})
 }
+
+func TestAReadLeavesARegionWhoseVotersCannotReachTheLeader(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.query = func(site string) bool { return site == "r2-s0" }
+		f.hub.Drop(func(m transporttest.Message) bool { return m.From[:2] == "r1" && m.To[:2] == "r0" })
+		for range 3 {
+			began := time.Now()
+			_, err := f.Query(f.t.Context(), cell, []byte("query"))
+			require.NoError(t, err)
+			require.Less(t, time.Since(began), 6*time.Second)
+		}
+	})
+}
