@@ -171,6 +171,10 @@ func (r *Replica) willPledge(p *peer) bool {
 func (r *Replica) tickRecovery() {
 	e := &r.recovery
 	r.vouched = r.vouched && r.trust() == wire.Trust_VOUCHED
+	// A majority has its seats once an entry of the recovery election's term is committed.
+	if r.appliedTerm >= r.identity.Floor {
+		e.seatingUntil = 0
+	}
 	if r.heedsLeader() || r.redeeming() || r.now < e.seatingUntil || r.membership.seat(r.Site) == 0 {
 		*e = recoveryElection{pledgedTo: e.pledgedTo, keptBefore: e.keptBefore, seatingUntil: e.seatingUntil}
 		return

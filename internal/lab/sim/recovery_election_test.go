@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -213,6 +214,32 @@ func TestASpoiledRecoveryElectionIsHeldAgainAtOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The winner allows for slow disks while its voters take their seats. That must not delay the next recovery election.
+func TestASlowDiskInOneRecoveryElectionDelaysNoOther(t *testing.T) {
+	script(t, func(s scene) {
+		s.runFor(2 * time.Second)
+		s.powerCut(s.sites...)
+		usual := s.syncTime
+		s.syncTime, s.steadySyncs = 3*time.Second, true
+		s.awaitMoment(time.Minute, "a winner", func() bool {
+			return slices.ContainsFunc(s.at("A1", "B1", "C1", "D1", "E1"), func(site *site) bool { return site.members[0].core.Leading() })
+		})
+		s.syncTime = usual
+		s.awaitLeader(15 * time.Second)
+		c := s.newcomer("A2")
+		s.take(c)
+		others := slices.DeleteFunc(s.cell.voters(), func(site *site) bool { return site == s.cell.leader() })
+		for _, site := range others {
+			site.reboot()
+		}
+		// Only the leader has this entry, so nobody else can win.
+		c.acquire("a/2", true, "")
+		s.runFor(2 * time.Second)
+		s.repair(others)
+		s.awaitLeader(3 * time.Second)
+	})
 }
 
 // With three voters of five left, two candidates in one term both lose.
