@@ -16,3 +16,8 @@ has one. So a tool that reads only `incomplete` still misses a host that has bee
 
 Two other rules were weighed, and not built. Flagging only queries that the host's last report matches is unsound, since its values go on changing. Flagging by the share of silent hosts
 makes the promise depend on the fleet's size.
+
+The audit's `search-settles` failed with this fix (`audit-identity`), since it expected every silent host to be forgotten within 20 s, and some had stopped while their node was down.
+It now first retires the hosts that ended with no acknowledged word. That a stopped host's flag ends after 15 s is left to the Go tests.
+The next run still flagged one site. Its history points to a host whose held reports were released together with its last, and took that back. An expired report no longer does
+(`TestAnExpiredReportDoesNotTakeBackALaterLastOne`). One without a date cannot be told from a new announcement, so the audit also retires a host whose last word raced an earlier call.

@@ -75,10 +75,6 @@ type Options struct {
 	Small bool
 }
 
-// flagLimit is how long answers may be flagged once all hosts behave: a host that has stopped is forgotten after
-// 15 s, and the batch before that counts for 3 s and is made up to 1.1 s early.
-const flagLimit = 20 * time.Second
-
 // longestTTL is the most that a controller may ask for.
 const longestTTL = 10 * time.Second
 
@@ -299,15 +295,8 @@ func (r *run) exercise() {
 	}
 	r.sleep(calm / 2)
 	r.errands.Wait()
-	for !r.Small && r.ctx.Err() == nil {
-		overdue := time.Since(quiet) > flagLimit
-		if q := (&record.Query{MaxCPU: 100, MinRAM: -1}); r.reader.Search(r.ctx, q) {
-			break
-		} else if overdue {
-			r.fail("search-settles", "a healthy fleet still flags %v", q.Missing)
-			break
-		}
-		r.sleep(200 * time.Millisecond)
+	if !r.Small {
+		r.awaitWholeSearch(quiet)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -124,11 +125,17 @@ func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time)
 			stale = append(stale, report)
 		}
 	}
+	expired := len(stale) > 0
+	// A report that was overtaken by its host's last does not say that more will come.
+	stale = slices.DeleteFunc(stale, func(report Report) bool {
+		h := s.byID[report.ID]
+		return dated && h != nil && h.expectedUntil == clock.Never && report.Later < h.row.Born.Sub(born)
+	})
 	n.expect(stale, epoch != 0 || now < s.partialUntil || s.recallUntil != clock.Never)
 	if len(fresh) > 0 {
 		n.take(fresh, born)
 	}
-	if !dated || len(stale) > 0 {
+	if !dated || expired {
 		return ErrStaleClock
 	}
 	return nil

@@ -135,6 +135,15 @@ func TestEachReportOfACallHasItsOwnAge(t *testing.T) {
 	require.Equal(t, clock.Never, n.site.byID["leaving"].expectedUntil)
 }
 
+func TestAnExpiredReportDoesNotTakeBackALaterLastOne(t *testing.T) {
+	n := newLone()
+	n.run(time.Minute)
+	require.NoError(t, n.Report([]Report{{Row: table.Row{ID: "h"}, Last: true}}, n.epoch, n.now, n.now))
+	require.ErrorIs(t, n.Report([]Report{{Row: table.Row{ID: "h"}}}, n.epoch, n.now.Add(-6*time.Second), n.now), ErrStaleClock)
+	n.run(10 * time.Second)
+	require.Zero(t, n.Hosts())
+}
+
 func TestWorseHostsNeverTakeThePlacesOfTheBest(t *testing.T) {
 	for name, c := range map[string]struct {
 		age   time.Duration
