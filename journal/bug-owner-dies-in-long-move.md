@@ -7,4 +7,4 @@
 - **Options that lost:** to hold the last page until the old cell has expired the owner would stall the whole home. To take off the frozen time alone would shorten healthy owners' TTLs.
 - **Left:** an owner that is also attached to the new cell still gets a whole TTL there, since one timer stands for all that it believes.
 - **Cost:** an owner that was silent during the move has less time to find the new cell.
-- **Test:** `TestAMoveCarriesTheSilenceOfOwnersThatTheNewCellDoesNotKnow` in `internal/core/lease`, `TestAnOwnerThatArrivesSilentGetsOnlyTheRestOfItsTTL` in `internal/core/liveness`, and the case.
+- **Test:** `TestAMoveCarriesTheSilenceOfOwnersThatTheNewCellDoesNotKnow` in `internal/core/lease`, which also shows what is left, `TestAnOwnerThatArrivesSilentGetsOnlyTheRestOfItsTTL` in `internal/core/liveness`, and the case.
