@@ -1552,7 +1552,7 @@ type Drain struct {
 	Chosen    bool   `protobuf:"varint,5,opt,name=chosen,proto3" json:"chosen,omitempty"`
 	// For a session's own: how far its stream has reached the client.
 	Delivered uint64 `protobuf:"varint,6,opt,name=delivered,proto3" json:"delivered,omitempty"`
-	// For a site that is off duty, which the steward repeats for later attachments. It takes over no other drain, and undoes only its own.
+	// For a site that is off duty, which the steward repeats where a cell has missed it. It takes over no other drain, and undoes only its own.
 	OffDuty       bool `protobuf:"varint,7,opt,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3055,7 +3055,7 @@ func (x *Event) GetRecord() *Record {
 
 type Stats struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sites of the sessions that drain only because those are off duty, in order.
+	// As in SavedCell.
 	OffDuty  []string      `protobuf:"bytes,40,rep,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
 	Homes    []*HomeState  `protobuf:"bytes,1,rep,name=homes,proto3" json:"homes,omitempty"`
 	Pools    []*Stats_Pool `protobuf:"bytes,2,rep,name=pools,proto3" json:"pools,omitempty"`
@@ -3975,8 +3975,10 @@ type SavedRecord struct {
 	// The sequence of the lease's last write that was refused.
 	Refused uint64 `protobuf:"varint,28,opt,name=refused,proto3" json:"refused,omitempty"`
 	// The opening that has yet to send the grant's Answered, and whether a later one has come first.
-	Unanswered    uint64 `protobuf:"fixed64,29,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
-	Withdrawn     bool   `protobuf:"varint,30,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	Unanswered uint64 `protobuf:"fixed64,29,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	Withdrawn  bool   `protobuf:"varint,30,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	// The session from which an operator has revoked the record, until its next lease.
+	TakenFrom     uint64 `protobuf:"fixed64,33,opt,name=taken_from,json=takenFrom,proto3" json:"taken_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4219,6 +4221,13 @@ func (x *SavedRecord) GetWithdrawn() bool {
 		return x.Withdrawn
 	}
 	return false
+}
+
+func (x *SavedRecord) GetTakenFrom() uint64 {
+	if x != nil {
+		return x.TakenFrom
+	}
+	return 0
 }
 
 // Before is what a grant overwrote of a record.
@@ -4519,7 +4528,9 @@ type SavedCell struct {
 	// The number of the newest episode.
 	Episode uint64 `protobuf:"varint,9,opt,name=episode,proto3" json:"episode,omitempty"`
 	// The drains by name or site that are in force, and the undoings that make exceptions of some. The last match counts.
-	Drains        []*Drain `protobuf:"bytes,10,rep,name=drains,proto3" json:"drains,omitempty"`
+	Drains []*Drain `protobuf:"bytes,10,rep,name=drains,proto3" json:"drains,omitempty"`
+	// The sites that are off duty, or were until they left the fleet, oldest first.
+	OffDuty       []string `protobuf:"bytes,13,rep,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4620,6 +4631,13 @@ func (x *SavedCell) GetEpisode() uint64 {
 func (x *SavedCell) GetDrains() []*Drain {
 	if x != nil {
 		return x.Drains
+	}
+	return nil
+}
+
+func (x *SavedCell) GetOffDuty() []string {
+	if x != nil {
+		return x.OffDuty
 	}
 	return nil
 }
@@ -5598,7 +5616,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06bundle\x18\x06 \x01(\tR\x06bundle\x12\x1a\n" +
 	"\bexisting\x18\a \x01(\bR\bexisting\x12\x16\n" +
 	"\x06recall\x18\b \x01(\bR\x06recall\x12\x12\n" +
-	"\x04heir\x18\t \x01(\bR\x04heir\"\xfe\x06\n" +
+	"\x04heir\x18\t \x01(\bR\x04heir\"\x9d\a\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -5636,7 +5654,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"unanswered\x18\x1d \x01(\x06R\n" +
 	"unanswered\x12\x1c\n" +
-	"\twithdrawn\x18\x1e \x01(\bR\twithdrawnB\x0e\n" +
+	"\twithdrawn\x18\x1e \x01(\bR\twithdrawn\x12\x1d\n" +
+	"\n" +
+	"taken_from\x18! \x01(\x06R\ttakenFromB\x0e\n" +
 	"\f_value_bytes\"\x87\x01\n" +
 	"\x06Before\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x16\n" +
@@ -5675,7 +5695,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04read\x18! \x01(\x04R\x04read\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
-	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xc7\x02\n" +
+	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xe2\x02\n" +
 	"\tSavedCell\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -5687,7 +5707,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\bshortage\x18\b \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\x12\x18\n" +
 	"\aepisode\x18\t \x01(\x04R\aepisode\x12+\n" +
 	"\x06drains\x18\n" +
-	" \x03(\v2\x13.kestrel.wire.DrainR\x06drains\"Z\n" +
+	" \x03(\v2\x13.kestrel.wire.DrainR\x06drains\x12\x19\n" +
+	"\boff_duty\x18\r \x03(\tR\aoffDuty\"Z\n" +
 	"\rSavedReceipts\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\x1d\n" +

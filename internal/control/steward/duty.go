@@ -22,33 +22,24 @@ func (s *Steward) keepDrains(ctx context.Context, cell group.ID) {
 	}
 }
 
-// drainSites drains, in a cell that the node leads, the controllers of sites that are drained or
-// retiring, also those that attach later. It undoes that for sites that are back in service, whichever
-// leader did it. What fails is found again in the next pass.
+// drainSites tells a cell that the node leads which sites are drained or retiring, and which are back
+// in service. What fails is found again in the next pass.
 func (s *Steward) drainSites(ctx context.Context, cell group.ID) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	send := func(site string, undo bool) {
 		_, _ = s.Caller.Do(ctx, cell, &wire.Operation{Kind: &wire.Operation_Drain{Drain: &wire.Drain{Site: site, Undo: undo, OffDuty: true}}})
 	}
-	atlas, off := s.Maps.Atlas(), map[string]bool{}
+	stats, err := s.Caller.Census(ctx, cell, s.Site, &wire.StatsQuery{})
+	if err != nil {
+		return
+	}
+	atlas := s.Maps.Atlas()
 	for _, region := range atlas.Regions() {
 		for _, site := range atlas.Map(group.ID(region.Group)).GetSites() {
-			if site.State != wire.SiteEntry_ACTIVE {
-				off[site.Name] = true
+			if active := site.State == wire.SiteEntry_ACTIVE; active == slices.Contains(stats.GetOffDuty(), site.Name) {
+				send(site.Name, active)
 			}
-		}
-	}
-	stats, _ := s.Caller.Census(ctx, cell, s.Site, &wire.StatsQuery{Controllers: len(off) > 0})
-	for _, site := range stats.GetOffDuty() {
-		if entry, _ := atlas.Site(site); entry != nil && entry.State == wire.SiteEntry_ACTIVE {
-			send(site, true)
-		}
-	}
-	for _, attached := range stats.GetControllers() {
-		if site := attached.Controller.GetSite(); off[site] && !attached.Draining {
-			off[site] = false
-			send(site, false)
 		}
 	}
 }

@@ -76,7 +76,7 @@ func (s *State) takeRecord(operation *wire.Operation, h *home, c *session, resul
 	}
 }
 
-// keepLease makes a lot's owner its origin, as an acquire would have.
+// keepLease makes a lot's owner its origin, and no longer its heir, as an acquire would have.
 func (s *State) keepLease(operation *wire.Operation, acquire *wire.Acquire) *wire.Result {
 	r := s.leased(operation, acquire.Key, acquire.KeepFence)
 	if r == nil || r.recalled || r.owner.id != SessionID(operation.Session) {
@@ -85,7 +85,7 @@ func (s *State) keepLease(operation *wire.Operation, acquire *wire.Acquire) *wir
 	for _, mate := range s.heldLot(r) {
 		s.reindex(mate, func() {
 			mate.commit()
-			if mate.origin, mate.acquired = "", 0; mate.owner.Controller.Failback {
+			if mate.origin, mate.acquired, mate.inherited = "", 0, false; mate.owner.Controller.Failback {
 				mate.origin = mate.owner.name
 			}
 		})

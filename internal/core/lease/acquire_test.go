@@ -158,4 +158,5 @@ func TestAnHeirThatKeepsALeaseEndsItsBundlesFailback(t *testing.T) {
 	c.ok(keep(2))
 	c.restart()
 	require.Empty(t, c.displaced)
+	require.Equal(t, 10, c.sessions[2].room(), "the bundle counts as acquired")
 }

@@ -141,6 +141,9 @@ func (s *State) joinRecall(r *record) {
 	}
 	mates := r.mates()
 	if i := slices.IndexFunc(mates, func(mate *record) bool { return mate.recalled && mate.owner.session == r.owner.session }); i >= 0 {
+		if revokedFrom(r.owner.session, mates[i]) {
+			s.takeFrom(r.owner.session, r)
+		}
 		s.recallOne(r, mates[i].next)
 	}
 }

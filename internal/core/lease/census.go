@@ -1,22 +1,12 @@
 package lease
 
-import (
-	"slices"
-
-	"example.com/kestrel/internal/wire"
-)
+import "example.com/kestrel/internal/wire"
 
 // census adds to a cell's statistics what only operators and surveyors ask for.
 func (s *State) census(query *wire.StatsQuery, stats *wire.Stats) *wire.Stats {
 	stats.Episodes = s.history.latest(int(query.GetEpisodes()))
 	s.effort += len(s.attached) * scannedEffort
-	for _, c := range s.attached {
-		if c.OffDuty {
-			stats.OffDuty = append(stats.OffDuty, c.Controller.Site)
-		}
-	}
-	slices.Sort(stats.OffDuty)
-	stats.OffDuty = slices.Compact(stats.OffDuty)
+	stats.OffDuty = s.saved.OffDuty
 	if query.GetSurvey() {
 		s.survey(query.Prefixes, stats)
 	}

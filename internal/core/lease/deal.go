@@ -126,7 +126,7 @@ func (s *State) unsettled() []*record {
 // give grants a lot to the keeper, or goes on with the last heir's run, or starts another's.
 func (d *dealer) give(lot []*record, keeper *session) bool {
 	to := d.last
-	if keeper != nil || d.runLeft <= 0 || to.room() < len(lot) || !d.mayHold(to, lot...) {
+	if keeper != nil || d.runLeft <= 0 || to.room() < len(lot) || !d.mayHold(to, lot...) || revokedFrom(to, lot...) {
 		if to = d.choose(d.heirs, lot, keeper); to == nil {
 			return false
 		}
@@ -210,7 +210,7 @@ func (s *State) orphanedLot(r *record) (lot []*record, keeper *session) {
 		}
 		if mate.orphan && mate.pool == r.pool && mate.lastOwner == r.lastOwner {
 			lot = append(lot, mate)
-		} else if mate.held() && mate.inherited && (s.legacy() || mate.pool == r.pool && s.mayHold(mate.owner.session, r)) {
+		} else if mate.held() && mate.inherited && !revokedFrom(mate.owner.session, r) && (s.legacy() || mate.pool == r.pool && s.mayHold(mate.owner.session, r)) {
 			keeper = mate.owner.session
 		}
 	}
@@ -218,20 +218,26 @@ func (s *State) orphanedLot(r *record) (lot []*record, keeper *session) {
 }
 
 // choose picks the keeper if it has room, and otherwise the least filled heir of the lowest tier.
+// The session from which the lot was revoked comes last.
 func (s *State) choose(heirs []heir, lot []*record, keeper *session) *session {
 	var best heir
+	var lastResort *session
 	for _, h := range heirs {
 		better := h.session == keeper || best.session == nil || h.tier < best.tier ||
 			h.tier == best.tier && uint64(h.inherited)*uint64(best.Capacity) < uint64(best.inherited)*uint64(h.Capacity)
 		if !better || h.room() < len(lot) || !s.mayHold(h.session, lot...) {
 			continue
 		}
-		if h.session == keeper {
+		switch {
+		case revokedFrom(h.session, lot...):
+			lastResort = h.session
+		case h.session == keeper:
 			return keeper
+		default:
+			best = h
 		}
-		best = h
 	}
-	return best.session
+	return cmp.Or(best.session, lastResort)
 }
 
 // Backlog counts the records whose owner has ended and that no deal has looked at yet, and those

@@ -21,7 +21,9 @@ func drained(drain *wire.Drain) func(*wire.Controller) bool {
 
 func (s *State) drain(own SessionID, drain *wire.Drain) *wire.Result {
 	name, site, named := drain.GetController(), drain.GetSite(), drained(drain)
-	if name+site != "" && !drain.GetOffDuty() && s.current() {
+	if drain.GetOffDuty() {
+		s.keepOffDuty(site, drain.Undo)
+	} else if name+site != "" && s.current() {
 		if refusal := s.keepDrain(drain); refusal != nil {
 			return refusal
 		}
@@ -40,6 +42,7 @@ func (s *State) drain(own SessionID, drain *wire.Drain) *wire.Result {
 					c.Successor, c.Chosen = drain.GetSuccessor(), drain.GetChosen()
 				}
 				c.DrainHeard, c.OffDuty = s.current(), false
+				s.heedDuty(c)
 			case c.OffDuty || !c.Draining:
 				c.Draining, c.OffDuty = !drain.GetUndo(), !drain.GetUndo()
 			}
@@ -48,6 +51,22 @@ func (s *State) drain(own SessionID, drain *wire.Drain) *wire.Result {
 		}
 	}
 	return result
+}
+
+// keepOffDuty saves whether a site is off duty. One that leaves the fleet stays so, until newer ones crowd it out.
+func (s *State) keepOffDuty(site string, undo bool) {
+	sites := slices.DeleteFunc(slices.Clone(s.saved.OffDuty), func(other string) bool { return other == site })
+	if !undo {
+		sites = append(sites, strings.Clone(site))
+	}
+	s.saved.OffDuty = sites[max(len(sites)-maxDrains, 0):]
+}
+
+// heedDuty drains a session whose site is off duty, unless it drains anyway.
+func (s *State) heedDuty(c *session) {
+	if !c.Draining && slices.Contains(s.saved.OffDuty, c.Controller.Site) {
+		c.Draining, c.OffDuty = true, true
+	}
 }
 
 // keepDrain saves a drain by name or site, or its undoing, in place of those that it overrules.

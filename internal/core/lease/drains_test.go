@@ -59,3 +59,19 @@ func TestACellThatIsFoundedAfterADrainDoesNotKnowIt(t *testing.T) {
 	founded.ok(standBy(2, 3))
 	require.False(t, founded.sessions[2].Draining)
 }
+
+func TestASiteStaysOffDutyForLaterAttachments(t *testing.T) {
+	c := chainCell(t)
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal()})
+	c.ok(offDuty(false))
+	c.restart()
+	for _, step := range []*wire.Operation{standBy(1, 3), drainByName("b", true)} {
+		c.ok(step)
+		c.command(&wire.Command{Recalls: c.PlanRecalls(10, anyone, anyone), Deal: deal(1)})
+		c.chainIsAt("")
+	}
+	c.ok(offDuty(true))
+	c.command(&wire.Command{Deal: deal(1)})
+	c.chainIsAt("b@site")
+	require.Empty(t, c.saved.OffDuty)
+}

@@ -205,16 +205,3 @@ func TestADealPlacesTheLargestLotsFirst(t *testing.T) {
 		require.Equal(t, []int{8, 5}, []int{c.held(2), c.held(4)})
 	}
 }
-
-func TestARevokedRecordDoesNotFailBack(t *testing.T) {
-	for _, force := range []bool{false, true} {
-		c := newCell(t)
-		fence := c.take(1, "h/1")
-		c.ok(revoke("h/1", force))
-		c.do(release(1, &wire.Release{Key: "h/1", Fence: fence, ToPool: true}))
-		c.restart()
-		c.ok(standBy(1, 0))
-		c.command(&wire.Command{Recalls: c.PlanRecalls(10, anyone, anyone)})
-		require.Empty(t, c.read("h/1").Owner, force)
-	}
-}

@@ -35,6 +35,8 @@ type record struct {
 	next     succession
 	// lastOwner is the session that last held an unowned record of a bundle.
 	lastOwner SessionID
+	// takenFrom is the session from which an operator has revoked the record, until its next lease.
+	takenFrom SessionID
 	// acquired is the acquire that gave the record its origin, once that lease has ended.
 	acquired uint64
 	// before is what that acquire overwrote, while the record is provisional. It is never changed in place.
@@ -246,7 +248,7 @@ func (s *State) startLease(r *record, to claim, how way) {
 		s.notePlaced(r, to.session)
 		r.owner, r.fence, r.sequence, r.refused, r.lastOwner = to, s.nextFence(), 0, 0, 0
 		r.quiet, r.inherited = how == acquired, how == inherited
-		r.repeated, r.orphan, r.gathering, r.next = false, false, false, succession{}
+		r.repeated, r.orphan, r.gathering, r.next, r.takenFrom = false, false, false, succession{}, 0
 		r.position = s.nextPosition(to.session, !r.quiet)
 		if how == inherited {
 			return

@@ -187,21 +187,40 @@ func (s *State) revoke(operation *wire.Operation, revoke *wire.Revoke) *wire.Res
 	case !r.held():
 		return &wire.Result{}
 	}
-	result := &wire.Result{Owner: r.owner.name}
-	if s.current() && r.origin == r.owner.name {
-		// Failback returns what a controller has lost, not what an operator has taken from it.
-		for _, mate := range s.heldLot(r) {
-			s.reindex(mate, func() { mate.origin = "" })
-		}
-	}
+	owner := r.owner.session
 	if revoke.Force {
+		s.takeFrom(owner, r)
 		s.notePlanned(r, wire.Episode_REVOKE)
-		s.revoked(r.owner.session, r)
+		s.revoked(owner, r)
 		s.vacate(r, true)
 	} else {
+		s.takeFrom(owner, s.leavingLot(r)...)
 		s.recall(r, succession{})
 	}
-	return result
+	return &wire.Result{Owner: owner.name}
+}
+
+// takeFrom closes every way by which revoked records would return to their owner: failback, and the end of a
+// request that was withdrawn. It may still inherit them, after every other heir.
+func (s *State) takeFrom(owner *session, records ...*record) {
+	if !s.current() {
+		return
+	}
+	for _, r := range records {
+		s.reindex(r, func() {
+			if r.takenFrom = owner.id; r.origin == owner.name {
+				r.origin = ""
+			}
+			if r.next.to == owner.id {
+				r.next = succession{}
+			}
+		})
+	}
+}
+
+// revokedFrom reports whether some of a lot has been taken from a session.
+func revokedFrom(c *session, lot ...*record) bool {
+	return slices.ContainsFunc(lot, func(r *record) bool { return r.takenFrom == c.id })
 }
 
 // revoked tells a session that its lease of a record, or its place in the queue, is about to end.

@@ -219,6 +219,7 @@ func (c *session) awaited() []*record { return inKeyOrder(c.waits) }
 func (s *State) admit(id SessionID, controller *wire.Controller, identity string) *session {
 	c := newSession(id, detached(&wire.SavedSession{Controller: controller, Identity: identity, Attachment: s.index, Round: s.index}))
 	c.Draining = s.keptDrained(controller)
+	s.heedDuty(c)
 	s.register(c)
 	s.unsaved.session(id)
 	s.changed[c.topic] = struct{}{}
