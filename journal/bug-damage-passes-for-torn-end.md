@@ -1,6 +1,6 @@
 # Damage in the last log segment passed for a torn end
 
-- **Found by** the developers, reading the log's code.
+- **Found by** the developers, reading the log's code, and by an independent model-run test (`cases/restore/damaged-log-passes-vouch`), which lost writes and repeated a fence through it.
 - **Showed:** with one bit flipped in the newest segment, the store opened without the entries from there on, and said nothing. A mark caught that. After a reboot the disk counted as
   one that remembers, and an operator could vouch for it.
 - **Cause:** a bad record ended its segment, and only the next segment showed the gap.

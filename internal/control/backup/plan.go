@@ -94,15 +94,8 @@ func (k *Keeper) plan(ctx context.Context, name string) (*survey, *kestrelv1.Rec
 	if a.survivor != "" {
 		plan.Warnings = append(plan.Warnings, salvaged(a))
 	}
-	for _, home := range s.homes(func(_ string, h holder) bool { return h.cell == a.ID || group.ID(h.state.GetTarget()) == a.ID }) {
-		h := s.holders[home]
-		planned := &kestrelv1.BackupHome{Name: home, Region: a.Region}
-		if planned.Lost = h.state == nil || h.state.Restoring; planned.Lost {
-			plan.Warnings = append(plan.Warnings, lostHome(home, a.ID))
-		} else {
-			planned.Records = h.state.Records
-		}
-		plan.Homes = append(plan.Homes, planned)
+	if err := s.planHomes(a, plan); err != nil {
+		return nil, nil, err
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.accounts)) {
 		if id != a.ID && !s.answers(id) {
@@ -113,6 +106,55 @@ func (k *Keeper) plan(ctx context.Context, name string) (*survey, *kestrelv1.Rec
 	digest := sha256.Sum256(append([]byte(k.ClusterID+name), wire.Encode(plan)...))
 	plan.Token = fmt.Sprintf("%x", digest[:5])
 	return s, plan, nil
+}
+
+// planHomes lists the homes that the recovery of a cell takes, and leaves their holders with the copies to save.
+func (s *survey) planHomes(a *account, plan *kestrelv1.RecoveryPlan) error {
+	// keepers are the cells without a majority that have the last copy of another's home.
+	keepers := map[group.ID]bool{}
+	for _, home := range s.homes(func(_ string, h holder) bool { return h.older != nil }) {
+		h := s.holders[home]
+		switch retired := s.salvageAfter(h.older.state); {
+		case retired != nil:
+			if h.older.cell == a.ID && s.stranded(home) != nil {
+				plan.Warnings = append(plan.Warnings, fmt.Sprintf("home %s is left to the recovery of %v, whose salvage has it", home, group.ID(retired.Group)))
+			}
+			h.older = nil
+		case h.state != nil || s.answers(h.older.cell):
+		// The word leads nowhere: its cell is gone, or has been offered the home again since. The survivor has missed its return.
+		case s.atlas.Retired(h.cell) || s.accounts[h.cell].home(home).GetEpoch() > h.epoch:
+			h.cell = h.older.cell
+		case s.answers(h.cell):
+			h.older = nil
+		case h.older.cell != h.cell:
+			keepers[h.older.cell] = true
+		}
+		s.holders[home] = h
+	}
+	for _, home := range s.homes(func(_ string, h holder) bool {
+		return h.cell == a.ID || group.ID(h.state.GetTarget()) == a.ID || h.older != nil && h.older.cell == a.ID
+	}) {
+		h, planned := s.holders[home], &kestrelv1.BackupHome{Name: home, Region: a.Region}
+		switch {
+		// That cell may return and serve the home, so only its own recovery can take it.
+		case h.cell != a.ID && h.state == nil:
+			last := fmt.Sprintf("home %s has moved to %v, which has no majority either, and %v has its last copy", home, h.cell, a.ID)
+			if !keepers[h.cell] {
+				return refusef("%s: bring %v back, or recover it first", last, h.cell)
+			}
+			// Each would wait for the other.
+			plan.Warnings = append(plan.Warnings, last+": this recovery DROPS it, so first run backup --salvage")
+			continue
+		case h.older != nil:
+			planned.Records, plan.Warnings = h.older.state.Records, append(plan.Warnings, olderCopy(home, h))
+		case h.state == nil || h.state.Restoring:
+			planned.Lost, plan.Warnings = true, append(plan.Warnings, lostHome(home, a.ID))
+		default:
+			planned.Records = h.state.Records
+		}
+		plan.Homes = append(plan.Homes, planned)
+	}
+	return nil
 }
 
 // changing reports whether a replica is in the midst of a change of voters.

@@ -111,6 +111,9 @@ func (r *reading) sweep(ctx context.Context, s *survey, homes []string, salvage 
 	for _, name := range homes {
 		lost := true
 		switch h := s.holders[name]; {
+		case salvage && h.older != nil && (h.state != nil || !s.answers(h.cell)):
+			byCell[h.older.cell] = append(byCell[h.older.cell], name)
+			continue
 		case awaited(h.state):
 			empty.Warnings = append(empty.Warnings, fmt.Sprintf("home %s is not saved: it is closed until it is restored", name))
 		case h.state.GetRestoring():
@@ -152,6 +155,10 @@ func lostHome(name string, cell group.ID) string {
 	return fmt.Sprintf("home %s loses ALL its records: no surviving replica of %v has it. It stays closed until it is restored from an earlier backup, or opened empty", name, cell)
 }
 
+func olderCopy(name string, h holder) string {
+	return fmt.Sprintf("home %s is read from the copy that %v had before a move: any write since then is lost, even if it was acknowledged", name, h.older.cell)
+}
+
 func salvaged(a *account) string {
 	return fmt.Sprintf("%v is read from %s as of log entry %d: any later write or delete is lost, even if it was acknowledged",
 		a.ID, a.survivor, a.echoes[a.survivor].Status.LastIndex)
@@ -183,6 +190,9 @@ func (r *reading) copyCell(ctx context.Context, s *survey, a *account, homes []s
 		}
 		if home.Records != state.Records {
 			return fmt.Errorf("%s has %d records of home %s, and counts %d", v.site, home.Records, name, state.Records)
+		}
+		if h := s.holders[name]; h.older != nil {
+			copied.Warnings = append(copied.Warnings, olderCopy(name, h))
 		}
 		copied.Homes = append(copied.Homes, home)
 	}

@@ -14,6 +14,7 @@ import (
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -33,7 +34,7 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 		return nil, invalidf("the backup is of generation %d, so the new one must be from %d to %d", taken, taken+1, MaxGeneration)
 	}
 	intake := &kestrelv1.Intake{ClusterId: k.ClusterID, Floor: uint64(request.Generation) << lease.GenerationShift}
-	if _, err := k.readRoot(ctx); err != nil {
+	if err := awaitIncarnation(ctx, k.readRoot); err != nil {
 		return nil, err
 	}
 	if _, err := k.Maps.Current(ctx); err != nil {
@@ -87,6 +88,18 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 	opened, closed := sortOthers(s, request)
 	intake.Opened, intake.Closed = opened, append(intake.Closed, closed...)
 	return intake, each(opened, func(_ int, name string) error { return k.openEmpty(ctx, name, s.holders[name], intake.Floor) })
+}
+
+// awaitIncarnation waits for a new cluster to draw what a ledger knows it by. A line without that could not be resumed.
+func awaitIncarnation(ctx context.Context, readRoot func(context.Context) (*wire.Map, error)) error {
+	for {
+		if root, err := readRoot(ctx); err != nil || root.Incarnation != 0 {
+			return err
+		}
+		if !sleep.For(ctx, sweepPause) {
+			return refusef("the cluster is still being founded")
+		}
+	}
 }
 
 func checkSummary(source uint64, summary *kestrelv1.BackupSummary) error {

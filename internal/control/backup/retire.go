@@ -164,17 +164,24 @@ func (k *Keeper) commitAttempt(ctx context.Context, before, next *wire.RetiredCe
 // endMoves settles what other cells have open with a retired one, so that none of them can come to
 // serve one of its homes.
 func (k *Keeper) endMoves(ctx context.Context, s *survey, retired *wire.RetiredCell, homes []*kestrelv1.BackupHome) error {
-	taking := namesOf(homes)
+	taking, mapped := map[string]*kestrelv1.BackupHome{}, s.atlas.Homes()
+	for _, home := range homes {
+		taking[home.Name] = home
+	}
 	return each(s.atlas.Cells(), func(_ int, p directory.Placed) error {
 		if !s.answers(p.ID) {
 			return nil
 		}
 		for _, home := range s.accounts[p.ID].stats.Homes {
 			step := &wire.MoveStep{Step: wire.MoveStep_FINISH, Home: home.Name, Epoch: home.Epoch}
-			taken := taking[home.Name]
-			if taken && home.Phase == wire.HomeState_INSTALLING && home.Epoch < retired.Floor {
+			taken, h := taking[home.Name], s.holders[home.Name]
+			switch {
+			case taken != nil && home.Phase == wire.HomeState_INSTALLING && home.Epoch < retired.Floor:
 				step.Step = wire.MoveStep_REFUSE
-			} else if home.Phase != wire.HomeState_FROZEN || home.Target != retired.Group || !taken && s.holders[home.Name].cell == p.ID {
+			case home.Phase != wire.HomeState_FROZEN || home.Target != retired.Group || taken == nil && (h.cell == p.ID || h.older != nil):
+				continue
+			// It may be the last copy, and cannot thaw, since its target has served the home.
+			case taken.GetLost() && mapped[home.Name].GetGroup() == home.Target && mapped[home.Name].GetEpoch() == home.Epoch:
 				continue
 			}
 			if state, err := k.step(ctx, p.ID, step); err != nil {

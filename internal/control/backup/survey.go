@@ -55,30 +55,11 @@ func (a *account) opening() string {
 	return ""
 }
 
-// holder is where the newest copy of a home is.
-type holder struct {
-	cell  group.ID
-	epoch uint64
-	// state is nil if the home has gone to the cell, by the word of others, and the cell shows no copy.
-	state *wire.HomeState
-}
-
-// rank orders claims under one epoch: the new cell's, the old cell's frozen copy, hearsay.
-func (h holder) rank() int {
-	switch {
-	case h.state == nil:
-		return 0
-	case h.state.Phase == wire.HomeState_FROZEN:
-		return 1
-	}
-	return 2
-}
-
 // survey is the accounts of all cells. They are not of one moment, but all are from after it began.
 type survey struct {
 	atlas    directory.Atlas
 	accounts map[group.ID]*account
-	holders  map[string]holder
+	holders  claims
 }
 
 // survey asks every cell. With salvage, the best replica answers for a cell without a majority.
@@ -149,38 +130,6 @@ func (k *Keeper) ask(ctx context.Context, a *account, salvage bool) error {
 		a.stats, err = lease.ReadHomes(v.cursor(ctx))
 	}
 	return err
-}
-
-// findHolders gives each home to the claim with the highest epoch.
-func (s *survey) findHolders() {
-	s.holders = map[string]holder{}
-	claim := func(name string, h holder) {
-		if best, claimed := s.holders[name]; !claimed || cmp.Or(cmp.Compare(h.epoch, best.epoch), h.rank()-best.rank()) > 0 {
-			s.holders[name] = h
-		}
-	}
-	for name, entry := range s.atlas.Homes() {
-		h := holder{cell: group.ID(entry.Group), epoch: entry.Epoch}
-		// The maps are older than the accounts, so this is no move: a restore placed the home, and got no further.
-		if h.epoch == placedEpoch && s.answers(h.cell) && s.accounts[h.cell].home(name) == nil {
-			h.state = &wire.HomeState{Name: name, Phase: wire.HomeState_INSTALLING, Epoch: h.epoch, Restoring: true, Source: lostRecords}
-		}
-		claim(name, h)
-	}
-	for id, a := range s.accounts {
-		for _, home := range a.stats.GetHomes() {
-			target := group.ID(home.Target)
-			switch {
-			case home.Phase == wire.HomeState_SERVING || home.Restoring:
-				claim(home.Name, holder{id, home.Epoch, home})
-			// A frozen copy is current unless its target has served the home since.
-			case home.Phase == wire.HomeState_FROZEN && s.accounts[target].home(home.Name).GetEpoch() <= home.Epoch:
-				claim(home.Name, holder{id, home.Epoch, home})
-			case home.Phase == wire.HomeState_FROZEN || home.Phase == wire.HomeState_MOVED:
-				claim(home.Name, holder{cell: target, epoch: home.Epoch})
-			}
-		}
-	}
 }
 
 // answers reports whether the cell has a majority.

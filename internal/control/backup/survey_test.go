@@ -1,10 +1,13 @@
 package backup
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/wire"
@@ -28,6 +31,7 @@ func TestHolderOfAMovingHome(t *testing.T) {
 		"arrived after its cell was asked": {states{a: in(moved, 1, b), b: in(installing, 1, 0)}, b, false},
 		"a survivor missed its departure":  {states{a: in(serving, 0, 0), c: in(serving, 2, 0)}, c, true},
 		"served and left since the freeze": {states{a: in(frozen, 1, b), b: in(installing, 3, 0)}, b, false},
+		"called off, and tried again":      {states{a: in(frozen, 1, b), b: in(wire.HomeState_REFUSED, 2, 0)}, a, true},
 		"left for a cell that is lost":     {states{a: in(moved, 1, c)}, c, false},
 	} {
 		s := &survey{accounts: map[group.ID]*account{}}
@@ -83,5 +87,63 @@ func TestRecoveryRefusesWhileAMajorityIsPossible(t *testing.T) {
 		} else {
 			require.ErrorContains(t, err, refusal, voters)
 		}
+	}
+}
+
+func TestARecoveryTakesTheNewestCopyThatSurvives(t *testing.T) {
+	a, b, c := group.Cell(1, 1), group.Cell(1, 2), group.Cell(1, 3)
+	// A copy has one record more than its epoch.
+	in := func(phase wire.HomeState_Phase, epoch uint64, target group.ID) *wire.HomeState {
+		return &wire.HomeState{Name: "home", Phase: phase, Epoch: epoch, Target: uint64(target), Records: epoch + 1}
+	}
+	at := func(cell group.ID, epoch uint64) *wire.HomeEntry {
+		return &wire.HomeEntry{Name: "home", Group: uint64(cell), Epoch: epoch}
+	}
+	const serving, frozen, moved, refused = wire.HomeState_SERVING, wire.HomeState_FROZEN, wire.HomeState_MOVED, wire.HomeState_REFUSED
+	const leftOut, lost, waits = -1, 0, -2
+	closed := &wire.HomeState{Name: "home", Phase: wire.HomeState_INSTALLING, Epoch: leap, Restoring: true, Source: lostRecords}
+	salvaged := []*wire.RetiredCell{{Group: uint64(b), Floor: leap, Homes: []string{"home"}}}
+	notSalvaged := []*wire.RetiredCell{{Group: uint64(b), Floor: leap, LostHomes: []string{"home"}}}
+	type states = map[group.ID]*wire.HomeState
+	// The cell a is recovered.
+	for name, test := range map[string]struct {
+		silent, live states
+		mapped       *wire.HomeEntry
+		retired      []*wire.RetiredCell
+		records      int
+	}{
+		"away and back":                 {states{a: in(serving, 1, 0)}, states{b: in(moved, 3, a)}, at(a, 3), nil, 2},
+		"a move that was called off":    {states{a: in(serving, 1, 0)}, states{b: in(refused, 2, 0)}, at(a, 2), nil, 2},
+		"called off three times":        {states{a: in(frozen, 2, b)}, states{b: in(refused, 4, 0)}, at(a, 1), nil, 3},
+		"on its way back":               {states{a: in(serving, 1, 0)}, states{b: in(frozen, 3, a)}, at(b, 2), nil, 4},
+		"served elsewhere":              {states{a: in(serving, 1, 0)}, states{b: in(serving, 2, 0)}, at(b, 2), nil, leftOut},
+		"between two live cells":        {states{a: in(serving, 1, 0)}, states{b: in(moved, 3, c), c: nil}, at(b, 2), nil, leftOut},
+		"no copy":                       {states{a: nil}, states{b: in(moved, 2, a)}, at(a, 2), nil, lost},
+		"only its old cell has it":      {states{a: nil, b: in(serving, 1, 0)}, nil, at(a, 2), nil, 2},
+		"its new cell may return":       {states{a: in(frozen, 2, b), b: nil}, nil, at(b, 2), nil, waits},
+		"a salvage has it":              {states{a: in(frozen, 2, b)}, nil, at(b, 2), salvaged, leftOut},
+		"a salvage has it, unmapped":    {states{a: in(frozen, 2, b)}, nil, at(a, 1), salvaged, leftOut},
+		"its new cell's salvage lacked": {states{a: in(serving, 1, 0)}, nil, at(b, 2), notSalvaged, 2},
+		"closed for want of this copy":  {states{a: in(serving, 1, 0)}, states{c: closed}, at(c, leap), notSalvaged, 2},
+	} {
+		s := &survey{accounts: map[group.ID]*account{}, atlas: directory.Atlas{
+			{Group: uint64(group.Root), Retired: test.retired}, {Group: uint64(group.Region(1)), Homes: []*wire.HomeEntry{test.mapped}},
+		}}
+		for silence, cells := range map[error]states{errors.New("no majority"): test.silent, nil: test.live} {
+			for id, state := range cells {
+				s.accounts[id] = &account{Placed: directory.Placed{ID: id}, silence: silence}
+				if state != nil {
+					s.accounts[id].stats = &wire.Stats{Homes: []*wire.HomeState{state}}
+				}
+			}
+		}
+		s.findHolders()
+		plan, records := &kestrelv1.RecoveryPlan{}, leftOut
+		if err := s.planHomes(s.accounts[a], plan); err != nil {
+			records = waits
+		} else if len(plan.Homes) > 0 {
+			records = int(plan.Homes[0].Records)
+		}
+		assert.Equal(t, test.records, records, name)
 	}
 }

@@ -1,0 +1,95 @@
+package backup
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/wire"
+)
+
+// holder is the cell that a home belongs to.
+//
+// The newest word decides that, whoever has it. But word is no copy: a home's records are those of
+// the highest epoch that survives, in whichever cell or salvage.
+type holder struct {
+	cell  group.ID
+	epoch uint64
+	// state is nil if the home has gone to the cell, by the word of others, and the cell shows no copy.
+	state *wire.HomeState
+	// older is the newest whole copy that is left, if the cell shows none or has the home closed.
+	older *holder
+}
+
+// rank orders claims under one epoch: the new cell's, the old cell's frozen copy, hearsay.
+func (h holder) rank() int {
+	switch {
+	case h.state == nil:
+		return 0
+	case h.state.Phase == wire.HomeState_FROZEN:
+		return 1
+	}
+	return 2
+}
+
+// claims keeps the best claim to each home.
+type claims map[string]holder
+
+func (c claims) add(name string, h holder) {
+	if best, claimed := c[name]; !claimed || cmp.Or(cmp.Compare(h.epoch, best.epoch), h.rank()-best.rank()) > 0 {
+		c[name] = h
+	}
+}
+
+// findHolders gives each home to the claim with the highest epoch.
+func (s *survey) findHolders() {
+	s.holders = claims{}
+	mapped, copies := s.atlas.Homes(), claims{}
+	for name, entry := range mapped {
+		h := holder{cell: group.ID(entry.Group), epoch: entry.Epoch}
+		// The maps are older than the accounts, so this is no move: a restore placed the home, and got no further.
+		if h.epoch == placedEpoch && s.answers(h.cell) && s.accounts[h.cell].home(name) == nil {
+			h.state = &wire.HomeState{Name: name, Phase: wire.HomeState_INSTALLING, Epoch: h.epoch, Restoring: true, Source: lostRecords}
+		}
+		s.holders.add(name, h)
+	}
+	for id, a := range s.accounts {
+		for _, home := range a.stats.GetHomes() {
+			own, frozen := holder{cell: id, epoch: home.Epoch, state: home}, home.Phase == wire.HomeState_FROZEN
+			if frozen || home.Phase == wire.HomeState_SERVING {
+				copies.add(home.Name, own)
+			}
+			switch {
+			case home.Phase == wire.HomeState_SERVING || home.Restoring || frozen && !s.overtaken(home, mapped[home.Name]):
+				s.holders.add(home.Name, own)
+			case frozen || home.Phase == wire.HomeState_MOVED:
+				s.holders.add(home.Name, holder{cell: group.ID(home.Target), epoch: home.Epoch})
+			}
+		}
+	}
+	for name, newest := range copies {
+		if h := s.holders[name]; h.state == nil || awaited(h.state) {
+			h.older = &newest
+			s.holders[name] = h
+		}
+	}
+}
+
+// overtaken reports whether a frozen copy's target may have served the home since, by its own word, a map's or its salvage's.
+func (s *survey) overtaken(frozen *wire.HomeState, mapped *wire.HomeEntry) bool {
+	target := group.ID(frozen.Target)
+	// A target that had served it would have used the next epoch for a freeze of its own.
+	return s.accounts[target].home(frozen.Name).GetEpoch() > frozen.Epoch+1 ||
+		mapped.GetGroup() == frozen.Target && mapped.GetEpoch() == frozen.Epoch ||
+		s.atlas.Retired(target) && s.salvageAfter(frozen) != nil
+}
+
+// salvageAfter returns a retirement whose salvage has the home, and that this copy does not come from.
+func (s *survey) salvageAfter(home *wire.HomeState) *wire.RetiredCell {
+	for _, retired := range slices.Backward(s.atlas.Root().GetRetired()) {
+		if retired.Floor > home.Epoch && slices.Contains(retired.Homes, home.Name) {
+			return retired
+		}
+	}
+	return nil
+}
