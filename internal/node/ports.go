@@ -151,12 +151,12 @@ func (n *Node) identifyActive(conn net.Conn, state http.ConnState) {
 	if state != http.StateActive {
 		return
 	}
-	socket.Identify(conn, func() string {
+	socket.Identify(conn, func() (string, bool) {
 		caller := auth.Anyone
 		if secured, isTLS := conn.(*tls.Conn); isTLS {
 			caller, _ = n.gate.Identify(secured.ConnectionState())
 		}
-		return caller.String()
+		return caller.InCrowd()
 	})
 }
 

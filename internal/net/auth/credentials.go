@@ -31,9 +31,12 @@ func (c identifying) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthIn
 		conn.Close()
 		return nil, nil, err
 	}
-	socket.Identify(conn, identity.String)
+	socket.Identify(conn, identity.InCrowd)
 	return conn, callerInfo{info, identity}, nil
 }
+
+// InCrowd is what [socket.Identify] asks. Only sessions hold connections.
+func (id Identity) InCrowd() (name string, mayHold bool) { return id.String(), id.MayControl() == nil }
 
 func (c identifying) Clone() credentials.TransportCredentials {
 	return identifying{c.TransportCredentials.Clone(), c.identify}

@@ -13,6 +13,8 @@ const (
 	lobbyPart = 16
 	// Only as many of them may have sent more than briefBytes. TLS would keep 256 KiB of each one's handshake.
 	briefBytes = 48 << 10
+	// standTime is how long a connection that stands has to get a hold, before another may have its place.
+	standTime = 250 * time.Millisecond
 )
 
 var errWordy = errors.New("too many strangers are sending long handshakes")
@@ -20,8 +22,11 @@ var errWordy = errors.New("too many strangers are sending long handshakes")
 // Crowd bounds the connections of some listeners together, and shares them among identities.
 //
 // At the limit a stranger takes the place of the stranger that has been idle longest, or is closed.
-// Once it has proved its identity it takes the place of a connection of the identity that has most.
+// Once it has proved its identity it takes the seat of a connection of the identity that has most.
 // Among equals only an idle connection makes way, so that leaked ones lock nobody out.
+//
+// A connection under a [Hold] never makes way, and does not count against its identity there. One that finds
+// no seat and may yet be held stands in half of the lobby. With a hold it takes the seat of any that has none.
 type Crowd struct {
 	limit     int
 	idleAfter time.Duration
@@ -32,12 +37,20 @@ type Crowd struct {
 	members map[string]map[*member]struct{}
 	// count is all members, and wordy the strangers that have sent more than briefBytes.
 	count, wordy int
-	dropped      atomic.Int64
+	// standing has since when each of its members has had an identity and no seat.
+	standing map[*member]time.Duration
+	// held is what each identity's holds take.
+	held    map[string]load
+	allHeld load
+	dropped atomic.Int64
 }
 
 // NewCrowd admits so many connections. One is idle once it has carried nothing for idleAfter.
 func NewCrowd(limit int, idleAfter time.Duration) *Crowd {
-	return &Crowd{limit: limit, idleAfter: idleAfter, began: time.Now(), members: map[string]map[*member]struct{}{}}
+	return &Crowd{
+		limit: limit, idleAfter: idleAfter, began: time.Now(),
+		members: map[string]map[*member]struct{}{}, standing: map[*member]time.Duration{}, held: map[string]load{},
+	}
 }
 
 // Dropped counts the connections that were closed for lack of room.
@@ -72,7 +85,7 @@ func (c *Crowd) admit(newcomer *member) *member {
 	if c.add(newcomer); c.count <= c.limit {
 		return nil
 	}
-	loser := c.idlest("")
+	loser, _ := c.idlest("")
 	if !c.idle(loser) {
 		loser = newcomer
 	}
@@ -81,31 +94,59 @@ func (c *Crowd) admit(newcomer *member) *member {
 }
 
 // name gives a stranger its identity, and returns the connection that must go, if any.
-func (c *Crowd) name(newcomer *member, identity string) *member {
+func (c *Crowd) name(newcomer *member, identity string, mayHold bool) *member {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.remove(newcomer) {
 		return nil
 	}
 	newcomer.identity = identity
-	if c.add(newcomer); c.count-len(c.members[""]) <= c.limit-c.limit/lobbyPart {
+	if c.add(newcomer); c.seated() <= c.seats() {
 		return nil
 	}
-	own, most := len(c.members[identity]), 0
-	for name, its := range c.members {
-		if name != "" {
-			most = max(most, len(its))
+	_, own := c.idlest(identity)
+	loser := c.yielder(func(m *member, most int) bool { return most > own || c.idle(m) })
+	if loser == nil {
+		if loser = newcomer; mayHold {
+			loser = c.stand(newcomer)
 		}
 	}
-	loser := newcomer
-	for name, its := range c.members {
-		if name != "" && len(its) == most {
-			if m := c.idlest(name); (most > own || c.idle(m)) && (loser == newcomer || m.usedAt.Load() < loser.usedAt.Load()) {
-				loser = m
-			}
+	if loser != nil {
+		c.remove(loser)
+	}
+	return loser
+}
+
+func (c *Crowd) seats() int { return c.limit - c.limit/lobbyPart }
+
+func (c *Crowd) seated() int { return c.count - len(c.members[""]) - len(c.standing) }
+
+// yielder is the idlest connection of the identities that have most that could make way, if it must.
+func (c *Crowd) yielder(must func(m *member, most int) bool) (yielder *member) {
+	most := 0
+	for name := range c.members {
+		if m, count := c.idlest(name); name != "" && m != nil && (count > most || count == most && m.usedAt.Load() < yielder.usedAt.Load()) {
+			yielder, most = m, count
 		}
 	}
-	c.remove(loser)
+	if yielder == nil || !must(yielder, most) {
+		return nil
+	}
+	return yielder
+}
+
+// stand lets a newcomer wait for a hold, and returns the connection that must go, if any.
+func (c *Crowd) stand(newcomer *member) (loser *member) {
+	now := time.Since(c.began)
+	if c.standing[newcomer] = now; len(c.standing) <= c.limit/lobbyPart/2 {
+		return nil
+	}
+	loser = newcomer
+	for m, since := range c.standing {
+		if now-since >= standTime && since < c.standing[loser] {
+			loser = m
+		}
+	}
 	return loser
 }
 
@@ -122,13 +163,22 @@ func (c *Crowd) indulge(m *member) bool {
 	return true
 }
 
-func (c *Crowd) idlest(identity string) (idlest *member) {
+// idlest counts the connections of an identity that neither stand nor are held, and returns the idlest of them.
+func (c *Crowd) idlest(identity string) (idlest *member, count int) {
 	for m := range c.members[identity] {
-		if idlest == nil || m.usedAt.Load() < idlest.usedAt.Load() {
+		if _, standing := c.standing[m]; standing || m.holds != (holds{}) {
+			continue
+		}
+		if count++; idlest == nil || m.usedAt.Load() < idlest.usedAt.Load() {
 			idlest = m
 		}
 	}
-	return idlest
+	return idlest, count
+}
+
+func (c *Crowd) has(m *member) bool {
+	_, present := c.members[m.identity][m]
+	return present
 }
 
 func (c *Crowd) idle(m *member) bool { return m.usedAt.Load() < int64(time.Since(c.began)-c.idleAfter) }
@@ -145,6 +195,8 @@ func (c *Crowd) remove(m *member) (present bool) {
 	its := c.members[m.identity]
 	if _, present = its[m]; present {
 		c.count--
+		delete(c.standing, m)
+		c.charge(m.identity, load{}.minus(m.holds.load()))
 		if m.wordy {
 			m.wordy, c.wordy = false, c.wordy-1
 		}
@@ -173,6 +225,7 @@ type member struct {
 	// These are guarded by the crowd's lock.
 	identity string
 	wordy    bool
+	holds    holds
 }
 
 // memberAddr is how a member is found under the layers that wrap it.
@@ -183,12 +236,13 @@ type memberAddr struct {
 
 func (m *member) RemoteAddr() net.Addr { return memberAddr{m.Conn.RemoteAddr(), m} }
 
-// Identify tells a connection's crowd, if it has one, whose it is. It asks only once, and may close the
-// connection. The handshake must be complete: until then a certificate proves nothing.
-func Identify(conn net.Conn, identity func() string) {
+// Identify tells a connection's crowd, if it has one, whose it is and whether that may get a [Hold]. It asks only
+// once, and may close the connection. The handshake must be complete: until then a certificate proves nothing.
+func Identify(conn net.Conn, identity func() (name string, mayHold bool)) {
 	if addr, crowded := conn.RemoteAddr().(memberAddr); crowded && !addr.member.named.Swap(true) {
 		crowd := addr.member.crowd
-		crowd.drop(crowd.name(addr.member, identity()))
+		name, mayHold := identity()
+		crowd.drop(crowd.name(addr.member, name, mayHold))
 	}
 }
 

@@ -71,7 +71,7 @@ func TestACrowdIsSharedAmongIdentities(t *testing.T) {
 				port.arriving <- far
 				conn, err := listener.Accept()
 				require.NoError(t, err)
-				socket.Identify(conn, func() string { return identity })
+				socket.Identify(conn, func() (string, bool) { return identity, false })
 				conns[identity] = append(conns[identity], near)
 			}
 		}
@@ -106,7 +106,7 @@ func TestFewStrangersMaySendMuch(t *testing.T) {
 		conn, err := crowd.Listener(port).Accept()
 		require.NoError(t, err)
 		if identity != "" {
-			socket.Identify(conn, func() string { return identity })
+			socket.Identify(conn, func() (string, bool) { return identity, false })
 		}
 		_, err = io.CopyN(io.Discard, conn, 200<<10)
 		return conn, err

@@ -32,7 +32,8 @@ type page struct {
 
 // Events implements kestrelv1.OwnershipServer.
 func (g *Server) Events(request *kestrelv1.EventsRequest, stream kestrelv1.Ownership_EventsServer) error {
-	s, err := g.session(newCaller(stream.Context(), request.Session))
+	who := newCaller(stream.Context(), request.Session)
+	s, err := g.session(who)
 	if err != nil {
 		return err
 	}
@@ -43,6 +44,7 @@ func (g *Server) Events(request *kestrelv1.EventsRequest, stream kestrelv1.Owner
 		s.mu.Unlock()
 		return errReplaced
 	}
+	s.connections.follow(who)
 	s.briefRepeats = request.BriefRepeats
 	s.replaceEvents(wake)
 	s.unlock()

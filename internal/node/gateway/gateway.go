@@ -138,6 +138,8 @@ func (g *Server) Run(ctx context.Context) error {
 		for _, s := range sessions {
 			if s.abandoned(now) {
 				g.forget(s)
+			} else if s.visitOver(now) {
+				s.connections.release()
 			}
 		}
 		g.reviewNeighbours()

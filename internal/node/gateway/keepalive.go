@@ -14,11 +14,12 @@ var errReplaced = noSession("the session was opened again, closed, or given a ne
 
 // Renew implements kestrelv1.OwnershipServer.
 func (g *Server) Renew(ctx context.Context, request *kestrelv1.RenewRequest) (*kestrelv1.RenewResponse, error) {
-	s, err := g.session(newCaller(ctx, request.Session))
+	who := newCaller(ctx, request.Session)
+	s, err := g.session(who)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.renew(request); err != nil {
+	if err := s.renew(who, request); err != nil {
 		return nil, err
 	}
 	s.mu.Lock()
@@ -32,7 +33,8 @@ func (g *Server) KeepAlive(stream kestrelv1.Ownership_KeepAliveServer) error {
 	if err != nil {
 		return endOfInput(err)
 	}
-	s, err := g.session(newCaller(stream.Context(), request.Session))
+	who := newCaller(stream.Context(), request.Session)
+	s, err := g.session(who)
 	if err != nil {
 		return err
 	}
@@ -51,7 +53,7 @@ func (g *Server) KeepAlive(stream kestrelv1.Ownership_KeepAliveServer) error {
 	go func() {
 		var err error
 		for err == nil {
-			if err = s.renew(request); err != nil {
+			if err = s.renew(who, request); err != nil {
 				break
 			}
 			if len(quiet) > 0 {
@@ -94,11 +96,12 @@ func endOfInput(err error) error {
 }
 
 // renew passes on a renewal, and does the session's upkeep.
-func (s *session) renew(request *kestrelv1.RenewRequest) error {
+func (s *session) renew(who caller, request *kestrelv1.RenewRequest) error {
 	sequence := request.Sequence
 	if sequence == 0 {
 		return invalidf("a renewal's sequence starts at 1")
 	}
+	s.connections.renew(who)
 	s.server.config.Renewals.Renew(s.who.session, sequence, s.wayOf(request))
 	s.mu.Lock()
 	defer s.unlock()

@@ -72,6 +72,7 @@ type session struct {
 	controller  *wire.Controller
 	openedAt    time.Time
 	incarnation incarnation
+	connections *connections
 	// certified is the controller with its key prefixes, and renewal the last that came to this node.
 	certified atomic.Pointer[wire.Controller]
 	renewal   atomic.Uint64
@@ -115,14 +116,14 @@ type session struct {
 	after []func()
 }
 
-func newSession(server *Server, who caller, controller *wire.Controller, mark incarnation) *session {
+func newSession(server *Server, who caller, controller *wire.Controller, mark incarnation, held *connections) *session {
 	s := &session{
-		server: server, who: who, controller: controller, incarnation: mark, openedAt: time.Now(), renewedAt: time.Now(),
+		server: server, who: who, controller: controller, incarnation: mark, connections: held, openedAt: time.Now(), renewedAt: time.Now(),
 		links: map[group.ID]*link{}, moves: map[string]*move{}, withdrawn: map[uint64]bool{},
 	}
 	s.certify(who)
 	// The session outlives the connection, and must not keep its buffers.
-	s.who.share = nil
+	s.who.share, s.who.remote = nil, nil
 	return s
 }
 

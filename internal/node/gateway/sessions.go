@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"maps"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -38,6 +39,7 @@ type caller struct {
 	token string
 	// connection is the address that the call came from.
 	connection string
+	remote     net.Addr
 	share      *inflow.Share
 	// session is derived from the identity and the token, so that nobody can use another's.
 	session uint64
@@ -49,7 +51,7 @@ func newCaller(ctx context.Context, token string) caller {
 	identity := auth.From(ctx)
 	who := caller{Identity: identity, name: identity.String(), token: token, share: inflow.ShareOf(ctx)}
 	if from, known := peer.FromContext(ctx); known {
-		who.connection = from.Addr.String()
+		who.connection, who.remote = from.Addr.String(), from.Addr
 	}
 	if token != "" {
 		sum := sha256.Sum256([]byte(who.name + "\x00" + token))
@@ -119,7 +121,7 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 	if !g.presented.Take(who.name, moving) {
 		return nil, failf(kestrelv1.Failure_REFUSED, "this identity's sessions have their share of the %d moving homes that a node takes", maxPresented)
 	}
-	s, err := g.admit(who, controller, mark, len(request.Cursors) > 0)
+	s, err := g.admit(who, controller, mark, len(request.Cursors) > 0, request.Guest)
 	if err != nil {
 		g.presented.Give(who.name, moving)
 		return nil, err
@@ -164,24 +166,31 @@ func (g *Server) checkOpen(who caller, controller *wire.Controller, request *kes
 
 // admit finds or makes a session. One that is attached to cells may have leases to lose, so it may use
 // the room that is kept from others.
-func (g *Server) admit(who caller, controller *wire.Controller, mark incarnation, attached bool) (*session, error) {
+func (g *Server) admit(who caller, controller *wire.Controller, mark incarnation, attached, guest bool) (*session, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	s := g.sessions[who.session]
+	s, held := g.sessions[who.session], &connections{}
+	if s != nil {
+		held = s.connections
+	}
 	switch {
 	case g.leaving.Err() != nil:
 		return nil, noSession("this node is stopping")
 	case s != nil && (s.who.name != who.name || s.who.token != who.token || !proto.Equal(s.controller, controller)):
 		return nil, invalidf("the session is open with another name, site, TTL, pool or failback")
+	case !held.open(who, attached || s != nil, guest):
+		return nil, errNoConnections
 	case s != nil:
 		s.certify(who)
 		return s, nil
 	case !attached && !who.share.HasSpare():
+		held.end()
 		return nil, failf(kestrelv1.Failure_REFUSED, "this client has as many sessions as its share of the node's memory allows; the rest is kept for those of a node that fails")
 	case !g.seats.Take(who.name, 1):
+		held.end()
 		return nil, failf(kestrelv1.Failure_REFUSED, "this identity has its share of the %d sessions that a node serves", maxSessions)
 	}
-	s = newSession(g, who, controller, mark)
+	s = newSession(g, who, controller, mark, held)
 	g.sessions[who.session] = s
 	g.config.Renewals.Open(who.session, time.Duration(controller.TtlMs)*time.Millisecond, s.confirmed)
 	return s, nil
@@ -190,6 +199,7 @@ func (g *Server) admit(who caller, controller *wire.Controller, mark incarnation
 // forget drops a session from this node. Its cells expire it unless another node renews it.
 func (g *Server) forget(s *session) {
 	s.close()
+	s.connections.end()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.sessions[s.who.session] == s {

@@ -1,0 +1,120 @@
+package socket_test
+
+import (
+	"fmt"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/net/socket"
+)
+
+// room is a crowd of 256, with 240 seats.
+type room struct {
+	t        *testing.T
+	port     pipes
+	listener net.Listener
+}
+
+func inRoom(t *testing.T, test func(room)) {
+	synctest.Test(t, func(t *testing.T) {
+		port := pipes{arriving: make(chan net.Conn, 1)}
+		test(room{t, port, socket.NewCrowd(256, time.Second).Listener(port)})
+	})
+}
+
+func (r room) dial(identity string, mayHold bool) net.Conn {
+	_, far := net.Pipe()
+	r.port.arriving <- far
+	conn, err := r.listener.Accept()
+	require.NoError(r.t, err)
+	socket.Identify(conn, func() (string, bool) { return identity, mayHold })
+	return conn
+}
+
+// clients holds two connections for each, until there is no room.
+func (r room) clients(identity string, need socket.Need) (conns []net.Conn) {
+	for {
+		data, control := r.dial(identity, true), r.dial(identity, true)
+		if !new(socket.Hold).Move(data.RemoteAddr(), 2, need) {
+			data.Close()
+			control.Close()
+			return conns
+		}
+		require.True(r.t, new(socket.Hold).Move(control.RemoteAddr(), 0, socket.Urgent))
+		conns = append(conns, data, control)
+	}
+}
+
+func countOpen(conns ...net.Conn) (count int) {
+	synctest.Wait()
+	for _, conn := range conns {
+		if conn.SetDeadline(time.Time{}) == nil {
+			count++
+		}
+	}
+	return count
+}
+
+func TestHeldConnectionsNeverMakeWay(t *testing.T) {
+	inRoom(t, func(r room) {
+		held := r.clients("controller", socket.Urgent)
+		time.Sleep(time.Minute)
+		for i := range 500 {
+			r.dial(fmt.Sprint("agent", i), false)
+			r.dial("controller", true)
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.Equal(r.t, len(held), countOpen(held...))
+	})
+}
+
+func TestUrgentHoldsFindRoomAmongBusyConnections(t *testing.T) {
+	inRoom(t, func(r room) {
+		var agents []net.Conn
+		for i := range 300 {
+			agents = append(agents, r.dial(fmt.Sprint("agent", i), false))
+		}
+		require.Equal(r.t, 240, countOpen(agents...))
+		resident := r.clients("controller", socket.CanWait)
+		require.Len(r.t, resident, 144)
+		require.True(r.t, new(socket.Hold).Move(resident[0].RemoteAddr(), 2, socket.CanWait), "a connection that is held needs no more room")
+		require.NotEmpty(r.t, r.clients("another", socket.CanWait), "one identity has taken all")
+		moved := r.clients("controller", socket.Urgent)
+		require.GreaterOrEqual(r.t, len(moved), len(resident)/2)
+		require.Equal(r.t, len(resident)+len(moved), countOpen(append(resident, moved...)...))
+	})
+}
+
+func TestAHoldGivesItsRoomBack(t *testing.T) {
+	inRoom(t, func(r room) {
+		var hold socket.Hold
+		first := r.dial("controller", true)
+		require.True(r.t, hold.Move(first.RemoteAddr(), 2, socket.CanWait))
+		others := r.clients("controller", socket.CanWait)
+		require.True(r.t, hold.Move(r.dial("controller", true).RemoteAddr(), 2, socket.CanWait))
+		require.Empty(r.t, r.clients("controller", socket.CanWait))
+		hold.End()
+		hold.Move(first.RemoteAddr(), 2, socket.Urgent)
+		others[0].Close()
+		others[1].Close()
+		require.Len(r.t, r.clients("controller", socket.CanWait), 4)
+	})
+}
+
+func TestFewConnectionsStand(t *testing.T) {
+	inRoom(t, func(r room) {
+		var conns []net.Conn
+		for range 300 {
+			conns = append(conns, r.dial("controller", true))
+		}
+		require.Equal(r.t, 248, countOpen(conns[:248]...))
+		require.Zero(r.t, countOpen(conns[248:]...))
+		time.Sleep(300 * time.Millisecond)
+		require.Equal(r.t, 1, countOpen(r.dial("controller", true)))
+		require.Equal(r.t, 247, countOpen(conns...))
+	})
+}

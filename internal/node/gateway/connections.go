@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/net/socket"
+)
+
+// A client has one connection for its sessions' events and operations, and one for their renewals, for which
+// the first reserves a place. A guest has only the second.
+const clientPlaces, guestPlaces = 2, 1
+
+var errNoConnections = failf(kestrelv1.Failure_REFUSED,
+	"sessions have this identity's share of the node's connections; let them share clients, or give the node more memory or descriptors")
+
+// connections keeps a session's connections from being closed for lack of room.
+type connections struct{ served, renewed socket.Hold }
+
+// open reports whether there is room for the session's client. One that may have leases to lose gets the room that is kept from others.
+func (c *connections) open(who caller, urgent, guest bool) bool {
+	places, need := clientPlaces, socket.CanWait
+	if guest {
+		places = guestPlaces
+	}
+	if urgent {
+		need = socket.Urgent
+	}
+	return c.served.Move(who.remote, places, need)
+}
+
+// follow notes where the events go. As in renew, only a client that uses more than its places can find no room, and it is served without a hold.
+func (c *connections) follow(who caller) { c.served.Move(who.remote, clientPlaces, socket.Urgent) }
+
+func (c *connections) renew(who caller) { c.renewed.Move(who.remote, 0, socket.Urgent) }
+
+func (c *connections) release() {
+	c.served.Release()
+	c.renewed.Release()
+}
+
+func (c *connections) end() {
+	c.served.End()
+	c.renewed.End()
+}
+
+// visitOver reports whether the session is a guest that has stopped renewing here. Others that move may need its place at once.
+func (s *session) visitOver(now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.guest.Load() && now.Sub(s.renewedAt) > liveFor
+}
