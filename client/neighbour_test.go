@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -89,6 +90,23 @@ func TestAGuestVouchesForItsNodeUnlessThatIsBlocked(t *testing.T) {
 			s.b.locked(func() { s.holds(s.b.renewed > 0 && s.b.nodeWorks != blocked, "the guest said %v", s.b.nodeWorks) })
 		})
 	}
+}
+
+func TestOneBlockedCellCountsAgainstNoOtherWhileTheSessionMoves(t *testing.T) {
+	play(t, client.Controller{}, []string{"a:1", "b:1"}, func(s *scene) {
+		putAsync(s.inherit(), "unanswered")
+		s.a.locked(func() { s.a.blocked, s.a.blockedCells = true, []uint64{2} })
+		time.Sleep(500 * time.Millisecond)
+		s.a.locked(func() { s.a.hung = true })
+		for _, moved := range []bool{false, true} {
+			time.Sleep(1200 * time.Millisecond)
+			s.holds(s.moved() == moved, "moved is %v", s.moved())
+			s.b.locked(func() {
+				said := s.b.lastRenewal
+				s.holds(said.Slow == moved && slices.Equal(said.BlockedCells, []uint64{2}), "the session said %v", said)
+			})
+		}
+	})
 }
 
 func TestACursorSaysWhetherItsAttachmentIsIdle(t *testing.T) {

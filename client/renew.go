@@ -77,6 +77,9 @@ func (s *Session) keepAlive(l *link, better <-chan *node) (moveTo []string) {
 		others := s.otherNodes(l.node)
 		// The own node need not be told what it has said itself.
 		request := &kestrelv1.RenewRequest{Sequence: renewal.Sequence, Stalled: renewal.Stalled, Slow: renewal.Slow && renewal.NodeWorks}
+		if request.Slow {
+			request.BlockedCells = renewal.BlockedCells
+		}
 		if first {
 			request.Session = s.token
 		}
@@ -178,10 +181,17 @@ func (s *Session) nextRenewal(l *link) (renewal *kestrelv1.RenewRequest, late in
 // renewal makes the message for any node. It vouches for the session's own as far as that is heard, and says so itself.
 // The caller holds the lock.
 func (s *Session) renewal(sequence uint64, nodeHeard bool) *kestrelv1.RenewRequest {
-	return &kestrelv1.RenewRequest{
+	request := &kestrelv1.RenewRequest{
 		Session: s.token, Sequence: sequence, Stalled: s.stall.stalled,
 		NodeWorks: nodeHeard && !s.blocked, Slow: nodeHeard && (s.onlySlow || !s.blocked && s.stall.slow()),
 	}
+	// One cell's fault must not cost the leases in the others.
+	if nodeHeard && s.blocked {
+		request.BlockedCells = s.blockedCells
+	} else if request.Slow {
+		request.BlockedCells = s.stall.slowCells
+	}
+	return request
 }
 
 // hasAttachments reports whether any cell times the session. The caller holds the lock.
@@ -214,6 +224,7 @@ func (s *Session) readConfirmations(l *link) {
 			l.stumbledAt = time.Now()
 		}
 		l.unanswered, l.answeredAt, l.standingBy = 0, time.Now(), response.StandingBy
+		s.blockedCells = response.BlockedCells
 		if s.blocked, s.onlySlow = response.Blocked, response.OnlySlow; s.blocked && !s.onlySlow {
 			nudge(l.blocked)
 		}

@@ -47,6 +47,9 @@ type scriptedNode struct {
 	// readable says that the node reaches its cells.
 	readable bool
 	drains   []error
+	// blockedCells goes with blocked.
+	blockedCells []uint64
+	lastRenewal  *kestrelv1.RenewRequest
 }
 
 // request is an operation that waits for the test's answer.
@@ -174,7 +177,8 @@ func (n *scriptedNode) KeepAlive(stream kestrelv1.Ownership_KeepAliveServer) err
 			}
 			n.locked(func() {
 				n.renewed, n.nodeWorks, n.stalled = renewal.Sequence, renewal.NodeWorks, renewal.Stalled
-				word := &kestrelv1.RenewResponse{Blocked: n.blocked}
+				n.lastRenewal = renewal
+				word := &kestrelv1.RenewResponse{Blocked: n.blocked, BlockedCells: n.blockedCells}
 				for _, c := range n.confirming {
 					word.Confirmations = append(word.Confirmations,
 						&kestrelv1.Confirmation{Cell: c.Cell, Attachment: c.Attachment, Barrier: c.Barrier, Sequence: renewal.Sequence})

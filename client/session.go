@@ -55,6 +55,7 @@ type Session struct {
 	patience patience.Patience
 	// These are the latest word of any of its nodes on whether writes get through to the cells.
 	blocked, onlySlow bool
+	blockedCells      []uint64
 	stall             stall
 	// moving holds what the session has in each home that is between cells.
 	moving map[string]*lifeline

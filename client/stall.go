@@ -26,8 +26,9 @@ type stall struct {
 	probing            bool
 	// stalled lasts until requests are known to arrive, on whichever node. The session tries one other for it.
 	stalled, moved bool
-	// Until slowUntil the requests that a blocked node left unanswered count as slow at the next.
+	// Until slowUntil the requests that a blocked node left unanswered count as slow at the next, in the cells that it named.
 	slowUntil time.Time
+	slowCells []uint64
 }
 
 // watchStall runs with each renewal, and reports whether the session should try another node.
@@ -70,7 +71,7 @@ func (s *Session) probeStall(l *link) {
 // session that can write nowhere, or it would keep its leases by moving.
 func (s *Session) resumeStall() {
 	if s.stall.quietSince = time.Now(); s.blocked {
-		s.stall.slowUntil = time.Now().Add(judgingTime)
+		s.stall.slowUntil, s.stall.slowCells = time.Now().Add(judgingTime), s.blockedCells
 	}
 }
 

@@ -640,7 +640,10 @@ type RenewRequest struct {
 	// leases only for a moment, since an owner that can get no write through counts as cut off.
 	Stalled bool `protobuf:"varint,20,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// The session's writes get through only too late: its own node says so, or it has just left a blocked one with requests unanswered.
-	Slow          bool `protobuf:"varint,21,opt,name=slow,proto3" json:"slow,omitempty"`
+	Slow bool `protobuf:"varint,21,opt,name=slow,proto3" json:"slow,omitempty"`
+	// If any are named, `slow` and the lack of `node_works` hold only for these cells: the `blocked_cells` of
+	// the node that they speak of. Name none once that has been silent for a few seconds.
+	BlockedCells  []uint64 `protobuf:"varint,23,rep,packed,name=blocked_cells,json=blockedCells,proto3" json:"blocked_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,12 +713,21 @@ func (x *RenewRequest) GetSlow() bool {
 	return false
 }
 
+func (x *RenewRequest) GetBlockedCells() []uint64 {
+	if x != nil {
+		return x.BlockedCells
+	}
+	return nil
+}
+
 type RenewResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node can get no write through to one of the session's cells.
 	Blocked bool `protobuf:"varint,20,opt,name=blocked,proto3" json:"blocked,omitempty"`
 	// With blocked: that cell does answer, only too late.
 	OnlySlow bool `protobuf:"varint,22,opt,name=only_slow,json=onlySlow,proto3" json:"only_slow,omitempty"`
+	// With blocked: which cells.
+	BlockedCells []uint64 `protobuf:"varint,23,rep,packed,name=blocked_cells,json=blockedCells,proto3" json:"blocked_cells,omitempty"`
 	// Set when the neighbours of OpenSessionResponse have changed.
 	Neighbours    []string        `protobuf:"bytes,21,rep,name=neighbours,proto3" json:"neighbours,omitempty"`
 	Confirmations []*Confirmation `protobuf:"bytes,1,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
@@ -774,6 +786,13 @@ func (x *RenewResponse) GetOnlySlow() bool {
 		return x.OnlySlow
 	}
 	return false
+}
+
+func (x *RenewResponse) GetBlockedCells() []uint64 {
+	if x != nil {
+		return x.BlockedCells
+	}
+	return nil
 }
 
 func (x *RenewResponse) GetNeighbours() []string {
@@ -3775,17 +3794,19 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\falternatives\x18\x05 \x03(\tR\falternatives\x12\x1e\n" +
 	"\n" +
 	"neighbours\x18\x06 \x03(\tR\n" +
-	"neighbours\"\x91\x01\n" +
+	"neighbours\"\xb6\x01\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
 	"node_works\x18\x03 \x01(\bR\tnodeWorks\x12\x18\n" +
 	"\astalled\x18\x14 \x01(\bR\astalled\x12\x12\n" +
-	"\x04slow\x18\x15 \x01(\bR\x04slow\"\xad\x02\n" +
+	"\x04slow\x18\x15 \x01(\bR\x04slow\x12#\n" +
+	"\rblocked_cells\x18\x17 \x03(\x04R\fblockedCells\"\xd2\x02\n" +
 	"\rRenewResponse\x12\x18\n" +
 	"\ablocked\x18\x14 \x01(\bR\ablocked\x12\x1b\n" +
-	"\tonly_slow\x18\x16 \x01(\bR\bonlySlow\x12\x1e\n" +
+	"\tonly_slow\x18\x16 \x01(\bR\bonlySlow\x12#\n" +
+	"\rblocked_cells\x18\x17 \x03(\x04R\fblockedCells\x12\x1e\n" +
 	"\n" +
 	"neighbours\x18\x15 \x03(\tR\n" +
 	"neighbours\x12>\n" +

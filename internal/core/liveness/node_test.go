@@ -182,6 +182,20 @@ func TestWhatElseLeavesARenewalUnproven(t *testing.T) {
 	}
 }
 
+func TestASessionsWayMayHoldForOnlySomeCells(t *testing.T) {
+	for _, way := range []Way{WaySlow, WayCut} {
+		for _, blocked := range []group.ID{cell, cell + 1} {
+			n := following(true)
+			n.renew(1)
+			n.echoed(n.sequence)
+			clear(n.messages)
+			n.Renew(n.now, 1, n.sequence+1, way, blocked)
+			n.Advance(n.now + period)
+			require.Equal(t, blocked != cell, n.proven())
+		}
+	}
+}
+
 func TestACellOfTheLastBlockIsRenewedOnce(t *testing.T) {
 	n := following(true)
 	n.Follow(1, group.ID(math.MaxUint64), true)

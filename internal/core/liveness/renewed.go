@@ -33,6 +33,8 @@ type arrival struct {
 type followed struct {
 	cell  group.ID
 	holds bool
+	// spared says that the session's own way does not hold for this cell.
+	spared bool
 	// answered is the newest renewal that a majority has answered, and answeredAt when it last did so
 	// in good time. askedAt is the time of the first renewal since then, or Never.
 	answered            uint64
@@ -51,6 +53,25 @@ type followed struct {
 func (f *followed) waited(now time.Duration) time.Duration { return now - min(f.askedAt, now) }
 
 func (s *renewed) newest() arrival { return s.came[s.sequence%rememberedRenewals] }
+
+// spareAllBut limits the session's way to some cells, unless none is named.
+func (s *renewed) spareAllBut(cells []group.ID) {
+	for _, f := range s.cells {
+		f.spared = len(cells) > 0
+	}
+	for _, cell := range cells {
+		if f := s.followed(uint64(cell)); f != nil {
+			f.spared = false
+		}
+	}
+}
+
+func (s *renewed) wayTo(f *followed) Way {
+	if f.spared {
+		return WayWell
+	}
+	return s.way
+}
 
 func (s *renewed) find(cell group.ID) (int, bool) {
 	return slices.BinarySearchFunc(s.cells, cell, func(f *followed, cell group.ID) int { return cmp.Compare(f.cell, cell) })
@@ -82,7 +103,7 @@ func (s *renewed) proof(now time.Duration, f *followed, way Way) (unproven, slow
 	// What a long TTL already allows for comes off the wait, so the two fit in the bound on a failover.
 	patience := max(min(unprovenAfter, mostSilence-s.ttl), directAfter)
 	untimely := f.waited(now) > patience || now-f.answeredAt > s.ttl+patience
-	if way = max(way.For(s.ttl), s.way); way == WayCut || untimely && now-f.heardAt > unprovenAfter {
+	if way = max(way.For(s.ttl), s.wayTo(f)); way == WayCut || untimely && now-f.heardAt > unprovenAfter {
 		return true, false
 	}
 	slow = untimely || way == WaySlow

@@ -88,12 +88,14 @@ func (r *Renewer) SetWays(ways map[group.ID]Way) { r.ways = ways }
 
 // Renew passes on a controller's renewal. A controller that hangs is renewed no more. The way
 // is how its writes fare before they reach this site, or at its own if it is a guest here.
-func (r *Renewer) Renew(now time.Duration, session, sequence uint64, way Way) {
+// If cells are named, it holds only for those.
+func (r *Renewer) Renew(now time.Duration, session, sequence uint64, way Way, only ...group.ID) {
 	s := r.sessions[session]
 	if s == nil || sequence <= s.sequence {
 		return
 	}
 	s.sequence, s.way, s.came[sequence%rememberedRenewals] = sequence, way, arrival{sequence, now}
+	s.spareAllBut(only)
 	if !s.due {
 		if s.due, r.due = true, r.due+1; r.due == 1 {
 			r.dueSince = now

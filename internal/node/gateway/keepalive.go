@@ -102,7 +102,7 @@ func (s *session) renew(who caller, request *kestrelv1.RenewRequest) error {
 		return invalidf("a renewal's sequence starts at 1")
 	}
 	s.connections.renew(who)
-	s.server.config.Renewals.Renew(s.who.session, sequence, s.wayOf(request))
+	s.server.config.Renewals.Renew(s.who.session, sequence, s.wayOf(request), s.cellsOf(request)...)
 	s.mu.Lock()
 	defer s.unlock()
 	if s.closed {
@@ -146,8 +146,9 @@ func (s *session) status(everything bool) *kestrelv1.RenewResponse {
 	s.standing = s.standbyStatus()
 	response := &kestrelv1.RenewResponse{StandbyCells: s.standing.cells, StandingBy: s.standing.complete}
 	response.NextRenewalUs = uint32(s.server.config.Renewals.UntilBeat().Microseconds())
-	told, worst := make([]*link, 0, 64), s.worstWay()
-	response.Blocked, response.OnlySlow = worst != liveness.WayWell, worst == liveness.WaySlow
+	worst, blocked := s.worstWay()
+	response.Blocked, response.OnlySlow, response.BlockedCells = worst != liveness.WayWell, worst == liveness.WaySlow, blocked
+	told := make([]*link, 0, 64)
 	for _, l := range s.links {
 		if l.attachment != 0 && (l.news || everything) {
 			told = append(told, l)

@@ -104,17 +104,17 @@ func (s *session) ttl() time.Duration { return time.Duration(s.controller.TtlMs)
 
 func (s *session) hasLongTTL() bool { return !s.guest.Load() && s.ttl() > liveness.LongTTL }
 
-// worstWay is that of the cells to which the session is attached. Its client must know, or its renewals through
-// a neighbour would prove what those through this node do not.
-func (s *session) worstWay() (worst liveness.Way) {
+// worstWay is that of the cells to which the session is attached, and blocked names those that are not well. Its
+// client must know, or its renewals through a neighbour would prove what those through this node do not.
+func (s *session) worstWay() (worst liveness.Way, blocked []uint64) {
 	if unwell := s.server.reach.unwell.Load(); unwell != nil {
 		for cell, way := range *unwell {
-			if l := s.links[cell]; l != nil && l.attached() {
-				worst = max(worst, way.For(s.ttl()))
+			if l := s.links[cell]; l != nil && l.attached() && way.For(s.ttl()) != liveness.WayWell {
+				worst, blocked = max(worst, way.For(s.ttl())), append(blocked, s.incarnation.public(cell))
 			}
 		}
 	}
-	return worst
+	return worst, blocked
 }
 
 // wayOf is how the session's writes fare before they reach this node, or at its own if it is a guest here.
@@ -128,6 +128,18 @@ func (s *session) wayOf(renewal *kestrelv1.RenewRequest) liveness.Way {
 		return liveness.WayCut
 	}
 	return liveness.WayWell
+}
+
+// cellsOf lists the cells for which [session.wayOf] holds, or none if it does for all.
+func (s *session) cellsOf(renewal *kestrelv1.RenewRequest) (cells []group.ID) {
+	if renewal.Stalled || len(renewal.BlockedCells) > maxCarried {
+		return nil
+	}
+	for _, public := range renewal.BlockedCells {
+		cell, _ := s.incarnation.cell(public)
+		cells = append(cells, cell)
+	}
+	return cells
 }
 
 // waysByRegion groups the cells to which sessions are attached by the region that they are led from.

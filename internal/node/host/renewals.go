@@ -78,9 +78,9 @@ func (r *Renewals) Unfollow(session uint64, cell group.ID) {
 	r.with(func() { r.node.Unfollow(session, cell) })
 }
 
-// Renew passes on a controller's renewal. Its writes may fare badly elsewhere than at this node.
-func (r *Renewals) Renew(session, sequence uint64, way liveness.Way) {
-	r.with(func() { r.node.Renew(r.host.now(), session, sequence, way) })
+// Renew passes on a controller's renewal. Its writes may fare badly elsewhere than at this node, in all cells or only some.
+func (r *Renewals) Renew(session, sequence uint64, way liveness.Way, only ...group.ID) {
+	r.with(func() { r.node.Renew(r.host.now(), session, sequence, way, only...) })
 }
 
 // UntilBeat is how long controllers should wait with their next renewals.
