@@ -161,7 +161,7 @@ func (l *Lease) leave(request *kestrelv1.ReleaseRequest) *departure {
 
 func (l *Lease) depart(d *departure, mates []*Lease) {
 	s, request := l.session, d.request
-	_, err := s.do(l.key, releaseOperation(request))
+	_, err := s.do(l.key, s.releaseOperation(request))
 	s.mu.Lock()
 	defer s.unlock()
 	// Only a handoff whose caller still waits ends with its refusal. The library goes on with anything else.
@@ -199,7 +199,7 @@ func (l *Lease) depart(d *departure, mates []*Lease) {
 func (l *Lease) insistOnRelease(toPool bool) {
 	s := l.session
 	go func() {
-		s.insist(l.key, releaseOperation(&kestrelv1.ReleaseRequest{Key: l.key, Fence: uint64(l.fence), ToPool: toPool}))
+		s.insist(l.key, s.releaseOperation(&kestrelv1.ReleaseRequest{Key: l.key, Fence: uint64(l.fence), ToPool: toPool}))
 		s.mu.Lock()
 		defer s.unlock()
 		l.drop()
@@ -220,7 +220,7 @@ func (s *Session) releaseLot(lot []fenced, unseen bool) {
 	}
 	through := func(one fenced) bool {
 		request := &kestrelv1.ReleaseRequest{Key: one.key, Fence: uint64(one.fence), BundleFences: fences, ToPool: true, Unseen: unseen}
-		return s.insist(one.key, releaseOperation(request)) != nil
+		return s.insist(one.key, s.releaseOperation(request)) != nil
 	}
 	if through(lot[0]) {
 		return
@@ -259,11 +259,13 @@ func (s *Session) giveToPool(leases []*Lease) {
 	}
 }
 
-func releaseOperation(request *kestrelv1.ReleaseRequest) encoder {
+func (s *Session) releaseOperation(request *kestrelv1.ReleaseRequest) encoder {
+	// A controller without either would hold a record that came back, and never learn of it.
+	noReturn := request.ToPool && s.controller.Work == nil && s.controller.Notify == nil
 	return func(id uint64, retry bool) *kestrelv1.Operation {
 		return &kestrelv1.Operation{Kind: &kestrelv1.Operation_Release{Release: &kestrelv1.ReleaseRequest{
 			Key: request.Key, Fence: request.Fence, To: request.To, ToPool: request.ToPool, BundleFences: request.BundleFences,
-			Unseen: request.Unseen, RequestId: id, Retry: retry,
+			Unseen: request.Unseen, NoReturn: noReturn, RequestId: id, Retry: retry,
 		}}}
 	}
 }

@@ -1735,7 +1735,10 @@ type ReleaseRequest struct {
 	BundleFences []uint64 `protobuf:"varint,8,rep,packed,name=bundle_fences,json=bundleFences,proto3" json:"bundle_fences,omitempty"`
 	// With `to_pool`: these leases came as repeats, and the client does not know them. If they were
 	// inherited or handed over and have not been used, they are granted again under new fences instead.
-	Unseen        bool `protobuf:"varint,9,opt,name=unseen,proto3" json:"unseen,omitempty"`
+	Unseen bool `protobuf:"varint,9,opt,name=unseen,proto3" json:"unseen,omitempty"`
+	// With `to_pool`: a record that was recalled for a request that has been withdrawn goes to its
+	// pool too. Without this it is granted to its owner again.
+	NoReturn      bool `protobuf:"varint,13,opt,name=no_return,json=noReturn,proto3" json:"no_return,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1829,6 +1832,13 @@ func (x *ReleaseRequest) GetBundleFences() []uint64 {
 func (x *ReleaseRequest) GetUnseen() bool {
 	if x != nil {
 		return x.Unseen
+	}
+	return false
+}
+
+func (x *ReleaseRequest) GetNoReturn() bool {
+	if x != nil {
+		return x.NoReturn
 	}
 	return false
 }
@@ -3895,7 +3905,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\x06R\trequestId\x12\x18\n" +
 	"\arenewal\x18\x04 \x01(\x04R\arenewal\"$\n" +
 	"\x0eCancelResponse\x12\x12\n" +
-	"\x04late\x18\x01 \x01(\bR\x04late\"\xed\x01\n" +
+	"\x04late\x18\x01 \x01(\bR\x04late\"\x8a\x02\n" +
 	"\x0eReleaseRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -3906,7 +3916,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"request_id\x18\x06 \x01(\x06R\trequestId\x12\x14\n" +
 	"\x05retry\x18\a \x01(\bR\x05retry\x12#\n" +
 	"\rbundle_fences\x18\b \x03(\x04R\fbundleFences\x12\x16\n" +
-	"\x06unseen\x18\t \x01(\bR\x06unseen\"\x11\n" +
+	"\x06unseen\x18\t \x01(\bR\x06unseen\x12\x1b\n" +
+	"\tno_return\x18\r \x01(\bR\bnoReturn\"\x11\n" +
 	"\x0fReleaseResponse\"9\n" +
 	"\x15PrepareHandoffRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +

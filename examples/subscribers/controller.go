@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"example.com/kestrel/client"
@@ -70,10 +71,36 @@ func (c *Controller) Attach(ctx context.Context, id ID) error {
 			return err
 		}
 		// If the session exists after all, whoever has it is asked for it.
-		if err := c.start(ctx, id); !errors.Is(err, client.ErrExists) && !errors.Is(err, client.ErrUnknown) {
+		switch err := c.start(ctx, id); {
+		case errors.Is(err, client.ErrExists):
+			if err := c.sweep(ctx, id); err != nil {
+				return err
+			}
+		case !errors.Is(err, client.ErrUnknown):
 			return err
 		}
 	}
+}
+
+// sweep deletes hops that have no session. A forced revoke takes one out of its bundle, so that Detach misses it.
+func (c *Controller) sweep(ctx context.Context, id ID) error {
+	for hop, err := range c.kestrel.List(ctx, client.Filter{Prefix: id.hopPrefix()}) {
+		if err != nil {
+			return err
+		}
+		lease, err := c.session.Request(ctx, hop.Key)
+		if errors.Is(err, client.ErrNotFound) {
+			continue
+		}
+		if err != nil || slices.ContainsFunc(lease.Mates(), func(mate *client.Lease) bool { return isSession(mate.Key()) }) {
+			return err
+		}
+		// Another site may be sweeping too.
+		if err := c.deleteBundle(ctx, lease); err != nil && !errors.Is(err, client.ErrFenced) {
+			return err
+		}
+	}
+	return nil
 }
 
 // start creates a session and its hops in one step, so that no heir gets half of them.
@@ -100,11 +127,15 @@ func (c *Controller) Detach(ctx context.Context, id ID) error {
 	if err != nil {
 		return err
 	}
+	return c.deleteBundle(ctx, lease)
+}
+
+func (c *Controller) deleteBundle(ctx context.Context, lease *client.Lease) error {
 	var batch []client.Mutation
 	for _, mate := range lease.Mates() {
 		batch = append(batch, client.Mutation{Lease: mate, Delete: true})
 	}
-	_, err = c.session.Write(ctx, batch...)
+	_, err := c.session.Write(ctx, batch...)
 	return err
 }
 

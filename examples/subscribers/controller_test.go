@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -147,6 +148,28 @@ func TestSitesThatRaceStartOneSession(t *testing.T) {
 	}
 	attaching.Wait()
 	require.Eventually(t, func() bool { return f.servedBy(bob) != nil }, patience, 10*time.Millisecond)
+}
+
+func TestAHopThatWasLeftBehindKeepsNoSessionFromStarting(t *testing.T) {
+	f, first := newFleet(t)
+	second := f.open("subscribers", "r1-s0")
+	// An heir that is queued gets the revoked hop, whatever the pool would choose.
+	hop := alice.hopKey(1)
+	go second.session.Acquire(t.Context(), hop) //nolint:errcheck // The record shows how it went.
+	require.Eventually(t, func() bool {
+		record, _ := f.Operator.Get(t.Context(), hop)
+		return len(record.Queue) > 0
+	}, patience, 10*time.Millisecond)
+	require.NoError(t, f.Operator.Revoke(t.Context(), hop, true))
+	require.Eventually(t, func() bool { return len(first.session.Leases()) == len(profile.Chain) }, patience, 10*time.Millisecond)
+	require.NoError(t, first.Detach(t.Context(), alice))
+	f.awaitServer(alice, nil)
+	f.AwaitOwner(hop, second.owner)
+
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	require.NoError(t, first.Attach(ctx, alice))
+	first.serves(alice)
 }
 
 func TestAChainIsInheritedWholeAndFailsBack(t *testing.T) {

@@ -36,7 +36,8 @@ func ParseID(text string) (ID, error) {
 
 func (id ID) profileKey() string  { return subscribers.Key(string(id)) + "/profile" }
 func (id ID) sessionKey() string  { return subscribers.Key(string(id)) + "/session" }
-func (id ID) hopKey(i int) string { return fmt.Sprintf("%s/hop/%02d", subscribers.Key(string(id)), i) }
+func (id ID) hopPrefix() string   { return subscribers.Key(string(id)) + "/hop/" }
+func (id ID) hopKey(i int) string { return fmt.Sprintf("%s%02d", id.hopPrefix(), i) }
 
 func isSession(key string) bool { return strings.HasSuffix(key, "/session") }
 

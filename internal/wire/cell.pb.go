@@ -1247,7 +1247,8 @@ type Release struct {
 	// The fences of other records of the bundle, which are given up in the same step.
 	BundleFences []uint64 `protobuf:"varint,5,rep,packed,name=bundle_fences,json=bundleFences,proto3" json:"bundle_fences,omitempty"`
 	// As in the API.
-	Unseen bool `protobuf:"varint,6,opt,name=unseen,proto3" json:"unseen,omitempty"`
+	Unseen   bool `protobuf:"varint,6,opt,name=unseen,proto3" json:"unseen,omitempty"`
+	NoReturn bool `protobuf:"varint,13,opt,name=no_return,json=noReturn,proto3" json:"no_return,omitempty"`
 	// The caller's certificate does not cover the key, so only the owner's own session may give it up.
 	OwnerOnly     bool `protobuf:"varint,12,opt,name=owner_only,json=ownerOnly,proto3" json:"owner_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1322,6 +1323,13 @@ func (x *Release) GetBundleFences() []uint64 {
 func (x *Release) GetUnseen() bool {
 	if x != nil {
 		return x.Unseen
+	}
+	return false
+}
+
+func (x *Release) GetNoReturn() bool {
+	if x != nil {
+		return x.NoReturn
 	}
 	return false
 }
@@ -5304,14 +5312,15 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06Cancel\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aacquire\x18\x02 \x01(\x06R\aacquire\x12\x12\n" +
-	"\x04date\x18\x03 \x01(\x04R\x04date\"\xb6\x01\n" +
+	"\x04date\x18\x03 \x01(\x04R\x04date\"\xd3\x01\n" +
 	"\aRelease\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x17\n" +
 	"\ato_pool\x18\x04 \x01(\bR\x06toPool\x12#\n" +
 	"\rbundle_fences\x18\x05 \x03(\x04R\fbundleFences\x12\x16\n" +
-	"\x06unseen\x18\x06 \x01(\bR\x06unseen\x12\x1d\n" +
+	"\x06unseen\x18\x06 \x01(\bR\x06unseen\x12\x1b\n" +
+	"\tno_return\x18\r \x01(\bR\bnoReturn\x12\x1d\n" +
 	"\n" +
 	"owner_only\x18\f \x01(\bR\townerOnly\"\xbf\x01\n" +
 	"\x06Attach\x128\n" +

@@ -56,6 +56,13 @@ func (s *State) release(operation *wire.Operation, release *wire.Release) *wire.
 		// A client gives back the grants that it cannot use one by one.
 		s.recall(r, succession{})
 	}
+	if release.NoReturn && release.ToPool && byOwner && s.current() {
+		for _, mate := range slices.Concat(lot, r.gathered(owner.id)) {
+			if mate.next.to == owner.id {
+				s.reindex(mate, func() { mate.next = succession{} })
+			}
+		}
+	}
 	// A record that nobody asks for any more would return to its owner, who has no more use for it.
 	unasked := s.current() && !release.ToPool && r.next.to == owner.id && !slices.ContainsFunc(slices.Concat(lot, r.gathered(owner.id)), requested)
 	if release.To == "" && (!r.recalled || unasked) && len(release.BundleFences) == 0 {

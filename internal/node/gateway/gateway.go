@@ -44,7 +44,7 @@ type Renewals interface {
 	Open(session uint64, ttl time.Duration, confirmed func([]*wire.Confirmation))
 	Follow(session uint64, cell group.ID, holds bool)
 	Unfollow(session uint64, cell group.ID)
-	Renew(session, sequence uint64, way liveness.Way)
+	Renew(session, sequence uint64, way liveness.Way, only ...group.ID)
 	UntilBeat() time.Duration
 	SetWays(ways map[group.ID]liveness.Way)
 	Unheard(wait time.Duration) []group.ID

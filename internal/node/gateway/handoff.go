@@ -45,7 +45,7 @@ func (g *Server) release(who caller, request *kestrelv1.ReleaseRequest, deadline
 		body.Retry = request.Retry
 		body.Kind = &wire.Operation_Release{Release: &wire.Release{
 			Key: request.Key, Fence: request.Fence, To: request.To, ToPool: request.ToPool, BundleFences: request.BundleFences, Unseen: request.Unseen,
-			OwnerOnly: who.MayUseKey(request.Key) != nil,
+			NoReturn: request.NoReturn, OwnerOnly: who.MayUseKey(request.Key) != nil,
 		}}
 		op := simple(body, home, request.Key, finish)
 		op.Deadline = deadline
