@@ -26,9 +26,8 @@ The simulator now excuses a run only if the change had been sent before the spli
 0.54% before. Its faults are drawn to changes, and it heals a bare majority of its own choice. `TestRegionLostAtAnyMomentOfAChange`
 has no excuse.
 
-One excused kind is not covered by the proof. A ballot can give a site back its old identity while the entry that
-replaces it is in the log. The site then has to be seated again, and counts as catching up meanwhile. It takes a power cut
-during a change, and then a split.
+One excused kind was not covered by the proof: a ballot gave a site back its old identity while the entry that
+replaced it was in the log. [The site now takes the new one](bug-region-lost-during-reseat.md).
 
 ## Four voters, one of them rebooted
 
@@ -45,7 +44,7 @@ healthy sites until it returned.
 
 We had put the last one off as dangerous, since the new identity has forgotten the old one's votes. But nothing rests on that
 site's memory. Any three of four hold two of the *other* three, so two majorities meet without it. That is true of every even
-number and of no odd one, and odd groups do not need it. The leader or candidate simply counts each assent twice.
+number and of no odd one, and we thought that odd groups did not need it. [They do, and may](bug-region-lost-during-reseat.md). The leader or candidate simply counts each assent twice.
 
 `TestFourVotersLoseOneAtAnyMomentOfAReseat` kills a voter at 60 moments; 31 of them stalled before. The simulator no longer
 excuses the case.

@@ -43,6 +43,9 @@ check recovery 4 N=5 TERMS=2 STANDS=4 ROLLED=0 WIPED=19
 for broken in 5 6 9; do check recovery $broken N=5 TERMS=3 STANDS=12 ROLLED=1 WIPED=0 REBOOTS=0; done
 for broken in 0 7 8; do check recovery $broken N=5 TERMS=2 STANDS=4 ROLLED=3 WIPED=0; done
 for broken in 0 9; do check recovery $broken N=4 TERMS=3 STANDS=12 ROLLED=0 WIPED=3 REBOOTS=0; done
+for broken in 0 10; do check recovery $broken N=5 TERMS=2 STANDS=12 ROLLED=1 WIPED=0 REBOOTS=1 RESEATED=1; done
+check recovery 0 N=5 TERMS=2 STANDS=4 ROLLED=3 WIPED=0 RESEATED=1
+check recovery 0 N=3 TERMS=3 STANDS=5 ROLLED=1 WIPED=1 REBOOTS=0 RESEATED=1
 
 # A set of voters has one bit for each site.
 for broken in 0 7; do check recovery $broken N=6 FIRST=15 SECOND=55 TERMS=2 STANDS=1 ROLLED=5 WIPED=0 REBOOTS=0 LATE=1 APART=8; done

@@ -10,8 +10,9 @@
  * it. One that has been dismissed keeps its log, which stands for its tombstone.
  *
  * A site in REBOOTS may reboot at any time. It then has a new identity: it has no seat, so no vote or
- * acknowledgement of its counts, though it may take the log as a learner. Swapping a learner in is
- * Raft's own change of membership, and is left out; the simulator covers it.
+ * acknowledgement of its counts, though it may take the log as a learner. For the one site in RESEATED,
+ * a leader may then append the entry that swaps the new identity in. Once that is committed, the site counts
+ * in both halves of the joint membership, as in internal/core/replica/twins.go: it simply has its seat again.
  *
  * These are sets of sites. STANDS, of the first five, may stand for leader. WIPED may come back with an empty disk.
  * ROLLED may come back with the first image of their disks or, if it is one site of fewer than five,
@@ -29,13 +30,17 @@
  * BROKEN 7: all voters but one win a recovery election, if they have state.
  * BROKEN 8: a majority wins a recovery election if half of the voters, rounded down, have proof.
  * BROKEN 9: a site that pledged with proof helps make a bare majority for an earlier recovery election.
+ * BROKEN 10: a site has its seat again before the entry that swaps it in is committed.
  */
 #define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1) + ((set) >> 5 & 1) + ((set) >> 6 & 1))
+#ifndef RESEATED
+#define RESEATED 0
+#endif
 #ifdef SECOND
 #define SLOTS 3
 #define LOG short
 #else
-#define SLOTS 1
+#define SLOTS (1 + (RESEATED > 0))
 #define LOG byte
 #define FIRST ((1 << N) - 1)
 #define SECOND FIRST
@@ -54,7 +59,8 @@
 mtype = { follower, candidate, inRecoveryElection, leader };
 
 /* A log is a set of entries. Bit 0 is the founding state, and each term has SLOTS bits, so a better
-   log is a greater number. The second of them starts the change of voters, and the third ends it. */
+   log is a greater number. The second of them starts the change of voters, and the third ends it.
+   With RESEATED the second is the swap. */
 #define ENTRY(t) (SLOTS * ((t) - 1) + 1)
 #define CHANGES(step) (SLOTS == 3 -> 146 << (step) : 0)
 #define STEPS(entries) (((entries) & CHANGES(1) -> 1 : 0) + ((entries) & CHANGES(2) -> 1 : 0))
@@ -87,6 +93,7 @@ LOG imageLog = 1;
 LOG leaderLog[TERMS + 1];
 LOG committed; /* Entries that a majority acknowledged in their own term. */
 LOG changed;   /* The committed steps of the change. */
+LOG swaps, swapped; /* The entries that swap in the present identity, and the committed ones. */
 hidden byte i, bound;
 
 #define BOUND (floor[self] > 0 && log[self] >> ENTRY(floor[self]) == 0 && BROKEN != 3)
@@ -120,6 +127,10 @@ inline reboot() {
 	seated[self] = seated[self] && BROKEN == 1;
 	voted[self] = voted[self] && BROKEN == 1;
 	kept[self] = false;
+	if
+	:: RESEATED & ME -> swaps = 0; swapped = 0
+	:: else
+	fi;
 	for (i : 0 .. N - 1) {
 		invited[i] = invited[i] & ~ME; quoted[i] = quoted[i] & ~ME;
 		reborn[i] = reborn[i] | (role[i] == inRecoveryElection && BROKEN != 6 -> ME : 0)
@@ -191,7 +202,12 @@ end:	do
 	:: d_step { role[self] == inRecoveryElection && ENOUGH -> lead(); invited[self] = invited[self] & ~ME }
 	:: d_step { role[self] == leader && MAJORITY(support[self]) ->
 		committed = committed | log[self] >> ENTRY(term[self]) << ENTRY(term[self]);
-		changed = changed | log[self] & (CHANGES(1) | CHANGES(2)); check() }
+		changed = changed | log[self] & (CHANGES(1) | CHANGES(2)); swapped = swapped | log[self] & swaps; check() }
+#if RESEATED
+	:: d_step { role[self] == leader && !(RESEATED & ME) && !(log[self] & 2 << ENTRY(term[self])) ->
+		log[self] = log[self] | 2 << ENTRY(term[self]); swaps = swaps | 2 << ENTRY(term[self]); support[self] = ME }
+	:: d_step { RESEATED & ME && log[self] & (BROKEN == 10 -> swaps : swapped) -> seated[self] = true }
+#endif
 #if SLOTS == 3
 	:: d_step { role[self] == leader && committed >> ENTRY(term[self]) & 1 && view[self] == STEPS(log[self]) && view[self] < 2 ->
 		log[self] = log[self] | 2 << ENTRY(term[self]) + view[self]; support[self] = ME }

@@ -74,7 +74,7 @@ func (m membership) enough(of func(site string) disk) (enough, all bool) {
 			if d.late {
 				continue
 			}
-			if timely++; d.trust == wire.Trust_VOUCHED || d.trust == wire.Trust_PROVEN && d.replica == seat {
+			if timely++; d.trust == wire.Trust_VOUCHED || d.trust == wire.Trust_PROVEN && (d.replica == seat || d.replica == m.twins.other(seat)) {
 				current++
 			} else if d.trust == wire.Trust_FOUNDER {
 				founders++

@@ -317,6 +317,7 @@ func (r *Replica) tick() {
 		r.planHolds()
 	}
 	r.keepWarm()
+	r.becomeTwin()
 	r.tickRecovery()
 	r.expireProposals()
 	r.tickStreams()

@@ -105,7 +105,9 @@ func (r *Replica) changeMembers() {
 	r.steering.called = 0
 	if len(m.Outgoing) > 0 {
 		r.steering.yieldedAt, r.steering.joinedAt = 0, 0
-		r.proposeChange(raftpb.ConfChangeTransitionAuto, nil, nil)
+		if !r.awaitsTwin() {
+			r.proposeChange(raftpb.ConfChangeTransitionAuto, nil, nil)
+		}
 		return
 	}
 	for _, learner := range m.Learners {

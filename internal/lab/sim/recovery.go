@@ -50,11 +50,11 @@ func (s *site) vote(cell int) uint64 {
 	return im.identity.Replica
 }
 
-// votesIn reports whether the site could vote at once in one half of the membership. While an even
-// number of voters only gives a site a new identity, either of its two will do.
+// votesIn reports whether the site could vote at once in one half of the membership. While the
+// group only gives a site a new identity, either of its two will do.
 func (s *site) votesIn(cell int, half []uint64) bool {
 	l := s.w.ledgers[cell]
-	if len(half)%2 == 0 && len(l.voters()) == len(half) && len(l.membership.Voters) == len(l.membership.Outgoing) {
+	if len(l.voters()) == len(half) && len(l.membership.Voters) == len(l.membership.Outgoing) {
 		half = slices.Concat(l.membership.Voters, l.membership.Outgoing)
 	}
 	return slices.Contains(half, s.vote(cell))

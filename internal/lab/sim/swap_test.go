@@ -101,6 +101,39 @@ func TestFourVotersLoseOneAtAnyMomentOfAReseat(t *testing.T) {
 	}
 }
 
+// Two of five go at some moment of D1's reseat, perhaps in a power cut of all. An operator then vouches, once.
+func TestFiveVotersLoseTwoAtAnyMomentOfAReseat(t *testing.T) {
+	for moment := range 30 {
+		for _, lost := range [][]string{{"A1", "B1"}, {"B1", "C1"}} {
+			for _, powerCut := range []bool{false, true} {
+				t.Run(fmt.Sprint(moment, lost, powerCut), func(t *testing.T) {
+					scriptIn(t, plainShape(), uint64(moment), func(s scene) {
+						s.runFor(2 * time.Second)
+						left := slices.DeleteFunc(s.cell.voters(), func(site *site) bool { return slices.Contains(lost, site.name) })
+						s.powerCut(s.byName["D1"])
+						s.await(10*time.Second, "a learner", func() bool { return len(s.cell.membership.Learners) > 0 })
+						s.runFor(time.Duration(moment) * 60 * time.Millisecond)
+						for _, site := range s.at(lost...) {
+							site.crash()
+						}
+						if powerCut {
+							s.powerCut(left...)
+						}
+						s.runFor(2 * time.Second)
+						for _, site := range left {
+							site.members[0].receive("D2", &wire.Envelope{Request: &wire.Request{Vouch: true}})
+						}
+						// The end of the change must leave them a majority too.
+						s.runFor(5 * time.Second)
+						s.take(s.newcomer("E2"))
+						s.healAll()
+					})
+				})
+			}
+		}
+	}
+}
+
 func TestReseatingPutsOffNoExpiry(t *testing.T) {
 	script(t, func(s scene) {
 		owner, _ := s.owner("B2", 6*time.Second)
