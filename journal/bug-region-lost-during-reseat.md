@@ -11,3 +11,4 @@
 - **Cost:** if that site leads, there is one more election.
 - **Left:** a region that goes before the survivors know of the commit needs `admin vouch`, like one that goes just after the reboot.
 - **Test:** `TestFiveVotersLoseTwoAtAnyMomentOfAReseat`, in which 43 of 120 runs stalled before. `models/recovery.pml` has the rule, and the simulator no longer excuses the case.
+- **On the way:** seed 531 then failed the check that a move carries grants. The grant had arrived, and a forced revoke in the same entry had taken it. The check now accepts a revoke that names that owner as proof of arrival.

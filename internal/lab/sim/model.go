@@ -125,6 +125,7 @@ func (m *model) apply(l *ledger, index uint64, encoded []byte) {
 		}
 		if op := m.issued[sent.Id]; op != nil && !op.applied && results[i].Code == wire.Code_OK {
 			m.takeEffect(l, op, results[i])
+			m.noteRevoke(sent.GetRevoke(), results[i])
 		}
 	}
 	for _, session := range threatened {

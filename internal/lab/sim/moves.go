@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"slices"
 
 	"example.com/kestrel/internal/core/lease"
 	"example.com/kestrel/internal/wire"
@@ -93,6 +94,14 @@ func (m *model) noteRelease(op *wire.Operation) {
 	if r := m.records[release.Key]; release.Unseen && r.pushed && r.sequence == 0 && r.holder == op.Session {
 		m.overtaken = append(m.overtaken, op)
 	}
+}
+
+// noteRevoke sees a grant arrive that a later operation of the same entry takes away: the revoke names its owner.
+func (m *model) noteRevoke(revoke *wire.Revoke, result *wire.Result) {
+	m.overtaken = slices.DeleteFunc(m.overtaken, func(op *wire.Operation) bool {
+		c := m.w.controller(op.Session)
+		return revoke.GetForce() && revoke.Key == op.GetRelease().Key && c != nil && result.Owner == c.spec.Name+"@"+c.spec.Site
+	})
 }
 
 // checkGrantsArrived runs after an entry. A handoff or an inheritance must reach its session although a move overtook it.
