@@ -20,6 +20,9 @@ const (
 	// After so many unanswered it moves to another node. A move is dear when all nodes are busy, so one that
 	// answers is left only once a neighbour has done better preferAfter times more often than not.
 	moveAfter, preferAfter = 7, 15
+	// A neighbour that has been of no use for moveAfter late renewals gets only one in so many, and so does
+	// a node that was left moveTime ago.
+	neighbourSample = 3
 	// A node's silence that lasts over stumbleAfter, and ends, makes the session wait longer before it leaves
 	// any: stumbleFactor times the rest, up to mostPatience.
 	stumbleAfter  = 9 * limits.RenewalPeriod / 4
@@ -29,8 +32,8 @@ const (
 	// only tries another now and then.
 	tryAnotherAfter = 50
 	// A node may have attached a session to a cell just as that left it, for a handoff or an acquire, and
-	// no other would renew it there. So the session stays its guest for farewellTime, to hear of that.
-	farewellTime = 6 * time.Second
+	// no other would renew it there. So the session stays its guest for as long as that operation may take, to hear of it.
+	farewellTime = limits.RequestTimeout
 	// moveTime is how long after a node's last answer a session keeps its leases while it finds another.
 	// Nodes that are all short of processor time take seconds to open one.
 	moveTime = 5 * time.Second
@@ -46,7 +49,9 @@ type renewing struct {
 	// than confirmed.
 	unanswered, unconfirmed int
 	// outdone counts the renewals at which a neighbour did better, less those at which none did.
-	outdone   int
+	outdone int
+	// inVain counts the late renewals since a neighbour was last of use, less half of those in time.
+	inVain    int
 	confirmed uint64
 	// answeredAt is when the node last said anything, and stumbledAt when that last ended a silence.
 	answeredAt, stumbledAt time.Time
@@ -73,7 +78,7 @@ func (s *Session) keepAlive(l *link, better <-chan *node) (moveTo []string) {
 		former = s.callNeighbour([]string{l.former.addr}, s.reopen)
 	}
 	for first, onTime := true, 0; ; first = false {
-		renewal, late, leave := s.nextRenewal(l)
+		renewal, late, spared, leave := s.nextRenewal(l)
 		others := s.otherNodes(l.node)
 		// The own node need not be told what it has said itself.
 		request := &kestrelv1.RenewRequest{Sequence: renewal.Sequence, Stalled: renewal.Stalled, Slow: renewal.Slow && renewal.NodeWorks}
@@ -86,16 +91,19 @@ func (s *Session) keepAlive(l *link, better <-chan *node) (moveTo []string) {
 		if l.keepAlive.Send(request) != nil {
 			return nil
 		}
-		if former != nil && time.Since(l.leftAt) < farewellTime {
-			former.renew(renewal)
-		} else {
+		switch away := time.Since(l.leftAt); {
+		case former == nil || away >= farewellTime:
 			former.stop()
+		case away < moveTime || renewal.Sequence%neighbourSample == 0:
+			former.renew(renewal)
 		}
 		if onTime++; late >= neighbourAfter && len(others) > 0 {
 			if onTime = 0; second == nil {
 				second = s.callNeighbour(others, nil)
 			}
-			second.renew(renewal)
+			if !spared {
+				second.renew(renewal)
+			}
 		} else if onTime > guestFor {
 			second.stop()
 			second = nil
@@ -147,9 +155,9 @@ func (s *Session) otherNodes(than *node) []string {
 	return slices.Concat(all[at+1:], all[:max(at, 0)])
 }
 
-// nextRenewal makes a renewal that is about to be sent. It says how many before it are late, and
-// whether to leave the node.
-func (s *Session) nextRenewal(l *link) (renewal *kestrelv1.RenewRequest, late int, leave bool) {
+// nextRenewal makes a renewal that is about to be sent. It says how many before it are late, whether a
+// neighbour is spared it nevertheless, and whether to leave the node.
+func (s *Session) nextRenewal(l *link) (renewal *kestrelv1.RenewRequest, late int, spared, leave bool) {
 	s.mu.Lock()
 	defer s.unlock()
 	// A standby that is not confirmed would inherit nothing. One that is attached nowhere has no use for a neighbour.
@@ -170,12 +178,19 @@ func (s *Session) nextRenewal(l *link) (renewal *kestrelv1.RenewRequest, late in
 	}
 	s.patience.Pass(limits.RenewalPeriod)
 	late = max(l.unanswered, l.unconfirmed-neighbourAfter)
+	// If the node answers and a neighbour has done no better, the queue is further on, and copies would lengthen it.
+	if l.inVain++; l.outdone > 0 || l.unanswered >= neighbourAfter {
+		l.inVain = 0
+	} else if late < neighbourAfter {
+		l.inVain = max(l.inVain-1-int(s.renewals.last%2), 0)
+	}
+	spared = l.inVain > moveAfter && s.renewals.last%neighbourSample != 0
 	leave = l.unanswered >= moveAfter+s.extraRenewals() || l.outdone >= preferAfter || max(late, l.unplaced) >= tryAnotherAfter
 	leave = s.watchStall(l) || leave
 	l.unanswered++
 	l.unconfirmed++
 	l.due.Reset(limits.RenewalPeriod)
-	return s.renewal(s.renewals.next(time.Now()), time.Since(l.answeredAt) < moveTime), late, leave
+	return s.renewal(s.renewals.next(time.Now()), time.Since(l.answeredAt) < moveTime), late, spared, leave
 }
 
 // renewal makes the message for any node. It vouches for the session's own as far as that is heard, and says so itself.

@@ -16,7 +16,7 @@ const (
 	returnPeriod   = time.Second
 	returnProofs   = 3
 	returnRenewals = 10
-	// A blocked node has escapePatience to serve a read after all. When no other does better, the pause
+	// A blocked node has escapePatience to serve a read after all, or twice as long as another took. When no other does better, the pause
 	// before the next round of them doubles from that, up to mostEscapePause.
 	escapePatience  = 800 * time.Millisecond
 	mostEscapePause = 8 * time.Second
@@ -69,9 +69,16 @@ func (s *Session) escapeBlockedNode(ctx context.Context, l *link, better chan<- 
 }
 
 func (s *Session) outdoes(ctx context.Context, n, own *node) bool {
-	key, ownReads := s.anyKey(), make(chan bool, 1)
-	go func() { ownReads <- s.reads(ctx, own, key, escapePatience) }()
-	if !s.reads(ctx, n, key, connectPatience) || <-ownReads {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	key, ownReads, began := s.anyKey(), make(chan bool, 1), time.Now()
+	go func() { ownReads <- s.reads(ctx, own, key, limits.RequestTimeout) }()
+	if !s.reads(ctx, n, key, connectPatience) {
+		return false
+	}
+	// Where all are slow, either may be first by chance.
+	defer time.AfterFunc(max(escapePatience-time.Since(began), time.Since(began)), cancel).Stop()
+	if <-ownReads {
 		return false
 	}
 	s.mu.Lock()

@@ -106,20 +106,22 @@ func (c holedConn) Write(data []byte) (int, error) {
 
 // The node is invited to a handoff, and attaches the session to that cell, as the session leaves it.
 func TestAnAttachmentThatTheLastNodeMadeIsCarriedToTheNext(t *testing.T) {
-	playWithNeighbour(t, func(s *scene) {
-		s.a.say(&kestrelv1.RenewResponse{MoveTo: []string{"b:1"}})
-		time.Sleep(time.Second)
-		s.a.confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 10}, &kestrelv1.Confirmation{Cell: 2, Attachment: 20})
-		time.Sleep(time.Second)
-		s.holds(s.moved() && len(s.b.opened.Cursors) == 2, "b was opened with %v", s.b.opened)
+	for _, takes := range []time.Duration{time.Second, 12 * time.Second} {
+		playWithNeighbour(t, func(s *scene) {
+			s.a.say(&kestrelv1.RenewResponse{MoveTo: []string{"b:1"}})
+			time.Sleep(takes)
+			s.a.confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 10}, &kestrelv1.Confirmation{Cell: 2, Attachment: 20})
+			time.Sleep(time.Second)
+			s.holds(s.moved() && len(s.b.opened.Cursors) == 2, "b was opened with %v", s.b.opened)
 
-		time.Sleep(10 * time.Second)
-		var before uint64
-		s.a.locked(func() { before = s.a.renewed })
-		time.Sleep(time.Second)
-		s.a.locked(func() { s.holds(s.a.renewed == before, "the session is still a guest") })
-		s.told()
-	})
+			time.Sleep(14*time.Second - takes)
+			var before uint64
+			s.a.locked(func() { before = s.a.renewed })
+			time.Sleep(time.Second)
+			s.a.locked(func() { s.holds(s.a.renewed == before, "the session is still a guest") })
+			s.told()
+		})
+	}
 }
 
 func TestAnAttachmentFromALateAnswerIsCarriedToTheNextNode(t *testing.T) {

@@ -12,7 +12,7 @@
 - **What we gave up:** much of that cure, perhaps. A fleet that is slow throughout still evicts nobody. But one session that stays proven for 7 s now ends the
   excuse of every slow owner in its cell, even if it could take no record: voters do not know who has room. And an overloaded site that gets no answer for 3 s, or no
   sign of the leader for 3.9 s, loses its leases unless the voters run late too. Both are likely on an overloaded machine, so false failovers may be back there.
-  **We did not run the drill of 320 sites again.** Small cells, deaf nodes, idle standbys and lost attachments stay fixed.
-- **Left:** the two excuses in [Overload](../docs/operations.md#overload) have no limit in time.
+  They were, as the [drill of 320 sites](bug-mass-false-failovers.md#runs) showed later. Small cells, deaf nodes, idle standbys and lost attachments stay fixed.
+- **Left:** two excuses had no limit in time, and were [replaced](bug-excuses-without-end.md).
 - **Tests:** `TestLatenessCostsNoLeaseWhileNobodyDoesBetter` and `TestASlowStandbyStaysFitWhileLatenessIsCommon` in `internal/core/liveness`.
   The first had demanded two of the wrong excuses. `TestAProvenStandbyInheritsBeforeASlowOne` in `internal/lab/sim`.

@@ -6,7 +6,19 @@
 - **Attempt, which narrowed it and did not cure it:** once a stream has lapsed, its way stays slow until no operation has waited for a second. Guests are told so too.
   A session that leaves a blocked node stays slow at the next for 2.5 s, and a doubt outlasts an operation that is sent again as a new one.
   Most owners now go after 12 s, or 8 s with the default TTL. But in the last runs 4 of 45 took up to 17.2 s, and 1 of 30 took 16.7 s.
-- **What is left:** the node judges a way by the operations that it has, and a refused one comes back as new. Only the client knows how long a write has gone unsaved.
-  It would have to say so for each cell, or one dead cell would cost it its leases in all. The lossy region's own cell also changes leaders meanwhile.
-- **Cost:** none measured.
-- **Test:** `TestAWordFromTheLeaderIsNoSavedWrite` in `internal/node/route`. The two cases still fail in most runs.
+- **Second attempt:** the node counts how long the leader has settled nothing, whichever operations it had. That way is cut after 3.9 s, and with a long TTL unproven after 1.8 s.
+  `long-ttl-hardly-hears` then passed, so the longest TTL stays 10 s.
+- **Third, for the default TTL:** traces showed two more causes.
+  - A write was saved after 8 s, just as its owner had given up on it, and that earned a fresh start. Such a save now proves nothing, unless the leader is new.
+  - The leader had followed the writers into the lossy region. At 60% its links were heavy only on and off, so it took up to 13 s to give way. Loss now stays heavy until
+    under a quarter is lost, and such a leader gives way after 2 s.
+- **What is left:** `heavy-loss-keeps-leases` still fails in about half of its runs, with 16 to 18 s. In the one trace that we have, the cell changed leaders after 7 s, and then the owner
+  was confirmed again although its node said "cut". We think that it had moved to a neighbour whose own write had just been saved. Only the client knows how long a write has
+  gone unsaved. It would have to say so for each cell, and tell that from a home that is frozen for a move.
+- **Cost:** a session whose writes each take over 6.5 s can lose its leases, even with a long TTL.
+- **Tests:** `TestAWordFromTheLeaderIsNoSavedWrite`, `TestWritesThatComeAnewDoNotHideAFruitlessWay` and `TestAWriteThatIsSavedTooLateEarnsTheNextNoFreshStart` in `internal/node/route`,
+  and `TestLossStaysHeavyUntilFewAreLost` in `internal/core/replica`.
+
+An independent test had also seen a record kept for 22 s under a one-way delay of 5 s, and under the loss of packets over 300 bytes. `failover/long-delay-keeps-leases` and
+`failover/small-packets-keep-leases` try both, each way and with three TTLs. Neither showed it, before these attempts or after: the longest gaps were 13.0 and 12.3 s.
+Some owners did keep their records for 30 s, and were saving writes.

@@ -798,7 +798,9 @@ type Reply struct {
 	// Nobody may learn of this reply until so long after it was sent.
 	HoldUs uint64 `protobuf:"varint,40,opt,name=hold_us,json=holdUs,proto3" json:"hold_us,omitempty"`
 	// From a leader: how long ago it last knew that it could commit.
-	StalledMs     uint32 `protobuf:"varint,41,opt,name=stalled_ms,json=stalledMs,proto3" json:"stalled_ms,omitempty"`
+	StalledMs uint32 `protobuf:"varint,41,opt,name=stalled_ms,json=stalledMs,proto3" json:"stalled_ms,omitempty"`
+	// The replica or its leader is short of processor time, so asking again or elsewhere would only add to that.
+	Starved       bool `protobuf:"varint,70,opt,name=starved,proto3" json:"starved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -964,6 +966,13 @@ func (x *Reply) GetStalledMs() uint32 {
 		return x.StalledMs
 	}
 	return 0
+}
+
+func (x *Reply) GetStarved() bool {
+	if x != nil {
+		return x.Starved
+	}
+	return false
 }
 
 // DesiredVoters names the sites that should vote, the preferred leader first.
@@ -1257,6 +1266,8 @@ type Heartbeat struct {
 	Lossy  bool   `protobuf:"varint,46,opt,name=lossy,proto3" json:"lossy,omitempty"`
 	// How long the sender's disk has lately taken over a write, if that is slow.
 	DiskMs uint32 `protobuf:"varint,47,opt,name=disk_ms,json=diskMs,proto3" json:"disk_ms,omitempty"`
+	// The sender has lately been short of processor time.
+	Starved bool `protobuf:"varint,70,opt,name=starved,proto3" json:"starved,omitempty"`
 	// The index that the sender has applied.
 	Applied uint64 `protobuf:"varint,48,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The sender is behind its leader, or has no room for more of the log.
@@ -1495,6 +1506,13 @@ func (x *Heartbeat) GetDiskMs() uint32 {
 		return x.DiskMs
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetStarved() bool {
+	if x != nil {
+		return x.Starved
+	}
+	return false
 }
 
 func (x *Heartbeat) GetApplied() uint64 {
@@ -2865,7 +2883,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06credit\x18\x0f \x01(\x04R\x06credit\x12\x18\n" +
 	"\apatient\x18\x10 \x01(\bR\apatient\x12\x18\n" +
 	"\apadding\x18\x11 \x01(\fR\apadding\x12\x14\n" +
-	"\x05vouch\x18( \x01(\bR\x05vouch\"\xee\x04\n" +
+	"\x05vouch\x18( \x01(\bR\x05vouch\"\x88\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x125\n" +
@@ -2887,7 +2905,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04next\x18\x11 \x01(\fR\x04next\x12\x17\n" +
 	"\ahold_us\x18( \x01(\x04R\x06holdUs\x12\x1d\n" +
 	"\n" +
-	"stalled_ms\x18) \x01(\rR\tstalledMs\"V\n" +
+	"stalled_ms\x18) \x01(\rR\tstalledMs\x12\x18\n" +
+	"\astarved\x18F \x01(\bR\astarved\"V\n" +
 	"\aOutcome\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x01\x12\b\n" +
@@ -2929,7 +2948,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"beyondLink\x12\x18\n" +
 	"\ajoining\x18\x06 \x01(\bR\ajoining\x12\x18\n" +
 	"\alagging\x18\a \x01(\bR\alagging\x12\x1c\n" +
-	"\texhausted\x18\b \x01(\bR\texhausted\"\xca\a\n" +
+	"\texhausted\x18\b \x01(\bR\texhausted\"\xe4\a\n" +
 	"\tHeartbeat\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2963,6 +2982,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06number\x18- \x01(\x04R\x06number\x12\x14\n" +
 	"\x05lossy\x18. \x01(\bR\x05lossy\x12\x17\n" +
 	"\adisk_ms\x18/ \x01(\rR\x06diskMs\x12\x18\n" +
+	"\astarved\x18F \x01(\bR\astarved\x12\x18\n" +
 	"\aapplied\x180 \x01(\x04R\aapplied\x12\x18\n" +
 	"\alagging\x181 \x01(\bR\alagging\x12/\n" +
 	"\ahistory\x183 \x01(\v2\x15.kestrel.wire.HistoryR\ahistory\x12\x18\n" +

@@ -44,8 +44,10 @@ type RenewalMessage struct {
 	// From a region's first relay to the others: it has just sent its digests.
 	Beat bool `protobuf:"varint,10,opt,name=beat,proto3" json:"beat,omitempty"`
 	// In a relay's answer: no cell's majority has answered its last digests, or some cell's just has.
-	Stranded      bool `protobuf:"varint,13,opt,name=stranded,proto3" json:"stranded,omitempty"`
-	Served        bool `protobuf:"varint,14,opt,name=served,proto3" json:"served,omitempty"`
+	Stranded bool `protobuf:"varint,13,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	Served   bool `protobuf:"varint,14,opt,name=served,proto3" json:"served,omitempty"`
+	// Most of the relay's cells are short of processor time, so another relay would do no better.
+	Starved       bool `protobuf:"varint,70,opt,name=starved,proto3" json:"starved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +169,13 @@ func (x *RenewalMessage) GetStranded() bool {
 func (x *RenewalMessage) GetServed() bool {
 	if x != nil {
 		return x.Served
+	}
+	return false
+}
+
+func (x *RenewalMessage) GetStarved() bool {
+	if x != nil {
+		return x.Starved
 	}
 	return false
 }
@@ -737,10 +746,12 @@ type DigestAck struct {
 	// An echo says only that the renewal arrived, and vouches for nothing.
 	Echoes []bool `protobuf:"varint,12,rep,packed,name=echoes,proto3" json:"echoes,omitempty"`
 	// Zero says that the session is not attached as of the applied index.
-	Attachments   []uint64      `protobuf:"varint,8,rep,packed,name=attachments,proto3" json:"attachments,omitempty"`
-	Newest        []uint64      `protobuf:"varint,9,rep,packed,name=newest,proto3" json:"newest,omitempty"`
-	Barriers      []uint64      `protobuf:"varint,10,rep,packed,name=barriers,proto3" json:"barriers,omitempty"`
-	Answers       []*RollAnswer `protobuf:"bytes,11,rep,name=answers,proto3" json:"answers,omitempty"`
+	Attachments []uint64      `protobuf:"varint,8,rep,packed,name=attachments,proto3" json:"attachments,omitempty"`
+	Newest      []uint64      `protobuf:"varint,9,rep,packed,name=newest,proto3" json:"newest,omitempty"`
+	Barriers    []uint64      `protobuf:"varint,10,rep,packed,name=barriers,proto3" json:"barriers,omitempty"`
+	Answers     []*RollAnswer `protobuf:"bytes,11,rep,name=answers,proto3" json:"answers,omitempty"`
+	// The voter or its leader is short of processor time.
+	Starved       bool `protobuf:"varint,70,opt,name=starved,proto3" json:"starved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -857,6 +868,13 @@ func (x *DigestAck) GetAnswers() []*RollAnswer {
 		return x.Answers
 	}
 	return nil
+}
+
+func (x *DigestAck) GetStarved() bool {
+	if x != nil {
+		return x.Starved
+	}
+	return false
 }
 
 // Confirmation is what a majority of one cell said of one session.
@@ -1083,7 +1101,7 @@ var File_wire_liveness_proto protoreflect.FileDescriptor
 
 const file_wire_liveness_proto_rawDesc = "" +
 	"\n" +
-	"\x13wire/liveness.proto\x12\fkestrel.wire\"\xf2\x03\n" +
+	"\x13wire/liveness.proto\x12\fkestrel.wire\"\x8c\x04\n" +
 	"\x0eRenewalMessage\x121\n" +
 	"\brenewals\x18\x01 \x03(\v2\x15.kestrel.wire.RenewalR\brenewals\x12\x18\n" +
 	"\acollect\x18\v \x01(\bR\acollect\x120\n" +
@@ -1099,7 +1117,8 @@ const file_wire_liveness_proto_rawDesc = "" +
 	"\x04beat\x18\n" +
 	" \x01(\bR\x04beat\x12\x1a\n" +
 	"\bstranded\x18\r \x01(\bR\bstranded\x12\x16\n" +
-	"\x06served\x18\x0e \x01(\bR\x06servedJ\x04\b\b\x10\t\"\xd7\x01\n" +
+	"\x06served\x18\x0e \x01(\bR\x06served\x12\x18\n" +
+	"\astarved\x18F \x01(\bR\astarvedJ\x04\b\b\x10\t\"\xd7\x01\n" +
 	"\aRenewal\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -1145,7 +1164,7 @@ const file_wire_liveness_proto_rawDesc = "" +
 	"RollAnswer\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x06R\x04call\x12\x16\n" +
 	"\x06except\x18\x02 \x01(\fR\x06except\x12\x18\n" +
-	"\aunknown\x18\x03 \x01(\bR\aunknown\"\xdb\x02\n" +
+	"\aunknown\x18\x03 \x01(\bR\aunknown\"\xf5\x02\n" +
 	"\tDigestAck\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\x04R\x04view\x12\x16\n" +
@@ -1159,7 +1178,8 @@ const file_wire_liveness_proto_rawDesc = "" +
 	"\x06newest\x18\t \x03(\x04R\x06newest\x12\x1a\n" +
 	"\bbarriers\x18\n" +
 	" \x03(\x04R\bbarriers\x122\n" +
-	"\aanswers\x18\v \x03(\v2\x18.kestrel.wire.RollAnswerR\aanswers\"\xdd\x01\n" +
+	"\aanswers\x18\v \x03(\v2\x18.kestrel.wire.RollAnswerR\aanswers\x12\x18\n" +
+	"\astarved\x18F \x01(\bR\astarved\"\xdd\x01\n" +
 	"\fConfirmation\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x1e\n" +

@@ -48,6 +48,7 @@ func (c *Cell) Hear(now time.Duration, from string, digest *wire.Digest) {
 	if w.seated {
 		w.voter.SetTime(now, w.inTouch)
 		w.voter.Strand(w.cutFromLeader)
+		ack.Starved = w.voter.CellStarved()
 		outdated := w.cutFromLeader && digest.MembersIndex > w.membersIndex
 		w.voter.Hear(c.Geography.RegionOf(from), digest, w.vouching && !outdated, ack, func(part *wire.DigestAck) { w.acks.ToNode(from, &wire.RenewalMessage{Ack: part}) })
 	}
@@ -88,6 +89,8 @@ func (c *Cell) brief() {
 		c.shifted = shifted
 		w.voter.Restart()
 	}
+	c.Starved = w.voter.Starved()
+	w.voter.SetBurden(liveness.Burden{LeaderStarved: c.LeaderStarved(), DisksSlow: c.DisksSlow()})
 	if c.Commits() {
 		c.committingAt = c.now
 	} else if c.now-c.committingAt > replica.HeardFor {

@@ -21,11 +21,19 @@ type candidate struct {
 	strikes patience.Patience
 	// strandedAt is when it last said that no cell answers it, and servedAt that one does.
 	strandedAt, servedAt time.Duration
+	// starvedAt is when it last said that most of its cells are short of processor time.
+	starvedAt time.Duration
+}
+
+func newCandidate() *candidate {
+	return &candidate{askedAt: Never, strandedAt: longAgo, servedAt: longAgo, starvedAt: longAgo}
 }
 
 func (c *candidate) stranded(now time.Duration) bool {
 	return c.strandedAt > c.servedAt && now-c.strandedAt < lateFor
 }
+
+func (c *candidate) starved(now time.Duration) bool { return now-c.starvedAt < starvedFor }
 
 // slowness is how much later than usual it may well answer. One late answer may have been a blip.
 func (c *candidate) slowness() time.Duration {
@@ -37,7 +45,7 @@ func (c *choice) candidate(site string) *candidate {
 		c.known = map[string]*candidate{}
 	}
 	if c.known[site] == nil {
-		c.known[site] = &candidate{askedAt: Never, strandedAt: longAgo, servedAt: longAgo}
+		c.known[site] = newCandidate()
 	}
 	return c.known[site]
 }
@@ -51,18 +59,18 @@ func (c *choice) setTime(now time.Duration) {
 
 // pick returns the candidates up to the best one that answers, or if late the second best. The silent
 // ones go on being asked, so each is back in use as soon as it answers. Nothing is gained by turning
-// from one that is slow to another.
+// from one that is slow to another, or from one whose cells are starved.
 func (c *choice) pick(now time.Duration, candidates []string, late bool) []string {
 	c.setTime(now)
 	for i, site := range candidates[:max(len(candidates)-1, 0)] {
-		slowness := c.slowness(candidates[i:])
-		if now-c.candidate(site).askedAt > period/2+slowness {
+		if asked := c.candidate(site); now-asked.askedAt > period/2+asked.slowness() {
 			continue
 		}
-		if answering := c.candidate(site); answering.stranded(now) && answering.slowness() == 0 {
+		answering := c.candidate(site)
+		if answering.stranded(now) && answering.slowness() == 0 {
 			return c.goRound(now, candidates, i)
 		}
-		if !late || c.candidate(candidates[i+1]).slowness() > 0 {
+		if !late || answering.starved(now) || c.candidate(candidates[i+1]).slowness() > 0 {
 			return candidates[:i+1]
 		}
 		late = false
@@ -103,8 +111,14 @@ func (c *choice) asked(now time.Duration, site string) {
 // answered takes an answer from a relay or a collector.
 func (c *choice) answered(now time.Duration, site string, answer *wire.RenewalMessage) {
 	c.heard(now, site)
-	switch known := c.known[site]; {
-	case known == nil:
+	known := c.known[site]
+	if known == nil {
+		return
+	}
+	if answer.Starved {
+		known.starvedAt = now
+	}
+	switch {
 	case answer.Stranded:
 		known.strandedAt = now
 	case answer.Served:

@@ -29,6 +29,8 @@ type Collector struct {
 	// passedAt is the time of the last pass, and paced is set once an answer to it has set the beat.
 	passedAt time.Duration
 	paced    bool
+	// starvedAt is when a relay last said that its cells are, which the sites are told in turn.
+	starvedAt time.Duration
 	// wakeAt is what Advance last returned.
 	wakeAt time.Duration
 }
@@ -59,7 +61,7 @@ func NewCollector(network Network, roster group.Roster, layout func() *relays.La
 	return &Collector{
 		network: network, roster: roster, layout: layout,
 		sessions: map[uint64][]origin{}, sites: map[string]*served{},
-		passAt: Never, answerAt: Never, wakeAt: Never, passedAt: longAgo,
+		passAt: Never, answerAt: Never, wakeAt: Never, passedAt: longAgo, starvedAt: longAgo,
 	}
 }
 
@@ -91,7 +93,9 @@ func (c *Collector) Collect(now time.Duration, from string, renewals []*wire.Ren
 
 // Distribute takes a relay's answer.
 func (c *Collector) Distribute(now time.Duration, from string, message *wire.RenewalMessage) {
-	c.relays.answered(now, from, message)
+	if c.relays.answered(now, from, message); message.Starved {
+		c.starvedAt = now
+	}
 	if !c.paced && message.WaitUs > 0 {
 		c.paced = true
 		c.beat.precede(c.passedAt, message.WaitUs)
@@ -160,7 +164,7 @@ func (c *Collector) answer(now time.Duration) {
 			c.answerAt = min(c.answerAt, site.answerAt)
 			return false
 		}
-		site.answer.WaitUs = site.waitUs
+		site.answer.WaitUs, site.answer.Starved = site.waitUs, now-c.starvedAt < starvedFor
 		sendAnswer(c.network, site.name, site.answer)
 		site.answer, site.awaited = nil, site.awaited[:0]
 		return true

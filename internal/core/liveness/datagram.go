@@ -120,7 +120,7 @@ func join(older, newer *wire.Renewal) *wire.Renewal {
 func sendAnswer(network Network, site string, whole *wire.RenewalMessage) {
 	part := &wire.RenewalMessage{
 		FromRelay: true, Collected: whole.Collected, UnknownCells: whole.UnknownCells, WaitUs: whole.WaitUs,
-		Stranded: whole.Stranded, Served: whole.Served,
+		Stranded: whole.Stranded, Served: whole.Served, Starved: whole.Starved,
 	}
 	out := datagram{size: part.SizeVT(), send: func() {
 		network.ToNode(site, part)

@@ -207,30 +207,42 @@ func TestAFleetThatIsShortOfTimeEvictsNobody(t *testing.T) {
 	}
 }
 
-// The ages are those of a controller's newest confirmed renewal as it gets a newer one.
+// oldestInBlips is the greatest age of a controller's newest confirmed renewal as it gets a newer one.
+func oldestInBlips(fleet *renewalsim.Fleet, phases int) (oldest time.Duration) {
+	sentAt, confirmedAt := map[pair]time.Duration{}, map[pair]time.Duration{}
+	fleet.Renewed = func(session, sequence uint64) { sentAt[pair{session, sequence}] = fleet.Now }
+	fleet.Confirmed = func(c *wire.Confirmation) {
+		if key := (pair{c.Session, c.Cell}); fleet.Now > settled {
+			oldest = max(oldest, fleet.Now-confirmedAt[key])
+		}
+		confirmedAt[pair{c.Session, c.Cell}] = sentAt[pair{c.Session, c.Sequence}]
+	}
+	fleet.Run(settled)
+	for phase := range phases {
+		for _, cut := range []*bool{&fleet.Split, &fleet.Site(phase%3, 7).Cut} {
+			*cut = true
+			fleet.Run(time.Second)
+			*cut = false
+			fleet.Run(4*time.Second + limits.RenewalPeriod/40)
+		}
+	}
+	return oldest
+}
+
 func TestABlipAtAnyMomentCausesNoDoubt(t *testing.T) {
 	for _, sites := range []int{10, 70} {
-		fleet := renewalsim.New(renewalsim.Shape{Sites: sites, Cells: 1, Holds: true})
-		sentAt, confirmedAt, oldest := map[pair]time.Duration{}, map[pair]time.Duration{}, time.Duration(0)
-		fleet.Renewed = func(session, sequence uint64) { sentAt[pair{session, sequence}] = fleet.Now }
-		fleet.Confirmed = func(c *wire.Confirmation) {
-			if key := (pair{c.Session, c.Cell}); fleet.Now > settled {
-				oldest = max(oldest, fleet.Now-confirmedAt[key])
-			}
-			confirmedAt[pair{c.Session, c.Cell}] = sentAt[pair{c.Session, c.Sequence}]
-		}
-		fleet.Run(settled)
-		for phase := range 20 {
-			for _, cut := range []*bool{&fleet.Split, &fleet.Site(phase%3, 7).Cut} {
-				*cut = true
-				fleet.Run(time.Second)
-				*cut = false
-				fleet.Run(4*time.Second + limits.RenewalPeriod/40)
-			}
-		}
+		oldest := oldestInBlips(renewalsim.New(renewalsim.Shape{Sites: sites, Cells: 1, Holds: true}), 20)
 		require.Greater(t, oldest, time.Second)
 		require.Less(t, oldest, limits.DefaultTTL*31/32, "%d sites", sites)
 	}
+}
+
+// These are the blips drill's links, in the region whose nearest neighbour is farthest.
+func TestBlipsOnLongLossyLinksCauseNoDoubt(t *testing.T) {
+	shape := renewalsim.Shape{Sites: 10, Cells: 1, Holds: true, RoundTrip: 110 * time.Millisecond, Jitter: 20 * time.Millisecond, Loss: 0.01}
+	oldest := oldestInBlips(renewalsim.New(shape), 80)
+	t.Log(oldest)
+	require.Less(t, oldest, limits.DefaultTTL*31/32)
 }
 
 // BenchmarkScatteredFleet is one second of a fleet's renewals.

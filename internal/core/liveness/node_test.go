@@ -154,7 +154,7 @@ func TestUnconfirmedOwnerGoesDirectAndThenIsUnproven(t *testing.T) {
 }
 
 func TestAnswersThatComeTooLateProveNothing(t *testing.T) {
-	for behind, proven := range map[uint64]bool{2: true, 6: true, 7: false, 10: false, 60: false} {
+	for behind, proven := range map[uint64]bool{2: true, 7: true, 8: false, 10: false, 60: false} {
 		n := following(true)
 		for n.renew(int(behind)); n.sequence < 100; n.renew(1) {
 			n.echoed(n.sequence - behind)

@@ -84,8 +84,12 @@ func TestSilencesThatEndBuyPatience(t *testing.T) {
 		},
 		"one stumble":   {func(c *crowd) { c.stumble(2) }, [2]time.Duration{2 * ttl, mostSilence}, [2]time.Duration{early, early}},
 		"many stumbles": {func(c *crowd) { c.stumble(firstRegion[1:]...) }, [2]time.Duration{2 * ttl, mostSilence}, [2]time.Duration{ttl + time.Second, mostSilence}},
-		"another region's": {
-			func(c *crowd) { c.stumble(9, 10, 11, 12, 13, 14, 15, 16) }, [2]time.Duration{2 * ttl, mostSilence}, [2]time.Duration{early, early},
+		"some of another region's": {
+			func(c *crowd) { c.stumble(9, 10, 11, 12) }, [2]time.Duration{2 * ttl, mostSilence}, [2]time.Duration{early, early},
+		},
+		"most of the others'": {
+			func(c *crowd) { c.stumble(9, 10, 11, 12, 13, 14, 15, 16); c.Report() },
+			[2]time.Duration{2 * ttl, mostSilence}, [2]time.Duration{ttl + time.Second, ttl + mostRegionPatience},
 		},
 		"stumbles a while ago": {
 			func(c *crowd) { c.stumble(firstRegion[1:]...); c.run(2*mostSilence, allBut()) }, [2]time.Duration{ttl, ttl}, [2]time.Duration{early, early},
@@ -157,7 +161,7 @@ func TestNobodyTurnsFromOneSlowRelayToAnother(t *testing.T) {
 		}
 		require.Len(t, c.pick(now, candidates, true), asked, "%d slow", slow)
 		c.asked(now, "r1")
-		require.Len(t, c.pick(now+period, candidates, false), asked, "%d slow", slow)
+		require.Len(t, c.pick(now+period, candidates, false), 1, "%d slow", slow)
 		require.Len(t, c.pick(now+directAfter, candidates, false), 2, "a long silence is never excused")
 	}
 }
@@ -200,11 +204,12 @@ func TestNobodyThatIsHeardIsReportedWhileTheWholeFleetIsTooSlow(t *testing.T) {
 		unprovenUpTo   uint64
 		silent, spared bool
 	}{
-		"a late voter, and trouble in both regions": {overdue: maxStep, unprovenUpTo: 13, spared: true},
-		"half of the others doing well":             {overdue: maxStep, unprovenUpTo: 12},
-		"a punctual voter":                          {unprovenUpTo: 16},
-		"trouble in one region":                     {overdue: maxStep, unprovenUpTo: 8},
-		"a silent session":                          {overdue: maxStep, unprovenUpTo: 16, silent: true},
+		"a late voter, and trouble everywhere": {overdue: maxStep, unprovenUpTo: 16, spared: true},
+		"a few doing well":                     {overdue: maxStep, unprovenUpTo: 13},
+		"half of the others doing well":        {overdue: maxStep, unprovenUpTo: 12},
+		"a punctual voter":                     {unprovenUpTo: 16},
+		"trouble in one region":                {overdue: maxStep, unprovenUpTo: 8},
+		"a silent session":                     {overdue: maxStep, unprovenUpTo: 16, silent: true},
 	} {
 		c, reported := startCrowd(ttl), false
 		for range (limits.MaximumTTL + period) / period {

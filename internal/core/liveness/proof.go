@@ -9,15 +9,13 @@ import (
 // census counts sessions.
 type census struct {
 	named int
-	// unproven are still heard.
-	unproven int
-	// late are slow, or have lately been later than usual.
-	late int
+	// late are heard and unproven, or have lately been later than usual. slow leaves out those that are only cut off.
+	late, slow int
 }
 
-// countSessions takes each region's census, and finds the session that has been proven for longest.
+// countSessions takes each region's census, and finds the sessions that have done well for longest.
 func (v *Voter) countSessions() {
-	v.provenSince = Never
+	v.provenSince, v.reachedSince = Never, Never
 	for _, r := range v.regions {
 		r.census = census{}
 	}
@@ -26,12 +24,17 @@ func (v *Voter) countSessions() {
 			continue
 		}
 		c, heard := &t.region.census, v.now-max(t.heardAt, t.distrustedAt) < forgetAfter
-		if c.named++; heard && t.slow || v.now-t.lateAt < mostSilence {
+		stumbled := v.now-t.lateAt < mostSilence
+		if c.named++; stumbled || heard && t.unproven {
 			c.late++
 		}
-		if heard && t.unproven {
-			c.unproven++
-		} else if heard && t.trusted {
+		if stumbled || heard && t.slow {
+			c.slow++
+		}
+		if heard && t.reaches() {
+			v.reachedSince = min(v.reachedSince, t.reachedSince)
+		}
+		if heard && t.trusted && !t.unproven {
 			v.provenSince = min(v.provenSince, t.provenSince)
 		}
 	}
@@ -41,16 +44,22 @@ func (v *Voter) countSessions() {
 func (v *Voter) elsewhere(besides *region) (sum census) {
 	for _, r := range v.regions {
 		if r != besides {
-			sum = census{sum.named + r.named, sum.unproven + r.unproven, sum.late + r.late}
+			sum = census{sum.named + r.named, sum.late + r.late, sum.slow + r.slow}
 		}
 	}
 	return sum
 }
 
+// reaches reports whether the session's newest renewal says that it gets answers and writes through, in time or not.
+func (t *timer) reaches() bool { return t.slow || t.trusted && !t.unproven }
+
 func (t *timer) prove(at time.Duration) { t.provenAt, t.blips = max(t.provenAt, at), 0 }
 
 // weigh notes what a renewal shows of its session's way to the cell.
 func (v *Voter) weigh(t *timer, renewal row) {
+	if !t.reaches() {
+		t.reachedSince = v.clock
+	}
 	if !renewal.weak && renewal.sequence >= t.sequence && !v.mayBeStale(t) {
 		if t.unproven || !t.trusted {
 			t.provenSince = v.clock
@@ -71,20 +80,21 @@ func (v *Voter) weigh(t *timer, renewal row) {
 
 // excusedUntil is the time up to which a session's want of proof is the fleet's fault and not its own, or longAgo.
 //
-// While lateness is common, a slow session's time runs only as long as some other stays proven: until then
-// no heir would do better. One that is cut off is excused only by a starved voter, along with most others.
+// A slow session still reaches the cell, so no promise hurries its end. It is kept while the cell is overloaded, and
+// while lateness is common and no other session stays proven. One that is cut off must go in time for the bound on
+// a failover. So a burden only stops its clock while no heir could take over: there is no leader, or none reaches it.
 func (v *Voter) excusedUntil(t *timer) time.Duration {
-	others, starved := v.elsewhere(t.region), v.lateness.allowance() > 0
-	common := starved || others.late > 0 && others.late*commonShare >= others.named
+	others, starved := v.elsewhere(t.region), v.CellStarved()
+	burdened := starved || v.burden.DisksSlow
 	switch {
 	case t.TTL > LongTTL && !t.Idle, v.mayBeStale(t):
 		// A long TTL takes all the time that a failover has, and at first its cut way passes for a slow one.
 		return longAgo
-	case starved && others.unproven >= leastCrowd && 2*others.unproven > others.named:
-		return v.clock
-	case !t.slow || !common:
+	case !t.slow && burdened:
+		return min(v.clock, max(v.reachedSince, v.ledSince))
+	case !t.slow, !burdened && (others.slow == 0 || others.slow*commonShare < others.named):
 		return longAgo
-	case t.Idle:
+	case t.Idle, v.burden.DisksSlow, starved && others.late >= leastCrowd && others.late*commonShare >= others.named:
 		return v.clock
 	}
 	return min(v.clock, v.provenSince)

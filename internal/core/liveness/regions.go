@@ -67,5 +67,10 @@ func (v *Voter) patienceWithRegion(t *timer) time.Duration {
 	if t.Idle || t.region == nil || t.region.named < leastCrowd {
 		return max(v.patienceWith(t), v.lateness.allowance())
 	}
-	return max(min(t.region.whole.Extra(), mostSilence-t.TTL), v.lateness.allowance())
+	extra := t.region.whole.Extra()
+	if others := v.elsewhere(t.region); v.CellStarved() || others.slow >= leastCrowd && 2*others.slow > others.named {
+		// One starved relay silences a region as well as a disaster does.
+		extra = max(extra, min(v.patienceWith(t), mostRegionPatience))
+	}
+	return max(min(extra, mostSilence-t.TTL), v.lateness.allowance())
 }

@@ -30,6 +30,9 @@ type Relay struct {
 	// unanswered counts the beats since any cell's majority answered, and served says that one has since the relay was idle.
 	unanswered int
 	served     bool
+	// beats counts them all. At the last, starved said whether most cells were.
+	beats   uint64
+	starved bool
 	// fresh holds the renewals that the next Advance notes and answers, and overdue those that it answers again.
 	fresh, overdue bySite
 }
@@ -74,6 +77,15 @@ type relayedCell struct {
 	// A majority had last answered at answeredAt, and answering are the voters that have since.
 	answeredAt time.Duration
 	answering  []string
+	// starvedAt is when a voter last said that the cell is short of processor time.
+	starvedAt time.Duration
+}
+
+func (c *relayedCell) starved(now time.Duration) bool { return now-c.starvedAt < starvedFor }
+
+// rests reports whether the cell goes without a digest at a beat. The cells take turns.
+func (c *relayedCell) rests(now time.Duration, beat uint64) bool {
+	return c.starved(now) && (beat+uint64(c.id))%2 == 0 && now-c.sentAt < 3*period/2
 }
 
 type relayed struct {
@@ -93,6 +105,9 @@ func (e *relayed) due(now time.Duration) bool { return now-e.seenAt <= rideFor }
 
 // earlyAt is when the cell's digests are due regardless of the beat.
 func (c *relayedCell) earlyAt() time.Duration {
+	if c.starved(c.sentAt) {
+		return Never
+	}
 	if c.hurried {
 		return c.sentAt + 2*repeatGap
 	}
@@ -147,6 +162,9 @@ func (r *Relay) majorityAnswered(now time.Duration, cell *relayedCell) {
 
 // take takes a voter's answer, and reports whether that makes a majority.
 func (c *relayedCell) take(now time.Duration, voter string, ack *wire.DigestAck) bool {
+	if ack.Starved {
+		c.starvedAt = now
+	}
 	for i, session := range ack.Sessions {
 		if entry := c.sessions[session]; entry != nil {
 			entry.add(voter, ack, listed(ack, i))
@@ -170,7 +188,7 @@ func (r *Relay) Owes() bool { return len(r.fresh.sites)+len(r.overdue.sites) > 0
 // answer tells a site what the voters have said of the sessions that it renews.
 func (r *Relay) answer(now time.Duration, site string, renewals renewals, waitUs uint32) {
 	stranded := r.unanswered >= strandedBeats
-	answer := wire.RenewalMessage{WaitUs: waitUs, Stranded: stranded, Served: r.served && !stranded}
+	answer := wire.RenewalMessage{WaitUs: waitUs, Stranded: stranded, Served: r.served && !stranded, Starved: r.starved}
 	for _, renewal := range renewals {
 		var entries [blockCells]*relayed
 		var known standings
@@ -221,7 +239,7 @@ func (r *Relay) cell(now time.Duration, id group.ID) *relayedCell {
 			r.flushAt, r.unanswered, r.served = r.beat.next(now), 0, false
 		}
 		voters, _ := r.roster.Voters(id)
-		cell = &relayedCell{id: id, sessions: map[uint64]*relayed{}, unknown: len(voters) == 0, sentAt: longAgo, answeredAt: longAgo}
+		cell = &relayedCell{id: id, sessions: map[uint64]*relayed{}, unknown: len(voters) == 0, sentAt: longAgo, answeredAt: longAgo, starvedAt: longAgo}
 		r.cells[id], r.order = cell, append(r.order, cell)
 	}
 	return cell
@@ -262,10 +280,15 @@ func (r *Relay) flush(now time.Duration) {
 	if r.earlyAt = Never; onBeat {
 		r.flushAt = r.beat.following(now)
 		r.unanswered++
+		r.beats++
 		r.giveBeat(now)
 	}
+	starved := 0
 	r.order = slices.DeleteFunc(r.order, func(cell *relayedCell) bool {
-		if early := now >= cell.earlyAt(); onBeat || early {
+		if cell.starved(now) {
+			starved++
+		}
+		if early := now >= cell.earlyAt(); onBeat && !cell.rests(now, r.beats) || early {
 			if cell.awaited = cell.awaited || early; onBeat {
 				cell.unanswered++
 			}
@@ -278,6 +301,7 @@ func (r *Relay) flush(now time.Duration) {
 		r.earlyAt = min(r.earlyAt, cell.earlyAt())
 		return false
 	})
+	r.starved = 2*starved > len(r.order)
 }
 
 func (r *Relay) sendDigests(now time.Duration, cell *relayedCell) {

@@ -98,12 +98,13 @@ func (s *renewed) block(block uint64) ([]*followed, uint64) {
 	return s.cells[first:end], known.hash()
 }
 
-// proof says whether a renewal with a cell is unproven, and whether that is for lateness alone.
-func (s *renewed) proof(now time.Duration, f *followed, way Way) (unproven, slow bool) {
+// proof says whether a renewal with a cell is unproven, and whether that is for lateness alone. While the
+// relay answers that its cells are starved, their silence is.
+func (s *renewed) proof(now time.Duration, f *followed, way Way, starved bool) (unproven, slow bool) {
 	// What a long TTL already allows for comes off the wait, so the two fit in the bound on a failover.
 	patience := max(min(unprovenAfter, mostSilence-s.ttl), directAfter)
 	untimely := f.waited(now) > patience || now-f.answeredAt > s.ttl+patience
-	if way = max(way.For(s.ttl), s.wayTo(f)); way == WayCut || untimely && now-f.heardAt > unprovenAfter {
+	if way = max(way.For(s.ttl), s.wayTo(f)); way == WayCut || untimely && now-f.heardAt > unprovenAfter && !starved {
 		return true, false
 	}
 	slow = untimely || way == WaySlow
@@ -116,8 +117,9 @@ type directRenewal struct {
 	row row
 }
 
-// renewals appends what goes to the relays, and what should go to voters directly.
-func (s *renewed) renewals(now time.Duration, id uint64, ways map[group.ID]Way, renewals []*wire.Renewal, direct []directRenewal) ([]*wire.Renewal, []directRenewal) {
+// renewals appends what goes to the relays, and what should go to voters directly. What the first relay's
+// slowness accounts for calls for no second one.
+func (s *renewed) renewals(now time.Duration, id uint64, ways map[group.ID]Way, relay *candidate, renewals []*wire.Renewal, direct []directRenewal) ([]*wire.Renewal, []directRenewal) {
 	for rest := s.cells; len(rest) > 0; {
 		block := uint64(rest[0].cell) / blockCells
 		cells, known := s.block(block)
@@ -125,7 +127,7 @@ func (s *renewed) renewals(now time.Duration, id uint64, ways map[group.ID]Way, 
 		for _, f := range cells {
 			f.askedAt = min(f.askedAt, now)
 			waited := f.waited(now)
-			unproven, slow := s.proof(now, f, ways[f.cell])
+			unproven, slow := s.proof(now, f, ways[f.cell], relay.starved(now))
 			if renewal.Cells |= bitOf(f.cell); unproven {
 				renewal.Unproven |= bitOf(f.cell)
 			}
@@ -134,11 +136,13 @@ func (s *renewed) renewals(now time.Duration, id uint64, ways map[group.ID]Way, 
 			}
 			// A new cell's first answer may take handshakes, and more ways to it would only take more of them.
 			expected := f.answeredAt != longAgo || waited > firstAnswerTime
-			if expected && waited > lateAfter {
+			if expected && waited > lateAfter+relay.slowness() {
 				f.lateUntil = now + lateFor
 			}
 			renewal.Late = renewal.Late || now < f.lateUntil
-			if expected && f.holds && s.due && waited > directAfter && now-f.directAt >= min(waited-directAfter, mostDirectPause) {
+			// Answers that do come, only late, have met a queue, and more datagrams would lengthen it.
+			silent := waited > directAfter && now-f.heardAt > directAfter
+			if expected && f.holds && s.due && silent && now-f.directAt >= min(waited-directAfter, mostDirectPause) {
 				direct = append(direct, directRenewal{f, row{session: id, sequence: s.sequence, weak: unproven, slow: slow}})
 			}
 		}

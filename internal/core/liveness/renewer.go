@@ -153,7 +153,7 @@ func (r *Renewer) Advance(now time.Duration) time.Duration {
 	for _, id := range slices.Sorted(maps.Keys(r.sessions)) {
 		s := r.sessions[id]
 		if s.due || repeats && now-s.newest().at < gapAfter {
-			renewals, direct = s.renewals(now, id, r.ways, renewals, direct)
+			renewals, direct = s.renewals(now, id, r.ways, r.firstRelay(), renewals, direct)
 		}
 		s.due = false
 	}
@@ -165,12 +165,25 @@ func (r *Renewer) Advance(now time.Duration) time.Duration {
 	return r.sendAt()
 }
 
+// firstRelay is what the site knows of the relay or collector that it would rather use.
+func (r *Renewer) firstRelay() *candidate {
+	if len(r.candidates) == 0 {
+		return newCandidate()
+	}
+	return r.relays.candidate(r.candidates[0])
+}
+
 // sendDirectly goes round the relays, to the few cells that have gone longest without. If the cause is a
-// region's want of processor time, all its sites would do so at once, so beside a slow relay it is rationed.
+// region's want of processor time, all its sites would do so at once, so beside a slow relay or starved
+// cells it is rationed, and waits until no relay answers or the cell has long been silent.
 func (r *Renewer) sendDirectly(now time.Duration, direct []directRenewal) {
+	relay := r.firstRelay()
+	slow := relay.slowness() > 0 || relay.starved(now)
+	if slow && now-r.silentSince < directAfter+relay.slowness() {
+		direct = slices.DeleteFunc(direct, func(d directRenewal) bool { return now-d.heardAt < unprovenAfter })
+	}
 	slices.SortStableFunc(direct, func(a, b directRenewal) int { return cmp.Compare(a.directAt, b.directAt) })
 	var cells []group.ID
-	slow := len(direct) > 0 && len(r.candidates) > 0 && r.relays.candidate(r.candidates[0]).slowness() > 0
 	rows := map[group.ID][]row{}
 	for _, d := range direct {
 		if rows[d.cell] == nil && len(cells) < maxDirectCells && (!slow || r.haste.take(now)) {

@@ -21,7 +21,12 @@ func (v *Voter) reportAt(t *timer) time.Duration {
 		most = mostUnproven
 	}
 	spare := max(min(limits.MaximumTTL-t.TTL, t.provenAt+most-t.deadline), 0)
-	together := min(v.patienceWithRegion(t), spare)
+	together := v.patienceWithRegion(t)
+	if !t.unproven {
+		// A TTL below the default ends belief sooner. The silences that a healthy fleet has are no shorter for that.
+		together = max(together, limits.DefaultTTL-t.TTL)
+	}
+	together = min(together, spare)
 	at := t.deadline + min(max(together, v.patienceWith(t)), spare) - t.hold()/2
 	if t.region != nil {
 		at = min(at, max(t.deadline, t.region.heardAt+t.TTL)+together-t.hold())

@@ -58,6 +58,9 @@ const (
 	// Collectors and relays pass on so many late renewals at once, and then one in each hasteEvery.
 	hasteBurst, hasteEvery = 4, time.Second
 
+	// A cell that says it is short of processor time gets a digest at every other beat, until it has not said so for starvedFor.
+	starvedFor = 3 * time.Second
+
 	// A renewal rides in every digest for this long, so one lost digest loses nothing.
 	rideFor = 9 * period / 4
 	// A voter that has not answered a roll for this long is sent it with every call. That is less

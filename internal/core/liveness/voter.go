@@ -25,14 +25,15 @@ type Voter struct {
 	uncounted time.Duration
 	// noticeLag is how long it takes the voter to notice that it has lost touch.
 	noticeLag time.Duration
-	// leaderlessAt is when the cell last had no leader.
-	leaderlessAt time.Duration
+	// leaderlessAt is when the cell last had no leader, and ledSince the same on the voter's clock.
+	leaderlessAt, ledSince time.Duration
 	// known is the applied index at which the voter started; sessions from before it get grace.
 	known    uint64
 	lateness lateness
+	burden   Burden
 	regions  map[string]*region
-	// provenSince is the earliest of the sessions that were proven at the last report, or Never.
-	provenSince time.Duration
+	// provenSince and reachedSince are the earliest of the sessions that were so at the last report, or Never.
+	provenSince, reachedSince time.Duration
 	// sender is the region of the digest being heard.
 	sender   *region
 	stranded bool
@@ -57,8 +58,9 @@ type timer struct {
 	region *region
 	// unproven and slow say that its newest renewal was, and trusted that it was proven or excused.
 	unproven, slow, trusted bool
-	// provenSince is when its last run of proven renewals began, on the voter's clock.
-	provenSince time.Duration
+	// provenSince is when its last run of proven renewals began, on the voter's clock, and reachedSince
+	// that of renewals which were proven or only slow.
+	provenSince, reachedSince time.Duration
 	// lateAt is the real time of its last renewal that was later than is usual for it.
 	lateAt time.Duration
 	// returnedAt is when it was first heard after a silence that left no room for its TTL.
@@ -120,8 +122,20 @@ func (v *Voter) noteBlip() {
 // Overdue tells the voter that it was woken so much later than it had asked to be.
 func (v *Voter) Overdue(by time.Duration) { v.lateness.add(by) }
 
+// Starved reports whether the voter has lately been short of processor time.
+func (v *Voter) Starved() bool { return v.lateness.allowance() > 0 }
+
+// CellStarved reports whether the voter or its leader has.
+func (v *Voter) CellStarved() bool { return v.Starved() || v.burden.LeaderStarved }
+
+// Burden is what, besides the voter's own lateness, makes a cell slow for all its sessions.
+type Burden struct{ LeaderStarved, DisksSlow bool }
+
+// SetBurden tells the voter how its cell fares.
+func (v *Voter) SetBurden(burden Burden) { v.burden = burden }
+
 // Leaderless tells the voter that its cell has no leader that can commit.
-func (v *Voter) Leaderless() { v.leaderlessAt = v.now }
+func (v *Voter) Leaderless() { v.leaderlessAt, v.ledSince = v.now, v.clock }
 
 // Strand says whether the voter is cut off from a leader that works. What it cannot vouch for then stays so,
 // and it does not echo that: the session would count as proven, although its controller is never confirmed.
@@ -272,7 +286,7 @@ func (v *Voter) HeardWithin(session lease.SessionID, period time.Duration) bool 
 // Fit reports whether the session may be given records: it has renewed that recently, and as far as the
 // voter can tell it could act on them. Attaching shows neither.
 func (v *Voter) Fit(session lease.SessionID, period time.Duration) bool {
-	return v.HeardWithin(session, period) && v.timers[session].trusted
+	return v.HeardWithin(session, period) && v.timers[session].trusted && v.timers[session].reaches()
 }
 
 // Excused reports whether the session is fit only because others are late too.

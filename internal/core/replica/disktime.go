@@ -50,6 +50,9 @@ func (r *Replica) quorumDiskTime() time.Duration {
 	return r.diskTime()
 }
 
+// DisksSlow reports whether a majority of the voters takes so long over a write that no writer is answered in good time.
+func (r *Replica) DisksSlow() bool { return r.quorumDiskTime() > stallAfter/2 }
+
 func (r *Replica) slowestDiskTime() time.Duration {
 	return slices.Max(append(r.othersDiskTimes(), r.diskTime()))
 }
@@ -59,4 +62,4 @@ func (r *Replica) overdue(waited, limit time.Duration) bool {
 	return waited > limit && waited > slowerBy*r.quorumDiskTime()
 }
 
-func (r *Replica) stalled() bool { return r.overdue(r.writeAge(), stallAfter) }
+func (r *Replica) stalled() bool { return r.overdue(r.writeAge(), stallAfter+r.ownDelay()) }

@@ -69,11 +69,17 @@ func (r *Replica) Gone(site string) {
 
 // Leading reports whether the replica is the leader and is in touch with a majority.
 func (r *Replica) Leading() bool {
-	if r.role != raft.StateLeader || r.stalled() || r.overdue(r.now-r.steering.progressAt, stuckAfter) {
+	if r.role != raft.StateLeader || r.stalled() || r.stuck() {
 		return false
 	}
 	// Followers that voted a moment ago may not have sent a heartbeat yet.
 	return r.now-r.steering.ledSince < HeardFor || r.inTouch()
+}
+
+// stuck reports whether a leader's log has stood still for too long. One that limps has shown why, and has half the time.
+func (r *Replica) stuck() bool {
+	waited := r.now - r.steering.progressAt
+	return r.overdue(waited, stuckAfter+r.ownDelay()) || waited > stuckAfter/2+r.ownDelay() && r.limps()
 }
 
 // led reports whether the replica leads, or has just heard a leader that has a majority.
@@ -196,7 +202,7 @@ func (r *Replica) blame(leader string) {
 }
 
 // excusedUntil is how long the voters wait for a leader that has lately been slow. If its whole region
-// is silent it has more likely gone, and gets no longer than any other.
+// is silent it has more likely gone, and gets no longer than any other, or if it was starved half as long.
 func (r *Replica) excusedUntil() time.Duration {
 	e, heardAt := &r.election, longAgo
 	if e.patience.Extra() == 0 || r.now < e.blamedUntil {
@@ -210,7 +216,7 @@ func (r *Replica) excusedUntil() time.Duration {
 	if r.sameRegion(r.Site, e.leaderSite) {
 		heardAt = r.now
 	}
-	return min(e.ledAt+e.patience.Extra(), heardAt) + suspectAfter
+	return min(e.ledAt+e.patience.Extra(), heardAt+r.ownDelay()/2) + suspectAfter
 }
 
 // driveElection stands for leader when it is this replica's turn, and returns when to look again.

@@ -17,7 +17,17 @@ type flow struct {
 	provenAt, probedAt time.Duration
 }
 
-func (r *Replica) clogged(p *peer) bool { return p.watched && r.now-p.provenAt > cloggedAfter }
+func (r *Replica) clogged(p *peer) bool {
+	return p.watched && r.now-p.provenAt > cloggedAfter+r.ownDelay()
+}
+
+// ownDelay is how much of a wait may be this replica's own doing, or its leader's.
+func (r *Replica) ownDelay() time.Duration {
+	if r.Starved || r.LeaderStarved() {
+		return starvedPatience
+	}
+	return 0
+}
 
 // Commits reports whether the group has a leader that, as far as this replica knows, can commit.
 func (r *Replica) Commits() bool {
@@ -25,6 +35,12 @@ func (r *Replica) Commits() bool {
 		return !p.heartbeat.Stalling
 	}
 	return r.Leading() && r.stalledFor() < stallingAfter
+}
+
+// LeaderStarved reports whether the last leader that this replica followed said that it was short of processor time.
+func (r *Replica) LeaderStarved() bool {
+	p := r.peer(r.election.leaderSite)
+	return p != nil && p.heartbeat.Starved && r.role != raft.StateLeader
 }
 
 // stalledFor is how long ago a leader last knew that it could commit. Over links that lose most packets

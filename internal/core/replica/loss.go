@@ -11,6 +11,8 @@ const lossWindow = 16
 type loss struct {
 	sent, newest uint64
 	missed       uint16
+	// wasHeavy lasts until few are lost. At 60% many a window has under half missing.
+	wasHeavy bool
 }
 
 func (l *loss) take(number uint64) {
@@ -19,10 +21,11 @@ func (l *loss) take(number uint64) {
 	} else if gap > 0 {
 		l.missed = l.missed<<gap | (1<<gap - 2)
 	}
-	l.newest = number
+	missed := bits.OnesCount16(l.missed)
+	l.newest, l.wasHeavy = number, missed > lossWindow/2 || l.wasHeavy && missed > lossWindow/4
 }
 
-func (l *loss) heavy() bool { return bits.OnesCount16(l.missed) > lossWindow/2 }
+func (l *loss) heavy() bool { return l.wasHeavy }
 
 // limps reports whether a leader's links to every majority lose most packets. It then commits now and
 // then, while the writers beyond those links get nothing through.

@@ -16,7 +16,7 @@ func TestOnlyLastingLossIsHeavy(t *testing.T) {
 		"an outage":    {[]uint64{1, 2, 40, 41}, false},
 		"a restart":    {[]uint64{1, 4, 8, 12, 15, 1}, false},
 		"two in three": {[]uint64{1, 4, 7, 10, 13, 16}, true},
-		"and then not": {[]uint64{1, 4, 7, 10, 13, 16, 17, 18, 19, 20, 21}, false},
+		"and then not": {[]uint64{1, 4, 7, 10, 13, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26}, false},
 	} {
 		var l loss
 		for _, number := range test.numbers {
@@ -24,4 +24,21 @@ func TestOnlyLastingLossIsHeavy(t *testing.T) {
 		}
 		require.Equal(t, test.heavy, l.heavy(), name)
 	}
+}
+
+func TestLossStaysHeavyUntilFewAreLost(t *testing.T) {
+	l, number := loss{}, uint64(0)
+	hear := func(every uint64) {
+		for range lossWindow {
+			number += every
+			l.take(number)
+		}
+	}
+	hear(2)
+	require.False(t, l.heavy())
+	hear(3)
+	hear(2)
+	require.True(t, l.heavy())
+	hear(1)
+	require.False(t, l.heavy())
 }

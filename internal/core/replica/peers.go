@@ -52,8 +52,12 @@ func (r *Replica) addPeer(site string) *peer {
 	return p
 }
 
-// hears takes a resting peer to be there for as long as the leader is.
+// hears takes a resting peer to be there for as long as the leader is. A starved leader reads its heartbeats
+// late, and must not give up for that sooner than its followers would replace it.
 func (r *Replica) hears(p *peer) bool {
+	if r.Starved && r.role == raft.StateLeader {
+		return r.now-p.heardAt < suspectAfter+starvedPatience
+	}
 	return r.now-p.heardAt < HeardFor || p.heartbeat.Content && r.now-p.heardAt < restPeriod+HeardFor && r.now-r.election.ledAt < HeardFor
 }
 
@@ -97,9 +101,14 @@ func (r *Replica) onHeartbeat(from string, heartbeat *wire.Heartbeat) {
 		if from == r.election.leaderSite {
 			r.election.learn(r.now, &p.loss)
 		}
+		if heartbeat.Starved || r.Starved {
+			// Its successor would be starved too, and would first have to shake hands with every site.
+			r.election.patience.Raise(starvedPatience)
+		}
 		r.election.heardLeader(r.now, from)
 	}
-	if heartbeat.Stalling {
+	// A starved leader's connections only seem to be silent.
+	if heartbeat.Stalling && !heartbeat.Starved {
 		r.blame(from)
 	}
 	if heartbeat.PledgedReplica == r.identity.Replica {
@@ -149,9 +158,9 @@ func (r *Replica) heartbeatFor(p *peer) *wire.Heartbeat {
 		Standing: r.mayVote(), Leading: r.Leading(), Led: r.led() || r.redeeming(), InTouch: r.inTouch() && !r.resigned,
 		HearsYou: r.hears(p), HasState: r.remembers(), NamesYou: r.membership.names(p.site), Eager: r.now < r.queries.eagerUntil,
 		Copying: r.snapshots.copying(p.site), Exhausted: r.exhausted(), Applied: r.applied, Lagging: r.lagging(), Shortage: r.footprint.Shortage, DiskMs: uint32(r.diskTime().Milliseconds()),
-		Kept: r.kept(), Trust: r.trust(), Content: r.content(), Stalling: r.role == raft.StateLeader && r.stalledFor() > stallingAfter,
+		Starved: r.Starved, Kept: r.kept(), Trust: r.trust(), Content: r.content(), Stalling: r.role == raft.StateLeader && r.stalledFor() > stallingAfter,
 	}
-	if p.toldContent = heartbeat.Content; heartbeat.Stalling {
+	if p.toldContent = heartbeat.Content; heartbeat.Stalling && !heartbeat.Starved {
 		r.blame(r.Site)
 	}
 	for _, other := range r.peers {

@@ -35,6 +35,9 @@ const (
 // Replica is one member of a group. One thread calls its methods, and follows any call with Advance.
 type Replica struct {
 	Config
+	// Starved is for the replica's user to set while it is short of processor time. The peers are told.
+	Starved bool
+
 	machine Machine
 	// origin tells this run's proposals and reads from those of any other.
 	origin uint64

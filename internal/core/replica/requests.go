@@ -103,7 +103,7 @@ func (r *Replica) newReply(c caller, outcome wire.Reply_Outcome, body []byte) *w
 	reply := &wire.Reply{
 		Id: c.id, Group: uint64(r.Group), Outcome: outcome, Body: body,
 		Leader: r.Leader(), Term: r.identity.Term, Applied: r.applied, MembersIndex: r.membership.Index,
-		Origin: c.origin, Sequence: c.sequence, Progress: c.progress,
+		Origin: c.origin, Sequence: c.sequence, Progress: c.progress, Starved: r.ownDelay() > 0,
 	}
 	if r.noteHold(reply); r.role == raft.StateLeader {
 		reply.StalledMs = uint32(r.stalledFor().Milliseconds())

@@ -80,7 +80,7 @@ func (r *Replica) steer() {
 		r.Resign()
 		return
 	}
-	if r.full() && r.handOver(soundFor, r.membership.desires) || r.bridge() {
+	if r.full() && r.handOver(soundFor, r.membership.desires) || !r.Starved && r.bridge() {
 		return
 	}
 	if r.now-s.changedAt >= changePause {
@@ -88,9 +88,9 @@ func (r *Replica) steer() {
 	}
 	if r.now-s.countedSince >= countPeriod {
 		// A transfer that loses a message holds up the log for seconds, and another leader would not
-		// have kept the log that follows a snapshot.
+		// have kept the log that follows a snapshot. A starved one would only pass on its trouble, with handshakes on top.
 		copies := func(p *peer) bool { return r.snapshots.readBy(p.site) > p.heartbeat.LastIndex }
-		if !s.expiryNear && !slices.ContainsFunc(r.peers, copies) {
+		if !s.expiryNear && !r.Starved && !slices.ContainsFunc(r.peers, copies) {
 			r.followWriters()
 		}
 		s.countedSince, s.commands = r.now, nil

@@ -22,6 +22,8 @@ const (
 	patienceFactor = 6
 	mostPatience   = 2 * time.Second
 	outageAfter    = 5 * time.Second
+	// A leader that is short of processor time has this much from the start, and its connections and its log as much more.
+	starvedPatience = 4 * time.Second
 	// Voters entertain a candidate a little sooner, since they did not all hear the last heartbeat at once.
 	heedFor = suspectAfter - 2*TickPeriod
 	// Votes are datagrams, so a candidate repeats its requests.

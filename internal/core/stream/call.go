@@ -112,7 +112,7 @@ func (c *Caller) advance(k *Call) {
 	case !c.reached(k.notBefore):
 	case (k.current == nil || c.hopeless(k.current)) && !c.dispatch(k):
 		c.probe(g, nil)
-	case c.reached(k.current.lateAt):
+	case c.reached(k.current.lateAt) && k.current.hub == "":
 		c.suspect(g, k.current.voter)
 	}
 }
@@ -120,7 +120,7 @@ func (c *Caller) advance(k *Call) {
 // hopeless reports whether an attempt is no longer worth waiting for.
 func (c *Caller) hopeless(a *attempt) bool {
 	k, g, v := a.call, a.call.group, a.voter
-	if a.hub != "" && c.reached(a.lateAt) {
+	if a.hub != "" && c.reached(a.lateAt.Add(v.backOff(a.lateAt))) {
 		c.shunned[a.hub] = c.now.Add(busyWithin)
 		return true
 	}
@@ -185,7 +185,7 @@ func (c *Caller) dispatch(k *Call) bool {
 	if k.Bulk {
 		patience = resendBulkAfter
 	}
-	a.lateAt, a.resendAt = v.lateAt(due), due.Add(v.roundTrip+patience<<min(len(k.open), 2))
+	a.lateAt, a.resendAt = v.lateAt(due), due.Add(v.roundTrip+(patience+v.backOff(c.now))<<min(len(k.open), 2))
 	c.attempts[a.id] = a
 	k.open, k.current = append(k.open, a), a
 	return true

@@ -66,8 +66,10 @@ type Caller struct {
 	now time.Time
 	// slowness is how much later than usual live replicas have answered.
 	slowness patience.Patience
-	closed   bool
-	nextID   uint64
+	// starvedAt is the latest of the groups'.
+	starvedAt time.Time
+	closed    bool
+	nextID    uint64
 	// groups is in the order of first use, so that map order decides nothing.
 	groups        []*groupState
 	byID          map[group.ID]*groupState
@@ -152,7 +154,11 @@ func (c *Caller) reached(at time.Time) bool {
 	if !c.now.Before(at) {
 		return true
 	}
-	if soonest := c.sweptAt.Add(grain); at.Before(soonest) {
+	soonest := c.sweptAt.Add(grain)
+	if c.now.Sub(c.starvedAt) < starvedFor {
+		soonest = c.sweptAt.Add(coarseGrain)
+	}
+	if at.Before(soonest) {
 		at = soonest
 	}
 	if c.dueAt.IsZero() || at.Before(c.dueAt) {

@@ -8,7 +8,8 @@ import "time"
 const (
 	// A group that is called this often within busyWithin is worth a connection of the node's own.
 	busyCalls = 3
-	// Lateness may cause dialBurst dials at once, and then one for each dialPeriod.
+	// Lateness may cause dialBurst dials at once, and then one for each dialPeriod. While live replicas answer
+	// late, a dial costs that much more: it would likely find one that is no faster, and make it slower.
 	dialBurst = 16
 )
 
@@ -44,7 +45,7 @@ func (c *Caller) spendDial(reserve int) bool {
 	if !c.reached(c.dialledAt.Add(time.Duration(reserve+1) * dialPeriod)) {
 		return false
 	}
-	c.dialledAt = c.dialledAt.Add(dialPeriod)
+	c.dialledAt = c.dialledAt.Add(dialPeriod + c.slowness.Extra())
 	return true
 }
 
@@ -59,7 +60,8 @@ func (c *Caller) hub(k *Call, v *voter) string {
 		g.calledAt, g.called = c.now, 0
 	}
 	hub := c.Surroundings.Hub(g.id)
-	if g.called++; g.called >= busyCalls || hub == c.Site || hub == v.site || c.now.Before(c.shunned[hub]) {
+	// A starved leader can least afford a handshake with every site.
+	if g.called++; g.called >= busyCalls && c.now.Sub(c.starvedAt) >= starvedFor || hub == c.Site || hub == v.site || c.now.Before(c.shunned[hub]) {
 		return ""
 	}
 	return hub

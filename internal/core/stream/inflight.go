@@ -26,7 +26,7 @@ func (c *Caller) watch(g *groupState) {
 		c.abandon(g)
 		return
 	}
-	if c.reached(s.to.lateAt(s.inquiredAt)) && (s.via != "" || c.mayPing(s.to)) {
+	if c.reached(s.to.lateAt(s.inquiredAt).Add(s.to.backOff(s.inquiredAt))) && (s.via != "" || c.mayPing(s.to)) {
 		c.inquire(g)
 	}
 	c.suspect(g, s.to)
@@ -118,6 +118,10 @@ func (c *Caller) acknowledged(g *groupState, reply *wire.Reply) {
 	// Nothing has got through to a leader that lacks the frames, or that cannot commit them.
 	if !missing && time.Duration(reply.StalledMs)*time.Millisecond < idleAfter {
 		g.answer(c.now)
+	}
+	// A leader that turns work away, or gives no credit for it, would do the same to anyone.
+	if i >= 0 && (reply.Outcome == wire.Reply_OK || reply.Outcome == wire.Reply_INVALID) || reply.Outcome == wire.Reply_BUSY || len(s.frames)+s.window == 0 {
+		g.settle(c.now)
 	}
 	lost := func(f *frame) bool { return f.sequence <= reply.Answered || missing && f.sequence > reply.Taken }
 	switch {

@@ -37,7 +37,7 @@ func (c *Caller) suspect(g *groupState, v *voter) {
 
 // overdue reports whether a ping should have been answered by now.
 func (c *Caller) overdue(v *voter) bool {
-	return !v.askedAt.IsZero() && c.reached(v.askedAt.Add(v.roundTrip+restTime+c.slowness.Extra()))
+	return !v.askedAt.IsZero() && c.reached(v.askedAt.Add(v.roundTrip+restTime+c.slowness.Extra()+v.backOff(v.askedAt)))
 }
 
 // probe finds out how a group stands. It pings the voter in doubt, if any, and the others nearest
@@ -86,7 +86,7 @@ func (v *voter) pause(now time.Time) time.Duration {
 	if v.askedAt.IsZero() {
 		return pingPeriod + v.slowness.Extra()
 	}
-	return min(max(now.Sub(v.askedAt)/2, v.roundTrip+lateAfter+v.slowness.Extra()), maxPingPause)
+	return min(max(now.Sub(v.askedAt)/2, v.roundTrip+lateAfter+v.slowness.Extra()), maxPingPause) + v.backOff(now)
 }
 
 // ping asks one voter for a sign of life, unless it has just been asked.

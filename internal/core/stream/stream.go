@@ -84,7 +84,7 @@ func (c *Caller) pump(g *groupState) {
 		return
 	}
 	for g.queue.weight > 0 && s.allows(g.queue.next(s).class) {
-		if len(s.frames) > 0 && g.queue.weight < frameWeight && !c.reached(limits.NextMessageAt(len(s.frames), s.frames[0].sentAt, s.sentAt)) {
+		if len(s.frames) > 0 && g.queue.weight < frameWeight && !c.reached(g.nextFrameAt()) {
 			return
 		}
 		if !c.sendFrame(g) {
@@ -96,6 +96,16 @@ func (c *Caller) pump(g *groupState) {
 	if g.queue.weight > 0 && len(s.frames) == 0 && c.reached(s.inquiredAt.Add(s.to.roundTrip+restTime)) {
 		c.inquire(g)
 	}
+}
+
+// nextFrameAt is when a frame that is not full may follow those in flight. A starved leader gets routine writes in few.
+func (g *groupState) nextFrameAt() time.Time {
+	s := &g.stream
+	at := limits.NextMessageAt(len(s.frames), s.frames[0].sentAt, s.sentAt)
+	if work, paced := g.queue.next(s).class, s.sentAt.Add(starvedFrameGap); work != control && work != first && s.to.backOff(s.sentAt) > 0 && paced.After(at) {
+		return paced
+	}
+	return at
 }
 
 func (s *stream) allows(work class) bool {

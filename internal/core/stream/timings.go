@@ -21,6 +21,13 @@ const (
 	slownessFactor = 3
 	mostSlowness   = 2 * time.Second
 	outageAfter    = 5 * time.Second
+	// For starvedFor after a replica has said that its group is short of processor time, whatever would be asked of
+	// that again, or of another voter, waits for backOff more. Everything that waits is then looked at in coarseGrain.
+	starvedFor  = 8 * time.Second
+	backOff     = 2 * time.Second
+	coarseGrain = 100 * time.Millisecond
+	// Routine writes then leave no more often than this, while others are in flight.
+	starvedFrameGap = 300 * time.Millisecond
 	// A replica whose peers have not heard it for missedAfter is taken for dead. One that has ignored
 	// pings for as long is also tried through a neighbour.
 	missedAfter = time.Second
@@ -44,6 +51,11 @@ const (
 	// A stream with no word for lapseAfter has lapsed, until none of its operations has waited for over caughtUpWithin.
 	lapseAfter     = 1500 * time.Millisecond
 	caughtUpWithin = time.Second
+	// By tooLateAfter with nothing settled, an owner is about to be in doubt and to give up on its write. One such
+	// settlement earns the next operations no fresh start, if they come within relapseWithin, and they must take no longer.
+	// Unless the leader is newer than lapseAfter, it does not count as a recovery at all.
+	tooLateAfter  = 6500 * time.Millisecond
+	relapseWithin = 3 * time.Second
 	// freshFor is how long a reply's leader and log index are relied on, and an idle stream is kept.
 	freshFor = 5 * time.Second
 	// farFor is how long a stream or a subscription stays on a longer way before it looks for the best.
@@ -53,5 +65,5 @@ const (
 	renewPeriod = 20 * time.Second
 	KeptFor     = 3 * renewPeriod
 	// NoticeFor is how long after a ping or a refusal a replica tells the asker of a new leader.
-	NoticeFor = maxPingPause
+	NoticeFor = maxPingPause + backOff
 )

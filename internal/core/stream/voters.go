@@ -22,8 +22,9 @@ type voter struct {
 	// Patience is how long that way took to find, since the site may be slow as well.
 	via      string
 	patience time.Duration
-	// slowness is the caller's.
-	slowness *patience.Patience
+	// slowness is the caller's, and starvedAt the group's.
+	slowness  *patience.Patience
+	starvedAt *time.Time
 	// door is the site through which first attempts go while the connection to this one is made,
 	// and knocked says that this has begun.
 	door    string
@@ -45,8 +46,18 @@ func (v *voter) lateAt(sentAt time.Time) time.Time {
 	return sentAt.Add(v.roundTrip + lateAfter + v.slowness.Extra())
 }
 
+// backOff is how much longer what was asked at a given time is waited for, because the group is starved.
+func (v *voter) backOff(askedAt time.Time) time.Duration {
+	if askedAt.Sub(*v.starvedAt) < starvedFor {
+		return backOff
+	}
+	return 0
+}
+
 // silentAt is when the site counts as dead, unless it answers first.
-func (v *voter) silentAt() time.Time { return v.lateAt(v.askedAt).Add(v.roundTrip + v.patience) }
+func (v *voter) silentAt() time.Time {
+	return v.lateAt(v.askedAt).Add(v.roundTrip + v.patience + v.backOff(v.askedAt))
+}
 
 func (v *voter) silent(now time.Time) bool { return !v.askedAt.IsZero() && !now.Before(v.silentAt()) }
 
@@ -69,6 +80,8 @@ type groupState struct {
 	// applied is a log index that a replica with a leader reported at ledAt.
 	applied uint64
 	ledAt   time.Time
+	// starvedAt is when a replica last said that the group is short of processor time.
+	starvedAt time.Time
 	// called counts the calls since calledAt that found no connection.
 	called   int
 	calledAt time.Time
@@ -116,7 +129,7 @@ func (c *Caller) refreshVoters(g *groupState) {
 		}
 		v := g.voter(site)
 		if v == nil {
-			v = &voter{site: site, region: c.Surroundings.RegionOf(site), roundTrip: c.Surroundings.RoundTrip(site), slowness: &c.slowness}
+			v = &voter{site: site, region: c.Surroundings.RegionOf(site), roundTrip: c.Surroundings.RoundTrip(site), slowness: &c.slowness, starvedAt: &g.starvedAt}
 			if site != c.Site {
 				v.lot = 1 + time.Duration(c.Random.IntN(1000))
 			}
@@ -134,9 +147,14 @@ func (c *Caller) refreshVoters(g *groupState) {
 // waits might now do better. The attempt that it answers may be nil.
 func (c *Caller) observe(g *groupState, site, via string, reply *wire.Reply, a *attempt) (news bool) {
 	now := c.now
+	if reply.Starved {
+		g.starvedAt, c.starvedAt = now, now
+	}
 	// Terms fall when a group is restored from a backup, so an old high one is not held to.
 	if reply.Leader != "" && (reply.Term >= g.term || !g.fresh(now)) {
-		news = reply.Term != g.term || reply.Leader != g.leader
+		if news = reply.Term != g.term || reply.Leader != g.leader; news {
+			g.newLeaderAt = now
+		}
 		if reply.Leader == site || !g.fresh(now) || reply.Applied > g.applied {
 			g.applied = reply.Applied
 		}

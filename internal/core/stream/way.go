@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/kestrel/internal/core/group"
@@ -18,26 +19,51 @@ type Way struct {
 	// Unsaved is for how long the oldest operation has waited, if the way has lapsed and not caught up since.
 	// One that loses most packets passes a word now and then, and yet hardly an operation.
 	Unsaved time.Duration
+	// Fruitless is for how long there have been operations and the leader has settled none, however often they came anew.
+	Fruitless time.Duration
+	// Relapsed says that the last operations were settled too late for their owner to learn of it, and that none has done better since.
+	Relapsed bool
+	// StarvedAt is when a replica last answered that the group is short of processor time, or zero.
+	StarvedAt time.Time
 }
 
 // service is what a Way is made from.
 type service struct {
 	servedAt, waitingSince, waitedAt time.Time
+	fruitlessSince, settledAt        time.Time
 	lapsed                           bool
+	// tooLate says that the last settlement was, and ownFault that no change of leaders accounts for that.
+	tooLate, ownFault bool
+	// newLeaderAt is when the node last learned of one.
+	newLeaderAt time.Time
 }
 
 // wait notes that operations wait.
 func (s *service) wait(now time.Time) {
-	if s.waitingSince.IsZero() || now.Sub(s.waitedAt) > idleAfter {
-		s.waitingSince = now
+	if s.fruitlessSince.IsZero() && now.Sub(s.settledAt) > relapseWithin {
+		s.tooLate = false
 	}
-	s.waitedAt = now
+	if now.Sub(s.waitedAt) > idleAfter {
+		s.waitingSince, s.fruitlessSince = now, now
+	}
+	s.waitingSince, s.fruitlessSince, s.waitedAt = cmp.Or(s.waitingSince, now), cmp.Or(s.fruitlessSince, now), now
 }
 
 // answer notes a word from the leader.
 func (s *service) answer(now time.Time) {
 	s.lapsed = s.lapsed || !s.waitingSince.IsZero() && now.Sub(s.waitingSince) > lapseAfter
 	s.waitingSince = time.Time{}
+}
+
+// settle notes that the leader has dealt with some operations.
+func (s *service) settle(now time.Time) {
+	if !s.fruitlessSince.IsZero() {
+		took := now.Sub(s.fruitlessSince)
+		again := s.tooLate && took > relapseWithin
+		s.tooLate = again || took > tooLateAfter
+		s.ownFault = s.tooLate && now.Sub(s.newLeaderAt) > lapseAfter
+	}
+	s.fruitlessSince, s.settledAt = time.Time{}, now
 }
 
 // unsaved is the longest that any operation has waited. To wait for credit is no fault of the way's.
@@ -64,9 +90,13 @@ func (g *groupState) unsaved(now time.Time) (longest time.Duration) {
 func (c *Caller) Way(id group.ID) Way {
 	way := Way{Group: id}
 	if g := c.byID[id]; g != nil {
-		if way.Leader, way.ServedAt = g.leader, g.servedAt; !g.waitingSince.IsZero() && c.now.Sub(g.waitedAt) <= idleAfter {
+		if way.Leader, way.ServedAt, way.StarvedAt = g.leader, g.servedAt, g.starvedAt; !g.waitingSince.IsZero() && c.now.Sub(g.waitedAt) <= idleAfter {
 			way.Unanswered = c.now.Sub(g.waitingSince)
 		}
+		if !g.fruitlessSince.IsZero() && c.now.Sub(g.waitedAt) <= idleAfter {
+			way.Fruitless = c.now.Sub(g.fruitlessSince)
+		}
+		way.Relapsed = g.tooLate && way.Fruitless > caughtUpWithin/2 || g.ownFault && c.now.Sub(g.settledAt) < idleAfter
 		if g.lapsed || way.Unanswered > lapseAfter {
 			way.Unsaved = g.unsaved(c.now)
 			g.lapsed = way.Unsaved > caughtUpWithin

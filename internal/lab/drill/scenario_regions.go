@@ -4,6 +4,9 @@ import (
 	"example.com/kestrel/internal/lab/check"
 )
 
+// strainedCPU leaves a small cell's leader as short as a full machine leaves a large one's.
+const strainedCPU = 0.015
+
 var regionScenarios = []Scenario{
 	{
 		Name:    "region-dark",
@@ -18,6 +21,29 @@ var regionScenarios = []Scenario{
 			}
 			restore()
 			fault.end()
+		},
+	},
+	{
+		Name:    "starved-return",
+		Summary: "A dark region returns while the cells' voters get 1.5% of a core: no other controller may lose a lease",
+		Demand:  someFailover,
+		Tune: func(o *Options) {
+			o.Regions, o.Sites, o.Workload.Handoffs = 4, []int{10}, 5
+		},
+		Prepare: (*Drill).confineNodes,
+		Play: func(d *Drill) {
+			fault := d.begin(check.Fault{Name: "region r0 goes dark", Silenced: d.region(0)})
+			restore := d.darken(0)
+			fault.awaitFailover()
+			var voters sites
+			for _, cell := range d.cells {
+				voters = append(voters, d.voters(cell)...)
+			}
+			d.setCPU(voters, strainedCPU)
+			restore()
+			fault.end()
+			d.sleep(2 * check.Deadline)
+			d.setCPU(voters, d.SiteLimits.CPU)
 		},
 	},
 	{

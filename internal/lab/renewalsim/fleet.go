@@ -43,6 +43,8 @@ type Shape struct {
 	Pushes int
 	// Loss and Duplication are shares of the datagrams between regions, Late a share of all.
 	Loss, Duplication, Late float64
+	// RoundTrip is that between regions, or zero for 90 ms. Up to Jitter is added to it.
+	RoundTrip, Jitter time.Duration
 	// NearLoss is a share of the datagrams within a region.
 	NearLoss float64
 	// Age is added to every sequence number, log index and stream position.

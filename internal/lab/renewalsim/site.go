@@ -1,6 +1,7 @@
 package renewalsim
 
 import (
+	"cmp"
 	"strconv"
 	"time"
 
@@ -158,7 +159,10 @@ func (s *Site) send(site string, message interface{ MarshalVT() ([]byte, error) 
 	}
 	delay := 100 * time.Microsecond
 	if far {
-		f.WideAreaBytes, delay = f.WideAreaBytes+size, 45*time.Millisecond
+		f.WideAreaBytes, delay = f.WideAreaBytes+size, cmp.Or(f.RoundTrip, 90*time.Millisecond)/2
+		if f.Jitter > 0 {
+			delay += f.upTo(f.Jitter / 2)
+		}
 	}
 	if s.Cut || to.Cut || far && (f.Split || s.Stranded || to.Stranded || f.random.Float64() < f.Loss) || !far && to != s && f.random.Float64() < f.NearLoss {
 		return

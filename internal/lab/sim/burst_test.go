@@ -9,12 +9,14 @@ import (
 	"example.com/kestrel/internal/shared/limits"
 )
 
-// With the shortest TTL the reports are in hand before the election ends.
+// The owner falls silent ahead of its region, so the reports are in hand before the election ends.
 func TestANewLeaderCommitsAnExpiryInOneRoundTrip(t *testing.T) {
 	for seed := range uint64(6) {
 		scriptIn(t, threeRegions(), seed, func(s scene) {
-			s.owner("A2", limits.MinimumTTL)
+			s.owner("A2", limits.DefaultTTL)
 			s.waiter("B2")
+			s.network.split([]*site{s.byName["A2"]}, s.sites)
+			s.runFor(time.Second)
 			s.network.split(s.region(0), s.sites)
 			s.await(3*time.Second, "a new leader", func() bool { return s.cell.leader() != nil && s.cell.leader().region != 0 })
 			took := s.await(time.Second, "the expiry", func() bool { return s.counts.Expiries > 0 })

@@ -103,3 +103,24 @@ func TestAReadIsAnsweredThoughItsQuorumTakesLongerThanItsRetry(t *testing.T) {
 		s.await(2500*time.Millisecond, "the answer", func() bool { return answer != nil })
 	})
 }
+
+func TestAStarvedLeaderIsKeptUntilItDies(t *testing.T) {
+	scriptIn(t, threeRegions(), 1, func(s scene) {
+		s.runFor(5 * time.Second)
+		leader := s.cell.leader()
+		starve := func() {
+			for range 20 {
+				s.pauseSite(leader, 350*time.Millisecond)
+				s.runFor(360 * time.Millisecond)
+			}
+		}
+		starve()
+		s.pauseSite(leader, 3500*time.Millisecond)
+		s.runFor(4 * time.Second)
+		require.Equal(t, leader, s.cell.leader())
+
+		starve()
+		s.pauseSite(leader, time.Minute)
+		s.await(6500*time.Millisecond, "a new leader", func() bool { return s.cell.leader() != nil && s.cell.leader() != leader })
+	})
+}

@@ -27,6 +27,8 @@ const (
 	doubtfulAfter  = 1800 * time.Millisecond
 	// Operations that fail come again as new ones, so a doubt about them lasts until those have had their time.
 	doubtLasts = doubtfulAfter + 2*worriedPeriod
+	// A group that has answered within starvedWithin that it is short of processor time is slow, and not cut off.
+	starvedWithin = 6 * time.Second
 	// Past hopelessAfter, asking once in each upkeep will do.
 	hopelessAfter = 15 * time.Second
 	// The log tells of a way that has been cut, or of renewals that have gone unanswered, for this long.
@@ -70,20 +72,22 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 				g.config.Caller.Probe(way.Group)
 			}
 			// Over a way that loses most packets some probe gets through, and no write does.
-			blocked, since := max(silence, way.Unanswered), r.cutAt[way.Group]
+			blocked, since := max(silence, way.Unanswered, way.Fruitless), r.cutAt[way.Group]
 			behind := max(blocked, way.Unsaved)
 			if max(way.Unanswered, way.Unsaved) > doubtfulAfter {
 				r.doubtedAt[way.Group] = now
 			}
-			switch {
+			switch starved := now.Sub(way.StarvedAt) < starvedWithin || silence == blocked && now.Sub(best.StarvedAt) < starvedWithin; {
+			case starved && behind > cutAfter:
+				unwell[way.Group] = liveness.WaySlow
 			case blocked > cutAfter && (!late || !since.IsZero()):
 				cutAt[way.Group], unwell[way.Group] = cmp.Or(since, now), liveness.WayCut
-			case way.Unsaved > cutAfter:
+			case way.Unsaved > cutAfter, way.Relapsed:
 				unwell[way.Group] = liveness.WaySlow
-			case pressed && (silence > doubtfulAfter || !r.doubtedAt[way.Group].IsZero()):
+			case pressed && (blocked > doubtfulAfter || !r.doubtedAt[way.Group].IsZero()):
 				unwell[way.Group] = liveness.WayDoubtful
 			}
-			if behind > worriedAfter && now.Sub(cmp.Or(since, now)) < hopelessAfter {
+			if behind > worriedAfter && now.Sub(cmp.Or(since, now)) < hopelessAfter || way.Relapsed {
 				again = worriedPeriod
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/core/liveness"
+	"example.com/kestrel/internal/node/threads"
 	"example.com/kestrel/internal/shared/limits"
 )
 
@@ -29,6 +30,7 @@ func (r *Renewals) relay(wake <-chan struct{}) {
 		case <-wake:
 		case <-timer.C:
 		}
+		threads.Serve()
 		r.awaitBacklog()
 		r.mu.Lock()
 		now := r.host.now()

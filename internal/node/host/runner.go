@@ -312,9 +312,11 @@ func (r *runner) loop() {
 			armed = next
 			timer.Reset(next - r.host.now())
 		}
-		if c, isCell := r.core.(*cell.Cell); isCell && c.BurstNear() {
-			threads.Widen()
-			r.host.room.hush(now)
+		if c, isCell := r.core.(*cell.Cell); isCell {
+			if threads.Serve(); c.BurstNear() {
+				threads.Widen()
+				r.host.room.hush(now)
+			}
 		}
 
 		if tombstone, dismissed := r.core.Dismissed(); dismissed {

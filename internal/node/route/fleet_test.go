@@ -69,6 +69,8 @@ type fleet struct {
 	window     int
 	// stalled has frames taken and never answered.
 	stalled bool
+	// starved is said in every reply.
+	starved bool
 	// delay is how late the old leader's replies leave, and late holds them in order.
 	delay time.Duration
 	late  []func()
@@ -128,7 +130,7 @@ func (f *fleet) serve(network transport.Network, site, from string, payload []by
 	require.NoError(f.t, command.UnmarshalVT(envelope.Request.Command))
 	f.applied++
 	request, reply := envelope.Request, stream.Refusal(envelope, wire.Reply_OK)
-	reply.Leader, reply.Term, reply.Applied = f.leader, f.term, f.applied
+	reply.Leader, reply.Term, reply.Applied, reply.Starved = f.leader, f.term, f.applied, f.starved
 	switch {
 	case request.Subscribe:
 		if f.subscribed = append(f.subscribed, subscriber{request, site}); site == f.silent || request.Query == nil {

@@ -2,6 +2,7 @@ package route_test
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -107,5 +108,81 @@ func TestAReadLeavesARegionWhoseVotersCannotReachTheLeader(t *testing.T) {
 			require.NoError(t, err)
 			require.Less(t, time.Since(began), 6*time.Second)
 		}
+	})
+}
+
+// The leader answers every inquiry and saves nothing, and each write is soon given up for a new one.
+func TestWritesThatComeAnewDoNotHideAFruitlessWay(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		require.NoError(t, f.write(1).err)
+		f.change(func() { f.stalled = true })
+		for range 5 {
+			op, done := write(0, 0, nil)
+			op.Deadline = time.Now().Add(time.Second)
+			f.Submit(op)
+			require.Error(t, (<-done).err)
+		}
+		way := f.Ways([]group.ID{cell})[0]
+		require.Less(t, max(way.Unanswered, way.Unsaved), 2*time.Second)
+		require.GreaterOrEqual(t, way.Fruitless, 5*time.Second)
+
+		f.change(func() { f.stalled = false })
+		require.NoError(t, f.write(1).err)
+		require.Zero(t, f.Ways([]group.ID{cell})[0].Fruitless)
+	})
+}
+
+func TestAStarvedGroupIsSentLess(t *testing.T) {
+	sent := map[bool]int64{}
+	for _, starved := range []bool{false, true} {
+		withFleet(t, func(f *fleet) {
+			f.change(func() { f.starved = starved })
+			require.NoError(t, f.write(1).err)
+			var messages atomic.Int64
+			f.change(func() { f.delay = 600 * time.Millisecond })
+			f.hub.Drop(func(m transporttest.Message) bool {
+				if m.From == self {
+					messages.Add(1)
+				}
+				return false
+			})
+			var outcomes []<-chan outcome
+			for range 200 {
+				op, done := write(0, 0, nil)
+				f.Submit(op)
+				outcomes = append(outcomes, done)
+				time.Sleep(30 * time.Millisecond)
+			}
+			for _, done := range outcomes {
+				require.NoError(t, (<-done).err)
+			}
+			sent[starved] = messages.Load()
+			time.Sleep(time.Second)
+		})
+	}
+	require.Less(t, 2*sent[true], sent[false])
+}
+
+func TestAWriteThatIsSavedTooLateEarnsTheNextNoFreshStart(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		relapsed := func() bool { return f.Ways([]group.ID{cell})[0].Relapsed }
+		// save reports whether the way has relapsed by the end of a write that takes so long.
+		save := func(takes time.Duration) bool {
+			f.hub.Drop(func(m transporttest.Message) bool { return len(m.Payload) > 4<<10 })
+			done := f.startLarge()
+			time.Sleep(takes)
+			before := relapsed()
+			f.hub.Drop(func(transporttest.Message) bool { return false })
+			require.NoError(t, (<-done).err)
+			return before
+		}
+		require.NoError(t, f.write(1).err)
+		require.False(t, save(4*time.Second) || save(4*time.Second), "slow writes that their owner sees saved")
+		require.True(t, !save(8*time.Second) && relapsed())
+		require.NoError(t, f.write(1).err)
+		require.False(t, relapsed(), "a way that has healed")
+		require.True(t, !save(8*time.Second) && save(4*time.Second) && relapsed())
+		time.Sleep(3 * time.Second)
+		require.False(t, relapsed(), "an owner that has stopped writing")
 	})
 }

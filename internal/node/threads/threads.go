@@ -9,6 +9,7 @@ package threads
 import (
 	"context"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,15 +22,28 @@ const (
 	// A process that uses more than this share of one core is busy, and stays wide for this long.
 	busyShare = 0.4
 	wideFor   = 3 * time.Second
-	// So is one whose goroutines wait this long for their turn. On a busy machine it cannot get that share.
+	// So is one that others wait for, and whose goroutines wait this long for their turn. On a busy machine it
+	// cannot get that share. If all took more threads then, none would gain, and the machine would be busier still.
 	starvedAfter = 100 * time.Millisecond
 )
 
-var widen = make(chan struct{}, 1)
+var (
+	widen = make(chan struct{}, 1)
+	// served is set by Serve, and cleared in each period.
+	served atomic.Bool
+)
 
 // Govern sets the number of threads until ctx ends. The number at the call is the most that it uses.
-// A process calls it once.
-func Govern(ctx context.Context) {
+// A process calls it or GovernNode once.
+func Govern(ctx context.Context) { govern(ctx, func() bool { return true }) }
+
+// GovernNode is Govern for a process that others wait for only while it calls Serve.
+func GovernNode(ctx context.Context) { govern(ctx, func() bool { return served.Swap(false) }) }
+
+// Serve says that the process is working for other sites.
+func Serve() { served.Store(true) }
+
+func govern(ctx context.Context, awaited func() bool) {
 	most := runtime.GOMAXPROCS(1)
 	defer runtime.GOMAXPROCS(most)
 	timer := time.NewTimer(sleep.ToBeat(period))
@@ -46,7 +60,7 @@ func Govern(ctx context.Context) {
 			timer.Reset(sleep.ToBeat(period))
 			before, beforeAt := used, usedAt
 			used, usedAt = processorTime(), time.Now()
-			if float64(used-before) > busyShare*float64(usedAt.Sub(beforeAt)) || usedAt.Sub(due) > starvedAfter {
+			if awaited() && usedAt.Sub(due) > starvedAfter || float64(used-before) > busyShare*float64(usedAt.Sub(beforeAt)) {
 				Widen()
 			} else if usedAt.After(wideUntil) {
 				runtime.GOMAXPROCS(1)

@@ -24,7 +24,7 @@ const (
 	CellPlaces     = CellSessions * 3 / 2 // Those of all identities.
 	ListRecords    = 1000                 // Records in one page of a list.
 	MinimumTTL     = 500 * time.Millisecond
-	DefaultTTL     = 1600 * time.Millisecond
+	DefaultTTL     = 1700 * time.Millisecond
 	MaximumTTL     = 10 * time.Second
 	RenewalPeriod  = 200 * time.Millisecond
 	RequestTimeout = 14 * time.Second

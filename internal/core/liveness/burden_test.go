@@ -1,0 +1,104 @@
+package liveness
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/shared/limits"
+	"example.com/kestrel/internal/wire"
+)
+
+var burdens = map[string]func(*crowd){
+	"a starved voter":  func(c *crowd) { c.Overdue(maxStep) },
+	"a starved leader": func(c *crowd) { c.SetBurden(Burden{LeaderStarved: true}) },
+	"slow disks":       func(c *crowd) { c.SetBurden(Burden{DisksSlow: true}) },
+}
+
+// lasts is how long session 1 goes unreported, up to a minute.
+func (c *crowd) lasts(step func()) time.Duration {
+	began := c.now
+	for ; !slices.Contains(c.Reported(), 1) && c.now-began < time.Minute; c.Report() {
+		step()
+	}
+	return c.now - began
+}
+
+func TestABurdenedCellKeepsItsSlowOwnersThoughOneSessionDoesWell(t *testing.T) {
+	for name, burden := range burdens {
+		c := startCrowd(ttl)
+		require.Equal(t, time.Minute, c.lasts(func() { burden(c); c.step(15, allSlow) }), name)
+	}
+}
+
+func TestAStarvedLeaderExcusesNoOwnerThatAloneIsSlow(t *testing.T) {
+	c := startCrowd(ttl)
+	c.SetBurden(Burden{LeaderStarved: true})
+	require.InDelta(t, mostUnproven, c.lasts(func() { c.step(8, allSlow) }), float64(3*period))
+}
+
+func TestABurdenKeepsACutOwnerOnlyWhileNoHeirCouldTakeOver(t *testing.T) {
+	none, last := func(uint64) bool { return false }, func(id uint64) bool { return id == 16 }
+	for name, burden := range burdens {
+		for heir, step := range map[string]func(*crowd){
+			"a proven heir": func(c *crowd) { c.step(15, none) },
+			"a slow heir":   func(c *crowd) { c.step(16, last) },
+		} {
+			for wait, before := range map[string]func(*crowd){
+				"nobody reaches the cell": func(c *crowd) { c.step(16, none) },
+				"it has no leader":        func(c *crowd) { c.Leaderless(); step(c) },
+			} {
+				c := startCrowd(ttl)
+				require.Equal(t, time.Minute, c.lasts(func() { burden(c); before(c) }), "%s, while %s", name, wait)
+				require.False(t, c.Fit(1, period))
+				require.InDelta(t, mostUnproven, c.lasts(func() { burden(c); step(c) }), float64(3*period), "%s and %s, after %s", name, heir, wait)
+			}
+		}
+	}
+}
+
+func TestAShortTTLIsReportedNoSoonerThanTheDefault(t *testing.T) {
+	for _, silent := range [][]uint64{{1}, firstRegion} {
+		require.GreaterOrEqual(t, startCrowd(limits.MinimumTTL).survives(silent...), startCrowd(limits.DefaultTTL).survives(silent...))
+	}
+}
+
+func TestAStarvedCellGetsHalfTheDigests(t *testing.T) {
+	const beats = 40
+	for starved, digests := range map[bool]int{false: beats, true: beats / 2} {
+		n := newTestNode()
+		for sequence := uint64(1); sequence <= beats; sequence, n.now = sequence+1, n.now+period {
+			n.Receive(n.now, "site", &wire.RenewalMessage{Renewals: []*wire.Renewal{renewal(1, sequence)}})
+			n.Advance(n.now)
+			n.Receive(n.now, "v1", &wire.RenewalMessage{Ack: &wire.DigestAck{Cell: uint64(cell), Quorum: 1, Relayed: true, Starved: starved}})
+		}
+		require.InDelta(t, digests, len(n.digests)/len(voters), 1)
+		require.Equal(t, starved, n.messages["site"][beats-1].Starved)
+	}
+}
+
+func TestASiteSpendsNoRemedyOnStarvedCells(t *testing.T) {
+	for _, starved := range []bool{false, true} {
+		n, copies := following(true), 0
+		n.renew(1)
+		n.echoed(n.sequence)
+		answer := func() {
+			for relay := range n.messages {
+				n.Receive(n.now, relay, &wire.RenewalMessage{FromRelay: true, Starved: starved})
+			}
+		}
+		for answer(); n.now < unprovenAfter; answer() {
+			n.renew(1)
+			copies += len(n.digests) + len(n.messages["r2"])
+		}
+		require.Equal(t, starved, copies == 0)
+		for ; n.now < 2*unprovenAfter; answer() {
+			n.renew(1)
+		}
+		sent := n.messages["r1"][0].Renewals[0]
+		require.NotZero(t, sent.Unproven)
+		require.Equal(t, starved, sent.Slow != 0, "only a starved cell's silence is lateness")
+	}
+}
