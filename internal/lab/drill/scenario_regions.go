@@ -4,9 +4,6 @@ import (
 	"example.com/kestrel/internal/lab/check"
 )
 
-// strainedCPU leaves a small cell's leader as short as a full machine leaves a large one's.
-const strainedCPU = 0.015
-
 var regionScenarios = []Scenario{
 	{
 		Name:    "region-dark",
@@ -25,7 +22,7 @@ var regionScenarios = []Scenario{
 	},
 	{
 		Name:    "starved-return",
-		Summary: "A dark region returns while the cells' voters get 1.5% of a core: no other controller may lose a lease",
+		Summary: "A dark region returns while the cells' voters get 2% of a core: no other controller may lose a lease",
 		Demand:  someFailover,
 		Tune: func(o *Options) {
 			o.Regions, o.Sites, o.Workload.Handoffs = 4, []int{10}, 5
@@ -39,7 +36,7 @@ var regionScenarios = []Scenario{
 			for _, cell := range d.cells {
 				voters = append(voters, d.voters(cell)...)
 			}
-			d.setCPU(voters, strainedCPU)
+			d.setCPU(voters, starvedCPU)
 			restore()
 			fault.end()
 			d.sleep(2 * check.Deadline)
