@@ -77,7 +77,8 @@ func (s *Session) outdoes(ctx context.Context, n, own *node) bool {
 		return false
 	}
 	// Where all are slow, either may be first by chance.
-	defer time.AfterFunc(max(escapePatience-time.Since(began), time.Since(began)), cancel).Stop()
+	took := time.Since(began)
+	defer time.AfterFunc(max(escapePatience-took, took), cancel).Stop()
 	if <-ownReads {
 		return false
 	}

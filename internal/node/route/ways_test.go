@@ -177,7 +177,9 @@ func TestAWriteThatIsSavedTooLateEarnsTheNextNoFreshStart(t *testing.T) {
 			return before
 		}
 		require.NoError(t, f.write(1).err)
-		require.False(t, save(4*time.Second) || save(4*time.Second), "slow writes that their owner sees saved")
+		for range 2 {
+			require.False(t, save(4*time.Second), "slow writes that their owner sees saved")
+		}
 		require.True(t, !save(8*time.Second) && relapsed())
 		require.NoError(t, f.write(1).err)
 		require.False(t, relapsed(), "a way that has healed")
