@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	// Holds that can wait may fill newTenths of a crowd's places, so that half as many again still fit.
-	newTenths = 6
+	// Holds that can wait may fill newSevenths of the seats. Four clients' eight connections then leave six: four for the
+	// guests of a neighbour that hangs, which may all come here, and two more for the half of those that stay.
+	newSevenths = 4
 	// An identity may hold greed times the room that it leaves.
 	greed = 16
 )
@@ -99,7 +100,7 @@ func (c *Crowd) move(h *Hold, to *member, places int, need Need) (loser *member,
 	}
 	room, before := c.seats(), c.held[to.identity].places()
 	if need == CanWait {
-		room = c.limit * newTenths / 10
+		room = room * newSevenths / 7
 	}
 	c.countHold(h.member, h.places, -1)
 	c.countHold(to, places, 1)

@@ -80,11 +80,11 @@ func TestUrgentHoldsFindRoomAmongBusyConnections(t *testing.T) {
 		}
 		require.Equal(r.t, 240, countOpen(agents...))
 		resident := r.clients("controller", socket.CanWait)
-		require.Len(r.t, resident, 144)
+		require.Len(r.t, resident, 128)
 		require.True(r.t, new(socket.Hold).Move(resident[0].RemoteAddr(), 2, socket.CanWait), "a connection that is held needs no more room")
 		require.NotEmpty(r.t, r.clients("another", socket.CanWait), "one identity has taken all")
 		moved := r.clients("controller", socket.Urgent)
-		require.GreaterOrEqual(r.t, len(moved), len(resident)/2)
+		require.GreaterOrEqual(r.t, len(moved), len(resident)*2/3)
 		require.Equal(r.t, len(resident)+len(moved), countOpen(append(resident, moved...)...))
 	})
 }
