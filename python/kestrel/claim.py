@@ -56,12 +56,12 @@ class Claim:
 
     def held(self) -> Lease | None:
         """Return the lease, once the controller may act on it."""
-        if not self.lease or self.disturbed or self.lease._attachment.partial:
+        if not self.lease or self.disturbed:
             return None
         if any(lease.lost or lease.recalled and not self.firm for lease in self.leases):
             return None
         self.lease.mates = self.mates
-        return self.lease if time.monotonic() < self.lease._attachment.deadline else None
+        return self.lease if time.monotonic() < self.lease._deadline else None
 
     def over(self) -> bool:
         """Whether no lease will come of the request."""

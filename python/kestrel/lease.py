@@ -8,6 +8,7 @@ from functools import partial
 from typing import TYPE_CHECKING
 
 from .errors import Error, Fenced, Unknown
+from .transport import Message
 
 if TYPE_CHECKING:
     from .session import Session
@@ -21,8 +22,8 @@ class Attachment:
     position: int = 0
     deadline: float = 0.0
     ended: bool = False
-    # Whether the events so far end in the middle of a bundle.
-    partial: bool = False
+    # The grants of a bundle whose rest has yet to come.
+    lot: list[Message] = field(default_factory=list)
 
 
 @dataclass(eq=False)
@@ -42,17 +43,35 @@ class Lease:
     # The rest of a bundle that came with this lease. Releasing it releases them.
     mates: list["Lease"] = field(default_factory=list, repr=False)
     _bundle: str = ""
+    # The home's epoch in the newest grant, whose cell keeps the lease alive.
     _epoch: int = 0
+    # The deadline that the lease had when it left its last attachment.
+    _kept: float = 0.0
 
     @property
     def lost(self) -> bool:
         """Whether the lease is over for good."""
-        return self._ended or self._attachment.ended or self._session._forked
+        if self._session._forked:
+            return True
+        with self._session._changed:
+            return self._ended or self._attachment.ended or self._session._closed.is_set()
 
     @property
     def held(self) -> bool:
         """Whether the controller may act now: not lost, not in doubt and not asked to release."""
-        return not self.lost and not self.recalled and time.monotonic() < self._attachment.deadline
+        if self._session._forked:
+            return False
+        # Without the lock this could read the deadline of an attachment that the lease has just left.
+        with self._session._changed:
+            return not self.lost and not self.recalled and time.monotonic() < self._deadline
+
+    @property
+    def _deadline(self) -> float:
+        return max(self._kept, self._attachment.deadline)
+
+    def _join(self, attachment: Attachment) -> None:
+        """Keep the deadline so far, and let only this attachment extend or end the lease from now on."""
+        self._kept, self._attachment = self._deadline, attachment
 
     def put(self, value: bytes, *, if_version: int | None = None) -> int:
         """Save a value and return the new version. After Unknown it never overtakes a later put."""

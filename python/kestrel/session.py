@@ -1,7 +1,7 @@
 """Sessions and leases.
 
-This client takes the simple way wherever that is safe: it inherits nothing, gives back a record that
-is handed to it, and treats a lease as lost when its home moves to another cell.
+This client takes the simple way wherever that is safe: it inherits nothing, and gives back a record
+that is handed to it.
 """
 
 import math
@@ -11,8 +11,9 @@ import socket
 import threading
 import time
 from base64 import b64decode, b64encode
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import closing, suppress
+from functools import partial
 from http.client import HTTPConnection
 
 from .claim import Claim
@@ -53,7 +54,8 @@ class Session:
         self._claims: dict[int, Claim] = {}
         self._undoer = Undoer(self._changed, self._closed)
         self._cancelling: set[int] = set()
-        self._moving: set[str] = set()
+        # Where each moving home's leases wait for its next cell. No cell knows of it, so nothing extends it.
+        self._moving: dict[str, Attachment] = {}
         self._sequence = 0
         opened = self._call("OpenSession", **self._description)
         self._description |= {"site": opened["site"], "ttl_ms": opened["ttl_ms"]}
@@ -201,11 +203,11 @@ class Session:
 
     def _mates(self, lease: Lease) -> list[Lease]:
         """Return the rest of a bundle, some of which may have come in answer to other requests."""
-        home = lease.key.partition("/")[0] + "/"
+        home = _home(lease.key)
         return [
             mate
             for key, mate in self._leases.items()
-            if mate._bundle == lease._bundle and key.startswith(home) and mate is not lease and not mate.lost
+            if mate._bundle == lease._bundle and _home(key) == home and mate is not lease and not mate.lost
         ]
 
     def _call(self, method: str, **request: object) -> Message:
@@ -240,9 +242,14 @@ class Session:
                 self._call("Release", key=key, fence=fence, to_pool=to_pool, bundle_fences=mates)
                 return
 
-    def _give_back(self, fences: Mapping[str, int]) -> None:
-        self._owe(fences)
-        self._undoer.later(fences, lambda: self._release(fences, to_pool=True))
+    def _give_back(self, grants: Iterable[tuple[str, str, int]]) -> None:
+        """Release grants of one home, given by bundle, key and fence. Each bundle goes in one step."""
+        lots: dict[tuple[str, str], dict[str, int]] = {}
+        for bundle, key, fence in grants:
+            lots.setdefault((bundle, "" if bundle else key), {})[key] = fence
+        for fences in lots.values():
+            self._owe(fences)
+            self._undoer.later(fences, partial(self._release, fences, to_pool=True))
 
     def _reopen(self, connection: HTTPConnection) -> None:
         with self._changed:
@@ -337,7 +344,8 @@ class Session:
                     self._stream = connection
                 if broken:
                     self._reopen(connection)
-                for page in stream_on(connection, "Ownership/Events", {"session": self._token}):
+                request = {"session": self._token, "brief_repeats": True}
+                for page in stream_on(connection, "Ownership/Events", request):
                     self._apply(page)
             broken = True
             self._closed.wait(RETRY_SECONDS / 2)
@@ -347,66 +355,92 @@ class Session:
             attachment = self._attachment(page["cursor"])
             if attachment and int(page.get("after", attachment.position)) != attachment.position:
                 raise Refused("the stream skips or repeats events")
+            if attachment and not page["events"]:
+                self._take_lot(attachment)
             for event in page["events"]:
-                if event["kind"] == "MOVED":
-                    self._home_moved(event, attachment)
-                elif attachment and event["kind"] == "MOVING":
-                    self._home_moving(event, attachment)
-                elif attachment and "grant" in event:
-                    self._grant_changed(event["grant"], event["kind"] == "REVOKED", attachment)
+                if attachment:
+                    self._hear(event, attachment)
+                elif event["kind"] == "MOVED":
+                    # The node says this once. What came along has ended with the attachment.
+                    self._home_moved(event, None)
             if attachment:
-                last = page["events"][-1] if page["events"] else {}
-                attachment.partial = last.get("grant", {}).get("bundle_follows", False)
                 attachment.position = max(attachment.position, int(page["cursor"]["position"]))
             self._changed.notify_all()
 
+    def _hear(self, event: Message, attachment: Attachment) -> None:
+        """Take an event. A bundle's grants wait for their last, so that all are believed or none."""
+        kind, grant = event["kind"], event.get("grant") or {}
+        if attachment.lot:
+            home, bundle = _home(attachment.lot[0]["key"]), attachment.lot[0]["bundle"]
+            if kind == "MOVING" and event["home"] == home:
+                # The rest has left this stream. The home's next cell repeats it all.
+                attachment.lot = []
+            elif kind != "GRANTED" or (_home(grant["key"]), grant["bundle"]) != (home, bundle):
+                self._take_lot(attachment)
+        if kind == "GRANTED":
+            attachment.lot.append(grant)
+            if not grant.get("bundle_follows"):
+                self._take_lot(attachment)
+        elif kind == "REVOKED":
+            self._revoked(grant)
+        elif kind == "MOVING":
+            self._home_moving(event, attachment)
+        elif kind == "MOVED":
+            self._home_moved(event, attachment)
+
     def _claims_in(self, home: str) -> list[Claim]:
-        return [claim for claim in self._claims.values() if claim.key.startswith(home + "/")]
+        return [claim for claim in self._claims.values() if _home(claim.key) == home]
 
     def _home_moving(self, event: Message, attachment: Attachment) -> None:
+        """Take a home's leases off a cell's attachment, whose confirmations no longer cover them."""
         home, epoch = event["home"], int(event.get("epoch", 0)) or math.inf
-        self._moving.add(home)
+        underway = self._moving.setdefault(home, Attachment(0))
         for claim in self._claims_in(home):
             claim.frozen, claim.moved = max(claim.frozen, epoch), None
-        self._lose_home(home, epoch, attachment)
-
-    def _lose_home(self, home: str, epoch: float, attachment: Attachment) -> None:
-        """Give up the leases that a home has taken along from an attachment's cell."""
-        claimed = {lease for claim in self._claims_in(home) for lease in claim.leases}
-        lots: dict[tuple[str, str], dict[str, int]] = {}
-        for key, lease in list(self._leases.items()):
-            if lease._attachment is attachment and lease._epoch < epoch and key.startswith(home + "/"):
-                self._drop(lease)
-                if lease not in claimed:
-                    lots.setdefault((lease._bundle, "" if lease._bundle else key), {})[key] = lease.fence
-        for fences in lots.values():
-            self._give_back(fences)
+        for key, lease in self._leases.items():
+            if lease._attachment is attachment and lease._epoch < epoch and _home(key) == home:
+                lease._join(underway)
 
     def _home_moved(self, event: Message, attachment: Attachment | None) -> None:
-        self._moving.discard(event["home"])
+        """Settle what did not come along to the cell that now serves a home."""
+        underway, claims = self._moving.pop(event["home"], None), self._claims_in(event["home"])
         waiting = {int(request_id) for request_id in event["waiting"]}
-        for claim in self._claims_in(event["home"]):
+        for claim in claims:
             claim.moved = attachment if attachment and claim.id in waiting else Attachment(0, ended=True)
+        left = [lease for lease in self._leases.values() if lease._attachment is underway]
+        for lease in left:
+            self._drop(lease)
+        # A cell may yet think that the session has them. A claim's are left to its cancel.
+        claimed = {lease for claim in claims for lease in claim.leases}
+        self._give_back((lease._bundle, lease.key, lease.fence) for lease in left if lease not in claimed)
 
-    def _grant_changed(self, grant: Message, revoked: bool, attachment: Attachment) -> None:
+    def _revoked(self, grant: Message) -> None:
         key, fence = grant["key"], int(grant["fence"])
         lease, claim = self._leases.get(key), self._claims.get(int(grant["request_id"]))
         if claim and grant.get("deleted"):
             claim.deleted = True
             return
-        if lease and lease._epoch < (epoch := int(grant.get("epoch", 0))):
-            # The old cell's notice of the move is late, and never comes if that attachment ends first.
-            self._lose_home(key.partition("/")[0], epoch, lease._attachment)
-            lease = None
-        if lease and lease.fence < fence:
+        for pending in self._claims.values():
+            if pending.key == key:
+                pending.note_revoked(fence, known=lease is not None and lease.fence == fence)
+        if lease and lease.fence <= fence:
             self._drop(lease)
+
+    def _take_lot(self, attachment: Attachment) -> None:
+        lot, attachment.lot = attachment.lot, []
+        unwanted = [grant for grant in lot if not self._granted(grant, attachment)]
+        self._give_back((grant["bundle"], grant["key"], int(grant["fence"])) for grant in unwanted)
+
+    def _granted(self, grant: Message, attachment: Attachment) -> bool:
+        """Take a grant from a cell's stream. False says that it must be given back."""
+        key, fence, request_id = grant["key"], int(grant["fence"]), int(grant["request_id"])
+        lease, claim = self._leases.get(key), self._claims.get(request_id)
+        # A lease that was lost with its old cell stays lost, though its home's next cell repeats it.
+        if lease and (lease.lost or lease.fence < fence):
+            self._drop(lease)
+            lease = None
         known = lease is not None and lease.fence == fence
-        handed = not known and not int(grant["request_id"])
-        if revoked:
-            for pending in self._claims.values():
-                if pending.key == key:
-                    pending.note_revoked(fence, known)
-        elif grant["recalled"] or handed:
+        if grant["recalled"] or not known and not request_id:
             # The event may have overtaken the answer to the acquire, or have used up its place in the queue.
             for pending in self._claims.values():
                 if not (pending is claim and pending.firm):
@@ -415,15 +449,18 @@ class Session:
                     )
         if lease and known:
             lease.recalled |= grant["recalled"]
-            if revoked:
-                self._drop(lease)
-        elif not revoked and claim and claim.key != key:
+            # The cells' streams are in no order, so the old cell's notice of the move may be yet to come.
+            if (epoch := int(grant.get("epoch", 0))) > lease._epoch:
+                lease._epoch = epoch
+                lease._join(attachment)
+        elif claim and claim.key != key:
             claim.mates.append(self._lease(grant, attachment))
-        elif not revoked and claim and not claim.lease:
+        elif claim and not claim.lease:
             claim.lease = self._lease(grant, attachment)
-        elif (
-            not revoked
-            and not self._undoer.owes(key, fence)
-            and int(grant["request_id"]) not in self._cancelling
-        ):
-            self._give_back({key: fence})
+        else:
+            return self._undoer.owes(key, fence) or request_id in self._cancelling
+        return True
+
+
+def _home(key: str) -> str:
+    return key.partition("/")[0]

@@ -65,5 +65,5 @@ for thread in range(3):
 time.sleep(float(seconds))
 while doing and now() < end + 35:
     time.sleep(0.2)
-say("done", hung=list(doing.values()), undoing=dict(session._undoing))
+say("done", hung=list(doing.values()), undoing=dict(session._undoer._keys))
 time.sleep(600)
