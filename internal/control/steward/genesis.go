@@ -124,7 +124,7 @@ func (s *Steward) isNew(ctx context.Context, charter directory.Charter, witnesse
 			return false, ctx.Err()
 		case <-reminder.C:
 			s.Log.Warn("waiting to found a group until all its founders answer and most are formatted, and in a running cluster until its parent agrees",
-				"group", charter.ID.String(), "silent", slices.Concat(silent, unmet), "not_founding", unwilling, "cluster_runs", running())
+				"group", charter.ID.String(), "silent", slices.Concat(silent, unmet), "not_founding", unwilling, "already_founded", running())
 		case got := <-answers:
 			answered := func(site string) bool { return site == got.site }
 			switch got.past {
