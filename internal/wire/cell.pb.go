@@ -4776,7 +4776,9 @@ type Stats_Lots struct {
 	// Their owner is draining, and keeps them until there is room.
 	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
 	// The cell has found room, and asked their owner for them.
-	Recalled      bool `protobuf:"varint,5,opt,name=recalled,proto3" json:"recalled,omitempty"`
+	Recalled bool `protobuf:"varint,5,opt,name=recalled,proto3" json:"recalled,omitempty"`
+	// Their owner has fallen silent, and has yet to expire.
+	Expected      bool `protobuf:"varint,6,opt,name=expected,proto3" json:"expected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4842,6 +4844,13 @@ func (x *Stats_Lots) GetHeld() bool {
 func (x *Stats_Lots) GetRecalled() bool {
 	if x != nil {
 		return x.Recalled
+	}
+	return false
+}
+
+func (x *Stats_Lots) GetExpected() bool {
+	if x != nil {
+		return x.Expected
 	}
 	return false
 }
@@ -5042,7 +5051,11 @@ type Stats_Pool_Room struct {
 	Session   uint64                 `protobuf:"fixed64,5,opt,name=session,proto3" json:"session,omitempty"`
 	Draining  bool                   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The replica does not hear the session, or not well enough for it to inherit.
-	Unfit         bool `protobuf:"varint,20,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	Unfit bool `protobuf:"varint,20,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	// It has been unheard for so long that it is expected to expire.
+	Silent bool `protobuf:"varint,21,opt,name=silent,proto3" json:"silent,omitempty"`
+	// What it may inherit in all cells together.
+	TotalCapacity uint32 `protobuf:"varint,22,opt,name=total_capacity,json=totalCapacity,proto3" json:"total_capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5124,6 +5137,20 @@ func (x *Stats_Pool_Room) GetUnfit() bool {
 		return x.Unfit
 	}
 	return false
+}
+
+func (x *Stats_Pool_Room) GetSilent() bool {
+	if x != nil {
+		return x.Silent
+	}
+	return false
+}
+
+func (x *Stats_Pool_Room) GetTotalCapacity() uint32 {
+	if x != nil {
+		return x.TotalCapacity
+	}
+	return 0
 }
 
 type Deal_Heir struct {
@@ -5492,7 +5519,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\t\n" +
-	"\x05OWNER\x10\x02\"\xa2\n" +
+	"\x05OWNER\x10\x02\"\xfe\n" +
 	"\n" +
 	"\x05Stats\x12\x19\n" +
 	"\boff_duty\x18( \x03(\tR\aoffDuty\x12-\n" +
@@ -5510,13 +5537,14 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04owed\x18\x15 \x03(\tR\x04owed\x1a,\n" +
 	"\x06Sample\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
-	"\x03lot\x18\x02 \x01(\rR\x03lot\x1at\n" +
+	"\x03lot\x18\x02 \x01(\rR\x03lot\x1a\x90\x01\n" +
 	"\x04Lots\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\tR\x04keys\x12\x12\n" +
 	"\x04held\x18\x04 \x01(\bR\x04held\x12\x1a\n" +
-	"\brecalled\x18\x05 \x01(\bR\brecalled\x1a\x9d\x02\n" +
+	"\brecalled\x18\x05 \x01(\bR\brecalled\x12\x1a\n" +
+	"\bexpected\x18\x06 \x01(\bR\bexpected\x1a\x9d\x02\n" +
 	"\bAttached\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x128\n" +
 	"\n" +
@@ -5527,7 +5555,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04room\x18\x05 \x01(\rR\x04room\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x124\n" +
 	"\asamples\x18\a \x03(\v2\x1a.kestrel.wire.Stats.SampleR\asamples\x12%\n" +
-	"\x0etotal_capacity\x18\b \x01(\rR\rtotalCapacity\x1a\xa4\x03\n" +
+	"\x0etotal_capacity\x18\b \x01(\rR\rtotalCapacity\x1a\xe3\x03\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x18\n" +
@@ -5535,7 +5563,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05rooms\x18\x04 \x03(\v2\x1d.kestrel.wire.Stats.Pool.RoomR\x05rooms\x124\n" +
 	"\asamples\x18\n" +
 	" \x03(\v2\x1a.kestrel.wire.Stats.SampleR\asamples\x122\n" +
-	"\awaiting\x18\v \x03(\v2\x18.kestrel.wire.Stats.LotsR\awaiting\x1a\xb4\x01\n" +
+	"\awaiting\x18\v \x03(\v2\x18.kestrel.wire.Stats.LotsR\awaiting\x1a\xf3\x01\n" +
 	"\x04Room\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\rR\bcapacity\x12\x1c\n" +
@@ -5543,7 +5571,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04held\x18\x04 \x01(\rR\x04held\x12\x18\n" +
 	"\asession\x18\x05 \x01(\x06R\asession\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x14\n" +
-	"\x05unfit\x18\x14 \x01(\bR\x05unfit\"\xab\x03\n" +
+	"\x05unfit\x18\x14 \x01(\bR\x05unfit\x12\x16\n" +
+	"\x06silent\x18\x15 \x01(\bR\x06silent\x12%\n" +
+	"\x0etotal_capacity\x18\x16 \x01(\rR\rtotalCapacity\"\xab\x03\n" +
 	"\tHomeState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x1d.kestrel.wire.HomeState.PhaseR\x05phase\x12\x14\n" +

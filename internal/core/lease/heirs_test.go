@@ -74,6 +74,18 @@ func (f *fleet) inherited(session uint64) (byCell map[group.ID]int, total int) {
 	return byCell, total
 }
 
+func (f *fleet) rivals(planner int, c *testCell) map[string]int {
+	rivals := map[string]int{}
+	for region, members := range f.regions {
+		for _, m := range members {
+			if offer, _ := c.Session(SessionID(m.Session)); region != planner && offer.Room > 0 {
+				rivals[fmt.Sprint(region)] = max(rivals[fmt.Sprint(region)], m.Capacity)
+			}
+		}
+	}
+	return rivals
+}
+
 // second is one survey, the offers that follow from it, and what the cells do with them.
 func (f *fleet) second(now int) {
 	var demands []standby.Demand
@@ -83,12 +95,17 @@ func (f *fleet) second(now int) {
 		for _, pool := range answer.Stats.Pools {
 			d.Records = int(pool.Records)
 			for _, lots := range pool.Waiting {
-				d.Waiting = append(d.Waiting, standby.Lots{Size: int(lots.Size), Count: int(lots.Count), Keys: lots.Keys, Held: lots.Held, Recalled: lots.Recalled})
+				d.Waiting = append(d.Waiting, standby.Lots{
+					Size: int(lots.Size), Count: int(lots.Count), Keys: lots.Keys, Held: lots.Held, Recalled: lots.Recalled, Expected: lots.Expected,
+				})
 			}
 		}
 		demands = append(demands, d)
 	}
-	for _, members := range f.regions {
+	for region, members := range f.regions {
+		for i := range demands {
+			demands[i].Planner, demands[i].Rivals = fmt.Sprint(region), f.rivals(region, f.cells[i])
+		}
 		for i, m := range members {
 			members[i].Inherited, _ = f.inherited(m.Session)
 		}
@@ -154,6 +171,37 @@ func TestEveryLotThatFitsAWorkingMemberFindsAnHeir(t *testing.T) {
 				require.False(t, waits && fits && !f.unheard[[2]uint64{uint64(lot.cell), m.Session}],
 					"seed %d: the %d records of %s in cell %d fit %+v", seed, len(lot.keys), r.key, lot.cell, m)
 			}
+		}
+	}
+}
+
+func TestTwoRegionsWithNoRoomToSpareAreReadyWhenASilentOwnerExpires(t *testing.T) {
+	const heirs, each, size = 8, 5, 3
+	for seed := range uint64(30) {
+		f, random := &fleet{regions: make([][]standby.Member, 2)}, rand.New(rand.NewPCG(seed, 0))
+		for range 18 {
+			f.cells = append(f.cells, newCell(t))
+			f.cells[len(f.cells)-1].ok(standBy(1, 0))
+		}
+		for lot := range heirs * each {
+			f.cells[random.IntN(len(f.cells))].takeLot(fmt.Sprint(lot), size)
+		}
+		var named []uint64
+		for i := range heirs {
+			named = append(named, random.Uint64())
+			f.regions[i%2] = append(f.regions[i%2], standby.Member{Session: named[i], Capacity: each * size, Promises: standby.Promises{}})
+		}
+		for silence := range 3 + int(seed%8) {
+			for _, c := range f.cells {
+				c.Unheard = func(id SessionID) time.Duration {
+					return map[SessionID]time.Duration{1: time.Duration(silence) * time.Second}[id]
+				}
+			}
+			f.second(1 + silence)
+		}
+		for _, c := range f.cells {
+			c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(named...)})
+			require.Zero(t, c.Orphans("pool"), "seed %d", seed)
 		}
 	}
 }

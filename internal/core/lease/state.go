@@ -33,7 +33,7 @@ const (
 type State struct {
 	// Unfit, if set, names the sessions that cannot inherit now. It is local, and bears only on statistics.
 	Unfit func(SessionID) bool
-	// Unheard, if set, is how long a session has been silent. It is local, and bears only on exports.
+	// Unheard, if set, is how long a session has been silent. It is local, and bears only on exports and statistics.
 	Unheard func(SessionID) time.Duration
 
 	table replica.Table

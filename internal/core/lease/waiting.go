@@ -5,14 +5,29 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
-// A survey counts at most this many single records of one stretch of keys, or of one draining session.
+// A survey counts at most this many single records of one stretch of keys, or of one draining or silent session.
 // Whoever may hold them has enough to do until the next.
 const maxSurveyed = 32 * DealRecords
+
+// A session is expected to expire once it has been silent for expectAfter, which is past the default TTL.
+// If it is still attached after expectUntil, other voters hear it.
+const expectAfter, expectUntil = 2 * time.Second, limits.MaximumTTL + 5*time.Second
+
+// silent reports whether a session is expected to expire. Dividing a pool's room anew can take longer
+// than the longest TTL leaves of the promised time, so it must begin before.
+func (s *State) silent(c *session) bool {
+	if s.Unheard == nil {
+		return false
+	}
+	unheard := s.Unheard(c.id)
+	return unheard >= expectAfter && unheard < expectUntil
+}
 
 // stretches cuts the keys wherever some prefix begins or ends. A certificate with those prefixes
 // covers all of a stretch or none of it.
@@ -56,9 +71,9 @@ type tally struct {
 }
 
 // add takes a lot in key order.
-func (t *tally) add(lot []*record) {
-	owned := slices.ContainsFunc(lot, (*record).held)
-	recalled := slices.ContainsFunc(lot, func(r *record) bool { return r.recalled })
+func (t *tally) add(lot []*record, expected bool) {
+	owned := !expected && slices.ContainsFunc(lot, (*record).held)
+	recalled := !expected && slices.ContainsFunc(lot, func(r *record) bool { return r.recalled })
 	t.name, t.keys = binary.AppendUvarint(t.name[:0], uint64(len(lot))), t.keys[:0]
 	last := -1
 	for _, r := range lot {
@@ -66,14 +81,17 @@ func (t *tally) add(lot []*record) {
 			t.name, t.keys, last = binary.AppendUvarint(t.name, uint64(stretch)+1), append(t.keys, r.key), stretch
 		}
 	}
-	if recalled {
+	switch {
+	case expected:
+		t.name = append(t.name, 0, 0, 0)
+	case recalled:
 		t.name = append(t.name, 0, 0)
-	} else if owned {
+	case owned:
 		t.name = append(t.name, 0)
 	}
 	kind := t.kinds[string(t.name)]
 	if kind == nil {
-		kind = &wire.Stats_Lots{Size: uint32(len(lot)), Keys: slices.Clone(t.keys), Held: owned && !recalled, Recalled: recalled}
+		kind = &wire.Stats_Lots{Size: uint32(len(lot)), Keys: slices.Clone(t.keys), Held: owned && !recalled, Recalled: recalled, Expected: expected}
 		t.kinds[string(t.name)], t.lots = kind, append(t.lots, kind)
 	}
 	kind.Count++
@@ -102,21 +120,21 @@ func (s *State) survey(prefixes []string, stats *wire.Stats) {
 			singles = 0
 			p.orphans.AscendRange(&record{key: cuts[i-1]}, &record{key: cuts[i]}, func(r *record) bool {
 				if first(r) {
-					tallies[name].add(r.unownedLot())
+					tallies[name].add(r.unownedLot(), false)
 				}
 				return singles < maxSurveyed
 			})
 		}
 	}
 	for _, c := range s.attached {
-		if !c.Draining {
+		if !c.Draining && (c.held == 0 || !s.silent(c)) {
 			continue
 		}
 		singles = 0
 		c.records.Descend(func(r *record) bool {
 			if first(r) && r.pool != "" {
 				if lot := s.leavingLot(r); s.needsRoom(c, lot) {
-					tallies[r.pool].add(lot)
+					tallies[r.pool].add(lot, !c.Draining)
 				}
 			}
 			return singles < maxSurveyed
@@ -134,7 +152,7 @@ func (s *State) leavingLot(r *record) []*record {
 	})
 }
 
-// needsRoom reports whether a draining session's lot can leave only for an heir's capacity.
+// needsRoom reports whether a session's lot can leave only for an heir's capacity.
 func (s *State) needsRoom(c *session, lot []*record) bool {
 	if successor := s.successorOf(c); successor != nil && c.replacedBy(successor) && s.mayHold(successor, lot...) {
 		return false

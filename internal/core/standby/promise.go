@@ -3,12 +3,10 @@ package standby
 import (
 	"cmp"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"example.com/kestrel/internal/core/group"
-	"example.com/kestrel/internal/shared/limits"
 )
 
 const (
@@ -29,6 +27,8 @@ type Lots struct {
 	Held bool
 	// Recalled says that the cell has found room, and asked their owner for them.
 	Recalled bool
+	// Expected says that their owner has fallen silent, and has yet to expire.
+	Expected bool
 }
 
 // Promises is what has come of the room that a member keeps for each cell's waiting lots.
@@ -44,37 +44,6 @@ type promise struct {
 	failedAt time.Duration
 }
 
-func (m Member) mayHold(keys []string) bool {
-	return len(m.Prefixes) == 0 || !slices.ContainsFunc(keys, func(key string) bool {
-		return !slices.ContainsFunc(m.Prefixes, func(prefix string) bool { return limits.Covers(prefix, key) })
-	})
-}
-
-// claim is lots of one cell, and the members that could take one.
-type claim struct {
-	Lots
-	cell  group.ID
-	heirs []*seat
-}
-
-// claimsOn lists the lots that fit some member: those without an owner first, and then the largest.
-func claimsOn(open []*seat, demands []Demand) (claims []claim) {
-	for _, d := range demands {
-		for _, lots := range d.Waiting {
-			heirs := slices.DeleteFunc(slices.Clone(open), func(s *seat) bool { return s.free() < lots.Size || !s.mayHold(lots.Keys) })
-			if len(heirs) > 0 && lots.Size > 0 {
-				claims = append(claims, claim{lots, d.Cell, heirs})
-			}
-		}
-	}
-	// Other regions see the same lots. Each takes the cells in an order of its own, or all would serve the same one.
-	turn := func(c claim) uint64 { return rand.NewPCG(open[0].Session, uint64(c.cell)).Uint64() }
-	slices.SortStableFunc(claims, func(a, b claim) int {
-		return cmp.Or(falseFirst(a.Held, b.Held), b.Size-a.Size, cmp.Compare(turn(a), turn(b)))
-	})
-	return claims
-}
-
 func falseFirst(a, b bool) int {
 	switch {
 	case a == b:
@@ -87,6 +56,8 @@ func falseFirst(a, b bool) int {
 
 // promiseRoom sets members' room aside for whole lots. A share of a lot would be of use to nobody.
 func promiseRoom(seats []*seat, claims []claim, demands map[group.ID]Demand) {
+	expected := slices.DeleteFunc(slices.Clone(claims), func(c claim) bool { return !c.Expected })
+	claims = claims[:len(claims)-len(expected)]
 	failures := reviewPromises(seats, claims, demands)
 	// A lot's first promise comes before any lot's second, but an owner that drains can wait for both.
 	firstHeld := slices.IndexFunc(append(slices.Clone(claims), claim{Lots: Lots{Held: true}}), func(c claim) bool { return c.Held })
@@ -95,6 +66,8 @@ func promiseRoom(seats []*seat, claims []claim, demands map[group.ID]Demand) {
 	promiseAgain(seats, slices.DeleteFunc(slices.Clone(claims), func(c claim) bool { return !c.Recalled }))
 	promiseEach(claims[firstHeld:], failures)
 	promiseAgain(seats, slices.DeleteFunc(claims, func(c claim) bool { return c.Recalled }))
+	// A cell cannot use these promises yet, so they do not fail.
+	promiseEach(expected, nil)
 	for _, s := range seats {
 		s.notePromises(demands)
 	}
@@ -124,16 +97,17 @@ func promiseAgain(seats []*seat, claims []claim) {
 // spread promises room for each lot once, and returns the heirs that it did not need.
 func (c claim) spread() (unused []*seat) {
 	able := slices.DeleteFunc(slices.Clone(c.heirs), func(s *seat) bool { return s.failed(c.cell) || s.unpromised() < c.Size })
-	offers := func(s *seat) bool { return s.Current[c.cell]-s.Inherited[c.cell] >= c.Size }
-	// Room that the cell has already must stay: it may have recalled a lot on the strength of it.
-	slices.SortStableFunc(able, func(a, b *seat) int {
-		return cmp.Or(falseFirst(offers(b), offers(a)), falseFirst(b.cells[c.cell], a.cells[c.cell]))
-	})
+	slices.SortStableFunc(able, func(a, b *seat) int { return falseFirst(b.cells[c.cell], a.cells[c.cell]) })
 	seated := len(slices.DeleteFunc(slices.Clone(able), func(s *seat) bool { return !s.cells[c.cell] }))
 	left, used := c.Count, map[*seat]bool{}
-	for _, most := range []int{c.Count/max(seated, 1) + 1, c.Count} {
+	for _, most := range []func(*seat) int{
+		// Room that the cell has already must stay: it may be about to use it, or have recalled a lot on the strength of it.
+		func(s *seat) int { return (s.Current[c.cell] - s.Inherited[c.cell] - s.promised[c.cell]) / c.Size },
+		func(*seat) int { return c.Count/max(seated, 1) + 1 },
+		func(*seat) int { return c.Count },
+	} {
 		for _, s := range able {
-			if taken := s.promise(c, min(left, most)); taken > 0 {
+			if taken := s.promise(c, min(left, most(s))); taken > 0 {
 				left, used[s] = left-taken, true
 			}
 		}

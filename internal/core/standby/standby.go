@@ -9,7 +9,8 @@
 // as little as it can, because each change is an entry in a cell's log.
 //
 // Lots that wait for an heir come before all that. Each is promised room at one member that may hold
-// all of it, and at others if the cell leaves that room unused.
+// all of it, and at others if the cell leaves that room unused. Regions do not confer, so each
+// begins with the cells that the others come to last.
 package standby
 
 import (
@@ -67,6 +68,12 @@ type Demand struct {
 	// Waiting is what finds no heir, as of the time At, which is not zero.
 	Waiting []Lots
 	At      time.Duration
+	// Silent is the members that the cell expects to expire.
+	Silent []uint64
+	// Planner is the planning region. Rivals has, for each other one with room in the cell, the largest
+	// capacity among those who offer it.
+	Planner string
+	Rivals  map[string]int
 	// starved is how many of those records some member could take.
 	starved int
 }

@@ -129,14 +129,16 @@ func (v *surveyor) demand(cell group.ID, c census, name string, members map[uint
 	fleet, pool := v.config.Topology(), c.pools[name]
 	voters, _ := v.config.Caller.Table().Voters(cell)
 	leads, succeeds := placement.Succession(fleet, voters)
-	d := standby.Demand{Cell: cell, Region: leads, Voters: voters, Records: int(pool.GetRecords())}
-	switch fleet.RegionOf(v.config.Site) {
+	d := standby.Demand{
+		Cell: cell, Region: leads, Voters: voters, Records: int(pool.GetRecords()), Planner: fleet.RegionOf(v.config.Site), Rivals: map[string]int{},
+	}
+	switch d.Planner {
 	case leads:
 		d.Role = standby.Leads
 	case succeeds:
 		d.Role = standby.Succeeds
 	}
-	room := 0
+	var rooms []int
 	for _, r := range pool.GetRooms() {
 		d.Largest = max(d.Largest, int(r.Held))
 		region := fleet.RegionOf(r.Site)
@@ -151,7 +153,12 @@ func (v *surveyor) demand(cell group.ID, c census, name string, members map[uint
 		}
 		free := max(int(r.Capacity)-int(r.Inherited), 0)
 		if !r.Unfit {
-			room += free
+			rooms = append(rooms, free)
+		}
+		if r.Silent {
+			d.Silent = append(d.Silent, r.Session)
+		} else if region != d.Planner && free > 0 {
+			d.Rivals[region] = max(d.Rivals[region], int(r.TotalCapacity))
 		}
 		if region == succeeds && free > 0 {
 			d.SuccessorRoom, d.SuccessorHeirs = d.SuccessorRoom+free, d.SuccessorHeirs+1
@@ -161,25 +168,30 @@ func (v *surveyor) demand(cell group.ID, c census, name string, members map[uint
 		}
 	}
 	// A cell that has stopped answering can use no room.
-	if time.Since(c.at) < answerWait+surveyPeriod && needsHelp(cell, pool, c.before[name], room, members) {
+	if time.Since(c.at) < answerWait+surveyPeriod && needsHelp(cell, pool, c.before[name], rooms, members) {
 		d.At = c.at.Sub(v.began)
 		for _, lots := range pool.Waiting {
-			d.Waiting = append(d.Waiting, standby.Lots{Size: int(lots.Size), Count: int(lots.Count), Keys: lots.Keys, Held: lots.Held, Recalled: lots.Recalled})
+			d.Waiting = append(d.Waiting, standby.Lots{
+				Size: int(lots.Size), Count: int(lots.Count), Keys: lots.Keys, Held: lots.Held, Recalled: lots.Recalled, Expected: lots.Expected,
+			})
 		}
 	}
 	return d
 }
 
-// needsHelp is false for a cell that has room for what waits, was promised none of it, and is still dealing.
-func needsHelp(cell group.ID, pool, before *wire.Stats_Pool, room int, members map[uint64]*standby.Member) bool {
-	count := func(pool *wire.Stats_Pool) (records int) {
+// needsHelp is false for a cell that has room for what waits, was promised none of it, and is still dealing or has yet to begin.
+func needsHelp(cell group.ID, pool, before *wire.Stats_Pool, rooms []int, members map[uint64]*standby.Member) bool {
+	count := func(pool *wire.Stats_Pool) (all, due, largest int) {
 		for _, lots := range pool.GetWaiting() {
-			records += int(lots.Size) * int(lots.Count)
+			records := int(lots.Size) * int(lots.Count)
+			if all, largest = all+records, max(largest, int(lots.Size)); !lots.Expected {
+				due += records
+			}
 		}
-		return records
+		return all, due, largest
 	}
-	waiting, waited := count(pool), count(before)
-	if waiting == 0 {
+	lacking, due, largest := count(pool)
+	if lacking == 0 {
 		return false
 	}
 	for _, member := range members {
@@ -187,7 +199,11 @@ func needsHelp(cell group.ID, pool, before *wire.Stats_Pool, room int, members m
 			return true
 		}
 	}
-	return waiting > room || waited > 0 && waiting >= waited
+	for _, free := range rooms {
+		lacking -= free - free%largest
+	}
+	_, wasDue, _ := count(before)
+	return lacking > 0 || wasDue > 0 && due >= wasDue
 }
 
 func (v *surveyor) publish(members []standby.Member, plans []standby.Plan) {
