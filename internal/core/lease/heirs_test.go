@@ -74,12 +74,11 @@ func (f *fleet) inherited(session uint64) (byCell map[group.ID]int, total int) {
 	return byCell, total
 }
 
-func (f *fleet) rivals(planner int, c *testCell) map[string]int {
-	rivals := map[string]int{}
+func (f *fleet) rivals(planner int, c *testCell) (rivals []standby.Offer) {
 	for region, members := range f.regions {
 		for _, m := range members {
 			if offer, _ := c.Session(SessionID(m.Session)); region != planner && offer.Room > 0 {
-				rivals[fmt.Sprint(region)] = max(rivals[fmt.Sprint(region)], m.Capacity)
+				rivals = append(rivals, standby.Offer{Region: fmt.Sprint(region), Room: offer.Room, Capacity: m.Capacity})
 			}
 		}
 	}
@@ -102,14 +101,19 @@ func (f *fleet) second(now int) {
 		}
 		demands = append(demands, d)
 	}
-	for region, members := range f.regions {
-		for i := range demands {
-			demands[i].Planner, demands[i].Rivals = fmt.Sprint(region), f.rivals(region, f.cells[i])
+	// No region sees what another does in the same second.
+	views := make([][]standby.Demand, len(f.regions))
+	for region := range views {
+		for i, d := range demands {
+			d.Planner, d.Rivals = fmt.Sprint(region), f.rivals(region, f.cells[i])
+			views[region] = append(views[region], d)
 		}
+	}
+	for region, members := range f.regions {
 		for i, m := range members {
 			members[i].Inherited, _ = f.inherited(m.Session)
 		}
-		for i, plan := range standby.Plans(members, demands) {
+		for i, plan := range standby.Plans(members, views[region]) {
 			members[i].Current = plan
 			for cell, c := range f.cells {
 				offer := standBy(members[i].Session, uint32(plan[group.Cell(1, cell+1)]))
@@ -175,10 +179,10 @@ func TestEveryLotThatFitsAWorkingMemberFindsAnHeir(t *testing.T) {
 	}
 }
 
-func TestTwoRegionsWithNoRoomToSpareAreReadyWhenASilentOwnerExpires(t *testing.T) {
+func TestRegionsWithNoRoomToSpareAreReadyWhenASilentOwnerExpires(t *testing.T) {
 	const heirs, each, size = 8, 5, 3
-	for seed := range uint64(30) {
-		f, random := &fleet{regions: make([][]standby.Member, 2)}, rand.New(rand.NewPCG(seed, 0))
+	for seed := range uint64(100) {
+		f, random := &fleet{regions: make([][]standby.Member, 2+seed%5)}, rand.New(rand.NewPCG(seed, 0))
 		for range 18 {
 			f.cells = append(f.cells, newCell(t))
 			f.cells[len(f.cells)-1].ok(standBy(1, 0))
@@ -189,9 +193,10 @@ func TestTwoRegionsWithNoRoomToSpareAreReadyWhenASilentOwnerExpires(t *testing.T
 		var named []uint64
 		for i := range heirs {
 			named = append(named, random.Uint64())
-			f.regions[i%2] = append(f.regions[i%2], standby.Member{Session: named[i], Capacity: each * size, Promises: standby.Promises{}})
+			members := &f.regions[i%len(f.regions)]
+			*members = append(*members, standby.Member{Session: named[i], Capacity: each * size, Promises: standby.Promises{}})
 		}
-		for silence := range 3 + int(seed%8) {
+		for silence := range 10 {
 			for _, c := range f.cells {
 				c.Unheard = func(id SessionID) time.Duration {
 					return map[SessionID]time.Duration{1: time.Duration(silence) * time.Second}[id]

@@ -31,18 +31,18 @@ func (m Member) mayHold(keys []string) bool {
 func claimsOn(open []*seat, demands []Demand) (claims []claim) {
 	rivals, largest := map[string]bool{}, 0
 	for _, d := range demands {
-		for region, capacity := range d.Rivals {
+		for _, offer := range d.Rivals {
 			if len(d.Waiting) > 0 {
-				rivals[region], largest = true, max(largest, capacity)
+				rivals[offer.Region], largest = true, max(largest, offer.Capacity)
 			}
 		}
 	}
 	for _, d := range demands {
-		for _, lots := range d.Waiting {
+		for _, lots := range d.unprovided() {
 			heirs := slices.DeleteFunc(slices.Clone(open), func(s *seat) bool {
 				return s.free() < lots.Size || !s.mayHold(lots.Keys) || lots.Expected && slices.Contains(d.Silent, s.Session)
 			})
-			if len(heirs) > 0 && lots.Size > 0 {
+			if len(heirs) > 0 && lots.Size > 0 && lots.Count > 0 {
 				claims = append(claims, claim{Lots: lots, cell: d.Cell, heirs: heirs, turn: d.turn(rivals)})
 			}
 		}
@@ -58,16 +58,35 @@ func claimsOn(open []*seat, demands []Demand) (claims []claim) {
 	return claims
 }
 
-// turn orders the cells for the planning region: first those for which it has drawn a lower number than
-// any rival, by the widest margin. Two regions thus go through the cells in opposite orders, and meet
-// on one only when all are served.
+// unprovided is what waits, less the expected lots for which regions with a lower draw have room. Of two
+// regions that provide for the same lot, only one thus gives way.
+func (d Demand) unprovided() []Lots {
+	waiting := slices.SortedStableFunc(slices.Values(d.Waiting), func(a, b Lots) int { return b.Size - a.Size })
+	for _, offer := range d.Rivals {
+		for i, lots := range waiting {
+			if lots.Expected && lots.Size > 0 && d.draw(offer.Region) < d.draw(d.Planner) {
+				provided := min(lots.Count, offer.Room/lots.Size)
+				waiting[i].Count -= provided
+				offer.Room -= provided * lots.Size
+			}
+		}
+	}
+	return waiting
+}
+
+// turn orders the cells for the planning region: first those for which its draw is lower than any rival's,
+// by the widest margin. Two regions thus go through the cells in opposite orders.
 func (d Demand) turn(rivals map[string]bool) int64 {
-	draw := func(region string) int64 {
-		return int64(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(region))), uint64(d.Cell)).Uint64() >> 2)
-	}
-	lowest := int64(1 << 62)
+	lowest := int64(drawLimit)
 	for region := range rivals {
-		lowest = min(lowest, draw(region))
+		lowest = min(lowest, d.draw(region))
 	}
-	return draw(d.Planner) - lowest
+	return d.draw(d.Planner) - lowest
+}
+
+const drawLimit = 1 << 62
+
+// draw is a region's random number for the cell, which every region works out alike.
+func (d Demand) draw(region string) int64 {
+	return int64(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(region))), uint64(d.Cell)).Uint64() % drawLimit)
 }

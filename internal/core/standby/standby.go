@@ -10,7 +10,7 @@
 //
 // Lots that wait for an heir come before all that. Each is promised room at one member that may hold
 // all of it, and at others if the cell leaves that room unused. Regions do not confer, so each
-// begins with the cells that the others come to last.
+// begins with the cells that the others come to last, and leaves to them what they have provided for.
 package standby
 
 import (
@@ -70,12 +70,17 @@ type Demand struct {
 	At      time.Duration
 	// Silent is the members that the cell expects to expire.
 	Silent []uint64
-	// Planner is the planning region. Rivals has, for each other one with room in the cell, the largest
-	// capacity among those who offer it.
+	// Planner is the planning region, and Rivals the room that the cell has in others.
 	Planner string
-	Rivals  map[string]int
+	Rivals  []Offer
 	// starved is how many of those records some member could take.
 	starved int
+}
+
+// Offer is the room that a cell has with a member of another region, whose whole capacity is Capacity.
+type Offer struct {
+	Region         string
+	Room, Capacity int
 }
 
 // need is how many records the planning region should be ready to inherit.

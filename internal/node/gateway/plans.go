@@ -129,9 +129,7 @@ func (v *surveyor) demand(cell group.ID, c census, name string, members map[uint
 	fleet, pool := v.config.Topology(), c.pools[name]
 	voters, _ := v.config.Caller.Table().Voters(cell)
 	leads, succeeds := placement.Succession(fleet, voters)
-	d := standby.Demand{
-		Cell: cell, Region: leads, Voters: voters, Records: int(pool.GetRecords()), Planner: fleet.RegionOf(v.config.Site), Rivals: map[string]int{},
-	}
+	d := standby.Demand{Cell: cell, Region: leads, Voters: voters, Records: int(pool.GetRecords()), Planner: fleet.RegionOf(v.config.Site)}
 	switch d.Planner {
 	case leads:
 		d.Role = standby.Leads
@@ -157,8 +155,8 @@ func (v *surveyor) demand(cell group.ID, c census, name string, members map[uint
 		}
 		if r.Silent {
 			d.Silent = append(d.Silent, r.Session)
-		} else if region != d.Planner && free > 0 {
-			d.Rivals[region] = max(d.Rivals[region], int(r.TotalCapacity))
+		} else if region != d.Planner && free > 0 && len(pool.Waiting) > 0 {
+			d.Rivals = append(d.Rivals, standby.Offer{Region: region, Room: free, Capacity: int(r.TotalCapacity)})
 		}
 		if region == succeeds && free > 0 {
 			d.SuccessorRoom, d.SuccessorHeirs = d.SuccessorRoom+free, d.SuccessorHeirs+1
