@@ -3986,7 +3986,9 @@ type SavedRecord struct {
 	Unanswered uint64 `protobuf:"fixed64,29,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
 	Withdrawn  bool   `protobuf:"varint,30,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// The session from which an operator has revoked the record, until its next lease.
-	TakenFrom     uint64 `protobuf:"fixed64,33,opt,name=taken_from,json=takenFrom,proto3" json:"taken_from,omitempty"`
+	TakenFrom uint64 `protobuf:"fixed64,33,opt,name=taken_from,json=takenFrom,proto3" json:"taken_from,omitempty"`
+	// The lease came by a handoff to its owner's name.
+	Addressed     bool `protobuf:"varint,34,opt,name=addressed,proto3" json:"addressed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4236,6 +4238,13 @@ func (x *SavedRecord) GetTakenFrom() uint64 {
 		return x.TakenFrom
 	}
 	return 0
+}
+
+func (x *SavedRecord) GetAddressed() bool {
+	if x != nil {
+		return x.Addressed
+	}
+	return false
 }
 
 // Before is what a grant overwrote of a record.
@@ -5655,7 +5664,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06bundle\x18\x06 \x01(\tR\x06bundle\x12\x1a\n" +
 	"\bexisting\x18\a \x01(\bR\bexisting\x12\x16\n" +
 	"\x06recall\x18\b \x01(\bR\x06recall\x12\x12\n" +
-	"\x04heir\x18\t \x01(\bR\x04heir\"\x9d\a\n" +
+	"\x04heir\x18\t \x01(\bR\x04heir\"\xbb\a\n" +
 	"\vSavedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -5695,7 +5704,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"unanswered\x12\x1c\n" +
 	"\twithdrawn\x18\x1e \x01(\bR\twithdrawn\x12\x1d\n" +
 	"\n" +
-	"taken_from\x18! \x01(\x06R\ttakenFromB\x0e\n" +
+	"taken_from\x18! \x01(\x06R\ttakenFrom\x12\x1c\n" +
+	"\taddressed\x18\" \x01(\bR\taddressedB\x0e\n" +
 	"\f_value_bytes\"\x87\x01\n" +
 	"\x06Before\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x16\n" +

@@ -258,3 +258,20 @@ func TestADealPlacesTheLargestLotsFirst(t *testing.T) {
 		require.Equal(t, []int{8, 5}, []int{c.held(2), c.held(4)})
 	}
 }
+
+func TestAHandoffThatADeadSessionGotGoesOnToItsNamesake(t *testing.T) {
+	c := newCell(t)
+	c.all(standBy(2, 0), createBundle(1, "label", "h/a", "h/b"), acquire(1, "h/written"), acquire(2, "h/own"))
+	c.ok(release(1, &wire.Release{Key: "h/a", Fence: c.read("h/a").Fence, To: "c@site", BundleFences: []uint64{c.read("h/b").Fence}}))
+	c.ok(release(1, &wire.Release{Key: "h/written", Fence: c.read("h/written").Fence, To: "c@site"}))
+	put := write(&wire.Mutation{Key: "h/written", Fence: c.read("h/written").Fence, Sequence: 1})
+	put.Session = 2
+	// Session 28 has session 2's name.
+	c.all(put, standBy(28, 0))
+	c.restart()
+	c.command(&wire.Command{Expire: c.expiry(2)})
+	c.restart()
+	c.command(&wire.Command{Deal: deal()})
+	require.Equal(t, []int{2, 2}, []int{c.held(28), c.Orphans("pool")})
+	require.Equal(t, "c@site", c.read("h/b").Owner)
+}

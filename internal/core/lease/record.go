@@ -51,6 +51,8 @@ type record struct {
 	gathering bool
 	// together says that the lease began in one step with others of its bundle.
 	together bool
+	// addressed says that the lease came by a handoff to its owner's name.
+	addressed bool
 	// provisional says that nobody has written since the last acquire, whose cancel would therefore put
 	// back what it overwrote. Before 0.5.0 only an empty pool was put back.
 	provisional bool
@@ -274,7 +276,7 @@ func (s *State) disown(r *record) {
 		}
 	}
 	r.owner, r.recalled, r.inherited, r.together = claim{}, false, false, false
-	r.unanswered, r.withdrawn = 0, false
+	r.unanswered, r.withdrawn, r.addressed = 0, false, false
 }
 
 // vacate ends the lease. The record goes to the first in the queue, or else waits for an heir if

@@ -130,6 +130,28 @@ func (s *State) addressee(name string, lot []*record) (target *session) {
 	return target
 }
 
+// forward sends on what was handed to an expiring session and never written, if a later session has its name.
+// The cell could not know that it was dead, and that its controller had started again.
+func (s *State) forward(c *session) {
+	if !slices.ContainsFunc(s.attached, func(other *session) bool { return other.name == c.name && other.Attachment > c.Attachment }) {
+		return
+	}
+	c.records.Ascend(func(r *record) bool {
+		if !r.addressed || r.next.to != 0 {
+			return true
+		}
+		lot := s.heldLot(r)
+		target := s.addressee(c.name, lot)
+		if target != nil && target.Attachment > c.Attachment && !slices.ContainsFunc(lot, func(mate *record) bool { return mate.sequence > 0 || mate.recalled }) {
+			for _, mate := range lot {
+				mate.next = succession{to: target.id, handed: true}
+				s.unsaved.record(mate)
+			}
+		}
+		return true
+	})
+}
+
 // passOn gives records that move as one to whoever has asked for them all, or to their successor,
 // or to their queues and pool.
 func (s *State) passOn(lot []*record) {
@@ -154,6 +176,7 @@ func (s *State) passOn(lot []*record) {
 			s.grant(r, claim{session: successor}, inherited)
 		default:
 			s.pass(r, claim{session: successor})
+			r.addressed = next.handed && s.current()
 		}
 	}
 	s.arrived(lot)

@@ -121,6 +121,7 @@ func (r *record) save() *wire.SavedRecord {
 		Successor: uint64(r.next.to), Bequeathed: r.next.inherits, Handed: r.next.handed, Orphan: r.orphan, Owner: r.owner.save(),
 		Acquired: r.acquired, Provisional: r.provisional, LastOwner: uint64(r.lastOwner), Gathering: r.gathering, Together: r.together, ValueBytes: &r.size,
 		Before: r.before, Refused: r.refused, Unanswered: r.unanswered, Withdrawn: r.withdrawn, TakenFrom: uint64(r.takenFrom),
+		Addressed: r.addressed,
 	}
 	for _, waiter := range r.queue {
 		saved.Queue = append(saved.Queue, waiter.save())
@@ -155,7 +156,7 @@ func (s *State) restore(r *record, saved *wire.SavedRecord) {
 	r.recalled, r.next, r.orphan = saved.Recalled, succession{SessionID(saved.Successor), saved.Bequeathed, saved.Handed}, saved.Orphan
 	r.acquired, r.provisional, r.lastOwner, r.gathering = saved.Acquired, saved.Provisional, SessionID(saved.LastOwner), saved.Gathering
 	r.together, r.refused, r.parked = saved.Together, saved.Refused, &parkedClaims{saved.Owner, saved.Queue}
-	r.unanswered, r.withdrawn, r.takenFrom = saved.Unanswered, saved.Withdrawn, SessionID(saved.TakenFrom)
+	r.unanswered, r.withdrawn, r.takenFrom, r.addressed = saved.Unanswered, saved.Withdrawn, SessionID(saved.TakenFrom), saved.Addressed
 	if saved.Before != nil {
 		r.before = detached(saved.Before)
 	}

@@ -252,6 +252,7 @@ func (s *State) expire(expired []*wire.SessionRound) {
 				s.saved.FailoverRecords += uint64(held)
 			}
 			s.noteEnd(c, named)
+			s.forward(c)
 			s.end(c)
 		}
 	}

@@ -215,6 +215,32 @@ func TestRoomForARecalledLotGoesToNoOtherDrain(t *testing.T) {
 	}
 }
 
+func TestTwoRegionsServeDifferentLotsAtTheFirstTry(t *testing.T) {
+	for _, sizes := range [][]int{{3}, {8, 1}} {
+		const cells = 20
+		var members []Member
+		for session, pair := range [][2]string{{"a", "b"}, {"b", "a"}} {
+			// Each has half of what is needed, and may be left with a piece that is too small.
+			capacity, demands := slices.Max(sizes)-1, make([]Demand, cells)
+			for i := range demands {
+				size := sizes[i%len(sizes)]
+				demands[i] = Demand{Cell: group.Cell(1, i+1), Planner: pair[0], Waiting: []Lots{{Size: size, Count: 2}}}
+				capacity += size
+			}
+			demands[0].Rivals = []Offer{{Region: pair[1], Capacity: capacity}}
+			members = append(members, Member{Session: uint64(session), Capacity: capacity})
+			follow(t, members[session:], demands)
+		}
+		short := 0
+		for i := range cells {
+			if _, total := room(members, group.Cell(1, i+1)); total < 2*sizes[i%len(sizes)] {
+				short++
+			}
+		}
+		require.Zero(t, short, sizes)
+	}
+}
+
 func TestAMemberAttachesWhereverItIsOwedRecords(t *testing.T) {
 	members, demands := reference(200, 1950)
 	follow(t, members, demands)
