@@ -8,6 +8,6 @@ Found by an independent model-run test, `cases/fleet/drained-site-inherits`.
 
 **Fix.** Each cell's leader [keeps up the drain](bug-admin-does-not-carry-on.md) of a site for as long as the maps have it off duty.
 
-**Cost.** While any site is off duty, each leader lists its controllers every 2 s.
+**Cost.** While any site was off duty, each leader listed its controllers every 2 s, until [cells saved the sites](bug-drained-controller-fails-back.md).
 
 **Test.** `TestTheClusterCarriesOutADrainAndARetirement`.

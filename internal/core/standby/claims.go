@@ -3,6 +3,7 @@ package standby
 import (
 	"cmp"
 	"hash/crc32"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -16,8 +17,8 @@ type claim struct {
 	cell  group.ID
 	heirs []*seat
 	turn  int64
-	// ceded says that the region has no room left at this turn, and that another may have.
-	ceded bool
+	// weight is the lots' size if they are this region's share, and otherwise zero.
+	weight int
 }
 
 func (m Member) mayHold(keys []string) bool {
@@ -38,12 +39,17 @@ func claimsOn(open []*seat, demands []Demand) (claims []claim) {
 		}
 	}
 	for _, d := range demands {
-		for _, lots := range d.unprovided() {
+		kept, lacking := d.account(open)
+		for i, lots := range slices.Concat(kept, lacking) {
+			turn := int64(math.MinInt64)
+			if i >= len(kept) {
+				turn = d.turn(rivals)
+			}
 			heirs := slices.DeleteFunc(slices.Clone(open), func(s *seat) bool {
 				return s.free() < lots.Size || !s.mayHold(lots.Keys) || lots.Expected && slices.Contains(d.Silent, s.Session)
 			})
 			if len(heirs) > 0 && lots.Size > 0 && lots.Count > 0 {
-				claims = append(claims, claim{Lots: lots, cell: d.Cell, heirs: heirs, turn: d.turn(rivals)})
+				claims = append(claims, claim{Lots: lots, cell: d.Cell, heirs: heirs, turn: turn})
 			}
 		}
 	}
@@ -51,27 +57,41 @@ func claimsOn(open []*seat, demands []Demand) (claims []claim) {
 	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Or(urgency(a, b), cmp.Compare(a.turn, b.turn)) })
 	room := freeRoom(open)
 	for i, c := range claims {
-		claims[i].ceded = room <= 0 && c.Size <= largest
-		room -= c.Size * c.Count
+		// What the region has no room left for is left to rivals, if it fits one.
+		if room -= c.Size * c.Count; room >= 0 || c.Size > largest {
+			claims[i].weight = c.Size
+		}
 	}
-	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Or(urgency(a, b), falseFirst(a.ceded, b.ceded), b.Size-a.Size) })
+	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Or(urgency(a, b), b.weight-a.weight) })
 	return claims
 }
 
-// unprovided is what waits, less the expected lots for which regions with a lower draw have room. Of two
-// regions that provide for the same lot, only one thus gives way.
-func (d Demand) unprovided() []Lots {
-	waiting := slices.SortedStableFunc(slices.Values(d.Waiting), func(a, b Lots) int { return b.Size - a.Size })
-	for _, offer := range d.Rivals {
-		for i, lots := range waiting {
-			if lots.Expected && lots.Size > 0 && d.draw(offer.Region) < d.draw(d.Planner) {
-				provided := min(lots.Count, offer.Room/lots.Size)
-				waiting[i].Count -= provided
-				offer.Room -= provided * lots.Size
-			}
+// account returns the expected lots for which this region is to keep the room that it offers, and the lots that
+// have none anywhere. Where regions provide for the same lot, only the one with the lowest draw keeps its room.
+func (d Demand) account(open []*seat) (kept, lacking []Lots) {
+	if !slices.ContainsFunc(d.Waiting, func(lots Lots) bool { return lots.Expected }) {
+		return nil, d.Waiting
+	}
+	offers := slices.Clone(d.Rivals)
+	for _, s := range open {
+		if room := s.Current[d.Cell] - s.Inherited[d.Cell]; room > 0 && !slices.Contains(d.Silent, s.Session) {
+			offers = append(offers, Offer{Region: d.Planner, Room: room})
 		}
 	}
-	return waiting
+	slices.SortStableFunc(offers, func(a, b Offer) int { return cmp.Compare(d.draw(a.Region), d.draw(b.Region)) })
+	for _, lots := range slices.SortedStableFunc(slices.Values(d.Waiting), func(a, b Lots) int { return b.Size - a.Size }) {
+		own := lots
+		own.Count = 0
+		for i := 0; i < len(offers) && lots.Expected && lots.Size > 0; i++ {
+			provided := min(lots.Count, offers[i].Room/lots.Size)
+			lots.Count, offers[i].Room = lots.Count-provided, offers[i].Room-provided*lots.Size
+			if offers[i].Region == d.Planner {
+				own.Count += provided
+			}
+		}
+		kept, lacking = append(kept, own), append(lacking, lots)
+	}
+	return kept, lacking
 }
 
 // turn orders the cells for the planning region: first those for which its draw is lower than any rival's,
