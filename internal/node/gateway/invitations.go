@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -168,12 +169,25 @@ func (g *Server) invited(from, origin string, invitation *wire.Invitation) {
 		answer.Id = invitation.Id
 		sendMessage(g.config.Network, from, &wire.StandbyMessage{InvitationAnswer: answer, To: origin})
 	}
-	for _, s := range g.allSessions() {
-		if s.named(invitation.Controller) && s.accept(invitation, answer) {
+	for _, s := range g.namesakes(invitation.Controller) {
+		if s.accept(invitation, answer) {
 			return
 		}
 	}
 	answer(&wire.InvitationAnswer{})
+}
+
+// namesakes lists the sessions of a controller, the last to renew first: one that has just died still passes for live.
+func (g *Server) namesakes(controller string) []*session {
+	renewed := map[*session]time.Time{}
+	for _, s := range g.allSessions() {
+		if s.named(controller) {
+			s.mu.Lock()
+			renewed[s] = s.renewedAt
+			s.mu.Unlock()
+		}
+	}
+	return slices.SortedFunc(maps.Keys(renewed), func(a, b *session) int { return renewed[b].Compare(renewed[a]) })
 }
 
 func (s *session) accept(invitation *wire.Invitation, answer func(*wire.InvitationAnswer)) bool {
