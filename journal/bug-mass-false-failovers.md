@@ -17,7 +17,7 @@ We ran a smaller fleet with each report's reasons printed.
 | A collector answered only the site that had last renewed a session, and a relay kept only that site's cells. So a guest made the session's own node deaf, and the session moved. Regions of up to 64 sites have collectors only in a fleet of over 16 cells | Both sites are answered, and their renewals are joined |
 | Voters evicted a session that they still heard after 7 s without proof, unless they were late themselves. The queue was at relays and leaders | A site says whether it is cut off or only slow. A slow one stays while a quarter of the sessions in other regions are late. A cut one stayed while five others were unproven and most were late. **Both went too far, and were [cut back](bug-cut-owners-excuse-each-other.md)** |
 | Nine reports in ten were of standbys that were heard, and attached again at once | One that holds and awaits nothing is not reported while it is heard. It inherits nothing until it is proven |
-| A node attached a session for a handoff just as the session left. No node renewed it there, so the record was lost when that attachment expired | The Go client stays a guest of the node that it left for 6 s, and opens again if that names a new attachment |
+| A node attached a session for a handoff just as the session left. No node renewed it there, so the record was lost when that attachment expired | The Go client stays a guest of the node that it left for 14 s (at first 6 s, which a stalled leader outlasted), and opens again if that names a new attachment |
 
 The last is our reading of the single records that were lost: each had been handed over, and its new owner was silent in that cell alone. The one grant that we
 could follow reached its controller only after the next owner's.
@@ -25,7 +25,7 @@ could follow reached its controller only after the next owner's.
 ## Runs
 
 Two or three at a time, on ten cores each of an otherwise idle machine. Only the last two rows have the last fix of the table.
-All had the excuses that were later cut back, so they do not show what the release does.
+All had the excuses that were later cut back. [Later runs](#runs-after-the-excuses-were-cut-back) show what the release does.
 
 | Build | Result |
 |---|---|
@@ -40,6 +40,43 @@ All had the excuses that were later cut back, so they do not show what the relea
 With 56 cells on ten cores, or 40 on seven, the fleet still collapses: writes fall to a tenth and failovers take over 15 s.
 
 - **Cost:** an idle machine's failover is shared by fewer leaders. [Smaller cells](cell-size.md) had gained up to a second there, which we did not measure again.
-  An owner whose answers come too late keeps leases that it cannot act on, for as long as no other session stays proven. A move costs 6 s of a guest's renewals.
+  An owner whose answers come too late keeps leases that it cannot act on, for as long as no other session stays proven. A move costs 5 s of a guest's renewals, and a third of them for 9 s more.
 - **Tests:** `TestAFleetThatIsShortOfTimeEvictsNobody`, `TestLatenessCostsNoLeaseWhileNobodyDoesBetter` and `TestAGuestTakesNothingFromTheSessionsOwnSite` in
   `internal/core/liveness`, `TestAnAttachmentThatTheLastNodeMadeIsCarriedToTheNext` in `client`, and `TestARegionWithManySmallCellsEmptiesTheRestAndUsesThemAgainAsItGrows` in `internal/control/steward`.
+
+## Runs after the excuses were cut back
+
+One at a time on ten cores, while other work loaded the machine's other 22 by varying amounts. The causes and cures are in
+[an overload outlasted its cause](bug-overload-outlasts-its-cause.md) and [two excuses had no limit](bug-excuses-without-end.md).
+We watched the first eight with a profiler or a scraper on the same cores, and stopped those that had already failed.
+
+| Build | Result |
+|---|---|
+| `f6fc1d2` | **Collapsed** in the calm, to under 100 writes a second. Stopped at 261 s |
+| The same | About half of the writes in the calm, and some 1,300 records wrongly moved. Stopped at 98 s |
+| Without guests, second relays, direct renewals or extra threads | The calm held. **6,706 false failovers**, after the return |
+| Threads, dials and moves rationed | Thousands of records wrongly moved, in the calm and after the return. Stopped at 259 s |
+| New excuses | **Collapsed** in the calm. Stopped at 189 s |
+| Callers back off; 3 cores taken away for 15 s | Had not recovered 100 s later. Stopped |
+| Half the digests | Recovered from the first burst, and not from the return. 18 expiries of healthy owners. Stopped at 320 s |
+| A starved cell's silence is lateness; hubs; leaders kept | Passed. Write gap p99 4.1 s. One healthy session expired before it had seen its one grant |
+| No handovers while starved; longer farewell; two runs | Both passed. Write gap p99 7.3 and 3.8 s |
+| `ccdb268`, five in a row | **All passed**, with the figures below |
+
+| Run | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Write gap p99, s | 6.0 | 5.3 | 4.1 | 3.6 | 6.3 |
+| Longest grant gap, s | 6.7 | 4.8 | 3.2 | 2.4 | 4.7 |
+| Longest search from the fault on, s | 4.2 | 3.8 | 6.5 | 6.1 | 4.8 |
+| Searches that failed from the fault on | 2 | 0 | 12 | 3 | 1 |
+| Healthy controllers' failed writes | 163 | 0 | 2,939 | 1,574 | 0 |
+| Fewest writes a second, over 5 s | 6,640 | 7,624 | 5,978 | 7,865 | 7,636 |
+
+These five met a lighter calm than the early runs did: none of their searches' flags before the fault reached 2%, against 6 to 31% in earlier ones that were checked.
+We cannot say how much of that is the machine. The old build was not run again beside them, and no larger fleet was run.
+
+One more rule came of these runs. A starved relay was silent for 1.3 s, and two voters reported its whole region. So a silent region now gets up to 3 s of
+a single session's patience while the cell is starved or most other sessions are late. That is most of why the gap is wider than it was.
+
+CI runs `starved-return`, a fleet of 40 sites whose voters starve as the region returns. It guards against false failovers and a fleet that stays down,
+but is too small for the collapse: `f6fc1d2` passed it too, in one run.
