@@ -73,7 +73,10 @@ We watched the first eight with a profiler or a scraper on the same cores, and s
 | Fewest writes a second, over 5 s | 6,640 | 7,624 | 5,978 | 7,865 | 7,636 |
 
 These five met a lighter calm than the early runs did: none of their searches' flags before the fault reached 2%, against 6 to 31% in earlier ones that were checked.
-We cannot say how much of that is the machine. The old build was not run again beside them, and no larger fleet was run.
+We cannot say how much of that is the machine. The old build was not run again beside them.
+
+One larger run on the same ten cores, with `--sites 48 --repair` and the load in proportion, **failed**: repair had not finished after 3 minutes, and writes fell to a quarter for a time.
+Leaders logged three expiries outside the dark region. We stopped it 9 s after the region's return, before its check.
 
 One more rule came of these runs. A starved relay was silent for 1.3 s, and two voters reported its whole region. So a silent region now gets up to 3 s of
 a single session's patience while the cell is starved or most other sessions are late. That is most of why the gap is wider than it was.
