@@ -224,7 +224,6 @@ func (w *write) encode(l *link, attempt pipeline.Attempt) *kestrelv1.Operation {
 			Key: m.Lease.key, Fence: uint64(m.Lease.fence), Value: m.Value, Delete: m.Delete, ExpectedVersion: m.IfVersion,
 			Sequence: place.Sequence, After: place.After(&w.operation),
 		}
-		mutation.Independent = mutation.After != 0
 		d.batch.Mutations = append(d.batch.Mutations, mutation)
 	}
 	return &d.message

@@ -2188,10 +2188,9 @@ type Mutation struct {
 	// owner's session. Zero is a write by someone who only knows the fence.
 	Sequence uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The sequence of the lease's previous write if that is still in flight, and otherwise zero.
-	// This write then waits for that one, and is refused if that one never applies.
-	After uint64 `protobuf:"varint,7,opt,name=after,proto3" json:"after,omitempty"`
-	// With `after`: this write only keeps its turn, and may apply although the cell has refused that one.
-	Independent   bool `protobuf:"varint,8,opt,name=independent,proto3" json:"independent,omitempty"`
+	// This write then waits for that one, and is refused if that one never applies. On Operate, where each
+	// write stands alone, it is refused only if that one never reaches the cell.
+	After         uint64 `protobuf:"varint,7,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2273,13 +2272,6 @@ func (x *Mutation) GetAfter() uint64 {
 		return x.After
 	}
 	return 0
-}
-
-func (x *Mutation) GetIndependent() bool {
-	if x != nil {
-		return x.Independent
-	}
-	return false
 }
 
 type BatchRequest struct {
@@ -3937,7 +3929,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12.\n" +
 	"\x10expected_version\x18\x03 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01B\x13\n" +
 	"\x11_expected_version\"\x10\n" +
-	"\x0eDeleteResponse\"\xf9\x01\n" +
+	"\x0eDeleteResponse\"\xd7\x01\n" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x14\n" +
@@ -3945,8 +3937,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x06delete\x18\x04 \x01(\bR\x06delete\x12.\n" +
 	"\x10expected_version\x18\x05 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05after\x18\a \x01(\x04R\x05after\x12 \n" +
-	"\vindependent\x18\b \x01(\bR\vindependentB\x13\n" +
+	"\x05after\x18\a \x01(\x04R\x05afterB\x13\n" +
 	"\x11_expected_version\"\xb4\x01\n" +
 	"\fBatchRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x122\n" +

@@ -1920,8 +1920,10 @@ type Result struct {
 	Late bool `protobuf:"varint,17,opt,name=late,proto3" json:"late,omitempty"`
 	// For an attach or acquire: the keys and acquires of the session's withdrawn grants. Its stream up to
 	// `barrier` says that they have ended. The node cancels them once nobody can believe in them.
-	Withdrawn     []*Grant `protobuf:"bytes,18,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
-	Barrier       uint64   `protobuf:"varint,19,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	Withdrawn []*Grant `protobuf:"bytes,18,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	Barrier   uint64   `protobuf:"varint,19,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	// With those: the TTL under which the session attached, which a later opening may not share.
+	TtlMs         uint32 `protobuf:"varint,20,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2085,6 +2087,13 @@ func (x *Result) GetWithdrawn() []*Grant {
 func (x *Result) GetBarrier() uint64 {
 	if x != nil {
 		return x.Barrier
+	}
+	return 0
+}
+
+func (x *Result) GetTtlMs() uint32 {
+	if x != nil {
+		return x.TtlMs
 	}
 	return 0
 }
@@ -4350,7 +4359,7 @@ type SavedSession struct {
 	DrainHeard bool `protobuf:"varint,20,opt,name=drain_heard,json=drainHeard,proto3" json:"drain_heard,omitempty"`
 	// It drains only because its site is off duty.
 	OffDuty bool `protobuf:"varint,30,opt,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
-	// The latest Operation.opening, and the renewal of the first operation that named it.
+	// The latest Operation.opening, and the first renewal that an operation named with it.
 	Opening  uint64 `protobuf:"fixed64,31,opt,name=opening,proto3" json:"opening,omitempty"`
 	OpenedAt uint64 `protobuf:"varint,32,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
 	// The highest Attach.read.
@@ -5413,7 +5422,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04THAW\x10\x05\x12\v\n" +
 	"\aRESTORE\x10\x06\"9\n" +
 	"\aResults\x12.\n" +
-	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xc3\x04\n" +
+	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xda\x04\n" +
 	"\x06Result\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
@@ -5436,7 +5445,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06frozen\x18\x10 \x01(\x04R\x06frozen\x12\x12\n" +
 	"\x04late\x18\x11 \x01(\bR\x04late\x121\n" +
 	"\twithdrawn\x18\x12 \x03(\v2\x13.kestrel.wire.GrantR\twithdrawn\x12\x18\n" +
-	"\abarrier\x18\x13 \x01(\x04R\abarrier\"\x9a\x03\n" +
+	"\abarrier\x18\x13 \x01(\x04R\abarrier\x12\x15\n" +
+	"\x06ttl_ms\x18\x14 \x01(\rR\x05ttlMs\"\x9a\x03\n" +
 	"\x05Grant\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.kestrel.wire.Grant.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +

@@ -110,7 +110,9 @@ func (s *State) complete(operation *wire.Operation, result *wire.Result) *wire.R
 	}
 	if result.Attachment != 0 {
 		if c := s.sessions[SessionID(operation.Session)]; c != nil && c.Attachment == result.Attachment {
-			result.Withdrawn, result.Barrier = c.withdrawnGrants(), c.Barrier
+			if result.Withdrawn, result.Barrier = c.withdrawnGrants(), c.Barrier; result.Withdrawn != nil {
+				result.TtlMs = c.Controller.TtlMs
+			}
 		}
 	}
 	if drain := operation.GetDrain(); drain.GetController()+drain.GetSite() != "" && result.Code == wire.Code_OK && s.current() {

@@ -15,7 +15,7 @@ type succession struct {
 
 // leased returns the record if the caller holds it under the fence.
 func (s *State) leased(operation *wire.Operation, key string, fence uint64) *record {
-	if r := s.records[key]; r != nil && r.held() && r.fence == Fence(fence) && r.owner.Identity == operation.Identity {
+	if r := s.records[key]; r != nil && r.held() && !r.withdrawn && r.fence == Fence(fence) && r.owner.Identity == operation.Identity {
 		return r
 	}
 	return nil

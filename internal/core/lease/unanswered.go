@@ -18,10 +18,11 @@ func (s *State) noteOpening(c *session, operation *wire.Operation) {
 	if operation.Opening == 0 {
 		return
 	}
-	if operation.Opening != c.Opening {
-		if operation.Renewal < c.OpenedAt {
-			return
-		}
+	if operation.Opening != c.Opening && operation.Renewal < c.OpenedAt {
+		return
+	}
+	// An opening's first operation may come before its first renewal, and then dates nothing.
+	if operation.Opening != c.Opening || c.OpenedAt == 0 && operation.Renewal > 0 {
 		c.Opening, c.OpenedAt = operation.Opening, operation.Renewal
 		s.unsaved.session(c.id)
 	}

@@ -38,6 +38,8 @@ func TestANewOpeningWithdrawsOnlyGrantsThatMayNotHaveArrived(t *testing.T) {
 	require.Equal(t, wire.Grant_REVOKED, told.Grants[0].Kind)
 	require.Equal(t, result.Barrier, told.Position)
 	require.Equal(t, "b@site", c.read("h/lost").Owner, "the caller may still believe")
+	require.Equal(t, c.sessions[1].Controller.TtlMs, result.TtlMs, "for how long it may")
+	c.expect(wire.Code_FENCED, write(&wire.Mutation{Key: "h/lost", Fence: c.read("h/lost").Fence}))
 
 	c.restart()
 	c.expect(wire.Code_CANCELLED, unnumbered("h/late"))
@@ -46,4 +48,10 @@ func TestANewOpeningWithdrawsOnlyGrantsThatMayNotHaveArrived(t *testing.T) {
 	c.ok(cancel(1, "h/lost", lost.Id))
 	require.Empty(t, c.read("h/lost").Owner)
 	require.Empty(t, c.sessions[1].unanswered)
+}
+
+func TestAnOpeningThatBeganBeforeItsFirstRenewalStillOutdatesTheLast(t *testing.T) {
+	c := newCell(t)
+	c.all(opened(1, 0, standBy(1, 0)), opened(2, 0, standBy(1, 0)), opened(2, 6, standBy(1, 0)))
+	c.expect(wire.Code_CANCELLED, unnumbered("h/late"))
 }

@@ -48,7 +48,7 @@ func (s *session) cancelWithdrawn(l *link, result *wire.Result) {
 			continue
 		}
 		s.withdrawn[acquire] = true
-		time.AfterFunc(time.Duration(s.controller.TtlMs)*time.Millisecond+withdrawalMargin, func() {
+		time.AfterFunc(time.Duration(max(s.controller.TtlMs, result.TtlMs))*time.Millisecond+withdrawalMargin, func() {
 			s.mu.Lock()
 			defer s.unlock()
 			if delete(s.withdrawn, acquire); !s.closed {
