@@ -56,7 +56,8 @@ func saveBackup(ctx context.Context, c *connection, path string, request *kestre
 		frame, err := stream.Recv()
 		if summary = frame.GetSummary(); summary != nil {
 			// Without it a restore could not tell a first restore from a lost ledger. The backup is worth having even so.
-			summary.WithLedger = backupfile.StartLedger(ledgerBeside(path)) == nil
+			present := backupfile.Restore{Generation: backup.Generation(summary.Fence), ClusterID: summary.ClusterId}
+			summary.WithLedger = backupfile.StartLedger(ledgerBeside(path), present) == nil
 		}
 		return frame, err
 	})

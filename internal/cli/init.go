@@ -79,8 +79,8 @@ func initForRestore(out io.Writer, dir provision.Dir, fleet *topology.Topology, 
 	}
 	fmt.Fprintf(out, `Created cluster %s anew with %d sites in %d regions. Clients keep their certificates; the old nodes' are revoked.
   %s: copy each to its site, then run 'kestrel format' on an empty data directory, and 'kestrel node'
-  %s: the identity for a last backup of the old cluster, whose nodes the usual one now refuses
+  %s: the identity for a last backup of a former cluster, whose nodes the usual one now refuses
 Every home is closed until 'kestrel restore' has filled it.
-`, fleet.Cluster, fleet.SiteCount(), len(fleet.Regions), dir.Site("NAME"), former.Operator())
+`, fleet.Cluster, fleet.SiteCount(), len(fleet.Regions), dir.Site("NAME"), strings.Join(former, " or "))
 	return nil
 }

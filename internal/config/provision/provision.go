@@ -90,11 +90,11 @@ func newClusterID() string { return strings.ToLower(rand.Text()[:16]) }
 
 // InitForRestore creates a new cluster's files under the authority that the directory has, so that
 // clients keep their certificates. They can then call before the restore, so its homes begin closed.
-// It returns where the old cluster's files have gone.
-func (d Dir) InitForRestore(fleet *topology.Topology, options Options) (former Dir, err error) {
+// It returns the operator's identities for the former clusters, any of which may be the one that still runs.
+func (d Dir) InitForRestore(fleet *topology.Topology, options Options) (formerOperators []string, err error) {
 	authority, lock, err := d.lockAuthority()
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	options.former = Dir(filepath.Join(string(d), "former", authority.ClusterID()))
 	err = d.setAside(string(options.former))
@@ -102,16 +102,19 @@ func (d Dir) InitForRestore(fleet *topology.Topology, options Options) (former D
 		err = authority.PassTo(newClusterID())
 	}
 	if err := errors.Join(err, lock.Close()); err != nil {
-		return "", err
+		return nil, err
 	}
 	maps := directory.Founding(fleet)
 	founded, err := fs.Glob(os.DirFS(string(d)), "former/*/"+foundingFile)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	// Each former cluster but the first was made for a restore, under a generation above the one before.
 	maps[0].AwaitsRestore, maps[0].SpentGenerations = true, uint32(max(len(founded)-1, 0))
-	return options.former, d.found(authority, fleet, maps, options)
+	for _, path := range founded {
+		formerOperators = append(formerOperators, Dir(filepath.Join(string(d), filepath.Dir(path))).Operator())
+	}
+	return formerOperators, d.found(authority, fleet, maps, options)
 }
 
 // setAside keeps a cluster's files. The founding maps go first, so that what is left is no cluster.

@@ -36,7 +36,10 @@ func TestAFormerClustersOperatorStillTrustsItsNodes(t *testing.T) {
 	oldNode := tls.ConnectionState{PeerCertificates: []*x509.Certificate{certificate(t, dir.Site("r0-s0"))}}
 	former, err := dir.InitForRestore(fleet, options)
 	require.NoError(t, err)
-	for identity, trusted := range map[string]bool{former.Operator(): true, dir.Operator(): false} {
+	again, err := dir.InitForRestore(fleet, options)
+	require.NoError(t, err)
+	require.Subset(t, again, former)
+	for identity, trusted := range map[string]bool{former[0]: true, dir.Operator(): false} {
 		config, err := pki.ClientConfig(identity)
 		require.NoError(t, err)
 		require.Equal(t, trusted, config.VerifyConnection(oldNode) == nil, identity)

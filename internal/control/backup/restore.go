@@ -51,7 +51,7 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 		return nil, err
 	}
 	intake.Incarnation, intake.Resumed = root.Incarnation, Generation(root.FenceFloor) == request.Generation
-	intake.KnowsGenerations = root.AwaitsRestore || root.Restored != 0
+	intake.KnowsGenerations = root.SpentGenerations > 0 || root.Restored != 0
 	intake.AddedHomes, intake.RoomForHomes = uint32(len(change.Homes)), uint32(directory.MaxHomes-len(root.Homes))
 	if request.DryRun {
 		intake.Opened, intake.Closed = sortOthers(s, request)

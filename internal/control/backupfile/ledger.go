@@ -37,9 +37,13 @@ type Restore struct {
 	Pending uint64 `yaml:"pending,omitempty"`
 }
 
-// StartLedger makes an empty ledger, unless there is one.
-func StartLedger(path string) error {
-	data, err := yamlfile.Encode(ledger{Version: ledgerVersion})
+// StartLedger makes a ledger, unless there is one. It begins with the generation that a cluster is in, if that was restored.
+func StartLedger(path string, present Restore) error {
+	l := ledger{Version: ledgerVersion}
+	if present.Generation > 0 {
+		l.Restores = []Restore{present}
+	}
+	data, err := yamlfile.Encode(l)
 	if err != nil {
 		return err
 	}

@@ -45,23 +45,35 @@ func readRoll(path string, into *searchwire.Roll) error {
 	return errors.Join(err, into.UnmarshalVT(encoded))
 }
 
-// note comes before the answer to a call with last reports. Encoded lists add up when they are joined.
+// note comes before the answer to a call. It adds the hosts that retire, and drops those that have returned.
+// Encoded lists add up when they are joined.
 func (f *retiredFile) note(reports []gossip.Report, now time.Time) error {
-	var hosts []uint64
-	for _, report := range reports {
-		if report.Last {
-			hosts = append(hosts, gossip.HashID(report.ID))
-		}
-	}
-	if f == nil || len(hosts) == 0 {
+	if f == nil {
 		return nil
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, hash := range hosts {
-		f.since[hash] = now
+	var hosts []uint64
+	returned := false
+	for _, report := range reports {
+		if !report.Last && len(f.since) == 0 {
+			continue
+		}
+		hash := gossip.HashID(report.ID)
+		if _, noted := f.since[hash]; report.Last {
+			f.since[hash], hosts = now, append(hosts, hash)
+		} else if noted {
+			delete(f.since, hash)
+			returned = true
+		}
 	}
-	return f.write(os.O_APPEND, hosts)
+	switch {
+	case returned:
+		return f.write(os.O_TRUNC, slices.Collect(maps.Keys(f.since)))
+	case len(hosts) > 0:
+		return f.write(os.O_APPEND, hosts)
+	}
+	return nil
 }
 
 // prune forgets the hosts that every roll has dropped by now, so that one which returns is awaited again.

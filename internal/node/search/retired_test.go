@@ -29,4 +29,6 @@ func TestARetirementOutlastsACrashUntilTheRollsHaveDroppedItsHost(t *testing.T) 
 	require.Equal(t, []uint64{gossip.HashID("early"), gossip.HashID("late")}, saved())
 	require.NoError(t, file.prune(now.Add(6*time.Second)))
 	require.Equal(t, []uint64{gossip.HashID("late")}, saved())
+	require.NoError(t, file.note([]gossip.Report{report("late", false)}, now.Add(7*time.Second)))
+	require.Empty(t, saved(), "a host that has returned is awaited again")
 }

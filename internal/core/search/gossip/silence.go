@@ -51,7 +51,9 @@ func (s *site) unexplained(now clock.Time) (silent []*host) {
 		if !h.silent(now) || h.stopped {
 			continue
 		}
-		h.stopped = h.line != nil && (used[h.line].Sub(h.heard) > MaxReportGap || now.Sub(h.heard) <= handover.Window && h.line.HungUp())
+		// The report's own date counts, since a pause of the node moves the other, and the host may have given up meanwhile.
+		atOnce := now.Sub(h.row.Born) <= handover.Window
+		h.stopped = h.line != nil && (used[h.line].Sub(h.heard) > MaxReportGap || atOnce && h.line.HungUp())
 		if !h.stopped {
 			silent = append(silent, h)
 		}

@@ -119,6 +119,17 @@ func TestHostsThatFallSilentTogetherAreAwaitedUnlessTheirConnectionShowsNoCut(t 
 	}
 }
 
+func TestAConnectionThatEndedDuringAPauseOfTheNodeShowsNoStop(t *testing.T) {
+	n, by := newLone(), &line{}
+	n.tell(t, by, "a", "b")
+	n.run(time.Second)
+	by.hungUp = true
+	n.Refused(n.now.Add(22 * time.Second))
+	n.run(time.Minute)
+	require.Equal(t, 2, n.Hosts())
+	require.True(t, n.site.last.partial)
+}
+
 func TestEachReportOfACallHasItsOwnAge(t *testing.T) {
 	n := newLone()
 	n.run(time.Minute)
