@@ -19,6 +19,9 @@ import (
 	"example.com/kestrel/internal/lab/launch"
 )
 
+// errandLimit is how long one call of an operator may take.
+const errandLimit = 8 * time.Second
+
 // Names lists the faults.
 func Names() []string { return slices.Sorted(maps.Keys(faults)) }
 
@@ -249,7 +252,7 @@ func (o *round) stopActor(p *process) {
 // errand makes an operator's call in the background. The faults may well make it fail.
 func (o *round) errand(what string, call func(context.Context) error) {
 	o.errands.Go(func() {
-		ctx, cancel := context.WithTimeout(o.ctx, 8*time.Second)
+		ctx, cancel := context.WithTimeout(o.ctx, errandLimit)
 		defer cancel()
 		o.say("%s: %v", what, call(ctx))
 	})
@@ -287,15 +290,26 @@ func (o *round) drainController() {
 		p.end(syscall.SIGTERM)
 		o.startActor(p)
 	})
+	o.undoLast("drain", func(ctx context.Context) error {
+		return o.reader.Client.Undrain(ctx, client.Controllers{Name: p.site.Name})
+	})
+}
+
+// undoLast undoes a drain once the round's other faults are over. They explain failures for as long
+// as the cluster may take to recover from them. An undo that is not done by then fails the run.
+func (o *round) undoLast(what string, undo func(context.Context) error) {
 	o.last = append(o.last, func() {
-		ctx, cancel := context.WithTimeout(o.ctx, time.Minute)
-		defer cancel()
-		for ctx.Err() == nil {
-			err := o.reader.Client.Undrain(ctx, client.Controllers{Name: p.site.Name})
-			if o.say("undo drain: %v", err); err == nil {
+		for start := time.Now(); o.ctx.Err() == nil; o.sleep(time.Second) {
+			ctx, cancel := context.WithTimeout(o.ctx, errandLimit)
+			err := undo(ctx)
+			cancel()
+			if o.say("undo %s: %v", what, err); err == nil {
 				return
 			}
-			o.sleep(time.Second)
+			if time.Since(start) > recoveryLimit {
+				o.fail("recovers", "undo %s still fails %v after the last fault: %v", what, recoveryLimit, err)
+				return
+			}
 		}
 	})
 }
@@ -311,7 +325,7 @@ func (o *round) drainSite() {
 		}
 	}
 	o.steps = append(o.steps, step{at: o.start / 2, what: "drain site " + site, do: func() { o.errand("drain site", drain(false)) }})
-	o.last = append(o.last, func() { o.errand("undo drain site", drain(true)) })
+	o.undoLast("drain site", drain(true))
 }
 
 func (o *round) isolate(manner string, sites ...*launch.Site) {
