@@ -485,8 +485,10 @@ type RetiredCell struct {
 	// The targets and floors that the recovery has given up, oldest first.
 	Abandoned []*RetiredCell `protobuf:"bytes,6,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// The homes whose records the salvage has, and the cell's others.
-	Homes         []string `protobuf:"bytes,7,rep,name=homes,proto3" json:"homes,omitempty"`
-	LostHomes     []string `protobuf:"bytes,8,rep,name=lost_homes,json=lostHomes,proto3" json:"lost_homes,omitempty"`
+	Homes     []string `protobuf:"bytes,7,rep,name=homes,proto3" json:"homes,omitempty"`
+	LostHomes []string `protobuf:"bytes,8,rep,name=lost_homes,json=lostHomes,proto3" json:"lost_homes,omitempty"`
+	// The epoch of the saved copy of each of homes.
+	HomeEpochs    []uint64 `protobuf:"varint,9,rep,packed,name=home_epochs,json=homeEpochs,proto3" json:"home_epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,6 +575,13 @@ func (x *RetiredCell) GetHomes() []string {
 func (x *RetiredCell) GetLostHomes() []string {
 	if x != nil {
 		return x.LostHomes
+	}
+	return nil
+}
+
+func (x *RetiredCell) GetHomeEpochs() []uint64 {
+	if x != nil {
+		return x.HomeEpochs
 	}
 	return nil
 }
@@ -1736,7 +1745,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
 	"MapVersion\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xed\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8e\x02\n" +
 	"\vRetiredCell\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\x04R\x06target\x12\x16\n" +
@@ -1746,7 +1755,9 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\tabandoned\x18\x06 \x03(\v2\x19.kestrel.wire.RetiredCellR\tabandoned\x12\x14\n" +
 	"\x05homes\x18\a \x03(\tR\x05homes\x12\x1d\n" +
 	"\n" +
-	"lost_homes\x18\b \x03(\tR\tlostHomes\"\xc0\x01\n" +
+	"lost_homes\x18\b \x03(\tR\tlostHomes\x12\x1f\n" +
+	"\vhome_epochs\x18\t \x03(\x04R\n" +
+	"homeEpochs\"\xc0\x01\n" +
 	"\x06Quorum\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12#\n" +

@@ -32,6 +32,14 @@ func (h holder) rank() int {
 	return 2
 }
 
+// saved returns the copy that a salvage reads.
+func (h holder) saved() *wire.HomeState {
+	if h.older != nil {
+		return h.older.state
+	}
+	return h.state
+}
+
 // claims keeps the best claim to each home.
 type claims map[string]holder
 
@@ -59,7 +67,10 @@ func (s *survey) findHolders() {
 			if frozen || home.Phase == wire.HomeState_SERVING {
 				copies.add(home.Name, own)
 			}
-			switch {
+			switch later := s.salvageAfter(home); {
+			// The survivor has missed the home's departure, of which only that salvage may tell.
+			case home.Phase == wire.HomeState_SERVING && !s.answers(id) && later != nil:
+				s.holders.add(home.Name, holder{cell: group.ID(later.Group), epoch: home.Epoch})
 			case home.Phase == wire.HomeState_SERVING || home.Restoring || frozen && !s.overtaken(home, mapped[home.Name]):
 				s.holders.add(home.Name, own)
 			case frozen || home.Phase == wire.HomeState_MOVED:
@@ -84,10 +95,15 @@ func (s *survey) overtaken(frozen *wire.HomeState, mapped *wire.HomeEntry) bool 
 		s.atlas.Retired(target) && s.salvageAfter(frozen) != nil
 }
 
-// salvageAfter returns a retirement whose salvage has the home, and that this copy does not come from.
+// salvageAfter returns a retirement whose salvage has a later copy of the home than this one.
 func (s *survey) salvageAfter(home *wire.HomeState) *wire.RetiredCell {
 	for _, retired := range slices.Backward(s.atlas.Root().GetRetired()) {
-		if retired.Floor > home.Epoch && slices.Contains(retired.Homes, home.Name) {
+		i := slices.Index(retired.Homes, home.Name)
+		if i < 0 || i >= len(retired.HomeEpochs) {
+			continue
+		}
+		// A move's target serves under the epoch of the freeze.
+		if saved := retired.HomeEpochs[i]; saved > home.Epoch || saved == home.Epoch && home.Phase == wire.HomeState_FROZEN {
 			return retired
 		}
 	}

@@ -108,10 +108,25 @@ func (k *Keeper) plan(ctx context.Context, name string) (*survey, *kestrelv1.Rec
 	return s, plan, nil
 }
 
+// waiting lists, for a cell without a majority, the others whose homes' last copies it has. They are recovered before it.
+type waiting map[group.ID][]group.ID
+
+// leads reports whether one cell waits for another, directly or through others.
+func (w waiting) leads(from, to group.ID) bool {
+	reached := []group.ID{from}
+	for i := 0; i < len(reached); i++ {
+		for _, next := range w[reached[i]] {
+			if !slices.Contains(reached, next) {
+				reached = append(reached, next)
+			}
+		}
+	}
+	return slices.Contains(reached, to)
+}
+
 // planHomes lists the homes that the recovery of a cell takes, and leaves their holders with the copies to save.
 func (s *survey) planHomes(a *account, plan *kestrelv1.RecoveryPlan) error {
-	// keepers are the cells without a majority that have the last copy of another's home.
-	keepers := map[group.ID]bool{}
+	waits := waiting{}
 	for _, home := range s.homes(func(_ string, h holder) bool { return h.older != nil }) {
 		h := s.holders[home]
 		switch retired := s.salvageAfter(h.older.state); {
@@ -127,7 +142,7 @@ func (s *survey) planHomes(a *account, plan *kestrelv1.RecoveryPlan) error {
 		case s.answers(h.cell):
 			h.older = nil
 		case h.older.cell != h.cell:
-			keepers[h.older.cell] = true
+			waits[h.older.cell] = append(waits[h.older.cell], h.cell)
 		}
 		s.holders[home] = h
 	}
@@ -139,7 +154,7 @@ func (s *survey) planHomes(a *account, plan *kestrelv1.RecoveryPlan) error {
 		// That cell may return and serve the home, so only its own recovery can take it.
 		case h.cell != a.ID && h.state == nil:
 			last := fmt.Sprintf("home %s has moved to %v, which has no majority either, and %v has its last copy", home, h.cell, a.ID)
-			if !keepers[h.cell] {
+			if !waits.leads(h.cell, a.ID) {
 				return refusef("%s: bring %v back, or recover it first", last, h.cell)
 			}
 			// Each would wait for the other.

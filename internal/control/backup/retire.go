@@ -139,6 +139,7 @@ func (k *Keeper) retire(ctx context.Context, request *kestrelv1.RetireCellReques
 			retired.LostHomes = append(retired.LostHomes, home.Name)
 		} else {
 			retired.Homes = append(retired.Homes, home.Name)
+			retired.HomeEpochs = append(retired.HomeEpochs, s.holders[home.Name].saved().GetEpoch())
 		}
 	}
 	return k.commitAttempt(ctx, nil, retired, max(s.fence(), request.Summary.Fence))

@@ -102,7 +102,8 @@ func TestARecoveryTakesTheNewestCopyThatSurvives(t *testing.T) {
 	const serving, frozen, moved, refused = wire.HomeState_SERVING, wire.HomeState_FROZEN, wire.HomeState_MOVED, wire.HomeState_REFUSED
 	const leftOut, lost, waits = -1, 0, -2
 	closed := &wire.HomeState{Name: "home", Phase: wire.HomeState_INSTALLING, Epoch: leap, Restoring: true, Source: lostRecords}
-	salvaged := []*wire.RetiredCell{{Group: uint64(b), Floor: leap, Homes: []string{"home"}}}
+	salvaged := []*wire.RetiredCell{{Group: uint64(b), Floor: leap, Homes: []string{"home"}, HomeEpochs: []uint64{2}}}
+	redirected := []*wire.RetiredCell{{Group: uint64(c), Floor: leap, Homes: []string{"home"}, HomeEpochs: []uint64{2}}}
 	notSalvaged := []*wire.RetiredCell{{Group: uint64(b), Floor: leap, LostHomes: []string{"home"}}}
 	type states = map[group.ID]*wire.HomeState
 	// The cell a is recovered.
@@ -123,6 +124,9 @@ func TestARecoveryTakesTheNewestCopyThatSurvives(t *testing.T) {
 		"its new cell may return":       {states{a: in(frozen, 2, b), b: nil}, nil, at(b, 2), nil, waits},
 		"a salvage has it":              {states{a: in(frozen, 2, b)}, nil, at(b, 2), salvaged, leftOut},
 		"a salvage has it, unmapped":    {states{a: in(frozen, 2, b)}, nil, at(a, 1), salvaged, leftOut},
+		"only a salvage knows it left":  {states{a: in(serving, 1, 0)}, nil, at(a, 1), salvaged, leftOut},
+		"arrived from a salvaged cell":  {states{a: in(serving, 2, 0)}, nil, at(a, 2), salvaged, 3},
+		"later than a salvage":          {states{a: in(serving, 3, 0)}, states{b: in(moved, 5, a)}, at(a, 5), redirected, 4},
 		"its new cell's salvage lacked": {states{a: in(serving, 1, 0)}, nil, at(b, 2), notSalvaged, 2},
 		"closed for want of this copy":  {states{a: in(serving, 1, 0)}, states{c: closed}, at(c, leap), notSalvaged, 2},
 	} {
@@ -146,4 +150,11 @@ func TestARecoveryTakesTheNewestCopyThatSurvives(t *testing.T) {
 		}
 		assert.Equal(t, test.records, records, name)
 	}
+}
+
+func TestAChainOfWaitingCellsIsNoCycle(t *testing.T) {
+	a, b, c := group.Cell(1, 1), group.Cell(1, 2), group.Cell(1, 3)
+	assert.False(t, waiting{a: {b}, b: {c}}.leads(b, a))
+	assert.False(t, waiting{a: {b}, b: {c}, c: {b}}.leads(b, a))
+	assert.True(t, waiting{a: {b}, b: {c}, c: {a}}.leads(b, a))
 }

@@ -1,0 +1,21 @@
+# Recoveries of several cells lost homes that had survived
+
+Found by an independent model-run test, in three forms.
+
+| Case in `cases/restore/` | How it showed | Cause |
+|---|---|---|
+| `second-recovery-takes-unmoved-copy`, `second-recovery-after-interrupted-move` | A second recovery served a copy from before a move, and the first, when resumed, skipped the home | A survivor's serving copy was never compared with a salvage |
+| `redirected-recovery-hides-later-copy` | A home was closed as lost, though the survivor had every write | A copy was compared with the retirement's floor, which another `--to` raises |
+| `chain-of-lost-cells-drops-home` | A plan dropped a home, with a warning, where another order would have kept it | A chain of waiting cells was taken for a cycle |
+
+**Fix.** A retirement records the epoch of each copy in its salvage, and a survivor's copy gives way only to a later one.
+A home is dropped only if the cell that it waits for waits for this one, directly or through others.
+
+**Rejected, by reading.** Comparing serving copies with the floor too would drop a home whose move ended just before its old cell was retired.
+Refusing every recovery while another is unfinished would block the recovery of a lost target.
+
+**Cost.** One number per salvaged home in the root's map. Not measured.
+
+**Tests.** The cases, `TestARecoveryTakesTheNewestCopyThatSurvives` and `TestAChainOfWaitingCellsIsNoCycle`.
+
+**Left open.** A true cycle still drops a home, with a warning. Not tried: a survivor that returns with a later copy after an earlier one was recovered and served.
