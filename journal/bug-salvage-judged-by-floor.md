@@ -19,3 +19,5 @@ Refusing every recovery while another is unfinished would block the recovery of 
 **Tests.** The cases, `TestARecoveryTakesTheNewestCopyThatSurvives` and `TestAChainOfWaitingCellsIsNoCycle`.
 
 **Left open.** A true cycle still drops a home, with a warning. Not tried: a survivor that returns with a later copy after an earlier one was recovered and served.
+
+**A failed attempt.** The salvage's claim first had the old copy's epoch, and tied with a stale map's, so the plan called the home lost. The Go test showed that; the cases did not.

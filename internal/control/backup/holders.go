@@ -70,7 +70,7 @@ func (s *survey) findHolders() {
 			switch later := s.salvageAfter(home); {
 			// The survivor has missed the home's departure, of which only that salvage may tell.
 			case home.Phase == wire.HomeState_SERVING && !s.answers(id) && later != nil:
-				s.holders.add(home.Name, holder{cell: group.ID(later.Group), epoch: home.Epoch})
+				s.holders.add(home.Name, holder{cell: group.ID(later.Group), epoch: home.Epoch + 1})
 			case home.Phase == wire.HomeState_SERVING || home.Restoring || frozen && !s.overtaken(home, mapped[home.Name]):
 				s.holders.add(home.Name, own)
 			case frozen || home.Phase == wire.HomeState_MOVED:
