@@ -4,7 +4,7 @@ Found by an independent model-run test, in three forms.
 
 | Case in `cases/restore/` | How it showed | Cause |
 |---|---|---|
-| `second-recovery-takes-unmoved-copy`, `second-recovery-after-interrupted-move` | A second recovery served a copy from before a move, and the first, when resumed, skipped the home | A survivor's serving copy was never compared with a salvage |
+| `second-recovery-takes-unmoved-copy` | A second recovery served a copy from before a move, and the first, when resumed, skipped the home | A survivor's serving copy was never compared with a salvage |
 | `redirected-recovery-hides-later-copy` | A home was closed as lost, though the survivor had every write | A copy was compared with the retirement's floor, which another `--to` raises |
 | `chain-of-lost-cells-drops-home` | A plan dropped a home, with a warning, where another order would have kept it | A chain of waiting cells was taken for a cycle |
 
@@ -21,3 +21,6 @@ Refusing every recovery while another is unfinished would block the recovery of 
 **Left open.** A true cycle still drops a home, with a warning. Not tried: a survivor that returns with a later copy after an earlier one was recovered and served.
 
 **A failed attempt.** The salvage's claim first had the old copy's epoch, and tied with a stale map's, so the plan called the home lost. The Go test showed that; the cases did not.
+
+**Not confirmed.** The finder also reached the first form by interrupting `move-home`. That case must catch the home frozen, and its set-up failed
+in every try on three busy cores, so it gave no verdict on the fix and is not among the cases.
