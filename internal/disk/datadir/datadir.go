@@ -18,8 +18,16 @@ const Genesis = "genesis"
 // Lock creates the directory if need be and excludes other processes until the result is closed.
 func Lock(dir string) (io.Closer, error) { return lock(dir) }
 
+// locked is an open directory that holds its lock.
+type locked struct{ *os.File }
+
+// Close unlocks first, since a child that has just been forked would keep the lock until it starts its program.
+func (l *locked) Close() error {
+	return errors.Join(syscall.Flock(int(l.Fd()), syscall.LOCK_UN), l.File.Close())
+}
+
 // lock locks the directory itself, so that an empty one stays empty.
-func lock(dir string) (*os.File, error) {
+func lock(dir string) (*locked, error) {
 	if err := create(dir); err != nil {
 		return nil, err
 	}
@@ -34,7 +42,7 @@ func lock(dir string) (*os.File, error) {
 		}
 		return nil, fmt.Errorf("lock %s: %w", dir, err)
 	}
-	return handle, nil
+	return &locked{handle}, nil
 }
 
 // create gives a directory that root makes to the owner of its parent. Otherwise one command run

@@ -35,3 +35,15 @@ func TestRootFormatsForTheServicesUser(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, service, info.Sys().(*syscall.Stat_t).Uid)
 }
+
+// A child that another goroutine has just forked shares every descriptor until it starts its program.
+func TestALockEndsAlthoughItsDescriptorHasACopy(t *testing.T) {
+	dir := t.TempDir()
+	held, err := lock(dir)
+	require.NoError(t, err)
+	copied, err := syscall.Dup(int(held.Fd()))
+	require.NoError(t, err)
+	defer syscall.Close(copied)
+	require.NoError(t, held.Close())
+	require.NoError(t, Format(dir))
+}
