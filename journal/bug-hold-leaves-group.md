@@ -6,3 +6,4 @@
 - **Fix:** the guard keeps both ends, each set to kill the group when the other closes. The program inherits nothing that it could close.
 - **Cost:** none.
 - **Test:** `TestWorkersStopBeforeTheNextOwner/both-killed-with-descriptors-closed` in `internal/acceptance`.
+- **The test's own fault:** it closed the descriptors with two digits, and its shell ended if there were none. It passed only where the test inherited one. It now closes all above 2, and still fails on the old guard.

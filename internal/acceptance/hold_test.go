@@ -116,7 +116,7 @@ func TestWorkersStopBeforeTheNextOwner(t *testing.T) {
 		"both-killed":  goneBeforeHeir(killBoth, "%s &"),
 		// As ssh and Python's subprocess do.
 		"both-killed-with-descriptors-closed": goneBeforeHeir(killBoth,
-			`exec bash -c 'for fd in /proc/$$/fd/??; do eval "exec ${fd##*/}<&-"; done; "$@" & wait' - %s;`),
+			`exec bash -c 'for fd in $(ls /proc/$$/fd); do [ $fd -le 2 ] || eval "exec $fd<&-"; done; "$@" & wait' - %s;`),
 		// A service manager signals every process, in no promised order.
 		"grace-after-the-program-is-stopped-first": graceAfter(func(c crew) {
 			program, err := c.workers[0].Parent()
