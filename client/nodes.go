@@ -95,12 +95,7 @@ func (c *Client) dial(addr string) (*grpc.ClientConn, error) {
 
 // reach waits until the client is connected to a node. Nothing has been sent when it fails.
 func (c *Client) reach(ctx context.Context) (*node, error) {
-	return c.reachOneOf(ctx, func(failed *node) *node {
-		if failed == c.current {
-			c.current = c.listedAfter(failed)
-		}
-		return c.current
-	})
+	return c.reachOneOf(ctx, c.passOver)
 }
 
 // reachOneOf tries the nodes that next names. That is called under the lock, with the last one or at first nil.
@@ -152,9 +147,15 @@ func (c *Client) explain(cause string) string {
 func (c *Client) leave(n *node) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.current == n {
-		c.current = c.listedAfter(n)
+	c.passOver(n)
+}
+
+// passOver returns the current node, which is no longer the one that failed. It needs the lock.
+func (c *Client) passOver(failed *node) *node {
+	if c.current == failed {
+		c.current = c.listedAfter(failed)
 	}
+	return c.current
 }
 
 // listedAfter needs the lock.

@@ -161,3 +161,5 @@ func (p *pipeline) finish(result *kestrelv1.OperationResult, held charge) {
 	p.results = append(p.results, chargedResult{result, held})
 	p.ready.notify()
 }
+
+func (*pipeline) pipelined() bool { return true }

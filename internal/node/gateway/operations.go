@@ -17,6 +17,8 @@ type finisher func(*kestrelv1.OperationResult, error)
 // recipient takes the results of operations, each with the charge that it was begun with. It must not block.
 type recipient interface {
 	finish(result *kestrelv1.OperationResult, held charge)
+	// pipelined reports whether each write stands alone, so that `after` only keeps their order.
+	pipelined() bool
 }
 
 // task is an operation in progress.
@@ -112,6 +114,8 @@ func simple(body *wire.Operation, home, key string, finish finisher) *route.Oper
 type awaited chan *kestrelv1.OperationResult
 
 func (a awaited) finish(result *kestrelv1.OperationResult, _ charge) { a <- result }
+
+func (awaited) pipelined() bool { return false }
 
 // run does one operation for a unary call.
 func (g *Server) run(ctx context.Context, token string, op *kestrelv1.Operation) (*kestrelv1.OperationResult, error) {

@@ -35,7 +35,6 @@ func beginWrite(t task, who caller, request *kestrelv1.BatchRequest, deadline ti
 		return nil
 	}
 	w.batch.Mutations = w.mutations[:0]
-	_, pipelined := t.to.(*pipeline)
 	for i, m := range request.Mutations {
 		mutation := &w.first
 		if i > 0 {
@@ -43,7 +42,7 @@ func beginWrite(t task, who caller, request *kestrelv1.BatchRequest, deadline ti
 		}
 		*mutation = wire.Mutation{
 			Key: m.Key, Fence: m.Fence, Value: m.Value, Delete: m.Delete,
-			ExpectedVersion: m.ExpectedVersion, Sequence: m.Sequence, After: m.After, Depends: m.After != 0 && !pipelined,
+			ExpectedVersion: m.ExpectedVersion, Sequence: m.Sequence, After: m.After, Depends: m.After != 0 && !t.to.pipelined(),
 		}
 		w.batch.Mutations = append(w.batch.Mutations, mutation)
 	}
