@@ -67,12 +67,14 @@ def busy() -> bool:
     return not os.path.exists(CONFIG["Dir"] + "/quiet")
 
 
-def sample(lease: kestrel.Lease) -> None:
+def sample(lease: kestrel.Lease, given_up: threading.Event) -> None:
     while not lease.lost:
         now = time.monotonic_ns()
         if lease.held:
             note(under("belief", lease), now)
         time.sleep(0.02)
+    if not given_up.is_set():
+        note(under("event", lease) | {"Detail": "lost"}, time.monotonic_ns())
 
 
 def unique() -> str:
@@ -91,14 +93,15 @@ def put(lease: kestrel.Lease) -> None:
 
 def use(lease: kestrel.Lease, owner: str, chance_to_end: float) -> None:
     """Write to a record and its mates until its lease ends."""
-    leases = [lease, *lease.mates]
+    leases, given_up = [lease, *lease.mates], threading.Event()
     for each in leases:
         seen = {"Value": each.value.decode().partition(" ")[0], "Version": each.version, "Owner": owner}
         note(under("event", each) | seen | {"Detail": "granted", "Mates": len(leases)}, time.monotonic_ns())
-        threading.Thread(target=sample, args=[each]).start()
+        threading.Thread(target=sample, args=[each, given_up]).start()
     while not lease.lost:
         active = busy()
         if lease.recalled or (active and random.random() < chance_to_end):
+            given_up.set()
             # A bundle passes to its pool, so it is owed an owner as after a handoff.
             call(under("handoff" if lease.mates else "release", lease), lease.release)
         elif active:

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -82,6 +83,16 @@ func (r *run) runHold(ctx context.Context, h *hold, config actor.Config, program
 }
 
 func (o *round) stopPython() { o.stopActor(choose(o.run, o.pythons)) }
+
+// untouchedPythons names the Python controllers that no fault has struck, and whose one node none has.
+func (o *round) untouchedPythons() (names []string) {
+	for _, p := range o.pythons {
+		if site := p.site.Name; !o.impaired[site] && !slices.Contains(o.linkEnds, site) && !o.takenActors[p.prefix+site] {
+			names = append(names, p.prefix+site)
+		}
+	}
+	return names
+}
 
 // stopHold signals the "kestrel hold" that runs the program, and not the program. A site's claims
 // are for all its controllers, so it loses them.

@@ -155,9 +155,10 @@ func (h *host) namedIn(places []string) bool {
 	return slices.Contains(places, h.site) || slices.Contains(places, region(h.site))
 }
 
+// retired reports whether the host's last word until some time was to retire.
 func (h *host) retired(by time.Duration) bool {
-	last := h.calls[len(h.calls)-1]
-	return last.Kind == record.Retire && last.Call <= by
+	made := sort.Search(len(h.calls), func(i int) bool { return h.calls[i].Call > by })
+	return made > 0 && h.calls[made-1].Kind == record.Retire
 }
 
 func (h *host) heldBetween(from, to time.Duration) *record.Entry {

@@ -141,6 +141,11 @@ func TestHostsThatAreNotOwed(t *testing.T) {
 			s.searchLater(16)
 			s.add("retire", "c#0", record.Retire, 9, 9, record.Entry{Outcome: record.OK, Hosts: s["report 7"].Hosts})
 		},
+		"it retired, and again after the search": func(s story) {
+			s.searchLater(16)
+			s.add("retire", "c#0", record.Retire, 9, 9, record.Entry{Outcome: record.OK, Hosts: s["report 7"].Hosts})
+			s.add("again", "runner", record.Retire, 90, 90, record.Entry{Outcome: record.OK, Hosts: s["report 7"].Hosts})
+		},
 		"it is named as absent": func(s story) {
 			s.searchLater(23.5)
 			s["search"].Query.Absent = []string{"h"}
@@ -232,6 +237,10 @@ func TestPlantedErrorsAreNoticed(t *testing.T) {
 		}},
 		{"a flag names nothing", "search-shape", func(s story) { s["search"].Query.Incomplete = true }},
 		{"a silent host flags nothing", "search-silence", func(s story) { s.searchLater(16) }},
+		{"a host that retires only later flags nothing", "search-silence", func(s story) {
+			s.searchLater(16)
+			s.add("retire", "runner", record.Retire, 90, 90, entry{Outcome: record.OK, Hosts: s["report 7"].Hosts})
+		}},
 		{"a host that has long been silent is not named", "search-silence", func(s story) { s.searchLater(60) }},
 		{"a host is called absent too soon", "search-silence", func(s story) { s.searchLater(16); s["search"].Query.Absent = []string{"h"} }},
 		{"a host is left out with no flag", "search-complete", func(s story) { s["search"].Hosts = nil }},
