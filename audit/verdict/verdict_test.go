@@ -144,7 +144,7 @@ func TestHostsThatAreNotOwed(t *testing.T) {
 		"it retired, and again after the search": func(s story) {
 			s.searchLater(16)
 			s.add("retire", "c#0", record.Retire, 9, 9, record.Entry{Outcome: record.OK, Hosts: s["report 7"].Hosts})
-			s.add("again", "runner", record.Retire, 90, 90, record.Entry{Outcome: record.OK, Hosts: s["report 7"].Hosts})
+			s.add("retire again", "runner", record.Retire, 90, 90, record.Entry{Outcome: record.OK, Hosts: s["report 7"].Hosts})
 		},
 		"it is named as absent": func(s story) {
 			s.searchLater(23.5)
