@@ -81,7 +81,7 @@ func (StatusResponse_Health) EnumDescriptor() ([]byte, []int) {
 type RegionStatus_Heirs int32
 
 const (
-	// No controller of a pool holds records there, or some cell did not answer.
+	// No controller of a pool holds records there, or the outcome is unknown: the detail says why.
 	RegionStatus_UNSPECIFIED RegionStatus_Heirs = 0
 	// Heirs elsewhere stand by for every record.
 	RegionStatus_READY RegionStatus_Heirs = 1

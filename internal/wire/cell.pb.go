@@ -2628,8 +2628,10 @@ type StatsQuery struct {
 	// Asks for the newest so many failovers, and as many planned moves.
 	Episodes uint32 `protobuf:"varint,2,opt,name=episodes,proto3" json:"episodes,omitempty"`
 	// Asks for Stats.owed and each pool's waiting lots, told apart by which of the prefixes cover them.
-	Survey        bool     `protobuf:"varint,3,opt,name=survey,proto3" json:"survey,omitempty"`
-	Prefixes      []string `protobuf:"bytes,4,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Survey   bool     `protobuf:"varint,3,opt,name=survey,proto3" json:"survey,omitempty"`
+	Prefixes []string `protobuf:"bytes,4,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// Asks for Stats.holdings, told apart likewise.
+	Holdings      bool `protobuf:"varint,5,opt,name=holdings,proto3" json:"holdings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2690,6 +2692,13 @@ func (x *StatsQuery) GetPrefixes() []string {
 		return x.Prefixes
 	}
 	return nil
+}
+
+func (x *StatsQuery) GetHoldings() bool {
+	if x != nil {
+		return x.Holdings
+	}
+	return false
 }
 
 type ExportQuery struct {
@@ -3088,9 +3097,12 @@ type Stats struct {
 	// Newest first within each kind.
 	Episodes []*Episode `protobuf:"bytes,10,rep,name=episodes,proto3" json:"episodes,omitempty"`
 	// The controllers, as name@site, to which records are to fail back.
-	Owed          []string `protobuf:"bytes,21,rep,name=owed,proto3" json:"owed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Owed []string `protobuf:"bytes,21,rep,name=owed,proto3" json:"owed,omitempty"`
+	// Complete unless the cell has too many records to look at them all.
+	Holdings         []*Stats_Holdings `protobuf:"bytes,22,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	HoldingsComplete bool              `protobuf:"varint,23,opt,name=holdings_complete,json=holdingsComplete,proto3" json:"holdings_complete,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Stats) Reset() {
@@ -3205,6 +3217,20 @@ func (x *Stats) GetOwed() []string {
 		return x.Owed
 	}
 	return nil
+}
+
+func (x *Stats) GetHoldings() []*Stats_Holdings {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
+func (x *Stats) GetHoldingsComplete() bool {
+	if x != nil {
+		return x.HoldingsComplete
+	}
+	return false
 }
 
 type HomeState struct {
@@ -4729,60 +4755,6 @@ func (x *SavedReceipts) GetLastIndex() uint64 {
 	return 0
 }
 
-// Sample stands for records that are too many to name.
-type Stats_Sample struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// How many records move as one with it.
-	Lot           uint32 `protobuf:"varint,2,opt,name=lot,proto3" json:"lot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Stats_Sample) Reset() {
-	*x = Stats_Sample{}
-	mi := &file_wire_cell_proto_msgTypes[42]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Stats_Sample) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Stats_Sample) ProtoMessage() {}
-
-func (x *Stats_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[42]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Stats_Sample.ProtoReflect.Descriptor instead.
-func (*Stats_Sample) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{28, 0}
-}
-
-func (x *Stats_Sample) GetKey() string {
-	if x != nil {
-		return x.Key
-	}
-	return ""
-}
-
-func (x *Stats_Sample) GetLot() uint32 {
-	if x != nil {
-		return x.Lot
-	}
-	return 0
-}
-
 // Lots is records, or whole bundles, that need an heir.
 type Stats_Lots struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4803,7 +4775,7 @@ type Stats_Lots struct {
 
 func (x *Stats_Lots) Reset() {
 	*x = Stats_Lots{}
-	mi := &file_wire_cell_proto_msgTypes[43]
+	mi := &file_wire_cell_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4815,7 +4787,7 @@ func (x *Stats_Lots) String() string {
 func (*Stats_Lots) ProtoMessage() {}
 
 func (x *Stats_Lots) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[43]
+	mi := &file_wire_cell_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4828,7 +4800,7 @@ func (x *Stats_Lots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Lots.ProtoReflect.Descriptor instead.
 func (*Stats_Lots) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{28, 1}
+	return file_wire_cell_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *Stats_Lots) GetSize() uint32 {
@@ -4873,6 +4845,67 @@ func (x *Stats_Lots) GetExpected() bool {
 	return false
 }
 
+// Holdings is the records of one pool that the controllers of one site hold, or with no site its orphans.
+type Stats_Holdings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Pool          string                 `protobuf:"bytes,2,opt,name=pool,proto3" json:"pool,omitempty"`
+	Lots          []*Stats_Lots          `protobuf:"bytes,3,rep,name=lots,proto3" json:"lots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stats_Holdings) Reset() {
+	*x = Stats_Holdings{}
+	mi := &file_wire_cell_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stats_Holdings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stats_Holdings) ProtoMessage() {}
+
+func (x *Stats_Holdings) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cell_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stats_Holdings.ProtoReflect.Descriptor instead.
+func (*Stats_Holdings) Descriptor() ([]byte, []int) {
+	return file_wire_cell_proto_rawDescGZIP(), []int{28, 1}
+}
+
+func (x *Stats_Holdings) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *Stats_Holdings) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *Stats_Holdings) GetLots() []*Stats_Lots {
+	if x != nil {
+		return x.Lots
+	}
+	return nil
+}
+
 type Stats_Attached struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Session    uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -4880,10 +4913,9 @@ type Stats_Attached struct {
 	Held       uint32                 `protobuf:"varint,3,opt,name=held,proto3" json:"held,omitempty"`
 	Inherited  uint32                 `protobuf:"varint,4,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	// How many more it may inherit in this cell.
-	Room          uint32          `protobuf:"varint,5,opt,name=room,proto3" json:"room,omitempty"`
-	Draining      bool            `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
-	Samples       []*Stats_Sample `protobuf:"bytes,7,rep,name=samples,proto3" json:"samples,omitempty"`
-	TotalCapacity uint32          `protobuf:"varint,8,opt,name=total_capacity,json=totalCapacity,proto3" json:"total_capacity,omitempty"`
+	Room          uint32 `protobuf:"varint,5,opt,name=room,proto3" json:"room,omitempty"`
+	Draining      bool   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
+	TotalCapacity uint32 `protobuf:"varint,8,opt,name=total_capacity,json=totalCapacity,proto3" json:"total_capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4960,13 +4992,6 @@ func (x *Stats_Attached) GetDraining() bool {
 	return false
 }
 
-func (x *Stats_Attached) GetSamples() []*Stats_Sample {
-	if x != nil {
-		return x.Samples
-	}
-	return nil
-}
-
 func (x *Stats_Attached) GetTotalCapacity() uint32 {
 	if x != nil {
 		return x.TotalCapacity
@@ -4980,10 +5005,8 @@ type Stats_Pool struct {
 	Records uint64                 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
 	Orphans uint64                 `protobuf:"varint,3,opt,name=orphans,proto3" json:"orphans,omitempty"`
 	// One for each attached session of the pool.
-	Rooms []*Stats_Pool_Room `protobuf:"bytes,4,rep,name=rooms,proto3" json:"rooms,omitempty"`
-	// A few of the orphans, if controllers were asked for.
-	Samples       []*Stats_Sample `protobuf:"bytes,10,rep,name=samples,proto3" json:"samples,omitempty"`
-	Waiting       []*Stats_Lots   `protobuf:"bytes,11,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	Rooms         []*Stats_Pool_Room `protobuf:"bytes,4,rep,name=rooms,proto3" json:"rooms,omitempty"`
+	Waiting       []*Stats_Lots      `protobuf:"bytes,11,rep,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5042,13 +5065,6 @@ func (x *Stats_Pool) GetOrphans() uint64 {
 func (x *Stats_Pool) GetRooms() []*Stats_Pool_Room {
 	if x != nil {
 		return x.Rooms
-	}
-	return nil
-}
-
-func (x *Stats_Pool) GetSamples() []*Stats_Sample {
-	if x != nil {
-		return x.Samples
 	}
 	return nil
 }
@@ -5493,13 +5509,14 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"WatchQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"~\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"\x9a\x01\n" +
 	"\n" +
 	"StatsQuery\x12 \n" +
 	"\vcontrollers\x18\x01 \x01(\bR\vcontrollers\x12\x1a\n" +
 	"\bepisodes\x18\x02 \x01(\rR\bepisodes\x12\x16\n" +
 	"\x06survey\x18\x03 \x01(\bR\x06survey\x12\x1a\n" +
-	"\bprefixes\x18\x04 \x03(\tR\bprefixes\"7\n" +
+	"\bprefixes\x18\x04 \x03(\tR\bprefixes\x12\x1a\n" +
+	"\bholdings\x18\x05 \x01(\bR\bholdings\"7\n" +
 	"\vExportQuery\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\"\xff\x03\n" +
@@ -5538,8 +5555,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\t\n" +
-	"\x05OWNER\x10\x02\"\xfe\n" +
-	"\n" +
+	"\x05OWNER\x10\x02\"\xad\v\n" +
 	"\x05Stats\x12\x19\n" +
 	"\boff_duty\x18( \x03(\tR\aoffDuty\x12-\n" +
 	"\x05homes\x18\x01 \x03(\v2\x17.kestrel.wire.HomeStateR\x05homes\x12.\n" +
@@ -5553,17 +5569,20 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\vcontrollers\x18\t \x03(\v2\x1c.kestrel.wire.Stats.AttachedR\vcontrollers\x121\n" +
 	"\bepisodes\x18\n" +
 	" \x03(\v2\x15.kestrel.wire.EpisodeR\bepisodes\x12\x12\n" +
-	"\x04owed\x18\x15 \x03(\tR\x04owed\x1a,\n" +
-	"\x06Sample\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
-	"\x03lot\x18\x02 \x01(\rR\x03lot\x1a\x90\x01\n" +
+	"\x04owed\x18\x15 \x03(\tR\x04owed\x128\n" +
+	"\bholdings\x18\x16 \x03(\v2\x1c.kestrel.wire.Stats.HoldingsR\bholdings\x12+\n" +
+	"\x11holdings_complete\x18\x17 \x01(\bR\x10holdingsComplete\x1a\x90\x01\n" +
 	"\x04Lots\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\tR\x04keys\x12\x12\n" +
 	"\x04held\x18\x04 \x01(\bR\x04held\x12\x1a\n" +
 	"\brecalled\x18\x05 \x01(\bR\brecalled\x12\x1a\n" +
-	"\bexpected\x18\x06 \x01(\bR\bexpected\x1a\x9d\x02\n" +
+	"\bexpected\x18\x06 \x01(\bR\bexpected\x1a`\n" +
+	"\bHoldings\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
+	"\x04pool\x18\x02 \x01(\tR\x04pool\x12,\n" +
+	"\x04lots\x18\x03 \x03(\v2\x18.kestrel.wire.Stats.LotsR\x04lots\x1a\xe7\x01\n" +
 	"\bAttached\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x128\n" +
 	"\n" +
@@ -5572,16 +5591,13 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x01(\rR\x04held\x12\x1c\n" +
 	"\tinherited\x18\x04 \x01(\rR\tinherited\x12\x12\n" +
 	"\x04room\x18\x05 \x01(\rR\x04room\x12\x1a\n" +
-	"\bdraining\x18\x06 \x01(\bR\bdraining\x124\n" +
-	"\asamples\x18\a \x03(\v2\x1a.kestrel.wire.Stats.SampleR\asamples\x12%\n" +
-	"\x0etotal_capacity\x18\b \x01(\rR\rtotalCapacity\x1a\xe3\x03\n" +
+	"\bdraining\x18\x06 \x01(\bR\bdraining\x12%\n" +
+	"\x0etotal_capacity\x18\b \x01(\rR\rtotalCapacity\x1a\xad\x03\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x18\n" +
 	"\aorphans\x18\x03 \x01(\x04R\aorphans\x123\n" +
-	"\x05rooms\x18\x04 \x03(\v2\x1d.kestrel.wire.Stats.Pool.RoomR\x05rooms\x124\n" +
-	"\asamples\x18\n" +
-	" \x03(\v2\x1a.kestrel.wire.Stats.SampleR\asamples\x122\n" +
+	"\x05rooms\x18\x04 \x03(\v2\x1d.kestrel.wire.Stats.Pool.RoomR\x05rooms\x122\n" +
 	"\awaiting\x18\v \x03(\v2\x18.kestrel.wire.Stats.LotsR\awaiting\x1a\xf3\x01\n" +
 	"\x04Room\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1a\n" +
@@ -5858,8 +5874,8 @@ var file_wire_cell_proto_goTypes = []any{
 	(*SavedSession)(nil),        // 44: kestrel.wire.SavedSession
 	(*SavedCell)(nil),           // 45: kestrel.wire.SavedCell
 	(*SavedReceipts)(nil),       // 46: kestrel.wire.SavedReceipts
-	(*Stats_Sample)(nil),        // 47: kestrel.wire.Stats.Sample
-	(*Stats_Lots)(nil),          // 48: kestrel.wire.Stats.Lots
+	(*Stats_Lots)(nil),          // 47: kestrel.wire.Stats.Lots
+	(*Stats_Holdings)(nil),      // 48: kestrel.wire.Stats.Holdings
 	(*Stats_Attached)(nil),      // 49: kestrel.wire.Stats.Attached
 	(*Stats_Pool)(nil),          // 50: kestrel.wire.Stats.Pool
 	(*Stats_Pool_Room)(nil),     // 51: kestrel.wire.Stats.Pool.Room
@@ -5918,26 +5934,26 @@ var file_wire_cell_proto_depIdxs = []int32{
 	50, // 46: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
 	49, // 47: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
 	55, // 48: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
-	4,  // 49: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
-	42, // 50: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
-	37, // 51: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
-	36, // 52: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
-	38, // 53: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
-	9,  // 54: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
-	52, // 55: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
-	9,  // 56: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
-	41, // 57: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
-	41, // 58: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
-	43, // 59: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
-	9,  // 60: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	53, // 61: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	54, // 62: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
-	17, // 63: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
-	9,  // 64: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	47, // 65: kestrel.wire.Stats.Attached.samples:type_name -> kestrel.wire.Stats.Sample
-	51, // 66: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	47, // 67: kestrel.wire.Stats.Pool.samples:type_name -> kestrel.wire.Stats.Sample
-	48, // 68: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	48, // 49: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
+	4,  // 50: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
+	42, // 51: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
+	37, // 52: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
+	36, // 53: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
+	38, // 54: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
+	9,  // 55: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
+	52, // 56: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	9,  // 57: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
+	41, // 58: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
+	41, // 59: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
+	43, // 60: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
+	9,  // 61: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	53, // 62: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	54, // 63: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	17, // 64: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
+	47, // 65: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
+	9,  // 66: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	51, // 67: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	47, // 68: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
 	23, // 69: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
 	70, // [70:70] is the sub-list for method output_type
 	70, // [70:70] is the sub-list for method input_type

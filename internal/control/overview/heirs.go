@@ -3,15 +3,12 @@ package overview
 import (
 	"cmp"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"strings"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config/topology"
-	"example.com/kestrel/internal/shared/limits"
-	"example.com/kestrel/internal/wire"
 )
 
 // obstacle is why records find no heir. The later ones are nearer to finding one.
@@ -36,68 +33,6 @@ var obstacleWords = map[obstacle]string{
 	noObstacle:     "pool %[1]q has room for them, so they are being given out",
 }
 
-// standbys is the controllers of one pool and region whose certificates are alike.
-type standbys struct {
-	region   string
-	prefixes []string
-	// room is what they can take together, and largest what one of them can.
-	room, largest int
-}
-
-// benches holds the standbys of each pool.
-type benches map[string][]*standbys
-
-func (b benches) seat(pool, region string, prefixes []string, room uint32) {
-	i := slices.IndexFunc(b[pool], func(s *standbys) bool { return s.region == region && slices.Equal(s.prefixes, prefixes) })
-	if i < 0 {
-		i, b[pool] = len(b[pool]), append(b[pool], &standbys{region: region, prefixes: prefixes})
-	}
-	b[pool][i].room += int(room)
-	b[pool][i].largest = max(b[pool][i].largest, int(room))
-}
-
-// trial gives records out on paper, as if one region were lost, or with "" none.
-type trial struct {
-	benches
-	lost  string
-	taken map[*standbys]int
-}
-
-// place gives out records that are like a sample, to standbys in the regions that are near. It
-// returns how many are left, and why.
-func (t *trial) place(pool string, sample *wire.Stats_Sample, records int, near func(region string) bool) (left int, why obstacle) {
-	for _, s := range t.benches[pool] {
-		switch room := s.room - t.taken[s]; {
-		case s.region == t.lost:
-		case len(s.prefixes) > 0 && !slices.ContainsFunc(s.prefixes, func(prefix string) bool { return limits.Covers(prefix, sample.Key) }):
-			why = max(why, noCertificate)
-		case room == 0:
-			why = max(why, noCapacity)
-		case s.largest < int(sample.Lot):
-			why = max(why, bundleTooLarge)
-		case !near(s.region):
-			why = max(why, tooFar)
-		case room >= records:
-			t.taken[s] += records
-			return 0, noObstacle
-		default:
-			t.taken[s], records, why = s.room, records-room, max(why, noCapacity)
-		}
-	}
-	return records, why
-}
-
-// shares divides records evenly among their samples.
-func shares(records int, samples []*wire.Stats_Sample) iter.Seq2[*wire.Stats_Sample, int] {
-	return func(yield func(*wire.Stats_Sample, int) bool) {
-		for i, sample := range samples {
-			if !yield(sample, (records+i)/len(samples)) {
-				return
-			}
-		}
-	}
-}
-
 // shortfalls counts the records that find no heir, by pool and obstacle.
 type shortfalls map[shortfallKind]*shortfall
 
@@ -120,6 +55,19 @@ func (s shortfalls) add(pool string, why obstacle, key string, records int) {
 	s[kind].records += records
 }
 
+// stranded drops the records that have found an heir.
+func (s shortfalls) stranded() shortfalls {
+	maps.DeleteFunc(s, func(kind shortfallKind, _ *shortfall) bool { return kind.why == noObstacle })
+	return s
+}
+
+func (s shortfalls) total() (records int) {
+	for _, each := range s {
+		records += each.records
+	}
+	return records
+}
+
 func (s shortfalls) largestFirst() []*shortfall {
 	return slices.SortedFunc(maps.Values(s), func(a, b *shortfall) int {
 		return cmp.Or(b.records-a.records, strings.Compare(a.pool, b.pool), int(a.why-b.why))
@@ -128,7 +76,7 @@ func (s shortfalls) largestFirst() []*shortfall {
 
 func (s *shortfall) cause() string { return fmt.Sprintf(obstacleWords[s.why], s.pool, s.key) }
 
-// prospects judges who could inherit what, from the first and last key of each holder's records.
+// prospects judges who could inherit what.
 type prospects struct {
 	fleet *topology.Topology
 	cells []cellProspects
@@ -144,7 +92,39 @@ type cellProspects struct {
 	near map[string]bool
 }
 
-func (c cellProspects) isNear(region string) bool { return c.near[region] }
+// lots lists those of the cell's lots that have a pool, and whose holders' sites match. An orphan has no site.
+func (c cellProspects) lots(match func(site string) bool) (found []lots) {
+	for _, holdings := range c.GetHoldings() {
+		if holdings.Pool != "" && match(holdings.Site) {
+			for _, alike := range holdings.Lots {
+				found = append(found, lots{alike, holdings.Pool, c.near})
+			}
+		}
+	}
+	return found
+}
+
+// count returns how many records the controllers of some sites hold, and how many of those have a pool.
+// Without the cell's whole list, a record's pool is taken to be its holder's.
+func (c cellProspects) count(match func(site string) bool) (held, pooled int) {
+	add := func(site, pool string, records uint32) {
+		if match(site) {
+			held, pooled = held+int(records), pooled+int(records)*min(len(pool), 1)
+		}
+	}
+	if !c.GetHoldingsComplete() {
+		for _, holder := range c.GetControllers() {
+			add(holder.Controller.GetSite(), holder.Controller.GetPool(), holder.Held)
+		}
+		return held, pooled
+	}
+	for _, holdings := range c.Holdings {
+		for _, alike := range holdings.Lots {
+			add(holdings.Site, holdings.Pool, alike.Size*alike.Count)
+		}
+	}
+	return held, pooled
+}
 
 func newProspects(cells []census, all []*controller, fleet *topology.Topology) *prospects {
 	p := &prospects{fleet: fleet, spare: benches{}}
@@ -171,53 +151,32 @@ func newProspects(cells []census, all []*controller, fleet *topology.Topology) *
 
 // waiting says why the records that have no owner now find no heir.
 func (p *prospects) waiting() shortfalls {
-	found, t := shortfalls{}, trial{p.spare, "", map[*standbys]int{}}
+	var orphans []lots
 	for _, cell := range p.cells {
-		for _, pool := range cell.GetPools() {
-			for sample, records := range shares(int(pool.Orphans), pool.Samples) {
-				left, why := t.place(pool.Name, sample, records, cell.isNear)
-				if left > 0 {
-					found.add(pool.Name, why, sample.Key, left)
-				}
-				if left < records {
-					found.add(pool.Name, noObstacle, sample.Key, records-left)
-				}
-			}
-		}
+		orphans = append(orphans, cell.lots(func(site string) bool { return site == "" })...)
 	}
-	return found
+	return p.spare.try(orphans, "")
 }
 
 // judge fills in what would become of the records that a region's controllers hold, if it died now.
 // Stops reports whether a cell would then lose its majority.
 func (p *prospects) judge(region *kestrelv1.RegionStatus, stops func(cell string) bool) {
-	lacking, whole := shortfalls{}, trial{p.spare, region.Name, map[*standbys]int{}}
+	inRegion := func(site string) bool { return site != "" && p.fleet.RegionOf(site) == region.Name }
+	var moving []lots
 	var late, stopped int
+	unlisted := false
 	for _, cell := range p.cells {
-		atOnce := trial{cell.attached, region.Name, map[*standbys]int{}}
-		for _, holder := range cell.GetControllers() {
-			if p.fleet.RegionOf(holder.Controller.GetSite()) != region.Name {
-				continue
-			}
-			region.Held += holder.Held
-			switch pool := holder.Controller.GetPool(); {
-			case pool == "":
-				region.WithoutPool += holder.Held
-			case stops(cell.name):
-				stopped += int(holder.Held)
-			default:
-				for sample, records := range shares(int(holder.Held), holder.Samples) {
-					left, _ := atOnce.place(pool, sample, records, cell.isNear)
-					late += left
-					if left, why := whole.place(pool, sample, records, cell.isNear); left > 0 {
-						lacking.add(pool, why, sample.Key, left)
-						region.WithoutHeir += uint32(left)
-					}
-				}
-			}
+		held, pooled := cell.count(inRegion)
+		region.Held, region.WithoutPool = region.Held+uint32(held), region.WithoutPool+uint32(held-pooled)
+		if unlisted = unlisted || held > 0 && !cell.GetHoldingsComplete(); pooled > 0 && stops(cell.name) {
+			stopped += pooled
+			continue
 		}
+		own := cell.lots(inRegion)
+		moving, late = append(moving, own...), late+cell.attached.try(own, region.Name).stranded().total()
 	}
-	region.WithoutHeir += uint32(stopped)
+	lacking := p.spare.try(moving, region.Name).stranded()
+	region.WithoutHeir = uint32(lacking.total() + stopped)
 	pooled := int(region.Held - region.WithoutPool)
 	switch {
 	case stopped > 0:
@@ -227,6 +186,10 @@ func (p *prospects) judge(region *kestrelv1.RegionStatus, stops func(cell string
 		region.HeirsDetail = fmt.Sprintf("%d of %s would find no heir, because outside it %s", region.WithoutHeir, Count(pooled, "record"), lacking.largestFirst()[0].cause())
 	case slices.ContainsFunc(p.cells, func(c cellProspects) bool { return c.Stats == nil }):
 		region.HeirsDetail = "unknown, since some cells did not answer"
+	case unlisted:
+		region.HeirsDetail = "unknown, since some cells did not list all their records"
+	case !p.spare.sure(moving, region.Name):
+		region.HeirsDetail = "unknown: heirs have room for all " + Count(pooled, "record") + " only if each goes to the right one, so add capacity"
 	case late > 0:
 		region.Heirs, region.HeirsDetail = kestrelv1.RegionStatus_DELAYED, fmt.Sprintf("heirs have room for all %s, but %d would move some seconds later", Count(pooled, "record"), late)
 	case pooled > 0:

@@ -88,8 +88,34 @@ func (o *Observer) look(region string) *survey {
 		s.atlas, again = atlas, false
 		s.groups = o.inspect(glance, s.atlas, sites, secondLook)
 	}
+	o.askHoldings(s.groups)
 	s.atlas = o.Maps.Atlas()
 	return s
+}
+
+// askHoldings has the cells list their lots, now that it is known which prefixes tell them apart.
+func (o *Observer) askHoldings(groups []surveyed) {
+	query := &wire.StatsQuery{Holdings: true}
+	for _, g := range groups {
+		for _, attached := range g.stats.GetControllers() {
+			if attached.TotalCapacity+attached.Room > 0 {
+				query.Prefixes = append(query.Prefixes, attached.Controller.GetPrefixes()...)
+			}
+		}
+	}
+	query.Prefixes = slices.Compact(slices.Sorted(slices.Values(query.Prefixes)))
+	ctx, cancel := context.WithTimeout(context.Background(), secondLook)
+	defer cancel()
+	var all sync.WaitGroup
+	for _, g := range groups {
+		if g.stats.GetRecords() > 0 {
+			all.Go(func() {
+				listed, _ := o.Caller.Census(ctx, g.ID, g.Status.Leader, query)
+				g.stats.Holdings, g.stats.HoldingsComplete = listed.GetHoldings(), listed.GetHoldingsComplete()
+			})
+		}
+	}
+	all.Wait()
 }
 
 func (o *Observer) inspect(glance *probe.Glance, atlas directory.Atlas, sampled []string, timeout time.Duration) []surveyed {

@@ -50,15 +50,29 @@ func TestFailoversAreJoinedAcrossCellsAndADarkRegionIsOne(t *testing.T) {
 }
 
 // statusWith describes a fleet whose first cell has these controllers and waiting records.
-func statusWith(waiting uint64, lot uint32, attached ...*wire.Stats_Attached) *kestrelv1.StatusResponse {
+func statusWith(waiting, lot uint32, attached ...*wire.Stats_Attached) *kestrelv1.StatusResponse {
+	orphans := &wire.Stats_Holdings{Pool: "p", Lots: []*wire.Stats_Lots{alike(waiting/lot, lot, "r0-s0/a")}}
+	return statusOf(&wire.Stats{Orphans: uint64(waiting), Holdings: []*wire.Stats_Holdings{orphans}, HoldingsComplete: true}, attached...)
+}
+
+// statusHolding describes one in which a controller at r0-s0 holds these lots.
+func statusHolding(held []*wire.Stats_Lots, attached ...*wire.Stats_Attached) *kestrelv1.StatusResponse {
+	return statusOf(&wire.Stats{Holdings: []*wire.Stats_Holdings{{Site: "r0-s0", Pool: "p", Lots: held}}, HoldingsComplete: true}, attached...)
+}
+
+func alike(count, size uint32, keys ...string) *wire.Stats_Lots {
+	return &wire.Stats_Lots{Count: count, Size: size, Keys: keys}
+}
+
+func statusOf(stats *wire.Stats, attached ...*wire.Stats_Attached) *kestrelv1.StatusResponse {
 	s := surveyOf(topologytest.Reference(5, 5))
 	for i, a := range attached {
 		a.Session = uint64(i + 1)
 	}
 	for _, g := range s.groups {
 		if g.ID.IsCell() {
-			g.stats.Controllers, g.stats.Orphans = attached, waiting
-			g.stats.Pools = []*wire.Stats_Pool{{Name: "p", Orphans: waiting, Samples: []*wire.Stats_Sample{{Key: "r0-s0/a", Lot: lot}}}}
+			g.stats.Controllers, g.stats.Orphans = attached, stats.Orphans
+			g.stats.Holdings, g.stats.HoldingsComplete = stats.Holdings, stats.HoldingsComplete
 			break
 		}
 	}
@@ -96,13 +110,38 @@ func TestARegionsProspectsCountOnlyHeirsElsewhere(t *testing.T) {
 		{heir("r1-s0", 100, 0, 100, "r1-s0/"), kestrelv1.RegionStatus_LACKING, "certificates"},
 		{heir("r0-s1", 100, 0, 100), kestrelv1.RegionStatus_LACKING, "outside it no controller"},
 	} {
-		holder := heir("r0-s0", 0, 0, 0)
-		holder.Held, holder.Samples = 100, []*wire.Stats_Sample{{Key: "r0-s0/a", Lot: 1}, {Key: "r0-s0/z", Lot: 1}}
-		status := statusWith(0, 1, holder, test.heir)
+		status := statusHolding([]*wire.Stats_Lots{alike(100, 1, "r0-s0/a")}, test.heir)
 		require.Equal(t, kestrelv1.StatusResponse_HEALTHY, status.Health)
 		require.Equal(t, test.heirs, status.Regions[0].Heirs, test.says)
 		require.Contains(t, status.Regions[0].HeirsDetail, test.says)
 	}
+}
+
+func TestStatusPromisesHeirsOnlyIfEveryLotIsSureOfOne(t *testing.T) {
+	type held = []*wire.Stats_Lots
+	type heirs = []*wire.Stats_Attached
+	room := func(room uint32, prefixes ...string) *wire.Stats_Attached {
+		return heir("r1-s0", room, 0, room, prefixes...)
+	}
+	for name, test := range map[string]struct {
+		held  held
+		heirs heirs
+		want  kestrelv1.RegionStatus_Heirs
+	}{
+		"a bundle among single records":  {held{alike(2, 1, "h/a"), alike(1, 20, "h/b")}, heirs{room(10), room(10), room(10)}, kestrelv1.RegionStatus_LACKING},
+		"room only in sum":               {held{alike(3, 8, "h/a")}, heirs{room(12), room(12)}, kestrelv1.RegionStatus_LACKING},
+		"a bundle of two tenants":        {held{alike(1, 2, "h/a", "h/b")}, heirs{room(9, "h/a"), room(9, "h/b")}, kestrelv1.RegionStatus_LACKING},
+		"equal bundles, no room to lose": {held{alike(2, 8, "h/a")}, heirs{room(8), room(8)}, kestrelv1.RegionStatus_READY},
+		"one heir, no room to lose":      {held{alike(2, 1, "h/a"), alike(1, 20, "h/b")}, heirs{room(22)}, kestrelv1.RegionStatus_READY},
+		"singles may take the room":      {held{alike(2, 1, "h/a"), alike(1, 20, "h/b")}, heirs{room(20), room(2)}, kestrelv1.RegionStatus_UNSPECIFIED},
+		"tenants that share no heir":     {held{alike(5, 1, "h/a"), alike(5, 1, "h/b")}, heirs{room(5, "h/a"), room(5, "h/b")}, kestrelv1.RegionStatus_READY},
+	} {
+		region := statusHolding(test.held, test.heirs...).Regions[0]
+		require.Equal(t, test.want, region.Heirs, "%s: %s", name, region.HeirsDetail)
+	}
+	holder := heir("r0-s0", 0, 0, 0)
+	holder.Held = 5
+	require.Contains(t, statusOf(&wire.Stats{}, holder, room(100)).Regions[0].HeirsDetail, "unknown", "the cell has not listed its records")
 }
 
 func TestAPathThatFailsForOneProtocolIsNamed(t *testing.T) {

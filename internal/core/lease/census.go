@@ -2,6 +2,9 @@ package lease
 
 import "example.com/kestrel/internal/wire"
 
+// A list of holdings looks at no more records than this, which is many times what a cell should have.
+const maxListed = 1 << 18
+
 // census adds to a cell's statistics what only operators and surveyors ask for.
 func (s *State) census(query *wire.StatsQuery, stats *wire.Stats) *wire.Stats {
 	stats.Episodes = s.history.latest(int(query.GetEpisodes()))
@@ -10,29 +13,58 @@ func (s *State) census(query *wire.StatsQuery, stats *wire.Stats) *wire.Stats {
 	if query.GetSurvey() {
 		s.survey(query.Prefixes, stats)
 	}
+	if query.GetHoldings() {
+		s.listHoldings(query.Prefixes, stats)
+	}
 	if !query.GetControllers() {
 		return stats
 	}
 	for _, c := range s.attached {
 		stats.Controllers = append(stats.Controllers, &wire.Stats_Attached{
 			Session: uint64(c.id), Controller: c.Controller, Held: uint32(c.held), Inherited: uint32(c.inherited),
-			Room: uint32(c.room()), TotalCapacity: c.TotalCapacity, Draining: c.Draining, Samples: samples(c.records),
+			Room: uint32(c.room()), TotalCapacity: c.TotalCapacity, Draining: c.Draining,
 		})
-	}
-	for _, described := range stats.Pools {
-		if p := s.pools[described.Name]; p != nil {
-			described.Samples = samples(p.orphans)
-		}
 	}
 	return stats
 }
 
-// samples describes the first and the last of some records.
-func samples(records *recordTree) (found []*wire.Stats_Sample) {
-	first, _ := records.Min()
-	last, _ := records.Max()
-	for _, r := range []*record{first, last}[:min(2, records.Len())] {
-		found = append(found, &wire.Stats_Sample{Key: r.key, Lot: uint32(len(r.mates()))})
+// listHoldings adds every held or orphaned lot to a cell's statistics.
+func (s *State) listHoldings(prefixes []string, stats *wire.Stats) {
+	type holder struct{ site, pool string }
+	cuts, tallies, seen := s.stretchesOf(prefixes), map[holder]*tally{}, map[lotName]bool{}
+	add := func(site string, lot []*record) {
+		name := holder{site, lot[0].pool}
+		if tallies[name] == nil {
+			tallies[name] = newTally(cuts)
+			stats.Holdings = append(stats.Holdings, &wire.Stats_Holdings{Site: name.site, Pool: name.pool})
+		}
+		tallies[name].add(lot, false)
 	}
-	return found
+	looked, single := 0, make([]*record, 1)
+	s.ordered.Ascend(func(r *record) bool {
+		site := ""
+		if r.held() {
+			site = r.owner.Controller.Site
+		}
+		switch {
+		case r.parked != nil || !r.held() && !r.orphan:
+		case r.bundle == "":
+			single[0] = r
+			add(site, single)
+		case seen[r.lotName()]:
+		case r.orphan:
+			seen[r.lotName()] = true
+			add(site, r.unownedLot())
+		default:
+			seen[r.lotName()] = true
+			add(site, s.leavingLot(r))
+		}
+		looked++
+		return looked < maxListed
+	})
+	for _, holdings := range stats.Holdings {
+		holdings.Lots = tallies[holder{holdings.Site, holdings.Pool}].lots
+	}
+	stats.HoldingsComplete = looked == len(s.records)
+	s.effort += looked * scannedEffort
 }

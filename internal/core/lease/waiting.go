@@ -70,6 +70,8 @@ type tally struct {
 	keys []string
 }
 
+func newTally(cuts stretches) *tally { return &tally{cuts: cuts, kinds: map[string]*wire.Stats_Lots{}} }
+
 // add takes a lot in key order.
 func (t *tally) add(lot []*record, expected bool) {
 	owned := !expected && slices.ContainsFunc(lot, (*record).held)
@@ -102,7 +104,7 @@ func (s *State) survey(prefixes []string, stats *wire.Stats) {
 	stats.Owed = slices.Sorted(maps.Keys(s.displaced))
 	cuts, tallies, seen := s.stretchesOf(prefixes), map[string]*tally{}, map[lotName]bool{}
 	for _, pool := range stats.Pools {
-		tallies[pool.Name] = &tally{cuts: cuts, kinds: map[string]*wire.Stats_Lots{}}
+		tallies[pool.Name] = newTally(cuts)
 	}
 	singles := 0
 	// first reports whether a record is the first of its lot to be met.

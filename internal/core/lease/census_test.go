@@ -1,0 +1,30 @@
+package lease
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/wire"
+)
+
+func TestHoldingsNameEveryKindOfLot(t *testing.T) {
+	c := newCell(t)
+	for key, bundle := range map[string]string{"h/a": "", "h/m/1": "call", "h/m/2": "call", "h/n/3": "call", "h/n/4": "", "h/z": ""} {
+		taking := acquire(1, key)
+		taking.GetAcquire().Bundle = bundle
+		c.ok(taking)
+	}
+	c.ok(release(2, &wire.Release{Key: "h/orphan", Fence: c.take(2, "h/orphan"), ToPool: true}))
+	c.ok(release(2, &wire.Release{Key: "h/free", Fence: c.take(2, "h/free")}))
+	answer, _ := c.ask(&wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{Holdings: true, Prefixes: []string{"*/m/"}}}})
+	var listed []string
+	for _, holdings := range answer.Stats.Holdings {
+		for _, lots := range holdings.Lots {
+			listed = append(listed, fmt.Sprintf("%s@%s %dx%d %v", holdings.Pool, holdings.Site, lots.Count, lots.Size, lots.Keys))
+		}
+	}
+	require.Equal(t, []string{"pool@site 1x1 [h/a]", "pool@site 1x3 [h/m/1 h/n/3]", "pool@site 2x1 [h/n/4]", "pool@ 1x1 [h/orphan]"}, listed)
+	require.True(t, answer.Stats.HoldingsComplete)
+}
