@@ -58,7 +58,7 @@ func (s *State) takeRecord(operation *wire.Operation, h *home, c *session, resul
 	switch {
 	case r.owner == mine.claim:
 		result.Grant = &wire.Grant{Fence: uint64(r.fence)}
-	case r.held(), r.gathering && (mine.recall || awaited(r) || mine.inherits(r)):
+	case r.held(), r.contested(), r.gathering && (mine.recall || awaited(r) || mine.inherits(r)):
 		if !s.legacy() {
 			mine.bundle = strings.Clone(acquire.Bundle)
 		}

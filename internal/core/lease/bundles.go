@@ -86,12 +86,6 @@ func (r *record) gathered(from SessionID) []*record {
 	return matching(r.mates(), func(mate *record) bool { return mate.gathering && mate.lastOwner == from })
 }
 
-// takesWhole reports whether a controller that queues for one record of a lot gets all. Only an
-// heir would know what to do with the rest.
-func (s *State) takesWhole(w waiter, lot []*record) bool {
-	return len(lot) > 1 && w.inherits(lot[0]) && s.mayHold(w.session, lot...)
-}
-
 // giveUp ends the leases of some records of one lot. They pass on now, or with the last one that
 // their owner has been asked for.
 func (s *State) giveUp(leaving []*record) {

@@ -235,12 +235,6 @@ func TestAQueuedHeirGetsTheWholeBundle(t *testing.T) {
 			c.chainIsAt("c@site")
 		})
 	}
-
-	t.Log("any other controller gets only what it asks for")
-	c := chainCell(t)
-	c.all(acquire(2, "h/2"), standBy(4, 3))
-	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(4)})
-	require.Equal(t, []string{"e@site", "c@site", "e@site"}, c.owners(chain...))
 }
 
 func TestALotThatIsGivenBackPiecemealStaysWhole(t *testing.T) {

@@ -50,8 +50,9 @@ func (s *State) deal(named []*wire.Deal_Heir) {
 	}
 	budget, records := DealRecords, s.unsettled()
 	// Where owners' keys alternate, a large burst has runs only among the orphans.
+	all := dealers
 	if left, _ := s.Backlog(); left > largeBurst && !s.legacy() && !s.adjoin(records) {
-		clear(dealers)
+		dealers = nil
 	}
 	for _, r := range s.largestFirst(records) {
 		if lot, keeper := s.plainLot(r); lot != nil && dealers[r.pool] != nil && dealers[r.pool].give(lot, keeper) {
@@ -61,6 +62,7 @@ func (s *State) deal(named []*wire.Deal_Heir) {
 		}
 	}
 	s.ended = slices.DeleteFunc(s.ended, func(c *session) bool { return c.records.Len() == 0 })
+	budget -= s.dealContested(all)
 	for _, name := range slices.Sorted(maps.Keys(dealers)) {
 		if p := s.pools[name]; p != nil && budget > 0 {
 			budget -= dealers[name].dealOrphans(p, budget)
@@ -135,7 +137,7 @@ func (d *dealer) give(lot []*record, keeper *session) bool {
 		d.last, d.runLeft = to, d.run
 	}
 	for _, r := range lot {
-		d.grant(r, claim{session: to}, inherited)
+		d.inherit(r, to)
 	}
 	d.arrived(lot)
 	d.runLeft -= len(lot)
@@ -240,8 +242,8 @@ func (s *State) choose(heirs []heir, lot []*record, keeper *session) *session {
 	return cmp.Or(best.session, lastResort)
 }
 
-// Backlog counts the records whose owner has ended and that no deal has looked at yet, and those
-// that wait for an heir.
+// Backlog counts the records that need a deal even if it names no heir, since their owner has ended or
+// they are contested, and the others that wait for an heir.
 func (s *State) Backlog() (unsettled, orphans int) {
 	for _, c := range s.ended {
 		unsettled += c.records.Len()
@@ -249,7 +251,7 @@ func (s *State) Backlog() (unsettled, orphans int) {
 	for _, p := range s.pools {
 		orphans += p.orphans.Len()
 	}
-	return unsettled, orphans
+	return unsettled + s.contested.Len(), orphans - s.contested.Len()
 }
 
 // Orphans counts the records of a pool that wait for an heir.

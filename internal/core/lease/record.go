@@ -186,6 +186,9 @@ func (s *State) link(r *record) {
 			p.orphans.ReplaceOrInsert(r)
 		}
 	}
+	if r.contested() {
+		s.contested.ReplaceOrInsert(r)
+	}
 	if r.displaced() {
 		if s.displaced[r.origin] == nil {
 			s.displaced[r.origin] = byFence()
@@ -204,6 +207,9 @@ func (s *State) unlink(r *record) {
 	}
 	for _, waiter := range r.queue {
 		delete(waiter.waits, r)
+	}
+	if r.contested() {
+		s.contested.Delete(r)
 	}
 	if p := s.pools[r.pool]; p != nil {
 		if r.orphan {
@@ -282,37 +288,42 @@ func (s *State) disown(r *record) {
 // vacate ends the lease. The record goes to the first in the queue, or else waits for an heir if
 // toPool is set and it has a pool, or else is free.
 func (s *State) vacate(r *record, toPool bool) {
-	// A lease that has expired, or was given back unused, may yet be cancelled.
-	undoable := toPool && r.provisional && s.current()
-	toPool = toPool && r.pool != ""
 	s.regather(r, func() {
-		if len(r.queue) > 0 {
-			s.pass(r, r.queue[0].claim)
-			if !s.current() {
-				r.provisional = !toPool && !s.legacy()
-			} else if !toPool {
-				// Without this waiter the record would be free.
-				r.before = compact(&wire.Before{Bundle: r.before.GetBundle()})
-			}
-			s.heedRequests(r)
+		if !awaited(r) {
+			s.leaveUnowned(r, toPool)
 			return
 		}
-		// Watches hear once that a lease has ended, however the record moves on from there.
-		owned := r.owner.session != nil
-		s.reindex(r, func() {
-			s.disown(r)
-			if r.orphan, r.gathering, r.next = toPool, false, (succession{}); !toPool {
-				if r.pool, r.origin = "", ""; !undoable {
-					r.acquired = 0
-					r.commit()
-				}
-				s.notePlaced(r, nil)
+		toPool = toPool && r.pool != ""
+		s.pass(r, r.queue[0].claim)
+		if !s.current() {
+			r.provisional = !toPool && !s.legacy()
+		} else if !toPool {
+			// Without this waiter the record would be free.
+			r.before = compact(&wire.Before{Bundle: r.before.GetBundle()})
+		}
+		s.heedRequests(r)
+	})
+}
+
+// leaveUnowned is vacate without regard to the queue.
+func (s *State) leaveUnowned(r *record, toPool bool) {
+	// A lease that has expired, or was given back unused, may yet be cancelled.
+	undoable := toPool && r.provisional && s.current()
+	// Watches hear once that a lease has ended, however the record moves on from there.
+	owned := r.owner.session != nil
+	s.reindex(r, func() {
+		s.disown(r)
+		if r.orphan, r.gathering, r.next = toPool && r.pool != "", false, (succession{}); !r.orphan {
+			if r.pool, r.origin = "", ""; !undoable {
+				r.acquired = 0
+				r.commit()
 			}
-		})
-		if owned {
-			s.emit(wire.Event_OWNER, r, nil)
+			s.notePlaced(r, nil)
 		}
 	})
+	if owned {
+		s.emit(wire.Event_OWNER, r, nil)
+	}
 }
 
 // settle ends the lease of a record whose owner has ended, and those of its bundle.

@@ -155,52 +155,25 @@ func (s *State) forward(c *session) {
 // passOn gives records that move as one to whoever has asked for them all, or to their successor,
 // or to their queues and pool.
 func (s *State) passOn(lot []*record) {
-	if i := slices.IndexFunc(lot, func(r *record) bool { return len(r.queue) > 0 && r.queue[0].recall }); i >= 0 && !lot[i].next.handed {
-		s.grantLot(lot, lot[i].queue[0].claim)
-		return
-	}
-	if i := slices.IndexFunc(lot, func(r *record) bool { return awaited(r) && s.takesWhole(r.queue[0], lot) }); i >= 0 && !lot[i].next.handed {
-		s.passLot(lot, lot[i].queue[0].session)
+	if s.passToWaiter(lot) {
 		return
 	}
 	successor := s.sessions[lot[0].next.to]
 	if successor != nil && !s.mayHold(successor, lot...) {
 		successor = nil
 	}
-	next := lot[0].next
+	next, together := lot[0].next, s.holdsTogether(lot)
 	for _, r := range lot {
 		switch {
-		case successor == nil || len(r.queue) > 0 && !next.handed:
+		case successor == nil && together && r.pool != "":
+			s.leaveUnowned(r, true)
+		case successor == nil || awaited(r) && !next.handed && !together:
 			s.vacate(r, true)
 		case next.inherits:
-			s.grant(r, claim{session: successor}, inherited)
+			s.inherit(r, successor)
 		default:
 			s.pass(r, claim{session: successor})
 			r.addressed = next.handed && s.current()
-		}
-	}
-	s.arrived(lot)
-}
-
-// passLot gives a bundle to an heir that waits for part of it. The rest comes as in a handoff.
-func (s *State) passLot(lot []*record, to *session) {
-	for _, r := range lot {
-		if !awaited(r) || s.takesWhole(r.queue[0], lot) {
-			s.pass(r, claim{session: to})
-		} else {
-			s.vacate(r, true)
-		}
-	}
-	s.arrived(lot)
-}
-
-// grantLot answers one acquire with a bundle, less what others were queued for or it may not hold.
-func (s *State) grantLot(lot []*record, to claim) {
-	for _, r := range lot {
-		if s.mayHold(to.session, r) && (len(r.queue) == 0 || r.queue[0].recall || r.queue[0].session == to.session) {
-			s.pass(r, to)
-		} else if r.gathering || r.owner.session != nil {
-			s.vacate(r, true)
 		}
 	}
 	s.arrived(lot)

@@ -88,7 +88,8 @@ func TestNoRecordWaitsForNothing(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := newCell(t)
 		for range 300 {
-			if c.command(drawCommand(t, c)); !c.homes["h"].serving() {
+			command := drawCommand(t, c)
+			if c.command(command); !c.homes["h"].serving() {
 				continue
 			}
 			for _, r := range c.records {
@@ -99,7 +100,9 @@ func TestNoRecordWaitsForNothing(t *testing.T) {
 					}
 					require.True(t, slices.ContainsFunc(r.mates(), awaits), "%s waits for no mate", r.key)
 				case r.owner.session == nil:
-					require.Empty(t, r.queue, "%s has a queue and no owner", r.key)
+					unsettled, _ := c.Backlog()
+					dealIsDue := command.Deal == nil && unsettled > 0 && c.contested.Has(r)
+					require.True(t, len(r.queue) == 0 || dealIsDue, "%s has a queue and no owner", r.key)
 					require.Equal(t, r.pool != "", r.orphan, r.key)
 				case r.held() && !r.recalled:
 					require.False(t, slices.ContainsFunc(r.queue, func(w waiter) bool { return w.recalls(r) }), "%s is requested", r.key)

@@ -56,6 +56,8 @@ type State struct {
 	// endedNow lists the sessions that the current entry has ended.
 	endedNow []SessionID
 	pools    map[string]*pool
+	// contested holds the orphans that have a queue, until the next deal.
+	contested *recordTree
 	// displaced holds, by the controller that they return to, the records that another one holds or nobody does.
 	displaced map[string]*recordTree
 

@@ -1,0 +1,103 @@
+package lease
+
+import "slices"
+
+// A controller that waits for only part of a lot stands back while another can take all of it, and keeps
+// its place. If that is not one in the queues or a successor, the lot is contested until the next deal,
+// which gives it to an heir or else serves the queues. So no waiter is kept from a record that has no owner.
+
+// holdsTogether reports whether that applies to a lot. A revoke is how an operator lets a waiter in.
+func (s *State) holdsTogether(lot []*record) bool {
+	return s.current() && len(lot) > 1 && !slices.ContainsFunc(lot, func(r *record) bool { return r.takenFrom != 0 })
+}
+
+func (r *record) contested() bool { return r.orphan && awaited(r) }
+
+func (r *record) awaitedBy(c *session) bool {
+	_, waits := c.waits[r]
+	return waits
+}
+
+// takesWhole reports whether a controller that queues for one record of a lot gets all. Only an
+// heir, or one that queues for them too, would know what to do with the rest.
+func (s *State) takesWhole(w waiter, lot []*record) bool {
+	if len(lot) > 1 && w.inherits(lot[0]) && s.mayHold(w.session, lot...) {
+		return true
+	}
+	return len(w.waits) >= len(lot) && s.holdsTogether(lot) && !slices.ContainsFunc(lot, func(r *record) bool { return !r.awaitedBy(w.session) })
+}
+
+// passToWaiter gives a lot to whoever has asked for all of it, if it is their turn. A request comes first.
+func (s *State) passToWaiter(lot []*record) bool {
+	together := s.holdsTogether(lot)
+	// first finds the record whose next waiter matches, unless that is being handed off.
+	first := func(match func(waiter) bool) (waiter, bool) {
+		for _, r := range lot {
+			i := slices.IndexFunc(r.queue, func(w waiter) bool { return !together || w.recall || s.takesWhole(w, lot) })
+			if i >= 0 && match(r.queue[i]) {
+				return r.queue[i], !r.next.handed
+			}
+		}
+		return waiter{}, false
+	}
+	if w, found := first(func(w waiter) bool { return w.recall }); found {
+		s.grantLot(lot, w.claim)
+		return true
+	}
+	w, found := first(func(w waiter) bool { return s.takesWhole(w, lot) })
+	if found {
+		s.passLot(lot, w.session)
+	}
+	return found
+}
+
+// passLot gives a bundle to a waiter that takes it whole. The rest comes as in a handoff.
+func (s *State) passLot(lot []*record, to *session) {
+	together := s.holdsTogether(lot)
+	for _, r := range lot {
+		if together || !awaited(r) || s.takesWhole(r.queue[0], lot) {
+			s.pass(r, claim{session: to})
+		} else {
+			s.vacate(r, true)
+		}
+	}
+	s.arrived(lot)
+}
+
+// grantLot answers one acquire with a bundle, less what it may not hold.
+func (s *State) grantLot(lot []*record, to claim) {
+	together := s.holdsTogether(lot)
+	for _, r := range lot {
+		if s.mayHold(to.session, r) && (together || !awaited(r) || r.queue[0].recall || r.queue[0].session == to.session) {
+			s.pass(r, to)
+		} else if r.gathering || r.owner.session != nil {
+			s.vacate(r, true)
+		}
+	}
+	s.arrived(lot)
+}
+
+// inherit gives a record to an heir, which may have queued for it too.
+func (s *State) inherit(r *record, to *session) {
+	if r.awaitedBy(to) {
+		s.pass(r, claim{session: to})
+	} else {
+		s.grant(r, claim{session: to}, inherited)
+	}
+}
+
+// dealContested decides about DealRecords of the contested lots, and returns how many records they had.
+func (s *State) dealContested(dealers map[string]*dealer) (decided int) {
+	for s.contested.Len() > 0 && decided < DealRecords {
+		r, _ := s.contested.Min()
+		lot, keeper := s.orphanedLot(r)
+		decided += len(lot)
+		if d := dealers[r.pool]; s.holdsTogether(lot) && (s.passToWaiter(lot) || d != nil && d.give(lot, keeper)) {
+			continue
+		}
+		for _, mate := range matching(lot, awaited) {
+			s.vacate(mate, true)
+		}
+	}
+	return decided
+}
