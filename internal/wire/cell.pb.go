@@ -184,7 +184,7 @@ func (x MoveStep_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MoveStep_Step.Descriptor instead.
 func (MoveStep_Step) EnumDescriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{15, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type Grant_Kind int32
@@ -236,7 +236,7 @@ func (x Grant_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Grant_Kind.Descriptor instead.
 func (Grant_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{18, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Event_Kind int32
@@ -286,7 +286,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{27, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type HomeState_Phase int32
@@ -341,7 +341,7 @@ func (x HomeState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HomeState_Phase.Descriptor instead.
 func (HomeState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{29, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // Command is the body of a request that changes a cell. The reply's body is a Results.
@@ -469,6 +469,7 @@ type Operation struct {
 	//	*Operation_Move
 	//	*Operation_RaiseFences
 	//	*Operation_Answered
+	//	*Operation_CopyDrains
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
 	// For an attach, acquire or idle detach: the session's last renewal at the sending node. What a
 	// node that the session has left says of its capacity and prefixes is ignored.
@@ -659,6 +660,15 @@ func (x *Operation) GetAnswered() *Answered {
 	return nil
 }
 
+func (x *Operation) GetCopyDrains() *CopyDrains {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_CopyDrains); ok {
+			return x.CopyDrains
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetRenewal() uint64 {
 	if x != nil {
 		return x.Renewal
@@ -725,6 +735,10 @@ type Operation_Answered struct {
 	Answered *Answered `protobuf:"bytes,19,opt,name=answered,proto3,oneof"`
 }
 
+type Operation_CopyDrains struct {
+	CopyDrains *CopyDrains `protobuf:"bytes,20,opt,name=copy_drains,json=copyDrains,proto3,oneof"`
+}
+
 func (*Operation_Write) isOperation_Kind() {}
 
 func (*Operation_Acquire) isOperation_Kind() {}
@@ -748,6 +762,8 @@ func (*Operation_Move) isOperation_Kind() {}
 func (*Operation_RaiseFences) isOperation_Kind() {}
 
 func (*Operation_Answered) isOperation_Kind() {}
+
+func (*Operation_CopyDrains) isOperation_Kind() {}
 
 // Write changes records of one home, each at most once, all or none.
 type Write struct {
@@ -1645,6 +1661,53 @@ func (x *Drain) GetOffDuty() bool {
 	return false
 }
 
+// CopyDrains gives a cell that is being founded the drains of an older one. Only the first counts, and
+// none once the cell has had a drain of its own.
+type CopyDrains struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in SavedCell.
+	Drains        []*Drain `protobuf:"bytes,1,rep,name=drains,proto3" json:"drains,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyDrains) Reset() {
+	*x = CopyDrains{}
+	mi := &file_wire_cell_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyDrains) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyDrains) ProtoMessage() {}
+
+func (x *CopyDrains) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_cell_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyDrains.ProtoReflect.Descriptor instead.
+func (*CopyDrains) Descriptor() ([]byte, []int) {
+	return file_wire_cell_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CopyDrains) GetDrains() []*Drain {
+	if x != nil {
+		return x.Drains
+	}
+	return nil
+}
+
 // AddHome creates an empty home. It does nothing if the cell has ever known the name.
 type AddHome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1657,7 +1720,7 @@ type AddHome struct {
 
 func (x *AddHome) Reset() {
 	*x = AddHome{}
-	mi := &file_wire_cell_proto_msgTypes[13]
+	mi := &file_wire_cell_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1732,7 @@ func (x *AddHome) String() string {
 func (*AddHome) ProtoMessage() {}
 
 func (x *AddHome) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[13]
+	mi := &file_wire_cell_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1745,7 @@ func (x *AddHome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHome.ProtoReflect.Descriptor instead.
 func (*AddHome) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{13}
+	return file_wire_cell_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AddHome) GetHome() string {
@@ -1709,7 +1772,7 @@ type RaiseFences struct {
 
 func (x *RaiseFences) Reset() {
 	*x = RaiseFences{}
-	mi := &file_wire_cell_proto_msgTypes[14]
+	mi := &file_wire_cell_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1784,7 @@ func (x *RaiseFences) String() string {
 func (*RaiseFences) ProtoMessage() {}
 
 func (x *RaiseFences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[14]
+	mi := &file_wire_cell_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1797,7 @@ func (x *RaiseFences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFences.ProtoReflect.Descriptor instead.
 func (*RaiseFences) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{14}
+	return file_wire_cell_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RaiseFences) GetFloor() uint64 {
@@ -1755,7 +1818,7 @@ type MoveStep struct {
 	TargetVoters []string `protobuf:"bytes,5,rep,name=target_voters,json=targetVoters,proto3" json:"target_voters,omitempty"`
 	// For INSTALL.
 	Page *ExportPage `protobuf:"bytes,6,opt,name=page,proto3" json:"page,omitempty"`
-	// For INSTALL: the old cell had applied the freeze at least so long before the step was sent.
+	// For INSTALL and THAW: the old cell had applied the freeze at least so long before the step was sent.
 	FrozenMs      uint32 `protobuf:"varint,7,opt,name=frozen_ms,json=frozenMs,proto3" json:"frozen_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1763,7 +1826,7 @@ type MoveStep struct {
 
 func (x *MoveStep) Reset() {
 	*x = MoveStep{}
-	mi := &file_wire_cell_proto_msgTypes[15]
+	mi := &file_wire_cell_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1838,7 @@ func (x *MoveStep) String() string {
 func (*MoveStep) ProtoMessage() {}
 
 func (x *MoveStep) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[15]
+	mi := &file_wire_cell_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1851,7 @@ func (x *MoveStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveStep.ProtoReflect.Descriptor instead.
 func (*MoveStep) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{15}
+	return file_wire_cell_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MoveStep) GetStep() MoveStep_Step {
@@ -1849,7 +1912,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_wire_cell_proto_msgTypes[16]
+	mi := &file_wire_cell_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1924,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[16]
+	mi := &file_wire_cell_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1937,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{16}
+	return file_wire_cell_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Results) GetResults() []*Result {
@@ -1930,7 +1993,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_wire_cell_proto_msgTypes[17]
+	mi := &file_wire_cell_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2005,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[17]
+	mi := &file_wire_cell_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2018,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{17}
+	return file_wire_cell_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Result) GetCode() Code {
@@ -2128,7 +2191,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_wire_cell_proto_msgTypes[18]
+	mi := &file_wire_cell_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2203,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[18]
+	mi := &file_wire_cell_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2216,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{18}
+	return file_wire_cell_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Grant) GetKind() Grant_Kind {
@@ -2268,7 +2331,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_wire_cell_proto_msgTypes[19]
+	mi := &file_wire_cell_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2343,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[19]
+	mi := &file_wire_cell_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2356,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{19}
+	return file_wire_cell_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Query) GetKind() isQuery_Kind {
@@ -2426,7 +2489,7 @@ type ListQuery struct {
 
 func (x *ListQuery) Reset() {
 	*x = ListQuery{}
-	mi := &file_wire_cell_proto_msgTypes[20]
+	mi := &file_wire_cell_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2501,7 @@ func (x *ListQuery) String() string {
 func (*ListQuery) ProtoMessage() {}
 
 func (x *ListQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[20]
+	mi := &file_wire_cell_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2514,7 @@ func (x *ListQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuery.ProtoReflect.Descriptor instead.
 func (*ListQuery) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{20}
+	return file_wire_cell_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListQuery) GetPrefix() string {
@@ -2511,7 +2574,7 @@ type StreamQuery struct {
 
 func (x *StreamQuery) Reset() {
 	*x = StreamQuery{}
-	mi := &file_wire_cell_proto_msgTypes[21]
+	mi := &file_wire_cell_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2586,7 @@ func (x *StreamQuery) String() string {
 func (*StreamQuery) ProtoMessage() {}
 
 func (x *StreamQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[21]
+	mi := &file_wire_cell_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2599,7 @@ func (x *StreamQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamQuery.ProtoReflect.Descriptor instead.
 func (*StreamQuery) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{21}
+	return file_wire_cell_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StreamQuery) GetSession() uint64 {
@@ -2579,7 +2642,7 @@ type WatchQuery struct {
 
 func (x *WatchQuery) Reset() {
 	*x = WatchQuery{}
-	mi := &file_wire_cell_proto_msgTypes[22]
+	mi := &file_wire_cell_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2654,7 @@ func (x *WatchQuery) String() string {
 func (*WatchQuery) ProtoMessage() {}
 
 func (x *WatchQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[22]
+	mi := &file_wire_cell_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2667,7 @@ func (x *WatchQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchQuery.ProtoReflect.Descriptor instead.
 func (*WatchQuery) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{22}
+	return file_wire_cell_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WatchQuery) GetPrefix() string {
@@ -2631,14 +2694,16 @@ type StatsQuery struct {
 	Survey   bool     `protobuf:"varint,3,opt,name=survey,proto3" json:"survey,omitempty"`
 	Prefixes []string `protobuf:"bytes,4,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	// Asks for Stats.holdings, told apart likewise.
-	Holdings      bool `protobuf:"varint,5,opt,name=holdings,proto3" json:"holdings,omitempty"`
+	Holdings bool `protobuf:"varint,5,opt,name=holdings,proto3" json:"holdings,omitempty"`
+	// Asks for Stats.drains.
+	Drains        bool `protobuf:"varint,6,opt,name=drains,proto3" json:"drains,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatsQuery) Reset() {
 	*x = StatsQuery{}
-	mi := &file_wire_cell_proto_msgTypes[23]
+	mi := &file_wire_cell_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +2715,7 @@ func (x *StatsQuery) String() string {
 func (*StatsQuery) ProtoMessage() {}
 
 func (x *StatsQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[23]
+	mi := &file_wire_cell_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2728,7 @@ func (x *StatsQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatsQuery.ProtoReflect.Descriptor instead.
 func (*StatsQuery) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{23}
+	return file_wire_cell_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StatsQuery) GetControllers() bool {
@@ -2701,6 +2766,13 @@ func (x *StatsQuery) GetHoldings() bool {
 	return false
 }
 
+func (x *StatsQuery) GetDrains() bool {
+	if x != nil {
+		return x.Drains
+	}
+	return false
+}
+
 type ExportQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Home          string                 `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
@@ -2711,7 +2783,7 @@ type ExportQuery struct {
 
 func (x *ExportQuery) Reset() {
 	*x = ExportQuery{}
-	mi := &file_wire_cell_proto_msgTypes[24]
+	mi := &file_wire_cell_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2795,7 @@ func (x *ExportQuery) String() string {
 func (*ExportQuery) ProtoMessage() {}
 
 func (x *ExportQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[24]
+	mi := &file_wire_cell_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2808,7 @@ func (x *ExportQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuery.ProtoReflect.Descriptor instead.
 func (*ExportQuery) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{24}
+	return file_wire_cell_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExportQuery) GetHome() string {
@@ -2784,7 +2856,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_wire_cell_proto_msgTypes[25]
+	mi := &file_wire_cell_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2868,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[25]
+	mi := &file_wire_cell_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2881,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{25}
+	return file_wire_cell_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Answer) GetCode() Code {
@@ -2935,7 +3007,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_wire_cell_proto_msgTypes[26]
+	mi := &file_wire_cell_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3019,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[26]
+	mi := &file_wire_cell_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3032,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{26}
+	return file_wire_cell_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Record) GetKey() string {
@@ -3030,7 +3102,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_wire_cell_proto_msgTypes[27]
+	mi := &file_wire_cell_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3114,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[27]
+	mi := &file_wire_cell_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3127,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{27}
+	return file_wire_cell_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -3082,7 +3154,9 @@ func (x *Event) GetRecord() *Record {
 type Stats struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in SavedCell.
-	OffDuty  []string      `protobuf:"bytes,40,rep,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
+	OffDuty []string `protobuf:"bytes,40,rep,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
+	// If they were asked for.
+	Drains   []*Drain      `protobuf:"bytes,41,rep,name=drains,proto3" json:"drains,omitempty"`
 	Homes    []*HomeState  `protobuf:"bytes,1,rep,name=homes,proto3" json:"homes,omitempty"`
 	Pools    []*Stats_Pool `protobuf:"bytes,2,rep,name=pools,proto3" json:"pools,omitempty"`
 	Sessions uint64        `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
@@ -3107,7 +3181,7 @@ type Stats struct {
 
 func (x *Stats) Reset() {
 	*x = Stats{}
-	mi := &file_wire_cell_proto_msgTypes[28]
+	mi := &file_wire_cell_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3119,7 +3193,7 @@ func (x *Stats) String() string {
 func (*Stats) ProtoMessage() {}
 
 func (x *Stats) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[28]
+	mi := &file_wire_cell_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3132,12 +3206,19 @@ func (x *Stats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats.ProtoReflect.Descriptor instead.
 func (*Stats) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{28}
+	return file_wire_cell_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Stats) GetOffDuty() []string {
 	if x != nil {
 		return x.OffDuty
+	}
+	return nil
+}
+
+func (x *Stats) GetDrains() []*Drain {
+	if x != nil {
+		return x.Drains
 	}
 	return nil
 }
@@ -3259,7 +3340,7 @@ type HomeState struct {
 
 func (x *HomeState) Reset() {
 	*x = HomeState{}
-	mi := &file_wire_cell_proto_msgTypes[29]
+	mi := &file_wire_cell_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3271,7 +3352,7 @@ func (x *HomeState) String() string {
 func (*HomeState) ProtoMessage() {}
 
 func (x *HomeState) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[29]
+	mi := &file_wire_cell_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +3365,7 @@ func (x *HomeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HomeState.ProtoReflect.Descriptor instead.
 func (*HomeState) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{29}
+	return file_wire_cell_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HomeState) GetName() string {
@@ -3397,7 +3478,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_wire_cell_proto_msgTypes[30]
+	mi := &file_wire_cell_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3409,7 +3490,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[30]
+	mi := &file_wire_cell_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3422,7 +3503,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{30}
+	return file_wire_cell_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportPage) GetAfter() string {
@@ -3518,7 +3599,7 @@ type MovedSession struct {
 
 func (x *MovedSession) Reset() {
 	*x = MovedSession{}
-	mi := &file_wire_cell_proto_msgTypes[31]
+	mi := &file_wire_cell_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3530,7 +3611,7 @@ func (x *MovedSession) String() string {
 func (*MovedSession) ProtoMessage() {}
 
 func (x *MovedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[31]
+	mi := &file_wire_cell_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3543,7 +3624,7 @@ func (x *MovedSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovedSession.ProtoReflect.Descriptor instead.
 func (*MovedSession) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{31}
+	return file_wire_cell_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MovedSession) GetSession() uint64 {
@@ -3606,7 +3687,7 @@ type Voided struct {
 
 func (x *Voided) Reset() {
 	*x = Voided{}
-	mi := &file_wire_cell_proto_msgTypes[32]
+	mi := &file_wire_cell_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3618,7 +3699,7 @@ func (x *Voided) String() string {
 func (*Voided) ProtoMessage() {}
 
 func (x *Voided) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[32]
+	mi := &file_wire_cell_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3631,7 +3712,7 @@ func (x *Voided) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voided.ProtoReflect.Descriptor instead.
 func (*Voided) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{32}
+	return file_wire_cell_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Voided) GetHome() string {
@@ -3690,7 +3771,7 @@ type SessionRound struct {
 
 func (x *SessionRound) Reset() {
 	*x = SessionRound{}
-	mi := &file_wire_cell_proto_msgTypes[33]
+	mi := &file_wire_cell_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3702,7 +3783,7 @@ func (x *SessionRound) String() string {
 func (*SessionRound) ProtoMessage() {}
 
 func (x *SessionRound) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[33]
+	mi := &file_wire_cell_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3715,7 +3796,7 @@ func (x *SessionRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRound.ProtoReflect.Descriptor instead.
 func (*SessionRound) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{33}
+	return file_wire_cell_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SessionRound) GetSession() uint64 {
@@ -3756,7 +3837,7 @@ type Deal struct {
 
 func (x *Deal) Reset() {
 	*x = Deal{}
-	mi := &file_wire_cell_proto_msgTypes[34]
+	mi := &file_wire_cell_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3768,7 +3849,7 @@ func (x *Deal) String() string {
 func (*Deal) ProtoMessage() {}
 
 func (x *Deal) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[34]
+	mi := &file_wire_cell_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3781,7 +3862,7 @@ func (x *Deal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deal.ProtoReflect.Descriptor instead.
 func (*Deal) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{34}
+	return file_wire_cell_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Deal) GetHeirs() []*Deal_Heir {
@@ -3805,7 +3886,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_wire_cell_proto_msgTypes[35]
+	mi := &file_wire_cell_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3817,7 +3898,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[35]
+	mi := &file_wire_cell_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3830,7 +3911,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{35}
+	return file_wire_cell_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Recall) GetKey() string {
@@ -3881,7 +3962,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_wire_cell_proto_msgTypes[36]
+	mi := &file_wire_cell_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3893,7 +3974,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[36]
+	mi := &file_wire_cell_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3906,7 +3987,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{36}
+	return file_wire_cell_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Claim) GetSession() uint64 {
@@ -4030,7 +4111,7 @@ type SavedRecord struct {
 
 func (x *SavedRecord) Reset() {
 	*x = SavedRecord{}
-	mi := &file_wire_cell_proto_msgTypes[37]
+	mi := &file_wire_cell_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4042,7 +4123,7 @@ func (x *SavedRecord) String() string {
 func (*SavedRecord) ProtoMessage() {}
 
 func (x *SavedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[37]
+	mi := &file_wire_cell_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4055,7 +4136,7 @@ func (x *SavedRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedRecord.ProtoReflect.Descriptor instead.
 func (*SavedRecord) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{37}
+	return file_wire_cell_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SavedRecord) GetKey() string {
@@ -4296,7 +4377,7 @@ type Before struct {
 
 func (x *Before) Reset() {
 	*x = Before{}
-	mi := &file_wire_cell_proto_msgTypes[38]
+	mi := &file_wire_cell_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4308,7 +4389,7 @@ func (x *Before) String() string {
 func (*Before) ProtoMessage() {}
 
 func (x *Before) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[38]
+	mi := &file_wire_cell_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4321,7 +4402,7 @@ func (x *Before) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Before.ProtoReflect.Descriptor instead.
 func (*Before) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{38}
+	return file_wire_cell_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Before) GetPool() string {
@@ -4396,7 +4477,7 @@ type SavedSession struct {
 
 func (x *SavedSession) Reset() {
 	*x = SavedSession{}
-	mi := &file_wire_cell_proto_msgTypes[39]
+	mi := &file_wire_cell_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4408,7 +4489,7 @@ func (x *SavedSession) String() string {
 func (*SavedSession) ProtoMessage() {}
 
 func (x *SavedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[39]
+	mi := &file_wire_cell_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4421,7 +4502,7 @@ func (x *SavedSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSession.ProtoReflect.Descriptor instead.
 func (*SavedSession) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{39}
+	return file_wire_cell_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SavedSession) GetController() *Controller {
@@ -4582,14 +4663,16 @@ type SavedCell struct {
 	// The drains by name or site that are in force, and the undoings that make exceptions of some. The last match counts.
 	Drains []*Drain `protobuf:"bytes,10,rep,name=drains,proto3" json:"drains,omitempty"`
 	// The sites that are off duty, or were until they left the fleet, oldest first.
-	OffDuty       []string `protobuf:"bytes,13,rep,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
+	OffDuty []string `protobuf:"bytes,13,rep,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
+	// The drains have been set, by a copy or by an operator.
+	DrainsKnown   bool `protobuf:"varint,14,opt,name=drains_known,json=drainsKnown,proto3" json:"drains_known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SavedCell) Reset() {
 	*x = SavedCell{}
-	mi := &file_wire_cell_proto_msgTypes[40]
+	mi := &file_wire_cell_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4601,7 +4684,7 @@ func (x *SavedCell) String() string {
 func (*SavedCell) ProtoMessage() {}
 
 func (x *SavedCell) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[40]
+	mi := &file_wire_cell_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4614,7 +4697,7 @@ func (x *SavedCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedCell.ProtoReflect.Descriptor instead.
 func (*SavedCell) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{40}
+	return file_wire_cell_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SavedCell) GetFence() uint64 {
@@ -4694,6 +4777,13 @@ func (x *SavedCell) GetOffDuty() []string {
 	return nil
 }
 
+func (x *SavedCell) GetDrainsKnown() bool {
+	if x != nil {
+		return x.DrainsKnown
+	}
+	return false
+}
+
 // SavedReceipts is one block of receipts. Its lists run in parallel.
 type SavedReceipts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4706,7 +4796,7 @@ type SavedReceipts struct {
 
 func (x *SavedReceipts) Reset() {
 	*x = SavedReceipts{}
-	mi := &file_wire_cell_proto_msgTypes[41]
+	mi := &file_wire_cell_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4718,7 +4808,7 @@ func (x *SavedReceipts) String() string {
 func (*SavedReceipts) ProtoMessage() {}
 
 func (x *SavedReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[41]
+	mi := &file_wire_cell_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4731,7 +4821,7 @@ func (x *SavedReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedReceipts.ProtoReflect.Descriptor instead.
 func (*SavedReceipts) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{41}
+	return file_wire_cell_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SavedReceipts) GetIds() []uint64 {
@@ -4775,7 +4865,7 @@ type Stats_Lots struct {
 
 func (x *Stats_Lots) Reset() {
 	*x = Stats_Lots{}
-	mi := &file_wire_cell_proto_msgTypes[42]
+	mi := &file_wire_cell_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4787,7 +4877,7 @@ func (x *Stats_Lots) String() string {
 func (*Stats_Lots) ProtoMessage() {}
 
 func (x *Stats_Lots) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[42]
+	mi := &file_wire_cell_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4800,7 +4890,7 @@ func (x *Stats_Lots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Lots.ProtoReflect.Descriptor instead.
 func (*Stats_Lots) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{28, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *Stats_Lots) GetSize() uint32 {
@@ -4857,7 +4947,7 @@ type Stats_Holdings struct {
 
 func (x *Stats_Holdings) Reset() {
 	*x = Stats_Holdings{}
-	mi := &file_wire_cell_proto_msgTypes[43]
+	mi := &file_wire_cell_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4869,7 +4959,7 @@ func (x *Stats_Holdings) String() string {
 func (*Stats_Holdings) ProtoMessage() {}
 
 func (x *Stats_Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[43]
+	mi := &file_wire_cell_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4882,7 +4972,7 @@ func (x *Stats_Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Holdings.ProtoReflect.Descriptor instead.
 func (*Stats_Holdings) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{28, 1}
+	return file_wire_cell_proto_rawDescGZIP(), []int{29, 1}
 }
 
 func (x *Stats_Holdings) GetSite() string {
@@ -4922,7 +5012,7 @@ type Stats_Attached struct {
 
 func (x *Stats_Attached) Reset() {
 	*x = Stats_Attached{}
-	mi := &file_wire_cell_proto_msgTypes[44]
+	mi := &file_wire_cell_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4934,7 +5024,7 @@ func (x *Stats_Attached) String() string {
 func (*Stats_Attached) ProtoMessage() {}
 
 func (x *Stats_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[44]
+	mi := &file_wire_cell_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4947,7 +5037,7 @@ func (x *Stats_Attached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Attached.ProtoReflect.Descriptor instead.
 func (*Stats_Attached) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{28, 2}
+	return file_wire_cell_proto_rawDescGZIP(), []int{29, 2}
 }
 
 func (x *Stats_Attached) GetSession() uint64 {
@@ -5013,7 +5103,7 @@ type Stats_Pool struct {
 
 func (x *Stats_Pool) Reset() {
 	*x = Stats_Pool{}
-	mi := &file_wire_cell_proto_msgTypes[45]
+	mi := &file_wire_cell_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5025,7 +5115,7 @@ func (x *Stats_Pool) String() string {
 func (*Stats_Pool) ProtoMessage() {}
 
 func (x *Stats_Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[45]
+	mi := &file_wire_cell_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5038,7 +5128,7 @@ func (x *Stats_Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Pool.ProtoReflect.Descriptor instead.
 func (*Stats_Pool) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{28, 3}
+	return file_wire_cell_proto_rawDescGZIP(), []int{29, 3}
 }
 
 func (x *Stats_Pool) GetName() string {
@@ -5096,7 +5186,7 @@ type Stats_Pool_Room struct {
 
 func (x *Stats_Pool_Room) Reset() {
 	*x = Stats_Pool_Room{}
-	mi := &file_wire_cell_proto_msgTypes[46]
+	mi := &file_wire_cell_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5108,7 +5198,7 @@ func (x *Stats_Pool_Room) String() string {
 func (*Stats_Pool_Room) ProtoMessage() {}
 
 func (x *Stats_Pool_Room) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[46]
+	mi := &file_wire_cell_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5121,7 +5211,7 @@ func (x *Stats_Pool_Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats_Pool_Room.ProtoReflect.Descriptor instead.
 func (*Stats_Pool_Room) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{28, 3, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{29, 3, 0}
 }
 
 func (x *Stats_Pool_Room) GetSite() string {
@@ -5198,7 +5288,7 @@ type Deal_Heir struct {
 
 func (x *Deal_Heir) Reset() {
 	*x = Deal_Heir{}
-	mi := &file_wire_cell_proto_msgTypes[47]
+	mi := &file_wire_cell_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5210,7 +5300,7 @@ func (x *Deal_Heir) String() string {
 func (*Deal_Heir) ProtoMessage() {}
 
 func (x *Deal_Heir) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[47]
+	mi := &file_wire_cell_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5223,7 +5313,7 @@ func (x *Deal_Heir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deal_Heir.ProtoReflect.Descriptor instead.
 func (*Deal_Heir) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{34, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{35, 0}
 }
 
 func (x *Deal_Heir) GetSession() uint64 {
@@ -5250,7 +5340,7 @@ type SavedSession_Notice struct {
 
 func (x *SavedSession_Notice) Reset() {
 	*x = SavedSession_Notice{}
-	mi := &file_wire_cell_proto_msgTypes[48]
+	mi := &file_wire_cell_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5262,7 +5352,7 @@ func (x *SavedSession_Notice) String() string {
 func (*SavedSession_Notice) ProtoMessage() {}
 
 func (x *SavedSession_Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_cell_proto_msgTypes[48]
+	mi := &file_wire_cell_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5275,7 +5365,7 @@ func (x *SavedSession_Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedSession_Notice.ProtoReflect.Descriptor instead.
 func (*SavedSession_Notice) Descriptor() ([]byte, []int) {
-	return file_wire_cell_proto_rawDescGZIP(), []int{39, 0}
+	return file_wire_cell_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *SavedSession_Notice) GetPosition() uint64 {
@@ -5306,7 +5396,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\bkeep_all\x18\x04 \x01(\bR\akeepAll\x12&\n" +
 	"\x04deal\x18\x05 \x01(\v2\x12.kestrel.wire.DealR\x04deal\x12.\n" +
 	"\arecalls\x18\x06 \x03(\v2\x14.kestrel.wire.RecallR\arecalls\x122\n" +
-	"\bshortage\x18\a \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\"\x91\x06\n" +
+	"\bshortage\x18\a \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\"\xce\x06\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x14\n" +
@@ -5325,7 +5415,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\badd_home\x18\x0e \x01(\v2\x15.kestrel.wire.AddHomeH\x00R\aaddHome\x12,\n" +
 	"\x04move\x18\x0f \x01(\v2\x16.kestrel.wire.MoveStepH\x00R\x04move\x12>\n" +
 	"\fraise_fences\x18\x10 \x01(\v2\x19.kestrel.wire.RaiseFencesH\x00R\vraiseFences\x124\n" +
-	"\banswered\x18\x13 \x01(\v2\x16.kestrel.wire.AnsweredH\x00R\banswered\x12\x18\n" +
+	"\banswered\x18\x13 \x01(\v2\x16.kestrel.wire.AnsweredH\x00R\banswered\x12;\n" +
+	"\vcopy_drains\x18\x14 \x01(\v2\x18.kestrel.wire.CopyDrainsH\x00R\n" +
+	"copyDrains\x12\x18\n" +
 	"\arenewal\x18\x11 \x01(\x04R\arenewal\x12\x18\n" +
 	"\aopening\x18\x12 \x01(\x06R\aopeningB\x06\n" +
 	"\x04kind\"=\n" +
@@ -5412,7 +5504,10 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tsuccessor\x18\x04 \x01(\x06R\tsuccessor\x12\x16\n" +
 	"\x06chosen\x18\x05 \x01(\bR\x06chosen\x12\x1c\n" +
 	"\tdelivered\x18\x06 \x01(\x04R\tdelivered\x12\x19\n" +
-	"\boff_duty\x18\a \x01(\bR\aoffDuty\"3\n" +
+	"\boff_duty\x18\a \x01(\bR\aoffDuty\"9\n" +
+	"\n" +
+	"CopyDrains\x12+\n" +
+	"\x06drains\x18\x01 \x03(\v2\x13.kestrel.wire.DrainR\x06drains\"3\n" +
 	"\aAddHome\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\"#\n" +
@@ -5509,14 +5604,15 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"WatchQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"\x9a\x01\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"\xb2\x01\n" +
 	"\n" +
 	"StatsQuery\x12 \n" +
 	"\vcontrollers\x18\x01 \x01(\bR\vcontrollers\x12\x1a\n" +
 	"\bepisodes\x18\x02 \x01(\rR\bepisodes\x12\x16\n" +
 	"\x06survey\x18\x03 \x01(\bR\x06survey\x12\x1a\n" +
 	"\bprefixes\x18\x04 \x03(\tR\bprefixes\x12\x1a\n" +
-	"\bholdings\x18\x05 \x01(\bR\bholdings\"7\n" +
+	"\bholdings\x18\x05 \x01(\bR\bholdings\x12\x16\n" +
+	"\x06drains\x18\x06 \x01(\bR\x06drains\"7\n" +
 	"\vExportQuery\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\"\xff\x03\n" +
@@ -5555,9 +5651,10 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\t\n" +
-	"\x05OWNER\x10\x02\"\xad\v\n" +
+	"\x05OWNER\x10\x02\"\xda\v\n" +
 	"\x05Stats\x12\x19\n" +
-	"\boff_duty\x18( \x03(\tR\aoffDuty\x12-\n" +
+	"\boff_duty\x18( \x03(\tR\aoffDuty\x12+\n" +
+	"\x06drains\x18) \x03(\v2\x13.kestrel.wire.DrainR\x06drains\x12-\n" +
 	"\x05homes\x18\x01 \x03(\v2\x17.kestrel.wire.HomeStateR\x05homes\x12.\n" +
 	"\x05pools\x18\x02 \x03(\v2\x18.kestrel.wire.Stats.PoolR\x05pools\x12\x1a\n" +
 	"\bsessions\x18\x03 \x01(\x04R\bsessions\x12\x18\n" +
@@ -5770,7 +5867,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04read\x18! \x01(\x04R\x04read\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
-	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xe2\x02\n" +
+	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\x85\x03\n" +
 	"\tSavedCell\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -5783,7 +5880,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\aepisode\x18\t \x01(\x04R\aepisode\x12+\n" +
 	"\x06drains\x18\n" +
 	" \x03(\v2\x13.kestrel.wire.DrainR\x06drains\x12\x19\n" +
-	"\boff_duty\x18\r \x03(\tR\aoffDuty\"Z\n" +
+	"\boff_duty\x18\r \x03(\tR\aoffDuty\x12!\n" +
+	"\fdrains_known\x18\x0e \x01(\bR\vdrainsKnown\"Z\n" +
 	"\rSavedReceipts\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\x1d\n" +
@@ -5825,7 +5923,7 @@ func file_wire_cell_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_cell_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_wire_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_wire_cell_proto_goTypes = []any{
 	(Code)(0),                   // 0: kestrel.wire.Code
 	(MoveStep_Step)(0),          // 1: kestrel.wire.MoveStep.Step
@@ -5845,52 +5943,53 @@ var file_wire_cell_proto_goTypes = []any{
 	(*Detach)(nil),              // 15: kestrel.wire.Detach
 	(*Revoke)(nil),              // 16: kestrel.wire.Revoke
 	(*Drain)(nil),               // 17: kestrel.wire.Drain
-	(*AddHome)(nil),             // 18: kestrel.wire.AddHome
-	(*RaiseFences)(nil),         // 19: kestrel.wire.RaiseFences
-	(*MoveStep)(nil),            // 20: kestrel.wire.MoveStep
-	(*Results)(nil),             // 21: kestrel.wire.Results
-	(*Result)(nil),              // 22: kestrel.wire.Result
-	(*Grant)(nil),               // 23: kestrel.wire.Grant
-	(*Query)(nil),               // 24: kestrel.wire.Query
-	(*ListQuery)(nil),           // 25: kestrel.wire.ListQuery
-	(*StreamQuery)(nil),         // 26: kestrel.wire.StreamQuery
-	(*WatchQuery)(nil),          // 27: kestrel.wire.WatchQuery
-	(*StatsQuery)(nil),          // 28: kestrel.wire.StatsQuery
-	(*ExportQuery)(nil),         // 29: kestrel.wire.ExportQuery
-	(*Answer)(nil),              // 30: kestrel.wire.Answer
-	(*Record)(nil),              // 31: kestrel.wire.Record
-	(*Event)(nil),               // 32: kestrel.wire.Event
-	(*Stats)(nil),               // 33: kestrel.wire.Stats
-	(*HomeState)(nil),           // 34: kestrel.wire.HomeState
-	(*ExportPage)(nil),          // 35: kestrel.wire.ExportPage
-	(*MovedSession)(nil),        // 36: kestrel.wire.MovedSession
-	(*Voided)(nil),              // 37: kestrel.wire.Voided
-	(*SessionRound)(nil),        // 38: kestrel.wire.SessionRound
-	(*Deal)(nil),                // 39: kestrel.wire.Deal
-	(*Recall)(nil),              // 40: kestrel.wire.Recall
-	(*Claim)(nil),               // 41: kestrel.wire.Claim
-	(*SavedRecord)(nil),         // 42: kestrel.wire.SavedRecord
-	(*Before)(nil),              // 43: kestrel.wire.Before
-	(*SavedSession)(nil),        // 44: kestrel.wire.SavedSession
-	(*SavedCell)(nil),           // 45: kestrel.wire.SavedCell
-	(*SavedReceipts)(nil),       // 46: kestrel.wire.SavedReceipts
-	(*Stats_Lots)(nil),          // 47: kestrel.wire.Stats.Lots
-	(*Stats_Holdings)(nil),      // 48: kestrel.wire.Stats.Holdings
-	(*Stats_Attached)(nil),      // 49: kestrel.wire.Stats.Attached
-	(*Stats_Pool)(nil),          // 50: kestrel.wire.Stats.Pool
-	(*Stats_Pool_Room)(nil),     // 51: kestrel.wire.Stats.Pool.Room
-	(*Deal_Heir)(nil),           // 52: kestrel.wire.Deal.Heir
-	(*SavedSession_Notice)(nil), // 53: kestrel.wire.SavedSession.Notice
-	(*Shortage)(nil),            // 54: kestrel.wire.Shortage
-	(*Episode)(nil),             // 55: kestrel.wire.Episode
+	(*CopyDrains)(nil),          // 18: kestrel.wire.CopyDrains
+	(*AddHome)(nil),             // 19: kestrel.wire.AddHome
+	(*RaiseFences)(nil),         // 20: kestrel.wire.RaiseFences
+	(*MoveStep)(nil),            // 21: kestrel.wire.MoveStep
+	(*Results)(nil),             // 22: kestrel.wire.Results
+	(*Result)(nil),              // 23: kestrel.wire.Result
+	(*Grant)(nil),               // 24: kestrel.wire.Grant
+	(*Query)(nil),               // 25: kestrel.wire.Query
+	(*ListQuery)(nil),           // 26: kestrel.wire.ListQuery
+	(*StreamQuery)(nil),         // 27: kestrel.wire.StreamQuery
+	(*WatchQuery)(nil),          // 28: kestrel.wire.WatchQuery
+	(*StatsQuery)(nil),          // 29: kestrel.wire.StatsQuery
+	(*ExportQuery)(nil),         // 30: kestrel.wire.ExportQuery
+	(*Answer)(nil),              // 31: kestrel.wire.Answer
+	(*Record)(nil),              // 32: kestrel.wire.Record
+	(*Event)(nil),               // 33: kestrel.wire.Event
+	(*Stats)(nil),               // 34: kestrel.wire.Stats
+	(*HomeState)(nil),           // 35: kestrel.wire.HomeState
+	(*ExportPage)(nil),          // 36: kestrel.wire.ExportPage
+	(*MovedSession)(nil),        // 37: kestrel.wire.MovedSession
+	(*Voided)(nil),              // 38: kestrel.wire.Voided
+	(*SessionRound)(nil),        // 39: kestrel.wire.SessionRound
+	(*Deal)(nil),                // 40: kestrel.wire.Deal
+	(*Recall)(nil),              // 41: kestrel.wire.Recall
+	(*Claim)(nil),               // 42: kestrel.wire.Claim
+	(*SavedRecord)(nil),         // 43: kestrel.wire.SavedRecord
+	(*Before)(nil),              // 44: kestrel.wire.Before
+	(*SavedSession)(nil),        // 45: kestrel.wire.SavedSession
+	(*SavedCell)(nil),           // 46: kestrel.wire.SavedCell
+	(*SavedReceipts)(nil),       // 47: kestrel.wire.SavedReceipts
+	(*Stats_Lots)(nil),          // 48: kestrel.wire.Stats.Lots
+	(*Stats_Holdings)(nil),      // 49: kestrel.wire.Stats.Holdings
+	(*Stats_Attached)(nil),      // 50: kestrel.wire.Stats.Attached
+	(*Stats_Pool)(nil),          // 51: kestrel.wire.Stats.Pool
+	(*Stats_Pool_Room)(nil),     // 52: kestrel.wire.Stats.Pool.Room
+	(*Deal_Heir)(nil),           // 53: kestrel.wire.Deal.Heir
+	(*SavedSession_Notice)(nil), // 54: kestrel.wire.SavedSession.Notice
+	(*Shortage)(nil),            // 55: kestrel.wire.Shortage
+	(*Episode)(nil),             // 56: kestrel.wire.Episode
 }
 var file_wire_cell_proto_depIdxs = []int32{
 	6,  // 0: kestrel.wire.Command.operations:type_name -> kestrel.wire.Operation
-	38, // 1: kestrel.wire.Command.expire:type_name -> kestrel.wire.SessionRound
-	38, // 2: kestrel.wire.Command.keep:type_name -> kestrel.wire.SessionRound
-	39, // 3: kestrel.wire.Command.deal:type_name -> kestrel.wire.Deal
-	40, // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
-	54, // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
+	39, // 1: kestrel.wire.Command.expire:type_name -> kestrel.wire.SessionRound
+	39, // 2: kestrel.wire.Command.keep:type_name -> kestrel.wire.SessionRound
+	40, // 3: kestrel.wire.Command.deal:type_name -> kestrel.wire.Deal
+	41, // 4: kestrel.wire.Command.recalls:type_name -> kestrel.wire.Recall
+	55, // 5: kestrel.wire.Command.shortage:type_name -> kestrel.wire.Shortage
 	7,  // 6: kestrel.wire.Operation.write:type_name -> kestrel.wire.Write
 	10, // 7: kestrel.wire.Operation.acquire:type_name -> kestrel.wire.Acquire
 	12, // 8: kestrel.wire.Operation.cancel:type_name -> kestrel.wire.Cancel
@@ -5899,67 +5998,70 @@ var file_wire_cell_proto_depIdxs = []int32{
 	15, // 11: kestrel.wire.Operation.detach:type_name -> kestrel.wire.Detach
 	16, // 12: kestrel.wire.Operation.revoke:type_name -> kestrel.wire.Revoke
 	17, // 13: kestrel.wire.Operation.drain:type_name -> kestrel.wire.Drain
-	18, // 14: kestrel.wire.Operation.add_home:type_name -> kestrel.wire.AddHome
-	20, // 15: kestrel.wire.Operation.move:type_name -> kestrel.wire.MoveStep
-	19, // 16: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
+	19, // 14: kestrel.wire.Operation.add_home:type_name -> kestrel.wire.AddHome
+	21, // 15: kestrel.wire.Operation.move:type_name -> kestrel.wire.MoveStep
+	20, // 16: kestrel.wire.Operation.raise_fences:type_name -> kestrel.wire.RaiseFences
 	11, // 17: kestrel.wire.Operation.answered:type_name -> kestrel.wire.Answered
-	8,  // 18: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
-	9,  // 19: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
-	8,  // 20: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
-	9,  // 21: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
-	1,  // 22: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
-	35, // 23: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
-	22, // 24: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
-	0,  // 25: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
-	23, // 26: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
-	34, // 27: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
-	34, // 28: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
-	23, // 29: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
-	2,  // 30: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
-	25, // 31: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
-	26, // 32: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
-	27, // 33: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
-	28, // 34: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
-	29, // 35: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
-	0,  // 36: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
-	34, // 37: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
-	31, // 38: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
-	23, // 39: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
-	32, // 40: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
-	33, // 41: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
-	35, // 42: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
-	3,  // 43: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
-	31, // 44: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
-	34, // 45: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
-	50, // 46: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
-	49, // 47: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
-	55, // 48: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
-	48, // 49: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
-	4,  // 50: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
-	42, // 51: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
-	37, // 52: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
-	36, // 53: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
-	38, // 54: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
-	9,  // 55: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
-	52, // 56: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
-	9,  // 57: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
-	41, // 58: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
-	41, // 59: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
-	43, // 60: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
-	9,  // 61: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	53, // 62: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	54, // 63: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
-	17, // 64: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
-	47, // 65: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
-	9,  // 66: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	51, // 67: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	47, // 68: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
-	23, // 69: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	18, // 18: kestrel.wire.Operation.copy_drains:type_name -> kestrel.wire.CopyDrains
+	8,  // 19: kestrel.wire.Write.mutations:type_name -> kestrel.wire.Mutation
+	9,  // 20: kestrel.wire.Acquire.controller:type_name -> kestrel.wire.Controller
+	8,  // 21: kestrel.wire.Acquire.create:type_name -> kestrel.wire.Mutation
+	9,  // 22: kestrel.wire.Attach.controller:type_name -> kestrel.wire.Controller
+	17, // 23: kestrel.wire.CopyDrains.drains:type_name -> kestrel.wire.Drain
+	1,  // 24: kestrel.wire.MoveStep.step:type_name -> kestrel.wire.MoveStep.Step
+	36, // 25: kestrel.wire.MoveStep.page:type_name -> kestrel.wire.ExportPage
+	23, // 26: kestrel.wire.Results.results:type_name -> kestrel.wire.Result
+	0,  // 27: kestrel.wire.Result.code:type_name -> kestrel.wire.Code
+	24, // 28: kestrel.wire.Result.grant:type_name -> kestrel.wire.Grant
+	35, // 29: kestrel.wire.Result.home:type_name -> kestrel.wire.HomeState
+	35, // 30: kestrel.wire.Result.homes:type_name -> kestrel.wire.HomeState
+	24, // 31: kestrel.wire.Result.withdrawn:type_name -> kestrel.wire.Grant
+	2,  // 32: kestrel.wire.Grant.kind:type_name -> kestrel.wire.Grant.Kind
+	26, // 33: kestrel.wire.Query.list:type_name -> kestrel.wire.ListQuery
+	27, // 34: kestrel.wire.Query.stream:type_name -> kestrel.wire.StreamQuery
+	28, // 35: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
+	29, // 36: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
+	30, // 37: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
+	0,  // 38: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
+	35, // 39: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
+	32, // 40: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
+	24, // 41: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
+	33, // 42: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
+	34, // 43: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
+	36, // 44: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
+	3,  // 45: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
+	32, // 46: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
+	17, // 47: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
+	35, // 48: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
+	51, // 49: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
+	50, // 50: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
+	56, // 51: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
+	49, // 52: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
+	4,  // 53: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
+	43, // 54: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
+	38, // 55: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
+	37, // 56: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
+	39, // 57: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
+	9,  // 58: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
+	53, // 59: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	9,  // 60: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
+	42, // 61: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
+	42, // 62: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
+	44, // 63: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
+	9,  // 64: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	54, // 65: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	55, // 66: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	17, // 67: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
+	48, // 68: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
+	9,  // 69: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	52, // 70: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	48, // 71: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	24, // 72: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }
@@ -5982,10 +6084,11 @@ func file_wire_cell_proto_init() {
 		(*Operation_Move)(nil),
 		(*Operation_RaiseFences)(nil),
 		(*Operation_Answered)(nil),
+		(*Operation_CopyDrains)(nil),
 	}
 	file_wire_cell_proto_msgTypes[3].OneofWrappers = []any{}
 	file_wire_cell_proto_msgTypes[9].OneofWrappers = []any{}
-	file_wire_cell_proto_msgTypes[19].OneofWrappers = []any{
+	file_wire_cell_proto_msgTypes[20].OneofWrappers = []any{
 		(*Query_Get)(nil),
 		(*Query_List)(nil),
 		(*Query_Stream)(nil),
@@ -5993,14 +6096,14 @@ func file_wire_cell_proto_init() {
 		(*Query_Stats)(nil),
 		(*Query_Export)(nil),
 	}
-	file_wire_cell_proto_msgTypes[37].OneofWrappers = []any{}
+	file_wire_cell_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_cell_proto_rawDesc), len(file_wire_cell_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -106,7 +106,7 @@ func (c *copier) note(page *sentPage) error {
 func (c *copier) send(page *wire.ExportPage) *sentPage {
 	sent := &sentPage{next: page.Next, sentAt: time.Now(), done: make(chan struct{})}
 	step := &wire.MoveStep{Step: wire.MoveStep_INSTALL, Home: c.home.Name, Epoch: c.home.Epoch, Page: page}
-	step.FrozenMs = uint32(min(sent.sentAt.Sub(c.frozenAt), limits.MaximumTTL).Milliseconds())
+	step.FrozenMs = frozenMs(sent.sentAt.Sub(c.frozenAt))
 	c.Caller.Submit(&route.Operation{
 		Body: &wire.Operation{Kind: &wire.Operation_Move{Move: step}}, Cell: group.ID(c.home.Target), Deadline: sent.sentAt.Add(pageTimeout),
 		Done: func(_ group.ID, result *wire.Result, err error) {
@@ -136,4 +136,8 @@ func (c *copier) export(ctx context.Context, after string) (*wire.ExportPage, er
 		return nil, fmt.Errorf("the home is no longer frozen under epoch %d", c.home.Epoch)
 	}
 	return answer.Page, nil
+}
+
+func frozenMs(frozen time.Duration) uint32 {
+	return uint32(min(frozen, limits.MaximumTTL).Milliseconds())
 }

@@ -64,8 +64,9 @@ func (s *Steward) drive(ctx context.Context, cell group.ID, home *wire.HomeState
 	if voters, _ := s.Caller.Table().Voters(target); len(voters) == 0 {
 		s.Caller.Table().Suggest(target, home.TargetVoters)
 	}
+	started := time.Now()
 	step := func(id group.ID, step wire.MoveStep_Step) (*wire.Result, error) {
-		return s.moveStep(ctx, id, &wire.MoveStep{Step: step, Home: home.Name, Epoch: home.Epoch})
+		return s.moveStep(ctx, id, &wire.MoveStep{Step: step, Home: home.Name, Epoch: home.Epoch, FrozenMs: frozenMs(time.Since(started))})
 	}
 	if leftovers(home) {
 		return s.dropLeftovers(ctx, cell, home)
@@ -73,7 +74,7 @@ func (s *Steward) drive(ctx context.Context, cell group.ID, home *wire.HomeState
 	if s.Caller.Table().Retired(target) {
 		return s.endOrphanedMove(ctx, cell, home)
 	}
-	last, started := wire.MoveStep_FINISH, time.Now()
+	last := wire.MoveStep_FINISH
 	failure := s.copyHome(ctx, cell, home)
 	if failure != nil && ctx.Err() != nil {
 		// The node leads no more. The next leader goes on with the move, unless it is refused now.

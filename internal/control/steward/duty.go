@@ -3,6 +3,7 @@ package steward
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +43,60 @@ func (s *Steward) drainSites(ctx context.Context, cell group.ID) {
 			}
 		}
 	}
+}
+
+// briefNewCells gives each cell that is being founded the drains by name that are in force. One that may
+// not have them counts as having no leader yet, so that it does not enter service.
+func (p *parent) briefNewCells(ctx context.Context, own *wire.Map, leaders map[group.ID]*wire.ReplicaStatus) {
+	var founded []*wire.Quorum
+	for _, quorum := range own.Quorums {
+		if id := group.ID(quorum.Group); id.IsCell() && quorum.Creating && leaders[id] != nil {
+			founded = append(founded, quorum)
+		}
+	}
+	if len(founded) == 0 {
+		return
+	}
+	copied := &wire.CopyDrains{Drains: p.readDrains(ctx)}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	errs := make([]error, len(founded))
+	var calls sync.WaitGroup
+	for i, quorum := range founded {
+		p.Caller.Table().Suggest(group.ID(quorum.Group), quorum.Voters)
+		calls.Go(func() {
+			_, errs[i] = p.Caller.Do(ctx, group.ID(quorum.Group), &wire.Operation{Kind: &wire.Operation_CopyDrains{CopyDrains: copied}})
+		})
+	}
+	calls.Wait()
+	for i, quorum := range founded {
+		if errs[i] != nil {
+			delete(leaders, group.ID(quorum.Group))
+		}
+	}
+}
+
+// readDrains asks the cells that are in service, and takes the first answer: a drain is not done until all have it.
+// If none answers, a new cell may be what the fleet needs to recover, and must not wait.
+func (p *parent) readDrains(ctx context.Context) []*wire.Drain {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	var first atomic.Pointer[wire.Stats]
+	var asking errgroup.Group
+	asking.SetLimit(cellsAtOnce)
+	for _, cell := range p.Maps.Atlas().Cells() {
+		asking.Go(func() error {
+			stats, err := p.Caller.Census(ctx, cell.ID, "", &wire.StatsQuery{Drains: true})
+			if stats != nil && first.CompareAndSwap(nil, stats) {
+				cancel()
+			}
+			return err
+		})
+	}
+	if err := asking.Wait(); err != nil && first.Load() == nil {
+		p.Log.Warn("no cell answers, so new cells begin without the drains by name: repeat those", "error", err)
+	}
+	return first.Load().GetDrains()
 }
 
 // HeldAt counts the records that the controllers of some sites hold, in all cells.

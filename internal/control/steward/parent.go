@@ -89,6 +89,8 @@ func (p *parent) pass(ctx context.Context) error {
 		}
 	}
 
+	p.briefNewCells(ctx, own, leaders)
+
 	v := newView(time.Now(), p.Maps.Atlas(), own, p.Topology(), leaders)
 	if !v.isRoot() {
 		p.readStats(ctx, v)

@@ -92,6 +92,22 @@ func (s *State) silentOwners(h *home) (silent []*wire.SessionRound) {
 	return silent
 }
 
+// spending is called with the function that serves a frozen home, and keeps that from giving its silent owners a new TTL.
+func (s *State) spending(silent []*wire.SessionRound, frozenMs uint32, serve func()) {
+	since := make([]uint64, len(silent))
+	for i, owner := range silent {
+		if c := s.sessions[SessionID(owner.Session)]; c != nil {
+			since[i] = max(c.Attachment, c.adoptedAt)
+		}
+	}
+	serve()
+	for i, owner := range silent {
+		if c := s.sessions[SessionID(owner.Session)]; c != nil && since[i] < c.adoptedAt {
+			c.spent, c.spentSince = time.Duration(min(owner.SilentMs, frozenMs))*time.Millisecond, since[i]
+		}
+	}
+}
+
 // welcome attaches a session that comes with a home, and gives it time to find the way.
 func (s *State) welcome(moved *wire.MovedSession) {
 	id := SessionID(moved.Session)

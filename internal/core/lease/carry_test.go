@@ -137,11 +137,11 @@ func TestAMoveTellsADrainByNameFromASiteOffDuty(t *testing.T) {
 	}
 }
 
-func TestAMoveCarriesTheSilenceOfOwnersThatTheNewCellDoesNotKnow(t *testing.T) {
+func TestAMoveCarriesTheSilenceOfOwners(t *testing.T) {
 	old, next := newCell(t), emptyCell(t)
 	old.all(acquire(1, "h/heard"), acquire(2, "h/silent"), acquire(3, "h/long silent"), acquire(4, "h/known"))
 	old.Unheard = func(id SessionID) time.Duration { return time.Duration(id-1) * 3 * time.Second }
-	next.ok(standBy(4, 0))
+	known := next.ok(standBy(4, 0))
 	old.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))
 	answer, _ := old.ask(&wire.Query{Kind: &wire.Query_Export{Export: &wire.ExportQuery{Home: "h"}}})
 	install := moveStep(wire.MoveStep_INSTALL, 1, answer.Page)
@@ -152,5 +152,16 @@ func TestAMoveCarriesTheSilenceOfOwnersThatTheNewCellDoesNotKnow(t *testing.T) {
 		spent = append(spent, session.Spent)
 		return true
 	})
-	require.Equal(t, []time.Duration{0, 3 * time.Second, 5 * time.Second, 0}, spent)
+	require.Equal(t, []time.Duration{0, 3 * time.Second, 5 * time.Second, 5 * time.Second}, spent)
+	require.Equal(t, []uint64{0, known.Attachment}, []uint64{next.sessions[3].spentSince, next.sessions[4].spentSince})
+}
+
+func TestAnOwnerThatExpiresInAMoveThatIsCalledOffGetsNoNewTTL(t *testing.T) {
+	c, thaw := chainCell(t), moveStep(wire.MoveStep_THAW, 1, nil)
+	c.Unheard, thaw.GetMove().FrozenMs = func(SessionID) time.Duration { return 0 }, 8000
+	c.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))
+	c.command(&wire.Command{Expire: c.expiry(1)})
+	c.ok(thaw)
+	owner, _ := c.Session(1)
+	require.Equal(t, 8*time.Second, owner.Spent)
 }

@@ -10,6 +10,9 @@ func (s *State) census(query *wire.StatsQuery, stats *wire.Stats) *wire.Stats {
 	stats.Episodes = s.history.latest(int(query.GetEpisodes()))
 	s.effort += len(s.attached) * scannedEffort
 	stats.OffDuty = s.saved.OffDuty
+	if query.GetDrains() {
+		stats.Drains = s.saved.Drains
+	}
 	if query.GetSurvey() {
 		s.survey(query.Prefixes, stats)
 	}

@@ -82,8 +82,19 @@ func (s *State) keepDrain(drain *wire.Drain) *wire.Result {
 	if len(needed) > maxDrains {
 		return failure(wire.Code_FULL, "the cell keeps %d drains, which is the limit: undo some", maxDrains)
 	}
-	s.saved.Drains = needed
+	s.saved.Drains, s.saved.DrainsKnown = needed, true
 	return nil
+}
+
+// copyDrains starts a new cell with the drains of another. A copy that comes late may be out of date.
+func (s *State) copyDrains(copied *wire.CopyDrains) *wire.Result {
+	if !s.saved.DrainsKnown {
+		for _, drain := range copied.GetDrains() {
+			s.drain(0, &wire.Drain{Controller: drain.Controller, Site: drain.Site, Undo: drain.Undo})
+		}
+		s.saved.DrainsKnown = true
+	}
+	return &wire.Result{}
 }
 
 // keptDrained reports whether a saved drain holds for a controller.

@@ -51,13 +51,22 @@ func TestSavedDrainsSayOfANewSessionWhatBecameOfAnOldOne(t *testing.T) {
 	})
 }
 
-// This is a known issue: when it is fixed, the test must demand the opposite.
-func TestACellThatIsFoundedAfterADrainDoesNotKnowIt(t *testing.T) {
-	old, founded := newCell(t), emptyCell(t)
-	old.ok(drainByName("c", false))
-	old.moveTo(founded, 1)
-	founded.ok(standBy(2, 3))
-	require.False(t, founded.sessions[2].Draining)
+func TestANewCellTakesOverDrainsUnlessItHasHadALaterWord(t *testing.T) {
+	old := newCell(t)
+	old.all(drainByName("c", false), drainByName("d", false), drainByName("d@site", true))
+	answer, _ := old.ask(&wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{Drains: true}}})
+	copied := func() *wire.Operation {
+		return &wire.Operation{Kind: &wire.Operation_CopyDrains{CopyDrains: &wire.CopyDrains{Drains: answer.Stats.Drains}}}
+	}
+	founded := emptyCell(t)
+	founded.ok(copied())
+	founded.all(standBy(2, 3), standBy(3, 3))
+	require.Equal(t, []bool{true, false}, []bool{founded.sessions[2].Draining, founded.sessions[3].Draining})
+
+	founded.ok(drainByName("c", true))
+	founded.restart()
+	founded.ok(copied())
+	require.False(t, founded.sessions[2].Draining, "a late copy")
 }
 
 func TestASiteStaysOffDutyForLaterAttachments(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -47,7 +46,7 @@ func (s *State) move(step *wire.MoveStep) *wire.Result {
 		}
 	case wire.MoveStep_THAW:
 		if frozen {
-			s.serve(h)
+			s.spending(s.silentOwners(h), step.FrozenMs, func() { s.serve(h) })
 		}
 	default:
 		return failure(wire.Code_INVALID, "unknown step")
@@ -227,16 +226,12 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 		h.Revision, h.Source = page.Revision, page.Source
 	}
 	if page.Next == "" {
-		strangers := slices.DeleteFunc(slices.Clone(page.Silent), func(silent *wire.SessionRound) bool { return s.sessions[SessionID(silent.Session)] != nil })
-		for _, moved := range page.Sessions {
-			s.welcome(moved)
-		}
-		s.serve(h)
-		for _, silent := range strangers {
-			if c := s.sessions[SessionID(silent.Session)]; c != nil {
-				c.spent = time.Duration(min(silent.SilentMs, step.FrozenMs)) * time.Millisecond
+		s.spending(page.Silent, step.FrozenMs, func() {
+			for _, moved := range page.Sessions {
+				s.welcome(moved)
 			}
-		}
+			s.serve(h)
+		})
 	}
 	return &wire.Result{}
 }

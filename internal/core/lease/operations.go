@@ -92,6 +92,8 @@ func (s *State) dispatch(operation *wire.Operation, h *home) *wire.Result {
 		return s.detach(operation, kind.Detach)
 	case *wire.Operation_Drain:
 		return s.drain(SessionID(operation.Session), kind.Drain)
+	case *wire.Operation_CopyDrains:
+		return s.copyDrains(kind.CopyDrains)
 	case *wire.Operation_RaiseFences:
 		if Fence(kind.RaiseFences.GetFloor()) > MaxFence-1<<GenerationShift+1 {
 			return failure(wire.Code_INVALID, "the floor leaves no room for fences below 2^53")

@@ -39,8 +39,9 @@ type session struct {
 	// adoptedAt is the log index at which the session last gained leases from a moving home, and
 	// arrivedAt the last at which it did so while it held and awaited none here. Neither is saved.
 	adoptedAt, arrivedAt uint64
-	// spent is as in Session, and is not saved either.
-	spent time.Duration
+	// spent and spentSince are as in Session, and are not saved either.
+	spent      time.Duration
+	spentSince uint64
 }
 
 func newSession(id SessionID, saved *wire.SavedSession) *session {
@@ -311,15 +312,16 @@ type Session struct {
 	Held, Room                                               int
 	// Idle says that it holds and awaits nothing.
 	Idle bool
-	// Spent is how much of its TTL had passed in silence when a moving home attached it. It has had no other
-	// way to a lease here, and the old cell has extended none for that long.
-	Spent time.Duration
+	// Spent is how much of its TTL had passed in silence when its last home arrived, whose leases nobody
+	// has extended for that long. SpentSince is the Attachment or AdoptedAt before that, or zero.
+	Spent      time.Duration
+	SpentSince uint64
 }
 
 func (s *State) describeSession(c *session) Session {
 	d := c.described
 	d.Round, d.AdoptedAt, d.ArrivedAt, d.Newest, d.Barrier = s.round(c), c.adoptedAt, c.arrivedAt, c.Newest, c.Barrier
-	d.Held, d.Room, d.Idle, d.Spent = c.held, c.room(), c.idle(), c.spent
+	d.Held, d.Room, d.Idle, d.Spent, d.SpentSince = c.held, c.room(), c.idle(), c.spent, c.spentSince
 	return d
 }
 

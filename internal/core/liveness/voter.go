@@ -178,7 +178,10 @@ func (v *Voter) Copy(sessions func(visit func(lease.Session) bool)) {
 
 func (v *Voter) update(session lease.Session) *timer {
 	t := v.timers[session.ID]
-	if t == nil || t.Attachment != session.Attachment {
+	owed := timer{deadline: longAgo, believesUntil: longAgo}
+	if t != nil && t.Attachment == session.Attachment {
+		owed = *t
+	} else {
 		t = &timer{deadline: longAgo, provenAt: v.clock + firstTrust, heardAt: v.now, distrustedAt: longAgo, lateAt: longAgo, shakyAt: v.now}
 		t.TTL, v.timers[session.ID] = session.TTL, t
 		if v.allow(t, grace); session.Attachment <= v.known {
@@ -197,8 +200,9 @@ func (v *Voter) update(session lease.Session) *timer {
 		t.heardAt = longAgo
 		v.allow(t, grace)
 	}
-	if t.Attachment != session.Attachment && session.Spent > 0 {
-		v.deduct(t, session.Spent)
+	// If the timer has missed an earlier arrival or the attachment, that is owed its whole TTL.
+	if session.Spent > 0 && session.SpentSince == max(t.Attachment, t.AdoptedAt) {
+		v.deduct(t, session.Spent, &owed)
 	}
 	t.Session, t.dropped = session, false
 	return t

@@ -11,6 +11,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/wire"
 )
@@ -97,4 +98,40 @@ func TestADrainByNameBeginsWithoutTheDirectory(t *testing.T) {
 	stats, err := node.caller.Census(c.ctx, cell, "", &wire.StatsQuery{Controllers: true})
 	require.NoError(t, err)
 	require.True(t, slices.ContainsFunc(stats.Controllers, (*wire.Stats_Attached).GetDraining))
+}
+
+// lateFounding is a directory in which a cell is being founded until it has been read three times.
+type lateFounding struct {
+	route.Resolver
+	cell  group.ID
+	reads atomic.Int32
+}
+
+func (l *lateFounding) ResolveCells(context.Context) error {
+	l.reads.Add(1)
+	return nil
+}
+
+func (l *lateFounding) Founding() []group.ID {
+	if l.reads.Load() < 3 {
+		return []group.ID{l.cell}
+	}
+	return nil
+}
+
+func TestADrainByNameWaitsForACellThatIsBeingFounded(t *testing.T) {
+	c := newCluster(t)
+	node := c.nodes["r0-s1"]
+	table := node.caller.Table()
+	cell, _ := table.Home("far")
+	table.SetResolver(&lateFounding{Resolver: table.Resolver(), cell: cell})
+	connection, err := client.Dial([]string{node.addr})
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = kestrelv1.NewOwnershipClient(connection.Conn()).Drain(c.ctx, &kestrelv1.DrainRequest{Controller: "owner"})
+	require.NoError(t, err)
+	require.Empty(t, table.Resolver().Founding())
+	stats, err := node.caller.Census(c.ctx, cell, "", &wire.StatsQuery{Drains: true})
+	require.NoError(t, err)
+	require.Len(t, stats.Drains, 1)
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -182,10 +183,17 @@ func (g *Server) toDrain(who caller, request *kestrelv1.DrainRequest) (held hold
 
 func (g *Server) allCells() (held holdings) {
 	held.cursors = map[group.ID]*kestrelv1.Cursor{}
-	for _, cell := range g.config.Caller.Table().Cells() {
+	for _, cell := range g.cellsInService() {
 		held.cursors[cell] = nil
 	}
 	return held
+}
+
+// cellsInService leaves out those that have yet to copy the drains of the others.
+func (g *Server) cellsInService() []group.ID {
+	table := g.config.Caller.Table()
+	cells, founding := table.Cells(), table.Resolver().Founding()
+	return slices.DeleteFunc(cells, func(cell group.ID) bool { return slices.Contains(founding, cell) })
 }
 
 func (s *session) setDraining(draining bool) {
@@ -199,13 +207,32 @@ func (s *session) setDraining(draining bool) {
 func (g *Server) toEveryCell(ctx context.Context, known []group.ID, operation func(group.ID) *wire.Operation) (total *wire.Result, err error) {
 	var sending sync.WaitGroup
 	sending.Go(func() { total, err = g.toCells(ctx, known, operation) })
-	table := g.config.Caller.Table()
-	unsure := table.Resolver().ResolveCells(ctx)
-	added := slices.DeleteFunc(table.Cells(), func(cell group.ID) bool { return slices.Contains(known, cell) })
-	more, unreached := g.toCells(ctx, added, operation)
+	resolver, reached := g.config.Caller.Table().Resolver(), slices.Clone(known)
+	added := func() []group.ID {
+		cells := slices.DeleteFunc(g.cellsInService(), func(cell group.ID) bool { return slices.Contains(reached, cell) })
+		reached = append(reached, cells...)
+		return cells
+	}
+	unsure := resolver.ResolveCells(ctx)
+	more, unreached := g.toCells(ctx, added(), operation)
 	sending.Wait()
 	addCounts(total, more)
-	return total, cmp.Or(err, unreached, unsure)
+	// A cell that is founded from now on copies the drain. One that was begun before may have copied too early.
+	for err = cmp.Or(err, unreached, unsure); err == nil; {
+		err = resolver.ResolveCells(ctx)
+		founding := resolver.Founding()
+		switch cells := added(); {
+		case err != nil:
+		case len(cells) > 0:
+			more, err = g.toCells(ctx, cells, operation)
+			addCounts(total, more)
+		case len(founding) == 0 || operation(0).GetDrain().GetOffDuty():
+			return total, nil
+		case !sleep.For(ctx, limits.RenewalPeriod):
+			err = fmt.Errorf("%v is still being founded", founding[0])
+		}
+	}
+	return total, err
 }
 
 func addCounts(total, result *wire.Result) {

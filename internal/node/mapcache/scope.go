@@ -46,6 +46,16 @@ func (c *Client) ResolveCells(ctx context.Context) error {
 	return err
 }
 
+// Founding implements route.Resolver.
+func (c *Client) Founding() (cells []group.ID) {
+	for _, placed := range c.Atlas().Groups() {
+		if placed.ID.IsCell() && placed.Creating {
+			cells = append(cells, placed.ID)
+		}
+	}
+	return cells
+}
+
 // ResolveHomes implements route.Resolver. The root lists every home, so a region is read only for one that has no cell yet.
 func (c *Client) ResolveHomes(ctx context.Context, prefix string) error {
 	err := c.readDirectories(ctx, group.Root)

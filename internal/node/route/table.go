@@ -20,6 +20,8 @@ type Resolver interface {
 	// began, and after ResolveCells every cell that had a home. Their errors wrap ErrRefused.
 	ResolveHomes(ctx context.Context, prefix string) error
 	ResolveCells(ctx context.Context) error
+	// Founding lists the cells that are not yet in service, as far as the directory has said.
+	Founding() []group.ID
 }
 
 type placement struct {
@@ -166,6 +168,7 @@ func (t *Table) Resolver() Resolver {
 type tableOnly struct{ table *Table }
 
 func (tableOnly) ResolveHomes(context.Context, string) error { return nil }
+func (tableOnly) Founding() []group.ID                       { return nil }
 func (tableOnly) ResolveCells(context.Context) error         { return nil }
 
 func (r tableOnly) ResolveHome(_ context.Context, home string) error {
