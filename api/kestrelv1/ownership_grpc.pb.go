@@ -65,7 +65,8 @@ type OwnershipClient interface {
 	// OpenSession starts a session, or carries one to this node. It asks no quorum.
 	OpenSession(ctx context.Context, in *OpenSessionRequest, opts ...grpc.CallOption) (*OpenSessionResponse, error)
 	// Renew sends one renewal and returns at once with the latest word from every cell, so a
-	// renewal is confirmed by a later call.
+	// renewal is confirmed by a later call. Only the first after an acquire without a request ID waits,
+	// for at most a quarter of the TTL, until the cell knows that the grant has arrived.
 	Renew(ctx context.Context, in *RenewRequest, opts ...grpc.CallOption) (*RenewResponse, error)
 	// KeepAlive is Renew as a stream, on which each change is sent as soon as it is known. It
 	// replaces the session's previous one. Give it a connection that carries no values.
@@ -339,7 +340,8 @@ type OwnershipServer interface {
 	// OpenSession starts a session, or carries one to this node. It asks no quorum.
 	OpenSession(context.Context, *OpenSessionRequest) (*OpenSessionResponse, error)
 	// Renew sends one renewal and returns at once with the latest word from every cell, so a
-	// renewal is confirmed by a later call.
+	// renewal is confirmed by a later call. Only the first after an acquire without a request ID waits,
+	// for at most a quarter of the TTL, until the cell knows that the grant has arrived.
 	Renew(context.Context, *RenewRequest) (*RenewResponse, error)
 	// KeepAlive is Renew as a stream, on which each change is sent as soon as it is known. It
 	// replaces the session's previous one. Give it a connection that carries no values.

@@ -1196,7 +1196,9 @@ type Cancel struct {
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Acquire uint64                 `protobuf:"fixed64,2,opt,name=acquire,proto3" json:"acquire,omitempty"`
 	// No earlier than the acquire's.
-	Date          uint64 `protobuf:"varint,3,opt,name=date,proto3" json:"date,omitempty"`
+	Date uint64 `protobuf:"varint,3,opt,name=date,proto3" json:"date,omitempty"`
+	// With no acquire: ends the withdrawn lease that has this fence.
+	Fence         uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1248,6 +1250,13 @@ func (x *Cancel) GetAcquire() uint64 {
 func (x *Cancel) GetDate() uint64 {
 	if x != nil {
 		return x.Date
+	}
+	return 0
+}
+
+func (x *Cancel) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
 	}
 	return 0
 }
@@ -1368,7 +1377,9 @@ type Attach struct {
 	// With a capacity: that of all cells together, which this one only reports.
 	TotalCapacity uint32 `protobuf:"varint,4,opt,name=total_capacity,json=totalCapacity,proto3" json:"total_capacity,omitempty"`
 	// How far the session has read its stream, whose notices up to there the cell need not keep.
-	Read          uint64 `protobuf:"varint,5,opt,name=read,proto3" json:"read,omitempty"`
+	Read uint64 `protobuf:"varint,5,opt,name=read,proto3" json:"read,omitempty"`
+	// Withdraws the leases that the session still has outside its prefixes, with their bundles.
+	Reclaim       bool `protobuf:"varint,6,opt,name=reclaim,proto3" json:"reclaim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1436,6 +1447,13 @@ func (x *Attach) GetRead() uint64 {
 		return x.Read
 	}
 	return 0
+}
+
+func (x *Attach) GetReclaim() bool {
+	if x != nil {
+		return x.Reclaim
+	}
+	return false
 }
 
 // Detach ends one attachment as an expiry would. With if_idle it does so only when the session
@@ -1981,12 +1999,14 @@ type Result struct {
 	Frozen uint64       `protobuf:"varint,16,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// For a cancel: as in the API.
 	Late bool `protobuf:"varint,17,opt,name=late,proto3" json:"late,omitempty"`
-	// For an attach or acquire: the keys and acquires of the session's withdrawn grants. Its stream up to
+	// For an attach or acquire: the keys, acquires and fences of the session's withdrawn grants. Its stream up to
 	// `barrier` says that they have ended. The node cancels them once nobody can believe in them.
 	Withdrawn []*Grant `protobuf:"bytes,18,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	Barrier   uint64   `protobuf:"varint,19,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	// With those: the TTL under which the session attached, which a later opening may not share.
-	TtlMs         uint32 `protobuf:"varint,20,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	TtlMs uint32 `protobuf:"varint,20,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// For an attach or acquire: as in SavedSession.
+	Overreaching  bool `protobuf:"varint,21,opt,name=overreaching,proto3" json:"overreaching,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2159,6 +2179,13 @@ func (x *Result) GetTtlMs() uint32 {
 		return x.TtlMs
 	}
 	return 0
+}
+
+func (x *Result) GetOverreaching() bool {
+	if x != nil {
+		return x.Overreaching
+	}
+	return false
 }
 
 // Grant is a lease with the record's last value, or in a stream a change to a lease.
@@ -4470,7 +4497,9 @@ type SavedSession struct {
 	Opening  uint64 `protobuf:"fixed64,31,opt,name=opening,proto3" json:"opening,omitempty"`
 	OpenedAt uint64 `protobuf:"varint,32,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
 	// The highest Attach.read.
-	Read          uint64 `protobuf:"varint,33,opt,name=read,proto3" json:"read,omitempty"`
+	Read uint64 `protobuf:"varint,33,opt,name=read,proto3" json:"read,omitempty"`
+	// Leases outside its prefixes have been recalled since the last Attach.reclaim.
+	Overreaching  bool `protobuf:"varint,34,opt,name=overreaching,proto3" json:"overreaching,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4643,6 +4672,13 @@ func (x *SavedSession) GetRead() uint64 {
 		return x.Read
 	}
 	return 0
+}
+
+func (x *SavedSession) GetOverreaching() bool {
+	if x != nil {
+		return x.Overreaching
+	}
+	return false
 }
 
 type SavedCell struct {
@@ -5461,11 +5497,12 @@ const file_wire_cell_proto_rawDesc = "" +
 	"unnumbered\"6\n" +
 	"\bAnswered\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
-	"\aacquire\x18\x02 \x01(\x06R\aacquire\"H\n" +
+	"\aacquire\x18\x02 \x01(\x06R\aacquire\"^\n" +
 	"\x06Cancel\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aacquire\x18\x02 \x01(\x06R\aacquire\x12\x12\n" +
-	"\x04date\x18\x03 \x01(\x04R\x04date\"\xd3\x01\n" +
+	"\x04date\x18\x03 \x01(\x04R\x04date\x12\x14\n" +
+	"\x05fence\x18\x04 \x01(\x04R\x05fence\"\xd3\x01\n" +
 	"\aRelease\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x0e\n" +
@@ -5475,7 +5512,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06unseen\x18\x06 \x01(\bR\x06unseen\x12\x1b\n" +
 	"\tno_return\x18\r \x01(\bR\bnoReturn\x12\x1d\n" +
 	"\n" +
-	"owner_only\x18\f \x01(\bR\townerOnly\"\xbf\x01\n" +
+	"owner_only\x18\f \x01(\bR\townerOnly\"\xd9\x01\n" +
 	"\x06Attach\x128\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
@@ -5483,7 +5520,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12\x1f\n" +
 	"\bcapacity\x18\x03 \x01(\rH\x00R\bcapacity\x88\x01\x01\x12%\n" +
 	"\x0etotal_capacity\x18\x04 \x01(\rR\rtotalCapacity\x12\x12\n" +
-	"\x04read\x18\x05 \x01(\x04R\x04readB\v\n" +
+	"\x04read\x18\x05 \x01(\x04R\x04read\x12\x18\n" +
+	"\areclaim\x18\x06 \x01(\bR\areclaimB\v\n" +
 	"\t_capacity\"}\n" +
 	"\x06Detach\x12\x1e\n" +
 	"\n" +
@@ -5533,7 +5571,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04THAW\x10\x05\x12\v\n" +
 	"\aRESTORE\x10\x06\"9\n" +
 	"\aResults\x12.\n" +
-	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xda\x04\n" +
+	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xfe\x04\n" +
 	"\x06Result\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
@@ -5557,7 +5595,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04late\x18\x11 \x01(\bR\x04late\x121\n" +
 	"\twithdrawn\x18\x12 \x03(\v2\x13.kestrel.wire.GrantR\twithdrawn\x12\x18\n" +
 	"\abarrier\x18\x13 \x01(\x04R\abarrier\x12\x15\n" +
-	"\x06ttl_ms\x18\x14 \x01(\rR\x05ttlMs\"\x9a\x03\n" +
+	"\x06ttl_ms\x18\x14 \x01(\rR\x05ttlMs\x12\"\n" +
+	"\foverreaching\x18\x15 \x01(\bR\foverreaching\"\x9a\x03\n" +
 	"\x05Grant\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.kestrel.wire.Grant.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -5836,7 +5875,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06bundle\x18\x03 \x01(\tR\x06bundle\x12\x1a\n" +
 	"\bacquired\x18\x04 \x01(\x06R\bacquired\x12\x1d\n" +
 	"\n" +
-	"last_owner\x18\x05 \x01(\x06R\tlastOwner\"\xcb\x05\n" +
+	"last_owner\x18\x05 \x01(\x06R\tlastOwner\"\xef\x05\n" +
 	"\fSavedSession\x128\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\v2\x18.kestrel.wire.ControllerR\n" +
@@ -5864,7 +5903,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\boff_duty\x18\x1e \x01(\bR\aoffDuty\x12\x18\n" +
 	"\aopening\x18\x1f \x01(\x06R\aopening\x12\x1b\n" +
 	"\topened_at\x18  \x01(\x04R\bopenedAt\x12\x12\n" +
-	"\x04read\x18! \x01(\x04R\x04read\x1aO\n" +
+	"\x04read\x18! \x01(\x04R\x04read\x12\"\n" +
+	"\foverreaching\x18\" \x01(\bR\foverreaching\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
 	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\x85\x03\n" +

@@ -38,6 +38,9 @@ func compact(before *wire.Before) *wire.Before {
 func (r *record) commit() { r.provisional, r.before = false, nil }
 
 func (s *State) cancel(id SessionID, h *home, cancel *wire.Cancel) *wire.Result {
+	if cancel.Acquire == 0 && cancel.Fence != 0 {
+		return s.endWithdrawn(id, cancel)
+	}
 	if s.current() {
 		s.void(h, id, cancel)
 	} else {

@@ -147,6 +147,12 @@ func (s *State) serve(h *home) {
 			s.vacate(r, true)
 		}
 	}
+	if s.current() {
+		// A certificate may have changed while its claims were parked.
+		for _, r := range records {
+			s.confine(r)
+		}
+	}
 	h.Phase, h.Target, h.TargetVoters, h.Installed, h.Horizon = wire.HomeState_SERVING, 0, nil, "", s.index
 	h.Restoring = false
 }

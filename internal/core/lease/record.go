@@ -57,7 +57,7 @@ type record struct {
 	// back what it overwrote. Before 0.5.0 only an empty pool was put back.
 	provisional bool
 
-	// withdrawn says that the owner has been told that its unanswered lease is over.
+	// withdrawn says that the owner has been told that its lease is over, and may yet believe in it.
 	withdrawn bool
 
 	unsaved, removed bool

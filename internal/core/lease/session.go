@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/google/btree"
@@ -29,7 +28,7 @@ type session struct {
 	episode *episode
 	// records is ordered by position.
 	records *recordTree
-	// waits holds the records for which it is queued, and unanswered those whose grants it may not have had.
+	// waits holds the records for which it is queued, and unanswered those whose grants it may not have had, or are withdrawn.
 	waits, unanswered map[*record]struct{}
 
 	held, inherited, recalled int
@@ -62,21 +61,6 @@ func fullName(controller *wire.Controller) string {
 
 // named reports whether the session is meant by "name" or "name@site".
 func (c *session) named(name string) bool { return name == c.name || name == c.Controller.Name }
-
-// allows reports whether a controller's prefixes cover a key.
-func (s *State) allows(controller *wire.Controller, key string) bool {
-	for _, prefix := range controller.GetPrefixes() {
-		if strings.HasPrefix(key, prefix) || !s.legacy() && limits.Covers(prefix, key) {
-			return true
-		}
-	}
-	return len(controller.GetPrefixes()) == 0
-}
-
-// mayHold reports whether a session's prefixes cover all of some records.
-func (s *State) mayHold(c *session, records ...*record) bool {
-	return !slices.ContainsFunc(records, func(r *record) bool { return !s.allows(c.Controller, r.key) })
-}
 
 // waitingIn lists the session's acquires that are queued in a home.
 func (c *session) waitingIn(home string) []uint64 {
@@ -117,9 +101,9 @@ func (c *session) count(r *record, delta int) {
 	if r.recalled {
 		c.recalled += delta
 	}
-	if r.unanswered != 0 && delta > 0 {
+	if unanswered := r.unanswered != 0 || r.withdrawn; unanswered && delta > 0 {
 		c.unanswered[r] = struct{}{}
-	} else if r.unanswered != 0 {
+	} else if unanswered {
 		delete(c.unanswered, r)
 	}
 }
@@ -174,7 +158,9 @@ func (s *State) offer(operation *wire.Operation, attach *wire.Attach) *wire.Resu
 	if c == nil {
 		return result
 	}
-	s.noteRead(c, attach.Read)
+	if s.noteRead(c, attach.Read); attach.Reclaim {
+		s.reclaim(c)
+	}
 	if attach.Capacity != nil {
 		if operation.Renewal < c.Renewal {
 			return superseded()
@@ -188,30 +174,6 @@ func (s *State) offer(operation *wire.Operation, attach *wire.Attach) *wire.Resu
 
 func superseded() *wire.Result {
 	return failure(wire.Code_CANCELLED, "a node that the session renewed with later has spoken for it")
-}
-
-// recertify gives a session the prefixes of its new certificate, and takes back what lies outside them.
-func (s *State) recertify(c *session, prefixes []string) {
-	// Frozen homes share the old description.
-	c.Controller = detached(c.Controller)
-	c.Controller.Prefixes = nil
-	for _, prefix := range prefixes {
-		c.Controller.Prefixes = append(c.Controller.Prefixes, strings.Clone(prefix))
-	}
-	s.unsaved.session(c.id)
-	for _, r := range c.awaited() {
-		s.turnAway(r, false, func(w waiter) bool { return w.session == c && !s.mayHold(c, r) })
-	}
-	var outside []*record
-	c.records.Ascend(func(r *record) bool {
-		if !s.mayHold(c, r) {
-			outside = append(outside, r)
-		}
-		return true
-	})
-	for _, r := range outside {
-		s.recall(r, succession{})
-	}
 }
 
 // awaited lists in key order the records for which the session is queued.

@@ -27,12 +27,26 @@ func (s *State) noteOpening(c *session, operation *wire.Operation) {
 		s.unsaved.session(c.id)
 	}
 	for _, r := range inKeyOrder(c.unanswered) {
-		if !r.withdrawn && r.unanswered != c.Opening {
-			r.withdrawn = true
-			s.unsaved.record(r)
-			s.revoked(c, r)
+		if r.unanswered != c.Opening {
+			s.withdraw(r)
 		}
 	}
+}
+
+// withdraw tells a record's owner that its lease is over.
+func (s *State) withdraw(r *record) {
+	if !r.withdrawn {
+		s.reindex(r, func() { r.withdrawn = true })
+		s.revoked(r.owner.session, r)
+	}
+}
+
+// endWithdrawn is the cancel of a withdrawn lease that came without an acquire.
+func (s *State) endWithdrawn(id SessionID, cancel *wire.Cancel) *wire.Result {
+	if r := s.records[cancel.Key]; r != nil && r.held() && r.withdrawn && r.owner.id == id && r.fence == Fence(cancel.Fence) {
+		s.giveUp([]*record{r})
+	}
+	return &wire.Result{}
 }
 
 // left reports whether an operation comes from an opening that the session has since replaced. One from
@@ -58,7 +72,7 @@ func (s *State) confirm(r *record) {
 func (c *session) withdrawnGrants() (grants []*wire.Grant) {
 	for _, r := range inKeyOrder(c.unanswered) {
 		if r.withdrawn {
-			grants = append(grants, &wire.Grant{Key: r.key, Acquire: r.owner.acquire})
+			grants = append(grants, &wire.Grant{Key: r.key, Acquire: r.owner.acquire, Fence: uint64(r.fence)})
 		}
 	}
 	return grants

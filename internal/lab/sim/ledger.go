@@ -41,6 +41,9 @@ type ledger struct {
 	calledAt, changeBeganAt, changeSentAt time.Duration
 }
 
+// A change of voters counts as no longer than this. Beyond it, faults have held the change up.
+const longestExposure = 2 * time.Second
+
 type position struct{ term, index uint64 }
 
 type page struct {
@@ -170,6 +173,8 @@ func (l *ledger) applyChange(entry *raftpb.Entry) {
 			if l.changeBeganAt = l.changeSentAt; !l.reseats(change) {
 				l.changeBeganAt = min(l.calledAt, l.changeSentAt)
 			}
+		} else {
+			l.w.counts.Exposed += min(l.w.now-l.changeBeganAt, longestExposure)
 		}
 		l.w.counts.VoterChanges++
 		if leased, ok := l.machine.(replica.Leased); ok {

@@ -113,6 +113,12 @@ func (m *model) apply(l *ledger, index uint64, encoded []byte) {
 			threatened = append(threatened, session)
 		}
 	}
+	releasers := map[uint64]lease.Session{}
+	for _, sent := range command.Operations {
+		if sent.GetRelease().GetUnseen() {
+			releasers[sent.Session], _ = l.state.Session(lease.SessionID(sent.Session))
+		}
+	}
 	answer := l.state.Apply(index, encoded, true)
 	results := decode[wire.Results](answer).Results
 	if len(results) < floodOperations {
@@ -125,7 +131,7 @@ func (m *model) apply(l *ledger, index uint64, encoded []byte) {
 		}
 		if op := m.issued[sent.Id]; op != nil && !op.applied && results[i].Code == wire.Code_OK {
 			m.takeEffect(l, op, results[i])
-			m.noteRevoke(sent.GetRevoke(), results[i])
+			m.noteRevoke(l, sent.GetRevoke(), releasers)
 		}
 	}
 	for _, session := range threatened {

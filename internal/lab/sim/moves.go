@@ -96,11 +96,17 @@ func (m *model) noteRelease(op *wire.Operation) {
 	}
 }
 
-// noteRevoke sees a grant arrive that a later operation of the same entry takes away: the revoke names its owner.
-func (m *model) noteRevoke(revoke *wire.Revoke, result *wire.Result) {
+// noteRevoke sees a grant arrive that a later operation of the same entry takes away. The session itself,
+// and no namesake, must have been told so in that entry, and of a later lease than the one that it released.
+func (m *model) noteRevoke(l *ledger, revoke *wire.Revoke, before map[uint64]lease.Session) {
 	m.overtaken = slices.DeleteFunc(m.overtaken, func(op *wire.Operation) bool {
-		c := m.w.controller(op.Session)
-		return revoke.GetForce() && revoke.Key == op.GetRelease().Key && c != nil && result.Owner == c.spec.Name+"@"+c.spec.Site
+		if !revoke.GetForce() || revoke.Key != op.GetRelease().Key {
+			return false
+		}
+		stream := &wire.StreamQuery{Session: op.Session, Attachment: before[op.Session].Attachment, After: before[op.Session].Newest}
+		return slices.ContainsFunc(l.query(&wire.Query{Kind: &wire.Query_Stream{Stream: stream}}).Grants, func(told *wire.Grant) bool {
+			return told.Kind == wire.Grant_REVOKED && told.Key == revoke.Key && told.Fence > op.GetRelease().Fence
+		})
 	})
 }
 

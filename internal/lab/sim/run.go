@@ -22,6 +22,8 @@ type Counts struct {
 	Simulated                                                 time.Duration
 	// MajoritiesLost counts the runs in which the healed sites stopped being a majority.
 	MajoritiesLost int
+	// Exposed is for how long voters were changing, which is when a split can do that.
+	Exposed time.Duration
 	// SlowestGrant is how long the newcomer waited once a majority was healed.
 	SlowestGrant time.Duration
 }
@@ -34,7 +36,7 @@ func (c *Counts) Add(other Counts) {
 		c.Sessions + other.Sessions, c.Grants + other.Grants, c.Writes + other.Writes, c.Reads + other.Reads,
 		c.Expiries + other.Expiries, c.Recalls + other.Recalls, c.Moves + other.Moves, c.TooOld + other.TooOld, c.Edits + other.Edits,
 		c.Consignments + other.Consignments, c.DrainsMoved + other.DrainsMoved, c.GrantsOvertaken + other.GrantsOvertaken,
-		c.Simulated + other.Simulated, c.MajoritiesLost + other.MajoritiesLost, max(c.SlowestGrant, other.SlowestGrant),
+		c.Simulated + other.Simulated, c.MajoritiesLost + other.MajoritiesLost, c.Exposed + other.Exposed, max(c.SlowestGrant, other.SlowestGrant),
 	}
 }
 

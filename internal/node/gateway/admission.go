@@ -155,11 +155,11 @@ func (g *Server) cost(op *kestrelv1.Operation) (bytes int, cell group.ID, shedda
 }
 
 // checkRoomForValue keeps a granted value that is larger than was allowed for from a connection that
-// has its share. The grant stands, and a repeat of the request fetches it.
+// has its share. The grant stands until it is cancelled.
 func checkRoomForValue(share *inflow.Share, value []byte) error {
 	if extra := len(value) - valueCost; extra > 0 {
 		if !share.Take(extra) {
-			return failf(kestrelv1.Failure_UNKNOWN, "the connection has too many large values waiting to be sent; repeat the request")
+			return failf(kestrelv1.Failure_UNKNOWN, "the connection has too many large values waiting to be sent; cancel the request and make a new one")
 		}
 		share.Give(extra)
 	}

@@ -215,8 +215,12 @@ func (s *session) translate(l *link, grants []*wire.Grant) []*kestrelv1.SessionE
 
 // insist repeats an operation that gives a record up until a cell has answered it, or the session
 // has left this node.
-func (s *session) insist(body *wire.Operation, home string) {
+func (s *session) insist(body *wire.Operation, home string) { s.insistThen(body, home, func() {}) }
+
+// insistThen is insist with a function that is called when the first try is over.
+func (s *session) insistThen(body *wire.Operation, home string, tried func()) {
 	s.submit(&route.Operation{Body: body, Home: home, Done: func(_ group.ID, _ *wire.Result, err error) {
+		tried()
 		if errors.Is(err, route.ErrRefused) || errors.Is(err, route.ErrUnknown) {
 			time.AfterFunc(time.Second, func() {
 				s.mu.Lock()

@@ -19,9 +19,11 @@ func (g *Server) Renew(ctx context.Context, request *kestrelv1.RenewRequest) (*k
 	if err != nil {
 		return nil, err
 	}
-	if err := s.renew(who, request); err != nil {
+	tried, err := s.renew(who, request)
+	if err != nil {
 		return nil, err
 	}
+	s.awaitAnswers(ctx, tried)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.status(true), nil
@@ -53,7 +55,7 @@ func (g *Server) KeepAlive(stream kestrelv1.Ownership_KeepAliveServer) error {
 	go func() {
 		var err error
 		for err == nil {
-			if err = s.renew(who, request); err != nil {
+			if _, err = s.renew(who, request); err != nil {
 				break
 			}
 			if len(quiet) > 0 {
@@ -95,24 +97,24 @@ func endOfInput(err error) error {
 	return err
 }
 
-// renew passes on a renewal, and does the session's upkeep.
-func (s *session) renew(who caller, request *kestrelv1.RenewRequest) error {
+// renew passes on a renewal, and does the session's upkeep. It returns what confirmAnswers does.
+func (s *session) renew(who caller, request *kestrelv1.RenewRequest) ([]chan struct{}, error) {
 	sequence := request.Sequence
 	if sequence == 0 {
-		return invalidf("a renewal's sequence starts at 1")
+		return nil, invalidf("a renewal's sequence starts at 1")
 	}
 	s.connections.renew(who)
 	s.server.config.Renewals.Renew(s.who.session, sequence, s.wayOf(request), s.cellsOf(request)...)
 	s.mu.Lock()
 	defer s.unlock()
 	if s.closed {
-		return errNotOpen
+		return nil, errNotOpen
 	}
 	now := time.Now()
 	wasLive := s.live(now)
 	s.verifyCarried()
 	if s.renewedAt = now; s.guest.Load() {
-		return nil
+		return nil, nil
 	}
 	if !wasLive {
 		s.server.changed.notify()
@@ -135,10 +137,10 @@ func (s *session) renew(who caller, request *kestrelv1.RenewRequest) error {
 	s.adjustOffers(now)
 	for _, l := range s.links {
 		s.declare(l)
+		s.reclaim(l, now)
 		s.reportRead(l, now)
 	}
-	s.confirmAnswers(now)
-	return nil
+	return s.confirmAnswers(now), nil
 }
 
 // status is what the client has yet to be told, or everything.

@@ -103,6 +103,29 @@ func TestAnUnnumberedGrantWhoseAnswerMayBeLostDoesNotOutliveItsOpening(t *testin
 	require.Equal(t, lost.Grant.Fence, page.Events[0].Grant.Fence)
 }
 
+func TestAnUnnumberedGrantOutlivesItsOpeningOnceARenewalHasReturned(t *testing.T) {
+	c := newCluster(t)
+	first, second := c.api("r0-s1", auth.Anyone), c.api("r1-s1", auth.Anyone)
+	open := &kestrelv1.OpenSessionRequest{Session: "a token of enough bytes", Name: "shell", Site: "r0-s1", TtlMs: 10000}
+	_, err := first.OpenSession(c.ctx, open)
+	require.NoError(t, err)
+	kept, err := first.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: open.Session, Key: "east/kept"})
+	require.NoError(t, err)
+	_, err = first.Renew(c.ctx, &kestrelv1.RenewRequest{Session: open.Session, Sequence: 1})
+	require.NoError(t, err)
+
+	open.Cursors = []*kestrelv1.Cursor{kept.Cursor}
+	_, err = second.OpenSession(c.ctx, open)
+	require.NoError(t, err)
+	_, err = second.Renew(c.ctx, &kestrelv1.RenewRequest{Session: open.Session, Sequence: 2})
+	require.NoError(t, err)
+	// Any acquire tells the cell of the new opening.
+	_, err = second.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: open.Session, Key: "east/other", RequestId: 1})
+	require.NoError(t, err)
+	_, err = second.Put(c.ctx, &kestrelv1.PutRequest{Key: "east/kept", Fence: kept.Grant.Fence})
+	require.NoError(t, err)
+}
+
 func TestUndoingASitesOwnDrainEndsNoOther(t *testing.T) {
 	c := newCluster(t)
 	c.open(c.nodes["r0-s1"].addr, client.Controller{Name: "owner"}).hold("east/a", "1")

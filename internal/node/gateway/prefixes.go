@@ -56,6 +56,28 @@ func (s *session) declare(l *link) {
 	s.attach(&route.Operation{Cell: l.cell}, &wire.Attach{}, func(*link, *wire.Result, error) { l.declaring = false })
 }
 
+// reclaimAfter is how long a session has to give back the leases that lie outside its prefixes.
+const reclaimAfter = 5 * time.Second
+
+// reclaim has a cell withdraw those that are left then. A renewal calls it, so a failure is made up for.
+func (s *session) reclaim(l *link, now time.Time) {
+	if l.reclaimAt.IsZero() || now.Before(l.reclaimAt) || !l.attached() {
+		return
+	}
+	l.reclaimAt = now.Add(reclaimAfter)
+	s.attach(&route.Operation{Cell: l.cell}, &wire.Attach{Reclaim: true}, func(_ *link, result *wire.Result, err error) {
+		if err == nil && result.Code == wire.Code_OK && !result.Overreaching {
+			l.reclaimAt = time.Time{}
+		}
+	})
+}
+
+func (l *link) noteOverreach(result *wire.Result) {
+	if result.Overreaching && l.reclaimAt.IsZero() {
+		l.reclaimAt = time.Now().Add(reclaimAfter)
+	}
+}
+
 // grant is a cell's grant as the client may see it. One from a cell that has yet to hear of a narrower
 // certificate comes recalled and empty, so that it is given straight back.
 func (s *session) grant(grant *wire.Grant) *kestrelv1.Grant {

@@ -39,6 +39,8 @@ type link struct {
 	// declared is the description that the cell is known to have had from this opening.
 	declared  *wire.Controller
 	declaring bool
+	// reclaimAt is when the leases that lie outside it are to be withdrawn, or zero.
+	reclaimAt time.Time
 
 	// sequence and barrier are the confirmation that the client may see, and withheld a later one
 	// whose barrier has not been delivered. news says that the client has yet to be told.
@@ -101,9 +103,9 @@ type session struct {
 	briefRepeats      bool
 	// pages is the events that wait to be sent, at most one answer for each link.
 	pages []page
-	// answers has yet to be confirmed to the cells, and withdrawn holds the acquires that are about to be cancelled.
+	// answers has yet to be confirmed to the cells, and withdrawn holds the leases that are about to be cancelled.
 	answers   []answer
-	withdrawn map[uint64]bool
+	withdrawn map[leaseName]bool
 
 	capacity int
 	draining bool
@@ -119,7 +121,7 @@ type session struct {
 func newSession(server *Server, who caller, controller *wire.Controller, mark incarnation, held *connections) *session {
 	s := &session{
 		server: server, who: who, controller: controller, incarnation: mark, connections: held, openedAt: time.Now(), renewedAt: time.Now(),
-		links: map[group.ID]*link{}, moves: map[string]*move{}, withdrawn: map[uint64]bool{},
+		links: map[group.ID]*link{}, moves: map[string]*move{}, withdrawn: map[leaseName]bool{},
 	}
 	s.certify(who)
 	// The session outlives the connection, and must not keep its buffers.
@@ -357,6 +359,7 @@ func (s *session) attaching(op *route.Operation, holds bool, done func(*link, *w
 			if s.adopt(l, result.Attachment); l.attached() && result.Attachment == l.attachment {
 				s.follow(l, holds)
 				s.cancelWithdrawn(l, result)
+				l.noteOverreach(result)
 				// Before its first renewal here, a session may be taken for one that has left.
 				heeded := result.Fresh || op.Body.Renewal > 0 && op.Body.GetAcquire().GetKeepFence() == 0
 				if heeded && op.Body.Opening == s.opening.Load() {

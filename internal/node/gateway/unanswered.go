@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"slices"
+	"context"
 	"strings"
 	"time"
 
@@ -25,17 +25,43 @@ type answer struct {
 	at time.Time
 }
 
-// confirmAnswers follows a renewal, which shows that the client has outlasted the answers before it.
-func (s *session) confirmAnswers(now time.Time) {
-	s.answers = slices.DeleteFunc(s.answers, func(a answer) bool {
-		if now.Sub(a.at) < answerLeavesIn {
-			return false
+type leaseName struct {
+	key   string
+	fence uint64
+}
+
+// confirmAnswers follows a renewal, which shows that the client has outlasted the answers before it. It
+// returns a channel for each, which is closed once its cell has had the first try.
+func (s *session) confirmAnswers(now time.Time) (tried []chan struct{}) {
+	for _, a := range s.answers {
+		done := make(chan struct{})
+		tried = append(tried, done)
+		time.AfterFunc(answerLeavesIn-now.Sub(a.at), func() {
+			s.mu.Lock()
+			defer s.unlock()
+			body := s.who.operation(0)
+			body.Kind = &wire.Operation_Answered{Answered: a.Answered}
+			s.insistThen(body, limits.HomeOf(a.Key), func() { close(done) })
+		})
+	}
+	s.answers = nil
+	return tried
+}
+
+// awaitAnswers keeps the answer to a Renew until the cells know what it has confirmed, so that its caller
+// may open the session elsewhere. The renewal itself has left, and the next must not be held up for long.
+func (s *session) awaitAnswers(ctx context.Context, tried []chan struct{}) {
+	if len(tried) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(s.controller.TtlMs)*time.Millisecond/4)
+	defer cancel()
+	for _, done := range tried {
+		select {
+		case <-done:
+		case <-ctx.Done():
 		}
-		body := s.who.operation(0)
-		body.Kind = &wire.Operation_Answered{Answered: a.Answered}
-		s.insist(body, limits.HomeOf(a.Key))
-		return true
-	})
+	}
 }
 
 // cancelWithdrawn frees the records of withdrawn grants once the client cannot believe in them. No
@@ -43,16 +69,18 @@ func (s *session) confirmAnswers(now time.Time) {
 func (s *session) cancelWithdrawn(l *link, result *wire.Result) {
 	for _, grant := range result.Withdrawn {
 		l.leastBarrier = max(l.leastBarrier, result.Barrier)
-		key, acquire := strings.Clone(grant.Key), grant.Acquire
-		if s.withdrawn[acquire] {
+		name, acquire := leaseName{strings.Clone(grant.Key), grant.Fence}, grant.Acquire
+		if s.withdrawn[name] {
 			continue
 		}
-		s.withdrawn[acquire] = true
+		s.withdrawn[name] = true
 		time.AfterFunc(time.Duration(max(s.controller.TtlMs, result.TtlMs))*time.Millisecond+withdrawalMargin, func() {
 			s.mu.Lock()
 			defer s.unlock()
-			if delete(s.withdrawn, acquire); !s.closed {
-				s.insist(cancellation(s.who, key, acquire^s.who.mask, 0), limits.HomeOf(key))
+			if delete(s.withdrawn, name); !s.closed {
+				body := cancellation(s.who, name.key, acquire^s.who.mask, 0)
+				body.GetCancel().Fence = name.fence
+				s.insist(body, limits.HomeOf(name.key))
 			}
 		})
 	}
