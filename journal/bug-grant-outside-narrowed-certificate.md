@@ -3,6 +3,9 @@
 - **Found by** the developers, as a rare failure of `TestASessionFollowsItsNarrowedCertificate`.
 - **Showed:** just after a session had come back with a narrower certificate, it was briefly the owner of a record outside it.
 - **Cause:** the cell goes by the old prefixes and offer until the node's declaration applies, and the node declares when the session renews there.
-- **Not fixed.** The node passes such a grant on recalled and without its value, and the Go client gives it straight back. The record's next owner waits for that. A node that held back its own offer would not help, since the old one stands.
-- **Why it stays:** a cell can decide a deal in the instant before a node first sees the new certificate, and nothing that the node sends can overtake that. To close the window, `OpenSession` would have to wait for a majority of each of the session's cells, so that one dead cell would cost a carried session its leases in all the others. No code was tried for that.
-- **Test:** `TestAGrantDealtBeforeACellHearsOfANarrowedCertificateComesEmpty` holds the window open, and the test above checks every grant that is pushed.
+- **Fixed: a session could keep such a record for good,** like any that it had held before, by ignoring the recall (`cases/clients/narrowed-session-keeps-lease`). After 5 s its node now has the cell withdraw what is left, with its bundle, and ends those leases a TTL and 2 s later.
+  A home that was moving while the certificate changed also kept the session's leases and places in queues; they are now checked as it arrives.
+- **Not fixed: the grant itself.** The node passes it on recalled and without its value, its writes are denied, and the libraries give it straight back. The record's next owner waits for that.
+- **Why no fix is possible:** a cell can decide a deal in the instant before any node sees the new certificate, so making `OpenSession` wait for the cells would only move the window. Nor can the node hide the grant and end it at once. The client may have had it on its earlier connection and believe in it, so it must be told, and given time to stop.
+- **Cost:** a controller whose work takes over 5 s to stop after a narrowing loses those leases, and their records wait a TTL and 2 s.
+- **Test:** `TestLeasesThatAreKeptOutsideACertificateAreReclaimed` and `TestAHomeThatArrivesHeedsCertificatesThatNarrowedOnItsWay` in `internal/core/lease`, and the case. `TestAGrantDealtBeforeACellHearsOfANarrowedCertificateComesEmpty` in `internal/node/gateway` holds the window open, and shows what is left.

@@ -8,6 +8,6 @@
 - **Left:** an answer that is lost after it has left the node, while renewals go on and the session is not opened again, cannot be told from one that arrived. A caller that needs that must choose its ID.
 - **Bugs of the fix,** which an independent model-run test found. The node waited for the new opening's TTL, which could be shorter, and so made two believers (`history/withdrawal-takes-new-ttl`); the cell now names the attachment's.
   A withdrawn lease could still write (`history/withdrawn-lease-still-writes`). An opening that began before its first renewal had no date, so the old one's late acquire stood (`history/late-unnumbered-acquire-stays`).
-  Still open: a renewal within 50 ms of the answer may have been sent before it, so it does not count, and a new opening then revokes a lease that did arrive (`history/renewed-grant-withdrawn`).
+  [An early renewal](bug-renewed-grant-withdrawn.md) did not count.
 - **Cost:** one more log entry for each such acquire, and 8 bytes for each record. A caller that got its answer loses the lease if it opens the session again at once. A carried session declares itself to each of its cells also when it has no prefixes.
 - **Test:** `TestANewOpeningWithdrawsOnlyGrantsThatMayNotHaveArrived` in `internal/core/lease`, `TestAnUnnumberedGrantWhoseAnswerMayBeLostDoesNotOutliveItsOpening` in `internal/node/gateway`, and the case.

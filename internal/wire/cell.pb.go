@@ -3790,8 +3790,10 @@ type SessionRound struct {
 	Round   uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	// For the history of an expiry: how long the leader had not heard the session, and how many voters
 	// the session's region has if the leader heard none of them either.
-	SilentMs      uint32 `protobuf:"varint,3,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
-	SilentVoters  uint32 `protobuf:"varint,4,opt,name=silent_voters,json=silentVoters,proto3" json:"silent_voters,omitempty"`
+	SilentMs     uint32 `protobuf:"varint,3,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
+	SilentVoters uint32 `protobuf:"varint,4,opt,name=silent_voters,json=silentVoters,proto3" json:"silent_voters,omitempty"`
+	// For an expiry: a later session of its name that the leader hears.
+	Namesake      uint64 `protobuf:"fixed64,5,opt,name=namesake,proto3" json:"namesake,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3850,6 +3852,13 @@ func (x *SessionRound) GetSilentMs() uint32 {
 func (x *SessionRound) GetSilentVoters() uint32 {
 	if x != nil {
 		return x.SilentVoters
+	}
+	return 0
+}
+
+func (x *SessionRound) GetNamesake() uint64 {
+	if x != nil {
+		return x.Namesake
 	}
 	return 0
 }
@@ -5795,12 +5804,13 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\bacquires\x18\x03 \x03(\x06R\bacquires\x12\x14\n" +
 	"\x05dates\x18\x04 \x03(\x04R\x05dates\x12\x14\n" +
 	"\x05floor\x18\x05 \x01(\x04R\x05floor\x12\x14\n" +
-	"\x05index\x18\x06 \x01(\x04R\x05index\"\x80\x01\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\"\x9c\x01\n" +
 	"\fSessionRound\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1b\n" +
 	"\tsilent_ms\x18\x03 \x01(\rR\bsilentMs\x12#\n" +
-	"\rsilent_voters\x18\x04 \x01(\rR\fsilentVoters\"k\n" +
+	"\rsilent_voters\x18\x04 \x01(\rR\fsilentVoters\x12\x1a\n" +
+	"\bnamesake\x18\x05 \x01(\x06R\bnamesake\"k\n" +
 	"\x04Deal\x12-\n" +
 	"\x05heirs\x18\x01 \x03(\v2\x17.kestrel.wire.Deal.HeirR\x05heirs\x1a4\n" +
 	"\x04Heir\x12\x18\n" +

@@ -3756,6 +3756,12 @@ func (m *SessionRound) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Namesake != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Namesake))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.SilentVoters != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentVoters))
 		i--
@@ -6512,6 +6518,9 @@ func (m *SessionRound) SizeVT() (n int) {
 	}
 	if m.SilentVoters != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilentVoters))
+	}
+	if m.Namesake != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16011,6 +16020,16 @@ func (m *SessionRound) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Namesake", wireType)
+			}
+			m.Namesake = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Namesake = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27849,6 +27868,16 @@ func (m *SessionRound) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Namesake", wireType)
+			}
+			m.Namesake = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Namesake = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

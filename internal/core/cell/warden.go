@@ -150,6 +150,7 @@ func (c *Cell) verdicts() (command *wire.Command, held int) {
 		switch {
 		case found.proposed:
 		case c.beliefEnds(found) != liveness.Never:
+			named.Namesake = uint64(c.state.Namesake(session.ID, c.standsByID(fit)))
 			found.proposed, command.Expire, held = true, append(command.Expire, named), held+session.Held
 		case found.heardAgain:
 			found.proposed, command.Keep = true, append(command.Keep, named)

@@ -269,9 +269,37 @@ func TestAHandoffThatADeadSessionGotGoesOnToItsNamesake(t *testing.T) {
 	// Session 28 has session 2's name.
 	c.all(put, standBy(28, 0))
 	c.restart()
-	c.command(&wire.Command{Expire: c.expiry(2)})
+	c.expireHearing(2, anyone)
 	c.restart()
 	c.command(&wire.Command{Deal: deal()})
 	require.Equal(t, []int{2, 2}, []int{c.held(28), c.Orphans("pool")})
 	require.Equal(t, "c@site", c.read("h/b").Owner)
+}
+
+// expireHearing expires a session as a leader would that hears some others.
+func (c *testCell) expireHearing(session uint64, heard func(SessionID) bool) {
+	expiry := c.expiry(session)
+	expiry[0].Namesake = uint64(c.Namesake(SessionID(session), heard))
+	c.command(&wire.Command{Expire: expiry})
+}
+
+func TestNamesakesDoNotKeepAHandedRecordFromOthers(t *testing.T) {
+	for name, lose := range map[string]func(*testCell){
+		"a queue":         func(c *testCell) { c.do(acquire(4, "h/a")); c.expireHearing(2, anyone) },
+		"a dead namesake": func(c *testCell) { c.expireHearing(2, func(id SessionID) bool { return id == 4 }) },
+		"a second death": func(c *testCell) {
+			c.expireHearing(2, anyone)
+			c.command(&wire.Command{Deal: deal()})
+			c.ok(standBy(54, 0))
+			c.expireHearing(28, anyone)
+		},
+	} {
+		c := newCell(t)
+		c.all(standBy(2, 0), standBy(4, 1))
+		c.ok(release(1, &wire.Release{Key: "h/a", Fence: c.take(1, "h/a"), To: "c@site"}))
+		c.ok(standBy(28, 0))
+		lose(c)
+		c.command(&wire.Command{Deal: deal(4)})
+		require.Equal(t, "e@site", c.read("h/a").Owner, name)
+	}
 }

@@ -130,10 +130,25 @@ func (s *State) addressee(name string, lot []*record) (target *session) {
 	return target
 }
 
-// forward sends on what was handed to an expiring session and never written, if a later session has its name.
-// The cell could not know that it was dead, and that its controller had started again.
-func (s *State) forward(c *session) {
-	if !slices.ContainsFunc(s.attached, func(other *session) bool { return other.name == c.name && other.Attachment > c.Attachment }) {
+// Namesake is the newest session that has another's name, attached after it and is ready, or zero.
+func (s *State) Namesake(id SessionID, ready func(SessionID) bool) (newest SessionID) {
+	c := s.sessions[id]
+	if c == nil || c.held == 0 {
+		return 0
+	}
+	after := c.Attachment
+	for _, other := range s.attached {
+		if other.name == c.name && other.Attachment > after && ready(other.id) {
+			newest, after = other.id, other.Attachment
+		}
+	}
+	return newest
+}
+
+// forward sends on what was handed to an expiring session and never written. The cell could not know that it
+// was dead, and that its controller had started again. A record with a queue is owed to that, and none is sent on twice.
+func (s *State) forward(c, to *session) {
+	if to == nil {
 		return
 	}
 	c.records.Ascend(func(r *record) bool {
@@ -141,10 +156,9 @@ func (s *State) forward(c *session) {
 			return true
 		}
 		lot := s.heldLot(r)
-		target := s.addressee(c.name, lot)
-		if target != nil && target.Attachment > c.Attachment && !slices.ContainsFunc(lot, func(mate *record) bool { return mate.sequence > 0 || mate.recalled }) {
+		if s.mayHold(to, lot...) && !slices.ContainsFunc(lot, func(mate *record) bool { return mate.sequence > 0 || mate.recalled || awaited(mate) }) {
 			for _, mate := range lot {
-				mate.next = succession{to: target.id, handed: true}
+				mate.next = succession{to: to.id}
 				s.unsaved.record(mate)
 			}
 		}

@@ -215,7 +215,7 @@ func (s *State) expire(expired []*wire.SessionRound) {
 				s.saved.FailoverRecords += uint64(held)
 			}
 			s.noteEnd(c, named)
-			s.forward(c)
+			s.forward(c, s.sessions[SessionID(named.Namesake)])
 			s.end(c)
 		}
 	}
