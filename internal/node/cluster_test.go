@@ -253,12 +253,51 @@ func TestTheLastGoodUnstampedDiskIsKept(t *testing.T) {
 		f.startOn(f.Sites[i+1], image)
 	}
 	require.NoError(t, f.At.Start())
-	f.await("the dispute", func() bool { return strings.Contains(f.At.LogTail(), "run admin vouch for this site") })
+	require.Contains(t, f.firstAnswer("r0-s0/key", f.At), "second")
+	require.Empty(t, cellsSetAside(f.At))
+}
+
+// firstAnswer reads a record as soon as its cell works, and meanwhile vouches for those of some sites whose logs ask for that.
+func (f *fleet) firstAnswer(key string, current ...*launch.Site) (answer string) {
 	f.await("the record", func() bool {
-		f.Run("admin", "vouch", f.At.Name)
-		value, _ := f.Run("get", "r0-s0/key", "--timeout", "2s")
-		return strings.Contains(value, "second")
+		for _, site := range current {
+			if strings.Contains(site.LogTail(), "run admin vouch for this site") {
+				f.Run("admin", "vouch", site.Name)
+			}
+		}
+		var exit int
+		answer, exit = f.Run("get", key, "--timeout", "2s")
+		return exit == 0 || exit == 6
 	})
+	return answer
+}
+
+// Raft would take the shorter foreign log for the start of the true one.
+func TestAForeignDiskThatIsBehindFollowsNobody(t *testing.T) {
+	t.Parallel()
+	other := startFleet(t)
+	other.put("r0-s0/key", "foreign")
+	other.awaitIncarnation()
+	for _, site := range other.Sites {
+		site.Kill()
+	}
+	f := startFleet(t)
+	f.awaitIncarnation()
+	f.Sites[3].Kill()
+	f.Sites[4].Kill()
+	for range 5 {
+		f.put("r0-s0/key", "saved")
+	}
+	for _, site := range f.Sites {
+		require.NoError(t, errors.Join(site.Reboot(), site.Backdate()))
+		f.unstamp(site.DataDir)
+	}
+	wrong := f.Sites[2]
+	other.unstamp(other.Sites[2].DataDir)
+	f.startOn(wrong, other.Sites[2].DataDir)
+	require.NoError(t, f.Start())
+	require.Contains(t, f.firstAnswer("r0-s0/key", f.Sites[0], f.Sites[1], f.Sites[3], f.Sites[4]), "saved")
+	f.await("the foreign files to be set aside", func() bool { return len(cellsSetAside(wrong)) > 0 })
 }
 
 func TestVouchingRestartsUnstampedDisks(t *testing.T) {

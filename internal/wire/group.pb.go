@@ -199,7 +199,7 @@ func (x Shortage_Disk) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Shortage_Disk.Descriptor instead.
 func (Shortage_Disk) EnumDescriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{10, 0}
+	return file_wire_group_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Envelope is the payload of every message for a replica. Its group is encoded first.
@@ -1272,7 +1272,7 @@ type Heartbeat struct {
 	Applied uint64 `protobuf:"varint,48,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The sender is behind its leader, or has no room for more of the log.
 	Lagging bool `protobuf:"varint,49,opt,name=lagging,proto3" json:"lagging,omitempty"`
-	// Sent along with unconfirmed.
+	// Sent along with unconfirmed, and in answer to it.
 	History *History `protobuf:"bytes,51,opt,name=history,proto3" json:"history,omitempty"`
 	// The receiver's view that the sender is copying.
 	Copying uint64 `protobuf:"varint,52,opt,name=copying,proto3" json:"copying,omitempty"`
@@ -1559,8 +1559,9 @@ type History struct {
 	// Hashes of the last entry of its log and of that one, or zero where a checkpoint has replaced it.
 	LastSum   uint64 `protobuf:"fixed64,3,opt,name=last_sum,json=lastSum,proto3" json:"last_sum,omitempty"`
 	CommitSum uint64 `protobuf:"fixed64,4,opt,name=commit_sum,json=commitSum,proto3" json:"commit_sum,omitempty"`
-	// So many voters have that committed entry that one of them must be of this cluster, or an operator vouches for the disk.
-	BorneOut      bool `protobuf:"varint,5,opt,name=borne_out,json=borneOut,proto3" json:"borne_out,omitempty"`
+	// The disk is known to be this cluster's, by its kinship with others or by an operator's word.
+	BorneOut      bool      `protobuf:"varint,5,opt,name=borne_out,json=borneOut,proto3" json:"borne_out,omitempty"`
+	Pedigree      *Pedigree `protobuf:"bytes,6,opt,name=pedigree,proto3" json:"pedigree,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1630,6 +1631,85 @@ func (x *History) GetBorneOut() bool {
 	return false
 }
 
+func (x *History) GetPedigree() *Pedigree {
+	if x != nil {
+		return x.Pedigree
+	}
+	return nil
+}
+
+// Pedigree is what only a disk of the same group, or one with the same contents, has too.
+type Pedigree struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random numbers of the group's own making: its members' identities, and the runs that made its latest proposals.
+	Birthmarks []uint64 `protobuf:"fixed64,1,rep,packed,name=birthmarks,proto3" json:"birthmarks,omitempty"`
+	// A hash of the checkpoint's state and membership if no later entry changes them, or else zero.
+	StateSum uint64 `protobuf:"fixed64,2,opt,name=state_sum,json=stateSum,proto3" json:"state_sum,omitempty"`
+	// The last entry that is not a leader's empty one, or the checkpoint.
+	ContentTerm   uint64 `protobuf:"varint,3,opt,name=content_term,json=contentTerm,proto3" json:"content_term,omitempty"`
+	ContentIndex  uint64 `protobuf:"varint,4,opt,name=content_index,json=contentIndex,proto3" json:"content_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pedigree) Reset() {
+	*x = Pedigree{}
+	mi := &file_wire_group_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pedigree) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pedigree) ProtoMessage() {}
+
+func (x *Pedigree) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_group_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pedigree.ProtoReflect.Descriptor instead.
+func (*Pedigree) Descriptor() ([]byte, []int) {
+	return file_wire_group_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Pedigree) GetBirthmarks() []uint64 {
+	if x != nil {
+		return x.Birthmarks
+	}
+	return nil
+}
+
+func (x *Pedigree) GetStateSum() uint64 {
+	if x != nil {
+		return x.StateSum
+	}
+	return 0
+}
+
+func (x *Pedigree) GetContentTerm() uint64 {
+	if x != nil {
+		return x.ContentTerm
+	}
+	return 0
+}
+
+func (x *Pedigree) GetContentIndex() uint64 {
+	if x != nil {
+		return x.ContentIndex
+	}
+	return 0
+}
+
 // Shortage says what a node lacks. With nothing set, it lacks nothing.
 type Shortage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1643,7 +1723,7 @@ type Shortage struct {
 
 func (x *Shortage) Reset() {
 	*x = Shortage{}
-	mi := &file_wire_group_proto_msgTypes[10]
+	mi := &file_wire_group_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1735,7 @@ func (x *Shortage) String() string {
 func (*Shortage) ProtoMessage() {}
 
 func (x *Shortage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[10]
+	mi := &file_wire_group_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1748,7 @@ func (x *Shortage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortage.ProtoReflect.Descriptor instead.
 func (*Shortage) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{10}
+	return file_wire_group_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Shortage) GetSite() string {
@@ -1705,7 +1785,7 @@ type RecoveryElection struct {
 
 func (x *RecoveryElection) Reset() {
 	*x = RecoveryElection{}
-	mi := &file_wire_group_proto_msgTypes[11]
+	mi := &file_wire_group_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1797,7 @@ func (x *RecoveryElection) String() string {
 func (*RecoveryElection) ProtoMessage() {}
 
 func (x *RecoveryElection) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[11]
+	mi := &file_wire_group_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1810,7 @@ func (x *RecoveryElection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryElection.ProtoReflect.Descriptor instead.
 func (*RecoveryElection) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{11}
+	return file_wire_group_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecoveryElection) GetNonce() uint64 {
@@ -1776,7 +1856,7 @@ type Pledge struct {
 
 func (x *Pledge) Reset() {
 	*x = Pledge{}
-	mi := &file_wire_group_proto_msgTypes[12]
+	mi := &file_wire_group_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1868,7 @@ func (x *Pledge) String() string {
 func (*Pledge) ProtoMessage() {}
 
 func (x *Pledge) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[12]
+	mi := &file_wire_group_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1881,7 @@ func (x *Pledge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
 func (*Pledge) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{12}
+	return file_wire_group_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Pledge) GetNonce() uint64 {
@@ -1853,7 +1933,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_wire_group_proto_msgTypes[13]
+	mi := &file_wire_group_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1945,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[13]
+	mi := &file_wire_group_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +1958,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{13}
+	return file_wire_group_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotRequest) GetView() uint64 {
@@ -1917,7 +1997,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_wire_group_proto_msgTypes[14]
+	mi := &file_wire_group_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2009,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[14]
+	mi := &file_wire_group_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2022,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{14}
+	return file_wire_group_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotChunk) GetView() uint64 {
@@ -1997,7 +2077,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_wire_group_proto_msgTypes[15]
+	mi := &file_wire_group_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2089,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[15]
+	mi := &file_wire_group_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2102,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{15}
+	return file_wire_group_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Member) GetReplica() uint64 {
@@ -2057,7 +2137,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_group_proto_msgTypes[16]
+	mi := &file_wire_group_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2149,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[16]
+	mi := &file_wire_group_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2162,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{16}
+	return file_wire_group_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -2148,7 +2228,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_wire_group_proto_msgTypes[17]
+	mi := &file_wire_group_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2240,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[17]
+	mi := &file_wire_group_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2253,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{17}
+	return file_wire_group_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Checkpoint) GetIndex() uint64 {
@@ -2230,7 +2310,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_group_proto_msgTypes[18]
+	mi := &file_wire_group_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2322,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[18]
+	mi := &file_wire_group_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2335,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{18}
+	return file_wire_group_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Identity) GetReplica() uint64 {
@@ -2353,7 +2433,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_wire_group_proto_msgTypes[19]
+	mi := &file_wire_group_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2445,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[19]
+	mi := &file_wire_group_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2458,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{19}
+	return file_wire_group_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Proposal) GetOrigin() uint64 {
@@ -2464,7 +2544,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_wire_group_proto_msgTypes[20]
+	mi := &file_wire_group_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2556,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[20]
+	mi := &file_wire_group_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2569,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{20}
+	return file_wire_group_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -2582,7 +2662,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wire_group_proto_msgTypes[21]
+	mi := &file_wire_group_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2674,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[21]
+	mi := &file_wire_group_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2687,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{21}
+	return file_wire_group_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Entry) GetType() int32 {
@@ -2658,7 +2738,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_wire_group_proto_msgTypes[22]
+	mi := &file_wire_group_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2750,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[22]
+	mi := &file_wire_group_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2763,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_wire_group_proto_rawDescGZIP(), []int{22}
+	return file_wire_group_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LogRecord) GetIdentity() *Identity {
@@ -2743,7 +2823,7 @@ type ReplicaStatus_Peer struct {
 
 func (x *ReplicaStatus_Peer) Reset() {
 	*x = ReplicaStatus_Peer{}
-	mi := &file_wire_group_proto_msgTypes[23]
+	mi := &file_wire_group_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +2835,7 @@ func (x *ReplicaStatus_Peer) String() string {
 func (*ReplicaStatus_Peer) ProtoMessage() {}
 
 func (x *ReplicaStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_group_proto_msgTypes[23]
+	mi := &file_wire_group_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3067,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\alagging\x181 \x01(\bR\alagging\x12/\n" +
 	"\ahistory\x183 \x01(\v2\x15.kestrel.wire.HistoryR\ahistory\x12\x18\n" +
 	"\acopying\x184 \x01(\x04R\acopying\x12\x1c\n" +
-	"\texhausted\x185 \x01(\bR\texhaustedJ\x04\b\x12\x10\x13\"\xa4\x01\n" +
+	"\texhausted\x185 \x01(\bR\texhaustedJ\x04\b\x12\x10\x13\"\xd8\x01\n" +
 	"\aHistory\x12\x1f\n" +
 	"\vcommit_term\x18\x01 \x01(\x04R\n" +
 	"commitTerm\x12!\n" +
@@ -2995,7 +3075,15 @@ const file_wire_group_proto_rawDesc = "" +
 	"\blast_sum\x18\x03 \x01(\x06R\alastSum\x12\x1d\n" +
 	"\n" +
 	"commit_sum\x18\x04 \x01(\x06R\tcommitSum\x12\x1b\n" +
-	"\tborne_out\x18\x05 \x01(\bR\bborneOut\"\x9d\x01\n" +
+	"\tborne_out\x18\x05 \x01(\bR\bborneOut\x122\n" +
+	"\bpedigree\x18\x06 \x01(\v2\x16.kestrel.wire.PedigreeR\bpedigree\"\x8f\x01\n" +
+	"\bPedigree\x12\x1e\n" +
+	"\n" +
+	"birthmarks\x18\x01 \x03(\x06R\n" +
+	"birthmarks\x12\x1b\n" +
+	"\tstate_sum\x18\x02 \x01(\x06R\bstateSum\x12!\n" +
+	"\fcontent_term\x18\x03 \x01(\x04R\vcontentTerm\x12#\n" +
+	"\rcontent_index\x18\x04 \x01(\x04R\fcontentIndex\"\x9d\x01\n" +
 	"\bShortage\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12/\n" +
 	"\x04disk\x18\x02 \x01(\x0e2\x1b.kestrel.wire.Shortage.DiskR\x04disk\x12\x16\n" +
@@ -3121,7 +3209,7 @@ func file_wire_group_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_group_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_wire_group_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_wire_group_proto_goTypes = []any{
 	(Trust)(0),                 // 0: kestrel.wire.Trust
 	(Reply_Outcome)(0),         // 1: kestrel.wire.Reply.Outcome
@@ -3136,63 +3224,65 @@ var file_wire_group_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),      // 10: kestrel.wire.ReplicaStatus
 	(*Heartbeat)(nil),          // 11: kestrel.wire.Heartbeat
 	(*History)(nil),            // 12: kestrel.wire.History
-	(*Shortage)(nil),           // 13: kestrel.wire.Shortage
-	(*RecoveryElection)(nil),   // 14: kestrel.wire.RecoveryElection
-	(*Pledge)(nil),             // 15: kestrel.wire.Pledge
-	(*SnapshotRequest)(nil),    // 16: kestrel.wire.SnapshotRequest
-	(*SnapshotChunk)(nil),      // 17: kestrel.wire.SnapshotChunk
-	(*Member)(nil),             // 18: kestrel.wire.Member
-	(*Membership)(nil),         // 19: kestrel.wire.Membership
-	(*Checkpoint)(nil),         // 20: kestrel.wire.Checkpoint
-	(*Identity)(nil),           // 21: kestrel.wire.Identity
-	(*Proposal)(nil),           // 22: kestrel.wire.Proposal
-	(*RaftMessage)(nil),        // 23: kestrel.wire.RaftMessage
-	(*Entry)(nil),              // 24: kestrel.wire.Entry
-	(*LogRecord)(nil),          // 25: kestrel.wire.LogRecord
-	(*ReplicaStatus_Peer)(nil), // 26: kestrel.wire.ReplicaStatus.Peer
-	(*Digest)(nil),             // 27: kestrel.wire.Digest
-	(*Silence)(nil),            // 28: kestrel.wire.Silence
+	(*Pedigree)(nil),           // 13: kestrel.wire.Pedigree
+	(*Shortage)(nil),           // 14: kestrel.wire.Shortage
+	(*RecoveryElection)(nil),   // 15: kestrel.wire.RecoveryElection
+	(*Pledge)(nil),             // 16: kestrel.wire.Pledge
+	(*SnapshotRequest)(nil),    // 17: kestrel.wire.SnapshotRequest
+	(*SnapshotChunk)(nil),      // 18: kestrel.wire.SnapshotChunk
+	(*Member)(nil),             // 19: kestrel.wire.Member
+	(*Membership)(nil),         // 20: kestrel.wire.Membership
+	(*Checkpoint)(nil),         // 21: kestrel.wire.Checkpoint
+	(*Identity)(nil),           // 22: kestrel.wire.Identity
+	(*Proposal)(nil),           // 23: kestrel.wire.Proposal
+	(*RaftMessage)(nil),        // 24: kestrel.wire.RaftMessage
+	(*Entry)(nil),              // 25: kestrel.wire.Entry
+	(*LogRecord)(nil),          // 26: kestrel.wire.LogRecord
+	(*ReplicaStatus_Peer)(nil), // 27: kestrel.wire.ReplicaStatus.Peer
+	(*Digest)(nil),             // 28: kestrel.wire.Digest
+	(*Silence)(nil),            // 29: kestrel.wire.Silence
 }
 var file_wire_group_proto_depIdxs = []int32{
-	23, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
+	24, // 0: kestrel.wire.Envelope.raft:type_name -> kestrel.wire.RaftMessage
 	11, // 1: kestrel.wire.Envelope.heartbeat:type_name -> kestrel.wire.Heartbeat
 	7,  // 2: kestrel.wire.Envelope.request:type_name -> kestrel.wire.Request
-	14, // 3: kestrel.wire.Envelope.recovery_election:type_name -> kestrel.wire.RecoveryElection
-	15, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
-	16, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
-	17, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
-	27, // 7: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
-	28, // 8: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
+	15, // 3: kestrel.wire.Envelope.recovery_election:type_name -> kestrel.wire.RecoveryElection
+	16, // 4: kestrel.wire.Envelope.pledge:type_name -> kestrel.wire.Pledge
+	17, // 5: kestrel.wire.Envelope.snapshot_request:type_name -> kestrel.wire.SnapshotRequest
+	18, // 6: kestrel.wire.Envelope.snapshot_chunk:type_name -> kestrel.wire.SnapshotChunk
+	28, // 7: kestrel.wire.Envelope.digest:type_name -> kestrel.wire.Digest
+	29, // 8: kestrel.wire.Envelope.silence:type_name -> kestrel.wire.Silence
 	6,  // 9: kestrel.wire.Envelope.tombstone:type_name -> kestrel.wire.Tombstone
 	5,  // 10: kestrel.wire.Envelope.consignments:type_name -> kestrel.wire.Consignment
 	4,  // 11: kestrel.wire.Envelope.probe:type_name -> kestrel.wire.LogProbe
-	23, // 12: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
+	24, // 12: kestrel.wire.Consignment.append:type_name -> kestrel.wire.RaftMessage
 	9,  // 13: kestrel.wire.Request.desired:type_name -> kestrel.wire.DesiredVoters
-	16, // 14: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
+	17, // 14: kestrel.wire.Request.snapshot:type_name -> kestrel.wire.SnapshotRequest
 	1,  // 15: kestrel.wire.Reply.outcome:type_name -> kestrel.wire.Reply.Outcome
 	10, // 16: kestrel.wire.Reply.status:type_name -> kestrel.wire.ReplicaStatus
 	9,  // 17: kestrel.wire.ReplicaStatus.desired:type_name -> kestrel.wire.DesiredVoters
-	26, // 18: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
-	13, // 19: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
+	27, // 18: kestrel.wire.ReplicaStatus.peers:type_name -> kestrel.wire.ReplicaStatus.Peer
+	14, // 19: kestrel.wire.ReplicaStatus.shortage:type_name -> kestrel.wire.Shortage
 	0,  // 20: kestrel.wire.ReplicaStatus.trust:type_name -> kestrel.wire.Trust
-	13, // 21: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
+	14, // 21: kestrel.wire.Heartbeat.shortage:type_name -> kestrel.wire.Shortage
 	0,  // 22: kestrel.wire.Heartbeat.trust:type_name -> kestrel.wire.Trust
 	12, // 23: kestrel.wire.Heartbeat.history:type_name -> kestrel.wire.History
-	2,  // 24: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
-	0,  // 25: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
-	20, // 26: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
-	18, // 27: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
-	9,  // 28: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
-	19, // 29: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
-	9,  // 30: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
-	24, // 31: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
-	21, // 32: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
-	24, // 33: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	13, // 24: kestrel.wire.History.pedigree:type_name -> kestrel.wire.Pedigree
+	2,  // 25: kestrel.wire.Shortage.disk:type_name -> kestrel.wire.Shortage.Disk
+	0,  // 26: kestrel.wire.Pledge.trust:type_name -> kestrel.wire.Trust
+	21, // 27: kestrel.wire.SnapshotChunk.checkpoint:type_name -> kestrel.wire.Checkpoint
+	19, // 28: kestrel.wire.Membership.members:type_name -> kestrel.wire.Member
+	9,  // 29: kestrel.wire.Membership.desired:type_name -> kestrel.wire.DesiredVoters
+	20, // 30: kestrel.wire.Checkpoint.membership:type_name -> kestrel.wire.Membership
+	9,  // 31: kestrel.wire.Proposal.desired:type_name -> kestrel.wire.DesiredVoters
+	25, // 32: kestrel.wire.RaftMessage.entries:type_name -> kestrel.wire.Entry
+	22, // 33: kestrel.wire.LogRecord.identity:type_name -> kestrel.wire.Identity
+	25, // 34: kestrel.wire.LogRecord.entries:type_name -> kestrel.wire.Entry
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_wire_group_proto_init() }
@@ -3207,7 +3297,7 @@ func file_wire_group_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_group_proto_rawDesc), len(file_wire_group_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,12 +1,69 @@
 package replica
 
 import (
+	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/kestrel/internal/wire"
 )
+
+// maxBirthmarks keeps a pedigree well within a datagram.
+const maxBirthmarks = 32
+
+// Pedigree reads the log in memory for what would show another replica that the two are of one group.
+// Unless it is thorough, it hashes no state but a new group's, which is small.
+func (r *Replica) Pedigree(thorough bool) *wire.Pedigree {
+	saved := r.table.saved
+	p := &wire.Pedigree{ContentTerm: saved.Term, ContentIndex: saved.Index}
+	note := func(number uint64) {
+		if number >= leastRandomID && len(p.Birthmarks) < maxBirthmarks && !slices.Contains(p.Birthmarks, number) {
+			p.Birthmarks = append(p.Birthmarks, number)
+		}
+	}
+	for _, member := range saved.Membership.Members {
+		note(member.Replica)
+	}
+	entries := r.Disk.ReadLog(saved.Index, saved.Term)
+	entries = entries[:min(len(entries), 1):min(len(entries), 1)]
+	if r.LastIndex() > saved.Index {
+		later, err := r.log.Entries(saved.Index+1, r.LastIndex()+1, math.MaxUint64)
+		must(err)
+		entries = append(entries, later...)
+	}
+	for _, entry := range slices.Backward(entries) {
+		normal := entry.GetType() == raftpb.EntryNormal
+		if normal {
+			note(decodeProposal(entry).Origin)
+		}
+		if (!normal || len(entry.Data) > 0) && entry.GetIndex() > p.ContentIndex {
+			p.ContentTerm, p.ContentIndex = entry.GetTerm(), entry.GetIndex()
+		}
+	}
+	if p.ContentIndex == saved.Index && r.table.saving == nil && (thorough || saved.Index == foundingIndex) {
+		p.StateSum = r.stateSum()
+	}
+	return p
+}
+
+func (r *Replica) stateSum() uint64 {
+	view, sum := r.Disk.View(r.table.generation), xxhash.New()
+	defer view.Close()
+	add := func(field []byte) {
+		_, _ = sum.Write(binary.AppendUvarint(nil, uint64(len(field)))) // A hash takes every write.
+		_, _ = sum.Write(field)
+	}
+	add(wire.Encode(r.table.saved.Membership))
+	view.Scan("", func(key string, value []byte) bool {
+		add([]byte(key))
+		add(value)
+		return true
+	})
+	return sum.Sum64()
+}
 
 // History describes the log to other replicas that cannot prove whose their disks are.
 func (r *Replica) History() *wire.History {

@@ -26,6 +26,7 @@ const (
 
 	// foundingIndex is the position of the state that a group starts from.
 	foundingIndex = 1
+	leastRandomID = 1 << 62
 
 	never = time.Duration(1<<63 - 1)
 	// longAgo is a time before any other that differences with it cannot overflow.
@@ -378,7 +379,7 @@ func (r *Replica) distance(site string) time.Duration {
 }
 
 // randomID avoids zero, the founders' small numbers and the two values that Raft reserves.
-func (r *Replica) randomID() uint64 { return r.Random.Uint64()>>2 | 1<<62 }
+func (r *Replica) randomID() uint64 { return r.Random.Uint64()>>2 | leastRandomID }
 
 // must stops the process on an error that only broken internal state can cause.
 func must(err error) {

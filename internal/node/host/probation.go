@@ -16,51 +16,53 @@ const (
 	unconfirmedSuffix = ".unconfirmed"
 	// A group has done without a replica once it has been led for this long.
 	ledFor = time.Second
-	// A replica waits this long to hear every voter before it takes part in a recovery election of fewer.
-	hearingFor = 2 * time.Second
+	// The operator is told of a dispute once it has lasted this long, since a foreign disk often finds itself out.
+	disputeFor = 2 * time.Second
 )
 
 // probation keeps a replica from doing harm while its files may be another cluster's. Release 0.3.0
 // stamped none, and two clusters' logs have the same terms and indexes, so Raft would take one for
 // the other.
 //
-// Without proof the replica has no vote anyway. If its group finds a leader without it, or has a
-// majority of disks that are known to be its own, the replica sets its files aside and catches up as
-// an empty disk does. So does one whose log the other voters' logs contradict. Only a recovery election that cannot do without such replicas confirms them. Until then
-// the replica takes no entries, dismisses nobody and tells nobody who votes.
+// Until its files are borne out the replica neither pledges nor stands, takes no entries, dismisses nobody and tells nobody who
+// votes. If its group does without it, it sets them aside and catches up as an empty disk does.
 type probation struct {
 	sender
 	// stamp is unconfirmed for as long as the probation lasts.
 	stamp   datadir.Stamp
 	end     func()
 	history func() *wire.History
-	// unreported is set until more than a recovery election under way speaks for the files.
-	unreported bool
+	// unsettled is set until the replica has led or followed on files from before stamps.
+	unsettled bool
+	// pedigree is that of the log when it ended at pedigreeAt, or nil until a peer needs it.
+	pedigree   *wire.Pedigree
+	pedigreeAt position
 	// ledSince is when a peer first spoke of a leader, or zero.
 	ledSince time.Duration
-	// heard holds each site's last heartbeat, and heardSince when the first came.
-	heard      map[string]*wire.Heartbeat
-	heardSince time.Duration
-	// disputed keeps the replica out of recovery elections, and borneOut lets its log count against the others'.
-	disputed, borneOut bool
-	// accusedSince is when other voters' logs began to speak against the files, or zero. The operator is told once.
-	accusedSince time.Duration
-	told         bool
+	// heard holds each site's last heartbeat.
+	heard map[string]*wire.Heartbeat
+	// borneOut says that the files are this cluster's, and admitted that nothing speaks against that either.
+	borneOut, admitted bool
+	// ownDisk says that the rest of the disk is this cluster's too, which an idle group's files cannot show.
+	ownDisk bool
+	// disputedSince is when the other voters' logs began to keep the replica out, or zero. The operator is told once.
+	disputedSince time.Duration
+	told          bool
 	// unneeded is set when the group does without the files.
 	unneeded bool
 }
 
 // Send implements replica.Network.
 func (p *probation) Send(to string, path replica.Path, envelope *wire.Envelope) {
-	if envelope.Heartbeat != nil && p.unreported {
-		envelope.Heartbeat.Unconfirmed, envelope.Heartbeat.History = true, p.history()
-		envelope.Heartbeat.History.BorneOut = p.borneOut
+	if heartbeat := envelope.Heartbeat; heartbeat != nil && (p.unsettled || p.heard[to].GetUnconfirmed()) {
+		heartbeat.Unconfirmed, heartbeat.History = p.unsettled, p.history()
 	}
 	if p.stamp.Unconfirmed {
-		if envelope.DismissedAt != 0 || p.unneeded || p.disputed && (envelope.Pledge != nil || envelope.RecoveryElection != nil) {
+		elects := envelope.Pledge != nil || envelope.RecoveryElection != nil
+		if envelope.DismissedAt != 0 || p.unneeded || elects && !p.admitted {
 			return
 		}
-		if envelope.Pledge != nil || envelope.RecoveryElection != nil {
+		if elects {
 			p.end()
 		}
 	}
@@ -78,13 +80,14 @@ func (p *probation) Reply(to string, path replica.Path, reply *wire.Reply) {
 // stampFiles records whose the replica's files are, before the replica can change its mark.
 func (r *runner) stampFiles(stamp datadir.Stamp, found datadir.Finding, proven bool) error {
 	p := &r.probation
-	if p.stamp, p.unreported = stamp, stamp.Unconfirmed; found == datadir.Stamped {
+	if p.stamp, p.unsettled = stamp, stamp.Unconfirmed; found == datadir.Stamped {
 		return nil
 	}
-	if p.unreported = found != datadir.Blank; proven {
+	if found != datadir.Blank && proven {
 		r.reportConfirmed()
 	}
-	p.stamp.Unconfirmed = p.unreported
+	p.unsettled = found != datadir.Blank && !proven
+	p.stamp.Unconfirmed = p.unsettled
 	return r.writeStamp()
 }
 
@@ -93,10 +96,9 @@ func (r *runner) writeStamp() error {
 }
 
 func (r *runner) reportConfirmed() {
-	if r.probation.unreported && r.host.Confirmed != nil {
+	if r.host.Confirmed != nil {
 		r.host.Confirmed()
 	}
-	r.probation.unreported = false
 }
 
 func (r *runner) endProbation() {
@@ -105,69 +107,109 @@ func (r *runner) endProbation() {
 		if err := r.writeStamp(); err != nil {
 			r.fail(err)
 		}
+		if p.ownDisk {
+			r.reportConfirmed()
+		}
 	}
 }
 
-// review confirms the files of a replica that leads, since they are now the group's. One that has
-// followed a recovery election's winner is of the group too, but that says nothing of the rest of its disk.
+func (r *runner) lastPosition() position {
+	status := r.core.Status()
+	return position{status.LastTerm, status.LastIndex}
+}
+
+func (r *runner) tracePedigree() {
+	p := &r.probation
+	p.pedigree, p.pedigreeAt = r.core.Pedigree(p.stamp.Unconfirmed), r.lastPosition()
+}
+
+func (r *runner) history() *wire.History {
+	p := &r.probation
+	if p.pedigree == nil {
+		r.tracePedigree()
+	}
+	history := r.core.History()
+	history.BorneOut, history.Pedigree = p.borneOut || !p.stamp.Unconfirmed, p.pedigree
+	if r.lastPosition() != p.pedigreeAt {
+		// Birthmarks stay true, but the contents may have changed.
+		history.Pedigree = &wire.Pedigree{Birthmarks: p.pedigree.Birthmarks}
+	}
+	return history
+}
+
+// review settles a replica that works. One that leads on probation is its group's only voter, and has nobody to compare with.
 func (r *runner) review(status *wire.ReplicaStatus) {
-	if p := &r.probation; status.Leading {
+	p := &r.probation
+	if status.Leading {
+		p.ownDisk = true
 		r.endProbation()
-		r.reportConfirmed()
-	} else if !p.stamp.Unconfirmed && status.Standing && status.Leader != "" {
-		p.unreported = false
+	}
+	if !p.stamp.Unconfirmed && status.Standing && status.Leader != "" {
+		p.unsettled = false
 	}
 }
 
 // screen sees each message before the replica does.
 func (r *runner) screen(from string, envelope *wire.Envelope, now time.Duration) {
 	p := &r.probation
+	heartbeat := envelope.Heartbeat
+	if heartbeat != nil {
+		if p.heard[from] = heartbeat; !borneOut(heartbeat) {
+			// Another cluster's checkpoint shows nothing to be committed here.
+			heartbeat.SavedTerm, heartbeat.SavedIndex = 0, 0
+		}
+	}
 	if !p.stamp.Unconfirmed {
 		return
 	}
-	if heartbeat := envelope.Heartbeat; heartbeat != nil {
-		p.heard[from], p.heardSince = heartbeat, cmp.Or(p.heardSince, now)
-	}
-	var others []*wire.Heartbeat
-	known := 0
-	voters, _ := r.core.Voters()
-	for _, site := range voters {
-		if heartbeat := p.heard[site]; heartbeat != nil {
-			if others = append(others, heartbeat); heartbeat.NamesYou && heartbeat.HasState && !heartbeat.Unconfirmed {
-				known++
-			}
-		}
-	}
-	logs := compareLogs(r.core.Status(), r.core.History(), others, len(voters), r.core.Alien)
+	logs := r.compareLogs()
 	if logs.foreign() {
 		r.host.foreignDisk.Store(true)
 	}
-	// Another group's logs may be too alike to tell, but its replica shares the disk.
-	contradicted := logs.outrun() || r.host.foreignDisk.Load()
-	p.borneOut, p.disputed = logs.borneOut(), logs.disputed()
-	r.tellOfDispute(p.disputed && logs.accused(), now)
-	heardEnough := len(others) == len(voters)-1 || len(others) > 0 && now-p.heardSince > hearingFor
-	if envelope.Raft, envelope.Consignments = nil, nil; !heardEnough || p.disputed {
-		envelope.RecoveryElection = nil
-	}
+	p.borneOut, p.admitted, p.ownDisk = logs.borneOut(), logs.admitted(), logs.ownDisk()
+	r.tellOfDispute(!p.admitted && logs.whole(), now)
 	switch {
-	case known > len(voters)/2, contradicted:
+	// Another group's logs may be too alike to tell, but its replica shares the disk.
+	case r.host.foreignDisk.Load():
 		p.unneeded = true
-	case !envelope.Heartbeat.GetLed():
+	case p.admitted:
+		if heartbeat.GetLeading() && heartbeat.History != nil {
+			r.endProbation()
+		}
+	case logs.needless():
+		p.unneeded = true
+	case !heartbeat.GetLed():
 	case p.ledSince == 0 || now-p.ledSince > 2*ledFor:
 		p.ledSince = now
 	case now-p.ledSince >= ledFor:
 		p.unneeded = true
 	}
+	if envelope.Raft, envelope.Consignments = nil, nil; !p.admitted {
+		envelope.RecoveryElection = nil
+	}
 	r.stop = r.stop || p.unneeded
 }
 
-// tellOfDispute waits a little, since a foreign disk often finds itself out.
-func (r *runner) tellOfDispute(accused bool, now time.Duration) {
+func (r *runner) compareLogs() comparison {
+	status := r.core.Status()
+	voters, _ := r.core.Voters()
+	c := comparison{
+		voters: len(voters), vouched: status.Trust == wire.Trust_VOUCHED, alien: r.core.Alien,
+		own: &wire.Heartbeat{HasState: true, Unconfirmed: true, LastTerm: status.LastTerm, LastIndex: status.LastIndex, History: r.history()},
+	}
+	for _, site := range voters {
+		if heartbeat := r.probation.heard[site]; heartbeat != nil {
+			c.others = append(c.others, heartbeat)
+		}
+	}
+	return c
+}
+
+func (r *runner) tellOfDispute(disputed bool, now time.Duration) {
 	p := &r.probation
-	if !accused {
-		p.accusedSince, p.told = 0, false
-	} else if p.accusedSince = cmp.Or(p.accusedSince, now); !p.told && now-p.accusedSince >= hearingFor {
+	if !disputed {
+		p.disputedSince, p.told = 0, false
+	} else if p.disputedSince = cmp.Or(p.disputedSince, now); !p.told && now-p.disputedSince >= disputeFor {
 		p.told = true
 		r.log.Error("other voters' logs do not bear this disk out: some disks are another cluster's, or old. " +
 			"Empty those of another cluster, and if this one is current and this cluster's, run admin vouch for this site")

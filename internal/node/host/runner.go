@@ -44,6 +44,7 @@ type core interface {
 	Dismissed() (*wire.Tombstone, bool)
 	Status() *wire.ReplicaStatus
 	History() *wire.History
+	Pedigree(thorough bool) *wire.Pedigree
 	Alien(peer *wire.Heartbeat) bool
 	Voters() ([]string, uint64)
 	Close()
@@ -94,7 +95,7 @@ func newRunner(h *Host, id group.ID) *runner {
 		host: h, id: id, log: h.Logger.With("group", id.String()), tenant: newTenant(h), unread: budget.Account{Ledger: h.room.inbox},
 		wake: make(chan struct{}, 1), resigned: make(chan struct{}), stopped: make(chan struct{}),
 	}
-	r.probation = probation{sender: sender{h}, end: r.endProbation, history: func() *wire.History { return r.core.History() }, heard: map[string]*wire.Heartbeat{}}
+	r.probation = probation{sender: sender{h}, end: r.endProbation, history: r.history, heard: map[string]*wire.Heartbeat{}}
 	r.status.Store(&wire.ReplicaStatus{Group: uint64(id), Opening: true})
 	return r
 }
@@ -235,6 +236,10 @@ func (r *runner) open() (*store.Store, error) {
 	}
 	if err != nil {
 		return nil, errors.Join(err, disk.Close())
+	}
+	if r.probation.stamp.Unconfirmed {
+		// A checkpoint may soon replace the entries.
+		r.tracePedigree()
 	}
 	return disk, nil
 }
