@@ -64,7 +64,7 @@ func openSegments(dir string) (raftLog, error) {
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return nil, err
 	}
-	l, err := wal.Open(dir, func(wal.Segment, []byte) error { return nil })
+	l, err := wal.Open(dir, wal.Once, func(wal.Segment, []byte) error { return nil })
 	return &segmentLog{Log: l}, err
 }
 

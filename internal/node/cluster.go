@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -35,6 +36,8 @@ const (
 type membership struct {
 	dataDir string
 	fail    func(error)
+	// stopping is closed when the node is told to stop.
+	stopping <-chan struct{}
 	// predates says that the site has run 0.3.0, so its clients may have too.
 	predates bool
 
@@ -122,6 +125,30 @@ func (m *membership) learn(incarnation uint64) {
 	}
 	m.stamp.Incarnation = incarnation
 	m.save(m.stamp)
+}
+
+// stampDisk comes before any data is saved, and so waits for room. A node that has its stamp starts
+// without, since its replicas sync the folder before they open.
+func (m *membership) stampDisk(log *slog.Logger) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	stamped := m.stamp.On(m.dataDir)
+	for first := true; ; first = false {
+		err := m.stamp.Write(m.dataDir)
+		switch {
+		case !store.IsFull(err):
+			return err
+		case stamped:
+			return nil
+		case first:
+			log.Error("the node waits for room", "error", err)
+		}
+		select {
+		case <-m.stopping:
+			return err
+		case <-time.After(stampRetry):
+		}
+	}
 }
 
 // save goes on trying while the disk is full. The stamp never changes again.

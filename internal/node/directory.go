@@ -49,7 +49,7 @@ func (n *Node) startMaps() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := n.membership.stamp.Write(n.Config.DataDir); err != nil {
+	if err := n.membership.stampDisk(n.Log); err != nil {
 		return err
 	}
 	news := cache.Watch()

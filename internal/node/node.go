@@ -118,7 +118,9 @@ func Run(ctx context.Context, cfg *config.Config, log *slog.Logger) error {
 		HTTP:      http.NewServeMux(),
 		lifecycle: lifecycle{failed: make(chan error, 1)},
 	}
-	n.membership = &membership{dataDir: cfg.DataDir, fail: n.Fail, predates: cfg.Version < config.StampedVersion, stamp: stamp, strangers: map[string]bool{}}
+	n.membership = &membership{
+		dataDir: cfg.DataDir, fail: n.Fail, stopping: ctx.Done(), predates: cfg.Version < config.StampedVersion, stamp: stamp, strangers: map[string]bool{},
+	}
 	n.SetTopology(fleet)
 	defer n.stop()
 	if err := n.openPeers(); err != nil {

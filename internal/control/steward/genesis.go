@@ -15,6 +15,7 @@ import (
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/disk/datadir"
+	"example.com/kestrel/internal/disk/store"
 	"example.com/kestrel/internal/disk/wal"
 	"example.com/kestrel/internal/wire"
 )
@@ -62,7 +63,12 @@ func (s *Steward) Genesis(ctx context.Context, dataDir string, founding []*wire.
 	if err := os.Remove(marker); err != nil {
 		return err
 	}
-	return wal.Sync(dataDir)
+	for live := true; live; _, live = pause(ctx, lastFounderPause, nil) {
+		if err := wal.Sync(dataDir); !store.IsFull(err) {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 // witnesses picks sites that found the next groups, so that no site of a large fleet is asked by all.

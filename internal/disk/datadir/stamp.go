@@ -99,15 +99,21 @@ func matches(name string, patterns ...string) bool {
 	})
 }
 
+func (s Stamp) encode() []byte {
+	encoded, _ := json.Marshal(savedStamp{s, s.checksum()}) // Plain fields always encode.
+	return append(encoded, '\n')
+}
+
+// On reports whether a directory has this stamp.
+func (s Stamp) On(dir string) bool {
+	present, _ := os.ReadFile(filepath.Join(dir, stampFile))
+	return bytes.Equal(present, s.encode())
+}
+
 // Write stamps a directory durably. It needs no room if the directory has that stamp.
 func (s Stamp) Write(dir string) error {
-	encoded, err := json.Marshal(savedStamp{s, s.checksum()})
-	if err != nil {
-		return err
-	}
-	path, encoded := filepath.Join(dir, stampFile), append(encoded, '\n')
-	if present, _ := os.ReadFile(path); !bytes.Equal(present, encoded) {
-		if err := renameio.WriteFile(path, encoded, 0o600, renameio.WithTempDir(dir)); err != nil {
+	if !s.On(dir) {
+		if err := renameio.WriteFile(filepath.Join(dir, stampFile), s.encode(), 0o600, renameio.WithTempDir(dir)); err != nil {
 			return err
 		}
 	}

@@ -187,6 +187,21 @@ func TestANodeStartsOnAFullDisk(t *testing.T) {
 	launchtest.WaitReady(t, cluster)
 }
 
+func TestAFirstStartWaitsForRoom(t *testing.T) {
+	cluster := onSmallDisk(t, 64)
+	if cluster == nil {
+		return
+	}
+	site := cluster.Sites[0]
+	ballast := filepath.Join(site.DataDir, "ballast")
+	fill(t, ballast, 0)
+	require.NoError(t, site.Start())
+	await(t, "the node to wait", func() bool { return strings.Contains(site.LogTail(), "waits for room") || !site.Running() })
+	require.True(t, site.Running())
+	require.NoError(t, os.Remove(ballast))
+	launchtest.WaitReady(t, cluster)
+}
+
 func TestAnAbandonedStoreWaitsForNoRoom(t *testing.T) {
 	cluster := onSmallDisk(t, 16)
 	if cluster == nil {

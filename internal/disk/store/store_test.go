@@ -375,7 +375,7 @@ func FuzzLog(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		s := &Store{Config: d.config, db: d.db}
 		s.Dir = t.TempDir()
-		log, err := wal.Open(s.Dir, nil)
+		log, err := wal.Open(s.Dir, wal.Once, nil)
 		require.NoError(t, err)
 		_, err = log.Append([]wal.Record{rawRecord(first), rawRecord(second)})
 		require.NoError(t, errors.Join(err, log.Close()))
@@ -471,7 +471,7 @@ func TestOldBytesBehindATornAppendAreIgnored(t *testing.T) {
 
 func segmentOf(t *testing.T, record wal.Record) []byte {
 	dir := t.TempDir()
-	log, err := wal.Open(dir, nil)
+	log, err := wal.Open(dir, wal.Once, nil)
 	require.NoError(t, err)
 	segment, err := log.Append([]wal.Record{record})
 	require.NoError(t, errors.Join(err, log.Close()))

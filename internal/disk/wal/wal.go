@@ -56,10 +56,15 @@ type Segment uint64
 // buffers are shared by all logs, so that one at rest holds a single block.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
+// WhenRoom runs each step that writes, and may repeat one that found the disk full.
+type WhenRoom func(write func() error) error
+
+// Once is the WhenRoom that never waits.
+func Once(write func() error) error { return write() }
+
 // Log appends records. One goroutine uses it; Remove and the methods about spare files may run beside that one.
 type Log struct {
-	// WhenRoom runs each step of an append, and may repeat one that found the disk full.
-	WhenRoom func(write func() error) error
+	whenRoom WhenRoom
 
 	dir     string
 	segment Segment
@@ -74,8 +79,8 @@ type Log struct {
 }
 
 // Open calls visit with every whole record, oldest first, and returns a log that appends after them.
-func Open(dir string, visit func(Segment, []byte) error) (*Log, error) {
-	l := &Log{dir: dir, retired: make(chan string, maxRetired), WhenRoom: func(write func() error) error { return write() }}
+func Open(dir string, whenRoom WhenRoom, visit func(Segment, []byte) error) (*Log, error) {
+	l := &Log{dir: dir, retired: make(chan string, maxRetired), whenRoom: whenRoom}
 	l.startedAt.Store(new(time.Now()))
 	segments, err := l.numbered(suffix)
 	leftovers, listErr := l.numbered(retiredSuffix)
@@ -87,20 +92,49 @@ func Open(dir string, visit func(Segment, []byte) error) (*Log, error) {
 		return nil, err
 	}
 	for _, l.segment = range segments {
-		// A record that a crashed process wrote must not be relied on before it is synced.
-		if err := Sync(l.path(l.segment)); err != nil {
+		data, err := l.readSynced(l.segment)
+		if err != nil {
 			return nil, err
 		}
-		if err := l.Read(l.segment, visit); err != nil {
+		if err := visitAll(l.segment, data, visit); err != nil {
 			return nil, err
 		}
 	}
 	return l, nil
 }
 
+// readSynced reads a segment and syncs it, since a crashed process may not have. The kernel forgets
+// what a failed sync left unsaved, and would let the next succeed, so a later attempt writes it all again.
+func (l *Log) readSynced(segment Segment) ([]byte, error) {
+	file, err := os.OpenFile(l.path(segment), os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := os.ReadFile(l.path(segment))
+	if err != nil {
+		return nil, err
+	}
+	var lost []byte
+	return data, l.whenRoom(func() error {
+		if _, err := file.WriteAt(lost, 0); err != nil {
+			return err
+		}
+		lost = data
+		return file.Sync()
+	})
+}
+
 // Read calls visit with every whole record of one segment.
 func (l *Log) Read(segment Segment, visit func(Segment, []byte) error) error {
 	data, err := os.ReadFile(l.path(segment))
+	if err != nil {
+		return err
+	}
+	return visitAll(segment, data, visit)
+}
+
+func visitAll(segment Segment, data []byte, visit func(Segment, []byte) error) (err error) {
 	for record, rest := next(data); record != nil && err == nil; record, rest = next(rest) {
 		err = visit(segment, record)
 	}
@@ -216,7 +250,7 @@ func (l *Log) Append(records []Record) (Segment, error) {
 	}
 	clear(buffer[end:length])
 	// Each attempt writes every byte again, so nothing rests on what a failed one left.
-	if err := l.WhenRoom(func() error {
+	if err := l.whenRoom(func() error {
 		err := writeSynced(l.file, buffer[:length], l.offset)
 		if err != nil {
 			length = needed
@@ -243,13 +277,13 @@ func (l *Log) startSegment() (err error) {
 	select {
 	case retired := <-l.retired:
 		info, err := os.Stat(retired)
-		if err = errors.Join(err, l.WhenRoom(func() error { return os.Rename(retired, path) })); err != nil {
+		if err = errors.Join(err, l.whenRoom(func() error { return os.Rename(retired, path) })); err != nil {
 			return err
 		}
 		l.size, flags = info.Size(), 0
 	default:
 	}
-	if err := l.WhenRoom(func() (err error) {
+	if err := l.whenRoom(func() (err error) {
 		l.file, err = openSynced(path, flags)
 		return err
 	}); err != nil {
@@ -258,7 +292,7 @@ func (l *Log) startSegment() (err error) {
 	return l.syncDir()
 }
 
-func (l *Log) syncDir() error { return l.WhenRoom(func() error { return Sync(l.dir) }) }
+func (l *Log) syncDir() error { return l.whenRoom(func() error { return Sync(l.dir) }) }
 
 // Idle is how long ago the log last needed another file.
 func (l *Log) Idle() time.Duration { return time.Since(*l.startedAt.Load()) }

@@ -20,7 +20,7 @@ func (r text) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(b
 func filled(with byte, size int) text { return bytes.Repeat([]byte{with}, size) }
 
 func reopen(t testing.TB, dir string) (log *Log, records []text) {
-	log, err := Open(dir, func(_ Segment, record []byte) error {
+	log, err := Open(dir, Once, func(_ Segment, record []byte) error {
 		records = append(records, record)
 		return nil
 	})
@@ -166,4 +166,21 @@ func FuzzSegment(f *testing.F) {
 		}
 		require.True(t, bytes.HasPrefix(segment, again))
 	})
+}
+
+func TestAStartWritesAgainWhatARefusedSyncMayHaveLost(t *testing.T) {
+	dir := t.TempDir()
+	log, _ := reopen(t, dir)
+	path := log.path(add(t, log, filled('a', 100)))
+	refusedOnce := func(write func() error) error {
+		require.NoError(t, write())
+		require.NoError(t, os.WriteFile(path, make([]byte, blockBytes), 0o600))
+		return write()
+	}
+	visited := 0
+	_, err := Open(dir, refusedOnce, func(Segment, []byte) error { visited++; return nil })
+	require.NoError(t, err)
+	require.Equal(t, 1, visited)
+	_, records := reopen(t, dir)
+	require.Equal(t, []text{filled('a', 100)}, records)
 }

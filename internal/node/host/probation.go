@@ -219,7 +219,11 @@ func (r *runner) tellOfDispute(disputed bool, now time.Duration) {
 // setAsideUnconfirmed keeps the files, which may be the last copy of something in another cluster.
 func (r *runner) setAsideUnconfirmed() error {
 	h := r.host
-	aside, err := os.MkdirTemp(h.DataDir, r.id.String()+"-*"+unconfirmedSuffix)
+	var aside string
+	err := h.room.disk.WhenRoom(func() (err error) {
+		aside, err = os.MkdirTemp(h.DataDir, r.id.String()+"-*"+unconfirmedSuffix)
+		return err
+	})
 	if err != nil {
 		return err
 	}
