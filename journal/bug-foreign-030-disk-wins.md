@@ -6,5 +6,5 @@
 - **Fix:** unconfirmed replicas hear every voter first, and compare logs. One sets its files aside if most have
   committed what it lacks, or if their entries prove to be another group's.
 - **Cost:** in that one upgrade, a voter that was behind copies the state again. Without proof, [an operator decides](bug-upgrade-drops-only-good-disk.md).
-- **Left:** a foreign log of the same term that ends among the group's last, uncommitted entries, where checkpoints leave nothing to compare.
+- **Left,** and [since fixed](bug-lagging-foreign-030-disk-follows.md): a foreign log of the same term that ends among the group's last, uncommitted entries, where checkpoints leave nothing to compare.
 - **Test:** `TestForeignDisksAmongUnstampedOnesWinNothing` in `internal/node`.

@@ -6,6 +6,6 @@
 - **Fix:** word decides only where a home belongs (`holders.go`). If that cell shows no copy, a salvage takes the whole copy with the highest epoch, from whichever cell, and warns that later writes are lost.
   That also fills a home that an earlier recovery closed. A target that was merely offered a home again no longer hides it from its old cell's plan. A recovery keeps the frozen copy of a home that it closes.
 - **Cost:** if a survivor has the last copy of a home that belongs to another cell without a majority, its recovery is refused until that cell is back or recovered. That cell might return, and serve the home too.
-  If each has such a copy of the other's, neither is refused, and the plan says what it drops and that `backup --salvage` keeps it.
+  If each has such a copy of the other's, neither is refused, and [the first salvage keeps it](bug-cycle-of-lost-cells-drops-home.md).
 - **Left:** a home that is closed while its last copy is frozen in a live cell is not filled by itself. `backup --salvage` and `restore --home` do that.
 - **Test:** `TestARecoveryTakesTheNewestCopyThatSurvives`.

@@ -18,9 +18,9 @@ Refusing every recovery while another is unfinished would block the recovery of 
 
 **Tests.** The cases, `TestARecoveryTakesTheNewestCopyThatSurvives` and `TestAChainOfWaitingCellsIsNoCycle`.
 
-**Left open.** A true cycle still drops a home, with a warning. Not tried: a survivor that returns with a later copy after an earlier one was recovered and served.
+**Left open.** A true cycle still dropped a home, [until later](bug-cycle-of-lost-cells-drops-home.md). Not tried: a survivor that returns with a later copy after an earlier one was recovered and served.
 
 **A failed attempt.** The salvage's claim first had the old copy's epoch, and tied with a stale map's, so the plan called the home lost. The Go test showed that; the cases did not.
 
-**Not confirmed.** The finder also reached the first form by interrupting `move-home`. That case must catch the home frozen, and its set-up failed
-in every try on three busy cores, so it gave no verdict on the fix and is not among the cases.
+**A fourth form.** The finder also reached the first form by interrupting `move-home`. That case had to catch the home frozen, and then beat the region's next look at its cells, and gave no verdict on busy cores.
+`second-recovery-after-interrupted-move` now keeps the regions' quorums away until the cells are lost, so it has no race. It fails on the program from before this fix, and passes since.

@@ -19,5 +19,5 @@
   Only such a log takes part in an election or makes a laggard give up its files. Two logs that prove alien to each other both wait, and so does one that most are ahead of.
 - **Failed attempts, on paper:** counting an emptied disk against every other stops a group that has two honestly empty ones. Ignoring logs that are not borne out lets a foreign disk that is *behind* follow a true leader.
 - **Cost:** a last good disk among old ones always needs `admin vouch`. It used to get through in four runs of five, by this very bug, so `restore/upgrade-drops-only-good-disk` now vouches when the log asks for it.
-- **What cannot be told:** a foreign log that ends among the true logs' uncommitted entries, where checkpoints or differing terms leave no hash to compare. A true voter could have a log with the same positions, and 0.3.0 wrote no cluster's name. The promises assume it away.
+- **What cannot be told:** a foreign log that ends among the true logs' uncommitted entries, where checkpoints or differing terms leave no hash to compare. A true voter could have a log with the same positions, and 0.3.0 wrote no cluster's name. The promises assumed it away, until [contents replaced positions](bug-lagging-foreign-030-disk-follows.md).
 - **Tests:** `TestALaggardKeepsItsFilesBesideForeignDisks` in `internal/node`, and `TestNoForeignDiskOutlastsTheLaggards` in its `host`.

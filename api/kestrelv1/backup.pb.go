@@ -382,8 +382,10 @@ type BackupSummary struct {
 	RecoveryToken string `protobuf:"bytes,7,opt,name=recovery_token,json=recoveryToken,proto3" json:"recovery_token,omitempty"`
 	// The salvage could not make sure that it knew of every home.
 	Partial bool `protobuf:"varint,8,opt,name=partial,proto3" json:"partial,omitempty"`
-	// The command that wrote the file left a ledger of generations beside it, so a restore misses one that is not there.
-	WithLedger    bool `protobuf:"varint,9,opt,name=with_ledger,json=withLedger,proto3" json:"with_ledger,omitempty"`
+	// The command that wrote the file keeps a ledger of generations beside it, so a restore misses one that is not there.
+	WithLedger bool `protobuf:"varint,9,opt,name=with_ledger,json=withLedger,proto3" json:"with_ledger,omitempty"`
+	// Tells apart the clusters that were founded under one ID, or is zero.
+	Incarnation   uint64 `protobuf:"fixed64,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +481,13 @@ func (x *BackupSummary) GetWithLedger() bool {
 		return x.WithLedger
 	}
 	return false
+}
+
+func (x *BackupSummary) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 type BackupHome struct {
@@ -670,10 +679,17 @@ type Intake struct {
 	// How many homes the request adds to the cluster, and how many that could still take before.
 	AddedHomes   uint32 `protobuf:"varint,9,opt,name=added_homes,json=addedHomes,proto3" json:"added_homes,omitempty"`
 	RoomForHomes uint32 `protobuf:"varint,10,opt,name=room_for_homes,json=roomForHomes,proto3" json:"room_for_homes,omitempty"`
-	// The cluster knows of spent generations itself: it was made for a restore, or has had one.
+	// The cluster has had a restore, or has run on since it made the backup, and so knows which generations are spent.
 	KnowsGenerations bool `protobuf:"varint,11,opt,name=knows_generations,json=knowsGenerations,proto3" json:"knows_generations,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The cluster was made for a restore, and so were others before it.
+	FollowsRestores bool `protobuf:"varint,12,opt,name=follows_restores,json=followsRestores,proto3" json:"follows_restores,omitempty"`
+	// The homes of a salvage that wait until another cell without a majority is back or recovered, and those cells.
+	Held    []string `protobuf:"bytes,13,rep,name=held,proto3" json:"held,omitempty"`
+	HeldFor []string `protobuf:"bytes,14,rep,name=held_for,json=heldFor,proto3" json:"held_for,omitempty"`
+	// The homes of a salvage that a later one has too, whose recovery serves them.
+	Superseded    []string `protobuf:"bytes,15,rep,name=superseded,proto3" json:"superseded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Intake) Reset() {
@@ -781,6 +797,34 @@ func (x *Intake) GetKnowsGenerations() bool {
 		return x.KnowsGenerations
 	}
 	return false
+}
+
+func (x *Intake) GetFollowsRestores() bool {
+	if x != nil {
+		return x.FollowsRestores
+	}
+	return false
+}
+
+func (x *Intake) GetHeld() []string {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *Intake) GetHeldFor() []string {
+	if x != nil {
+		return x.HeldFor
+	}
+	return nil
+}
+
+func (x *Intake) GetSuperseded() []string {
+	if x != nil {
+		return x.Superseded
+	}
+	return nil
 }
 
 type RestorePageRequest struct {
@@ -1278,7 +1322,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x06bundle\x18\x05 \x01(\tR\x06bundle\x12\x12\n" +
 	"\x04pool\x18\x06 \x01(\tR\x04pool\x12\x16\n" +
 	"\x06origin\x18\a \x01(\tR\x06origin\x12\x10\n" +
-	"\x03lot\x18\b \x01(\x04R\x03lot\"\xa5\x02\n" +
+	"\x03lot\x18\b \x01(\x04R\x03lot\"\xc7\x02\n" +
 	"\rBackupSummary\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1d\n" +
 	"\n" +
@@ -1290,7 +1334,9 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x0erecovery_token\x18\a \x01(\tR\rrecoveryToken\x12\x18\n" +
 	"\apartial\x18\b \x01(\bR\apartial\x12\x1f\n" +
 	"\vwith_ledger\x18\t \x01(\bR\n" +
-	"withLedger\"\x82\x01\n" +
+	"withLedger\x12 \n" +
+	"\vincarnation\x18\n" +
+	" \x01(\x06R\vincarnation\"\x82\x01\n" +
 	"\n" +
 	"BackupHome\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1306,7 +1352,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12\x17\n" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x14\n" +
-	"\x05whole\x18\x06 \x01(\bR\x05whole\"\xe4\x03\n" +
+	"\x05whole\x18\x06 \x01(\bR\x05whole\"\xde\x04\n" +
 	"\x06Intake\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\tR\awaiting\x12-\n" +
 	"\x05homes\x18\x02 \x03(\v2\x17.kestrel.v1.Intake.HomeR\x05homes\x12\x1d\n" +
@@ -1321,7 +1367,13 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"addedHomes\x12$\n" +
 	"\x0eroom_for_homes\x18\n" +
 	" \x01(\rR\froomForHomes\x12+\n" +
-	"\x11knows_generations\x18\v \x01(\bR\x10knowsGenerations\x1a|\n" +
+	"\x11knows_generations\x18\v \x01(\bR\x10knowsGenerations\x12)\n" +
+	"\x10follows_restores\x18\f \x01(\bR\x0ffollowsRestores\x12\x12\n" +
+	"\x04held\x18\r \x03(\tR\x04held\x12\x19\n" +
+	"\bheld_for\x18\x0e \x03(\tR\aheldFor\x12\x1e\n" +
+	"\n" +
+	"superseded\x18\x0f \x03(\tR\n" +
+	"superseded\x1a|\n" +
 	"\x04Home\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +

@@ -56,8 +56,10 @@ func saveBackup(ctx context.Context, c *connection, path string, request *kestre
 		frame, err := stream.Recv()
 		if summary = frame.GetSummary(); summary != nil {
 			// Without it a restore could not tell a first restore from a lost ledger. The backup is worth having even so.
-			present := backupfile.Restore{Generation: backup.Generation(summary.Fence), ClusterID: summary.ClusterId}
-			summary.WithLedger = backupfile.StartLedger(ledgerBeside(path), present) == nil
+			summary.WithLedger = true
+			if err := backupfile.NoteBackup(ledgerBeside(path), backup.Generation(summary.Fence), summary); err != nil {
+				summary.Warnings = append(summary.Warnings, "the ledger beside the backup could not be written: "+err.Error())
+			}
 		}
 		return frame, err
 	})

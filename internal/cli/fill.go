@@ -28,7 +28,8 @@ func (c change) inParts(ctx context.Context, summary *kestrelv1.BackupSummary,
 	var before kestrelv1.Intake
 	for homes := summary.Homes; ; {
 		part := &kestrelv1.BackupSummary{
-			Fence: summary.Fence, RecoveryToken: summary.RecoveryToken, Partial: summary.Partial, Homes: homes[:min(len(homes), homesPerCall)],
+			Fence: summary.Fence, RecoveryToken: summary.RecoveryToken, Partial: summary.Partial, Incarnation: summary.Incarnation,
+			Homes: homes[:min(len(homes), homesPerCall)],
 		}
 		homes = homes[len(part.Homes):]
 		callCtx, cancel := context.WithTimeout(ctx, c.timeout)
@@ -38,6 +39,8 @@ func (c change) inParts(ctx context.Context, summary *kestrelv1.BackupSummary,
 			return intake, err
 		}
 		intake.Homes, intake.AddedHomes = append(before.Homes, intake.Homes...), before.AddedHomes+intake.AddedHomes
+		intake.Held, intake.HeldFor = append(before.Held, intake.Held...), append(before.HeldFor, intake.HeldFor...)
+		intake.Superseded = append(before.Superseded, intake.Superseded...)
 		if len(homes) == 0 {
 			intake.Closed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(before.Closed, intake.Closed))))
 			return intake, nil
@@ -47,6 +50,7 @@ func (c change) inParts(ctx context.Context, summary *kestrelv1.BackupSummary,
 			return slices.ContainsFunc(part.Homes, func(home *kestrelv1.BackupHome) bool { return home.Lost && home.Name == name })
 		}
 		before.Homes, before.AddedHomes = intake.Homes, intake.AddedHomes
+		before.Held, before.HeldFor, before.Superseded = intake.Held, intake.HeldFor, intake.Superseded
 		before.Closed = append(before.Closed, slices.DeleteFunc(intake.Closed, func(name string) bool { return !lost(name) })...)
 	}
 }
@@ -77,15 +81,19 @@ func (c change) fill(ctx context.Context, file *backupfile.File, done string, be
 			return &kestrelv1.Progress{Detail: intake.Waiting}, nil
 		case len(intake.Homes) > 0:
 			return &kestrelv1.Progress{Detail: "sending the pages of " + overview.Count(len(intake.Homes), "home")}, nil
+		case len(intake.Held) > 0:
+			cells := strings.Join(slices.Compact(slices.Sorted(slices.Values(intake.HeldFor))), " ")
+			return &kestrelv1.Progress{Detail: "bring back or recover " + cells + ", and keep this salvage" + homesNote("These wait in it until then", intake.Held)}, nil
 		}
 		var earlier []string
 		for _, home := range file.Summary.Homes {
-			if !home.Lost && !filled[home.Name] {
+			if !home.Lost && !filled[home.Name] && !slices.Contains(intake.Superseded, home.Name) {
 				earlier = append(earlier, home.Name)
 			}
 		}
 		return &kestrelv1.Progress{Done: true, Detail: fmt.Sprintf("%s; new fences are above %d", done, intake.Floor) +
 			homesNote("Filled before this run, and left as they are now", earlier) + homesNote("Not in the backup, and opened empty", opened) +
+			homesNote("Left to a later recovery, whose salvage has them too", intake.Superseded) +
 			homesNote("Closed until 'restore --home' fills them or 'admin open-home' gives up their records", intake.Closed)}, nil
 	})
 }

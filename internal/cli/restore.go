@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -14,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/control/backup"
 	"example.com/kestrel/internal/control/backupfile"
 	"example.com/kestrel/internal/control/overview"
 )
@@ -84,14 +84,10 @@ func (c change) restore(ctx context.Context, path string, options *restoreOption
 	if intake.AddedHomes > intake.RoomForHomes {
 		return usagef("the backup adds %s, and the cluster has room for %d", overview.Count(int(intake.AddedHomes), "home"), intake.RoomForHomes)
 	}
-	known := intake.KnowsGenerations || intake.ClusterId == summary.ClusterId || options.newLedger
-	if ledgers := c.ledgers(path, options.ledger); !known && !slices.ContainsFunc(ledgers, exists) {
-		const unknown = "no ledger says whether these records have been restored before, and a generation that is used twice repeats fences"
-		if summary.WithLedger {
-			return usagef("%s. Put it back as %s, or name it with --ledger. If it is lost, divide the highest fence that any device has seen by 2^44, "+
-				"name a generation above that, and add --new-ledger", unknown, ledgers[0])
+	if !options.newLedger {
+		if err := checkLedgers(c.ledgers(path, options.ledger), summary, intake); err != nil {
+			return err
 		}
-		summary.Warnings = append(summary.Warnings, unknown)
 	}
 	line := backupfile.Restore{Generation: options.generation, ClusterID: intake.ClusterId, Pending: intake.Incarnation}
 	claim := func(entered, dryRun bool) error {
@@ -131,9 +127,27 @@ func ledgerBeside(backup string) string {
 	return filepath.Join(filepath.Dir(backup), backupfile.LedgerName)
 }
 
-func exists(path string) bool {
-	_, err := os.Stat(path)
-	return err == nil
+// checkLedgers refuses a restore if nothing would know of earlier ones. Backups of 0.4.0 and earlier had no ledger
+// until their first restore, so one that shows no trace of that only gets a warning.
+func checkLedgers(ledgers []string, summary *kestrelv1.BackupSummary, intake *kestrelv1.Intake) error {
+	if intake.KnowsGenerations {
+		return nil
+	}
+	generation := backup.Generation(summary.Fence)
+	for _, ledger := range ledgers {
+		if covers, err := backupfile.Covers(ledger, generation, summary); err != nil {
+			return fmt.Errorf("the ledger of generations (see --ledger): %w", err)
+		} else if covers {
+			return nil
+		}
+	}
+	const unknown = "no ledger says whether these records have been restored before, and a generation that is used twice repeats fences"
+	if summary.WithLedger || generation > 0 || intake.FollowsRestores {
+		return usagef("%s. Put it back as %s, or name it with --ledger. If it is lost, divide the highest fence that any device has seen by 2^44, "+
+			"name a generation above that, and add --new-ledger", unknown, ledgers[0])
+	}
+	summary.Warnings = append(summary.Warnings, unknown)
+	return nil
 }
 
 // ledgers lists the one that is named, or else two: one beside the backup, and one with the

@@ -1058,7 +1058,9 @@ type ReplicaStatus struct {
 	// The replica is behind its leader, or has no room for more of the log.
 	Lagging bool `protobuf:"varint,42,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	// The replica has state, but its disk is known to lack writes that the site has acknowledged.
-	Forgetful     bool `protobuf:"varint,43,opt,name=forgetful,proto3" json:"forgetful,omitempty"`
+	Forgetful bool `protobuf:"varint,43,opt,name=forgetful,proto3" json:"forgetful,omitempty"`
+	// Its files are from before stamps, and the other voters' logs do not bear them out.
+	Disputed      bool `protobuf:"varint,60,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1215,6 +1217,13 @@ func (x *ReplicaStatus) GetLagging() bool {
 func (x *ReplicaStatus) GetForgetful() bool {
 	if x != nil {
 		return x.Forgetful
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
 	}
 	return false
 }
@@ -2997,7 +3006,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\aINVALID\x10\x05\";\n" +
 	"\rDesiredVoters\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xc5\x06\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xe1\x06\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -3018,7 +3027,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"expiryNear\x12)\n" +
 	"\x05trust\x18) \x01(\x0e2\x13.kestrel.wire.TrustR\x05trust\x12\x18\n" +
 	"\alagging\x18* \x01(\bR\alagging\x12\x1c\n" +
-	"\tforgetful\x18+ \x01(\bR\tforgetful\x1a\xdc\x01\n" +
+	"\tforgetful\x18+ \x01(\bR\tforgetful\x12\x1a\n" +
+	"\bdisputed\x18< \x01(\bR\bdisputed\x1a\xdc\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05voter\x18\x02 \x01(\bR\x05voter\x12\x1a\n" +

@@ -100,7 +100,9 @@ func TestOnlyAWholeBackupOpensOtherHomesAndCopiesSpendGenerations(t *testing.T) 
 	admin(2, "generation is spent", "restore", backup(&kestrelv1.BackupSummary{}), "--generation", "3")
 	require.NoError(t, os.Remove(filepath.Join(o.Files.Operator(), backupfile.LedgerName)))
 	admin(2, "generation is spent", "restore", backup(&kestrelv1.BackupSummary{}), "--generation", "1")
-	admin(0, "restored", "restore", backup(&kestrelv1.BackupSummary{}), "--generation", "4")
+	// The folder counts one earlier cluster, which has used three generations.
+	admin(2, "no ledger says", "restore", backup(&kestrelv1.BackupSummary{}), "--generation", "2")
+	admin(0, "restored", "restore", backup(&kestrelv1.BackupSummary{}), "--generation", "4", "--new-ledger")
 }
 
 // interruptRecovery loses a cell and retires it towards a target, and returns the command that resumes.

@@ -13,6 +13,7 @@ import (
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/config"
+	"example.com/kestrel/internal/control/backupfile"
 	"example.com/kestrel/internal/disk/datadir"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/launch/launchtest"
@@ -67,6 +68,21 @@ func TestARestoreThatCannotKnowTheSpentGenerationsRefuses(t *testing.T) {
 	second.Expect(2, "no ledger says", "restore", file, "--generation", "1", "--ledger", fetched+".lost")
 	second.Expect(0, "restored 1 record", "restore", fetched, "--generation", "2", "--new-ledger")
 	require.Greater(t, second.nextFence("r0-s0/key"), first.nextFence("r0-s0/key"))
+}
+
+func TestSitesThatAreFormattedAgainDoNotStandForALedger(t *testing.T) {
+	t.Parallel()
+	o, file := start(t, 1), filepath.Join(t.TempDir(), "backup")
+	o.put(o.session(client.Controller{Name: "writer"}), "r0-s0/key", []byte("saved"))
+	o.Expect(0, "saved 1 record", "backup", file)
+	o.foundAgain(o.Sites...)
+	o.Expect(0, "restored 1 record", "restore", file, "--generation", "1")
+	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(file), backupfile.LedgerName)))
+	o.foundAgain(o.Sites...)
+	o.Expect(2, "no ledger says", "restore", file, "--generation", "1")
+	// Nor does the ledger that a scheduled backup of the empty cluster starts.
+	o.Expect(0, "saved 0 records", "backup", file+"-later")
+	o.Expect(2, "no ledger says", "restore", file, "--generation", "1")
 }
 
 func TestRestoreKeepsTheAuthority(t *testing.T) {

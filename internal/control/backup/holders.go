@@ -19,6 +19,8 @@ type holder struct {
 	state *wire.HomeState
 	// older is the newest whole copy that is left, if the cell shows none or has the home closed.
 	older *holder
+	// astray says that the cell has long shown no copy, although it answers.
+	astray bool
 }
 
 // rank orders claims under one epoch: the new cell's, the old cell's frozen copy, hearsay.
@@ -92,20 +94,41 @@ func (s *survey) overtaken(frozen *wire.HomeState, mapped *wire.HomeEntry) bool 
 	// A target that had served it would have used the next epoch for a freeze of its own.
 	return s.accounts[target].home(frozen.Name).GetEpoch() > frozen.Epoch+1 ||
 		mapped.GetGroup() == frozen.Target && mapped.GetEpoch() == frozen.Epoch ||
-		s.atlas.Retired(target) && s.salvageAfter(frozen) != nil
+		s.salvageAfter(frozen) != nil
 }
 
 // salvageAfter returns a retirement whose salvage has a later copy of the home than this one.
 func (s *survey) salvageAfter(home *wire.HomeState) *wire.RetiredCell {
 	for _, retired := range slices.Backward(s.atlas.Root().GetRetired()) {
-		i := slices.Index(retired.Homes, home.Name)
-		if i < 0 || i >= len(retired.HomeEpochs) {
-			continue
-		}
 		// A move's target serves under the epoch of the freeze.
-		if saved := retired.HomeEpochs[i]; saved > home.Epoch || saved == home.Epoch && home.Phase == wire.HomeState_FROZEN {
+		if saved, has := savedEpoch(retired, home.Name); has && (saved > home.Epoch || saved == home.Epoch && home.Phase == wire.HomeState_FROZEN) {
 			return retired
 		}
 	}
 	return nil
+}
+
+// savedEpoch is that of a salvage's copy of a home, if it has one.
+func savedEpoch(retired *wire.RetiredCell, home string) (epoch uint64, has bool) {
+	if i := slices.Index(retired.Homes, home); i >= 0 && i < len(retired.HomeEpochs) {
+		return retired.HomeEpochs[i], true
+	}
+	return 0, false
+}
+
+// leadsNowhere reports whether the word on a home names a cell that is gone, or that has been offered the home again since.
+func (s *survey) leadsNowhere(home string) bool {
+	h := s.holders[home]
+	return h.state == nil && (s.atlas.Retired(h.cell) || s.accounts[h.cell].home(home).GetEpoch() > h.epoch)
+}
+
+// expects reports whether a home's cell answers, and so may yet show the home.
+func (s *survey) expects(h holder) bool { return s.answers(h.cell) && !h.astray }
+
+// disbelieveWord gives up waiting for the homes that their cells do not show, so that a salvage takes what is left of them.
+func (s *survey) disbelieveWord() {
+	for name, h := range s.holders {
+		h.astray = h.state == nil
+		s.holders[name] = h
+	}
 }

@@ -57,7 +57,7 @@ func (k *Keeper) closeHomes(ctx context.Context, s *survey, intake *kestrelv1.In
 			}
 			page.Source = lostRecords
 		}
-		if state.GetSource() != page.Source || !s.answers(cell) {
+		if state.GetSource() != page.Source || state.Phase == wire.HomeState_REFUSED || !s.answers(cell) {
 			if state, err = k.step(ctx, cell, &wire.MoveStep{Step: wire.MoveStep_RESTORE, Home: home.Name, Epoch: epoch, Page: page}); err != nil {
 				return err
 			}

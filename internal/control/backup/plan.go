@@ -136,8 +136,8 @@ func (s *survey) planHomes(a *account, plan *kestrelv1.RecoveryPlan) error {
 			}
 			h.older = nil
 		case h.state != nil || s.answers(h.older.cell):
-		// The word leads nowhere: its cell is gone, or has been offered the home again since. The survivor has missed its return.
-		case s.atlas.Retired(h.cell) || s.accounts[h.cell].home(home).GetEpoch() > h.epoch:
+		// The survivor has missed the home's return.
+		case s.leadsNowhere(home):
 			h.cell = h.older.cell
 		case s.answers(h.cell):
 			h.older = nil
@@ -157,13 +157,13 @@ func (s *survey) planHomes(a *account, plan *kestrelv1.RecoveryPlan) error {
 			if !waits.leads(h.cell, a.ID) {
 				return refusef("%s: bring %v back, or recover it first", last, h.cell)
 			}
-			// Each would wait for the other.
-			plan.Warnings = append(plan.Warnings, last+": this recovery DROPS it, so first run backup --salvage")
-			continue
+			// Each would wait for the other, so the salvage keeps the copy meanwhile.
+			planned.Records, plan.Warnings = h.older.state.Records, append(plan.Warnings, olderCopy(home, h),
+				fmt.Sprintf("%s: this recovery saves that, and ends only if it is repeated once %v is back or recovered", last, h.cell))
 		case h.older != nil:
 			planned.Records, plan.Warnings = h.older.state.Records, append(plan.Warnings, olderCopy(home, h))
 		case h.state == nil || h.state.Restoring:
-			planned.Lost, plan.Warnings = true, append(plan.Warnings, lostHome(home, a.ID))
+			planned.Lost, plan.Warnings = true, append(plan.Warnings, s.lostHome(home, a.ID))
 		default:
 			planned.Records = h.state.Records
 		}

@@ -48,6 +48,7 @@ func (k *Keeper) Read(ctx context.Context, request *kestrelv1.ReadBackupRequest,
 	if err != nil {
 		return err
 	}
+	r.summary.Incarnation = k.Maps.Atlas().Root().GetIncarnation()
 	return send(&kestrelv1.BackupFrame{Kind: &kestrelv1.BackupFrame_Summary{Summary: r.summary}})
 }
 
@@ -67,6 +68,10 @@ func (r *reading) readAll(ctx context.Context, salvage bool) error {
 		}
 		saved := len(r.saved)
 		lacking := func(name string, _ holder) bool { return !r.saved[name] }
+		stuck := time.Since(progressAt) > stuckAfter
+		if salvage && stuck {
+			s.disbelieveWord()
+		}
 		err = r.sweep(ctx, s, s.homes(lacking), salvage)
 		left := s.homes(lacking)
 		switch {
@@ -76,7 +81,7 @@ func (r *reading) readAll(ctx context.Context, salvage bool) error {
 			return nil
 		case len(r.saved) > saved:
 			progressAt = time.Now()
-		case time.Since(progressAt) <= stuckAfter:
+		case !stuck:
 		case s.stranded(left[0]) != nil:
 			return refusef("home %s is served nowhere: finish the recovery of %v first", left[0], s.holders[left[0]].cell)
 		default:
@@ -111,7 +116,7 @@ func (r *reading) sweep(ctx context.Context, s *survey, homes []string, salvage 
 	for _, name := range homes {
 		lost := true
 		switch h := s.holders[name]; {
-		case salvage && h.older != nil && (h.state != nil || !s.answers(h.cell)):
+		case salvage && h.older != nil && (h.state != nil || !s.expects(h)):
 			byCell[h.older.cell] = append(byCell[h.older.cell], name)
 			continue
 		case awaited(h.state):
@@ -127,10 +132,10 @@ func (r *reading) sweep(ctx context.Context, s *survey, homes []string, salvage 
 		case s.answers(h.cell) && h.epoch == directory.FirstEpoch && s.accounts[h.cell].home(name) == nil:
 			// The cell has yet to create it.
 			lost = false
-		case s.answers(h.cell) || !salvage:
+		case s.expects(h) || !salvage:
 			continue
 		default:
-			empty.Warnings = append(empty.Warnings, lostHome(name, h.cell))
+			empty.Warnings = append(empty.Warnings, s.lostHome(name, h.cell))
 		}
 		empty.Homes = append(empty.Homes, &kestrelv1.BackupHome{Name: name, Region: s.region(name), Lost: lost})
 		if err := r.sendPage(&kestrelv1.BackupPage{Home: name}); err != nil {
@@ -151,7 +156,13 @@ func (r *reading) sweep(ctx context.Context, s *survey, homes []string, salvage 
 	return failure
 }
 
-func lostHome(name string, cell group.ID) string {
+func (s *survey) lostHome(name string, cell group.ID) string {
+	for _, retired := range slices.Backward(s.atlas.Root().GetRetired()) {
+		if slices.Contains(retired.Homes, name) {
+			return fmt.Sprintf("no surviving replica of %v has home %s. It stays closed until it is restored from a backup, or opened empty, "+
+				"or filled with an older copy by repeating the recovery of %v", cell, name, group.ID(retired.Group))
+		}
+	}
 	return fmt.Sprintf("home %s loses ALL its records: no surviving replica of %v has it. It stays closed until it is restored from an earlier backup, or opened empty", name, cell)
 }
 

@@ -51,7 +51,9 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 		return nil, err
 	}
 	intake.Incarnation, intake.Resumed = root.Incarnation, Generation(root.FenceFloor) == request.Generation
-	intake.KnowsGenerations = root.SpentGenerations > 0 || root.Restored != 0
+	// Sites that are wiped and formatted again keep their cluster's ID, and can even pick up its incarnation, but not its fences.
+	madeBackup := request.Summary.Incarnation == root.Incarnation && s.fence() >= request.Summary.Fence
+	intake.KnowsGenerations, intake.FollowsRestores = root.Restored != 0 || madeBackup, root.SpentGenerations > 0
 	intake.AddedHomes, intake.RoomForHomes = uint32(len(change.Homes)), uint32(directory.MaxHomes-len(root.Homes))
 	if request.DryRun {
 		intake.Opened, intake.Closed = sortOthers(s, request)

@@ -68,7 +68,7 @@ func TestRestoreKeepsRecordsAndRaisesFences(t *testing.T) {
 	require.Less(t, first.nextFence("r0-s1/own"), client.Fence(10), "a refused restore raises nothing")
 	ledger, err := os.ReadFile(filepath.Join(dir, backupfile.LedgerName))
 	require.NoError(t, err)
-	require.NotContains(t, string(ledger), "generation")
+	require.NotRegexp(t, "generation: [1-9]", string(ledger))
 	want["r0-s1/own"] = first.contents("")["r0-s1/own"]
 
 	first.Expect(0, "restored 11 records", "restore", file, "--generation", "1", "--region", "r1")

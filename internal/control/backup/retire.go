@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/control/steward"
 	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/wire"
@@ -61,15 +63,20 @@ func (k *Keeper) takeOver(ctx context.Context, retired *wire.RetiredCell, homes 
 		intake.Waiting = err.Error()
 		return intake, ctx.Err()
 	}
-	if homes, intake.Closed = owed(s, retired, homes); len(homes) == 0 {
+	if homes = s.owed(retired, homes, intake); len(homes) == 0 {
 		return intake, nil
 	}
 	if a := s.accounts[target]; s.atlas.Retired(target) || a != nil && !named(a.Placed, to) {
 		intake.Waiting = fmt.Sprintf("the homes of %v go to another cell than %v", lost, target)
 		return intake, k.redirect(ctx, s, retired, to)
 	}
-	if err := k.endMoves(ctx, s, retired, homes); err != nil {
-		return nil, err
+	if slices.ContainsFunc(homes, func(home *kestrelv1.BackupHome) bool { return s.outranked(retired, home) }) {
+		intake.Waiting = fmt.Sprintf("the homes of %v get fences above those of a later recovery", lost)
+		return intake, k.redirect(ctx, s, retired, target.String())
+	}
+	if settled, err := k.endMoves(ctx, s, retired, homes); err != nil || !settled {
+		intake.Waiting = fmt.Sprintf("ending other cells' moves of the homes of %v", lost)
+		return intake, err
 	}
 	if err := k.barAbandoned(ctx, s, retired, homes); err != nil {
 		return nil, err
@@ -86,36 +93,6 @@ func (k *Keeper) takeOver(ctx context.Context, retired *wire.RetiredCell, homes 
 		return nil, err
 	}
 	return intake, k.recordHomes(ctx, s, retired, homes)
-}
-
-// owed lists the homes of a salvage that have yet to be served, and the lost ones that are closed already.
-func owed(s *survey, retired *wire.RetiredCell, homes []*kestrelv1.BackupHome) (left []*kestrelv1.BackupHome, closed []string) {
-	attempts, salvagedSince := append(slices.Clone(retired.Abandoned), retired), map[string]bool{}
-	all := s.atlas.Root().GetRetired()
-	for _, later := range all[slices.IndexFunc(all, func(r *wire.RetiredCell) bool { return r.Group == retired.Group })+1:] {
-		for _, name := range later.Homes {
-			salvagedSince[name] = true
-		}
-	}
-	mapped := s.atlas.Homes()
-	for _, home := range homes {
-		h := s.holders[home.Name]
-		since := h.epoch >= attempts[0].Floor
-		halfFilled := h.state.GetRestoring() && slices.ContainsFunc(attempts, func(r *wire.RetiredCell) bool { return filledBy(h.state, retired.Source, r.Floor) })
-		switch {
-		case salvagedSince[home.Name]:
-		case home.Lost && awaited(h.state) && since && mapped[home.Name].GetEpoch() >= attempts[0].Floor:
-			closed = append(closed, home.Name)
-		case halfFilled || awaited(h.state) || h.state.GetTarget() == retired.Group:
-			left = append(left, home)
-		// It has been served since, or a move ended after all, just before the cell was retired, with the better copy.
-		case h.state != nil && (since || s.answers(h.cell)):
-		case since && s.stranded(home.Name) == nil && !slices.ContainsFunc(attempts, func(r *wire.RetiredCell) bool { return r.Floor == h.epoch }):
-		default:
-			left = append(left, home)
-		}
-	}
-	return left, closed
 }
 
 func (k *Keeper) retire(ctx context.Context, request *kestrelv1.RetireCellRequest) error {
@@ -163,13 +140,14 @@ func (k *Keeper) commitAttempt(ctx context.Context, before, next *wire.RetiredCe
 }
 
 // endMoves settles what other cells have open with a retired one, so that none of them can come to
-// serve one of its homes.
-func (k *Keeper) endMoves(ctx context.Context, s *survey, retired *wire.RetiredCell, homes []*kestrelv1.BackupHome) error {
+// serve one of its homes. Unless there was nothing to do, the survey is then out of date.
+func (k *Keeper) endMoves(ctx context.Context, s *survey, retired *wire.RetiredCell, homes []*kestrelv1.BackupHome) (settled bool, err error) {
 	taking, mapped := map[string]*kestrelv1.BackupHome{}, s.atlas.Homes()
 	for _, home := range homes {
 		taking[home.Name] = home
 	}
-	return each(s.atlas.Cells(), func(_ int, p directory.Placed) error {
+	var stepped atomic.Bool
+	err = each(s.atlas.Cells(), func(_ int, p directory.Placed) error {
 		if !s.answers(p.ID) {
 			return nil
 		}
@@ -184,15 +162,18 @@ func (k *Keeper) endMoves(ctx context.Context, s *survey, retired *wire.RetiredC
 			// It may be the last copy, and cannot thaw, since its target has served the home.
 			case taken.GetLost() && mapped[home.Name].GetGroup() == home.Target && mapped[home.Name].GetEpoch() == home.Epoch:
 				continue
+			// The cell has returned since the salvage, with a later copy.
+			case taken != nil && h.cell == p.ID && h.laterThan(retired, home.Name):
+				step = steward.ServeAgain(home, retired, s.atlas.Root().FenceFloor)
 			}
-			if state, err := k.step(ctx, p.ID, step); err != nil {
+			stepped.Store(true)
+			if _, err := k.step(ctx, p.ID, step); err != nil {
 				return err
-			} else if state.Phase == wire.HomeState_SERVING {
-				return refusef("%v has just begun to serve home %s: try again", p.ID, home.Name)
 			}
 		}
 		return nil
 	})
+	return !stepped.Load(), err
 }
 
 // recordHomes enters the homes in their new region's map. The lost cell cannot redirect anyone.

@@ -124,6 +124,7 @@ func TestARecoveryTakesTheNewestCopyThatSurvives(t *testing.T) {
 		"its new cell may return":       {states{a: in(frozen, 2, b), b: nil}, nil, at(b, 2), nil, waits},
 		"a salvage has it":              {states{a: in(frozen, 2, b)}, nil, at(b, 2), salvaged, leftOut},
 		"a salvage has it, unmapped":    {states{a: in(frozen, 2, b)}, nil, at(a, 1), salvaged, leftOut},
+		"frozen before it was salvaged": {states{a: in(frozen, 2, b), b: nil}, nil, at(a, 1), redirected, leftOut},
 		"only a salvage knows it left":  {states{a: in(serving, 1, 0)}, nil, at(a, 1), salvaged, leftOut},
 		"arrived from a salvaged cell":  {states{a: in(serving, 2, 0)}, nil, at(a, 2), salvaged, 3},
 		"later than a salvage":          {states{a: in(serving, 3, 0)}, states{b: in(moved, 5, a)}, at(a, 5), redirected, 4},

@@ -3,13 +3,16 @@ package backupfile
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/google/renameio/v2"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/config/yamlfile"
 	"example.com/kestrel/internal/disk/datadir"
 	"example.com/kestrel/internal/disk/wal"
@@ -18,7 +21,10 @@ import (
 // LedgerName is the ledger's file, by default beside the backups.
 const LedgerName = "kestrel-generations.yaml"
 
-const ledgerVersion = 1
+const (
+	ledgerVersion = 1
+	lockPatience  = 5 * time.Second
+)
 
 // ErrSpent says that a generation is not above one that an earlier restore entered.
 var ErrSpent = errors.New("the generation is spent")
@@ -29,37 +35,99 @@ type ledger struct {
 	Restores []Restore `yaml:"restores"`
 }
 
-// Restore is a line of the ledger.
+// Restore is a line of the ledger. One of generation 0 says that a cluster's backups had not been restored when it was written.
 type Restore struct {
 	Generation uint32 `yaml:"generation"`
 	ClusterID  string `yaml:"cluster_id"`
-	// Pending is the incarnation of a cluster that has yet to be seen in the generation.
+	// Pending is the incarnation of a cluster that has yet to be seen in the generation, or of one in generation 0.
 	Pending uint64 `yaml:"pending,omitempty"`
 }
 
-// StartLedger makes a ledger, unless there is one. It begins with the generation that a cluster is in, if that was restored.
-func StartLedger(path string, present Restore) error {
+func readLedger(path string) (ledger, error) {
 	l := ledger{Version: ledgerVersion}
-	if present.Generation > 0 {
-		l.Restores = []Restore{present}
+	data, err := yamlfile.Read(path)
+	if err == nil {
+		err = yamlfile.Decode(data, &l)
 	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return l, fmt.Errorf("%s: %w", path, err)
+	}
+	if l.Version != ledgerVersion {
+		return l, fmt.Errorf("%s has version %d; this release reads %d", path, l.Version, ledgerVersion)
+	}
+	return l, nil
+}
+
+func (l ledger) write(path string) error {
 	data, err := yamlfile.Encode(l)
 	if err != nil {
 		return err
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o644))
+	if err := renameio.WriteFile(path, data, 0o644); err != nil {
+		return err
+	}
+	return wal.Sync(filepath.Dir(path))
+}
+
+func (l ledger) highest() (highest Restore) {
+	for _, earlier := range l.Restores {
+		if earlier.Generation >= highest.Generation {
+			highest = earlier
+		}
+	}
+	return highest
+}
+
+// covers reports whether the ledger knows at least as much as a cluster does of the restores of its records.
+func (l ledger) covers(cluster Restore) bool {
+	return l.highest().Generation >= max(cluster.Generation, 1) || slices.Contains(l.Restores, cluster)
+}
+
+// lineOf is what a backup's cluster can tell a ledger.
+func lineOf(generation uint32, summary *kestrelv1.BackupSummary) Restore {
+	if generation > 0 {
+		return Restore{Generation: generation, ClusterID: summary.ClusterId}
+	}
+	return Restore{ClusterID: summary.ClusterId, Pending: summary.Incarnation}
+}
+
+// lockLedger waits a little for another command, which holds the lock for one write.
+func lockLedger(path string) (io.Closer, error) {
+	dir := filepath.Dir(path)
+	if _, err := os.Stat(dir); err != nil {
+		return nil, err
+	}
+	for deadline := time.Now().Add(lockPatience); ; time.Sleep(lockPatience / 100) {
+		if lock, err := datadir.Lock(dir); !errors.Is(err, datadir.ErrInUse) || time.Now().After(deadline) {
+			return lock, err
+		}
+	}
+}
+
+// NoteBackup starts or updates a ledger with the cluster of a backup, which is in some generation.
+func NoteBackup(path string, generation uint32, summary *kestrelv1.BackupSummary) error {
+	line := lineOf(generation, summary)
+	if l, err := readLedger(path); err != nil || l.covers(line) {
+		return err
+	}
+	lock, err := lockLedger(path)
 	if err != nil {
 		return err
 	}
-	defer file.Cleanup() //nolint:errcheck // At worst a temporary name stays.
-	_, err = file.Write(data)
-	if err := errors.Join(err, file.Sync()); err != nil {
+	defer lock.Close()
+	l, err := readLedger(path)
+	if err != nil || l.covers(line) {
 		return err
 	}
-	if err := publish(file, path); !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return nil
+	l.Restores = append(l.Restores, line)
+	return l.write(path)
+}
+
+// Covers reports whether a ledger would know of the restores of a backup in some generation. One that another cluster's
+// backup has started, or that is older than this backup, would not.
+func Covers(path string, generation uint32, summary *kestrelv1.BackupSummary) (bool, error) {
+	l, err := readLedger(path)
+	return err == nil && l.covers(lineOf(generation, summary)), err
 }
 
 // Claim records that a cluster is about to enter a generation, or with dryRun only checks that it
@@ -68,32 +136,16 @@ func StartLedger(path string, present Restore) error {
 // The highest generation may be claimed again only to resume: by the cluster that is in it, or that
 // never got there. The ID alone shows neither, since wiped sites can found a cluster under it again.
 func Claim(path string, restore Restore, entered, dryRun bool) error {
-	dir := filepath.Dir(path)
-	if _, err := os.Stat(dir); err != nil {
-		return err
-	}
-	lock, err := datadir.Lock(dir)
+	lock, err := lockLedger(path)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	l := ledger{Version: ledgerVersion}
-	data, err := yamlfile.Read(path)
-	if err == nil {
-		err = yamlfile.Decode(data, &l)
+	l, err := readLedger(path)
+	if err != nil {
+		return err
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	if l.Version != ledgerVersion {
-		return fmt.Errorf("%s has version %d; this release reads %d", path, l.Version, ledgerVersion)
-	}
-	var highest Restore
-	for _, earlier := range l.Restores {
-		if earlier.Generation >= highest.Generation {
-			highest = earlier
-		}
-	}
+	highest := l.highest()
 	again := restore.Generation == highest.Generation && restore.ClusterID == highest.ClusterID &&
 		(entered || restore.Pending != 0 && restore.Pending == highest.Pending)
 	if entered {
@@ -106,18 +158,12 @@ func Claim(path string, restore Restore, entered, dryRun bool) error {
 	case restore == highest:
 		return nil
 	case dryRun:
-		trial, err := renameio.NewPendingFile(path, renameio.WithTempDir(dir))
+		trial, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
 		if err != nil {
 			return err
 		}
 		return trial.Cleanup()
 	}
 	l.Restores = append(slices.DeleteFunc(l.Restores, func(earlier Restore) bool { return again && earlier == highest }), restore)
-	if data, err = yamlfile.Encode(l); err != nil {
-		return err
-	}
-	if err := renameio.WriteFile(path, data, 0o644); err != nil {
-		return err
-	}
-	return wal.Sync(dir)
+	return l.write(path)
 }

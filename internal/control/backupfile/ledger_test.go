@@ -5,11 +5,33 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/api/kestrelv1"
 )
 
 func TestALedgerThatARestoredClusterStartsKnowsItsGeneration(t *testing.T) {
 	path := filepath.Join(t.TempDir(), LedgerName)
-	require.NoError(t, StartLedger(path, Restore{Generation: 1, ClusterID: "second"}))
+	require.NoError(t, NoteBackup(path, 1, &kestrelv1.BackupSummary{ClusterId: "second"}))
 	require.ErrorIs(t, Claim(path, Restore{Generation: 1, ClusterID: "third"}, false, true), ErrSpent)
 	require.NoError(t, Claim(path, Restore{Generation: 2, ClusterID: "third"}, false, true))
+}
+
+func TestALedgerCoversOnlyTheBackupsThatItCanKnowOf(t *testing.T) {
+	path := filepath.Join(t.TempDir(), LedgerName)
+	covers := func(generation uint32, summary *kestrelv1.BackupSummary) bool {
+		covered, err := Covers(path, generation, summary)
+		require.NoError(t, err)
+		return covered
+	}
+	first, again := &kestrelv1.BackupSummary{ClusterId: "id", Incarnation: 1}, &kestrelv1.BackupSummary{ClusterId: "id", Incarnation: 1 << 63}
+	require.False(t, covers(0, first))
+	require.NoError(t, NoteBackup(path, 0, again))
+	require.False(t, covers(0, first))
+	require.True(t, covers(0, again))
+	require.False(t, covers(1, again))
+
+	// A restore that used another copy of the ledger shows in the next backup.
+	require.NoError(t, NoteBackup(path, 2, again))
+	require.True(t, covers(0, first))
+	require.ErrorIs(t, Claim(path, Restore{Generation: 2, ClusterID: "third"}, false, true), ErrSpent)
 }

@@ -12,7 +12,7 @@ import (
 // explainStalls names what would restart the groups whose voters cannot prove their disks current, and keeps one
 // that is doing without a voter from passing for healthy.
 func explainStalls(status *kestrelv1.StatusResponse, groups []surveyed) {
-	var unproven, forgetful, hopeless stall
+	var unproven, forgetful, hopeless, disputed stall
 	for i, g := range groups {
 		described := status.Groups[i]
 		if len(described.Voters) < len(g.Desired) {
@@ -29,6 +29,8 @@ func explainStalls(status *kestrelv1.StatusResponse, groups []surveyed) {
 		behind := with((*wire.ReplicaStatus).GetForgetful)
 		// A group restarts by itself with all its voters, or with a majority if half of all are current.
 		switch voters := len(described.Voters); {
+		case described.Leader == "" && len(with((*wire.ReplicaStatus).GetDisputed)) > 0:
+			disputed.add(described.Name, with((*wire.ReplicaStatus).GetDisputed), nil)
 		case described.Leader == "" && len(away) == 0 && 2*len(behind) > voters:
 			hopeless.add(described.Name, behind, nil)
 		case described.Leader != "" || len(away) == 0 || voters-len(away) < majority(described) || 2*len(current) >= voters:
@@ -37,6 +39,11 @@ func explainStalls(status *kestrelv1.StatusResponse, groups []surveyed) {
 		case len(behind) > 0:
 			forgetful.add(described.Name, behind, away)
 		}
+	}
+	if len(disputed.groups) > 0 {
+		degrade(status, fmt.Sprintf("%s stopped because nothing shows that the disks of %s, from release 0.3.0, are this cluster's (%s). "+
+			"Empty those that are not, and run admin vouch for those that are and were not restored.",
+			Count(len(disputed.groups), "group"), list(disputed.sites), list(disputed.groups)))
 	}
 	if len(hopeless.groups) > 0 {
 		degrade(status, fmt.Sprintf("%s stopped because most disks were replaced or rolled back, on %s (%s). Bring back their own, or recover: see admin recover-cell.",

@@ -50,9 +50,7 @@ func (s *Steward) endOrphanedMove(ctx context.Context, cell group.ID, home *wire
 		pause(ctx, statsPeriod, nil)
 		return errors.New("its target is retired, and this copy is kept until another cell serves the home")
 	default:
-		floor := atlas.Root().FenceFloor
-		step.Step, step.Epoch, step.Target = wire.MoveStep_RESTORE, max(floor, home.Epoch+1), home.Target
-		step.Page = &wire.ExportPage{Source: retired.Source, Restore: true, Fence: floor, Revision: floor}
+		step = ServeAgain(home, retired, atlas.Root().FenceFloor)
 		s.Log.Warn("serving a home again whose target was lost: its leases end, and any write that the target took is lost", "home", home.Name)
 	}
 	result, err := s.moveStep(ctx, cell, step)
@@ -60,4 +58,12 @@ func (s *Steward) endOrphanedMove(ctx context.Context, cell group.ID, home *wire
 		err = resultError(result)
 	}
 	return err
+}
+
+// ServeAgain is the step by which a cell serves its frozen copy of a home above a floor, since the move's target is retired.
+func ServeAgain(frozen *wire.HomeState, target *wire.RetiredCell, floor uint64) *wire.MoveStep {
+	return &wire.MoveStep{
+		Step: wire.MoveStep_RESTORE, Home: frozen.Name, Epoch: max(floor, frozen.Epoch+1), Target: frozen.Target,
+		Page: &wire.ExportPage{Source: target.Source, Restore: true, Fence: floor, Revision: floor},
+	}
 }

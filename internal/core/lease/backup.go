@@ -74,7 +74,8 @@ func (s *State) beginRestore(h *home, step *wire.MoveStep) *wire.Result {
 	case page.Restore:
 		return s.revive(h, step)
 	case h == nil:
-	case h.Source == page.Source:
+	// All closed homes have one source, and a home whose closing was called off may be closed again.
+	case h.Source == page.Source && (h.Phase != wire.HomeState_REFUSED || step.Epoch <= h.Epoch || !s.current()):
 		return &wire.Result{}
 	case h.serving() && h.Records > 0:
 		return failure(wire.Code_HELD, "home %q has records", step.Home)

@@ -112,3 +112,11 @@ func TestExportHasTheValuesWrittenSinceTheLastCheckpoint(t *testing.T) {
 		require.Equal(t, want, string(target.read(key).Value), key)
 	}
 }
+
+func TestAHomeWhoseClosingWasCalledOffIsClosedAgain(t *testing.T) {
+	c, closed := emptyCell(t), &wire.ExportPage{Source: 2}
+	c.ok(moveStep(wire.MoveStep_RESTORE, 10, closed))
+	c.ok(moveStep(wire.MoveStep_REFUSE, 10, nil))
+	require.Equal(t, wire.HomeState_REFUSED, c.ok(moveStep(wire.MoveStep_RESTORE, 10, closed)).Home.Phase, "a late step changes nothing")
+	require.True(t, c.ok(moveStep(wire.MoveStep_RESTORE, 20, closed)).Home.Restoring)
+}

@@ -15,6 +15,9 @@ import (
 // once they are on disk, so a directory that was merely emptied founds nothing.
 const Genesis = "genesis"
 
+// ErrInUse says that another process has locked a directory.
+var ErrInUse = errors.New("is in use by another process")
+
 // Lock creates the directory if need be and excludes other processes until the result is closed.
 func Lock(dir string) (io.Closer, error) { return lock(dir) }
 
@@ -38,7 +41,7 @@ func lock(dir string) (*locked, error) {
 	if err := syscall.Flock(int(handle.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		handle.Close()
 		if errors.Is(err, syscall.EWOULDBLOCK) {
-			return nil, fmt.Errorf("%s is in use by another process", dir)
+			return nil, fmt.Errorf("%s %w", dir, ErrInUse)
 		}
 		return nil, fmt.Errorf("lock %s: %w", dir, err)
 	}
