@@ -18,7 +18,11 @@ func TestClientsThatOutliveTheirCluster(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t)
 	ctx, library := t.Context(), f.Dial()
-	api := kestrelv1.NewOwnershipClient(library.Conn())
+	// The library's session may take its client to another node, and a raw session is open on only one.
+	patient, err := client.Dial([]string{f.At.Addr}, client.WithTimeout(launchtest.Patience))
+	require.NoError(t, err)
+	defer patient.Close()
+	api := kestrelv1.NewOwnershipClient(patient.Conn())
 	attach := func() *kestrelv1.Cursor {
 		opened, err := api.OpenSession(ctx, &kestrelv1.OpenSessionRequest{Name: "raw"})
 		require.NoError(t, err)
@@ -33,9 +37,6 @@ func TestClientsThatOutliveTheirCluster(t *testing.T) {
 	session := f.Session(library, client.Controller{Name: "survivor"})
 	lease, err := session.TryAcquire(ctx, "r0-s0/key")
 	require.NoError(t, err)
-	patient, err := client.Dial([]string{f.At.Addr}, client.WithTimeout(launchtest.Patience))
-	require.NoError(t, err)
-	defer patient.Close()
 	next, stop := iter.Pull2(patient.Watch(ctx, "r0-s0/", client.Now))
 	defer stop()
 	_, err, _ = next()

@@ -90,9 +90,11 @@ func (n named) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, er
 
 func serve(t testing.TB) *fixture { return serveWith(t, mostArriving) }
 
-func serveWith(t testing.TB, bytes int64) *fixture {
+func serveWith(t testing.TB, bytes int64) *fixture { return serveBy(t, NewMeter(bytes, bytes, bytes)) }
+
+func serveBy(t testing.TB, meter *Meter) *fixture {
 	f := &fixture{listener: bufconn.Listen(1 << 16), sink: sink{stuck: make(chan struct{})}}
-	f.Server = NewServer(NewMeter(bytes, bytes, bytes), kestrelv1.Codec{}, named{auth.Plain(auth.Anyone), f})
+	f.Server = NewServer(meter, kestrelv1.Codec{}, named{auth.Plain(auth.Anyone), f})
 	f.caller.Store(&auth.Anyone)
 	kestrelv1.RegisterOwnershipServer(f.Server, &f.sink)
 	go func() { _ = f.Serve(f.listener) }()
@@ -196,7 +198,9 @@ func nearlyAndQuiteFull(t *testing.T, test func(t *testing.T, displaced int)) {
 func TestStalledSendersLeaveRoomForSmallRequests(t *testing.T) {
 	nearlyAndQuiteFull(t, func(t *testing.T, displaced int) {
 		const sent, senders = 8 << 20, mostArriving/(8<<20) - 1
-		f, resume, outcomes := serve(t), make(chan struct{}), make(chan error, senders)
+		// There is room to decode them all at once, which the scheduler may choose to do.
+		f := serveBy(t, NewMeter(mostArriving, mostArriving, 4*mostArriving))
+		resume, outcomes := make(chan struct{}), make(chan error, senders)
 		large := &kestrelv1.PutRequest{Value: make([]byte, sent+256<<10)}
 		for range senders {
 			api := f.dial(t, func(total int) {
