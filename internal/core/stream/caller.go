@@ -18,6 +18,8 @@ type Network interface {
 	ToProxy(site string, bulk bool, proxied []byte) bool
 	// Connected reports whether a message would leave for the site without a handshake.
 	Connected(site string) bool
+	// Moved grows by the bytes that cross to and from the site, whole messages or not.
+	Moved(site string) int64
 }
 
 // Members is who is known to vote in a group as of a log index, and who else may.

@@ -21,7 +21,8 @@ func (c *Caller) watch(g *groupState) {
 	}
 	// A ping waits behind the frames, so a large one on a slow link looks like silence.
 	transit := min(time.Duration(s.frames[0].weight)*time.Second/slowestLink, bulkPatience)
-	otherWay := leader.usable(c.now) && (leader != s.to || leader.way() != s.via)
+	// While its bytes move, another way would only begin again on the same narrow link.
+	otherWay := !c.flows(g) && leader.usable(c.now) && (leader != s.to || leader.way() != s.via)
 	if c.reached(s.to.lateAt(lateAt).Add(transit)) && (otherWay || s.expiryAt.IsZero()) {
 		c.abandon(g)
 		return

@@ -42,6 +42,8 @@ const (
 	busyWithin = 10 * time.Second
 	// bulkPatience is the most that a silent replica is given because its pings may wait behind values.
 	bulkPatience = 3 * time.Second
+	// flowLasts is the most silence that bytes which have moved account for in advance.
+	flowLasts = time.Second
 	// earlyFor is how long a write waits for an earlier one that has not reached the cell.
 	earlyFor = 3 * time.Second
 	// maxMovePause is the longest pause between two looks for a home that is moving.

@@ -23,6 +23,8 @@ type Way struct {
 	Fruitless time.Duration
 	// Relapsed says that the last operations were settled too late for their owner to learn of it, and that none has done better since.
 	Relapsed bool
+	// Flows says that the way is silent behind a large message, whose bytes keep moving.
+	Flows bool
 	// StarvedAt is when a replica last answered that the group is short of processor time, or zero.
 	StarvedAt time.Time
 }
@@ -36,6 +38,7 @@ type service struct {
 	tooLate, ownFault bool
 	// newLeaderAt is when the node last learned of one.
 	newLeaderAt time.Time
+	traffic     traffic
 }
 
 // wait notes that operations wait.
@@ -51,7 +54,7 @@ func (s *service) wait(now time.Time) {
 
 // answer notes a word from the leader.
 func (s *service) answer(now time.Time) {
-	s.lapsed = s.lapsed || !s.waitingSince.IsZero() && now.Sub(s.waitingSince) > lapseAfter
+	s.lapsed = s.lapsed || !s.waitingSince.IsZero() && now.Sub(s.waitingSince) > lapseAfter && now.After(s.traffic.until)
 	s.waitingSince = time.Time{}
 }
 
@@ -60,7 +63,7 @@ func (s *service) settle(now time.Time) {
 	if !s.fruitlessSince.IsZero() {
 		took := now.Sub(s.fruitlessSince)
 		again := s.tooLate && took > relapseWithin
-		s.tooLate = again || took > tooLateAfter
+		s.tooLate = (again || took > tooLateAfter) && now.After(s.traffic.until)
 		s.ownFault = s.tooLate && now.Sub(s.newLeaderAt) > lapseAfter
 	}
 	s.fruitlessSince, s.settledAt = time.Time{}, now
@@ -97,7 +100,10 @@ func (c *Caller) Way(id group.ID) Way {
 			way.Fruitless = c.now.Sub(g.fruitlessSince)
 		}
 		way.Relapsed = g.tooLate && way.Fruitless > caughtUpWithin/2 || g.ownFault && c.now.Sub(g.settledAt) < idleAfter
-		if g.lapsed || way.Unanswered > lapseAfter {
+		silent := c.now.Sub(g.stream.heardAt) > lapseAfter && max(way.Unanswered, c.now.Sub(g.servedAt)) > lapseAfter
+		if way.Flows = silent && c.flows(g); way.Flows {
+			g.lapsed = false
+		} else if g.lapsed || way.Unanswered > lapseAfter {
 			way.Unsaved = g.unsaved(c.now)
 			g.lapsed = way.Unsaved > caughtUpWithin
 		}

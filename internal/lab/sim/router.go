@@ -138,6 +138,9 @@ func (r *router) Connected(to string) bool {
 	return other == r.site || other != nil && other.up && r.dialled[to] == other.router
 }
 
+// Moved implements stream.Network. A simulated message arrives all at once.
+func (*router) Moved(string) int64 { return 0 }
+
 // Hub implements stream.Surroundings.
 func (r *router) Hub(id group.ID) string {
 	neighbours := r.Neighbours()

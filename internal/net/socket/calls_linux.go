@@ -68,3 +68,15 @@ func call(trap, fd uintptr, buffer []byte, flags uintptr, address unsafe.Pointer
 func setUserTimeout(fd uintptr, timeout time.Duration) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }
+
+func readProgress(fd uintptr) Progress {
+	info, size := unix.TCPInfo{}, uint32(unix.SizeofTCPInfo)
+	if _, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0); errno != 0 {
+		return Progress{}
+	}
+	return Progress{
+		Acknowledged: int64(info.Bytes_acked), Received: int64(info.Bytes_received),
+		Waits: info.Unacked > 0 || info.Notsent_bytes > 0, HasGap: info.Sacked > 0,
+	}
+}

@@ -34,3 +34,5 @@ func sendTo(fd uintptr, packet []byte, target netip.AddrPort, ipv4 bool) error {
 
 // setUserTimeout leaves unacknowledged data to the system's own limit.
 func setUserTimeout(uintptr, time.Duration) {}
+
+func readProgress(uintptr) Progress { return Progress{} }

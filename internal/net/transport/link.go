@@ -7,6 +7,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"example.com/kestrel/internal/net/socket"
 )
 
 // After a dial, the next one waits for a pause that doubles from the least to the most until a
@@ -33,6 +35,8 @@ type link struct {
 	streams []*stream
 	current *stream
 	keepers int
+	// moved is what the streams had carried when they were last asked.
+	moved int64
 	// padding is how many bytes are still to be sent of a Warm of warming bytes.
 	padding, warming                     int
 	pause                                time.Duration
@@ -65,6 +69,16 @@ func (l *link) warm(bytes int) {
 	}
 	l.padding, l.warming = bytes, bytes
 	l.advance()
+}
+
+func (l *link) countMoved() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.streams {
+		seen := socket.ReadProgress(s.socket.TCPConn)
+		l.moved, s.counted = l.moved+seen.MovedSince(s.counted), seen
+	}
+	return l.moved
 }
 
 // advance sets the writer or the dialler to work, if there is any. The caller holds the lock.

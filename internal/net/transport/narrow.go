@@ -6,6 +6,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"example.com/kestrel/internal/net/socket"
 )
 
 const (
@@ -21,13 +23,6 @@ const (
 	// The payload of a small packet is halved at each sign, down to less than a handshake needs.
 	widestNarrow, narrowest = 1024, 512
 )
-
-// progress is the kernel's account of a connection.
-type progress struct {
-	// So many bytes have arrived whole. With hasGap, so has something beyond what must come next.
-	acknowledged int64
-	hasGap       bool
-}
 
 // narrowing notices a path that drops large packets without a word, and goes round the fault by
 // sending small ones. Such a path passes handshakes and probes, so nothing else would call it cut.
@@ -97,11 +92,11 @@ func (w *gapWatch) check(conn *net.TCPConn) error {
 		return nil
 	}
 	w.lookedAt = now
-	switch seen := readProgress(conn); {
-	case !seen.hasGap:
+	switch seen := socket.ReadProgress(conn); {
+	case !seen.HasGap:
 		w.since = time.Time{}
-	case w.since.IsZero() || seen.acknowledged != w.after:
-		w.since, w.after = now, seen.acknowledged
+	case w.since.IsZero() || seen.Acknowledged != w.after:
+		w.since, w.after = now, seen.Acknowledged
 	case now.Sub(w.since) > gapLife:
 		return syscall.ETIMEDOUT
 	}

@@ -65,6 +65,8 @@ type Network interface {
 	Keep(owner string, lane Lane, sites []string)
 	// Connected reports whether a message on LaneRequest would leave for the site without a handshake.
 	Connected(to string) bool
+	// Moved grows by the bytes that cross between this site and another on LaneRequest, as the kernel counts them.
+	Moved(with string) int64
 	// Warm sends about so many bytes of padding, behind any real traffic, so that the
 	// connection's congestion window is open before a burst. The window stays open, so it costs
 	// nothing to ask again: a connection is padded once for each larger amount.

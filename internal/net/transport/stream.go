@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/kestrel/internal/net/pki"
+	"example.com/kestrel/internal/net/socket"
 )
 
 const (
@@ -51,7 +52,8 @@ type stream struct {
 	retired   bool
 	idle      int
 	// warmed is the largest Warm that the connection has carried.
-	warmed int
+	warmed  int
+	counted socket.Progress
 }
 
 func (s *stream) dialled() bool { return !s.dialledAt.IsZero() }

@@ -228,6 +228,14 @@ func (t *Transport) Connected(to string) bool {
 	return l.current != nil
 }
 
+// Moved implements Network.
+func (t *Transport) Moved(with string) int64 {
+	if known, found := t.peers.Load(with); found {
+		return known.(*peer).links[LaneRequest].countMoved()
+	}
+	return 0
+}
+
 // Warm implements Network.
 func (t *Transport) Warm(to string, lane Lane, bytes int) {
 	if p := t.findPeer(to); p != nil && lane != LaneDatagram {

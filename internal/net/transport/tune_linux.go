@@ -3,7 +3,6 @@ package transport
 import (
 	"net"
 	"sync"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -94,16 +93,4 @@ func restartBBR(conn *net.TCPConn) (done bool) {
 		}
 	})
 	return done
-}
-
-func readProgress(conn *net.TCPConn) (p progress) {
-	control(conn, func(fd int) {
-		// An ordinary call would wake the runtime's monitor thread.
-		info, size := unix.TCPInfo{}, uint32(unix.SizeofTCPInfo)
-		if _, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO,
-			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0); errno == 0 {
-			p = progress{acknowledged: int64(info.Bytes_acked), hasGap: info.Sacked > 0}
-		}
-	})
-	return p
 }

@@ -14,5 +14,3 @@ func tuneStream(int) {}
 func setUnsentLimit(*net.TCPConn, int) {}
 
 func restartBBR(*net.TCPConn) (done bool) { return true }
-
-func readProgress(*net.TCPConn) progress { return progress{} }

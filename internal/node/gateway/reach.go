@@ -27,6 +27,8 @@ const (
 	doubtfulAfter  = 1800 * time.Millisecond
 	// Operations that fail come again as new ones, so a doubt about them lasts until those have had their time.
 	doubtLasts = doubtfulAfter + 2*worriedPeriod
+	// A way whose bytes keep moving has until flowingUntil, which leaves a failover its time.
+	flowingUntil = 8 * time.Second
 	// A group that has answered within starvedWithin that it is short of processor time is slow, and not cut off.
 	starvedWithin = 6 * time.Second
 	// Past hopelessAfter, asking once in each upkeep will do.
@@ -73,6 +75,9 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 			}
 			// Over a way that loses most packets some probe gets through, and no write does.
 			blocked, since := max(silence, way.Unanswered, way.Fruitless), r.cutAt[way.Group]
+			if way.Flows && blocked < flowingUntil {
+				blocked = min(blocked, cutAfter)
+			}
 			behind := max(blocked, way.Unsaved)
 			if max(way.Unanswered, way.Unsaved) > doubtfulAfter {
 				r.doubtedAt[way.Group] = now

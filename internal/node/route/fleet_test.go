@@ -2,6 +2,7 @@ package route_test
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,6 +50,8 @@ type fleet struct {
 	hub *transporttest.Hub
 	// networks has each site's end of the hub.
 	networks map[string]transport.Network
+	// moved is the bytes that have crossed any connection.
+	moved atomic.Int64
 
 	mu       sync.Mutex
 	leader   string
@@ -75,6 +78,13 @@ type fleet struct {
 	delay time.Duration
 	late  []func()
 }
+
+type meteredNetwork struct {
+	transport.Network
+	moved *atomic.Int64
+}
+
+func (n meteredNetwork) Moved(string) int64 { return n.moved.Load() }
 
 // coldNetwork is connected only to the sites that it has heard from.
 type coldNetwork struct {
@@ -104,7 +114,7 @@ func withFleetOf(t *testing.T, regionSites int, cold bool, test func(*fleet)) {
 		defer f.hub.Close()
 		layout := topologytest.Reference(3, regionSites)
 		for site := range layout.Sites() {
-			network, table := f.hub.Join(site.Name), route.NewTable()
+			network, table := transport.Network(meteredNetwork{f.hub.Join(site.Name), &f.moved}), route.NewTable()
 			if cold {
 				network = coldNetwork{network, &sync.Map{}}
 			}

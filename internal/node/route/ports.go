@@ -39,6 +39,8 @@ func (p ports) ToProxy(site string, bulk bool, proxied []byte) bool {
 
 func (p ports) Connected(site string) bool { return p.config.Network.Connected(site) }
 
+func (p ports) Moved(site string) int64 { return p.config.Network.Moved(site) }
+
 func (p ports) RegionOf(site string) string { return p.config.Topology().RegionOf(site) }
 
 func (p ports) RoundTrip(site string) time.Duration {

@@ -33,6 +33,9 @@ const (
 // MostHold is how much sooner than its TTL a session's records may start on their way to its heirs.
 const MostHold = 300 * time.Millisecond
 
+// NarrowestLink is the fewest bytes a second at which a connection that is silent behind a large message counts as working.
+const NarrowestLink = 64 << 10
+
 // LargeAnswerBytes is the size from which an answer in JSON must be read within a minute.
 const LargeAnswerBytes = 64 << 10
 

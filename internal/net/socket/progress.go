@@ -1,0 +1,29 @@
+package socket
+
+import "syscall"
+
+// Progress is the kernel's account of a TCP connection. Only Linux gives one.
+type Progress struct {
+	// So many bytes have arrived whole at the peer, and here.
+	Acknowledged, Received int64
+	// Waits says that some have yet to arrive at the peer, and HasGap that something beyond them has.
+	Waits, HasGap bool
+}
+
+// ReadProgress returns zeros for a connection that is closed, or of another kind.
+func ReadProgress(conn syscall.Conn) (p Progress) {
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { p = readProgress(fd) })
+	}
+	return p
+}
+
+// MovedSince counts the bytes that have crossed since an earlier account. What comes in counts for
+// nothing while what should go out stands still.
+func (p Progress) MovedSince(before Progress) int64 {
+	sent := p.Acknowledged - before.Acknowledged
+	if sent == 0 && p.Waits && before.Waits {
+		return 0
+	}
+	return max(sent+p.Received-before.Received, 0)
+}

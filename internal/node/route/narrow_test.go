@@ -1,0 +1,72 @@
+package route_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/net/transport/transporttest"
+)
+
+// jam holds back what the node sends straight to the leader, as a large message on a narrow link does.
+type jam struct {
+	mu   sync.Mutex
+	held []transporttest.Message
+}
+
+func (j *jam) holds(m transporttest.Message) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if m.From != self || m.To != oldLeader {
+		return false
+	}
+	j.held = append(j.held, m)
+	return true
+}
+
+// moveFor has so many bytes a second cross the node's connections for a time.
+func (f *fleet) moveFor(duration time.Duration, rate int64) {
+	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		f.moved.Add(rate / 10)
+	}
+}
+
+func TestAFrameWhoseBytesMoveIsNeitherSentAgainNorHeldAgainstItsWay(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		require.NoError(t, f.write(1).err)
+		j := &jam{}
+		f.hub.Drop(j.holds)
+		done := f.startLarge()
+		f.moveFor(7*time.Second, 100<<10)
+		require.True(t, f.Ways([]group.ID{cell})[0].Flows)
+		f.change(func() { require.Len(t, f.seen, 1, "it went another way too") })
+
+		f.hub.Drop(nil)
+		for _, m := range j.held {
+			f.networks[self].Send(m.To, m.Lane, m.Kind, m.Payload)
+		}
+		require.NoError(t, (<-done).err)
+		way := f.Ways([]group.ID{cell})[0]
+		require.False(t, way.Relapsed)
+		require.Zero(t, way.Unsaved)
+	})
+}
+
+func TestAWayWhoseBytesTrickleOrStopIsLeft(t *testing.T) {
+	for name, c := range map[string]struct{ rate, then int64 }{"they trickle": {20 << 10, 20 << 10}, "they stop": {100 << 20, 0}} {
+		t.Run(name, func(t *testing.T) {
+			withFleet(t, func(f *fleet) {
+				require.NoError(t, f.write(1).err)
+				f.hub.Drop((&jam{}).holds)
+				done := f.startLarge()
+				f.moveFor(2*time.Second, c.rate)
+				f.moveFor(2*time.Second, c.then)
+				require.Len(t, done, 1)
+				require.NoError(t, (<-done).err)
+			})
+		})
+	}
+}
