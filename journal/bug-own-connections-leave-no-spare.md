@@ -19,6 +19,6 @@ Its sessions are guests of one neighbour while they move to the other, and so ne
 
 **Cost:** a node of 256 MB takes about 255 clients with sessions, where it took 480. Sessions can displace agents, which flags the site's searches.
 
-**Left:** a frozen controller's connections stay held until its session is forgotten, after 30 s. Python's connections for writes are not held. Without certificates, surplus agents compete for the places in which controllers stand.
+**Left:** a frozen controller's connections stay held until its session is forgotten, after 30 s. Without certificates, surplus agents compete for the places in which controllers stand.
 
 **Tests:** those of `internal/net/socket/hold_test.go`, and the three cases.

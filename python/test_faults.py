@@ -34,6 +34,7 @@ class Proxy:
     flows: list[Flow] = field(default_factory=list)
     # A connection dies of a larger piece of a request, as on a path that drops large packets.
     largest: int = 1 << 16
+    largest_answer: int = 1 << 16
 
     def __post_init__(self) -> None:
         self._listener = socket.create_server(("127.0.0.1", 0))
@@ -65,7 +66,7 @@ class Proxy:
             while (data := source.recv(1 << 16)) and not flow.dead:
                 if data.startswith(b"POST "):
                     flow.last_request = data.split()[1].rpartition(b"/")[2]
-                if source is flow.sockets[0] and len(data) > self.largest:
+                if len(data) > (self.largest if source is flow.sockets[0] else self.largest_answer):
                     flow.dead = True
                     return
                 while flow.last_request in held:
@@ -102,6 +103,27 @@ class FaultTest(ClusterCase):
         self.eventually(waiting.done)
         self.assertFalse(lease.held)
         self.assertGreater(waiting.result().fence, lease.fence)
+
+    def test_an_heir_whose_grant_does_not_arrive_is_replaced(self) -> None:
+        lease = self.session("owner").acquire(self.key)
+        lease.put(bytes(4096))
+        self.proxy.largest_answer = 2000
+        self.threads.submit(self.session("deaf", self.proxy.client).acquire, self.key, wait=True)
+        self.eventually(lambda: self.client.get(self.key).queue)
+        waiting = self.threads.submit(self.session("waiter").acquire, self.key, wait=True)
+        self.eventually(lambda: len(self.client.get(self.key).queue) == 2)
+        lease.release()
+        self.assertEqual(waiting.result(60).value, bytes(4096))
+
+    def test_a_write_whose_connection_is_closed_applies_once(self) -> None:
+        lease = self.session("owner", self.proxy.client).acquire(self.key)
+        self.proxy.held_answers.add(b"Batch")
+        writing = self.threads.submit(lease.put, b"once", if_version=0)
+        self.eventually(lambda: self.client.get(self.key).version == 1)
+        self.proxy.carries(b"Batch")[0].sockets[0].shutdown(socket.SHUT_RDWR)
+        self.proxy.held_answers.clear()
+        self.assertEqual(writing.result(30), 1)
+        self.assertEqual(self.client.get(self.key).version, 1)
 
     def test_a_write_that_is_only_slow_is_no_stall(self) -> None:
         session = self.session("owner", self.proxy.client)

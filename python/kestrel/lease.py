@@ -1,5 +1,6 @@
 """A session's ownership of one record."""
 
+import secrets
 import threading
 import time
 from base64 import b64encode
@@ -7,11 +8,14 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import TYPE_CHECKING
 
-from .errors import Error, Fenced, Unknown
-from .transport import Message
+from .errors import Error, Fenced, NotFound, Unknown, VersionMismatch
+from .transport import Message, cut_short
 
 if TYPE_CHECKING:
     from .session import Session
+
+_WRITE_ATTEMPTS = 5
+_REWRITE_SECONDS = 0.1
 
 
 @dataclass
@@ -86,11 +90,31 @@ class Lease:
                 "sequence": self._sequence,
             }
             try:
-                return int(self._session._call("Batch", mutations=[mutation])["versions"][0])
+                return int(self._write(mutation)["versions"][0])
             except Fenced:
                 with self._session._changed:
                     self._session._drop(self)
                 raise
+
+    def _write(self, mutation: Message) -> Message:
+        """Send a write again if its connection is closed. Only the cell's own word can then refuse it."""
+        send = partial(
+            self._session._call, "Batch", mutations=[mutation], request_id=secrets.randbits(63) | 1
+        )
+        attempt = 0
+        while True:
+            attempt += 1
+            try:
+                return send(retry=attempt > 1)
+            except (Fenced, NotFound, VersionMismatch):
+                raise
+            except Error as error:
+                if cut_short(error) and attempt < _WRITE_ATTEMPTS:
+                    time.sleep(_REWRITE_SECONDS * (attempt - 1))
+                elif attempt > 1:
+                    raise Unknown(f"an attempt may have applied; then {error}") from error
+                else:
+                    raise
 
     def release(self) -> None:
         """Give the record up. With mates, all pass to their pool. After Unknown the session keeps trying."""

@@ -57,6 +57,7 @@ class Session:
         # Where each moving home's leases wait for its next cell. No cell knows of it, so nothing extends it.
         self._moving: dict[str, Attachment] = {}
         self._sequence = 0
+        self._stall = Stall(self._transport, self._token)
         opened = self._call("OpenSession", **self._description)
         self._description |= {"site": opened["site"], "ttl_ms": opened["ttl_ms"]}
         self._ttl: float = opened["ttl_ms"] / 1000
@@ -297,7 +298,6 @@ class Session:
 
     def _renew(self) -> None:
         sent: dict[int, float] = {}
-        stall = Stall(self._transport, self._token)
         while not self._closed.is_set():
             with suppress(Error), closing(self._transport.connect(self._ttl / 2)) as connection:
                 while not self._closed.is_set():
@@ -305,13 +305,13 @@ class Session:
                     sent[sequence] = time.monotonic()
                     sent.pop(sequence - _REMEMBERED_RENEWALS, None)
                     request = {"session": self._token, "sequence": sequence}
-                    if stall.check():
+                    if self._stall.check():
                         request["stalled"] = True
                     answer = call_on(connection, "Ownership/Renew", request)
                     self._confirm(answer["confirmations"], sent)
                     age = time.monotonic() - sent[sequence]
                     self._closed.wait(self._pause(age, answer.get("next_renewal_us", 0) / 1e6))
-            stall.stumble()
+            self._stall.stumble()
             self._closed.wait(self._renewal_period)
 
     def _pause(self, age: float, wished: float) -> float:
@@ -337,18 +337,24 @@ class Session:
     def _read_events(self) -> None:
         broken = False
         while not self._closed.is_set():
-            with suppress(Error), closing(self._transport.connect(SILENCE_SECONDS)) as connection:
-                with self._changed:
-                    if self._closed.is_set():
-                        return
-                    self._stream = connection
-                if broken:
-                    self._reopen(connection)
-                request = {"session": self._token, "brief_repeats": True}
-                for page in stream_on(connection, "Ownership/Events", request):
-                    self._apply(page)
+            try:
+                self._follow_events(broken)
+            except Error as error:
+                self._stall.miss_events(error)
             broken = True
             self._closed.wait(RETRY_SECONDS / 2)
+
+    def _follow_events(self, reopen: bool) -> None:
+        with closing(self._transport.connect(SILENCE_SECONDS)) as connection:
+            with self._changed:
+                if self._closed.is_set():
+                    return
+                self._stream = connection
+            if reopen:
+                self._reopen(connection)
+            request = {"session": self._token, "brief_repeats": True}
+            for page in stream_on(connection, "Ownership/Events", request, self._stall.hear_events):
+                self._apply(page)
 
     def _apply(self, page: Message) -> None:
         with self._changed:

@@ -1,7 +1,7 @@
-"""Whether a session's writes fail to reach its node although its renewals do.
+"""Whether a session's writes or events fail to cross to or from its node although its renewals do.
 
-That happens on a path that drops large packets. An owner that can get no write through counts as cut off,
-so its renewals say so. A cell that is only slow is no stall: the node answers a probe by itself.
+That happens on a path that drops large packets. Such an owner counts as cut off, so its renewals
+say so. A cell that is only slow is no stall: the node answers a probe by itself.
 """
 
 import threading
@@ -9,7 +9,7 @@ import time
 from contextlib import closing
 
 from .errors import Error
-from .transport import Transport, call_on, unanswered
+from .transport import SILENCE_SECONDS, Transport, call_on, unanswered
 
 # After so long without an answer to a write, a probe asks whether writes even arrive.
 _PROBE_AFTER_SECONDS = 1.0
@@ -27,20 +27,29 @@ class Stall:
         self._stumbled = self._probed = 0.0
         # When the last probe began, if it showed a stall.
         self._shown: float | None = None
+        self._deaf = False
 
     def stumble(self) -> None:
         """Note a failed renewal. A node that answers those no better than the writes is only slow."""
         self._stumbled = time.monotonic()
 
+    def miss_events(self, error: Error) -> None:
+        """Note why the stream of events has ended. Its heartbeats wait behind a grant that cannot cross."""
+        if isinstance(error.__cause__, TimeoutError) and self._stumbled < time.monotonic() - SILENCE_SECONDS:
+            self._deaf = True
+
+    def hear_events(self) -> None:
+        self._deaf = False
+
     def check(self) -> bool:
         """Return whether the session is stalled, and start a probe if one is due."""
         if not (waiting := self._transport.writes.waiting()):
-            return False
+            return self._deaf
         due = time.monotonic() - max(waiting.since, self._probed) >= _PROBE_AFTER_SECONDS
         if due and not (self._probe and self._probe.is_alive()):
             self._probe = threading.Thread(target=self._ask, args=(waiting.size,), daemon=True)
             self._probe.start()
-        return (shown := self._shown) is not None and shown >= waiting.since
+        return self._deaf or (shown := self._shown) is not None and shown >= waiting.since
 
     def _ask(self, size: int) -> None:
         began = self._probed = time.monotonic()

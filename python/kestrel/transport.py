@@ -8,7 +8,7 @@ import ssl
 import time
 import weakref
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, nullcontext, suppress
 from typing import Any
 from urllib.parse import urlsplit
@@ -112,6 +112,11 @@ def unanswered(error: Error) -> bool:
     return isinstance(error.__cause__, OSError | http.client.HTTPException)
 
 
+def cut_short(error: Error) -> bool:
+    """Return whether a call's connection was closed under it, as a node does that needs the room."""
+    return isinstance(error, Unknown) and isinstance(error.__cause__, ConnectionError | ssl.SSLEOFError)
+
+
 def _hung_up(connection: http.client.HTTPConnection) -> bool:
     with selectors.DefaultSelector() as selector:
         selector.register(connection.sock, selectors.EVENT_READ)
@@ -135,14 +140,24 @@ def _answer(connection: http.client.HTTPConnection, method: str, body: str) -> M
     return responses[0]
 
 
-def stream_on(connection: http.client.HTTPConnection, method: str, request: Message) -> Iterator[Message]:
-    for line in _lines(connection, method, json.dumps(request)):
+def stream_on(
+    connection: http.client.HTTPConnection,
+    method: str,
+    request: Message,
+    on_heartbeat: Callable[[], None] = lambda: None,
+) -> Iterator[Message]:
+    for line in _lines(connection, method, json.dumps(request), on_heartbeat):
         if "error" in line:
             raise from_status(line["error"])
         yield line["result"]
 
 
-def _lines(connection: http.client.HTTPConnection, method: str, body: str) -> Iterator[Message]:
+def _lines(
+    connection: http.client.HTTPConnection,
+    method: str,
+    body: str,
+    on_heartbeat: Callable[[], None] = lambda: None,
+) -> Iterator[Message]:
     if len(body) > _MAX_BODY_BYTES:
         raise Invalid(f"the request is over the limit of {_MAX_BODY_BYTES} bytes")
     headers = {"Content-Type": "application/json"}
@@ -161,5 +176,7 @@ def _lines(connection: http.client.HTTPConnection, method: str, body: str) -> It
                     connection.check_node()
                 if line.strip():
                     yield json.loads(line)
+                else:
+                    on_heartbeat()
     except (OSError, http.client.HTTPException, ValueError) as error:
         raise Unknown(f"{method}: {error!r}") from error
