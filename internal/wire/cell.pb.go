@@ -126,6 +126,7 @@ const (
 	// Old cell: stop serving. The epoch must be the home's plus one.
 	MoveStep_FREEZE MoveStep_Step = 1
 	// New cell: take one page of the export. Pages go in order, and the last one starts serving.
+	// After that only a page's `silent` counts.
 	MoveStep_INSTALL MoveStep_Step = 2
 	// New cell: never serve this epoch. The code is HELD if it is too late: the move happened.
 	MoveStep_REFUSE MoveStep_Step = 3

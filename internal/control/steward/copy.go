@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/node/route"
@@ -34,8 +36,8 @@ type copier struct {
 }
 
 // copyHome returns nil once the target serves the home under the move's epoch.
-func (s *Steward) copyHome(ctx context.Context, cell group.ID, home *wire.HomeState) error {
-	c := &copier{Steward: s, cell: cell, home: home, progressAt: time.Now(), frozenAt: time.Now()}
+func (s *Steward) copyHome(ctx context.Context, cell group.ID, home *wire.HomeState, frozenAt time.Time) error {
+	c := &copier{Steward: s, cell: cell, home: home, progressAt: time.Now(), frozenAt: frozenAt}
 	for !c.served {
 		// A target that is busy with earlier pages refuses later ones for a while.
 		if err := c.sendPages(ctx); err != nil {
@@ -45,6 +47,22 @@ func (s *Steward) copyHome(ctx context.Context, cell group.ID, home *wire.HomeSt
 		}
 	}
 	return nil
+}
+
+// reportSilence repeats the end of a home's last page, which may have been long on its way, so that its
+// target does not give a whole TTL to an owner that has died meanwhile. If it fails, the target does.
+func (s *Steward) reportSilence(ctx context.Context, cell group.ID, home *wire.HomeState, frozenAt time.Time) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	// No key comes after the one that is as long as can be, and all of the highest character.
+	last := home.Name + "/" + strings.Repeat(string(utf8.MaxRune), limits.KeyBytes)
+	page, err := (&copier{Steward: s, cell: cell, home: home}).export(ctx, last)
+	if err == nil && len(page.Silent) > 0 {
+		_, _ = s.moveStep(ctx, group.ID(home.Target), &wire.MoveStep{
+			Step: wire.MoveStep_INSTALL, Home: home.Name, Epoch: home.Epoch, FrozenMs: frozenMs(time.Since(frozenAt)),
+			Page: &wire.ExportPage{After: page.After, Silent: page.Silent},
+		})
+	}
 }
 
 // sentPage is a page on its way. Its result and error are set when done is closed.

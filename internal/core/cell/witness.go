@@ -75,7 +75,7 @@ func (c *Cell) brief() {
 		w.voter.Copy(func(visit func(lease.Session) bool) {
 			c.state.Sessions(func(session lease.Session) bool {
 				if replaying {
-					session.Spent = 0
+					session.SpentSince = session.AdoptedAt
 				}
 				return visit(session)
 			})

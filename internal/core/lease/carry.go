@@ -92,24 +92,28 @@ func (s *State) silentOwners(h *home) (silent []*wire.SessionRound) {
 	return silent
 }
 
-// spending is called with the function that serves a frozen home, and keeps that from giving its silent owners a new TTL.
-func (s *State) spending(silent []*wire.SessionRound, frozenMs uint32, serve func()) {
-	since := make([]uint64, len(silent))
-	for i, owner := range silent {
-		if c := s.sessions[SessionID(owner.Session)]; c != nil {
-			since[i] = max(c.Attachment, c.adoptedAt)
-		}
+// adopt starts a session's timer again for a home that arrives, which may be what has attached it.
+func (s *State) adopt(c *session, h *home, attached bool) {
+	if c.adopted == h && c.adoptedAt == s.index {
+		return
 	}
-	serve()
-	for i, owner := range silent {
-		if c := s.sessions[SessionID(owner.Session)]; c != nil && since[i] < c.adoptedAt {
-			c.spent, c.spentSince = time.Duration(min(owner.SilentMs, frozenMs))*time.Millisecond, since[i]
+	if c.spentSince = max(c.Attachment, c.adoptedAt); attached {
+		c.spentSince = 0
+	}
+	c.adopted, c.adoptedAt, c.spent = h, s.index, 0
+}
+
+// spend keeps the arrival of a home from giving its silent owners a new TTL.
+func (s *State) spend(h *home, silent []*wire.SessionRound, frozenMs uint32) {
+	for _, owner := range silent {
+		if c := s.sessions[SessionID(owner.Session)]; c != nil && c.adopted == h && c.adoptedAt == h.Horizon {
+			c.spent, s.unsaved.copiedIn = max(c.spent, time.Duration(min(owner.SilentMs, frozenMs))*time.Millisecond), 0
 		}
 	}
 }
 
 // welcome attaches a session that comes with a home, and gives it time to find the way.
-func (s *State) welcome(moved *wire.MovedSession) {
+func (s *State) welcome(h *home, moved *wire.MovedSession) {
 	id := SessionID(moved.Session)
 	if checkController(id, moved.Controller) != nil || slices.Contains(s.endedNow, id) {
 		return
@@ -117,7 +121,8 @@ func (s *State) welcome(moved *wire.MovedSession) {
 	c := s.sessions[id]
 	if c == nil {
 		c = s.admit(id, moved.Controller, moved.Identity)
-		c.adoptedAt, c.arrivedAt = s.index, s.index
+		s.adopt(c, h, true)
+		c.arrivedAt = s.index
 	}
 	if moved.Draining && !c.DrainHeard {
 		c.Draining, c.OffDuty, c.Successor, c.Chosen = true, false, moved.Successor, moved.Chosen

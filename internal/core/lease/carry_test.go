@@ -154,6 +154,14 @@ func TestAMoveCarriesTheSilenceOfOwners(t *testing.T) {
 	})
 	require.Equal(t, []time.Duration{0, 3 * time.Second, 5 * time.Second, 5 * time.Second}, spent)
 	require.Equal(t, []uint64{0, known.Attachment}, []uint64{next.sessions[3].spentSince, next.sessions[4].spentSince})
+
+	t.Log("the page was long on its way, and its end is repeated")
+	next.TakeSessionsChanged()
+	again := moveStep(wire.MoveStep_INSTALL, 1, &wire.ExportPage{After: "h/z", Silent: answer.Page.Silent})
+	again.GetMove().FrozenMs = 8000
+	next.ok(again)
+	require.True(t, next.TakeSessionsChanged())
+	require.Equal(t, []time.Duration{6 * time.Second, 8 * time.Second}, []time.Duration{next.sessions[3].spent, next.sessions[4].spent})
 }
 
 func TestAnOwnerThatExpiresInAMoveThatIsCalledOffGetsNoNewTTL(t *testing.T) {

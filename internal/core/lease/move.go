@@ -46,7 +46,9 @@ func (s *State) move(step *wire.MoveStep) *wire.Result {
 		}
 	case wire.MoveStep_THAW:
 		if frozen {
-			s.spending(s.silentOwners(h), step.FrozenMs, func() { s.serve(h) })
+			silent := s.silentOwners(h)
+			s.serve(h)
+			s.spend(h, silent, step.FrozenMs)
 		}
 	default:
 		return failure(wire.Code_INVALID, "unknown step")
@@ -103,7 +105,7 @@ func (s *State) freeze(h *home, step *wire.MoveStep) {
 // in this home and holds records of another, which a new timer would keep from their heirs.
 func (s *State) serve(h *home) {
 	thawing := h.Phase == wire.HomeState_FROZEN
-	adopt := func(parked *wire.Claim, owns bool) claim {
+	revive := func(parked *wire.Claim, owns bool) claim {
 		if parked == nil || checkController(SessionID(parked.Session), parked.Controller) != nil {
 			return claim{}
 		}
@@ -111,9 +113,11 @@ func (s *State) serve(h *home) {
 		stayed := c != nil && (thawing || !owns && c.held > 0 && s.current())
 		if c == nil {
 			c = s.admit(SessionID(parked.Session), parked.Controller, parked.Identity)
+			s.adopt(c, h, true)
 		}
-		if c.spent = 0; !stayed {
-			c.Round, c.adoptedAt = s.index, s.index
+		if !stayed {
+			s.adopt(c, h, false)
+			c.Round = s.index
 			// A session that holds or awaits a lease here has no need to find the way.
 			if c.records.Len()+len(c.waits) == 0 {
 				c.arrivedAt = s.index
@@ -130,9 +134,9 @@ func (s *State) serve(h *home) {
 	for _, r := range records {
 		s.reindex(r, func() {
 			parked := r.parked
-			r.parked, r.owner = nil, adopt(parked.owner, true)
+			r.parked, r.owner = nil, revive(parked.owner, true)
 			for _, waiter := range parked.queue {
-				if adopted := adopt(waiter, false); adopted.session != nil {
+				if adopted := revive(waiter, false); adopted.session != nil {
 					r.queue = append(r.queue, savedWaiter(adopted, waiter))
 				}
 			}
@@ -204,6 +208,10 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 	switch {
 	case h == nil || step.Epoch > h.Epoch || step.Epoch == h.Epoch && h.Phase == wire.HomeState_INSTALLING && page.After > h.Installed:
 		return &wire.Result{Code: wire.Code_EARLY}
+	case step.Epoch == h.Epoch && h.serving():
+		// The last page may have been long on its way. A repeat says for how long.
+		s.spend(h, page.Silent, step.FrozenMs)
+		return &wire.Result{}
 	case page.Restore != h.Restoring || step.Epoch != h.Epoch || h.Phase != wire.HomeState_INSTALLING || page.After != h.Installed:
 		return &wire.Result{}
 	}
@@ -232,12 +240,11 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 		h.Revision, h.Source = page.Revision, page.Source
 	}
 	if page.Next == "" {
-		s.spending(page.Silent, step.FrozenMs, func() {
-			for _, moved := range page.Sessions {
-				s.welcome(moved)
-			}
-			s.serve(h)
-		})
+		for _, moved := range page.Sessions {
+			s.welcome(h, moved)
+		}
+		s.serve(h)
+		s.spend(h, page.Silent, step.FrozenMs)
 	}
 	return &wire.Result{}
 }

@@ -187,7 +187,7 @@ func (s *State) Load(table replica.Table, scan replica.Scanner) error {
 	s.index = s.saved.Index
 	// A snapshot may hide the arrival of a home, which would have restarted some timers.
 	for _, c := range s.attached {
-		c.adoptedAt = s.index
+		c.adoptedAt, c.spentSince = s.index, s.index
 	}
 	return err
 }

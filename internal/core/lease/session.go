@@ -38,7 +38,8 @@ type session struct {
 	// adoptedAt is the log index at which the session last gained leases from a moving home, and
 	// arrivedAt the last at which it did so while it held and awaited none here. Neither is saved.
 	adoptedAt, arrivedAt uint64
-	// spent and spentSince are as in Session, and are not saved either.
+	// spent and spentSince are as in Session, for the home that arrived at adoptedAt. They are not saved either.
+	adopted    *home
 	spent      time.Duration
 	spentSince uint64
 }
@@ -274,8 +275,8 @@ type Session struct {
 	Held, Room                                               int
 	// Idle says that it holds and awaits nothing.
 	Idle bool
-	// Spent is how much of its TTL had passed in silence when its last home arrived, whose leases nobody
-	// has extended for that long. SpentSince is the Attachment or AdoptedAt before that, or zero.
+	// Spent is for how long it has been silent, and nobody has extended the leases that arrived at AdoptedAt.
+	// It may rise later. SpentSince is the Attachment or AdoptedAt before that arrival, or zero.
 	Spent      time.Duration
 	SpentSince uint64
 }

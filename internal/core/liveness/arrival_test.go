@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/wire"
 )
 
 func TestAnOwnerThatArrivesSilentGetsOnlyTheRestOfItsTTL(t *testing.T) {
@@ -48,5 +49,31 @@ func TestAKnownOwnerThatArrivesSilentKeepsOnlyWhatItWasOwed(t *testing.T) {
 			require.Equal(t, waited+test.left, v.timers[1].deadline, name)
 			require.Equal(t, waited+test.left, v.timers[1].believesUntil, name)
 		}
+	}
+}
+
+func TestSilenceThatIsReportedAfterAnArrivalCountsUnlessTheTimerHasStartedAgain(t *testing.T) {
+	const ttl, waited = 10 * time.Second, time.Second
+	for name, test := range map[string]struct {
+		meanwhile func(*Voter)
+		left      time.Duration
+	}{
+		"nothing":    {func(*Voter) {}, grace - waited},
+		"new voters": {(*Voter).Restart, ttl},
+		"a renewal": {func(v *Voter) {
+			v.Hear("r0", &wire.Digest{Sessions: []uint64{1}, Sequences: []uint64{1}, Unproven: []bool{false}}, true, &wire.DigestAck{}, func(*wire.DigestAck) {})
+		}, ttl},
+	} {
+		v := NewVoter(0, time.Second, 0)
+		session := lease.Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, AdoptedAt: 5, ArrivedAt: 5, Held: 1}
+		v.Copy(func(visit func(lease.Session) bool) { visit(session) })
+		for now := time.Duration(0); now <= waited; now += 50 * time.Millisecond {
+			v.SetTime(now, true)
+		}
+		test.meanwhile(v)
+		session.Spent = ttl
+		v.Copy(func(visit func(lease.Session) bool) { visit(session) })
+		require.Equal(t, waited+test.left, v.timers[1].deadline, name)
+		require.Equal(t, waited+test.left, v.timers[1].believesUntil, name)
 	}
 }

@@ -54,6 +54,8 @@ type timer struct {
 	deadline, provenAt time.Duration
 	// believesUntil is the deadline in real time, and blips what the clock has missed in them since provenAt.
 	believesUntil, blips time.Duration
+	// adoption is set until anything but the last home's arrival has a say in them.
+	adoption *adoption
 	// region last named the session.
 	region *region
 	// unproven and slow say that its newest renewal was, and trusted that it was proven or excused.
@@ -151,7 +153,7 @@ func (v *Voter) Restart() {
 
 // allow gives a session at least its TTL from now, and as much more as the bound on a failover leaves room for.
 func (v *Voter) allow(t *timer, more time.Duration) {
-	more = max(min(more, limits.MaximumTTL-t.TTL), 0)
+	more, t.adoption = max(min(more, limits.MaximumTTL-t.TTL), 0), nil
 	t.deadline, t.believesUntil = max(t.deadline, v.clock+t.TTL+more), max(t.believesUntil, v.now+t.TTL+more)
 	if more > 0 {
 		t.prove(v.clock + more)
@@ -178,9 +180,9 @@ func (v *Voter) Copy(sessions func(visit func(lease.Session) bool)) {
 
 func (v *Voter) update(session lease.Session) *timer {
 	t := v.timers[session.ID]
-	owed := timer{deadline: longAgo, believesUntil: longAgo}
+	owed := ends{longAgo, longAgo}
 	if t != nil && t.Attachment == session.Attachment {
-		owed = *t
+		owed = ends{t.deadline, t.believesUntil}
 	} else {
 		t = &timer{deadline: longAgo, provenAt: v.clock + firstTrust, heardAt: v.now, distrustedAt: longAgo, lateAt: longAgo, shakyAt: v.now}
 		t.TTL, v.timers[session.ID] = session.TTL, t
@@ -200,10 +202,7 @@ func (v *Voter) update(session lease.Session) *timer {
 		t.heardAt = longAgo
 		v.allow(t, grace)
 	}
-	// If the timer has missed an earlier arrival or the attachment, that is owed its whole TTL.
-	if session.Spent > 0 && session.SpentSince == max(t.Attachment, t.AdoptedAt) {
-		v.deduct(t, session.Spent, &owed)
-	}
+	v.deduct(t, session, owed)
 	t.Session, t.dropped = session, false
 	return t
 }
