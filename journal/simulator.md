@@ -125,6 +125,9 @@ that learnt of it from a snapshot kept its old timer. A snapshot now restarts ev
   only a change that had been sent before the split. Such runs count as `MajoritiesLost`, and the batch fails at 1%.
   The limit was 2% of the 133 seeds, rounded down, so two such runs failed it. At the true rate (9 of 3,600 seeds, 14 of 3,000 in another build) chance alone did that after
   up to one change in eight. A batch with even one now grows to 800 seeds. That is likelier than before to catch any rate from 1% up, and takes six times as long in about one build of three.
+  Below 0.85% it is less likely, so a batch also fails if voters are changing for over 12.5% of the time. Twelve batches of 99 seeds gave 8.9 to 11.2%.
+- The check that a handoff survives a move took a forced revoke of any namesake for proof that the grant had arrived. It now looks for the notice in the session's own stream.
+  It also blamed the cell for a lease that a revoke had recalled earlier in the same entry (seed 8068).
 - "No voter has a majority" counted a disk that had been slow for a second as gone, and so called it a false failover
   when an owner that was cut off from two voters of three expired.
 - An owner that was cut off counted as healthy if no voter had a majority either. A pulse that arrives

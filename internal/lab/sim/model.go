@@ -68,6 +68,7 @@ type modelRecord struct {
 	holder, sequence uint64
 	// pushed says that the holder did not ask for the lease, and that it has not been recalled.
 	pushed bool
+	bundle string
 	// seized lists the fences of leases that were ended over their holders' heads.
 	seized []uint64
 	// expired has, by fence, when each lease expired that no caller has learnt to have ended.
@@ -233,6 +234,8 @@ func (m *model) takeEffect(l *ledger, op *operation, result *wire.Result) {
 	case *wire.Operation_Revoke:
 		if r := m.records[kind.Revoke.Key]; kind.Revoke.Force {
 			r.owned, r.seized = false, append(r.seized, r.fence)
+		} else if result.Owner != "" {
+			m.noteRecall(kind.Revoke.Key)
 		}
 	}
 }
@@ -315,7 +318,7 @@ func (m *model) observeRecord(l *ledger, key string, saved *wire.SavedRecord) {
 	if saved.Fence != r.fence || owned && (!r.owned || holder != r.holder) {
 		m.grant(key, saved.Fence, holder)
 	}
-	r.pushed = owned && saved.Owner.Acquire == 0 && !saved.Recalled
+	r.pushed, r.bundle = owned && saved.Owner.Acquire == 0 && !saved.Recalled, saved.Bundle
 	if r.owned = owned; saved.Version != r.version || string(saved.Value) != r.value {
 		m.w.fail(writesLast, "%s is %q at version %d, and should be %+v", key, saved.Value, saved.Version, r.fact)
 	}

@@ -96,6 +96,16 @@ func (m *model) noteRelease(op *wire.Operation) {
 	}
 }
 
+// noteRecall follows a revoke that recalls a record with its bundle, for the releases later in the same entry.
+func (m *model) noteRecall(key string) {
+	recalled := m.records[key]
+	for other, r := range m.records {
+		if r == recalled || r.bundle != "" && r.bundle == recalled.bundle && r.holder == recalled.holder && homeOf(other) == homeOf(key) {
+			r.pushed = false
+		}
+	}
+}
+
 // noteRevoke sees a grant arrive that a later operation of the same entry takes away. The session itself,
 // and no namesake, must have been told so in that entry, and of a later lease than the one that it released.
 func (m *model) noteRevoke(l *ledger, revoke *wire.Revoke, before map[uint64]lease.Session) {

@@ -30,6 +30,10 @@ const (
 	rateSeeds    = 800
 )
 
+// Those runs are too rare to show a small rise, but their cause is not. Voters are changing for about 10% of the
+// time, give or take 0.6 between batches.
+const maxExposedShare = 0.125
+
 func TestMain(m *testing.M) {
 	// A run keeps little and throws much away.
 	debug.SetGCPercent(1000)
@@ -88,6 +92,7 @@ func TestSeeds(t *testing.T) {
 	t.Logf("%d seeds: %+v", count, total)
 	if count >= 100 {
 		require.Less(t, float64(total.MajoritiesLost), maxLostShare*float64(count))
+		require.Less(t, total.Exposed.Seconds(), maxExposedShare*total.Simulated.Seconds(), "changes of voters have become longer or more frequent")
 		total.MajoritiesLost = 1
 		require.NotContains(t, fmt.Sprintf("%+v", total), ":0 ", "something that the runs should exercise never happened")
 	}
