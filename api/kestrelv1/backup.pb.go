@@ -581,7 +581,9 @@ type BeginRestoreRequest struct {
 	DryRun bool `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// With this call all the backup's homes have been listed, so a new cluster may open its other homes
 	// empty. It does not if the backup is partial, or of one cell.
-	Whole         bool `protobuf:"varint,6,opt,name=whole,proto3" json:"whole,omitempty"`
+	Whole bool `protobuf:"varint,6,opt,name=whole,proto3" json:"whole,omitempty"`
+	// Later requests bring more homes of this restore.
+	More          bool `protobuf:"varint,10,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,6 +656,13 @@ func (x *BeginRestoreRequest) GetDryRun() bool {
 func (x *BeginRestoreRequest) GetWhole() bool {
 	if x != nil {
 		return x.Whole
+	}
+	return false
+}
+
+func (x *BeginRestoreRequest) GetMore() bool {
+	if x != nil {
+		return x.More
 	}
 	return false
 }
@@ -1343,7 +1352,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\x04R\arecords\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x12\n" +
-	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xc9\x01\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xdd\x01\n" +
 	"\x13BeginRestoreRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x06R\x06source\x123\n" +
 	"\asummary\x18\x02 \x01(\v2\x19.kestrel.v1.BackupSummaryR\asummary\x12\x1e\n" +
@@ -1352,7 +1361,9 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12\x17\n" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x14\n" +
-	"\x05whole\x18\x06 \x01(\bR\x05whole\"\xde\x04\n" +
+	"\x05whole\x18\x06 \x01(\bR\x05whole\x12\x12\n" +
+	"\x04more\x18\n" +
+	" \x01(\bR\x04more\"\xde\x04\n" +
 	"\x06Intake\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\tR\awaiting\x12-\n" +
 	"\x05homes\x18\x02 \x03(\v2\x17.kestrel.v1.Intake.HomeR\x05homes\x12\x1d\n" +

@@ -70,7 +70,7 @@ func (c change) restore(ctx context.Context, path string, options *restoreOption
 		return c.inParts(ctx, summary, func(ctx context.Context, part *kestrelv1.BackupSummary, last bool) (*kestrelv1.Intake, error) {
 			return server.BeginRestore(ctx, &kestrelv1.BeginRestoreRequest{
 				Source: file.Source, Summary: part, Generation: options.generation, Region: options.region,
-				DryRun: options.dryRun, Whole: last && len(options.homes) == 0,
+				DryRun: options.dryRun, Whole: last && len(options.homes) == 0, More: !last,
 			})
 		})
 	}

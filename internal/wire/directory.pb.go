@@ -258,7 +258,7 @@ type Map struct {
 	Retired []*RetiredCell `protobuf:"bytes,22,rep,name=retired,proto3" json:"retired,omitempty"`
 	// In the root's map: drawn once, so that it tells apart clusters founded from the same files.
 	Incarnation uint64 `protobuf:"fixed64,30,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// In the root's map: the homes were founded closed, and no restore has begun yet.
+	// In the root's map: the homes were founded closed, and no restore has added all of its own yet.
 	AwaitsRestore bool `protobuf:"varint,31,opt,name=awaits_restore,json=awaitsRestore,proto3" json:"awaits_restore,omitempty"`
 	// In a region's map: the sites that an operator has ever told to leave.
 	RetiredSites []string `protobuf:"bytes,32,rep,name=retired_sites,json=retiredSites,proto3" json:"retired_sites,omitempty"`
@@ -986,10 +986,12 @@ type Change struct {
 	// The first state of an empty directory.
 	Found *Map `protobuf:"bytes,10,opt,name=found,proto3" json:"found,omitempty"`
 	// Never lowers the map's.
-	LeastCells uint32         `protobuf:"varint,11,opt,name=least_cells,json=leastCells,proto3" json:"least_cells,omitempty"`
-	FenceFloor uint64         `protobuf:"varint,20,opt,name=fence_floor,json=fenceFloor,proto3" json:"fence_floor,omitempty"`
-	Restored   uint64         `protobuf:"fixed64,21,opt,name=restored,proto3" json:"restored,omitempty"`
-	Retired    []*RetiredCell `protobuf:"bytes,22,rep,name=retired,proto3" json:"retired,omitempty"`
+	LeastCells uint32 `protobuf:"varint,11,opt,name=least_cells,json=leastCells,proto3" json:"least_cells,omitempty"`
+	FenceFloor uint64 `protobuf:"varint,20,opt,name=fence_floor,json=fenceFloor,proto3" json:"fence_floor,omitempty"`
+	Restored   uint64 `protobuf:"fixed64,21,opt,name=restored,proto3" json:"restored,omitempty"`
+	// The restore has more homes to add, so a cluster that awaits it goes on doing so.
+	RestoresMore bool           `protobuf:"varint,40,opt,name=restores_more,json=restoresMore,proto3" json:"restores_more,omitempty"`
+	Retired      []*RetiredCell `protobuf:"bytes,22,rep,name=retired,proto3" json:"retired,omitempty"`
 	// Counts only if the map has none.
 	Incarnation  uint64   `protobuf:"fixed64,30,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	RetiredSites []string `protobuf:"bytes,32,rep,name=retired_sites,json=retiredSites,proto3" json:"retired_sites,omitempty"`
@@ -1118,6 +1120,13 @@ func (x *Change) GetRestored() uint64 {
 		return x.Restored
 	}
 	return 0
+}
+
+func (x *Change) GetRestoresMore() bool {
+	if x != nil {
+		return x.RestoresMore
+	}
+	return false
 }
 
 func (x *Change) GetRetired() []*RetiredCell {
@@ -1800,7 +1809,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x11PlacementSettings\x12$\n" +
 	"\x0esites_per_cell\x18\x01 \x01(\rR\fsitesPerCell\x12!\n" +
 	"\fvoter_spread\x18\x02 \x01(\tR\vvoterSpread\x12\x18\n" +
-	"\arevised\x18\x03 \x01(\bR\arevised\"\xb1\x05\n" +
+	"\arevised\x18\x03 \x01(\bR\arevised\"\xd6\x05\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\aquorums\x18\x02 \x03(\v2\x14.kestrel.wire.QuorumR\aquorums\x12-\n" +
@@ -1817,7 +1826,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"leastCells\x12\x1f\n" +
 	"\vfence_floor\x18\x14 \x01(\x04R\n" +
 	"fenceFloor\x12\x1a\n" +
-	"\brestored\x18\x15 \x01(\x06R\brestored\x123\n" +
+	"\brestored\x18\x15 \x01(\x06R\brestored\x12#\n" +
+	"\rrestores_more\x18( \x01(\bR\frestoresMore\x123\n" +
 	"\aretired\x18\x16 \x03(\v2\x19.kestrel.wire.RetiredCellR\aretired\x12 \n" +
 	"\vincarnation\x18\x1e \x01(\x06R\vincarnation\x12#\n" +
 	"\rretired_sites\x18  \x03(\tR\fretiredSites\x12,\n" +

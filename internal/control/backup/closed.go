@@ -145,7 +145,7 @@ func (k *Keeper) openClosed(ctx context.Context, s *survey, name string) error {
 		return nil
 	case !awaited(h.state):
 		return refusef("home %s is half restored: finish that instead", name)
-	case root.AwaitsRestore || root.FenceFloor == 0:
+	case root.AwaitsRestore && root.Restored == 0 || root.FenceFloor == 0:
 		return refusef("the cluster awaits its restore, before which it would repeat old fences")
 	default:
 		return k.openEmpty(ctx, name, h, root.FenceFloor)

@@ -136,6 +136,8 @@ func TestRestoreKeepsTheAuthority(t *testing.T) {
 	require.NoError(t, errors.Join(datadir.Format(filepath.Join(filepath.Dir(o.At.DataDir), "new")), stray.Start()))
 	launchtest.WaitReady(t, o.Cluster)
 	as(pool, 4, "", "get", "r0-s0/subscribers/7", "--timeout", "1s")
+	as(pool, 4, "closed until it is restored", "get", "added/subscribers/8")
+	as(admin, 4, "closed until it is restored", "list", "add")
 	as(admin, 4, "awaits its restore", "admin", "open-home", "new")
 	as(admin, 2, "awaits its restore", "admin", "add-home", "added", "r0")
 	as(admin, 0, "restored 2 records", "restore", file, "--generation", "1")

@@ -8,6 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/wire"
 )
@@ -27,4 +30,16 @@ func TestARestoreWaitsForTheIncarnation(t *testing.T) {
 		require.NoError(t, awaitIncarnation(t.Context(), readRoot))
 		require.False(t, time.Now().Before(drawnAt))
 	})
+}
+
+func TestAClusterAwaitsTheLastPartOfItsRestore(t *testing.T) {
+	root := &wire.Map{Group: uint64(group.Root), Version: 1, AwaitsRestore: true}
+	for _, more := range []bool{true, true, false} {
+		change, err := planRestore(nil, root, &kestrelv1.BeginRestoreRequest{Source: 9, Generation: 1, Summary: &kestrelv1.BackupSummary{}, More: more})
+		require.NoError(t, err)
+		change.Version = root.Version
+		root, err = directory.Changed(root, change)
+		require.NoError(t, err)
+		require.Equal(t, more, root.AwaitsRestore)
+	}
 }

@@ -172,6 +172,10 @@ func planRestore(regions map[string]group.ID, root *wire.Map, request *kestrelv1
 	case request.Generation < present || root.Restored != request.Source:
 		return nil, invalidf("the cluster is at generation %d already, so the new one must be higher", present)
 	}
+	if root.AwaitsRestore && !request.More {
+		change.Restored = request.Source
+	}
+	change.RestoresMore = request.More && change.Restored != 0
 	known := map[string]bool{}
 	for _, home := range root.Homes {
 		known[home.Name] = true

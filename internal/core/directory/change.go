@@ -27,7 +27,7 @@ func Changed(old *wire.Map, change *wire.Change) (*wire.Map, error) {
 		return nil, errors.New("a directory is founded once, by its first change")
 	case old.Sealed:
 		return nil, errors.New("the region is being retired")
-	case old.AwaitsRestore && change.Restored == 0 && len(change.Homes) > 0:
+	case old.AwaitsRestore && old.Restored == 0 && change.Restored == 0 && len(change.Homes) > 0:
 		return nil, errors.New("the cluster awaits its restore, before which a new home would repeat old fences")
 	}
 	next := &wire.Map{
@@ -44,7 +44,7 @@ func Changed(old *wire.Map, change *wire.Change) (*wire.Map, error) {
 		Restored:   cmp.Or(change.Restored, old.Restored),
 		Retired:    upsert(old.Retired, change.Retired, (*wire.RetiredCell).GetGroup),
 
-		AwaitsRestore: old.AwaitsRestore && change.Restored == 0,
+		AwaitsRestore: old.AwaitsRestore && (change.Restored == 0 || change.RestoresMore),
 		Incarnation:   cmp.Or(old.Incarnation, change.Incarnation),
 		RetiredSites:  upsert(old.RetiredSites, change.RetiredSites, func(name string) string { return name }),
 

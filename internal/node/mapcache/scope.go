@@ -1,6 +1,7 @@
 package mapcache
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -69,7 +70,23 @@ func (c *Client) ResolveHomes(ctx context.Context, prefix string) error {
 		err = c.readDirectories(ctx, slices.Collect(maps.Keys(regions))...)
 	}
 	if err != nil {
-		return c.askCells(ctx, err)
+		err = c.askCells(ctx, err)
+	}
+	return cmp.Or(err, c.checkRestored(prefix))
+}
+
+// checkRestored refuses a prefix under which a restore may bring homes that have no cell yet. A new home without one is empty.
+func (c *Client) checkRestored(prefix string) error {
+	root := c.Atlas().Root()
+	if root.GetAwaitsRestore() {
+		return fmt.Errorf("%w: the cluster is closed until it is restored from a backup", route.ErrRefused)
+	}
+	for _, home := range root.GetHomes() {
+		if home.Epoch != directory.FirstEpoch && strings.HasPrefix(home.Name, prefix) {
+			if _, known := c.caller.Table().Home(home.Name); !known {
+				return fmt.Errorf("%w: home %q is in no cell, and may be waiting for its restore", route.ErrRefused, home.Name)
+			}
+		}
 	}
 	return nil
 }
