@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -61,6 +62,31 @@ func TestDamageBeforeTheLastAppendIsNoTornEnd(t *testing.T) {
 				require.NoError(t, os.WriteFile(path, damaged, 0o600))
 				require.ErrorIs(t, d.open(), ErrCorrupt, "%s, byte %d", name, at)
 			}
+		}
+	}
+}
+
+func TestDamageToTheLastAppendOfALogAtRestIsNoTornEnd(t *testing.T) {
+	for _, closes := range []bool{false, true} {
+		d := newDisk(t)
+		d.config.PostscriptAfter = time.Nanosecond
+		d.reopen()
+		d.append(1, 1, 1)
+		require.NoError(t, d.writePostscript())
+		d.appendTogether(1, 2, 3)
+		rested := func() bool { d.end.Lock(); defer d.end.Unlock(); return d.end.unattested == 0 }
+		if !closes {
+			require.Eventually(t, rested, time.Minute, time.Millisecond)
+		}
+		path, whole := d.lastSegment()
+		require.Equal(t, []string{"1.1", "1.2", "1.3"}, logOf(t, d.reopen()))
+		d.close()
+		flipped, blank := slices.Clone(whole), slices.Clone(whole)
+		flipped[len(bytes.TrimRight(whole[:4096], "\x00"))-1] ^= 4
+		clear(blank[:4096])
+		for _, damaged := range [][]byte{flipped, blank} {
+			require.NoError(t, os.WriteFile(path, damaged, 0o600))
+			require.ErrorIs(t, d.open(), ErrCorrupt)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -96,6 +97,8 @@ func (s *Store) truncateLog(checkpoint uint64) {
 }
 
 func (s *Store) writeLog(writes []replica.LogWrite) {
+	s.end.Lock()
+	defer s.end.Unlock()
 	for len(writes) > 0 {
 		var records []wal.Record
 		bytes := 0
@@ -108,6 +111,7 @@ func (s *Store) writeLog(writes []replica.LogWrite) {
 		segment, err := s.log.Append(records)
 		s.check(err)
 		s.mark.set(writes[len(records)-1].Identity)
+		s.end.at, s.end.unattested = time.Now(), writes[len(records)-1].Identity.Writes
 		for _, write := range writes[:len(records)] {
 			s.spans.note(segment, write.Clear, write.Entries)
 		}

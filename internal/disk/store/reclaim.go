@@ -82,8 +82,11 @@ func (s *Store) reclaim() {
 	s.measureTables()
 }
 
-// tidy starts giving space back. It does not wait.
+// tidy starts the chores of a store at rest, and giving space back. It does not wait.
 func (s *Store) tidy() {
+	if s.postscriptDue() {
+		s.writers.Go(func() { s.check(s.writePostscript()) })
+	}
 	if s.log.Spare() > 0 && (s.Shared.short() || s.log.Idle() > logIdleAfter) {
 		s.writers.Go(func() { s.check(s.log.DropSpare()) })
 	}

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -29,7 +30,9 @@ type Config struct {
 	Shared        *Shared
 	// ReplayBytes is how much log to hand over at once when the store opens. Zero means all.
 	ReplayBytes int
-	Logger      *slog.Logger
+	// PostscriptAfter is how long the log rests before its end is marked as synced, as it is at a close. Zero means never.
+	PostscriptAfter time.Duration
+	Logger          *slog.Logger
 	// Finished is called from another goroutine with the callbacks of writes that are synced.
 	Finished func(done ...func())
 	// Failed is called when the disk fails. It must not return.
@@ -58,6 +61,7 @@ type Store struct {
 
 	usage   usage
 	spans   spans
+	end     logEnd
 	appends queue[replica.LogWrite]
 	saves   queue[replica.StateWrite]
 	writers sync.WaitGroup
@@ -181,5 +185,5 @@ func (s *Store) Close() error {
 	s.appends.close()
 	s.saves.close()
 	s.writers.Wait()
-	return errors.Join(s.log.Close(), s.db.Close(), s.mark.close())
+	return errors.Join(s.writePostscript(), s.log.Close(), s.db.Close(), s.mark.close())
 }

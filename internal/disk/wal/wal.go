@@ -239,14 +239,10 @@ func (l *Log) Append(records []Record) (Segment, error) {
 	}
 	buffer := append(*pooled, l.tail...)
 	for _, record := range records {
-		start := len(buffer)
-		buffer = buffer[:start+headerBytes+record.SizeVT()]
-		body := buffer[start+headerBytes:]
-		if _, err := record.MarshalToSizedBufferVT(body); err != nil {
+		var err error
+		if buffer, err = appendRecord(buffer, record); err != nil {
 			return 0, err
 		}
-		binary.LittleEndian.PutUint32(buffer[start:], uint32(len(body)))
-		binary.LittleEndian.PutUint32(buffer[start+4:], crc32.Checksum(body, castagnoli))
 	}
 	clear(buffer[end:length])
 	// Each attempt writes every byte again, so nothing rests on what a failed one left.
@@ -264,6 +260,27 @@ func (l *Log) Append(records []Record) (Segment, error) {
 	l.size = max(l.size, l.offset+int64(length))
 	l.tail, l.offset = append(l.tail[:0], buffer[full:]...), l.offset+int64(full)
 	return l.segment, nil
+}
+
+// appendRecord needs a buffer that has the capacity.
+func appendRecord(buffer []byte, record Record) ([]byte, error) {
+	start := len(buffer)
+	buffer = buffer[:start+headerBytes+record.SizeVT()]
+	body := buffer[start+headerBytes:]
+	_, err := record.MarshalToSizedBufferVT(body)
+	binary.LittleEndian.PutUint32(buffer[start:], uint32(len(body)))
+	binary.LittleEndian.PutUint32(buffer[start+4:], crc32.Checksum(body, castagnoli))
+	return buffer, err
+}
+
+// Postscript writes a small record that only Search finds, in a block of its own behind the last
+// append, where later ones may overwrite it. It does not wait for room, and a failure does the log no harm.
+func (l *Log) Postscript(record Record) error {
+	buffer, err := appendRecord(aligned(blockBytes), record)
+	if err != nil {
+		return err
+	}
+	return writeSynced(l.file, buffer[:blockBytes], l.offset+int64(wholeBlocks(len(l.tail)+headerBytes)))
 }
 
 func (l *Log) startSegment() (err error) {

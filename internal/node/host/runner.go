@@ -30,6 +30,9 @@ const livenessInboxBytes = 2 << 20
 // Up to this many bytes of commands wait in the inbox for a leader's next round.
 const maxGatheredBytes = 64 << 10
 
+// A log that has rested this long pays one more write, so that damage to its end cannot pass for a power cut.
+const postscriptAfter = time.Second
+
 // core is a replica.Replica, or a cell.Cell around one.
 type core interface {
 	SetTime(now time.Duration)
@@ -205,7 +208,7 @@ func (r *runner) open() (*store.Store, error) {
 	}
 	disk, err := store.Open(store.Config{
 		Dir: h.replicaDir(r.id), MarkFile: h.markFile(r.id), Logger: r.log, Finished: r.do, Failed: r.fail,
-		Shared: h.room.disk, ReplayBytes: h.room.replayBytes,
+		Shared: h.room.disk, ReplayBytes: h.room.replayBytes, PostscriptAfter: postscriptAfter,
 	})
 	if err != nil {
 		return nil, err
