@@ -11,6 +11,10 @@ import (
 	"example.com/kestrel/internal/wire"
 )
 
+// errUndated is for an acquire that fell foul of the date which its node gave it. A caller that sends no dates need not know
+// of ask_again either, and would give up on a refusal.
+var errUndated = failf(kestrelv1.Failure_UNKNOWN, "the request has no renewal to tell it from those that its session has cancelled; cancel it, and ask again")
+
 func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish finisher) (*route.Operation, error) {
 	home, err := who.home(request.GetKey())
 	if err != nil {
@@ -40,6 +44,8 @@ func (g *Server) acquire(who caller, request *kestrelv1.AcquireRequest, finish f
 		var response *kestrelv1.AcquireResponse
 		if err = resultError(result, err, request.Key); err == nil {
 			err = checkRoomForValue(who.share, result.Grant.GetValue())
+		} else if request.Renewal == 0 && created == nil && result.GetCode() == wire.Code_CANCELLED && result.AskAgain {
+			err = errUndated
 		}
 		if err == nil {
 			response = &kestrelv1.AcquireResponse{RequestId: requestID, Cursor: s.cursor(l.cell, result.Attachment, result.Newest), Fresh: result.Fresh}

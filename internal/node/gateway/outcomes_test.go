@@ -163,3 +163,25 @@ func TestTheMoveOfAHomeThatDoesNotExistEnds(t *testing.T) {
 	require.Equal(t, kestrelv1.SessionEvent_MOVED, moved[0].Kind)
 	require.Equal(t, "nowhere", moved[0].Home)
 }
+
+// Past 256 overtaken acquires a floor stands for them, and an undated one is no newer until its session renews.
+func TestAnUndatedAcquireIsNotRefusedForItsSessionsCancels(t *testing.T) {
+	c := newCluster(t)
+	api := c.api("r0-s1", auth.Anyone)
+	opened, err := api.OpenSession(c.ctx, &kestrelv1.OpenSessionRequest{Name: "undated", TtlMs: 10000})
+	require.NoError(t, err)
+	renew := func(sequence uint64) {
+		_, err := api.Renew(c.ctx, &kestrelv1.RenewRequest{Session: opened.Session, Sequence: sequence})
+		require.NoError(t, err)
+	}
+	renew(1)
+	for id := range uint64(257) {
+		_, err = api.Cancel(c.ctx, &kestrelv1.CancelRequest{Session: opened.Session, Key: "east/a", RequestId: id + 1})
+		require.NoError(t, err)
+	}
+	_, err = api.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: opened.Session, Key: "east/a", RequestId: 1000})
+	requireFailure(t, kestrelv1.Failure_UNKNOWN, err)
+	renew(2)
+	_, err = api.Acquire(c.ctx, &kestrelv1.AcquireRequest{Session: opened.Session, Key: "east/a", RequestId: 1001})
+	require.NoError(t, err)
+}
