@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"math"
+	"math/rand/v2"
 	"time"
 	"unicode/utf8"
 
@@ -217,12 +218,14 @@ func (c *Client) drain(ctx context.Context, request *kestrelv1.DrainRequest, fin
 	if err := checkText(request.Controller, request.Site); err != nil {
 		return err
 	}
+	request.RequestId = rand.Uint64() | 1
 	fewest, progressed := uint64(math.MaxUint64), time.Now()
 	for made := new(attempts); ; {
 		var remaining uint64
 		err := made.outcome(c.repeatAt(ctx, find, ErrUnknown, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
 			response, err := api.Drain(ctx, request)
 			remaining = response.GetRemaining()
+			request.Attempt++
 			return err
 		}))
 		if made.mayApply {

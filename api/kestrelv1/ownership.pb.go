@@ -413,7 +413,7 @@ type OpenSessionRequest struct {
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Empty for this node's site. When carrying a session, the site that it was first given.
 	Site string `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
-	// How long the session may stay silent. Zero is the default, 1,600.
+	// How long the session may stay silent. Zero is the default, 1,700.
 	TtlMs uint32 `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// The pool that inherits this session's records.
 	Pool string `protobuf:"bytes,5,opt,name=pool,proto3" json:"pool,omitempty"`
@@ -3563,7 +3563,12 @@ type DrainRequest struct {
 	To string `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`
 	// With a site: the drain belongs to the site's own, by Admin.DrainSite, and ends with that. It takes
 	// over no other drain, and its undoing ends no other.
-	OffDuty       bool `protobuf:"varint,6,opt,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
+	OffDuty bool `protobuf:"varint,6,opt,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
+	// For a caller that sends the request again, as to another node: a random ID that stays the same, and a
+	// count that rises from zero. An attempt that arrives after a later one changes nothing, so it cannot reverse
+	// an undoing. A cell remembers the last 1,024 such IDs.
+	RequestId     uint64 `protobuf:"fixed64,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Attempt       uint32 `protobuf:"varint,8,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3638,6 +3643,20 @@ func (x *DrainRequest) GetOffDuty() bool {
 		return x.OffDuty
 	}
 	return false
+}
+
+func (x *DrainRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *DrainRequest) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
 }
 
 type DrainResponse struct {
@@ -4033,7 +4052,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\rRevokeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\x10\n" +
-	"\x0eRevokeResponse\"\x9b\x01\n" +
+	"\x0eRevokeResponse\"\xd4\x01\n" +
 	"\fDrainRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x1e\n" +
 	"\n" +
@@ -4042,7 +4061,10 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12\x12\n" +
 	"\x04undo\x18\x04 \x01(\bR\x04undo\x12\x0e\n" +
 	"\x02to\x18\x05 \x01(\tR\x02to\x12\x19\n" +
-	"\boff_duty\x18\x06 \x01(\bR\aoffDuty\"-\n" +
+	"\boff_duty\x18\x06 \x01(\bR\aoffDuty\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\a \x01(\x06R\trequestId\x12\x18\n" +
+	"\aattempt\x18\b \x01(\rR\aattempt\"-\n" +
 	"\rDrainResponse\x12\x1c\n" +
 	"\tremaining\x18\x01 \x01(\x04R\tremaining2\x89\n" +
 	"\n" +

@@ -1596,7 +1596,10 @@ type Drain struct {
 	// For a session's own: how far its stream has reached the client.
 	Delivered uint64 `protobuf:"varint,6,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	// For a site that is off duty, which the steward repeats where a cell has missed it. It takes over no other drain, and undoes only its own.
-	OffDuty       bool `protobuf:"varint,7,opt,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
+	OffDuty bool `protobuf:"varint,7,opt,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
+	// As in DrainRequest.
+	Call          uint64 `protobuf:"fixed64,8,opt,name=call,proto3" json:"call,omitempty"`
+	Attempt       uint32 `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1678,6 +1681,20 @@ func (x *Drain) GetOffDuty() bool {
 		return x.OffDuty
 	}
 	return false
+}
+
+func (x *Drain) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
+func (x *Drain) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
 }
 
 // CopyDrains gives a cell that is being founded the drains of an older one. Only the first counts, and
@@ -4711,9 +4728,11 @@ type SavedCell struct {
 	// The sites that are off duty, or were until they left the fleet, oldest first.
 	OffDuty []string `protobuf:"bytes,13,rep,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
 	// The drains have been set, by a copy or by an operator.
-	DrainsKnown   bool `protobuf:"varint,14,opt,name=drains_known,json=drainsKnown,proto3" json:"drains_known,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DrainsKnown bool `protobuf:"varint,14,opt,name=drains_known,json=drainsKnown,proto3" json:"drains_known,omitempty"`
+	// The latest calls that were sent more than once, oldest first, with only their `call` and highest `attempt`.
+	RepeatedDrains []*Drain `protobuf:"bytes,15,rep,name=repeated_drains,json=repeatedDrains,proto3" json:"repeated_drains,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SavedCell) Reset() {
@@ -4828,6 +4847,13 @@ func (x *SavedCell) GetDrainsKnown() bool {
 		return x.DrainsKnown
 	}
 	return false
+}
+
+func (x *SavedCell) GetRepeatedDrains() []*Drain {
+	if x != nil {
+		return x.RepeatedDrains
+	}
+	return nil
 }
 
 // SavedReceipts is one block of receipts. Its lists run in parallel.
@@ -5542,7 +5568,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tdelivered\x18\x04 \x01(\x04R\tdelivered\"0\n" +
 	"\x06Revoke\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\xbe\x01\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\xec\x01\n" +
 	"\x05Drain\x12\x1e\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\tR\n" +
@@ -5552,7 +5578,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tsuccessor\x18\x04 \x01(\x06R\tsuccessor\x12\x16\n" +
 	"\x06chosen\x18\x05 \x01(\bR\x06chosen\x12\x1c\n" +
 	"\tdelivered\x18\x06 \x01(\x04R\tdelivered\x12\x19\n" +
-	"\boff_duty\x18\a \x01(\bR\aoffDuty\"9\n" +
+	"\boff_duty\x18\a \x01(\bR\aoffDuty\x12\x12\n" +
+	"\x04call\x18\b \x01(\x06R\x04call\x12\x18\n" +
+	"\aattempt\x18\t \x01(\rR\aattempt\"9\n" +
 	"\n" +
 	"CopyDrains\x12+\n" +
 	"\x06drains\x18\x01 \x03(\v2\x13.kestrel.wire.DrainR\x06drains\"3\n" +
@@ -5918,7 +5946,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\foverreaching\x18\" \x01(\bR\foverreaching\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
-	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\x85\x03\n" +
+	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xc3\x03\n" +
 	"\tSavedCell\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -5932,7 +5960,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06drains\x18\n" +
 	" \x03(\v2\x13.kestrel.wire.DrainR\x06drains\x12\x19\n" +
 	"\boff_duty\x18\r \x03(\tR\aoffDuty\x12!\n" +
-	"\fdrains_known\x18\x0e \x01(\bR\vdrainsKnown\"Z\n" +
+	"\fdrains_known\x18\x0e \x01(\bR\vdrainsKnown\x12<\n" +
+	"\x0frepeated_drains\x18\x0f \x03(\v2\x13.kestrel.wire.DrainR\x0erepeatedDrains\"Z\n" +
 	"\rSavedReceipts\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\x1d\n" +
@@ -6103,16 +6132,17 @@ var file_wire_cell_proto_depIdxs = []int32{
 	54, // 65: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
 	55, // 66: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
 	17, // 67: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
-	48, // 68: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
-	9,  // 69: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	52, // 70: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	48, // 71: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
-	24, // 72: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	17, // 68: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
+	48, // 69: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
+	9,  // 70: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	52, // 71: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	48, // 72: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	24, // 73: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }

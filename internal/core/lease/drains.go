@@ -11,6 +11,9 @@ import (
 // maxDrains bounds the drains by name or site that a cell keeps. Past it, another is refused.
 const maxDrains = 4096
 
+// maxRepeatedDrains is how many calls a cell can tell the late attempts of.
+const maxRepeatedDrains = 1024
+
 // drained returns the test of whether a drain names a controller.
 func drained(drain *wire.Drain) func(*wire.Controller) bool {
 	name, site := drain.GetController(), drain.GetSite()
@@ -21,6 +24,9 @@ func drained(drain *wire.Drain) func(*wire.Controller) bool {
 
 func (s *State) drain(own SessionID, drain *wire.Drain) *wire.Result {
 	name, site, named := drain.GetController(), drain.GetSite(), drained(drain)
+	if s.overtaken(drain) {
+		return failure(wire.Code_CANCELLED, "a later attempt of the call has come first")
+	}
 	if drain.GetOffDuty() {
 		s.keepOffDuty(site, drain.Undo)
 	} else if name+site != "" && s.current() {
@@ -51,6 +57,21 @@ func (s *State) drain(own SessionID, drain *wire.Drain) *wire.Result {
 		}
 	}
 	return result
+}
+
+// overtaken reports whether a later attempt of a drain's call has come first, and otherwise notes this one.
+func (s *State) overtaken(drain *wire.Drain) bool {
+	calls := s.saved.RepeatedDrains
+	i := slices.IndexFunc(calls, func(call *wire.Drain) bool { return call.Call == drain.GetCall() })
+	switch {
+	case i >= 0 && calls[i].Attempt > drain.Attempt:
+		return true
+	case i >= 0:
+		calls[i].Attempt = drain.Attempt
+	case drain.GetCall() != 0 && drain.Attempt > 0:
+		s.saved.RepeatedDrains = append(calls[max(len(calls)+1-maxRepeatedDrains, 0):], &wire.Drain{Call: drain.Call, Attempt: drain.Attempt})
+	}
+	return false
 }
 
 // keepOffDuty saves whether a site is off duty. One that leaves the fleet stays so, until newer ones crowd it out.

@@ -84,3 +84,19 @@ func TestASiteStaysOffDutyForLaterAttachments(t *testing.T) {
 	c.chainIsAt("b@site")
 	require.Empty(t, c.saved.OffDuty)
 }
+
+func TestALateAttemptOfADrainDoesNotReverseItsUndoing(t *testing.T) {
+	attempt := func(number uint32) *wire.Operation {
+		operation := drainByName("c", false)
+		operation.GetDrain().Call, operation.GetDrain().Attempt = 7, number
+		return operation
+	}
+	c := newCell(t)
+	c.ok(attempt(1))
+	c.ok(attempt(1))
+	c.ok(drainByName("c", true))
+	c.restart()
+	c.expect(wire.Code_CANCELLED, attempt(0))
+	c.ok(standBy(2, 1))
+	require.False(t, c.sessions[2].Draining)
+}

@@ -17,6 +17,10 @@ func (s *State) execute(operation *wire.Operation) *wire.Result {
 		if result.Code == wire.Code_CANCELLED && operation.Since < s.saved.Horizon {
 			return &wire.Result{Code: wire.Code_TOO_OLD}
 		}
+		// A first attempt that came late may have been fenced by what a retry had done, whose receipt was gone.
+		if result.Code == wire.Code_FENCED && operation.Retry {
+			return fencedRetry()
+		}
 		// Only the first attempt knows when it was sent.
 		result.Fresh = false
 		return result

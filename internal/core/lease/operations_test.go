@@ -252,3 +252,18 @@ func TestAWriteThatDependsOnARefusedOneIsRefused(t *testing.T) {
 	moved.ok(next(5, true))
 	require.EqualValues(t, 2, moved.read("h/a").Version)
 }
+
+func TestARetryIsNeverGivenTheRefusalOfAFirstAttemptThatCameLate(t *testing.T) {
+	c := newCell(t)
+	c.ok(standBy(2, 0))
+	handoff := release(1, &wire.Release{Key: "h/1", Fence: c.take(1, "h/1"), To: "c"})
+	handoff.Retry = true
+	c.ok(handoff)
+	for c.receipts.find(handoff.Id) != nil {
+		c.do(raise(1))
+	}
+	handoff.Retry, handoff.Since = false, c.last
+	c.expect(wire.Code_FENCED, handoff)
+	handoff.Retry = true
+	require.Equal(t, "fenced", c.expect(wire.Code_UNKNOWN, handoff).Detail)
+}

@@ -24,10 +24,12 @@ func (s *State) leased(operation *wire.Operation, key string, fence uint64) *rec
 // fenced refuses an operation, unless an attempt that left no receipt here may have applied.
 func fenced(operation *wire.Operation, key string, fence uint64) *wire.Result {
 	if operation.Retry {
-		return failure(wire.Code_UNKNOWN, "fenced")
+		return fencedRetry()
 	}
 	return failure(wire.Code_FENCED, "%q is not held by the caller under fence %d", key, fence)
 }
+
+func fencedRetry() *wire.Result { return failure(wire.Code_UNKNOWN, "fenced") }
 
 func (s *State) release(operation *wire.Operation, release *wire.Release) *wire.Result {
 	r := s.leased(operation, release.Key, release.Fence)

@@ -105,7 +105,7 @@ func (g *Server) Drain(ctx context.Context, request *kestrelv1.DrainRequest) (*k
 			body := who.operation(0)
 			body.Kind = &wire.Operation_Drain{Drain: &wire.Drain{
 				Controller: request.Controller, Site: request.Site, Undo: request.Undo, Successor: successor, Chosen: request.To != "",
-				Delivered: held.cursors[cell].GetPosition(), OffDuty: request.OffDuty,
+				Delivered: held.cursors[cell].GetPosition(), OffDuty: request.OffDuty, Call: request.RequestId, Attempt: request.Attempt,
 			}}
 			return body
 		})
