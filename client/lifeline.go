@@ -43,6 +43,8 @@ type lifeline struct {
 	leases map[*Lease]struct{}
 	// queued holds the claims whose places in a queue last as long as the leases do.
 	queued map[*claim]struct{}
+	// unsaved says that a node has called the cell blocked while a write waited, and that none has been dealt with since.
+	unsaved bool
 }
 
 func newLifeline(s *Session) *lifeline {

@@ -10,6 +10,9 @@ import (
 	"example.com/kestrel/internal/shared/sleep"
 )
 
+// answerHeadStart is how long a node that is connected has to answer, before a later one is asked too. It covers the longest round trip.
+const answerHeadStart = 300 * time.Millisecond
+
 // move replaces a link that has ended. Until it has, the session goes on renewing with the nodes that know it.
 func (s *Session) move(from *link, moveTo []string) *link {
 	s.mu.Lock()
@@ -57,7 +60,7 @@ func (s *Session) renewOnce(n *node, request *kestrelv1.RenewRequest) (confirmed
 	return confirmed
 }
 
-// reconnect returns a new link, or nil once the session is over. It takes the first node that is ready,
+// reconnect returns a new link, or nil once the session is over. It takes the first node that answers,
 // of those to move to and then of all that it knows, so none that is silent holds it up.
 func (s *Session) reconnect(moveTo []string) *link {
 	s.client.mu.Lock()
@@ -65,25 +68,59 @@ func (s *Session) reconnect(moveTo []string) *link {
 	s.client.mu.Unlock()
 	addrs := slices.Concat(moveTo, []string{current.addr}, s.otherNodes(current))
 	for began := time.Now(); ; {
-		// Each further node is called only when those before it have had a moment.
-		for i, addr := range addrs[:min(len(addrs), 1+int(time.Since(began)/redialPause))] {
-			n, err := s.client.node(addr)
-			if err != nil || !connected(n.data) {
-				continue
-			}
-			if l, err := s.connect(s.life, n); err == nil {
-				s.client.mu.Lock()
-				s.client.current = n
-				s.client.mu.Unlock()
-				return l
-			}
-			addrs = append(slices.Delete(addrs, i, i+1), addr)
-			break
+		n := s.firstToAnswer(addrs, began)
+		if n == nil {
+			return nil
 		}
+		if l, err := s.connect(s.life, n); err == nil {
+			s.client.mu.Lock()
+			s.client.current = n
+			s.client.mu.Unlock()
+			return l
+		}
+		addrs = append(slices.DeleteFunc(addrs, func(addr string) bool { return addr == n.addr }), n.addr)
 		if !sleep.For(s.life, redialPause/2) {
 			return nil
 		}
 	}
+}
+
+// firstToAnswer returns nil once the session is over. A frozen node's connection stays ready, and the session can
+// be opened at only one node at a time, so each must first answer a probe.
+func (s *Session) firstToAnswer(addrs []string, began time.Time) *node {
+	ctx, cancel := context.WithCancel(s.life)
+	defer cancel()
+	askedAt, answered, answers := map[*node]time.Time{}, map[*node]bool{}, make(chan *node, len(addrs))
+	for ctx.Err() == nil {
+		// Each further node is called only when those before it have had a moment.
+		for _, addr := range addrs[:min(len(addrs), 1+int(time.Since(began)/redialPause))] {
+			n, err := s.client.node(addr)
+			if err != nil || !connected(n.data) {
+				continue
+			}
+			if answered[n] {
+				return n
+			}
+			if askedAt[n].IsZero() {
+				askedAt[n] = time.Now()
+				go func() {
+					for leavesUnanswered(ctx, n.data, probePatience) {
+						continue
+					}
+					answers <- n
+				}()
+			}
+			if time.Since(askedAt[n]) < answerHeadStart {
+				break
+			}
+		}
+		select {
+		case n := <-answers:
+			answered[n] = true
+		case <-time.After(redialPause / 2):
+		}
+	}
+	return nil
 }
 
 // reopen has the session opened again, because another node than its own has named an attachment. Its own

@@ -94,8 +94,9 @@ func TestAGuestVouchesForItsNodeUnlessThatIsBlocked(t *testing.T) {
 
 func TestOneBlockedCellCountsAgainstNoOtherWhileTheSessionMoves(t *testing.T) {
 	play(t, client.Controller{}, []string{"a:1", "b:1"}, func(s *scene) {
+		s.a.push(at(2, 20, 0))
 		putAsync(s.inherit(), "unanswered")
-		s.a.locked(func() { s.a.blocked, s.a.blockedCells = true, []uint64{2} })
+		s.a.locked(func() { s.a.blocked, s.a.blockedCells = true, []uint64{1} })
 		time.Sleep(500 * time.Millisecond)
 		s.a.locked(func() { s.a.hung = true })
 		for _, moved := range []bool{false, true} {
@@ -103,10 +104,33 @@ func TestOneBlockedCellCountsAgainstNoOtherWhileTheSessionMoves(t *testing.T) {
 			s.holds(s.moved() == moved, "moved is %v", s.moved())
 			s.b.locked(func() {
 				said := s.b.lastRenewal
-				s.holds(said.Slow == moved && slices.Equal(said.BlockedCells, []uint64{2}), "the session said %v", said)
+				s.holds(said.Slow == moved && slices.Equal(said.BlockedCells, []uint64{1}), "the session said %v", said)
 			})
 		}
 	})
+}
+
+func TestAMoveProvesNoWayUntilAWriteIsDealtWith(t *testing.T) {
+	for name, outcome := range map[string]func(request){
+		"saved":   func(r request) { r.succeed(4) },
+		"refused": func(r request) { r.fail(kestrelv1.Failure_VERSION_MISMATCH) },
+	} {
+		play(t, client.Controller{}, []string{"a:1", "b:1"}, func(s *scene) {
+			lease := s.inherit()
+			putAsync(lease, "unanswered")
+			s.a.locked(func() { s.a.blocked, s.a.blockedCells = true, []uint64{1} })
+			s.b.locked(func() { s.b.readable = true })
+			time.Sleep(10 * time.Second)
+			s.holds(s.moved(), "the session has not moved")
+			s.b.locked(func() { s.holds(s.b.lastRenewal.Slow, "with its write unsaved the session said %v", s.b.lastRenewal) })
+
+			first := s.b.next()
+			putAsync(lease, "the next")
+			outcome(first)
+			time.Sleep(time.Second)
+			s.b.locked(func() { s.holds(!s.b.lastRenewal.Slow, "%s, and still slow", name) })
+		})
+	}
 }
 
 func TestACursorSaysWhetherItsAttachmentIsIdle(t *testing.T) {

@@ -243,11 +243,13 @@ func (s *Session) answered(from *link, result *kestrelv1.OperationResult, now ti
 	if verdict == pipeline.NoSession && from == s.pipeline.link {
 		from.stop()
 	}
-	switch o := s.pipeline.Answer(result.Tag, verdict, int(result.Credit), now); {
-	case o == nil:
-	case result.Failure == nil:
+	o := s.pipeline.Answer(result.Tag, verdict, int(result.Credit), now)
+	if o == nil {
+		return
+	}
+	if noteOutcome(o, verdict, now); result.Failure == nil {
 		s.end(o, verdict, result, nil)
-	default:
+	} else {
 		s.end(o, verdict, nil, failureError(result.Failure))
 	}
 }

@@ -81,10 +81,9 @@ func (s *Session) keepAlive(l *link, better <-chan *node) (moveTo []string) {
 		renewal, late, spared, leave := s.nextRenewal(l)
 		others := s.otherNodes(l.node)
 		// The own node need not be told what it has said itself.
-		request := &kestrelv1.RenewRequest{Sequence: renewal.Sequence, Stalled: renewal.Stalled, Slow: renewal.Slow && renewal.NodeWorks}
-		if request.Slow {
-			request.BlockedCells = renewal.BlockedCells
-		}
+		s.mu.Lock()
+		request := &kestrelv1.RenewRequest{Sequence: renewal.Sequence, Stalled: renewal.Stalled, Slow: len(s.unsavedCells) > 0, BlockedCells: s.unsavedCells}
+		s.unlock()
 		if first {
 			request.Session = s.token
 		}
@@ -187,6 +186,7 @@ func (s *Session) nextRenewal(l *link) (renewal *kestrelv1.RenewRequest, late in
 	spared = l.inVain > moveAfter && s.renewals.last%neighbourSample != 0
 	leave = l.unanswered >= moveAfter+s.extraRenewals() || l.outdone >= preferAfter || max(late, l.unplaced) >= tryAnotherAfter
 	leave = s.watchStall(l) || leave
+	s.reviewUnsaved()
 	l.unanswered++
 	l.unconfirmed++
 	l.due.Reset(limits.RenewalPeriod)
@@ -198,13 +198,13 @@ func (s *Session) nextRenewal(l *link) (renewal *kestrelv1.RenewRequest, late in
 func (s *Session) renewal(sequence uint64, nodeHeard bool) *kestrelv1.RenewRequest {
 	request := &kestrelv1.RenewRequest{
 		Session: s.token, Sequence: sequence, Stalled: s.stall.stalled,
-		NodeWorks: nodeHeard && !s.blocked, Slow: nodeHeard && (s.onlySlow || !s.blocked && s.stall.slow()),
+		NodeWorks: nodeHeard && !s.blocked, Slow: nodeHeard && (s.onlySlow || !s.blocked && len(s.unsavedCells) > 0),
 	}
 	// One cell's fault must not cost the leases in the others.
 	if nodeHeard && s.blocked {
-		request.BlockedCells = s.blockedCells
+		request.BlockedCells = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.blockedCells, s.unsavedCells))))
 	} else if request.Slow {
-		request.BlockedCells = s.stall.slowCells
+		request.BlockedCells = s.unsavedCells
 	}
 	return request
 }

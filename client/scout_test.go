@@ -60,6 +60,39 @@ func TestSilentNeighboursDoNotHoldUpOneThatWorks(t *testing.T) {
 	})
 }
 
+// The node has stumbled, so the session is slow to leave it, and the neighbour's connection is the last to be ready.
+func TestAFrozenNodeWhoseConnectionIsReadyHoldsUpNoMove(t *testing.T) {
+	var frozen atomic.Bool
+	playThrough(t, client.Controller{}, []string{"a:1", "b:1"}, func(ctx context.Context, addr string, dial dialer) (net.Conn, error) {
+		if addr == "b:1" {
+			time.Sleep(200 * time.Millisecond)
+			return dial(ctx, addr)
+		}
+		conn, err := dial(ctx, addr)
+		return unreadConn{conn, &frozen}, err
+	}, func(s *scene) {
+		s.inherit()
+		s.a.hangFor(time.Second)
+		frozen.Store(true)
+		time.Sleep(10 * time.Second)
+		s.holds(s.moved(), "the session has not moved")
+		s.told()
+	})
+}
+
+// unreadConn leads to a node that may be frozen for good.
+type unreadConn struct {
+	net.Conn
+	frozen *atomic.Bool
+}
+
+func (c unreadConn) Write(data []byte) (int, error) {
+	if c.frozen.Load() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
 func TestASessionWhoseWritesDoNotReachItsNodeSaysSo(t *testing.T) {
 	for _, holed := range []bool{false, true} {
 		var hole atomic.Bool
@@ -113,15 +146,24 @@ func TestAnAttachmentThatTheLastNodeMadeIsCarriedToTheNext(t *testing.T) {
 			s.a.confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 10}, &kestrelv1.Confirmation{Cell: 2, Attachment: 20})
 			time.Sleep(time.Second)
 			s.holds(s.moved() && len(s.b.opened.Cursors) == 2, "b was opened with %v", s.b.opened)
-
-			time.Sleep(14*time.Second - takes)
-			var before uint64
-			s.a.locked(func() { before = s.a.renewed })
-			time.Sleep(time.Second)
-			s.a.locked(func() { s.holds(s.a.renewed == before, "the session is still a guest") })
 			s.told()
 		})
 	}
+}
+
+func TestTheLastNodeGetsFewerRenewalsAndThenNone(t *testing.T) {
+	playWithNeighbour(t, func(s *scene) {
+		s.a.say(&kestrelv1.RenewResponse{MoveTo: []string{"b:1"}})
+		renewalsIn := func(length time.Duration) (count int) {
+			s.a.locked(func() { count = -s.a.renewals })
+			time.Sleep(length)
+			s.a.locked(func() { count += s.a.renewals })
+			return count
+		}
+		first, then, last := renewalsIn(5100*time.Millisecond), renewalsIn(9*time.Second), renewalsIn(time.Minute)
+		s.holds(first <= 26 && 14 <= then && then <= 15 && last == 0, "it got %d, %d and %d renewals", first, then, last)
+		s.told()
+	})
 }
 
 func TestAnAttachmentFromALateAnswerIsCarriedToTheNextNode(t *testing.T) {

@@ -50,6 +50,7 @@ type scriptedNode struct {
 	// blockedCells goes with blocked.
 	blockedCells []uint64
 	lastRenewal  *kestrelv1.RenewRequest
+	renewals     int
 }
 
 // request is an operation that waits for the test's answer.
@@ -177,7 +178,7 @@ func (n *scriptedNode) KeepAlive(stream kestrelv1.Ownership_KeepAliveServer) err
 			}
 			n.locked(func() {
 				n.renewed, n.nodeWorks, n.stalled = renewal.Sequence, renewal.NodeWorks, renewal.Stalled
-				n.lastRenewal = renewal
+				n.lastRenewal, n.renewals = renewal, n.renewals+1
 				word := &kestrelv1.RenewResponse{Blocked: n.blocked, BlockedCells: n.blockedCells}
 				for _, c := range n.confirming {
 					word.Confirmations = append(word.Confirmations,

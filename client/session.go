@@ -56,7 +56,9 @@ type Session struct {
 	// These are the latest word of any of its nodes on whether writes get through to the cells.
 	blocked, onlySlow bool
 	blockedCells      []uint64
-	stall             stall
+	// unsavedCells are those that were called blocked, and have dealt with none of the session's writes since.
+	unsavedCells []uint64
+	stall        stall
 	// moving holds what the session has in each home that is between cells.
 	moving map[string]*lifeline
 	// discarded holds the highest fence under which each key was lately given back.

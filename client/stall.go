@@ -11,8 +11,6 @@ const (
 	// node, and gives that stallPatience to say so.
 	stallProbeAfter = time.Second
 	stallPatience   = 2400 * time.Millisecond
-	// A node takes up to judgingTime to find out that it gets writes through no better than the last.
-	judgingTime = 2500 * time.Millisecond
 	// A stall is forgotten once the session has gone so long with no request to make.
 	stallLasts = limits.RequestTimeout
 )
@@ -26,9 +24,6 @@ type stall struct {
 	probing            bool
 	// stalled lasts until requests are known to arrive, on whichever node. The session tries one other for it.
 	stalled, moved bool
-	// Until slowUntil the requests that a blocked node left unanswered count as slow at the next, in the cells that it named.
-	slowUntil time.Time
-	slowCells []uint64
 }
 
 // watchStall runs with each renewal, and reports whether the session should try another node.
@@ -66,13 +61,3 @@ func (s *Session) probeStall(l *link) {
 		st.stalled = true
 	}
 }
-
-// resumeStall gives a new link's requests their time to be answered. That must not be a fresh start for a
-// session that can write nowhere, or it would keep its leases by moving.
-func (s *Session) resumeStall() {
-	if s.stall.quietSince = time.Now(); s.blocked {
-		s.stall.slowUntil, s.stall.slowCells = time.Now().Add(judgingTime), s.blockedCells
-	}
-}
-
-func (st *stall) slow() bool { return time.Now().Before(st.slowUntil) }

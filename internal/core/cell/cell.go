@@ -139,7 +139,7 @@ func (c *Cell) report() {
 	if c.now < c.scanAt && leader == c.reportedTo && c.TickedAt() < c.now {
 		return
 	}
-	report, madeAt, isNew, wait := c.witness.report(c.now)
+	report, madeAt, isNew, wait := c.witness.report(c.now, c.VotersHeard)
 	c.expectBurst(wait)
 	c.scanAt = c.now + min(max(wait, reportGrain), replica.TickPeriod)
 	if len(report.Silent)+len(report.Heard) > 0 {

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"iter"
 	"time"
 
 	"example.com/kestrel/internal/core/lease"
@@ -106,10 +107,11 @@ func (w *witness) setTime(now, overdue time.Duration, inTouch bool) {
 }
 
 // report is the voter's report, and the time at which it was made.
-func (w *witness) report(now time.Duration) (report *wire.Silence, at time.Duration, isNew bool, wait time.Duration) {
+func (w *witness) report(now time.Duration, voters iter.Seq2[string, time.Duration]) (report *wire.Silence, at time.Duration, isNew bool, wait time.Duration) {
 	w.Lock()
 	defer w.Unlock()
 	at = w.voter.SetTime(now, w.inTouch)
+	w.voter.Witnesses(voters)
 	report, isNew, wait = w.voter.Report()
 	return report, at, isNew, wait
 }

@@ -59,6 +59,47 @@ func TestABurdenKeepsACutOwnerOnlyWhileNoHeirCouldTakeOver(t *testing.T) {
 	}
 }
 
+func TestAnExcusedRenewalBuysTheSilenceThatAProvenOneDoes(t *testing.T) {
+	lasts := func(unprovenUpTo uint64) time.Duration {
+		c := startCrowd(ttl)
+		for range 50 {
+			c.Overdue(maxStep)
+			c.step(unprovenUpTo, allSlow)
+			c.Report()
+		}
+		return c.lasts(func() { c.Overdue(maxStep); c.step(unprovenUpTo, allSlow, 1) })
+	}
+	require.Equal(t, lasts(0), lasts(16))
+	require.LessOrEqual(t, lasts(16), limits.MaximumTTL)
+}
+
+func TestAStarvedCellsLapsesCountAgainstNoSession(t *testing.T) {
+	for _, starved := range []bool{false, true} {
+		c := startCrowd(ttl)
+		c.SetBurden(Burden{LeaderStarved: starved})
+		// The voter is in touch for only a moment at a time, so its clock never reaches a deadline.
+		for step := range 2 * limits.MaximumTTL / period {
+			c.SetTime(c.now+period, step%4 == 3)
+			c.Report()
+		}
+		require.Equal(t, starved, len(c.Reported()) == 0)
+	}
+}
+
+func TestOneStarvedVoterMakesNoStarvedCell(t *testing.T) {
+	for starving, starved := range []bool{false, false, true} {
+		n := newTestNode()
+		for sequence := uint64(1); sequence <= 10; sequence, n.now = sequence+1, n.now+period {
+			n.Receive(n.now, "site", &wire.RenewalMessage{Renewals: []*wire.Renewal{renewal(1, sequence)}})
+			n.Advance(n.now)
+			for i, voter := range voters {
+				n.Receive(n.now, voter, &wire.RenewalMessage{Ack: &wire.DigestAck{Cell: uint64(cell), Quorum: 2, Relayed: true, Starved: i < starving}})
+			}
+		}
+		require.Equal(t, starved, n.messages["site"][9].Starved, "%d of 3 voters", starving)
+	}
+}
+
 func TestAShortTTLIsReportedNoSoonerThanTheDefault(t *testing.T) {
 	for _, silent := range [][]uint64{{1}, firstRegion} {
 		require.GreaterOrEqual(t, startCrowd(limits.MinimumTTL).survives(silent...), startCrowd(limits.DefaultTTL).survives(silent...))

@@ -154,12 +154,16 @@ func TestUnconfirmedOwnerGoesDirectAndThenIsUnproven(t *testing.T) {
 }
 
 func TestAnswersThatComeTooLateProveNothing(t *testing.T) {
-	for behind, proven := range map[uint64]bool{2: true, 7: true, 8: false, 10: false, 60: false} {
-		n := following(true)
-		for n.renew(int(behind)); n.sequence < 100; n.renew(1) {
-			n.echoed(n.sequence - behind)
+	for sessionTTL, lastTimely := range map[time.Duration]uint64{limits.MinimumTTL: 4, 1600 * time.Millisecond: 6, limits.DefaultTTL: 7} {
+		for _, behind := range []uint64{2, lastTimely, lastTimely + 1, 10, 60} {
+			n := newTestNode()
+			n.Open(1, sessionTTL)
+			n.Follow(1, cell, true)
+			for n.renew(int(behind)); n.sequence < 100; n.renew(1) {
+				n.echoed(n.sequence - behind)
+			}
+			require.Equal(t, behind <= lastTimely, n.proven(), "TTL %v, and answers %d periods late", sessionTTL, behind)
 		}
-		require.Equal(t, proven, n.proven(), "answers %d periods late", behind)
 	}
 }
 

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -33,6 +34,7 @@ func startCrowd(sessionTTL time.Duration) *crowd {
 	for id := range lease.SessionID(16) {
 		c.sessions = append(c.sessions, lease.Session{ID: id + 1, TTL: sessionTTL, Attachment: 5, Round: 5})
 	}
+	c.Witnesses(maps.All(map[string]time.Duration{"first": 0, "second": 0}))
 	c.run(2*grace, allBut())
 	return c
 }
@@ -84,12 +86,11 @@ func TestSilencesThatEndBuyPatience(t *testing.T) {
 		},
 		"one stumble":   {func(c *crowd) { c.stumble(2) }, [2]time.Duration{2 * ttl, mostSilence}, [2]time.Duration{early, early}},
 		"many stumbles": {func(c *crowd) { c.stumble(firstRegion[1:]...) }, [2]time.Duration{2 * ttl, mostSilence}, [2]time.Duration{ttl + time.Second, mostSilence}},
-		"some of another region's": {
-			func(c *crowd) { c.stumble(9, 10, 11, 12) }, [2]time.Duration{2 * ttl, mostSilence}, [2]time.Duration{early, early},
+		"another region's": {
+			func(c *crowd) { c.stumble(9, 10, 11, 12, 13, 14, 15, 16) }, [2]time.Duration{2 * ttl, mostSilence}, [2]time.Duration{early, early},
 		},
-		"most of the others'": {
-			func(c *crowd) { c.stumble(9, 10, 11, 12, 13, 14, 15, 16); c.Report() },
-			[2]time.Duration{2 * ttl, mostSilence}, [2]time.Duration{ttl + time.Second, ttl + mostRegionPatience},
+		"another region's, under a starved leader": {
+			func(c *crowd) { c.stumble(9, 10); c.SetBurden(Burden{LeaderStarved: true}) }, [2]time.Duration{2 * ttl, mostSilence}, [2]time.Duration{early, early},
 		},
 		"stumbles a while ago": {
 			func(c *crowd) { c.stumble(firstRegion[1:]...); c.run(2*mostSilence, allBut()) }, [2]time.Duration{ttl, ttl}, [2]time.Duration{early, early},
@@ -102,6 +103,23 @@ func TestSilencesThatEndBuyPatience(t *testing.T) {
 			require.True(t, within[0] <= lasted && lasted <= within[1], "after %s, %d silent sessions lasted %v", name, silent, lasted)
 		}
 	}
+}
+
+func TestARegionHasGoneOnlyIfItsVotersAreSilentToo(t *testing.T) {
+	lasts := func(witnesses map[string]time.Duration, silent ...uint64) time.Duration {
+		c := startCrowd(ttl)
+		c.stumble(9)
+		c.run(period, allBut())
+		return c.untilReport(func() {
+			c.run(period, allBut(silent...))
+			c.Witnesses(maps.All(witnesses))
+		})
+	}
+	alone := lasts(map[string]time.Duration{"first": 0}, 1)
+	require.Greater(t, alone, 2*ttl)
+	require.Equal(t, alone, lasts(map[string]time.Duration{"first": period}, firstRegion...), "a voter there is heard")
+	require.InDelta(t, alone, lasts(map[string]time.Duration{"second": 0}, firstRegion...), float64(period), "the cell has no voter there")
+	require.Equal(t, ttl-period, lasts(map[string]time.Duration{"first": time.Minute}, firstRegion...))
 }
 
 func TestAControllerThatIsAlwaysSlowBuysNoPatience(t *testing.T) {
@@ -161,8 +179,11 @@ func TestNobodyTurnsFromOneSlowRelayToAnother(t *testing.T) {
 		}
 		require.Len(t, c.pick(now, candidates, true), asked, "%d slow", slow)
 		c.asked(now, "r1")
-		require.Len(t, c.pick(now+period, candidates, false), 1, "%d slow", slow)
-		require.Len(t, c.pick(now+directAfter, candidates, false), 2, "a long silence is never excused")
+		const excused = period/2 + mostSlowness
+		require.Len(t, c.pick(now+excused, candidates, false), 1, "%d slow", slow)
+		require.Len(t, c.pick(now+excused+time.Millisecond, candidates, false), 2, "a longer silence is never excused")
+		c.asked(now+excused, "r2")
+		require.Len(t, c.pick(now+excused+period, candidates, false), 4-slow, "only a relay's own slowness excuses it")
 	}
 }
 
@@ -202,19 +223,26 @@ func TestNobodyThatIsHeardIsReportedWhileTheWholeFleetIsTooSlow(t *testing.T) {
 	for name, test := range map[string]struct {
 		overdue        time.Duration
 		unprovenUpTo   uint64
+		slow           bool
 		silent, spared bool
 	}{
-		"a late voter, and trouble everywhere": {overdue: maxStep, unprovenUpTo: 16, spared: true},
-		"a few doing well":                     {overdue: maxStep, unprovenUpTo: 13},
-		"half of the others doing well":        {overdue: maxStep, unprovenUpTo: 12},
-		"a punctual voter":                     {unprovenUpTo: 16},
-		"trouble in one region":                {overdue: maxStep, unprovenUpTo: 8},
-		"a silent session":                     {overdue: maxStep, unprovenUpTo: 16, silent: true},
+		"a late voter, and trouble everywhere":         {overdue: maxStep, unprovenUpTo: 16, spared: true},
+		"a late voter, and lateness in both regions":   {overdue: maxStep, unprovenUpTo: 13, slow: true, spared: true},
+		"a late voter, and half of the others in time": {overdue: maxStep, unprovenUpTo: 12, slow: true},
+		"a few doing well":                             {overdue: maxStep, unprovenUpTo: 13},
+		"half of the others doing well":                {overdue: maxStep, unprovenUpTo: 12},
+		"a punctual voter":                             {unprovenUpTo: 16},
+		"trouble in one region":                        {overdue: maxStep, unprovenUpTo: 8},
+		"a silent session":                             {overdue: maxStep, unprovenUpTo: 16, silent: true},
 	} {
 		c, reported := startCrowd(ttl), false
 		for range (limits.MaximumTTL + period) / period {
 			c.Overdue(test.overdue)
-			c.run(period, func(id uint64) (bool, bool) { return id != 1 || !test.silent, id <= test.unprovenUpTo })
+			if test.slow {
+				c.step(test.unprovenUpTo, allSlow)
+			} else {
+				c.run(period, func(id uint64) (bool, bool) { return id != 1 || !test.silent, id <= test.unprovenUpTo })
+			}
 			report, _, _ := c.Report()
 			reported = reported || slices.Contains(report.Silent, 1)
 		}

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"iter"
 	"time"
 
 	"example.com/kestrel/internal/shared/patience"
@@ -10,6 +11,9 @@ import (
 type region struct {
 	// heardAt is the time of its last digest, on the voter's clock.
 	heardAt time.Duration
+	// witnessedAt is that of the last heartbeat from one of the cell's voters there, if it has any.
+	witnessedAt time.Duration
+	hasWitness  bool
 	// census is as of the last report.
 	census
 	// One patience is for single sessions, and the other for all falling silent at once.
@@ -45,9 +49,21 @@ func (v *Voter) timeGap(t *timer) {
 // region returns a region by name. There are no more of them than the topology has had.
 func (v *Voter) region(name string) *region {
 	if v.regions[name] == nil {
-		v.regions[name] = &region{heardAt: longAgo}
+		v.regions[name] = &region{heardAt: longAgo, witnessedAt: longAgo}
 	}
 	return v.regions[name]
+}
+
+// Witnesses tells the voter the region of each of the cell's voters, and how long ago it heard that one. A late relay
+// silences a region's renewals as well as a disaster does, but not these.
+func (v *Voter) Witnesses(voters iter.Seq2[string, time.Duration]) {
+	for _, r := range v.regions {
+		r.hasWitness, r.witnessedAt = false, longAgo
+	}
+	for name, ago := range voters {
+		r := v.region(name)
+		r.hasWitness, r.witnessedAt = true, max(r.witnessedAt, v.clock-ago)
+	}
 }
 
 // patienceWith is how much longer than its TTL a session may be silent, because others' silences have
@@ -63,14 +79,10 @@ func (v *Voter) patienceWith(t *timer) (extra time.Duration) {
 
 // patienceWithRegion is how much longer than its TTL a session may be silent even if its whole region is.
 func (v *Voter) patienceWithRegion(t *timer) time.Duration {
-	// The silence of a few sessions says nothing about their region, and no record waits for an idle one.
-	if t.Idle || t.region == nil || t.region.named < leastCrowd {
+	// The silence of a few sessions says nothing about their region, nor does that of a relay which nothing
+	// bears out. No record waits for an idle one.
+	if t.Idle || t.region == nil || t.region.named < leastCrowd || !t.region.hasWitness {
 		return max(v.patienceWith(t), v.lateness.allowance())
 	}
-	extra := t.region.whole.Extra()
-	if others := v.elsewhere(t.region); v.CellStarved() || others.slow >= leastCrowd && 2*others.slow > others.named {
-		// One starved relay silences a region as well as a disaster does.
-		extra = max(extra, min(v.patienceWith(t), mostRegionPatience))
-	}
-	return max(min(extra, mostSilence-t.TTL), v.lateness.allowance())
+	return max(min(t.region.whole.Extra(), mostSilence-t.TTL), v.lateness.allowance())
 }

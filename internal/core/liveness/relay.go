@@ -77,8 +77,10 @@ type relayedCell struct {
 	// A majority had last answered at answeredAt, and answering are the voters that have since.
 	answeredAt time.Duration
 	answering  []string
-	// starvedAt is when a voter last said that the cell is short of processor time.
+	// starvedAt is when a majority last said that the cell is short of processor time, as all do of a leader that is.
+	// starving are the voters that have since, and not taken it back.
 	starvedAt time.Duration
+	starving  []string
 }
 
 func (c *relayedCell) starved(now time.Duration) bool { return now-c.starvedAt < starvedFor }
@@ -162,8 +164,10 @@ func (r *Relay) majorityAnswered(now time.Duration, cell *relayedCell) {
 
 // take takes a voter's answer, and reports whether that makes a majority.
 func (c *relayedCell) take(now time.Duration, voter string, ack *wire.DigestAck) bool {
-	if ack.Starved {
-		c.starvedAt = now
+	if c.starving = slices.DeleteFunc(c.starving, func(site string) bool { return site == voter }); ack.Starved {
+		if c.starving = append(c.starving, voter); len(c.starving) >= int(ack.Quorum) {
+			c.starvedAt, c.starving = now, c.starving[:0]
+		}
 	}
 	for i, session := range ack.Sessions {
 		if entry := c.sessions[session]; entry != nil {

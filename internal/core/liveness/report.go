@@ -15,9 +15,9 @@ func (t *timer) hold() time.Duration { return min(mostHold, t.TTL/holdShare) }
 // reportAt is the second of a session's two timers: its records can be on their way while the rest of the
 // TTL runs out. They start sooner, and with less patience, if its region is silent too and has likely gone.
 func (v *Voter) reportAt(t *timer) time.Duration {
-	// The bound on a failover holds however late everyone is.
+	// The bound on a failover holds however late everyone is. A last renewal that was excused is as good as a proven one.
 	most := limits.MaximumTTL
-	if t.unproven {
+	if t.unproven && t.provenAt < t.deadline-t.TTL {
 		most = mostUnproven
 	}
 	spare := max(min(limits.MaximumTTL-t.TTL, t.provenAt+most-t.deadline), 0)
@@ -29,7 +29,7 @@ func (v *Voter) reportAt(t *timer) time.Duration {
 	together = min(together, spare)
 	at := t.deadline + min(max(together, v.patienceWith(t)), spare) - t.hold()/2
 	if t.region != nil {
-		at = min(at, max(t.deadline, t.region.heardAt+t.TTL)+together-t.hold())
+		at = min(at, max(t.deadline, max(t.region.heardAt, t.region.witnessedAt)+t.TTL)+together-t.hold())
 	}
 	return at
 }

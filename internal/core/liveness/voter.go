@@ -112,8 +112,9 @@ func (v *Voter) SetTime(now time.Duration, inTouch bool) time.Duration {
 }
 
 // noteBlip ends a time out of touch. A short one leaves the majority in reach, and so counts against the bound on a failover.
+// In a starved cell it is the voters' own lateness, and counts against nobody.
 func (v *Voter) noteBlip() {
-	if 0 < v.uncounted && v.uncounted <= mostBlip {
+	if 0 < v.uncounted && v.uncounted <= mostBlip && !v.CellStarved() {
 		for _, t := range v.order {
 			t.blips += v.uncounted
 		}

@@ -29,29 +29,32 @@ func (r *Replica) diskTime() time.Duration {
 	return min(took, slowestWrite)
 }
 
-// othersDiskTimes lists the other voters' in order. One that is not heard may be fast.
+// othersDiskTimes lists those of the other voters that are heard. The rest save nothing, however fast their disks.
 func (r *Replica) othersDiskTimes() (times []time.Duration) {
 	for _, site := range r.membership.voterSites {
 		if p := r.peer(site); p != nil && r.hears(p) {
 			times = append(times, min(time.Duration(p.heartbeat.DiskMs)*time.Millisecond, slowestWrite))
-		} else if p != nil {
-			times = append(times, 0)
 		}
 	}
-	slices.Sort(times)
 	return times
 }
 
-// quorumDiskTime is how long the fastest majority without this replica takes over a write.
-func (r *Replica) quorumDiskTime() time.Duration {
-	if times, last := r.othersDiskTimes(), len(r.membership.voterSites)/2; last < len(times) {
+// majorityTime is how long the fastest majority of some disks takes over a write. If they are too few, none can be spared.
+func (r *Replica) majorityTime(times []time.Duration) time.Duration {
+	if last := len(r.membership.voterSites) / 2; last < len(times) {
+		slices.Sort(times)
 		return times[last]
 	}
-	return r.diskTime()
+	return r.slowestDiskTime()
 }
 
-// DisksSlow reports whether a majority of the voters takes so long over a write that no writer is answered in good time.
-func (r *Replica) DisksSlow() bool { return r.quorumDiskTime() > stallAfter/2 }
+// quorumDiskTime is how long the fastest majority without this replica takes over a write.
+func (r *Replica) quorumDiskTime() time.Duration { return r.majorityTime(r.othersDiskTimes()) }
+
+// DisksSlow reports whether every majority of the voters takes so long over a write that no writer is answered in good time.
+func (r *Replica) DisksSlow() bool {
+	return r.majorityTime(append(r.othersDiskTimes(), r.diskTime())) > stallAfter/2
+}
 
 func (r *Replica) slowestDiskTime() time.Duration {
 	return slices.Max(append(r.othersDiskTimes(), r.diskTime()))

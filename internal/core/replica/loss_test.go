@@ -16,7 +16,7 @@ func TestOnlyLastingLossIsHeavy(t *testing.T) {
 		"an outage":    {[]uint64{1, 2, 40, 41}, false},
 		"a restart":    {[]uint64{1, 4, 8, 12, 15, 1}, false},
 		"two in three": {[]uint64{1, 4, 7, 10, 13, 16}, true},
-		"and then not": {[]uint64{1, 4, 7, 10, 13, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26}, false},
+		"and then not": {[]uint64{1, 4, 7, 10, 13, 16, 17, 18, 19, 20, 21}, false},
 	} {
 		var l loss
 		for _, number := range test.numbers {

@@ -52,6 +52,19 @@ func appendNew(sites []string, site string) []string {
 // Voters returns the voting sites in rank order, and the log index of that membership.
 func (r *Replica) Voters() ([]string, uint64) { return r.membership.voterSites, r.membership.Index }
 
+// VotersHeard yields each voter's region, and how long ago its last heartbeat came.
+func (r *Replica) VotersHeard(yield func(region string, ago time.Duration) bool) {
+	for _, site := range r.membership.voterSites {
+		ago := time.Duration(0)
+		if p := r.peer(site); p != nil {
+			ago = r.now - p.heardAt
+		}
+		if !yield(r.Geography.RegionOf(site), ago) {
+			return
+		}
+	}
+}
+
 // Applied is the index of the last entry applied.
 func (r *Replica) Applied() uint64 { return r.applied }
 

@@ -43,19 +43,27 @@ func (d *Drill) operate(call func(context.Context, *client.Client) error) error 
 	return call(ctx, operator)
 }
 
-// awaitRepair lets the fault last until every group has five voters that are heard and current.
+// awaitRepair lets the fault last until every group has five voters, and has been seen with all of those heard and current.
+// That need not be at one moment: a full machine always has a voter somewhere whose heartbeat is late.
 func (o outage) awaitRepair() {
 	o.Progress("waiting for five voters in every group")
+	whole := map[string][]string{}
 	for {
 		err := o.administer(func(ctx context.Context, admin kestrelv1.AdminClient) error {
 			status, err := admin.Status(ctx, &kestrelv1.StatusRequest{})
 			if len(status.GetGroups()) == 0 {
 				return errors.Join(errors.New("no status"), err)
 			}
-			if i := slices.IndexFunc(status.Groups, weakened); i >= 0 {
-				return fmt.Errorf("%v", status.Groups[i])
+			var unrepaired error
+			for _, group := range status.Groups {
+				voters := slices.Sorted(slices.Values(group.Voters))
+				if !weakened(group) {
+					whole[group.Name] = voters
+				} else if len(voters) == 0 || !slices.Equal(voters, whole[group.Name]) {
+					unrepaired = fmt.Errorf("%v", group)
+				}
 			}
-			return nil
+			return unrepaired
 		})
 		if err == nil {
 			o.result.FiveVotersSeconds = o.age().Round(100 * time.Millisecond).Seconds()

@@ -63,8 +63,7 @@ var searchScenarios = []Scenario{
 		search := d.searchLayout()
 		members := search.Own.Groups[0].Candidates
 		victims := d.numbers(members[0], members[min(1, len(members)-1)], search.Relays[0])
-		// The README's known issues have the lease that one of them can lose.
-		fault := d.begin(check.Fault{Name: "two members and a relay of r0 freeze", Excused: victims})
+		fault := d.begin(check.Fault{Name: "two members and a relay of r0 freeze"})
 		d.pauseNodes(victims)
 		fault.last(longPause)
 		d.resumeNodes(victims)

@@ -11,9 +11,9 @@ import (
 
 // The owner falls silent ahead of its region, so the reports are in hand before the election ends.
 func TestANewLeaderCommitsAnExpiryInOneRoundTrip(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(12) {
 		scriptIn(t, threeRegions(), seed, func(s scene) {
-			s.owner("A2", limits.DefaultTTL)
+			s.owner("A2", []time.Duration{limits.DefaultTTL, limits.MinimumTTL}[seed/6])
 			s.waiter("B2")
 			s.network.split([]*site{s.byName["A2"]}, s.sites)
 			s.runFor(time.Second)
