@@ -142,7 +142,7 @@ func workloadFlags(flags *pflag.FlagSet, w *load.Workload) {
 	flags.Float64Var(&w.Queries, "queries", w.Queries, "searches a second")
 	flags.IntVar(&w.ValueBytes, "value-bytes", w.ValueBytes, "the size of a value")
 	flags.IntVar(&w.MaxValueBytes, "max-value-bytes", 0, "vary values from --value-bytes up to this size")
-	flags.DurationVar(&w.TTL, "ttl", 0, "the sessions' TTL (default: the library's)")
+	flags.DurationVar(&w.TTL, "ttl", w.TTL, "the sessions' TTL (default: the library's)")
 	flags.IntVar(&w.Capacity, "capacity", 0, "records that each controller may inherit (default: ten sites' worth)")
 }
 

@@ -1,8 +1,35 @@
 package drill
 
 import (
+	"time"
+
 	"example.com/kestrel/internal/lab/check"
 )
+
+// With round trips of queuedRoundTrip no answer is in time for queuedTTL, and the voters still keep their leaders.
+const queuedRoundTrip, queuedTTL = time.Second, 1200 * time.Millisecond
+
+// queueEverywhere makes every session late although no voter is, as a full machine does to relays. A delay stands for
+// their queues, since it is the same on any machine. It grows by steps, so that nothing falls silent.
+func (d *Drill) queueEverywhere() {
+	const steps = 10
+	fault := d.begin(check.Fault{Name: "every answer is too late"})
+	for step := range time.Duration(steps) {
+		trips := d.roundTrips()
+		for from := range trips {
+			for to := range trips[from] {
+				if from != to {
+					trips[from][to] += (queuedRoundTrip - trips[from][to]) * (step + 1) / steps
+				}
+			}
+		}
+		d.must(d.network.SetRoundTrips(trips))
+		d.sleep(queuedRoundTrip / 4)
+	}
+	d.sleep(check.Deadline)
+	d.must(d.network.SetRoundTrips(d.roundTrips()))
+	fault.end()
+}
 
 var regionScenarios = []Scenario{
 	{
@@ -21,11 +48,13 @@ var regionScenarios = []Scenario{
 		},
 	},
 	{
-		Name:    "starved-return",
-		Summary: "A dark region returns while the cells' voters get 2% of a core: no other controller may lose a lease",
-		Demand:  someFailover,
+		Name:         "starved-return",
+		Summary:      "A dark region returns while the cells' voters get 2% of a core, and later every answer is too late: no other controller may lose a lease",
+		NeedsNetwork: true,
+		Demand:       someFailover,
 		Tune: func(o *Options) {
 			o.Regions, o.Sites, o.Workload.Handoffs = 4, []int{10}, 5
+			o.Workload.TTL = queuedTTL
 		},
 		Prepare: (*Drill).confineNodes,
 		Play: func(d *Drill) {
@@ -41,6 +70,8 @@ var regionScenarios = []Scenario{
 			fault.end()
 			d.sleep(2 * check.Deadline)
 			d.setCPU(voters, d.SiteLimits.CPU)
+			d.settle()
+			d.queueEverywhere()
 		},
 	},
 	{
