@@ -74,8 +74,9 @@ func TestAFrozenNodeWhoseConnectionIsReadyHoldsUpNoMove(t *testing.T) {
 		s.inherit()
 		s.a.hangFor(time.Second)
 		frozen.Store(true)
-		time.Sleep(10 * time.Second)
-		s.holds(s.moved(), "the session has not moved")
+		time.Sleep(5 * time.Second)
+		s.holds(s.moved(), "the session has not moved in the time for which it is renewed elsewhere")
+		time.Sleep(5 * time.Second)
 		s.told()
 	})
 }
