@@ -12,12 +12,14 @@
   - A write was saved after 8 s, just as its owner had given up on it, and that earned a fresh start. Such a save now proves nothing, unless the leader is new.
   - The leader had followed the writers into the lossy region. At 60% its links were heavy only on and off, so it took up to 13 s to give way. Loss now stays heavy until
     under a quarter is lost, and such a leader gives way after 2 s.
-- **What is left:** `heavy-loss-keeps-leases` still fails in about half of its runs, with 16 to 18 s. In the one trace that we have, the cell changed leaders after 7 s, and then the owner
-  was confirmed again although its node said "cut". We think that it had moved to a neighbour whose own write had just been saved. Only the client knows how long a write has
-  gone unsaved. It would have to say so for each cell, and tell that from a home that is frozen for a move.
+- **After these,** `heavy-loss-keeps-leases` still failed in about half of its runs, with 16 to 18 s. In the one trace that we have, the cell changed leaders after 7 s, and then the owner
+  was confirmed again although its node said "cut". We think that it had moved to a neighbour whose own write had just been saved.
+- **Fix:** once a node has called a cell blocked while a write waits, the Go session says "slow" of that cell, at any node, until one of its own writes is dealt with there or none waits.
+  That replaces the 2.5 s after a move. A home that is frozen blocks no cell, so it starts nothing. The case then passed four runs of four, with longest gaps of 9.8 to 13.2 s over 180 owners.
+  Such loss can still evict an owner that saves a write now and then.
 - **Cost:** a session whose writes each take over 6.5 s can lose its leases, even with a long TTL.
 - **Tests:** `TestAWordFromTheLeaderIsNoSavedWrite`, `TestWritesThatComeAnewDoNotHideAFruitlessWay` and `TestAWriteThatIsSavedTooLateEarnsTheNextNoFreshStart` in `internal/node/route`,
-  and `TestLossStaysHeavyUntilFewAreLost` in `internal/core/replica`.
+  `TestAMoveProvesNoWayUntilAWriteIsDealtWith` in `client`, and `TestLossStaysHeavyUntilFewAreLost` in `internal/core/replica`.
 
 An independent test had also seen a record kept for 22 s under a one-way delay of 5 s, and under the loss of packets over 300 bytes. `failover/long-delay-keeps-leases` and
 `failover/small-packets-keep-leases` try both, each way and with three TTLs. Neither showed it, before these attempts or after: the longest gaps were 13.0 and 12.3 s.
