@@ -30,6 +30,9 @@ type neighbour struct {
 	news func()
 }
 
+// parting reports whether the session is there only for the news.
+func (n *neighbour) parting() bool { return n.news != nil }
+
 // stop returns the node at which the session was last a guest, if any. The neighbour may be nil.
 func (n *neighbour) stop() *node {
 	if n == nil {
@@ -59,7 +62,7 @@ func (s *Session) callNeighbour(addrs []string, news func()) *neighbour {
 	second := &neighbour{cancel: cancel, renewals: make(chan *kestrelv1.RenewRequest, 1), news: news}
 	go func() {
 		for ctx.Err() == nil {
-			if h, found := s.findHost(ctx, addrs); found {
+			if h, found := s.findHost(ctx, addrs, second.parting()); found {
 				s.renewAsGuest(ctx, h, second)
 				next := slices.Index(addrs, h.addr) + 1
 				addrs = slices.Concat(addrs[next:], addrs[:next])
@@ -72,7 +75,7 @@ func (s *Session) callNeighbour(addrs []string, news func()) *neighbour {
 
 // findHost returns the first node to take the session as a guest. A TTL has no room for the silent ones to
 // be given up one by one. Where nodes have been slow the calls are further apart, since more would not help.
-func (s *Session) findHost(ctx context.Context, addrs []string) (h host, found bool) {
+func (s *Session) findHost(ctx context.Context, addrs []string, parting bool) (h host, found bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	headStart := time.Duration(s.neighbourPatience()) * limits.RenewalPeriod / headStartShare
@@ -80,7 +83,7 @@ func (s *Session) findHost(ctx context.Context, addrs []string) (h host, found b
 	for called, failed := 0, 0; failed < len(addrs) && ctx.Err() == nil; {
 		var next <-chan time.Time
 		if called < len(addrs) {
-			go func(addr string) { answers <- s.visit(ctx, addr) }(addrs[called])
+			go func(addr string) { answers <- s.visit(ctx, addr, parting) }(addrs[called])
 			called, next = called+1, time.After(headStart)
 		}
 		select {
@@ -96,12 +99,12 @@ func (s *Session) findHost(ctx context.Context, addrs []string) (h host, found b
 }
 
 // visit returns no node if that does not take the guest in time.
-func (s *Session) visit(ctx context.Context, addr string) host {
+func (s *Session) visit(ctx context.Context, addr string, parting bool) host {
 	n, err := s.client.node(addr)
 	if err != nil {
 		return host{}
 	}
-	attached, err := s.openAsGuest(ctx, kestrelv1.NewOwnershipClient(n.control))
+	attached, err := s.openAsGuest(ctx, kestrelv1.NewOwnershipClient(n.control), parting)
 	if err != nil {
 		return host{}
 	}
@@ -116,12 +119,12 @@ func (s *Session) neighbourPatience() int64 {
 }
 
 // openAsGuest tells a neighbour of the session's attachments, and returns how many it had had by then.
-func (s *Session) openAsGuest(ctx context.Context, api kestrelv1.OwnershipClient) (attached uint64, err error) {
+func (s *Session) openAsGuest(ctx context.Context, api kestrelv1.OwnershipClient, parting bool) (attached uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(s.neighbourPatience())*limits.RenewalPeriod)
 	defer cancel()
 	attached = s.attached.Load()
 	request := s.openRequest()
-	request.Guest, request.Capacity, request.MovingHomes = true, 0, nil
+	request.Guest, request.Parting, request.Capacity, request.MovingHomes = true, parting, 0, nil
 	_, err = api.OpenSession(ctx, request)
 	return attached, err
 }
@@ -159,7 +162,7 @@ func (s *Session) renewAsGuest(ctx context.Context, h host, second *neighbour) {
 				return
 			}
 			if attached != s.attached.Load() {
-				if attached, err = s.openAsGuest(ctx, api); err != nil {
+				if attached, err = s.openAsGuest(ctx, api, second.parting()); err != nil {
 					return
 				}
 			}

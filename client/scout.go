@@ -123,7 +123,7 @@ func (s *Session) renewsThrough(ctx context.Context, n *node) bool {
 	if !attached {
 		return true
 	}
-	if _, err := s.openAsGuest(ctx, kestrelv1.NewOwnershipClient(n.control)); err != nil {
+	if _, err := s.openAsGuest(ctx, kestrelv1.NewOwnershipClient(n.control), false); err != nil {
 		return false
 	}
 	for range returnRenewals {

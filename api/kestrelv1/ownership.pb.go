@@ -429,7 +429,9 @@ type OpenSessionRequest struct {
 	Draining bool `protobuf:"varint,10,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The session stays with its own node, which is late, and is only renewed here. That keeps it alive
 	// for about two seconds past that node's last renewal. Opening it here again without this carries it here.
-	Guest         bool `protobuf:"varint,11,opt,name=guest,proto3" json:"guest,omitempty"`
+	Guest bool `protobuf:"varint,11,opt,name=guest,proto3" json:"guest,omitempty"`
+	// A guest that has left this node, and stays only to hear of what was under way. Its connection makes way for others.
+	Parting       bool `protobuf:"varint,12,opt,name=parting,proto3" json:"parting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +539,13 @@ func (x *OpenSessionRequest) GetDraining() bool {
 func (x *OpenSessionRequest) GetGuest() bool {
 	if x != nil {
 		return x.Guest
+	}
+	return false
+}
+
+func (x *OpenSessionRequest) GetParting() bool {
+	if x != nil {
+		return x.Parting
 	}
 	return false
 }
@@ -3793,7 +3802,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"attachment\x18\x02 \x01(\x04R\n" +
 	"attachment\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04idle\x18\x04 \x01(\bR\x04idle\"\xbc\x02\n" +
+	"\x04idle\x18\x04 \x01(\bR\x04idle\"\xd6\x02\n" +
 	"\x12OpenSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -3806,7 +3815,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\fmoving_homes\x18\t \x03(\tR\vmovingHomes\x12\x1a\n" +
 	"\bdraining\x18\n" +
 	" \x01(\bR\bdraining\x12\x14\n" +
-	"\x05guest\x18\v \x01(\bR\x05guest\"\xca\x01\n" +
+	"\x05guest\x18\v \x01(\bR\x05guest\x12\x18\n" +
+	"\aparting\x18\f \x01(\bR\aparting\"\xca\x01\n" +
 	"\x13OpenSessionResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x15\n" +

@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"sync"
@@ -15,18 +16,22 @@ const (
 	briefBytes = 48 << 10
 	// standTime is how long a connection that stands has to get a hold, before another may have its place.
 	standTime = 250 * time.Millisecond
+	// Up to standingPart of the seats go to such connections, if those in them can never be held.
+	standingPart = 4
+	// A stranger waits up to turnTime for a place in a lobby that others are leaving.
+	turnTime = 300 * time.Millisecond
 )
 
 var errWordy = errors.New("too many strangers are sending long handshakes")
 
 // Crowd bounds the connections of some listeners together, and shares them among identities.
 //
-// At the limit a stranger takes the place of the stranger that has been idle longest, or is closed.
+// At the limit a stranger waits its turn while handshakes end. Otherwise it takes the place of the stranger that has been idle longest, or is closed.
 // Once it has proved its identity it takes the seat of a connection of the identity that has most.
 // Among equals only an idle connection makes way, so that leaked ones lock nobody out.
 //
 // A connection under a [Hold] never makes way, and does not count against its identity there. One that finds
-// no seat and may yet be held stands in half of the lobby. With a hold it takes the seat of any that has none.
+// no seat and may yet be held stands in half of the lobby, or else in the seat of one that never may. With a hold it takes the seat of any that has none.
 type Crowd struct {
 	limit     int
 	idleAfter time.Duration
@@ -37,19 +42,22 @@ type Crowd struct {
 	members map[string]map[*member]struct{}
 	// count is all members, and wordy the strangers that have sent more than briefBytes.
 	count, wordy int
-	// standing has since when each of its members has had an identity and no seat.
-	standing map[*member]time.Duration
+	// standing has the members with an identity and no seat.
+	standing map[*member]struct{}
 	// held is what each identity's holds take.
 	held    map[string]load
 	allHeld load
 	dropped atomic.Int64
+	// namedAt is when a stranger last said whose it is, and turn is closed at the next.
+	namedAt time.Time
+	turn    chan struct{}
 }
 
 // NewCrowd admits so many connections. One is idle once it has carried nothing for idleAfter.
 func NewCrowd(limit int, idleAfter time.Duration) *Crowd {
 	return &Crowd{
-		limit: limit, idleAfter: idleAfter, began: time.Now(),
-		members: map[string]map[*member]struct{}{}, standing: map[*member]time.Duration{}, held: map[string]load{},
+		limit: limit, idleAfter: idleAfter, began: time.Now(), turn: make(chan struct{}),
+		members: map[string]map[*member]struct{}{}, standing: map[*member]struct{}{}, held: map[string]load{},
 	}
 }
 
@@ -70,10 +78,27 @@ func (l crowdListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
+		l.crowd.awaitTurn()
 		newcomer := &member{Conn: conn, crowd: l.crowd}
 		newcomer.touch()
 		if l.crowd.drop(l.crowd.admit(newcomer)) != newcomer {
 			return newcomer, nil
+		}
+	}
+}
+
+// awaitTurn keeps later strangers in the kernel's queue, in order. If they were closed, those that dial most often would get the places.
+func (c *Crowd) awaitTurn() {
+	for {
+		c.mu.Lock()
+		full, left, turn := c.count >= c.limit, turnTime-time.Since(c.namedAt), c.turn
+		c.mu.Unlock()
+		if !full || left <= 0 {
+			return
+		}
+		select {
+		case <-turn:
+		case <-time.After(left):
 		}
 	}
 }
@@ -100,13 +125,16 @@ func (c *Crowd) name(newcomer *member, identity string, mayHold bool) *member {
 	if !c.remove(newcomer) {
 		return nil
 	}
-	newcomer.identity = identity
+	close(c.turn)
+	c.namedAt, c.turn = time.Now(), make(chan struct{})
+	newcomer.identity, newcomer.mayHold, newcomer.namedAt = identity, mayHold, c.namedAt
 	if c.add(newcomer); c.seated() <= c.seats() {
 		return nil
 	}
 	_, own := c.idlest(identity)
-	loser := c.yielder(func(m *member, most int) bool { return most > own || c.idle(m) })
-	if loser == nil {
+	// One that may be held has its time for that.
+	loser, most := c.yielder(func(m *member) bool { return mayHold || !m.mayHold || time.Since(m.namedAt) >= standTime })
+	if loser == nil || most <= own && !c.idle(loser) {
 		if loser = newcomer; mayHold {
 			loser = c.stand(newcomer)
 		}
@@ -119,33 +147,37 @@ func (c *Crowd) name(newcomer *member, identity string, mayHold bool) *member {
 
 func (c *Crowd) seats() int { return c.limit - c.limit/lobbyPart }
 
-func (c *Crowd) seated() int { return c.count - len(c.members[""]) - len(c.standing) }
+func (c *Crowd) seated() int {
+	return c.count - len(c.members[""]) - min(len(c.standing), c.standingRoom())
+}
 
-// yielder is the idlest connection of the identities that have most that could make way, if it must.
-func (c *Crowd) yielder(must func(m *member, most int) bool) (yielder *member) {
-	most := 0
+func (c *Crowd) standingRoom() int { return c.limit / lobbyPart / 2 }
+
+// yielder is the idlest connection of the identities that have most that could make way, among those that may be asked to.
+func (c *Crowd) yielder(asked func(*member) bool) (yielder *member, most int) {
 	for name := range c.members {
-		if m, count := c.idlest(name); name != "" && m != nil && (count > most || count == most && m.usedAt.Load() < yielder.usedAt.Load()) {
+		m, count := c.idlest(name)
+		if name != "" && m != nil && asked(m) && (count > most || count == most && m.usedAt.Load() < yielder.usedAt.Load()) {
 			yielder, most = m, count
 		}
 	}
-	if yielder == nil || !must(yielder, most) {
-		return nil
-	}
-	return yielder
+	return yielder, most
 }
 
 // stand lets a newcomer wait for a hold, and returns the connection that must go, if any.
 func (c *Crowd) stand(newcomer *member) (loser *member) {
-	now := time.Since(c.began)
-	if c.standing[newcomer] = now; len(c.standing) <= c.limit/lobbyPart/2 {
+	if c.standing[newcomer] = struct{}{}; len(c.standing) <= c.standingRoom() {
 		return nil
 	}
 	loser = newcomer
-	for m, since := range c.standing {
-		if now-since >= standTime && since < c.standing[loser] {
+	for m := range c.standing {
+		if time.Since(m.namedAt) >= standTime && m.namedAt.Before(loser.namedAt) {
 			loser = m
 		}
+	}
+	if len(c.standing) <= c.seats()/standingPart && !c.idle(loser) {
+		sitter, _ := c.yielder(func(m *member) bool { return !m.mayHold })
+		loser = cmp.Or(sitter, loser)
 	}
 	return loser
 }
@@ -224,6 +256,8 @@ type member struct {
 	read int
 	// These are guarded by the crowd's lock.
 	identity string
+	mayHold  bool
+	namedAt  time.Time
 	wordy    bool
 	holds    holds
 }

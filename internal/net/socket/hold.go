@@ -112,7 +112,7 @@ func (c *Crowd) move(h *Hold, to *member, places int, need Need) (loser *member,
 	h.member, h.places = to, places
 	if _, standing := c.standing[to]; standing {
 		if delete(c.standing, to); c.seated() > c.seats() {
-			loser = c.yielder(func(*member, int) bool { return true })
+			loser, _ = c.yielder(func(*member) bool { return true })
 			c.remove(loser)
 		}
 	}

@@ -118,3 +118,47 @@ func TestFewConnectionsStand(t *testing.T) {
 		require.Equal(r.t, 247, countOpen(conns...))
 	})
 }
+
+// full has an agent in every seat.
+func (r room) full() (agents []net.Conn) {
+	for i := range 240 {
+		agents = append(agents, r.dial(fmt.Sprint("agent", i), false))
+	}
+	return agents
+}
+
+func TestControllersThatArriveTogetherLastUntilTheyAreHeld(t *testing.T) {
+	inRoom(t, func(r room) {
+		agents := r.full()
+		var arrived []net.Conn
+		for i := range 100 {
+			arrived = append(arrived, r.dial("controller", true))
+			r.dial(fmt.Sprint("surplus", i), false)
+		}
+		require.Equal(r.t, 60, countOpen(arrived[:60]...))
+		require.Equal(r.t, 240-52, countOpen(agents...), "they have a quarter of the seats at most")
+	})
+}
+
+func TestAStrangerWaitsForThoseBeforeIt(t *testing.T) {
+	inRoom(t, func(r room) {
+		r.full()
+		arrive := func() net.Conn {
+			_, far := net.Pipe()
+			r.port.arriving <- far
+			return far
+		}
+		var lobby []net.Conn
+		for range 16 {
+			arrive()
+			conn, err := r.listener.Accept()
+			require.NoError(r.t, err)
+			lobby = append(lobby, conn)
+		}
+		last := arrive()
+		time.AfterFunc(50*time.Millisecond, func() { socket.Identify(lobby[0], func() (string, bool) { return "surplus", false }) })
+		_, err := r.listener.Accept()
+		require.NoError(r.t, err)
+		require.Equal(r.t, 1, countOpen(last))
+	})
+}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"sync/atomic"
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -15,12 +16,20 @@ var errNoConnections = failf(kestrelv1.Failure_REFUSED,
 	"sessions have this identity's share of the node's connections; let them share clients, or give the node more memory or descriptors")
 
 // connections keeps a session's connections from being closed for lack of room.
-type connections struct{ served, renewed socket.Hold }
+type connections struct {
+	served, renewed socket.Hold
+	// parting says that the session has left, and no lease depends on this node.
+	parting atomic.Bool
+}
 
 // open reports whether there is room for the session's client. One that may have leases to lose gets the room that is kept from others.
-func (c *connections) open(who caller, urgent, guest bool) bool {
+func (c *connections) open(who caller, urgent bool, request *kestrelv1.OpenSessionRequest) bool {
+	if c.parting.Store(request.Guest && request.Parting); c.parting.Load() {
+		c.release()
+		return true
+	}
 	places, need := clientPlaces, socket.CanWait
-	if guest {
+	if request.Guest {
 		places = guestPlaces
 	}
 	if urgent {
@@ -32,7 +41,11 @@ func (c *connections) open(who caller, urgent, guest bool) bool {
 // follow notes where the events go. As in renew, only a client that uses more than its places can find no room, and it is served without a hold.
 func (c *connections) follow(who caller) { c.served.Move(who.remote, clientPlaces, socket.Urgent) }
 
-func (c *connections) renew(who caller) { c.renewed.Move(who.remote, 0, socket.Urgent) }
+func (c *connections) renew(who caller) {
+	if !c.parting.Load() {
+		c.renewed.Move(who.remote, 0, socket.Urgent)
+	}
+}
 
 func (c *connections) release() {
 	c.served.Release()

@@ -121,7 +121,7 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 	if !g.presented.Take(who.name, moving) {
 		return nil, failf(kestrelv1.Failure_REFUSED, "this identity's sessions have their share of the %d moving homes that a node takes", maxPresented)
 	}
-	s, err := g.admit(who, controller, mark, len(request.Cursors) > 0, request.Guest)
+	s, err := g.admit(who, controller, mark, request)
 	if err != nil {
 		g.presented.Give(who.name, moving)
 		return nil, err
@@ -166,7 +166,8 @@ func (g *Server) checkOpen(who caller, controller *wire.Controller, request *kes
 
 // admit finds or makes a session. One that is attached to cells may have leases to lose, so it may use
 // the room that is kept from others.
-func (g *Server) admit(who caller, controller *wire.Controller, mark incarnation, attached, guest bool) (*session, error) {
+func (g *Server) admit(who caller, controller *wire.Controller, mark incarnation, request *kestrelv1.OpenSessionRequest) (*session, error) {
+	attached := len(request.Cursors) > 0
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s, held := g.sessions[who.session], &connections{}
@@ -178,7 +179,7 @@ func (g *Server) admit(who caller, controller *wire.Controller, mark incarnation
 		return nil, noSession("this node is stopping")
 	case s != nil && (s.who.name != who.name || s.who.token != who.token || !proto.Equal(s.controller, controller)):
 		return nil, invalidf("the session is open with another name, site, TTL, pool or failback")
-	case !held.open(who, attached || s != nil, guest):
+	case !held.open(who, attached || s != nil, request):
 		return nil, errNoConnections
 	case s != nil:
 		s.certify(who)
