@@ -95,7 +95,8 @@ type Gap struct {
 func (g Gap) Name() string { return cmp.Or(g.Site, g.Region, "*") }
 
 var gapReasons = map[kestrelv1.Coverage_Gap]string{
-	kestrelv1.Coverage_NONE:        "has hosts that are taken to be dead",
+	kestrelv1.Coverage_NONE:        "has hosts that stopped without retiring",
+	kestrelv1.Coverage_LOST_HOSTS:  "has hosts that are dead or cut off",
 	kestrelv1.Coverage_SILENT:      "not heard from in the last 3 s",
 	kestrelv1.Coverage_PARTIAL:     "may not have heard all its hosts yet",
 	kestrelv1.Coverage_UNREACHABLE: "did not answer in time",
@@ -111,15 +112,15 @@ type Pull struct {
 }
 
 // Answer is the result of a search. One that is neither Incomplete nor LimitReached holds every
-// host that has kept reporting, and matching, for the last five seconds, but for those in Absent.
+// host that has kept reporting, and matching, for the last five seconds.
 type Answer struct {
 	Hosts []Host
 	// Count is the number of hosts returned or counted.
 	Count      int
 	Incomplete bool
 	Missing    []Gap
-	// Absent has the places with hosts that stopped without retiring and are taken to be dead. They
-	// do not make the answer incomplete, but it lacks them if they are only cut off.
+	// Absent has the places with silent hosts that do not make the answer incomplete: they were seen
+	// to stop, or the answer has no order and has met its limit without them.
 	Absent []Gap
 	// LimitReached says that more hosts may match.
 	LimitReached bool

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -14,7 +15,7 @@ import (
 )
 
 // ReportInterval is how often a host should report. One that is silent for more than 2.5 seconds
-// flags its site in answers, for up to five minutes if it alone is silent, and otherwise until it returns.
+// flags its site in answers until it returns or retires, or for 15 s if its client is closed or goes on to report only others.
 const ReportInterval = time.Second
 
 const (
@@ -54,6 +55,23 @@ type nodeClock struct {
 	peer         clock.Peer
 	heard        clock.Time
 	takesCompact bool
+
+	// last is the place of the latest call.
+	last order
+}
+
+// order places a call among the client's, so that one which is held up cannot undo a later one.
+type order struct{ sender, serial uint64 }
+
+func (n *nodeClock) nextOrder() order {
+	n.Lock()
+	defer n.Unlock()
+	n.last = order{cmp.Or(n.last.sender, rand.Uint64()|1), n.last.serial + 1}
+	return n.last
+}
+
+func (o order) request(hosts []*kestrelv1.HostReport) *kestrelv1.ReportRequest {
+	return &kestrelv1.ReportRequest{Sender: o.sender, Serial: o.serial, Hosts: hosts}
 }
 
 // Report tells the client's node about hosts of its site. Nothing is saved: report again every
@@ -66,6 +84,7 @@ type nodeClock struct {
 func (c *Client) Report(ctx context.Context, hosts ...HostReport) error {
 	// Read in this order, a pause between the two only makes the reports older.
 	called, at := clock.Now(), time.Now()
+	place := c.nodeClock.nextOrder()
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	var tooOld error
@@ -76,7 +95,7 @@ func (c *Client) Report(ctx context.Context, hosts ...HostReport) error {
 				born[i] = called.Add(-min(max(at.Sub(host.Measured), 0), time.Hour))
 			}
 		}
-		accepted, err := c.report(ctx, part, born)
+		accepted, err := c.report(ctx, place, part, born)
 		if err != nil {
 			return err
 		}
@@ -87,9 +106,9 @@ func (c *Client) Report(ctx context.Context, hosts ...HostReport) error {
 	return tooOld
 }
 
-func (c *Client) report(ctx context.Context, hosts []HostReport, born []clock.Time) (accepted bool, err error) {
+func (c *Client) report(ctx context.Context, place order, hosts []HostReport, born []clock.Time) (accepted bool, err error) {
 	for attempt := 0; attempt < reportAttempts && !accepted && err == nil; attempt++ {
-		accepted, err = c.offer(ctx, hosts, born)
+		accepted, err = c.offer(ctx, place, hosts, born)
 	}
 	return accepted, err
 }
@@ -116,14 +135,14 @@ func (c *Client) Announce(ctx context.Context, ids ...string) error {
 func (c *Client) Retire(ctx context.Context, ids ...string) error { return c.announce(ctx, ids, true) }
 
 func (c *Client) announce(ctx context.Context, ids []string, last bool) error {
-	hosts := make([]HostReport, len(ids))
+	hosts, place := make([]HostReport, len(ids)), c.nodeClock.nextOrder()
 	for i, id := range ids {
 		hosts[i] = HostReport{ID: id, Last: last}
 	}
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	for part := range slices.Chunk(hosts, reportsPerCall) {
-		if _, err := c.offer(ctx, part, nil); err != nil {
+		if _, err := c.offer(ctx, place, part, nil); err != nil {
 			return err
 		}
 	}
@@ -131,8 +150,8 @@ func (c *Client) announce(ctx context.Context, ids []string, last bool) error {
 }
 
 // offer sends hosts to the node. If no reading dates them it announces them, and fetches one.
-func (c *Client) offer(ctx context.Context, hosts []HostReport, born []clock.Time) (accepted bool, err error) {
-	request := &kestrelv1.ReportRequest{}
+func (c *Client) offer(ctx context.Context, place order, hosts []HostReport, born []clock.Time) (accepted bool, err error) {
+	request := place.request(nil)
 	compact := c.nodeClock.date(request, born)
 	for _, host := range hosts {
 		request.Percentages = append(request.Percentages, host.Percentages...)
@@ -156,14 +175,14 @@ func (c *Client) offer(ctx context.Context, hosts []HostReport, born []clock.Tim
 	}
 	c.nodeClock.observe(request.Clock, response)
 	for left, retired := range c.nodeClock.move(hosts, to) {
-		go c.retireFrom(left, retired)
+		go c.retireFrom(left, place.request(retired))
 	}
 	return response.Accepted, nil
 }
 
 // retireFrom tells a node that hosts have left it. Until it hears that, it takes them to be cut off.
-func (c *Client) retireFrom(left *node, hosts []*kestrelv1.HostReport) {
-	for c.life.Err() == nil && !c.tell(left, &kestrelv1.ReportRequest{Hosts: hosts}) {
+func (c *Client) retireFrom(left *node, request *kestrelv1.ReportRequest) {
+	for c.life.Err() == nil && !c.tell(left, request) {
 		sleep.For(c.life, ReportInterval)
 	}
 }

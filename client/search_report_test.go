@@ -77,3 +77,14 @@ func TestHostsAreRetiredFromAStandInThatNeverAnswered(t *testing.T) {
 	mute.deaf.Store(false)
 	require.Eventually(t, func() bool { return mute.last.Load() != nil && mute.last.Load().Hosts[0].Last }, time.Minute, 50*time.Millisecond)
 }
+
+func TestARetirementIsPlacedAfterEveryEarlierReport(t *testing.T) {
+	node := &reportedNode{}
+	c := dialReported(t, node)
+	require.NoError(t, c.Report(t.Context(), HostReport{ID: "h"}))
+	report := node.last.Load()
+	require.NoError(t, c.Retire(t.Context(), "h"))
+	require.NotZero(t, report.Sender)
+	require.Equal(t, report.Sender, node.last.Load().Sender)
+	require.Greater(t, node.last.Load().Serial, report.Serial)
+}

@@ -5,11 +5,11 @@
 - **Cause:** every host was forgotten after 15 s of silence.
 - **Fix:** hosts that fall silent together are awaited until they return, retire, or an operator runs `kestrel report --forget-silent`. One that is silent alone, or whose connection ended at once or carries others' reports, is forgotten as before. Members remember [which hosts](bug-guests-pass-for-cut-hosts.md) a site had, so the flag outlasts a restart if half are missing.
 - **Cost:** a rack that loses power for good flags its site until the operator says so.
-- **Test:** the case, and `TestALongCutOfHostsIsFlaggedThroughoutAndAcrossARestart` and `TestHostsThatFallSilentTogetherAreAwaitedUnlessTheirConnectionShowsNoCut`.
+- **Test:** the case, and `TestALongCutOfHostsIsFlaggedThroughoutAndAcrossARestart` and `TestHostsThatFallSilentAreAwaitedUnlessTheirConnectionShowsNoCut`.
 
 A first version knew a collector only by which hosts shared a call, and ignored connections. Two agents that were killed within 10 s would have flagged their site for ever.
 
 **What cannot be known.** A machine that has lost power and one whose cable is pulled send the node the same: nothing. So flagging every cut of a single host means flagging every
-dead machine, and among 150,000 no answer would be complete. A proxy that closes its connections likewise looks like the end of the agents. Answers now [name such hosts](bug-lone-cut-host-vanishes.md).
+dead machine, and among 150,000 no answer would be complete. A proxy that closes its connections likewise looks like the end of the agents. Answers are now [flagged for those too](bug-lone-cut-host-vanishes.md).
 
 This is the likely cause of the answers that lacked whole sites' hosts on starved machines ([patience](patience.md)). That drill was not run again with this fix.

@@ -9,9 +9,12 @@
 - **Cost:** a caller whose date is over 1 s ahead waits 5 s for its first answers at each node, and fails if it allows less. Python 0.5.0 needs nodes of 0.5.0.
 - **Test:** the case, and `TestACallersLeadCountsAsAFreezeUntilItHasOutlastedEveryReport`.
 
-**What is left.** A caller that sends no date, or froze too, is no witness: `cases/search/frozen-date-fools-dateless-caller` saw old reports for 0.23 s. One whose date is behind hides that
+**Callers with no date** (`cases/search/frozen-date-fools-dateless-caller`) saw old reports for 0.23 s. For them the node now asks another region for the time first. If no reply comes, it holds the query
+until every earlier report has expired. That costs a round trip for each such search, a connection, and up to 5 s for those at the start of a split. Six seconds into a split the node stops waiting, so a
+freeze within a split still goes unseen. The tests are `TestACallerWithNoDateGetsNoReportFromBeforeAFreeze` and `TestACallerWithNoDateWaitsOnlyAtTheStartOfASplit`.
+
+**What is left.** A caller that froze too sends a date that agrees with the node's: `cases/search/frozen-tool-gets-old-reports`. One whose date is behind hides that
 much of a freeze, and one identity's lead can hide up to 1 s from its other callers. The simulator's freeze test still excuses the frozen sites' own askers for 3 ms.
 
-**What cannot be known.** If the caller and the region froze together and are cut off, every process reads what it would in a region that is only cut off. The answer is then wrong in one or
-empty in both. With the network whole, a round trip to another region after each question would do. That was not built: it makes each local search take 80 ms or more, adds four messages to
-its two, and does nothing for a fleet of one region or one that froze whole.
+Treating every caller as one with no date would close that case, and is one line. We chose not to. Every local search would take 80 ms or more in place of 0.5, every node that is asked would need a connection
+to another region, and each split would begin with searches of 5 s. Nor would it make such a tool safe: one that can freeze unnoticed can do so just after the answer is handed over, which no node can know.

@@ -11,4 +11,4 @@
 
 **What cannot be known.** Take a region that is cut off, and the same region frozen for a minute with every clock. Until a message comes from outside, each process reads the same
 in both, so it answers the same: old reports in the second, or nothing in the first. Waiting for another region before each answer would close the window, but a cut-off region
-could then not search its own hosts, and each local query would take a round trip. It was not built. A caller that freezes after the library's last look at the clock is beyond even that.
+could then not search its own hosts, and each local query would take a round trip. It was later built for callers with no date. A caller that freezes after the library's last look at the clock is beyond even that.

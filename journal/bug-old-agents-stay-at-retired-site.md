@@ -7,4 +7,5 @@
 - **Cost:** an agent with one address logs that it cannot connect, not why. The node logs the reason.
 - **Test:** the case.
 
-An old reporter with an operator's identity, or none, stays until the node is stopped: its connection may carry other calls.
+An old reporter with an operator's identity, or none, stays until the node is stopped: its connection may carry other calls. Each of its reports fails with an error that says why.
+It moves only if it cannot connect at all, so the node would have to shut out its identity or address, and with it the operator who is retiring the site. That was not built.

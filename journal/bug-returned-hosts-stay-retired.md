@@ -5,4 +5,4 @@
 - **Cause:** `search-retired` dropped a host only by age, and each start renewed its entries.
 - **Fix:** a host's next report takes it out of the file.
 - **Cost:** a lock for each call with reports, and a rewrite of the file when a noted host returns.
-- **Test:** `TestARetirementOutlastsACrashUntilTheRollsHaveDroppedItsHost` in `internal/node/search`.
+- **Test:** the case. [Stamps](bug-old-roll-hides-cut-hosts.md) have since replaced the file and its lock; see `TestChangesOutlastACrashThatTheRollDidNot`.

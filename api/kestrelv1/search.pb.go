@@ -40,6 +40,8 @@ const (
 	Coverage_CUT_SHORT Coverage_Gap = 5
 	// Two nodes disagree on the fleet's sites, so the search may have left some out.
 	Coverage_OTHER_SITES Coverage_Gap = 6
+	// Hosts have been silent for over 15 s, and may be dead or cut off.
+	Coverage_LOST_HOSTS Coverage_Gap = 7
 )
 
 // Enum value maps for Coverage_Gap.
@@ -52,6 +54,7 @@ var (
 		4: "TOO_OLD",
 		5: "CUT_SHORT",
 		6: "OTHER_SITES",
+		7: "LOST_HOSTS",
 	}
 	Coverage_Gap_value = map[string]int32{
 		"NONE":        0,
@@ -61,6 +64,7 @@ var (
 		"TOO_OLD":     4,
 		"CUT_SHORT":   5,
 		"OTHER_SITES": 6,
+		"LOST_HOSTS":  7,
 	}
 )
 
@@ -234,7 +238,11 @@ type ReportRequest struct {
 	// measured, at the least.
 	LaterUs []uint64 `protobuf:"varint,6,rep,packed,name=later_us,json=laterUs,proto3" json:"later_us,omitempty"`
 	// An operator's word that the site's silent hosts are gone, and not cut off.
-	ForgetSilent  bool `protobuf:"varint,7,opt,name=forget_silent,json=forgetSilent,proto3" json:"forget_silent,omitempty"`
+	ForgetSilent bool `protobuf:"varint,7,opt,name=forget_silent,json=forgetSilent,proto3" json:"forget_silent,omitempty"`
+	// Optional: a random number that names the caller, and one that rises with its calls. A call that is
+	// held up then cannot undo what a later one said of a host: that it has retired, or that it goes on.
+	Sender        uint64 `protobuf:"fixed64,8,opt,name=sender,proto3" json:"sender,omitempty"`
+	Serial        uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +324,20 @@ func (x *ReportRequest) GetForgetSilent() bool {
 		return x.ForgetSilent
 	}
 	return false
+}
+
+func (x *ReportRequest) GetSender() uint64 {
+	if x != nil {
+		return x.Sender
+	}
+	return 0
+}
+
+func (x *ReportRequest) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
 }
 
 type ReportResponse struct {
@@ -404,6 +426,7 @@ type SearchRequest struct {
 	Compact bool `protobuf:"varint,10,opt,name=compact,proto3" json:"compact,omitempty"`
 	// Optional: the caller's date, in microseconds since 1970. It can show a node that it was frozen with
 	// all its clocks. The first calls with a date over a second ahead of the node's take five seconds.
+	// Without a date, the node first asks another region for the time.
 	DateUs        int64 `protobuf:"varint,11,opt,name=date_us,json=dateUs,proto3" json:"date_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -682,8 +705,8 @@ type SearchSummary struct {
 	Coverage []*Coverage `protobuf:"bytes,7,rep,name=coverage,proto3" json:"coverage,omitempty"`
 	// The search stopped before it had seen every match.
 	Truncated bool `protobuf:"varint,8,opt,name=truncated,proto3" json:"truncated,omitempty"`
-	// Places with hosts that stopped without retiring and are taken to be dead. They do not make the
-	// answer incomplete, but it lacks them if they are only cut off.
+	// Places with hosts that fell silent without retiring, but do not make the answer incomplete: they
+	// were seen to stop, or the answer has no order and has met its limit without them.
 	Absent        []*Coverage `protobuf:"bytes,9,rep,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -789,7 +812,7 @@ type Coverage struct {
 	Site   string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
 	Gap    Coverage_Gap           `protobuf:"varint,3,opt,name=gap,proto3,enum=kestrel.v1.Coverage_Gap" json:"gap,omitempty"`
 	AgeMs  uint32                 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	// With PARTIAL or NONE: how many of the place's hosts have fallen silent without retiring, and one of them.
+	// With PARTIAL, LOST_HOSTS or NONE: how many of the place's hosts have fallen silent without retiring, and one of them.
 	SilentHost    string `protobuf:"bytes,5,opt,name=silent_host,json=silentHost,proto3" json:"silent_host,omitempty"`
 	SilentHosts   uint32 `protobuf:"varint,6,opt,name=silent_hosts,json=silentHosts,proto3" json:"silent_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -966,7 +989,7 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfc\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xac\x02\n" +
 	"\rReportRequest\x12+\n" +
 	"\x05clock\x18\x01 \x01(\v2\x15.kestrel.v1.NodeClockR\x05clock\x12,\n" +
 	"\x05hosts\x18\x02 \x03(\v2\x16.kestrel.v1.HostReportR\x05hosts\x12\x18\n" +
@@ -974,7 +997,9 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\vpercentages\x18\x04 \x03(\tR\vpercentages\x12\x14\n" +
 	"\x05sizes\x18\x05 \x03(\tR\x05sizes\x12\x19\n" +
 	"\blater_us\x18\x06 \x03(\x04R\alaterUs\x12#\n" +
-	"\rforget_silent\x18\a \x01(\bR\fforgetSilent\"~\n" +
+	"\rforget_silent\x18\a \x01(\bR\fforgetSilent\x12\x16\n" +
+	"\x06sender\x18\b \x01(\x06R\x06sender\x12\x16\n" +
+	"\x06serial\x18\t \x01(\x04R\x06serial\"~\n" +
 	"\x0eReportResponse\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12+\n" +
 	"\x05clock\x18\x02 \x01(\v2\x15.kestrel.v1.NodeClockR\x05clock\x12#\n" +
@@ -1025,7 +1050,7 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x05pulls\x18\x06 \x03(\v2\x15.kestrel.v1.GroupPullR\x05pulls\x120\n" +
 	"\bcoverage\x18\a \x03(\v2\x14.kestrel.v1.CoverageR\bcoverage\x12\x1c\n" +
 	"\ttruncated\x18\b \x01(\bR\ttruncated\x12,\n" +
-	"\x06absent\x18\t \x03(\v2\x14.kestrel.v1.CoverageR\x06absent\"\xa5\x02\n" +
+	"\x06absent\x18\t \x03(\v2\x14.kestrel.v1.CoverageR\x06absent\"\xb5\x02\n" +
 	"\bCoverage\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
@@ -1033,7 +1058,7 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x06age_ms\x18\x04 \x01(\rR\x05ageMs\x12\x1f\n" +
 	"\vsilent_host\x18\x05 \x01(\tR\n" +
 	"silentHost\x12!\n" +
-	"\fsilent_hosts\x18\x06 \x01(\rR\vsilentHosts\"f\n" +
+	"\fsilent_hosts\x18\x06 \x01(\rR\vsilentHosts\"v\n" +
 	"\x03Gap\x12\b\n" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
@@ -1042,7 +1067,9 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\vUNREACHABLE\x10\x03\x12\v\n" +
 	"\aTOO_OLD\x10\x04\x12\r\n" +
 	"\tCUT_SHORT\x10\x05\x12\x0f\n" +
-	"\vOTHER_SITES\x10\x06\"\x87\x01\n" +
+	"\vOTHER_SITES\x10\x06\x12\x0e\n" +
+	"\n" +
+	"LOST_HOSTS\x10\a\"\x87\x01\n" +
 	"\tGroupPull\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x16\n" +

@@ -16,11 +16,11 @@ const (
 	retirementLimit = 5 * time.Second
 )
 
-// awaitWholeSearch requires an answer with no flag. A host that ended without a word may be cut off for all that
-// its node can tell, so just those are retired first.
+// awaitWholeSearch requires an answer with no flag. A host whose stop its node could not see may be cut off for all
+// that the node can tell, so just those are retired first.
 func (r *run) awaitWholeSearch(quiet time.Time) {
 	r.sleep(time.Until(quiet.Add(longestLeave + lastVisit)))
-	r.retireWordless()
+	r.retireUnseen()
 	retired := time.Now()
 	for r.ctx.Err() == nil {
 		overdue := time.Since(quiet) > flagLimit && time.Since(retired) > retirementLimit
@@ -34,26 +34,12 @@ func (r *run) awaitWholeSearch(quiet time.Time) {
 	}
 }
 
-func (r *run) retireWordless() {
-	ended := record.Now() - longestLeave
+func (r *run) retireUnseen() {
 	history, err := record.Load(History(r.Dir))
 	r.check(err)
-	wordless := map[string]record.Host{}
-	// A call that is still on its way may reach the node after the last word, and take that back.
-	previous := map[string]*record.Entry{}
-	for _, e := range history {
-		if e.Kind != record.Report && e.Kind != record.Announce && e.Kind != record.Retire {
-			continue
-		}
-		for _, host := range e.Hosts {
-			before := previous[host.ID]
-			settled := e.Outcome == record.OK && (before == nil || before.Outcome == record.OK && before.Return < e.Call)
-			if wordless[host.ID], previous[host.ID] = host, e; e.Call > ended || settled && (host.Last || e.Kind == record.Retire) {
-				delete(wordless, host.ID)
-			}
-		}
-	}
-	for _, host := range wordless {
+	unseen, stopped := unseenStops(history)
+	r.say("%d of %d visitors stopped unseen", len(unseen), stopped)
+	for _, host := range unseen {
 		local, err := client.Dial([]string{r.cluster.Site(host.Site).Addr}, client.WithDialer(r.dial))
 		if r.check(err); err == nil {
 			e := r.log.Begin(record.Entry{Kind: record.Retire, Hosts: []record.Host{host}})

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -242,6 +243,14 @@ func TestPlantedErrorsAreNoticed(t *testing.T) {
 			s.add("retire", "runner", record.Retire, 90, 90, entry{Outcome: record.OK, Hosts: s["report 7"].Hosts})
 		}},
 		{"a host that has long been silent is not named", "search-silence", func(s story) { s.searchLater(60) }},
+		{"a host that is cut off is only called absent", "search-complete", func(s story) {
+			s.holdUp()
+			for second := 8.0; second < 24; second++ {
+				s.add(fmt.Sprint("report ", second), "c#0", record.Report, second, second, entry{Outcome: record.Unknown, Hosts: s["report 7"].Hosts})
+			}
+			s.searchLater(23.5)
+			s["search"].Query.Absent = []string{"h"}
+		}},
 		{"a host is called absent too soon", "search-silence", func(s story) { s.searchLater(16); s["search"].Query.Absent = []string{"h"} }},
 		{"a host is left out with no flag", "search-complete", func(s story) { s["search"].Hosts = nil }},
 	} {

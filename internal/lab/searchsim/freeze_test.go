@@ -8,7 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/lab/searchcheck"
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/handover"
 )
 
 // firstNews is how long after a thaw a frozen site has surely read a message that waited for it.
@@ -62,4 +67,72 @@ func TestARegionThatNobodyAsksLearnsOfItsFreezeToo(t *testing.T) {
 		s.Run(10 * time.Millisecond)
 	}
 	require.Empty(t, s.Check(0, 0).Examples)
+}
+
+// askDateless asks for a region's hosts as a node does for a caller with no date, and says how long that took.
+func (s *Sim) askDateless(t *testing.T, site *Site) (answer Answer, took time.Duration) {
+	began, answered := s.now, false
+	s.after(0, &site.server, func() {
+		s.step(site, func(now clock.Time) {
+			site.kestrel().Synchronize(now, func() {
+				s.Ask(site, &kestrelv1.SearchRequest{Regions: []string{site.Region}}, func(a Answer) { answer, took, answered = a, s.now-began, true })
+			})
+		})
+	})
+	for !answered {
+		require.Less(t, s.now-began, 10*time.Second)
+		s.Run(10 * time.Millisecond)
+	}
+	return answer, took
+}
+
+func TestACallerWithNoDateGetsNoReportFromBeforeAFreeze(t *testing.T) {
+	const freeze = 14 * time.Second
+	for _, healed := range []bool{true, false} {
+		s := New(Config{Seed: 1, Fleet: topologytest.Reference(3, 3)})
+		region, r := s.Sites[:3], s.newRack("host", 5, s.Sites[0])
+		s.Run(10 * time.Second)
+		answer, took := s.askDateless(t, region[1])
+		require.Len(t, answer.Rows, r.size)
+		require.Less(t, took, gossip.Deadline/2)
+
+		r.at = nil
+		for _, site := range region {
+			site.Side = 1
+			s.Freeze(site, freeze, true)
+		}
+		s.Run(freeze)
+		for _, site := range region {
+			if healed {
+				site.Side = 0
+			}
+		}
+		answer, _ = s.askDateless(t, region[1])
+		require.Empty(t, answer.Rows)
+	}
+}
+
+func TestACallerWithNoDateWaitsOnlyAtTheStartOfASplit(t *testing.T) {
+	s := New(Config{Seed: 1, Fleet: topologytest.Reference(3, 3)})
+	r := s.newRack("host", 5, s.Sites[0])
+	ask := func() time.Duration {
+		s.Run(10 * time.Second)
+		answer, took := s.askDateless(t, s.Sites[1])
+		require.Len(t, answer.Rows, r.size)
+		return took
+	}
+	cut := func(side int, sites []*Site) {
+		for _, site := range sites {
+			site.Side = side
+		}
+	}
+	cut(1, s.Sites[3:6])
+	require.Less(t, ask(), gossip.Deadline, "one region is dark")
+	cut(1, s.Sites[3:])
+	require.Greater(t, ask(), handover.Oldest)
+	require.Less(t, ask(), 10*time.Millisecond)
+	cut(0, s.Sites)
+	s.Run(10 * time.Second)
+	cut(1, s.Sites[3:])
+	require.Greater(t, ask(), handover.Oldest, "the split is a new one")
 }

@@ -11,7 +11,9 @@ import (
 	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/handover"
 	"example.com/kestrel/internal/shared/table"
+	"example.com/kestrel/internal/wire/searchwire"
 )
 
 // rack is some hosts that report to any site, or to none.
@@ -44,6 +46,12 @@ func (r *rack) tell(last bool) {
 	r.step(r.at, func(now clock.Time) { must(node.Report(reports, node.Epoch(), node.Reading(now), now)) })
 }
 
+// reboot restarts a node with the roll that a disk holds.
+func (s *Sim) reboot(site *Site, saved *searchwire.Roll) {
+	s.Restart(site)
+	site.kestrel().Remember(saved, nil)
+}
+
 func (r *rack) retire() {
 	r.tell(true)
 	r.at = nil
@@ -55,14 +63,14 @@ func (s *Sim) keepAsking(site *Site, each func(Answer)) {
 	s.after(time.Second, nil, func() { s.keepAsking(site, each) })
 }
 
-func TestEveryAnswerOwnsUpToAHostThatIsCutOffAlone(t *testing.T) {
+func TestAHostThatIsCutOffAloneFlagsAnswersForAsLongAsThatLasts(t *testing.T) {
 	for name, end := range map[string]func(r *rack, home, other *Site){
 		"it returns":           func(r *rack, home, _ *Site) { r.at = home },
 		"it returns next door": func(r *rack, _, other *Site) { r.at = other },
 		"it retires":           func(r *rack, home, _ *Site) { r.at = home; r.retire() },
 		"it is declared gone":  func(r *rack, home, _ *Site) { r.step(home, home.kestrel().ForgetSilent) },
 	} {
-		for _, restartAfter := range []time.Duration{0, 10 * time.Second, gossip.LoneLimit + time.Minute} {
+		for _, restartAfter := range []time.Duration{0, 10 * time.Second, 6 * time.Minute} {
 			t.Run(fmt.Sprint(name, " ", restartAfter), func(t *testing.T) {
 				s := New(Config{Seed: 1, Fleet: topologytest.Reference(2, 3)})
 				home, other := s.Sites[0], s.Sites[1]
@@ -70,27 +78,25 @@ func TestEveryAnswerOwnsUpToAHostThatIsCutOffAlone(t *testing.T) {
 				s.newRack("sound", 4, home)
 				s.Run(10 * time.Second)
 				var last Answer
-				cut := s.Now()
+				cut := true
 				s.keepAsking(s.Sites[3], func(answer Answer) {
-					if last = answer; cut != 0 && len(answer.Rows) < 5 && len(answer.Missing) == 0 {
-						require.Greater(t, s.Now().Sub(cut), gossip.LoneLimit*99/100)
-						require.Len(t, answer.Absent, 1)
-						require.Equal(t, home.Name, answer.Absent[0].Site)
-						require.EqualValues(t, 1, answer.Absent[0].Silent.Hosts)
+					if last = answer; cut && len(answer.Rows) < 5 {
+						require.NotEmpty(t, answer.Missing)
 					}
 				})
 				r.at = nil
 				if s.Run(restartAfter); restartAfter > 0 {
 					s.Restart(home)
 				}
-				if restartAfter < gossip.LoneLimit {
-					s.Run(gossip.LoneLimit)
-				}
-				s.Run(25 * time.Second)
-				require.Empty(t, last.Missing, "a dead host flags the fleet for good")
-				cut = 0
+				s.Run(6 * time.Minute)
+				require.Equal(t, []string{"r0/r0-s0 LOST_HOSTS"}, missing(last))
+				require.EqualValues(t, 1, last.Missing[0].Silent.Hosts)
+				cut = false
 				end(r, home, other)
-				s.Run(6 * time.Second)
+				// The site stays flagged while an answer may go by a batch of the other from before the host came.
+				if s.Run(6 * time.Second); r.at == other {
+					s.Run(handover.Covered)
+				}
 				require.Empty(t, last.Missing)
 				require.Empty(t, last.Absent)
 			})
@@ -105,12 +111,25 @@ func TestManyDeadHostsAreAllCountedInAShortList(t *testing.T) {
 	}
 	var last Answer
 	s.keepAsking(s.Sites[0], func(answer Answer) { last = answer })
-	s.Run(gossip.LoneLimit + 10*time.Second)
-	require.Empty(t, last.Missing)
-	require.Len(t, last.Absent, 9)
-	require.Empty(t, last.Absent[0].Site)
-	require.EqualValues(t, 6, last.Absent[0].Silent.Hosts)
-	require.Equal(t, last.Absent[1].Site+"0", last.Absent[1].Silent.Host)
+	s.Run(gossip.SilenceLimit + 10*time.Second)
+	require.Len(t, last.Missing, 9)
+	require.Empty(t, last.Missing[0].Site)
+	require.EqualValues(t, 6, last.Missing[0].Silent.Hosts)
+	require.Equal(t, last.Missing[1].Site+"0", last.Missing[1].Silent.Host)
+}
+
+func TestADeadHostFlagsOnlyAnswersThatItCouldHaveChanged(t *testing.T) {
+	s := New(Config{Seed: 1, Fleet: topologytest.Reference(1, 3)})
+	s.newRack("dead", 1, s.Sites[0]).at = nil
+	s.newRack("sound", 4, s.Sites[0])
+	s.Run(gossip.SilenceLimit + 5*time.Second)
+	for request, flagged := range map[*kestrelv1.SearchRequest]bool{
+		{}: true, {Limit: 5}: true, {Limit: 4, OrderBy: "cpu"}: true, {Limit: 4}: false, {Sites: []string{"r0-s1"}}: false,
+	} {
+		answer := s.await(t, "r0-s2", request)
+		require.Equal(t, flagged, len(answer.Missing) > 0, request)
+		require.Equal(t, !flagged && answer.LimitReached, len(answer.Absent) > 0, request)
+	}
 }
 
 func TestHostsThatMoveToAnotherRegionWithoutAWordStopFlaggingTheirSite(t *testing.T) {
@@ -154,6 +173,72 @@ func TestASiteAwaitsJustThoseOfItsHostsThatAreNowhere(t *testing.T) {
 			r.retire()
 			s.Run(7 * time.Second)
 			s.Restart(home)
+		}},
+		"they retired while it was cut off, and it restarted": {events: func(s *Sim, r *rack, home, _ *Site) {
+			home.Side = 1
+			r.retire()
+			s.Run(10 * time.Second)
+			s.reboot(home, home.kestrel().Roll())
+			home.Side = 0
+		}},
+		"they retired elsewhere while it was cut off": {events: func(s *Sim, r *rack, home, other *Site) {
+			home.Side, r.at = 1, other
+			s.Run(8 * time.Second)
+			r.retire()
+			s.Run(20 * time.Second)
+			home.Side = 0
+		}},
+		"they retired elsewhere while it was down, and its disk is newer than the members": {events: func(s *Sim, r *rack, home, other *Site) {
+			home.Side = 1
+			s.newRack("guest", 1, home)
+			s.Run(3 * time.Second)
+			saved := home.kestrel().Roll()
+			s.Kill(home)
+			r.at = other
+			s.Run(6 * time.Second)
+			r.retire()
+			s.Run(4 * time.Second)
+			s.reboot(home, saved)
+			home.Side = 0
+		}},
+		"they retired, and it came back with an old disk": {events: func(s *Sim, r *rack, home, _ *Site) {
+			old := home.kestrel().Roll()
+			r.retire()
+			s.Run(5 * time.Second)
+			s.reboot(home, old)
+		}},
+		"they joined while it was cut off, were cut, and it restarted": {flagged: true, events: func(s *Sim, r *rack, home, _ *Site) {
+			r.retire()
+			s.Run(5 * time.Second)
+			home.Side, r.at = 1, home
+			s.Run(10 * time.Second)
+			r.at = nil
+			s.reboot(home, home.kestrel().Roll())
+			home.Side = 0
+		}},
+		"they came back from elsewhere while it was cut off, were cut, and it restarted": {flagged: true, events: func(s *Sim, r *rack, home, other *Site) {
+			home.Side, r.at = 1, other
+			s.Run(8 * time.Second)
+			r.retire()
+			r.at = home
+			s.Run(3 * time.Second)
+			r.at = nil
+			s.Run(5 * time.Second)
+			s.reboot(home, home.kestrel().Roll())
+			home.Side = 0
+		}},
+		"they were cut, and it ran long out of reach on an old disk": {flagged: true, events: func(s *Sim, r *rack, home, _ *Site) {
+			r.retire()
+			s.Run(5 * time.Second)
+			old := home.kestrel().Roll()
+			r.at = home
+			s.Run(5 * time.Second)
+			home.Side, r.at = 1, nil
+			s.reboot(home, old)
+			s.newRack("guest", 50, home)
+			s.Run(20 * time.Second)
+			s.reboot(home, home.kestrel().Roll())
+			home.Side = 0
 		}},
 		"they were cut just after they moved": {flagged: true, events: func(s *Sim, r *rack, _, other *Site) {
 			r.at = other

@@ -77,7 +77,7 @@ func TestASiteWhoseHostsAllFallSilentIsFlaggedUntilTheyAreDeclaredGone(t *testin
 		require.Equal(t, []string{"r0/r0-s1 PARTIAL"}, missing(s.await(t, "r0-s0", &kestrelv1.SearchRequest{})))
 	}
 	s.Run(10 * time.Minute)
-	require.Equal(t, []string{"r0/r0-s1 PARTIAL"}, missing(s.await(t, "r0-s0", &kestrelv1.SearchRequest{})))
+	require.Equal(t, []string{"r0/r0-s1 LOST_HOSTS"}, missing(s.await(t, "r0-s0", &kestrelv1.SearchRequest{})))
 	s.step(s.Site("r0-s1"), s.Site("r0-s1").Node.(*KestrelNode).ForgetSilent)
 	s.Run(2 * time.Second)
 	require.Empty(t, s.await(t, "r0-s0", &kestrelv1.SearchRequest{}).Missing)

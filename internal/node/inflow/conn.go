@@ -38,6 +38,8 @@ type conn struct {
 	mu sync.Mutex
 	// streams is nil once the connection is closed.
 	streams map[uint32]*call
+	// dismissed says that the node has told the client to go away, and hungUp that the client has ended the connection unasked.
+	dismissed, hungUp bool
 }
 
 // meteredCredentials puts a conn on each connection.
@@ -80,14 +82,17 @@ func parseFrame(header []byte) http2.FrameHeader {
 	}
 }
 
-func (c *conn) Read(buffer []byte) (int, error) {
+func (c *conn) Read(buffer []byte) (n int, err error) {
 	if c.toRead == 0 {
-		if err := c.nextFrame(); err != nil {
-			return 0, err
-		}
+		err = c.nextFrame()
 	}
-	n, err := c.reader.Read(buffer[:min(len(buffer), c.toRead)])
-	c.toRead -= n
+	if err == nil {
+		n, err = c.reader.Read(buffer[:min(len(buffer), c.toRead)])
+		c.toRead -= n
+	}
+	if err != nil {
+		c.noteEnd(err)
+	}
 	return n, err
 }
 
@@ -126,11 +131,20 @@ func (c *conn) Write(data []byte) (int, error) {
 			c.leaves(parseFrame(c.header))
 		}
 	}
-	return c.Conn.Write(data)
+	n, err := c.Conn.Write(data)
+	if err != nil {
+		c.noteEnd(err)
+	}
+	return n, err
 }
 
 func (c *conn) leaves(frame http2.FrameHeader) {
 	c.header, c.toWrite = c.header[:0], int(frame.Length)
+	if frame.Type == http2.FrameGoAway {
+		c.mu.Lock()
+		c.dismissed = true
+		c.mu.Unlock()
+	}
 	if frame.Type == http2.FrameRSTStream || frame.Type == http2.FrameHeaders && frame.Flags.Has(http2.FlagHeadersEndStream) {
 		c.closeStream(frame.StreamID)
 	} else if call := c.stream(frame.StreamID); call != nil && frame.Type == http2.FrameData {

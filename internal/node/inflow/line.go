@@ -2,6 +2,9 @@ package inflow
 
 import (
 	"context"
+	"errors"
+	"io"
+	"syscall"
 
 	"google.golang.org/grpc/peer"
 )
@@ -23,12 +26,21 @@ func LineOf(ctx context.Context) (Line, bool) {
 	return Line{share: share}, ok
 }
 
-// HungUp reports whether a gRPC connection has ended. HTTP clients end theirs between calls too, so it is false of those.
+// HungUp reports whether a gRPC client has ended its connection of its own accord. HTTP clients end theirs between calls too, so it is false of those.
 func (l Line) HungUp() bool {
 	if l.conn == nil {
 		return false
 	}
 	l.conn.mu.Lock()
 	defer l.conn.mu.Unlock()
-	return l.conn.streams == nil
+	return l.conn.hungUp
+}
+
+// noteEnd tells the client's end of a connection from a time-out, and from the node's own.
+func (c *conn) noteEnd(err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, closed := range []error{io.EOF, io.ErrUnexpectedEOF, syscall.ECONNRESET, syscall.EPIPE} {
+		c.hungUp = c.hungUp || !c.dismissed && errors.Is(err, closed)
+	}
 }

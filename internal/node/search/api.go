@@ -23,6 +23,7 @@ import (
 	"example.com/kestrel/internal/shared/handover"
 	"example.com/kestrel/internal/shared/quantity"
 	"example.com/kestrel/internal/shared/table"
+	"example.com/kestrel/internal/wire/searchwire"
 )
 
 // The limits of one node. A call past one is refused at once.
@@ -92,7 +93,7 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 		line = found
 	}
 	for i := range rows {
-		rows[i].Line = line
+		rows[i].Line, rows[i].Order = line, gossip.Order{Sender: request.Sender, Serial: request.Serial}
 		if err := caller.MayReport(rows[i].ID); err != nil {
 			return nil, err
 		}
@@ -102,13 +103,16 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 		return nil, status.Errorf(codes.ResourceExhausted, "the node takes at most %d reports a second", MaxReportsPerSecond)
 	}
 	var reading clock.Time
+	var change *searchwire.Change
 	refusal, err := await(ctx, s, s.upkeep, func(now clock.Time, done func(error)) {
 		born := clock.FromMicroseconds(request.Clock.GetMicroseconds())
 		reading = s.node.Reading(now)
 		if request.ForgetSilent {
 			s.node.ForgetSilent(now)
 		}
-		done(s.node.Report(rows, clock.Epoch(request.Clock.GetEpoch()), born, now))
+		refusal := s.node.Report(rows, clock.Epoch(request.Clock.GetEpoch()), born, now)
+		change = s.node.Changed()
+		done(refusal)
 	})
 	switch {
 	case err != nil:
@@ -119,8 +123,8 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 	case refusal != nil && !errors.Is(refusal, gossip.ErrStaleClock):
 		return nil, invalid(refusal)
 	}
-	// The hosts have retired even if the disk fails. The roll's next save logs that.
-	_ = s.retired.note(rows, time.Now())
+	// The reports are taken even if the disk fails. The roll's next save logs that.
+	_ = s.changes.note(change)
 	return &kestrelv1.ReportResponse{
 		Accepted: refusal == nil, TakesCompact: true,
 		Clock: &kestrelv1.NodeClock{Epoch: uint32(s.epoch), Microseconds: reading.Microseconds()},
@@ -248,7 +252,7 @@ func (s *Service) search(ctx context.Context, request *kestrelv1.SearchRequest) 
 	if err != nil {
 		return nil, gossip.Result{}, invalid(err)
 	}
-	lost, err := s.dates.settle(ctx, identity(ctx), date)
+	lost, err := s.lostTime(ctx, date)
 	if err != nil {
 		return nil, gossip.Result{}, err
 	}

@@ -28,10 +28,14 @@ import (
 
 func start(t *testing.T) (*Service, context.Context) { return startListed(t, nil) }
 
-func startListed(t *testing.T, listed func() bool) (*Service, context.Context) {
+func newService(t *testing.T) *Service {
 	hub, fleet := transporttest.NewHub(), topologytest.Reference(1, 1)
 	t.Cleanup(hub.Close)
-	s := New("r0-s0", func() *topology.Topology { return fleet }, hub.Join("r0-s0"), nil, prometheus.NewRegistry())
+	return New("r0-s0", func() *topology.Topology { return fleet }, hub.Join("r0-s0"), nil, prometheus.NewRegistry())
+}
+
+func startListed(t *testing.T, listed func() bool) (*Service, context.Context) {
+	s := newService(t)
 	s.Listed = listed
 	go func() { _ = s.Run(t.Context()) }()
 	return s, auth.With(t.Context(), auth.Anyone)

@@ -38,11 +38,16 @@ type callerClock struct {
 	proven, used clock.Time
 }
 
+// lostTime returns what a freeze may have taken from the ages of an answer. A caller with no date is no witness, so another node is asked.
+func (s *Service) lostTime(ctx context.Context, dateUs int64) (time.Duration, error) {
+	if dateUs != 0 {
+		return s.dates.settle(ctx, identity(ctx), dateUs)
+	}
+	return await(ctx, s, s.queries, func(now clock.Time, done func(time.Duration)) { s.node.Synchronize(now, func() { done(0) }) })
+}
+
 // settle returns the time to add to the ages of an answer. If that is too much, it waits until none is.
 func (d *dates) settle(ctx context.Context, caller string, dateUs int64) (time.Duration, error) {
-	if dateUs == 0 {
-		return 0, nil
-	}
 	own, now := time.Now(), clock.Now()
 	lost, proven := d.observe(caller, time.UnixMicro(dateUs), own, now)
 	if lost <= bearableLead {

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"path/filepath"
-	"slices"
-	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -16,7 +14,7 @@ import (
 	"example.com/kestrel/internal/wire/searchwire"
 )
 
-// RollFile keeps on disk which hosts a site expects, for when its whole region restarts. Members
+// RollFile keeps on disk which hosts a site expects, which after a restart may be newer than its region knows. Members
 // remember them too, so a failure of the disk does not stop search.
 type RollFile struct {
 	service *Service
@@ -28,15 +26,13 @@ type RollFile struct {
 // OpenRoll reminds the service, before Run, of the hosts of its last run.
 func (s *Service) OpenRoll(dataDir string, log *slog.Logger) *RollFile {
 	f, roll := &RollFile{service: s, path: filepath.Join(dataDir, "search-roll"), log: log}, &searchwire.Roll{}
-	rollErr := readRoll(f.path, roll)
-	if rollErr == nil && len(roll.Missing)+len(roll.Absent) > 0 {
-		f.saved = roll
-		s.node.Remember(roll)
+	s.changes = &changeFile{path: filepath.Join(dataDir, "search-changes")}
+	rollErr, changesErr := readFile(f.path, roll), readFile(s.changes.path, &s.changes.all)
+	if rollErr != nil {
+		roll = nil
 	}
-	retired, hosts, retiredErr := openRetired(filepath.Join(dataDir, "search-retired"), time.Now())
-	s.retired = retired
-	s.node.RememberRetired(hosts)
-	if err := errors.Join(rollErr, retiredErr); err != nil {
+	s.node.Remember(roll, s.changes.all.Changes)
+	if err := errors.Join(rollErr, changesErr); err != nil {
 		log.Warn("cannot read which hosts the site had", "dir", dataDir, "error", err)
 	}
 	return f
@@ -46,7 +42,7 @@ func (s *Service) OpenRoll(dataDir string, log *slog.Logger) *RollFile {
 func (f *RollFile) Run(ctx context.Context) error {
 	for running, failing := true, false; running; {
 		running = sleep.For(ctx, gossip.Interval)
-		err := errors.Join(f.save(f.service.roll.Load()), f.service.retired.prune(time.Now()))
+		err := f.save(f.service.roll.Load())
 		if err != nil && !failing {
 			f.log.Warn("cannot save which hosts the site has", "file", f.path, "error", err)
 		}
@@ -56,16 +52,12 @@ func (f *RollFile) Run(ctx context.Context) error {
 }
 
 func (f *RollFile) save(roll *searchwire.Roll) error {
-	if roll == nil {
+	if roll == f.saved {
 		return nil
 	}
-	hosts := &searchwire.Roll{Missing: slices.Concat(roll.Heard, roll.Missing), Absent: roll.Absent}
-	if slices.Sort(hosts.Missing); slices.Equal(hosts.Missing, f.saved.GetMissing()) && slices.Equal(hosts.Absent, f.saved.GetAbsent()) {
-		return nil
+	if err := renameio.WriteFile(f.path, wire.Encode(roll), 0o600, renameio.WithTempDir(filepath.Dir(f.path))); err != nil {
+		return err
 	}
-	err := renameio.WriteFile(f.path, wire.Encode(hosts), 0o600, renameio.WithTempDir(filepath.Dir(f.path)))
-	if err == nil {
-		f.saved = hosts
-	}
-	return err
+	f.saved = roll
+	return f.service.changes.prune(roll)
 }

@@ -1,6 +1,6 @@
 // Package search runs a node's part in host search and serves its API. One goroutine owns the state
 // machine of package gossip, so search uses at most one core however hard it is pressed, and it has
-// its own connections and queues. It touches no disk and no quorum.
+// its own connections and queues. It touches no quorum, and never waits for the disk.
 package search
 
 import (
@@ -73,8 +73,8 @@ type Service struct {
 
 	// roll is the site's newest, or nil.
 	roll atomic.Pointer[searchwire.Roll]
-	// retired is nil until OpenRoll.
-	retired *retiredFile
+	// changes is nil until OpenRoll.
+	changes *changeFile
 
 	// Only Run's goroutine uses these.
 	node       *gossip.Node

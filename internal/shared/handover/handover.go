@@ -72,16 +72,17 @@ func DecodeCovers(coded []*kestrelv1.Coverage, base clock.Time) []Cover {
 
 // Cut decides the fate of one answer's rows, in order, and then of the answer.
 type Cut struct {
-	limit  int
-	maxAge time.Duration
-	kept   int
+	limit   int
+	maxAge  time.Duration
+	ordered bool
+	kept    int
 	// tooOld has the sites of rows that only the request's own maximum age excluded.
 	tooOld map[string]bool
 }
 
 // NewCut starts the cut of an answer to a request.
 func NewCut(request *kestrelv1.SearchRequest) *Cut {
-	return &Cut{limit: int(request.Limit), maxAge: min(MaxAge(request), Oldest)}
+	return &Cut{limit: int(request.Limit), maxAge: min(MaxAge(request), Oldest), ordered: request.OrderBy != ""}
 }
 
 func (c *Cut) full() bool { return c.limit > 0 && c.kept == c.limit }
@@ -109,7 +110,7 @@ type Verdict struct {
 	LimitReached bool
 	// Missing is empty if the answer is complete.
 	Missing []Cover
-	// Absent has the places that are covered but for hosts which are taken to be dead.
+	// Absent has the places that are covered but for silent hosts, which were seen to stop or were not needed.
 	Absent []Cover
 }
 
@@ -120,7 +121,7 @@ func (c *Cut) Judge(covers []Cover, truncated bool, now clock.Time) Verdict {
 		if cover.Gap == kestrelv1.Coverage_NONE && now.Sub(cover.Cut) > Covered {
 			cover.Gap = kestrelv1.Coverage_SILENT
 		}
-		if cover.Gap != kestrelv1.Coverage_NONE && (cover.Gap != kestrelv1.Coverage_TOO_OLD || !c.full()) {
+		if c.flags(cover.Gap) {
 			verdict.Missing = append(verdict.Missing, cover)
 		} else if cover.Silent.Hosts > 0 {
 			verdict.Absent = append(verdict.Absent, cover)
@@ -136,6 +137,21 @@ func (c *Cut) Judge(covers []Cover, truncated bool, now clock.Time) Verdict {
 	}
 	verdict.Missing, verdict.Absent = distinct(verdict.Missing), distinct(verdict.Absent)
 	return verdict
+}
+
+// flags reports whether a gap makes the answer incomplete.
+func (c *Cut) flags(gap kestrelv1.Coverage_Gap) bool {
+	switch gap {
+	case kestrelv1.Coverage_NONE:
+		return false
+	case kestrelv1.Coverage_TOO_OLD:
+		return !c.full()
+	case kestrelv1.Coverage_LOST_HOSTS:
+		// A large fleet always has a dead machine. It takes nothing from an answer for which any hosts will do.
+		return !c.full() || c.ordered
+	default:
+		return true
+	}
 }
 
 // distinct sorts covers, and keeps one of those that several groups gave.

@@ -76,7 +76,7 @@ func (x Answer_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Status.Descriptor instead.
 func (Answer_Status) EnumDescriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{9, 0}
+	return file_wire_search_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Message has at most one body. One without a body asks for a reply, or is one.
@@ -92,12 +92,14 @@ type Message struct {
 	YourReading int64  `protobuf:"varint,5,opt,name=your_reading,json=yourReading,proto3" json:"your_reading,omitempty"`
 	// The message shows that its sender hears the receiver.
 	Reply bool `protobuf:"varint,6,opt,name=reply,proto3" json:"reply,omitempty"`
-	// The roll of the last batch that the sender, as a member, had from the receiver's site.
+	// An earlier roll of the receiver's site, which has news for it: hosts that it has not heard of, or lacks some that have moved.
 	YourRoll *Roll `protobuf:"bytes,17,opt,name=your_roll,json=yourRoll,proto3" json:"your_roll,omitempty"`
 	// Hosts that the receiver's site misses, and that other sites hear.
 	Moved []uint64 `protobuf:"fixed64,18,rep,packed,name=moved,proto3" json:"moved,omitempty"`
 	// Hosts that the sender's site misses, and that the receiver's shard may hear.
 	Sought []uint64 `protobuf:"fixed64,19,rep,packed,name=sought,proto3" json:"sought,omitempty"`
+	// The sender asks for the time, and a reply has the number of the question that it answers.
+	TimeQuestion uint64 `protobuf:"varint,20,opt,name=time_question,json=timeQuestion,proto3" json:"time_question,omitempty"`
 	// The message needs no reply.
 	Heartbeat bool `protobuf:"varint,13,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	// The sender dropped a delivery, which had no reading of its clock.
@@ -207,6 +209,13 @@ func (x *Message) GetSought() []uint64 {
 	return nil
 }
 
+func (x *Message) GetTimeQuestion() uint64 {
+	if x != nil {
+		return x.TimeQuestion
+	}
+	return 0
+}
+
 func (x *Message) GetHeartbeat() bool {
 	if x != nil {
 		return x.Heartbeat
@@ -285,11 +294,13 @@ type Batch struct {
 	// Tables whose ages count back from when the batch was made. An offer has one for each group of
 	// the shard, and other messages only that of their own group.
 	Parts [][]byte `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
-	// Only a shard's first group is sent the roll. A restarted site has none until it has recalled its last.
+	// Only a shard's first group is sent the roll.
 	Roll *Roll `protobuf:"bytes,11,opt,name=roll,proto3" json:"roll,omitempty"`
-	// One of so many hosts whose silence makes the batch partial or, if none does, that are absent.
-	SilentHost    string `protobuf:"bytes,9,opt,name=silent_host,json=silentHost,proto3" json:"silent_host,omitempty"`
-	SilentHosts   uint32 `protobuf:"varint,10,opt,name=silent_hosts,json=silentHosts,proto3" json:"silent_hosts,omitempty"`
+	// One of so many hosts that are late or lost or, if none is, that were seen to stop.
+	SilentHost  string `protobuf:"bytes,9,opt,name=silent_host,json=silentHost,proto3" json:"silent_host,omitempty"`
+	SilentHosts uint32 `protobuf:"varint,10,opt,name=silent_hosts,json=silentHosts,proto3" json:"silent_hosts,omitempty"`
+	// Some have long been silent, and may be cut off.
+	Lost          bool `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,13 +405,24 @@ func (x *Batch) GetSilentHosts() uint32 {
 	return 0
 }
 
+func (x *Batch) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
 // Roll has the hosts that a site expects, as hashes of their IDs in rising order.
 type Roll struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Heard   []uint64               `protobuf:"fixed64,1,rep,packed,name=heard,proto3" json:"heard,omitempty"`
 	Missing []uint64               `protobuf:"fixed64,2,rep,packed,name=missing,proto3" json:"missing,omitempty"`
-	// Hosts that stopped without retiring, and that the site no longer waits for.
-	Absent        []uint64 `protobuf:"fixed64,3,rep,packed,name=absent,proto3" json:"absent,omitempty"`
+	// Hosts that were seen to stop, but did not retire.
+	Absent []uint64 `protobuf:"fixed64,3,rep,packed,name=absent,proto3" json:"absent,omitempty"`
+	// The last change that the roll takes in from each run of the site's node, its own run's first.
+	Seen []*Stamp `protobuf:"bytes,4,rep,name=seen,proto3" json:"seen,omitempty"`
+	// On disk only: when each host of the three lists, in that order, last arrived.
+	Arrivals      []*Stamp `protobuf:"bytes,5,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +478,179 @@ func (x *Roll) GetAbsent() []uint64 {
 	return nil
 }
 
+func (x *Roll) GetSeen() []*Stamp {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+func (x *Roll) GetArrivals() []*Stamp {
+	if x != nil {
+		return x.Arrivals
+	}
+	return nil
+}
+
+// Stamp numbers the changes that one run of a node makes to its roll.
+type Stamp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           uint32                 `protobuf:"fixed32,1,opt,name=run,proto3" json:"run,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stamp) Reset() {
+	*x = Stamp{}
+	mi := &file_wire_search_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stamp) ProtoMessage() {}
+
+func (x *Stamp) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_search_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
+func (*Stamp) Descriptor() ([]byte, []int) {
+	return file_wire_search_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Stamp) GetRun() uint32 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Stamp) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// Changes are those that a saved roll may lack. Encoded lists add up when they are joined.
+type Changes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Changes) Reset() {
+	*x = Changes{}
+	mi := &file_wire_search_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Changes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Changes) ProtoMessage() {}
+
+func (x *Changes) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_search_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Changes.ProtoReflect.Descriptor instead.
+func (*Changes) Descriptor() ([]byte, []int) {
+	return file_wire_search_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Changes) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// Change is what one call did to a roll.
+type Change struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stamp         *Stamp                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Arrived       []uint64               `protobuf:"fixed64,2,rep,packed,name=arrived,proto3" json:"arrived,omitempty"`
+	Retired       []uint64               `protobuf:"fixed64,3,rep,packed,name=retired,proto3" json:"retired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_wire_search_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_search_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_wire_search_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Change) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+func (x *Change) GetArrived() []uint64 {
+	if x != nil {
+		return x.Arrived
+	}
+	return nil
+}
+
+func (x *Change) GetRetired() []uint64 {
+	if x != nil {
+		return x.Retired
+	}
+	return nil
+}
+
 // Offer hands a porter its sender's batch.
 type Offer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -469,7 +664,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_wire_search_proto_msgTypes[3]
+	mi := &file_wire_search_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +676,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[3]
+	mi := &file_wire_search_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +689,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{3}
+	return file_wire_search_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Offer) GetBatch() *Batch {
@@ -528,7 +723,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_wire_search_proto_msgTypes[4]
+	mi := &file_wire_search_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +735,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[4]
+	mi := &file_wire_search_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +748,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{4}
+	return file_wire_search_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Receipt) GetTag() uint32 {
@@ -583,7 +778,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_wire_search_proto_msgTypes[5]
+	mi := &file_wire_search_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +790,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[5]
+	mi := &file_wire_search_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +803,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{5}
+	return file_wire_search_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Group) GetShard() uint32 {
@@ -653,7 +848,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_wire_search_proto_msgTypes[6]
+	mi := &file_wire_search_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +860,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[6]
+	mi := &file_wire_search_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +873,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{6}
+	return file_wire_search_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Delivery) GetGroup() *Group {
@@ -722,7 +917,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_wire_search_proto_msgTypes[7]
+	mi := &file_wire_search_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +929,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[7]
+	mi := &file_wire_search_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +942,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{7}
+	return file_wire_search_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Gossip) GetGroup() *Group {
@@ -789,7 +984,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_wire_search_proto_msgTypes[8]
+	mi := &file_wire_search_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +996,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[8]
+	mi := &file_wire_search_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +1009,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{8}
+	return file_wire_search_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Request) GetId() uint64 {
@@ -894,7 +1089,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_wire_search_proto_msgTypes[9]
+	mi := &file_wire_search_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1101,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[9]
+	mi := &file_wire_search_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1114,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{9}
+	return file_wire_search_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -1017,7 +1212,7 @@ var File_wire_search_proto protoreflect.FileDescriptor
 
 const file_wire_search_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\xa6\x05\n" +
+	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\xcb\x05\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\aR\x05epoch\x12\x18\n" +
@@ -1028,7 +1223,8 @@ const file_wire_search_proto_rawDesc = "" +
 	"\x05reply\x18\x06 \x01(\bR\x05reply\x126\n" +
 	"\tyour_roll\x18\x11 \x01(\v2\x19.kestrel.wire.search.RollR\byourRoll\x12\x14\n" +
 	"\x05moved\x18\x12 \x03(\x06R\x05moved\x12\x16\n" +
-	"\x06sought\x18\x13 \x03(\x06R\x06sought\x12\x1c\n" +
+	"\x06sought\x18\x13 \x03(\x06R\x06sought\x12#\n" +
+	"\rtime_question\x18\x14 \x01(\x04R\ftimeQuestion\x12\x1c\n" +
 	"\theartbeat\x18\r \x01(\bR\theartbeat\x12\x18\n" +
 	"\aundated\x18\x0e \x01(\bR\aundated\x12\x14\n" +
 	"\x05fleet\x18\x10 \x01(\x06R\x05fleet\x120\n" +
@@ -1038,7 +1234,7 @@ const file_wire_search_proto_rawDesc = "" +
 	"\x06gossip\x18\t \x01(\v2\x1b.kestrel.wire.search.GossipR\x06gossip\x126\n" +
 	"\arequest\x18\n" +
 	" \x01(\v2\x1c.kestrel.wire.search.RequestR\arequest\x123\n" +
-	"\x06answer\x18\v \x01(\v2\x1b.kestrel.wire.search.AnswerR\x06answer\"\x9a\x02\n" +
+	"\x06answer\x18\v \x01(\v2\x1b.kestrel.wire.search.AnswerR\x06answer\"\xae\x02\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\rR\x03tag\x12\x15\n" +
@@ -1051,11 +1247,23 @@ const file_wire_search_proto_rawDesc = "" +
 	"\vsilent_host\x18\t \x01(\tR\n" +
 	"silentHost\x12!\n" +
 	"\fsilent_hosts\x18\n" +
-	" \x01(\rR\vsilentHosts\"N\n" +
+	" \x01(\rR\vsilentHosts\x12\x12\n" +
+	"\x04lost\x18\f \x01(\bR\x04lost\"\xb6\x01\n" +
 	"\x04Roll\x12\x14\n" +
 	"\x05heard\x18\x01 \x03(\x06R\x05heard\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\x06R\amissing\x12\x16\n" +
-	"\x06absent\x18\x03 \x03(\x06R\x06absent\"r\n" +
+	"\x06absent\x18\x03 \x03(\x06R\x06absent\x12.\n" +
+	"\x04seen\x18\x04 \x03(\v2\x1a.kestrel.wire.search.StampR\x04seen\x126\n" +
+	"\barrivals\x18\x05 \x03(\v2\x1a.kestrel.wire.search.StampR\barrivals\"1\n" +
+	"\x05Stamp\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\aR\x03run\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"@\n" +
+	"\aChanges\x125\n" +
+	"\achanges\x18\x01 \x03(\v2\x1b.kestrel.wire.search.ChangeR\achanges\"n\n" +
+	"\x06Change\x120\n" +
+	"\x05stamp\x18\x01 \x01(\v2\x1a.kestrel.wire.search.StampR\x05stamp\x12\x18\n" +
+	"\aarrived\x18\x02 \x03(\x06R\aarrived\x12\x18\n" +
+	"\aretired\x18\x03 \x03(\x06R\aretired\"r\n" +
 	"\x05Offer\x120\n" +
 	"\x05batch\x18\x01 \x01(\v2\x1a.kestrel.wire.search.BatchR\x05batch\x12#\n" +
 	"\rwants_receipt\x18\x02 \x01(\bR\fwantsReceipt\x12\x12\n" +
@@ -1121,47 +1329,54 @@ func file_wire_search_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_search_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_search_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_wire_search_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_wire_search_proto_goTypes = []any{
 	(Answer_Status)(0),              // 0: kestrel.wire.search.Answer.Status
 	(*Message)(nil),                 // 1: kestrel.wire.search.Message
 	(*Batch)(nil),                   // 2: kestrel.wire.search.Batch
 	(*Roll)(nil),                    // 3: kestrel.wire.search.Roll
-	(*Offer)(nil),                   // 4: kestrel.wire.search.Offer
-	(*Receipt)(nil),                 // 5: kestrel.wire.search.Receipt
-	(*Group)(nil),                   // 6: kestrel.wire.search.Group
-	(*Delivery)(nil),                // 7: kestrel.wire.search.Delivery
-	(*Gossip)(nil),                  // 8: kestrel.wire.search.Gossip
-	(*Request)(nil),                 // 9: kestrel.wire.search.Request
-	(*Answer)(nil),                  // 10: kestrel.wire.search.Answer
-	(*kestrelv1.SearchRequest)(nil), // 11: kestrel.v1.SearchRequest
-	(*kestrelv1.Coverage)(nil),      // 12: kestrel.v1.Coverage
-	(*kestrelv1.GroupPull)(nil),     // 13: kestrel.v1.GroupPull
+	(*Stamp)(nil),                   // 4: kestrel.wire.search.Stamp
+	(*Changes)(nil),                 // 5: kestrel.wire.search.Changes
+	(*Change)(nil),                  // 6: kestrel.wire.search.Change
+	(*Offer)(nil),                   // 7: kestrel.wire.search.Offer
+	(*Receipt)(nil),                 // 8: kestrel.wire.search.Receipt
+	(*Group)(nil),                   // 9: kestrel.wire.search.Group
+	(*Delivery)(nil),                // 10: kestrel.wire.search.Delivery
+	(*Gossip)(nil),                  // 11: kestrel.wire.search.Gossip
+	(*Request)(nil),                 // 12: kestrel.wire.search.Request
+	(*Answer)(nil),                  // 13: kestrel.wire.search.Answer
+	(*kestrelv1.SearchRequest)(nil), // 14: kestrel.v1.SearchRequest
+	(*kestrelv1.Coverage)(nil),      // 15: kestrel.v1.Coverage
+	(*kestrelv1.GroupPull)(nil),     // 16: kestrel.v1.GroupPull
 }
 var file_wire_search_proto_depIdxs = []int32{
 	3,  // 0: kestrel.wire.search.Message.your_roll:type_name -> kestrel.wire.search.Roll
-	4,  // 1: kestrel.wire.search.Message.offer:type_name -> kestrel.wire.search.Offer
-	5,  // 2: kestrel.wire.search.Message.receipt:type_name -> kestrel.wire.search.Receipt
-	7,  // 3: kestrel.wire.search.Message.delivery:type_name -> kestrel.wire.search.Delivery
-	8,  // 4: kestrel.wire.search.Message.gossip:type_name -> kestrel.wire.search.Gossip
-	9,  // 5: kestrel.wire.search.Message.request:type_name -> kestrel.wire.search.Request
-	10, // 6: kestrel.wire.search.Message.answer:type_name -> kestrel.wire.search.Answer
+	7,  // 1: kestrel.wire.search.Message.offer:type_name -> kestrel.wire.search.Offer
+	8,  // 2: kestrel.wire.search.Message.receipt:type_name -> kestrel.wire.search.Receipt
+	10, // 3: kestrel.wire.search.Message.delivery:type_name -> kestrel.wire.search.Delivery
+	11, // 4: kestrel.wire.search.Message.gossip:type_name -> kestrel.wire.search.Gossip
+	12, // 5: kestrel.wire.search.Message.request:type_name -> kestrel.wire.search.Request
+	13, // 6: kestrel.wire.search.Message.answer:type_name -> kestrel.wire.search.Answer
 	3,  // 7: kestrel.wire.search.Batch.roll:type_name -> kestrel.wire.search.Roll
-	2,  // 8: kestrel.wire.search.Offer.batch:type_name -> kestrel.wire.search.Batch
-	6,  // 9: kestrel.wire.search.Delivery.group:type_name -> kestrel.wire.search.Group
-	2,  // 10: kestrel.wire.search.Delivery.batches:type_name -> kestrel.wire.search.Batch
-	6,  // 11: kestrel.wire.search.Gossip.group:type_name -> kestrel.wire.search.Group
-	2,  // 12: kestrel.wire.search.Gossip.batches:type_name -> kestrel.wire.search.Batch
-	11, // 13: kestrel.wire.search.Request.search:type_name -> kestrel.v1.SearchRequest
-	6,  // 14: kestrel.wire.search.Request.group:type_name -> kestrel.wire.search.Group
-	0,  // 15: kestrel.wire.search.Answer.status:type_name -> kestrel.wire.search.Answer.Status
-	12, // 16: kestrel.wire.search.Answer.coverage:type_name -> kestrel.v1.Coverage
-	13, // 17: kestrel.wire.search.Answer.pulls:type_name -> kestrel.v1.GroupPull
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	4,  // 8: kestrel.wire.search.Roll.seen:type_name -> kestrel.wire.search.Stamp
+	4,  // 9: kestrel.wire.search.Roll.arrivals:type_name -> kestrel.wire.search.Stamp
+	6,  // 10: kestrel.wire.search.Changes.changes:type_name -> kestrel.wire.search.Change
+	4,  // 11: kestrel.wire.search.Change.stamp:type_name -> kestrel.wire.search.Stamp
+	2,  // 12: kestrel.wire.search.Offer.batch:type_name -> kestrel.wire.search.Batch
+	9,  // 13: kestrel.wire.search.Delivery.group:type_name -> kestrel.wire.search.Group
+	2,  // 14: kestrel.wire.search.Delivery.batches:type_name -> kestrel.wire.search.Batch
+	9,  // 15: kestrel.wire.search.Gossip.group:type_name -> kestrel.wire.search.Group
+	2,  // 16: kestrel.wire.search.Gossip.batches:type_name -> kestrel.wire.search.Batch
+	14, // 17: kestrel.wire.search.Request.search:type_name -> kestrel.v1.SearchRequest
+	9,  // 18: kestrel.wire.search.Request.group:type_name -> kestrel.wire.search.Group
+	0,  // 19: kestrel.wire.search.Answer.status:type_name -> kestrel.wire.search.Answer.Status
+	15, // 20: kestrel.wire.search.Answer.coverage:type_name -> kestrel.v1.Coverage
+	16, // 21: kestrel.wire.search.Answer.pulls:type_name -> kestrel.v1.GroupPull
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_wire_search_proto_init() }
@@ -1169,14 +1384,14 @@ func file_wire_search_proto_init() {
 	if File_wire_search_proto != nil {
 		return
 	}
-	file_wire_search_proto_msgTypes[9].OneofWrappers = []any{}
+	file_wire_search_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_search_proto_rawDesc), len(file_wire_search_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

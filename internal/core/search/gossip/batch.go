@@ -19,6 +19,7 @@ type batch struct {
 	behindMs uint32
 	partial  bool
 	silent   handover.Silent
+	lost     bool
 	names    query.Vocabulary
 	parts    [][]byte
 	// roll may be nil, and is never changed.
@@ -32,10 +33,13 @@ type batch struct {
 }
 
 func decodeBatch(coded *searchwire.Batch, base clock.Time) *batch {
+	if len(coded.Roll.GetSeen()) == 0 {
+		coded.Roll = nil
+	}
 	return &batch{
 		site: coded.Site, tag: uint8(coded.Tag), made: base.Back(coded.AgeMs), behindMs: coded.BehindMs,
 		partial: coded.Partial, names: query.Vocabulary(coded.Names), parts: coded.Parts, roll: coded.Roll,
-		silent: handover.Silent{Host: coded.SilentHost, Hosts: coded.SilentHosts},
+		silent: handover.Silent{Host: coded.SilentHost, Hosts: coded.SilentHosts}, lost: coded.Lost,
 	}
 }
 
@@ -43,7 +47,7 @@ func (b *batch) encode(now clock.Time, parts [][]byte) *searchwire.Batch {
 	return &searchwire.Batch{
 		Site: b.site, Tag: uint32(b.tag), AgeMs: now.AgeMs(b.made), BehindMs: b.behindMs,
 		Partial: b.partial, Names: string(b.names), Parts: parts, Roll: b.roll,
-		SilentHost: b.silent.Host, SilentHosts: b.silent.Hosts,
+		SilentHost: b.silent.Host, SilentHosts: b.silent.Hosts, Lost: b.lost,
 	}
 }
 

@@ -223,9 +223,10 @@ func reachedNone(coverage []*kestrelv1.Coverage) bool {
 	return len(coverage) > 0 && !slices.ContainsFunc(coverage, func(c *kestrelv1.Coverage) bool { return c.Gap != kestrelv1.Coverage_UNREACHABLE })
 }
 
+// gaps counts those that are the fleet's own fault, and may pass.
 func gaps(covers []handover.Cover) (count int) {
 	for _, cover := range covers {
-		if cover.Gap != kestrelv1.Coverage_NONE {
+		if cover.Gap != kestrelv1.Coverage_NONE && cover.Gap != kestrelv1.Coverage_LOST_HOSTS {
 			count++
 		}
 	}

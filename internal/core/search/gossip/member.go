@@ -22,7 +22,7 @@ type member struct {
 	// order has the places of the batches, as the last scan left them shuffled.
 	order []int
 	// rolls outlast the batches, for a site that restarts.
-	rolls map[string]keptRoll
+	rolls map[string][]*keptRoll
 
 	joined, lastExchange, lastDelivery clock.Time
 	// A member opens exchanges only while porters or askers use it, and keeps its batches while
@@ -64,7 +64,7 @@ func (n *Node) join(group *groups.Group, active bool) *member {
 	if m == nil {
 		m = &member{
 			joined: n.now, lastExchange: clock.Never, lastDelivery: clock.Never, activeUntil: clock.Never, nextExchange: n.now,
-			rolls: map[string]keptRoll{},
+			rolls: map[string][]*keptRoll{},
 		}
 		n.members = append(n.members, m)
 		n.regroup(m, group)

@@ -10,7 +10,7 @@
 // it is; and a result's covers name every site whose batch was missing. Both hold under any loss,
 // delay, duplication, pause, restart or split, because neither depends on who is a member.
 // Membership is only a preference: any node that is sent a part or pulled serves the group,
-// starting with no coverage. Nothing is saved to disk.
+// starting with no coverage. Only the site's roll, which names the hosts that it expects, is saved to disk.
 package gossip
 
 import (
@@ -60,6 +60,7 @@ type Node struct {
 	porters   []*porter
 	members   []*member
 	asker     asker
+	witness   witness
 	queries   query.Cache
 	spareRows []table.Row
 }
@@ -83,9 +84,9 @@ func NewNode(fleet *topology.Topology, self string, memory Memory, random *rand.
 		time:     fleetTime{local: now, ahead: -now.Sub(0)},
 		dialTime: longestDial, disputed: clock.Never, peers: map[string]*peer{}, Counters: Counters{PullsServed: map[string]uint64{}},
 	}
-	n.strain.sampleAt = clock.Forever
+	n.strain.sampleAt, n.witness = clock.Forever, witness{silentSince: clock.Forever, again: clock.Forever}
 	n.asker = asker{calls: map[uint64]*call{}, lastID: uint64(random.Uint32())}
-	n.site = newSite(n.now, random)
+	n.site = newSite(n.epoch, n.now, random)
 	n.relayout(groups.NewLayout(fleet, self))
 	n.end()
 	return n
@@ -143,6 +144,7 @@ func (n *Node) Tick(now clock.Time) {
 	n.tickMembers()
 	n.tickJobs()
 	n.tickHeartbeat()
+	n.tickWitness()
 }
 
 // Receive takes a message from another node.
@@ -193,7 +195,7 @@ func (n *Node) end() {
 		}
 	}
 	n.strain.lastStep = n.now
-	n.due = max(n.now, min(n.site.due(), n.portersDue(), n.membersDue(), n.jobsDue(), n.strain.sampleAt, n.heartbeatDue()))
+	n.due = max(n.now, min(n.site.due(), n.portersDue(), n.membersDue(), n.jobsDue(), n.strain.sampleAt, n.heartbeatDue(), n.witness.due()))
 }
 
 // arrival is a message's sender and the time that its ages count back from.
@@ -241,6 +243,8 @@ func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 		n.onDelivery(at, message.Delivery)
 	case len(message.Sought) > 0:
 		n.onSought(from, message.Sought)
+	case message.TimeQuestion != 0:
+		n.onTimeQuestion(at, message)
 	case message.Undated:
 		n.onUndated(from)
 	case message.Gossip != nil:

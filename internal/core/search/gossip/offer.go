@@ -71,12 +71,11 @@ func (n *Node) makeBatch() *batch {
 	s.grid, s.vacant = n.layout.Own.Grid, true
 	var behind time.Duration
 	for _, h := range s.hosts {
-		expected := h.expectedUntil != clock.Never
 		// A host that is late may be alive, and its report would expire before the batch does.
 		lag := n.now.Sub(h.row.Born)
 		if lag <= MaxReportGap {
 			behind = max(behind, lag-handover.LiveLag)
-		} else if expected {
+		} else if h.expected() {
 			b.partial, b.silent = true, handover.Silent{Host: cmp.Or(b.silent.Host, h.id), Hosts: b.silent.Hosts + 1}
 		}
 		if lag <= handover.Window && h.row.Site != "" {
@@ -84,8 +83,11 @@ func (n *Node) makeBatch() *batch {
 			s.vacant = false
 		}
 	}
-	if n.callRoll(b); b.silent.Hosts == 0 {
-		b.silent = s.absentees()
+	n.callRoll(b)
+	lost := s.absentees(false)
+	b.partial, b.lost = n.recalling(b.partial) || b.partial, lost.Hosts > 0
+	if b.silent = (handover.Silent{Host: cmp.Or(b.silent.Host, lost.Host), Hosts: b.silent.Hosts + lost.Hosts}); b.silent.Hosts == 0 {
+		b.silent = s.absentees(true)
 	}
 	b.behindMs = n.now.AgeMs(n.now.Add(-behind))
 	for _, rows := range parts {

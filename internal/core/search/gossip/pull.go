@@ -159,23 +159,28 @@ func (n *Node) covers(m *member, q *query.Query) []handover.Cover {
 	return covers
 }
 
-// absences has a cover, which flags nothing, for each site that can hold a match and has absent hosts.
-func (n *Node) absences(m *member, q *query.Query) (covers []handover.Cover) {
+// absences has a cover for each site that can hold a match and has absent hosts.
+func (n *Node) absences(m *member, q *query.Query) []handover.Cover {
 	if m.silent == 0 {
 		return nil
 	}
+	var lost, stopped []handover.Cover
 	for _, b := range m.batches {
 		if b.silentHosts() == 0 || b.partial || n.now.Sub(b.made) > handover.Covered || !q.MayMatchSite(b.site, n.layout.Region) {
 			continue
 		}
-		if len(covers) <= namedSites {
-			covers = append(covers, handover.Cover{Region: n.layout.Region, Site: b.site, Cut: b.made, Silent: b.silent})
+		cover, covers := handover.Cover{Region: n.layout.Region, Site: b.site, Cut: b.made, Silent: b.silent}, &stopped
+		if b.lost {
+			cover.Gap, covers = kestrelv1.Coverage_LOST_HOSTS, &lost
+		}
+		if len(*covers) <= namedSites {
+			*covers = append(*covers, cover)
 		} else {
-			rest := &covers[namedSites]
+			rest := &(*covers)[namedSites]
 			rest.Site, rest.Silent.Hosts = "", rest.Silent.Hosts+b.silent.Hosts
 		}
 	}
-	return covers
+	return append(lost, stopped...)
 }
 
 func (n *Node) known(m *member, q *query.Query) query.NameSet {

@@ -10,8 +10,9 @@ import (
 	"example.com/kestrel/internal/wire/searchwire"
 )
 
-// A site's roll names the hosts that it expects. The members of a shard's first group keep every site's.
-// So they can remind a site that has restarted, and tell one that the hosts it misses have moved.
+// A site's roll names the hosts that it expects. Copies are on its disk and at members, and any may be old.
+// They merge as an observed-remove set does: a host's arrival is stamped, and a copy that lacks the host
+// removes it only if the copy has seen that stamp. Otherwise the host stays, and flags the site.
 
 // HashID is a host's name in a roll.
 func HashID(id string) uint64 {
@@ -25,116 +26,161 @@ func lists(sorted []uint64, hash uint64) bool {
 	return found
 }
 
-// recall is what a restarted site knows of the hosts of its last run.
-type recall struct {
-	// hosts has those that members have named, and met all that have since reported, retired or moved.
-	hosts, met map[uint64]bool
-	// settled is when every member has had time to speak, so that a new roll may replace theirs.
-	settled clock.Time
-	// inTouch says that another node of the region has heard this run.
-	inTouch bool
-	// saved stands in for the members' word, which is newer, if none comes.
-	saved *searchwire.Roll
+func has(roll *searchwire.Roll, hash uint64) bool {
+	return lists(roll.Heard, hash) || lists(roll.Missing, hash) || lists(roll.Absent, hash)
 }
 
-// Roll returns the roll of the site's last batch, or nil. It must not be changed.
-func (n *Node) Roll() *searchwire.Roll { return n.site.last.roll }
-
-// Remember gives a node that has just started the last [Node.Roll] of its previous run.
-func (n *Node) Remember(roll *searchwire.Roll) { n.site.recall.saved = roll }
-
-// RememberRetired gives a node that has just started the hosts that retired at the end of its previous run.
-func (n *Node) RememberRetired(hashes []uint64) {
-	for _, hash := range hashes {
-		n.site.meet(hash)
-	}
+// change stamps a change to the roll.
+func (s *site) change() stamp {
+	s.history[0].number++
+	return s.history[0]
 }
 
-func (s *site) recollect(roll *searchwire.Roll, settled clock.Time) {
-	r := &s.recall
-	r.settled = min(r.settled, settled)
-	for _, hash := range slices.Concat(roll.Heard, roll.Missing) {
-		r.hosts[hash] = true
+// Roll returns the roll to save, as of the site's last batch, or nil. It is another value after each change,
+// and must not be changed.
+func (n *Node) Roll() *searchwire.Roll { return n.site.saved }
+
+// Changed returns what the last [Node.Report] did to the roll, or nil. It is to be saved before the call is answered.
+func (n *Node) Changed() *searchwire.Change {
+	if c := &n.site.changed; len(c.arrived)+len(c.retired) > 0 {
+		return &searchwire.Change{Stamp: n.site.history[0].encode(), Arrived: c.arrived, Retired: c.retired}
 	}
-	for _, hash := range roll.Absent {
-		if !r.met[hash] {
-			s.noteAbsent(hash, s.absent[hash])
+	return nil
+}
+
+// Remember gives a node that has just started what its earlier runs saved. The roll may be nil.
+func (n *Node) Remember(roll *searchwire.Roll, changes []*searchwire.Change) {
+	s := &n.site
+	s.absorb(roll, n.now)
+	for _, change := range changes {
+		if TakesIn(roll, change) {
+			continue
 		}
-	}
-}
-
-func (s *site) meet(hash uint64) {
-	delete(s.absent, hash)
-	if r := &s.recall; s.recallUntil != clock.Never && (r.hosts[hash] || len(r.met) < 2*MaxSiteHosts) {
-		r.met[hash] = true
-	}
-}
-
-// callRoll gives a batch its roll, and makes it partial while the site waits for the hosts of its last run.
-func (n *Node) callRoll(b *batch) {
-	s, roll := &n.site, &searchwire.Roll{}
-	for _, h := range s.hosts {
-		switch s.meet(h.hash); {
-		case h.expectedUntil == clock.Never:
-		case n.now.Sub(h.row.Born) > MaxReportGap:
-			roll.Missing = append(roll.Missing, h.hash)
-		default:
-			roll.Heard = append(roll.Heard, h.hash)
-		}
-	}
-	if r := &s.recall; r.saved != nil && r.settled == clock.Forever && s.recallUntil != clock.Never && n.now >= s.recallUntil {
-		s.recollect(r.saved, n.now)
-	}
-	var unreturned []uint64
-	for hash := range s.recall.hosts {
-		if !s.recall.met[hash] {
-			unreturned = append(unreturned, hash)
-		}
-	}
-	if slices.Sort(unreturned); n.recallOver(len(unreturned), b.partial) {
-		if s.recallUntil != clock.Never {
-			for _, hash := range unreturned {
-				s.noteAbsent(hash, "")
+		// Changes may be missing, so the history gains only the run. Those of concurrent calls may be out of order.
+		made := decodeStamp(change.Stamp)
+		s.history = s.history.merge(history{{run: made.run}})
+		for _, hash := range change.Arrived {
+			if !s.retired[hash].stamp.after(made) {
+				s.absent[hash] = &host{hash: hash, arrival: made, heard: clock.Never}
 			}
 		}
-		s.recallUntil, s.recall = clock.Never, recall{settled: clock.Never}
-	} else {
-		b.partial, b.silent.Hosts = true, b.silent.Hosts+uint32(len(unreturned))
-		roll.Missing = append(roll.Missing, unreturned...)
-	}
-	if n.now >= s.recall.settled {
-		slices.Sort(roll.Heard)
-		slices.Sort(roll.Missing)
-		roll.Absent = slices.Sorted(maps.Keys(s.absent))
-		b.roll = roll
+		for _, hash := range change.Retired {
+			if h := s.absent[hash]; h == nil || !h.arrival.after(made) {
+				delete(s.absent, hash)
+				s.retired[hash] = retirement{stamp: made, born: clock.Never}
+			}
+		}
 	}
 }
 
-// recallOver reports whether the site has waited long enough for the hosts of its last run. It does not
-// know when they fell silent, so fewer than half of them count as one that is silent alone.
-func (n *Node) recallOver(lacking int, partial bool) bool {
-	s := &n.site
-	if s.recallUntil == clock.Never || s.firstRun && !partial {
-		return true
+// absorb merges a copy of the roll into the site's, and reports whether a host that flagged the site has gone.
+func (s *site) absorb(roll *searchwire.Roll, now clock.Time) (gone bool) {
+	theirs := historyOf(roll)
+	if len(theirs) == 0 {
+		return false
 	}
-	if !s.firstRun && !s.recall.inTouch && len(n.layout.Own.Sites) > 1 {
+	present := map[uint64]bool{}
+	for _, h := range s.everyHost() {
+		present[h.hash] = h.expected()
+		switch {
+		case !s.lists(h) || !theirs.covers(h.arrival):
+		case has(roll, h.hash):
+			if !h.stopped && lists(roll.Absent, h.hash) {
+				h.stopped = true
+				s.change()
+			}
+		case now.Sub(h.heard) > MaxReportGap:
+			gone = gone || !h.stopped
+			s.remove(h)
+		default:
+			h.arrival = s.change()
+		}
+	}
+	for i, hash := range slices.Concat(roll.Heard, roll.Missing, roll.Absent) {
+		h := &host{hash: hash, arrival: theirs[0], heard: clock.Never, stopped: lists(roll.Absent, hash)}
+		if i < len(roll.Arrivals) {
+			h.arrival = decodeStamp(roll.Arrivals[i])
+		}
+		if r, retired := s.retired[hash]; present[hash] || s.history.covers(h.arrival) || retired && !theirs.hasRead(r.stamp) {
+			continue
+		}
+		// Of two arrivals in no known order, no copy has seen both.
+		if known := s.absent[hash]; known != nil && !theirs.covers(known.arrival) {
+			h.id, h.arrival, h.stopped = known.id, s.change(), h.stopped && known.stopped
+		}
+		s.absent[hash] = h
+	}
+	if !s.history.covers(theirs[0]) {
+		s.history = s.history.merge(theirs)
+		s.change()
+	}
+	return gone
+}
+
+// callRoll gives a batch its roll.
+func (n *Node) callRoll(b *batch) {
+	s := &n.site
+	b.roll = &searchwire.Roll{}
+	for _, seen := range s.history {
+		b.roll.Seen = append(b.roll.Seen, seen.encode())
+	}
+	listed := slices.DeleteFunc(s.everyHost(), func(h *host) bool { return !s.lists(h) })
+	for _, h := range listed {
+		switch {
+		case h.stopped:
+			b.roll.Absent = append(b.roll.Absent, h.hash)
+		case !h.expected() || n.now.Sub(h.row.Born) > MaxReportGap:
+			b.roll.Missing = append(b.roll.Missing, h.hash)
+		default:
+			b.roll.Heard = append(b.roll.Heard, h.hash)
+		}
+	}
+	slices.Sort(b.roll.Heard)
+	slices.Sort(b.roll.Missing)
+	slices.Sort(b.roll.Absent)
+	if historyOf(s.saved).covers(s.history[0]) {
+		return
+	}
+	arrivals := make(map[uint64]stamp, len(listed))
+	for _, h := range listed {
+		arrivals[h.hash] = h.arrival
+	}
+	s.saved = &searchwire.Roll{Heard: b.roll.Heard, Missing: b.roll.Missing, Absent: b.roll.Absent, Seen: b.roll.Seen}
+	for _, hash := range slices.Concat(b.roll.Heard, b.roll.Missing, b.roll.Absent) {
+		s.saved.Arrivals = append(s.saved.Arrivals, arrivals[hash].encode())
+	}
+}
+
+// lists reports whether a host is on the roll.
+func (s *site) lists(h *host) bool { return h.expected() || s.absent[h.hash] == h }
+
+// everyHost lists the site's hosts and then the absent ones, in an order that no map decides.
+func (s *site) everyHost() []*host {
+	all := slices.Grow(slices.Clone(s.hosts), len(s.absent))
+	for _, hash := range slices.Sorted(maps.Keys(s.absent)) {
+		all = append(all, s.absent[hash])
+	}
+	return all
+}
+
+// recalling reports whether a site that has restarted may yet learn of hosts that it had.
+func (n *Node) recalling(partial bool) bool {
+	s := &n.site
+	if s.recallUntil != clock.Never && !s.firstRun && !s.inTouch && len(n.layout.Own.Sites) > 1 {
 		s.recallUntil = max(s.recallUntil, n.now.Add(reminderTime))
 	}
-	if lacking == 0 {
-		return n.now >= s.recallUntil
+	if n.now >= s.recallUntil || s.firstRun && !partial {
+		s.recallUntil = clock.Never
 	}
-	return n.now.Sub(s.recallUntil) >= LoneLimit-SilenceLimit && (lacking == 1 || 2*lacking < len(s.recall.hosts))
+	return s.recallUntil != clock.Never
 }
 
 // onReminder takes what a message from the region says of the site's hosts.
 func (n *Node) onReminder(at arrival, message *searchwire.Message) {
-	s, dated := &n.site, at.base != clock.Never
-	if r := &s.recall; s.recallUntil != clock.Never {
-		r.inTouch = r.inTouch || dated && at.from != n.layout.Self
-		// Others may have joined unknown to the member, so its word can only lengthen the wait.
-		if roll := message.YourRoll; roll != nil {
-			s.recollect(roll, n.now.Add(handover.Covered))
-		}
+	s := &n.site
+	s.inTouch = s.inTouch || at.base != clock.Never && at.from != n.layout.Self
+	if s.absorb(message.YourRoll, n.now) {
+		n.markPartial()
 	}
 }
 
@@ -144,74 +190,14 @@ func (n *Node) onMoved(at arrival, moved []uint64) {
 		return
 	}
 	s := &n.site
-	for _, hash := range moved {
-		s.meet(hash)
-		delete(s.recall.hosts, hash)
-	}
-	for _, h := range s.hosts {
+	for _, h := range s.everyHost() {
 		// Of two sites that a host has left, the later must go on waiting.
-		if at.base.Sub(h.heard) > handover.Window && lists(moved, h.hash) {
-			h.stopped, h.moved = true, true
-		}
-	}
-}
-
-// keptRoll is a site's last roll, less the hosts that have joined other sites since it was made.
-type keptRoll struct {
-	*searchwire.Roll
-	made clock.Time
-}
-
-func (m *member) keepRoll(b *batch) {
-	last := m.rolls[b.site]
-	m.rolls[b.site] = keptRoll{b.roll, b.made}
-	if last.Roll == nil || slices.Equal(last.Heard, b.roll.Heard) {
-		return
-	}
-	joined := without(b.roll.Heard, last.Heard)
-	for site, kept := range m.rolls {
-		had := func(hash uint64) bool {
-			return lists(kept.Heard, hash) || lists(kept.Missing, hash) || lists(kept.Absent, hash)
-		}
-		if kept.made < b.made && slices.ContainsFunc(joined, had) {
-			kept.Roll = &searchwire.Roll{Heard: without(kept.Heard, joined), Missing: without(kept.Missing, joined), Absent: without(kept.Absent, joined)}
-			m.rolls[site] = kept
-		}
-	}
-}
-
-func without(hashes, sorted []uint64) []uint64 {
-	return slices.DeleteFunc(slices.Clone(hashes), func(hash uint64) bool { return lists(sorted, hash) })
-}
-
-// remind tells the site of a new batch what the member knows of its hosts and it does not.
-func (n *Node) remind(m *member, b *batch) {
-	if b.roll == nil {
-		if kept := m.rolls[b.site].Roll; kept != nil {
-			n.send(b.site, &searchwire.Message{YourRoll: kept, Heartbeat: true})
-		}
-		return
-	}
-	n.tellMoved(m, b.site, slices.Concat(b.roll.Missing, b.roll.Absent))
-}
-
-// tellMoved tells a site which of the hosts that it lacks are heard in the member's shard.
-func (n *Node) tellMoved(m *member, site string, lacking []uint64) {
-	if len(lacking) == 0 {
-		return
-	}
-	var moved []uint64
-	for _, other := range m.batches {
-		if other == nil || other.roll == nil || n.now.Sub(other.made) > witnessAge {
-			continue
-		}
-		for _, hash := range lacking {
-			if lists(other.roll.Heard, hash) {
-				moved = append(moved, hash)
+		if s.lists(h) && at.base.Sub(h.heard) > handover.Window && lists(moved, h.hash) {
+			// An answer may still go by a batch that the other site made before the host came.
+			if !h.stopped {
+				n.markPartial()
 			}
+			s.dismiss(h, n.now)
 		}
-	}
-	if slices.Sort(moved); len(moved) > 0 {
-		n.send(site, &searchwire.Message{Moved: moved, Heartbeat: true})
 	}
 }

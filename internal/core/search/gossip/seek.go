@@ -26,7 +26,7 @@ func (n *Node) seekMissing() {
 	if s.missing = len(missing); s.missing == 0 || n.now < s.next || n.excess() > 0 {
 		return
 	}
-	s.next, s.wait, s.turn = n.now.Add(s.wait), min(2*s.wait, LoneLimit), s.turn+1
+	s.next, s.wait, s.turn = n.now.Add(s.wait), min(2*s.wait, longestSeek), s.turn+1
 	for _, region := range n.layout.Fleet.Regions {
 		for _, shard := range n.layout.Shards(region.Name) {
 			if members := shard.Groups[0].Usual(); shard != n.layout.Own && len(members) > 0 {

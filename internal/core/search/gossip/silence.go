@@ -1,111 +1,117 @@
 package gossip
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/handover"
+	"example.com/kestrel/internal/shared/table"
 )
 
-// A host that is cut off and a machine that has died are equally silent. But machines die one at a
-// time, and a cut takes several. So hosts that fall silent together keep their site partial, and one
-// that does so alone only for LoneLimit, or SilenceLimit if its connection shows that it was not cut.
-// It is then absent: answers name it, but are not flagged. Either state ends when the host returns,
-// retires, is heard at another site, or is declared gone.
+// A host that is cut off and a machine that has died are equally silent, so time alone excuses no silence.
+// A silent host makes its site partial for SilenceLimit, and is then absent. If its connection showed that it
+// stopped, answers only name it. Otherwise it is lost, and flags every answer that it could have changed.
+// Either state ends when the host returns, retires, is heard at another site, or is declared gone.
 
 // Line is the connection that a report came by. It must be comparable.
 type Line interface {
-	// HungUp reports whether the connection has ended.
+	// HungUp reports whether the other side has ended the connection.
 	HungUp() bool
 }
 
-func (h *host) hear(line Line, now clock.Time) {
-	h.heard, h.line, h.stopped, h.moved, h.expectedUntil = now, line, false, false, now.Add(SilenceLimit)
+// spell is a time in which a line has carried reports with no long gap.
+type spell struct{ first, last clock.Time }
+
+// expected is false of a host that has retired, and of an absent one, which has no row.
+func (h *host) expected() bool { return h.expectedUntil != clock.Never && h.row.ID != "" }
+
+func (s *site) hear(h *host, report *Report, now clock.Time) {
+	if !h.expected() {
+		s.changed.arrived = append(s.changed.arrived, h.hash)
+	}
+	// A host that has missed a report may have given it to another site, and been struck from copies of the roll.
+	if !h.expected() || now.Sub(h.spoke) > handover.LiveLag {
+		h.arrival = s.change()
+		delete(s.absent, h.hash)
+	}
+	if !report.Order.before(h.order) {
+		h.order = report.Order
+	}
+	h.heard, h.spoke, h.line, h.stopped, h.expectedUntil = now, now, report.Line, false, now.Add(SilenceLimit)
 }
 
-func (h *host) silent(now clock.Time) bool {
-	return h.expectedUntil != clock.Never && now.Sub(h.heard) > MaxReportGap
+func (s *site) use(line Line, now clock.Time) {
+	used, known := s.lines[line]
+	if !known || now.Sub(used.last) > MaxReportGap {
+		used.first = now
+	}
+	s.lines[line] = spell{used.first, now}
 }
 
-func (s *site) retire(report *Report) {
-	s.meet(HashID(report.ID))
-	if h := s.byID[report.ID]; h != nil {
-		h.expectedUntil = clock.Never
+// noteStop asks whether a silent host's connection has gone on to carry only others' reports, or has ended
+// at once. Neither side of a cut gives up so soon.
+func (s *site) noteStop(h *host, now clock.Time) {
+	if h.stopped || h.line == nil || now.Sub(h.heard) <= MaxReportGap {
+		return
 	}
-}
-
-// unexplained returns the silent hosts that may be cut off. A host has only stopped if its connection
-// goes on to carry others' reports, or ends at once. Neither side of a cut gives up so soon.
-func (s *site) unexplained(now clock.Time) (silent []*host) {
-	if !slices.ContainsFunc(s.hosts, func(h *host) bool { return h.silent(now) }) {
-		return nil
-	}
-	used := map[Line]clock.Time{}
-	for _, h := range s.hosts {
-		if h.line != nil {
-			used[h.line] = max(used[h.line], h.heard)
-		}
-	}
-	for _, h := range s.hosts {
-		if !h.silent(now) || h.stopped {
-			continue
-		}
-		// The report's own date counts, since a pause of the node moves the other, and the host may have given up meanwhile.
-		atOnce := now.Sub(h.row.Born) <= handover.Window
-		h.stopped = h.line != nil && (used[h.line].Sub(h.heard) > MaxReportGap || atOnce && h.line.HungUp())
-		if !h.stopped {
-			silent = append(silent, h)
-		}
-	}
-	return silent
-}
-
-// awaitCutHosts goes on expecting the hosts that fell silent together. The last of them to be missing
-// so has a whole LoneLimit after the others' return.
-func (s *site) awaitCutHosts(now clock.Time) {
-	silent := s.unexplained(now)
-	slices.SortFunc(silent, func(a, b *host) int { return cmp.Compare(a.heard, b.heard) })
-	for i := 1; i < len(silent); i++ {
-		if a, b := silent[i-1], silent[i]; b.heard.Sub(a.heard) <= together && now.Sub(b.heard) > handover.Window {
-			a.expectedUntil, b.expectedUntil = now.Add(SilenceLimit), now.Add(SilenceLimit)
-		}
+	used, known := s.lines[h.line]
+	// The report's own date counts, since a pause of the node moves the other, and the host may have given up meanwhile.
+	atOnce := now.Sub(h.row.Born) <= handover.Window
+	if known && used.last.Sub(max(used.first, h.heard)) > MaxReportGap || atOnce && h.line.HungUp() {
+		h.stopped, h.line = true, nil
+		s.change()
 	}
 }
 
 func (n *Node) dropHosts() {
 	s := &n.site
-	s.awaitCutHosts(n.now)
-	s.hosts = slices.DeleteFunc(s.hosts, func(h *host) bool {
-		expected, until := h.expectedUntil != clock.Never, h.expectedUntil
-		if !h.stopped {
-			until = until.Add(LoneLimit - SilenceLimit)
+	for _, h := range s.everyHost() {
+		if s.lists(h) {
+			s.noteStop(h, n.now)
 		}
+	}
+	maps.DeleteFunc(s.lines, func(_ Line, used spell) bool { return n.now.Sub(used.last) > MaxReportGap })
+	s.hosts = slices.DeleteFunc(s.hosts, func(h *host) bool {
 		// On a machine short of CPU, silence says little about the host.
-		if expected && (n.now < until || n.Strain() == 1) || n.now.Sub(h.row.Born) <= handover.Window {
+		if h.expected() && (n.now < h.expectedUntil || n.Strain() == 1) || n.now.Sub(h.row.Born) <= handover.Window {
 			return false
 		}
-		if expected && !h.moved {
-			s.noteAbsent(h.hash, h.id)
+		if h.expected() {
+			h.row, h.stays = table.Row{Born: h.row.Born}, nil
+			s.absent[h.hash] = h
 		}
 		delete(s.byID, h.id)
 		return true
 	})
+	s.trimAbsent()
+	s.forgetRetirements(n.now)
 	n.forgetNames()
 }
 
-// noteAbsent keeps no more than a full site's worth. Answers go on naming the site.
-func (s *site) noteAbsent(hash uint64, id string) {
-	if len(s.absent) < MaxSiteHosts {
-		s.absent[hash] = id
+// trimAbsent keeps a full site's worth, and the lost before others, so that answers go on saying the same of the site.
+func (s *site) trimAbsent() {
+	if len(s.absent) <= MaxSiteHosts {
+		return
 	}
+	for _, stopped := range []bool{true, false} {
+		for _, hash := range slices.Sorted(maps.Keys(s.absent)) {
+			if len(s.absent) > MaxSiteHosts && s.absent[hash].stopped == stopped {
+				delete(s.absent, hash)
+			}
+		}
+	}
+	s.change()
 }
 
-// absentees sums up the absent hosts. Those from before a restart have no names.
-func (s *site) absentees() (all handover.Silent) {
-	for _, id := range s.absent {
-		if all.Hosts++; all.Host == "" || id != "" && id < all.Host {
-			all.Host = id
+// absentees sums up the absent hosts that stopped, or else the lost ones. Those from before a restart have no names.
+func (s *site) absentees(stopped bool) (all handover.Silent) {
+	for _, h := range s.absent {
+		if h.stopped != stopped {
+			continue
+		}
+		if all.Hosts++; all.Host == "" || h.id != "" && h.id < all.Host {
+			all.Host = h.id
 		}
 	}
 	return all
@@ -115,11 +121,11 @@ func (s *site) absentees() (all handover.Silent) {
 func (n *Node) ForgetSilent(now clock.Time) {
 	n.begin(now)
 	defer n.end()
-	n.site.recallUntil = clock.Never
-	clear(n.site.absent)
-	for _, h := range n.site.hosts {
-		if h.silent(n.now) {
-			h.expectedUntil = clock.Never
+	s := &n.site
+	s.recallUntil = clock.Never
+	for _, h := range s.everyHost() {
+		if s.lists(h) && n.now.Sub(h.heard) > MaxReportGap {
+			s.dismiss(h, n.now)
 		}
 	}
 }

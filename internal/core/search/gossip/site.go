@@ -4,13 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"time"
 
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/handover"
 	"example.com/kestrel/internal/shared/table"
+	"example.com/kestrel/internal/wire/searchwire"
 )
 
 // MaxSiteHosts bounds the hosts of one site. Past it new hosts are refused and the site is partial.
@@ -30,7 +30,8 @@ type Report struct {
 	// Later is how long after the time of its call the report was made, at the least.
 	Later time.Duration
 	// Line may be nil.
-	Line Line
+	Line  Line
+	Order Order
 }
 
 type host struct {
@@ -38,13 +39,15 @@ type host struct {
 	hash uint64
 	// row has no site while the host is only announced. Its first report is then made after Born.
 	row table.Row
-	// expectedUntil is when the node next asks whether to stop waiting for a report, and Never after the last.
+	// expectedUntil is when the host will be absent, and Never after its last report.
 	expectedUntil clock.Time
-	// heard is when the host last spoke, and line by what. stopped says that its silence since is no cut,
-	// and moved that another site has heard it.
-	heard          clock.Time
-	line           Line
-	stopped, moved bool
+	// spoke is when the host last did, by line, and heard the same but for the node's pauses since.
+	spoke, heard clock.Time
+	line         Line
+	order        Order
+	// stopped says that its silence since is no cut.
+	stopped bool
+	arrival stamp
 	// batched is the number of the last batch before the row came.
 	batched uint64
 	stays   []stay
@@ -53,17 +56,22 @@ type host struct {
 type site struct {
 	hosts []*host
 	byID  map[string]*host
-	// absent has the IDs, by their hashes, of hosts that stopped without a word and are no longer awaited.
-	absent map[uint64]string
-	seek   seek
+	// absent has the hosts that have been silent for SilenceLimit or since a restart, by their hashes.
+	absent  map[uint64]*host
+	retired map[uint64]retirement
+	lines   map[Line]spell
+	seek    seek
+	// history is the roll's, and saved the roll as it goes to disk. changed has the hosts of the last call.
+	history history
+	saved   *searchwire.Roll
+	changed struct{ arrived, retired []uint64 }
 	// names says when each name without groups was last reported.
 	names map[table.Entry]clock.Time
 	// partialUntil ends the time in which some live hosts may not have been heard.
 	partialUntil clock.Time
-	// A restarted site is partial until recallUntil, and then while it awaits the hosts that it had.
-	firstRun    bool
-	recall      recall
-	recallUntil clock.Time
+	// A restarted site is partial until recallUntil. inTouch says that another node of the region has heard this run.
+	recallUntil       clock.Time
+	firstRun, inTouch bool
 
 	// last is the newest of so many batches, and heard counts the hosts that have reported since.
 	last      *batch
@@ -78,12 +86,12 @@ type site struct {
 	vacant, seen bool
 }
 
-func newSite(now clock.Time, random *rand.Rand) site {
+func newSite(run clock.Epoch, now clock.Time, random *rand.Rand) site {
 	return site{
-		byID: map[string]*host{}, absent: map[uint64]string{}, names: map[table.Entry]clock.Time{},
+		byID: map[string]*host{}, absent: map[uint64]*host{}, retired: map[uint64]retirement{}, lines: map[Line]spell{},
+		history: history{{run: run}}, names: map[table.Entry]clock.Time{},
 		partialUntil: now.Add(handover.Covered), recallUntil: now.Add(SilenceLimit),
-		recall: recall{hosts: map[uint64]bool{}, met: map[uint64]bool{}, settled: clock.Forever},
-		last:   &batch{made: now}, batches: uint64(random.Uint32()) + 1, offerAt: clock.Forever, vacant: true,
+		last: &batch{made: now}, batches: uint64(random.Uint32()) + 1, offerAt: clock.Forever, vacant: true,
 		// A random phase keeps a region's sites from sending at once.
 		nextBatch: now.Add(time.Duration(random.Int64N(int64(Interval)))),
 	}
@@ -100,6 +108,7 @@ func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time)
 	n.begin(now)
 	defer n.end()
 	s, now := &n.site, n.now
+	s.changed.arrived, s.changed.retired = nil, nil
 	if err := n.checkNumbers(reports); err != nil {
 		return err
 	}
@@ -117,36 +126,40 @@ func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time)
 	if len(reports) > 0 && dated && now.Sub(born) > handover.LiveLag {
 		n.markPartial()
 	}
-	fresh, stale := make([]Report, 0, len(reports)), []Report(nil)
-	for _, report := range reports {
-		if dated && report.Later <= now.Sub(born) && now.Sub(born)-report.Later <= handover.Window {
+	// A host whose reports cannot be dated may have been making them for any length of time.
+	since := now
+	if epoch != 0 || now < s.partialUntil || s.recallUntil != clock.Never {
+		since = clock.Never
+	}
+	fresh := make([]Report, 0, len(reports))
+	for i, report := range reports {
+		if report.Line != nil && (i == 0 || report.Line != reports[i-1].Line) {
+			s.use(report.Line, now)
+		}
+		if report.Born = clock.Never; dated && report.Later <= now.Sub(born) {
+			report.Born = born.Add(report.Later)
+		}
+		if report.Born != clock.Never && now.Sub(report.Born) <= handover.Window {
 			fresh = append(fresh, report)
 		} else {
-			stale = append(stale, report)
+			s.heed(&report, since, now)
 		}
 	}
-	expired := len(stale) > 0
-	// A report that was overtaken by its host's last does not say that more will come.
-	stale = slices.DeleteFunc(stale, func(report Report) bool {
-		h := s.byID[report.ID]
-		return dated && h != nil && h.expectedUntil == clock.Never && report.Later < h.row.Born.Sub(born)
-	})
-	n.expect(stale, epoch != 0 || now < s.partialUntil || s.recallUntil != clock.Never)
 	if len(fresh) > 0 {
-		n.take(fresh, born)
+		n.take(fresh)
 	}
-	if !dated || expired {
+	if !dated || len(fresh) < len(reports) {
 		return ErrStaleClock
 	}
 	return nil
 }
 
-func (n *Node) take(reports []Report, born clock.Time) {
+func (n *Node) take(reports []Report) {
 	s, now := &n.site, n.now
 	names := len(s.names)
 	n.noteNames(reports)
 	for _, report := range reports {
-		report.Site, report.Born = n.layout.Self, born.Add(report.Later)
+		report.Site = n.layout.Self
 		n.store(report)
 	}
 	if s.heard >= len(s.hosts) {
@@ -157,22 +170,6 @@ func (n *Node) take(reports []Report, born clock.Time) {
 	}
 	n.tickSite()
 	n.Counters.Reports += uint64(len(reports))
-}
-
-// expect notes hosts whose reports are to come, or no longer. unheard says that they may have been
-// reporting for any length of time.
-func (n *Node) expect(reports []Report, unheard bool) {
-	since := n.now
-	if unheard {
-		since = clock.Never
-	}
-	for i := range reports {
-		if reports[i].Last {
-			n.site.retire(&reports[i])
-		} else {
-			n.site.host(reports[i].ID, since).hear(reports[i].Line, n.now)
-		}
-	}
 }
 
 // host finds a host, or adds one that has made no report before a time.
@@ -194,7 +191,7 @@ func (s *site) discount(pause time.Duration) {
 		s.recallUntil = s.recallUntil.Add(pause)
 	}
 	for _, h := range s.hosts {
-		if h.expectedUntil != clock.Never {
+		if h.expected() {
 			h.expectedUntil, h.heard = h.expectedUntil.Add(pause), h.heard.Add(pause)
 		}
 	}
@@ -213,13 +210,7 @@ func (n *Node) markPartial() { n.site.partialUntil = n.now.Add(handover.Covered)
 func (n *Node) store(report Report) {
 	row := report.Row
 	h := n.site.host(row.ID, row.Born)
-	overtaken := h.row.Site != "" && row.Born < h.row.Born
-	if report.Last {
-		n.site.retire(&report)
-	} else if !overtaken || h.expectedUntil != clock.Never {
-		h.hear(report.Line, n.now)
-	}
-	if overtaken {
+	if n.site.heed(&report, row.Born, n.now); h.row.Site != "" && row.Born < h.row.Born {
 		return
 	}
 	h.row = row

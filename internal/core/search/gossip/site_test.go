@@ -43,17 +43,32 @@ func (n lone) run(duration time.Duration) {
 	n.Tick(end)
 }
 
-func (n lone) flagged(t *testing.T) bool {
+func (n lone) verdict(t *testing.T) (verdict handover.Verdict) {
 	q, err := query.Compile(&kestrelv1.SearchRequest{})
 	require.NoError(t, err)
-	var verdict *handover.Verdict
+	answered := false
 	n.Search("", q, n.now, func(result Result) {
-		verdict = new(handover.NewCut(q.Request).Judge(result.Covers, result.Truncated, n.now))
+		verdict, answered = handover.NewCut(q.Request).Judge(result.Covers, result.Truncated, n.now), true
 	})
-	for _, cover := range verdict.Missing {
+	require.True(t, answered)
+	return verdict
+}
+
+// flagging counts the silent hosts that flag an answer.
+func (n lone) flagging(t *testing.T) (hosts int) {
+	for _, cover := range n.verdict(t).Missing {
+		require.Positive(t, cover.Silent.Hosts)
+		hosts += int(cover.Silent.Hosts)
+	}
+	return hosts
+}
+
+func (n lone) flagged(t *testing.T) bool {
+	missing := n.verdict(t).Missing
+	for _, cover := range missing {
 		require.Equal(t, handover.Silent{Host: "h", Hosts: 1}, cover.Silent)
 	}
-	return len(verdict.Missing) > 0
+	return len(missing) > 0
 }
 
 func TestASiteIsFlaggedWhileAnExpectedHostIsSilent(t *testing.T) {
@@ -70,12 +85,10 @@ func TestASiteIsFlaggedWhileAnExpectedHostIsSilent(t *testing.T) {
 			n := newLone()
 			_ = n.Report([]Report{{Row: table.Row{ID: "h"}, Last: c.last}}, c.epoch(n), n.now, n.now)
 			n.run(handover.Window)
-			for range (LoneLimit - handover.Window) / time.Second {
+			for range 600 {
 				require.Equal(t, c.flagged, n.flagged(t))
 				n.run(time.Second)
 			}
-			n.run(2 * time.Second)
-			require.False(t, n.flagged(t))
 			require.Zero(t, n.Hosts())
 		})
 	}
@@ -93,7 +106,7 @@ func (n lone) tell(t *testing.T, by Line, ids ...string) {
 	require.NoError(t, n.Report(reports, n.epoch, n.now, n.now))
 }
 
-func TestHostsThatFallSilentTogetherAreAwaitedUnlessTheirConnectionShowsNoCut(t *testing.T) {
+func TestHostsThatFallSilentAreAwaitedUnlessTheirConnectionShowsNoCut(t *testing.T) {
 	for name, c := range map[string]struct {
 		hangUpAfter int
 		carriesOn   bool
@@ -102,7 +115,7 @@ func TestHostsThatFallSilentTogetherAreAwaitedUnlessTheirConnectionShowsNoCut(t 
 		"cut":                     {hangUpAfter: 99, left: 2},
 		"cut, and given up later": {hangUpAfter: 15, left: 2},
 		"their process ended":     {},
-		"left out by a collector": {hangUpAfter: 99, carriesOn: true, left: 1},
+		"left out by a collector": {hangUpAfter: 99, carriesOn: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, by := newLone(), &line{}
@@ -113,8 +126,8 @@ func TestHostsThatFallSilentTogetherAreAwaitedUnlessTheirConnectionShowsNoCut(t 
 				}
 				n.run(time.Second)
 			}
-			require.Equal(t, c.left, n.Hosts())
-			require.Equal(t, c.left == 2, n.site.last.partial)
+			require.Equal(t, c.left, n.flagging(t))
+			require.Equal(t, c.left == 0, len(n.verdict(t).Absent) > 0)
 		})
 	}
 }
@@ -126,8 +139,38 @@ func TestAConnectionThatEndedDuringAPauseOfTheNodeShowsNoStop(t *testing.T) {
 	by.hungUp = true
 	n.Refused(n.now.Add(22 * time.Second))
 	n.run(time.Minute)
-	require.Equal(t, 2, n.Hosts())
-	require.True(t, n.site.last.partial)
+	require.Equal(t, 2, n.flagging(t))
+}
+
+func TestAConnectionThatRecoversForAMomentShowsNoStop(t *testing.T) {
+	n, by := newLone(), &line{}
+	n.tell(t, by, "a", "b")
+	n.run(time.Minute)
+	n.tell(t, by, "a")
+	n.run(2 * time.Second)
+	require.Equal(t, 1, n.flagging(t))
+	for range 5 {
+		n.tell(t, by, "a")
+		n.run(time.Second)
+	}
+	require.Zero(t, n.flagging(t))
+}
+
+func TestACallThatWasHeldUpUndoesNoLaterOne(t *testing.T) {
+	for _, last := range []bool{true, false} {
+		for _, dated := range []bool{true, false} {
+			n := newLone()
+			say := func(serial uint64, last bool, epoch clock.Epoch) {
+				_ = n.Report([]Report{{Row: table.Row{ID: "h"}, Last: last, Order: Order{7, serial}}}, epoch, n.now, n.now)
+				n.run(time.Minute)
+			}
+			say(2, last, 0)
+			say(1, !last, map[bool]clock.Epoch{true: n.epoch}[dated])
+			require.Equal(t, !last, n.flagged(t))
+			say(3, !last, 0)
+			require.Equal(t, last, n.flagged(t))
+		}
+	}
 }
 
 func TestEachReportOfACallHasItsOwnAge(t *testing.T) {
@@ -194,46 +237,11 @@ func TestWorseHostsNeverTakeThePlacesOfTheBest(t *testing.T) {
 	}
 }
 
-func TestOnlyRetirementsExcuseTheHostsThatARestartedSiteLacks(t *testing.T) {
-	n := lone{NewNode(topologytest.Reference(1, 1), "r0-s0", plenty, rand.New(rand.NewPCG(1, 1)), nil, 0)}
-	roll := &searchwire.Roll{Heard: []uint64{HashID("h0"), HashID("h1"), HashID("h2"), HashID("h3")}}
-	n.onReminder(arrival{}, &searchwire.Message{YourRoll: roll})
-	last := func(prefix string, attrs map[string]float64) {
-		for i := range 4 {
-			require.NoError(t, n.Report([]Report{{Row: new(table.Builder).Row(fmt.Sprint(prefix, i), attrs, nil), Last: true}}, n.epoch, n.now, n.now))
-		}
-		n.run(time.Minute)
-	}
-	last("stranger", map[string]float64{"cpu": 1})
-	require.True(t, n.site.last.partial, "after single reports of strangers")
-	last("stranger", nil)
-	require.True(t, n.site.last.partial, "after retirements of strangers")
-	last("h", nil)
-	require.False(t, n.site.last.partial)
-}
-
 func TestALeapOfTheFleetsTimeIsNoSilence(t *testing.T) {
 	for _, leap := range []time.Duration{pauseThreshold / 2, time.Hour} {
 		n := newLone()
 		n.tell(t, nil, "h")
 		n.catchUp(n.now.Add(leap))
 		require.Equal(t, SilenceLimit, n.site.byID["h"].expectedUntil.Sub(n.now))
-	}
-}
-
-func TestASavedRollCountsOnlyIfNoMemberRemembers(t *testing.T) {
-	before := newLone()
-	before.tell(t, nil, "a", "b")
-	before.run(2 * time.Second)
-	for _, word := range []*searchwire.Roll{nil, {}} {
-		n := lone{NewNode(topologytest.Reference(1, 1), "r0-s0", plenty, rand.New(rand.NewPCG(1, 1)), nil, 0)}
-		n.Remember(before.Roll())
-		n.onReminder(arrival{}, &searchwire.Message{YourRoll: word})
-		n.run(time.Minute)
-		require.Equal(t, word == nil, n.site.last.partial)
-		n.ForgetSilent(n.now)
-		n.run(2 * time.Second)
-		require.False(t, n.site.last.partial)
-		require.Empty(t, n.Roll().Missing)
 	}
 }

@@ -20,15 +20,12 @@ const (
 	earlyBatchDelay = 50 * time.Millisecond
 	// MaxReportGap is the longest silence of a host that does not flag its site.
 	MaxReportGap = 2500 * time.Millisecond
-	// SilenceLimit is the silence after which a node stops waiting for a host that it has seen stop.
+	// SilenceLimit is the silence after which a host is absent.
 	SilenceLimit = 15 * time.Second
-	// LoneLimit is the same for one that may as well be dead as cut off. It outlasts the restart of a switch,
-	// and ten deaths a day flag a fleet for 3.5% of the time.
-	LoneLimit = 5 * time.Minute
-	// seekInterval is the first wait before a site asks other shards for its silent hosts. It doubles up to LoneLimit.
-	seekInterval = 10 * time.Second
-	// together is how close in time two hosts must fall silent for one cut to be the likelier cause.
-	together = 10 * time.Second
+	// A site's wait before it asks other shards for its silent hosts doubles from seekInterval to longestSeek.
+	seekInterval, longestSeek = 10 * time.Second, 5 * time.Minute
+	// retirementMemory is for how long a call may be held up and still not undo a later retirement.
+	retirementMemory = 5 * time.Minute
 	// reminderTime is how long a restarted site that has regained its region leaves members to remind it.
 	reminderTime = 10 * time.Second
 	// witnessAge is the age up to which another site's batch shows that a host has moved there. The host

@@ -1,0 +1,83 @@
+package gossip
+
+import (
+	"maps"
+
+	"example.com/kestrel/internal/shared/clock"
+)
+
+// maxRetirements bounds those that a site remembers. One that it does not can be undone, which flags the site.
+const maxRetirements = 2 * MaxSiteHosts
+
+// Order places a call among its sender's. The zero value is before none.
+type Order struct{ Sender, Serial uint64 }
+
+func (o Order) sameSender(other Order) bool { return o.Sender != 0 && o.Sender == other.Sender }
+
+func (o Order) before(other Order) bool { return o.sameSender(other) && o.Serial < other.Serial }
+
+// retirement keeps an old copy of the roll, or a call that was held up, from bringing a host back.
+type retirement struct {
+	stamp stamp
+	order Order
+	// born is when the last report was made, or Never, and noted when the host left the roll.
+	born, noted clock.Time
+}
+
+// heed takes what a report says of those to come. Its Born is Never if it has no date. A host that is new
+// has made no report before since.
+func (s *site) heed(report *Report, since, now clock.Time) {
+	h := s.byID[report.ID]
+	if h != nil && h.expected() && !report.Last {
+		s.hear(h, report, now)
+		return
+	}
+	hash := HashID(report.ID)
+	if h == nil || !h.expected() {
+		h = s.absent[hash]
+	}
+	last, retired := s.retired[hash]
+	switch {
+	case h != nil && report.Last && report.Order.before(h.order):
+	case h == nil && retired && last.overtook(report):
+	case report.Last:
+		if h == nil {
+			h = &host{hash: hash}
+		}
+		s.dismiss(h, now)
+		s.changed.retired = append(s.changed.retired, hash)
+		if r, kept := s.retired[hash]; kept {
+			r.order, r.born = report.Order, report.Born
+			s.retired[hash] = r
+		}
+	default:
+		s.hear(s.host(report.ID, since), report, now)
+	}
+}
+
+func (r retirement) overtook(report *Report) bool {
+	if report.Order.sameSender(r.order) {
+		return report.Order.before(r.order)
+	}
+	return report.Born != clock.Never && report.Born < r.born
+}
+
+func (s *site) remove(h *host) stamp {
+	h.expectedUntil = clock.Never
+	delete(s.absent, h.hash)
+	return s.change()
+}
+
+// dismiss takes a host off the roll, and off the copies that the site has yet to see.
+func (s *site) dismiss(h *host, now clock.Time) {
+	r := retirement{stamp: s.remove(h), born: clock.Never, noted: now}
+	if _, known := s.retired[h.hash]; known || len(s.retired) < maxRetirements {
+		s.retired[h.hash] = r
+	}
+}
+
+func (s *site) forgetRetirements(now clock.Time) {
+	if s.recallUntil == clock.Never {
+		maps.DeleteFunc(s.retired, func(_ uint64, r retirement) bool { return now.Sub(r.noted) > retirementMemory })
+	}
+}

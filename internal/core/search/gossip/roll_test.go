@@ -1,0 +1,130 @@
+package gossip
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/config/topology/topologytest"
+	"example.com/kestrel/internal/shared/table"
+	"example.com/kestrel/internal/wire/searchwire"
+)
+
+func restarted(run uint64, saved *searchwire.Roll, changes ...*searchwire.Change) lone {
+	n := lone{NewNode(topologytest.Reference(1, 1), "r0-s0", plenty, rand.New(rand.NewPCG(run, 2)), nil, 0)}
+	n.Remember(saved, changes)
+	return n
+}
+
+func (n lone) remindOf(roll *searchwire.Roll) {
+	n.onReminder(arrival{}, &searchwire.Message{YourRoll: roll})
+}
+
+// say makes one report, and returns what the node would note on disk.
+func (n lone) say(t *testing.T, id string, last bool) *searchwire.Change {
+	require.NoError(t, n.Report([]Report{{Row: table.Row{ID: id}, Last: last}}, n.epoch, n.now, n.now))
+	return n.Changed()
+}
+
+func (n lone) awaits(t *testing.T, ids ...string) {
+	t.Helper()
+	var hashes []uint64
+	for _, id := range ids {
+		hashes = append(hashes, HashID(id))
+	}
+	n.run(time.Minute)
+	require.ElementsMatch(t, hashes, n.Roll().Missing)
+	require.Equal(t, len(ids), n.flagging(t))
+}
+
+func TestOnlyRetirementsExcuseTheHostsThatARestartedSiteLacks(t *testing.T) {
+	before := newLone()
+	before.tell(t, nil, "h0", "h1")
+	before.run(2 * time.Second)
+	n := restarted(1, nil)
+	n.say(t, "h0", true)
+	n.say(t, "stranger", true)
+	n.remindOf(before.site.last.roll)
+	n.awaits(t, "h1")
+	n.ForgetSilent(n.now)
+	n.awaits(t)
+}
+
+func TestTheNewerOfTwoRollsWinsAndOtherwiseBothCount(t *testing.T) {
+	first := newLone()
+	first.tell(t, nil, "stays", "retires")
+	first.run(2 * time.Second)
+	oldDisk, oldCopy := first.Roll(), first.site.last.roll
+	first.say(t, "retires", true)
+	first.say(t, "joins", false)
+	first.run(2 * time.Second)
+	newDisk, newCopy := first.Roll(), first.site.last.roll
+
+	n := restarted(1, newDisk)
+	n.remindOf(oldCopy)
+	n.awaits(t, "stays", "joins")
+
+	n = restarted(2, oldDisk)
+	n.remindOf(newCopy)
+	n.remindOf(oldCopy)
+	n.awaits(t, "stays", "joins")
+
+	n = restarted(3, nil)
+	n.say(t, "other", false)
+	n.run(2 * time.Second)
+	n = restarted(4, n.Roll())
+	n.remindOf(newCopy)
+	n.awaits(t, "stays", "joins", "other")
+
+	for run := range uint64(2 * maxRuns) {
+		n = restarted(5+run, n.Roll())
+		n.awaits(t, "stays", "joins", "other")
+	}
+	require.Len(t, n.Roll().Seen, maxRuns)
+}
+
+func TestChangesOutlastACrashThatTheRollDidNot(t *testing.T) {
+	first := newLone()
+	changes := []*searchwire.Change{first.say(t, "retires", false), first.say(t, "returns", false)}
+	first.run(2 * time.Second)
+	saved := first.Roll()
+	changes = append(changes, first.say(t, "visits", false))
+	first.run(2 * time.Second)
+	copied := first.site.last.roll
+	for _, id := range []string{"retires", "returns", "visits"} {
+		changes = append(changes, first.say(t, id, true))
+	}
+	changes = append(changes, first.say(t, "returns", false), first.say(t, "joins", false))
+	require.Nil(t, first.say(t, "joins", false), "an ordinary report touches no file")
+
+	backwards := slices.Clone(changes)
+	slices.Reverse(backwards)
+	for _, noted := range [][]*searchwire.Change{changes, backwards} {
+		n := restarted(1, saved, noted...)
+		n.remindOf(copied)
+		n.awaits(t, "returns", "joins")
+
+		n.say(t, "retires", false)
+		n.say(t, "joins", true)
+		n.run(2 * time.Second)
+		restarted(2, n.Roll(), noted...).awaits(t, "returns", "retires")
+	}
+}
+
+func TestHostsThatStoppedNeverCrowdOutOneThatIsLost(t *testing.T) {
+	n := newLone()
+	var ids []string
+	for i := range MaxSiteHosts {
+		ids = append(ids, fmt.Sprint(i))
+	}
+	n.tell(t, &line{hungUp: true}, ids...)
+	n.run(SilenceLimit + 2*time.Second)
+	n.tell(t, nil, "h")
+	n.run(SilenceLimit + 2*time.Second)
+	require.True(t, n.flagged(t))
+	require.Len(t, n.site.absent, MaxSiteHosts)
+}

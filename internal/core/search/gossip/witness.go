@@ -1,0 +1,100 @@
+package gossip
+
+import (
+	"slices"
+
+	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/handover"
+	"example.com/kestrel/internal/wire/searchwire"
+)
+
+// witness is a node's questions for the time. A machine that froze with all its clocks has no sign of that
+// until a message comes from outside, so it can be sure only by a reply to a question that it asks afterwards.
+type witness struct {
+	// asked is the number of the last question, and turn the place of the node that was asked it last.
+	asked uint64
+	turn  int
+	// silentSince is when the oldest unanswered question was asked, and again when to ask another node. Both may be Forever.
+	silentSince, again clock.Time
+	waiting            []waiter
+}
+
+type waiter struct {
+	question     uint64
+	since, until clock.Time
+	done         func()
+}
+
+// Synchronize calls done, from this or a later method, once no freeze before now can make a report look young:
+// a witness has told the time, or every report from before has expired. A node that has long reached no
+// witness does not wait, so that each side of a split goes on searching. done must not call the node.
+func (n *Node) Synchronize(now clock.Time, done func()) {
+	n.begin(now)
+	defer n.end()
+	w := &n.witness
+	until := min(n.now, min(w.silentSince, n.now).Add(Deadline)).Add(handover.Window)
+	if len(n.layout.Witnesses()) == 0 || until <= n.now {
+		done()
+		return
+	}
+	w.asked, w.silentSince = w.asked+1, min(w.silentSince, n.now)
+	w.waiting = append(w.waiting, waiter{w.asked, n.now, until, done})
+	to := n.layout.Witnesses()[max(slices.IndexFunc(n.layout.Witnesses(), n.responsive), 0)]
+	if n.ask(to, &searchwire.Message{TimeQuestion: w.asked}); w.again == clock.Forever {
+		w.await(n, to)
+	}
+}
+
+func (w *witness) await(n *Node, name string) {
+	w.turn, w.again = slices.Index(n.layout.Witnesses(), name), n.now.Add(patience+n.layout.RoundTrip(name))
+}
+
+func (w *witness) release(over func(waiter) bool) {
+	for len(w.waiting) > 0 && over(w.waiting[0]) {
+		w.waiting[0].done()
+		w.waiting[0], w.waiting = waiter{}, w.waiting[1:]
+	}
+}
+
+func (w *witness) due() clock.Time {
+	if len(w.waiting) == 0 {
+		return w.again
+	}
+	return min(w.again, w.waiting[0].until)
+}
+
+// tickWitness goes on asking in a split, so that the node knows when it has healed.
+func (n *Node) tickWitness() {
+	w := &n.witness
+	w.release(func(first waiter) bool { return n.now >= first.until })
+	if n.now < w.again {
+		return
+	}
+	witnesses := n.layout.Witnesses()
+	if w.again = clock.Forever; len(witnesses) == 0 {
+		w.silentSince = clock.Forever
+		return
+	}
+	to := witnesses[(w.turn+1)%len(witnesses)]
+	n.ask(to, &searchwire.Message{TimeQuestion: w.asked})
+	if w.await(n, to); len(w.waiting) == 0 {
+		w.again = n.now.Add(probeInterval)
+	}
+}
+
+// onTimeQuestion needs only the number, since every message brings the time.
+func (n *Node) onTimeQuestion(at arrival, message *searchwire.Message) {
+	if !message.Reply {
+		n.reply(at.from, &searchwire.Message{TimeQuestion: message.TimeQuestion})
+		return
+	}
+	if at.base == clock.Never {
+		return
+	}
+	w := &n.witness
+	w.release(func(first waiter) bool { return first.question <= message.TimeQuestion })
+	if w.silentSince, w.again = clock.Forever, clock.Forever; len(w.waiting) > 0 {
+		w.silentSince = w.waiting[0].since
+		w.await(n, at.from)
+	}
+}
