@@ -3515,7 +3515,7 @@ type ExportPage struct {
 	Voided    []*Voided `protobuf:"bytes,20,rep,name=voided,proto3" json:"voided,omitempty"`
 	// On the last page of a move: the home's owners that are draining, and all successors.
 	Sessions []*MovedSession `protobuf:"bytes,21,rep,name=sessions,proto3" json:"sessions,omitempty"`
-	// On the last page of a move: the owners that the replica has not heard lately, with silent_ms.
+	// On the last page of a move: the owners and waiters that the replica has not heard lately, with silent_ms.
 	Silent        []*SessionRound `protobuf:"bytes,22,rep,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

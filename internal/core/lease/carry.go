@@ -70,22 +70,28 @@ func (s *State) movedSessions(h *home) (moved []*wire.MovedSession) {
 // leastSilence is the shortest silence that a moving home takes along.
 const leastSilence = time.Second
 
-// silentOwners lists the owners in a frozen home that have fallen silent, or have expired here.
-func (s *State) silentOwners(h *home) (silent []*wire.SessionRound) {
+// silentClaimants lists the owners and waiters in a frozen home that have fallen silent, or have expired here.
+func (s *State) silentClaimants(h *home) (silent []*wire.SessionRound) {
 	if s.Unheard == nil {
 		return nil
 	}
 	seen := map[uint64]bool{0: true}
-	s.ascend(h.Name+"/", "", func(r *record) bool {
-		id, unheard := r.parked.owner.GetSession(), limits.MaximumTTL
+	note := func(parked *wire.Claim) {
+		id, unheard := parked.GetSession(), limits.MaximumTTL
 		if seen[id] {
-			return true
+			return
 		}
 		if seen[id] = true; s.sessions[SessionID(id)] != nil {
 			unheard = min(unheard, s.Unheard(SessionID(id)))
 		}
 		if unheard >= leastSilence {
 			silent = append(silent, &wire.SessionRound{Session: id, SilentMs: uint32(unheard.Milliseconds())})
+		}
+	}
+	s.ascend(h.Name+"/", "", func(r *record) bool {
+		note(r.parked.owner)
+		for _, waiter := range r.parked.queue {
+			note(waiter)
 		}
 		return true
 	})
@@ -103,7 +109,7 @@ func (s *State) adopt(c *session, h *home, attached bool) {
 	c.adopted, c.adoptedAt, c.spent = h, s.index, 0
 }
 
-// spend keeps the arrival of a home from giving its silent owners a new TTL.
+// spend keeps the arrival of a home from giving its silent sessions a new TTL.
 func (s *State) spend(h *home, silent []*wire.SessionRound, frozenMs uint32) {
 	for _, owner := range silent {
 		if c := s.sessions[SessionID(owner.Session)]; c != nil && c.adopted == h && c.adoptedAt == h.Horizon {

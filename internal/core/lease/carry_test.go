@@ -173,3 +173,15 @@ func TestAnOwnerThatExpiresInAMoveThatIsCalledOffGetsNoNewTTL(t *testing.T) {
 	owner, _ := c.Session(1)
 	require.Equal(t, 8*time.Second, owner.Spent)
 }
+
+func TestAMoveCarriesTheSilenceOfWaitersToo(t *testing.T) {
+	old, next := newCell(t), emptyCell(t)
+	old.all(acquire(1, "h/1"), acquire(2, "h/1"))
+	old.Unheard = func(id SessionID) time.Duration { return time.Duration(id-1) * 6 * time.Second }
+	old.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))
+	answer, _ := old.ask(&wire.Query{Kind: &wire.Query_Export{Export: &wire.ExportQuery{Home: "h"}}})
+	install := moveStep(wire.MoveStep_INSTALL, 1, answer.Page)
+	install.GetMove().FrozenMs = 5000
+	next.ok(install)
+	require.Equal(t, []time.Duration{0, 5 * time.Second}, []time.Duration{next.sessions[1].spent, next.sessions[2].spent})
+}

@@ -46,7 +46,7 @@ func (s *State) move(step *wire.MoveStep) *wire.Result {
 		}
 	case wire.MoveStep_THAW:
 		if frozen {
-			silent := s.silentOwners(h)
+			silent := s.silentClaimants(h)
 			s.serve(h)
 			s.spend(h, silent, step.FrozenMs)
 		}
@@ -317,7 +317,7 @@ func (s *State) export(query *wire.ExportQuery) *wire.Answer {
 	})
 	if page.Next == "" && !h.serving() {
 		page.Cancelled, page.Voided = s.receipts.matching(cancelledIn(h)), s.voidedIn(h)
-		page.Sessions, page.Silent = s.movedSessions(h), s.silentOwners(h)
+		page.Sessions, page.Silent = s.movedSessions(h), s.silentClaimants(h)
 		if len(page.Records) > 0 && page.SizeVT() > size+exportPageBytes/2 {
 			// So much needs a page of its own.
 			page.Next, page.Cancelled, page.Voided, page.Sessions, page.Silent = page.Records[len(page.Records)-1].Key, nil, nil, nil, nil
