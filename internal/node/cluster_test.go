@@ -257,11 +257,11 @@ func TestTheLastGoodUnstampedDiskIsKept(t *testing.T) {
 	require.Empty(t, cellsSetAside(f.At))
 }
 
-// firstAnswer reads a record as soon as its cell works, and meanwhile vouches for those of some sites whose logs ask for that.
+// firstAnswer reads a record as soon as its cell works, and meanwhile vouches for the current sites if any log asks for that.
 func (f *fleet) firstAnswer(key string, current ...*launch.Site) (answer string) {
 	f.await("the record", func() bool {
-		for _, site := range current {
-			if strings.Contains(site.LogTail(), "run admin vouch for this site") {
+		if slices.ContainsFunc(f.Sites, func(site *launch.Site) bool { return strings.Contains(site.LogTail(), "run admin vouch for this site") }) {
+			for _, site := range current {
 				f.Run("admin", "vouch", site.Name)
 			}
 		}
@@ -270,6 +270,30 @@ func (f *fleet) firstAnswer(key string, current ...*launch.Site) (answer string)
 		return exit == 0 || exit == 6
 	})
 	return answer
+}
+
+func TestASalvagePassesOverNoDiskForOneThatMayBeForeign(t *testing.T) {
+	t.Parallel()
+	other := startFleet(t).withLongerPast()
+	for _, site := range other.Sites {
+		site.Kill()
+	}
+	f := startFleet(t)
+	f.put("r0-s0/key", "saved")
+	f.awaitIncarnation()
+	for _, site := range f.Sites {
+		site.Kill()
+	}
+	wrong := f.Sites[1]
+	require.NoError(t, errors.Join(wrong.Reboot(), wrong.Backdate()))
+	other.unstamp(other.Sites[1].DataDir)
+	f.startOn(wrong, other.Sites[1].DataDir)
+	require.NoError(t, f.At.Start())
+	f.await("a refusal, or a salvage of the true disk", func() bool {
+		output, exit := f.Run("backup", filepath.Join(t.TempDir(), "backup"), "--salvage")
+		require.NotContains(t, output, "is read from "+wrong.Name)
+		return exit == 0 || strings.Contains(output, "nothing shows that its disk")
+	})
 }
 
 // Raft would take the shorter foreign log for the start of the true one.

@@ -1059,7 +1059,8 @@ type ReplicaStatus struct {
 	Lagging bool `protobuf:"varint,42,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	// The replica has state, but its disk is known to lack writes that the site has acknowledged.
 	Forgetful bool `protobuf:"varint,43,opt,name=forgetful,proto3" json:"forgetful,omitempty"`
-	// Its files are from before stamps, and the other voters' logs do not bear them out.
+	// Its files are from before stamps, and nothing shows that they are this cluster's. They are disputed if every voter has been heard.
+	Unconfirmed   bool `protobuf:"varint,61,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	Disputed      bool `protobuf:"varint,60,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1217,6 +1218,13 @@ func (x *ReplicaStatus) GetLagging() bool {
 func (x *ReplicaStatus) GetForgetful() bool {
 	if x != nil {
 		return x.Forgetful
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
 	}
 	return false
 }
@@ -2230,7 +2238,9 @@ type Checkpoint struct {
 	Term       uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Membership *Membership            `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The replica.Format of the release that saved the state.
-	Format        uint32 `protobuf:"varint,4,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,4,opt,name=format,proto3" json:"format,omitempty"`
+	// The origin of the last proposal in the state, if that is known. See Pedigree.
+	Origin        uint64 `protobuf:"fixed64,5,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2289,6 +2299,13 @@ func (x *Checkpoint) GetMembership() *Membership {
 func (x *Checkpoint) GetFormat() uint32 {
 	if x != nil {
 		return x.Format
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
 	}
 	return 0
 }
@@ -3006,7 +3023,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\aINVALID\x10\x05\";\n" +
 	"\rDesiredVoters\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\"\xe1\x06\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\"\x83\a\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x18\n" +
@@ -3027,7 +3044,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"expiryNear\x12)\n" +
 	"\x05trust\x18) \x01(\x0e2\x13.kestrel.wire.TrustR\x05trust\x12\x18\n" +
 	"\alagging\x18* \x01(\bR\alagging\x12\x1c\n" +
-	"\tforgetful\x18+ \x01(\bR\tforgetful\x12\x1a\n" +
+	"\tforgetful\x18+ \x01(\bR\tforgetful\x12 \n" +
+	"\vunconfirmed\x18= \x01(\bR\vunconfirmed\x12\x1a\n" +
 	"\bdisputed\x18< \x01(\bR\bdisputed\x1a\xdc\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
@@ -3140,7 +3158,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06voters\x18\x04 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\boutgoing\x18\x05 \x03(\x06R\boutgoing\x12\x1a\n" +
 	"\blearners\x18\x06 \x03(\x06R\blearners\x125\n" +
-	"\adesired\x18\a \x01(\v2\x1b.kestrel.wire.DesiredVotersR\adesired\"\x88\x01\n" +
+	"\adesired\x18\a \x01(\v2\x1b.kestrel.wire.DesiredVotersR\adesired\"\xa0\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -3148,7 +3166,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x18.kestrel.wire.MembershipR\n" +
 	"membership\x12\x16\n" +
-	"\x06format\x18\x04 \x01(\rR\x06format\"\xf8\x01\n" +
+	"\x06format\x18\x04 \x01(\rR\x06format\x12\x16\n" +
+	"\x06origin\x18\x05 \x01(\x06R\x06origin\"\xf8\x01\n" +
 	"\bIdentity\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +

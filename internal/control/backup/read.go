@@ -171,8 +171,12 @@ func olderCopy(name string, h holder) string {
 }
 
 func salvaged(a *account) string {
-	return fmt.Sprintf("%v is read from %s as of log entry %d: any later write or delete is lost, even if it was acknowledged",
-		a.ID, a.survivor, a.echoes[a.survivor].Status.LastIndex)
+	status := a.echoes[a.survivor].Status
+	text := fmt.Sprintf("%v is read from %s as of log entry %d: any later write or delete is lost, even if it was acknowledged", a.ID, a.survivor, status.LastIndex)
+	if status.Unconfirmed {
+		text += ". That disk is from release 0.3.0 and names no cluster: make sure that it is this one's"
+	}
+	return text
 }
 
 func (r *reading) copyCell(ctx context.Context, s *survey, a *account, homes []string) error {

@@ -55,6 +55,17 @@ func (a *account) opening() string {
 	return ""
 }
 
+// checkSurvivor refuses to pass over a disk for one that may be another cluster's.
+func (a *account) checkSurvivor() error {
+	for site, echo := range a.echoes {
+		if site != a.survivor && echo.Status.GetApplied() > 0 && a.echoes[a.survivor].Status.Unconfirmed {
+			return refusef("the best replica of %v is at %s, and nothing shows that its disk, from release 0.3.0, is this cluster's: "+
+				"run admin vouch for that site if it is, and empty it if not", a.ID, a.survivor)
+		}
+	}
+	return nil
+}
+
 // survey is the accounts of all cells. They are not of one moment, but all are from after it began.
 type survey struct {
 	atlas    directory.Atlas
@@ -124,6 +135,9 @@ func (k *Keeper) ask(ctx context.Context, a *account, salvage bool) error {
 	}
 	if a.survivor == "" {
 		return nil
+	}
+	if err := a.checkSurvivor(); err != nil {
+		return err
 	}
 	v, err := k.openView(ctx, a.ID, a.survivor)
 	if err == nil {

@@ -98,7 +98,9 @@ func (r *Replica) takeCheckpoint() StateWrite {
 		r.footprint.savedLive = 0
 	}
 	r.table.takenAt = r.now
-	checkpoint := &wire.Checkpoint{Index: r.applied, Term: r.appliedTerm, Membership: r.membership.Membership, Format: uint32(CurrentFormat)}
+	checkpoint := &wire.Checkpoint{
+		Index: r.applied, Term: r.appliedTerm, Membership: r.membership.Membership, Format: uint32(CurrentFormat), Origin: r.appliedOrigin,
+	}
 	keptAfter := min(r.logToKeep(), r.applied)
 	r.log.spill.keptAfter, r.table.freesLog = keptAfter, false
 	return StateWrite{

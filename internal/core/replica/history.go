@@ -24,6 +24,7 @@ func (r *Replica) Pedigree(thorough bool) *wire.Pedigree {
 			p.Birthmarks = append(p.Birthmarks, number)
 		}
 	}
+	note(saved.Origin)
 	for _, member := range saved.Membership.Members {
 		note(member.Replica)
 	}

@@ -135,6 +135,7 @@ func (r *Replica) applyProposal(entry *raftpb.Entry) {
 	if content.Term != entry.GetTerm() {
 		return
 	}
+	r.appliedOrigin = content.Origin
 	s := &r.proposals
 	var own *proposal
 	if content.Origin == r.origin {

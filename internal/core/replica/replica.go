@@ -57,6 +57,8 @@ type Replica struct {
 	role   raft.StateType
 
 	applied, appliedTerm uint64
+	// appliedOrigin is that of the last proposal applied.
+	appliedOrigin uint64
 	// shiftedAt is what Shifted returns.
 	shiftedAt uint64
 	// appended is the index of the last entry that was handed to the disk.
@@ -193,7 +195,7 @@ func (r *Replica) load() error {
 	r.table.saved, r.log.spill = checkpoint, spill{keptAfter: checkpoint.Index}
 	// The disk learns the state's size, and can drop what a snapshot replaced, with the next checkpoint.
 	r.footprint.kept, r.footprint.savedLive = 0, math.MaxInt
-	r.applied, r.appliedTerm, r.barrier = checkpoint.Index, checkpoint.Term, 0
+	r.applied, r.appliedTerm, r.appliedOrigin, r.barrier = checkpoint.Index, checkpoint.Term, checkpoint.Origin, 0
 	r.identity.Commit = max(r.identity.Commit, checkpoint.Index)
 	r.identity.Term = max(r.identity.Term, checkpoint.Term)
 	r.holdCheckpoint()

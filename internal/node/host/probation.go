@@ -77,6 +77,12 @@ func (p *probation) Reply(to string, path replica.Path, reply *wire.Reply) {
 	p.sender.Reply(to, path, reply)
 }
 
+func (p *probation) describe(status *wire.ReplicaStatus) {
+	if p.stamp.Unconfirmed && status.Trust != wire.Trust_VOUCHED {
+		status.Unconfirmed, status.Disputed = !p.admitted, p.told
+	}
+}
+
 // stampFiles records whose the replica's files are, before the replica can change its mark.
 func (r *runner) stampFiles(stamp datadir.Stamp, found datadir.Finding, proven bool) error {
 	p := &r.probation

@@ -342,7 +342,7 @@ func (r *runner) loop() {
 
 func (r *runner) publish() {
 	status := r.core.Status()
-	status.Disputed = r.probation.told && r.probation.stamp.Unconfirmed
+	r.probation.describe(status)
 	if before := r.status.Swap(status); status.Standing && !before.Standing {
 		if err := r.host.pruneDamaged(r.id); err != nil {
 			r.log.Error("cannot delete files that were set aside", "error", err)
