@@ -265,7 +265,10 @@ type Map struct {
 	// In the root's map: the clusters that this one replaces have used at least so many generations.
 	SpentGenerations uint32 `protobuf:"varint,33,opt,name=spent_generations,json=spentGenerations,proto3" json:"spent_generations,omitempty"`
 	// In the root's map: the commits that the last change of the fleet's sites may still make.
-	Turn          []*MapVersion `protobuf:"bytes,34,rep,name=turn,proto3" json:"turn,omitempty"`
+	Turn []*MapVersion `protobuf:"bytes,34,rep,name=turn,proto3" json:"turn,omitempty"`
+	// The cells at both ends of each home's latest moves, noted before they began, with the epochs under which those may serve it.
+	// They are in the root's map or, if that did not answer, in that of the old cell's region.
+	Whereabouts   []*HomeEntry `protobuf:"bytes,41,rep,name=whereabouts,proto3" json:"whereabouts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +422,13 @@ func (x *Map) GetTurn() []*MapVersion {
 	return nil
 }
 
+func (x *Map) GetWhereabouts() []*HomeEntry {
+	if x != nil {
+		return x.Whereabouts
+	}
+	return nil
+}
+
 type MapVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -488,7 +498,9 @@ type RetiredCell struct {
 	Homes     []string `protobuf:"bytes,7,rep,name=homes,proto3" json:"homes,omitempty"`
 	LostHomes []string `protobuf:"bytes,8,rep,name=lost_homes,json=lostHomes,proto3" json:"lost_homes,omitempty"`
 	// The epoch of the saved copy of each of homes.
-	HomeEpochs    []uint64 `protobuf:"varint,9,rep,packed,name=home_epochs,json=homeEpochs,proto3" json:"home_epochs,omitempty"`
+	HomeEpochs []uint64 `protobuf:"varint,9,rep,packed,name=home_epochs,json=homeEpochs,proto3" json:"home_epochs,omitempty"`
+	// Where the homes were that had moved without any region's map saying so. The cell may have been the only one to know.
+	Forwards      []*HomeEntry `protobuf:"bytes,10,rep,name=forwards,proto3" json:"forwards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -582,6 +594,13 @@ func (x *RetiredCell) GetLostHomes() []string {
 func (x *RetiredCell) GetHomeEpochs() []uint64 {
 	if x != nil {
 		return x.HomeEpochs
+	}
+	return nil
+}
+
+func (x *RetiredCell) GetForwards() []*HomeEntry {
+	if x != nil {
+		return x.Forwards
 	}
 	return nil
 }
@@ -991,6 +1010,7 @@ type Change struct {
 	Restored   uint64 `protobuf:"fixed64,21,opt,name=restored,proto3" json:"restored,omitempty"`
 	// The restore has more homes to add, so a cluster that awaits it goes on doing so.
 	RestoresMore bool           `protobuf:"varint,40,opt,name=restores_more,json=restoresMore,proto3" json:"restores_more,omitempty"`
+	Whereabouts  []*HomeEntry   `protobuf:"bytes,41,rep,name=whereabouts,proto3" json:"whereabouts,omitempty"`
 	Retired      []*RetiredCell `protobuf:"bytes,22,rep,name=retired,proto3" json:"retired,omitempty"`
 	// Counts only if the map has none.
 	Incarnation  uint64   `protobuf:"fixed64,30,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -1127,6 +1147,13 @@ func (x *Change) GetRestoresMore() bool {
 		return x.RestoresMore
 	}
 	return false
+}
+
+func (x *Change) GetWhereabouts() []*HomeEntry {
+	if x != nil {
+		return x.Whereabouts
+	}
+	return nil
 }
 
 func (x *Change) GetRetired() []*RetiredCell {
@@ -1432,7 +1459,9 @@ type Probe struct {
 	Datagram bool   `protobuf:"varint,4,opt,name=datagram,proto3" json:"datagram,omitempty"`
 	Padding  []byte `protobuf:"bytes,5,opt,name=padding,proto3" json:"padding,omitempty"`
 	// Asks the site to probe this group's sites in its turn. The echo has the status of the best replica.
-	Inspect       *Quorum `protobuf:"bytes,20,opt,name=inspect,proto3" json:"inspect,omitempty"`
+	Inspect *Quorum `protobuf:"bytes,20,opt,name=inspect,proto3" json:"inspect,omitempty"`
+	// Asks which groups the site has replicas of.
+	Groups        bool `protobuf:"varint,41,opt,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1509,6 +1538,13 @@ func (x *Probe) GetInspect() *Quorum {
 	return nil
 }
 
+func (x *Probe) GetGroups() bool {
+	if x != nil {
+		return x.Groups
+	}
+	return false
+}
+
 type Echo struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1521,7 +1557,9 @@ type Echo struct {
 	Version string `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
 	Padding []byte `protobuf:"bytes,6,opt,name=padding,proto3" json:"padding,omitempty"`
 	// The sites that answered an inspection.
-	Heard         []string `protobuf:"bytes,20,rep,name=heard,proto3" json:"heard,omitempty"`
+	Heard []string `protobuf:"bytes,20,rep,name=heard,proto3" json:"heard,omitempty"`
+	// The groups of which it has a replica with state, or one that is still opening.
+	Groups        []uint64 `protobuf:"varint,41,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1608,6 +1646,13 @@ func (x *Echo) GetPadding() []byte {
 func (x *Echo) GetHeard() []string {
 	if x != nil {
 		return x.Heard
+	}
+	return nil
+}
+
+func (x *Echo) GetGroups() []uint64 {
+	if x != nil {
+		return x.Groups
 	}
 	return nil
 }
@@ -1730,7 +1775,7 @@ var File_wire_directory_proto protoreflect.FileDescriptor
 
 const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\"\xa9\x05\n" +
+	"\x14wire/directory.proto\x12\fkestrel.wire\x1a\x10wire/group.proto\"\xe4\x05\n" +
 	"\x03Map\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
@@ -1750,11 +1795,12 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x0eawaits_restore\x18\x1f \x01(\bR\rawaitsRestore\x12#\n" +
 	"\rretired_sites\x18  \x03(\tR\fretiredSites\x12+\n" +
 	"\x11spent_generations\x18! \x01(\rR\x10spentGenerations\x12,\n" +
-	"\x04turn\x18\" \x03(\v2\x18.kestrel.wire.MapVersionR\x04turn\"<\n" +
+	"\x04turn\x18\" \x03(\v2\x18.kestrel.wire.MapVersionR\x04turn\x129\n" +
+	"\vwhereabouts\x18) \x03(\v2\x17.kestrel.wire.HomeEntryR\vwhereabouts\"<\n" +
 	"\n" +
 	"MapVersion\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8e\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xc3\x02\n" +
 	"\vRetiredCell\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\x04R\x06target\x12\x16\n" +
@@ -1766,7 +1812,9 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
 	"lost_homes\x18\b \x03(\tR\tlostHomes\x12\x1f\n" +
 	"\vhome_epochs\x18\t \x03(\x04R\n" +
-	"homeEpochs\"\xc0\x01\n" +
+	"homeEpochs\x123\n" +
+	"\bforwards\x18\n" +
+	" \x03(\v2\x17.kestrel.wire.HomeEntryR\bforwards\"\xc0\x01\n" +
 	"\x06Quorum\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12#\n" +
@@ -1809,7 +1857,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x11PlacementSettings\x12$\n" +
 	"\x0esites_per_cell\x18\x01 \x01(\rR\fsitesPerCell\x12!\n" +
 	"\fvoter_spread\x18\x02 \x01(\tR\vvoterSpread\x12\x18\n" +
-	"\arevised\x18\x03 \x01(\bR\arevised\"\xd6\x05\n" +
+	"\arevised\x18\x03 \x01(\bR\arevised\"\x91\x06\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\aquorums\x18\x02 \x03(\v2\x14.kestrel.wire.QuorumR\aquorums\x12-\n" +
@@ -1827,7 +1875,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\vfence_floor\x18\x14 \x01(\x04R\n" +
 	"fenceFloor\x12\x1a\n" +
 	"\brestored\x18\x15 \x01(\x06R\brestored\x12#\n" +
-	"\rrestores_more\x18( \x01(\bR\frestoresMore\x123\n" +
+	"\rrestores_more\x18( \x01(\bR\frestoresMore\x129\n" +
+	"\vwhereabouts\x18) \x03(\v2\x17.kestrel.wire.HomeEntryR\vwhereabouts\x123\n" +
 	"\aretired\x18\x16 \x03(\v2\x19.kestrel.wire.RetiredCellR\aretired\x12 \n" +
 	"\vincarnation\x18\x1e \x01(\x06R\vincarnation\x12#\n" +
 	"\rretired_sites\x18  \x03(\tR\fretiredSites\x12,\n" +
@@ -1861,14 +1910,15 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\asettled\x18\f \x01(\bR\asettled\x1a;\n" +
 	"\rVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa7\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbf\x01\n" +
 	"\x05Probe\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04past\x18\x03 \x01(\bR\x04past\x12\x1a\n" +
 	"\bdatagram\x18\x04 \x01(\bR\bdatagram\x12\x18\n" +
 	"\apadding\x18\x05 \x01(\fR\apadding\x12.\n" +
-	"\ainspect\x18\x14 \x01(\v2\x14.kestrel.wire.QuorumR\ainspect\"\x89\x03\n" +
+	"\ainspect\x18\x14 \x01(\v2\x14.kestrel.wire.QuorumR\ainspect\x12\x16\n" +
+	"\x06groups\x18) \x01(\bR\x06groups\"\xa1\x03\n" +
 	"\x04Echo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\x06status\x18\x02 \x01(\v2\x1b.kestrel.wire.ReplicaStatusR\x06status\x12\x10\n" +
@@ -1877,7 +1927,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\x04room\x18\x1e \x01(\v2\x17.kestrel.wire.Echo.RoomR\x04room\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\tR\aversion\x12\x18\n" +
 	"\apadding\x18\x06 \x01(\fR\apadding\x12\x14\n" +
-	"\x05heard\x18\x14 \x03(\tR\x05heard\x1aN\n" +
+	"\x05heard\x18\x14 \x03(\tR\x05heard\x12\x16\n" +
+	"\x06groups\x18) \x03(\x04R\x06groups\x1aN\n" +
 	"\x04Room\x12\x12\n" +
 	"\x04free\x18\x01 \x01(\x03R\x04free\x12\x18\n" +
 	"\areserve\x18\x02 \x01(\x03R\areserve\x12\x18\n" +
@@ -1934,33 +1985,36 @@ var file_wire_directory_proto_depIdxs = []int32{
 	11, // 4: kestrel.wire.Map.settings:type_name -> kestrel.wire.PlacementSettings
 	6,  // 5: kestrel.wire.Map.retired:type_name -> kestrel.wire.RetiredCell
 	5,  // 6: kestrel.wire.Map.turn:type_name -> kestrel.wire.MapVersion
-	6,  // 7: kestrel.wire.RetiredCell.abandoned:type_name -> kestrel.wire.RetiredCell
-	4,  // 8: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
-	0,  // 9: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
-	18, // 10: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
-	1,  // 11: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
-	7,  // 12: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
-	8,  // 13: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
-	9,  // 14: kestrel.wire.Change.sites:type_name -> kestrel.wire.SiteEntry
-	10, // 15: kestrel.wire.Change.regions:type_name -> kestrel.wire.RegionEntry
-	11, // 16: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
-	4,  // 17: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
-	6,  // 18: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
-	5,  // 19: kestrel.wire.Change.turn:type_name -> kestrel.wire.MapVersion
-	2,  // 20: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
-	19, // 21: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
-	4,  // 22: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
-	16, // 23: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
-	17, // 24: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
-	7,  // 25: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
-	21, // 26: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
-	3,  // 27: kestrel.wire.Echo.past:type_name -> kestrel.wire.Echo.Past
-	20, // 28: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	8,  // 7: kestrel.wire.Map.whereabouts:type_name -> kestrel.wire.HomeEntry
+	6,  // 8: kestrel.wire.RetiredCell.abandoned:type_name -> kestrel.wire.RetiredCell
+	8,  // 9: kestrel.wire.RetiredCell.forwards:type_name -> kestrel.wire.HomeEntry
+	4,  // 10: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
+	0,  // 11: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
+	18, // 12: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
+	1,  // 13: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
+	7,  // 14: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
+	8,  // 15: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
+	9,  // 16: kestrel.wire.Change.sites:type_name -> kestrel.wire.SiteEntry
+	10, // 17: kestrel.wire.Change.regions:type_name -> kestrel.wire.RegionEntry
+	11, // 18: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
+	4,  // 19: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
+	8,  // 20: kestrel.wire.Change.whereabouts:type_name -> kestrel.wire.HomeEntry
+	6,  // 21: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
+	5,  // 22: kestrel.wire.Change.turn:type_name -> kestrel.wire.MapVersion
+	2,  // 23: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
+	19, // 24: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
+	4,  // 25: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
+	16, // 26: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
+	17, // 27: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
+	7,  // 28: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
+	21, // 29: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
+	3,  // 30: kestrel.wire.Echo.past:type_name -> kestrel.wire.Echo.Past
+	20, // 31: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }

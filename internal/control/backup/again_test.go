@@ -5,7 +5,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -112,6 +114,31 @@ func (o *operator) interruptRecovery(cell group.ID, to string) []string {
 	command := []string{"admin", "recover-cell", cell.String(), "--confirm", tokenInPlan.FindStringSubmatch(plan)[1], "--save", filepath.Join(o.T.TempDir(), "salvage")}
 	o.Expect(5, "is retired", append(command, "--to", to, "--wait", "1ms")...)
 	return command
+}
+
+func TestASalvageFindsAReplicaThatNoMapNames(t *testing.T) {
+	t.Parallel()
+	o, cell := start(t, 4), group.Cell(1, 1)
+	o.put(o.session(client.Controller{Name: "writer"}), "r0-s0/key", []byte("saved"))
+	voters := o.groups()[cell.String()].Voters
+	o.settle(cell.String(), voters...)
+	former := o.Site(voters[slices.IndexFunc(voters, func(site string) bool { return site != o.At.Name })])
+	former.Kill()
+	kept, folder := t.TempDir(), filepath.Join(former.DataDir, "replicas-v1", strconv.Itoa(int(cell)))
+	require.NoError(t, os.CopyFS(kept, os.DirFS(folder)))
+	require.NoError(t, former.Start())
+	o.Expect(0, "", "admin", "drain", former.Name, "--wait", "2m")
+	for _, site := range o.Sites {
+		site.Kill()
+	}
+	for _, site := range o.Sites {
+		require.NoError(t, os.RemoveAll(filepath.Join(site.DataDir, "replicas-v1", strconv.Itoa(int(cell)))))
+	}
+	require.NoError(t, errors.Join(os.CopyFS(folder, os.DirFS(kept)), o.Start()))
+	o.await("a salvage of the former voter", func() bool {
+		output, _ := o.Run("backup", filepath.Join(t.TempDir(), "backup"), "--salvage")
+		return strings.Contains(output, "saved 1 record")
+	})
 }
 
 func TestARecoveryOutlivesItsTarget(t *testing.T) {

@@ -21,6 +21,8 @@ type holder struct {
 	older *holder
 	// astray says that the cell has long shown no copy, although it answers.
 	astray bool
+	// rather is set if the home may never have reached the cell, which cannot be asked. It would then be in this one.
+	rather group.ID
 }
 
 // rank orders claims under one epoch: the new cell's, the old cell's frozen copy, hearsay.
@@ -80,12 +82,50 @@ func (s *survey) findHolders() {
 			}
 		}
 	}
+	s.followMoves()
 	for name, newest := range copies {
 		if h := s.holders[name]; h.state == nil || awaited(h.state) {
 			h.older = &newest
 			s.holders[name] = h
 		}
 	}
+}
+
+// followMoves gives a home that no live cell shows to the last cell without a majority that it may have moved to. That cell may return and serve it.
+func (s *survey) followMoves() {
+	follow := func(name string, to group.ID, epoch uint64) {
+		if s.accounts[to] != nil && !s.answers(to) {
+			s.holders[name] = holder{cell: to, epoch: epoch, rather: s.holders[name].cell}
+		}
+	}
+	for name, h := range s.holders {
+		if h.state.GetPhase() == wire.HomeState_FROZEN && !s.answers(h.cell) {
+			follow(name, group.ID(h.state.Target), h.epoch)
+		}
+	}
+	for _, m := range s.atlas {
+		for _, end := range m.Whereabouts {
+			if h := s.holders[end.Name]; end.Epoch > h.epoch && group.ID(end.Group) != h.cell && (h.state == nil || !s.answers(h.cell)) {
+				follow(end.Name, group.ID(end.Group), end.Epoch)
+			}
+		}
+	}
+}
+
+// forwards lists the homes that are known to be elsewhere than the maps say, other than in some cell.
+func (s *survey) forwards(except group.ID) (entries []*wire.HomeEntry) {
+	mapped := s.atlas.Homes()
+	for _, name := range s.homes(func(_ string, h holder) bool { return h.cell != except && h.rather == 0 && !s.atlas.Retired(h.cell) }) {
+		h := s.holders[name]
+		if h.state.GetPhase() == wire.HomeState_FROZEN {
+			// That epoch is its target's.
+			h.epoch--
+		}
+		if !h.state.GetRestoring() && uint64(h.cell) != mapped[name].GetGroup() && h.epoch > mapped[name].GetEpoch() {
+			entries = append(entries, &wire.HomeEntry{Name: name, Group: uint64(h.cell), Epoch: h.epoch})
+		}
+	}
+	return entries
 }
 
 // overtaken reports whether a frozen copy's target may have served the home since, by its own word, a map's or its salvage's.

@@ -104,3 +104,45 @@ func TestASalvageEndsAlthoughTheWordOnAHomeLeadsNowhere(t *testing.T) {
 	require.True(t, r.summary.Homes[0].Lost)
 	require.Contains(t, r.summary.Warnings[0], "loses ALL")
 }
+
+func TestARecoveryServesNoHomeThatASilentCellMayServe(t *testing.T) {
+	a, b := group.Cell(1, 1), group.Cell(1, 2)
+	serving := []*wire.HomeState{{Name: "home", Phase: wire.HomeState_SERVING, Epoch: 1, Records: 1}}
+	frozen := []*wire.HomeState{{Name: "home", Phase: wire.HomeState_FROZEN, Epoch: 2, Target: uint64(b), Records: 1}}
+	announced := []*wire.HomeEntry{{Name: "home", Group: uint64(a), Epoch: 1}, {Name: "home", Group: uint64(b), Epoch: 2}}
+	for name, test := range map[string]struct {
+		silent, live cells
+		whereabouts  []*wire.HomeEntry
+		recovered    group.ID
+		want         string
+	}{
+		"no move":                     {cells{a: serving, b: nil}, nil, nil, a, "saved"},
+		"the survivor missed it":      {cells{a: serving, b: nil}, nil, announced, a, "refused"},
+		"the survivor saw the freeze": {cells{a: frozen, b: nil}, nil, nil, a, "refused"},
+		"its target goes first":       {cells{a: serving, b: nil}, nil, announced, b, "saved"},
+		"it never reached its target": {cells{a: serving}, cells{b: nil}, announced, a, "saved"},
+		"it never left":               {cells{b: nil}, cells{a: serving}, announced, b, "left out"},
+		"its old cell may return":     {cells{a: nil, b: nil}, nil, announced, b, "left out"},
+		"its target may return":       {cells{a: nil, b: nil}, nil, announced, a, "left out"},
+	} {
+		s := surveyOf(test.silent, test.live, []*wire.HomeEntry{{Name: "home", Group: uint64(a), Epoch: 1}})
+		s.atlas.Root().Whereabouts = test.whereabouts
+		s.findHolders()
+		plan, got := &kestrelv1.RecoveryPlan{}, "left out"
+		if err := s.planHomes(s.accounts[test.recovered], plan); err != nil {
+			got = "refused"
+		} else if len(plan.Homes) > 0 {
+			got = map[bool]string{true: "closed", false: "saved"}[plan.Homes[0].Lost]
+		}
+		assert.Equal(t, test.want, got, name)
+	}
+}
+
+func TestARetiredCellLeavesWordOfTheHomesThatLeftIt(t *testing.T) {
+	a, b := group.Cell(1, 1), group.Cell(1, 2)
+	mapped := []*wire.HomeEntry{{Name: "moved", Group: uint64(a)}, {Name: "own", Group: uint64(a)}}
+	s := surveyOf(cells{a: {{Name: "own", Phase: wire.HomeState_SERVING}}}, cells{b: {{Name: "moved", Phase: wire.HomeState_SERVING, Epoch: 1}}}, mapped)
+	homes := surveyOf(nil, nil, mapped, &wire.RetiredCell{Group: uint64(a), Forwards: s.forwards(a)}).atlas.Homes()
+	require.Equal(t, uint64(b), homes["moved"].Group)
+	require.Equal(t, uint64(a), homes["own"].Group)
+}

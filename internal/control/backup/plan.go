@@ -99,7 +99,7 @@ func (k *Keeper) plan(ctx context.Context, name string) (*survey, *kestrelv1.Rec
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.accounts)) {
 		if id != a.ID && !s.answers(id) {
-			plan.Warnings = append(plan.Warnings, fmt.Sprintf("%v has no majority either: if a home moved there unseen, it will be served twice should %v return", id, id))
+			plan.Warnings = append(plan.Warnings, fmt.Sprintf("%v has no majority either: if a home moved there and no map has a note of it, it will be served twice should %v return", id, id))
 		}
 	}
 	plan.Warnings = append(plan.Warnings, "every lease and queue of these homes ends")
@@ -153,7 +153,7 @@ func (s *survey) planHomes(a *account, plan *kestrelv1.RecoveryPlan) error {
 		switch {
 		// That cell may return and serve the home, so only its own recovery can take it.
 		case h.cell != a.ID && h.state == nil:
-			last := fmt.Sprintf("home %s has moved to %v, which has no majority either, and %v has its last copy", home, h.cell, a.ID)
+			last := fmt.Sprintf("home %s has moved, or was about to, to %v, which has no majority either, and %v has its last copy", home, h.cell, a.ID)
 			if !waits.leads(h.cell, a.ID) {
 				return refusef("%s: bring %v back, or recover it first", last, h.cell)
 			}
@@ -162,6 +162,9 @@ func (s *survey) planHomes(a *account, plan *kestrelv1.RecoveryPlan) error {
 				fmt.Sprintf("%s: this recovery saves that, and ends only if it is repeated once %v is back or recovered", last, h.cell))
 		case h.older != nil:
 			planned.Records, plan.Warnings = h.older.state.Records, append(plan.Warnings, olderCopy(home, h))
+		// Of two cells that may have it, the last to be recovered closes it.
+		case s.accounts[h.rather] != nil && !s.answers(h.rather):
+			continue
 		case h.state == nil || h.state.Restoring:
 			planned.Lost, plan.Warnings = true, append(plan.Warnings, s.lostHome(home, a.ID))
 		default:

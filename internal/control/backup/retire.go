@@ -110,7 +110,7 @@ func (k *Keeper) retire(ctx context.Context, request *kestrelv1.RetireCellReques
 	}
 	sites := slices.Concat(lost.Voters, lost.Desired, plan.SilentSites, slices.Collect(maps.Keys(s.accounts[lost.ID].echoes)))
 	slices.Sort(sites)
-	retired := &wire.RetiredCell{Group: lost.Group, Target: uint64(target), Source: request.Source, Sites: slices.Compact(sites)}
+	retired := &wire.RetiredCell{Group: lost.Group, Target: uint64(target), Source: request.Source, Sites: slices.Compact(sites), Forwards: s.forwards(lost.ID)}
 	for _, home := range plan.Homes {
 		if home.Lost {
 			retired.LostHomes = append(retired.LostHomes, home.Name)

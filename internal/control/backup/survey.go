@@ -55,6 +55,15 @@ func (a *account) opening() string {
 	return ""
 }
 
+func (a *account) hasReplica() bool {
+	for _, echo := range a.echoes {
+		if echo.Status.GetApplied() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // checkSurvivor refuses to pass over a disk for one that may be another cluster's.
 func (a *account) checkSurvivor() error {
 	for site, echo := range a.echoes {
@@ -79,11 +88,22 @@ func (k *Keeper) survey(ctx context.Context, salvage bool) (*survey, error) {
 	if !s.atlas.Complete() {
 		return nil, refusef("this node has no map of the cluster yet")
 	}
+	replicas := sync.OnceValue(func() map[group.ID][]string {
+		var sites []string
+		for _, region := range k.Topology().Regions {
+			for _, site := range region.Sites {
+				sites = append(sites, site.Name)
+			}
+		}
+		return k.Prober.FindReplicas(ctx, sites)
+	})
 	for unasked := s.atlas.Cells(); len(unasked) > 0; unasked = s.unmapped() {
 		for _, placed := range unasked {
 			s.accounts[placed.ID] = &account{Placed: placed}
 		}
-		if err := each(unasked, func(_ int, placed directory.Placed) error { return k.ask(ctx, s.accounts[placed.ID], salvage) }); err != nil {
+		if err := each(unasked, func(_ int, placed directory.Placed) error {
+			return k.ask(ctx, s.accounts[placed.ID], salvage, replicas)
+		}); err != nil {
 			return nil, err
 		}
 	}
@@ -104,13 +124,19 @@ func (s *survey) unmapped() []directory.Placed {
 	return slices.Collect(maps.Values(found))
 }
 
-func (k *Keeper) ask(ctx context.Context, a *account, salvage bool) error {
+func (k *Keeper) ask(ctx context.Context, a *account, salvage bool, replicas func() map[group.ID][]string) error {
 	if voters, _ := k.Caller.Table().Voters(a.ID); len(voters) == 0 {
 		k.Caller.Table().Suggest(a.ID, a.Voters)
 	}
-	for salvage {
-		sighting := k.Prober.Inspect(ctx, a.Quorum)
-		if a.echoes, salvage = sighting.Echoes, !sighting.Status.GetLeading(); a.opening() == "" {
+	for sites := a.Quorum; salvage; {
+		sighting := k.Prober.Inspect(ctx, sites)
+		a.echoes, salvage = sighting.Echoes, !sighting.Status.GetLeading()
+		if sites == a.Quorum && salvage && !a.hasReplica() && len(replicas()[a.ID]) > 0 {
+			// A former voter keeps its replica until a later one dismisses it.
+			sites = &wire.Quorum{Group: a.Group, Voters: a.Voters, Desired: slices.Concat(a.Desired, replicas()[a.ID])}
+			continue
+		}
+		if a.opening() == "" {
 			break
 		}
 		if time.Sleep(sweepPause); ctx.Err() != nil {

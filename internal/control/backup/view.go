@@ -30,6 +30,10 @@ func (k *Keeper) openView(ctx context.Context, cell group.ID, survivor string) (
 }
 
 func (v *view) fetch(ctx context.Context, from string) (*wire.SnapshotChunk, error) {
+	// A survivor may be a former voter, and calls go only to sites that the table names.
+	if known := v.caller.Table().Members(v.cell); v.salvage && !slices.Contains(known.Voters, v.site) && !slices.Contains(known.Suggested, v.site) {
+		v.caller.Table().Suggest(v.cell, append(slices.Clone(known.Suggested), v.site))
+	}
 	response, err := v.caller.Call(ctx, route.Request{Group: v.cell, Site: v.site, Bulk: true, Body: &wire.Request{
 		Stale: v.salvage, Snapshot: &wire.SnapshotRequest{View: v.first.GetView(), From: []byte(from)},
 	}})

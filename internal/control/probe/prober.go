@@ -61,6 +61,9 @@ func (p *Prober) Receive(from string, message *wire.DirectoryMessage) {
 			if status.Group == probe.Group {
 				echo.Status = status
 			}
+			if probe.Groups && (status.Applied > 0 || status.Opening) {
+				echo.Groups = append(echo.Groups, status.Group)
+			}
 		}
 		if p.Room != nil {
 			echo.Room = p.Room()
@@ -219,10 +222,25 @@ func (p *Prober) InspectAll(ctx context.Context, quorums []*wire.Quorum) []Sight
 
 // ProbeAll probes sites at the same time, and returns their echoes in order.
 func (p *Prober) ProbeAll(ctx context.Context, sites []string) []*wire.Echo {
+	return p.askAll(ctx, sites, false)
+}
+
+// FindReplicas lists, by group, those of some sites that have a replica, whether or not any map names them.
+func (p *Prober) FindReplicas(ctx context.Context, sites []string) map[group.ID][]string {
+	found := map[group.ID][]string{}
+	for i, echo := range p.askAll(ctx, sites, true) {
+		for _, id := range echo.GetGroups() {
+			found[group.ID(id)] = append(found[group.ID(id)], sites[i])
+		}
+	}
+	return found
+}
+
+func (p *Prober) askAll(ctx context.Context, sites []string, groups bool) []*wire.Echo {
 	echoes := make([]*wire.Echo, len(sites))
 	var all sync.WaitGroup
 	for i, site := range sites {
-		all.Go(func() { echoes[i] = p.Probe(ctx, site, 0) })
+		all.Go(func() { echoes[i] = p.ask(ctx, site, &wire.Probe{Groups: groups}) })
 	}
 	all.Wait()
 	return echoes

@@ -82,14 +82,22 @@ func (a Atlas) OpenSites() map[string]bool {
 	return open
 }
 
-// Homes gives each home's newest entry in any region's map.
+// Placements lists the cells that a map gives for homes. The root's has only those that retired cells left word of.
+func Placements(m *wire.Map) (homes []*wire.HomeEntry) {
+	if group.ID(m.Group) != group.Root {
+		return m.Homes
+	}
+	for _, retired := range m.Retired {
+		homes = append(homes, retired.Forwards...)
+	}
+	return homes
+}
+
+// Homes gives each home's newest placement in any map.
 func (a Atlas) Homes() map[string]*wire.HomeEntry {
 	homes := map[string]*wire.HomeEntry{}
 	for _, m := range a {
-		if group.ID(m.Group) == group.Root {
-			continue
-		}
-		for _, home := range m.Homes {
+		for _, home := range Placements(m) {
 			if known := homes[home.Name]; known == nil || home.Epoch > known.Epoch {
 				homes[home.Name] = home
 			}

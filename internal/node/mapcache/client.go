@@ -60,10 +60,8 @@ func (c *Client) Route() {
 		for _, retired := range m.Retired {
 			table.Retire(group.ID(retired.Group))
 		}
-		for _, home := range m.Homes {
-			if cell := group.ID(home.Group); cell.IsCell() {
-				table.SetHome(home.Name, cell, home.Epoch)
-			}
+		for _, home := range directory.Placements(m) {
+			table.SetHome(home.Name, group.ID(home.Group), home.Epoch)
 		}
 	}
 	c.routed = atlas
