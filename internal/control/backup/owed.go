@@ -10,7 +10,7 @@ import (
 
 // owed lists the homes of a salvage that are to be served now, and tells the intake of the others that are not served yet.
 func (s *survey) owed(retired *wire.RetiredCell, homes []*kestrelv1.BackupHome, intake *kestrelv1.Intake) (left []*kestrelv1.BackupHome) {
-	attempts, salvagedSince := append(slices.Clone(retired.Abandoned), retired), map[string]bool{}
+	attempts, salvagedSince := attemptsOf(retired), map[string]bool{}
 	all := s.atlas.Root().GetRetired()
 	for _, later := range all[slices.IndexFunc(all, func(r *wire.RetiredCell) bool { return r.Group == retired.Group })+1:] {
 		for _, name := range later.Homes {
@@ -62,7 +62,20 @@ func (s *survey) outranked(retired *wire.RetiredCell, home *kestrelv1.BackupHome
 	if state := s.accounts[group.ID(retired.Target)].home(home.Name); state.GetPhase() == wire.HomeState_REFUSED && state.Epoch >= retired.Floor {
 		return true
 	}
-	return !home.Lost && slices.ContainsFunc(s.atlas.Root().GetRetired(), func(later *wire.RetiredCell) bool {
-		return later.Floor > retired.Floor && (group.ID(later.Group) == s.holders[home.Name].cell || slices.Contains(later.LostHomes, home.Name))
+	if home.Lost {
+		return false
+	}
+	h := s.holders[home.Name]
+	if (awaited(h.state) || s.calledOff(home.Name)) && h.epoch > retired.Floor {
+		return true
+	}
+	// A retirement's first floor is above all its cell's fences. By their latest, two recoveries could outrank each other for ever.
+	return slices.ContainsFunc(s.atlas.Root().GetRetired(), func(later *wire.RetiredCell) bool {
+		return attemptsOf(later)[0].Floor > retired.Floor && (group.ID(later.Group) == h.cell || slices.Contains(later.LostHomes, home.Name))
 	})
+}
+
+// attemptsOf lists the targets and floors of a recovery, oldest first.
+func attemptsOf(retired *wire.RetiredCell) []*wire.RetiredCell {
+	return append(slices.Clone(retired.Abandoned), retired)
 }

@@ -53,6 +53,7 @@ func TestWhenASalvageServesItsCopy(t *testing.T) {
 	const serving, frozen, refused = wire.HomeState_SERVING, wire.HomeState_FROZEN, wire.HomeState_REFUSED
 	lostThere := &wire.RetiredCell{Group: uint64(b), Floor: 2 * leap, LostHomes: []string{"home"}}
 	savedThere := &wire.RetiredCell{Group: uint64(b), Floor: 2 * leap, Homes: []string{"home"}, HomeEpochs: []uint64{3}}
+	redirected := &wire.RetiredCell{Group: uint64(b), Floor: 2 * leap, Abandoned: []*wire.RetiredCell{{Floor: leap / 2}}}
 	// The salvage of a has the copy of epoch 2.
 	for name, test := range map[string]struct {
 		silent, live cells
@@ -68,6 +69,7 @@ func TestWhenASalvageServesItsCopy(t *testing.T) {
 		"a later survivor has appeared": {cells{b: in(serving, 3, 0)}, nil, a, 2, nil, "held"},
 		"its new cell has returned":     {nil, cells{b: in(serving, 3, 0)}, b, 3, nil, "served"},
 		"its new cell is retired":       {nil, nil, b, 3, lostThere, "under a new floor"},
+		"an earlier one was redirected": {nil, nil, b, 1, redirected, "now"},
 		"closed since":                  {nil, cells{other: closed(wire.HomeState_INSTALLING)}, other, 2 * leap, lostThere, "under a new floor"},
 		"closed, and called off":        {nil, cells{other: closed(refused)}, other, 2 * leap, lostThere, "under a new floor"},
 		"its target was barred":         {nil, cells{target: in(refused, leap, 0)}, a, 2, nil, "under a new floor"},

@@ -112,7 +112,7 @@ func (s *Steward) announceMove(ctx context.Context, home string, from, to group.
 			return nil
 		}
 	}
-	return fmt.Errorf("%w: neither the root nor the quorum of the home's region has taken note of the move (%v)", route.ErrRefused, err)
+	return fmt.Errorf("%w: neither the root nor the quorum of the home's region has taken note of the move (%s)", route.ErrRefused, err.Error())
 }
 
 // readyMove does what comes before a freeze, and returns the status of the target's leader. That takes
