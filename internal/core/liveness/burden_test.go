@@ -100,6 +100,30 @@ func TestOneStarvedVoterMakesNoStarvedCell(t *testing.T) {
 	}
 }
 
+func TestStarvationEndsSoonAfterItsCause(t *testing.T) {
+	c := startCrowd(ttl)
+	for range 20 {
+		c.run(period, allBut())
+		c.Overdue(maxStep)
+	}
+	c.run(recoveredAfter-period, allBut())
+	require.True(t, c.Starved())
+	c.run(period, allBut())
+	require.False(t, c.Starved())
+}
+
+// The relay wakes, serves its beat, and only then reads what has come meanwhile.
+func TestALateRelayPassesOnEveryRenewal(t *testing.T) {
+	const wakes = 10
+	n := newTestNode()
+	for sequence := uint64(1); sequence <= wakes; sequence, n.now = sequence+1, n.now+3*period {
+		n.Advance(n.now)
+		n.Receive(n.now, "site", &wire.RenewalMessage{Renewals: []*wire.Renewal{renewal(1, sequence)}})
+		n.Advance(n.now)
+	}
+	require.Len(t, n.digests, (wakes-1)*len(voters))
+}
+
 func TestAShortTTLIsReportedNoSoonerThanTheDefault(t *testing.T) {
 	for _, silent := range [][]uint64{{1}, firstRegion} {
 		require.GreaterOrEqual(t, startCrowd(limits.MinimumTTL).survives(silent...), startCrowd(limits.DefaultTTL).survives(silent...))

@@ -100,10 +100,12 @@ type relayed struct {
 	from string
 	// called is set while a call stands for the renewal in the digest being made.
 	called bool
+	// unsent is set until the renewal has been in a digest.
+	unsent bool
 }
 
-// due reports whether the session's renewal goes into a digest now.
-func (e *relayed) due(now time.Duration) bool { return now-e.seenAt <= rideFor }
+// due reports whether the session's renewal goes into a digest now. A relay's own lateness loses none.
+func (e *relayed) due(now time.Duration) bool { return e.unsent || now-e.seenAt <= rideFor }
 
 // earlyAt is when the cell's digests are due regardless of the beat.
 func (c *relayedCell) earlyAt() time.Duration {
@@ -233,6 +235,7 @@ func (r *Relay) note(now time.Duration, from string, cell *relayedCell, renewal 
 	again := renewal.Sequence == entry.renewal
 	entry.unproven = renewal.Unproven&bitOf(cell.id) != 0 && (entry.unproven || !again)
 	entry.slow = entry.unproven && (renewal.Slow&bitOf(cell.id) != 0 || entry.slow && again)
+	entry.unsent = entry.unsent || !again
 	entry.renewal, entry.seenAt, entry.last, entry.from = renewal.Sequence, now, renewal, from
 }
 
@@ -316,6 +319,9 @@ func (r *Relay) sendDigests(now time.Duration, cell *relayedCell) {
 		return now-entry.seenAt > forgetAfter
 	})
 	calls, listed := cell.rolls.digest(now, cell.order)
+	for _, entry := range cell.order {
+		entry.unsent = false
+	}
 	voters, index := r.roster.Voters(cell.id)
 	cell.unknown, cell.sentAt, cell.hurried = len(voters) == 0, now, false
 	for _, site := range voters {

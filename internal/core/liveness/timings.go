@@ -117,6 +117,8 @@ const (
 	// slow step or one pause delays no expiry.
 	forgivenShare = 8
 	slightDebt    = maxStep
+	// A voter that has been punctual for this long is no longer starved.
+	recoveredAfter = 2 * time.Second
 	// Each unit of further debt buys sessions this many of extra silence, up to maxAllowance.
 	allowancePerDebt = 6
 	maxAllowance     = 7 * time.Second

@@ -125,8 +125,8 @@ func (v *Voter) noteBlip() {
 // Overdue tells the voter that it was woken so much later than it had asked to be.
 func (v *Voter) Overdue(by time.Duration) { v.lateness.add(by) }
 
-// Starved reports whether the voter has lately been short of processor time.
-func (v *Voter) Starved() bool { return v.lateness.allowance() > 0 }
+// Starved reports whether the voter is short of processor time.
+func (v *Voter) Starved() bool { return v.lateness.lasts() }
 
 // CellStarved reports whether the voter or its leader has.
 func (v *Voter) CellStarved() bool { return v.Starved() || v.burden.LeaderStarved }

@@ -25,6 +25,8 @@ type Way struct {
 	Relapsed bool
 	// Flows says that the way is silent behind a large message, whose bytes keep moving.
 	Flows bool
+	// NewLeaderAt is when the node last learned of a new leader.
+	NewLeaderAt time.Time
 	// StarvedAt is when a replica last answered that the group is short of processor time, or zero.
 	StarvedAt time.Time
 }
@@ -99,6 +101,7 @@ func (c *Caller) Way(id group.ID) Way {
 		if !g.fruitlessSince.IsZero() && c.now.Sub(g.waitedAt) <= idleAfter {
 			way.Fruitless = c.now.Sub(g.fruitlessSince)
 		}
+		way.NewLeaderAt = g.newLeaderAt
 		way.Relapsed = g.tooLate && way.Fruitless > caughtUpWithin/2 || g.ownFault && c.now.Sub(g.settledAt) < idleAfter
 		silent := c.now.Sub(g.stream.heardAt) > lapseAfter && max(way.Unanswered, c.now.Sub(g.servedAt)) > lapseAfter
 		if way.Flows = silent && c.flows(g); way.Flows {

@@ -79,9 +79,8 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 				blocked = min(blocked, cutAfter)
 			}
 			behind := max(blocked, way.Unsaved)
-			if max(way.Unanswered, way.Unsaved) > doubtfulAfter {
-				r.doubtedAt[way.Group] = now
-			}
+			waited := max(way.Unanswered, way.Unsaved)
+			r.doubt(way, waited, now)
 			switch starved := now.Sub(way.StarvedAt) < starvedWithin || silence == blocked && now.Sub(best.StarvedAt) < starvedWithin; {
 			case starved && behind > cutAfter:
 				unwell[way.Group] = liveness.WaySlow
@@ -89,7 +88,7 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 				cutAt[way.Group], unwell[way.Group] = cmp.Or(since, now), liveness.WayCut
 			case way.Unsaved > cutAfter, way.Relapsed:
 				unwell[way.Group] = liveness.WaySlow
-			case pressed && (blocked > doubtfulAfter || !r.doubtedAt[way.Group].IsZero()):
+			case pressed && (max(blocked, waited) > doubtfulAfter || !r.doubtedAt[way.Group].IsZero()):
 				unwell[way.Group] = liveness.WayDoubtful
 			}
 			if behind > worriedAfter && now.Sub(cmp.Or(since, now)) < hopelessAfter || way.Relapsed {
@@ -107,6 +106,15 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 	r.turn++
 	g.logReach(now)
 	return again
+}
+
+// doubt notes operations that have waited too long. What waited for one leader says nothing of the way to the next.
+func (r *reach) doubt(way route.Way, waited time.Duration, now time.Time) {
+	if min(waited, now.Sub(way.NewLeaderAt)) > doubtfulAfter {
+		r.doubtedAt[way.Group] = now
+	} else if r.doubtedAt[way.Group].Before(way.NewLeaderAt) {
+		delete(r.doubtedAt, way.Group)
+	}
 }
 
 func (s *session) ttl() time.Duration { return time.Duration(s.controller.TtlMs) * time.Millisecond }
