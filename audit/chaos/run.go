@@ -281,6 +281,7 @@ func (r *run) exercise() {
 		r.round(round, status)
 		r.sleep(calm / 2)
 	}
+	r.stopInSight()
 	for _, p := range r.actors {
 		p.signal(syscall.SIGUSR1)
 	}

@@ -16,6 +16,21 @@ const (
 	retirementLimit = 5 * time.Second
 )
 
+// stopInSight has a host of each site end without a word on a healthy fleet. Nobody retires those, and no query matches them.
+func (r *run) stopInSight() {
+	if r.Small || r.awaitHealth() == nil {
+		return
+	}
+	defer r.sleep(noticeTime)
+	for _, name := range r.names {
+		local, err := client.Dial([]string{r.cluster.Site(name).Addr}, client.WithDialer(r.dial))
+		if r.check(err); err == nil {
+			r.check(local.Report(r.ctx, client.HostReport{ID: "killed-" + name}))
+			local.Close()
+		}
+	}
+}
+
 // awaitWholeSearch requires an answer with no flag. A host whose stop its node could not see may be cut off for all
 // that the node can tell, so just those are retired first.
 func (r *run) awaitWholeSearch(quiet time.Time) {

@@ -61,7 +61,9 @@ func (s story) showsStop(site string, own, later story) bool {
 	if last.Outcome != record.OK || s.forgot(site, own[0].Call, last.Return) {
 		return false
 	}
-	overtook := slices.ContainsFunc(own[:len(own)-1], func(e *record.Entry) bool { return e.Outcome != record.OK || e.Return > last.Call })
+	overtook := slices.ContainsFunc(own[:len(own)-1], func(e *record.Entry) bool {
+		return e.Return == 0 || e.Return > last.Call || e.Outcome != record.OK && e.Return+steadyGap > last.Call
+	})
 	if last.Kind == record.Retire || last.Hosts[0].Last {
 		// An earlier call that is still on its way takes the last word back if an old library made it, or a new node gets it.
 		return !overtook || !s.any(record.Earlier, "", 0, last.Call) && !s.any(record.Down, site, last.Call, last.Return+callLimit)
@@ -109,7 +111,7 @@ func (s story) calm(site string, from, to time.Duration) bool {
 }
 
 // forgot reports whether a site lost its disk while the members' copies of its roll may have been behind or gone:
-// in a round that the host's end fell into, or in which another node of its region was down.
+// in a round that the host's life touched, or for an old copy while another node of its region was down.
 func (s story) forgot(site string, began, ended time.Duration) bool {
 	region, _, _ := strings.Cut(site, "-")
 	return slices.ContainsFunc(s, func(round *record.Entry) bool {
@@ -119,11 +121,12 @@ func (s story) forgot(site string, began, ended time.Duration) bool {
 		during := func(matches func(*record.Entry) bool) bool {
 			return slices.ContainsFunc(s, func(e *record.Entry) bool { return round.Call <= e.Call && e.Call <= round.Return && matches(e) })
 		}
-		lostDisk := during(func(e *record.Entry) bool {
-			return strings.HasPrefix(e.Detail, "lose the disk of "+site+" ") || strings.HasPrefix(e.Detail, "start "+site+" on a disk")
-		})
-		return lostDisk && (ended+noticeTime > round.Call || during(func(e *record.Entry) bool {
+		lostDisk := func(how string) bool {
+			return during(func(e *record.Entry) bool { return strings.HasPrefix(e.Detail, "lose the disk of "+site+" ("+how) })
+		}
+		neighbourDown := during(func(e *record.Entry) bool {
 			return e.Kind == record.Down && e.Detail != site && strings.HasPrefix(e.Detail, region+"-")
-		}))
+		})
+		return lostDisk("") && ended+noticeTime > round.Call || lostDisk("old copy true") && neighbourDown
 	})
 }
