@@ -105,8 +105,8 @@ type attachment struct {
 	*lifeline
 	id    uint64
 	ended bool
-	// position is how far the cell's events have been applied.
-	position uint64
+	// position is how far the cell's events have been applied, and sent how far a node has sent them.
+	position, sent uint64
 	// confirmed is the newest renewal that the cell has acknowledged.
 	confirmed uint64
 	// held holds the confirmations that wait for events, oldest first.
@@ -171,7 +171,7 @@ func (s *Session) confirm(c *kestrelv1.Confirmation) {
 		a.cut()
 		return
 	}
-	if c.Sequence <= a.confirmed {
+	if a.sent = max(a.sent, c.Sent); c.Sequence <= a.confirmed {
 		return
 	}
 	a.confirmed = c.Sequence

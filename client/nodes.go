@@ -41,6 +41,8 @@ const (
 type node struct {
 	addr          string
 	data, control *grpc.ClientConn
+	// watch is that of the data connection.
+	watch *silenceWatch
 }
 
 func (n *node) close() {
@@ -60,16 +62,17 @@ func (c *Client) node(addr string) (*node, error) {
 	if _, _, err := net.SplitHostPort(addr); err != nil {
 		return nil, failf(ErrInvalid, "node address %q is not host:port", addr)
 	}
-	data, dataErr := c.dial(addr)
-	control, controlErr := c.dial(addr)
+	watch := newSilenceWatch()
+	data, dataErr := c.dial(addr, watch)
+	control, controlErr := c.dial(addr, newSilenceWatch())
 	if err := errors.Join(dataErr, controlErr); err != nil {
 		return nil, failf(ErrInvalid, "node address %q: %v", addr, err)
 	}
-	c.nodes[addr] = &node{addr, data, control}
+	c.nodes[addr] = &node{addr, data, control, watch}
 	return c.nodes[addr], nil
 }
 
-func (c *Client) dial(addr string) (*grpc.ClientConn, error) {
+func (c *Client) dial(addr string, watch *silenceWatch) (*grpc.ClientConn, error) {
 	security := insecure.NewCredentials()
 	if c.tls != nil {
 		security = currentTLS{credentials.NewTLS(c.tls), c.tls}
@@ -90,7 +93,7 @@ func (c *Client) dial(addr string) (*grpc.ClientConn, error) {
 	if dialer == nil {
 		dialer = socket.Dial
 	}
-	return grpc.NewClient("passthrough:///"+addr, append(options, watchSilence(dialer)...)...)
+	return grpc.NewClient("passthrough:///"+addr, append(options, watch.options(dialer)...)...)
 }
 
 // reach waits until the client is connected to a node. Nothing has been sent when it fails.

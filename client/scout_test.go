@@ -114,6 +114,48 @@ func TestASessionWhoseWritesDoNotReachItsNodeSaysSo(t *testing.T) {
 	}
 }
 
+func TestASessionWhoseGrantDoesNotReachItSaysSo(t *testing.T) {
+	for _, holed := range []bool{false, true} {
+		var hole atomic.Bool
+		playThrough(t, client.Controller{}, []string{"a:1"}, func(ctx context.Context, addr string, dial dialer) (net.Conn, error) {
+			conn, err := dial(ctx, addr)
+			return deafConn{conn, &hole}, err
+		}, func(s *scene) {
+			hole.Store(holed)
+			// Without the hole the event is only late.
+			s.a.confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 10, Sent: 1})
+			grant := &kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: key, Fence: 7, Value: make([]byte, 4<<10)}}
+			if holed {
+				s.a.push(at(1, 10, 1), grant)
+			}
+			time.Sleep(4500 * time.Millisecond)
+			var during, after bool
+			s.a.locked(func() { during = s.a.stalled })
+
+			if hole.Store(false); !holed {
+				s.a.push(at(1, 10, 1), grant)
+			}
+			time.Sleep(time.Second)
+			s.a.locked(func() { after = s.a.stalled })
+			s.holds(during == holed && !after, "stalled was %v, and then %v", during, after)
+		})
+	}
+}
+
+// deafConn holds up a large packet on its way in, and all behind it.
+type deafConn struct {
+	net.Conn
+	hole *atomic.Bool
+}
+
+func (c deafConn) Read(buffer []byte) (int, error) {
+	n, err := c.Conn.Read(buffer)
+	for c.hole.Load() && n > 1000 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return n, err
+}
+
 // playBehind plays with addresses that never answer, and a hole that holds up large packets and all behind them.
 func playBehind(t *testing.T, addrs []string, hole *atomic.Bool, script func(*scene)) {
 	playThrough(t, client.Controller{}, addrs, func(ctx context.Context, addr string, dial dialer) (net.Conn, error) {

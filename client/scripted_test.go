@@ -182,7 +182,7 @@ func (n *scriptedNode) KeepAlive(stream kestrelv1.Ownership_KeepAliveServer) err
 				word := &kestrelv1.RenewResponse{Blocked: n.blocked, BlockedCells: n.blockedCells}
 				for _, c := range n.confirming {
 					word.Confirmations = append(word.Confirmations,
-						&kestrelv1.Confirmation{Cell: c.Cell, Attachment: c.Attachment, Barrier: c.Barrier, Sequence: renewal.Sequence})
+						&kestrelv1.Confirmation{Cell: c.Cell, Attachment: c.Attachment, Barrier: c.Barrier, Sent: c.Sent, Sequence: renewal.Sequence})
 				}
 				if !n.hung {
 					n.words <- word

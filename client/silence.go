@@ -5,10 +5,13 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+
+	"example.com/kestrel/internal/net/socket"
 )
 
 const (
@@ -36,9 +39,10 @@ type silenceWatch struct {
 	awake bool
 }
 
-// watchSilence returns the options that put a connection made with dial under a watch.
-func watchSilence(dial func(context.Context, string) (net.Conn, error)) []grpc.DialOption {
-	w := &silenceWatch{origin: time.Now()}
+func newSilenceWatch() *silenceWatch { return &silenceWatch{origin: time.Now()} }
+
+// options put a connection that is made with dial under the watch.
+func (w *silenceWatch) options(dial func(context.Context, string) (net.Conn, error)) []grpc.DialOption {
 	return []grpc.DialOption{
 		grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 			socket, err := dial(ctx, addr)
@@ -70,6 +74,16 @@ func watchSilence(dial func(context.Context, string) (net.Conn, error)) []grpc.D
 			return stream, err
 		}),
 	}
+}
+
+// progress is nothing for a dialer that has no socket of the kernel's.
+func (w *silenceWatch) progress() socket.Progress {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if conn, kernels := w.socket.(syscall.Conn); kernels {
+		return socket.ReadProgress(conn)
+	}
+	return socket.Progress{}
 }
 
 func (w *silenceWatch) hear() { w.heardAt.Store(int64(time.Since(w.origin))) }

@@ -11,11 +11,13 @@ const (
 	// node, and gives that stallPatience to say so.
 	stallProbeAfter = time.Second
 	stallPatience   = 2400 * time.Millisecond
+	// A cell keeps a stalled session for unprovenFor, or for its TTL.
+	unprovenFor = 3500 * time.Millisecond
 	// A stall is forgotten once the session has gone so long with no request to make.
 	stallLasts = limits.RequestTimeout
 )
 
-// stall finds out whether a session's requests fail to reach its node although its renewals do, as on a path
+// stall finds out whether a session's requests or events fail to cross to or from its node although its renewals do, as on a path
 // that drops large packets. A cell that is only slow is no stall: the node answers the probe. The session's lock guards it.
 type stall struct {
 	answers uint64
@@ -30,6 +32,10 @@ type stall struct {
 func (s *Session) watchStall(l *link) (leave bool) {
 	st, now := &s.stall, time.Now()
 	answers, awaited, inFlight := s.pipeline.Progress()
+	// Its events come the same way as the answers, and without them it would own records that it never hears of.
+	if s.awaitsSentEvents() || time.Duration(l.unconfirmed)*limits.RenewalPeriod > stallProbeAfter {
+		awaited, inFlight = true, true
+	}
 	if inFlight {
 		st.busyAt = now
 	}
@@ -45,9 +51,19 @@ func (s *Session) watchStall(l *link) (leave bool) {
 	return leave
 }
 
+func (s *Session) awaitsSentEvents() bool {
+	for _, a := range s.attachments {
+		if !a.ended && a.sent > a.position {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *Session) probeStall(l *link) {
-	began := time.Now()
+	began, before := time.Now(), l.node.watch.progress()
 	unanswered := leavesUnanswered(l.life, l.node.data, stallPatience)
+	flows := float64(l.node.watch.progress().MovedSince(before)) >= limits.NarrowestLink*stallPatience.Seconds()
 	s.mu.Lock()
 	defer s.unlock()
 	st := &s.stall
@@ -56,6 +72,8 @@ func (s *Session) probeStall(l *link) {
 	case l.life.Err() != nil || st.quietSince.After(began):
 	case !unanswered:
 		st.stalled, st.quietSince = false, time.Now()
+	case flows && time.Since(st.quietSince)+stallPatience+max(s.controller.TTL, unprovenFor) < limits.RequestTimeout:
+		// The probe is behind a large message on a narrow link, and there is time for another before a failover is due.
 	case l.unanswered <= 1 && l.stumbledAt.Before(began):
 		// A node that was late with the renewals too is only slow.
 		st.stalled = true

@@ -645,7 +645,7 @@ type RenewRequest struct {
 	// A guest's own node is only slow: it has answered in the last few seconds, and has not lately said
 	// that it is blocked. Without this, a guest's renewals keep its leases only for a moment.
 	NodeWorks bool `protobuf:"varint,3,opt,name=node_works,json=nodeWorks,proto3" json:"node_works,omitempty"`
-	// The session's requests do not reach its node, although its renewals do. These then keep its
+	// The session's requests or events do not cross, although its renewals do. These then keep its
 	// leases only for a moment, since an owner that can get no write through counts as cut off.
 	Stalled bool `protobuf:"varint,20,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// The session's writes get through only too late: its own node says so, or it has just left a blocked one with requests unanswered.
@@ -857,7 +857,9 @@ type Confirmation struct {
 	// this position. The node has sent them on another stream, unless the session is its guest.
 	Barrier uint64 `protobuf:"varint,4,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	// The attachment has ended: its leases are lost and its places in queues are gone.
-	Ended         bool `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`
+	Ended bool `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`
+	// How far this node has sent the cell's events. A client that they do not reach says `stalled`.
+	Sent          uint64 `protobuf:"varint,6,opt,name=sent,proto3" json:"sent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -925,6 +927,13 @@ func (x *Confirmation) GetEnded() bool {
 		return x.Ended
 	}
 	return false
+}
+
+func (x *Confirmation) GetSent() uint64 {
+	if x != nil {
+		return x.Sent
+	}
+	return 0
 }
 
 type EventsRequest struct {
@@ -3846,7 +3855,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\rstandby_cells\x18\x03 \x01(\rR\fstandbyCells\x12\x1f\n" +
 	"\vstanding_by\x18\x04 \x01(\bR\n" +
 	"standingBy\x12&\n" +
-	"\x0fnext_renewal_us\x18\x05 \x01(\rR\rnextRenewalUs\"\x8e\x01\n" +
+	"\x0fnext_renewal_us\x18\x05 \x01(\rR\rnextRenewalUs\"\xa2\x01\n" +
 	"\fConfirmation\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x1e\n" +
 	"\n" +
@@ -3854,7 +3863,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"attachment\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x18\n" +
 	"\abarrier\x18\x04 \x01(\x04R\abarrier\x12\x14\n" +
-	"\x05ended\x18\x05 \x01(\bR\x05ended\"N\n" +
+	"\x05ended\x18\x05 \x01(\bR\x05ended\x12\x12\n" +
+	"\x04sent\x18\x06 \x01(\x04R\x04sent\"N\n" +
 	"\rEventsRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12#\n" +
 	"\rbrief_repeats\x18\x02 \x01(\bR\fbriefRepeats\"\x93\x01\n" +

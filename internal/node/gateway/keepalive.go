@@ -160,7 +160,9 @@ func (s *session) status(everything bool) *kestrelv1.RenewResponse {
 	confirmations := make([]kestrelv1.Confirmation, len(told))
 	response.Confirmations = make([]*kestrelv1.Confirmation, len(told))
 	for i, l := range told {
-		confirmations[i] = kestrelv1.Confirmation{Cell: s.incarnation.public(l.cell), Attachment: l.attachment, Sequence: l.sequence, Barrier: l.barrier, Ended: !l.attached()}
+		confirmations[i] = kestrelv1.Confirmation{
+			Cell: s.incarnation.public(l.cell), Attachment: l.attachment, Sequence: l.sequence, Barrier: l.barrier, Ended: !l.attached(), Sent: l.delivered,
+		}
 		response.Confirmations[i] = &confirmations[i]
 	}
 	response.Confirmations = append(response.Confirmations, s.bygone.tell(everything)...)
