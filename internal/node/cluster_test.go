@@ -289,11 +289,13 @@ func TestASalvagePassesOverNoDiskForOneThatMayBeForeign(t *testing.T) {
 	other.unstamp(other.Sites[1].DataDir)
 	f.startOn(wrong, other.Sites[1].DataDir)
 	require.NoError(t, f.At.Start())
-	f.await("a refusal, or a salvage of the true disk", func() bool {
-		output, exit := f.Run("backup", filepath.Join(t.TempDir(), "backup"), "--salvage")
-		require.NotContains(t, output, "is read from "+wrong.Name)
+	var output string
+	f.await("a refusal or a salvage", func() bool {
+		var exit int
+		output, exit = f.Run("backup", filepath.Join(t.TempDir(), "backup"), "--salvage")
 		return exit == 0 || strings.Contains(output, "nothing shows that its disk")
 	})
+	require.NotContains(t, output, "is read from "+wrong.Name)
 }
 
 // Raft would take the shorter foreign log for the start of the true one.
