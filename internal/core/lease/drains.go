@@ -69,7 +69,8 @@ func (s *State) overtaken(drain *wire.Drain) bool {
 	case i >= 0:
 		calls[i].Attempt = drain.Attempt
 	case drain.GetCall() != 0 && drain.Attempt > 0:
-		s.saved.RepeatedDrains = append(calls[max(len(calls)+1-maxRepeatedDrains, 0):], &wire.Drain{Call: drain.Call, Attempt: drain.Attempt})
+		calls = append(calls, &wire.Drain{Call: drain.Call, Attempt: drain.Attempt})
+		s.saved.RepeatedDrains = calls[max(len(calls)-maxRepeatedDrains, 0):]
 	}
 	return false
 }
