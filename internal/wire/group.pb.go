@@ -1577,8 +1577,10 @@ type History struct {
 	LastSum   uint64 `protobuf:"fixed64,3,opt,name=last_sum,json=lastSum,proto3" json:"last_sum,omitempty"`
 	CommitSum uint64 `protobuf:"fixed64,4,opt,name=commit_sum,json=commitSum,proto3" json:"commit_sum,omitempty"`
 	// The disk is known to be this cluster's, by its kinship with others or by an operator's word.
-	BorneOut      bool      `protobuf:"varint,5,opt,name=borne_out,json=borneOut,proto3" json:"borne_out,omitempty"`
-	Pedigree      *Pedigree `protobuf:"bytes,6,opt,name=pedigree,proto3" json:"pedigree,omitempty"`
+	BorneOut bool      `protobuf:"varint,5,opt,name=borne_out,json=borneOut,proto3" json:"borne_out,omitempty"`
+	Pedigree *Pedigree `protobuf:"bytes,6,opt,name=pedigree,proto3" json:"pedigree,omitempty"`
+	// From an empty replica: the sites with state that count it as a member.
+	Callers       []string `protobuf:"bytes,7,rep,name=callers,proto3" json:"callers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1651,6 +1653,13 @@ func (x *History) GetBorneOut() bool {
 func (x *History) GetPedigree() *Pedigree {
 	if x != nil {
 		return x.Pedigree
+	}
+	return nil
+}
+
+func (x *History) GetCallers() []string {
+	if x != nil {
+		return x.Callers
 	}
 	return nil
 }
@@ -3095,7 +3104,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\alagging\x181 \x01(\bR\alagging\x12/\n" +
 	"\ahistory\x183 \x01(\v2\x15.kestrel.wire.HistoryR\ahistory\x12\x18\n" +
 	"\acopying\x184 \x01(\x04R\acopying\x12\x1c\n" +
-	"\texhausted\x185 \x01(\bR\texhaustedJ\x04\b\x12\x10\x13\"\xd8\x01\n" +
+	"\texhausted\x185 \x01(\bR\texhaustedJ\x04\b\x12\x10\x13\"\xf2\x01\n" +
 	"\aHistory\x12\x1f\n" +
 	"\vcommit_term\x18\x01 \x01(\x04R\n" +
 	"commitTerm\x12!\n" +
@@ -3104,7 +3113,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\n" +
 	"commit_sum\x18\x04 \x01(\x06R\tcommitSum\x12\x1b\n" +
 	"\tborne_out\x18\x05 \x01(\bR\bborneOut\x122\n" +
-	"\bpedigree\x18\x06 \x01(\v2\x16.kestrel.wire.PedigreeR\bpedigree\"\x8f\x01\n" +
+	"\bpedigree\x18\x06 \x01(\v2\x16.kestrel.wire.PedigreeR\bpedigree\x12\x18\n" +
+	"\acallers\x18\a \x03(\tR\acallers\"\x8f\x01\n" +
 	"\bPedigree\x12\x1e\n" +
 	"\n" +
 	"birthmarks\x18\x01 \x03(\x06R\n" +

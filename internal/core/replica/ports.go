@@ -26,6 +26,8 @@ type Config struct {
 	Tombstone *wire.Tombstone
 	// ExpiryNear, if set, reports whether a change of voters would now put off a session's expiry.
 	ExpiryNear func() bool
+	// Barred, if set, reports whether the replica must not stand in a recovery election.
+	Barred func() bool
 	// Room is told what the replica holds, and says what it may. Nil stands for Ample.
 	Room func(Use) Room
 	// InflightBytes, if set, lowers how much log a leader sends to a follower ahead of its answers.

@@ -238,7 +238,7 @@ func (r *Replica) recoveryDue() bool {
 		// A peer that counts the votes of an older membership may never be able to win.
 		return r.hears(p) && (p.heartbeat.Led || p.heartbeat.InTouch && p.heartbeat.MembersIndex >= r.membership.Index)
 	})
-	if !enough || needless || r.inTouch() {
+	if !enough || needless || r.inTouch() || r.Barred != nil && r.Barred() {
 		e.turnsFrom = 0
 		return false
 	}

@@ -70,9 +70,11 @@ func (s *Store) writePostscript() error {
 		return nil
 	}
 	err := s.log.Postscript(&wire.LogRecord{Seal: s.seal, Synced: s.end.unattested})
-	if s.end.unattested = 0; IsFull(err) {
+	if IsFull(err) {
+		s.end.at = time.Now()
 		return nil
 	}
+	s.end.unattested = 0
 	return err
 }
 

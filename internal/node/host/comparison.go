@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"example.com/kestrel/internal/wire"
@@ -27,12 +28,29 @@ func settled(disk *wire.Heartbeat) bool { return disk.HasState && !disk.Unconfir
 // comparison is what the other voters' logs say of one that may be another cluster's. Positions prove nothing, since
 // all clusters have the same ones; only contents do. It assumes that at most a minority of the disks is foreign or empty.
 type comparison struct {
-	voters  int
-	own     *wire.Heartbeat
-	others  []*wire.Heartbeat
-	vouched bool
+	voters int
+	own    *wire.Heartbeat
+	// others are the log's voters, and the sites with state that count it as a member. Strangers are those of the latter that it does not know.
+	others, strangers map[string]*wire.Heartbeat
+	// whole says that all the log's voters have been heard.
+	whole, vouched bool
 	// alien reports whether a log cannot be from the same group as this one.
 	alien func(*wire.Heartbeat) bool
+}
+
+// compare does not rest on the log's own list of voters, which may be another group's.
+func compare(own *wire.Heartbeat, voters []string, heard map[string]*wire.Heartbeat, leastVoters int) comparison {
+	c := comparison{own: own, others: map[string]*wire.Heartbeat{}, strangers: map[string]*wire.Heartbeat{}}
+	for site, other := range heard {
+		if slices.Contains(voters, site) {
+			c.others[site] = other
+		} else if other.HasState && other.NamesYou {
+			c.others[site], c.strangers[site] = other, other
+		}
+	}
+	c.voters, c.whole = max(len(voters), leastVoters), len(c.others)-len(c.strangers) >= len(voters)-1
+	c.voters = max(c.voters, 1+c.count(func(*wire.Heartbeat) bool { return true }))
+	return c
 }
 
 func (c comparison) count(counts func(*wire.Heartbeat) bool) (n int) {
@@ -44,8 +62,19 @@ func (c comparison) count(counts func(*wire.Heartbeat) bool) (n int) {
 	return n
 }
 
-// whole reports whether every voter has been heard.
-func (c comparison) whole() bool { return len(c.others) >= c.voters-1 }
+// empty counts the voters without state that all those with state call. Any site starts an empty replica if a foreign log names it.
+func (c comparison) empty() (n int) {
+	for _, other := range c.others {
+		called := !other.HasState
+		for site, caller := range c.others {
+			called = called && (!caller.HasState || slices.Contains(other.History.GetCallers(), site))
+		}
+		if called {
+			n++
+		}
+	}
+	return n
+}
 
 func (c comparison) sharesBirthmark(other *wire.Heartbeat) bool {
 	return slices.ContainsFunc(pedigree(c.own).GetBirthmarks(), func(mark uint64) bool { return slices.Contains(pedigree(other).GetBirthmarks(), mark) })
@@ -68,12 +97,13 @@ func (c comparison) borneOut() bool {
 	withState := c.count(func(*wire.Heartbeat) bool { return true })
 	faulty := 1 + c.count(c.kin)
 	// Once a voter has settled, an empty disk may be a true one that was set aside, which uses up no fault.
-	if c.count(settled) == 0 {
-		faulty += len(c.others) - withState
+	if c.whole && withState > 0 && c.count(settled) == 0 {
+		faulty += c.empty()
 	}
-	return c.vouched || faulty > (c.voters-1)/2 ||
+	minority := (c.voters - 1) / 2
+	return c.vouched || faulty > minority ||
 		c.count(func(other *wire.Heartbeat) bool { return borneOut(other) && c.kin(other) }) > 0 ||
-		c.whole() && withState > 0 && c.count(c.sharesState) == withState
+		c.whole && 1+withState > minority && c.count(c.sharesState) == withState
 }
 
 // admitted reports whether the replica may pledge, stand and follow. Of two alien logs that are both borne out, neither
@@ -94,7 +124,9 @@ func (c comparison) needless() bool {
 		content := position{pedigree(disk).GetContentTerm(), pedigree(disk).GetContentIndex()}
 		return c.count(func(other *wire.Heartbeat) bool { return borneOut(other) && !end(other).before(content) }) > c.voters/2
 	}
-	// A settled voter sends its history once it has heard of this replica, which may then turn out to be its kin.
-	return c.count(func(other *wire.Heartbeat) bool { return settled(other) && other.NamesYou && other.History != nil }) > c.voters/2 ||
-		c.whole() && covered(c.own) && c.count(func(other *wire.Heartbeat) bool { return !borneOut(other) && !covered(other) }) == 0
+	// A settled voter sends its history once it has heard of this replica, which may then turn out to be its kin. A stranger may never hear.
+	strangers := slices.Collect(maps.Values(c.strangers))
+	judged := func(other *wire.Heartbeat) bool { return other.History != nil || slices.Contains(strangers, other) }
+	return c.count(func(other *wire.Heartbeat) bool { return settled(other) && other.NamesYou && judged(other) }) > c.voters/2 ||
+		c.whole && covered(c.own) && c.count(func(other *wire.Heartbeat) bool { return !borneOut(other) && !covered(other) }) == 0
 }

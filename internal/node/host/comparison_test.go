@@ -25,10 +25,11 @@ var disks = map[byte]struct{ term, index, birthmark, state uint64 }{
 // settle lets the voters compare their logs until nothing changes. It returns what is left of the disks, and those admitted.
 func settle(start string, vouched func(kind byte) bool) (left, admitted string) {
 	state, borneOut := []byte(start), make([]bool, len(start))
+	sites := strings.Split("abcde"[:len(start)], "")
 	heartbeat := func(i int) *wire.Heartbeat {
 		d := disks[state[i]]
 		if d.index == 0 {
-			return &wire.Heartbeat{}
+			return &wire.Heartbeat{History: &wire.History{Callers: sites}}
 		}
 		p := &wire.Pedigree{Birthmarks: []uint64{d.birthmark}, ContentTerm: d.term, ContentIndex: d.index}
 		if d.state != 0 {
@@ -42,12 +43,14 @@ func settle(start string, vouched func(kind byte) bool) (left, admitted string) 
 	for range len(start) {
 		admitted = ""
 		for i, kind := range state {
-			c := comparison{voters: len(state), own: heartbeat(i), vouched: vouched(kind), alien: func(*wire.Heartbeat) bool { return false }}
-			for j := range state {
+			heard := map[string]*wire.Heartbeat{}
+			for j, site := range sites {
 				if j != i {
-					c.others = append(c.others, heartbeat(j))
+					heard[site] = heartbeat(j)
 				}
 			}
+			c := compare(heartbeat(i), sites, heard, 0)
+			c.vouched, c.alien = vouched(kind), func(*wire.Heartbeat) bool { return false }
 			switch borneOut[i] = c.borneOut(); {
 			case kind == 'E':
 			case c.admitted():
@@ -109,4 +112,30 @@ func TestOnlyTrueDisksAreAdmittedAndNoWriteLosesItsLastCopies(t *testing.T) {
 		}
 	}
 	try("")
+}
+
+func TestAForeignLogIsNotJudgedByItsOwnVoters(t *testing.T) {
+	disk := func(birthmark uint64) *wire.Heartbeat {
+		return &wire.Heartbeat{HasState: true, NamesYou: true, Unconfirmed: true, History: &wire.History{Pedigree: &wire.Pedigree{Birthmarks: []uint64{birthmark}}}}
+	}
+	empty := func(callers ...string) *wire.Heartbeat {
+		return &wire.Heartbeat{History: &wire.History{Callers: callers}}
+	}
+	type heard = map[string]*wire.Heartbeat
+	for name, test := range map[string]struct {
+		voters   string
+		heard    heard
+		least    int
+		admitted bool
+	}{
+		"the only voter of a small fleet":  {"a", nil, 1, true},
+		"the only voter of a larger one":   {"a", nil, 3, false},
+		"two of three, in a group of five": {"abc", heard{"b": disk(1), "c": disk(2), "d": disk(2), "e": disk(2)}, 3, false},
+		"beside bystanders":                {"abcde", heard{"b": disk(2), "c": disk(2), "d": empty("a"), "e": empty("a")}, 5, false},
+		"beside empty voters":              {"abcde", heard{"b": disk(2), "c": disk(2), "d": empty("a", "b", "c"), "e": empty("a", "b", "c")}, 5, true},
+	} {
+		c := compare(disk(1), strings.Split(test.voters, ""), test.heard, test.least)
+		c.alien = func(*wire.Heartbeat) bool { return false }
+		require.Equal(t, test.admitted, c.admitted(), name)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"time"
 
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/disk/datadir"
 	"example.com/kestrel/internal/wire"
@@ -37,6 +38,8 @@ type probation struct {
 	// pedigree is that of the log when it ended at pedigreeAt, or nil until a peer needs it.
 	pedigree   *wire.Pedigree
 	pedigreeAt position
+	// leastVoters is how many voters the group has by this cluster's own files.
+	leastVoters int
 	// ledSince is when a peer first spoke of a leader, or zero.
 	ledSince time.Duration
 	// heard holds each site's last heartbeat.
@@ -51,6 +54,8 @@ type probation struct {
 	// unneeded is set when the group does without the files.
 	unneeded bool
 }
+
+func (p *probation) barred() bool { return p.stamp.Unconfirmed && !p.admitted }
 
 // Send implements replica.Network.
 func (p *probation) Send(to string, path replica.Path, envelope *wire.Envelope) {
@@ -140,10 +145,17 @@ func (r *runner) history() *wire.History {
 		// Birthmarks stay true, but the contents may have changed.
 		history.Pedigree = &wire.Pedigree{Birthmarks: p.pedigree.Birthmarks}
 	}
+	if status := r.core.Status(); status.Applied == 0 || status.Forgetful {
+		for site, heartbeat := range p.heard {
+			if heartbeat.HasState && heartbeat.NamesYou {
+				history.Callers = append(history.Callers, site)
+			}
+		}
+	}
 	return history
 }
 
-// review settles a replica that works. One that leads on probation is its group's only voter, and has nobody to compare with.
+// review settles a replica that works. One that leads on probation is admitted as its group's only voter.
 func (r *runner) review(status *wire.ReplicaStatus) {
 	p := &r.probation
 	if status.Leading {
@@ -168,12 +180,7 @@ func (r *runner) screen(from string, envelope *wire.Envelope, now time.Duration)
 	if !p.stamp.Unconfirmed {
 		return
 	}
-	logs := r.compareLogs()
-	if logs.foreign() {
-		r.host.foreignDisk.Store(true)
-	}
-	p.borneOut, p.admitted, p.ownDisk = logs.borneOut(), logs.admitted(), logs.ownDisk()
-	r.tellOfDispute(!p.admitted && logs.whole(), now)
+	logs := r.judge(now)
 	switch {
 	// Another group's logs may be too alike to tell, but its replica shares the disk.
 	case r.host.foreignDisk.Load():
@@ -196,19 +203,33 @@ func (r *runner) screen(from string, envelope *wire.Envelope, now time.Duration)
 	r.stop = r.stop || p.unneeded
 }
 
-func (r *runner) compareLogs() comparison {
+// judge compares the log of a replica on probation with those that it has heard of.
+func (r *runner) judge(now time.Duration) (logs comparison) {
+	p := &r.probation
+	if !p.stamp.Unconfirmed {
+		return logs
+	}
 	status := r.core.Status()
 	voters, _ := r.core.Voters()
-	c := comparison{
-		voters: len(voters), vouched: status.Trust == wire.Trust_VOUCHED, alien: r.core.Alien,
-		own: &wire.Heartbeat{HasState: true, Unconfirmed: true, LastTerm: status.LastTerm, LastIndex: status.LastIndex, History: r.history()},
+	logs = compare(&wire.Heartbeat{HasState: true, Unconfirmed: true, LastTerm: status.LastTerm, LastIndex: status.LastIndex, History: r.history()},
+		voters, p.heard, p.leastVoters)
+	logs.vouched, logs.alien = status.Trust == wire.Trust_VOUCHED, r.core.Alien
+	if logs.foreign() {
+		r.host.foreignDisk.Store(true)
 	}
-	for _, site := range voters {
-		if heartbeat := r.probation.heard[site]; heartbeat != nil {
-			c.others = append(c.others, heartbeat)
-		}
+	p.borneOut, p.admitted, p.ownDisk = logs.borneOut(), logs.admitted(), logs.ownDisk()
+	r.tellOfDispute(!p.admitted && logs.whole, now)
+	return logs
+}
+
+// leastVoters asks the founding maps and the topology, since a foreign log may say that it is its group's only one.
+func (h *Host) leastVoters(id group.ID) int {
+	const smallestQuorum = 3
+	known, _ := h.Roster.Voters(id)
+	if h.Topology().SiteCount() < smallestQuorum {
+		return len(known)
 	}
-	return c
+	return max(len(known), smallestQuorum)
 }
 
 func (r *runner) tellOfDispute(disputed bool, now time.Duration) {

@@ -224,7 +224,7 @@ func (r *runner) open() (*store.Store, error) {
 	_, _ = crand.Read(seed[:]) // It never fails.
 	config := replica.Config{
 		Group: r.id, Site: h.Site, Network: &r.probation, Disk: disk, Geography: h,
-		Random: rand.New(rand.NewChaCha8(seed)), Logger: r.log, Tombstone: tombstone,
+		Random: rand.New(rand.NewChaCha8(seed)), Logger: r.log, Tombstone: tombstone, Barred: r.probation.barred,
 		WallTime: func() int64 { return time.Now().UnixMilli() },
 		Room:     r.tenant.holds, InflightBytes: int(budget.Bytes(budget.Transport) / windowParts),
 		WriteBytes: int(budget.Bytes(budget.CellWrites)),
@@ -243,6 +243,7 @@ func (r *runner) open() (*store.Store, error) {
 	if r.probation.stamp.Unconfirmed {
 		// A checkpoint may soon replace the entries.
 		r.tracePedigree()
+		r.probation.leastVoters = h.leastVoters(r.id)
 	}
 	return disk, nil
 }
@@ -341,6 +342,7 @@ func (r *runner) loop() {
 }
 
 func (r *runner) publish() {
+	r.judge(r.host.now())
 	status := r.core.Status()
 	r.probation.describe(status)
 	if before := r.status.Swap(status); status.Standing && !before.Standing {
