@@ -78,8 +78,45 @@ We cannot say how much of that is the machine. The old build was not run again b
 One larger run on the same ten cores, with `--sites 48 --repair` and the load in proportion, **failed**: repair had not finished after 3 minutes, and writes fell to a quarter for a time.
 Leaders logged three expiries outside the dark region. We stopped it 9 s after the region's return, before its check.
 
-One more rule came of these runs. A starved relay was silent for 1.3 s, and two voters reported its whole region. So a silent region now gets up to 3 s of
-a single session's patience while the cell is starved or most other sessions are late. That is most of why the gap is wider than it was.
+One more rule came of these runs. A starved relay was silent for 1.3 s, and two voters reported its whole region. So a silent region got up to 3 s more
+while its cell was starved. That wait has since given way to the first rule below.
 
-CI runs `starved-return`, a fleet of 40 sites whose voters starve as the region returns. It guards against false failovers and a fleet that stays down,
-but is too small for the collapse: `f6fc1d2` passed it too, in one run.
+## Whose silence is it?
+
+We traced every voter's reports in a fleet of 384 nodes that had collapsed. In five minutes its leaders expired 26 times outside the dark region, never over three leases at once.
+Those that we looked at had been handed a record in that cell, and hardly heard there. Single voters reported many more, mostly for their own lateness.
+
+| What was taken for evidence | Now | Test, in `internal/core/liveness` |
+|---|---|---|
+| A region's renewals had stopped, which one late relay can do | It has gone only if the cell's voters there are silent too. Otherwise each session has the patience that it would have alone | `TestARegionHasGoneOnlyIfItsVotersAreSilentToo` |
+| The time for which a starved voter was out of touch, up to 8 s of a session's 10 | That counts against nobody | `TestAStarvedCellsLapsesCountAgainstNoSession` |
+| An excused session was reported after 7 s of silence, and a proven one after 10 s | They are alike | `TestAnExcusedRenewalBuysTheSilenceThatAProvenOneDoes` |
+| One starved voter made a relay halve its cell's digests | It takes a majority, or the leader | `TestOneStarvedVoterMakesNoStarvedCell` |
+
+**Cost:** on a busy fleet, a dark region's few records in cells with no voter there move after up to 6 s. A starved leader still has its 4 s: we found no evidence that tells it from a frozen one.
+
+These runs had ten cores, and other work shared the machine and its disk. All are listed.
+
+| Build | Fleet | Result |
+|---|---|---|
+| `6b81075` | 384 nodes, `--repair` | **Collapsed** in the calm, to 200 writes a second, and recovered after two minutes. Stopped at 300 s, before the return |
+| The same, traced | The same | Repaired in about 90 s, which the drill missed. **Collapsed** after the return, and was still so six minutes later. Stopped |
+| `aa7a481`, traced | 352 nodes, `--repair` | Passed, with no expiry outside the dark region. Write gap p99 6.5 s, longest search 6.8 s |
+| `5000115` | 320 nodes, five in a row | No false failover. Four passed, and **the third failed** with 12,090 grants after 15 s |
+
+| Run | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Write gap p99, s | 6.4 | 7.6 | 24.5 | 7.7 | 8.0 |
+| Longest grant gap, s | 5.4 | 9.1 | 24.7 | 8.7 | 9.5 |
+| Longest search from the fault on, s | 5.2 | 3.5 | 8.4 | 4.4 | 6.8 |
+| Median write in the calm, s | 0.37 | 0.36 | 2.02 | 0.34 | 0.33 |
+
+The third was slow from its start with hardly a lease in doubt, and one expiry took 8 s to commit. That points to the shared disk, which we did not measure.
+So five clean runs in a row are still owed, and nothing here cures the collapse of 384 nodes. There leaders got 5% of a core, as did every other busy process.
+
+The drill had waited for one moment at which no voter of any group was late. It now needs each group to have been seen whole with the voters that it has.
+
+## The short form
+
+CI runs `starved-return`. Starving its voters did not reliably fail 0.4.0, nor did pausing all its nodes in turns of 0.8 to 2.4 s: that release excused sessions whenever the voters were late too.
+So the drill goes on to make every answer late while the voters are punctual. `1d107de` with that scenario had 1,417 false failovers. It is too small for the collapse.
