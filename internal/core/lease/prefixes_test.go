@@ -38,6 +38,20 @@ func TestLeasesThatAreKeptOutsideACertificateAreReclaimed(t *testing.T) {
 	require.Equal(t, "c@site", c.read("h/kept").Owner)
 }
 
+func TestAReclaimedRecordStaysInItsPoolThoughItWasNeverWritten(t *testing.T) {
+	c := newCell(t)
+	c.all(acquire(1, "h/lock"), standBy(4, 1), within(standBy(1, 0), "other/"))
+	reclaim := within(standBy(1, 0), "other/")
+	reclaim.GetAttach().Reclaim = true
+	withdrawn := c.ok(reclaim).Withdrawn
+	require.Len(t, withdrawn, 1)
+	end := cancel(1, withdrawn[0].Key, withdrawn[0].Acquire)
+	end.GetCancel().Fence = withdrawn[0].Fence
+	c.ok(end)
+	c.command(&wire.Command{Deal: deal(4)})
+	require.Equal(t, "e@site", c.read("h/lock").Owner)
+}
+
 func TestAHomeThatArrivesHeedsCertificatesThatNarrowedOnItsWay(t *testing.T) {
 	old, next := newCell(t), emptyCell(t)
 	old.all(acquire(1, "h/held"), acquire(3, "h/awaited"), acquire(1, "h/awaited"))

@@ -41,7 +41,7 @@ func (s *State) withdraw(r *record) {
 	}
 }
 
-// endWithdrawn is the cancel of a withdrawn lease that came without an acquire.
+// endWithdrawn ends a withdrawn lease that has no acquire to undo.
 func (s *State) endWithdrawn(id SessionID, cancel *wire.Cancel) *wire.Result {
 	if r := s.records[cancel.Key]; r != nil && r.held() && r.withdrawn && r.owner.id == id && r.fence == Fence(cancel.Fence) {
 		s.giveUp([]*record{r})
@@ -69,11 +69,18 @@ func (s *State) confirm(r *record) {
 	}
 }
 
+// withdrawnGrants names an acquire only if its caller may never have heard of the grant, so that it is to be
+// undone. Any other lease just ends, and its record keeps its pool and label.
 func (c *session) withdrawnGrants() (grants []*wire.Grant) {
 	for _, r := range inKeyOrder(c.unanswered) {
-		if r.withdrawn {
-			grants = append(grants, &wire.Grant{Key: r.key, Acquire: r.owner.acquire, Fence: uint64(r.fence)})
+		if !r.withdrawn {
+			continue
 		}
+		grant := &wire.Grant{Key: r.key, Fence: uint64(r.fence)}
+		if r.unanswered != 0 {
+			grant.Acquire = r.owner.acquire
+		}
+		grants = append(grants, grant)
 	}
 	return grants
 }
