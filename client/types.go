@@ -19,7 +19,7 @@ type Record struct {
 	Fence  Fence
 	Bundle string
 	Pool   string
-	// Queue names the waiting controllers, the next owner first.
+	// Queue names the waiting controllers in order. One that waits for only part of a bundle may be passed over.
 	Queue []string
 }
 

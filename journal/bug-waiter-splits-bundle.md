@@ -7,3 +7,4 @@
 - **Options that lost:** the whole bundle for the waiter, which would not know what to do with the rest. To wait for room to be divided anew would keep a queued controller from an unowned record for up to 9 s, on top of a TTL of up to 10.
 - **Cost:** such a waiter can be passed over for as long as the bundle keeps finding owners. After a release it waits one more log entry. The bundle still splits if its cell has no heir with room at that moment.
 - **Test:** `TestAWaiterForOneRecordDoesNotSplitABundleThatAnotherCanTake` in `internal/core/lease`, and the case. `TestNoRecordWaitsForNothing` now lets an orphan have a queue until the next deal.
+- **The fix was incomplete,** and caused two bugs: see [the sequel](bug-awaited-bundle-is-no-plain-lot.md).

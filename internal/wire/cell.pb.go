@@ -2017,8 +2017,9 @@ type Result struct {
 	Frozen uint64       `protobuf:"varint,16,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// For a cancel: as in the API.
 	Late bool `protobuf:"varint,17,opt,name=late,proto3" json:"late,omitempty"`
-	// For an attach or acquire: the keys, acquires and fences of the session's withdrawn grants. Its stream up to
-	// `barrier` says that they have ended. The node cancels them once nobody can believe in them.
+	// For an attach or acquire: the keys and fences of the session's withdrawn grants, and the acquires of those that
+	// were never answered. Its stream up to `barrier` says that they have ended. The node cancels them once
+	// nobody can believe in them.
 	Withdrawn []*Grant `protobuf:"bytes,18,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	Barrier   uint64   `protobuf:"varint,19,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	// With those: the TTL under which the session attached, which a later opening may not share.
@@ -3883,8 +3884,10 @@ func (x *SessionRound) GetNamesake() uint64 {
 
 // Deal gives out a bounded number of records whose owners are gone.
 type Deal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Heirs         []*Deal_Heir           `protobuf:"bytes,1,rep,name=heirs,proto3" json:"heirs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Heirs []*Deal_Heir           `protobuf:"bytes,1,rep,name=heirs,proto3" json:"heirs,omitempty"`
+	// More heirs have room than are named, so no bundle is split for want of one.
+	Abridged      bool `protobuf:"varint,2,opt,name=abridged,proto3" json:"abridged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3924,6 +3927,13 @@ func (x *Deal) GetHeirs() []*Deal_Heir {
 		return x.Heirs
 	}
 	return nil
+}
+
+func (x *Deal) GetAbridged() bool {
+	if x != nil {
+		return x.Abridged
+	}
+	return false
 }
 
 // Recall asks an owner to release a lease, for a successor if one is named.
@@ -5839,9 +5849,10 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1b\n" +
 	"\tsilent_ms\x18\x03 \x01(\rR\bsilentMs\x12#\n" +
 	"\rsilent_voters\x18\x04 \x01(\rR\fsilentVoters\x12\x1a\n" +
-	"\bnamesake\x18\x05 \x01(\x06R\bnamesake\"k\n" +
+	"\bnamesake\x18\x05 \x01(\x06R\bnamesake\"\x87\x01\n" +
 	"\x04Deal\x12-\n" +
-	"\x05heirs\x18\x01 \x03(\v2\x17.kestrel.wire.Deal.HeirR\x05heirs\x1a4\n" +
+	"\x05heirs\x18\x01 \x03(\v2\x17.kestrel.wire.Deal.HeirR\x05heirs\x12\x1a\n" +
+	"\babridged\x18\x02 \x01(\bR\babridged\x1a4\n" +
 	"\x04Heir\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04tier\x18\x02 \x01(\rR\x04tier\"n\n" +

@@ -110,8 +110,8 @@ func (c *Cell) judge() bool {
 	if due > 0 {
 		c.dealAt = c.now + dealRetry
 		// With nothing to settle and nobody to take an orphan, a deal would only grow the log.
-		if heirs := c.heirs(due, held+unsettled > 0); len(heirs) > 0 || held+unsettled > 0 {
-			command.Deal = &wire.Deal{Heirs: heirs}
+		if deal := c.deal(due, held+unsettled > 0); len(deal.Heirs) > 0 || held+unsettled > 0 {
+			command.Deal = deal
 		} else {
 			c.dealAt = c.now + replica.TickPeriod/2
 		}
@@ -216,9 +216,9 @@ func (c *Cell) expiryNear() bool {
 	return near
 }
 
-// heirs lists live sessions with room, nearest to this leader first, so that their first writes
+// deal names live sessions with room, nearest to this leader first, so that their first writes
 // cross no other wide-area link than the quorum's.
-func (c *Cell) heirs(records int, anyPool bool) []*wire.Deal_Heir {
+func (c *Cell) deal(records int, anyPool bool) *wire.Deal {
 	type candidate struct {
 		lease.Session
 		tier uint32
@@ -237,15 +237,16 @@ func (c *Cell) heirs(records int, anyPool bool) []*wire.Deal_Heir {
 		return true
 	})
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Or(cmp.Compare(a.tier, b.tier), b.Room-a.Room) })
-	var heirs []*wire.Deal_Heir
+	// Orphans that outlast a deal may need an heir with more room or other key prefixes, so then all are named.
+	deal, all := &wire.Deal{}, !anyPool || c.state.Contested()
 	named, room := map[string]int{}, map[string]int{}
 	for _, heir := range candidates {
-		// Orphans that outlast a deal may need an heir with other key prefixes, so then all are named.
-		if !anyPool || named[heir.Pool] < heirsPerPool || room[heir.Pool] < records {
-			heirs = append(heirs, &wire.Deal_Heir{Session: uint64(heir.ID), Tier: heir.tier})
+		if all || named[heir.Pool] < heirsPerPool || room[heir.Pool] < records {
+			deal.Heirs = append(deal.Heirs, &wire.Deal_Heir{Session: uint64(heir.ID), Tier: heir.tier})
 			named[heir.Pool]++
 			room[heir.Pool] += heir.Room
 		}
 	}
-	return heirs
+	deal.Abridged = len(deal.Heirs) < len(candidates)
+	return deal
 }

@@ -31,17 +31,20 @@ type heir struct {
 type dealer struct {
 	*State
 	heirs []heir
+	// abridged says that the cell has heirs which the deal does not name.
+	abridged bool
 	// last is the heir whose run has runLeft records to go.
 	last         *session
 	run, runLeft int
 }
 
 // deal gives the records of ended sessions to whoever is queued for them, and the rest to heirs.
-func (s *State) deal(named []*wire.Deal_Heir) {
-	dealers := map[string]*dealer{}
-	for _, h := range named {
+func (s *State) deal(named *wire.Deal) {
+	dealers, heirless := map[string]*dealer{}, &dealer{State: s, abridged: named.Abridged}
+	dealerOf := func(r *record) *dealer { return cmp.Or(dealers[r.pool], heirless) }
+	for _, h := range named.Heirs {
 		if c := s.sessions[SessionID(h.Session)]; c != nil {
-			d := cmp.Or(dealers[c.Controller.Pool], &dealer{State: s})
+			d := cmp.Or(dealers[c.Controller.Pool], &dealer{State: s, abridged: named.Abridged})
 			d.heirs, dealers[c.Controller.Pool] = append(d.heirs, heir{c, h.Tier}), d
 		}
 	}
@@ -50,23 +53,29 @@ func (s *State) deal(named []*wire.Deal_Heir) {
 	}
 	budget, records := DealRecords, s.unsettled()
 	// Where owners' keys alternate, a large burst has runs only among the orphans.
-	all := dealers
-	if left, _ := s.Backlog(); left > largeBurst && !s.legacy() && !s.adjoin(records) {
-		dealers = nil
-	}
+	left, _ := s.Backlog()
+	onlySettle := left > largeBurst && !s.legacy() && !s.adjoin(records)
 	for _, r := range s.largestFirst(records) {
-		if lot, keeper := s.plainLot(r); lot != nil && dealers[r.pool] != nil && dealers[r.pool].give(lot, keeper) {
-			budget -= len(lot)
-		} else {
+		lot, keeper := s.plainLot(r)
+		switch {
+		case lot == nil || onlySettle:
 			s.settle(r)
+		case dealerOf(r).place(lot, keeper):
+			budget -= len(lot)
+		default:
+			for _, mate := range lot {
+				s.settle(mate)
+			}
 		}
 	}
 	s.ended = slices.DeleteFunc(s.ended, func(c *session) bool { return c.records.Len() == 0 })
-	budget -= s.dealContested(all)
 	for _, name := range slices.Sorted(maps.Keys(dealers)) {
-		if p := s.pools[name]; p != nil && budget > 0 {
+		if p := s.pools[name]; p != nil && budget > 0 && !onlySettle {
 			budget -= dealers[name].dealOrphans(p, budget)
 		}
+	}
+	if !named.Abridged {
+		budget -= s.dealContested(dealerOf)
 	}
 	s.effort += (DealRecords - budget) * dealtRecordEffort
 }
@@ -90,8 +99,8 @@ func (s *State) plainLot(r *record) (lot []*record, keeper *session) {
 		lot = slices.Concat(s.heldLot(r), r.gathered(r.owner.id))
 		_, keeper = s.orphanedLot(r)
 	}
-	if slices.ContainsFunc(lot, func(mate *record) bool {
-		return awaited(mate) || mate.next.to != 0 || mate.gathering || mate.pool != r.pool
+	if s.queueComesFirst(lot) || slices.ContainsFunc(lot, func(mate *record) bool {
+		return mate.next.to != 0 || mate.gathering || mate.pool != r.pool
 	}) {
 		return nil, nil
 	}
@@ -168,7 +177,7 @@ func (d *dealer) dealOrphans(p *pool, budget int) int {
 			}
 		} else if name := r.lotName(); !seen[name] {
 			seen[name] = true
-			if lot, _ := s.orphanedLot(r); s.choose(heirs, lot, nil) != nil {
+			if lot, _ := s.orphanedLot(r); slices.ContainsFunc(lot, awaited) || s.choose(heirs, lot, nil) != nil {
 				orphans, listed = append(orphans, r), listed+len(lot)
 			}
 		}
@@ -189,7 +198,7 @@ func (d *dealer) dealOrphans(p *pool, budget int) int {
 			}
 			lot, keeper = s.orphanedLot(r)
 		}
-		if d.give(lot, keeper) {
+		if d.place(lot, keeper) {
 			dealt += len(lot)
 		}
 	}
@@ -253,6 +262,9 @@ func (s *State) Backlog() (unsettled, orphans int) {
 	}
 	return unsettled + s.contested.Len(), orphans - s.contested.Len()
 }
+
+// Contested reports whether some records with a queue wait for a deal that is not abridged.
+func (s *State) Contested() bool { return s.contested.Len() > 0 }
 
 // Orphans counts the records of a pool that wait for an heir.
 func (s *State) Orphans(pool string) int {

@@ -147,7 +147,8 @@ func (s *State) serve(h *home) {
 				}
 			}
 		})
-		if !r.held() && !r.gathering && len(r.queue) > 0 {
+		// A deal decides about a bundle that is contested.
+		if dealt := s.current() && r.orphan && r.bundle != ""; !r.held() && !r.gathering && awaited(r) && !dealt {
 			s.vacate(r, true)
 		}
 	}

@@ -55,12 +55,6 @@ func (p *plan) add(lot []*record, next succession) {
 	}
 }
 
-func awaited(r *record) bool { return len(r.queue) > 0 }
-
-func allAwaited(lot []*record) bool {
-	return !slices.ContainsFunc(lot, func(r *record) bool { return !awaited(r) })
-}
-
 func (p *plan) failBack(c *session, displaced *recordTree, limit int) {
 	displaced.Ascend(func(r *record) bool {
 		switch {
@@ -72,11 +66,11 @@ func (p *plan) failBack(c *session, displaced *recordTree, limit int) {
 					limit -= len(lot)
 				}
 			}
-		case !r.held() || awaited(r) || !p.mayHold(c, r):
+		case !r.held() || r.bundle == "" && awaited(r) || !p.mayHold(c, r):
 		case r.recalled:
 			limit--
 		default:
-			if lot := p.newLot(r); !slices.ContainsFunc(lot, awaited) && p.mayHold(c, lot...) {
+			if lot := p.newLot(r); !p.queueComesFirst(lot) && p.mayHold(c, lot...) {
 				p.add(lot, succession{to: c.id})
 				limit -= len(lot)
 			}
@@ -99,7 +93,7 @@ func (p *plan) drain(c *session, limit int) {
 			if limit <= 0 {
 				break
 			}
-			if next := p.bequeath(c, lot); next.to != 0 || allAwaited(lot) || p.reserve(lot[0].pool, lot) {
+			if next := p.bequeath(c, lot); next.to != 0 || p.leftToWaiters(lot) || p.reserve(lot[0].pool, lot) {
 				p.add(lot, next)
 				limit -= len(lot)
 			}
@@ -118,6 +112,11 @@ func (p *plan) drain(c *session, limit int) {
 		return limit > 0
 	})
 	recall()
+}
+
+// leftToWaiters reports whether waiters will get all of a lot, be it only because it fits no heir.
+func (p *plan) leftToWaiters(lot []*record) bool {
+	return p.goesToWaiters(lot) || allAwaited(lot) && p.kindOf(p.roomsIn(lot[0].pool), lot) == nil
 }
 
 // applyRecall carries out one of PlanRecalls' choices, unless the record has changed hands since.

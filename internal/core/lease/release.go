@@ -148,7 +148,7 @@ func (s *State) Namesake(id SessionID, ready func(SessionID) bool) (newest Sessi
 }
 
 // forward sends on what was handed to an expiring session and never written. The cell could not know that it
-// was dead, and that its controller had started again. A record with a queue is owed to that, and none is sent on twice.
+// was dead, and that its controller had started again. A queue may come first, and no record is sent on twice.
 func (s *State) forward(c, to *session) {
 	if to == nil {
 		return
@@ -158,7 +158,7 @@ func (s *State) forward(c, to *session) {
 			return true
 		}
 		lot := s.heldLot(r)
-		if s.mayHold(to, lot...) && !slices.ContainsFunc(lot, func(mate *record) bool { return mate.sequence > 0 || mate.recalled || awaited(mate) }) {
+		if s.mayHold(to, lot...) && !s.queueComesFirst(lot) && !slices.ContainsFunc(lot, func(mate *record) bool { return mate.sequence > 0 || mate.recalled }) {
 			for _, mate := range lot {
 				mate.next = succession{to: to.id}
 				s.unsaved.record(mate)

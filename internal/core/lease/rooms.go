@@ -134,12 +134,15 @@ func (p *plan) roomsIn(pool string) *rooms {
 			if r.recalled {
 				left--
 			}
-			if name := r.lotName(); r.recalled && r.pool == pool && !awaited(r) && (r.next.to == 0 || r.next.inherits) && !counted[name] {
+			if name := r.lotName(); r.recalled && r.pool == pool && (r.next.to == 0 || r.next.inherits) && !counted[name] {
 				counted[name] = true
-				if heir := p.sessions[r.next.to]; heir == nil {
-					expect(p.leavingLot(r), true)
-				} else if i := slices.Index(in.heirs, heir); i >= 0 {
-					in.left[i] -= len(p.leavingLot(r))
+				lot, heir := p.leavingLot(r), p.sessions[r.next.to]
+				switch i := slices.Index(in.heirs, heir); {
+				case p.goesToWaiters(lot):
+				case heir == nil:
+					expect(lot, true)
+				case i >= 0:
+					in.left[i] -= len(lot)
 				}
 			}
 			return left > 0

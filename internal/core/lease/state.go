@@ -56,7 +56,7 @@ type State struct {
 	// endedNow lists the sessions that the current entry has ended.
 	endedNow []SessionID
 	pools    map[string]*pool
-	// contested holds the orphans that have a queue, until the next deal.
+	// contested holds the orphans that have a queue, until a deal decides about them.
 	contested *recordTree
 	// displaced holds, by the controller that they return to, the records that another one holds or nobody does.
 	displaced map[string]*recordTree
@@ -124,7 +124,7 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 	}
 	s.expire(command.Expire)
 	if command.Deal != nil {
-		s.deal(command.Deal.Heirs)
+		s.deal(command.Deal)
 	}
 	for _, recall := range command.Recalls {
 		s.applyRecall(recall)

@@ -3,12 +3,32 @@ package lease
 import "slices"
 
 // A controller that waits for only part of a lot stands back while another can take all of it, and keeps
-// its place. If that is not one in the queues or a successor, the lot is contested until the next deal,
-// which gives it to an heir or else serves the queues. So no waiter is kept from a record that has no owner.
+// its place. Such a lot is planned for, recalled and dealt as if it had no queue. While it has no owner it is
+// contested, until a deal gives it to an heir, or names them all in vain and serves the queues. So no waiter
+// is kept from a record that has no owner.
 
 // holdsTogether reports whether that applies to a lot. A revoke is how an operator lets a waiter in.
 func (s *State) holdsTogether(lot []*record) bool {
 	return s.current() && len(lot) > 1 && !slices.ContainsFunc(lot, func(r *record) bool { return r.takenFrom != 0 })
+}
+
+// queueComesFirst reports whether waiters have a say in where a lot goes, though an heir or successor can take it.
+func (s *State) queueComesFirst(lot []*record) bool {
+	if !s.holdsTogether(lot) {
+		return slices.ContainsFunc(lot, awaited)
+	}
+	return slices.ContainsFunc(lot, func(r *record) bool {
+		return slices.ContainsFunc(r.queue, func(w waiter) bool { return w.recall || s.takesWhole(w, lot) })
+	})
+}
+
+// goesToWaiters reports whether none of a lot will use an heir's room.
+func (s *State) goesToWaiters(lot []*record) bool { return allAwaited(lot) && s.queueComesFirst(lot) }
+
+func awaited(r *record) bool { return len(r.queue) > 0 }
+
+func allAwaited(lot []*record) bool {
+	return !slices.ContainsFunc(lot, func(r *record) bool { return !awaited(r) })
 }
 
 func (r *record) contested() bool { return r.orphan && awaited(r) }
@@ -86,18 +106,32 @@ func (s *State) inherit(r *record, to *session) {
 	}
 }
 
-// dealContested decides about DealRecords of the contested lots, and returns how many records they had.
-func (s *State) dealContested(dealers map[string]*dealer) (decided int) {
-	for s.contested.Len() > 0 && decided < DealRecords {
+// place gives out a lot, and reports whether all of it has an owner. If no heir can take a lot that is awaited
+// in part, the queues are served and an heir gets the rest.
+func (d *dealer) place(lot []*record, keeper *session) bool {
+	if !slices.ContainsFunc(lot, awaited) {
+		return d.give(lot, keeper)
+	}
+	if d.holdsTogether(lot) {
+		if placed := d.passToWaiter(lot) || d.give(lot, keeper); placed || d.abridged {
+			return placed
+		}
+	}
+	for _, r := range matching(lot, awaited) {
+		d.vacate(r, true)
+	}
+	rest := matching(lot, func(r *record) bool { return !r.held() })
+	return len(rest) == 0 || d.give(rest, keeper)
+}
+
+// dealContested decides about DealRecords of the contested lots that a deal has not come to in their turn,
+// and returns how many records they had.
+func (s *State) dealContested(dealerOf func(*record) *dealer) (decided int) {
+	for s.Contested() && decided < DealRecords {
 		r, _ := s.contested.Min()
 		lot, keeper := s.orphanedLot(r)
 		decided += len(lot)
-		if d := dealers[r.pool]; s.holdsTogether(lot) && (s.passToWaiter(lot) || d != nil && d.give(lot, keeper)) {
-			continue
-		}
-		for _, mate := range matching(lot, awaited) {
-			s.vacate(mate, true)
-		}
+		dealerOf(r).place(lot, keeper)
 	}
 	return decided
 }

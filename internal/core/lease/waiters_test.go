@@ -74,3 +74,112 @@ func TestTheQueueComesBeforeTheBundleInARevokeAndInOldLogs(t *testing.T) {
 		require.Equal(t, []string{"e@site", "c@site", "e@site"}, c.owners(chain...))
 	}
 }
+
+func TestADrainSetsRoomAsideForABundleWhoseRecordsHaveWaitersOfTheirOwn(t *testing.T) {
+	awaitedCell := func() *testCell {
+		c := newCell(t)
+		c.all(createBundle(1, "a", "h/a1", "h/a2"), createBundle(1, "b", "h/b1", "h/b2"), acquire(2, "h/a1"), acquire(3, "h/a2"), drainTo(1, 0, false))
+		return c
+	}
+	c := awaitedCell()
+	c.ok(standBy(4, 2))
+	for range 2 {
+		c.planAndRecall(8)
+		require.True(t, c.records["h/a1"].recalled)
+		require.False(t, c.records["h/b1"].recalled, "the only room is spoken for")
+	}
+	stats := &wire.Stats{Pools: []*wire.Stats_Pool{{Name: "pool"}}}
+	c.survey(nil, stats)
+	require.Len(t, stats.Pools[0].Waiting, 2, "both bundles ask for room")
+
+	t.Log("with no heir for it, the waiters are enough")
+	c = awaitedCell()
+	c.planAndRecall(8)
+	c.letGo("h/a1", "h/a2")
+	c.command(&wire.Command{Deal: deal()})
+	require.Equal(t, []string{"c@site", "d@site", "b@site"}, c.owners("h/a1", "h/a2", "h/b1"))
+}
+
+func TestABundleFailsBackPastAWaiterForOneRecord(t *testing.T) {
+	c := chainCell(t)
+	c.all(acquire(2, "h/2"), standBy(4, 3))
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(4)})
+	c.ok(standBy(27, 0))
+	c.planAndRecall(3)
+	require.True(t, c.records["h/2"].recalled)
+	c.letGo(chain...)
+	c.chainIsAt("b@site")
+	require.Equal(t, []string{"c@site"}, c.read("h/2").Queue)
+}
+
+func TestAwaitedLotsAreDealtInTheOrderOfTheirSize(t *testing.T) {
+	singles := []string{"h/a", "h/b"}
+	dies := func(c *testCell) { c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(4, 6, 8)}) }
+	for name, test := range map[string]struct {
+		room   uint32
+		leave  func(*testCell)
+		owners []string
+	}{
+		"a failover":                 {3, dies, []string{"e@site", "e@site", "e@site"}},
+		"the rest of a split bundle": {2, dies, []string{"e@site", "c@site", "e@site"}},
+		"a small awaited lot among orphans": {3, func(c *testCell) {
+			c.all(createBundle(1, "pair", "h/0", "h/00"), acquire(2, "h/0"))
+			c.ok(release(1, &wire.Release{Key: "h/0", Fence: c.read("h/0").Fence, ToPool: true, BundleFences: []uint64{c.read("h/00").Fence}}))
+			c.ok(release(1, &wire.Release{Key: "h/1", Fence: 1, ToPool: true, BundleFences: []uint64{2, 3}}))
+			c.command(&wire.Command{Deal: deal(4, 6, 8)})
+		}, []string{"e@site", "e@site", "e@site"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := chainCell(t)
+			c.all(acquire(1, singles[0]), acquire(1, singles[1]), acquire(2, "h/2"), standBy(4, test.room), standBy(6, 1), standBy(8, 1))
+			test.leave(c)
+			require.Equal(t, test.owners, c.owners(chain...))
+			require.NotContains(t, c.owners(singles...), "")
+		})
+	}
+}
+
+func TestAWatchSeesNoUnownedStepInTheFailoverOfAnAwaitedBundle(t *testing.T) {
+	for _, room := range []uint32{2, 3} {
+		c := chainCell(t)
+		c.all(acquire(2, "h/2"), standBy(4, room))
+		events := &c.homes["h"].events
+		before := events.len()
+		c.command(&wire.Command{Expire: c.expiry(1), Deal: deal(4)})
+		require.Equal(t, before+len(chain), events.len())
+		require.NotContains(t, c.owners(chain...), "")
+	}
+}
+
+func TestABundleIsSplitOnlyByADealThatNamesEveryHeir(t *testing.T) {
+	c := chainCell(t)
+	c.all(acquire(2, "h/2"), standBy(4, 2), standBy(6, 3))
+	near := deal(4)
+	near.Abridged = true
+	c.command(&wire.Command{Expire: c.expiry(1), Deal: near})
+	require.True(t, c.Contested())
+	c.command(&wire.Command{Deal: deal(4, 6)})
+	c.chainIsAt("g@site")
+}
+
+func TestAnAwaitedBundleThatWasHandedToADeadSessionGoesToItsNamesake(t *testing.T) {
+	c := chainCell(t)
+	c.ok(standBy(4, 0))
+	c.ok(release(1, &wire.Release{Key: "h/1", Fence: 1, To: "e", BundleFences: []uint64{2, 3}}))
+	c.all(standBy(30, 0), acquire(2, "h/2"))
+	expiry := c.expiry(4)
+	expiry[0].Namesake = 30
+	c.command(&wire.Command{Expire: expiry, Deal: deal()})
+	c.chainIsAt("e@site")
+}
+
+func TestAContestedBundleMovesWholeWithItsHome(t *testing.T) {
+	old, next := chainCell(t), emptyCell(t)
+	old.do(acquire(2, "h/2"))
+	old.ok(release(1, &wire.Release{Key: "h/1", Fence: 1, ToPool: true, BundleFences: []uint64{2, 3}}))
+	next.ok(standBy(4, 3))
+	old.moveTo(next, 1)
+	next.command(&wire.Command{Deal: deal(4)})
+	next.chainIsAt("e@site")
+	require.Equal(t, []string{"c@site"}, next.read("h/2").Queue)
+}

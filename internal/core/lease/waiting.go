@@ -159,5 +159,5 @@ func (s *State) needsRoom(c *session, lot []*record) bool {
 	if successor := s.successorOf(c); successor != nil && c.replacedBy(successor) && s.mayHold(successor, lot...) {
 		return false
 	}
-	return !allAwaited(lot)
+	return !s.goesToWaiters(lot)
 }
