@@ -12,4 +12,11 @@ A first version knew a collector only by which hosts shared a call, and ignored 
 **What cannot be known.** A machine that has lost power and one whose cable is pulled send the node the same: nothing. So flagging every cut of a single host means flagging every
 dead machine, and among 150,000 no answer would be complete. A proxy that closes its connections likewise looks like the end of the agents. Answers are now [flagged for those too](bug-lone-cut-host-vanishes.md).
 
-This is the likely cause of the answers that lacked whole sites' hosts on starved machines ([patience](patience.md)). That drill was not run again with this fix.
+This is the likely cause of the answers that lacked whole sites' hosts on starved machines ([patience](patience.md)). That drill was run again at an eighth of its size, on three cores of a busy machine:
+
+| `kestrel drill region-dark --regions 5 --records 65000 --writes 3300` | Violations | Answers checked for completeness | Flagged after the fault |
+|---|---|---|---|
+| `--sites 20 --hosts 5000 --queries 170` | 0 | 1,591 | 25% |
+| `--sites 26 --hosts 6500 --queries 220 --seed 2` | 0 | 1,151 | 71% |
+
+0.4.0 collapsed under the first, and was stopped after 330 s with no verdict. So the old failure was not repeated at this size, and its cause is still inferred. The full size has not been run again.

@@ -149,6 +149,20 @@ func TestHostsThatMoveToAnotherRegionWithoutAWordStopFlaggingTheirSite(t *testin
 	}
 }
 
+// This is a known issue: no member of their own shard ever hears of them.
+func TestHostsThatRetireInAnotherShardWhileTheirNodeIsDownAreStillAwaited(t *testing.T) {
+	s := New(Config{Seed: 1, Fleet: topologytest.Reference(2, 3)})
+	r := s.newRack("host", 5, s.Sites[0])
+	s.Run(10 * time.Second)
+	s.Kill(s.Sites[0])
+	r.at = s.Sites[4]
+	s.Run(10 * time.Second)
+	r.retire()
+	s.Restart(s.Sites[0])
+	s.Run(time.Minute)
+	require.Equal(t, []string{"r0/r0-s0 LOST_HOSTS"}, missing(s.await(t, "r0-s1", &kestrelv1.SearchRequest{})))
+}
+
 func TestASiteAwaitsJustThoseOfItsHostsThatAreNowhere(t *testing.T) {
 	for name, c := range map[string]struct {
 		events  func(s *Sim, r *rack, home, other *Site)
