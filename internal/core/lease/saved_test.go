@@ -41,7 +41,7 @@ func drawCommand(t *rapid.T, c *testCell) *wire.Command {
 	}
 	commands := []*wire.Command{
 		{Expire: c.expiry(session)}, {Keep: c.expiry(session)}, {Deal: deal(1, 2, 3, 27)}, {Deal: deal(session)},
-		{Recalls: c.PlanRecalls(2, anyone, anyone)},
+		{Deal: &wire.Deal{Heirs: deal(session).Heirs, Abridged: true}}, {Recalls: c.PlanRecalls(2, anyone, anyone)},
 	}
 	if c.homes["h"].Phase == wire.HomeState_FROZEN && flag {
 		commands, operations = nil, operations[len(operations)-1:]
@@ -101,7 +101,7 @@ func TestNoRecordWaitsForNothing(t *testing.T) {
 					require.True(t, slices.ContainsFunc(r.mates(), awaits), "%s waits for no mate", r.key)
 				case r.owner.session == nil:
 					unsettled, _ := c.Backlog()
-					dealIsDue := command.Deal == nil && unsettled > 0 && c.contested.Has(r)
+					dealIsDue := (command.Deal == nil || command.Deal.Abridged) && unsettled > 0 && c.contested.Has(r)
 					require.True(t, len(r.queue) == 0 || dealIsDue, "%s has a queue and no owner", r.key)
 					require.Equal(t, r.pool != "", r.orphan, r.key)
 				case r.held() && !r.recalled:
