@@ -6,6 +6,7 @@
 - **Cause:** every word from the leader waits behind the large message, and the node took 3.9 s of silence for a cut way. It also sent the frame again through a proxy, over the same link.
 - **Fix:** while a way is silent, the node asks the kernel how many bytes cross its connection. At 64 KiB a second or more it keeps the frame where it is, and for up to 8 s does not call the way cut.
   Bytes that come in count for nothing while those that should go out stand still.
+- **A gap in it,** from another such test (`second-large-write-evicts-site`): the answers to inquiries come just before the write's own, and for that moment the way counted as cut. The client [remembered that](bug-long-ttl-hardly-hears.md) for its next write. The bytes now count for their second whatever is heard.
 - **Cost:** an owner whose link is full, and gets nothing through, is replaced up to 4 s later. A TTL of over 5 s gets no more time than before. Only Linux gives the count.
 - **Left:** a message that takes over 12 s still evicts, and its call would have ended at 14 s. Two of the sixteen acquires run out of time.
-- **Tests:** `TestAFrameWhoseBytesMoveIsNeitherSentAgainNorHeldAgainstItsWay`, which failed without the fix, `TestAWayWhoseBytesTrickleOrStopIsLeft`, and the cases.
+- **Tests:** `TestAFrameWhoseBytesMoveIsNeitherSentAgainNorHeldAgainstItsWay` and `TestAWayStillFlowsBetweenItsFirstWordAndTheResult`, which failed without the fix, `TestAWayWhoseBytesTrickleOrStopIsLeft`, and the cases.

@@ -8,6 +8,7 @@ import time
 from concurrent import futures
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
+from unittest import mock
 from urllib.parse import urlsplit
 
 import kestrel
@@ -114,6 +115,17 @@ class FaultTest(ClusterCase):
         self.eventually(lambda: len(self.client.get(self.key).queue) == 2)
         lease.release()
         self.assertEqual(waiting.result(60).value, bytes(4096))
+
+    def test_a_node_that_answers_no_renewal_either_is_no_stall(self) -> None:
+        silence = kestrel.Unknown("no heartbeat")
+        silence.__cause__ = TimeoutError()
+        for pause, stalled in (0, True), (4, False):
+            with mock.patch("kestrel.stall.time") as clock:
+                clock.monotonic.return_value = 100
+                stall = Stall(self.client.transport, "token")
+                clock.monotonic.return_value += pause
+                stall.miss_events(silence)
+                self.assertEqual(stall.check(), stalled)
 
     def test_a_write_whose_connection_is_closed_applies_once(self) -> None:
         lease = self.session("owner", self.proxy.client).acquire(self.key)

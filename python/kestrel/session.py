@@ -308,6 +308,7 @@ class Session:
                     if self._stall.check():
                         request["stalled"] = True
                     answer = call_on(connection, "Ownership/Renew", request)
+                    self._stall.renewed()
                     self._confirm(answer["confirmations"], sent)
                     age = time.monotonic() - sent[sequence]
                     self._closed.wait(self._pause(age, answer.get("next_renewal_us", 0) / 1e6))

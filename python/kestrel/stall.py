@@ -28,13 +28,25 @@ class Stall:
         # When the last probe began, if it showed a stall.
         self._shown: float | None = None
         self._deaf = False
+        self._renewed = time.monotonic()
 
     def stumble(self) -> None:
         """Note a failed renewal. A node that answers those no better than the writes is only slow."""
         self._stumbled = time.monotonic()
 
+    def renewed(self) -> None:
+        """Note a renewal's answer."""
+        self._note_silence()
+        self._renewed = time.monotonic()
+
+    def _note_silence(self) -> None:
+        # With a long TTL a renewal may wait for seconds, and not fail.
+        if time.monotonic() - self._renewed > _PROBE_AFTER_SECONDS:
+            self.stumble()
+
     def miss_events(self, error: Error) -> None:
         """Note why the stream of events has ended. Its heartbeats wait behind a grant that cannot cross."""
+        self._note_silence()
         if isinstance(error.__cause__, TimeoutError) and self._stumbled < time.monotonic() - SILENCE_SECONDS:
             self._deaf = True
 
@@ -61,6 +73,7 @@ class Stall:
             if unanswered(error):
                 # A connection that fails at once has as long to recover as one that hangs.
                 time.sleep(max(0.0, began + _PATIENCE_SECONDS - time.monotonic()))
+                self._note_silence()
                 if self._stumbled < began:
                     self._shown = began
                 return

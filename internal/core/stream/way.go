@@ -104,7 +104,8 @@ func (c *Caller) Way(id group.ID) Way {
 		way.NewLeaderAt = g.newLeaderAt
 		way.Relapsed = g.tooLate && way.Fruitless > caughtUpWithin/2 || g.ownFault && c.now.Sub(g.settledAt) < idleAfter
 		silent := c.now.Sub(g.stream.heardAt) > lapseAfter && max(way.Unanswered, c.now.Sub(g.servedAt)) > lapseAfter
-		if way.Flows = silent && c.flows(g); way.Flows {
+		// The answers to inquiries come first once the message has crossed.
+		if way.Flows = silent && c.flows(g) || c.now.Before(g.traffic.until); way.Flows {
 			g.lapsed = false
 		} else if g.lapsed || way.Unanswered > lapseAfter {
 			way.Unsaved = g.unsaved(c.now)

@@ -27,6 +27,15 @@ func (j *jam) holds(m transporttest.Message) bool {
 	return true
 }
 
+func (j *jam) release(f *fleet) {
+	f.hub.Drop(nil)
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, m := range j.held {
+		f.networks[self].Send(m.To, m.Lane, m.Kind, m.Payload)
+	}
+}
+
 // moveFor has so many bytes a second cross the node's connections for a time.
 func (f *fleet) moveFor(duration time.Duration, rate int64) {
 	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
@@ -44,14 +53,25 @@ func TestAFrameWhoseBytesMoveIsNeitherSentAgainNorHeldAgainstItsWay(t *testing.T
 		require.True(t, f.Ways([]group.ID{cell})[0].Flows)
 		f.change(func() { require.Len(t, f.seen, 1, "it went another way too") })
 
-		f.hub.Drop(nil)
-		for _, m := range j.held {
-			f.networks[self].Send(m.To, m.Lane, m.Kind, m.Payload)
-		}
+		j.release(f)
 		require.NoError(t, (<-done).err)
 		way := f.Ways([]group.ID{cell})[0]
 		require.False(t, way.Relapsed)
 		require.Zero(t, way.Unsaved)
+	})
+}
+
+func TestAWayStillFlowsBetweenItsFirstWordAndTheResult(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		require.NoError(t, f.write(1).err)
+		j := &jam{}
+		f.hub.Drop(j.holds)
+		f.startLarge()
+		f.moveFor(5*time.Second, 1<<20)
+		f.change(func() { f.stalled = true })
+		j.release(f)
+		time.Sleep(100 * time.Millisecond)
+		require.True(t, f.Ways([]group.ID{cell})[0].Flows)
 	})
 }
 
