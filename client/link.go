@@ -123,7 +123,7 @@ func (s *Session) serve(l *link) (moveTo []string) {
 	s.mu.Lock()
 	s.pipeline.links++
 	s.pipeline.link, l.number = l, s.pipeline.links
-	if s.stall.quietSince = time.Now(); s.attached.Load() != l.opened {
+	if s.resumeStall(); s.attached.Load() != l.opened {
 		s.reopen()
 	}
 	s.unlock()

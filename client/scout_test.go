@@ -142,6 +142,23 @@ func TestASessionWhoseGrantDoesNotReachItSaysSo(t *testing.T) {
 	}
 }
 
+func TestASessionWhoseLinksKeepBreakingBeforeItsGrantSaysSo(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		s.a.confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 10, Sent: 1})
+		for range 4 {
+			time.Sleep(600 * time.Millisecond)
+			s.a.restart()
+		}
+		var during, after bool
+		time.Sleep(600 * time.Millisecond)
+		s.a.locked(func() { during = s.a.stalled })
+		s.inherit()
+		time.Sleep(time.Second)
+		s.a.locked(func() { after = s.a.stalled })
+		s.holds(during && !after, "stalled was %v, and then %v", during, after)
+	})
+}
+
 // deafConn holds up a large packet on its way in, and all behind it.
 type deafConn struct {
 	net.Conn

@@ -13,6 +13,8 @@ const (
 	stallPatience   = 2400 * time.Millisecond
 	// A cell keeps a stalled session for unprovenFor, or for its TTL.
 	unprovenFor = 3500 * time.Millisecond
+	// So many links in a row that end before events which were sent have come show a stall, as no probe could.
+	mostBrokenLinks = 3
 	// A stall is forgotten once the session has gone so long with no request to make.
 	stallLasts = limits.RequestTimeout
 )
@@ -26,6 +28,7 @@ type stall struct {
 	probing            bool
 	// stalled lasts until requests are known to arrive, on whichever node. The session tries one other for it.
 	stalled, moved bool
+	brokenLinks    int
 }
 
 // watchStall runs with each renewal, and reports whether the session should try another node.
@@ -51,6 +54,15 @@ func (s *Session) watchStall(l *link) (leave bool) {
 	return leave
 }
 
+// resumeStall gives a new link's requests their time to be answered.
+func (s *Session) resumeStall() {
+	st := &s.stall
+	if st.quietSince = time.Now(); s.awaitsSentEvents() {
+		st.brokenLinks++
+		st.stalled = st.stalled || st.brokenLinks >= mostBrokenLinks
+	}
+}
+
 func (s *Session) awaitsSentEvents() bool {
 	for _, a := range s.attachments {
 		if !a.ended && a.sent > a.position {
@@ -71,7 +83,7 @@ func (s *Session) probeStall(l *link) {
 	switch {
 	case l.life.Err() != nil || st.quietSince.After(began):
 	case !unanswered:
-		st.stalled, st.quietSince = false, time.Now()
+		st.stalled, st.brokenLinks, st.quietSince = false, 0, time.Now()
 	case flows && time.Since(st.quietSince)+stallPatience+max(s.controller.TTL, unprovenFor) < limits.RequestTimeout:
 		// The probe is behind a large message on a narrow link, and there is time for another before a failover is due.
 	case l.unanswered <= 1 && l.stumbledAt.Before(began):

@@ -7,9 +7,9 @@
   Python says that it is stalled from when its events' heartbeats stop, while its renewals are answered, until the next one.
 - **First attempt:** the Go client went by the confirmation's barrier. That covers only revocations, and the case still failed.
 - **A bug of the fix,** from an independent model-run test (`python-deaf-after-short-pause`): with a TTL of 8 s no renewal fails in a node's pause of 6 s, so Python called itself stalled and lost 8 of 8 leases. A second without an answer now counts as a failed renewal.
+- **A gap in it** (`reset-hides-stalled-heir`): each new link started the Go client's 3.4 s again, so connections that are reset never showed a stall. Three links in a row that end before the events have come now do (`TestASessionWhoseLinksKeepBreakingBeforeItsGrantSaysSo`, which failed before).
 - **Open,** from the same test. Each case is expected to fail, the causes come from reading, and no fix has been tried:
   - `cut-standbys-take-turns`: a session forgets its stall with its attachment, stands by again, and is chosen again. Two such take turns without end.
-  - `reset-hides-stalled-heir`: each new link starts the Go client's 3.4 s again, so connections that are reset never show a stall.
   - `grant-never-reaches-heirs-site`: nothing counts events that fail to reach the node against its sessions. The next owner waits 18 to 21 s.
   - `python-acquire-answer-never-arrives`: Python probes only for writes, and keeps the record until the call's timeout.
 - **Cost:** a probe a second from each session that no cell confirms. Such an heir delays the record's next owner by up to 8 s. Libraries of 0.4.0 still keep it.
