@@ -61,12 +61,16 @@ type nodeClock struct {
 }
 
 // order places a call among the client's, so that one which is held up cannot undo a later one.
-type order struct{ sender, serial uint64 }
+type order struct {
+	sender, serial uint64
+	// more says that another part of the call follows.
+	more bool
+}
 
 func (n *nodeClock) nextOrder() order {
 	n.Lock()
 	defer n.Unlock()
-	n.last = order{cmp.Or(n.last.sender, rand.Uint64()|1), n.last.serial + 1}
+	n.last = order{sender: cmp.Or(n.last.sender, rand.Uint64()|1), serial: n.last.serial + 1}
 	return n.last
 }
 
@@ -88,7 +92,10 @@ func (c *Client) Report(ctx context.Context, hosts ...HostReport) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	var tooOld error
+	left := len(hosts)
 	for part := range slices.Chunk(hosts, reportsPerCall) {
+		left -= len(part)
+		place.more = left > 0
 		born := slices.Repeat([]clock.Time{called}, len(part))
 		for i, host := range part {
 			if !host.Measured.IsZero() {
@@ -152,6 +159,7 @@ func (c *Client) announce(ctx context.Context, ids []string, last bool) error {
 // offer sends hosts to the node. If no reading dates them it announces them, and fetches one.
 func (c *Client) offer(ctx context.Context, place order, hosts []HostReport, born []clock.Time) (accepted bool, err error) {
 	request := place.request(nil)
+	request.More = place.more
 	compact := c.nodeClock.date(request, born)
 	for _, host := range hosts {
 		request.Percentages = append(request.Percentages, host.Percentages...)

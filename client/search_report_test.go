@@ -17,13 +17,18 @@ import (
 type reportedNode struct {
 	kestrelv1.UnimplementedHostSearchServer
 	deaf atomic.Bool
-	last atomic.Pointer[kestrelv1.ReportRequest]
+	// parts counts the requests that said that more follows.
+	parts atomic.Int32
+	last  atomic.Pointer[kestrelv1.ReportRequest]
 }
 
 func (n *reportedNode) Report(ctx context.Context, request *kestrelv1.ReportRequest) (*kestrelv1.ReportResponse, error) {
 	if n.deaf.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()
+	}
+	if request.More {
+		n.parts.Add(1)
 	}
 	if len(request.Hosts) > 0 {
 		n.last.Store(request)
@@ -87,4 +92,12 @@ func TestARetirementIsPlacedAfterEveryEarlierReport(t *testing.T) {
 	require.NotZero(t, report.Sender)
 	require.Equal(t, report.Sender, node.last.Load().Sender)
 	require.Greater(t, node.last.Load().Serial, report.Serial)
+}
+
+func TestEveryPartOfAReportButTheLastSaysThatMoreFollows(t *testing.T) {
+	node := &reportedNode{}
+	c := dialReported(t, node)
+	require.NoError(t, c.Report(t.Context(), make([]HostReport, 2*reportsPerCall)...))
+	require.False(t, node.last.Load().More)
+	require.Positive(t, node.parts.Load())
 }

@@ -241,8 +241,10 @@ type ReportRequest struct {
 	ForgetSilent bool `protobuf:"varint,7,opt,name=forget_silent,json=forgetSilent,proto3" json:"forget_silent,omitempty"`
 	// Optional: a random number that names the caller, and one that rises with its calls. A call that is
 	// held up then cannot undo what a later one said of a host: that it has retired, or that it goes on.
-	Sender        uint64 `protobuf:"fixed64,8,opt,name=sender,proto3" json:"sender,omitempty"`
-	Serial        uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
+	Sender uint64 `protobuf:"fixed64,8,opt,name=sender,proto3" json:"sender,omitempty"`
+	Serial uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
+	// More hosts follow under the same serial. If they do not arrive, they were not left out on purpose.
+	More          bool `protobuf:"varint,10,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +340,13 @@ func (x *ReportRequest) GetSerial() uint64 {
 		return x.Serial
 	}
 	return 0
+}
+
+func (x *ReportRequest) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 type ReportResponse struct {
@@ -989,7 +998,7 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xac\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc0\x02\n" +
 	"\rReportRequest\x12+\n" +
 	"\x05clock\x18\x01 \x01(\v2\x15.kestrel.v1.NodeClockR\x05clock\x12,\n" +
 	"\x05hosts\x18\x02 \x03(\v2\x16.kestrel.v1.HostReportR\x05hosts\x12\x18\n" +
@@ -999,7 +1008,9 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\blater_us\x18\x06 \x03(\x04R\alaterUs\x12#\n" +
 	"\rforget_silent\x18\a \x01(\bR\fforgetSilent\x12\x16\n" +
 	"\x06sender\x18\b \x01(\x06R\x06sender\x12\x16\n" +
-	"\x06serial\x18\t \x01(\x04R\x06serial\"~\n" +
+	"\x06serial\x18\t \x01(\x04R\x06serial\x12\x12\n" +
+	"\x04more\x18\n" +
+	" \x01(\bR\x04more\"~\n" +
 	"\x0eReportResponse\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12+\n" +
 	"\x05clock\x18\x02 \x01(\v2\x15.kestrel.v1.NodeClockR\x05clock\x12#\n" +

@@ -39,6 +39,9 @@ const (
 // agentReports is how many reports of a call are read before it is plain that they are not all of one host.
 const agentReports = 8
 
+// unnumberedPart is the size of the parts in which libraries that give no serial send a long call.
+const unnumberedPart = 1000
+
 // pageRows keeps a page of the largest reports to about half a megabyte.
 const pageRows = 500
 
@@ -94,6 +97,7 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 	}
 	for i := range rows {
 		rows[i].Line, rows[i].Order = line, gossip.Order{Sender: request.Sender, Serial: request.Serial}
+		rows[i].More = request.More || request.Sender == 0 && len(rows) == unnumberedPart
 		if err := caller.MayReport(rows[i].ID); err != nil {
 			return nil, err
 		}
@@ -103,12 +107,13 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 		return nil, status.Errorf(codes.ResourceExhausted, "the node takes at most %d reports a second", MaxReportsPerSecond)
 	}
 	var reading clock.Time
-	var change *searchwire.Change
+	var forgotten, change *searchwire.Change
 	refusal, err := await(ctx, s, s.upkeep, func(now clock.Time, done func(error)) {
 		born := clock.FromMicroseconds(request.Clock.GetMicroseconds())
 		reading = s.node.Reading(now)
 		if request.ForgetSilent {
 			s.node.ForgetSilent(now)
+			forgotten = s.node.Changed()
 		}
 		refusal := s.node.Report(rows, clock.Epoch(request.Clock.GetEpoch()), born, now)
 		change = s.node.Changed()
@@ -124,7 +129,7 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 		return nil, invalid(refusal)
 	}
 	// The reports are taken even if the disk fails. The roll's next save logs that.
-	_ = s.changes.note(change)
+	_, _ = s.changes.note(forgotten), s.changes.note(change)
 	return &kestrelv1.ReportResponse{
 		Accepted: refusal == nil, TakesCompact: true,
 		Clock: &kestrelv1.NodeClock{Epoch: uint32(s.epoch), Microseconds: reading.Microseconds()},
@@ -173,7 +178,7 @@ func readReports(request *kestrelv1.ReportRequest) ([]gossip.Report, error) {
 
 // Search answers a query.
 func (s *Service) Search(request *kestrelv1.SearchRequest, stream grpc.ServerStreamingServer[kestrelv1.SearchPage]) error {
-	arrived := clock.Now()
+	arrived, dateless := clock.Now(), request.DateUs == 0
 	q, result, err := s.search(stream.Context(), request)
 	release := func() {}
 	defer func() { release() }()
@@ -198,6 +203,9 @@ func (s *Service) Search(request *kestrelv1.SearchRequest, stream grpc.ServerStr
 		page.WaitedUs = now.Sub(arrived).Microseconds()
 		if rows = rows[len(part):]; len(rows) == 0 {
 			page.Summary = s.summarise(q, &result, cut, now)
+			if request.Compact && dateless {
+				rewordLostHosts(page.Summary, request.OrderBy != "")
+			}
 			// A page over HTTP has left when Send returns.
 			if grpc.ServerTransportStreamFromContext(stream.Context()) != nil {
 				s.departures.Await(stream.Context(), page, release)
@@ -326,4 +334,18 @@ func (s *Service) summarise(q *query.Query, result *gossip.Result, cut *handover
 	}
 	s.metrics.queries.WithLabelValues(outcome).Inc()
 	return summary
+}
+
+// rewordLostHosts serves libraries up to 0.4.0, which judge for themselves and flag any gap that they do not know.
+// TOO_OLD is the one that they heed only if the answer falls below its limit on the way.
+func rewordLostHosts(summary *kestrelv1.SearchSummary, ordered bool) {
+	gap := kestrelv1.Coverage_PARTIAL
+	if summary.LimitReached && !ordered {
+		gap = kestrelv1.Coverage_TOO_OLD
+	}
+	for _, cover := range summary.Coverage {
+		if cover.Gap == kestrelv1.Coverage_LOST_HOSTS {
+			cover.Gap = gap
+		}
+	}
 }

@@ -181,3 +181,14 @@ func TestBulkRequestsCrowdOutOnlyEachOther(t *testing.T) {
 	}
 	require.False(t, (<-s.queries).message.Request.Bulk)
 }
+
+func TestAnOldLibraryIsToldOfLostHostsInWordsThatItKnows(t *testing.T) {
+	reword := func(full, ordered bool) kestrelv1.Coverage_Gap {
+		summary := &kestrelv1.SearchSummary{LimitReached: full, Coverage: []*kestrelv1.Coverage{{Gap: kestrelv1.Coverage_LOST_HOSTS}}}
+		rewordLostHosts(summary, ordered)
+		return summary.Coverage[0].Gap
+	}
+	require.Equal(t, kestrelv1.Coverage_TOO_OLD, reword(true, false))
+	require.Equal(t, kestrelv1.Coverage_PARTIAL, reword(true, true))
+	require.Equal(t, kestrelv1.Coverage_PARTIAL, reword(false, false))
+}

@@ -40,7 +40,7 @@ func (s *site) change() stamp {
 // and must not be changed.
 func (n *Node) Roll() *searchwire.Roll { return n.site.saved }
 
-// Changed returns what the last [Node.Report] did to the roll, or nil. It is to be saved before the call is answered.
+// Changed returns what the last [Node.Report] or [Node.ForgetSilent] did to the roll, or nil. It is to be saved before the call is answered.
 func (n *Node) Changed() *searchwire.Change {
 	if c := &n.site.changed; len(c.arrived)+len(c.retired) > 0 {
 		return &searchwire.Change{Stamp: n.site.history[0].encode(), Arrived: c.arrived, Retired: c.retired}
@@ -89,7 +89,7 @@ func (s *site) absorb(roll *searchwire.Roll, now clock.Time) (gone bool) {
 				h.stopped = true
 				s.change()
 			}
-		case now.Sub(h.heard) > MaxReportGap:
+		case now.Sub(min(h.heard, h.spoke)) > MaxReportGap:
 			gone = gone || !h.stopped
 			s.remove(h)
 		default:

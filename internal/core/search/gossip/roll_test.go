@@ -128,3 +128,54 @@ func TestHostsThatStoppedNeverCrowdOutOneThatIsLost(t *testing.T) {
 	require.True(t, n.flagged(t))
 	require.Len(t, n.site.absent, MaxSiteHosts)
 }
+
+// struckCopy is the site's last roll as members keep it once another site has heard a host.
+func (n lone) struckCopy(id string) *searchwire.Roll {
+	kept := keptRoll{Roll: n.site.last.roll}
+	kept.strike([]uint64{HashID(id)})
+	return kept.Roll
+}
+
+func TestAHostsReturnOutlastsACrash(t *testing.T) {
+	for _, stopped := range []bool{true, false} {
+		first := newLone()
+		first.tell(t, &line{hungUp: stopped}, "h")
+		first.run(7 * time.Second)
+		saved, copied := first.Roll(), first.site.last.roll
+		if !stopped {
+			copied = first.struckCopy("h")
+		}
+		change := first.say(t, "h", false)
+		require.NotNil(t, change)
+		n := restarted(1, saved, change)
+		n.remindOf(copied)
+		n.awaits(t, "h")
+	}
+}
+
+func TestAnOperatorsWordOutlastsACrash(t *testing.T) {
+	first := newLone()
+	first.tell(t, nil, "gone")
+	first.run(time.Minute)
+	first.say(t, "sound", false)
+	first.run(2 * time.Second)
+	saved, copied := first.Roll(), first.site.last.roll
+	first.ForgetSilent(first.now)
+	n := restarted(1, saved, first.Changed())
+	n.remindOf(copied)
+	n.awaits(t, "sound")
+}
+
+func TestAReportThatWaitedOutAPauseIsNoReturn(t *testing.T) {
+	for madeAfter, awaited := range map[time.Duration]bool{time.Second: false, 10 * time.Second: true, 20 * time.Second: true} {
+		n := newLone()
+		n.tell(t, nil, "h")
+		told := n.now
+		n.run(time.Second)
+		copied := n.struckCopy("h")
+		_ = n.Report([]Report{{Row: table.Row{ID: "h"}}}, n.epoch, told.Add(madeAfter), told.Add(20*time.Second))
+		n.remindOf(copied)
+		n.run(time.Minute)
+		require.Equal(t, awaited, n.flagged(t), madeAfter)
+	}
+}

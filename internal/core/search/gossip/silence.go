@@ -20,33 +20,47 @@ type Line interface {
 	HungUp() bool
 }
 
-// spell is a time in which a line has carried reports with no long gap.
-type spell struct{ first, last clock.Time }
+// spell is a time in which a line has carried reports with no long gap, and no call that lacked its end.
+type spell struct {
+	first, last clock.Time
+	// While open, the rest of a call is awaited, whose latest part came at parted.
+	open   bool
+	call   Order
+	parted clock.Time
+}
 
 // expected is false of a host that has retired, and of an absent one, which has no row.
 func (h *host) expected() bool { return h.expectedUntil != clock.Never && h.row.ID != "" }
 
 func (s *site) hear(h *host, report *Report, now clock.Time) {
-	if !h.expected() {
-		s.changed.arrived = append(s.changed.arrived, h.hash)
+	spoke := now
+	// A report that has waited out a pause of the node says nothing of where its host has been since.
+	if h.expected() && h.heard > h.spoke && report.Born != clock.Never && now.Sub(report.Born) > handover.Window {
+		spoke = max(h.spoke, report.Born)
 	}
 	// A host that has missed a report may have given it to another site, and been struck from copies of the roll.
-	if !h.expected() || now.Sub(h.spoke) > handover.LiveLag {
-		h.arrival = s.change()
+	if !h.expected() || h.stopped || spoke.Sub(h.spoke) > handover.LiveLag {
+		h.arrival, spoke = s.change(), now
+		s.changed.arrived = append(s.changed.arrived, h.hash)
 		delete(s.absent, h.hash)
 	}
 	if !report.Order.before(h.order) {
 		h.order = report.Order
 	}
-	h.heard, h.spoke, h.line, h.stopped, h.expectedUntil = now, now, report.Line, false, now.Add(SilenceLimit)
+	h.heard, h.spoke, h.line, h.stopped, h.expectedUntil = now, spoke, report.Line, false, now.Add(SilenceLimit)
 }
 
-func (s *site) use(line Line, now clock.Time) {
-	used, known := s.lines[line]
-	if !known || now.Sub(used.last) > MaxReportGap {
-		used.first = now
+func (s *site) use(report *Report, now clock.Time) {
+	used, known := s.lines[report.Line]
+	broken := used.open && (report.More && report.Order != used.call || now.Sub(used.parted) > MaxReportGap)
+	if !known || broken || now.Sub(used.last) > MaxReportGap {
+		used = spell{first: now}
 	}
-	s.lines[line] = spell{used.first, now}
+	if report.More || report.Order == used.call {
+		used.open, used.call, used.parted = report.More, report.Order, now
+	}
+	used.last = now
+	s.lines[report.Line] = used
 }
 
 // noteStop asks whether a silent host's connection has gone on to carry only others' reports, or has ended
@@ -58,7 +72,7 @@ func (s *site) noteStop(h *host, now clock.Time) {
 	used, known := s.lines[h.line]
 	// The report's own date counts, since a pause of the node moves the other, and the host may have given up meanwhile.
 	atOnce := now.Sub(h.row.Born) <= handover.Window
-	if known && used.last.Sub(max(used.first, h.heard)) > MaxReportGap || atOnce && h.line.HungUp() {
+	if known && !used.open && used.last.Sub(max(used.first, h.heard)) > MaxReportGap || atOnce && h.line.HungUp() {
 		h.stopped, h.line = true, nil
 		s.change()
 	}
@@ -122,10 +136,11 @@ func (n *Node) ForgetSilent(now clock.Time) {
 	n.begin(now)
 	defer n.end()
 	s := &n.site
-	s.recallUntil = clock.Never
+	s.recallUntil, s.changed.arrived, s.changed.retired = clock.Never, nil, nil
 	for _, h := range s.everyHost() {
 		if s.lists(h) && n.now.Sub(h.heard) > MaxReportGap {
 			s.dismiss(h, n.now)
+			s.changed.retired = append(s.changed.retired, h.hash)
 		}
 	}
 }

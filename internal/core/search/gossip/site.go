@@ -32,6 +32,8 @@ type Report struct {
 	// Line may be nil.
 	Line  Line
 	Order Order
+	// More says that its call is a part, and not the last, of a longer one.
+	More bool
 }
 
 type host struct {
@@ -134,7 +136,7 @@ func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time)
 	fresh := make([]Report, 0, len(reports))
 	for i, report := range reports {
 		if report.Line != nil && (i == 0 || report.Line != reports[i-1].Line) {
-			s.use(report.Line, now)
+			s.use(&report, now)
 		}
 		if report.Born = clock.Never; dated && report.Later <= now.Sub(born) {
 			report.Born = born.Add(report.Later)

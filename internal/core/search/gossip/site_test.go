@@ -245,3 +245,25 @@ func TestALeapOfTheFleetsTimeIsNoSilence(t *testing.T) {
 		require.Equal(t, SilenceLimit, n.site.byID["h"].expectedUntil.Sub(n.now))
 	}
 }
+
+func TestOnlyCallsThatArriveWholeShowThatAHostWasLeftOut(t *testing.T) {
+	for _, whole := range []bool{false, true} {
+		for _, shared := range []bool{false, true} {
+			n, by := newLone(), &line{}
+			say := func(id string, serial uint64, more bool) {
+				require.NoError(t, n.Report([]Report{{Row: table.Row{ID: id}, Line: by, Order: Order{7, serial}, More: more}}, n.epoch, n.now, n.now))
+			}
+			n.tell(t, by, "h")
+			for second := range uint64(60) {
+				if say("first", 2*second, true); shared {
+					say("other", 2*second+1, false)
+				}
+				if whole {
+					say("last", 2*second, false)
+				}
+				n.run(time.Second)
+			}
+			require.Equal(t, !whole, n.flagged(t))
+		}
+	}
+}
