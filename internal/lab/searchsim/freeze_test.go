@@ -115,8 +115,8 @@ func TestACallerWithNoDateGetsNoReportFromBeforeAFreeze(t *testing.T) {
 func TestACallerWithNoDateWaitsOnlyAtTheStartOfASplit(t *testing.T) {
 	s := New(Config{Seed: 1, Fleet: topologytest.Reference(3, 3)})
 	r := s.newRack("host", 5, s.Sites[0])
-	ask := func() time.Duration {
-		s.Run(10 * time.Second)
+	ask := func(after time.Duration) time.Duration {
+		s.Run(after)
 		answer, took := s.askDateless(t, s.Sites[1])
 		require.Len(t, answer.Rows, r.size)
 		return took
@@ -127,12 +127,26 @@ func TestACallerWithNoDateWaitsOnlyAtTheStartOfASplit(t *testing.T) {
 		}
 	}
 	cut(1, s.Sites[3:6])
-	require.Less(t, ask(), gossip.Deadline, "one region is dark")
+	require.Less(t, ask(10*time.Second), gossip.Deadline, "one region is dark")
 	cut(1, s.Sites[3:])
-	require.Greater(t, ask(), handover.Oldest)
-	require.Less(t, ask(), 10*time.Millisecond)
+	require.Greater(t, ask(time.Second), handover.Oldest)
+	require.Less(t, ask(10*time.Second), 10*time.Millisecond)
 	cut(0, s.Sites)
 	s.Run(10 * time.Second)
 	cut(1, s.Sites[3:])
-	require.Greater(t, ask(), handover.Oldest, "the split is a new one")
+	require.Greater(t, ask(time.Second), handover.Oldest, "the split is a new one")
+}
+
+func TestTheFirstCallerWithNoDateDoesNotWaitLongIntoASplit(t *testing.T) {
+	const sites = 12
+	for asked := range sites {
+		s := New(Config{Seed: 1, Fleet: topologytest.Reference(2, sites)})
+		s.Run(10 * time.Second)
+		for _, site := range s.Sites[sites:] {
+			site.Side = 1
+		}
+		s.Run(13 * time.Second)
+		_, took := s.askDateless(t, s.Sites[asked])
+		require.Less(t, took, gossip.Deadline, asked)
+	}
 }

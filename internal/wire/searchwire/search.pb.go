@@ -100,6 +100,8 @@ type Message struct {
 	Sought []uint64 `protobuf:"fixed64,19,rep,packed,name=sought,proto3" json:"sought,omitempty"`
 	// The sender asks for the time, and a reply has the number of the question that it answers.
 	TimeQuestion uint64 `protobuf:"varint,20,opt,name=time_question,json=timeQuestion,proto3" json:"time_question,omitempty"`
+	// The sender reaches no witness of the time, so the receiver may be in a split too.
+	NoWitness bool `protobuf:"varint,21,opt,name=no_witness,json=noWitness,proto3" json:"no_witness,omitempty"`
 	// The message needs no reply.
 	Heartbeat bool `protobuf:"varint,13,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	// The sender dropped a delivery, which had no reading of its clock.
@@ -214,6 +216,13 @@ func (x *Message) GetTimeQuestion() uint64 {
 		return x.TimeQuestion
 	}
 	return 0
+}
+
+func (x *Message) GetNoWitness() bool {
+	if x != nil {
+		return x.NoWitness
+	}
+	return false
 }
 
 func (x *Message) GetHeartbeat() bool {
@@ -1212,7 +1221,7 @@ var File_wire_search_proto protoreflect.FileDescriptor
 
 const file_wire_search_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\xcb\x05\n" +
+	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\xea\x05\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\aR\x05epoch\x12\x18\n" +
@@ -1224,7 +1233,9 @@ const file_wire_search_proto_rawDesc = "" +
 	"\tyour_roll\x18\x11 \x01(\v2\x19.kestrel.wire.search.RollR\byourRoll\x12\x14\n" +
 	"\x05moved\x18\x12 \x03(\x06R\x05moved\x12\x16\n" +
 	"\x06sought\x18\x13 \x03(\x06R\x06sought\x12#\n" +
-	"\rtime_question\x18\x14 \x01(\x04R\ftimeQuestion\x12\x1c\n" +
+	"\rtime_question\x18\x14 \x01(\x04R\ftimeQuestion\x12\x1d\n" +
+	"\n" +
+	"no_witness\x18\x15 \x01(\bR\tnoWitness\x12\x1c\n" +
 	"\theartbeat\x18\r \x01(\bR\theartbeat\x12\x18\n" +
 	"\aundated\x18\x0e \x01(\bR\aundated\x12\x14\n" +
 	"\x05fleet\x18\x10 \x01(\x06R\x05fleet\x120\n" +

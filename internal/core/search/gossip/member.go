@@ -164,6 +164,7 @@ func (n *Node) adoptAll(m *member, at arrival, batches []*searchwire.Batch) (new
 		news = append(news, b)
 		n.Counters.BatchesAdopted++
 		n.remind(m, b)
+		n.warnOfSplit(b)
 	}
 	return news
 }

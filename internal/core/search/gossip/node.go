@@ -233,6 +233,9 @@ func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 	if inRegion {
 		n.onReminder(at, message)
 	}
+	if !inRegion || len(n.layout.Fleet.Regions) == 1 && from != n.layout.Self {
+		n.witness.heard = n.now
+	}
 	n.onMoved(at, message.Moved)
 	switch {
 	case (message.Offer != nil || message.Delivery != nil || message.Gossip != nil) && !inRegion:
@@ -245,6 +248,8 @@ func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 		n.onSought(from, message.Sought)
 	case message.TimeQuestion != 0:
 		n.onTimeQuestion(at, message)
+	case message.NoWitness:
+		n.suspectSplit()
 	case message.Undated:
 		n.onUndated(from)
 	case message.Gossip != nil:

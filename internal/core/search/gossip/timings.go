@@ -62,6 +62,8 @@ const (
 	repairInterval = time.Second
 	// heartbeatInterval spaces the messages that bring a member the time of another region.
 	heartbeatInterval = time.Second
+	// heartbeatGap is how long a member goes without that before it asks for the time.
+	heartbeatGap = heartbeatInterval * 5 / 2
 	// settleTime is how long a new member takes to learn what the others know.
 	settleTime = Interval + deliveryInterval
 	// tenure is how long a node serves a group after it was last needed.

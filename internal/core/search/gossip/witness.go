@@ -17,6 +17,8 @@ type witness struct {
 	// silentSince is when the oldest unanswered question was asked, and again when to ask another node. Both may be Forever.
 	silentSince, again clock.Time
 	waiting            []waiter
+	// heard is when a message last came from a node that could be a witness.
+	heard clock.Time
 }
 
 type waiter struct {
@@ -37,11 +39,35 @@ func (n *Node) Synchronize(now clock.Time, done func()) {
 		done()
 		return
 	}
-	w.asked, w.silentSince = w.asked+1, min(w.silentSince, n.now)
+	n.askTime()
 	w.waiting = append(w.waiting, waiter{w.asked, n.now, until, done})
+}
+
+func (n *Node) askTime() {
+	w := &n.witness
+	w.asked, w.silentSince = w.asked+1, min(w.silentSince, n.now)
 	to := n.layout.Witnesses()[max(slices.IndexFunc(n.layout.Witnesses(), n.responsive), 0)]
 	if n.ask(to, &searchwire.Message{TimeQuestion: w.asked}); w.again == clock.Forever {
 		w.await(n, to)
+	}
+}
+
+// suspectSplit starts the questions before a caller needs them. They may need connections, which a
+// machine that is short of CPU can do without.
+func (n *Node) suspectSplit() {
+	if n.witness.again == clock.Forever && len(n.layout.Witnesses()) > 0 && n.excess() == 0 {
+		n.askTime()
+	}
+}
+
+// warnOfSplit is for a member that has a new batch. Only members are sent heartbeats, so only they can miss them.
+func (n *Node) warnOfSplit(b *batch) {
+	w := &n.witness
+	if b.roll == nil || n.now.Sub(w.heard) <= heartbeatGap {
+		return
+	}
+	if n.suspectSplit(); w.silentSince < n.now.Add(-Deadline) {
+		n.send(b.site, &searchwire.Message{NoWitness: true, Heartbeat: true})
 	}
 }
 
