@@ -500,7 +500,9 @@ type RetiredCell struct {
 	// The epoch of the saved copy of each of homes.
 	HomeEpochs []uint64 `protobuf:"varint,9,rep,packed,name=home_epochs,json=homeEpochs,proto3" json:"home_epochs,omitempty"`
 	// Where the homes were that had moved without any region's map saying so. The cell may have been the only one to know.
-	Forwards      []*HomeEntry `protobuf:"bytes,10,rep,name=forwards,proto3" json:"forwards,omitempty"`
+	Forwards []*HomeEntry `protobuf:"bytes,10,rep,name=forwards,proto3" json:"forwards,omitempty"`
+	// The other cells without a majority that may have had a home instead, since nothing showed how its move ended.
+	Doubts        []*HomeEntry `protobuf:"bytes,11,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +603,13 @@ func (x *RetiredCell) GetHomeEpochs() []uint64 {
 func (x *RetiredCell) GetForwards() []*HomeEntry {
 	if x != nil {
 		return x.Forwards
+	}
+	return nil
+}
+
+func (x *RetiredCell) GetDoubts() []*HomeEntry {
+	if x != nil {
+		return x.Doubts
 	}
 	return nil
 }
@@ -1800,7 +1809,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
 	"MapVersion\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xc3\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xf4\x02\n" +
 	"\vRetiredCell\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\x04R\x06target\x12\x16\n" +
@@ -1814,7 +1823,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\vhome_epochs\x18\t \x03(\x04R\n" +
 	"homeEpochs\x123\n" +
 	"\bforwards\x18\n" +
-	" \x03(\v2\x17.kestrel.wire.HomeEntryR\bforwards\"\xc0\x01\n" +
+	" \x03(\v2\x17.kestrel.wire.HomeEntryR\bforwards\x12/\n" +
+	"\x06doubts\x18\v \x03(\v2\x17.kestrel.wire.HomeEntryR\x06doubts\"\xc0\x01\n" +
 	"\x06Quorum\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12#\n" +
@@ -1988,33 +1998,34 @@ var file_wire_directory_proto_depIdxs = []int32{
 	8,  // 7: kestrel.wire.Map.whereabouts:type_name -> kestrel.wire.HomeEntry
 	6,  // 8: kestrel.wire.RetiredCell.abandoned:type_name -> kestrel.wire.RetiredCell
 	8,  // 9: kestrel.wire.RetiredCell.forwards:type_name -> kestrel.wire.HomeEntry
-	4,  // 10: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
-	0,  // 11: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
-	18, // 12: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
-	1,  // 13: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
-	7,  // 14: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
-	8,  // 15: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
-	9,  // 16: kestrel.wire.Change.sites:type_name -> kestrel.wire.SiteEntry
-	10, // 17: kestrel.wire.Change.regions:type_name -> kestrel.wire.RegionEntry
-	11, // 18: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
-	4,  // 19: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
-	8,  // 20: kestrel.wire.Change.whereabouts:type_name -> kestrel.wire.HomeEntry
-	6,  // 21: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
-	5,  // 22: kestrel.wire.Change.turn:type_name -> kestrel.wire.MapVersion
-	2,  // 23: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
-	19, // 24: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
-	4,  // 25: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
-	16, // 26: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
-	17, // 27: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
-	7,  // 28: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
-	21, // 29: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
-	3,  // 30: kestrel.wire.Echo.past:type_name -> kestrel.wire.Echo.Past
-	20, // 31: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	8,  // 10: kestrel.wire.RetiredCell.doubts:type_name -> kestrel.wire.HomeEntry
+	4,  // 11: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
+	0,  // 12: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
+	18, // 13: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
+	1,  // 14: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
+	7,  // 15: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
+	8,  // 16: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
+	9,  // 17: kestrel.wire.Change.sites:type_name -> kestrel.wire.SiteEntry
+	10, // 18: kestrel.wire.Change.regions:type_name -> kestrel.wire.RegionEntry
+	11, // 19: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
+	4,  // 20: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
+	8,  // 21: kestrel.wire.Change.whereabouts:type_name -> kestrel.wire.HomeEntry
+	6,  // 22: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
+	5,  // 23: kestrel.wire.Change.turn:type_name -> kestrel.wire.MapVersion
+	2,  // 24: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
+	19, // 25: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
+	4,  // 26: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
+	16, // 27: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
+	17, // 28: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
+	7,  // 29: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
+	21, // 30: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
+	3,  // 31: kestrel.wire.Echo.past:type_name -> kestrel.wire.Echo.Past
+	20, // 32: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }

@@ -94,7 +94,7 @@ func (s *survey) findHolders() {
 // followMoves gives a home that no live cell shows to the last cell without a majority that it may have moved to. That cell may return and serve it.
 func (s *survey) followMoves() {
 	follow := func(name string, to group.ID, epoch uint64) {
-		if s.accounts[to] != nil && !s.answers(to) {
+		if s.silent(to) {
 			s.holders[name] = holder{cell: to, epoch: epoch, rather: s.holders[name].cell}
 		}
 	}

@@ -18,7 +18,7 @@ func (s *survey) owed(retired *wire.RetiredCell, homes []*kestrelv1.BackupHome, 
 		}
 	}
 	mapped := s.atlas.Homes()
-	for _, home := range homes {
+	for _, home := range s.withLostSince(retired, homes) {
 		h := s.holders[home.Name]
 		since := h.epoch >= attempts[0].Floor
 		halfFilled := h.state.GetRestoring() && slices.ContainsFunc(attempts, func(r *wire.RetiredCell) bool { return filledBy(h.state, retired.Source, r.Floor) })
@@ -31,6 +31,8 @@ func (s *survey) owed(retired *wire.RetiredCell, homes []*kestrelv1.BackupHome, 
 		// That cell may return and serve the home.
 		case !since && !s.answers(h.cell) && !s.atlas.Retired(h.cell) && !s.leadsNowhere(home.Name) && h.laterThan(retired, home.Name):
 			intake.Held, intake.HeldFor = append(intake.Held, home.Name), append(intake.HeldFor, h.cell.String())
+		case !since && s.rival(retired, home.Name) != 0:
+			intake.Held, intake.HeldFor = append(intake.Held, home.Name), append(intake.HeldFor, s.rival(retired, home.Name).String())
 		case halfFilled || awaited(h.state) || h.state.GetTarget() == retired.Group || s.calledOff(home.Name):
 			left = append(left, home)
 		// It has been served since, or a move ended after all, just before the cell was retired, with the better copy.

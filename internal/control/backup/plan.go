@@ -163,7 +163,7 @@ func (s *survey) planHomes(a *account, plan *kestrelv1.RecoveryPlan) error {
 		case h.older != nil:
 			planned.Records, plan.Warnings = h.older.state.Records, append(plan.Warnings, olderCopy(home, h))
 		// Of two cells that may have it, the last to be recovered closes it.
-		case s.accounts[h.rather] != nil && !s.answers(h.rather):
+		case s.silent(h.rather):
 			continue
 		case h.state == nil || h.state.Restoring:
 			planned.Lost, plan.Warnings = true, append(plan.Warnings, s.lostHome(home, a.ID))
@@ -171,6 +171,9 @@ func (s *survey) planHomes(a *account, plan *kestrelv1.RecoveryPlan) error {
 			planned.Records = h.state.Records
 		}
 		plan.Homes = append(plan.Homes, planned)
+	}
+	for _, doubt := range s.doubts(a.ID) {
+		plan.Warnings = append(plan.Warnings, doubtWarning(doubt, a.ID))
 	}
 	return nil
 }

@@ -110,7 +110,14 @@ func (k *Keeper) retire(ctx context.Context, request *kestrelv1.RetireCellReques
 	}
 	sites := slices.Concat(lost.Voters, lost.Desired, plan.SilentSites, slices.Collect(maps.Keys(s.accounts[lost.ID].echoes)))
 	slices.Sort(sites)
-	retired := &wire.RetiredCell{Group: lost.Group, Target: uint64(target), Source: request.Source, Sites: slices.Compact(sites), Forwards: s.forwards(lost.ID)}
+	retired := s.retirement(lost.ID, plan)
+	retired.Target, retired.Source, retired.Sites = uint64(target), request.Source, slices.Compact(sites)
+	return k.commitAttempt(ctx, nil, retired, max(s.fence(), request.Summary.Fence))
+}
+
+// retirement says what the root is to remember of a cell's homes.
+func (s *survey) retirement(cell group.ID, plan *kestrelv1.RecoveryPlan) *wire.RetiredCell {
+	retired := &wire.RetiredCell{Group: uint64(cell), Forwards: s.forwards(cell), Doubts: s.doubts(cell)}
 	for _, home := range plan.Homes {
 		if home.Lost {
 			retired.LostHomes = append(retired.LostHomes, home.Name)
@@ -119,7 +126,7 @@ func (k *Keeper) retire(ctx context.Context, request *kestrelv1.RetireCellReques
 			retired.HomeEpochs = append(retired.HomeEpochs, s.holders[home.Name].saved().GetEpoch())
 		}
 	}
-	return k.commitAttempt(ctx, nil, retired, max(s.fence(), request.Summary.Fence))
+	return retired
 }
 
 // commitAttempt gives a retirement a floor above a fence and all that the root knows, and records it

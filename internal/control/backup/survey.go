@@ -177,6 +177,9 @@ func (s *survey) answers(cell group.ID) bool {
 	return s.accounts[cell] != nil && s.accounts[cell].silence == nil
 }
 
+// silent reports whether the cell is known, and has no majority.
+func (s *survey) silent(cell group.ID) bool { return s.accounts[cell] != nil && !s.answers(cell) }
+
 // stranded returns the retirement of a home's cell, if no other has taken the home yet.
 func (s *survey) stranded(home string) *wire.RetiredCell {
 	if h := s.holders[home]; h.state == nil {
