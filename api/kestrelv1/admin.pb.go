@@ -1742,7 +1742,12 @@ type DrainSiteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	// Lets the site hold replicas again. It also calls off its retirement.
-	Undo          bool `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"`
+	Undo bool `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"`
+	// For a caller that repeats the request: a random ID that stays the same, and a count of the earlier requests that
+	// ended in an error. One that arrives after a higher count is refused, so it cannot reverse a later drain or undoing.
+	// The last 16 such IDs are remembered for each site.
+	RequestId     uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Attempt       uint32 `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1789,6 +1794,20 @@ func (x *DrainSiteRequest) GetUndo() bool {
 		return x.Undo
 	}
 	return false
+}
+
+func (x *DrainSiteRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *DrainSiteRequest) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
 }
 
 type RetireSiteRequest struct {
@@ -2293,10 +2312,13 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x06revive\x18\x03 \x03(\tR\x06revive\"E\n" +
 	"\x15ApplyTopologyResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x03(\tR\achanges\x12\x12\n" +
-	"\x04kept\x18\x02 \x03(\tR\x04kept\":\n" +
+	"\x04kept\x18\x02 \x03(\tR\x04kept\"s\n" +
 	"\x10DrainSiteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
-	"\x04undo\x18\x02 \x01(\bR\x04undo\"V\n" +
+	"\x04undo\x18\x02 \x01(\bR\x04undo\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\x12\x18\n" +
+	"\aattempt\x18\x04 \x01(\rR\aattempt\"V\n" +
 	"\x11RetireSiteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x17\n" +

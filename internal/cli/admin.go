@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 	"strings"
 	"time"
@@ -91,8 +92,10 @@ func adminError(err error) error {
 }
 
 func (c change) drainControllers(ctx context.Context, site string, undo bool) error {
+	request := &kestrelv1.DrainRequest{Site: site, Undo: undo, OffDuty: true, RequestId: rand.Uint64() | 1}
 	return c.follow(ctx, "", func(ctx context.Context) (*kestrelv1.Progress, error) {
-		drained, err := kestrelv1.NewOwnershipClient(c.Conn()).Drain(ctx, &kestrelv1.DrainRequest{Site: site, Undo: undo, OffDuty: true})
+		drained, err := kestrelv1.NewOwnershipClient(c.Conn()).Drain(ctx, request)
+		request.Attempt++
 		if undo {
 			return &kestrelv1.Progress{Done: true, Detail: "the controllers of site " + site + " may inherit records"}, err
 		}
@@ -141,8 +144,13 @@ func drainSiteCommand() *cobra.Command {
 		Short: "Move a site's replicas, and its controllers' records, elsewhere",
 		Args:  cobra.ExactArgs(1),
 	}, func(ctx context.Context, c change, args []string) error {
+		request := &kestrelv1.DrainSiteRequest{Site: args[0], Undo: undo, RequestId: rand.Uint64() | 1}
 		err := c.follow(ctx, "", func(ctx context.Context) (*kestrelv1.Progress, error) {
-			return c.admin.DrainSite(ctx, &kestrelv1.DrainSiteRequest{Site: args[0], Undo: undo})
+			progress, err := c.admin.DrainSite(ctx, request)
+			if err != nil {
+				request.Attempt++
+			}
+			return progress, err
 		})
 		if err != nil {
 			return err

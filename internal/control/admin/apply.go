@@ -227,7 +227,8 @@ func (a *application) updateRegion(entry *wire.RegionEntry, region topology.Regi
 		}
 		verb, added := "add", directory.SiteEntry(site)
 		if added.Awaited = !found || before.Awaited; found {
-			verb, added.State = "change", directory.Site(a.atlas.Map(id), site.Name).GetState()
+			old := directory.Site(a.atlas.Map(id), site.Name)
+			verb, added.State, added.RepeatedDrains = "change", old.GetState(), old.GetRepeatedDrains()
 		}
 		change := a.change(id, "%s site %s in region %s", verb, site.Name, region.Name)
 		change.Sites = append(change.Sites, added)

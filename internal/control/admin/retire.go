@@ -20,6 +20,9 @@ import (
 
 const needsDisk = "a replica moves only to a site with spare disk for two copies of it"
 
+// maxRepeatedDrains is how many calls for one site a map can tell the late attempts of.
+const maxRepeatedDrains = 16
+
 // DrainSite implements kestrelv1.AdminServer.
 func (s *Server) DrainSite(ctx context.Context, request *kestrelv1.DrainSiteRequest) (*kestrelv1.Progress, error) {
 	return serve(ctx, func(ctx context.Context) (*kestrelv1.Progress, error) {
@@ -31,16 +34,7 @@ func (s *Server) DrainSite(ctx context.Context, request *kestrelv1.DrainSiteRequ
 			return nil, cmp.Or(unread, missingSite(site))
 		}
 		err := s.Steward.Maps.Update(ctx, group.ID(region.Group), func(m *wire.Map) (*wire.Change, error) {
-			switch entry := directory.Site(m, site); {
-			case entry == nil:
-				return nil, missingSite(site)
-			case m.Sealed && !request.Undo:
-				return nil, nil
-			case request.Undo:
-				return withState(m, entry, wire.SiteEntry_ACTIVE), nil
-			default:
-				return withState(m, entry, max(entry.State, wire.SiteEntry_DRAINED)), nil
-			}
+			return planDrain(m, request)
 		})
 		if err != nil {
 			return nil, err
@@ -64,6 +58,36 @@ func (s *Server) DrainSite(ctx context.Context, request *kestrelv1.DrainSiteRequ
 		}
 		return waiting("site %s still holds %s; %s", site, replicas, needsDisk)
 	})
+}
+
+// planDrain gives a site the state that a request asks for, unless a later attempt of the same call has come first.
+func planDrain(m *wire.Map, request *kestrelv1.DrainSiteRequest) (*wire.Change, error) {
+	entry := directory.Site(m, request.Site)
+	if entry == nil {
+		return nil, missingSite(request.Site)
+	}
+	same := func(call *wire.SiteEntry_Call) bool { return call.Id == request.RequestId }
+	var latest uint32
+	if i := slices.IndexFunc(entry.RepeatedDrains, same); i >= 0 {
+		latest = entry.RepeatedDrains[i].Attempt
+	}
+	state := max(entry.State, wire.SiteEntry_DRAINED)
+	switch {
+	case request.Attempt < latest:
+		return nil, failf(route.ErrRefused, "a later attempt of the call has come first")
+	case request.Undo:
+		state = wire.SiteEntry_ACTIVE
+	case m.Sealed:
+		return nil, nil
+	}
+	change := withState(m, entry, state)
+	if request.RequestId != 0 && request.Attempt > latest && !m.Sealed {
+		noted := proto.CloneOf(entry)
+		calls := append(slices.DeleteFunc(noted.RepeatedDrains, same), &wire.SiteEntry_Call{Id: request.RequestId, Attempt: request.Attempt})
+		noted.State, noted.RepeatedDrains = state, calls[max(len(calls)-maxRepeatedDrains, 0):]
+		change.Sites = []*wire.SiteEntry{noted}
+	}
+	return change, nil
 }
 
 func missingSite(name string) error { return failf(errNotFound, "there is no site %q", name) }
