@@ -167,7 +167,7 @@ func (s *Session) insist(key string, encode encoder) *kestrelv1.OperationResult 
 
 // sendOperations sends whatever has credit, and has gathered while the previous message was on its way.
 func (s *Session) sendOperations(l *link) {
-	request := &kestrelv1.OperateRequest{Session: s.token}
+	request := &kestrelv1.OperateRequest{Session: s.token, IndependentWrites: true}
 	for {
 		current := s.takeOperations(l, request)
 		switch {

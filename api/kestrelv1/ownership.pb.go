@@ -2206,8 +2206,9 @@ type Mutation struct {
 	// owner's session. Zero is a write by someone who only knows the fence.
 	Sequence uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The sequence of the lease's previous write if that is still in flight, and otherwise zero.
-	// This write then waits for that one, and is refused if that one never applies. On Operate, where each
-	// write stands alone, it is refused only if that one never reaches the cell.
+	// This write then waits for that one, and is refused if that one never applies. On Operate, a first attempt
+	// with a request ID that follows a refused write is UNKNOWN instead, because its retry decides: that is
+	// refused if it still names the write, and goes ahead if it does not.
 	After         uint64 `protobuf:"varint,7,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2423,10 +2424,13 @@ func (x *BatchResponse) GetVersions() []uint64 {
 type OperateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The session of these and all later operations on the stream, whose own are ignored.
-	Session       string       `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
-	Operations    []*Operation `protobuf:"bytes,2,rep,name=operations,proto3" json:"operations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Session    string       `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	Operations []*Operation `protobuf:"bytes,2,rep,name=operations,proto3" json:"operations,omitempty"`
+	// The stream's writes stand alone from here on: `after` keeps their order, and one applies although
+	// the cell has refused the one before it.
+	IndependentWrites bool `protobuf:"varint,3,opt,name=independent_writes,json=independentWrites,proto3" json:"independent_writes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *OperateRequest) Reset() {
@@ -2471,6 +2475,13 @@ func (x *OperateRequest) GetOperations() []*Operation {
 		return x.Operations
 	}
 	return nil
+}
+
+func (x *OperateRequest) GetIndependentWrites() bool {
+	if x != nil {
+		return x.IndependentWrites
+	}
+	return false
 }
 
 type Operation struct {
@@ -3986,12 +3997,13 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x05retry\x18\x04 \x01(\bR\x05retry\x12!\n" +
 	"\flast_attempt\x18\x05 \x01(\bR\vlastAttempt\"+\n" +
 	"\rBatchResponse\x12\x1a\n" +
-	"\bversions\x18\x01 \x03(\x04R\bversions\"a\n" +
+	"\bversions\x18\x01 \x03(\x04R\bversions\"\x90\x01\n" +
 	"\x0eOperateRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x125\n" +
 	"\n" +
 	"operations\x18\x02 \x03(\v2\x15.kestrel.v1.OperationR\n" +
-	"operations\"\xc7\x02\n" +
+	"operations\x12-\n" +
+	"\x12independent_writes\x18\x03 \x01(\bR\x11independentWrites\"\xc7\x02\n" +
 	"\tOperation\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +

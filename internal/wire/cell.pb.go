@@ -50,6 +50,8 @@ const (
 	Code_TOO_OLD    Code = 13
 	// The write that must come first has not applied yet.
 	Code_EARLY Code = 14
+	// The write that it depends on was refused. No attempt that depends on it will apply.
+	Code_AFTER_REFUSAL Code = 16
 )
 
 // Enum value maps for Code.
@@ -71,6 +73,7 @@ var (
 		12: "WRONG_CELL",
 		13: "TOO_OLD",
 		14: "EARLY",
+		16: "AFTER_REFUSAL",
 	}
 	Code_value = map[string]int32{
 		"OK":               0,
@@ -89,6 +92,7 @@ var (
 		"WRONG_CELL":       12,
 		"TOO_OLD":          13,
 		"EARLY":            14,
+		"AFTER_REFUSAL":    16,
 	}
 )
 
@@ -824,7 +828,9 @@ type Mutation struct {
 	// The sequence of an unfinished earlier write that must apply first, or zero.
 	After uint64 `protobuf:"varint,7,opt,name=after,proto3" json:"after,omitempty"`
 	// It is refused if that one was.
-	Depends       bool `protobuf:"varint,8,opt,name=depends,proto3" json:"depends,omitempty"`
+	Depends bool `protobuf:"varint,8,opt,name=depends,proto3" json:"depends,omitempty"`
+	// That refusal is AFTER_REFUSAL, and so leaves the sequence to an attempt that does not depend.
+	Negotiable    bool `protobuf:"varint,9,opt,name=negotiable,proto3" json:"negotiable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -911,6 +917,13 @@ func (x *Mutation) GetAfter() uint64 {
 func (x *Mutation) GetDepends() bool {
 	if x != nil {
 		return x.Depends
+	}
+	return false
+}
+
+func (x *Mutation) GetNegotiable() bool {
+	if x != nil {
+		return x.Negotiable
 	}
 	return false
 }
@@ -5504,7 +5517,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\aopening\x18\x12 \x01(\x06R\aopeningB\x06\n" +
 	"\x04kind\"=\n" +
 	"\x05Write\x124\n" +
-	"\tmutations\x18\x01 \x03(\v2\x16.kestrel.wire.MutationR\tmutations\"\xf1\x01\n" +
+	"\tmutations\x18\x01 \x03(\v2\x16.kestrel.wire.MutationR\tmutations\"\x91\x02\n" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12\x14\n" +
@@ -5513,7 +5526,10 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x10expected_version\x18\x05 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05after\x18\a \x01(\x04R\x05after\x12\x18\n" +
-	"\adepends\x18\b \x01(\bR\adependsB\x13\n" +
+	"\adepends\x18\b \x01(\bR\adepends\x12\x1e\n" +
+	"\n" +
+	"negotiable\x18\t \x01(\bR\n" +
+	"negotiableB\x13\n" +
 	"\x11_expected_version\"\x97\x01\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
@@ -5977,7 +5993,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndex*\xda\x01\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex*\xed\x01\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\n" +
 	"\n" +
@@ -5999,7 +6015,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"WRONG_CELL\x10\f\x12\v\n" +
 	"\aTOO_OLD\x10\r\x12\t\n" +
-	"\x05EARLY\x10\x0eB#Z!example.com/kestrel/internal/wireb\x06proto3"
+	"\x05EARLY\x10\x0e\x12\x11\n" +
+	"\rAFTER_REFUSAL\x10\x10B#Z!example.com/kestrel/internal/wireb\x06proto3"
 
 var (
 	file_wire_cell_proto_rawDescOnce sync.Once

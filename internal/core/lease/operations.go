@@ -48,7 +48,7 @@ func (s *State) execute(operation *wire.Operation) *wire.Result {
 		return elsewhere
 	}
 	result := s.dispatch(operation, h)
-	if result.Code != wire.Code_EARLY && result.Code != wire.Code_TOO_OLD {
+	if result.Code != wire.Code_EARLY && result.Code != wire.Code_TOO_OLD && result.Code != wire.Code_AFTER_REFUSAL {
 		s.keepReceipt(operation.Id, result)
 	}
 	return result

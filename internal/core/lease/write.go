@@ -70,6 +70,7 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 	var few [4]*record
 	records := few[:0]
 	var refusal *wire.Result
+	var dependent *wire.Mutation
 	repeat := operation.Retry && !slices.ContainsFunc(mutations, func(m *wire.Mutation) bool { return m.Sequence != 0 })
 	for _, m := range mutations {
 		r := s.leased(operation, m.Key, m.Fence)
@@ -90,8 +91,8 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 			repeat = true
 		case m.After > r.sequence:
 			return &wire.Result{Code: wire.Code_EARLY}
-		case m.Depends && m.After <= r.refused && refusal == nil:
-			refusal = failure(wire.Code_CANCELLED, "the write to %q comes after one that was refused", m.Key)
+		case m.Depends && r.refused != 0 && m.After <= r.refused:
+			dependent = m
 		}
 	}
 	if repeat && refusal.GetCode() != wire.Code_UNKNOWN {
@@ -113,6 +114,13 @@ func (s *State) write(operation *wire.Operation, h *home, mutations []*wire.Muta
 	}
 	if refusal == nil {
 		refusal = s.refuseGrowth(mutations)
+	}
+	if refusal == nil && dependent != nil {
+		refusal = failure(wire.Code_CANCELLED, "the write to %q comes after one that was refused", dependent.Key)
+		if dependent.Negotiable {
+			refusal.Code = wire.Code_AFTER_REFUSAL
+			return refusal
+		}
 	}
 	// A write that is refused uses up its sequence numbers too: it can then never apply, and the
 	// writes behind it need not wait.

@@ -96,7 +96,7 @@ func codeError(code wire.Code, detail, key string) error {
 		return explain(kestrelv1.Failure_REFUSED, "the queue or the cell is full")
 	case wire.Code_NO_TARGET:
 		return explain(kestrelv1.Failure_REFUSED, "no running controller has that name")
-	case wire.Code_CANCELLED:
+	case wire.Code_CANCELLED, wire.Code_AFTER_REFUSAL:
 		return explain(kestrelv1.Failure_REFUSED, "the request was cancelled")
 	}
 	unknown := failf(kestrelv1.Failure_UNKNOWN, "%s: an earlier attempt may have applied (%s)", key, detail)

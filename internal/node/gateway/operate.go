@@ -31,8 +31,9 @@ type pipeline struct {
 	server       *Server
 	share        *inflow.Share
 	ready, freed signal
-	// accounts belongs to the goroutine that receives.
-	accounts map[group.ID]*account
+	// accounts and independent belong to the goroutine that receives.
+	accounts    map[group.ID]*account
+	independent bool
 
 	mu sync.Mutex
 	// free is how much the unfinished operations hold outside the node's pool.
@@ -125,6 +126,7 @@ func (g *Server) receive(stream kestrelv1.Ownership_OperateServer, p *pipeline) 
 		if request.Session != "" && request.Session != who.token {
 			who = newCaller(stream.Context(), request.Session)
 		}
+		p.independent = p.independent || request.IndependentWrites
 		now := time.Now()
 		g.company.call(who.connection, now)
 		for _, op := range request.Operations {
@@ -162,4 +164,9 @@ func (p *pipeline) finish(result *kestrelv1.OperationResult, held charge) {
 	p.ready.notify()
 }
 
-func (*pipeline) pipelined() bool { return true }
+func (p *pipeline) succession() succession {
+	if p.independent {
+		return independent
+	}
+	return negotiable
+}

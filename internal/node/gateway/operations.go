@@ -17,8 +17,8 @@ type finisher func(*kestrelv1.OperationResult, error)
 // recipient takes the results of operations, each with the charge that it was begun with. It must not block.
 type recipient interface {
 	finish(result *kestrelv1.OperationResult, held charge)
-	// pipelined reports whether each write stands alone, so that `after` only keeps their order.
-	pipelined() bool
+	// succession says what becomes of a write that comes after a refused one.
+	succession() succession
 }
 
 // task is an operation in progress.
@@ -115,7 +115,7 @@ type awaited chan *kestrelv1.OperationResult
 
 func (a awaited) finish(result *kestrelv1.OperationResult, _ charge) { a <- result }
 
-func (awaited) pipelined() bool { return false }
+func (awaited) succession() succession { return dependent }
 
 // run does one operation for a unary call.
 func (g *Server) run(ctx context.Context, token string, op *kestrelv1.Operation) (*kestrelv1.OperationResult, error) {

@@ -13,6 +13,19 @@ import (
 
 const writeKind = "write"
 
+// succession is what becomes of a write whose `after` names one that the cell has refused.
+type succession uint8
+
+const (
+	// A dependent write is refused, and an independent one applies.
+	dependent succession = iota
+	independent
+	// A negotiable one does neither until its caller has seen that refusal. The schema has always made it
+	// dependent, but Go libraries before 0.5.0 send the same message and mean it to be independent. Only a
+	// retry tells the two apart, since those leave out an `after` that has been answered.
+	negotiable
+)
+
 // write is a batch in progress. All that a batch of one record needs is in this one allocation,
 // because a node wakes for each write with cold caches.
 type write struct {
@@ -24,17 +37,20 @@ type write struct {
 	mutations [1]*wire.Mutation
 	first     wire.Mutation
 	result    kestrelv1.OperationResult
+	// mayRetry says that this is a first attempt, and that its caller is able to make another.
+	mayRetry bool
 }
 
 func beginWrite(t task, who caller, request *kestrelv1.BatchRequest, deadline time.Time) *route.Operation {
 	t.kind = writeKind
-	w := &write{task: t}
+	w := &write{task: t, mayRetry: request.GetRequestId() != 0 && !t.retry}
 	home, err := checkBatch(who, request)
 	if err != nil {
 		w.finish(nil, err)
 		return nil
 	}
 	w.batch.Mutations = w.mutations[:0]
+	follows := t.to.succession()
 	for i, m := range request.Mutations {
 		mutation := &w.first
 		if i > 0 {
@@ -42,7 +58,8 @@ func beginWrite(t task, who caller, request *kestrelv1.BatchRequest, deadline ti
 		}
 		*mutation = wire.Mutation{
 			Key: m.Key, Fence: m.Fence, Value: m.Value, Delete: m.Delete,
-			ExpectedVersion: m.ExpectedVersion, Sequence: m.Sequence, After: m.After, Depends: m.After != 0 && !t.to.pipelined(),
+			ExpectedVersion: m.ExpectedVersion, Sequence: m.Sequence, After: m.After,
+			Depends: m.After != 0 && follows != independent, Negotiable: m.After != 0 && follows == negotiable,
 		}
 		w.batch.Mutations = append(w.batch.Mutations, mutation)
 	}
@@ -55,6 +72,9 @@ func beginWrite(t task, who caller, request *kestrelv1.BatchRequest, deadline ti
 func (w *write) done(_ group.ID, result *wire.Result, err error) {
 	w.result.Versions = result.GetVersions()
 	w.result.Credit = uint32(min(w.routed.Credit, w.server.room.maxCredit))
+	if err == nil && result.Code == wire.Code_AFTER_REFUSAL && w.mayRetry {
+		err = failf(kestrelv1.Failure_UNKNOWN, "%s: a retry is refused with `after`, and goes ahead without", result.Detail)
+	}
 	w.finish(&w.result, resultError(result, err, w.first.Key))
 }
 
