@@ -1866,9 +1866,7 @@ type MoveStep struct {
 	Target       uint64   `protobuf:"varint,4,opt,name=target,proto3" json:"target,omitempty"`
 	TargetVoters []string `protobuf:"bytes,5,rep,name=target_voters,json=targetVoters,proto3" json:"target_voters,omitempty"`
 	// For INSTALL.
-	Page *ExportPage `protobuf:"bytes,6,opt,name=page,proto3" json:"page,omitempty"`
-	// For INSTALL and THAW: the old cell had applied the freeze at least so long before the step was sent.
-	FrozenMs      uint32 `protobuf:"varint,7,opt,name=frozen_ms,json=frozenMs,proto3" json:"frozen_ms,omitempty"`
+	Page          *ExportPage `protobuf:"bytes,6,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1943,13 +1941,6 @@ func (x *MoveStep) GetPage() *ExportPage {
 		return x.Page
 	}
 	return nil
-}
-
-func (x *MoveStep) GetFrozenMs() uint32 {
-	if x != nil {
-		return x.FrozenMs
-	}
-	return 0
 }
 
 type Results struct {
@@ -3529,7 +3520,8 @@ type ExportPage struct {
 	Voided    []*Voided `protobuf:"bytes,20,rep,name=voided,proto3" json:"voided,omitempty"`
 	// On the last page of a move: the home's owners that are draining, and all successors.
 	Sessions []*MovedSession `protobuf:"bytes,21,rep,name=sessions,proto3" json:"sessions,omitempty"`
-	// On the last page of a move: the owners and waiters that the replica has not heard lately, with silent_ms.
+	// On the last page of a move: the owners and waiters that the replica has not heard lately. Their
+	// silent_ms counts no time before the replica had the freeze.
 	Silent        []*SessionRound `protobuf:"bytes,22,rep,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5614,15 +5606,14 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\"#\n" +
 	"\vRaiseFences\x12\x14\n" +
-	"\x05floor\x18\x01 \x01(\x04R\x05floor\"\xce\x02\n" +
+	"\x05floor\x18\x01 \x01(\x04R\x05floor\"\xb7\x02\n" +
 	"\bMoveStep\x12/\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1b.kestrel.wire.MoveStep.StepR\x04step\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06target\x18\x04 \x01(\x04R\x06target\x12#\n" +
 	"\rtarget_voters\x18\x05 \x03(\tR\ftargetVoters\x12,\n" +
-	"\x04page\x18\x06 \x01(\v2\x18.kestrel.wire.ExportPageR\x04page\x12\x1b\n" +
-	"\tfrozen_ms\x18\a \x01(\rR\bfrozenMs\"_\n" +
+	"\x04page\x18\x06 \x01(\v2\x18.kestrel.wire.ExportPageR\x04page\"_\n" +
 	"\x04Step\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -5633,7 +5624,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"\x06FINISH\x10\x04\x12\b\n" +
 	"\x04THAW\x10\x05\x12\v\n" +
-	"\aRESTORE\x10\x06\"9\n" +
+	"\aRESTORE\x10\x06J\x04\b\a\x10\b\"9\n" +
 	"\aResults\x12.\n" +
 	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xfe\x04\n" +
 	"\x06Result\x12&\n" +

@@ -31,13 +31,11 @@ type copier struct {
 	installed  string
 	progressAt time.Time
 	served     bool
-	// frozenAt is a time by which the freeze had been applied.
-	frozenAt time.Time
 }
 
 // copyHome returns nil once the target serves the home under the move's epoch.
-func (s *Steward) copyHome(ctx context.Context, cell group.ID, home *wire.HomeState, frozenAt time.Time) error {
-	c := &copier{Steward: s, cell: cell, home: home, progressAt: time.Now(), frozenAt: frozenAt}
+func (s *Steward) copyHome(ctx context.Context, cell group.ID, home *wire.HomeState) error {
+	c := &copier{Steward: s, cell: cell, home: home, progressAt: time.Now()}
 	for !c.served {
 		// A target that is busy with earlier pages refuses later ones for a while.
 		if err := c.sendPages(ctx); err != nil {
@@ -51,7 +49,7 @@ func (s *Steward) copyHome(ctx context.Context, cell group.ID, home *wire.HomeSt
 
 // reportSilence repeats the end of a home's last page, which may have been long on its way, so that its
 // target does not give a whole TTL to an owner that has died meanwhile. If it fails, the target does.
-func (s *Steward) reportSilence(ctx context.Context, cell group.ID, home *wire.HomeState, frozenAt time.Time) {
+func (s *Steward) reportSilence(ctx context.Context, cell group.ID, home *wire.HomeState) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	// No key comes after the one that is as long as can be, and all of the highest character.
@@ -59,7 +57,7 @@ func (s *Steward) reportSilence(ctx context.Context, cell group.ID, home *wire.H
 	page, err := (&copier{Steward: s, cell: cell, home: home}).export(ctx, last)
 	if err == nil && len(page.Silent) > 0 {
 		_, _ = s.moveStep(ctx, group.ID(home.Target), &wire.MoveStep{
-			Step: wire.MoveStep_INSTALL, Home: home.Name, Epoch: home.Epoch, FrozenMs: frozenMs(time.Since(frozenAt)),
+			Step: wire.MoveStep_INSTALL, Home: home.Name, Epoch: home.Epoch,
 			Page: &wire.ExportPage{After: page.After, Silent: page.Silent},
 		})
 	}
@@ -124,7 +122,6 @@ func (c *copier) note(page *sentPage) error {
 func (c *copier) send(page *wire.ExportPage) *sentPage {
 	sent := &sentPage{next: page.Next, sentAt: time.Now(), done: make(chan struct{})}
 	step := &wire.MoveStep{Step: wire.MoveStep_INSTALL, Home: c.home.Name, Epoch: c.home.Epoch, Page: page}
-	step.FrozenMs = frozenMs(sent.sentAt.Sub(c.frozenAt))
 	c.Caller.Submit(&route.Operation{
 		Body: &wire.Operation{Kind: &wire.Operation_Move{Move: step}}, Cell: group.ID(c.home.Target), Deadline: sent.sentAt.Add(pageTimeout),
 		Done: func(_ group.ID, result *wire.Result, err error) {
@@ -154,8 +151,4 @@ func (c *copier) export(ctx context.Context, after string) (*wire.ExportPage, er
 		return nil, fmt.Errorf("the home is no longer frozen under epoch %d", c.home.Epoch)
 	}
 	return answer.Page, nil
-}
-
-func frozenMs(frozen time.Duration) uint32 {
-	return uint32(min(frozen, limits.MaximumTTL).Milliseconds())
 }

@@ -17,19 +17,12 @@ const (
 	alertFor    = 3 * time.Second
 )
 
-type sighted struct {
-	epoch uint64
-	at    time.Time
-}
-
 // tendCell drives every frozen home of a cell that the node leads, whoever froze it.
 func (s *Steward) tendCell(ctx context.Context, cell group.ID, wake <-chan struct{}) {
 	var moves sync.WaitGroup
 	defer moves.Wait()
 	var driving sync.Map
 	var alertUntil time.Time
-	// seen has when each home's last move was first found, which may take several tries to end.
-	seen := map[string]sighted{}
 	for {
 		// If the local replica cannot answer, it will not lead for long.
 		stats, _ := s.Caller.Stats(ctx, cell, s.Site)
@@ -40,14 +33,10 @@ func (s *Steward) tendCell(ctx context.Context, cell group.ID, wake <-chan struc
 			if home.Phase != wire.HomeState_FROZEN && !leftovers(home) {
 				continue
 			}
-			if seen[home.Name].epoch != home.Epoch {
-				seen[home.Name] = sighted{home.Epoch, time.Now()}
-			}
 			if _, busy := driving.LoadOrStore(home.Name, true); !busy {
-				started := seen[home.Name].at
 				moves.Go(func() {
 					defer driving.Delete(home.Name)
-					if err := s.drive(ctx, cell, home, started); err != nil && ctx.Err() == nil {
+					if err := s.drive(ctx, cell, home); err != nil && ctx.Err() == nil {
 						s.Log.Warn("a home stays frozen until its move ends", "home", home.Name, "to", group.ID(home.Target), "error", err)
 						pause(ctx, time.Second, nil)
 					}
@@ -70,13 +59,13 @@ func (s *Steward) tendCell(ctx context.Context, cell group.ID, wake <-chan struc
 
 // drive ends one move. Only the target's log says whether it happened: the old cell drops the home
 // once the target has served it, and thaws only once the target has committed never to.
-func (s *Steward) drive(ctx context.Context, cell group.ID, home *wire.HomeState, started time.Time) error {
-	target := group.ID(home.Target)
+func (s *Steward) drive(ctx context.Context, cell group.ID, home *wire.HomeState) error {
+	target, started := group.ID(home.Target), time.Now()
 	if voters, _ := s.Caller.Table().Voters(target); len(voters) == 0 {
 		s.Caller.Table().Suggest(target, home.TargetVoters)
 	}
 	step := func(id group.ID, step wire.MoveStep_Step) (*wire.Result, error) {
-		return s.moveStep(ctx, id, &wire.MoveStep{Step: step, Home: home.Name, Epoch: home.Epoch, FrozenMs: frozenMs(time.Since(started))})
+		return s.moveStep(ctx, id, &wire.MoveStep{Step: step, Home: home.Name, Epoch: home.Epoch})
 	}
 	if leftovers(home) {
 		return s.dropLeftovers(ctx, cell, home)
@@ -85,7 +74,7 @@ func (s *Steward) drive(ctx context.Context, cell group.ID, home *wire.HomeState
 		return s.endOrphanedMove(ctx, cell, home)
 	}
 	last := wire.MoveStep_FINISH
-	failure := s.copyHome(ctx, cell, home, started)
+	failure := s.copyHome(ctx, cell, home)
 	if failure != nil && ctx.Err() != nil {
 		// The node leads no more. The next leader goes on with the move, unless it is refused now.
 		return failure
@@ -101,8 +90,8 @@ func (s *Steward) drive(ctx context.Context, cell group.ID, home *wire.HomeState
 			return resultError(refusal)
 		}
 	}
-	if last == wire.MoveStep_FINISH && time.Since(started) > slowPage {
-		s.reportSilence(ctx, cell, home, started)
+	if last == wire.MoveStep_FINISH {
+		s.reportSilence(ctx, cell, home)
 	}
 	result, err := step(cell, last)
 	switch {

@@ -44,6 +44,7 @@ type Cell struct {
 // New starts a cell's replica from whatever its disk holds.
 func New(config replica.Config, acks Acknowledger, guard Guard, now time.Duration) (*Cell, error) {
 	state := lease.New()
+	state.Now = now
 	member, err := replica.New(config, state, now)
 	if err != nil {
 		return nil, err
@@ -61,7 +62,7 @@ func New(config replica.Config, acks Acknowledger, guard Guard, now time.Duratio
 
 // SetTime tells the cell the time of the calls and disk completions that follow.
 func (c *Cell) SetTime(now time.Duration) {
-	c.now = now
+	c.now, c.state.Now = now, now
 	c.Replica.SetTime(now)
 	c.witness.setTime(now, now-c.dueAt, c.InTouch())
 	c.dueAt = max(c.dueAt, now)

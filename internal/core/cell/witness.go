@@ -76,7 +76,7 @@ func (c *Cell) brief() {
 		w.voter.Copy(func(visit func(lease.Session) bool) {
 			c.state.Sessions(func(session lease.Session) bool {
 				if replaying {
-					session.SpentSince = session.AdoptedAt
+					session.Arrivals, session.ListedSince = nil, session.AdoptedAt
 				}
 				return visit(session)
 			})

@@ -71,6 +71,7 @@ func (s *State) movedSessions(h *home) (moved []*wire.MovedSession) {
 const leastSilence = time.Second
 
 // silentClaimants lists the owners and waiters in a frozen home that have fallen silent, or have expired here.
+// Only the time since the freeze counts: before it, voters that heard more than this one may have extended their leases.
 func (s *State) silentClaimants(h *home) (silent []*wire.SessionRound) {
 	if s.Unheard == nil {
 		return nil
@@ -85,7 +86,7 @@ func (s *State) silentClaimants(h *home) (silent []*wire.SessionRound) {
 			unheard = min(unheard, s.Unheard(SessionID(id)))
 		}
 		if unheard >= leastSilence {
-			silent = append(silent, &wire.SessionRound{Session: id, SilentMs: uint32(unheard.Milliseconds())})
+			silent = append(silent, &wire.SessionRound{Session: id, SilentMs: uint32(min(unheard, s.Now-h.frozenAt).Milliseconds())})
 		}
 	}
 	s.ascend(h.Name+"/", "", func(r *record) bool {
@@ -98,22 +99,42 @@ func (s *State) silentClaimants(h *home) (silent []*wire.SessionRound) {
 	return silent
 }
 
+// maxArrivals is how many homes can take a session's silence along at once.
+const maxArrivals = 16
+
+// Arrival is a home that has started a session's timer again.
+type Arrival struct {
+	Home  string
+	Index uint64
+	// Spent is for how long the session has been silent, and nobody has extended its leases in the home. It may rise later.
+	Spent time.Duration
+}
+
 // adopt starts a session's timer again for a home that arrives, which may be what has attached it.
 func (s *State) adopt(c *session, h *home, attached bool) {
-	if c.adopted == h && c.adoptedAt == s.index {
+	if n := len(c.arrivals); n > 0 && c.arrivals[n-1].Home == h.Name && c.arrivals[n-1].Index == s.index {
 		return
 	}
-	if c.spentSince = max(c.Attachment, c.adoptedAt); attached {
-		c.spentSince = 0
+	if attached {
+		c.listedSince = 0
 	}
-	c.adopted, c.adoptedAt, c.spent = h, s.index, 0
+	if len(c.arrivals) == maxArrivals {
+		c.listedSince, c.arrivals = c.arrivals[0].Index, c.arrivals[1:]
+	}
+	c.adoptedAt, c.arrivals = s.index, append(c.arrivals, Arrival{Home: h.Name, Index: s.index})
 }
 
 // spend keeps the arrival of a home from giving its silent sessions a new TTL.
-func (s *State) spend(h *home, silent []*wire.SessionRound, frozenMs uint32) {
+func (s *State) spend(h *home, silent []*wire.SessionRound) {
 	for _, owner := range silent {
-		if c := s.sessions[SessionID(owner.Session)]; c != nil && c.adopted == h && c.adoptedAt == h.Horizon {
-			c.spent, s.unsaved.copiedIn = max(c.spent, time.Duration(min(owner.SilentMs, frozenMs))*time.Millisecond), 0
+		c := s.sessions[SessionID(owner.Session)]
+		if c == nil {
+			continue
+		}
+		if i := slices.IndexFunc(c.arrivals, func(a Arrival) bool { return a.Home == h.Name && a.Index == h.Horizon }); i >= 0 {
+			// Voters keep the list that they were given.
+			c.arrivals, s.unsaved.copiedIn = slices.Clone(c.arrivals), 0
+			c.arrivals[i].Spent = max(c.arrivals[i].Spent, time.Duration(owner.SilentMs)*time.Millisecond)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -142,36 +143,74 @@ func TestAMoveCarriesTheSilenceOfOwners(t *testing.T) {
 	old.all(acquire(1, "h/heard"), acquire(2, "h/silent"), acquire(3, "h/long silent"), acquire(4, "h/known"))
 	old.Unheard = func(id SessionID) time.Duration { return time.Duration(id-1) * 3 * time.Second }
 	known := next.ok(standBy(4, 0))
+	old.Now = time.Hour
 	old.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))
-	answer, _ := old.ask(&wire.Query{Kind: &wire.Query_Export{Export: &wire.ExportQuery{Home: "h"}}})
-	install := moveStep(wire.MoveStep_INSTALL, 1, answer.Page)
-	install.GetMove().FrozenMs = 5000
-	next.ok(install)
-	var spent []time.Duration
-	next.Sessions(func(session Session) bool {
-		spent = append(spent, session.Spent)
-		return true
-	})
-	require.Equal(t, []time.Duration{0, 3 * time.Second, 5 * time.Second, 5 * time.Second}, spent)
-	require.Equal(t, []uint64{0, known.Attachment}, []uint64{next.sessions[3].spentSince, next.sessions[4].spentSince})
+	next.ok(moveStep(wire.MoveStep_INSTALL, 1, old.exportAfter("h", 5*time.Second)))
+	require.Equal(t, []time.Duration{0, 3 * time.Second, 5 * time.Second, 5 * time.Second}, next.spent())
+	require.Equal(t, []uint64{0, known.Attachment}, []uint64{next.sessions[3].listedSince, next.sessions[4].listedSince})
 
 	t.Log("the page was long on its way, and its end is repeated")
 	next.TakeSessionsChanged()
-	again := moveStep(wire.MoveStep_INSTALL, 1, &wire.ExportPage{After: "h/z", Silent: answer.Page.Silent})
-	again.GetMove().FrozenMs = 8000
-	next.ok(again)
+	before, _ := next.Session(4)
+	next.ok(moveStep(wire.MoveStep_INSTALL, 1, &wire.ExportPage{After: "h/z", Silent: old.exportAfter("h", 3*time.Second).Silent}))
 	require.True(t, next.TakeSessionsChanged())
-	require.Equal(t, []time.Duration{6 * time.Second, 8 * time.Second}, []time.Duration{next.sessions[3].spent, next.sessions[4].spent})
+	require.Equal(t, []time.Duration{0, 3 * time.Second, 6 * time.Second, 8 * time.Second}, next.spent())
+	require.Equal(t, 5*time.Second, before.Arrivals[0].Spent, "a voter's copy has changed")
+
+	t.Log("a replica that starts again cannot tell how long the home has been frozen")
+	old.Save()
+	require.NoError(t, old.Load(old.memory, old.memory.scan))
+	require.EqualValues(t, 2000, old.exportAfter("h", 2*time.Second).Silent[2].SilentMs)
+}
+
+// exportAfter lets time pass, and returns a home's first page.
+func (c *testCell) exportAfter(home string, wait time.Duration) *wire.ExportPage {
+	c.Now += wait
+	answer, _ := c.ask(&wire.Query{Kind: &wire.Query_Export{Export: &wire.ExportQuery{Home: home}}})
+	return answer.Page
+}
+
+// spent lists the silence that each session has brought with each home.
+func (c *testCell) spent() (spent []time.Duration) {
+	c.Sessions(func(session Session) bool {
+		for _, arrival := range session.Arrivals {
+			spent = append(spent, arrival.Spent)
+		}
+		return true
+	})
+	return spent
+}
+
+func TestEachHomeThatArrivesCarriesItsOwnSilence(t *testing.T) {
+	old, next := newCell(t), emptyCell(t)
+	old.Unheard = func(SessionID) time.Duration { return time.Hour }
+	var want []time.Duration
+	var arrivedAt []uint64
+	for i := range maxArrivals + 1 {
+		home, frozen := fmt.Sprint("h", i), time.Duration(i)*100*time.Millisecond
+		old.ok(&wire.Operation{Kind: &wire.Operation_AddHome{AddHome: &wire.AddHome{Home: home}}})
+		old.take(1, home+"/1")
+		freeze := moveStep(wire.MoveStep_FREEZE, 1, nil)
+		freeze.GetMove().Home = home
+		old.ok(freeze)
+		install := moveStep(wire.MoveStep_INSTALL, 1, old.exportAfter(home, frozen))
+		install.GetMove().Home = home
+		next.ok(install)
+		want, arrivedAt = append(want, frozen), append(arrivedAt, next.last)
+	}
+	require.Equal(t, want[1:], next.spent())
+	require.Equal(t, arrivedAt[0], next.sessions[1].listedSince, "a voter that has missed the first must know")
 }
 
 func TestAnOwnerThatExpiresInAMoveThatIsCalledOffGetsNoNewTTL(t *testing.T) {
 	c, thaw := chainCell(t), moveStep(wire.MoveStep_THAW, 1, nil)
-	c.Unheard, thaw.GetMove().FrozenMs = func(SessionID) time.Duration { return 0 }, 8000
+	c.Unheard = func(SessionID) time.Duration { return 0 }
 	c.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))
 	c.command(&wire.Command{Expire: c.expiry(1)})
+	c.Now += 8 * time.Second
 	c.ok(thaw)
 	owner, _ := c.Session(1)
-	require.Equal(t, 8*time.Second, owner.Spent)
+	require.Equal(t, 8*time.Second, owner.Arrivals[0].Spent)
 }
 
 func TestAMoveCarriesTheSilenceOfWaitersToo(t *testing.T) {
@@ -179,9 +218,6 @@ func TestAMoveCarriesTheSilenceOfWaitersToo(t *testing.T) {
 	old.all(acquire(1, "h/1"), acquire(2, "h/1"))
 	old.Unheard = func(id SessionID) time.Duration { return time.Duration(id-1) * 6 * time.Second }
 	old.ok(moveStep(wire.MoveStep_FREEZE, 1, nil))
-	answer, _ := old.ask(&wire.Query{Kind: &wire.Query_Export{Export: &wire.ExportQuery{Home: "h"}}})
-	install := moveStep(wire.MoveStep_INSTALL, 1, answer.Page)
-	install.GetMove().FrozenMs = 5000
-	next.ok(install)
-	require.Equal(t, []time.Duration{0, 5 * time.Second}, []time.Duration{next.sessions[1].spent, next.sessions[2].spent})
+	next.ok(moveStep(wire.MoveStep_INSTALL, 1, old.exportAfter("h", 5*time.Second)))
+	require.Equal(t, []time.Duration{0, 5 * time.Second}, next.spent())
 }

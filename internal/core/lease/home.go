@@ -2,6 +2,7 @@ package lease
 
 import (
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,12 +18,14 @@ type home struct {
 	events  fifo[event]
 	// dropped holds the keys of the last few events before those.
 	dropped fifo[string]
+	// frozenAt is when this replica learned that the home is frozen, if it is. The cell has extended none of its leases since.
+	frozenAt time.Duration
 }
 
 func (h *home) serving() bool { return h.Phase == wire.HomeState_SERVING }
 
 func (s *State) newHome(state *wire.HomeState) *home {
-	h := &home{HomeState: state, bundles: map[string][]*record{}}
+	h := &home{HomeState: state, bundles: map[string][]*record{}, frozenAt: s.Now}
 	s.homes[state.Name] = h
 	return h
 }

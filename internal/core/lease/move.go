@@ -48,7 +48,7 @@ func (s *State) move(step *wire.MoveStep) *wire.Result {
 		if frozen {
 			silent := s.silentClaimants(h)
 			s.serve(h)
-			s.spend(h, silent, step.FrozenMs)
+			s.spend(h, silent)
 		}
 	default:
 		return failure(wire.Code_INVALID, "unknown step")
@@ -96,7 +96,7 @@ func (s *State) freeze(h *home, step *wire.MoveStep) {
 		})
 	}
 	h.Phase, h.Epoch, h.Target, h.TargetVoters = wire.HomeState_FROZEN, step.Epoch, step.Target, step.TargetVoters
-	s.changed[homeTopic(h.Name)] = struct{}{}
+	h.frozenAt, s.changed[homeTopic(h.Name)] = s.Now, struct{}{}
 }
 
 // serve brings parked claims to life. Their sessions start a new round and a new timer here: a
@@ -211,7 +211,7 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 		return &wire.Result{Code: wire.Code_EARLY}
 	case step.Epoch == h.Epoch && h.serving():
 		// The last page may have been long on its way. A repeat says for how long.
-		s.spend(h, page.Silent, step.FrozenMs)
+		s.spend(h, page.Silent)
 		return &wire.Result{}
 	case page.Restore != h.Restoring || step.Epoch != h.Epoch || h.Phase != wire.HomeState_INSTALLING || page.After != h.Installed:
 		return &wire.Result{}
@@ -245,7 +245,7 @@ func (s *State) install(h *home, step *wire.MoveStep) *wire.Result {
 			s.welcome(h, moved)
 		}
 		s.serve(h)
-		s.spend(h, page.Silent, step.FrozenMs)
+		s.spend(h, page.Silent)
 	}
 	return &wire.Result{}
 }

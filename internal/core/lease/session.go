@@ -38,15 +38,14 @@ type session struct {
 	// adoptedAt is the log index at which the session last gained leases from a moving home, and
 	// arrivedAt the last at which it did so while it held and awaited none here. Neither is saved.
 	adoptedAt, arrivedAt uint64
-	// spent and spentSince are as in Session, for the home that arrived at adoptedAt. They are not saved either.
-	adopted    *home
-	spent      time.Duration
-	spentSince uint64
+	// arrivals and listedSince are as in Session. They are not saved either.
+	arrivals    []Arrival
+	listedSince uint64
 }
 
 func newSession(id SessionID, saved *wire.SavedSession) *session {
 	return &session{
-		SavedSession: saved, id: id, name: fullName(saved.Controller), topic: sessionTopic(id),
+		SavedSession: saved, id: id, name: fullName(saved.Controller), topic: sessionTopic(id), listedSince: saved.Attachment,
 		described: Session{
 			ID: id, Attachment: saved.Attachment, TTL: time.Duration(saved.Controller.GetTtlMs()) * time.Millisecond,
 			Site: saved.Controller.GetSite(), Pool: saved.Controller.GetPool(),
@@ -275,16 +274,15 @@ type Session struct {
 	Held, Room                                               int
 	// Idle says that it holds and awaits nothing.
 	Idle bool
-	// Spent is for how long it has been silent, and nobody has extended the leases that arrived at AdoptedAt.
-	// It may rise later. SpentSince is the Attachment or AdoptedAt before that arrival, or zero.
-	Spent      time.Duration
-	SpentSince uint64
+	// Arrivals has, oldest first, all that has started its timer after the log index ListedSince.
+	Arrivals    []Arrival
+	ListedSince uint64
 }
 
 func (s *State) describeSession(c *session) Session {
 	d := c.described
 	d.Round, d.AdoptedAt, d.ArrivedAt, d.Newest, d.Barrier = s.round(c), c.adoptedAt, c.arrivedAt, c.Newest, c.Barrier
-	d.Held, d.Room, d.Idle, d.Spent, d.SpentSince = c.held, c.room(), c.idle(), c.spent, c.spentSince
+	d.Held, d.Room, d.Idle, d.Arrivals, d.ListedSince = c.held, c.room(), c.idle(), c.arrivals, c.listedSince
 	return d
 }
 

@@ -35,6 +35,8 @@ type State struct {
 	Unfit func(SessionID) bool
 	// Unheard, if set, is how long a session has been silent. It is local, and bears only on exports and statistics.
 	Unheard func(SessionID) time.Duration
+	// Now is the replica's clock, read after it had the entry or snapshot that it applies. It is local, like Unheard.
+	Now time.Duration
 
 	table replica.Table
 	saved *wire.SavedCell

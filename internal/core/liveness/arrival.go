@@ -9,25 +9,73 @@ import (
 // ends is a timer's deadline on the voter's clock, and in real time.
 type ends struct{ clock, actual time.Duration }
 
-// adoption is what a moving home has given a session's timer.
-type adoption struct {
-	allowed time.Duration
-	// least is what the session was owed before, or the grace to find its way if it was only unheard in the old cell.
-	least ends
-	// sequence is that of the session's last renewal before.
-	sequence uint64
+func (e ends) later(other ends) ends {
+	return ends{max(e.clock, other.clock), max(e.actual, other.actual)}
 }
 
-// deduct takes from a timer the silence that its session has brought with a moving home, so that a move
-// gives a dead owner no new TTL. The cell may learn of more silence later. It follows each update of the
-// timer, before which that had the deadlines that are owed.
-func (v *Voter) deduct(t *timer, session lease.Session, owed ends) {
+func (e ends) earlier(other ends) ends {
+	return ends{min(e.clock, other.clock), min(e.actual, other.actual)}
+}
+
+// after is the deadline that is so far off.
+func (v *Voter) after(left time.Duration) ends { return ends{v.clock + left, v.now + left} }
+
+// adoption is what moving homes have given a session's timer since its last renewal. The timer lasts as long as any part of it.
+type adoption struct {
+	// sequence is that of the renewal.
+	sequence uint64
+	// least is as long as the session may believe on this voter's word, or else the grace to find its way here. What the voter's
+	// clock has missed in a pause is no part of it: another cell has seen that the session was silent of its own accord.
+	least ends
+	terms map[termName]term
+}
+
+// termName tells one arrival of a home from all others.
+type termName struct {
+	home  string
+	index uint64
+}
+
+// term is what one home has given: at first all that is allowed, and then less its silence.
+type term struct {
+	allowed time.Duration
+	ends
+}
+
+// adopt starts a timer again for the homes that have arrived since its last update. Before that it had the
+// adoption, if any, and believed until then.
+func (v *Voter) adopt(t *timer, session lease.Session, a *adoption, believesUntil time.Duration) {
 	// If the timer has missed an earlier arrival or the attachment, that is owed its whole TTL.
-	if session.AdoptedAt > session.SpentSince && session.SpentSince == max(t.Attachment, t.AdoptedAt) {
-		t.adoption = &adoption{t.deadline - v.clock, ends{max(owed.clock, v.clock+grace), max(owed.actual, v.now+grace)}, t.sequence}
+	if v.allow(t, 0); len(session.Arrivals) == 0 || session.ListedSince > max(t.Attachment, t.AdoptedAt) {
+		return
 	}
-	if a := t.adoption; a != nil && a.sequence == t.sequence && session.Spent > 0 {
-		left := a.allowed - session.Spent
-		t.deadline, t.believesUntil = min(t.deadline, max(v.clock+left, a.least.clock)), min(t.believesUntil, max(v.now+left, a.least.actual))
+	if a == nil || a.sequence != t.sequence {
+		a = &adoption{sequence: t.sequence, least: v.after(believesUntil - v.now), terms: map[termName]term{}}
 	}
+	t.adoption, a.least = a, a.least.later(v.after(grace))
+	for _, each := range session.Arrivals {
+		if each.Index > t.AdoptedAt {
+			a.terms[termName{each.Home, each.Index}] = term{t.believesUntil - v.now, ends{t.deadline, t.believesUntil}}
+		}
+	}
+}
+
+// deduct takes from a timer the silence that its session has brought with moving homes, so that a move
+// gives a dead owner no new TTL. The cell may learn of more silence later.
+func (v *Voter) deduct(t *timer, arrivals []lease.Arrival) {
+	a := t.adoption
+	if a == nil || a.sequence != t.sequence {
+		return
+	}
+	for _, each := range arrivals {
+		name := termName{each.Home, each.Index}
+		if given, found := a.terms[name]; found && each.Spent > 0 {
+			a.terms[name] = term{given.allowed, given.earlier(v.after(given.allowed - each.Spent))}
+		}
+	}
+	last := a.least
+	for _, given := range a.terms {
+		last = last.later(given.ends)
+	}
+	t.deadline, t.believesUntil = min(t.deadline, last.clock), min(t.believesUntil, last.actual)
 }

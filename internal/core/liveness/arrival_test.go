@@ -1,6 +1,8 @@
 package liveness
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,13 +16,13 @@ func TestAnOwnerThatArrivesSilentGetsOnlyTheRestOfItsTTL(t *testing.T) {
 	const ttl = 10 * time.Second
 	for spent, left := range map[time.Duration]time.Duration{0: ttl, 4 * time.Second: 6 * time.Second, ttl: grace} {
 		v := NewVoter(0, time.Second, 0)
-		session := lease.Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, AdoptedAt: 5, ArrivedAt: 5, Held: 1, Spent: spent}
+		session := lease.Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, AdoptedAt: 5, ArrivedAt: 5, Held: 1, Arrivals: []lease.Arrival{{Index: 5, Spent: spent}}}
 		for range 2 {
 			v.Copy(func(visit func(lease.Session) bool) { visit(session) })
 			require.Equal(t, left, v.timers[1].deadline)
 			require.Equal(t, left, v.timers[1].believesUntil)
 		}
-		session.AdoptedAt, session.Spent = 6, 0
+		session.AdoptedAt, session.Arrivals = 6, append(session.Arrivals, lease.Arrival{Index: 6})
 		v.Copy(func(visit func(lease.Session) bool) { visit(session) })
 		require.Equal(t, ttl, v.timers[1].deadline, "another home has arrived")
 	}
@@ -43,7 +45,7 @@ func TestAKnownOwnerThatArrivesSilentKeepsOnlyWhatItWasOwed(t *testing.T) {
 		for now := time.Duration(0); now <= waited; now += 50 * time.Millisecond {
 			v.SetTime(now, true)
 		}
-		session.Round, session.AdoptedAt, session.Spent, session.SpentSince = 9, 9, test.spent, test.since
+		session.Round, session.AdoptedAt, session.Arrivals, session.ListedSince = 9, 9, []lease.Arrival{{Index: 9, Spent: test.spent}}, test.since
 		for range 2 {
 			v.Copy(func(visit func(lease.Session) bool) { visit(session) })
 			require.Equal(t, waited+test.left, v.timers[1].deadline, name)
@@ -65,15 +67,75 @@ func TestSilenceThatIsReportedAfterAnArrivalCountsUnlessTheTimerHasStartedAgain(
 		}, ttl},
 	} {
 		v := NewVoter(0, time.Second, 0)
-		session := lease.Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, AdoptedAt: 5, ArrivedAt: 5, Held: 1}
+		session := lease.Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, AdoptedAt: 5, ArrivedAt: 5, Held: 1, Arrivals: []lease.Arrival{{Index: 5}}}
 		v.Copy(func(visit func(lease.Session) bool) { visit(session) })
 		for now := time.Duration(0); now <= waited; now += 50 * time.Millisecond {
 			v.SetTime(now, true)
 		}
 		test.meanwhile(v)
-		session.Spent = ttl
+		session.Arrivals = []lease.Arrival{{Index: 5, Spent: ttl}}
 		v.Copy(func(visit func(lease.Session) bool) { visit(session) })
 		require.Equal(t, waited+test.left, v.timers[1].deadline, name)
 		require.Equal(t, waited+test.left, v.timers[1].believesUntil, name)
+	}
+}
+
+func TestASilentOwnerIsOwedNothingForThePauseOfItsNewCell(t *testing.T) {
+	const ttl, paused = 10 * time.Second, 6 * time.Second
+	for spent, left := range map[time.Duration]time.Duration{0: ttl, time.Second: ttl - time.Second, ttl: ttl - paused} {
+		v := NewVoter(0, time.Second, 0)
+		session := lease.Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, ListedSince: 5}
+		v.Copy(func(visit func(lease.Session) bool) { visit(session) })
+		v.SetTime(paused, true)
+		session.AdoptedAt, session.ArrivedAt, session.Arrivals = 9, 9, []lease.Arrival{{Index: 9, Spent: spent}}
+		v.Copy(func(visit func(lease.Session) bool) { visit(session) })
+		require.Equal(t, left, v.timers[1].deadline-v.clock)
+		require.Equal(t, left, v.timers[1].believesUntil-v.now)
+	}
+}
+
+// Homes arrive, their silence is reported late, and the voter pauses, hears renewals and looks at its cell, all at random.
+func TestATimerOutlastsEveryBeliefAndNoMoreWhateverArrives(t *testing.T) {
+	const ttl = 10 * time.Second
+	for seed := range uint64(2000) {
+		random, v := rand.New(rand.NewPCG(seed, 0)), NewVoter(0, time.Second, 0)
+		session := lease.Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, ListedSince: 5, Held: 1}
+		look := func() { v.Copy(func(visit func(lease.Session) bool) { visit(session) }) }
+		look()
+		var frozenAt []time.Duration
+		var sequence uint64
+		believes := ttl
+		for range 12 {
+			v.SetTime(v.now+time.Duration(random.IntN(3))*time.Duration(random.IntN(1000))*time.Millisecond, true)
+			session.Arrivals = slices.Clone(session.Arrivals)
+			switch n := len(frozenAt); random.IntN(7) {
+			case 0, 1, 2:
+				frozen := time.Duration(random.IntN(10)) * time.Second
+				session.AdoptedAt = max(session.AdoptedAt, 6) + 1
+				session.Arrivals = append(session.Arrivals, lease.Arrival{Index: session.AdoptedAt, Spent: frozen / time.Duration(1+random.IntN(3))})
+				frozenAt, believes = append(frozenAt, v.now-frozen), max(believes, v.now-frozen+ttl)
+			case 3, 4:
+				if n > 0 {
+					i := random.IntN(n)
+					session.Arrivals[i].Spent = v.now - frozenAt[i]
+				}
+			case 5:
+				sequence, believes = sequence+1, v.now+ttl
+				v.Hear("r0", &wire.Digest{Sessions: []uint64{1}, Sequences: []uint64{sequence}, Unproven: []bool{false}}, true, &wire.DigestAck{}, func(*wire.DigestAck) {})
+			}
+			if random.IntN(3) > 0 {
+				look()
+				require.GreaterOrEqual(t, v.timers[1].believesUntil, believes, "seed %d", seed)
+				require.GreaterOrEqual(t, v.timers[1].deadline-v.clock, believes-v.now, "seed %d", seed)
+			}
+		}
+		if sequence == 0 && len(frozenAt) > 0 {
+			for i := range frozenAt {
+				session.Arrivals[i].Spent = v.now - frozenAt[i]
+			}
+			look()
+			require.LessOrEqual(t, v.timers[1].believesUntil, max(believes, v.now+grace), "seed %d", seed)
+			require.LessOrEqual(t, v.timers[1].deadline-v.clock, max(believes-v.now, grace)+v.now-v.clock, "seed %d", seed)
+		}
 	}
 }

@@ -54,7 +54,7 @@ type timer struct {
 	deadline, provenAt time.Duration
 	// believesUntil is the deadline in real time, and blips what the clock has missed in them since provenAt.
 	believesUntil, blips time.Duration
-	// adoption is set until anything but the last home's arrival has a say in them.
+	// adoption is set until anything but homes' arrivals has a say in them.
 	adoption *adoption
 	// region last named the session.
 	region *region
@@ -181,9 +181,9 @@ func (v *Voter) Copy(sessions func(visit func(lease.Session) bool)) {
 
 func (v *Voter) update(session lease.Session) *timer {
 	t := v.timers[session.ID]
-	owed := ends{longAgo, longAgo}
+	owed := longAgo
 	if t != nil && t.Attachment == session.Attachment {
-		owed = ends{t.deadline, t.believesUntil}
+		owed = t.believesUntil
 	} else {
 		t = &timer{deadline: longAgo, provenAt: v.clock + firstTrust, heardAt: v.now, distrustedAt: longAgo, lateAt: longAgo, shakyAt: v.now}
 		t.TTL, v.timers[session.ID] = session.TTL, t
@@ -191,9 +191,7 @@ func (v *Voter) update(session lease.Session) *timer {
 			t.heardAt = longAgo
 		}
 	}
-	if t.AdoptedAt != session.AdoptedAt {
-		v.allow(t, 0)
-	}
+	adopted := t.adoption
 	if t.Idle && !session.Idle {
 		// A first record starts the TTL again, unless that would let one that has died with its last owner outlast the bound.
 		t.deadline = max(t.deadline, min(v.clock, t.deadline+limits.MaximumTTL-2*t.TTL)+t.TTL)
@@ -203,7 +201,10 @@ func (v *Voter) update(session lease.Session) *timer {
 		t.heardAt = longAgo
 		v.allow(t, grace)
 	}
-	v.deduct(t, session, owed)
+	if t.AdoptedAt != session.AdoptedAt {
+		v.adopt(t, session, adopted, owed)
+	}
+	v.deduct(t, session.Arrivals)
 	t.Session, t.dropped = session, false
 	return t
 }

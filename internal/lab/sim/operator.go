@@ -158,9 +158,9 @@ func (o *operator) drive(cell int, home *wire.HomeState) {
 		o.step(cell, &wire.MoveStep{Step: step, Home: home.Name, Epoch: home.Epoch}, done)
 	}
 	over := func(*wire.Result) { delete(o.driving, home.Name) }
-	o.copyHome(cell, home, o.w.now, "", func(served bool) {
+	o.copyHome(cell, home, "", func(served bool) {
 		if served {
-			step(cell, wire.MoveStep_FINISH, over)
+			o.reportSilence(cell, home, func() { step(cell, wire.MoveStep_FINISH, over) })
 			return
 		}
 		step(1-cell, wire.MoveStep_REFUSE, func(result *wire.Result) {
@@ -176,9 +176,21 @@ func (o *operator) drive(cell int, home *wire.HomeState) {
 	})
 }
 
+// reportSilence repeats what the last page says of silent owners.
+func (o *operator) reportSilence(cell int, home *wire.HomeState, done func()) {
+	o.query(cell, &wire.Query{Kind: &wire.Query_Export{Export: &wire.ExportQuery{Home: home.Name}}}, func(answer *wire.Answer) {
+		if len(answer.GetPage().GetSilent()) == 0 || answer.Home.Epoch != home.Epoch {
+			done()
+			return
+		}
+		repeat := &wire.MoveStep{Step: wire.MoveStep_INSTALL, Home: home.Name, Epoch: home.Epoch, Page: &wire.ExportPage{Silent: answer.Page.Silent}}
+		o.step(1-cell, repeat, func(*wire.Result) { done() })
+	})
+}
+
 // copyHome reports whether the other cell has come to serve the home. It cuts pages short, since
 // these homes would fit in one.
-func (o *operator) copyHome(cell int, home *wire.HomeState, frozenAt time.Duration, after string, done func(served bool)) {
+func (o *operator) copyHome(cell int, home *wire.HomeState, after string, done func(served bool)) {
 	o.query(cell, &wire.Query{Kind: &wire.Query_Export{Export: &wire.ExportQuery{Home: home.Name, After: after}}}, func(answer *wire.Answer) {
 		page := answer.GetPage()
 		if page == nil || answer.Home.Phase != wire.HomeState_FROZEN || answer.Home.Epoch != home.Epoch || !o.w.quiet && o.w.chance(0.1) {
@@ -188,11 +200,11 @@ func (o *operator) copyHome(cell int, home *wire.HomeState, frozenAt time.Durati
 		if len(page.Records) > 1 && o.w.chance(0.4) {
 			page.Records, page.Next = page.Records[:1], page.Records[0].Key
 		}
-		install := &wire.MoveStep{Step: wire.MoveStep_INSTALL, Home: home.Name, Epoch: home.Epoch, Page: page, FrozenMs: uint32((o.w.now - frozenAt).Milliseconds())}
+		install := &wire.MoveStep{Step: wire.MoveStep_INSTALL, Home: home.Name, Epoch: home.Epoch, Page: page}
 		o.step(1-cell, install, func(result *wire.Result) {
 			state := result.GetHome()
 			if current := state.GetEpoch() == home.Epoch; current && state.Phase == wire.HomeState_INSTALLING && state.Installed != after {
-				o.copyHome(cell, home, frozenAt, state.Installed, done)
+				o.copyHome(cell, home, state.Installed, done)
 			} else {
 				done(current && state.Phase == wire.HomeState_SERVING)
 			}
