@@ -120,8 +120,11 @@ func TestATimerOutlastsEveryBeliefAndNoMoreWhateverArrives(t *testing.T) {
 					session.Arrivals[i].Spent = v.now - frozenAt[i]
 				}
 			case 5:
-				sequence, believes = sequence+1, v.now+ttl
+				sequence++
 				v.Hear("r0", &wire.Digest{Sessions: []uint64{1}, Sequences: []uint64{sequence}, Unproven: []bool{false}}, true, &wire.DigestAck{}, func(*wire.DigestAck) {})
+				if v.timers[1].sequence == sequence {
+					believes = v.now + ttl
+				}
 			}
 			if random.IntN(3) > 0 {
 				look()
@@ -138,4 +141,21 @@ func TestATimerOutlastsEveryBeliefAndNoMoreWhateverArrives(t *testing.T) {
 			require.LessOrEqual(t, v.timers[1].deadline-v.clock, max(believes-v.now, grace)+v.now-v.clock, "seed %d", seed)
 		}
 	}
+}
+
+func TestARenewalThatHasWaitedOutAPauseStartsNoLongTTLAgain(t *testing.T) {
+	const ttl, paused = 10 * time.Second, 6 * time.Second
+	v := &testVoter{NewVoter(0, lag, 0), lease.Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, ListedSince: 5, Held: 1}}
+	v.sync()
+	v.pass(2*time.Second, true)
+	require.True(t, v.acknowledges(1))
+	v.SetTime(v.now+paused, false)
+	require.False(t, v.acknowledges(2))
+	v.session.AdoptedAt, v.session.Arrivals = 9, []lease.Arrival{{Index: 9, Spent: paused}}
+	v.sync()
+	require.Equal(t, ttl-paused, v.timers[1].deadline-v.clock)
+	t.Log("an owner that lives is soon taken again")
+	v.pass(staleFor, true)
+	require.True(t, v.acknowledges(3))
+	require.Equal(t, ttl, v.timers[1].deadline-v.clock)
 }

@@ -107,18 +107,19 @@ func (v *Voter) distrusts(t *timer) bool {
 	if !t.trusted {
 		life = min(life, unprovenLife+max(v.lateness.allowance(), v.patienceWith(t)))
 	}
-	return unproven > 0 && unproven+t.TTL > min(life, limits.MaximumTTL-t.blips)
+	return v.mayBeStale(t) || unproven > 0 && unproven+t.TTL > min(life, limits.MaximumTTL-t.blips)
 }
 
 // mayBeStale reports whether a proven renewal may be from before a fault that has delayed it, and would
 // take a long TTL past the bound on a failover. Such renewals stop being proven sooner than staleFor.
+// The fault may be a pause of the cell, with renewals waiting in its sockets, so this goes by real time.
 func (v *Voter) mayBeStale(t *timer) bool {
-	takenAt := t.deadline - t.TTL
-	if t.sequence == 0 || v.clock+t.TTL-takenAt < latestDeadline || v.clock > t.deadline {
+	takenAt := t.believesUntil - t.TTL
+	if t.TTL <= LongTTL || t.sequence == 0 || v.now+t.TTL-takenAt < latestDeadline || v.clock > t.deadline {
 		return false
 	}
 	if t.returnedAt <= takenAt {
-		t.returnedAt = v.clock
+		t.returnedAt = v.now
 	}
-	return v.clock-t.returnedAt < staleFor
+	return v.now-t.returnedAt < staleFor
 }

@@ -65,7 +65,7 @@ type timer struct {
 	provenSince, reachedSince time.Duration
 	// lateAt is the real time of its last renewal that was later than is usual for it.
 	lateAt time.Duration
-	// returnedAt is when it was first heard after a silence that left no room for its TTL.
+	// returnedAt is the real time at which it was first heard after a silence that left no room for its TTL.
 	returnedAt time.Duration
 	// shakyAt is the real time of its last renewal that was unproven, or followed a long gap.
 	shakyAt time.Duration
