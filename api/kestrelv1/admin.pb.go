@@ -386,7 +386,9 @@ type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Done  bool                   `protobuf:"varint,1,opt,name=done,proto3" json:"done,omitempty"`
 	// What is still awaited or, when done, what came of it.
-	Detail        string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	// For a request that watches: the change is no longer under way, and will not be done.
+	Reversed      bool `protobuf:"varint,3,opt,name=reversed,proto3" json:"reversed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +435,13 @@ func (x *Progress) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *Progress) GetReversed() bool {
+	if x != nil {
+		return x.Reversed
+	}
+	return false
 }
 
 type StatusRequest struct {
@@ -1743,11 +1752,9 @@ type DrainSiteRequest struct {
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	// Lets the site hold replicas again. It also calls off its retirement.
 	Undo bool `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"`
-	// For a caller that repeats the request: a random ID that stays the same, and a count of the earlier requests that
-	// ended in an error. One that arrives after a higher count is refused, so it cannot reverse a later drain or undoing.
-	// The last 16 such IDs are remembered for each site.
-	RequestId     uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Attempt       uint32 `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Only report on the drain that an earlier request has begun, and change nothing. Ask so after the first success: a
+	// request that is held up on its way could otherwise apply again after the change has been reversed.
+	Watch         bool `protobuf:"varint,3,opt,name=watch,proto3" json:"watch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1796,18 +1803,11 @@ func (x *DrainSiteRequest) GetUndo() bool {
 	return false
 }
 
-func (x *DrainSiteRequest) GetRequestId() uint64 {
+func (x *DrainSiteRequest) GetWatch() bool {
 	if x != nil {
-		return x.RequestId
+		return x.Watch
 	}
-	return 0
-}
-
-func (x *DrainSiteRequest) GetAttempt() uint32 {
-	if x != nil {
-		return x.Attempt
-	}
-	return 0
+	return false
 }
 
 type RetireSiteRequest struct {
@@ -1816,7 +1816,9 @@ type RetireSiteRequest struct {
 	// Go ahead even if groups would have fewer voters.
 	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	// Only check that the site can be retired.
-	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// As in DrainSiteRequest.
+	Watch         bool `protobuf:"varint,4,opt,name=watch,proto3" json:"watch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1872,13 +1874,22 @@ func (x *RetireSiteRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *RetireSiteRequest) GetWatch() bool {
+	if x != nil {
+		return x.Watch
+	}
+	return false
+}
+
 type RetireRegionRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	// The region that takes its cells. By default its first backup.
 	Successor string `protobuf:"bytes,2,opt,name=successor,proto3" json:"successor,omitempty"`
 	// Go ahead even if groups would have fewer voters or no longer survive the loss of a region.
-	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	// As in DrainSiteRequest.
+	Watch         bool `protobuf:"varint,4,opt,name=watch,proto3" json:"watch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1930,6 +1941,13 @@ func (x *RetireRegionRequest) GetSuccessor() string {
 func (x *RetireRegionRequest) GetForce() bool {
 	if x != nil {
 		return x.Force
+	}
+	return false
+}
+
+func (x *RetireRegionRequest) GetWatch() bool {
+	if x != nil {
+		return x.Watch
 	}
 	return false
 }
@@ -2162,10 +2180,11 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x16kestrel/v1/admin.proto\x12\n" +
 	"kestrel.v1\"&\n" +
 	"\x10VouchSiteRequest\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\"6\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"R\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\"'\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
+	"\breversed\x18\x03 \x01(\bR\breversed\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\"\xc3\x04\n" +
 	"\x0eStatusResponse\x12\x18\n" +
@@ -2312,21 +2331,21 @@ const file_kestrel_v1_admin_proto_rawDesc = "" +
 	"\x06revive\x18\x03 \x03(\tR\x06revive\"E\n" +
 	"\x15ApplyTopologyResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x03(\tR\achanges\x12\x12\n" +
-	"\x04kept\x18\x02 \x03(\tR\x04kept\"s\n" +
+	"\x04kept\x18\x02 \x03(\tR\x04kept\"P\n" +
 	"\x10DrainSiteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
-	"\x04undo\x18\x02 \x01(\bR\x04undo\x12\x1d\n" +
-	"\n" +
-	"request_id\x18\x03 \x01(\x06R\trequestId\x12\x18\n" +
-	"\aattempt\x18\x04 \x01(\rR\aattempt\"V\n" +
+	"\x04undo\x18\x02 \x01(\bR\x04undo\x12\x14\n" +
+	"\x05watch\x18\x03 \x01(\bR\x05watch\"l\n" +
 	"\x11RetireSiteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"a\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x14\n" +
+	"\x05watch\x18\x04 \x01(\bR\x05watch\"w\n" +
 	"\x13RetireRegionRequest\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1c\n" +
 	"\tsuccessor\x18\x02 \x01(\tR\tsuccessor\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force\"R\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\x12\x14\n" +
+	"\x05watch\x18\x04 \x01(\bR\x05watch\"R\n" +
 	"\x0eAddHomeRequest\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +

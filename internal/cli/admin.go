@@ -76,11 +76,24 @@ func (c change) follow(ctx context.Context, gone string, call func(context.Conte
 		if progress.Done {
 			return nil
 		}
+		if progress.Reversed {
+			return codedError{exitUnknown, fmt.Errorf("not done (%s): run the command again to start over", last)}
+		}
 		if ctx.Err() != nil || time.Now().After(c.until) {
 			return codedError{exitUnknown, fmt.Errorf("not done yet (%s): run the command again to go on", last)}
 		}
 		time.Sleep(progressPeriod)
 	}
+}
+
+// begin is follow for a change that can be reversed. Only its first call asks for it, and the rest only watch: one
+// of those may arrive long after the command has ended. The first is sent once, and if it fails so does the command.
+func (c change) begin(ctx context.Context, gone string, watch *bool, call func(context.Context) (*kestrelv1.Progress, error)) error {
+	return c.follow(ctx, gone, func(ctx context.Context) (*kestrelv1.Progress, error) {
+		progress, err := call(ctx)
+		*watch = true
+		return progress, err
+	})
 }
 
 // adminError keeps a broken connection from passing for a refusal.
@@ -144,14 +157,8 @@ func drainSiteCommand() *cobra.Command {
 		Short: "Move a site's replicas, and its controllers' records, elsewhere",
 		Args:  cobra.ExactArgs(1),
 	}, func(ctx context.Context, c change, args []string) error {
-		request := &kestrelv1.DrainSiteRequest{Site: args[0], Undo: undo, RequestId: rand.Uint64() | 1}
-		err := c.follow(ctx, "", func(ctx context.Context) (*kestrelv1.Progress, error) {
-			progress, err := c.admin.DrainSite(ctx, request)
-			if err != nil {
-				request.Attempt++
-			}
-			return progress, err
-		})
+		request := &kestrelv1.DrainSiteRequest{Site: args[0], Undo: undo}
+		err := c.begin(ctx, "", &request.Watch, func(ctx context.Context) (*kestrelv1.Progress, error) { return c.admin.DrainSite(ctx, request) })
 		if err != nil {
 			return err
 		}
@@ -162,17 +169,17 @@ func drainSiteCommand() *cobra.Command {
 }
 
 func retireSiteCommand() *cobra.Command {
-	var force bool
+	request := &kestrelv1.RetireSiteRequest{}
 	command := changeCommand(&cobra.Command{
 		Use:   "retire-site SITE",
 		Short: "Drain a site and remove it from the cluster; its home stays",
 		Args:  cobra.ExactArgs(1),
 	}, func(ctx context.Context, c change, args []string) error {
-		return c.follow(ctx, "site "+args[0]+" is retired: stop its node and revoke its certificate", func(ctx context.Context) (*kestrelv1.Progress, error) {
-			return c.admin.RetireSite(ctx, &kestrelv1.RetireSiteRequest{Site: args[0], Force: force})
-		})
+		request.Site = args[0]
+		return c.begin(ctx, "site "+args[0]+" is retired: stop its node and revoke its certificate", &request.Watch,
+			func(ctx context.Context) (*kestrelv1.Progress, error) { return c.admin.RetireSite(ctx, request) })
 	})
-	command.Flags().BoolVar(&force, "force", false, "go ahead even if groups will have fewer voters")
+	command.Flags().BoolVar(&request.Force, "force", false, "go ahead even if groups will have fewer voters")
 	return command
 }
 
@@ -184,7 +191,7 @@ func retireRegionCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}, func(ctx context.Context, c change, args []string) error {
 		request.Region = args[0]
-		return c.follow(ctx, "region "+args[0]+" is retired: stop its nodes and revoke their certificates",
+		return c.begin(ctx, "region "+args[0]+" is retired: stop its nodes and revoke their certificates", &request.Watch,
 			func(ctx context.Context) (*kestrelv1.Progress, error) { return c.admin.RetireRegion(ctx, request) })
 	})
 	command.Flags().StringVar(&request.Successor, "to", "", "the `region` that takes the cells (default: its first backup)")

@@ -772,11 +772,9 @@ type SiteEntry struct {
 	Weight   uint32                 `protobuf:"varint,5,opt,name=weight,proto3" json:"weight,omitempty"`
 	State    SiteEntry_State        `protobuf:"varint,6,opt,name=state,proto3,enum=kestrel.wire.SiteEntry_State" json:"state,omitempty"`
 	// The site was added to a running cluster, and has not answered yet.
-	Awaited bool `protobuf:"varint,7,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	// The latest drains and undoings that were sent again for want of an answer, oldest first.
-	RepeatedDrains []*SiteEntry_Call `protobuf:"bytes,8,rep,name=repeated_drains,json=repeatedDrains,proto3" json:"repeated_drains,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Awaited       bool `protobuf:"varint,7,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteEntry) Reset() {
@@ -856,13 +854,6 @@ func (x *SiteEntry) GetAwaited() bool {
 		return x.Awaited
 	}
 	return false
-}
-
-func (x *SiteEntry) GetRepeatedDrains() []*SiteEntry_Call {
-	if x != nil {
-		return x.RepeatedDrains
-	}
-	return nil
 }
 
 type RegionEntry struct {
@@ -1675,58 +1666,6 @@ func (x *Echo) GetGroups() []uint64 {
 	return nil
 }
 
-type SiteEntry_Call struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SiteEntry_Call) Reset() {
-	*x = SiteEntry_Call{}
-	mi := &file_wire_directory_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SiteEntry_Call) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SiteEntry_Call) ProtoMessage() {}
-
-func (x *SiteEntry_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SiteEntry_Call.ProtoReflect.Descriptor instead.
-func (*SiteEntry_Call) Descriptor() ([]byte, []int) {
-	return file_wire_directory_proto_rawDescGZIP(), []int{5, 0}
-}
-
-func (x *SiteEntry_Call) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *SiteEntry_Call) GetAttempt() uint32 {
-	if x != nil {
-		return x.Attempt
-	}
-	return 0
-}
-
 type RegionEntry_RoundTrip struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
@@ -1737,7 +1676,7 @@ type RegionEntry_RoundTrip struct {
 
 func (x *RegionEntry_RoundTrip) Reset() {
 	*x = RegionEntry_RoundTrip{}
-	mi := &file_wire_directory_proto_msgTypes[15]
+	mi := &file_wire_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1688,7 @@ func (x *RegionEntry_RoundTrip) String() string {
 func (*RegionEntry_RoundTrip) ProtoMessage() {}
 
 func (x *RegionEntry_RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[15]
+	mi := &file_wire_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1731,7 @@ type Echo_Room struct {
 
 func (x *Echo_Room) Reset() {
 	*x = Echo_Room{}
-	mi := &file_wire_directory_proto_msgTypes[17]
+	mi := &file_wire_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1743,7 @@ func (x *Echo_Room) String() string {
 func (*Echo_Room) ProtoMessage() {}
 
 func (x *Echo_Room) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_directory_proto_msgTypes[17]
+	mi := &file_wire_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1835,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\tHomeEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xfd\x02\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x84\x02\n" +
 	"\tSiteEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x1b\n" +
@@ -1904,11 +1843,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\thttp_addr\x18\x04 \x01(\tR\bhttpAddr\x12\x16\n" +
 	"\x06weight\x18\x05 \x01(\rR\x06weight\x123\n" +
 	"\x05state\x18\x06 \x01(\x0e2\x1d.kestrel.wire.SiteEntry.StateR\x05state\x12\x18\n" +
-	"\aawaited\x18\a \x01(\bR\aawaited\x12E\n" +
-	"\x0frepeated_drains\x18\b \x03(\v2\x1c.kestrel.wire.SiteEntry.CallR\x0erepeatedDrains\x1a0\n" +
-	"\x04Call\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
-	"\aattempt\x18\x02 \x01(\rR\aattempt\".\n" +
+	"\aawaited\x18\a \x01(\bR\aawaited\".\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\v\n" +
@@ -2027,7 +1962,7 @@ func file_wire_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_wire_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_wire_directory_proto_goTypes = []any{
 	(SiteEntry_State)(0),          // 0: kestrel.wire.SiteEntry.State
 	(RegionEntry_State)(0),        // 1: kestrel.wire.RegionEntry.State
@@ -2047,11 +1982,10 @@ var file_wire_directory_proto_goTypes = []any{
 	(*DirectoryMessage)(nil),      // 15: kestrel.wire.DirectoryMessage
 	(*Probe)(nil),                 // 16: kestrel.wire.Probe
 	(*Echo)(nil),                  // 17: kestrel.wire.Echo
-	(*SiteEntry_Call)(nil),        // 18: kestrel.wire.SiteEntry.Call
-	(*RegionEntry_RoundTrip)(nil), // 19: kestrel.wire.RegionEntry.RoundTrip
-	nil,                           // 20: kestrel.wire.DirectoryMessage.VersionsEntry
-	(*Echo_Room)(nil),             // 21: kestrel.wire.Echo.Room
-	(*ReplicaStatus)(nil),         // 22: kestrel.wire.ReplicaStatus
+	(*RegionEntry_RoundTrip)(nil), // 18: kestrel.wire.RegionEntry.RoundTrip
+	nil,                           // 19: kestrel.wire.DirectoryMessage.VersionsEntry
+	(*Echo_Room)(nil),             // 20: kestrel.wire.Echo.Room
+	(*ReplicaStatus)(nil),         // 21: kestrel.wire.ReplicaStatus
 }
 var file_wire_directory_proto_depIdxs = []int32{
 	7,  // 0: kestrel.wire.Map.quorums:type_name -> kestrel.wire.Quorum
@@ -2067,32 +2001,31 @@ var file_wire_directory_proto_depIdxs = []int32{
 	8,  // 10: kestrel.wire.RetiredCell.doubts:type_name -> kestrel.wire.HomeEntry
 	4,  // 11: kestrel.wire.Quorum.founding:type_name -> kestrel.wire.Map
 	0,  // 12: kestrel.wire.SiteEntry.state:type_name -> kestrel.wire.SiteEntry.State
-	18, // 13: kestrel.wire.SiteEntry.repeated_drains:type_name -> kestrel.wire.SiteEntry.Call
-	19, // 14: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
-	1,  // 15: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
-	7,  // 16: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
-	8,  // 17: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
-	9,  // 18: kestrel.wire.Change.sites:type_name -> kestrel.wire.SiteEntry
-	10, // 19: kestrel.wire.Change.regions:type_name -> kestrel.wire.RegionEntry
-	11, // 20: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
-	4,  // 21: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
-	8,  // 22: kestrel.wire.Change.whereabouts:type_name -> kestrel.wire.HomeEntry
-	6,  // 23: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
-	5,  // 24: kestrel.wire.Change.turn:type_name -> kestrel.wire.MapVersion
-	2,  // 25: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
-	20, // 26: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
-	4,  // 27: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
-	16, // 28: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
-	17, // 29: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
-	7,  // 30: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
-	22, // 31: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
-	3,  // 32: kestrel.wire.Echo.past:type_name -> kestrel.wire.Echo.Past
-	21, // 33: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	18, // 13: kestrel.wire.RegionEntry.round_trips:type_name -> kestrel.wire.RegionEntry.RoundTrip
+	1,  // 14: kestrel.wire.RegionEntry.state:type_name -> kestrel.wire.RegionEntry.State
+	7,  // 15: kestrel.wire.Change.quorums:type_name -> kestrel.wire.Quorum
+	8,  // 16: kestrel.wire.Change.homes:type_name -> kestrel.wire.HomeEntry
+	9,  // 17: kestrel.wire.Change.sites:type_name -> kestrel.wire.SiteEntry
+	10, // 18: kestrel.wire.Change.regions:type_name -> kestrel.wire.RegionEntry
+	11, // 19: kestrel.wire.Change.settings:type_name -> kestrel.wire.PlacementSettings
+	4,  // 20: kestrel.wire.Change.found:type_name -> kestrel.wire.Map
+	8,  // 21: kestrel.wire.Change.whereabouts:type_name -> kestrel.wire.HomeEntry
+	6,  // 22: kestrel.wire.Change.retired:type_name -> kestrel.wire.RetiredCell
+	5,  // 23: kestrel.wire.Change.turn:type_name -> kestrel.wire.MapVersion
+	2,  // 24: kestrel.wire.ChangeResult.code:type_name -> kestrel.wire.ChangeResult.Code
+	19, // 25: kestrel.wire.DirectoryMessage.versions:type_name -> kestrel.wire.DirectoryMessage.VersionsEntry
+	4,  // 26: kestrel.wire.DirectoryMessage.maps:type_name -> kestrel.wire.Map
+	16, // 27: kestrel.wire.DirectoryMessage.probe:type_name -> kestrel.wire.Probe
+	17, // 28: kestrel.wire.DirectoryMessage.echo:type_name -> kestrel.wire.Echo
+	7,  // 29: kestrel.wire.Probe.inspect:type_name -> kestrel.wire.Quorum
+	21, // 30: kestrel.wire.Echo.status:type_name -> kestrel.wire.ReplicaStatus
+	3,  // 31: kestrel.wire.Echo.past:type_name -> kestrel.wire.Echo.Past
+	20, // 32: kestrel.wire.Echo.room:type_name -> kestrel.wire.Echo.Room
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_wire_directory_proto_init() }
@@ -2107,7 +2040,7 @@ func file_wire_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_directory_proto_rawDesc), len(file_wire_directory_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   18,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -228,7 +228,7 @@ func (a *application) updateRegion(entry *wire.RegionEntry, region topology.Regi
 		verb, added := "add", directory.SiteEntry(site)
 		if added.Awaited = !found || before.Awaited; found {
 			old := directory.Site(a.atlas.Map(id), site.Name)
-			verb, added.State, added.RepeatedDrains = "change", old.GetState(), old.GetRepeatedDrains()
+			verb, added.State = "change", old.GetState()
 		}
 		change := a.change(id, "%s site %s in region %s", verb, site.Name, region.Name)
 		change.Sites = append(change.Sites, added)

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -20,13 +21,24 @@ import (
 
 const needsDisk = "a replica moves only to a site with spare disk for two copies of it"
 
-// maxRepeatedDrains is how many calls for one site a map can tell the late attempts of.
-const maxRepeatedDrains = 16
+// errReversed stops a request that only watches, if it would have to change something.
+var errReversed = errors.New("the change has been reversed")
+
+// reversedOr answers a request whose plan has failed.
+func reversedOr(err error, kind, name string) (*kestrelv1.Progress, error) {
+	if errors.Is(err, errReversed) {
+		return &kestrelv1.Progress{Reversed: true, Detail: kind + " " + name + " has been put back in service"}, nil
+	}
+	return nil, err
+}
 
 // DrainSite implements kestrelv1.AdminServer.
 func (s *Server) DrainSite(ctx context.Context, request *kestrelv1.DrainSiteRequest) (*kestrelv1.Progress, error) {
 	return serve(ctx, func(ctx context.Context) (*kestrelv1.Progress, error) {
 		site := request.Site
+		if request.Watch && request.Undo {
+			return nil, failf(route.ErrInvalid, "an undoing is done at once, and cannot be watched")
+		}
 		// A drain needs only the site's own region, but what it reports depends on all.
 		unread := s.Steward.Maps.Refresh(ctx)
 		_, region := s.atlas().Site(site)
@@ -37,7 +49,7 @@ func (s *Server) DrainSite(ctx context.Context, request *kestrelv1.DrainSiteRequ
 			return planDrain(m, request)
 		})
 		if err != nil {
-			return nil, err
+			return reversedOr(err, "site", site)
 		}
 		if unread != nil && !request.Undo {
 			// The cells' voters have the maps of a parent that does not answer.
@@ -60,34 +72,20 @@ func (s *Server) DrainSite(ctx context.Context, request *kestrelv1.DrainSiteRequ
 	})
 }
 
-// planDrain gives a site the state that a request asks for, unless a later attempt of the same call has come first.
+// planDrain gives a site the state that a request asks for.
 func planDrain(m *wire.Map, request *kestrelv1.DrainSiteRequest) (*wire.Change, error) {
-	entry := directory.Site(m, request.Site)
-	if entry == nil {
+	switch entry := directory.Site(m, request.Site); {
+	case entry == nil:
 		return nil, missingSite(request.Site)
-	}
-	same := func(call *wire.SiteEntry_Call) bool { return call.Id == request.RequestId }
-	var latest uint32
-	if i := slices.IndexFunc(entry.RepeatedDrains, same); i >= 0 {
-		latest = entry.RepeatedDrains[i].Attempt
-	}
-	state := max(entry.State, wire.SiteEntry_DRAINED)
-	switch {
-	case request.Attempt < latest:
-		return nil, failf(route.ErrRefused, "a later attempt of the call has come first")
 	case request.Undo:
-		state = wire.SiteEntry_ACTIVE
+		return withState(m, entry, wire.SiteEntry_ACTIVE), nil
 	case m.Sealed:
 		return nil, nil
+	case request.Watch && entry.State == wire.SiteEntry_ACTIVE:
+		return nil, errReversed
+	default:
+		return withState(m, entry, max(entry.State, wire.SiteEntry_DRAINED)), nil
 	}
-	change := withState(m, entry, state)
-	if request.RequestId != 0 && request.Attempt > latest && !m.Sealed {
-		noted := proto.CloneOf(entry)
-		calls := append(slices.DeleteFunc(noted.RepeatedDrains, same), &wire.SiteEntry_Call{Id: request.RequestId, Attempt: request.Attempt})
-		noted.State, noted.RepeatedDrains = state, calls[max(len(calls)-maxRepeatedDrains, 0):]
-		change.Sites = []*wire.SiteEntry{noted}
-	}
-	return change, nil
 }
 
 func missingSite(name string) error { return failf(errNotFound, "there is no site %q", name) }
@@ -107,6 +105,9 @@ func (s *Server) RetireSite(ctx context.Context, request *kestrelv1.RetireSiteRe
 			if entry == nil {
 				return nil, missingSite(site)
 			}
+			if request.Watch && entry.State != wire.SiteEntry_RETIRING {
+				return nil, errReversed
+			}
 			m := atlas.Map(group.ID(region.Group))
 			if !slices.ContainsFunc(m.Sites, func(other *wire.SiteEntry) bool { return other != entry && other.State != wire.SiteEntry_RETIRING }) {
 				return nil, failf(route.ErrRefused, "%s is the last site of its region: retire the region instead", site)
@@ -119,7 +120,7 @@ func (s *Server) RetireSite(ctx context.Context, request *kestrelv1.RetireSiteRe
 		})
 		switch {
 		case err != nil:
-			return nil, err
+			return reversedOr(err, "site", site)
 		case request.DryRun:
 			return done("site %s can be retired", site)
 		}
@@ -195,7 +196,7 @@ func (s *Server) RetireRegion(ctx context.Context, request *kestrelv1.RetireRegi
 			return changes{group.Root: change}, err
 		})
 		if err != nil {
-			return nil, err
+			return reversedOr(err, "region", request.Region)
 		}
 		atlas, replicas := s.atlas(), 0
 		for _, site := range atlas.Map(group.ID(atlas.Region(request.Region).GetGroup())).GetSites() {
@@ -210,6 +211,9 @@ func (s *Server) planRetirement(atlas directory.Atlas, request *kestrelv1.Retire
 	region, err := s.region(request.Region)
 	if err != nil || region.State == wire.RegionEntry_RETIRING {
 		return nil, err
+	}
+	if request.Watch {
+		return nil, errReversed
 	}
 	// One at a time, so that no region is sealed while it is adopting another's cells.
 	for _, other := range root.Regions {

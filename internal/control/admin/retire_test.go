@@ -1,48 +1,45 @@
-package admin
+package admin_test
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/api/kestrelv1"
-	"example.com/kestrel/internal/node/route"
-	"example.com/kestrel/internal/wire"
+	"example.com/kestrel/client"
+	"example.com/kestrel/internal/lab/launch/launchtest"
 )
 
-func TestALateAttemptOfASitesDrainReversesNothing(t *testing.T) {
-	m := &wire.Map{Sites: []*wire.SiteEntry{{Name: "site"}}}
-	send := func(id uint64, attempt uint32, undo bool) (changed bool, _ error) {
-		change, err := planDrain(m, &kestrelv1.DrainSiteRequest{Site: "site", Undo: undo, RequestId: id, Attempt: attempt})
-		if changed = len(change.GetSites()) > 0; changed {
-			m.Sites = change.Sites
-		}
-		return changed, err
-	}
-	for i, step := range []struct {
-		id      uint64
-		attempt uint32
-		undo    bool
-		changes bool
-		err     error
-		state   wire.SiteEntry_State
-	}{
-		{1, 0, false, true, nil, wire.SiteEntry_DRAINED},
-		{1, 1, false, true, nil, wire.SiteEntry_DRAINED},
-		{1, 1, false, false, nil, wire.SiteEntry_DRAINED},
-		{2, 1, true, true, nil, wire.SiteEntry_ACTIVE},
-		{1, 0, false, false, route.ErrRefused, wire.SiteEntry_ACTIVE},
-		{0, 0, false, true, nil, wire.SiteEntry_DRAINED},
-		{2, 0, true, false, route.ErrRefused, wire.SiteEntry_DRAINED},
-	} {
-		changed, err := send(step.id, step.attempt, step.undo)
-		require.ErrorIs(t, err, step.err, i)
-		require.Equal(t, step.changes, changed, i)
-		require.Equal(t, step.state, m.Sites[0].State, i)
-	}
-	for id := range uint64(2 * maxRepeatedDrains) {
-		_, err := send(10+id, 1, false)
+func TestALateAttemptOfADrainOrARetirementReversesNothing(t *testing.T) {
+	o := start(t, "r0-s0", 2, 2, 3)
+	there := launchtest.Operator{Cluster: o.Cluster, T: t, At: o.Site("r2-s2")}
+	// Its record has no heir, so the retirement goes on asking.
+	_, err := there.Session(there.Dial(), client.Controller{Name: "alone"}).TryAcquire(t.Context(), "r0-s0/alone")
+	require.NoError(t, err)
+	retired := make(chan string, 1)
+	go func() {
+		output, _ := o.Run("admin", "retire-site", "r2-s2", "--wait", "30s")
+		retired <- output
+	}()
+	require.Eventually(t, func() bool {
+		controllers, _ := o.Run("controllers")
+		return strings.Contains(controllers, "draining")
+	}, launchtest.Patience, 100*time.Millisecond)
+	o.Expect(0, "may hold replicas", "admin", "drain", "r2-s2", "--undo")
+	require.Contains(t, <-retired, "site r2-s2 has been put back in service")
+
+	// The second round finds all as the first did.
+	admin := kestrelv1.NewAdminClient(o.Dial().Conn())
+	reversed := func(progress *kestrelv1.Progress, err error) {
+		t.Helper()
 		require.NoError(t, err)
+		require.True(t, progress.Reversed && !progress.Done, progress)
 	}
-	require.Len(t, m.Sites[0].RepeatedDrains, maxRepeatedDrains)
+	for range 2 {
+		reversed(admin.DrainSite(t.Context(), &kestrelv1.DrainSiteRequest{Site: "r2-s2", Watch: true}))
+		reversed(admin.RetireSite(t.Context(), &kestrelv1.RetireSiteRequest{Site: "r2-s2", Watch: true}))
+		reversed(admin.RetireRegion(t.Context(), &kestrelv1.RetireRegionRequest{Region: "r2", Force: true, Watch: true}))
+	}
 }
