@@ -23,6 +23,7 @@ var commandTests = map[string]func(user){
 	"wrong-port":       wrongPortsAreExplained,
 	"list-watch":       listWatchDelete,
 	"handoff-drain":    handoffDrainRevoke,
+	"stray-handoff":    holdPassesAStrayRecordToThePool,
 	"program-exits":    programEndsItsLease,
 	"program-recalled": programIsStoppedBeforeItsLeaseEnds,
 	"program-lost":     programIsKilledWithItsLease,
@@ -196,6 +197,15 @@ func handoffDrainRevoke(u user) {
 
 	u.kestrel(4, "revoke", u.key, "--force").exits(0)
 	other.event("lost")
+}
+
+func holdPassesAStrayRecordToThePool(u user) {
+	heir := u.kestrel(1, "standby", "--name", "strays-heir", "--pool", "strays", "--ttl", longTTL)
+	heir.event("ready")
+	u.kestrel(2, "hold", u.key+"-own", "--name", "busy", "--pool", "strays", "--ttl", longTTL).event("granted")
+	_, fence := u.hold(0, "--pool", "strays")
+	u.kestrel(0, "handoff", u.key, "busy@"+u.Sites[2].Name, "--fence", fence).exits(0)
+	require.Equal(u, u.key, heir.event("granted")["key"])
 }
 
 func programEndsItsLease(u user) {

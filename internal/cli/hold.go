@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/cli/supervise"
 	"example.com/kestrel/internal/shared/limits"
@@ -132,7 +133,17 @@ func (h *holder) notify(event client.Event) {
 	case event.Kind == client.Granted && !slices.ContainsFunc(event.Lease.Mates(), func(mate *client.Lease) bool { return mate.Key() == h.record }):
 		// Someone has handed this process another record, which it has no use for. The rest of its own
 		// record's bundle it keeps, to pass on whole.
-		go func() { _ = event.Lease.Release(context.Background()) }()
+		go h.decline(event.Lease)
+	}
+}
+
+// decline passes a record on to its pool. A plain release takes it out of that, and is only the last resort.
+func (h *holder) decline(lease *client.Lease) {
+	ctx, cancel := context.WithTimeout(context.Background(), h.timeout)
+	defer cancel()
+	request := &kestrelv1.ReleaseRequest{Key: lease.Key(), Fence: uint64(lease.Fence()), ToPool: true}
+	if _, err := kestrelv1.NewOwnershipClient(h.Conn()).Release(ctx, request); err != nil {
+		_ = lease.Release(context.Background())
 	}
 }
 
