@@ -799,6 +799,8 @@ type Reply struct {
 	HoldUs uint64 `protobuf:"varint,40,opt,name=hold_us,json=holdUs,proto3" json:"hold_us,omitempty"`
 	// From a leader: how long ago it last knew that it could commit.
 	StalledMs uint32 `protobuf:"varint,41,opt,name=stalled_ms,json=stalledMs,proto3" json:"stalled_ms,omitempty"`
+	// From a leader: every majority of the voters has a slow disk, so whatever it has taken is answered late.
+	DisksSlow bool `protobuf:"varint,42,opt,name=disks_slow,json=disksSlow,proto3" json:"disks_slow,omitempty"`
 	// The replica or its leader is short of processor time, so asking again or elsewhere would only add to that.
 	Starved       bool `protobuf:"varint,70,opt,name=starved,proto3" json:"starved,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -966,6 +968,13 @@ func (x *Reply) GetStalledMs() uint32 {
 		return x.StalledMs
 	}
 	return 0
+}
+
+func (x *Reply) GetDisksSlow() bool {
+	if x != nil {
+		return x.DisksSlow
+	}
+	return false
 }
 
 func (x *Reply) GetStarved() bool {
@@ -2998,7 +3007,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x06credit\x18\x0f \x01(\x04R\x06credit\x12\x18\n" +
 	"\apatient\x18\x10 \x01(\bR\apatient\x12\x18\n" +
 	"\apadding\x18\x11 \x01(\fR\apadding\x12\x14\n" +
-	"\x05vouch\x18( \x01(\bR\x05vouch\"\x88\x05\n" +
+	"\x05vouch\x18( \x01(\bR\x05vouch\"\xa7\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x125\n" +
@@ -3020,7 +3029,9 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x04next\x18\x11 \x01(\fR\x04next\x12\x17\n" +
 	"\ahold_us\x18( \x01(\x04R\x06holdUs\x12\x1d\n" +
 	"\n" +
-	"stalled_ms\x18) \x01(\rR\tstalledMs\x12\x18\n" +
+	"stalled_ms\x18) \x01(\rR\tstalledMs\x12\x1d\n" +
+	"\n" +
+	"disks_slow\x18* \x01(\bR\tdisksSlow\x12\x18\n" +
 	"\astarved\x18F \x01(\bR\astarved\"V\n" +
 	"\aOutcome\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0f\n" +

@@ -91,7 +91,7 @@ func (c *Cell) brief() {
 		w.voter.Restart()
 	}
 	c.Starved = w.voter.Starved()
-	w.voter.SetBurden(liveness.Burden{LeaderStarved: c.LeaderStarved(), DisksSlow: c.DisksSlow()})
+	w.voter.SetLeaderStarved(c.LeaderStarved())
 	if c.Commits() {
 		c.committingAt = c.now
 	} else if c.now-c.committingAt > replica.HeardFor {

@@ -13,8 +13,7 @@ import (
 
 var burdens = map[string]func(*crowd){
 	"a starved voter":  func(c *crowd) { c.Overdue(maxStep) },
-	"a starved leader": func(c *crowd) { c.SetBurden(Burden{LeaderStarved: true}) },
-	"slow disks":       func(c *crowd) { c.SetBurden(Burden{DisksSlow: true}) },
+	"a starved leader": func(c *crowd) { c.SetLeaderStarved(true) },
 }
 
 // lasts is how long session 1 goes unreported, up to a minute.
@@ -35,7 +34,7 @@ func TestABurdenedCellKeepsItsSlowOwnersThoughOneSessionDoesWell(t *testing.T) {
 
 func TestAStarvedLeaderExcusesNoOwnerThatAloneIsSlow(t *testing.T) {
 	c := startCrowd(ttl)
-	c.SetBurden(Burden{LeaderStarved: true})
+	c.SetLeaderStarved(true)
 	require.InDelta(t, mostUnproven, c.lasts(func() { c.step(8, allSlow) }), float64(3*period))
 }
 
@@ -76,7 +75,7 @@ func TestAnExcusedRenewalBuysTheSilenceThatAProvenOneDoes(t *testing.T) {
 func TestAStarvedCellsLapsesCountAgainstNoSession(t *testing.T) {
 	for _, starved := range []bool{false, true} {
 		c := startCrowd(ttl)
-		c.SetBurden(Burden{LeaderStarved: starved})
+		c.SetLeaderStarved(starved)
 		// The voter is in touch for only a moment at a time, so its clock never reaches a deadline.
 		for step := range 2 * limits.MaximumTTL / period {
 			c.SetTime(c.now+period, step%4 == 3)

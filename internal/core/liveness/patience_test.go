@@ -90,7 +90,7 @@ func TestSilencesThatEndBuyPatience(t *testing.T) {
 			func(c *crowd) { c.stumble(9, 10, 11, 12, 13, 14, 15, 16) }, [2]time.Duration{2 * ttl, mostSilence}, [2]time.Duration{early, early},
 		},
 		"another region's, under a starved leader": {
-			func(c *crowd) { c.stumble(9, 10); c.SetBurden(Burden{LeaderStarved: true}) }, [2]time.Duration{2 * ttl, mostSilence}, [2]time.Duration{early, early},
+			func(c *crowd) { c.stumble(9, 10); c.SetLeaderStarved(true) }, [2]time.Duration{2 * ttl, mostSilence}, [2]time.Duration{early, early},
 		},
 		"stumbles a while ago": {
 			func(c *crowd) { c.stumble(firstRegion[1:]...); c.run(2*mostSilence, allBut()) }, [2]time.Duration{ttl, ttl}, [2]time.Duration{early, early},

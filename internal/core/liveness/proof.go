@@ -82,19 +82,18 @@ func (v *Voter) weigh(t *timer, renewal row) {
 //
 // A slow session still reaches the cell, so no promise hurries its end. It is kept while the cell is overloaded, and
 // while lateness is common and no other session stays proven. One that is cut off must go in time for the bound on
-// a failover. So a burden only stops its clock while no heir could take over: there is no leader, or none reaches it.
+// a failover. So starvation only stops its clock while no heir could take over: there is no leader, or none reaches it.
 func (v *Voter) excusedUntil(t *timer) time.Duration {
 	others, starved := v.elsewhere(t.region), v.CellStarved()
-	burdened := starved || v.burden.DisksSlow
 	switch {
 	case t.TTL > LongTTL && !t.Idle, v.mayBeStale(t):
 		// A long TTL takes all the time that a failover has, and at first its cut way passes for a slow one.
 		return longAgo
-	case !t.slow && burdened:
+	case !t.slow && starved:
 		return min(v.clock, max(v.reachedSince, v.ledSince))
-	case !t.slow, !burdened && (others.slow == 0 || others.slow*commonShare < others.named):
+	case !t.slow, !starved && (others.slow == 0 || others.slow*commonShare < others.named):
 		return longAgo
-	case t.Idle, v.burden.DisksSlow, starved && others.late >= leastCrowd && others.late*commonShare >= others.named:
+	case t.Idle, starved && others.late >= leastCrowd && others.late*commonShare >= others.named:
 		return v.clock
 	}
 	return min(v.clock, v.provenSince)

@@ -28,10 +28,10 @@ type Voter struct {
 	// leaderlessAt is when the cell last had no leader, and ledSince the same on the voter's clock.
 	leaderlessAt, ledSince time.Duration
 	// known is the applied index at which the voter started; sessions from before it get grace.
-	known    uint64
-	lateness lateness
-	burden   Burden
-	regions  map[string]*region
+	known         uint64
+	lateness      lateness
+	leaderStarved bool
+	regions       map[string]*region
 	// provenSince and reachedSince are the earliest of the sessions that were so at the last report, or Never.
 	provenSince, reachedSince time.Duration
 	// sender is the region of the digest being heard.
@@ -129,13 +129,10 @@ func (v *Voter) Overdue(by time.Duration) { v.lateness.add(by) }
 func (v *Voter) Starved() bool { return v.lateness.lasts() }
 
 // CellStarved reports whether the voter or its leader has.
-func (v *Voter) CellStarved() bool { return v.Starved() || v.burden.LeaderStarved }
+func (v *Voter) CellStarved() bool { return v.Starved() || v.leaderStarved }
 
-// Burden is what, besides the voter's own lateness, makes a cell slow for all its sessions.
-type Burden struct{ LeaderStarved, DisksSlow bool }
-
-// SetBurden tells the voter how its cell fares.
-func (v *Voter) SetBurden(burden Burden) { v.burden = burden }
+// SetLeaderStarved tells the voter whether its leader is short of processor time.
+func (v *Voter) SetLeaderStarved(starved bool) { v.leaderStarved = starved }
 
 // Leaderless tells the voter that its cell has no leader that can commit.
 func (v *Voter) Leaderless() { v.leaderlessAt, v.ledSince = v.now, v.clock }

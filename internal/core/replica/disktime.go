@@ -51,9 +51,13 @@ func (r *Replica) majorityTime(times []time.Duration) time.Duration {
 // quorumDiskTime is how long the fastest majority without this replica takes over a write.
 func (r *Replica) quorumDiskTime() time.Duration { return r.majorityTime(r.othersDiskTimes()) }
 
-// DisksSlow reports whether every majority of the voters takes so long over a write that no writer is answered in good time.
-func (r *Replica) DisksSlow() bool {
-	return r.majorityTime(append(r.othersDiskTimes(), r.diskTime())) > stallAfter/2
+// diskDelay is how long slow disks may keep a working leader's log still. It is zero unless every majority
+// of the voters takes so long over a write that no writer is answered in good time.
+func (r *Replica) diskDelay() time.Duration {
+	if took := r.majorityTime(append(r.othersDiskTimes(), r.diskTime())); took > stallAfter/2 {
+		return slowerBy * took
+	}
+	return 0
 }
 
 func (r *Replica) slowestDiskTime() time.Duration {

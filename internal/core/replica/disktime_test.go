@@ -37,7 +37,17 @@ func TestASlowVoterWithdrawsOnlyForAMajorityThatIsHeard(t *testing.T) {
 }
 
 func TestDisksAreSlowOnlyIfEveryMajorityIs(t *testing.T) {
-	require.False(t, withDisks(fastDisk, fastDisk, fastDisk, slowDisk, slowDisk).DisksSlow())
-	require.True(t, withDisks(fastDisk, fastDisk, slowDisk, slowDisk, slowDisk).DisksSlow())
-	require.True(t, withDisks(fastDisk, fastDisk, slowDisk, unheardDisk, unheardDisk).DisksSlow())
+	require.Zero(t, withDisks(fastDisk, fastDisk, fastDisk, slowDisk, slowDisk).diskDelay())
+	require.Positive(t, withDisks(fastDisk, fastDisk, slowDisk, slowDisk, slowDisk).diskDelay())
+	require.Positive(t, withDisks(fastDisk, fastDisk, slowDisk, unheardDisk, unheardDisk).diskDelay())
+}
+
+func TestALeaderThatWaitsForSlowDisksIsNotStalled(t *testing.T) {
+	for disk, stalled := range map[time.Duration]time.Duration{fastDisk: 2 * slowDisk, slowDisk: 0} {
+		r := withDisks(disk, disk, disk)
+		r.steering = steering{flowedAt: r.now, progressAt: r.now - 2*slowDisk, diskDelay: r.diskDelay()}
+		require.Equal(t, stalled, r.stalledFor())
+		r.steering.flowedAt -= time.Minute
+		require.Equal(t, time.Minute, r.stalledFor(), "disks do not account for silent connections")
+	}
 }

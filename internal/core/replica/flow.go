@@ -44,9 +44,9 @@ func (r *Replica) LeaderStarved() bool {
 }
 
 // stalledFor is how long ago a leader last knew that it could commit. Over links that lose most packets
-// a probe gets through now and then, and no entry does.
+// a probe gets through now and then, and no entry does. To wait for slow disks is no stall.
 func (r *Replica) stalledFor() time.Duration {
-	return r.now - min(r.steering.flowedAt, r.steering.progressAt)
+	return r.now - min(r.steering.flowedAt, r.steering.progressAt+r.steering.diskDelay)
 }
 
 // flowedAt is the last time at which the connections to a majority are known to have worked, unless that

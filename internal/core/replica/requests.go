@@ -106,7 +106,7 @@ func (r *Replica) newReply(c caller, outcome wire.Reply_Outcome, body []byte) *w
 		Origin: c.origin, Sequence: c.sequence, Progress: c.progress, Starved: r.ownDelay() > 0,
 	}
 	if r.noteHold(reply); r.role == raft.StateLeader {
-		reply.StalledMs = uint32(r.stalledFor().Milliseconds())
+		reply.StalledMs, reply.DisksSlow = uint32(r.stalledFor().Milliseconds()), r.steering.diskDelay > 0
 	}
 	r.streams.Describe(reply, r.credit())
 	if c.membersIndex < r.membership.Index {

@@ -32,6 +32,8 @@ type steering struct {
 	called uint64
 	// progressAt is when the log was last seen fully applied or moving.
 	progressAt time.Duration
+	// diskDelay is that of the last tick.
+	diskDelay time.Duration
 	// quorumRoundTrip is the round trip to the farthest voter of the nearest working quorum.
 	quorumRoundTrip time.Duration
 	countedSince    time.Duration
@@ -66,7 +68,7 @@ func (r *Replica) Resign() {
 
 func (r *Replica) steer() {
 	s := &r.steering
-	s.flowedAt, s.expiryNear = r.flowedAt(s.flowedAt), r.expiryNear()
+	s.flowedAt, s.expiryNear, s.diskDelay = r.flowedAt(s.flowedAt), r.expiryNear(), r.diskDelay()
 	if _, last := r.log.last(); !r.limps() && (last <= r.applied || !r.inTouch()) {
 		s.progressAt = r.now
 	}
@@ -89,8 +91,9 @@ func (r *Replica) steer() {
 	if r.now-s.countedSince >= countPeriod {
 		// A transfer that loses a message holds up the log for seconds, and another leader would not
 		// have kept the log that follows a snapshot. A starved one would only pass on its trouble, with handshakes on top.
+		// On slow disks an election takes several syncs, which no shorter round trip makes up for.
 		copies := func(p *peer) bool { return r.snapshots.readBy(p.site) > p.heartbeat.LastIndex }
-		if !s.expiryNear && !r.Starved && !slices.ContainsFunc(r.peers, copies) {
+		if !s.expiryNear && !r.Starved && s.diskDelay == 0 && !slices.ContainsFunc(r.peers, copies) {
 			r.followWriters()
 		}
 		s.countedSince, s.commands = r.now, nil

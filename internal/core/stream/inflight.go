@@ -118,7 +118,9 @@ func (c *Caller) acknowledged(g *groupState, reply *wire.Reply) {
 	s.closed = s.closed || missing
 	// Nothing has got through to a leader that lacks the frames, or that cannot commit them.
 	if !missing && time.Duration(reply.StalledMs)*time.Millisecond < idleAfter {
-		g.answer(c.now)
+		if g.answer(c.now); reply.DisksSlow && len(s.frames) > 0 && reply.Taken >= s.frames[0].sequence {
+			g.saving(c.now)
+		}
 	}
 	// A leader that turns work away, or gives no credit for it, would do the same to anyone.
 	if i >= 0 && (reply.Outcome == wire.Reply_OK || reply.Outcome == wire.Reply_INVALID) || reply.Outcome == wire.Reply_BUSY || len(s.frames)+s.window == 0 {

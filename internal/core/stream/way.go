@@ -25,6 +25,8 @@ type Way struct {
 	Relapsed bool
 	// Flows says that the way is silent behind a large message, whose bytes keep moving.
 	Flows bool
+	// SavingAt is when the leader last said that it has the waiting operations, and that only slow disks hold them up.
+	SavingAt time.Time
 	// NewLeaderAt is when the node last learned of a new leader.
 	NewLeaderAt time.Time
 	// StarvedAt is when a replica last answered that the group is short of processor time, or zero.
@@ -35,6 +37,7 @@ type Way struct {
 type service struct {
 	servedAt, waitingSince, waitedAt time.Time
 	fruitlessSince, settledAt        time.Time
+	savingAt                         time.Time
 	lapsed                           bool
 	// tooLate says that the last settlement was, and ownFault that no change of leaders accounts for that.
 	tooLate, ownFault bool
@@ -58,6 +61,12 @@ func (s *service) wait(now time.Time) {
 func (s *service) answer(now time.Time) {
 	s.lapsed = s.lapsed || !s.waitingSince.IsZero() && now.Sub(s.waitingSince) > lapseAfter && now.After(s.traffic.until)
 	s.waitingSince = time.Time{}
+}
+
+// saving notes that the leader has the operations and waits for slow disks. No way could have done better.
+func (s *service) saving(now time.Time) {
+	s.savingAt, s.fruitlessSince = now, time.Time{}
+	s.lapsed, s.tooLate, s.ownFault = false, false, false
 }
 
 // settle notes that the leader has dealt with some operations.
@@ -101,7 +110,7 @@ func (c *Caller) Way(id group.ID) Way {
 		if !g.fruitlessSince.IsZero() && c.now.Sub(g.waitedAt) <= idleAfter {
 			way.Fruitless = c.now.Sub(g.fruitlessSince)
 		}
-		way.NewLeaderAt = g.newLeaderAt
+		way.NewLeaderAt, way.SavingAt = g.newLeaderAt, g.savingAt
 		way.Relapsed = g.tooLate && way.Fruitless > caughtUpWithin/2 || g.ownFault && c.now.Sub(g.settledAt) < idleAfter
 		silent := c.now.Sub(g.stream.heardAt) > lapseAfter && max(way.Unanswered, c.now.Sub(g.servedAt)) > lapseAfter
 		// The answers to inquiries come first once the message has crossed.

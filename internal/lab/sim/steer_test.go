@@ -28,3 +28,17 @@ func TestLeadershipFollowsWritersAndNotStandbys(t *testing.T) {
 		require.Equal(t, "B1", s.cell.leader().name)
 	})
 }
+
+func TestLeadershipStaysWhileDisksAreSlow(t *testing.T) {
+	script(t, func(s scene) {
+		s.runFor(10 * time.Second)
+		first := s.cell.leader()
+		owner, h := s.owner("B2", 0)
+		s.syncTime, s.steadySyncs = 1500*time.Millisecond, true
+		for range 300 {
+			owner.write(false, h)
+			s.runFor(100 * time.Millisecond)
+			require.Same(t, first, s.cell.leader())
+		}
+	})
+}

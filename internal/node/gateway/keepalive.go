@@ -104,7 +104,8 @@ func (s *session) renew(who caller, request *kestrelv1.RenewRequest) ([]chan str
 		return nil, invalidf("a renewal's sequence starts at 1")
 	}
 	s.connections.renew(who)
-	s.server.config.Renewals.Renew(s.who.session, sequence, s.wayOf(request), s.cellsOf(request)...)
+	way, cells := s.ownWay(request)
+	s.server.config.Renewals.Renew(s.who.session, sequence, way, cells...)
 	s.mu.Lock()
 	defer s.unlock()
 	if s.closed {

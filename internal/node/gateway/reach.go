@@ -45,7 +45,9 @@ type reach struct {
 	// doubtedAt holds when operations for a cell last waited too long, if that was lately.
 	doubtedAt map[group.ID]time.Time
 	// unwell is what the renewer was last told, for any goroutine.
-	unwell   atomic.Pointer[map[group.ID]liveness.Way]
+	unwell atomic.Pointer[map[group.ID]liveness.Way]
+	// saving lists the cells in which only slow disks hold up the node's writes, for any goroutine.
+	saving   atomic.Pointer[[]group.ID]
 	lookedAt time.Time
 	turn     int
 	// These say what the log has been told.
@@ -65,6 +67,7 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 		r.doubtedAt = map[group.ID]time.Time{}
 	}
 	cutAt, unwell := map[group.ID]time.Time{}, map[group.ID]liveness.Way{}
+	var saving []group.ID
 	for _, ways := range g.waysByRegion(sessions) {
 		best := slices.MaxFunc(ways, func(a, b route.Way) int { return a.ServedAt.Compare(b.ServedAt) })
 		silence := now.Sub(best.ServedAt)
@@ -80,6 +83,9 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 			}
 			behind := max(blocked, way.Unsaved)
 			waited := max(way.Unanswered, way.Unsaved)
+			if now.Sub(way.SavingAt) < doubtfulAfter {
+				saving = append(saving, way.Group)
+			}
 			r.doubt(way, waited, now)
 			switch starved := now.Sub(way.StarvedAt) < starvedWithin || silence == blocked && now.Sub(best.StarvedAt) < starvedWithin; {
 			case starved && behind > cutAfter:
@@ -96,6 +102,7 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 			}
 		}
 	}
+	r.saving.Store(&saving)
 	if told := r.unwell.Load(); told == nil || !maps.Equal(unwell, *told) {
 		g.config.Renewals.SetWays(unwell)
 		r.unwell.Store(&unwell)
@@ -108,11 +115,12 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 	return again
 }
 
-// doubt notes operations that have waited too long. What waited for one leader says nothing of the way to the next.
+// doubt notes operations that have waited too long. What waited for one leader says nothing of the way to the next,
+// and what a leader is saving has got through.
 func (r *reach) doubt(way route.Way, waited time.Duration, now time.Time) {
 	if min(waited, now.Sub(way.NewLeaderAt)) > doubtfulAfter {
 		r.doubtedAt[way.Group] = now
-	} else if r.doubtedAt[way.Group].Before(way.NewLeaderAt) {
+	} else if at := r.doubtedAt[way.Group]; at.Before(way.NewLeaderAt) || at.Before(way.SavingAt) {
 		delete(r.doubtedAt, way.Group)
 	}
 }
@@ -132,6 +140,18 @@ func (s *session) worstWay() (worst liveness.Way, blocked []uint64) {
 		}
 	}
 	return worst, blocked
+}
+
+// ownWay is what a renewal says of the session's writes, and of which cells. A client calls a cell slow until it sees a
+// write saved there, and cannot know that this now waits only for disks.
+func (s *session) ownWay(renewal *kestrelv1.RenewRequest) (liveness.Way, []group.ID) {
+	way, cells := s.wayOf(renewal), s.cellsOf(renewal)
+	if saving := s.server.reach.saving.Load(); saving != nil && way == liveness.WaySlow && len(cells) > 0 && !s.guest.Load() {
+		if cells = slices.DeleteFunc(cells, func(cell group.ID) bool { return slices.Contains(*saving, cell) }); len(cells) == 0 {
+			way = liveness.WayWell
+		}
+	}
+	return way, cells
 }
 
 // wayOf is how the session's writes fare before they reach this node, or at its own if it is a guest here.

@@ -11,6 +11,7 @@ import (
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/transport"
 	"example.com/kestrel/internal/net/transport/transporttest"
+	"example.com/kestrel/internal/node/route"
 )
 
 // hole drops large messages on their way to the leader, from the sites that are behind it.
@@ -129,6 +130,29 @@ func TestWritesThatComeAnewDoNotHideAFruitlessWay(t *testing.T) {
 		f.change(func() { f.stalled = false })
 		require.NoError(t, f.write(1).err)
 		require.Zero(t, f.Ways([]group.ID{cell})[0].Fruitless)
+	})
+}
+
+func TestAWriteThatWaitsForSlowDisksIsNoFaultOfTheWay(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		way := func() route.Way { return f.Ways([]group.ID{cell})[0] }
+		require.NoError(t, f.write(1).err)
+		f.change(func() { f.stalled, f.disksSlow = true, true })
+		f.hub.Drop(func(m transporttest.Message) bool { return len(m.Payload) > 4<<10 })
+		done := f.startLarge()
+		time.Sleep(7 * time.Second)
+		require.Equal(t, 7*time.Second, way().Fruitless, "the leader answers, and lacks the write")
+		require.Zero(t, way().SavingAt)
+
+		f.hub.Drop(func(transporttest.Message) bool { return false })
+		time.Sleep(2 * time.Second)
+		require.Less(t, max(way().Fruitless, way().Unanswered, way().Unsaved, time.Since(way().SavingAt)), time.Second)
+		require.False(t, way().Relapsed)
+
+		f.hub.Drop(func(transporttest.Message) bool { return true })
+		time.Sleep(4 * time.Second)
+		require.GreaterOrEqual(t, way().Fruitless, 4*time.Second, "the leader is no longer heard")
+		require.Error(t, (<-done).err)
 	})
 }
 
