@@ -16,7 +16,8 @@
   was confirmed again although its node said "cut". We think that it had moved to a neighbour whose own write had just been saved.
 - **Fix:** once a node has called a cell blocked while a write waits, the Go session says "slow" of that cell, at any node, until one of its own writes is dealt with there or none waits.
   That replaces the 2.5 s after a move. A home that is frozen blocks no cell, so it starts nothing. The case then passed four runs of four, with longest gaps of 9.8 to 13.2 s over 180 owners.
-  Such loss can still evict an owner that saves a write now and then.
+- **Open:** such loss can still evict an owner that saves a write now and then (`cases/failover/heavy-loss-evicts-writers`, expected to fail). In two runs 8 of 15 owners
+  lost their records 1.5 to 8.8 s after a saved write. We tried no fix. The attempts above took away what a late save earns, and the longest gaps leave under 2 s to give back.
 - **Cost:** a session whose writes each take over 6.5 s can lose its leases, even with a long TTL.
 - **Tests:** `TestAWordFromTheLeaderIsNoSavedWrite`, `TestWritesThatComeAnewDoNotHideAFruitlessWay` and `TestAWriteThatIsSavedTooLateEarnsTheNextNoFreshStart` in `internal/node/route`,
   `TestAMoveProvesNoWayUntilAWriteIsDealtWith` in `client`, and `TestLossStaysHeavyUntilFewAreLost` in `internal/core/replica`.

@@ -8,10 +8,8 @@
 - **Cost:** a stalled voter that cannot be spared withdraws after 12 s, not 2 s.
 - **Tests:** `TestASlowVoterWithdrawsOnlyForAMajorityThatIsHeard` and `TestDisksAreSlowOnlyIfEveryMajorityIs` in `internal/core/replica`.
 
-## Open
+## What was left
 
-Where every sync takes 3 s, an owner that loses TCP is replaced after 16 to 19 s. We stopped taking each slow commit for a lost leader, and measured 16.0 s twice, so we took that out again.
-The expiry was then proposed after about 10 s, and needed two syncs. It could be 3.5 s sooner, but a healthy owner's site also calls its way cut while a write waits for those syncs,
-and that owner would be evicted. The site would have to know that the disks are slow.
-
-A slow owner also stays for as long as a majority's disks really are slow, even if its links are the cause. A renewal does not say whether its answers or its writes are late.
+Where every sync took 3 s, an owner that lost TCP was replaced after 16 to 19 s. We stopped taking each slow commit for a lost leader, and measured 16.0 s twice, so we took that out again.
+A healthy owner's site also called its way cut while a write waited for those syncs, so voters had to excuse both. A slow owner stayed for as long as a majority's disks were slow, even if its links were the cause.
+Both ended once [the site knew that the disks are slow](bug-slow-disks-evict-long-ttls.md).
