@@ -13,8 +13,4 @@
 until every earlier report has expired. That costs a round trip for each such search, a connection, and up to 5 s for those at the start of a split. Six seconds into a split the node stops waiting, so a
 freeze within a split still goes unseen. The tests are `TestACallerWithNoDateGetsNoReportFromBeforeAFreeze` and `TestACallerWithNoDateWaitsOnlyAtTheStartOfASplit`.
 
-**What is left.** A caller that froze too sends a date that agrees with the node's: `cases/search/frozen-tool-gets-old-reports`. One whose date is behind hides that
-much of a freeze, and one identity's lead can hide up to 1 s from its other callers. The simulator's freeze test still excuses the frozen sites' own askers for 3 ms.
-
-Treating every caller as one with no date would close that case, and is one line. We chose not to. Every local search would take 80 ms or more in place of 0.5, every node that is asked would need a connection
-to another region, and each split would begin with searches of 5 s. Nor would it make such a tool safe: one that can freeze unnoticed can do so just after the answer is handed over, which no node can know.
+A caller that froze too sends a date that agrees with the node's. So [every query now asks](bug-frozen-tool-gets-old-reports.md), and those tests have lost `WithNoDate` from their names.

@@ -435,7 +435,6 @@ type SearchRequest struct {
 	Compact bool `protobuf:"varint,10,opt,name=compact,proto3" json:"compact,omitempty"`
 	// Optional: the caller's date, in microseconds since 1970. It can show a node that it was frozen with
 	// all its clocks. The first calls with a date over a second ahead of the node's take five seconds.
-	// Without a date, the node first asks another region for the time.
 	DateUs        int64 `protobuf:"varint,11,opt,name=date_us,json=dateUs,proto3" json:"date_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -12,13 +12,8 @@ import (
 	"example.com/kestrel/internal/config/topology/topologytest"
 	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/lab/searchcheck"
-	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/handover"
 )
-
-// firstNews is how long after a thaw a frozen site has surely read a message that waited for it.
-// Until then nothing tells its own askers that time has passed.
-const firstNews = 3 * time.Millisecond
 
 func TestMachinesThatFreezeWithTheirClocksMakeUpTheTime(t *testing.T) {
 	const sites = 8
@@ -42,8 +37,9 @@ func TestMachinesThatFreezeWithTheirClocksMakeUpTheTime(t *testing.T) {
 				s.Run(duration + 6*time.Second)
 				healed := s.Now()
 				s.Run(2 * time.Second)
+				// An asker that freezes inside a call can tell no more than one that freezes just after it.
 				s.History.Answers = slices.DeleteFunc(s.History.Answers, func(a *searchcheck.Answer) bool {
-					return a.Site < c.frozen && a.At > frozen && a.Due < thawed.Add(firstNews)
+					return a.Site < c.frozen && a.At > frozen && a.Due < thawed
 				})
 				summary := s.Check(healed, s.Now())
 				require.Empty(t, summary.Examples)
@@ -59,7 +55,7 @@ func TestARegionThatNobodyAsksLearnsOfItsFreezeToo(t *testing.T) {
 	for _, site := range s.Sites[:8] {
 		s.Freeze(site, 26*time.Second, true)
 	}
-	s.Run(26*time.Second + firstNews)
+	s.Run(26 * time.Second)
 	for range 200 {
 		for _, site := range s.Sites[:8] {
 			s.askMix(site, 0)
@@ -69,16 +65,10 @@ func TestARegionThatNobodyAsksLearnsOfItsFreezeToo(t *testing.T) {
 	require.Empty(t, s.Check(0, 0).Examples)
 }
 
-// askDateless asks for a region's hosts as a node does for a caller with no date, and says how long that took.
-func (s *Sim) askDateless(t *testing.T, site *Site) (answer Answer, took time.Duration) {
+// askRegion asks a node for its region's hosts, and says how long that took.
+func (s *Sim) askRegion(t *testing.T, site *Site) (answer Answer, took time.Duration) {
 	began, answered := s.now, false
-	s.after(0, &site.server, func() {
-		s.step(site, func(now clock.Time) {
-			site.kestrel().Synchronize(now, func() {
-				s.Ask(site, &kestrelv1.SearchRequest{Regions: []string{site.Region}}, func(a Answer) { answer, took, answered = a, s.now-began, true })
-			})
-		})
-	})
+	s.Ask(site, &kestrelv1.SearchRequest{Regions: []string{site.Region}}, func(a Answer) { answer, took, answered = a, s.now-began, true })
 	for !answered {
 		require.Less(t, s.now-began, 10*time.Second)
 		s.Run(10 * time.Millisecond)
@@ -86,13 +76,13 @@ func (s *Sim) askDateless(t *testing.T, site *Site) (answer Answer, took time.Du
 	return answer, took
 }
 
-func TestACallerWithNoDateGetsNoReportFromBeforeAFreeze(t *testing.T) {
+func TestACallerGetsNoReportFromBeforeAFreeze(t *testing.T) {
 	const freeze = 14 * time.Second
 	for _, healed := range []bool{true, false} {
 		s := New(Config{Seed: 1, Fleet: topologytest.Reference(3, 3)})
 		region, r := s.Sites[:3], s.newRack("host", 5, s.Sites[0])
 		s.Run(10 * time.Second)
-		answer, took := s.askDateless(t, region[1])
+		answer, took := s.askRegion(t, region[1])
 		require.Len(t, answer.Rows, r.size)
 		require.Less(t, took, gossip.Deadline/2)
 
@@ -107,17 +97,17 @@ func TestACallerWithNoDateGetsNoReportFromBeforeAFreeze(t *testing.T) {
 				site.Side = 0
 			}
 		}
-		answer, _ = s.askDateless(t, region[1])
+		answer, _ = s.askRegion(t, region[1])
 		require.Empty(t, answer.Rows)
 	}
 }
 
-func TestACallerWithNoDateWaitsOnlyAtTheStartOfASplit(t *testing.T) {
+func TestACallerWaitsOnlyAtTheStartOfASplit(t *testing.T) {
 	s := New(Config{Seed: 1, Fleet: topologytest.Reference(3, 3)})
 	r := s.newRack("host", 5, s.Sites[0])
 	ask := func(after time.Duration) time.Duration {
 		s.Run(after)
-		answer, took := s.askDateless(t, s.Sites[1])
+		answer, took := s.askRegion(t, s.Sites[1])
 		require.Len(t, answer.Rows, r.size)
 		return took
 	}
@@ -137,7 +127,7 @@ func TestACallerWithNoDateWaitsOnlyAtTheStartOfASplit(t *testing.T) {
 	require.Greater(t, ask(time.Second), handover.Oldest, "the split is a new one")
 }
 
-func TestTheFirstCallerWithNoDateDoesNotWaitLongIntoASplit(t *testing.T) {
+func TestTheFirstCallerDoesNotWaitLongIntoASplit(t *testing.T) {
 	const sites = 12
 	for asked := range sites {
 		s := New(Config{Seed: 1, Fleet: topologytest.Reference(2, sites)})
@@ -146,7 +136,18 @@ func TestTheFirstCallerWithNoDateDoesNotWaitLongIntoASplit(t *testing.T) {
 			site.Side = 1
 		}
 		s.Run(13 * time.Second)
-		_, took := s.askDateless(t, s.Sites[asked])
+		_, took := s.askRegion(t, s.Sites[asked])
 		require.Less(t, took, gossip.Deadline, asked)
+	}
+}
+
+func TestAnAnswerCostsARoundTripToAnotherRegionOnlyIfItMakesNone(t *testing.T) {
+	s := warm(3, 3, 90, 0)
+	trip := s.Fleet.RoundTrip("r0", "r1")
+	for _, region := range []string{"r0", "r1"} {
+		began, took := s.now, time.Duration(0)
+		s.Ask(s.Sites[0], &kestrelv1.SearchRequest{Regions: []string{region}}, func(Answer) { took = s.now - began })
+		s.Run(time.Second)
+		require.InEpsilon(t, trip, took, .2, region)
 	}
 }

@@ -161,14 +161,22 @@ func TestFlappingHidesNothingAndAtMostDoublesTraffic(t *testing.T) {
 	require.Zero(t, summary.Calm.Incomplete)
 }
 
+// Two losses in a row flag a whole second's answers, so one run says little of the rate.
 func TestLossRarelyFlagsAnAnswer(t *testing.T) {
-	s := warm(3, 20, 600, 100)
-	start := s.Now()
-	s.Lost = .01
-	s.Run(20 * time.Second)
-	figures := s.Check(start, s.Now()).Calm.Figures()
-	require.Less(t, figures.IncompletePercent, 1.0)
-	require.Less(t, float64(figures.Age.P99), 2500.0)
+	t.Parallel()
+	const runs = 12
+	var percent float64
+	for seed := range uint64(runs) {
+		s := New(Config{Seed: seed + 1, Fleet: topologytest.Reference(3, 20), Hosts: 600, Queries: 100})
+		s.Run(warmUp)
+		start := s.Now()
+		s.Lost = .01
+		s.Run(20 * time.Second)
+		figures := s.Check(start, s.Now()).Calm.Figures()
+		require.Less(t, float64(figures.Age.P99), 2500.0)
+		percent += figures.IncompletePercent / runs
+	}
+	require.Less(t, percent, 1.0)
 }
 
 func TestAFleetWithoutHostsIsNearlySilent(t *testing.T) {

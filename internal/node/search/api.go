@@ -260,7 +260,7 @@ func (s *Service) search(ctx context.Context, request *kestrelv1.SearchRequest) 
 	if err != nil {
 		return nil, gossip.Result{}, invalid(err)
 	}
-	lost, err := s.lostTime(ctx, date)
+	lost, err := s.dates.settle(ctx, identity(ctx), date)
 	if err != nil {
 		return nil, gossip.Result{}, err
 	}

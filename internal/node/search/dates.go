@@ -22,7 +22,7 @@ const (
 	maxDates = 1024
 )
 
-// dates takes callers as witnesses. A machine that was frozen with all its clocks has no sign of that
+// dates takes callers as witnesses. A machine that was frozen with all its clocks, and reaches none that was not, has no sign of that
 // but that a caller's date is ahead of its own. So is the date of a caller whose clock is only wrong. But
 // a lead that was already there five seconds ago hides no freeze in the life of any report.
 type dates struct {
@@ -36,14 +36,6 @@ type callerClock struct {
 	zero time.Time
 	// proven is when every report from before zero was first seen has expired.
 	proven, used clock.Time
-}
-
-// lostTime returns what a freeze may have taken from the ages of an answer. A caller with no date is no witness, so another node is asked.
-func (s *Service) lostTime(ctx context.Context, dateUs int64) (time.Duration, error) {
-	if dateUs != 0 {
-		return s.dates.settle(ctx, identity(ctx), dateUs)
-	}
-	return await(ctx, s, s.queries, func(now clock.Time, done func(time.Duration)) { s.node.Synchronize(now, func() { done(0) }) })
 }
 
 // settle returns the time to add to the ages of an answer. If that is too much, it waits until none is.

@@ -57,6 +57,8 @@ type job struct {
 	horizon float64
 	// compared says that another node has answered, and disputed that one of those knows other sites.
 	compared, disputed bool
+	// unwitnessed says that a freeze may yet make the job's rows look young, and held that it waits only to learn that.
+	unwitnessed, held bool
 
 	started, widenAt, deadline clock.Time
 	// groups are those that the job has yet to pull, and regions those that it has yet to ask a relay for.
@@ -70,8 +72,9 @@ type job struct {
 	parentID uint64
 }
 
-// Search starts an identity's query, and reports false if it has too many. The node calls done once,
-// from this or a later method, within [LongDeadline] of running time. done must not call the node.
+// Search starts an identity's query, and reports false if it has too many. The node calls done once, from this or
+// a later method, within [LongDeadline] of running time, or [handover.Window] more if no witness of the time replies.
+// done must not call the node.
 func (n *Node) Search(identity string, q *query.Query, now clock.Time, done func(Result)) bool {
 	n.begin(now)
 	defer n.end()
@@ -81,7 +84,25 @@ func (n *Node) Search(identity string, q *query.Query, now clock.Time, done func
 			others++
 		}
 	}
-	return n.start(&job{query: q, owner: identity, bulk: others >= modestJobs, done: done}, n.layout.Scope(q), Deadline)
+	j := &job{query: q, owner: identity, bulk: others >= modestJobs, done: done, unwitnessed: true}
+	if !n.charge(j, n.memory.JobBytes) {
+		return false
+	}
+	n.synchronize(func() { n.onWitnessed(j) })
+	n.start(j, n.layout.Scope(q), Deadline)
+	return true
+}
+
+// onWitnessed lets a job's result go. One that has waited long, or through a freeze, is fetched again.
+func (n *Node) onWitnessed(j *job) {
+	switch j.unwitnessed = false; {
+	case !j.held:
+	case n.now.Sub(j.started) <= Deadline:
+		n.finish(j)
+	default:
+		n.memory.Jobs.Give(j.owner, j.charged-n.memory.JobBytes)
+		n.start(&job{query: j.query, owner: j.owner, charged: n.memory.JobBytes, bulk: j.bulk, done: j.done}, n.layout.Scope(j.query), Deadline)
+	}
 }
 
 // serveRegions takes a query as a relay.
@@ -92,18 +113,17 @@ func (n *Node) serveRegions(from string, request *searchwire.Request, q *query.Q
 	if request.Bulk {
 		owner += " in bulk"
 	}
-	if n.start(&job{query: q, owner: owner, bulk: request.Bulk, parent: from, parentID: request.Id}, request.Regions, budget) {
-		n.signal(from, request.Id, searchwire.Answer_WORKING)
-	} else {
+	j := &job{query: q, owner: owner, bulk: request.Bulk, parent: from, parentID: request.Id}
+	// A node that is its own relay has charged the query already.
+	if from != n.layout.Self && !n.charge(j, n.memory.JobBytes) {
 		n.refuse(from, request.Id)
+		return
 	}
+	n.start(j, request.Regions, budget)
+	n.signal(from, request.Id, searchwire.Answer_WORKING)
 }
 
-func (n *Node) start(j *job, regions []string, budget time.Duration) bool {
-	// A node that is its own relay has charged the query already.
-	if j.parent != n.layout.Self && !n.charge(j, n.memory.JobBytes) {
-		return false
-	}
+func (n *Node) start(j *job, regions []string, budget time.Duration) {
 	n.asker.jobs = append(n.asker.jobs, j)
 	j.horizon = math.Inf(1)
 	j.started, j.widenAt, j.deadline = n.now, n.now.Add(headStart), n.now.Add(budget)
@@ -134,7 +154,6 @@ func (n *Node) start(j *job, regions []string, budget time.Duration) bool {
 		j.groups = slices.Delete(j.groups, first, first+1)
 	}
 	n.advance(j)
-	return true
 }
 
 // draw picks one of some groups in proportion to their hosts, so that those of a small group are not
@@ -257,10 +276,14 @@ func (j *job) miss(regions []string) {
 
 func (n *Node) finish(j *job) {
 	n.asker.jobs = slices.DeleteFunc(n.asker.jobs, func(other *job) bool { return other == j })
-	n.memory.Jobs.Give(j.owner, j.charged)
 	for _, c := range j.calls {
 		delete(n.asker.calls, c.id)
 	}
+	// No freeze can make an answer wrong that is empty and flagged.
+	if j.held = j.unwitnessed && (len(j.Rows) > 0 || gaps(j.Covers) == 0); j.held {
+		return
+	}
+	n.memory.Jobs.Give(j.owner, j.charged)
 	// A place that the node has not heard of sends no sign of itself.
 	if j.disputed || !j.compared && n.now.Sub(n.disputed) < handover.Covered {
 		j.Covers = append(j.Covers, handover.Cover{Gap: kestrelv1.Coverage_OTHER_SITES})
@@ -270,6 +293,8 @@ func (n *Node) finish(j *job) {
 		j.Misspelling = n.misspelling(j.query, &j.Result)
 		n.localize(&j.Result)
 		j.done(j.Result)
+		// The witness's queue may outlast the job, and is charged to nobody.
+		*j = job{}
 		return
 	}
 	n.answer(j.parent, &searchwire.Answer{

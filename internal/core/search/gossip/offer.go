@@ -18,12 +18,19 @@ func (n *Node) tickSite() {
 		n.dropHosts()
 		s.last = n.makeBatch()
 		s.heard, s.nextBatch = 0, n.now.Add(longestInterval)
+		if s.recallUntil != clock.Never {
+			s.nextBatch = min(s.nextBatch, s.recallUntil)
+		}
 		s.offeredTo = ""
 		// A batch that a member has been seen to hold excuses the next from a receipt.
 		n.offer(!s.seen)
 		s.seen = false
 		n.seekMissing()
 	} else if n.now >= s.offerAt {
+		// A site that is cut off alone is warned by no member.
+		if s.offeredTo != "" {
+			n.suspectSplit()
+		}
 		n.offer(true)
 	}
 }

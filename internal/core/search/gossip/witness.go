@@ -27,12 +27,10 @@ type waiter struct {
 	done         func()
 }
 
-// Synchronize calls done, from this or a later method, once no freeze before now can make a report look young:
+// synchronize calls done, in this or a later step, once no freeze before now can make a report look young:
 // a witness has told the time, or every report from before has expired. A node that has long reached no
-// witness does not wait, so that each side of a split goes on searching. done must not call the node.
-func (n *Node) Synchronize(now clock.Time, done func()) {
-	n.begin(now)
-	defer n.end()
+// witness does not wait, so that each side of a split goes on searching.
+func (n *Node) synchronize(done func()) {
 	w := &n.witness
 	until := min(n.now, min(w.silentSince, n.now).Add(Deadline)).Add(handover.Window)
 	if len(n.layout.Witnesses()) == 0 || until <= n.now {
@@ -47,8 +45,8 @@ func (n *Node) askTime() {
 	w := &n.witness
 	w.asked, w.silentSince = w.asked+1, min(w.silentSince, n.now)
 	to := n.layout.Witnesses()[max(slices.IndexFunc(n.layout.Witnesses(), n.responsive), 0)]
-	if n.ask(to, &searchwire.Message{TimeQuestion: w.asked}); w.again == clock.Forever {
-		w.await(n, to)
+	if due := n.ask(to, &searchwire.Message{TimeQuestion: w.asked}); w.again == clock.Forever {
+		w.await(n, to, due)
 	}
 }
 
@@ -71,8 +69,8 @@ func (n *Node) warnOfSplit(b *batch) {
 	}
 }
 
-func (w *witness) await(n *Node, name string) {
-	w.turn, w.again = slices.Index(n.layout.Witnesses(), name), n.now.Add(patience+n.layout.RoundTrip(name))
+func (w *witness) await(n *Node, name string, due clock.Time) {
+	w.turn, w.again = slices.Index(n.layout.Witnesses(), name), due.Add(n.forbearance())
 }
 
 func (w *witness) release(over func(waiter) bool) {
@@ -102,8 +100,8 @@ func (n *Node) tickWitness() {
 		return
 	}
 	to := witnesses[(w.turn+1)%len(witnesses)]
-	n.ask(to, &searchwire.Message{TimeQuestion: w.asked})
-	if w.await(n, to); len(w.waiting) == 0 {
+	due := n.ask(to, &searchwire.Message{TimeQuestion: w.asked})
+	if w.await(n, to, due); len(w.waiting) == 0 {
 		w.again = n.now.Add(probeInterval)
 	}
 }
@@ -121,6 +119,6 @@ func (n *Node) onTimeQuestion(at arrival, message *searchwire.Message) {
 	w.release(func(first waiter) bool { return first.question <= message.TimeQuestion })
 	if w.silentSince, w.again = clock.Forever, clock.Forever; len(w.waiting) > 0 {
 		w.silentSince = w.waiting[0].since
-		w.await(n, at.from)
+		w.await(n, at.from, n.now.Add(patience+n.layout.RoundTrip(at.from)))
 	}
 }
