@@ -95,7 +95,6 @@ type Gap struct {
 func (g Gap) Name() string { return cmp.Or(g.Site, g.Region, "*") }
 
 var gapReasons = map[kestrelv1.Coverage_Gap]string{
-	kestrelv1.Coverage_NONE:        "has hosts that stopped without retiring",
 	kestrelv1.Coverage_LOST_HOSTS:  "has hosts that are dead or cut off",
 	kestrelv1.Coverage_SILENT:      "not heard from in the last 3 s",
 	kestrelv1.Coverage_PARTIAL:     "may not have heard all its hosts yet",
@@ -119,8 +118,8 @@ type Answer struct {
 	Count      int
 	Incomplete bool
 	Missing    []Gap
-	// Absent has the places with silent hosts that do not make the answer incomplete: they were seen
-	// to stop, or the answer has no order and has met its limit without them.
+	// Absent has the places with lost hosts that do not make the answer incomplete, since it has no
+	// order and has met its limit without them.
 	Absent []Gap
 	// LimitReached says that more hosts may match.
 	LimitReached bool

@@ -15,7 +15,7 @@ import (
 )
 
 // ReportInterval is how often a host should report. One that is silent for more than 2.5 seconds
-// flags its site in answers until it returns or retires, or for 15 s if its client is closed or goes on to report only others.
+// flags its site in answers until it returns or retires, even if its client is closed.
 const ReportInterval = time.Second
 
 const (
@@ -61,11 +61,7 @@ type nodeClock struct {
 }
 
 // order places a call among the client's, so that one which is held up cannot undo a later one.
-type order struct {
-	sender, serial uint64
-	// more says that another part of the call follows.
-	more bool
-}
+type order struct{ sender, serial uint64 }
 
 func (n *nodeClock) nextOrder() order {
 	n.Lock()
@@ -82,6 +78,7 @@ func (o order) request(hosts []*kestrelv1.HostReport) *kestrelv1.ReportRequest {
 // [ReportInterval], and after an error too. One call for many hosts costs far less than one for each.
 //
 // A report that is over five seconds old fails the call with [ErrRefused], but the others are taken.
+// Any other failure after the node may have taken some is [ErrUnknown].
 //
 // Reports go to the first node that [Dial] was given. They go to another only while that one takes
 // none, and hosts that come back are retired from the other.
@@ -92,17 +89,15 @@ func (c *Client) Report(ctx context.Context, hosts ...HostReport) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	var tooOld error
-	left := len(hosts)
+	var tries attempts
 	for part := range slices.Chunk(hosts, reportsPerCall) {
-		left -= len(part)
-		place.more = left > 0
 		born := slices.Repeat([]clock.Time{called}, len(part))
 		for i, host := range part {
 			if !host.Measured.IsZero() {
 				born[i] = called.Add(-min(max(at.Sub(host.Measured), 0), time.Hour))
 			}
 		}
-		accepted, err := c.report(ctx, place, part, born)
+		accepted, err := c.report(ctx, &tries, place, part, born)
 		if err != nil {
 			return err
 		}
@@ -113,9 +108,9 @@ func (c *Client) Report(ctx context.Context, hosts ...HostReport) error {
 	return tooOld
 }
 
-func (c *Client) report(ctx context.Context, place order, hosts []HostReport, born []clock.Time) (accepted bool, err error) {
+func (c *Client) report(ctx context.Context, tries *attempts, place order, hosts []HostReport, born []clock.Time) (accepted bool, err error) {
 	for attempt := 0; attempt < reportAttempts && !accepted && err == nil; attempt++ {
-		accepted, err = c.offer(ctx, place, hosts, born)
+		accepted, err = c.offer(ctx, tries, place, hosts, born)
 	}
 	return accepted, err
 }
@@ -125,10 +120,8 @@ func (c *Client) report(ctx context.Context, place order, hosts []HostReport, bo
 func (c *Client) ForgetSilent(ctx context.Context) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	if _, err := kestrelv1.NewHostSearchClient(c.listedNodes()[0].data).Report(ctx, &kestrelv1.ReportRequest{ForgetSilent: true}, generatedCodec); err != nil {
-		return ReadError(err)
-	}
-	return nil
+	_, _, err := callReport(ctx, c.listedNodes()[0], &kestrelv1.ReportRequest{ForgetSilent: true})
+	return err
 }
 
 // Announce tells the node that some hosts are about to report. From its return on, an answer that
@@ -139,6 +132,7 @@ func (c *Client) Announce(ctx context.Context, ids ...string) error {
 }
 
 // Retire tells the node that some hosts have stopped reporting, so that their silence flags no answer.
+// It is safe to repeat after [ErrUnknown].
 func (c *Client) Retire(ctx context.Context, ids ...string) error { return c.announce(ctx, ids, true) }
 
 func (c *Client) announce(ctx context.Context, ids []string, last bool) error {
@@ -148,8 +142,9 @@ func (c *Client) announce(ctx context.Context, ids []string, last bool) error {
 	}
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
+	var tries attempts
 	for part := range slices.Chunk(hosts, reportsPerCall) {
-		if _, err := c.offer(ctx, place, part, nil); err != nil {
+		if _, err := c.offer(ctx, &tries, place, part, nil); err != nil {
 			return err
 		}
 	}
@@ -157,15 +152,15 @@ func (c *Client) announce(ctx context.Context, ids []string, last bool) error {
 }
 
 // offer sends hosts to the node. If no reading dates them it announces them, and fetches one.
-func (c *Client) offer(ctx context.Context, place order, hosts []HostReport, born []clock.Time) (accepted bool, err error) {
+func (c *Client) offer(ctx context.Context, tries *attempts, place order, hosts []HostReport, born []clock.Time) (accepted bool, err error) {
 	request := place.request(nil)
-	request.More = place.more
 	compact := c.nodeClock.date(request, born)
 	for _, host := range hosts {
 		request.Percentages = append(request.Percentages, host.Percentages...)
 		request.Sizes = append(request.Sizes, host.Sizes...)
 	}
-	if compact && !slices.ContainsFunc(hosts, func(host HostReport) bool { return host.Last }) {
+	retires := slices.ContainsFunc(hosts, func(host HostReport) bool { return host.Last })
+	if compact && !retires {
 		var builder table.Builder
 		rows := make([]table.Row, len(hosts))
 		for i, host := range hosts {
@@ -177,20 +172,23 @@ func (c *Client) offer(ctx context.Context, place order, hosts []HostReport, bor
 			request.Hosts = append(request.Hosts, &kestrelv1.HostReport{Id: host.ID, Attrs: host.Attrs, Labels: host.Labels, Last: host.Last})
 		}
 	}
-	to, response, err := c.sendReport(ctx, request, func(standIn *node) { c.nodeClock.visit(hosts, standIn) })
+	to, response, err := c.sendReport(ctx, tries, request, func(standIn *node) { c.nodeClock.visit(hosts, standIn) })
 	if err != nil {
 		return false, err
 	}
 	c.nodeClock.observe(request.Clock, response)
 	for left, retired := range c.nodeClock.move(hosts, to) {
-		go c.retireFrom(left, place.request(retired))
+		// A client may be closed right after a last word, and no other site will hear those hosts.
+		if request := place.request(retired); !retires || !tell(ctx, left, request) {
+			go c.retireFrom(left, request)
+		}
 	}
 	return response.Accepted, nil
 }
 
 // retireFrom tells a node that hosts have left it. Until it hears that, it takes them to be cut off.
 func (c *Client) retireFrom(left *node, request *kestrelv1.ReportRequest) {
-	for c.life.Err() == nil && !c.tell(left, request) {
+	for c.life.Err() == nil && !tell(c.life, left, request) {
 		sleep.For(c.life, ReportInterval)
 	}
 }

@@ -17,18 +17,13 @@ import (
 type reportedNode struct {
 	kestrelv1.UnimplementedHostSearchServer
 	deaf atomic.Bool
-	// parts counts the requests that said that more follows.
-	parts atomic.Int32
-	last  atomic.Pointer[kestrelv1.ReportRequest]
+	last atomic.Pointer[kestrelv1.ReportRequest]
 }
 
 func (n *reportedNode) Report(ctx context.Context, request *kestrelv1.ReportRequest) (*kestrelv1.ReportResponse, error) {
 	if n.deaf.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()
-	}
-	if request.More {
-		n.parts.Add(1)
 	}
 	if len(request.Hosts) > 0 {
 		n.last.Store(request)
@@ -94,10 +89,33 @@ func TestARetirementIsPlacedAfterEveryEarlierReport(t *testing.T) {
 	require.Greater(t, node.last.Load().Serial, report.Serial)
 }
 
-func TestEveryPartOfAReportButTheLastSaysThatMoreFollows(t *testing.T) {
-	node := &reportedNode{}
-	c := dialReported(t, node)
-	require.NoError(t, c.Report(t.Context(), make([]HostReport, 2*reportsPerCall)...))
-	require.False(t, node.last.Load().More)
-	require.Positive(t, node.parts.Load())
+func TestAWordThatMayHaveArrivedIsNotRefused(t *testing.T) {
+	for name, call := range map[string]func(context.Context, *Client) error{
+		"retire":   func(ctx context.Context, c *Client) error { return c.Retire(ctx, "h") },
+		"announce": func(ctx context.Context, c *Client) error { return c.Announce(ctx, "h") },
+		"report":   func(ctx context.Context, c *Client) error { return c.Report(ctx, HostReport{ID: "h", Last: true}) },
+		"forget":   func(ctx context.Context, c *Client) error { return c.ForgetSilent(ctx) },
+	} {
+		for _, nodes := range [][]*reportedNode{{{}}, {{}, {}}} {
+			c := dialReported(t, nodes...)
+			require.NoError(t, c.Announce(t.Context(), "h"))
+			nodes[0].deaf.Store(true)
+			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+			require.ErrorIs(t, call(ctx, c), ErrUnknown, name)
+			<-ctx.Done()
+			require.ErrorIs(t, call(ctx, c), ErrRefused, "nothing is sent once the time is up")
+			cancel()
+		}
+	}
+}
+
+func TestARetirementHasReachedTheStandInWhenItReturns(t *testing.T) {
+	home, standIn := &reportedNode{}, &reportedNode{}
+	c := dialReported(t, home, standIn)
+	home.deaf.Store(true)
+	require.NoError(t, c.Report(t.Context(), HostReport{ID: "h"}))
+	home.deaf.Store(false)
+	require.Eventually(t, func() bool { return !c.passedOver(c.listedNodes()[0]) }, time.Minute, 50*time.Millisecond)
+	require.NoError(t, c.Retire(t.Context(), "h"))
+	require.True(t, standIn.last.Load().Hosts[0].Last)
 }

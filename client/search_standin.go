@@ -4,7 +4,9 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -28,7 +30,7 @@ func (c *Client) listedNodes() (nodes []*node) {
 
 // sendReport gives a request to the first listed node that takes reports. It goes by their answers,
 // because a connection whose packets are dropped looks sound for a long time. It calls visit before it tries a stand-in.
-func (c *Client) sendReport(ctx context.Context, request *kestrelv1.ReportRequest, visit func(*node)) (*node, *kestrelv1.ReportResponse, error) {
+func (c *Client) sendReport(ctx context.Context, tries *attempts, request *kestrelv1.ReportRequest, visit func(*node)) (*node, *kestrelv1.ReportResponse, error) {
 	nodes := c.listedNodes()
 	for _, to := range nodes {
 		if len(nodes) == 1 || ctx.Err() != nil || c.passedOver(to) {
@@ -38,38 +40,44 @@ func (c *Client) sendReport(ctx context.Context, request *kestrelv1.ReportReques
 			visit(to)
 		}
 		began := time.Now()
-		response, err := callReport(ctx, to, request)
-		switch code := status.Code(err); {
-		case err == nil:
+		patient, cancel := context.WithTimeout(ctx, reportPatience)
+		response, code, err := callReport(patient, to, request)
+		cancel()
+		if err = tries.outcome(err); err == nil {
 			return to, response, nil
-		case code != codes.Unavailable && (code != codes.DeadlineExceeded || time.Since(began) < leastPatience):
-			return nil, nil, ReadError(err)
+		}
+		if code != codes.Unavailable && (code != codes.DeadlineExceeded || time.Since(began) < leastPatience) {
+			return nil, nil, err
 		}
 		c.nodeClock.setFailing(to, true)
 	}
 	to, err := c.reach(ctx)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, tries.outcome(err)
 	}
 	if to != nodes[0] {
 		visit(to)
 	}
-	response, err := kestrelv1.NewHostSearchClient(to.data).Report(ctx, request, generatedCodec)
-	if err != nil {
-		return nil, nil, ReadError(err)
-	}
-	return to, response, nil
+	response, _, err := callReport(ctx, to, request)
+	return to, response, tries.outcome(err)
 }
 
-func callReport(ctx context.Context, to *node, request *kestrelv1.ReportRequest) (*kestrelv1.ReportResponse, error) {
+// callReport makes one attempt. It is refused only if it was never sent, or the node was past a limit.
+func callReport(ctx context.Context, to *node, request *kestrelv1.ReportRequest) (*kestrelv1.ReportResponse, codes.Code, error) {
+	var reached peer.Peer
+	response, err := kestrelv1.NewHostSearchClient(to.data).Report(ctx, request, generatedCodec, grpc.Peer(&reached))
+	code := status.Code(err)
+	if reached.Addr == nil || code == codes.ResourceExhausted {
+		return response, code, ReadError(err)
+	}
+	return response, code, callError(err, ErrUnknown)
+}
+
+// tell reports whether a node has taken a request whose failure fails no call.
+func tell(ctx context.Context, to *node, request *kestrelv1.ReportRequest) bool {
 	ctx, cancel := context.WithTimeout(ctx, reportPatience)
 	defer cancel()
-	return kestrelv1.NewHostSearchClient(to.data).Report(ctx, request, generatedCodec)
-}
-
-// tell reports whether a node has taken a request that nobody waits for.
-func (c *Client) tell(to *node, request *kestrelv1.ReportRequest) bool {
-	_, err := callReport(c.life, to, request)
+	_, _, err := callReport(ctx, to, request)
 	return err == nil
 }
 
@@ -80,7 +88,7 @@ func (c *Client) passedOver(to *node) bool {
 	probed, failing := c.nodeClock.failing[to]
 	if failing && !probed {
 		c.nodeClock.failing[to] = true
-		go func() { c.nodeClock.setFailing(to, !c.tell(to, &kestrelv1.ReportRequest{})) }()
+		go func() { c.nodeClock.setFailing(to, !tell(c.life, to, &kestrelv1.ReportRequest{})) }()
 	}
 	return failing
 }

@@ -6,3 +6,5 @@
 - **Fix:** only an end that the client makes unasked counts, or 2.5 s of steady reports without the host.
 - **Cost:** a host that does stop just as it is sent away is lost, and flags its site.
 - **Test:** the case, `TestOnlyAClientThatLeavesUnaskedHasHungUp` and `TestAConnectionThatRecoversForAMomentShowsNoStop`.
+
+This fix and its tests went when [the node stopped guessing](bug-proxy-hides-cut-hosts.md) that a host has stopped. The case remains.

@@ -12,7 +12,7 @@
 
 **What cannot be known.** Take a machine whose cable is pulled, and one that loses power at the same moment. Every node receives the same in both, for ever, and so answers the same. An answer that the
 first cuts short must be flagged, so the same answer is flagged for the second. No rule can flag each partition for as long as it lasts and also stop flagging each dead machine. We keep the promise.
-A large fleet must retire its dead machines, or its unlimited searches stay flagged, with the reason and a host's ID. A proxy that closes connections when it is cut off still looks like the end of the agents.
+A large fleet must retire its dead machines, or its unlimited searches stay flagged, with the reason and a host's ID. A connection [shows no stop either](bug-proxy-hides-cut-hosts.md).
 
 Two other rules were weighed, and not built. Flagging only queries that the host's last report matches is unsound, since its values go on changing. Flagging by the share of silent hosts
 makes the promise depend on the fleet's size.

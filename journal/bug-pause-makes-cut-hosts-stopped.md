@@ -6,3 +6,5 @@
 - **Fix:** that test goes by the date of the host's last report.
 - **Cost:** hosts that do stop during a long pause of their node flag it as cut ones do.
 - **Test:** `TestAConnectionThatEndedDuringAPauseOfTheNodeShowsNoStop` in `internal/core/search/gossip`.
+
+This fix and its tests went when [the node stopped guessing](bug-proxy-hides-cut-hosts.md) that a host has stopped. The case remains.

@@ -6,4 +6,5 @@
 - **Fix:** each part but the last says `more`, and a call that lacks its end is no evidence of a stop. Clients of 0.4.0 cannot say so, so there every call of exactly 1,000 hosts counts as such a part.
 - **Cost:** a host that such a client leaves out of a whole number of thousands is lost, not stopped. So is one whose client overlaps long calls all the time.
 - **Test:** `TestOnlyCallsThatArriveWholeShowThatAHostWasLeftOut` and `TestEveryPartOfAReportButTheLastSaysThatMoreFollows`.
-- **Left:** a caller that makes separate calls in turn on one connection, and never gets to the last, looks like one that left those hosts out.
+
+This fix and its tests went when [the node stopped guessing](bug-proxy-hides-cut-hosts.md) that a host has stopped. The case remains.

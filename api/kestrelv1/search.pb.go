@@ -241,10 +241,8 @@ type ReportRequest struct {
 	ForgetSilent bool `protobuf:"varint,7,opt,name=forget_silent,json=forgetSilent,proto3" json:"forget_silent,omitempty"`
 	// Optional: a random number that names the caller, and one that rises with its calls. A call that is
 	// held up then cannot undo what a later one said of a host: that it has retired, or that it goes on.
-	Sender uint64 `protobuf:"fixed64,8,opt,name=sender,proto3" json:"sender,omitempty"`
-	Serial uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
-	// More hosts follow under the same serial. If they do not arrive, they were not left out on purpose.
-	More          bool `protobuf:"varint,10,opt,name=more,proto3" json:"more,omitempty"`
+	Sender        uint64 `protobuf:"fixed64,8,opt,name=sender,proto3" json:"sender,omitempty"`
+	Serial        uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,13 +338,6 @@ func (x *ReportRequest) GetSerial() uint64 {
 		return x.Serial
 	}
 	return 0
-}
-
-func (x *ReportRequest) GetMore() bool {
-	if x != nil {
-		return x.More
-	}
-	return false
 }
 
 type ReportResponse struct {
@@ -713,8 +704,8 @@ type SearchSummary struct {
 	Coverage []*Coverage `protobuf:"bytes,7,rep,name=coverage,proto3" json:"coverage,omitempty"`
 	// The search stopped before it had seen every match.
 	Truncated bool `protobuf:"varint,8,opt,name=truncated,proto3" json:"truncated,omitempty"`
-	// Places with hosts that fell silent without retiring, but do not make the answer incomplete: they
-	// were seen to stop, or the answer has no order and has met its limit without them.
+	// Places with lost hosts that do not make the answer incomplete, since it has no order and has met
+	// its limit without them.
 	Absent        []*Coverage `protobuf:"bytes,9,rep,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -820,7 +811,7 @@ type Coverage struct {
 	Site   string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
 	Gap    Coverage_Gap           `protobuf:"varint,3,opt,name=gap,proto3,enum=kestrel.v1.Coverage_Gap" json:"gap,omitempty"`
 	AgeMs  uint32                 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	// With PARTIAL, LOST_HOSTS or NONE: how many of the place's hosts have fallen silent without retiring, and one of them.
+	// With PARTIAL or LOST_HOSTS: how many of the place's hosts have fallen silent without retiring, and one of them.
 	SilentHost    string `protobuf:"bytes,5,opt,name=silent_host,json=silentHost,proto3" json:"silent_host,omitempty"`
 	SilentHosts   uint32 `protobuf:"varint,6,opt,name=silent_hosts,json=silentHosts,proto3" json:"silent_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -997,7 +988,7 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc0\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xac\x02\n" +
 	"\rReportRequest\x12+\n" +
 	"\x05clock\x18\x01 \x01(\v2\x15.kestrel.v1.NodeClockR\x05clock\x12,\n" +
 	"\x05hosts\x18\x02 \x03(\v2\x16.kestrel.v1.HostReportR\x05hosts\x12\x18\n" +
@@ -1007,9 +998,7 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\blater_us\x18\x06 \x03(\x04R\alaterUs\x12#\n" +
 	"\rforget_silent\x18\a \x01(\bR\fforgetSilent\x12\x16\n" +
 	"\x06sender\x18\b \x01(\x06R\x06sender\x12\x16\n" +
-	"\x06serial\x18\t \x01(\x04R\x06serial\x12\x12\n" +
-	"\x04more\x18\n" +
-	" \x01(\bR\x04more\"~\n" +
+	"\x06serial\x18\t \x01(\x04R\x06serial\"~\n" +
 	"\x0eReportResponse\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12+\n" +
 	"\x05clock\x18\x02 \x01(\v2\x15.kestrel.v1.NodeClockR\x05clock\x12#\n" +

@@ -281,7 +281,7 @@ func (r *run) exercise() {
 		r.round(round, status)
 		r.sleep(calm / 2)
 	}
-	r.stopInSight()
+	stopped := r.stopInSight()
 	for _, p := range r.actors {
 		p.signal(syscall.SIGUSR1)
 	}
@@ -297,7 +297,7 @@ func (r *run) exercise() {
 	r.sleep(calm / 2)
 	r.errands.Wait()
 	if !r.Small {
-		r.awaitWholeSearch(quiet)
+		r.awaitWholeSearch(quiet, stopped)
 	}
 }
 

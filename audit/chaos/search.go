@@ -16,26 +16,34 @@ const (
 	retirementLimit = 5 * time.Second
 )
 
-// stopInSight has a host of each site end without a word on a healthy fleet. Nobody retires those, and no query matches them.
-func (r *run) stopInSight() {
+// stopInSight has a host of each site end without a word on a healthy fleet. No query matches them.
+func (r *run) stopInSight() (stopped []record.Host) {
 	if r.Small || r.awaitHealth() == nil {
-		return
+		return nil
 	}
 	defer r.sleep(noticeTime)
 	for _, name := range r.names {
 		local, err := client.Dial([]string{r.cluster.Site(name).Addr}, client.WithDialer(r.dial))
 		if r.check(err); err == nil {
+			stopped = append(stopped, record.Host{ID: "killed-" + name, Site: name})
 			r.check(local.Report(r.ctx, client.HostReport{ID: "killed-" + name}))
 			local.Close()
 		}
 	}
+	return stopped
 }
 
-// awaitWholeSearch requires an answer with no flag. A host whose stop its node could not see may be cut off for all
-// that the node can tell, so just those are retired first.
-func (r *run) awaitWholeSearch(quiet time.Time) {
+// awaitWholeSearch requires an answer with no flag. A host that stopped without a word may be cut off for all
+// that its node can tell, so it must flag its site until then, and just those are retired first.
+func (r *run) awaitWholeSearch(quiet time.Time, stopped []record.Host) {
 	r.sleep(time.Until(quiet.Add(longestLeave + lastVisit)))
-	r.retireUnseen()
+	for _, host := range stopped {
+		answer, err := r.reader.Client.Search(r.ctx, client.Query{Sites: []string{host.Site}, Count: true})
+		if r.check(err); err == nil && !answer.Incomplete {
+			r.fail("search-silence", "%s stopped without a word, and no longer flags its site", host.ID)
+		}
+	}
+	r.retireUnseen(stopped)
 	retired := time.Now()
 	for r.ctx.Err() == nil {
 		overdue := time.Since(quiet) > flagLimit && time.Since(retired) > retirementLimit
@@ -49,12 +57,12 @@ func (r *run) awaitWholeSearch(quiet time.Time) {
 	}
 }
 
-func (r *run) retireUnseen() {
+func (r *run) retireUnseen(stopped []record.Host) {
 	history, err := record.Load(History(r.Dir))
 	r.check(err)
-	unseen, stopped := unseenStops(history)
-	r.say("%d of %d visitors stopped unseen", len(unseen), stopped)
-	for _, host := range unseen {
+	unseen, visitors := unseenStops(history)
+	r.say("%d of %d visitors stopped unseen", len(unseen), visitors)
+	for _, host := range append(unseen, stopped...) {
 		local, err := client.Dial([]string{r.cluster.Site(host.Site).Addr}, client.WithDialer(r.dial))
 		if r.check(err); err == nil {
 			e := r.log.Begin(record.Entry{Kind: record.Retire, Hosts: []record.Host{host}})

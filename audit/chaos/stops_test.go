@@ -19,11 +19,11 @@ func TestOnlyAStopThatTheNodeCouldNotSeeIsExcused(t *testing.T) {
 	event := func(kind record.Kind, detail string, from, to time.Duration) *record.Entry {
 		return &record.Entry{Kind: kind, Detail: detail, Call: from * time.Second, Return: to * time.Second}
 	}
-	next := func(reports time.Duration, events ...*record.Entry) (s story) {
+	next := func(reports time.Duration) (s story) {
 		for second := range reports {
 			s = append(s, call(record.Report, process+".2", 101+second, record.OK))
 		}
-		return append(s, events...)
+		return s
 	}
 	retired, ended := call(record.Retire, visitor, 101, record.OK), event(record.Fault, "controller "+process+" ended: signal: killed", 101, 101)
 	lostDisk := event(record.Fault, "lose the disk of r0-s0 (old copy true)", 201, 201)
@@ -34,16 +34,11 @@ func TestOnlyAStopThatTheNodeCouldNotSeeIsExcused(t *testing.T) {
 		"it retired":                         {then: story{retired}},
 		"it retired before a restart":        {then: story{retired, event(record.Down, "r0-s0", 102, 110)}},
 		"it retired long before a lost disk": {then: story{retired, lostDisk, event(record.Round, "", 200, 220)}},
-		"its connection carried on":          {then: next(6)},
-		"it did so while another node was down, and after a pause": {then: next(6,
-			event(record.Down, "r0-s1", 90, 110), event(record.Fault, "pause [r0-s0]", 80, 80), event(record.Fault, "undo pause [r0-s0]", 90, 90))},
-		"its process ended":                {then: story{ended}},
-		"nothing followed":                 {unseen: true},
-		"too little followed":              {then: next(2), unseen: true},
-		"its node restarted meanwhile":     {then: next(6, event(record.Down, "r0-s0", 103, 104)), unseen: true},
-		"its process ended during a pause": {then: story{event(record.Fault, "pause [r0-s0]", 100, 100), ended}, unseen: true},
-		"its last word failed":             {then: story{call(record.Retire, visitor, 101, record.Unknown)}, unseen: true},
-		"every copy of the roll was lost":  {then: story{retired, lostDisk, event(record.Down, "r0-s1", 202, 210), event(record.Round, "", 200, 220)}, unseen: true},
+		"its connection carried on":          {then: next(6), unseen: true},
+		"its process ended":                  {then: story{ended}, unseen: true},
+		"nothing followed":                   {unseen: true},
+		"its last word failed":               {then: story{call(record.Retire, visitor, 101, record.Unknown)}, unseen: true},
+		"every copy of the roll was lost":    {then: story{retired, lostDisk, event(record.Down, "r0-s1", 202, 210), event(record.Round, "", 200, 220)}, unseen: true},
 	} {
 		unseen, _ := unseenStops(append(story{call(record.Report, visitor, 100, record.OK)}, c.then...))
 		require.Equal(t, c.unseen, slices.Contains(unseen, retired.Hosts[0]), name)

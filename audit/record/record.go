@@ -181,7 +181,7 @@ type Query struct {
 	At                       time.Duration
 	// Missing names sites and regions, or is "*" for an answer that was cut short.
 	Missing []string `json:",omitempty"`
-	// Absent names those with hosts that are taken to be dead.
+	// Absent names those with lost hosts that the answer did not need.
 	Absent []string `json:",omitempty"`
 }
 

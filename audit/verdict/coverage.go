@@ -17,8 +17,8 @@ const (
 	// releasedGap is the same for the nodes of 0.1.0, which made no promise about silent hosts.
 	releasedGap = 2500 * time.Millisecond
 	// A silence has reached every answer after noticed: the host is late after 2.5 s, the next batch
-	// leaves within 1.1 s, and the one before counts for 3 s. After forgotten the answer may
-	// name the site for a host that has stopped, in place of the flag.
+	// leaves within 1.1 s, and the one before counts for 3 s. After forgotten, nodes of
+	// earlier releases no longer awaited the host.
 	noticed, forgotten = 7 * time.Second, 14900 * time.Millisecond
 )
 
@@ -78,7 +78,7 @@ func (c *checker) checkCoverage(e *record.Entry, hosts map[string]*host, returne
 		}
 		flagged := h.namedIn(q.Missing)
 		if heard := h.heard(q.At - freshness); heard != nil && q.At-heard.Call > forgotten {
-			flagged = flagged || h.namedIn(q.Absent) && h.stopped(heard, q.At) || len(c.kinds[record.Earlier]) > 0 && h.heldBetween(heard.Call, q.At) != nil
+			flagged = flagged || len(c.kinds[record.Earlier]) > 0 && h.heldBetween(heard.Call, q.At) != nil
 		}
 		last := made[len(made)-1].entry
 		if silence := q.At - last.Call; upgraded && noticed < silence && (silence < forgotten || len(c.kinds[record.Earlier]) == 0) &&
@@ -149,22 +149,6 @@ func (h *host) heard(by time.Duration) *record.Entry {
 		}
 	}
 	return nil
-}
-
-// stopped reports whether the host was seen to stop after a call, for all that the history shows: it made no call
-// for a while, or its process ended. One that went on calling in vain is cut off.
-func (h *host) stopped(heard *record.Entry, by time.Duration) bool {
-	previous := heard
-	for _, e := range h.calls[slices.Index(h.calls, heard):] {
-		if e.Call > by {
-			break
-		}
-		if e.Process != heard.Process || e.Call-previous.Call > releasedGap {
-			return true
-		}
-		previous = e
-	}
-	return by-previous.Call > releasedGap
 }
 
 func (h *host) namedIn(places []string) bool {

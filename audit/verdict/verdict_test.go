@@ -147,10 +147,6 @@ func TestHostsThatAreNotOwed(t *testing.T) {
 			s.add("retire", "c#0", record.Retire, 9, 9, record.Entry{Outcome: record.OK, Hosts: s["report 7"].Hosts})
 			s.add("retire again", "runner", record.Retire, 90, 90, record.Entry{Outcome: record.OK, Hosts: s["report 7"].Hosts})
 		},
-		"it is named as absent": func(s story) {
-			s.searchLater(23.5)
-			s["search"].Query.Absent = []string{"h"}
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := legal()
@@ -251,7 +247,7 @@ func TestPlantedErrorsAreNoticed(t *testing.T) {
 			s.searchLater(23.5)
 			s["search"].Query.Absent = []string{"h"}
 		}},
-		{"a host is called absent too soon", "search-silence", func(s story) { s.searchLater(16); s["search"].Query.Absent = []string{"h"} }},
+		{"a silent host is only called absent", "search-silence", func(s story) { s.searchLater(23.5); s["search"].Query.Absent = []string{"h"} }},
 		{"a host is left out with no flag", "search-complete", func(s story) { s["search"].Hosts = nil }},
 	} {
 		t.Run(planted.name, func(t *testing.T) {

@@ -7,15 +7,16 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/launch/launchtest"
+	"example.com/kestrel/internal/shared/sleep"
 )
 
 func TestSearch(t *testing.T) {
@@ -26,16 +27,25 @@ func TestSearch(t *testing.T) {
 	share(t, cluster, map[string]func(user){"a-dead-site-is-named": aDeadSiteIsNamed})
 }
 
-// keepReporting reports hosts to a site until it is stopped or the test ends.
+// keepReporting reports hosts to a site until it is stopped or the test ends, which retires them.
 func (u user) keepReporting(site int, hosts ...client.HostReport) (stop func()) {
 	ctx, stop := context.WithCancel(u.Context())
 	c := u.dial(site)
 	require.NoError(u, c.Report(u.Context(), hosts...))
-	go func() {
-		for tick := time.Tick(client.ReportInterval); ctx.Err() == nil; <-tick {
+	var loop sync.WaitGroup
+	loop.Go(func() {
+		for sleep.For(ctx, client.ReportInterval) {
 			_ = c.Report(ctx, hosts...)
 		}
-	}()
+	})
+	u.Cleanup(func() {
+		loop.Wait()
+		var ids []string
+		for _, host := range hosts {
+			ids = append(ids, host.ID)
+		}
+		require.NoError(u, c.Retire(context.Background(), ids...))
+	})
 	return stop
 }
 

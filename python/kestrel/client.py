@@ -50,7 +50,7 @@ class Host:
 class Answer:
     """The hosts of a search. If it is incomplete, missing names the sites or regions at fault.
 
-    absent names those whose silent hosts leave it complete: they were seen to stop, or the limit is met.
+    absent names those whose lost hosts leave it complete, since the limit is met.
     """
 
     hosts: list[Host]

@@ -87,10 +87,10 @@ func (a *Agent) Run(ctx context.Context, node *client.Client, started func() err
 	timer := time.NewTimer(firstSample)
 	defer timer.Stop()
 	var failure error
-	announced := false
+	announced, awaited := false, false
 	defer func() {
-		// If this fails, the site is flagged until the node gives the host up.
-		if announced {
+		// If this fails, the site is flagged until the host is back or an operator retires it.
+		if awaited {
 			_ = a.tell(context.WithoutCancel(ctx), node.Retire)
 		}
 	}()
@@ -105,6 +105,7 @@ func (a *Agent) Run(ctx context.Context, node *client.Client, started func() err
 		// No report is made before the node knows to miss it.
 		if !announced {
 			err = a.tell(ctx, node.Announce)
+			awaited = awaited || err == nil || errors.Is(err, client.ErrUnknown)
 		}
 		if announced = err == nil; announced {
 			err = a.report(ctx, node)

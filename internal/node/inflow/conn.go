@@ -38,8 +38,6 @@ type conn struct {
 	mu sync.Mutex
 	// streams is nil once the connection is closed.
 	streams map[uint32]*call
-	// dismissed says that the node has told the client to go away, and hungUp that the client has ended the connection unasked.
-	dismissed, hungUp bool
 }
 
 // meteredCredentials puts a conn on each connection.
@@ -90,9 +88,6 @@ func (c *conn) Read(buffer []byte) (n int, err error) {
 		n, err = c.reader.Read(buffer[:min(len(buffer), c.toRead)])
 		c.toRead -= n
 	}
-	if err != nil {
-		c.noteEnd(err)
-	}
 	return n, err
 }
 
@@ -131,20 +126,11 @@ func (c *conn) Write(data []byte) (int, error) {
 			c.leaves(parseFrame(c.header))
 		}
 	}
-	n, err := c.Conn.Write(data)
-	if err != nil {
-		c.noteEnd(err)
-	}
-	return n, err
+	return c.Conn.Write(data)
 }
 
 func (c *conn) leaves(frame http2.FrameHeader) {
 	c.header, c.toWrite = c.header[:0], int(frame.Length)
-	if frame.Type == http2.FrameGoAway {
-		c.mu.Lock()
-		c.dismissed = true
-		c.mu.Unlock()
-	}
 	if frame.Type == http2.FrameRSTStream || frame.Type == http2.FrameHeaders && frame.Flags.Has(http2.FlagHeadersEndStream) {
 		c.closeStream(frame.StreamID)
 	} else if call := c.stream(frame.StreamID); call != nil && frame.Type == http2.FrameData {

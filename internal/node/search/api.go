@@ -18,7 +18,6 @@ import (
 	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/core/search/query"
 	"example.com/kestrel/internal/net/auth"
-	"example.com/kestrel/internal/node/inflow"
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/handover"
 	"example.com/kestrel/internal/shared/quantity"
@@ -38,9 +37,6 @@ const (
 
 // agentReports is how many reports of a call are read before it is plain that they are not all of one host.
 const agentReports = 8
-
-// unnumberedPart is the size of the parts in which libraries that give no serial send a long call.
-const unnumberedPart = 1000
 
 // pageRows keeps a page of the largest reports to about half a megabyte.
 const pageRows = 500
@@ -91,13 +87,8 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 	if err != nil {
 		return nil, invalid(err)
 	}
-	var line gossip.Line
-	if found, ok := inflow.LineOf(ctx); ok {
-		line = found
-	}
 	for i := range rows {
-		rows[i].Line, rows[i].Order = line, gossip.Order{Sender: request.Sender, Serial: request.Serial}
-		rows[i].More = request.More || request.Sender == 0 && len(rows) == unnumberedPart
+		rows[i].Order = gossip.Order{Sender: request.Sender, Serial: request.Serial}
 		if err := caller.MayReport(rows[i].ID); err != nil {
 			return nil, err
 		}

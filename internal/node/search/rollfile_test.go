@@ -35,17 +35,3 @@ func TestTheRollAndItsChangesOutlastARunThatSavedNone(t *testing.T) {
 	require.Equal(t, []uint64{2, 3}, run(&searchwire.Roll{Seen: []*searchwire.Stamp{stamp(9)}}))
 	require.Empty(t, run(nil))
 }
-
-func TestAHostThatStoppedOutlastsARestartAsOne(t *testing.T) {
-	dir, log := t.TempDir(), slog.New(slog.DiscardHandler)
-	roll := &searchwire.Roll{Absent: []uint64{3}, Seen: []*searchwire.Stamp{{Run: 2, Number: 1}}}
-	for range 2 {
-		require.NoError(t, newService(t).OpenRoll(dir, log).save(roll))
-		s := newService(t)
-		s.OpenRoll(dir, log)
-		s.node.Tick(clock.Now().Add(2 * gossip.Interval))
-		roll = s.node.Roll()
-		require.Equal(t, []uint64{3}, roll.Absent)
-		require.Empty(t, roll.Missing)
-	}
-}

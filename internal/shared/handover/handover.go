@@ -110,7 +110,7 @@ type Verdict struct {
 	LimitReached bool
 	// Missing is empty if the answer is complete.
 	Missing []Cover
-	// Absent has the places that are covered but for silent hosts, which were seen to stop or were not needed.
+	// Absent has the places that are covered but for lost hosts, which were not needed.
 	Absent []Cover
 }
 

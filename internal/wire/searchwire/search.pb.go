@@ -305,11 +305,9 @@ type Batch struct {
 	Parts [][]byte `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
 	// Only a shard's first group is sent the roll.
 	Roll *Roll `protobuf:"bytes,11,opt,name=roll,proto3" json:"roll,omitempty"`
-	// One of so many hosts that are late or lost or, if none is, that were seen to stop.
-	SilentHost  string `protobuf:"bytes,9,opt,name=silent_host,json=silentHost,proto3" json:"silent_host,omitempty"`
-	SilentHosts uint32 `protobuf:"varint,10,opt,name=silent_hosts,json=silentHosts,proto3" json:"silent_hosts,omitempty"`
-	// Some have long been silent, and may be cut off.
-	Lost          bool `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
+	// One of so many hosts that are late or lost. Unless the batch is partial, all are lost.
+	SilentHost    string `protobuf:"bytes,9,opt,name=silent_host,json=silentHost,proto3" json:"silent_host,omitempty"`
+	SilentHosts   uint32 `protobuf:"varint,10,opt,name=silent_hosts,json=silentHosts,proto3" json:"silent_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,23 +412,14 @@ func (x *Batch) GetSilentHosts() uint32 {
 	return 0
 }
 
-func (x *Batch) GetLost() bool {
-	if x != nil {
-		return x.Lost
-	}
-	return false
-}
-
 // Roll has the hosts that a site expects, as hashes of their IDs in rising order.
 type Roll struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Heard   []uint64               `protobuf:"fixed64,1,rep,packed,name=heard,proto3" json:"heard,omitempty"`
 	Missing []uint64               `protobuf:"fixed64,2,rep,packed,name=missing,proto3" json:"missing,omitempty"`
-	// Hosts that were seen to stop, but did not retire.
-	Absent []uint64 `protobuf:"fixed64,3,rep,packed,name=absent,proto3" json:"absent,omitempty"`
 	// The last change that the roll takes in from each run of the site's node, its own run's first.
 	Seen []*Stamp `protobuf:"bytes,4,rep,name=seen,proto3" json:"seen,omitempty"`
-	// On disk only: when each host of the three lists, in that order, last arrived.
+	// On disk only: when each host of the two lists, in that order, last arrived.
 	Arrivals      []*Stamp `protobuf:"bytes,5,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -476,13 +465,6 @@ func (x *Roll) GetHeard() []uint64 {
 func (x *Roll) GetMissing() []uint64 {
 	if x != nil {
 		return x.Missing
-	}
-	return nil
-}
-
-func (x *Roll) GetAbsent() []uint64 {
-	if x != nil {
-		return x.Absent
 	}
 	return nil
 }
@@ -1245,7 +1227,7 @@ const file_wire_search_proto_rawDesc = "" +
 	"\x06gossip\x18\t \x01(\v2\x1b.kestrel.wire.search.GossipR\x06gossip\x126\n" +
 	"\arequest\x18\n" +
 	" \x01(\v2\x1c.kestrel.wire.search.RequestR\arequest\x123\n" +
-	"\x06answer\x18\v \x01(\v2\x1b.kestrel.wire.search.AnswerR\x06answer\"\xae\x02\n" +
+	"\x06answer\x18\v \x01(\v2\x1b.kestrel.wire.search.AnswerR\x06answer\"\x9a\x02\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\rR\x03tag\x12\x15\n" +
@@ -1258,12 +1240,10 @@ const file_wire_search_proto_rawDesc = "" +
 	"\vsilent_host\x18\t \x01(\tR\n" +
 	"silentHost\x12!\n" +
 	"\fsilent_hosts\x18\n" +
-	" \x01(\rR\vsilentHosts\x12\x12\n" +
-	"\x04lost\x18\f \x01(\bR\x04lost\"\xb6\x01\n" +
+	" \x01(\rR\vsilentHosts\"\x9e\x01\n" +
 	"\x04Roll\x12\x14\n" +
 	"\x05heard\x18\x01 \x03(\x06R\x05heard\x12\x18\n" +
-	"\amissing\x18\x02 \x03(\x06R\amissing\x12\x16\n" +
-	"\x06absent\x18\x03 \x03(\x06R\x06absent\x12.\n" +
+	"\amissing\x18\x02 \x03(\x06R\amissing\x12.\n" +
 	"\x04seen\x18\x04 \x03(\v2\x1a.kestrel.wire.search.StampR\x04seen\x126\n" +
 	"\barrivals\x18\x05 \x03(\v2\x1a.kestrel.wire.search.StampR\barrivals\"1\n" +
 	"\x05Stamp\x12\x10\n" +

@@ -19,7 +19,6 @@ type batch struct {
 	behindMs uint32
 	partial  bool
 	silent   handover.Silent
-	lost     bool
 	names    query.Vocabulary
 	parts    [][]byte
 	// roll may be nil, and is never changed.
@@ -39,7 +38,7 @@ func decodeBatch(coded *searchwire.Batch, base clock.Time) *batch {
 	return &batch{
 		site: coded.Site, tag: uint8(coded.Tag), made: base.Back(coded.AgeMs), behindMs: coded.BehindMs,
 		partial: coded.Partial, names: query.Vocabulary(coded.Names), parts: coded.Parts, roll: coded.Roll,
-		silent: handover.Silent{Host: coded.SilentHost, Hosts: coded.SilentHosts}, lost: coded.Lost,
+		silent: handover.Silent{Host: coded.SilentHost, Hosts: coded.SilentHosts},
 	}
 }
 
@@ -47,7 +46,7 @@ func (b *batch) encode(now clock.Time, parts [][]byte) *searchwire.Batch {
 	return &searchwire.Batch{
 		Site: b.site, Tag: uint32(b.tag), AgeMs: now.AgeMs(b.made), BehindMs: b.behindMs,
 		Partial: b.partial, Names: string(b.names), Parts: parts, Roll: b.roll,
-		SilentHost: b.silent.Host, SilentHosts: b.silent.Hosts, Lost: b.lost,
+		SilentHost: b.silent.Host, SilentHosts: b.silent.Hosts,
 	}
 }
 

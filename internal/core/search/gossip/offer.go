@@ -91,11 +91,9 @@ func (n *Node) makeBatch() *batch {
 		}
 	}
 	n.callRoll(b)
-	lost := s.absentees(false)
-	b.partial, b.lost = n.recalling(b.partial) || b.partial, lost.Hosts > 0
-	if b.silent = (handover.Silent{Host: cmp.Or(b.silent.Host, lost.Host), Hosts: b.silent.Hosts + lost.Hosts}); b.silent.Hosts == 0 {
-		b.silent = s.absentees(true)
-	}
+	lost := s.absentees()
+	b.partial = n.recalling(b.partial) || b.partial
+	b.silent = handover.Silent{Host: cmp.Or(b.silent.Host, lost.Host), Hosts: b.silent.Hosts + lost.Hosts}
 	b.behindMs = n.now.AgeMs(n.now.Add(-behind))
 	for _, rows := range parts {
 		b.parts = append(b.parts, table.Encode(rows, n.now))

@@ -164,23 +164,19 @@ func (n *Node) absences(m *member, q *query.Query) []handover.Cover {
 	if m.silent == 0 {
 		return nil
 	}
-	var lost, stopped []handover.Cover
+	var lost []handover.Cover
 	for _, b := range m.batches {
 		if b.silentHosts() == 0 || b.partial || n.now.Sub(b.made) > handover.Covered || !q.MayMatchSite(b.site, n.layout.Region) {
 			continue
 		}
-		cover, covers := handover.Cover{Region: n.layout.Region, Site: b.site, Cut: b.made, Silent: b.silent}, &stopped
-		if b.lost {
-			cover.Gap, covers = kestrelv1.Coverage_LOST_HOSTS, &lost
-		}
-		if len(*covers) <= namedSites {
-			*covers = append(*covers, cover)
+		if len(lost) <= namedSites {
+			lost = append(lost, handover.Cover{Region: n.layout.Region, Site: b.site, Gap: kestrelv1.Coverage_LOST_HOSTS, Silent: b.silent})
 		} else {
-			rest := &(*covers)[namedSites]
+			rest := &lost[namedSites]
 			rest.Site, rest.Silent.Hosts = "", rest.Silent.Hosts+b.silent.Hosts
 		}
 	}
-	return append(lost, stopped...)
+	return lost
 }
 
 func (n *Node) known(m *member, q *query.Query) query.NameSet {

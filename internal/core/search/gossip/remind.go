@@ -27,7 +27,7 @@ type keptRoll struct {
 
 // newsTo reports whether the copy says anything that a later batch's roll does not take in.
 func (k *keptRoll) newsTo(roll *searchwire.Roll) bool {
-	missed := func(hash uint64) bool { return lists(roll.Missing, hash) || lists(roll.Absent, hash) }
+	missed := func(hash uint64) bool { return lists(roll.Missing, hash) }
 	return !historyOf(roll).covers(decodeStamp(k.Seen[0])) || k.told < maxStrikeTellings && slices.ContainsFunc(k.struck, missed)
 }
 
@@ -45,7 +45,7 @@ func (k *keptRoll) strike(heard []uint64) {
 		}
 		return rest
 	}
-	k.Roll = &searchwire.Roll{Heard: without(k.Heard), Missing: without(k.Missing), Absent: without(k.Absent), Seen: k.Seen}
+	k.Roll = &searchwire.Roll{Heard: without(k.Heard), Missing: without(k.Missing), Seen: k.Seen}
 }
 
 // keepRoll puts a batch's roll last among the copies of its site's, and drops those that have no news for it.
@@ -88,7 +88,7 @@ func (n *Node) remind(m *member, b *batch) {
 		kept.told++
 		n.send(b.site, &searchwire.Message{YourRoll: kept.Roll, Heartbeat: true})
 	}
-	n.tellMoved(m, b.site, slices.Concat(b.roll.Missing, b.roll.Absent))
+	n.tellMoved(m, b.site, b.roll.Missing)
 }
 
 // tellMoved tells a site which of the hosts that it lacks are heard in the member's shard.

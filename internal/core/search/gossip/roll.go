@@ -27,7 +27,7 @@ func lists(sorted []uint64, hash uint64) bool {
 }
 
 func has(roll *searchwire.Roll, hash uint64) bool {
-	return lists(roll.Heard, hash) || lists(roll.Missing, hash) || lists(roll.Absent, hash)
+	return lists(roll.Heard, hash) || lists(roll.Missing, hash)
 }
 
 // change stamps a change to the roll.
@@ -83,21 +83,16 @@ func (s *site) absorb(roll *searchwire.Roll, now clock.Time) (gone bool) {
 	for _, h := range s.everyHost() {
 		present[h.hash] = h.expected()
 		switch {
-		case !s.lists(h) || !theirs.covers(h.arrival):
-		case has(roll, h.hash):
-			if !h.stopped && lists(roll.Absent, h.hash) {
-				h.stopped = true
-				s.change()
-			}
+		case !s.lists(h) || !theirs.covers(h.arrival) || has(roll, h.hash):
 		case now.Sub(min(h.heard, h.spoke)) > MaxReportGap:
-			gone = gone || !h.stopped
+			gone = true
 			s.remove(h)
 		default:
 			h.arrival = s.change()
 		}
 	}
-	for i, hash := range slices.Concat(roll.Heard, roll.Missing, roll.Absent) {
-		h := &host{hash: hash, arrival: theirs[0], heard: clock.Never, stopped: lists(roll.Absent, hash)}
+	for i, hash := range slices.Concat(roll.Heard, roll.Missing) {
+		h := &host{hash: hash, arrival: theirs[0], heard: clock.Never}
 		if i < len(roll.Arrivals) {
 			h.arrival = decodeStamp(roll.Arrivals[i])
 		}
@@ -106,7 +101,7 @@ func (s *site) absorb(roll *searchwire.Roll, now clock.Time) (gone bool) {
 		}
 		// Of two arrivals in no known order, no copy has seen both.
 		if known := s.absent[hash]; known != nil && !theirs.covers(known.arrival) {
-			h.id, h.arrival, h.stopped = known.id, s.change(), h.stopped && known.stopped
+			h.id, h.arrival = known.id, s.change()
 		}
 		s.absent[hash] = h
 	}
@@ -126,18 +121,14 @@ func (n *Node) callRoll(b *batch) {
 	}
 	listed := slices.DeleteFunc(s.everyHost(), func(h *host) bool { return !s.lists(h) })
 	for _, h := range listed {
-		switch {
-		case h.stopped:
-			b.roll.Absent = append(b.roll.Absent, h.hash)
-		case !h.expected() || n.now.Sub(h.row.Born) > MaxReportGap:
-			b.roll.Missing = append(b.roll.Missing, h.hash)
-		default:
+		if h.expected() && n.now.Sub(h.row.Born) <= MaxReportGap {
 			b.roll.Heard = append(b.roll.Heard, h.hash)
+		} else {
+			b.roll.Missing = append(b.roll.Missing, h.hash)
 		}
 	}
 	slices.Sort(b.roll.Heard)
 	slices.Sort(b.roll.Missing)
-	slices.Sort(b.roll.Absent)
 	if historyOf(s.saved).covers(s.history[0]) {
 		return
 	}
@@ -145,8 +136,8 @@ func (n *Node) callRoll(b *batch) {
 	for _, h := range listed {
 		arrivals[h.hash] = h.arrival
 	}
-	s.saved = &searchwire.Roll{Heard: b.roll.Heard, Missing: b.roll.Missing, Absent: b.roll.Absent, Seen: b.roll.Seen}
-	for _, hash := range slices.Concat(b.roll.Heard, b.roll.Missing, b.roll.Absent) {
+	s.saved = &searchwire.Roll{Heard: b.roll.Heard, Missing: b.roll.Missing, Seen: b.roll.Seen}
+	for _, hash := range slices.Concat(b.roll.Heard, b.roll.Missing) {
 		s.saved.Arrivals = append(s.saved.Arrivals, arrivals[hash].encode())
 	}
 }
@@ -194,9 +185,7 @@ func (n *Node) onMoved(at arrival, moved []uint64) {
 		// Of two sites that a host has left, the later must go on waiting.
 		if s.lists(h) && at.base.Sub(h.heard) > handover.Window && lists(moved, h.hash) {
 			// An answer may still go by a batch that the other site made before the host came.
-			if !h.stopped {
-				n.markPartial()
-			}
+			n.markPartial()
 			s.dismiss(h, n.now)
 		}
 	}

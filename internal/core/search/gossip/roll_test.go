@@ -43,7 +43,7 @@ func (n lone) awaits(t *testing.T, ids ...string) {
 
 func TestOnlyRetirementsExcuseTheHostsThatARestartedSiteLacks(t *testing.T) {
 	before := newLone()
-	before.tell(t, nil, "h0", "h1")
+	before.tell(t, "h0", "h1")
 	before.run(2 * time.Second)
 	n := restarted(1, nil)
 	n.say(t, "h0", true)
@@ -56,7 +56,7 @@ func TestOnlyRetirementsExcuseTheHostsThatARestartedSiteLacks(t *testing.T) {
 
 func TestTheNewerOfTwoRollsWinsAndOtherwiseBothCount(t *testing.T) {
 	first := newLone()
-	first.tell(t, nil, "stays", "retires")
+	first.tell(t, "stays", "retires")
 	first.run(2 * time.Second)
 	oldDisk, oldCopy := first.Roll(), first.site.last.roll
 	first.say(t, "retires", true)
@@ -115,18 +115,17 @@ func TestChangesOutlastACrashThatTheRollDidNot(t *testing.T) {
 	}
 }
 
-func TestHostsThatStoppedNeverCrowdOutOneThatIsLost(t *testing.T) {
+func TestASiteThatLosesMoreHostsThanItCanRememberStaysFlagged(t *testing.T) {
 	n := newLone()
 	var ids []string
 	for i := range MaxSiteHosts {
 		ids = append(ids, fmt.Sprint(i))
 	}
-	n.tell(t, &line{hungUp: true}, ids...)
+	n.tell(t, ids...)
 	n.run(SilenceLimit + 2*time.Second)
-	n.tell(t, nil, "h")
+	n.tell(t, "h")
 	n.run(SilenceLimit + 2*time.Second)
-	require.True(t, n.flagged(t))
-	require.Len(t, n.site.absent, MaxSiteHosts)
+	require.Equal(t, MaxSiteHosts, n.flagging(t))
 }
 
 // struckCopy is the site's last roll as members keep it once another site has heard a host.
@@ -137,25 +136,20 @@ func (n lone) struckCopy(id string) *searchwire.Roll {
 }
 
 func TestAHostsReturnOutlastsACrash(t *testing.T) {
-	for _, stopped := range []bool{true, false} {
-		first := newLone()
-		first.tell(t, &line{hungUp: stopped}, "h")
-		first.run(7 * time.Second)
-		saved, copied := first.Roll(), first.site.last.roll
-		if !stopped {
-			copied = first.struckCopy("h")
-		}
-		change := first.say(t, "h", false)
-		require.NotNil(t, change)
-		n := restarted(1, saved, change)
-		n.remindOf(copied)
-		n.awaits(t, "h")
-	}
+	first := newLone()
+	first.tell(t, "h")
+	first.run(7 * time.Second)
+	saved, copied := first.Roll(), first.struckCopy("h")
+	change := first.say(t, "h", false)
+	require.NotNil(t, change)
+	n := restarted(1, saved, change)
+	n.remindOf(copied)
+	n.awaits(t, "h")
 }
 
 func TestAnOperatorsWordOutlastsACrash(t *testing.T) {
 	first := newLone()
-	first.tell(t, nil, "gone")
+	first.tell(t, "gone")
 	first.run(time.Minute)
 	first.say(t, "sound", false)
 	first.run(2 * time.Second)
@@ -169,7 +163,7 @@ func TestAnOperatorsWordOutlastsACrash(t *testing.T) {
 func TestAReportThatWaitedOutAPauseIsNoReturn(t *testing.T) {
 	for madeAfter, awaited := range map[time.Duration]bool{time.Second: false, 10 * time.Second: true, 20 * time.Second: true} {
 		n := newLone()
-		n.tell(t, nil, "h")
+		n.tell(t, "h")
 		told := n.now
 		n.run(time.Second)
 		copied := n.struckCopy("h")
@@ -178,4 +172,15 @@ func TestAReportThatWaitedOutAPauseIsNoReturn(t *testing.T) {
 		n.run(time.Minute)
 		require.Equal(t, awaited, n.flagged(t), madeAfter)
 	}
+}
+
+func TestAFullSiteTakesTheRetirementOfALostHost(t *testing.T) {
+	n := newLone()
+	n.tell(t, "lost")
+	n.run(time.Minute)
+	for i := range MaxSiteHosts {
+		n.tell(t, fmt.Sprint(i))
+	}
+	require.ErrorIs(t, n.Report([]Report{{Row: table.Row{ID: "lost"}, Last: true}}, 0, 0, n.now), ErrStaleClock)
+	require.Empty(t, n.site.absent)
 }

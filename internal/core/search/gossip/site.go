@@ -29,11 +29,7 @@ type Report struct {
 	Last bool
 	// Later is how long after the time of its call the report was made, at the least.
 	Later time.Duration
-	// Line may be nil.
-	Line  Line
 	Order Order
-	// More says that its call is a part, and not the last, of a longer one.
-	More bool
 }
 
 type host struct {
@@ -43,13 +39,10 @@ type host struct {
 	row table.Row
 	// expectedUntil is when the host will be absent, and Never after its last report.
 	expectedUntil clock.Time
-	// spoke is when the host last did, by line, and heard the same but for the node's pauses since.
+	// spoke is when the host last did, and heard the same but for the node's pauses since.
 	spoke, heard clock.Time
-	line         Line
 	order        Order
-	// stopped says that its silence since is no cut.
-	stopped bool
-	arrival stamp
+	arrival      stamp
 	// batched is the number of the last batch before the row came.
 	batched uint64
 	stays   []stay
@@ -61,7 +54,6 @@ type site struct {
 	// absent has the hosts that have been silent for SilenceLimit or since a restart, by their hashes.
 	absent  map[uint64]*host
 	retired map[uint64]retirement
-	lines   map[Line]spell
 	seek    seek
 	// history is the roll's, and saved the roll as it goes to disk. changed has the hosts of the last call.
 	history history
@@ -90,7 +82,7 @@ type site struct {
 
 func newSite(run clock.Epoch, now clock.Time, random *rand.Rand) site {
 	return site{
-		byID: map[string]*host{}, absent: map[uint64]*host{}, retired: map[uint64]retirement{}, lines: map[Line]spell{},
+		byID: map[string]*host{}, absent: map[uint64]*host{}, retired: map[uint64]retirement{},
 		history: history{{run: run}}, names: map[table.Entry]clock.Time{},
 		partialUntil: now.Add(handover.Covered), recallUntil: now.Add(SilenceLimit),
 		last: &batch{made: now}, batches: uint64(random.Uint32()) + 1, offerAt: clock.Forever, vacant: true,
@@ -116,7 +108,8 @@ func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time)
 	}
 	newcomers := 0
 	for i := range reports {
-		if s.byID[reports[i].ID] == nil {
+		// A retirement takes no room.
+		if s.byID[reports[i].ID] == nil && (epoch != 0 || !reports[i].Last) {
 			newcomers++
 		}
 	}
@@ -134,10 +127,7 @@ func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time)
 		since = clock.Never
 	}
 	fresh := make([]Report, 0, len(reports))
-	for i, report := range reports {
-		if report.Line != nil && (i == 0 || report.Line != reports[i-1].Line) {
-			s.use(&report, now)
-		}
+	for _, report := range reports {
 		if report.Born = clock.Never; dated && report.Later <= now.Sub(born) {
 			report.Born = born.Add(report.Later)
 		}

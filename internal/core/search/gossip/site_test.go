@@ -94,66 +94,12 @@ func TestASiteIsFlaggedWhileAnExpectedHostIsSilent(t *testing.T) {
 	}
 }
 
-type line struct{ hungUp bool }
-
-func (l *line) HungUp() bool { return l.hungUp }
-
-func (n lone) tell(t *testing.T, by Line, ids ...string) {
+func (n lone) tell(t *testing.T, ids ...string) {
 	var reports []Report
 	for _, id := range ids {
-		reports = append(reports, Report{Row: table.Row{ID: id}, Line: by})
+		reports = append(reports, Report{Row: table.Row{ID: id}})
 	}
 	require.NoError(t, n.Report(reports, n.epoch, n.now, n.now))
-}
-
-func TestHostsThatFallSilentAreAwaitedUnlessTheirConnectionShowsNoCut(t *testing.T) {
-	for name, c := range map[string]struct {
-		hangUpAfter int
-		carriesOn   bool
-		left        int
-	}{
-		"cut":                     {hangUpAfter: 99, left: 2},
-		"cut, and given up later": {hangUpAfter: 15, left: 2},
-		"their process ended":     {},
-		"left out by a collector": {hangUpAfter: 99, carriesOn: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			n, by := newLone(), &line{}
-			n.tell(t, by, "a", "b")
-			for second := range 60 {
-				if by.hungUp = second >= c.hangUpAfter; c.carriesOn {
-					n.tell(t, by, "c")
-				}
-				n.run(time.Second)
-			}
-			require.Equal(t, c.left, n.flagging(t))
-			require.Equal(t, c.left == 0, len(n.verdict(t).Absent) > 0)
-		})
-	}
-}
-
-func TestAConnectionThatEndedDuringAPauseOfTheNodeShowsNoStop(t *testing.T) {
-	n, by := newLone(), &line{}
-	n.tell(t, by, "a", "b")
-	n.run(time.Second)
-	by.hungUp = true
-	n.Refused(n.now.Add(22 * time.Second))
-	n.run(time.Minute)
-	require.Equal(t, 2, n.flagging(t))
-}
-
-func TestAConnectionThatRecoversForAMomentShowsNoStop(t *testing.T) {
-	n, by := newLone(), &line{}
-	n.tell(t, by, "a", "b")
-	n.run(time.Minute)
-	n.tell(t, by, "a")
-	n.run(2 * time.Second)
-	require.Equal(t, 1, n.flagging(t))
-	for range 5 {
-		n.tell(t, by, "a")
-		n.run(time.Second)
-	}
-	require.Zero(t, n.flagging(t))
 }
 
 func TestACallThatWasHeldUpUndoesNoLaterOne(t *testing.T) {
@@ -176,7 +122,7 @@ func TestACallThatWasHeldUpUndoesNoLaterOne(t *testing.T) {
 func TestEachReportOfACallHasItsOwnAge(t *testing.T) {
 	n := newLone()
 	n.run(time.Minute)
-	n.tell(t, nil, "quick", "leaving")
+	n.tell(t, "quick", "leaving")
 	n.run(time.Second)
 	reports := []Report{
 		{Row: table.Row{ID: "ancient"}},
@@ -240,30 +186,8 @@ func TestWorseHostsNeverTakeThePlacesOfTheBest(t *testing.T) {
 func TestALeapOfTheFleetsTimeIsNoSilence(t *testing.T) {
 	for _, leap := range []time.Duration{pauseThreshold / 2, time.Hour} {
 		n := newLone()
-		n.tell(t, nil, "h")
+		n.tell(t, "h")
 		n.catchUp(n.now.Add(leap))
 		require.Equal(t, SilenceLimit, n.site.byID["h"].expectedUntil.Sub(n.now))
-	}
-}
-
-func TestOnlyCallsThatArriveWholeShowThatAHostWasLeftOut(t *testing.T) {
-	for _, whole := range []bool{false, true} {
-		for _, shared := range []bool{false, true} {
-			n, by := newLone(), &line{}
-			say := func(id string, serial uint64, more bool) {
-				require.NoError(t, n.Report([]Report{{Row: table.Row{ID: id}, Line: by, Order: Order{7, serial}, More: more}}, n.epoch, n.now, n.now))
-			}
-			n.tell(t, by, "h")
-			for second := range uint64(60) {
-				if say("first", 2*second, true); shared {
-					say("other", 2*second+1, false)
-				}
-				if whole {
-					say("last", 2*second, false)
-				}
-				n.run(time.Second)
-			}
-			require.Equal(t, !whole, n.flagged(t))
-		}
 	}
 }
