@@ -22,7 +22,6 @@ import (
 	"example.com/kestrel/internal/shared/handover"
 	"example.com/kestrel/internal/shared/quantity"
 	"example.com/kestrel/internal/shared/table"
-	"example.com/kestrel/internal/wire/searchwire"
 )
 
 // The limits of one node. A call past one is refused at once.
@@ -98,16 +97,16 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 		return nil, status.Errorf(codes.ResourceExhausted, "the node takes at most %d reports a second", MaxReportsPerSecond)
 	}
 	var reading clock.Time
-	var forgotten, change *searchwire.Change
+	var forgotten, written <-chan struct{}
 	refusal, err := await(ctx, s, s.upkeep, func(now clock.Time, done func(error)) {
 		born := clock.FromMicroseconds(request.Clock.GetMicroseconds())
 		reading = s.node.Reading(now)
 		if request.ForgetSilent {
 			s.node.ForgetSilent(now)
-			forgotten = s.node.Changed()
+			forgotten = s.changes.record(s.node.Changed(), nil)
 		}
 		refusal := s.node.Report(rows, clock.Epoch(request.Clock.GetEpoch()), born, now)
-		change = s.node.Changed()
+		written = s.changes.record(s.node.Changed(), s.node.Joined())
 		done(refusal)
 	})
 	switch {
@@ -119,8 +118,9 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 	case refusal != nil && !errors.Is(refusal, gossip.ErrStaleClock):
 		return nil, invalid(refusal)
 	}
-	// The reports are taken even if the disk fails. The roll's next save logs that.
-	_, _ = s.changes.note(forgotten), s.changes.note(change)
+	if err := s.changes.await(ctx, rows, forgotten, written); err != nil {
+		return nil, err
+	}
 	return &kestrelv1.ReportResponse{
 		Accepted: refusal == nil, TakesCompact: true,
 		Clock: &kestrelv1.NodeClock{Epoch: uint32(s.epoch), Microseconds: reading.Microseconds()},

@@ -6,9 +6,8 @@ import (
 	"log/slog"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
 	"example.com/kestrel/internal/core/search/gossip"
+	"example.com/kestrel/internal/disk/wal"
 	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
 	"example.com/kestrel/internal/wire/searchwire"
@@ -26,10 +25,14 @@ type RollFile struct {
 // OpenRoll reminds the service, before Run, of the hosts of its last run.
 func (s *Service) OpenRoll(dataDir string, log *slog.Logger) *RollFile {
 	f, roll := &RollFile{service: s, path: filepath.Join(dataDir, "search-roll"), log: log}, &searchwire.Roll{}
-	s.changes = &changeFile{path: filepath.Join(dataDir, "search-changes")}
+	s.changes = &changeFile{path: filepath.Join(dataDir, "search-changes"), flush: wal.Sync}
 	rollErr, changesErr := readFile(f.path, roll), readFile(s.changes.path, &s.changes.all)
 	if rollErr != nil {
 		roll = nil
+	}
+	// Nothing could be read that followed a torn end.
+	if changesErr != nil {
+		changesErr = errors.Join(changesErr, s.changes.prune(nil))
 	}
 	s.node.Remember(roll, s.changes.all.Changes)
 	if err := errors.Join(rollErr, changesErr); err != nil {
@@ -55,7 +58,7 @@ func (f *RollFile) save(roll *searchwire.Roll) error {
 	if roll == f.saved {
 		return nil
 	}
-	if err := renameio.WriteFile(f.path, wire.Encode(roll), 0o600, renameio.WithTempDir(filepath.Dir(f.path))); err != nil {
+	if err := replace(f.path, wire.Encode(roll)); err != nil {
 		return err
 	}
 	f.saved = roll

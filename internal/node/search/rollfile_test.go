@@ -3,11 +3,17 @@ package search
 import (
 	"context"
 	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/core/search/gossip"
+	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/wire/searchwire"
 )
@@ -34,4 +40,45 @@ func TestTheRollAndItsChangesOutlastARunThatSavedNone(t *testing.T) {
 	require.Equal(t, []uint64{2, 3}, run(nil))
 	require.Equal(t, []uint64{2, 3}, run(&searchwire.Roll{Seen: []*searchwire.Stamp{stamp(9)}}))
 	require.Empty(t, run(nil))
+}
+
+func TestAHostsFirstWordIsAnsweredOnlyOnceItWouldOutlastAPowerCut(t *testing.T) {
+	s, ctx, dir := newService(t), auth.With(t.Context(), auth.Anyone), t.TempDir()
+	log, changes := slog.New(slog.DiscardHandler), filepath.Join(dir, "search-changes")
+	require.NoError(t, os.WriteFile(changes, []byte{10, 99, 1}, 0o600), "a torn end")
+	s.OpenRoll(dir, log)
+	// survivor has what a power cut would leave.
+	survivor := t.TempDir()
+	var disk sync.Mutex
+	s.changes.flush = func(path string) error {
+		if path != changes {
+			return nil
+		}
+		content, _ := os.ReadFile(path)
+		disk.Lock()
+		defer disk.Unlock()
+		return os.WriteFile(filepath.Join(survivor, "search-changes"), content, 0o600)
+	}
+	go func() { _ = s.Run(t.Context()) }()
+	announce := func(host int, limit time.Duration) error {
+		ctx, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
+		_, err := s.Report(ctx, &kestrelv1.ReportRequest{Hosts: reports(host, 1)})
+		return err
+	}
+	require.NoError(t, announce(0, time.Minute))
+	disk.Lock()
+	for range 2 {
+		require.ErrorIs(t, announce(1, 50*time.Millisecond), context.DeadlineExceeded)
+	}
+	require.NoError(t, announce(0, time.Minute), "a host that has joined does not wait for the disk")
+	disk.Unlock()
+	require.NoError(t, announce(1, time.Minute))
+
+	disk.Lock()
+	defer disk.Unlock()
+	restarted := newService(t)
+	restarted.OpenRoll(survivor, log)
+	restarted.node.Tick(clock.Now().Add(2 * gossip.Interval))
+	require.ElementsMatch(t, []uint64{gossip.HashID("h0"), gossip.HashID("h1")}, restarted.node.Roll().Missing)
 }

@@ -1,6 +1,6 @@
 // Package search runs a node's part in host search and serves its API. One goroutine owns the state
 // machine of package gossip, so search uses at most one core however hard it is pressed, and it has
-// its own connections and queues. It touches no quorum, and never waits for the disk.
+// its own connections and queues. It touches no quorum, and no query waits for the disk.
 package search
 
 import (

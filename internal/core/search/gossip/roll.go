@@ -40,6 +40,12 @@ func (s *site) change() stamp {
 // and must not be changed.
 func (n *Node) Roll() *searchwire.Roll { return n.site.saved }
 
+// changes has the hashes of the hosts that a call has changed. Those that joined have also arrived.
+type changes struct{ arrived, joined, retired []uint64 }
+
+// Joined returns the hosts of the last [Node.Report] that were new or absent. Nothing else may know of them yet.
+func (n *Node) Joined() []uint64 { return n.site.changed.joined }
+
 // Changed returns what the last [Node.Report] or [Node.ForgetSilent] did to the roll, or nil. It is to be saved before the call is answered.
 func (n *Node) Changed() *searchwire.Change {
 	if c := &n.site.changed; len(c.arrived)+len(c.retired) > 0 {

@@ -23,6 +23,9 @@ func (s *site) hear(h *host, report *Report, now clock.Time) {
 	if h.expected() && h.heard > h.spoke && report.Born != clock.Never && now.Sub(report.Born) > handover.Window {
 		spoke = max(h.spoke, report.Born)
 	}
+	if !h.expected() {
+		s.changed.joined = append(s.changed.joined, h.hash)
+	}
 	// A host that has missed a report may have given it to another site, and been struck from copies of the roll.
 	if !h.expected() || spoke.Sub(h.spoke) > handover.LiveLag {
 		h.arrival, spoke = s.change(), now
@@ -80,7 +83,7 @@ func (n *Node) ForgetSilent(now clock.Time) {
 	n.begin(now)
 	defer n.end()
 	s := &n.site
-	s.recallUntil, s.changed.arrived, s.changed.retired = clock.Never, nil, nil
+	s.recallUntil, s.changed = clock.Never, changes{}
 	for _, h := range s.everyHost() {
 		if s.lists(h) && n.now.Sub(h.heard) > MaxReportGap {
 			s.dismiss(h, n.now)

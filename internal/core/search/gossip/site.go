@@ -58,7 +58,7 @@ type site struct {
 	// history is the roll's, and saved the roll as it goes to disk. changed has the hosts of the last call.
 	history history
 	saved   *searchwire.Roll
-	changed struct{ arrived, retired []uint64 }
+	changed changes
 	// names says when each name without groups was last reported.
 	names map[table.Entry]clock.Time
 	// partialUntil ends the time in which some live hosts may not have been heard.
@@ -102,7 +102,7 @@ func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time)
 	n.begin(now)
 	defer n.end()
 	s, now := &n.site, n.now
-	s.changed.arrived, s.changed.retired = nil, nil
+	s.changed = changes{}
 	if err := n.checkNumbers(reports); err != nil {
 		return err
 	}
