@@ -293,3 +293,25 @@ func TestASiteAwaitsJustThoseOfItsHostsThatAreNowhere(t *testing.T) {
 		}
 	}
 }
+
+func TestHostsThatRetireAsSoonAsTheyAreFoundAtTheirStandInAreNotAwaited(t *testing.T) {
+	for seed := range uint64(20) {
+		s := New(Config{Seed: seed, Fleet: topologytest.Reference(2, 2)})
+		home, other := s.Sites[0], s.Sites[1]
+		s.Run(s.upTo(time.Second))
+		r := s.newRack("host", 5, home)
+		s.Run(10*time.Second + s.upTo(time.Second))
+		saved := home.kestrel().Roll()
+		s.Kill(home)
+		r.at = other
+		found := false
+		for ; !found; s.Run(100 * time.Millisecond) {
+			s.Ask(s.Sites[2], &kestrelv1.SearchRequest{Sites: []string{other.Name}}, func(a Answer) { found = found || a.Count == r.size })
+		}
+		r.retire()
+		s.Run(4 * time.Second)
+		s.reboot(home, saved)
+		s.Run(30 * time.Second)
+		require.Empty(t, missing(s.await(t, other.Name, &kestrelv1.SearchRequest{})), seed)
+	}
+}

@@ -420,7 +420,10 @@ type Roll struct {
 	// The last change that the roll takes in from each run of the site's node, its own run's first.
 	Seen []*Stamp `protobuf:"bytes,4,rep,name=seen,proto3" json:"seen,omitempty"`
 	// On disk only: when each host of the two lists, in that order, last arrived.
-	Arrivals      []*Stamp `protobuf:"bytes,5,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
+	Arrivals []*Stamp `protobuf:"bytes,5,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
+	// Those of heard that arrived in the last five seconds, and the age of their oldest report.
+	NewlyHeard    []uint64 `protobuf:"fixed64,6,rep,packed,name=newly_heard,json=newlyHeard,proto3" json:"newly_heard,omitempty"`
+	NewlyHeardMs  uint32   `protobuf:"varint,7,opt,name=newly_heard_ms,json=newlyHeardMs,proto3" json:"newly_heard_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +484,20 @@ func (x *Roll) GetArrivals() []*Stamp {
 		return x.Arrivals
 	}
 	return nil
+}
+
+func (x *Roll) GetNewlyHeard() []uint64 {
+	if x != nil {
+		return x.NewlyHeard
+	}
+	return nil
+}
+
+func (x *Roll) GetNewlyHeardMs() uint32 {
+	if x != nil {
+		return x.NewlyHeardMs
+	}
+	return 0
 }
 
 // Stamp numbers the changes that one run of a node makes to its roll.
@@ -1240,12 +1257,15 @@ const file_wire_search_proto_rawDesc = "" +
 	"\vsilent_host\x18\t \x01(\tR\n" +
 	"silentHost\x12!\n" +
 	"\fsilent_hosts\x18\n" +
-	" \x01(\rR\vsilentHosts\"\x9e\x01\n" +
+	" \x01(\rR\vsilentHosts\"\xe5\x01\n" +
 	"\x04Roll\x12\x14\n" +
 	"\x05heard\x18\x01 \x03(\x06R\x05heard\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\x06R\amissing\x12.\n" +
 	"\x04seen\x18\x04 \x03(\v2\x1a.kestrel.wire.search.StampR\x04seen\x126\n" +
-	"\barrivals\x18\x05 \x03(\v2\x1a.kestrel.wire.search.StampR\barrivals\"1\n" +
+	"\barrivals\x18\x05 \x03(\v2\x1a.kestrel.wire.search.StampR\barrivals\x12\x1f\n" +
+	"\vnewly_heard\x18\x06 \x03(\x06R\n" +
+	"newlyHeard\x12$\n" +
+	"\x0enewly_heard_ms\x18\a \x01(\rR\fnewlyHeardMs\"1\n" +
 	"\x05Stamp\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\aR\x03run\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"@\n" +

@@ -51,10 +51,7 @@ func (k *keptRoll) strike(heard []uint64) {
 // keepRoll puts a batch's roll last among the copies of its site's, and drops those that have no news for it.
 func (m *member) keepRoll(b *batch) {
 	copies := m.rolls[b.site]
-	if last := len(copies) - 1; last >= 0 && !slices.Equal(copies[last].Heard, b.roll.Heard) {
-		joined := slices.DeleteFunc(slices.Clone(b.roll.Heard), func(hash uint64) bool { return lists(copies[last].Heard, hash) })
-		m.strike(b.site, joined, copies[last].made)
-	}
+	m.strike(b.site, b.roll.NewlyHeard, b.made.Back(b.roll.NewlyHeardMs))
 	m.strike(b.site, b.roll.Heard, b.made.Add(-MaxReportGap))
 	copies = slices.DeleteFunc(copies, func(k *keptRoll) bool { return !k.newsTo(b.roll) })
 	if len(copies) == maxKeptRolls {

@@ -129,12 +129,16 @@ func (n *Node) callRoll(b *batch) {
 	for _, h := range listed {
 		if h.expected() && n.now.Sub(h.row.Born) <= MaxReportGap {
 			b.roll.Heard = append(b.roll.Heard, h.hash)
+			if n.now.Sub(h.arrived) <= handover.Window {
+				b.roll.NewlyHeard, b.roll.NewlyHeardMs = append(b.roll.NewlyHeard, h.hash), max(b.roll.NewlyHeardMs, n.now.AgeMs(h.row.Born))
+			}
 		} else {
 			b.roll.Missing = append(b.roll.Missing, h.hash)
 		}
 	}
 	slices.Sort(b.roll.Heard)
 	slices.Sort(b.roll.Missing)
+	slices.Sort(b.roll.NewlyHeard)
 	if historyOf(s.saved).covers(s.history[0]) {
 		return
 	}

@@ -28,7 +28,7 @@ func (s *site) hear(h *host, report *Report, now clock.Time) {
 	}
 	// A host that has missed a report may have given it to another site, and been struck from copies of the roll.
 	if !h.expected() || spoke.Sub(h.spoke) > handover.LiveLag {
-		h.arrival, spoke = s.change(), now
+		h.arrival, h.arrived, spoke = s.change(), now, now
 		s.changed.arrived = append(s.changed.arrived, h.hash)
 		delete(s.absent, h.hash)
 	}

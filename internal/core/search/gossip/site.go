@@ -42,7 +42,9 @@ type host struct {
 	// spoke is when the host last did, and heard the same but for the node's pauses since.
 	spoke, heard clock.Time
 	order        Order
-	arrival      stamp
+	// arrival is the stamp of its last arrival, and arrived the time.
+	arrival stamp
+	arrived clock.Time
 	// batched is the number of the last batch before the row came.
 	batched uint64
 	stays   []stay
