@@ -5,7 +5,7 @@
 - **Cause:** a caller's date excused the node from asking another region for the time. A date that froze too shows nothing.
 - **Fix:** every query asks, while its pulls are under way, and its result waits for the reply. One that has waited over 1 s is fetched again. One that is empty and flagged need not wait.
   A site whose porter does not answer starts asking by itself, since no member can warn it when it is cut off alone.
-- **Cost:** a local search takes a round trip to the nearest other region, such as 80 ms in place of 0.5. One that goes there anyway takes no longer. Each query is two more messages, and each node that is asked
+- **Cost:** a local search takes a round trip to the nearest other region, 83 ms in place of 3 at p99 among 3,000 simulated sites. One that goes there anyway takes no longer. Each query is two more messages, 74,000 a second in all in place of 63,000, and each node that is asked
   keeps a connection to another region. In the first 6 s of a split, or when its two nodes in each other region are down, answers wait up to 5 s.
 - **Test:** the case, and `TestACallerGetsNoReportFromBeforeAFreeze`. The simulator no longer allows 3 ms after the thaw.
 

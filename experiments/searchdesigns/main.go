@@ -16,6 +16,7 @@ import (
 	"example.com/kestrel/internal/lab/searchcheck"
 	"example.com/kestrel/internal/lab/searchsim"
 	"example.com/kestrel/internal/lab/testnet"
+	"example.com/kestrel/internal/shared/handover"
 )
 
 var designs = map[string]func(*searchsim.Config){
@@ -77,7 +78,8 @@ func measure(s *searchsim.Sim, period time.Duration) {
 			site.Side = 1
 		}
 	}
-	s.Run(period)
+	// Answers wait as a split begins.
+	s.Run(period + handover.Window)
 	summary := s.Check(start, split)
 	calm := summary.Calm.Figures()
 	for _, class := range slices.Sorted(maps.Keys(calm.ByClass)) {
