@@ -20,12 +20,14 @@ func (e ends) earlier(other ends) ends {
 // after is the deadline that is so far off.
 func (v *Voter) after(left time.Duration) ends { return ends{v.clock + left, v.now + left} }
 
+// unpaused is a deadline without the time that the voter's clock has missed.
+func (v *Voter) unpaused(e ends) ends { return v.after(e.actual - v.now) }
+
 // adoption is what moving homes have given a session's timer since its last renewal. The timer lasts as long as any part of it.
 type adoption struct {
 	// sequence is that of the renewal.
 	sequence uint64
-	// least is as long as the session may believe on this voter's word, or else the grace to find its way here. What the voter's
-	// clock has missed in a pause is no part of it: another cell has seen that the session was silent of its own accord.
+	// least is as long as the session may believe on this voter's word, or else the grace to find its way here.
 	least ends
 	terms map[termName]term
 }
@@ -50,9 +52,13 @@ func (v *Voter) adopt(t *timer, session lease.Session, a *adoption, believesUnti
 		return
 	}
 	if a == nil || a.sequence != t.sequence {
-		a = &adoption{sequence: t.sequence, least: v.after(believesUntil - v.now), terms: map[termName]term{}}
+		a = &adoption{sequence: t.sequence, least: ends{actual: believesUntil}, terms: map[termName]term{}}
 	}
-	t.adoption, a.least = a, a.least.later(v.after(grace))
+	// The new term lasts a whole TTL unless another cell has found the session silent, and a pause here is then no excuse.
+	t.adoption, a.least = a, v.unpaused(a.least).later(v.after(grace))
+	for name, given := range a.terms {
+		a.terms[name] = term{given.allowed, v.unpaused(given.ends)}
+	}
 	for _, each := range session.Arrivals {
 		if each.Index > t.AdoptedAt {
 			a.terms[termName{each.Home, each.Index}] = term{t.believesUntil - v.now, ends{t.deadline, t.believesUntil}}

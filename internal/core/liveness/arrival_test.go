@@ -159,3 +159,18 @@ func TestARenewalThatHasWaitedOutAPauseStartsNoLongTTLAgain(t *testing.T) {
 	require.True(t, v.acknowledges(3))
 	require.Equal(t, ttl, v.timers[1].deadline-v.clock)
 }
+
+func TestAHomeThatArrivedJustBeforeAPauseKeepsNoSilentOwnerForLonger(t *testing.T) {
+	const ttl, paused = 10 * time.Second, 6 * time.Second
+	for _, renewalWaited := range []bool{false, true} {
+		first := lease.Arrival{Home: "first", Index: 5}
+		v := &testVoter{NewVoter(0, lag, 0), lease.Session{ID: 1, TTL: ttl, Attachment: 5, Round: 5, AdoptedAt: 5, Held: 1, Arrivals: []lease.Arrival{first}}}
+		v.sync()
+		if v.SetTime(paused, false); renewalWaited {
+			require.False(t, v.acknowledges(1))
+		}
+		v.session.AdoptedAt, v.session.Arrivals = 9, []lease.Arrival{first, {Home: "second", Index: 9, Spent: paused}}
+		v.sync()
+		require.Equal(t, ttl-paused, v.timers[1].deadline-v.clock)
+	}
+}

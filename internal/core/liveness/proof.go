@@ -114,7 +114,12 @@ func (v *Voter) distrusts(t *timer) bool {
 // The fault may be a pause of the cell, with renewals waiting in its sockets, so this goes by real time.
 func (v *Voter) mayBeStale(t *timer) bool {
 	takenAt := t.believesUntil - t.TTL
-	if t.TTL <= LongTTL || t.sequence == 0 || v.now+t.TTL-takenAt < latestDeadline || v.clock > t.deadline {
+	delay := v.now - takenAt
+	if t.sequence == 0 {
+		// A first renewal may take its time to find the way, so only what the voter's clock has missed counts.
+		delay -= v.clock - (t.deadline - t.TTL)
+	}
+	if t.TTL <= LongTTL || delay+t.TTL < latestDeadline || v.clock > t.deadline {
 		return false
 	}
 	if t.returnedAt <= takenAt {
