@@ -53,6 +53,7 @@ excuses the case.
 
 Every change used to restart every timer, at both its ends. Waiting up to 8 s for a near expiry hid most of that, but a
 change at the end of the wait still took grants to 14.7 s. Waiting 10 s was tried, and broke the bound on how long a change may wait.
+With the rule below it does not, and [it is needed](bug-new-voter-restarts-longest-ttl.md).
 
 An expiry needs a majority of reports, and must meet a voter of each majority that acknowledged the session. A newcomer
 acknowledged nothing, so it waits a TTL. Among the others, a new majority meets every old one unless the quorum has shrunk.

@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"example.com/kestrel/internal/shared/limits"
+)
 
 // This file has a replica's durations, and the numbers that go with them. TestTimings holds the inequalities between them.
 
@@ -109,7 +113,7 @@ const (
 	// Renewals go unacknowledged while a change is being committed, so changes are spaced out.
 	changePause = 2 * TickPeriod
 	// A new voter times every session afresh, so moving a vote waits for an expiry that is near, but no longer than this.
-	maxYield = 8 * time.Second
+	maxYield = limits.MaximumTTL
 	// Leadership is reconsidered after each such period of counting where commands come from.
 	countPeriod = 5 * time.Second
 	// Leadership moves by choice only to a voter that has been sound for this long.

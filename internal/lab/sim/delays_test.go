@@ -24,6 +24,22 @@ func TestChangeOfVotersWaitsForAnExpiry(t *testing.T) {
 	})
 }
 
+// The new voter is ready just as the owner is first missed, or a little later. Two others are away, so its report is needed.
+func TestChangeOfVotersWaitsForTheLongestTTL(t *testing.T) {
+	for lead := time.Duration(0); lead <= 2*time.Second; lead += 200 * time.Millisecond {
+		script(t, func(s scene) {
+			owner, _ := s.owner("B2", limits.MaximumTTL)
+			waiter := s.waiter("A2")
+			s.network.split(s.at("C1", "D1"), s.sites)
+			s.runFor(2 * time.Second)
+			s.after(lead, func() { s.operator.desire(0, []string{"A1", "B1", "C1", "D1", "E2"}) })
+			s.runFor(time.Second)
+			owner.die()
+			s.await(grantWithin, "the waiter's turn", func() bool { return waiter.holds(key) })
+		})
+	}
+}
+
 func TestChangeOfVotersWaitsOnlySoLong(t *testing.T) {
 	script(t, func(s scene) {
 		owner, _ := s.owner("B2", limits.MaximumTTL)
@@ -86,4 +102,33 @@ func TestArrivingHomeGivesAWaiterNoGrace(t *testing.T) {
 		s.await(2500*time.Millisecond, "the move", func() bool { return s.counts.Moves > 0 })
 		s.await(4500*time.Millisecond, "the next waiter's turn", func() bool { return next.holds(key) })
 	})
+}
+
+// The old cell's leader has not heard the owner for long, but its other voters confirm it right up to the freeze.
+// The owner never learns of the move, so it believes for a whole TTL from then, however the new cell pauses.
+func TestAMovedOwnerThatOnlyItsLeaderMissedKeepsItsWholeTTL(t *testing.T) {
+	for seed := range uint64(24) {
+		scriptIn(t, plainShape(), seed, func(s scene) {
+			leader := s.cell.leader()
+			far := find(s.sites, func(at *site) bool { return at.region != leader.region && at.region != s.operator.site.region })
+			owner, _ := s.owner(far.name, 10*time.Second)
+			waiter := s.addController(s.operator.site, &wire.Controller{Name: "waiter", TtlMs: 10000}, 0)
+			waiter.acquire(key, true, "")
+			s.await(5*time.Second, "a place in the queue", func() bool { return waiter.claim(key).queued })
+			s.network.split(s.region(far.region), []*site{leader})
+			s.runFor(6 * time.Second)
+			require.True(t, owner.holds(key))
+
+			s.operator.freeze(homeOf(key))
+			s.awaitMoment(5*time.Second, "the freeze", func() bool { _, served := s.model.servedBy[homeOf(key)]; return !served })
+			s.network.split([]*site{far}, s.except(far))
+			for _, voter := range s.ledgers[1].voters() {
+				if voter != s.operator.site {
+					s.pauseSite(voter, time.Duration(seed%8)*time.Second)
+				}
+			}
+			s.await(30*time.Second, "the waiter's turn", func() bool { return waiter.holds(key) })
+			require.False(t, owner.holds(key))
+		})
+	}
 }
