@@ -14,4 +14,4 @@
 - **Cost:** after a pause of its cell, an owner with a TTL of over 5 s is confirmed up to 1.2 s later, if the pause and the TTL come to 13 s. An owner that the old cell did not hear gets no time back for the new cell's pause.
   A move with a silent owner takes one more commit.
 - **Left as it was:** a voter that starts again, takes a snapshot or misses 16 arrivals gives a whole TTL, and a replica that starts again dates the freeze anew. Each errs on the safe side.
-- **Tests:** those of `arrival_test.go` in `internal/core/liveness`, one of which compares 2,000 random timers with the beliefs; `TestAMoveCarriesTheSilenceOfOwners` and `TestEachHomeThatArrivesCarriesItsOwnSilence` in `internal/core/lease`; and the three cases.
+- **Tests:** those of `arrival_test.go` in `internal/core/liveness`, one of which compares 2,000 random timers with the beliefs; `TestAMoveCarriesTheSilenceOfOwners` and `TestEachHomeThatArrivesCarriesItsOwnSilence` in `internal/core/lease`; `TestAMovedOwnerThatOnlyItsLeaderMissedKeepsItsWholeTTL` in `internal/lab/sim`, which finds two believers if a freeze is dated 2 s early; and the three cases.

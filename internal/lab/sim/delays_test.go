@@ -109,13 +109,14 @@ func TestArrivingHomeGivesAWaiterNoGrace(t *testing.T) {
 func TestAMovedOwnerThatOnlyItsLeaderMissedKeepsItsWholeTTL(t *testing.T) {
 	for seed := range uint64(24) {
 		scriptIn(t, plainShape(), seed, func(s scene) {
-			leader := s.cell.leader()
-			far := find(s.sites, func(at *site) bool { return at.region != leader.region && at.region != s.operator.site.region })
+			s.operator.desire(0, []string{"A1", "A2", "B1", "B2", "C1"})
+			s.runFor(15 * time.Second)
+			far := s.byName["D2"]
 			owner, _ := s.owner(far.name, 10*time.Second)
 			waiter := s.addController(s.operator.site, &wire.Controller{Name: "waiter", TtlMs: 10000}, 0)
 			waiter.acquire(key, true, "")
 			s.await(5*time.Second, "a place in the queue", func() bool { return waiter.claim(key).queued })
-			s.network.split(s.region(far.region), []*site{leader})
+			s.network.split(s.region(far.region), s.region(s.cell.leader().region))
 			s.runFor(6 * time.Second)
 			require.True(t, owner.holds(key))
 
