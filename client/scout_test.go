@@ -10,6 +10,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/shared/limits"
 )
 
 func TestABlockedNodeIsLeftOnlyForOneThatServes(t *testing.T) {
@@ -119,7 +120,7 @@ func TestASessionWhoseGrantDoesNotReachItSaysSo(t *testing.T) {
 		var hole atomic.Bool
 		playThrough(t, client.Controller{}, []string{"a:1"}, func(ctx context.Context, addr string, dial dialer) (net.Conn, error) {
 			conn, err := dial(ctx, addr)
-			return deafConn{conn, &hole}, err
+			return &deafConn{Conn: conn, hole: &hole}, err
 		}, func(s *scene) {
 			hole.Store(holed)
 			// Without the hole the event is only late.
@@ -142,6 +143,31 @@ func TestASessionWhoseGrantDoesNotReachItSaysSo(t *testing.T) {
 	}
 }
 
+func TestAStandbyThatMissedItsGrantIsStalledUntilALargePacketCrosses(t *testing.T) {
+	var hole atomic.Bool
+	playThrough(t, client.Controller{Pool: "pool", Capacity: 1, Work: func(context.Context, *client.Lease) {}}, []string{"a:1"},
+		func(ctx context.Context, addr string, dial dialer) (net.Conn, error) {
+			conn, err := dial(ctx, addr)
+			return &deafConn{Conn: conn, hole: &hole}, err
+		}, func(s *scene) {
+			hole.Store(true)
+			s.a.confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 10, Sent: 1})
+			s.a.push(at(1, 10, 1), &kestrelv1.SessionEvent{Grant: &kestrelv1.Grant{Key: key, Fence: 7, Value: make([]byte, 4<<10)}})
+			time.Sleep(7 * time.Second)
+			// The cell has given up on it, and it stands by again. Small packets pass on each new connection.
+			s.a.confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 11})
+			var forgot, after bool
+			for range 300 {
+				time.Sleep(limits.RenewalPeriod)
+				s.a.locked(func() { forgot = forgot || !s.a.stalled })
+			}
+			hole.Store(false)
+			time.Sleep(3 * time.Second)
+			s.a.locked(func() { after = s.a.stalled })
+			s.holds(!forgot && !after, "the stall was forgotten: %v; it outlasted the fault: %v", forgot, after)
+		})
+}
+
 func TestASessionWhoseLinksKeepBreakingBeforeItsGrantSaysSo(t *testing.T) {
 	playAlone(t, func(s *scene) {
 		s.a.confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 10, Sent: 1})
@@ -162,12 +188,21 @@ func TestASessionWhoseLinksKeepBreakingBeforeItsGrantSaysSo(t *testing.T) {
 // deafConn holds up a large packet on its way in, and all behind it.
 type deafConn struct {
 	net.Conn
-	hole *atomic.Bool
+	hole   *atomic.Bool
+	closed atomic.Bool
 }
 
-func (c deafConn) Read(buffer []byte) (int, error) {
+func (c *deafConn) Close() error {
+	c.closed.Store(true)
+	return c.Conn.Close()
+}
+
+func (c *deafConn) Read(buffer []byte) (int, error) {
 	n, err := c.Conn.Read(buffer)
 	for c.hole.Load() && n > 1000 {
+		if c.closed.Load() {
+			return 0, net.ErrClosed
+		}
 		time.Sleep(10 * time.Millisecond)
 	}
 	return n, err

@@ -158,7 +158,7 @@ func (n *scriptedNode) Get(context.Context, *kestrelv1.GetRequest) (_ *kestrelv1
 }
 
 func (n *scriptedNode) Renew(_ context.Context, renewal *kestrelv1.RenewRequest) (*kestrelv1.RenewResponse, error) {
-	word := &kestrelv1.RenewResponse{}
+	word := &kestrelv1.RenewResponse{Echo: renewal.Echo}
 	n.locked(func() {
 		for _, c := range n.confirming {
 			if !n.hung {

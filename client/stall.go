@@ -1,8 +1,10 @@
 package client
 
 import (
+	"context"
 	"time"
 
+	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/shared/limits"
 )
 
@@ -17,6 +19,8 @@ const (
 	mostBrokenLinks = 3
 	// A stall is forgotten once the session has gone so long with no request to make.
 	stallLasts = limits.RequestTimeout
+	// An echo is more than an ordinary packet holds.
+	echoBytes = 2 << 10
 )
 
 // stall finds out whether a session's requests or events fail to cross to or from its node although its renewals do, as on a path
@@ -42,16 +46,22 @@ func (s *Session) watchStall(l *link) (leave bool) {
 	if inFlight {
 		st.busyAt = now
 	}
-	if answers != st.answers || !awaited || now.Sub(st.busyAt) > stallLasts {
+	if answers != st.answers || !s.owesProof() && (!awaited || now.Sub(st.busyAt) > stallLasts) {
 		*st = stall{answers: answers, quietSince: now, busyAt: st.busyAt, probing: st.probing}
 	}
-	if inFlight && !st.probing && now.Sub(st.quietSince) >= stallProbeAfter {
+	if !st.probing && (s.owesProof() || inFlight && now.Sub(st.quietSince) >= stallProbeAfter) {
 		st.probing = true
-		go s.probeStall(l)
+		go s.probeStall(l, s.owesProof())
 	}
 	leave = st.stalled && !st.moved
 	st.moved = st.stalled
 	return leave
+}
+
+// owesProof reports whether the stall must last until a large packet has crossed both ways. A session that has lost everything
+// awaits nothing, and would otherwise be given the next records, or its own again, ahead of heirs that work.
+func (s *Session) owesProof() bool {
+	return s.stall.stalled && len(s.leases) == 0 && (s.controller.Capacity > 0 || s.controller.Failback) && !s.draining && !s.closing
 }
 
 // resumeStall gives a new link's requests their time to be answered.
@@ -72,16 +82,24 @@ func (s *Session) awaitsSentEvents() bool {
 	return false
 }
 
-func (s *Session) probeStall(l *link) {
+// leavesUnechoed reports whether a large message fails to reach the node and come back.
+func (s *Session) leavesUnechoed(l *link) bool {
+	ctx, cancel := context.WithTimeout(l.life, stallPatience)
+	defer cancel()
+	_, err := kestrelv1.NewOwnershipClient(l.node.data).Renew(ctx, &kestrelv1.RenewRequest{Session: s.token, Echo: make([]byte, echoBytes)})
+	return transient(err)
+}
+
+func (s *Session) probeStall(l *link, large bool) {
 	began, before := time.Now(), l.node.watch.progress()
-	unanswered := leavesUnanswered(l.life, l.node.data, stallPatience)
+	unanswered := large && s.leavesUnechoed(l) || !large && leavesUnanswered(l.life, l.node.data, stallPatience)
 	flows := float64(l.node.watch.progress().MovedSince(before)) >= limits.NarrowestLink*stallPatience.Seconds()
 	s.mu.Lock()
 	defer s.unlock()
 	st := &s.stall
 	st.probing = false
 	switch {
-	case l.life.Err() != nil || st.quietSince.After(began):
+	case l.life.Err() != nil || st.quietSince.After(began) || large && unanswered:
 	case !unanswered:
 		st.stalled, st.brokenLinks, st.quietSince = false, 0, time.Now()
 	case flows && time.Since(st.quietSince)+stallPatience+max(s.controller.TTL, unprovenFor) < limits.RequestTimeout:

@@ -116,6 +116,26 @@ class FaultTest(ClusterCase):
         lease.release()
         self.assertEqual(waiting.result(60).value, bytes(4096))
 
+    def test_an_owner_whose_acquire_is_never_answered_is_replaced(self) -> None:
+        self.session("maker").create(self.key, bytes(4096)).release()
+        self.proxy.largest_answer, self.proxy.client.transport.timeout = 2000, 120
+        self.threads.submit(self.session("deaf", self.proxy.client).acquire, self.key)
+        self.eventually(lambda: self.client.get(self.key).owner)
+        waiting = self.threads.submit(self.session("waiter").acquire, self.key, wait=True)
+        self.assertEqual(waiting.result(60).value, bytes(4096))
+
+    def test_an_acquire_that_is_only_slow_is_no_stall(self) -> None:
+        session = self.session("owner", self.proxy.client)
+        self.proxy.held_answers.add(b"Acquire")
+        acquiring = self.threads.submit(session.acquire, self.key)
+        probes: set[object] = {None}
+        while len(probes) < 4:
+            self.assertFalse(session._stall._shown or acquiring.done())
+            probes.add(session._stall._probe)
+            time.sleep(0.02)
+        self.proxy.held_answers.clear()
+        self.assertTrue(acquiring.result().held)
+
     def test_a_node_that_answers_no_renewal_either_is_no_stall(self) -> None:
         silence = kestrel.Unknown("no heartbeat")
         silence.__cause__ = TimeoutError()

@@ -652,7 +652,9 @@ type RenewRequest struct {
 	Slow bool `protobuf:"varint,21,opt,name=slow,proto3" json:"slow,omitempty"`
 	// If any are named, `slow` and the lack of `node_works` hold only for these cells: the `blocked_cells` of
 	// the node that they speak of. Name none once that has been silent for a few seconds.
-	BlockedCells  []uint64 `protobuf:"varint,23,rep,packed,name=blocked_cells,json=blockedCells,proto3" json:"blocked_cells,omitempty"`
+	BlockedCells []uint64 `protobuf:"varint,23,rep,packed,name=blocked_cells,json=blockedCells,proto3" json:"blocked_cells,omitempty"`
+	// With no sequence, in Renew: renews nothing, and is only sent back, up to 16 KiB. It shows a stalled client whether large packets cross.
+	Echo          []byte `protobuf:"bytes,24,opt,name=echo,proto3" json:"echo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -729,6 +731,13 @@ func (x *RenewRequest) GetBlockedCells() []uint64 {
 	return nil
 }
 
+func (x *RenewRequest) GetEcho() []byte {
+	if x != nil {
+		return x.Echo
+	}
+	return nil
+}
+
 type RenewResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node can get no write through to one of the session's cells.
@@ -749,6 +758,8 @@ type RenewResponse struct {
 	// The best time for the next renewal, from now. It then waits nowhere on its way, and so extends
 	// the deadline by up to a period more.
 	NextRenewalUs uint32 `protobuf:"varint,5,opt,name=next_renewal_us,json=nextRenewalUs,proto3" json:"next_renewal_us,omitempty"`
+	// The request's echo.
+	Echo          []byte `protobuf:"bytes,24,opt,name=echo,proto3" json:"echo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -844,6 +855,13 @@ func (x *RenewResponse) GetNextRenewalUs() uint32 {
 		return x.NextRenewalUs
 	}
 	return 0
+}
+
+func (x *RenewResponse) GetEcho() []byte {
+	if x != nil {
+		return x.Echo
+	}
+	return nil
 }
 
 // Confirmation is what a majority of one cell said of the session.
@@ -3845,7 +3863,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\falternatives\x18\x05 \x03(\tR\falternatives\x12\x1e\n" +
 	"\n" +
 	"neighbours\x18\x06 \x03(\tR\n" +
-	"neighbours\"\xb6\x01\n" +
+	"neighbours\"\xca\x01\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -3853,7 +3871,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"node_works\x18\x03 \x01(\bR\tnodeWorks\x12\x18\n" +
 	"\astalled\x18\x14 \x01(\bR\astalled\x12\x12\n" +
 	"\x04slow\x18\x15 \x01(\bR\x04slow\x12#\n" +
-	"\rblocked_cells\x18\x17 \x03(\x04R\fblockedCells\"\xd2\x02\n" +
+	"\rblocked_cells\x18\x17 \x03(\x04R\fblockedCells\x12\x12\n" +
+	"\x04echo\x18\x18 \x01(\fR\x04echo\"\xe6\x02\n" +
 	"\rRenewResponse\x12\x18\n" +
 	"\ablocked\x18\x14 \x01(\bR\ablocked\x12\x1b\n" +
 	"\tonly_slow\x18\x16 \x01(\bR\bonlySlow\x12#\n" +
@@ -3866,7 +3885,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\rstandby_cells\x18\x03 \x01(\rR\fstandbyCells\x12\x1f\n" +
 	"\vstanding_by\x18\x04 \x01(\bR\n" +
 	"standingBy\x12&\n" +
-	"\x0fnext_renewal_us\x18\x05 \x01(\rR\rnextRenewalUs\"\xa2\x01\n" +
+	"\x0fnext_renewal_us\x18\x05 \x01(\rR\rnextRenewalUs\x12\x12\n" +
+	"\x04echo\x18\x18 \x01(\fR\x04echo\"\xa2\x01\n" +
 	"\fConfirmation\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x04R\x04cell\x12\x1e\n" +
 	"\n" +

@@ -607,6 +607,8 @@ type Request struct {
 	Patient bool `protobuf:"varint,16,opt,name=patient,proto3" json:"patient,omitempty"`
 	// Makes a ping as large as the frames that are late.
 	Padding []byte `protobuf:"bytes,17,opt,name=padding,proto3" json:"padding,omitempty"`
+	// Asks for a ping's answer to fill a packet, as the grants do that are late.
+	PadAnswer bool `protobuf:"varint,18,opt,name=pad_answer,json=padAnswer,proto3" json:"pad_answer,omitempty"`
 	// With a ping: an operator says that the replica's disk is the one that it last wrote.
 	Vouch         bool `protobuf:"varint,40,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -762,6 +764,13 @@ func (x *Request) GetPadding() []byte {
 	return nil
 }
 
+func (x *Request) GetPadAnswer() bool {
+	if x != nil {
+		return x.PadAnswer
+	}
+	return false
+}
+
 func (x *Request) GetVouch() bool {
 	if x != nil {
 		return x.Vouch
@@ -795,6 +804,8 @@ type Reply struct {
 	Window   uint64 `protobuf:"varint,16,opt,name=window,proto3" json:"window,omitempty"`
 	// In a push: the query that continues after it. The last push has none.
 	Next []byte `protobuf:"bytes,17,opt,name=next,proto3" json:"next,omitempty"`
+	// See Request.pad_answer.
+	Padding []byte `protobuf:"bytes,18,opt,name=padding,proto3" json:"padding,omitempty"`
 	// Nobody may learn of this reply until so long after it was sent.
 	HoldUs uint64 `protobuf:"varint,40,opt,name=hold_us,json=holdUs,proto3" json:"hold_us,omitempty"`
 	// From a leader: how long ago it last knew that it could commit.
@@ -952,6 +963,13 @@ func (x *Reply) GetWindow() uint64 {
 func (x *Reply) GetNext() []byte {
 	if x != nil {
 		return x.Next
+	}
+	return nil
+}
+
+func (x *Reply) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
 	}
 	return nil
 }
@@ -2987,7 +3005,7 @@ const file_wire_group_proto_rawDesc = "" +
 	"\tTombstone\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\x8d\x04\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xac\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
 	"\rmembers_index\x18\x02 \x01(\x04R\fmembersIndex\x12\x18\n" +
@@ -3006,8 +3024,10 @@ const file_wire_group_proto_rawDesc = "" +
 	"\tsubscribe\x18\x0e \x01(\bR\tsubscribe\x12\x16\n" +
 	"\x06credit\x18\x0f \x01(\x04R\x06credit\x12\x18\n" +
 	"\apatient\x18\x10 \x01(\bR\apatient\x12\x18\n" +
-	"\apadding\x18\x11 \x01(\fR\apadding\x12\x14\n" +
-	"\x05vouch\x18( \x01(\bR\x05vouch\"\xa7\x05\n" +
+	"\apadding\x18\x11 \x01(\fR\apadding\x12\x1d\n" +
+	"\n" +
+	"pad_answer\x18\x12 \x01(\bR\tpadAnswer\x12\x14\n" +
+	"\x05vouch\x18( \x01(\bR\x05vouch\"\xc1\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x125\n" +
@@ -3026,7 +3046,8 @@ const file_wire_group_proto_rawDesc = "" +
 	"\x05taken\x18\x0e \x01(\x04R\x05taken\x12\x1a\n" +
 	"\banswered\x18\x0f \x01(\x04R\banswered\x12\x16\n" +
 	"\x06window\x18\x10 \x01(\x04R\x06window\x12\x12\n" +
-	"\x04next\x18\x11 \x01(\fR\x04next\x12\x17\n" +
+	"\x04next\x18\x11 \x01(\fR\x04next\x12\x18\n" +
+	"\apadding\x18\x12 \x01(\fR\apadding\x12\x17\n" +
 	"\ahold_us\x18( \x01(\x04R\x06holdUs\x12\x1d\n" +
 	"\n" +
 	"stalled_ms\x18) \x01(\rR\tstalledMs\x12\x1d\n" +

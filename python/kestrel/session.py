@@ -179,7 +179,10 @@ class Session:
     def _attempt(self, claim: Claim, deadline: float | None) -> Lease | None:
         """Return the lease once it is held, and forget the claim. None says that it has come to nothing."""
         sent = time.monotonic()
-        answer = self._call("Acquire", key=claim.key, request_id=claim.id, renewal=claim.date, **claim.terms)
+        with self._stall.acquiring():
+            answer = self._call(
+                "Acquire", key=claim.key, request_id=claim.id, renewal=claim.date, **claim.terms
+            )
         with self._changed:
             attachment = claim.accepted = self._attachment(answer["cursor"]) or Attachment(0, ended=True)
             claim.epoch = int(answer.get("epoch", 0))

@@ -1,21 +1,26 @@
-"""Whether a session's writes or events fail to cross to or from its node although its renewals do.
+"""Whether a session's writes, grants or events fail to cross to or from its node although its renewals do.
 
 That happens on a path that drops large packets. Such an owner counts as cut off, so its renewals
 say so. A cell that is only slow is no stall: the node answers a probe by itself.
 """
 
+import math
 import threading
 import time
-from contextlib import closing
+from base64 import b64encode
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
 
 from .errors import Error
-from .transport import SILENCE_SECONDS, Transport, call_on, unanswered
+from .transport import SILENCE_SECONDS, Message, Transport, call_on, unanswered
 
-# After so long without an answer to a write, a probe asks whether writes even arrive.
+# After so long without an answer to a write or an acquire, a probe asks whether it could even cross.
 _PROBE_AFTER_SECONDS = 1.0
 _PATIENCE_SECONDS = 2.4
 # A probe is as large as the write, or larger than any packet.
 _MOST_PROBE_BYTES = 16 << 10
+# The answer to an acquire may be large, so its probe is sent back. This is more than an ordinary packet holds.
+_ECHO = b64encode(bytes(2 << 10)).decode()
 
 
 class Stall:
@@ -29,6 +34,17 @@ class Stall:
         self._shown: float | None = None
         self._deaf = False
         self._renewed = time.monotonic()
+        # When each unanswered acquire began.
+        self._acquires: dict[object, float] = {}
+
+    @contextmanager
+    def acquiring(self) -> Iterator[None]:
+        """Note an acquire until its call ends. Its record is the session's even if the answer never comes."""
+        self._acquires[call := object()] = time.monotonic()
+        try:
+            yield
+        finally:
+            del self._acquires[call]
 
     def stumble(self) -> None:
         """Note a failed renewal. A node that answers those no better than the writes is only slow."""
@@ -55,20 +71,23 @@ class Stall:
 
     def check(self) -> bool:
         """Return whether the session is stalled, and start a probe if one is due."""
-        if not (waiting := self._transport.writes.waiting()):
-            return self._deaf
-        due = time.monotonic() - max(waiting.since, self._probed) >= _PROBE_AFTER_SECONDS
+        now, writes = time.monotonic(), self._transport.writes.waiting()
+        acquired = min(self._acquires.copy().values(), default=math.inf)
+        since = min(acquired, writes.since if writes else math.inf)
+        due = now - max(since, self._probed) >= _PROBE_AFTER_SECONDS
         if due and not (self._probe and self._probe.is_alive()):
-            self._probe = threading.Thread(target=self._ask, args=(waiting.size,), daemon=True)
+            terms = writes.size if writes else 0, now - acquired >= _PROBE_AFTER_SECONDS
+            self._probe = threading.Thread(target=self._ask, args=terms, daemon=True)
             self._probe.start()
-        return self._deaf or (shown := self._shown) is not None and shown >= waiting.since
+        return self._deaf or (shown := self._shown) is not None and shown >= since
 
-    def _ask(self, size: int) -> None:
+    def _ask(self, size: int, echo: bool) -> None:
         began = self._probed = time.monotonic()
+        request: Message = {"session": self._token} | ({"echo": _ECHO} if echo else {})
         try:
             with closing(self._transport.connect(_PATIENCE_SECONDS)) as connection:
-                # A renewal without a sequence is refused, and changes nothing.
-                call_on(connection, "Ownership/Renew", {"session": self._token}, min(size, _MOST_PROBE_BYTES))
+                # A renewal without a sequence changes nothing.
+                call_on(connection, "Ownership/Renew", request, min(size, _MOST_PROBE_BYTES))
         except Error as error:
             if unanswered(error):
                 # A connection that fails at once has as long to recover as one that hangs.

@@ -15,7 +15,7 @@ import (
 const (
 	// A deal names at least this many heirs of a pool, if it has them, and more if they lack room.
 	heirsPerPool = 64
-	// An heir that is slow counts as so many tiers further off, which puts it behind all that are proven.
+	// An heir that is slow, or beside an owner that is cut off, counts as so many tiers further off, which puts it behind all others.
 	slowTiers = 1 << 16
 	// At most this many deals are on their way through the log.
 	maxDeals = 16
@@ -216,6 +216,19 @@ func (c *Cell) expiryNear() bool {
 	return near
 }
 
+// sitesWithCutOwners finds where an owner renews and gets nothing else through. A standby there may well share
+// that fault, and nothing would show it before a grant had failed to reach it.
+func (c *Cell) sitesWithCutOwners() map[string]bool {
+	sites := map[string]bool{}
+	c.state.Sessions(func(session lease.Session) bool {
+		if session.Held > 0 && c.witness.cutOff(session.ID) {
+			sites[session.Site] = true
+		}
+		return true
+	})
+	return sites
+}
+
 // deal names live sessions with room, nearest to this leader first, so that their first writes
 // cross no other wide-area link than the quorum's.
 func (c *Cell) deal(records int, anyPool bool) *wire.Deal {
@@ -225,11 +238,12 @@ func (c *Cell) deal(records int, anyPool bool) *wire.Deal {
 	}
 	var candidates []candidate
 	here := c.Geography.RegionOf(c.Site)
+	cutSites := c.sitesWithCutOwners()
 	c.state.Sessions(func(session lease.Session) bool {
 		if session.Room > 0 && (anyPool || c.state.Orphans(session.Pool) > 0) && c.stands(session, fit) {
 			distance := c.Geography.RoundTrip(here, c.Geography.RegionOf(session.Site))
 			tier := uint32(distance / tierWidth)
-			if c.witness.excused(session.ID) {
+			if c.witness.excused(session.ID) || cutSites[session.Site] {
 				tier += slowTiers
 			}
 			candidates = append(candidates, candidate{session, tier})

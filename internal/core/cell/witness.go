@@ -151,6 +151,12 @@ func (w *witness) excused(session lease.SessionID) bool {
 	return w.voter.Excused(session)
 }
 
+func (w *witness) cutOff(session lease.SessionID) bool {
+	w.Lock()
+	defer w.Unlock()
+	return w.voter.CutOff(session)
+}
+
 func (w *witness) missed() []uint64 {
 	w.Lock()
 	defer w.Unlock()

@@ -302,3 +302,9 @@ func (v *Voter) Steady(session lease.SessionID) bool {
 	t := v.timers[session]
 	return t != nil && t.heardAt-t.shakyAt >= steadyFor
 }
+
+// CutOff reports whether the session is still heard, and says that it gets nothing else through.
+func (v *Voter) CutOff(session lease.SessionID) bool {
+	t := v.timers[session]
+	return t != nil && t.unproven && !t.slow && v.now-max(t.heardAt, t.distrustedAt) < forgetAfter
+}

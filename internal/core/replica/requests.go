@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"example.com/kestrel/internal/core/stream"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -41,7 +42,7 @@ func (r *Replica) onRequest(from string, request *wire.Request) {
 			r.vouch()
 		}
 		reply := r.newReply(c, wire.Reply_OK, nil)
-		reply.Status = r.Status()
+		reply.Status, reply.Padding = r.Status(), stream.AnswerPadding(request)
 		r.Network.Reply(from, c.path, reply)
 	case request.Snapshot != nil && request.Stale && r.hasState():
 		c.path = PathBulk

@@ -21,6 +21,8 @@ type Way struct {
 	Unsaved time.Duration
 	// Fruitless is for how long there have been operations and the leader has settled none, however often they came anew.
 	Fruitless time.Duration
+	// Deaf is for how long a full packet has been asked for in vain. See ProbeFully.
+	Deaf time.Duration
 	// Relapsed says that the last operations were settled too late for their owner to learn of it, and that none has done better since.
 	Relapsed bool
 	// Flows says that the way is silent behind a large message, whose bytes keep moving.
@@ -37,7 +39,7 @@ type Way struct {
 type service struct {
 	servedAt, waitingSince, waitedAt time.Time
 	fruitlessSince, settledAt        time.Time
-	savingAt                         time.Time
+	savingAt, deafSince              time.Time
 	lapsed                           bool
 	// tooLate says that the last settlement was, and ownFault that no change of leaders accounts for that.
 	tooLate, ownFault bool
@@ -110,7 +112,7 @@ func (c *Caller) Way(id group.ID) Way {
 		if !g.fruitlessSince.IsZero() && c.now.Sub(g.waitedAt) <= idleAfter {
 			way.Fruitless = c.now.Sub(g.fruitlessSince)
 		}
-		way.NewLeaderAt, way.SavingAt = g.newLeaderAt, g.savingAt
+		way.NewLeaderAt, way.SavingAt, way.Deaf = g.newLeaderAt, g.savingAt, c.now.Sub(cmp.Or(g.deafSince, c.now))
 		way.Relapsed = g.tooLate && way.Fruitless > caughtUpWithin/2 || g.ownFault && c.now.Sub(g.settledAt) < idleAfter
 		silent := c.now.Sub(g.stream.heardAt) > lapseAfter && max(way.Unanswered, c.now.Sub(g.servedAt)) > lapseAfter
 		// The answers to inquiries come first once the message has crossed.

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.com/kestrel/internal/core/liveness"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
@@ -37,6 +39,23 @@ func TestAProvenStandbyInheritsBeforeASlowOne(t *testing.T) {
 		s.runFor(10 * time.Second)
 		owner.die()
 		s.await(5*time.Second, "the proven standby to inherit", func() bool { return standby.holds(key) })
+	})
+}
+
+// The second has had no grant to miss, so it still seems fit, and it is nearest to the leader.
+func TestAStandbyBesideOneThatWasCutOffInheritsLast(t *testing.T) {
+	script(t, func(s scene) {
+		owner := s.addController(s.byName["A2"], &wire.Controller{Name: "owner", Pool: "p"}, 0)
+		s.take(owner)
+		beside := s.addController(s.byName["A2"], &wire.Controller{Name: "beside", Pool: "p"}, 10)
+		far := s.addController(s.byName["D2"], &wire.Controller{Name: "far", Pool: "p"}, 10)
+		s.runFor(3 * time.Second)
+		owner.way = liveness.WayCut
+		s.await(grantWithin, "a standby to inherit", func() bool { return beside.holds(key) || far.holds(key) })
+		require.True(t, far.holds(key))
+
+		far.die()
+		s.await(grantWithin, "the last standby to inherit", func() bool { return beside.holds(key) })
 	})
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -18,6 +19,8 @@ type reading struct {
 	position uint64
 	// early says that it began before the session knew its attachment, and has had no page yet.
 	early bool
+	// owedSince is when the cell first spoke of events beyond the position, or zero.
+	owedSince time.Time
 }
 
 // page is a push on its way to the client.
@@ -155,7 +158,19 @@ func (s *session) stopReading(l *link) {
 // expect notes that a link's events reach a position, so that a missed push is fetched elsewhere.
 func (s *session) expect(l *link, newest uint64) {
 	if l.newest = max(l.newest, newest); l.reading != nil && l.newest > l.reading.position {
+		l.reading.owedSince = cmp.Or(l.reading.owedSince, time.Now())
 		l.reading.Nudge()
+	}
+}
+
+// addOwing adds the cells whose events have been owed to the node since before a time.
+func (s *session) addOwing(cells map[group.ID]bool, before time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for cell, l := range s.links {
+		if r := l.reading; r != nil && !r.owedSince.IsZero() && r.owedSince.Before(before) {
+			cells[cell] = true
+		}
 	}
 }
 
@@ -184,7 +199,7 @@ func (s *session) pushed(l *link, r *reading, push route.Response) {
 	case answer.Code != wire.Code_OK:
 		s.stopReading(l)
 	default:
-		r.position, r.early = answer.Position, false
+		r.position, r.early, r.owedSince = answer.Position, false, time.Time{}
 		events := &kestrelv1.EventsResponse{Cursor: s.cursor(l.cell, l.attachment, answer.Position), Events: s.translate(l, answer.Grants)}
 		leaving := slices.DeleteFunc(answer.Grants, func(grant *wire.Grant) bool { return grant.Kind != wire.Grant_MOVING })
 		s.pages = append(s.pages, page{l, events, len(push.Body), answer.More, leaving})

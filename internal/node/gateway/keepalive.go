@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -10,6 +11,9 @@ import (
 	"example.com/kestrel/internal/core/liveness"
 )
 
+// maxEchoBytes is more than any packet holds.
+const maxEchoBytes = 16 << 10
+
 var errReplaced = noSession("the session was opened again, closed, or given a newer stream")
 
 // Renew implements kestrelv1.OwnershipServer.
@@ -18,6 +22,9 @@ func (g *Server) Renew(ctx context.Context, request *kestrelv1.RenewRequest) (*k
 	s, err := g.session(who)
 	if err != nil {
 		return nil, err
+	}
+	if echo := request.Echo; request.Sequence == 0 && len(echo) > 0 {
+		return &kestrelv1.RenewResponse{Echo: bytes.Clone(echo[:min(len(echo), maxEchoBytes)])}, nil
 	}
 	tried, err := s.renew(who, request)
 	if err != nil {

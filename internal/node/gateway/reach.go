@@ -66,18 +66,26 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 	if maps.DeleteFunc(r.doubtedAt, func(_ group.ID, at time.Time) bool { return now.Sub(at) > doubtLasts }); r.doubtedAt == nil {
 		r.doubtedAt = map[group.ID]time.Time{}
 	}
+	owing := map[group.ID]bool{}
+	for _, s := range sessions {
+		s.addOwing(owing, now.Add(-askAfter))
+	}
 	cutAt, unwell := map[group.ID]time.Time{}, map[group.ID]liveness.Way{}
 	var saving []group.ID
 	for _, ways := range g.waysByRegion(sessions) {
 		best := slices.MaxFunc(ways, func(a, b route.Way) int { return a.ServedAt.Compare(b.ServedAt) })
 		silence := now.Sub(best.ServedAt)
 		for i, way := range ways {
-			// If the fault is that leader's alone, another shows it. They take turns, since each may cost handshakes.
-			if silence > worriedAfter && i == r.turn%len(ways) || silence > askAfter && way.Group == best.Group {
+			switch {
+			case owing[way.Group] || way.Deaf > 0:
+				// An heir that never hears of its records makes no write that could fail.
+				g.config.Caller.ProbeFully(way.Group)
+			case silence > worriedAfter && i == r.turn%len(ways) || silence > askAfter && way.Group == best.Group:
+				// If the fault is that leader's alone, another shows it. They take turns, since each may cost handshakes.
 				g.config.Caller.Probe(way.Group)
 			}
 			// Over a way that loses most packets some probe gets through, and no write does.
-			blocked, since := max(silence, way.Unanswered, way.Fruitless), r.cutAt[way.Group]
+			blocked, since := max(silence, way.Unanswered, way.Fruitless, way.Deaf), r.cutAt[way.Group]
 			if way.Flows && blocked < flowingUntil {
 				blocked = min(blocked, cutAfter)
 			}

@@ -143,3 +143,6 @@ func (c *Caller) Ways(ids []group.ID) []Way {
 // Probe takes one step towards hearing from a group's leader, whoever that is by now, and never
 // blocks. Repeat it until its way's ServedAt moves.
 func (c *Caller) Probe(id group.ID) { c.soon(func() { c.core.Probe(id) }) }
+
+// ProbeFully is Probe with an answer that fills a packet. Repeat it until its way is no longer Deaf.
+func (c *Caller) ProbeFully(id group.ID) { c.soon(func() { c.core.ProbeFully(id) }) }
