@@ -8,9 +8,6 @@
 - **First attempt:** the Go client went by the confirmation's barrier. That covers only revocations, and the case still failed.
 - **A bug of the fix,** from an independent model-run test (`python-deaf-after-short-pause`): with a TTL of 8 s no renewal fails in a node's pause of 6 s, so Python called itself stalled and lost 8 of 8 leases. A second without an answer now counts as a failed renewal.
 - **A gap in it** (`reset-hides-stalled-heir`): each new link started the Go client's 3.4 s again, so connections that are reset never showed a stall. Three links in a row that end before the events have come now do (`TestASessionWhoseLinksKeepBreakingBeforeItsGrantSaysSo`, which failed before).
-- **Open,** from the same test. Each case is expected to fail, the causes come from reading, and no fix has been tried:
-  - `cut-standbys-take-turns`: a session forgets its stall with its attachment, stands by again, and is chosen again. Two such take turns without end.
-  - `grant-never-reaches-heirs-site`: nothing counts events that fail to reach the node against its sessions. The next owner waits 18 to 21 s.
-  - `python-acquire-answer-never-arrives`: Python probes only for writes, and keeps the record until the call's timeout.
+- **Three more gaps,** from the same test: [standbys that take turns](bug-cut-standbys-take-turns.md), [the site's own link](bug-grant-never-reaches-heirs-site.md) and [Python's acquires](bug-python-acquire-answer-never-arrives.md).
 - **Cost:** a probe a second from each session that no cell confirms. Such an heir delays the record's next owner by up to 8 s. Libraries of 0.4.0 still keep it.
 - **Tests:** `TestASessionWhoseGrantDoesNotReachItSaysSo` and `test_an_heir_whose_grant_does_not_arrive_is_replaced`, which failed without the fix, and the case.
