@@ -19,7 +19,7 @@ _PROBE_AFTER_SECONDS = 1.0
 _PATIENCE_SECONDS = 2.4
 # A probe is as large as the write, or larger than any packet.
 _MOST_PROBE_BYTES = 16 << 10
-# The answer to an acquire may be large, so its probe is sent back. This is more than an ordinary packet holds.
+# The answer to an acquire may be large, so its probe is sent back. No ordinary packet holds this.
 _ECHO = b64encode(bytes(2 << 10)).decode()
 
 
