@@ -583,7 +583,9 @@ type BeginRestoreRequest struct {
 	// empty. It does not if the backup is partial, or of one cell.
 	Whole bool `protobuf:"varint,6,opt,name=whole,proto3" json:"whole,omitempty"`
 	// Later requests bring more homes of this restore.
-	More          bool `protobuf:"varint,10,opt,name=more,proto3" json:"more,omitempty"`
+	More bool `protobuf:"varint,10,opt,name=more,proto3" json:"more,omitempty"`
+	// The backup's other homes. A cluster that awaits its restore adds those that it lacks, closed.
+	LeftOut       []*BackupHome `protobuf:"bytes,11,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +667,13 @@ func (x *BeginRestoreRequest) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *BeginRestoreRequest) GetLeftOut() []*BackupHome {
+	if x != nil {
+		return x.LeftOut
+	}
+	return nil
 }
 
 // Intake says which pages the cluster waits for.
@@ -1352,7 +1361,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\x04R\arecords\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x12\n" +
-	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xdd\x01\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\"\x90\x02\n" +
 	"\x13BeginRestoreRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\x06R\x06source\x123\n" +
 	"\asummary\x18\x02 \x01(\v2\x19.kestrel.v1.BackupSummaryR\asummary\x12\x1e\n" +
@@ -1363,7 +1372,8 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x14\n" +
 	"\x05whole\x18\x06 \x01(\bR\x05whole\x12\x12\n" +
 	"\x04more\x18\n" +
-	" \x01(\bR\x04more\"\xde\x04\n" +
+	" \x01(\bR\x04more\x121\n" +
+	"\bleft_out\x18\v \x03(\v2\x16.kestrel.v1.BackupHomeR\aleftOut\"\xde\x04\n" +
 	"\x06Intake\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\tR\awaiting\x12-\n" +
 	"\x05homes\x18\x02 \x03(\v2\x17.kestrel.v1.Intake.HomeR\x05homes\x12\x1d\n" +
@@ -1463,28 +1473,29 @@ var file_kestrel_v1_backup_proto_depIdxs = []int32{
 	3,  // 3: kestrel.v1.BackupPage.records:type_name -> kestrel.v1.BackupRecord
 	5,  // 4: kestrel.v1.BackupSummary.homes:type_name -> kestrel.v1.BackupHome
 	4,  // 5: kestrel.v1.BeginRestoreRequest.summary:type_name -> kestrel.v1.BackupSummary
-	15, // 6: kestrel.v1.Intake.homes:type_name -> kestrel.v1.Intake.Home
-	15, // 7: kestrel.v1.RestorePageRequest.home:type_name -> kestrel.v1.Intake.Home
-	2,  // 8: kestrel.v1.RestorePageRequest.page:type_name -> kestrel.v1.BackupPage
-	5,  // 9: kestrel.v1.RecoveryPlan.homes:type_name -> kestrel.v1.BackupHome
-	4,  // 10: kestrel.v1.RetireCellRequest.summary:type_name -> kestrel.v1.BackupSummary
-	0,  // 11: kestrel.v1.Backup.ReadBackup:input_type -> kestrel.v1.ReadBackupRequest
-	6,  // 12: kestrel.v1.Backup.BeginRestore:input_type -> kestrel.v1.BeginRestoreRequest
-	8,  // 13: kestrel.v1.Backup.RestorePage:input_type -> kestrel.v1.RestorePageRequest
-	10, // 14: kestrel.v1.Backup.PlanRecovery:input_type -> kestrel.v1.PlanRecoveryRequest
-	12, // 15: kestrel.v1.Backup.RetireCell:input_type -> kestrel.v1.RetireCellRequest
-	13, // 16: kestrel.v1.Backup.OpenHome:input_type -> kestrel.v1.OpenHomeRequest
-	1,  // 17: kestrel.v1.Backup.ReadBackup:output_type -> kestrel.v1.BackupFrame
-	7,  // 18: kestrel.v1.Backup.BeginRestore:output_type -> kestrel.v1.Intake
-	9,  // 19: kestrel.v1.Backup.RestorePage:output_type -> kestrel.v1.RestorePageResponse
-	11, // 20: kestrel.v1.Backup.PlanRecovery:output_type -> kestrel.v1.RecoveryPlan
-	7,  // 21: kestrel.v1.Backup.RetireCell:output_type -> kestrel.v1.Intake
-	14, // 22: kestrel.v1.Backup.OpenHome:output_type -> kestrel.v1.OpenHomeResponse
-	17, // [17:23] is the sub-list for method output_type
-	11, // [11:17] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 6: kestrel.v1.BeginRestoreRequest.left_out:type_name -> kestrel.v1.BackupHome
+	15, // 7: kestrel.v1.Intake.homes:type_name -> kestrel.v1.Intake.Home
+	15, // 8: kestrel.v1.RestorePageRequest.home:type_name -> kestrel.v1.Intake.Home
+	2,  // 9: kestrel.v1.RestorePageRequest.page:type_name -> kestrel.v1.BackupPage
+	5,  // 10: kestrel.v1.RecoveryPlan.homes:type_name -> kestrel.v1.BackupHome
+	4,  // 11: kestrel.v1.RetireCellRequest.summary:type_name -> kestrel.v1.BackupSummary
+	0,  // 12: kestrel.v1.Backup.ReadBackup:input_type -> kestrel.v1.ReadBackupRequest
+	6,  // 13: kestrel.v1.Backup.BeginRestore:input_type -> kestrel.v1.BeginRestoreRequest
+	8,  // 14: kestrel.v1.Backup.RestorePage:input_type -> kestrel.v1.RestorePageRequest
+	10, // 15: kestrel.v1.Backup.PlanRecovery:input_type -> kestrel.v1.PlanRecoveryRequest
+	12, // 16: kestrel.v1.Backup.RetireCell:input_type -> kestrel.v1.RetireCellRequest
+	13, // 17: kestrel.v1.Backup.OpenHome:input_type -> kestrel.v1.OpenHomeRequest
+	1,  // 18: kestrel.v1.Backup.ReadBackup:output_type -> kestrel.v1.BackupFrame
+	7,  // 19: kestrel.v1.Backup.BeginRestore:output_type -> kestrel.v1.Intake
+	9,  // 20: kestrel.v1.Backup.RestorePage:output_type -> kestrel.v1.RestorePageResponse
+	11, // 21: kestrel.v1.Backup.PlanRecovery:output_type -> kestrel.v1.RecoveryPlan
+	7,  // 22: kestrel.v1.Backup.RetireCell:output_type -> kestrel.v1.Intake
+	14, // 23: kestrel.v1.Backup.OpenHome:output_type -> kestrel.v1.OpenHomeResponse
+	18, // [18:24] is the sub-list for method output_type
+	12, // [12:18] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_backup_proto_init() }

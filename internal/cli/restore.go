@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/internal/control/backup"
@@ -26,6 +27,18 @@ type restoreOptions struct {
 	homes          []string
 	dryRun         bool
 	newLedger      bool
+}
+
+// choose divides homes into those to restore and the others.
+func (o *restoreOptions) choose(homes []*kestrelv1.BackupHome) (chosen, others []*kestrelv1.BackupHome) {
+	for _, home := range homes {
+		if len(o.homes) == 0 || slices.Contains(o.homes, home.Name) {
+			chosen = append(chosen, home)
+		} else {
+			others = append(others, home)
+		}
+	}
+	return chosen, others
 }
 
 func restoreCommand() *cobra.Command {
@@ -62,14 +75,15 @@ func (c change) restore(ctx context.Context, path string, options *restoreOption
 			return usagef("%s has no home %q", path, name)
 		}
 	}
-	if len(options.homes) > 0 {
-		summary.Homes = slices.DeleteFunc(summary.Homes, func(home *kestrelv1.BackupHome) bool { return !slices.Contains(options.homes, home.Name) })
-	}
+	all := proto.CloneOf(summary)
+	summary.Homes, _ = options.choose(summary.Homes)
 	server := kestrelv1.NewBackupClient(c.Conn())
 	begin := func(ctx context.Context) (*kestrelv1.Intake, error) {
-		return c.inParts(ctx, summary, func(ctx context.Context, part *kestrelv1.BackupSummary, last bool) (*kestrelv1.Intake, error) {
+		return c.inParts(ctx, all, func(ctx context.Context, part *kestrelv1.BackupSummary, last bool) (*kestrelv1.Intake, error) {
+			var leftOut []*kestrelv1.BackupHome
+			part.Homes, leftOut = options.choose(part.Homes)
 			return server.BeginRestore(ctx, &kestrelv1.BeginRestoreRequest{
-				Source: file.Source, Summary: part, Generation: options.generation, Region: options.region,
+				Source: file.Source, Summary: part, LeftOut: leftOut, Generation: options.generation, Region: options.region,
 				DryRun: options.dryRun, Whole: last && len(options.homes) == 0, More: !last,
 			})
 		})

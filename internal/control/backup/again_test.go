@@ -250,3 +250,35 @@ func TestAHomeThatWasMovingToARetiredCellIsServedAgain(t *testing.T) {
 	o.Expect(3, "", "put", "r0-s0/key", "stale", "--fence", strconv.FormatUint(uint64(old.Fence()), 10))
 	o.await("no frozen home", func() bool { return len(o.groups()[source.String()].GetMovingHomes()) == 0 })
 }
+
+func TestASalvagePrefersAFormerVotersNewerReplica(t *testing.T) {
+	t.Parallel()
+	o, cell := start(t, 4), group.Cell(1, 1)
+	voters := o.groups()[cell.String()].Voters
+	others := slices.DeleteFunc(slices.Clone(voters), func(site string) bool { return site == o.At.Name })
+	stays, leaves := o.Site(others[0]), o.Site(others[1])
+	folder := func(site *launch.Site) string {
+		return filepath.Join(site.DataDir, "replicas-v1", strconv.Itoa(int(cell)))
+	}
+	session, kept := o.session(client.Controller{Name: "writer", TTL: 10 * time.Second}), map[*launch.Site]string{}
+	for _, site := range []*launch.Site{stays, leaves} {
+		o.put(session, "r0-s0/before-"+site.Name, []byte("saved"))
+		o.settle(cell.String(), voters...)
+		site.Kill()
+		kept[site] = t.TempDir()
+		require.NoError(t, errors.Join(os.CopyFS(kept[site], os.DirFS(folder(site))), site.Start()))
+	}
+	o.Expect(0, "", "admin", "drain", leaves.Name, "--wait", "2m")
+	for _, site := range o.Sites {
+		site.Kill()
+		require.NoError(t, os.RemoveAll(folder(site)))
+	}
+	for site, copied := range kept {
+		require.NoError(t, os.CopyFS(folder(site), os.DirFS(copied)))
+	}
+	require.NoError(t, o.Start())
+	o.await("a salvage of the former voter", func() bool {
+		output, _ := o.Run("backup", filepath.Join(t.TempDir(), "backup"), "--salvage")
+		return strings.Contains(output, "saved 2 records")
+	})
+}

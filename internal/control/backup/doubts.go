@@ -17,7 +17,7 @@ import (
 func (s *survey) doubts(cell group.ID) (doubts []*wire.HomeEntry) {
 	for _, name := range s.homes(func(_ string, h holder) bool { return h.rather != 0 }) {
 		h := s.holders[name]
-		ends := []group.ID{h.cell, h.rather}
+		ends := append([]group.ID{h.cell, h.rather}, h.origins...)
 		if h.older != nil {
 			ends = append(ends, h.older.cell)
 		}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -61,5 +62,69 @@ func TestAMoveBetweenSilentCellsMayHaveEndedEitherWay(t *testing.T) {
 			got = "held"
 		}
 		assert.Equal(t, test.want, got, name)
+	}
+}
+
+func TestASurvivorMayShowAnArrivalThatNeverCommitted(t *testing.T) {
+	a, b := group.Cell(1, 1), group.Cell(1, 2)
+	in := func(phase wire.HomeState_Phase, epoch uint64, to group.ID, records uint64) []*wire.HomeState {
+		return []*wire.HomeState{{Name: "home", Phase: phase, Epoch: epoch, Target: uint64(to), Records: records}}
+	}
+	at := func(cell group.ID, epoch uint64) *wire.HomeEntry {
+		return &wire.HomeEntry{Name: "home", Group: uint64(cell), Epoch: epoch}
+	}
+	arrival, unfrozen := in(wire.HomeState_SERVING, 3, 0, 2), in(wire.HomeState_SERVING, 2, 0, 1)
+	frozen, thawed, moved := in(wire.HomeState_FROZEN, 3, b, 1), in(wire.HomeState_SERVING, 3, 0, 1), in(wire.HomeState_MOVED, 3, b, 0)
+	notes := []*wire.HomeEntry{at(a, 2), at(b, 3)}
+	// The survivor of b has the arrival. Each outcome is that of a plan for one of the cells.
+	for name, test := range map[string]struct {
+		old        []*wire.HomeState
+		live       bool
+		mapped     *wire.HomeEntry
+		notes      []*wire.HomeEntry
+		ofA, ofB   string
+		backupFrom group.ID
+	}{
+		"its old cell serves it":           {thawed, true, at(a, 1), notes, "", "left out", a},
+		"and no map has a note":            {thawed, true, at(a, 1), nil, "", "left out", a},
+		"its old cell has it frozen":       {frozen, true, at(a, 1), notes, "", "2 records", b},
+		"a survivor has thawed it":         {thawed, false, at(a, 1), notes, "1 records", "left out", a},
+		"a map shows the thaw":             {nil, false, at(a, 3), notes, "2 records", "waits", a},
+		"nothing is left of its old cell":  {nil, false, at(a, 1), notes, "left out, in doubt", "2 records, in doubt", b},
+		"a survivor has it frozen":         {frozen, false, at(a, 1), notes, "waits", "2 records, in doubt", b},
+		"and that move was not noted":      {frozen, false, at(a, 1), nil, "waits", "2 records, in doubt", b},
+		"a survivor has missed the freeze": {unfrozen, false, at(a, 1), notes, "waits", "2 records, in doubt", b},
+		"a survivor has let it go":         {moved, false, at(a, 1), notes, "left out", "2 records", b},
+		"a map shows that it arrived":      {frozen, false, at(b, 3), notes, "left out", "2 records", b},
+	} {
+		look := func() *survey {
+			silent, live := cells{b: arrival}, cells{}
+			map[bool]cells{false: silent, true: live}[test.live][a] = test.old
+			s := surveyOf(silent, live, []*wire.HomeEntry{test.mapped})
+			s.atlas.Root().Whereabouts = test.notes
+			s.findHolders()
+			return s
+		}
+		outcome := func(cell group.ID) string {
+			s, plan, got := look(), &kestrelv1.RecoveryPlan{}, "left out"
+			if s.planHomes(s.accounts[cell], plan) != nil {
+				return "waits"
+			}
+			if len(plan.Homes) > 0 {
+				got = fmt.Sprint(plan.Homes[0].Records, " records")
+			}
+			if len(s.retirement(cell, plan).Doubts) > 0 {
+				got += ", in doubt"
+			}
+			return got
+		}
+		// The cells are visited in no fixed order.
+		for range 20 {
+			require.Equal(t, test.backupFrom, look().holders["home"].cell, name)
+		}
+		assert.Equal(t, test.ofB, outcome(b), name)
+		if !test.live {
+			assert.Equal(t, test.ofA, outcome(a), name)
+		}
 	}
 }

@@ -23,17 +23,24 @@ type holder struct {
 	astray bool
 	// rather is set if the home may never have reached the cell, which cannot be asked. It would then be in this one.
 	rather group.ID
+	// survived says that the state is a survivor's. If that shows an unproven arrival, origins are the cells that it may be from.
+	survived bool
+	origins  []group.ID
 }
 
-// rank orders claims under one epoch: the new cell's, the old cell's frozen copy, hearsay.
+// rank orders claims under one epoch: a cell's that serves the home, its survivor's, an unproven arrival, a frozen copy, hearsay.
 func (h holder) rank() int {
 	switch {
 	case h.state == nil:
 		return 0
 	case h.state.Phase == wire.HomeState_FROZEN:
 		return 1
+	case len(h.origins) > 0:
+		return 2
+	case h.survived:
+		return 3
 	}
-	return 2
+	return 4
 }
 
 // saved returns the copy that a salvage reads.
@@ -57,6 +64,7 @@ func (c claims) add(name string, h holder) {
 func (s *survey) findHolders() {
 	s.holders = claims{}
 	mapped, copies := s.atlas.Homes(), claims{}
+	trails := s.trails(mapped)
 	for name, entry := range mapped {
 		h := holder{cell: group.ID(entry.Group), epoch: entry.Epoch}
 		// The maps are older than the accounts, so this is no move: a restore placed the home, and got no further.
@@ -67,7 +75,10 @@ func (s *survey) findHolders() {
 	}
 	for id, a := range s.accounts {
 		for _, home := range a.stats.GetHomes() {
-			own, frozen := holder{cell: id, epoch: home.Epoch, state: home}, home.Phase == wire.HomeState_FROZEN
+			own, frozen := holder{cell: id, epoch: home.Epoch, state: home, survived: !s.answers(id)}, home.Phase == wire.HomeState_FROZEN
+			if own.survived && home.Phase == wire.HomeState_SERVING {
+				own.origins = trails[home.Name].origins(id, home.Epoch)
+			}
 			if frozen || home.Phase == wire.HomeState_SERVING {
 				copies.add(home.Name, own)
 			}
@@ -75,6 +86,8 @@ func (s *survey) findHolders() {
 			// The survivor has missed the home's departure, of which only that salvage may tell.
 			case home.Phase == wire.HomeState_SERVING && !s.answers(id) && later != nil:
 				s.holders.add(home.Name, holder{cell: group.ID(later.Group), epoch: home.Epoch + 1})
+			// A map has the thaw.
+			case len(own.origins) > 0 && mapped[home.Name].GetEpoch() == home.Epoch:
 			case home.Phase == wire.HomeState_SERVING || home.Restoring || frozen && !s.overtaken(home, mapped[home.Name]):
 				s.holders.add(home.Name, own)
 			case frozen || home.Phase == wire.HomeState_MOVED:
@@ -82,6 +95,7 @@ func (s *survey) findHolders() {
 			}
 		}
 	}
+	s.doubtArrivals()
 	s.followMoves()
 	for name, newest := range copies {
 		if h := s.holders[name]; h.state == nil || awaited(h.state) {

@@ -127,6 +127,7 @@ func (w waiting) leads(from, to group.ID) bool {
 // planHomes lists the homes that the recovery of a cell takes, and leaves their holders with the copies to save.
 func (s *survey) planHomes(a *account, plan *kestrelv1.RecoveryPlan) error {
 	waits := waiting{}
+	s.awaitArrivals(a.ID, waits)
 	for _, home := range s.homes(func(_ string, h holder) bool { return h.older != nil }) {
 		h := s.holders[home]
 		switch retired := s.salvageAfter(h.older.state); {
@@ -163,7 +164,7 @@ func (s *survey) planHomes(a *account, plan *kestrelv1.RecoveryPlan) error {
 		case h.older != nil:
 			planned.Records, plan.Warnings = h.older.state.Records, append(plan.Warnings, olderCopy(home, h))
 		// Of two cells that may have it, the last to be recovered closes it.
-		case s.silent(h.rather):
+		case h.state == nil && s.silent(h.rather):
 			continue
 		case h.state == nil || h.state.Restoring:
 			planned.Lost, plan.Warnings = true, append(plan.Warnings, s.lostHome(home, a.ID))

@@ -30,6 +30,9 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 	if err := checkSummary(request.Source, request.Summary); err != nil {
 		return nil, err
 	}
+	if err := checkHomes(request.LeftOut); err != nil {
+		return nil, err
+	}
 	if taken := Generation(request.Summary.Fence); request.Generation <= taken || request.Generation > MaxGeneration {
 		return nil, invalidf("the backup is of generation %d, so the new one must be from %d to %d", taken, taken+1, MaxGeneration)
 	}
@@ -64,7 +67,7 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 	if err != nil {
 		return nil, err
 	}
-	if intake.Waiting, err = k.placeHomes(ctx, wanted); err != nil || intake.Waiting != "" {
+	if intake.Waiting, err = k.placeHomes(ctx, namesOf(addable(request, true))); err != nil || intake.Waiting != "" {
 		return intake, err
 	}
 	if intake.Waiting, err = k.closeStranded(ctx, s, wanted); err != nil || intake.Waiting != "" {
@@ -108,7 +111,11 @@ func checkSummary(source uint64, summary *kestrelv1.BackupSummary) error {
 	if source <= givenUp || summary == nil || lease.Fence(summary.Fence) > lease.MaxFence {
 		return invalidf("the request describes no backup")
 	}
-	for _, home := range summary.Homes {
+	return checkHomes(summary.Homes)
+}
+
+func checkHomes(homes []*kestrelv1.BackupHome) error {
+	for _, home := range homes {
 		if err := topology.CheckName(home.Name); err != nil {
 			return invalidf("home: %v", err)
 		}
@@ -141,10 +148,18 @@ func (k *Keeper) checkRooms(ctx context.Context, s *survey, request *kestrelv1.B
 	return each(slices.Sorted(maps.Keys(filling)), func(_ int, cell group.ID) error { return k.checkRoom(ctx, cell) })
 }
 
+// addable lists the homes that a restore adds if the cluster lacks them. A new cluster gets all the backup's, or the others would pass for empty.
+func addable(request *kestrelv1.BeginRestoreRequest, all bool) []*kestrelv1.BackupHome {
+	if all {
+		return slices.Concat(request.Summary.Homes, request.LeftOut)
+	}
+	return request.Summary.Homes
+}
+
 // regionsFor finds, by name, the regions that a restore may add homes to and that can take them.
 func (k *Keeper) regionsFor(ctx context.Context, atlas directory.Atlas, request *kestrelv1.BeginRestoreRequest) map[string]group.ID {
 	needed, known := map[string]bool{}, atlas.Homes()
-	for _, home := range request.Summary.Homes {
+	for _, home := range addable(request, atlas.Root().AwaitsRestore) {
 		if known[home.Name] == nil {
 			needed[home.Region], needed[request.Region] = true, true
 		}
@@ -180,7 +195,7 @@ func planRestore(regions map[string]group.ID, root *wire.Map, request *kestrelv1
 	for _, home := range root.Homes {
 		known[home.Name] = true
 	}
-	for _, home := range request.Summary.Homes {
+	for _, home := range addable(request, root.AwaitsRestore) {
 		if known[home.Name] {
 			continue
 		}

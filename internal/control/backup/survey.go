@@ -55,15 +55,6 @@ func (a *account) opening() string {
 	return ""
 }
 
-func (a *account) hasReplica() bool {
-	for _, echo := range a.echoes {
-		if echo.Status.GetApplied() > 0 {
-			return true
-		}
-	}
-	return false
-}
-
 // checkSurvivor refuses to pass over a disk for one that may be another cluster's.
 func (a *account) checkSurvivor() error {
 	for site, echo := range a.echoes {
@@ -131,8 +122,8 @@ func (k *Keeper) ask(ctx context.Context, a *account, salvage bool, replicas fun
 	for sites := a.Quorum; salvage; {
 		sighting := k.Prober.Inspect(ctx, sites)
 		a.echoes, salvage = sighting.Echoes, !sighting.Status.GetLeading()
-		if sites == a.Quorum && salvage && !a.hasReplica() && len(replicas()[a.ID]) > 0 {
-			// A former voter keeps its replica until a later one dismisses it.
+		if sites == a.Quorum && salvage && len(replicas()[a.ID]) > 0 {
+			// A former voter keeps its replica until a later one dismisses it, and that may be the newest.
 			sites = &wire.Quorum{Group: a.Group, Voters: a.Voters, Desired: slices.Concat(a.Desired, replicas()[a.ID])}
 			continue
 		}
