@@ -87,8 +87,12 @@ func TestRestartsAndPreloadsChangeNoAnswer(t *testing.T) {
 func TestNoRecordWaitsForNothing(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := newCell(t)
-		for range 300 {
-			command := drawCommand(t, c)
+		for left := 300; left >= 0; left-- {
+			// The deal that is due comes at the latest here.
+			command := &wire.Command{Deal: deal(1, 2, 3, 27)}
+			if left > 0 {
+				command = drawCommand(t, c)
+			}
 			if c.command(command); !c.homes["h"].serving() {
 				continue
 			}

@@ -43,11 +43,12 @@ func (d *Drill) operate(call func(context.Context, *client.Client) error) error 
 	return call(ctx, operator)
 }
 
-// awaitRepair lets the fault last until every group has five voters, and has been seen with all of those heard and current.
-// That need not be at one moment: a full machine always has a voter somewhere whose heartbeat is late.
-func (o outage) awaitRepair() {
+// awaitRepair lets the fault last until every group has a leader and five voters, none of them dead, and has just been seen with all of those
+// heard and current. That need not be at one moment: a full machine always has a voter somewhere whose heartbeat is late.
+func (o outage) awaitRepair(dead sites) {
 	o.Progress("waiting for five voters in every group")
-	whole := map[string][]string{}
+	whole, wholeAt := map[string][]string{}, map[string]time.Time{}
+	isDead := func(site string) bool { return slices.Contains(dead, o.number[site]) }
 	for {
 		err := o.administer(func(ctx context.Context, admin kestrelv1.AdminClient) error {
 			status, err := admin.Status(ctx, &kestrelv1.StatusRequest{})
@@ -58,8 +59,9 @@ func (o outage) awaitRepair() {
 			for _, group := range status.Groups {
 				voters := slices.Sorted(slices.Values(group.Voters))
 				if !weakened(group) {
-					whole[group.Name] = voters
-				} else if len(voters) == 0 || !slices.Equal(voters, whole[group.Name]) {
+					whole[group.Name], wholeAt[group.Name] = voters, time.Now()
+				}
+				if group.Leader == "" || slices.ContainsFunc(voters, isDead) || !slices.Equal(voters, whole[group.Name]) || time.Since(wholeAt[group.Name]) > 5*repairPoll {
 					unrepaired = fmt.Errorf("%v", group)
 				}
 			}

@@ -41,7 +41,7 @@ var regionScenarios = []Scenario{
 			restore := d.darken(0)
 			fault.awaitFailover()
 			if d.Repair {
-				fault.awaitRepair()
+				fault.awaitRepair(d.region(0))
 			}
 			restore()
 			fault.end()
