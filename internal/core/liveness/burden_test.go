@@ -72,16 +72,34 @@ func TestAnExcusedRenewalBuysTheSilenceThatAProvenOneDoes(t *testing.T) {
 	require.LessOrEqual(t, lasts(16), limits.MaximumTTL)
 }
 
-func TestAStarvedCellsLapsesCountAgainstNoSession(t *testing.T) {
-	for _, starved := range []bool{false, true} {
-		c := startCrowd(ttl)
-		c.SetLeaderStarved(starved)
-		// The voter is in touch for only a moment at a time, so its clock never reaches a deadline.
-		for step := range 2 * limits.MaximumTTL / period {
-			c.SetTime(c.now+period, step%4 == 3)
-			c.Report()
+// The voter is in touch for only a moment at a time, so its clock never reaches a deadline.
+func TestAStarvedCellsLapsesEndOnlyASilenceThatHasReachedTheBound(t *testing.T) {
+	for name, burden := range burdens {
+		for _, unprovenUpTo := range []uint64{0, 16} {
+			c := startCrowd(ttl)
+			lapse := func(silent ...uint64) {
+				burden(c)
+				c.SetTime(c.now+3*period, false)
+				c.step(unprovenUpTo, allSlow, silent...)
+			}
+			require.Equal(t, time.Minute, c.lasts(func() { lapse() }), name)
+			require.InDelta(t, limits.MaximumTTL, c.lasts(func() { lapse(1) }), float64(4*period), name)
+			require.Equal(t, []uint64{1}, c.Reported(), name)
 		}
-		require.Equal(t, starved, len(c.Reported()) == 0)
+	}
+}
+
+func TestNoRhythmOfPausesTakesASilencePastTheBound(t *testing.T) {
+	for _, pause := range []time.Duration{600 * time.Millisecond, 800 * time.Millisecond, 1600 * time.Millisecond} {
+		c := startCrowd(limits.MaximumTTL)
+		lasted := c.lasts(func() {
+			c.SetTime(c.now+pause, pause < 700*time.Millisecond)
+			c.Overdue(pause)
+			for range 3 {
+				c.step(0, allSlow, 1)
+			}
+		})
+		require.InDelta(t, limits.MaximumTTL+time.Second/2, lasted, float64(time.Second), "pauses of %v", pause)
 	}
 }
 

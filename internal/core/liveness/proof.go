@@ -69,7 +69,7 @@ func (v *Voter) weigh(t *timer, renewal row) {
 	} else if renewal.sequence > t.sequence {
 		t.unproven, t.slow = true, renewal.slow
 		until := v.excusedUntil(t)
-		if t.trusted = until != longAgo; until > t.provenAt {
+		if t.trusted = until != longAgo; until > t.provenAt || until == v.clock {
 			t.prove(until)
 		}
 	}

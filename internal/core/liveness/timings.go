@@ -94,7 +94,7 @@ const (
 	grace = 3 * time.Second
 	// A session with a long TTL is warned of after this much silence.
 	warnAfter = 3 * time.Second
-	// Losing touch is a blip if it takes no more than this off the voter's clock.
+	// Of each time that the voter's clock misses, this much counts against the bound on a failover. The rest was an outage.
 	mostBlip = 2 * time.Second
 	// A longer gap between two looks at the clock was a pause, and counts as only this much silence.
 	maxStep = 300 * time.Millisecond

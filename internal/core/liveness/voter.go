@@ -95,7 +95,7 @@ func (v *Voter) SetTime(now time.Duration, inTouch bool) time.Duration {
 	now = max(now, v.now)
 	if inTouch {
 		step := min(now-v.now, maxStep)
-		v.clock, v.counted = v.clock+step, v.counted+step
+		v.clock, v.counted, v.uncounted = v.clock+step, v.counted+step, v.uncounted+now-v.now-step
 		v.noteBlip()
 	} else {
 		// The silence since the last word from the majority was the voter's own, not the sessions'.
@@ -111,12 +111,12 @@ func (v *Voter) SetTime(now time.Duration, inTouch bool) time.Duration {
 	return now
 }
 
-// noteBlip ends a time out of touch. A short one leaves the majority in reach, and so counts against the bound on a failover.
-// In a starved cell it is the voters' own lateness, and counts against nobody.
+// noteBlip ends a pause or a time out of touch. A short one leaves the majority in reach, and so counts against the bound on a failover.
+// It does so in a starved cell too, or a voter that keeps pausing would never reach a deadline.
 func (v *Voter) noteBlip() {
-	if 0 < v.uncounted && v.uncounted <= mostBlip && !v.CellStarved() {
+	if v.uncounted > 0 {
 		for _, t := range v.order {
-			t.blips += v.uncounted
+			t.blips += min(v.uncounted, mostBlip)
 		}
 	}
 	v.uncounted = 0
