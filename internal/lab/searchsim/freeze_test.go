@@ -151,3 +151,20 @@ func TestAnAnswerCostsARoundTripToAnotherRegionOnlyIfItMakesNone(t *testing.T) {
 		require.InEpsilon(t, trip, took, .2, region)
 	}
 }
+
+// This is a known issue: the side reads the same as one that has not frozen, and must go on searching.
+func TestASideOfALongSplitThatFreezesWholeStillGivesOldReports(t *testing.T) {
+	s := New(Config{Seed: 1, Fleet: topologytest.Reference(3, 3)})
+	region, r := s.Sites[:3], s.newRack("host", 5, s.Sites[0])
+	for _, site := range region {
+		site.Side = 1
+	}
+	s.Run(20 * time.Second)
+	r.at = nil
+	for _, site := range region {
+		s.Freeze(site, time.Minute, true)
+	}
+	s.Run(time.Minute)
+	answer, _ := s.askRegion(t, region[1])
+	require.Len(t, answer.Rows, r.size)
+}
