@@ -61,13 +61,16 @@ func (l *Lease) releaseRecalled() {
 	if !l.recalled {
 		return
 	}
+	if l.line == nil {
+		l.leaveBundle()
+	}
 	lot := []*Lease{l}
 	if l.bundle != "" {
 		lot = l.session.bundles[l.bundleName()]
 	}
 	held := func(mate *Lease) bool { return mate.claim == nil && mate.ended == nil }
 	if slices.ContainsFunc(lot, func(mate *Lease) bool {
-		return held(mate) && (mate.recalled && (mate.working || mate.recallUnseen) || !mate.recalled && mate.recallDue)
+		return mate.finishing() || held(mate) && !mate.recalled && mate.recallDue
 	}) {
 		return
 	}
@@ -78,15 +81,20 @@ func (l *Lease) releaseRecalled() {
 	}
 }
 
+// finishing reports whether the controller is still dealing with the lease's recall. That may outlast
+// the lease: it can delete this record, or try to, and then write to the mates.
+func (l *Lease) finishing() bool { return l.recalled && (l.working || l.recallUnseen) }
+
 func (l *Lease) enterBundle() {
 	if s := l.session; l.bundle != "" {
 		s.bundles[l.bundleName()] = append(s.bundles[l.bundleName()], l)
 	}
 }
 
+// leaveBundle is for a lease that is dropped. One that is finishing stays until [Lease.releaseRecalled].
 func (l *Lease) leaveBundle() {
 	s, name := l.session, l.bundleName()
-	if l.bundle == "" {
+	if l.bundle == "" || l.finishing() {
 		return
 	}
 	if s.bundles[name] = slices.DeleteFunc(s.bundles[name], func(mate *Lease) bool { return mate == l }); len(s.bundles[name]) == 0 {

@@ -251,3 +251,37 @@ func TestWhatIsPushedWithAnAnswerWaitsForIt(t *testing.T) {
 		})
 	}
 }
+
+func TestARecalledBundleIsKeptForWorkThatHasDeletedItsRecordOrTriedTo(t *testing.T) {
+	for _, refused := range []bool{false, true} {
+		var mateEnds, finish chan struct{}
+		work := func(ctx context.Context, lease *client.Lease) {
+			if <-ctx.Done(); lease.Key() == "home/1" {
+				<-mateEnds
+				return
+			}
+			_ = lease.Delete(context.Background())
+			<-finish
+		}
+		play(t, client.Controller{Work: work}, []string{"a:1"}, func(s *scene) {
+			mateEnds, finish = make(chan struct{}), make(chan struct{})
+			pair := s.inheritPair()
+			first, second := bundled("home/1", 7, 0, true), bundled("home/2", 8, 0, false)
+			first.Grant.Recalled, second.Grant.Recalled = true, true
+			s.a.push(at(1, 10, 4), first, second)
+			deletion := s.a.next()
+			close(mateEnds)
+			if synctest.Wait(); refused {
+				deletion.fail(kestrelv1.Failure_VERSION_MISMATCH)
+			} else {
+				deletion.succeed(0)
+			}
+			during := pair[0].Err()
+			close(finish)
+			synctest.Wait()
+			s.is(during, client.ErrRecalled)
+			s.is(pair[0].Err(), client.ErrReleased)
+			s.is(pair[1].Err(), client.ErrReleased)
+		})
+	}
+}
