@@ -50,6 +50,16 @@ class IdentityTest(unittest.TestCase):
             finally:
                 go_on.set()
 
+    def test_the_old_pair_serves_until_the_new_one_is_whole(self) -> None:
+        (self.folder / "tls.key").write_text("")
+        self.assertRaises(kestrel.Invalid, kestrel.Identity, self.folder)
+        self.assertRaises(kestrel.NotFound, self.client.get, self.key + "/none")
+
+    def test_the_old_pair_keeps_no_authority_trusted(self) -> None:
+        (self.folder / "tls.key").write_text("")
+        shutil.copy(self.folder / "tls.crt", self.folder / "ca.crt")
+        self.assertRaises(kestrel.Refused, self.client.get, self.key + "/none")
+
     def test_a_list_may_be_missing_but_not_damaged(self) -> None:
         lines = (self.folder / "ca.crl").read_text().splitlines()
         (self.folder / "ca.crl").write_text("\n".join(lines[:2] + lines[-1:]))

@@ -36,7 +36,13 @@ class Identity:
             with suppress(FileNotFoundError):
                 self._revoked.update(_read_revoked(self._folder / "ca.crl"))
             context = ssl.create_default_context(cafile=self._folder / "ca.crt")
-            context.load_cert_chain(self._folder / "tls.crt", self._folder / "tls.key")
+            try:
+                context.load_cert_chain(self._folder / "tls.crt", self._folder / "tls.key")
+            except OSError:
+                # The old pair serves until the new one is whole, but must not keep an authority trusted.
+                if loaded is None or not _authorities(loaded[1]) <= _authorities(context):
+                    raise
+                return loaded[1]
             loaded = self._loaded = state, context
         return loaded[1]
 
@@ -76,6 +82,10 @@ class IdentityConnection(http.client.HTTPSConnection):
         if self._identity.revokes(self._serial):
             self.close()
             raise ssl.SSLError(f"the node's certificate {self._serial:x} is revoked")
+
+
+def _authorities(context: ssl.SSLContext) -> set[bytes]:
+    return set(context.get_ca_certs(binary_form=True))
 
 
 def _state(path: Path) -> tuple[int, int, int] | None:

@@ -89,7 +89,7 @@ func Current(config *tls.Config) (current *tls.Config, outdated func(node *x509.
 }
 
 // reload reads the files again if any changed. The revocations come first, so that no other file can
-// hold them up.
+// hold them up. The old certificate and key serve until the new pair is whole.
 func (f *folder) reload() error {
 	current := f.files.stat()
 	if slices.EqualFunc(current, f.loaded, func(a, b os.FileInfo) bool { return a == nil && b == nil || unchanged(a, b) }) {
@@ -108,11 +108,13 @@ func (f *folder) reload() error {
 	if err != nil {
 		return err
 	}
-	own, err := loadPair(f.files.Cert, f.files.Key)
-	if err != nil {
+	switch own, err := loadPair(f.files.Cert, f.files.Key); {
+	case err == nil:
+		f.loaded, f.own = current, own
+	case f.own == nil:
 		return err
 	}
-	f.loaded, f.authorities, f.own = current, authorities, own
+	f.authorities = authorities
 	return nil
 }
 

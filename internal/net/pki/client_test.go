@@ -75,6 +75,29 @@ func TestNoConnectionOutlivesItsClientsPrefixes(t *testing.T) {
 	require.True(t, outdated(f.node))
 }
 
+func TestAClientKeepsItsOldPairUntilTheNewOneIsWhole(t *testing.T) {
+	f := newClientFixture(t)
+	config, err := ClientConfig(f.folder)
+	require.NoError(t, err)
+	presented := func() string {
+		pair, err := config.GetClientCertificate(nil)
+		require.NoError(t, err)
+		return Serial(pair.Leaf)
+	}
+	old, key := presented(), FilesIn(f.folder).Key
+	oldKey, err := os.ReadFile(key)
+	require.NoError(t, err)
+	f.issue("nyc/")
+	require.NoError(t, os.Rename(key, key+".new"))
+	require.NoError(t, os.WriteFile(key, oldKey, 0o600))
+	require.Equal(t, old, presented())
+	_, err = ClientConfig(f.folder)
+	require.Error(t, err, "a new client has no pair to keep")
+
+	require.NoError(t, os.Rename(key+".new", key))
+	require.NotEqual(t, old, presented())
+}
+
 func TestNewKeyIsPrivateWhateverItReplaces(t *testing.T) {
 	f := newClientFixture(t)
 	key := FilesIn(f.folder).Key
