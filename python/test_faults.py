@@ -216,6 +216,11 @@ class FaultTest(ClusterCase):
         self.proxy.held_answers.clear()
         self.assertRaises(kestrel.Unknown, acquiring.result)
 
+    def test_a_close_that_reaches_no_node_is_not_refused(self) -> None:
+        session = kestrel.Session(self.proxy.client, "owner")
+        with mock.patch("kestrel.transport.Transport.call", side_effect=kestrel.Refused("no node")):
+            self.assertRaises(kestrel.Unknown, session.close)
+
     def test_a_session_and_a_watch_outlive_half_open_connections(self) -> None:
         first = self.session("first").acquire(self.key)
         changes = self.proxy.client.watch(self.key, after=0)

@@ -16,6 +16,7 @@ import (
 var commandTests = map[string]func(user){
 	"hold-put-get":     holdPutGet,
 	"hold-whole":       holdCreatesWholeRecords,
+	"ttl-zero":         holdReleasesWithATTLOfZero,
 	"request":          holdRequestsAWholeBundle,
 	"paused-owner":     pausedOwnerIsFenced,
 	"values":           valuesOfEveryKind,
@@ -78,6 +79,15 @@ func holdCreatesWholeRecords(u user) {
 	creator.signal(syscall.SIGTERM).exits(0)
 	u.kestrel(1, "hold", u.key, "--create", "again").exits(4)
 	require.Equal(u, "whole", u.kestrel(2, "hold", u.key, "--if-exists").event("granted")["value"])
+}
+
+// The default TTL is too short for a busy machine to release in every time.
+func holdReleasesWithATTLOfZero(u user) {
+	u.eventually("a release succeeds", func() bool {
+		holder, _ := u.hold(0, "--wait", "--ttl", 0)
+		receive(u, holder.signal(syscall.SIGTERM).exit)
+		return !strings.Contains(holder.stderr.String(), "release failed")
+	})
 }
 
 func holdRequestsAWholeBundle(u user) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,7 +78,7 @@ func holdCommand() *cobra.Command {
 	controller := controllerFlags(command)
 	terms := holdFlags(command)
 	return clientCommand(command, func(ctx context.Context, c *connection, args []string) (err error) {
-		h := &holder{connection: c, record: args[0], events: make(chan client.Event, eventBuffer), closeTime: controller.TTL}
+		h := &holder{connection: c, record: args[0], events: make(chan client.Event, eventBuffer), closeTime: cmp.Or(controller.TTL, limits.DefaultTTL)}
 		controller.Notify = h.notify
 		spoolOutput(command)
 		ctx, restore := supervise.NotifyContext(ctx, syscall.SIGHUP, syscall.SIGQUIT)

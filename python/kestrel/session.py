@@ -157,7 +157,12 @@ class Session:
                 with suppress(OSError):
                     stream.shutdown(socket.SHUT_RDWR)
             self._changed.notify_all()
-        self._call("CloseSession")
+        try:
+            self._call("CloseSession")
+        except Refused as error:
+            raise Unknown(
+                f"the leases are over, and their records pass on when they expire: {error}"
+            ) from error
 
     def __enter__(self) -> "Session":
         return self
