@@ -34,6 +34,10 @@ type Client struct {
 	listed  []string
 	nodes   map[string]*node
 	current *node
+	// returning is whether the client is waiting to make the first listed node the current one again, and
+	// scoutKey the last key that a session gave it to try that with.
+	returning bool
+	scoutKey  string
 	// reached is whether any node has ever accepted a connection.
 	reached bool
 	// reader, if set, has served reads that the current node did not.
@@ -63,7 +67,7 @@ func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) O
 func WithTimeout(timeout time.Duration) Option { return func(s *settings) { s.timeout = timeout } }
 
 // Dial returns a client of the nodes at addrs, each host:port. It connects on first use, to the
-// first node that answers, and moves down the list when that node fails.
+// first node that answers, moves down the list when that node fails, and returns when the first serves again.
 func Dial(addrs []string, options ...Option) (*Client, error) {
 	c := &Client{settings: settings{timeout: limits.RequestTimeout}, nodes: map[string]*node{}}
 	for _, option := range options {

@@ -67,7 +67,7 @@ func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 		return nil, err
 	}
 	s.mu.Lock()
-	if s.site = opened.Site; n.addr == s.client.listed[0] {
+	if s.site, s.readableKey = opened.Site, opened.ReadableKey; n.addr == s.client.listed[0] {
 		s.neighbours = opened.Neighbours
 	}
 	s.unlock()

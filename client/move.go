@@ -31,7 +31,7 @@ func (s *Session) move(from *link, moveTo []string) *link {
 			}
 		}
 	}()
-	l := s.reconnect(moveTo)
+	l := s.reconnect(from.node, moveTo)
 	switch {
 	case l == nil:
 	case l.node != from.node:
@@ -62,19 +62,18 @@ func (s *Session) renewOnce(n *node, request *kestrelv1.RenewRequest) (confirmed
 
 // reconnect returns a new link, or nil once the session is over. It takes the first node that answers,
 // of those to move to and then of all that it knows, so none that is silent holds it up.
-func (s *Session) reconnect(moveTo []string) *link {
-	s.client.mu.Lock()
-	current := s.client.current
-	s.client.mu.Unlock()
-	addrs := slices.Concat(moveTo, []string{current.addr}, s.otherNodes(current))
+func (s *Session) reconnect(from *node, moveTo []string) *link {
+	addrs := slices.Concat(moveTo, []string{from.addr}, s.otherNodes(from))
 	for began := time.Now(); ; {
 		n := s.firstToAnswer(addrs, began)
 		if n == nil {
 			return nil
 		}
 		if l, err := s.connect(s.life, n); err == nil {
+			key := s.anyKey()
 			s.client.mu.Lock()
-			s.client.current = n
+			s.client.scoutKey = key
+			s.client.use(n)
 			s.client.mu.Unlock()
 			return l
 		}

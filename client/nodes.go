@@ -153,10 +153,25 @@ func (c *Client) leave(n *node) {
 	c.passOver(n)
 }
 
+// leaveIfSilent is for a call that its caller gave up on, which says nothing against the node.
+func (c *Client) leaveIfSilent(n *node) {
+	if leavesUnanswered(c.life, n.data, connectPatience) {
+		c.leave(n)
+	}
+}
+
+// use makes a node the current one, until the first listed serves again. It needs the lock.
+func (c *Client) use(n *node) {
+	if c.current = n; n.addr != c.listed[0] && !c.returning {
+		c.returning = true
+		go c.returnToFirstNode(c.nodes[c.listed[0]])
+	}
+}
+
 // passOver returns the current node, which is no longer the one that failed. It needs the lock.
 func (c *Client) passOver(failed *node) *node {
 	if c.current == failed {
-		c.current = c.listedAfter(failed)
+		c.use(c.listedAfter(failed))
 	}
 	return c.current
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -28,7 +29,7 @@ const (
 func (s *Session) awaitFirstNode(ctx context.Context, better chan<- *node) {
 	n, err := s.client.node(s.client.listed[0])
 	for proofs := 0; err == nil && sleep.For(ctx, returnPeriod); {
-		if proofs++; !s.reads(ctx, n, s.anyKey(), connectPatience) {
+		if proofs++; !reads(ctx, n, s.anyKey(), connectPatience) {
 			proofs = 0
 		} else if proofs == returnProofs {
 			if proofs = 0; s.renewsThrough(ctx, n) {
@@ -37,6 +38,34 @@ func (s *Session) awaitFirstNode(ctx context.Context, better chan<- *node) {
 			}
 		}
 	}
+}
+
+// returnToFirstNode does for the client what awaitFirstNode does for a session, since the one that took it
+// away may close. The current node names each new session's site.
+func (c *Client) returnToFirstNode(first *node) {
+	for proofs := 0; sleep.For(c.life, returnPeriod); {
+		c.mu.Lock()
+		if proofs == returnProofs {
+			c.current = first
+		}
+		current, key := c.current, c.scoutKey
+		c.returning = current != first
+		c.mu.Unlock()
+		if current == first {
+			return
+		}
+		if proofs++; !servesAsWell(c.life, first, current, key) {
+			proofs = 0
+		}
+	}
+}
+
+// servesAsWell reports whether a node answers, and fails no read that another serves. The key's cell may be gone.
+func servesAsWell(ctx context.Context, n, other *node, key string) bool {
+	if !ready(ctx, n.data) || leavesUnanswered(ctx, n.data, connectPatience) {
+		return false
+	}
+	return key == "" || reads(ctx, n, key, connectPatience) || !reads(ctx, other, key, connectPatience)
 }
 
 // escapeBlockedNode finds a node that serves a read which the link's own, being blocked, does not. If
@@ -72,8 +101,8 @@ func (s *Session) outdoes(ctx context.Context, n, own *node) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	key, ownReads, began := s.anyKey(), make(chan bool, 1), time.Now()
-	go func() { ownReads <- s.reads(ctx, own, key, limits.RequestTimeout) }()
-	if !s.reads(ctx, n, key, connectPatience) {
+	go func() { ownReads <- reads(ctx, own, key, limits.RequestTimeout) }()
+	if !reads(ctx, n, key, connectPatience) {
 		return false
 	}
 	// Where all are slow, either may be first by chance.
@@ -87,7 +116,8 @@ func (s *Session) outdoes(ctx context.Context, n, own *node) bool {
 	return s.blocked
 }
 
-// anyKey is that of a record which the session holds or awaits, or else one at its own site.
+// anyKey is that of a record which the session holds or awaits, or else one that it may read. A node denies any other
+// without asking a cell.
 func (s *Session) anyKey() string {
 	s.mu.Lock()
 	defer s.unlock()
@@ -97,11 +127,11 @@ func (s *Session) anyKey() string {
 	for key := range s.claims {
 		return key
 	}
-	return s.site + "/" + s.controller.Name
+	return cmp.Or(s.readableKey, s.site+"/"+s.controller.Name)
 }
 
 // reads reports whether a node answers a read in time. That it may not be made says nothing against the node.
-func (s *Session) reads(ctx context.Context, n *node, key string, patience time.Duration) bool {
+func reads(ctx context.Context, n *node, key string, patience time.Duration) bool {
 	if !ready(ctx, n.data) {
 		return false
 	}

@@ -29,6 +29,15 @@ func TestABlockedNodeIsLeftOnlyForOneThatServes(t *testing.T) {
 	}
 }
 
+func TestAStandbyThatMayNotReadItsSitesHomeLeavesABlockedNode(t *testing.T) {
+	play(t, client.Controller{Pool: "p", Capacity: 1}, []string{"a:1", "b:1"}, func(s *scene) {
+		s.a.locked(func() { s.a.blocked = true })
+		s.b.locked(func() { s.b.readable = true })
+		time.Sleep(1500 * time.Millisecond)
+		s.holds(s.moved(), "the session has not moved")
+	})
+}
+
 func TestASessionDoesNotReturnToANodeThatConfirmsNothing(t *testing.T) {
 	playWithNeighbour(t, func(s *scene) {
 		s.a.say(&kestrelv1.RenewResponse{MoveTo: []string{"b:1"}})

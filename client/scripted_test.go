@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -122,7 +123,7 @@ func (n *scriptedNode) OpenSession(_ context.Context, r *kestrelv1.OpenSessionRe
 	n.locked(func() { d = n.openTakes })
 	time.Sleep(d)
 	n.locked(func() { n.opened = r })
-	return &kestrelv1.OpenSessionResponse{Session: r.Session, Site: "site"}, nil
+	return &kestrelv1.OpenSessionResponse{Session: r.Session, Site: "site", ReadableKey: "home/-"}, nil
 }
 
 func (n *scriptedNode) CloseSession(ctx context.Context, _ *kestrelv1.CloseSessionRequest) (*kestrelv1.CloseSessionResponse, error) {
@@ -148,7 +149,11 @@ func (n *scriptedNode) CloseSession(ctx context.Context, _ *kestrelv1.CloseSessi
 	return &kestrelv1.CloseSessionResponse{}, nil
 }
 
-func (n *scriptedNode) Get(context.Context, *kestrelv1.GetRequest) (_ *kestrelv1.GetResponse, err error) {
+// Get denies the home "site", as if the certificate did not cover it.
+func (n *scriptedNode) Get(_ context.Context, r *kestrelv1.GetRequest) (_ *kestrelv1.GetResponse, err error) {
+	if strings.HasPrefix(r.Key, "site/") {
+		return nil, status.Error(codes.PermissionDenied, r.Key)
+	}
 	n.locked(func() {
 		if !n.readable {
 			err = errors.New("no majority")

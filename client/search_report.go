@@ -120,7 +120,7 @@ func (c *Client) report(ctx context.Context, tries *attempts, place order, hosts
 func (c *Client) ForgetSilent(ctx context.Context) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	_, _, err := callReport(ctx, c.listedNodes()[0], &kestrelv1.ReportRequest{ForgetSilent: true})
+	_, _, err := callReport(ctx, c.reportNodes()[0], &kestrelv1.ReportRequest{ForgetSilent: true})
 	return err
 }
 

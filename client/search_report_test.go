@@ -115,7 +115,20 @@ func TestARetirementHasReachedTheStandInWhenItReturns(t *testing.T) {
 	home.deaf.Store(true)
 	require.NoError(t, c.Report(t.Context(), HostReport{ID: "h"}))
 	home.deaf.Store(false)
-	require.Eventually(t, func() bool { return !c.passedOver(c.listedNodes()[0]) }, time.Minute, 50*time.Millisecond)
+	require.Eventually(t, func() bool { return !c.passedOver(c.reportNodes()[0]) }, time.Minute, 50*time.Millisecond)
 	require.NoError(t, c.Retire(t.Context(), "h"))
 	require.True(t, standIn.last.Load().Hosts[0].Last)
+}
+
+func TestReportsGoToTheOnlyListedNodeThoughASessionHasLeftIt(t *testing.T) {
+	home, neighbour := &reportedNode{}, &reportedNode{}
+	c := dialReported(t, home)
+	away, err := c.node(dialReported(t, neighbour).listed[0])
+	require.NoError(t, err)
+	c.current = away
+	require.NoError(t, c.Report(t.Context(), HostReport{ID: "h"}))
+	require.NotNil(t, home.last.Load())
+	home.deaf.Store(true)
+	require.NoError(t, c.Report(t.Context(), HostReport{ID: "h"}))
+	require.NotNil(t, neighbour.last.Load())
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -19,11 +20,15 @@ const (
 	leastPatience = time.Second
 )
 
-func (c *Client) listedNodes() (nodes []*node) {
+// reportNodes returns the listed nodes, and then any other to which a session has taken the client.
+func (c *Client) reportNodes() (nodes []*node) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, addr := range c.listed {
 		nodes = append(nodes, c.nodes[addr])
+	}
+	if !slices.Contains(nodes, c.current) {
+		nodes = append(nodes, c.current)
 	}
 	return nodes
 }
@@ -31,7 +36,7 @@ func (c *Client) listedNodes() (nodes []*node) {
 // sendReport gives a request to the first listed node that takes reports. It goes by their answers,
 // because a connection whose packets are dropped looks sound for a long time. It calls visit before it tries a stand-in.
 func (c *Client) sendReport(ctx context.Context, tries *attempts, request *kestrelv1.ReportRequest, visit func(*node)) (*node, *kestrelv1.ReportResponse, error) {
-	nodes := c.listedNodes()
+	nodes := c.reportNodes()
 	for _, to := range nodes {
 		if len(nodes) == 1 || ctx.Err() != nil || c.passedOver(to) {
 			continue

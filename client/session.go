@@ -43,10 +43,12 @@ type Session struct {
 	// ended lists the writes whose callers are told once mu is free.
 	ended, lastEnded *write
 	site             string
-	leases           map[string]*Lease
-	claims           map[string]*claim
-	bundles          map[bundleName][]*Lease
-	attachments      map[uint64]*attachment
+	// readableKey is one that the session's certificate covers, as its node last said.
+	readableKey string
+	leases      map[string]*Lease
+	claims      map[string]*claim
+	bundles     map[bundleName][]*Lease
+	attachments map[uint64]*attachment
 	// neighbours are the nodes that the first listed one has named, and guestConfirmed the newest
 	// renewal that was confirmed through a second node.
 	neighbours     []string
@@ -110,7 +112,11 @@ func (c *Client) Open(ctx context.Context, controller Controller) (*Session, err
 				go s.run(first)
 				return s, nil
 			}
-			c.leave(n)
+			if ctx.Err() != nil {
+				go c.leaveIfSilent(n)
+			} else if passing(ReadError(err)) {
+				c.leave(n)
+			}
 		}
 		if n == nil || !transient(err) || !sleep.For(ctx, redialPause) {
 			s.stop()

@@ -559,7 +559,9 @@ type OpenSessionResponse struct {
 	// Addresses of other nodes, to which the session can go if this one dies.
 	Alternatives []string `protobuf:"bytes,5,rep,name=alternatives,proto3" json:"alternatives,omitempty"`
 	// Those of the alternatives that are near enough to renew through while this node is late.
-	Neighbours    []string `protobuf:"bytes,6,rep,name=neighbours,proto3" json:"neighbours,omitempty"`
+	Neighbours []string `protobuf:"bytes,6,rep,name=neighbours,proto3" json:"neighbours,omitempty"`
+	// A key that the caller may read, if the node knows of one. A Get of it shows whether a node reaches a cell.
+	ReadableKey   string `protobuf:"bytes,7,opt,name=readable_key,json=readableKey,proto3" json:"readable_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +636,13 @@ func (x *OpenSessionResponse) GetNeighbours() []string {
 		return x.Neighbours
 	}
 	return nil
+}
+
+func (x *OpenSessionResponse) GetReadableKey() string {
+	if x != nil {
+		return x.ReadableKey
+	}
+	return ""
 }
 
 type RenewRequest struct {
@@ -3854,7 +3863,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\bdraining\x18\n" +
 	" \x01(\bR\bdraining\x12\x14\n" +
 	"\x05guest\x18\v \x01(\bR\x05guest\x12\x18\n" +
-	"\aparting\x18\f \x01(\bR\aparting\"\xca\x01\n" +
+	"\aparting\x18\f \x01(\bR\aparting\"\xed\x01\n" +
 	"\x13OpenSessionResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x15\n" +
@@ -3863,7 +3872,8 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\falternatives\x18\x05 \x03(\tR\falternatives\x12\x1e\n" +
 	"\n" +
 	"neighbours\x18\x06 \x03(\tR\n" +
-	"neighbours\"\xca\x01\n" +
+	"neighbours\x12!\n" +
+	"\freadable_key\x18\a \x01(\tR\vreadableKey\"\xca\x01\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +

@@ -1,12 +1,16 @@
 package gateway
 
 import (
+	"cmp"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
@@ -44,6 +48,38 @@ func (s *session) certify(who caller) {
 func (s *session) mayHold(key string) bool {
 	prefixes := s.certified.Load().Prefixes
 	return len(prefixes) == 0 || slices.ContainsFunc(prefixes, func(prefix string) bool { return limits.Covers(prefix, key) })
+}
+
+// readableKey returns a key that an identity may read, at a site if it can be and otherwise in the first
+// home that has one. It is empty if there is none.
+func readableKey(id auth.Identity, site string, table *route.Table) string {
+	keyIn := func(home string) string {
+		if id.IsOperator() {
+			return home + "/-"
+		}
+		for _, prefix := range id.Prefixes {
+			if in, name, exact := strings.Cut(prefix, "/"); in == home || exact && in+"/" == limits.AnyHome || !exact && strings.HasPrefix(home, in) {
+				return home + "/" + cmp.Or(name, "-")
+			}
+		}
+		return ""
+	}
+	if key := keyIn(site); key != "" {
+		return key
+	}
+	known := slices.Concat(slices.Collect(maps.Values(table.Homes(func(home string) bool { return keyIn(home) != "" })))...)
+	if len(known) > 0 {
+		return keyIn(slices.Min(known))
+	}
+	// The node may have yet to ask for the homes of a key space or another region.
+	for _, prefix := range id.Prefixes {
+		if home, _, exact := strings.Cut(prefix, "/"); exact {
+			return keyIn(home)
+		} else if space, whole := strings.CutSuffix(prefix, limits.SpaceSeparator); whole {
+			return limits.SpaceKey(space, "-")
+		}
+	}
+	return ""
 }
 
 // declare tells the session's prefixes and opening to a cell that may know older ones.

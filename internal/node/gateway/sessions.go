@@ -135,6 +135,7 @@ func (g *Server) OpenSession(ctx context.Context, request *kestrelv1.OpenSession
 		RenewalPeriodMs: uint32(limits.RenewalPeriod.Milliseconds()),
 		Alternatives:    g.alternatives(),
 		Neighbours:      g.neighbours(),
+		ReadableKey:     readableKey(who.Identity, controller.Site, g.config.Caller.Table()),
 	}, nil
 }
 

@@ -1,0 +1,50 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/client"
+)
+
+// opensAtFirst reports whether the client's next session goes to node a.
+func (s *scene) opensAtFirst() (first bool) {
+	s.Helper()
+	session, err := s.client.Open(s.Context(), client.Controller{Name: "next"})
+	s.is(err, nil)
+	s.a.locked(func() { first = s.a.opened.GetName() == "next" })
+	s.is(session.Close(s.Context()), nil)
+	return first
+}
+
+func TestAClientReturnsToItsFirstNodeWithoutTheSessionThatLeftIt(t *testing.T) {
+	for name, test := range map[string]struct{ first, other, returns bool }{
+		"both serve":            {first: true, other: true, returns: true},
+		"only the other serves": {other: true},
+		"the cell is gone":      {returns: true},
+	} {
+		playAlone(t, func(s *scene) {
+			s.a.say(&kestrelv1.RenewResponse{MoveTo: []string{"b:1"}})
+			time.Sleep(time.Second)
+			s.holds(s.moved(), "the session has not moved")
+			s.is(s.session.Close(s.Context()), nil)
+			s.a.locked(func() { s.a.readable = test.first })
+			s.b.locked(func() { s.b.readable = test.other })
+			time.Sleep(10 * time.Second)
+			s.holds(s.opensAtFirst() == test.returns, "%s: the next session is at the wrong node", name)
+		})
+	}
+}
+
+func TestAnOpenThatItsCallerGaveUpMovesNoSession(t *testing.T) {
+	play(t, client.Controller{}, []string{"a:1", "b:1"}, func(s *scene) {
+		ctx, cancel := context.WithCancel(s.Context())
+		cancel()
+		_, err := s.client.Open(ctx, client.Controller{Name: "late"})
+		s.is(err, client.ErrRefused)
+		time.Sleep(2 * time.Second)
+		s.holds(s.opensAtFirst(), "the next session is at the second node")
+	})
+}
