@@ -25,6 +25,9 @@ const (
 const (
 	// frameAcquires keeps a frame's answer, with its values, within one message.
 	frameAcquires = 12
+	// frameFetches of them may be of records that exist, whose values could have any size. The way is silent
+	// while their answer crosses, and on a narrow link more would outlast the time that it is given for that.
+	frameFetches = 4
 	// slowestLink, in bytes a second, is what a frame is allowed for before its way counts as dead.
 	slowestLink = 512 << 10
 )
@@ -193,13 +196,15 @@ func (c *Caller) sendFrame(g *groupState) bool {
 // fill takes a frame's operations from the queue. One that begins with credit may end beyond it, or
 // small frames would breed small frames.
 func (c *Caller) fill(g *groupState) *frame {
-	s, q, f, acquires := &g.stream, &g.queue, &frame{}, 0
+	s, q, f, acquires, fetches := &g.stream, &g.queue, &frame{}, 0, 0
 	f.operations = f.one[:0]
 	for op := q.next(s); op != nil && s.allows(op.class) && f.ordinary <= s.window/frameParts; op = q.next(s) {
-		if op.Body.GetAcquire() != nil {
-			acquires++
+		if acquire := op.Body.GetAcquire(); acquire != nil {
+			if acquires++; len(acquire.Create) == 0 {
+				fetches++
+			}
 		}
-		if acquires > frameAcquires || f.weight > 0 && f.weight+op.weight > frameWeight {
+		if acquires > frameAcquires || fetches > frameFetches || f.weight > 0 && f.weight+op.weight > frameWeight {
 			break
 		}
 		q.pop(op)

@@ -1,6 +1,9 @@
 package route_test
 
 import (
+	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -9,6 +12,8 @@ import (
 
 	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/transport/transporttest"
+	"example.com/kestrel/internal/node/route"
+	"example.com/kestrel/internal/wire"
 )
 
 // jam holds back what the node sends straight to the leader, as a large message on a narrow link does.
@@ -89,4 +94,29 @@ func TestAWayWhoseBytesTrickleOrStopIsLeft(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each may bring 1 MB, and nothing else is heard while their answer crosses.
+func TestFewAcquiresOfUnknownValuesShareAnAnswer(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		require.NoError(t, f.write(1).err)
+		inFrame := map[int]int{}
+		f.change(func() {
+			f.result = func(delivery) *wire.Result {
+				inFrame[f.commands]++
+				return &wire.Result{}
+			}
+		})
+		var answered sync.WaitGroup
+		acquires := make([]*route.Operation, 16)
+		for i := range acquires {
+			answered.Add(1)
+			acquires[i], _ = write(0, 0, nil)
+			acquires[i].Body.Kind = &wire.Operation_Acquire{Acquire: &wire.Acquire{Key: fmt.Sprint("home/", i)}}
+			acquires[i].Done = func(group.ID, *wire.Result, error) { answered.Done() }
+		}
+		f.Submit(acquires...)
+		answered.Wait()
+		f.change(func() { require.Equal(t, []int{4, 4, 4, 4}, slices.Collect(maps.Values(inFrame))) })
+	})
 }
