@@ -1611,8 +1611,10 @@ type Drain struct {
 	// For a site that is off duty, which the steward repeats where a cell has missed it. It takes over no other drain, and undoes only its own.
 	OffDuty bool `protobuf:"varint,7,opt,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
 	// As in DrainRequest.
-	Call          uint64 `protobuf:"fixed64,8,opt,name=call,proto3" json:"call,omitempty"`
-	Attempt       uint32 `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Call    uint64 `protobuf:"fixed64,8,opt,name=call,proto3" json:"call,omitempty"`
+	Attempt uint32 `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// From the steward: the cell's `duty_orders` before it read the map, plus one. After a later order it changes nothing.
+	BeforeOrder   uint64 `protobuf:"varint,10,opt,name=before_order,json=beforeOrder,proto3" json:"before_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1706,6 +1708,13 @@ func (x *Drain) GetCall() uint64 {
 func (x *Drain) GetAttempt() uint32 {
 	if x != nil {
 		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Drain) GetBeforeOrder() uint64 {
+	if x != nil {
+		return x.BeforeOrder
 	}
 	return 0
 }
@@ -3204,7 +3213,8 @@ func (x *Event) GetRecord() *Record {
 type Stats struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in SavedCell.
-	OffDuty []string `protobuf:"bytes,40,rep,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
+	OffDuty    []string `protobuf:"bytes,40,rep,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
+	DutyOrders uint64   `protobuf:"varint,44,opt,name=duty_orders,json=dutyOrders,proto3" json:"duty_orders,omitempty"`
 	// If they were asked for.
 	Drains   []*Drain      `protobuf:"bytes,41,rep,name=drains,proto3" json:"drains,omitempty"`
 	Homes    []*HomeState  `protobuf:"bytes,1,rep,name=homes,proto3" json:"homes,omitempty"`
@@ -3264,6 +3274,13 @@ func (x *Stats) GetOffDuty() []string {
 		return x.OffDuty
 	}
 	return nil
+}
+
+func (x *Stats) GetDutyOrders() uint64 {
+	if x != nil {
+		return x.DutyOrders
+	}
+	return 0
 }
 
 func (x *Stats) GetDrains() []*Drain {
@@ -4746,8 +4763,10 @@ type SavedCell struct {
 	DrainsKnown bool `protobuf:"varint,14,opt,name=drains_known,json=drainsKnown,proto3" json:"drains_known,omitempty"`
 	// The latest calls that were sent more than once, oldest first, with only their `call` and highest `attempt`.
 	RepeatedDrains []*Drain `protobuf:"bytes,15,rep,name=repeated_drains,json=repeatedDrains,proto3" json:"repeated_drains,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How often an operator has ordered a site off duty, or back.
+	DutyOrders    uint64 `protobuf:"varint,18,opt,name=duty_orders,json=dutyOrders,proto3" json:"duty_orders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SavedCell) Reset() {
@@ -4869,6 +4888,13 @@ func (x *SavedCell) GetRepeatedDrains() []*Drain {
 		return x.RepeatedDrains
 	}
 	return nil
+}
+
+func (x *SavedCell) GetDutyOrders() uint64 {
+	if x != nil {
+		return x.DutyOrders
+	}
+	return 0
 }
 
 // SavedReceipts is one block of receipts. Its lists run in parallel.
@@ -5586,7 +5612,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tdelivered\x18\x04 \x01(\x04R\tdelivered\"0\n" +
 	"\x06Revoke\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\xec\x01\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\x8f\x02\n" +
 	"\x05Drain\x12\x1e\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\tR\n" +
@@ -5598,7 +5624,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\tdelivered\x18\x06 \x01(\x04R\tdelivered\x12\x19\n" +
 	"\boff_duty\x18\a \x01(\bR\aoffDuty\x12\x12\n" +
 	"\x04call\x18\b \x01(\x06R\x04call\x12\x18\n" +
-	"\aattempt\x18\t \x01(\rR\aattempt\"9\n" +
+	"\aattempt\x18\t \x01(\rR\aattempt\x12!\n" +
+	"\fbefore_order\x18\n" +
+	" \x01(\x04R\vbeforeOrder\"9\n" +
 	"\n" +
 	"CopyDrains\x12+\n" +
 	"\x06drains\x18\x01 \x03(\v2\x13.kestrel.wire.DrainR\x06drains\"3\n" +
@@ -5745,9 +5773,11 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\t\n" +
-	"\x05OWNER\x10\x02\"\xda\v\n" +
+	"\x05OWNER\x10\x02\"\xfb\v\n" +
 	"\x05Stats\x12\x19\n" +
-	"\boff_duty\x18( \x03(\tR\aoffDuty\x12+\n" +
+	"\boff_duty\x18( \x03(\tR\aoffDuty\x12\x1f\n" +
+	"\vduty_orders\x18, \x01(\x04R\n" +
+	"dutyOrders\x12+\n" +
 	"\x06drains\x18) \x03(\v2\x13.kestrel.wire.DrainR\x06drains\x12-\n" +
 	"\x05homes\x18\x01 \x03(\v2\x17.kestrel.wire.HomeStateR\x05homes\x12.\n" +
 	"\x05pools\x18\x02 \x03(\v2\x18.kestrel.wire.Stats.PoolR\x05pools\x12\x1a\n" +
@@ -5964,7 +5994,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\foverreaching\x18\" \x01(\bR\foverreaching\x1aO\n" +
 	"\x06Notice\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12)\n" +
-	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xc3\x03\n" +
+	"\x05grant\x18\x02 \x01(\v2\x13.kestrel.wire.GrantR\x05grant\"\xe4\x03\n" +
 	"\tSavedCell\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -5979,7 +6009,9 @@ const file_wire_cell_proto_rawDesc = "" +
 	" \x03(\v2\x13.kestrel.wire.DrainR\x06drains\x12\x19\n" +
 	"\boff_duty\x18\r \x03(\tR\aoffDuty\x12!\n" +
 	"\fdrains_known\x18\x0e \x01(\bR\vdrainsKnown\x12<\n" +
-	"\x0frepeated_drains\x18\x0f \x03(\v2\x13.kestrel.wire.DrainR\x0erepeatedDrains\"Z\n" +
+	"\x0frepeated_drains\x18\x0f \x03(\v2\x13.kestrel.wire.DrainR\x0erepeatedDrains\x12\x1f\n" +
+	"\vduty_orders\x18\x12 \x01(\x04R\n" +
+	"dutyOrders\"Z\n" +
 	"\rSavedReceipts\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\x1d\n" +

@@ -1311,6 +1311,11 @@ func (m *Drain) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BeforeOrder != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeforeOrder))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Attempt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Attempt))
 		i--
@@ -3189,6 +3194,13 @@ func (m *Stats) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DutyOrders != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DutyOrders))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Drains) > 0 {
 		for iNdEx := len(m.Drains) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Drains[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4722,6 +4734,13 @@ func (m *SavedCell) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DutyOrders != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DutyOrders))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.RepeatedDrains) > 0 {
 		for iNdEx := len(m.RepeatedDrains) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.RepeatedDrains[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5548,6 +5567,9 @@ func (m *Drain) SizeVT() (n int) {
 	if m.Attempt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Attempt))
 	}
+	if m.BeforeOrder != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeforeOrder))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6370,6 +6392,9 @@ func (m *Stats) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.DutyOrders != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DutyOrders))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6961,6 +6986,9 @@ func (m *SavedCell) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.DutyOrders != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DutyOrders))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10026,6 +10054,25 @@ func (m *Drain) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Attempt |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeOrder", wireType)
+			}
+			m.BeforeOrder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeforeOrder |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14866,6 +14913,25 @@ func (m *Stats) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DutyOrders", wireType)
+			}
+			m.DutyOrders = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DutyOrders |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18537,6 +18603,25 @@ func (m *SavedCell) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DutyOrders", wireType)
+			}
+			m.DutyOrders = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DutyOrders |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21812,6 +21897,25 @@ func (m *Drain) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Attempt |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeOrder", wireType)
+			}
+			m.BeforeOrder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeforeOrder |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -26770,6 +26874,25 @@ func (m *Stats) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DutyOrders", wireType)
+			}
+			m.DutyOrders = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DutyOrders |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -30514,6 +30637,25 @@ func (m *SavedCell) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DutyOrders", wireType)
+			}
+			m.DutyOrders = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DutyOrders |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

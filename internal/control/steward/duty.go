@@ -25,24 +25,42 @@ func (s *Steward) keepDrains(ctx context.Context, cell group.ID) {
 
 // drainSites tells a cell that the node leads which sites are drained or retiring, and which are back
 // in service. What fails is found again in the next pass.
+//
+// An operator changes the map and then tells the cells. So a map that is read after the cell is asked
+// is no older than the cell's orders, and the cell refuses it if another order has come since.
 func (s *Steward) drainSites(ctx context.Context, cell group.ID) {
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	asking, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	send := func(site string, undo bool) {
-		_, _ = s.Caller.Do(ctx, cell, &wire.Operation{Kind: &wire.Operation_Drain{Drain: &wire.Drain{Site: site, Undo: undo, OffDuty: true}}})
-	}
-	stats, err := s.Caller.Census(ctx, cell, s.Site, &wire.StatsQuery{})
+	stats, err := s.Caller.Census(asking, cell, s.Site, &wire.StatsQuery{})
 	if err != nil {
 		return
 	}
+	var regions sync.WaitGroup
+	defer regions.Wait()
 	atlas := s.Maps.Atlas()
 	for _, region := range atlas.Regions() {
-		for _, site := range atlas.Map(group.ID(region.Group)).GetSites() {
-			if active := site.State == wire.SiteEntry_ACTIVE; active == slices.Contains(stats.GetOffDuty(), site.Name) {
-				send(site.Name, active)
-			}
+		if id := group.ID(region.Group); len(missedDrains(atlas.Map(id), stats)) > 0 {
+			regions.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, 2*stepTimeout)
+				defer cancel()
+				if current, err := s.Maps.Read(ctx, id); err == nil {
+					for _, drain := range missedDrains(current, stats) {
+						_, _ = s.Caller.Do(ctx, cell, &wire.Operation{Kind: &wire.Operation_Drain{Drain: drain}})
+					}
+				}
+			})
 		}
 	}
+}
+
+// missedDrains lists what would bring a cell into line with a region's map.
+func missedDrains(m *wire.Map, stats *wire.Stats) (drains []*wire.Drain) {
+	for _, site := range m.GetSites() {
+		if active := site.State == wire.SiteEntry_ACTIVE; active == slices.Contains(stats.GetOffDuty(), site.Name) {
+			drains = append(drains, &wire.Drain{Site: site.Name, Undo: active, OffDuty: true, BeforeOrder: stats.GetDutyOrders() + 1})
+		}
+	}
+	return drains
 }
 
 // briefNewCells gives each cell that is being founded the drains by name that are in force. One that may

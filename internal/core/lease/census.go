@@ -9,7 +9,7 @@ const maxListed = 1 << 18
 func (s *State) census(query *wire.StatsQuery, stats *wire.Stats) *wire.Stats {
 	stats.Episodes = s.history.latest(int(query.GetEpisodes()))
 	s.effort += len(s.attached) * scannedEffort
-	stats.OffDuty = s.saved.OffDuty
+	stats.OffDuty, stats.DutyOrders = s.saved.OffDuty, s.saved.DutyOrders
 	if query.GetDrains() {
 		stats.Drains = s.saved.Drains
 	}

@@ -28,6 +28,11 @@ func (s *State) drain(own SessionID, drain *wire.Drain) *wire.Result {
 		return failure(wire.Code_CANCELLED, "a later attempt of the call has come first")
 	}
 	if drain.GetOffDuty() {
+		if drain.BeforeOrder == 0 {
+			s.saved.DutyOrders++
+		} else if drain.BeforeOrder <= s.saved.DutyOrders {
+			return failure(wire.Code_CANCELLED, "an operator's order has come since the map was read")
+		}
 		s.keepOffDuty(site, drain.Undo)
 	} else if name+site != "" && s.current() {
 		if refusal := s.keepDrain(drain); refusal != nil {

@@ -85,6 +85,25 @@ func TestASiteStaysOffDutyForLaterAttachments(t *testing.T) {
 	require.Empty(t, c.saved.OffDuty)
 }
 
+func TestAMapFromBeforeAnOrderDoesNotReverseIt(t *testing.T) {
+	c := chainCell(t)
+	byMap := func(undo bool) *wire.Operation {
+		answer, _ := c.ask(&wire.Query{Kind: &wire.Query_Stats{Stats: &wire.StatsQuery{}}})
+		operation := offDuty(undo)
+		operation.GetDrain().BeforeOrder = answer.Stats.DutyOrders + 1
+		return operation
+	}
+	for _, undo := range []bool{false, true} {
+		stale := byMap(!undo)
+		c.ok(offDuty(undo))
+		c.restart()
+		c.command(&wire.Command{Operations: []*wire.Operation{stale}})
+		require.Equal(t, !undo, c.sessions[1].Draining)
+	}
+	c.ok(byMap(false))
+	require.True(t, c.sessions[1].Draining, "a drain that the cell has missed")
+}
+
 func TestALateAttemptOfADrainDoesNotReverseItsUndoing(t *testing.T) {
 	attempt := func(number uint32) *wire.Operation {
 		operation := drainByName("c", false)
