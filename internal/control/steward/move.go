@@ -116,16 +116,20 @@ func (s *Steward) announceMove(ctx context.Context, home string, from, to group.
 }
 
 // readyMove does what comes before a freeze, and returns the status of the target's leader. That takes
-// seconds, so the target is looked at again at the end.
+// seconds, so the target is looked at again at the end. It waits while an owner is unheard: a home's
+// new cell times its owners afresh, so a dead one would keep its records for up to twice its TTL.
 func (s *Steward) readyMove(ctx context.Context, from group.ID, to *wire.Quorum) (*wire.ReplicaStatus, error) {
 	target, err := s.fitTarget(ctx, to)
 	if err != nil {
 		return nil, err
 	}
-	if !s.prepare(ctx, from, target) || !s.awaitExpiry(ctx, from) {
-		return nil, fmt.Errorf("%w: the time ran out before the move began", route.ErrRefused)
+	live := s.prepare(ctx, from, target)
+	for deadline := time.Now().Add(limits.MaximumTTL + slackPatience); live; _, live = pause(ctx, outcomePeriod, nil) {
+		if target, err = s.fitTarget(ctx, to); err != nil || time.Now().After(deadline) || s.allHeard(ctx, from) {
+			return target, err
+		}
 	}
-	return s.fitTarget(ctx, to)
+	return nil, fmt.Errorf("%w: the time ran out before the move began", route.ErrRefused)
 }
 
 func (s *Steward) fitTarget(ctx context.Context, to *wire.Quorum) (*wire.ReplicaStatus, error) {
@@ -199,15 +203,8 @@ func (s *Steward) homeState(ctx context.Context, cell group.ID, home string) (*w
 	return stats.Homes[at], nil
 }
 
-// awaitExpiry waits while an owner in a cell is unheard, and reports whether ctx still lasts. A home's
-// new cell times its owners afresh, so a dead one would keep its records for up to twice its TTL.
-func (s *Steward) awaitExpiry(ctx context.Context, cell group.ID) bool {
-	deadline := time.Now().Add(limits.MaximumTTL + slackPatience)
-	for live := true; live; _, live = pause(ctx, outcomePeriod, nil) {
-		response, err := s.Caller.Call(ctx, route.Request{Group: cell, Body: &wire.Request{}})
-		if err == nil && !response.Status.GetExpiryNear() || time.Now().After(deadline) {
-			return true
-		}
-	}
-	return false
+// allHeard reports whether a cell's leader hears every owner.
+func (s *Steward) allHeard(ctx context.Context, cell group.ID) bool {
+	response, err := s.Caller.Call(ctx, route.Request{Group: cell, Body: &wire.Request{}})
+	return err == nil && response.Status.GetLeading() && !response.Status.ExpiryNear
 }

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,7 +40,8 @@ func TestNoHomeFreezesForATargetThatDiesWhileTheMoveIsPrepared(t *testing.T) {
 			voters := []*wire.ReplicaStatus_Peer{{Site: "r1-s0", Voter: true, Standing: true}}
 			prober(hub.Join("r1-s0"), &wire.ReplicaStatus{Group: target.Group, Leading: true, Leader: "r1-s0", Peers: voters})
 			network, layout := hub.Join("r0-s0"), func() *topology.Topology { return base }
-			serveCell(t, network, "r0-s0")
+			source := serveCell(t, network, "r0-s0")
+			source.ledFrom = time.Now().Add(5 * time.Second)
 			table.Learn(firstCell, []string{"r0-s0"}, 0)
 			caller := route.NewCaller(route.Config{Site: "r0-s0", Network: network, Topology: layout, Table: table})
 			defer caller.Close()
@@ -51,6 +53,7 @@ func TestNoHomeFreezesForATargetThatDiesWhileTheMoveIsPrepared(t *testing.T) {
 				require.ErrorIs(t, err, route.ErrRefused)
 			} else {
 				require.NoError(t, err)
+				require.False(t, time.Now().Before(source.ledFrom), "only a leader knows whether an owner is unheard")
 			}
 		})
 	}

@@ -131,7 +131,7 @@ func (r *Replica) onNewTerm() {
 
 func (r *Replica) onRole(role raft.StateType, leader uint64) {
 	if role == raft.StateLeader && r.role != raft.StateLeader {
-		r.steering = steering{ledSince: r.now, flowedAt: r.now, progressAt: r.now, countedSince: r.now}
+		r.steering = steering{ledSince: r.now, flowedAt: r.now, progressAt: r.now, countedSince: r.now, expiryNear: true}
 		r.election.endsAt, r.election.terms = 0, 0
 		r.Logger.Info("became leader", "term", r.node.BasicStatus().GetTerm())
 		for _, p := range r.peers {

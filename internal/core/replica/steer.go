@@ -19,7 +19,7 @@ const minCommands = 20
 // replaces identities that have lost their disks, and moves the leadership towards the writers.
 type steering struct {
 	ledSince, changedAt time.Duration
-	// flowedAt and expiryNear are as of the last tick.
+	// flowedAt and expiryNear are as of the last tick. Before the first, an expiry may be near.
 	flowedAt   time.Duration
 	expiryNear bool
 	// yieldedAt is when the next change of voters first waited for an expiry, or zero.

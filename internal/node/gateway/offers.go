@@ -15,6 +15,8 @@ const (
 	settleFor = 5 * time.Second
 	// writeOffAfter is how long a cell may be silent before its share of the capacity goes to others.
 	writeOffAfter = 3 * time.Second
+	// recountAfter is how often a cell is asked whether the session has inherited more than its plan knows of.
+	recountAfter = time.Second
 	// retryAfter is the pause after a change of an offer has failed.
 	retryAfter = 500 * time.Millisecond
 )
@@ -29,6 +31,8 @@ type offer struct {
 	// adjusting says that a change is in flight. There is one at a time, so that they apply in order.
 	adjusting bool
 	retryAt   time.Time
+	// askedAt is when the latest change began.
+	askedAt time.Time
 	// heardAt is when the cell last confirmed a renewal or an offer, or was first made one.
 	heardAt time.Time
 }
@@ -72,6 +76,9 @@ func (s *session) adjustOffers(now time.Time) {
 		wanted, planned := s.plan[l.cell]
 		switch {
 		case l.adjusting || now.Before(l.retryAt):
+		// A plan covers what was inherited at its time. Only a change of the offer tells which count is out of date.
+		case l.inherited > wanted && wanted == l.offered && l.attached() && s.plan != nil && s.standsBy() && now.Sub(l.askedAt) > recountAfter:
+			s.setOffer(l, wanted)
 		case planned && s.standsBy():
 			if wanted > l.committed(now) {
 				wanted = min(wanted, l.committed(now)+max(spare, 0))
@@ -98,7 +105,7 @@ func (s *session) setOffer(l *link, capacity int) {
 	if l.offered == 0 {
 		l.heardAt = time.Now()
 	}
-	l.adjusting, l.exact, l.offered = true, false, max(l.offered, capacity)
+	l.adjusting, l.exact, l.offered, l.askedAt = true, false, max(l.offered, capacity), time.Now()
 	s.attach(&route.Operation{Cell: l.cell}, &wire.Attach{Capacity: new(uint32(capacity)), TotalCapacity: uint32(s.capacity)}, func(_ *link, result *wire.Result, err error) {
 		if err == nil && result.Code == wire.Code_OK && l.attached() && result.Attachment == l.attachment {
 			l.offered, l.inherited, l.exact, l.heardAt = capacity, int(result.Count), true, time.Now()

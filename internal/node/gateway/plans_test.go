@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,4 +50,34 @@ func TestARecordFailsBackToAControllerWithoutCapacity(t *testing.T) {
 	owner.client.Close()
 	require.Equal(t, "west/a", heir.awaitPush().Key())
 	require.Equal(t, "west/a", c.open(c.nodes["r0-s1"].addr, origin).awaitPush().Key())
+}
+
+func TestAStandbyRegainsTheRoomOfARecordThatGoesJustAfterAMove(t *testing.T) {
+	c := newCluster(t)
+	var heirs, later []*controller
+	var inherited []*client.Lease
+	for i := range 6 {
+		pool := fmt.Sprint("pool", i)
+		owner := func(key string) *controller {
+			k := c.open(c.nodes["r0-s1"].addr, client.Controller{Name: key[:3] + pool, Pool: pool, TTL: 4 * time.Second})
+			k.hold(key+pool, "value")
+			return k
+		}
+		first, second := owner("east/"), owner("far/")
+		heir := c.open(c.nodes["r2-s1"].addr, client.Controller{Name: "heir" + pool, Pool: pool, Capacity: 1})
+		require.NoError(t, first.Close(c.ctx))
+		heirs, later, inherited = append(heirs, heir), append(later, second), append(inherited, heir.awaitPush())
+	}
+	time.Sleep(3 * time.Second)
+	c.move("east", east, west, 1, func() {})
+	for _, lease := range inherited {
+		require.NoError(t, lease.Delete(c.ctx))
+		time.Sleep(50 * time.Millisecond)
+	}
+	for _, owner := range later {
+		owner.client.Close()
+	}
+	for _, heir := range heirs {
+		require.Contains(t, heir.awaitPush().Key(), "far/")
+	}
 }
