@@ -7,5 +7,6 @@
   [The earlier fix](bug-called-off-move-served-twice.md) doubted only a target that showed no copy.
 - **Fix:** a survivor's arrival is proven only by a map, or by the old cell's having let the home go. Under one epoch, a cell that answers outranks a survivor, and that outranks an unproven arrival.
   If the old cell cannot be asked, the home is held, and the old cell's recovery waits for the new one's.
+  The first version still let B's recovery supersede an unfinished one of A, so a retirement now records which of its copies were surely served.
 - **Cost:** a move that did finish, but that no map recorded before both cells fell silent, holds its home until the old cell is back or recovered.
-- **Test:** `TestASurvivorMayShowAnArrivalThatNeverCommitted` in `internal/control/backup`, and the cases.
+- **Test:** `TestASurvivorMayShowAnArrivalThatNeverCommitted` and `TestAnUnprovenArrivalDoesNotSupersedeTheSalvageOfAThaw` in `internal/control/backup`, and the cases.

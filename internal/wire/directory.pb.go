@@ -502,7 +502,9 @@ type RetiredCell struct {
 	// Where the homes were that had moved without any region's map saying so. The cell may have been the only one to know.
 	Forwards []*HomeEntry `protobuf:"bytes,10,rep,name=forwards,proto3" json:"forwards,omitempty"`
 	// The other cells without a majority that may have had a home instead, since nothing showed how its move ended.
-	Doubts        []*HomeEntry `protobuf:"bytes,11,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	Doubts []*HomeEntry `protobuf:"bytes,11,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	// Those of homes whose saved copy was surely served under its epoch, so that no other cell's of that epoch was.
+	ServedHomes   []string `protobuf:"bytes,12,rep,name=served_homes,json=servedHomes,proto3" json:"served_homes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,6 +612,13 @@ func (x *RetiredCell) GetForwards() []*HomeEntry {
 func (x *RetiredCell) GetDoubts() []*HomeEntry {
 	if x != nil {
 		return x.Doubts
+	}
+	return nil
+}
+
+func (x *RetiredCell) GetServedHomes() []string {
+	if x != nil {
+		return x.ServedHomes
 	}
 	return nil
 }
@@ -1809,7 +1818,7 @@ const file_wire_directory_proto_rawDesc = "" +
 	"\n" +
 	"MapVersion\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xf4\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x97\x03\n" +
 	"\vRetiredCell\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\x04R\x06target\x12\x16\n" +
@@ -1824,7 +1833,8 @@ const file_wire_directory_proto_rawDesc = "" +
 	"homeEpochs\x123\n" +
 	"\bforwards\x18\n" +
 	" \x03(\v2\x17.kestrel.wire.HomeEntryR\bforwards\x12/\n" +
-	"\x06doubts\x18\v \x03(\v2\x17.kestrel.wire.HomeEntryR\x06doubts\"\xc0\x01\n" +
+	"\x06doubts\x18\v \x03(\v2\x17.kestrel.wire.HomeEntryR\x06doubts\x12!\n" +
+	"\fserved_homes\x18\f \x03(\tR\vservedHomes\"\xc0\x01\n" +
 	"\x06Quorum\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12#\n" +

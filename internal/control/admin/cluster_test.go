@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -14,6 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/lab/launch"
 	"example.com/kestrel/internal/lab/launch/launchtest"
 )
 
@@ -221,4 +225,34 @@ func TestVouchingRestartsABareMajority(t *testing.T) {
 	o.Expect(0, "replicas at r2-s0", "admin", "vouch", "r1-s0", "r1-s1", "r2-s0")
 	o.await("every cell to serve", func(status *kestrelv1.StatusResponse) bool { return status.Health == kestrelv1.StatusResponse_DEGRADED })
 	require.Equal(t, saved, o.Expect(0, "", "get", "r0-s0/counter-0", "--raw"))
+}
+
+func TestVouchingCoversAReplicaThatOldMapsLack(t *testing.T) {
+	o := start(t, "r0-s0", 4)
+	cell := func(site *launch.Site) string {
+		return filepath.Join(site.DataDir, "replicas-v1", strconv.Itoa(int(group.Cell(1, 1))))
+	}
+	at := slices.IndexFunc(o.Sites, func(site *launch.Site) bool {
+		_, err := os.Stat(cell(site))
+		return err != nil
+	})
+	spare := o.Sites[at]
+	o.Expect(0, "", "admin", "drain", o.Sites[(at+1)%4].Name, "--wait", "2m")
+	for _, site := range o.Sites {
+		site.Kill()
+	}
+	// A replica of a parent would have newer maps.
+	folders, _ := filepath.Glob(filepath.Join(spare.DataDir, "replicas-v1", "*"))
+	require.Contains(t, folders, cell(spare))
+	for _, path := range append(folders, filepath.Join(spare.DataDir, "maps")) {
+		if path != cell(spare) {
+			require.NoError(t, os.RemoveAll(path))
+		}
+	}
+	require.NoError(t, errors.Join(spare.Reboot(), spare.Start()))
+	o.At = spare
+	require.Eventually(t, func() bool {
+		output, _ := o.Run("admin", "vouch", spare.Name)
+		return strings.Contains(output, "vouched for 1 replica")
+	}, launchtest.Patience, 250*time.Millisecond)
 }

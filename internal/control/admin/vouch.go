@@ -25,12 +25,12 @@ func (s *Server) VouchSite(ctx context.Context, request *kestrelv1.VouchSiteRequ
 			return nil, failf(route.ErrRefused, "site %s does not answer", site)
 		}
 		glance := s.Steward.Prober.Glance(s.Steward.Site, s.Steward.Topology(), s.atlas())
-		groups := s.atlas().GroupsAt(site)
+		groups := s.groupsAt(ctx, site)
 		replicas := make([]*wire.ReplicaStatus, len(groups))
 		var looks sync.WaitGroup
-		for i, placed := range groups {
+		for i, quorum := range groups {
 			looks.Go(func() {
-				if sighting := glance.Inspect(ctx, placed.Quorum); !sighting.Status.GetLeading() {
+				if sighting := glance.Inspect(ctx, quorum); !sighting.Status.GetLeading() {
 					replicas[i] = sighting.Echoes[site].GetStatus()
 				}
 			})
@@ -53,4 +53,17 @@ func (s *Server) VouchSite(ctx context.Context, request *kestrelv1.VouchSiteRequ
 		}
 		return done("vouched for %s at %s", overview.Count(len(replicas), "replica"), site)
 	})
+}
+
+// groupsAt lists the groups that a site has replicas of. While no parent has a leader, this node's maps may not name them all.
+func (s *Server) groupsAt(ctx context.Context, site string) (groups []*wire.Quorum) {
+	unmapped := s.Steward.Prober.FindReplicas(ctx, []string{site})
+	for _, placed := range s.atlas().GroupsAt(site) {
+		groups = append(groups, placed.Quorum)
+		delete(unmapped, placed.ID)
+	}
+	for id := range unmapped {
+		groups = append(groups, &wire.Quorum{Group: uint64(id), Voters: []string{site}})
+	}
+	return groups
 }

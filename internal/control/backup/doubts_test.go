@@ -128,3 +128,47 @@ func TestASurvivorMayShowAnArrivalThatNeverCommitted(t *testing.T) {
 		}
 	}
 }
+
+func TestAHeldHomeIsNotServedWhileItsOwnCellMovesIt(t *testing.T) {
+	a, b, c := group.Cell(1, 1), group.Cell(1, 2), group.Cell(1, 3)
+	retired := &wire.RetiredCell{
+		Group: uint64(b), Target: uint64(a), Floor: leap, Homes: []string{"home"}, HomeEpochs: []uint64{3}, Doubts: []*wire.HomeEntry{{Name: "home", Group: uint64(a)}},
+	}
+	// The one cell was asked before the move, and the other after it.
+	s := surveyOf(nil, cells{a: {{Name: "home", Phase: wire.HomeState_MOVED, Epoch: 4, Target: uint64(c)}}, c: nil}, nil, retired)
+	intake := &kestrelv1.Intake{}
+	require.Empty(t, s.owed(retired, []*kestrelv1.BackupHome{{Name: "home", Records: 1}}, intake))
+	require.Equal(t, []string{"home"}, intake.Held)
+}
+
+func TestEveryCellThatAMoveWasNotedForIsInDoubt(t *testing.T) {
+	a, b, c := group.Cell(1, 1), group.Cell(1, 2), group.Cell(1, 3)
+	s := surveyOf(cells{a: nil, b: nil, c: nil}, nil, []*wire.HomeEntry{{Name: "home", Group: uint64(a), Epoch: 1}})
+	// The first move was refused before its freeze, so the second has its epoch.
+	s.atlas.Root().Whereabouts = []*wire.HomeEntry{
+		{Name: "home", Group: uint64(a), Epoch: 1}, {Name: "home", Group: uint64(b), Epoch: 2}, {Name: "home", Group: uint64(c), Epoch: 2},
+	}
+	s.findHolders()
+	for _, cell := range []group.ID{a, b, c} {
+		assert.Len(t, s.doubts(cell), 2, cell)
+	}
+}
+
+func TestAnUnprovenArrivalDoesNotSupersedeTheSalvageOfAThaw(t *testing.T) {
+	a, b := group.Cell(1, 1), group.Cell(1, 2)
+	serving := []*wire.HomeState{{Name: "home", Phase: wire.HomeState_SERVING, Epoch: 3, Records: 1}}
+	planned := func(cell group.ID, silent cells, retired ...*wire.RetiredCell) *wire.RetiredCell {
+		s, plan := surveyOf(silent, nil, []*wire.HomeEntry{{Name: "home", Group: uint64(a), Epoch: 1}}, retired...), &kestrelv1.RecoveryPlan{}
+		s.atlas.Root().Whereabouts = []*wire.HomeEntry{{Name: "home", Group: uint64(a), Epoch: 2}, {Name: "home", Group: uint64(b), Epoch: 3}}
+		s.findHolders()
+		require.NoError(t, s.planHomes(s.accounts[cell], plan))
+		return s.retirement(cell, plan)
+	}
+	thaw := planned(a, cells{a: serving, b: serving})
+	require.Equal(t, []string{"home"}, thaw.Homes)
+	require.Empty(t, planned(b, cells{b: serving}, thaw).Homes)
+
+	arrival := planned(b, cells{a: nil, b: serving})
+	require.Equal(t, []string{"home"}, arrival.Homes)
+	require.Equal(t, []string{"home"}, planned(a, cells{a: serving}, arrival).Homes)
+}

@@ -23,7 +23,7 @@ type holder struct {
 	astray bool
 	// rather is set if the home may never have reached the cell, which cannot be asked. It would then be in this one.
 	rather group.ID
-	// survived says that the state is a survivor's. If that shows an unproven arrival, origins are the cells that it may be from.
+	// survived says that the state is a survivor's. While its arrival is unproven, origins are the other cells that may have it.
 	survived bool
 	origins  []group.ID
 }
@@ -44,11 +44,16 @@ func (h holder) rank() int {
 }
 
 // saved returns the copy that a salvage reads.
-func (h holder) saved() *wire.HomeState {
+func (h holder) saved() holder {
 	if h.older != nil {
-		return h.older.state
+		return *h.older
 	}
-	return h.state
+	return h
+}
+
+// served reports whether a copy was surely served under its epoch.
+func (h holder) served() bool {
+	return h.state != nil && h.state.Phase == wire.HomeState_SERVING && len(h.origins) == 0
 }
 
 // claims keeps the best claim to each home.
@@ -119,8 +124,14 @@ func (s *survey) followMoves() {
 	}
 	for _, m := range s.atlas {
 		for _, end := range m.Whereabouts {
-			if h := s.holders[end.Name]; end.Epoch > h.epoch && group.ID(end.Group) != h.cell && (h.state == nil || !s.answers(h.cell)) {
-				follow(end.Name, group.ID(end.Group), end.Epoch)
+			switch h, to := s.holders[end.Name], group.ID(end.Group); {
+			case to == h.cell || h.state != nil && s.answers(h.cell):
+			case end.Epoch > h.epoch:
+				follow(end.Name, to, end.Epoch)
+			// A move that is refused before its freeze leaves its epoch to the next.
+			case end.Epoch == h.epoch && h.rather != 0:
+				h.origins = append(h.origins, to)
+				s.holders[end.Name] = h
 			}
 		}
 	}
@@ -155,7 +166,8 @@ func (s *survey) overtaken(frozen *wire.HomeState, mapped *wire.HomeEntry) bool 
 func (s *survey) salvageAfter(home *wire.HomeState) *wire.RetiredCell {
 	for _, retired := range slices.Backward(s.atlas.Root().GetRetired()) {
 		// A move's target serves under the epoch of the freeze.
-		if saved, has := savedEpoch(retired, home.Name); has && (saved > home.Epoch || saved == home.Epoch && home.Phase == wire.HomeState_FROZEN) {
+		saved, has := savedEpoch(retired, home.Name)
+		if has && (saved > home.Epoch || saved == home.Epoch && (home.Phase == wire.HomeState_FROZEN || slices.Contains(retired.ServedHomes, home.Name))) {
 			return retired
 		}
 	}

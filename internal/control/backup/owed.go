@@ -29,7 +29,7 @@ func (s *survey) owed(retired *wire.RetiredCell, homes []*kestrelv1.BackupHome, 
 		case home.Lost && awaited(h.state) && since && mapped[home.Name].GetEpoch() >= attempts[0].Floor:
 			intake.Closed = append(intake.Closed, home.Name)
 		// That cell may return and serve the home.
-		case !since && !s.answers(h.cell) && !s.atlas.Retired(h.cell) && !s.leadsNowhere(home.Name) && h.laterThan(retired, home.Name):
+		case !since && (!s.answers(h.cell) || s.justSent(home.Name)) && !s.atlas.Retired(h.cell) && !s.leadsNowhere(home.Name) && h.laterThan(retired, home.Name):
 			intake.Held, intake.HeldFor = append(intake.Held, home.Name), append(intake.HeldFor, h.cell.String())
 		case !since && s.rival(retired, home.Name) != 0:
 			intake.Held, intake.HeldFor = append(intake.Held, home.Name), append(intake.HeldFor, s.rival(retired, home.Name).String())
@@ -49,6 +49,17 @@ func (s *survey) owed(retired *wire.RetiredCell, homes []*kestrelv1.BackupHome, 
 func (h holder) laterThan(retired *wire.RetiredCell, home string) bool {
 	saved, has := savedEpoch(retired, home)
 	return has && (h.epoch > saved || h.epoch == saved && h.state.GetPhase() != wire.HomeState_FROZEN)
+}
+
+// justSent reports whether a live cell has let a home go to its holder, which was asked before it came.
+func (s *survey) justSent(home string) bool {
+	h := s.holders[home]
+	for id, a := range s.accounts {
+		if left := a.home(home); h.state == nil && s.answers(id) && left.GetPhase() == wire.HomeState_MOVED && left.Epoch == h.epoch {
+			return true
+		}
+	}
+	return false
 }
 
 // calledOff reports whether a home was closed until a recovery, on its way to filling it, had the cell give it up.

@@ -122,8 +122,11 @@ func (s *survey) retirement(cell group.ID, plan *kestrelv1.RecoveryPlan) *wire.R
 		if home.Lost {
 			retired.LostHomes = append(retired.LostHomes, home.Name)
 		} else {
-			retired.Homes = append(retired.Homes, home.Name)
-			retired.HomeEpochs = append(retired.HomeEpochs, s.holders[home.Name].saved().GetEpoch())
+			saved := s.holders[home.Name].saved()
+			retired.Homes, retired.HomeEpochs = append(retired.Homes, home.Name), append(retired.HomeEpochs, saved.state.GetEpoch())
+			if saved.served() {
+				retired.ServedHomes = append(retired.ServedHomes, home.Name)
+			}
 		}
 	}
 	return retired
