@@ -12,4 +12,5 @@
 - **Tests:** `TestAFrameWhoseBytesMoveIsNeitherSentAgainNorHeldAgainstItsWay` and `TestAWayStillFlowsBetweenItsFirstWordAndTheResult`, which failed without the fix, `TestAWayWhoseBytesTrickleOrStopIsLeft`, and the cases.
 - **Another gap,** found by the developers: `large-acquires-evict-site` failed in 12 of 22 runs on busy cores. There up to twelve acquires shared a frame, and the one answer of 11 or 12 MB outlasted the 8 s.
   A frame now holds at most four acquires that create nothing (`TestFewAcquiresOfUnknownValuesShareAnAnswer`, which failed before). A burst of those takes up to three times as many frames; its speed was not measured.
-  The case then failed in 1 of 12 runs with six fleets on four cores, and 6 of 16 with eight. In each of those six the leader changed as the burst began, so that the answers crossed the link twice. That is not fixed.
+  The case then failed in 1 of 12 runs with six fleets on four cores, and 6 of 16 with eight. In each of those six the leader changed as the burst began, so that the answers crossed the link twice.
+  A leader now waits for 14 s after a large answer before it follows its writers. That has no test but the case, which then failed in 1 of 16 runs with eight fleets. We have not found the cause of that one.

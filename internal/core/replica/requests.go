@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"example.com/kestrel/internal/core/stream"
+	"example.com/kestrel/internal/shared/limits"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -122,6 +123,8 @@ func (r *Replica) reply(c caller, outcome wire.Reply_Outcome, body []byte) {
 	}
 	if c.sequence == 0 && len(body) >= bulkAnswerBytes {
 		c.path = PathBulk
+	} else if len(body) >= bulkAnswerBytes {
+		r.steering.crossingUntil = r.now + limits.RequestTimeout
 	}
 	r.Network.Reply(c.site, c.path, r.newReply(c, outcome, body))
 }

@@ -38,6 +38,8 @@ type steering struct {
 	quorumRoundTrip time.Duration
 	countedSince    time.Duration
 	commands        map[string]int
+	// crossingUntil is when the callers stop waiting for the last large answer to a frame.
+	crossingUntil time.Duration
 	// caughtUpTo is the commit index of a few ticks ago, which a learner must reach.
 	caughtUpTo, nextCaughtUpTo uint64
 	caughtUpAt                 time.Duration
@@ -92,8 +94,9 @@ func (r *Replica) steer() {
 		// A transfer that loses a message holds up the log for seconds, and another leader would not
 		// have kept the log that follows a snapshot. A starved one would only pass on its trouble, with handshakes on top.
 		// On slow disks an election takes several syncs, which no shorter round trip makes up for.
+		// Large answers may still be crossing a narrow link, and the next leader would send them all again.
 		copies := func(p *peer) bool { return r.snapshots.readBy(p.site) > p.heartbeat.LastIndex }
-		if !s.expiryNear && !r.Starved && s.diskDelay == 0 && !slices.ContainsFunc(r.peers, copies) {
+		if !s.expiryNear && !r.Starved && s.diskDelay == 0 && r.now >= s.crossingUntil && !slices.ContainsFunc(r.peers, copies) {
 			r.followWriters()
 		}
 		s.countedSince, s.commands = r.now, nil
