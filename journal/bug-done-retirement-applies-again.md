@@ -6,3 +6,4 @@
 - **Fix:** as for [a site's drain](bug-done-site-drain-applies-again.md): polls only watch. One that finds the site back in service ends the command with exit code 5.
 - **Cost:** none. A program of an earlier release still polls the old way.
 - **Test:** `TestALateAttemptOfADrainOrARetirementReversesNothing` in `internal/control/admin`.
+- An independent model-run test showed it too, at the same time: `cases/restore/done-retirement-applies-again`.

@@ -7,3 +7,4 @@
 - **Left open:** if that call fails, `hold` falls back on the plain release, which the library repeats until it is done. The library has no call that releases to the pool.
 - **Cost:** none.
 - **Test:** `TestPlainCluster/stray-handoff` in `internal/acceptance`.
+- An independent model-run test showed it with a dead owner's record that went to a namesake: `cases/history/namesake-hold-frees-record`.
