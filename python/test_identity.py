@@ -1,4 +1,7 @@
-"""Tests against a cluster with TLS: KESTREL_HTTP is a node, and KESTREL_REVOKING a list that revokes it."""
+"""Tests against a cluster with TLS: KESTREL_HTTP is a node, and KESTREL_REVOKING a list that revokes it.
+
+KESTREL_OTHER_AUTHORITY is the certificate of an authority that has issued nothing.
+"""
 
 import os
 import shutil
@@ -59,6 +62,16 @@ class IdentityTest(unittest.TestCase):
         (self.folder / "tls.key").write_text("")
         shutil.copy(self.folder / "tls.crt", self.folder / "ca.crt")
         self.assertRaises(kestrel.Refused, self.client.get, self.key + "/none")
+
+    def test_the_old_pair_serves_while_authorities_come_and_go(self) -> None:
+        authorities = self.folder / "ca.crt"
+        own, other = authorities.read_text(), Path(os.environ["KESTREL_OTHER_AUTHORITY"]).read_text()
+        authorities.write_text(other)
+        client = kestrel.Client(os.environ["KESTREL_HTTP"], kestrel.Identity(self.folder))
+        (self.folder / "tls.key").write_text("")
+        for trusted in other + own, own:
+            authorities.write_text(trusted)
+            self.assertRaises(kestrel.NotFound, client.get, self.key + "/none")
 
     def test_a_list_may_be_missing_but_not_damaged(self) -> None:
         lines = (self.folder / "ca.crl").read_text().splitlines()

@@ -69,10 +69,15 @@ func TestEveryClientLeavesARevokedNode(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, authority.Revoke(node...))
 
+	other := filepath.Join(t.TempDir(), "other")
+	_, err = pki.NewAuthority(other, "other", "other")
+	require.NoError(t, err)
+
 	u.needs("python3")
 	python := exec.CommandContext(t.Context(), "python3", "-B", "-m", "unittest", "test_identity")
 	python.Dir = filepath.Join(root, "python")
-	python.Env = append(os.Environ(), "KESTREL_HTTP="+site.HTTP, "KESTREL_HOME="+site.Name, "KESTREL_IDENTITY="+folder, "KESTREL_REVOKING="+pki.FilesIn(copied).Revoked)
+	python.Env = append(os.Environ(), "KESTREL_HTTP="+site.HTTP, "KESTREL_HOME="+site.Name, "KESTREL_IDENTITY="+folder, "KESTREL_REVOKING="+pki.FilesIn(copied).Revoked,
+		"KESTREL_OTHER_AUTHORITY="+pki.FilesIn(other).CA)
 	out, err := python.CombinedOutput()
 	require.NoError(t, err, string(out))
 

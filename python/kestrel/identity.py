@@ -5,8 +5,10 @@ import os
 import re
 import ssl
 from base64 import b64decode
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from .errors import Invalid
 
@@ -14,12 +16,19 @@ _FILES = ("ca.crt", "ca.crl", "tls.crt", "tls.key")
 _SEQUENCE = 0x30
 
 
+class _Loaded(NamedTuple):
+    # That of the files, or empty while their pair is broken.
+    state: list[tuple[int, int, int] | None]
+    context: ssl.SSLContext
+    pair: tuple[bytes, bytes]
+
+
 class Identity:
     """A folder with ca.crt, ca.crl, tls.crt and tls.key. They can be replaced while the program runs."""
 
     def __init__(self, folder: str | os.PathLike[str]) -> None:
         self._folder = Path(folder)
-        self._loaded: tuple[list[tuple[int, int, int] | None], ssl.SSLContext] | None = None
+        self._loaded: _Loaded | None = None
         self._revoked: set[int] = set()
         try:
             self.context()
@@ -31,20 +40,26 @@ class Identity:
         # A lock would stay taken in a forked child. Threads that race here only load the files twice.
         loaded = self._loaded
         state = [_state(self._folder / name) for name in _FILES]
-        if loaded is None or loaded[0] != state:
+        if loaded is None or loaded.state != state:
             # The revocations come first, so that no other file holds them up. Older folders have none.
             with suppress(FileNotFoundError):
                 self._revoked.update(_read_revoked(self._folder / "ca.crl"))
             context = ssl.create_default_context(cafile=self._folder / "ca.crt")
+            certificate, key = self._folder / "tls.crt", self._folder / "tls.key"
             try:
-                context.load_cert_chain(self._folder / "tls.crt", self._folder / "tls.key")
+                pair = certificate.read_bytes(), key.read_bytes()
+                context.load_cert_chain(certificate, key)
             except OSError:
-                # The old pair serves until the new one is whole, but must not keep an authority trusted.
-                if loaded is None or not _authorities(loaded[1]) <= _authorities(context):
+                # The old pair serves until the new one is whole, with the authorities as they are now.
+                if loaded is None:
                     raise
-                return loaded[1]
-            loaded = self._loaded = state, context
-        return loaded[1]
+                if _authorities(loaded.context) == _authorities(context):
+                    return loaded.context
+                state, pair = [], loaded.pair
+                with _piped(pair[0]) as old_certificate, _piped(pair[1]) as old_key:
+                    context.load_cert_chain(old_certificate, old_key)
+            loaded = self._loaded = _Loaded(state, context, pair)
+        return loaded.context
 
     def revokes(self, serial: int) -> bool:
         with suppress(OSError):
@@ -86,6 +101,18 @@ class IdentityConnection(http.client.HTTPSConnection):
 
 def _authorities(context: ssl.SSLContext) -> set[bytes]:
     return set(context.get_ca_certs(binary_form=True))
+
+
+@contextmanager
+def _piped(content: bytes) -> Iterator[str]:
+    """A path that can be read once. The ssl module takes only paths, and no key may be copied to a disk."""
+    reader, writer = os.pipe()
+    with open(reader, "rb"):
+        with open(writer, "wb", buffering=0):
+            # What a pipe has no room for is cut off, and then fails to load.
+            os.set_blocking(writer, False)
+            os.write(writer, content)
+        yield f"/dev/fd/{reader}"
 
 
 def _state(path: Path) -> tuple[int, int, int] | None:
