@@ -58,9 +58,11 @@ func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 
 	n.control.Connect()
 	data, codec := kestrelv1.NewOwnershipClient(n.data), grpc.ForceCodecV2(kestrelv1.Codec{})
+	var request *kestrelv1.OpenSessionRequest
 	var opened *kestrelv1.OpenSessionResponse
 	err = s.tell(ctx, func() (err error) {
-		opened, err = data.OpenSession(ctx, s.openRequest())
+		request = s.openRequest()
+		opened, err = data.OpenSession(ctx, request)
 		return err
 	})
 	if err != nil {
@@ -71,6 +73,9 @@ func (s *Session) connect(ctx context.Context, n *node) (_ *link, err error) {
 		s.neighbours = opened.Neighbours
 	}
 	s.unlock()
+	if request.Site == "" && n.addr == s.client.listed[0] {
+		s.client.site.Store(&opened.Site)
+	}
 	if l.keepAlive, err = kestrelv1.NewOwnershipClient(n.control).KeepAlive(l.life, grpc.WaitForReady(true), codec); err != nil {
 		return nil, err
 	}
@@ -149,7 +154,7 @@ func (s *Session) serve(l *link) (moveTo []string) {
 	better := make(chan *node, 2)
 	go s.escapeBlockedNode(ctx, l, better)
 	if l.node.addr != s.client.listed[0] {
-		go s.awaitFirstNode(ctx, better)
+		go s.awaitFirstNode(ctx, l, better)
 	}
 	return s.keepAlive(l, better)
 }

@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"context"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,5 +48,41 @@ func TestAnOpenThatItsCallerGaveUpMovesNoSession(t *testing.T) {
 		s.is(err, client.ErrRefused)
 		time.Sleep(2 * time.Second)
 		s.holds(s.opensAtFirst(), "the next session is at the second node")
+	})
+}
+
+func TestASessionThatOpensAtANeighbourHasTheSiteOfTheFirstNode(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		s.a.say(&kestrelv1.RenewResponse{MoveTo: []string{"b:1"}})
+		time.Sleep(time.Second)
+		s.a.locked(func() { s.a.server.Stop() })
+		next, err := s.client.Open(s.Context(), client.Controller{Name: "next"})
+		s.is(err, nil)
+		s.b.locked(func() { s.holds(s.b.opened.GetName() == "next", "the session is not at the neighbour") })
+		s.holds(next.Site() == "site", "the site is %q", next.Site())
+	})
+}
+
+func TestAClientThatLeftBeforeItsFirstSessionAsksTheFirstNodeForItsSite(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		var down atomic.Bool
+		down.Store(true)
+		c, err := client.Dial([]string{"a:1", "b:1"}, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr == "b:1" {
+				return s.b.listener.DialContext(ctx)
+			} else if down.Load() {
+				return nil, net.ErrClosed
+			}
+			return s.a.listener.DialContext(ctx)
+		}))
+		s.is(err, nil)
+		defer c.Close()
+		for _, want := range []string{"other", "site"} {
+			next, err := c.Open(s.Context(), client.Controller{Name: "next"})
+			s.is(err, nil)
+			s.holds(next.Site() == want, "the site is %q, not %q", next.Site(), want)
+			down.Store(false)
+			time.Sleep(time.Second)
+		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -23,16 +24,25 @@ const (
 	mostEscapePause = 8 * time.Second
 )
 
+// trial is a read by which nodes are compared. It goes to the cell if one is named and the node knows that, and otherwise to the key's.
+type trial struct {
+	key  string
+	cell uint64
+}
+
 // awaitFirstNode says when the first listed node serves again. A session that stayed away would
 // lose its leases to a later fault of a site that is not its own. A node can accept connections and
 // yet be cut off, from TCP or from UDP, so it must show both.
-func (s *Session) awaitFirstNode(ctx context.Context, better chan<- *node) {
+func (s *Session) awaitFirstNode(ctx context.Context, l *link, better chan<- *node) {
 	n, err := s.client.node(s.client.listed[0])
 	for proofs := 0; err == nil && sleep.For(ctx, returnPeriod); {
-		if proofs++; !reads(ctx, n, s.anyKey(), connectPatience) {
+		if proofs++; !reads(ctx, n, trial{key: s.anyKey()}, connectPatience) {
 			proofs = 0
 		} else if proofs == returnProofs {
-			if proofs = 0; s.renewsThrough(ctx, n) {
+			s.mu.Lock()
+			cell := s.leftFirstFor
+			s.unlock()
+			if proofs = 0; (cell == 0 || servesAsWell(ctx, n, l.node, trial{s.anyKey(), cell})) && s.renewsThrough(ctx, n) {
 				better <- n
 				return
 			}
@@ -41,7 +51,7 @@ func (s *Session) awaitFirstNode(ctx context.Context, better chan<- *node) {
 }
 
 // returnToFirstNode does for the client what awaitFirstNode does for a session, since the one that took it
-// away may close. The current node names each new session's site.
+// away may close.
 func (c *Client) returnToFirstNode(first *node) {
 	for proofs := 0; sleep.For(c.life, returnPeriod); {
 		c.mu.Lock()
@@ -54,18 +64,18 @@ func (c *Client) returnToFirstNode(first *node) {
 		if current == first {
 			return
 		}
-		if proofs++; !servesAsWell(c.life, first, current, key) {
+		if proofs++; !servesAsWell(c.life, first, current, trial{key: key}) {
 			proofs = 0
 		}
 	}
 }
 
 // servesAsWell reports whether a node answers, and fails no read that another serves. The key's cell may be gone.
-func servesAsWell(ctx context.Context, n, other *node, key string) bool {
+func servesAsWell(ctx context.Context, n, other *node, read trial) bool {
 	if !ready(ctx, n.data) || leavesUnanswered(ctx, n.data, connectPatience) {
 		return false
 	}
-	return key == "" || reads(ctx, n, key, connectPatience) || !reads(ctx, other, key, connectPatience)
+	return read.key == "" || reads(ctx, n, read, connectPatience) || !reads(ctx, other, read, connectPatience)
 }
 
 // escapeBlockedNode finds a node that serves a read which the link's own, being blocked, does not. If
@@ -79,7 +89,8 @@ func (s *Session) escapeBlockedNode(ctx context.Context, l *link, better chan<- 
 		}
 		began, others := time.Now(), s.otherNodes(l.node)
 		if len(others) > 0 {
-			if n, err := s.client.node(others[turn%len(others)]); err == nil && s.outdoes(ctx, n, l.node) {
+			cell := s.blockedCell(turn / len(others))
+			if n, err := s.client.node(others[turn%len(others)]); err == nil && s.outdoes(ctx, n, l.node, cell) {
 				better <- n
 				return
 			}
@@ -97,22 +108,42 @@ func (s *Session) escapeBlockedNode(ctx context.Context, l *link, better chan<- 
 	}
 }
 
-func (s *Session) outdoes(ctx context.Context, n, own *node) bool {
+// blockedCell takes those that the node has named in turn, since some may be dead. It is zero if there is none.
+func (s *Session) blockedCell(round int) uint64 {
+	s.mu.Lock()
+	defer s.unlock()
+	if len(s.blockedCells) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(s.blockedCells))[round%len(s.blockedCells)]
+}
+
+// outdoes reports whether a node reads from a cell, and the session's own does not. It must be no worse for the session's records.
+func (s *Session) outdoes(ctx context.Context, n, own *node, cell uint64) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	key, ownReads, began := s.anyKey(), make(chan bool, 1), time.Now()
-	go func() { ownReads <- reads(ctx, own, key, limits.RequestTimeout) }()
-	if !reads(ctx, n, key, connectPatience) {
+	read, ownReads, noWorse, began := trial{s.anyKey(), cell}, make(chan bool, 1), make(chan bool, 1), time.Now()
+	s.mu.Lock()
+	atStake := cell != 0 && len(s.leases)+len(s.claims) > 0
+	s.unlock()
+	patient, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	go func() { ownReads <- reads(patient, own, read, limits.RequestTimeout) }()
+	go func() { noWorse <- !atStake || servesAsWell(ctx, n, own, trial{key: read.key}) }()
+	if !reads(ctx, n, read, connectPatience) {
 		return false
 	}
 	// Where all are slow, either may be first by chance.
 	took := time.Since(began)
-	defer time.AfterFunc(max(escapePatience-took, took), cancel).Stop()
-	if <-ownReads {
+	defer time.AfterFunc(max(escapePatience-took, took), giveUp).Stop()
+	if <-ownReads || !<-noWorse {
 		return false
 	}
 	s.mu.Lock()
 	defer s.unlock()
+	if s.blocked && own.addr == s.client.listed[0] {
+		s.leftFirstFor = cell
+	}
 	return s.blocked
 }
 
@@ -131,13 +162,13 @@ func (s *Session) anyKey() string {
 }
 
 // reads reports whether a node answers a read in time. That it may not be made says nothing against the node.
-func reads(ctx context.Context, n *node, key string, patience time.Duration) bool {
+func reads(ctx context.Context, n *node, read trial, patience time.Duration) bool {
 	if !ready(ctx, n.data) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_, err := kestrelv1.NewOwnershipClient(n.data).Get(ctx, &kestrelv1.GetRequest{Key: key})
+	_, err := kestrelv1.NewOwnershipClient(n.data).Get(ctx, &kestrelv1.GetRequest{Key: read.key, ProbeCell: read.cell})
 	if err == nil {
 		return true
 	}

@@ -38,6 +38,47 @@ func TestAStandbyThatMayNotReadItsSitesHomeLeavesABlockedNode(t *testing.T) {
 	})
 }
 
+func TestNodesAreComparedByTheCellThatIsBlocked(t *testing.T) {
+	for name, test := range map[string]struct {
+		blocked          []uint64
+		readable         bool
+		ownCut, otherCut uint64
+		holds, moves     bool
+	}{
+		"the node reaches the key's cell":   {blocked: []uint64{2}, readable: true, ownCut: 2, moves: true},
+		"the key's cell is dead":            {blocked: []uint64{1, 2}, otherCut: 1, moves: true},
+		"the blocked cell is dead":          {blocked: []uint64{2}, readable: true, ownCut: 2, otherCut: 2},
+		"the other misses the lease's cell": {blocked: []uint64{2}, readable: true, ownCut: 2, otherCut: 1, holds: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, client.Controller{Pool: "p", Capacity: 1}, []string{"a:1", "b:1"}, func(s *scene) {
+				if test.holds {
+					s.inherit()
+				}
+				s.a.locked(func() {
+					s.a.blocked, s.a.blockedCells, s.a.readable, s.a.cutCell = true, test.blocked, test.readable, test.ownCut
+				})
+				s.b.locked(func() { s.b.readable, s.b.cutCell = true, test.otherCut })
+				time.Sleep(2500 * time.Millisecond)
+				s.holds(s.moved() == test.moves, "moved is %v", s.moved())
+				if !test.moves {
+					return
+				}
+				returnsWithin := func(length time.Duration) (returned bool) {
+					s.a.locked(func() { s.a.opened = nil })
+					for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+						s.a.locked(func() { returned = returned || s.a.opened != nil && !s.a.opened.Guest })
+					}
+					return returned
+				}
+				s.holds(!returnsWithin(20*time.Second), "the session went back to the blocked node")
+				s.a.locked(func() { s.a.blocked, s.a.readable, s.a.cutCell = false, true, 0 })
+				s.holds(returnsWithin(5*time.Second), "the session stayed away")
+			})
+		})
+	}
+}
+
 func TestASessionDoesNotReturnToANodeThatConfirmsNothing(t *testing.T) {
 	playWithNeighbour(t, func(s *scene) {
 		s.a.say(&kestrelv1.RenewResponse{MoveTo: []string{"b:1"}})

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -47,7 +48,10 @@ type scriptedNode struct {
 	stalled bool
 	// readable says that the node reaches its cells.
 	readable bool
-	drains   []error
+	// It does not reach cutCell even so. Every key is in cell 1.
+	cutCell uint64
+	site    string
+	drains  []error
 	// blockedCells goes with blocked.
 	blockedCells []uint64
 	lastRenewal  *kestrelv1.RenewRequest
@@ -123,7 +127,7 @@ func (n *scriptedNode) OpenSession(_ context.Context, r *kestrelv1.OpenSessionRe
 	n.locked(func() { d = n.openTakes })
 	time.Sleep(d)
 	n.locked(func() { n.opened = r })
-	return &kestrelv1.OpenSessionResponse{Session: r.Session, Site: "site", ReadableKey: "home/-"}, nil
+	return &kestrelv1.OpenSessionResponse{Session: r.Session, Site: cmp.Or(r.Site, n.site), ReadableKey: "home/-"}, nil
 }
 
 func (n *scriptedNode) CloseSession(ctx context.Context, _ *kestrelv1.CloseSessionRequest) (*kestrelv1.CloseSessionResponse, error) {
@@ -155,7 +159,7 @@ func (n *scriptedNode) Get(_ context.Context, r *kestrelv1.GetRequest) (_ *kestr
 		return nil, status.Error(codes.PermissionDenied, r.Key)
 	}
 	n.locked(func() {
-		if !n.readable {
+		if !n.readable || n.cutCell == cmp.Or(r.ProbeCell, 1) {
 			err = errors.New("no majority")
 		}
 	})
@@ -252,8 +256,9 @@ func playThrough(t *testing.T, controller client.Controller, addrs []string, net
 ) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &scene{T: t}
-		for _, n := range []**scriptedNode{&s.a, &s.b} {
+		for site, n := range map[string]**scriptedNode{"site": &s.a, "other": &s.b} {
 			*n = &scriptedNode{
+				site:       site,
 				t:          t,
 				operations: make(chan request, 1024),
 				words:      make(chan *kestrelv1.RenewResponse, 1024),

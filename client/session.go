@@ -58,6 +58,8 @@ type Session struct {
 	// These are the latest word of any of its nodes on whether writes get through to the cells.
 	blocked, onlySlow bool
 	blockedCells      []uint64
+	// leftFirstFor is the cell for whose sake the session last left the first listed node, if any.
+	leftFirstFor uint64
 	// unsavedCells are those that were called blocked, and have dealt with none of the session's writes since.
 	unsavedCells []uint64
 	stall        stall
@@ -108,6 +110,9 @@ func (c *Client) Open(ctx context.Context, controller Controller) (*Session, err
 		var first *link
 		n, err := c.reach(ctx)
 		if err == nil {
+			if n.addr != c.listed[0] {
+				s.takeFirstSite(ctx)
+			}
 			if first, err = s.connect(ctx, n); err == nil {
 				go s.run(first)
 				return s, nil
@@ -122,6 +127,26 @@ func (c *Client) Open(ctx context.Context, controller Controller) (*Session, err
 			s.stop()
 			return nil, ReadError(err)
 		}
+	}
+}
+
+// takeFirstSite gives a session that opens at another node the site of the first listed one, if that can be known.
+// Failback, successors and the drain of a site all go by it.
+func (s *Session) takeFirstSite(ctx context.Context) {
+	c := s.client
+	if first, err := c.node(c.listed[0]); err == nil && c.site.Load() == nil && connected(first.data) {
+		ctx, cancel := context.WithTimeout(ctx, answerHeadStart)
+		defer cancel()
+		request := s.openRequest()
+		request.Guest, request.Capacity, request.Site = true, 0, ""
+		if opened, err := kestrelv1.NewOwnershipClient(first.data).OpenSession(ctx, request); err == nil {
+			c.site.Store(&opened.Site)
+		}
+	}
+	if site := c.site.Load(); site != nil {
+		s.mu.Lock()
+		defer s.unlock()
+		s.site = *site
 	}
 }
 
@@ -149,7 +174,8 @@ func (s *Session) unlock() {
 	}
 }
 
-// Site is where the session was opened. Others know the controller as name@site.
+// Site is that of the client's first node or, if that has never answered, of the node at which the session
+// was opened. Others know the controller as name@site.
 func (s *Session) Site() string {
 	s.mu.Lock()
 	defer s.unlock()

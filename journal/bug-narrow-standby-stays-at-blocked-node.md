@@ -6,5 +6,8 @@
   The blocked node denied that without asking a cell, and so seemed to serve. A session could return to such a node for the same reason.
 - **Fix:** `OpenSession` answers with a `readable_key`, which the node derives from the caller's prefixes, and the Go client reads that.
 - **Cost:** one more field in the API.
-- **Left:** the key may lie in another cell than the blocked one. If that cell is dead, or the node reaches it, the session leaves only after 10 s without a confirmation.
+- **A gap in it,** noted by the developers: the key could lie in another cell than the blocked one. If that cell was dead, or the node reached it, the session stayed.
+  A session now has both nodes read from each blocked cell in turn (`probe_cell` in `Get`). It does not move to a node that misses the cell of a record that it holds, nor return to one that still misses the cell that it left for.
+  That costs one more field, and a probe and up to two reads for each comparison. A node that does not know the cell goes by the key.
+  It was shown only with scripted nodes: `TestNodesAreComparedByTheCellThatIsBlocked` failed before. `TestAProbeReadsFromItsCellAndNotTheKeys` covers the node.
 - **Tests:** `TestAStandbyThatMayNotReadItsSitesHomeLeavesABlockedNode` in `client`, and `TestASessionIsToldOfAKeyThatItMayRead` in `internal/node/gateway`.

@@ -2906,8 +2906,11 @@ func (x *Record) GetQueue() []string {
 }
 
 type GetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// One of a session's `blocked_cells`. A node that knows it reads from that cell instead, and answers with no record.
+	// The key must still be one that the caller may read.
+	ProbeCell     uint64 `protobuf:"varint,20,opt,name=probe_cell,json=probeCell,proto3" json:"probe_cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2947,6 +2950,13 @@ func (x *GetRequest) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *GetRequest) GetProbeCell() uint64 {
+	if x != nil {
+		return x.ProbeCell
+	}
+	return 0
 }
 
 type GetResponse struct {
@@ -4062,10 +4072,12 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x05fence\x18\x05 \x01(\x04R\x05fence\x12\x16\n" +
 	"\x06bundle\x18\x06 \x01(\tR\x06bundle\x12\x12\n" +
 	"\x04pool\x18\a \x01(\tR\x04pool\x12\x14\n" +
-	"\x05queue\x18\b \x03(\tR\x05queue\"\x1e\n" +
+	"\x05queue\x18\b \x03(\tR\x05queue\"=\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"9\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
+	"\n" +
+	"probe_cell\x18\x14 \x01(\x04R\tprobeCell\"9\n" +
 	"\vGetResponse\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.kestrel.v1.RecordR\x06record\"\xc9\x01\n" +
 	"\vListRequest\x12\x16\n" +

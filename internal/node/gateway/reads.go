@@ -154,6 +154,13 @@ func (g *Server) Get(ctx context.Context, request *kestrelv1.GetRequest) (_ *kes
 	defer place.Release()
 	bounded, cancel := bound(ctx)
 	defer cancel()
+	if cell, known := g.probed(bounded, request.ProbeCell); known {
+		// No cell has an empty key, but it says so only as it would answer any read.
+		if _, err := g.config.Caller.QueryCell(bounded, cell, route.CellQuery{Query: &wire.Query{Kind: &wire.Query_Get{}}}); err != nil {
+			return nil, asFailure(err)
+		}
+		return &kestrelv1.GetResponse{}, nil
+	}
 	record, claim, err := r.record(bounded, home, request.Key)
 	if err != nil {
 		return nil, err
@@ -161,6 +168,16 @@ func (g *Server) Get(ctx context.Context, request *kestrelv1.GetRequest) (_ *kes
 	response := &kestrelv1.GetResponse{Record: record}
 	r.answer(ctx, response, claim)
 	return response, nil
+}
+
+// probed returns the cell that a client has named, if this node knows it.
+func (g *Server) probed(ctx context.Context, public uint64) (cell group.ID, known bool) {
+	if public == 0 {
+		return 0, false
+	}
+	mark, err := g.incarnation(ctx)
+	cell, own := mark.cell(public)
+	return cell, err == nil && own && cell.IsCell() && g.knows(cell)
 }
 
 // get is Get for an Operate stream, which has a budget of its own for results that wait.

@@ -16,6 +16,7 @@ import (
 
 	"example.com/kestrel/api/kestrelv1"
 	"example.com/kestrel/client"
+	"example.com/kestrel/internal/core/group"
 	"example.com/kestrel/internal/net/auth"
 	"example.com/kestrel/internal/net/transport/transporttest"
 	"example.com/kestrel/internal/shared/limits"
@@ -173,4 +174,21 @@ func TestCrowdedReadsOfLargeValuesAreWhole(t *testing.T) {
 		})
 	}
 	reading.Wait()
+}
+
+func TestAProbeReadsFromItsCellAndNotTheKeys(t *testing.T) {
+	c := newCluster(t)
+	api := c.api("r0-s1", tenant("billing", "east/"))
+	probe := func(key string, cell group.ID) error {
+		ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
+		defer cancel()
+		_, err := api.Get(ctx, &kestrelv1.GetRequest{Key: key, ProbeCell: uint64(cell)})
+		return err
+	}
+	require.NoError(t, probe("east/none", west))
+	requireFailure(t, kestrelv1.Failure_NOT_FOUND, probe("east/none", group.Cell(9, 9)))
+	requireFailure(t, kestrelv1.Failure_DENIED, probe("west/none", west))
+	c.nodes["r1-s0"].stop()
+	c.nodes["r2-s0"].stop()
+	requireFailure(t, kestrelv1.Failure_REFUSED, probe("east/none", west))
 }
