@@ -1,12 +1,15 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/client"
 )
 
 // A session that came back would be given records, by failback or handoff, that nobody takes up.
@@ -58,4 +61,65 @@ func TestCloseLeavesANodeThatHangs(t *testing.T) {
 		s.b.locked(func() { s.holds(s.b.closed, "the neighbour was not told") })
 		time.Sleep(20 * time.Second)
 	})
+}
+
+func TestCloseWaitsForWorkThatHandsOffOrDeletes(t *testing.T) {
+	for name, leave := range map[string]func(*client.Lease) error{
+		"handoff": func(l *client.Lease) error { return l.Handoff(context.Background(), "peer") },
+		"delete":  func(l *client.Lease) error { return l.Delete(context.Background()) },
+	} {
+		for _, refused := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", refused), func(t *testing.T) {
+				var saved error
+				work := func(ctx context.Context, l *client.Lease) {
+					<-ctx.Done()
+					if leave(l) != nil {
+						_, saved = l.Put(ctx, []byte("last"))
+					}
+					time.Sleep(time.Second)
+				}
+				play(t, client.Controller{Work: work}, []string{"a:1"}, func(s *scene) {
+					s.inherit()
+					time.Sleep(time.Second)
+					outcome := start(func() error { return s.session.Close(s.Context()) })
+					stillOpen := func() {
+						time.Sleep(500 * time.Millisecond)
+						s.holds(len(outcome) == 0, "the session has closed; the last write's error is %v", saved)
+					}
+					if stillOpen(); refused {
+						s.a.next().fail(kestrelv1.Failure_VERSION_MISMATCH)
+						stillOpen()
+					}
+					s.a.next().succeed(4)
+					stillOpen()
+					time.Sleep(time.Second)
+					s.holds(len(outcome) == 1, "the session is still open")
+					s.is(errors.Join(<-outcome, saved), nil)
+				})
+			})
+		}
+	}
+}
+
+func TestCloseWaitsForAReleaseAndNoLeaseResumesAfterIt(t *testing.T) {
+	for _, to := range []string{"", "peer"} {
+		playAlone(t, func(s *scene) {
+			lease := s.inherit()
+			time.Sleep(time.Second)
+			s.a.locked(func() { s.a.closeTakes = 2 * time.Second })
+			start(func() error {
+				if to == "" {
+					return lease.Release(s.Context())
+				}
+				return lease.Handoff(s.Context(), to)
+			})
+			outcome := start(func() error { return s.session.Close(s.Context()) })
+			time.Sleep(4 * time.Second)
+			s.holds(len(outcome) == 0, "the close has overtaken the release to %q", to)
+			time.Sleep(2 * time.Second)
+			s.a.next().fail(kestrelv1.Failure_VERSION_MISMATCH)
+			s.told(client.Released)
+			s.is(<-outcome, nil)
+		})
+	}
 }

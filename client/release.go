@@ -134,6 +134,19 @@ type departure struct {
 	abandoned bool
 }
 
+// awaited reports whether a caller waits for the departure, which may be nil. A close would send its record elsewhere.
+func (d *departure) awaited() bool {
+	if d == nil || d.abandoned || d.request.ToPool {
+		return false
+	}
+	select {
+	case <-d.done:
+		return false
+	default:
+		return true
+	}
+}
+
 // leave ends the controller's belief first, so that it is over before anyone else's can begin.
 func (l *Lease) leave(request *kestrelv1.ReleaseRequest) *departure {
 	request.Key, request.Fence = l.key, uint64(l.fence)

@@ -5,7 +5,9 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -74,6 +76,8 @@ type Session struct {
 	events            []Event
 	notifying         bool
 	draining, closing bool
+	// ceased says that a closing session has stopped waiting for its controller, whose leases are then over for good.
+	ceased bool
 	// cancelClose gives up the latest call that asked a node to close the session.
 	cancelClose context.CancelFunc
 
@@ -251,7 +255,7 @@ func (s *Session) node(ctx context.Context) (*node, error) {
 	}
 }
 
-// Close ends the context of every lease, waits up to 5 s for Work and for writes in flight, and
+// Close ends the context of every lease, waits up to 5 s for Work and for writes, releases and handoffs in flight, and
 // then passes each record to its queue or pool. After an error that happens when the TTL runs out.
 func (s *Session) Close(ctx context.Context) error {
 	s.mu.Lock()
@@ -260,7 +264,8 @@ func (s *Session) Close(ctx context.Context) error {
 		return nil
 	}
 	s.closing = true
-	for _, l := range s.leases {
+	leases := slices.Collect(maps.Values(s.leases))
+	for _, l := range leases {
 		l.recallDue = true
 	}
 	for _, l := range s.leases {
@@ -278,10 +283,11 @@ func (s *Session) Close(ctx context.Context) error {
 	graceEnds := time.Now().Add(min(closeGrace, time.Until(deadline)/2))
 	// A cancel that cannot get through must not keep the records of other cells from their heirs.
 	cancelsEnd := time.Now().Add(withdrawGrace)
-	for !s.quiet(cancelsEnd) && time.Now().Before(graceEnds) && sleep.For(ctx, 5*time.Millisecond) {
+	for !s.quiet(leases, cancelsEnd) && time.Now().Before(graceEnds) && sleep.For(ctx, 5*time.Millisecond) {
 		continue
 	}
 	s.mu.Lock()
+	s.ceased = true
 	for _, l := range s.leases {
 		l.end(ErrReleased)
 	}
@@ -337,23 +343,21 @@ func (s *Session) tell(ctx context.Context, call func() error) error {
 	}
 }
 
-// quiet reports whether the controller has finished with every lease, and its acquires are undone or out of time.
-func (s *Session) quiet(cancelsEnd time.Time) bool {
+// quiet reports whether the controller has finished with the leases, and its acquires are undone or out of time.
+func (s *Session) quiet(leases []*Lease, cancelsEnd time.Time) bool {
 	s.mu.Lock()
 	defer s.unlock()
-	for _, l := range s.leases {
-		if l.ended == nil || l.writes.Len() > 0 {
-			return false
-		}
+	busy := func(l *Lease) bool {
+		return l.ended == nil || l.finishing() || l.line != nil && (l.writes.Len() > 0 || l.departure.awaited())
 	}
-	return len(s.claims) == 0 || time.Now().After(cancelsEnd)
+	return !slices.ContainsFunc(leases, busy) && (len(s.claims) == 0 || time.Now().After(cancelsEnd))
 }
 
 // shutDown ends everything that is left when the session's life is over.
 func (s *Session) shutDown() {
 	s.mu.Lock()
 	defer s.unlock()
-	s.closing = true
+	s.closing, s.ceased = true, true
 	for _, l := range s.leases {
 		l.drop()
 	}
