@@ -17,6 +17,7 @@ var commandTests = map[string]func(user){
 	"hold-put-get":     holdPutGet,
 	"hold-whole":       holdCreatesWholeRecords,
 	"ttl-zero":         holdReleasesWithATTLOfZero,
+	"standby-ttl-zero": standbyClosesWithATTLOfZero,
 	"request":          holdRequestsAWholeBundle,
 	"paused-owner":     pausedOwnerIsFenced,
 	"values":           valuesOfEveryKind,
@@ -87,6 +88,14 @@ func holdReleasesWithATTLOfZero(u user) {
 		holder, _ := u.hold(0, "--wait", "--ttl", 0)
 		receive(u, holder.signal(syscall.SIGTERM).exit)
 		return !strings.Contains(holder.stderr.String(), "release failed")
+	})
+}
+
+func standbyClosesWithATTLOfZero(u user) {
+	u.eventually("a close succeeds", func() bool {
+		standby := u.kestrel(0, "standby", "--ttl", 0)
+		standby.event("ready")
+		return receive(u, standby.signal(syscall.SIGTERM).exit) == 0
 	})
 }
 

@@ -38,6 +38,8 @@ func controllerFlags(command *cobra.Command) *client.Controller {
 	flags.Lookup("name").DefValue = "HOST-PID"
 	flags.DurationVar(&controller.TTL, "ttl", limits.DefaultTTL, "how long this process may be silent before it loses its leases")
 	flags.StringVar(&controller.Pool, "pool", "", "the pool that inherits the records when this process dies or stops")
+	// To the library zero means the default, and the commands time their closing by the TTL too.
+	command.PreRun = func(*cobra.Command, []string) { controller.TTL = cmp.Or(controller.TTL, limits.DefaultTTL) }
 	return controller
 }
 
@@ -78,7 +80,7 @@ func holdCommand() *cobra.Command {
 	controller := controllerFlags(command)
 	terms := holdFlags(command)
 	return clientCommand(command, func(ctx context.Context, c *connection, args []string) (err error) {
-		h := &holder{connection: c, record: args[0], events: make(chan client.Event, eventBuffer), closeTime: cmp.Or(controller.TTL, limits.DefaultTTL)}
+		h := &holder{connection: c, record: args[0], events: make(chan client.Event, eventBuffer), closeTime: controller.TTL}
 		controller.Notify = h.notify
 		spoolOutput(command)
 		ctx, restore := supervise.NotifyContext(ctx, syscall.SIGHUP, syscall.SIGQUIT)
