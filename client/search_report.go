@@ -58,6 +58,8 @@ type nodeClock struct {
 
 	// last is the place of the latest call.
 	last order
+	// contacts has the nodes that have been sent hosts.
+	contacts map[*node]contact
 }
 
 // order places a call among the client's, so that one which is held up cannot undo a later one.
@@ -77,8 +79,8 @@ func (o order) request(hosts []*kestrelv1.HostReport) *kestrelv1.ReportRequest {
 // Report tells the client's node about hosts of its site. Nothing is saved: report again every
 // [ReportInterval], and after an error too. One call for many hosts costs far less than one for each.
 //
-// A report that is over five seconds old fails the call with [ErrRefused], but the others are taken.
-// Any other failure after the node may have taken some is [ErrUnknown].
+// A report that is over five seconds old fails the call with [ErrRefused], but the others are taken, and its host
+// is announced. If the call retires a host, that is [ErrUnknown], as is any other failure after the node may have taken some.
 //
 // Reports go to the first node that [Dial] was given. They go to another only while that one takes
 // none, and hosts that come back are retired from the other.
@@ -88,7 +90,7 @@ func (c *Client) Report(ctx context.Context, hosts ...HostReport) error {
 	place := c.nodeClock.nextOrder()
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	var tooOld error
+	tooOld := false
 	var tries attempts
 	for part := range slices.Chunk(hosts, reportsPerCall) {
 		born := slices.Repeat([]clock.Time{called}, len(part))
@@ -101,11 +103,14 @@ func (c *Client) Report(ctx context.Context, hosts ...HostReport) error {
 		if err != nil {
 			return err
 		}
-		if !accepted {
-			tooOld = cmp.Or(tooOld, failf(ErrRefused, "a report was more than five seconds old when it reached the node"))
-		}
+		tooOld = tooOld || !accepted
 	}
-	return tooOld
+	if tooOld && slices.ContainsFunc(hosts, func(host HostReport) bool { return host.Last }) {
+		return failf(ErrUnknown, "a report was more than five seconds old when it reached the node, but hosts have retired by the call")
+	} else if tooOld {
+		return failf(ErrRefused, "a report was more than five seconds old when it reached the node")
+	}
+	return nil
 }
 
 func (c *Client) report(ctx context.Context, tries *attempts, place order, hosts []HostReport, born []clock.Time) (accepted bool, err error) {

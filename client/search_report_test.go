@@ -16,8 +16,11 @@ import (
 // reportedNode keeps the last request that had hosts. While it is deaf it answers none.
 type reportedNode struct {
 	kestrelv1.UnimplementedHostSearchServer
-	deaf atomic.Bool
-	last atomic.Pointer[kestrelv1.ReportRequest]
+	site string
+	// A stale node finds every report too old.
+	stale bool
+	deaf  atomic.Bool
+	last  atomic.Pointer[kestrelv1.ReportRequest]
 }
 
 func (n *reportedNode) Report(ctx context.Context, request *kestrelv1.ReportRequest) (*kestrelv1.ReportResponse, error) {
@@ -28,7 +31,7 @@ func (n *reportedNode) Report(ctx context.Context, request *kestrelv1.ReportRequ
 	if len(request.Hosts) > 0 {
 		n.last.Store(request)
 	}
-	return &kestrelv1.ReportResponse{Accepted: request.Clock != nil, Clock: &kestrelv1.NodeClock{Epoch: 1, Microseconds: time.Now().UnixMicro()}}, nil
+	return &kestrelv1.ReportResponse{Accepted: request.Clock != nil && !n.stale, Site: n.site, Clock: &kestrelv1.NodeClock{Epoch: 1, Microseconds: time.Now().UnixMicro()}}, nil
 }
 
 func dialReported(t *testing.T, nodes ...*reportedNode) *Client {
@@ -131,4 +134,29 @@ func TestReportsGoToTheOnlyListedNodeThoughASessionHasLeftIt(t *testing.T) {
 	home.deaf.Store(true)
 	require.NoError(t, c.Report(t.Context(), HostReport{ID: "h"}))
 	require.NotNil(t, neighbour.last.Load())
+}
+
+func TestARetirementAtAStandInNamesTheSitesThatWereSentNoLaterCall(t *testing.T) {
+	home, standIn := &reportedNode{site: "home"}, &reportedNode{site: "stand-in"}
+	c := dialReported(t, home, standIn)
+	require.NoError(t, c.Announce(t.Context(), "h"))
+	home.deaf.Store(true)
+	require.NoError(t, c.Retire(t.Context(), "h"))
+	retirement := standIn.last.Load()
+	require.Equal(t, []string{"home"}, retirement.OtherSites)
+
+	home.deaf.Store(false)
+	require.Eventually(t, func() bool { return !c.passedOver(c.reportNodes()[0]) }, time.Minute, 50*time.Millisecond)
+	require.NoError(t, c.Announce(t.Context(), "h"))
+	require.Equal(t, retirement.Serial, home.last.Load().SerialElsewhere)
+
+	overtaken := order{retirement.Sender, retirement.Serial}.request(retirement.Hosts)
+	c.nodeClock.route(c.reportNodes()[1], overtaken)
+	require.Empty(t, overtaken.OtherSites)
+}
+
+func TestALastReportThatIsTooOldIsNotRefused(t *testing.T) {
+	c := dialReported(t, &reportedNode{stale: true})
+	require.ErrorIs(t, c.Report(t.Context(), HostReport{ID: "h"}), ErrRefused)
+	require.ErrorIs(t, c.Report(t.Context(), HostReport{ID: "h", Last: true}), ErrUnknown)
 }

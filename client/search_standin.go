@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/shared/table"
 )
 
 const (
@@ -46,7 +48,7 @@ func (c *Client) sendReport(ctx context.Context, tries *attempts, request *kestr
 		}
 		began := time.Now()
 		patient, cancel := context.WithTimeout(ctx, reportPatience)
-		response, code, err := callReport(patient, to, request)
+		response, code, err := c.nodeClock.call(patient, to, request)
 		cancel()
 		if err = tries.outcome(err); err == nil {
 			return to, response, nil
@@ -63,8 +65,51 @@ func (c *Client) sendReport(ctx context.Context, tries *attempts, request *kestr
 	if to != nodes[0] {
 		visit(to)
 	}
-	response, _, err := callReport(ctx, to, request)
+	response, _, err := c.nodeClock.call(ctx, to, request)
 	return to, response, tries.outcome(err)
+}
+
+// contact has the highest serial that a node has been sent, and its site if it has told that.
+type contact struct {
+	serial uint64
+	site   string
+}
+
+// call is callReport with what the node must know of the client's calls to others.
+func (n *nodeClock) call(ctx context.Context, to *node, request *kestrelv1.ReportRequest) (*kestrelv1.ReportResponse, codes.Code, error) {
+	n.route(to, request)
+	response, code, err := callReport(ctx, to, request)
+	if err == nil {
+		n.Lock()
+		defer n.Unlock()
+		n.contacts[to] = contact{n.contacts[to].serial, response.Site}
+	}
+	return response, code, err
+}
+
+// route names a site for a retirement only if every later call to it will show that the client has been elsewhere.
+func (n *nodeClock) route(to *node, request *kestrelv1.ReportRequest) {
+	retires := slices.ContainsFunc(request.Hosts, (*kestrelv1.HostReport).GetLast)
+	n.Lock()
+	defer n.Unlock()
+	if n.contacts == nil {
+		n.contacts = map[*node]contact{}
+	}
+	n.contacts[to] = contact{max(n.contacts[to].serial, request.Serial), n.contacts[to].site}
+	var others []contact
+	for at, other := range n.contacts {
+		if at != to {
+			others = append(others, other)
+		}
+	}
+	slices.SortFunc(others, func(a, b contact) int { return cmp.Compare(b.serial, a.serial) })
+	request.SerialElsewhere, request.OtherSites = 0, nil
+	for _, other := range others {
+		request.SerialElsewhere = max(request.SerialElsewhere, other.serial)
+		if retires && other.site != "" && other.serial <= request.Serial && len(request.OtherSites) < table.MaxOtherSites {
+			request.OtherSites = append(request.OtherSites, other.site)
+		}
+	}
 }
 
 // callReport makes one attempt. It is refused only if it was never sent, or the node was past a limit.

@@ -1,10 +1,17 @@
-# A node that comes back last awaits hosts that retired at their stand-in
+# A node that comes back last awaited hosts that retired at their stand-in
 
 - **Found by** an independent model-run test (`search/late-home-awaits-retired-hosts`).
-- **Shows:** a region's nodes are killed. Hosts move to a stand-in and retire there before their own node is back. It flags its site until `--forget-silent`.
-- **Cause:** hosts are struck only from the copies of a roll in members' memory, and the restarts lost those.
-- **Open.** No fix was built. The stand-in could tell of its retirements, but hosts also retire there when they go home. So the home must know which came later, and its roll has no times that outlast a restart. A wrong guess would hide a host that is cut off, so the flag stays.
+- **Showed:** a region's nodes were killed. Hosts moved to a stand-in and retired there before their own node was back. It flagged its site until `--forget-silent`.
+  So it did for hosts that retired in another shard, or within 4 s.
+- **Cause:** hosts were struck only from the copies of a roll in the memory of their own shard's members, which restarts lose.
+- **Fix:** a retirement names the other sites that its client has reported to. The node keeps a *farewell* for each, on disk too, and sends it every 2 s until it is heeded.
+  A site drops the host only if the last call that it had of it is an earlier one of the same sender. It saves each host's sender and serial with its roll.
+- **Cost:** 13 bytes a host on disk, up to 20,000 farewells at a node, and a connection to each site that one is for.
+- **Test:** the case, `TestARetirementAtAStandInReachesTheHostsOwnSiteAndHidesNoLaterReturn`, `TestAFarewellOutlastsACrashThatTheRollDidNot` and `TestARetirementAtAStandInNamesTheSitesThatWereSentNoLaterCall`.
 
-Not tried: saving each arrival's `sender` and `serial` with the roll. A retirement by the same sender with a higher serial would then be known to be later.
-We weighed that again, and did not build it. Retirements would have to travel in rolls, apart from those that only say that a host went home, and would be forgotten after 5 minutes.
-A host that retires and reports at home again within 1.7 s is no new arrival, so its saved serial would be too low, and a crash could then hide it. That trades a needless flag for a missing one.
+We had twice declined this design. A host that retires at a stand-in and reports at home again within 1.7 s was no new arrival, so its saved serial would be too low, and a crash could then hide it.
+Each call now says the highest serial that its client has sent elsewhere, which makes that an arrival, and [arrivals are synced](bug-power-cut-forgets-returned-host.md).
+A node heeds no farewell until members have had their time to remind it, since its disk may be old. A host's word that it has gone home names no site, and so is no farewell.
+
+**What is left** only flags. A reporter of 0.4.0 names no site. One that has restarted since it left is another sender, and nothing says which of two senders spoke later.
+Those depend on the members' copies as before: `TestHostsThatRetireInAnotherShardWhileTheirNodeIsDownAreStillAwaited`.

@@ -12,4 +12,4 @@
 One number for each roll would not do. A node that runs out of reach on an old disk counts past the members' newer copy. And a member's word that a host has moved must not outrank that host's later return.
 
 **What is left** only flags. A member strikes a host once another site has surely heard it after the roll was made, so a guest that retires within about 4 s may be awaited at home. So is one that
-retires in another shard before it has been sought there.
+retires in another shard before it has been sought there. [Farewells](bug-late-home-awaits-retired-hosts.md) have since closed both for the Go library.

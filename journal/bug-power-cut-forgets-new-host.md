@@ -7,5 +7,5 @@
 - **Cost:** such a call waits for a sync of the file and one of its folder, which calls share. While the disk hangs, new agents do not start reporting. Other hosts and queries do not wait.
 - **Test:** the case, and `TestAHostsFirstWordIsAnsweredOnlyOnceItWouldOutlastAPowerCut`.
 
-**What is left.** A host that was only late is synced at once, but its call does not wait: on a slow disk the wait would make it late again, for ever. That matters only if it was at a stand-in for under 15 s,
+A host that was only late [now waits too](bug-power-cut-forgets-returned-host.md). A sync that fails does not fail the call, since members remember hosts too.
 its node had not heard so, the power fails within that one sync, and the host is then cut off from both. A sync that fails does not fail the call either, since members remember hosts too.

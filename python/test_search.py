@@ -26,3 +26,11 @@ class LastCutTest(unittest.TestCase):
         self.assertEqual([host.id for host in answer.hosts], ["young"])
         self.assertGreaterEqual(answer.hosts[0].age_ms, 500)
         self.assertEqual(answer.absent, ["quiet"])
+
+
+class LateReportTest(unittest.TestCase):
+    def test_a_last_report_that_comes_too_late_is_not_refused(self) -> None:
+        reporter = mock.Mock()
+        reporter.transport.call.return_value = {"accepted": False, "clock": {"microseconds": 0}}
+        self.assertRaises(kestrel.Refused, kestrel.Client.report, reporter, "host", {})
+        self.assertRaises(kestrel.Unknown, kestrel.Client.report, reporter, "host", {}, last=True)

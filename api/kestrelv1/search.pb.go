@@ -241,8 +241,13 @@ type ReportRequest struct {
 	ForgetSilent bool `protobuf:"varint,7,opt,name=forget_silent,json=forgetSilent,proto3" json:"forget_silent,omitempty"`
 	// Optional: a random number that names the caller, and one that rises with its calls. A call that is
 	// held up then cannot undo what a later one said of a host: that it has retired, or that it goes on.
-	Sender        uint64 `protobuf:"fixed64,8,opt,name=sender,proto3" json:"sender,omitempty"`
-	Serial        uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
+	Sender uint64 `protobuf:"fixed64,8,opt,name=sender,proto3" json:"sender,omitempty"`
+	Serial uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
+	// Optional: the highest serial that the sender has sent to any other node. It shows which hosts are back from there.
+	SerialElsewhere uint64 `protobuf:"varint,10,opt,name=serial_elsewhere,json=serialElsewhere,proto3" json:"serial_elsewhere,omitempty"`
+	// Optional: up to eight other sites that may expect the hosts whose reports are their last. The node tells those
+	// sites, as soon as it reaches them. Name one only if it has been sent no higher serial, and give serial_elsewhere in every call.
+	OtherSites    []string `protobuf:"bytes,11,rep,name=other_sites,json=otherSites,proto3" json:"other_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +345,20 @@ func (x *ReportRequest) GetSerial() uint64 {
 	return 0
 }
 
+func (x *ReportRequest) GetSerialElsewhere() uint64 {
+	if x != nil {
+		return x.SerialElsewhere
+	}
+	return 0
+}
+
+func (x *ReportRequest) GetOtherSites() []string {
+	if x != nil {
+		return x.OtherSites
+	}
+	return nil
+}
+
 type ReportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False if the request's clock was missing, from before a restart, or over five seconds old.
@@ -348,7 +367,9 @@ type ReportResponse struct {
 	Accepted bool       `protobuf:"varint,1,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	Clock    *NodeClock `protobuf:"bytes,2,opt,name=clock,proto3" json:"clock,omitempty"`
 	// The node reads ReportRequest.compact, for as long as its clock has this epoch.
-	TakesCompact  bool `protobuf:"varint,3,opt,name=takes_compact,json=takesCompact,proto3" json:"takes_compact,omitempty"`
+	TakesCompact bool `protobuf:"varint,3,opt,name=takes_compact,json=takesCompact,proto3" json:"takes_compact,omitempty"`
+	// The node's site.
+	Site          string `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +423,13 @@ func (x *ReportResponse) GetTakesCompact() bool {
 		return x.TakesCompact
 	}
 	return false
+}
+
+func (x *ReportResponse) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 type SearchRequest struct {
@@ -988,7 +1016,7 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xac\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf8\x02\n" +
 	"\rReportRequest\x12+\n" +
 	"\x05clock\x18\x01 \x01(\v2\x15.kestrel.v1.NodeClockR\x05clock\x12,\n" +
 	"\x05hosts\x18\x02 \x03(\v2\x16.kestrel.v1.HostReportR\x05hosts\x12\x18\n" +
@@ -998,11 +1026,16 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\blater_us\x18\x06 \x03(\x04R\alaterUs\x12#\n" +
 	"\rforget_silent\x18\a \x01(\bR\fforgetSilent\x12\x16\n" +
 	"\x06sender\x18\b \x01(\x06R\x06sender\x12\x16\n" +
-	"\x06serial\x18\t \x01(\x04R\x06serial\"~\n" +
+	"\x06serial\x18\t \x01(\x04R\x06serial\x12)\n" +
+	"\x10serial_elsewhere\x18\n" +
+	" \x01(\x04R\x0fserialElsewhere\x12\x1f\n" +
+	"\vother_sites\x18\v \x03(\tR\n" +
+	"otherSites\"\x92\x01\n" +
 	"\x0eReportResponse\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12+\n" +
 	"\x05clock\x18\x02 \x01(\v2\x15.kestrel.v1.NodeClockR\x05clock\x12#\n" +
-	"\rtakes_compact\x18\x03 \x01(\bR\ftakesCompact\"\xa7\x02\n" +
+	"\rtakes_compact\x18\x03 \x01(\bR\ftakesCompact\x12\x12\n" +
+	"\x04site\x18\x04 \x01(\tR\x04site\"\xa7\x02\n" +
 	"\rSearchRequest\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x19\n" +

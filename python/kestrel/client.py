@@ -156,7 +156,8 @@ class Client:
         clock["microseconds"] = int(clock["microseconds"]) - int((time.monotonic() - measured) * 1e6 * _DRIFT)
         hosts = [{"id": host, "attrs": dict(attrs), "labels": dict(labels or {}), "last": last}]
         if not self.transport.call("HostSearch/Report", {"clock": clock, "hosts": hosts})["accepted"]:
-            raise Refused("the report took too long to arrive: measure again")
+            # Its values are dropped, but it announces or retires the host all the same.
+            raise (Unknown if last else Refused)("the report took too long to arrive: measure again")
 
     def search(self, query: str, limit: int = 0) -> Answer:
         """Find hosts whose reports match and are at most 5 s old when this returns."""

@@ -22,10 +22,13 @@ type rack struct {
 	name string
 	size int
 	at   *Site
+	// A rack with a sender numbers its calls as the library does. sent has the last that each site was sent.
+	sender, serial uint64
+	sent           map[*Site]uint64
 }
 
 func (s *Sim) newRack(name string, size int, at *Site) *rack {
-	r := &rack{s, name, size, at}
+	r := &rack{Sim: s, name: name, size: size, at: at, sent: map[*Site]uint64{}}
 	r.repeat()
 	return r
 }
@@ -39,11 +42,26 @@ func (r *rack) repeat() {
 
 func (r *rack) tell(last bool) {
 	var reports []gossip.Report
+	call := r.nextCall()
 	for i := range r.size {
-		reports = append(reports, gossip.Report{Row: table.Row{ID: fmt.Sprint(r.name, i)}, Last: last})
+		reports = append(reports, gossip.Report{Row: table.Row{ID: fmt.Sprint(r.name, i)}, Last: last, Call: call})
 	}
 	node := r.at.Node
 	r.step(r.at, func(now clock.Time) { must(node.Report(reports, node.Epoch(), node.Reading(now), now)) })
+}
+
+func (r *rack) nextCall() (call gossip.Call) {
+	if r.sender == 0 {
+		return call
+	}
+	r.serial++
+	r.sent[r.at], call.Order = r.serial, gossip.Order{Sender: r.sender, Serial: r.serial}
+	for _, site := range r.Sites {
+		if site != r.at && r.sent[site] > 0 {
+			call.SerialElsewhere, call.OtherSites = max(call.SerialElsewhere, r.sent[site]), append(call.OtherSites, site.Name)
+		}
+	}
+	return call
 }
 
 // reboot restarts a node with the roll that a disk holds.
@@ -149,7 +167,7 @@ func TestHostsThatMoveToAnotherRegionWithoutAWordStopFlaggingTheirSite(t *testin
 	}
 }
 
-// This is a known issue: no member of their own shard ever hears of them.
+// This is a known issue: no member of their own shard ever hears of them, and their reporter does not name their site.
 func TestHostsThatRetireInAnotherShardWhileTheirNodeIsDownAreStillAwaited(t *testing.T) {
 	s := New(Config{Seed: 1, Fleet: topologytest.Reference(2, 3)})
 	r := s.newRack("host", 5, s.Sites[0])

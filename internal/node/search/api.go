@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -86,8 +87,15 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 	if err != nil {
 		return nil, invalid(err)
 	}
+	call := gossip.Call{Order: gossip.Order{Sender: request.Sender, Serial: request.Serial}, SerialElsewhere: request.SerialElsewhere}
+	layout := s.layout.Load()
+	for _, site := range request.OtherSites {
+		if site != layout.Self && layout.HasSite(site) {
+			call.OtherSites = append(call.OtherSites, strings.Clone(site))
+		}
+	}
 	for i := range rows {
-		rows[i].Order = gossip.Order{Sender: request.Sender, Serial: request.Serial}
+		rows[i].Call = call
 		if err := caller.MayReport(rows[i].ID); err != nil {
 			return nil, err
 		}
@@ -122,7 +130,7 @@ func (s *Service) Report(ctx context.Context, request *kestrelv1.ReportRequest) 
 		return nil, err
 	}
 	return &kestrelv1.ReportResponse{
-		Accepted: refusal == nil, TakesCompact: true,
+		Accepted: refusal == nil, TakesCompact: true, Site: layout.Self,
 		Clock: &kestrelv1.NodeClock{Epoch: uint32(s.epoch), Microseconds: reading.Microseconds()},
 	}, nil
 }
@@ -144,6 +152,9 @@ func (s *Service) checkUnits(request *kestrelv1.ReportRequest) error {
 func readReports(request *kestrelv1.ReportRequest) ([]gossip.Report, error) {
 	if count := len(request.Hosts) + table.Len(request.Compact); count > table.MaxReportsPerCall {
 		return nil, fmt.Errorf("%d reports in one call are more than the limit of %d", count, table.MaxReportsPerCall)
+	}
+	if count := len(request.OtherSites); count > table.MaxOtherSites {
+		return nil, fmt.Errorf("%d other sites are more than the limit of %d", count, table.MaxOtherSites)
 	}
 	rows, err := table.DecodeReports(request.Compact)
 	if err != nil {

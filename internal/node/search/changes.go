@@ -9,10 +9,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/google/renameio/v2"
 
 	"example.com/kestrel/internal/core/search/gossip"
+	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/wire"
 	"example.com/kestrel/internal/wire/searchwire"
 )
@@ -20,8 +22,12 @@ import (
 // maxChangeBytes bounds the changes that wait for a roll that cannot be saved. Later ones are not noted.
 const maxChangeBytes = 4 << 20
 
+// A wait of slowSync can make a host late, and the disk then counts as slow for slowMemory.
+const slowSync, slowMemory = 500 * time.Millisecond, time.Minute
+
 // changeFile has the hosts that have arrived or retired since the roll was saved. Each change is written before its call
-// is answered. Only a host that joins waits for a sync: were one that is late to wait, a slow disk would keep it late.
+// is answered, and an arrival is synced too. But on a slow disk a late host that waited would be late again, for ever.
+// There the disk is told once that such returns may be missing, and they do not wait.
 type changeFile struct {
 	path string
 	// flush syncs a file or a folder.
@@ -35,8 +41,12 @@ type changeFile struct {
 	syncMu  sync.Mutex
 	synced  uint64
 
-	// joining has, by their hashes, the hosts whose changes are not yet synced. Each value is a channel that is then closed.
-	joining sync.Map
+	// joining and returning have, by their hashes, the hosts whose arrivals would not yet outlast a power cut.
+	// Each value is a channel that is then closed.
+	joining, returning sync.Map
+	// slowUntil is a [clock.Time]. hasty says that the disk has been told.
+	slowUntil atomic.Int64
+	hasty     atomic.Bool
 }
 
 // readFile takes a missing file for an empty one.
@@ -54,31 +64,52 @@ func (f *changeFile) record(change *searchwire.Change, joined []uint64) <-chan s
 	if f == nil || change == nil {
 		return nil
 	}
-	written, synced := make(chan struct{}), make(chan struct{})
-	for _, hash := range joined {
-		f.joining.Store(hash, synced)
-	}
+	written, began := make(chan struct{}), clock.Now()
+	admitJoined, admitReturned := detain(&f.joining, joined), detain(&f.returning, change.Arrived)
 	go func() {
 		_ = f.note(change)
-		if close(written); len(change.Arrived) > 0 {
-			f.sync()
+		if close(written); len(change.Arrived) == 0 {
+			return
 		}
-		close(synced)
-		for _, hash := range joined {
-			f.joining.CompareAndDelete(hash, synced)
+		// It is read after the write, so the sync that follows the end of haste covers every return that did not wait.
+		if f.hasty.Load() {
+			admitReturned()
 		}
+		f.sync()
+		if now := clock.Now(); now.Sub(began) > slowSync {
+			f.slowUntil.Store(int64(now.Add(slowMemory)))
+		}
+		admitReturned()
+		admitJoined()
 	}()
 	return written
 }
 
-// await waits for a call's changes, and for any of its hosts that is still joining, by this call or one that timed out.
+// detain holds up the calls of some hosts until admit is called.
+func detain(waiting *sync.Map, hashes []uint64) (admit func()) {
+	admitted := make(chan struct{})
+	for _, hash := range hashes {
+		waiting.Store(hash, admitted)
+	}
+	return sync.OnceFunc(func() {
+		close(admitted)
+		for _, hash := range hashes {
+			waiting.CompareAndDelete(hash, admitted)
+		}
+	})
+}
+
+// await waits for a call's changes, and for any of its hosts that is still arriving, by this call or one that timed out.
 func (f *changeFile) await(ctx context.Context, reports []gossip.Report, waits ...<-chan struct{}) error {
 	if f == nil {
 		return nil
 	}
 	for i := range reports {
-		if synced, ok := f.joining.Load(gossip.HashID(reports[i].ID)); ok {
-			waits = append(waits, synced.(chan struct{}))
+		hash := gossip.HashID(reports[i].ID)
+		for _, waiting := range [...]*sync.Map{&f.joining, &f.returning} {
+			if admitted, ok := waiting.Load(hash); ok {
+				waits = append(waits, admitted.(chan struct{}))
+			}
 		}
 	}
 	for _, done := range waits {

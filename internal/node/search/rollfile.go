@@ -3,11 +3,14 @@ package search
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 
 	"example.com/kestrel/internal/core/search/gossip"
 	"example.com/kestrel/internal/disk/wal"
+	"example.com/kestrel/internal/shared/clock"
 	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
 	"example.com/kestrel/internal/wire/searchwire"
@@ -20,6 +23,9 @@ type RollFile struct {
 	path    string
 	log     *slog.Logger
 	saved   *searchwire.Roll
+	// warning is an empty file which says that hosts' returns may be missing from the others. warned says that it may exist.
+	warning string
+	warned  bool
 }
 
 // OpenRoll reminds the service, before Run, of the hosts of its last run.
@@ -35,6 +41,11 @@ func (s *Service) OpenRoll(dataDir string, log *slog.Logger) *RollFile {
 		changesErr = errors.Join(changesErr, s.changes.prune(nil))
 	}
 	s.node.Remember(roll, s.changes.all.Changes)
+	f.warning = filepath.Join(dataDir, "search-unsynced")
+	if _, err := os.Stat(f.warning); !errors.Is(err, fs.ErrNotExist) {
+		f.warned = true
+		s.node.DoubtArrivals()
+	}
 	if err := errors.Join(rollErr, changesErr); err != nil {
 		log.Warn("cannot read which hosts the site had", "dir", dataDir, "error", err)
 	}
@@ -45,11 +56,31 @@ func (s *Service) OpenRoll(dataDir string, log *slog.Logger) *RollFile {
 func (f *RollFile) Run(ctx context.Context) error {
 	for running, failing := true, false; running; {
 		running = sleep.For(ctx, gossip.Interval)
-		err := f.save(f.service.roll.Load())
+		err := errors.Join(f.warn(clock.Now()), f.save(f.service.roll.Load()))
 		if err != nil && !failing {
 			f.log.Warn("cannot save which hosts the site has", "file", f.path, "error", err)
 		}
 		failing = err != nil
+	}
+	return nil
+}
+
+// warn keeps the warning on disk for as long as that is slow, and until a roll has taken in an earlier run's.
+func (f *RollFile) warn(now clock.Time) error {
+	changes, dir := f.service.changes, filepath.Dir(f.path)
+	switch slow := now < clock.Time(changes.slowUntil.Load()); {
+	case slow && !changes.hasty.Load():
+		f.warned = true
+		err := errors.Join(os.WriteFile(f.warning, nil, 0o600), changes.flush(f.warning), changes.flush(dir))
+		changes.hasty.Store(err == nil)
+		return err
+	case !slow && f.warned && f.saved != nil:
+		changes.hasty.Store(false)
+		if err := errors.Join(changes.flush(changes.path), changes.flush(dir)); err != nil {
+			return err
+		}
+		f.warned = false
+		return os.RemoveAll(f.warning)
 	}
 	return nil
 }

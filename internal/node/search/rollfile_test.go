@@ -82,3 +82,47 @@ func TestAHostsFirstWordIsAnsweredOnlyOnceItWouldOutlastAPowerCut(t *testing.T) 
 	restarted.node.Tick(clock.Now().Add(2 * gossip.Interval))
 	require.ElementsMatch(t, []uint64{gossip.HashID("h0"), gossip.HashID("h1")}, restarted.node.Roll().Missing)
 }
+
+func TestAHostsReturnIsAnsweredOnlyOnceItOrAWarningWouldOutlastAPowerCut(t *testing.T) {
+	s, dir, log := newService(t), t.TempDir(), slog.New(slog.DiscardHandler)
+	file := s.OpenRoll(dir, log)
+	var disk sync.Mutex
+	s.changes.flush = func(string) error {
+		disk.Lock()
+		defer disk.Unlock()
+		return nil
+	}
+	go func() { _ = s.Run(t.Context()) }()
+	var serial uint64
+	comeBack := func(host int, limit time.Duration) error {
+		ctx, cancel := context.WithTimeout(auth.With(t.Context(), auth.Anyone), limit)
+		defer cancel()
+		serial += 2
+		_, err := s.Report(ctx, &kestrelv1.ReportRequest{Hosts: reports(host, 1), Sender: 1, Serial: serial, SerialElsewhere: serial - 1})
+		return err
+	}
+	require.NoError(t, comeBack(0, time.Minute))
+	disk.Lock()
+	require.ErrorIs(t, comeBack(0, 2*slowSync), context.DeadlineExceeded)
+	disk.Unlock()
+	require.Eventually(t, func() bool { return file.warn(clock.Now()) == nil && s.changes.hasty.Load() }, time.Minute, time.Millisecond)
+
+	disk.Lock()
+	require.NoError(t, comeBack(0, time.Minute), "a slow disk keeps no host late")
+	for range 2 {
+		require.ErrorIs(t, comeBack(1, 50*time.Millisecond), context.DeadlineExceeded, "a new host waits all the same")
+	}
+	restarted := newService(t)
+	restartedFile := restarted.OpenRoll(dir, log)
+	disk.Unlock()
+	require.NoError(t, comeBack(1, time.Minute))
+
+	restarted.node.Tick(clock.Now().Add(2 * gossip.Interval))
+	roll := restarted.node.Roll()
+	require.EqualValues(t, restarted.epoch, roll.Arrivals[0].Run, "no copy of the last run can have seen the arrival")
+	require.NoError(t, restartedFile.warn(clock.Now()))
+	require.FileExists(t, file.warning)
+	require.NoError(t, restartedFile.save(roll))
+	require.NoError(t, restartedFile.warn(clock.Now()))
+	require.NoFileExists(t, file.warning)
+}

@@ -24,6 +24,9 @@ const (
 // MaxReportsPerCall bounds the hosts of one request. A whole site fits.
 const MaxReportsPerCall = 10_000
 
+// MaxOtherSites bounds the sites that one request asks to have told of its retirements.
+const MaxOtherSites = 8
+
 // Builder makes rows that share their words. It checks nothing. The zero value is ready.
 type Builder struct {
 	source  *source

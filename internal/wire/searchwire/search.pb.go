@@ -76,7 +76,7 @@ func (x Answer_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Status.Descriptor instead.
 func (Answer_Status) EnumDescriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{12, 0}
+	return file_wire_search_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Message has at most one body. One without a body asks for a reply, or is one.
@@ -102,6 +102,8 @@ type Message struct {
 	TimeQuestion uint64 `protobuf:"varint,20,opt,name=time_question,json=timeQuestion,proto3" json:"time_question,omitempty"`
 	// The sender reaches no witness of the time, so the receiver may be in a split too.
 	NoWitness bool `protobuf:"varint,21,opt,name=no_witness,json=noWitness,proto3" json:"no_witness,omitempty"`
+	// Hosts that the receiver may expect have retired at the sender. A reply has those that the receiver has heeded.
+	Farewells []*Farewell `protobuf:"bytes,22,rep,name=farewells,proto3" json:"farewells,omitempty"`
 	// The message needs no reply.
 	Heartbeat bool `protobuf:"varint,13,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	// The sender dropped a delivery, which had no reading of its clock.
@@ -223,6 +225,13 @@ func (x *Message) GetNoWitness() bool {
 		return x.NoWitness
 	}
 	return false
+}
+
+func (x *Message) GetFarewells() []*Farewell {
+	if x != nil {
+		return x.Farewells
+	}
+	return nil
 }
 
 func (x *Message) GetHeartbeat() bool {
@@ -422,8 +431,11 @@ type Roll struct {
 	// On disk only: when each host of the two lists, in that order, last arrived.
 	Arrivals []*Stamp `protobuf:"bytes,5,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
 	// Those of heard that arrived in the last five seconds, and the age of their oldest report.
-	NewlyHeard    []uint64 `protobuf:"fixed64,6,rep,packed,name=newly_heard,json=newlyHeard,proto3" json:"newly_heard,omitempty"`
-	NewlyHeardMs  uint32   `protobuf:"varint,7,opt,name=newly_heard_ms,json=newlyHeardMs,proto3" json:"newly_heard_ms,omitempty"`
+	NewlyHeard   []uint64 `protobuf:"fixed64,6,rep,packed,name=newly_heard,json=newlyHeard,proto3" json:"newly_heard,omitempty"`
+	NewlyHeardMs uint32   `protobuf:"varint,7,opt,name=newly_heard_ms,json=newlyHeardMs,proto3" json:"newly_heard_ms,omitempty"`
+	// On disk only: a call of each host since that arrival, and the farewells that other sites have yet to heed.
+	Orders        []*Order    `protobuf:"bytes,8,rep,name=orders,proto3" json:"orders,omitempty"`
+	Farewells     []*Farewell `protobuf:"bytes,9,rep,name=farewells,proto3" json:"farewells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -500,6 +512,134 @@ func (x *Roll) GetNewlyHeardMs() uint32 {
 	return 0
 }
 
+func (x *Roll) GetOrders() []*Order {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+func (x *Roll) GetFarewells() []*Farewell {
+	if x != nil {
+		return x.Farewells
+	}
+	return nil
+}
+
+// Order places a reporter's call among its others.
+type Order struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sender        uint64                 `protobuf:"fixed64,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	Serial        uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Order) Reset() {
+	*x = Order{}
+	mi := &file_wire_search_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Order) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Order) ProtoMessage() {}
+
+func (x *Order) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_search_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Order.ProtoReflect.Descriptor instead.
+func (*Order) Descriptor() ([]byte, []int) {
+	return file_wire_search_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Order) GetSender() uint64 {
+	if x != nil {
+		return x.Sender
+	}
+	return 0
+}
+
+func (x *Order) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+// Farewell is a host's last word, for a site that was not there to hear it.
+type Farewell struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Host          uint64                 `protobuf:"fixed64,2,opt,name=host,proto3" json:"host,omitempty"`
+	Order         *Order                 `protobuf:"bytes,3,opt,name=order,proto3" json:"order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Farewell) Reset() {
+	*x = Farewell{}
+	mi := &file_wire_search_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Farewell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Farewell) ProtoMessage() {}
+
+func (x *Farewell) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_search_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Farewell.ProtoReflect.Descriptor instead.
+func (*Farewell) Descriptor() ([]byte, []int) {
+	return file_wire_search_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Farewell) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *Farewell) GetHost() uint64 {
+	if x != nil {
+		return x.Host
+	}
+	return 0
+}
+
+func (x *Farewell) GetOrder() *Order {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
 // Stamp numbers the changes that one run of a node makes to its roll.
 type Stamp struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -511,7 +651,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_wire_search_proto_msgTypes[3]
+	mi := &file_wire_search_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +663,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[3]
+	mi := &file_wire_search_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +676,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{3}
+	return file_wire_search_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Stamp) GetRun() uint32 {
@@ -563,7 +703,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_wire_search_proto_msgTypes[4]
+	mi := &file_wire_search_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +715,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[4]
+	mi := &file_wire_search_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +728,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{4}
+	return file_wire_search_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Changes) GetChanges() []*Change {
@@ -600,17 +740,20 @@ func (x *Changes) GetChanges() []*Change {
 
 // Change is what one call did to a roll.
 type Change struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stamp         *Stamp                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	Arrived       []uint64               `protobuf:"fixed64,2,rep,packed,name=arrived,proto3" json:"arrived,omitempty"`
-	Retired       []uint64               `protobuf:"fixed64,3,rep,packed,name=retired,proto3" json:"retired,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Stamp   *Stamp                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Arrived []uint64               `protobuf:"fixed64,2,rep,packed,name=arrived,proto3" json:"arrived,omitempty"`
+	Retired []uint64               `protobuf:"fixed64,3,rep,packed,name=retired,proto3" json:"retired,omitempty"`
+	Order   *Order                 `protobuf:"bytes,4,opt,name=order,proto3" json:"order,omitempty"`
+	// The sites that are to be told of those that retired.
+	OtherSites    []string `protobuf:"bytes,5,rep,name=other_sites,json=otherSites,proto3" json:"other_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_wire_search_proto_msgTypes[5]
+	mi := &file_wire_search_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +765,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[5]
+	mi := &file_wire_search_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +778,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{5}
+	return file_wire_search_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Change) GetStamp() *Stamp {
@@ -659,6 +802,20 @@ func (x *Change) GetRetired() []uint64 {
 	return nil
 }
 
+func (x *Change) GetOrder() *Order {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+func (x *Change) GetOtherSites() []string {
+	if x != nil {
+		return x.OtherSites
+	}
+	return nil
+}
+
 // Offer hands a porter its sender's batch.
 type Offer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -672,7 +829,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_wire_search_proto_msgTypes[6]
+	mi := &file_wire_search_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +841,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[6]
+	mi := &file_wire_search_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +854,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{6}
+	return file_wire_search_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Offer) GetBatch() *Batch {
@@ -731,7 +888,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_wire_search_proto_msgTypes[7]
+	mi := &file_wire_search_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +900,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[7]
+	mi := &file_wire_search_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +913,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{7}
+	return file_wire_search_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Receipt) GetTag() uint32 {
@@ -786,7 +943,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_wire_search_proto_msgTypes[8]
+	mi := &file_wire_search_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +955,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[8]
+	mi := &file_wire_search_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +968,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{8}
+	return file_wire_search_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Group) GetShard() uint32 {
@@ -856,7 +1013,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_wire_search_proto_msgTypes[9]
+	mi := &file_wire_search_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +1025,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[9]
+	mi := &file_wire_search_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +1038,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{9}
+	return file_wire_search_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Delivery) GetGroup() *Group {
@@ -925,7 +1082,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_wire_search_proto_msgTypes[10]
+	mi := &file_wire_search_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1094,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[10]
+	mi := &file_wire_search_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1107,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{10}
+	return file_wire_search_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Gossip) GetGroup() *Group {
@@ -992,7 +1149,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_wire_search_proto_msgTypes[11]
+	mi := &file_wire_search_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1161,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[11]
+	mi := &file_wire_search_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1174,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{11}
+	return file_wire_search_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Request) GetId() uint64 {
@@ -1097,7 +1254,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_wire_search_proto_msgTypes[12]
+	mi := &file_wire_search_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1266,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_search_proto_msgTypes[12]
+	mi := &file_wire_search_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1279,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_wire_search_proto_rawDescGZIP(), []int{12}
+	return file_wire_search_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -1220,7 +1377,7 @@ var File_wire_search_proto protoreflect.FileDescriptor
 
 const file_wire_search_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\xea\x05\n" +
+	"\x11wire/search.proto\x12\x13kestrel.wire.search\x1a\x17kestrel/v1/search.proto\"\xa7\x06\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\aR\x05epoch\x12\x18\n" +
@@ -1234,7 +1391,8 @@ const file_wire_search_proto_rawDesc = "" +
 	"\x06sought\x18\x13 \x03(\x06R\x06sought\x12#\n" +
 	"\rtime_question\x18\x14 \x01(\x04R\ftimeQuestion\x12\x1d\n" +
 	"\n" +
-	"no_witness\x18\x15 \x01(\bR\tnoWitness\x12\x1c\n" +
+	"no_witness\x18\x15 \x01(\bR\tnoWitness\x12;\n" +
+	"\tfarewells\x18\x16 \x03(\v2\x1d.kestrel.wire.search.FarewellR\tfarewells\x12\x1c\n" +
 	"\theartbeat\x18\r \x01(\bR\theartbeat\x12\x18\n" +
 	"\aundated\x18\x0e \x01(\bR\aundated\x12\x14\n" +
 	"\x05fleet\x18\x10 \x01(\x06R\x05fleet\x120\n" +
@@ -1257,7 +1415,7 @@ const file_wire_search_proto_rawDesc = "" +
 	"\vsilent_host\x18\t \x01(\tR\n" +
 	"silentHost\x12!\n" +
 	"\fsilent_hosts\x18\n" +
-	" \x01(\rR\vsilentHosts\"\xe5\x01\n" +
+	" \x01(\rR\vsilentHosts\"\xd6\x02\n" +
 	"\x04Roll\x12\x14\n" +
 	"\x05heard\x18\x01 \x03(\x06R\x05heard\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\x06R\amissing\x12.\n" +
@@ -1265,16 +1423,28 @@ const file_wire_search_proto_rawDesc = "" +
 	"\barrivals\x18\x05 \x03(\v2\x1a.kestrel.wire.search.StampR\barrivals\x12\x1f\n" +
 	"\vnewly_heard\x18\x06 \x03(\x06R\n" +
 	"newlyHeard\x12$\n" +
-	"\x0enewly_heard_ms\x18\a \x01(\rR\fnewlyHeardMs\"1\n" +
+	"\x0enewly_heard_ms\x18\a \x01(\rR\fnewlyHeardMs\x122\n" +
+	"\x06orders\x18\b \x03(\v2\x1a.kestrel.wire.search.OrderR\x06orders\x12;\n" +
+	"\tfarewells\x18\t \x03(\v2\x1d.kestrel.wire.search.FarewellR\tfarewells\"7\n" +
+	"\x05Order\x12\x16\n" +
+	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"d\n" +
+	"\bFarewell\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\x06R\x04host\x120\n" +
+	"\x05order\x18\x03 \x01(\v2\x1a.kestrel.wire.search.OrderR\x05order\"1\n" +
 	"\x05Stamp\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\aR\x03run\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"@\n" +
 	"\aChanges\x125\n" +
-	"\achanges\x18\x01 \x03(\v2\x1b.kestrel.wire.search.ChangeR\achanges\"n\n" +
+	"\achanges\x18\x01 \x03(\v2\x1b.kestrel.wire.search.ChangeR\achanges\"\xc1\x01\n" +
 	"\x06Change\x120\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x1a.kestrel.wire.search.StampR\x05stamp\x12\x18\n" +
 	"\aarrived\x18\x02 \x03(\x06R\aarrived\x12\x18\n" +
-	"\aretired\x18\x03 \x03(\x06R\aretired\"r\n" +
+	"\aretired\x18\x03 \x03(\x06R\aretired\x120\n" +
+	"\x05order\x18\x04 \x01(\v2\x1a.kestrel.wire.search.OrderR\x05order\x12\x1f\n" +
+	"\vother_sites\x18\x05 \x03(\tR\n" +
+	"otherSites\"r\n" +
 	"\x05Offer\x120\n" +
 	"\x05batch\x18\x01 \x01(\v2\x1a.kestrel.wire.search.BatchR\x05batch\x12#\n" +
 	"\rwants_receipt\x18\x02 \x01(\bR\fwantsReceipt\x12\x12\n" +
@@ -1340,54 +1510,61 @@ func file_wire_search_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_search_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_search_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_wire_search_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_wire_search_proto_goTypes = []any{
 	(Answer_Status)(0),              // 0: kestrel.wire.search.Answer.Status
 	(*Message)(nil),                 // 1: kestrel.wire.search.Message
 	(*Batch)(nil),                   // 2: kestrel.wire.search.Batch
 	(*Roll)(nil),                    // 3: kestrel.wire.search.Roll
-	(*Stamp)(nil),                   // 4: kestrel.wire.search.Stamp
-	(*Changes)(nil),                 // 5: kestrel.wire.search.Changes
-	(*Change)(nil),                  // 6: kestrel.wire.search.Change
-	(*Offer)(nil),                   // 7: kestrel.wire.search.Offer
-	(*Receipt)(nil),                 // 8: kestrel.wire.search.Receipt
-	(*Group)(nil),                   // 9: kestrel.wire.search.Group
-	(*Delivery)(nil),                // 10: kestrel.wire.search.Delivery
-	(*Gossip)(nil),                  // 11: kestrel.wire.search.Gossip
-	(*Request)(nil),                 // 12: kestrel.wire.search.Request
-	(*Answer)(nil),                  // 13: kestrel.wire.search.Answer
-	(*kestrelv1.SearchRequest)(nil), // 14: kestrel.v1.SearchRequest
-	(*kestrelv1.Coverage)(nil),      // 15: kestrel.v1.Coverage
-	(*kestrelv1.GroupPull)(nil),     // 16: kestrel.v1.GroupPull
+	(*Order)(nil),                   // 4: kestrel.wire.search.Order
+	(*Farewell)(nil),                // 5: kestrel.wire.search.Farewell
+	(*Stamp)(nil),                   // 6: kestrel.wire.search.Stamp
+	(*Changes)(nil),                 // 7: kestrel.wire.search.Changes
+	(*Change)(nil),                  // 8: kestrel.wire.search.Change
+	(*Offer)(nil),                   // 9: kestrel.wire.search.Offer
+	(*Receipt)(nil),                 // 10: kestrel.wire.search.Receipt
+	(*Group)(nil),                   // 11: kestrel.wire.search.Group
+	(*Delivery)(nil),                // 12: kestrel.wire.search.Delivery
+	(*Gossip)(nil),                  // 13: kestrel.wire.search.Gossip
+	(*Request)(nil),                 // 14: kestrel.wire.search.Request
+	(*Answer)(nil),                  // 15: kestrel.wire.search.Answer
+	(*kestrelv1.SearchRequest)(nil), // 16: kestrel.v1.SearchRequest
+	(*kestrelv1.Coverage)(nil),      // 17: kestrel.v1.Coverage
+	(*kestrelv1.GroupPull)(nil),     // 18: kestrel.v1.GroupPull
 }
 var file_wire_search_proto_depIdxs = []int32{
 	3,  // 0: kestrel.wire.search.Message.your_roll:type_name -> kestrel.wire.search.Roll
-	7,  // 1: kestrel.wire.search.Message.offer:type_name -> kestrel.wire.search.Offer
-	8,  // 2: kestrel.wire.search.Message.receipt:type_name -> kestrel.wire.search.Receipt
-	10, // 3: kestrel.wire.search.Message.delivery:type_name -> kestrel.wire.search.Delivery
-	11, // 4: kestrel.wire.search.Message.gossip:type_name -> kestrel.wire.search.Gossip
-	12, // 5: kestrel.wire.search.Message.request:type_name -> kestrel.wire.search.Request
-	13, // 6: kestrel.wire.search.Message.answer:type_name -> kestrel.wire.search.Answer
-	3,  // 7: kestrel.wire.search.Batch.roll:type_name -> kestrel.wire.search.Roll
-	4,  // 8: kestrel.wire.search.Roll.seen:type_name -> kestrel.wire.search.Stamp
-	4,  // 9: kestrel.wire.search.Roll.arrivals:type_name -> kestrel.wire.search.Stamp
-	6,  // 10: kestrel.wire.search.Changes.changes:type_name -> kestrel.wire.search.Change
-	4,  // 11: kestrel.wire.search.Change.stamp:type_name -> kestrel.wire.search.Stamp
-	2,  // 12: kestrel.wire.search.Offer.batch:type_name -> kestrel.wire.search.Batch
-	9,  // 13: kestrel.wire.search.Delivery.group:type_name -> kestrel.wire.search.Group
-	2,  // 14: kestrel.wire.search.Delivery.batches:type_name -> kestrel.wire.search.Batch
-	9,  // 15: kestrel.wire.search.Gossip.group:type_name -> kestrel.wire.search.Group
-	2,  // 16: kestrel.wire.search.Gossip.batches:type_name -> kestrel.wire.search.Batch
-	14, // 17: kestrel.wire.search.Request.search:type_name -> kestrel.v1.SearchRequest
-	9,  // 18: kestrel.wire.search.Request.group:type_name -> kestrel.wire.search.Group
-	0,  // 19: kestrel.wire.search.Answer.status:type_name -> kestrel.wire.search.Answer.Status
-	15, // 20: kestrel.wire.search.Answer.coverage:type_name -> kestrel.v1.Coverage
-	16, // 21: kestrel.wire.search.Answer.pulls:type_name -> kestrel.v1.GroupPull
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	5,  // 1: kestrel.wire.search.Message.farewells:type_name -> kestrel.wire.search.Farewell
+	9,  // 2: kestrel.wire.search.Message.offer:type_name -> kestrel.wire.search.Offer
+	10, // 3: kestrel.wire.search.Message.receipt:type_name -> kestrel.wire.search.Receipt
+	12, // 4: kestrel.wire.search.Message.delivery:type_name -> kestrel.wire.search.Delivery
+	13, // 5: kestrel.wire.search.Message.gossip:type_name -> kestrel.wire.search.Gossip
+	14, // 6: kestrel.wire.search.Message.request:type_name -> kestrel.wire.search.Request
+	15, // 7: kestrel.wire.search.Message.answer:type_name -> kestrel.wire.search.Answer
+	3,  // 8: kestrel.wire.search.Batch.roll:type_name -> kestrel.wire.search.Roll
+	6,  // 9: kestrel.wire.search.Roll.seen:type_name -> kestrel.wire.search.Stamp
+	6,  // 10: kestrel.wire.search.Roll.arrivals:type_name -> kestrel.wire.search.Stamp
+	4,  // 11: kestrel.wire.search.Roll.orders:type_name -> kestrel.wire.search.Order
+	5,  // 12: kestrel.wire.search.Roll.farewells:type_name -> kestrel.wire.search.Farewell
+	4,  // 13: kestrel.wire.search.Farewell.order:type_name -> kestrel.wire.search.Order
+	8,  // 14: kestrel.wire.search.Changes.changes:type_name -> kestrel.wire.search.Change
+	6,  // 15: kestrel.wire.search.Change.stamp:type_name -> kestrel.wire.search.Stamp
+	4,  // 16: kestrel.wire.search.Change.order:type_name -> kestrel.wire.search.Order
+	2,  // 17: kestrel.wire.search.Offer.batch:type_name -> kestrel.wire.search.Batch
+	11, // 18: kestrel.wire.search.Delivery.group:type_name -> kestrel.wire.search.Group
+	2,  // 19: kestrel.wire.search.Delivery.batches:type_name -> kestrel.wire.search.Batch
+	11, // 20: kestrel.wire.search.Gossip.group:type_name -> kestrel.wire.search.Group
+	2,  // 21: kestrel.wire.search.Gossip.batches:type_name -> kestrel.wire.search.Batch
+	16, // 22: kestrel.wire.search.Request.search:type_name -> kestrel.v1.SearchRequest
+	11, // 23: kestrel.wire.search.Request.group:type_name -> kestrel.wire.search.Group
+	0,  // 24: kestrel.wire.search.Answer.status:type_name -> kestrel.wire.search.Answer.Status
+	17, // 25: kestrel.wire.search.Answer.coverage:type_name -> kestrel.v1.Coverage
+	18, // 26: kestrel.wire.search.Answer.pulls:type_name -> kestrel.v1.GroupPull
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_wire_search_proto_init() }
@@ -1395,14 +1572,14 @@ func file_wire_search_proto_init() {
 	if File_wire_search_proto != nil {
 		return
 	}
-	file_wire_search_proto_msgTypes[12].OneofWrappers = []any{}
+	file_wire_search_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_search_proto_rawDesc), len(file_wire_search_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

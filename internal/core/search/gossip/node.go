@@ -246,6 +246,10 @@ func (n *Node) receive(from string, message *searchwire.Message, shed bool) {
 		n.onDelivery(at, message.Delivery)
 	case len(message.Sought) > 0:
 		n.onSought(from, message.Sought)
+	case len(message.Farewells) > 0 && message.Reply:
+		n.onFarewellsHeeded(from, message.Farewells)
+	case len(message.Farewells) > 0:
+		n.onFarewells(from, message.Farewells)
 	case message.TimeQuestion != 0:
 		n.onTimeQuestion(at, message)
 	case message.NoWitness:

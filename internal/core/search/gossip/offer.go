@@ -18,14 +18,15 @@ func (n *Node) tickSite() {
 		n.dropHosts()
 		s.last = n.makeBatch()
 		s.heard, s.nextBatch = 0, n.now.Add(longestInterval)
-		if s.recallUntil != clock.Never {
-			s.nextBatch = min(s.nextBatch, s.recallUntil)
+		if wholeAt := max(s.recallUntil, s.partialUntil); wholeAt > n.now {
+			s.nextBatch = min(s.nextBatch, wholeAt)
 		}
 		s.offeredTo = ""
 		// A batch that a member has been seen to hold excuses the next from a receipt.
 		n.offer(!s.seen)
 		s.seen = false
 		n.seekMissing()
+		n.sendFarewells()
 	} else if n.now >= s.offerAt {
 		// A site that is cut off alone is warned by no member.
 		if s.offeredTo != "" {

@@ -4,6 +4,8 @@ import (
 	"maps"
 
 	"example.com/kestrel/internal/shared/clock"
+	"example.com/kestrel/internal/shared/handover"
+	"example.com/kestrel/internal/wire/searchwire"
 )
 
 // maxRetirements bounds those that a site remembers. One that it does not can be undone, which flags the site.
@@ -15,6 +17,12 @@ type Order struct{ Sender, Serial uint64 }
 func (o Order) sameSender(other Order) bool { return o.Sender != 0 && o.Sender == other.Sender }
 
 func (o Order) before(other Order) bool { return o.sameSender(other) && o.Serial < other.Serial }
+
+func decodeOrder(coded *searchwire.Order) Order { return Order{coded.GetSender(), coded.GetSerial()} }
+
+func (o Order) encode() *searchwire.Order {
+	return &searchwire.Order{Sender: o.Sender, Serial: o.Serial}
+}
 
 // retirement keeps an old copy of the roll, or a call that was held up, from bringing a host back.
 type retirement struct {
@@ -43,13 +51,13 @@ func (s *site) heed(report *Report, since, now clock.Time) {
 	case report.Last:
 		if h == nil {
 			h = &host{hash: hash}
+		} else if now.Sub(report.Born) > handover.LiveLag && (!h.expected() || now.Sub(h.row.Born) > handover.LiveLag) {
+			// The host may have gone to another site. No row here outlasts the batch that that made before it came.
+			s.partialUntil = now.Add(handover.Covered)
 		}
-		s.dismiss(h, now)
+		s.retire(h, report.Order, report.Born, now)
+		s.farewells.keep(report.OtherSites, hash, report.Order)
 		s.changed.retired = append(s.changed.retired, hash)
-		if r, kept := s.retired[hash]; kept {
-			r.order, r.born = report.Order, report.Born
-			s.retired[hash] = r
-		}
 	default:
 		s.hear(s.host(report.ID, since), report, now)
 	}
@@ -69,8 +77,11 @@ func (s *site) remove(h *host) stamp {
 }
 
 // dismiss takes a host off the roll, and off the copies that the site has yet to see.
-func (s *site) dismiss(h *host, now clock.Time) {
-	r := retirement{stamp: s.remove(h), born: clock.Never, noted: now}
+func (s *site) dismiss(h *host, now clock.Time) { s.retire(h, Order{}, clock.Never, now) }
+
+// retire dismisses a host at its own word.
+func (s *site) retire(h *host, order Order, born, now clock.Time) {
+	r := retirement{stamp: s.remove(h), order: order, born: born, noted: now}
 	if _, known := s.retired[h.hash]; known || len(s.retired) < maxRetirements {
 		s.retired[h.hash] = r
 	}

@@ -41,7 +41,10 @@ func (s *site) change() stamp {
 func (n *Node) Roll() *searchwire.Roll { return n.site.saved }
 
 // changes has the hashes of the hosts that a call has changed. Those that joined have also arrived.
-type changes struct{ arrived, joined, retired []uint64 }
+type changes struct {
+	arrived, joined, retired []uint64
+	call                     Call
+}
 
 // Joined returns the hosts of the last [Node.Report] that were new or absent. Nothing else may know of them yet.
 func (n *Node) Joined() []uint64 { return n.site.changed.joined }
@@ -49,7 +52,9 @@ func (n *Node) Joined() []uint64 { return n.site.changed.joined }
 // Changed returns what the last [Node.Report] or [Node.ForgetSilent] did to the roll, or nil. It is to be saved before the call is answered.
 func (n *Node) Changed() *searchwire.Change {
 	if c := &n.site.changed; len(c.arrived)+len(c.retired) > 0 {
-		return &searchwire.Change{Stamp: n.site.history[0].encode(), Arrived: c.arrived, Retired: c.retired}
+		return &searchwire.Change{
+			Stamp: n.site.history[0].encode(), Arrived: c.arrived, Retired: c.retired, Order: c.call.Order.encode(), OtherSites: c.call.OtherSites,
+		}
 	}
 	return nil
 }
@@ -58,24 +63,37 @@ func (n *Node) Changed() *searchwire.Change {
 func (n *Node) Remember(roll *searchwire.Roll, changes []*searchwire.Change) {
 	s := &n.site
 	s.absorb(roll, n.now)
+	for _, farewell := range roll.GetFarewells() {
+		s.farewells.keep([]string{farewell.Site}, farewell.Host, decodeOrder(farewell.Order))
+	}
 	for _, change := range changes {
 		if TakesIn(roll, change) {
 			continue
 		}
 		// Changes may be missing, so the history gains only the run. Those of concurrent calls may be out of order.
-		made := decodeStamp(change.Stamp)
+		made, order := decodeStamp(change.Stamp), decodeOrder(change.Order)
 		s.history = s.history.merge(history{{run: made.run}})
 		for _, hash := range change.Arrived {
-			if !s.retired[hash].stamp.after(made) {
-				s.absent[hash] = &host{hash: hash, arrival: made, heard: clock.Never}
+			if h := s.absent[hash]; !s.retired[hash].stamp.after(made) && (h == nil || !h.arrival.after(made)) {
+				s.absent[hash] = &host{hash: hash, arrival: made, order: order, heard: clock.Never}
 			}
 		}
 		for _, hash := range change.Retired {
+			s.farewells.keep(change.OtherSites, hash, order)
 			if h := s.absent[hash]; h == nil || !h.arrival.after(made) {
 				delete(s.absent, hash)
 				s.retired[hash] = retirement{stamp: made, born: clock.Never}
 			}
 		}
+	}
+}
+
+// DoubtArrivals says, after [Node.Remember], that any of those hosts may have arrived again, and that not been saved.
+// So nothing that was said of them elsewhere before now ends the wait for them.
+func (n *Node) DoubtArrivals() {
+	arrival := n.site.change()
+	for _, h := range n.site.absent {
+		h.arrival, h.order = arrival, Order{}
 	}
 }
 
@@ -101,6 +119,9 @@ func (s *site) absorb(roll *searchwire.Roll, now clock.Time) (gone bool) {
 		h := &host{hash: hash, arrival: theirs[0], heard: clock.Never}
 		if i < len(roll.Arrivals) {
 			h.arrival = decodeStamp(roll.Arrivals[i])
+		}
+		if i < len(roll.Orders) {
+			h.order = decodeOrder(roll.Orders[i])
 		}
 		if r, retired := s.retired[hash]; present[hash] || s.history.covers(h.arrival) || retired && !theirs.hasRead(r.stamp) {
 			continue
@@ -142,13 +163,14 @@ func (n *Node) callRoll(b *batch) {
 	if historyOf(s.saved).covers(s.history[0]) {
 		return
 	}
-	arrivals := make(map[uint64]stamp, len(listed))
+	byHash := make(map[uint64]*host, len(listed))
 	for _, h := range listed {
-		arrivals[h.hash] = h.arrival
+		byHash[h.hash] = h
 	}
-	s.saved = &searchwire.Roll{Heard: b.roll.Heard, Missing: b.roll.Missing, Seen: b.roll.Seen}
+	s.saved = &searchwire.Roll{Heard: b.roll.Heard, Missing: b.roll.Missing, Seen: b.roll.Seen, Farewells: s.farewells.list()}
 	for _, hash := range slices.Concat(b.roll.Heard, b.roll.Missing) {
-		s.saved.Arrivals = append(s.saved.Arrivals, arrivals[hash].encode())
+		s.saved.Arrivals = append(s.saved.Arrivals, byHash[hash].arrival.encode())
+		s.saved.Orders = append(s.saved.Orders, byHash[hash].order.encode())
 	}
 }
 
@@ -192,8 +214,8 @@ func (n *Node) onMoved(at arrival, moved []uint64) {
 	}
 	s := &n.site
 	for _, h := range s.everyHost() {
-		// Of two sites that a host has left, the later must go on waiting.
-		if s.lists(h) && at.base.Sub(h.heard) > handover.Window && lists(moved, h.hash) {
+		// Of two sites that a host has left, the later must go on waiting. A host of an earlier run may have spoken at its very end.
+		if s.lists(h) && at.base.Sub(max(h.heard, s.started)) > handover.Window && lists(moved, h.hash) {
 			// An answer may still go by a batch that the other site made before the host came.
 			n.markPartial()
 			s.dismiss(h, n.now)

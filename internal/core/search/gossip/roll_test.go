@@ -184,3 +184,32 @@ func TestAFullSiteTakesTheRetirementOfALostHost(t *testing.T) {
 	require.ErrorIs(t, n.Report([]Report{{Row: table.Row{ID: "lost"}, Last: true}}, 0, 0, n.now), ErrStaleClock)
 	require.Empty(t, n.site.absent)
 }
+
+func TestAFarewellOutlastsACrashThatTheRollDidNot(t *testing.T) {
+	first := newLone()
+	call := Call{Order: Order{7, 2}, OtherSites: []string{"home"}}
+	require.NoError(t, first.Report([]Report{{Row: table.Row{ID: "h"}, Last: true, Call: call}}, first.epoch, first.now, first.now))
+	require.Equal(t, map[addressee]Order{{"home", HashID("h")}: {7, 2}}, restarted(1, nil, first.Changed()).site.farewells.unheeded)
+}
+
+func TestNothingThatWasSaidElsewhereRemovesAHostWhoseReturnMayBeUnsaved(t *testing.T) {
+	first := newLone()
+	require.NoError(t, first.Report([]Report{{Row: table.Row{ID: "h"}, Call: Call{Order: Order{7, 1}}}}, first.epoch, first.now, first.now))
+	first.run(2 * time.Second)
+	n := restarted(1, first.Roll())
+	n.DoubtArrivals()
+	n.remindOf(first.struckCopy("h"))
+	n.run(time.Minute)
+	n.onFarewells(n.layout.Self, []*searchwire.Farewell{{Host: HashID("h"), Order: Order{7, 2}.encode()}})
+	n.awaits(t, "h")
+}
+
+func TestChangesThatWereNotedOutOfOrderKeepTheLaterArrival(t *testing.T) {
+	first := newLone()
+	joined := first.say(t, "h", false)
+	first.run(7 * time.Second)
+	copied := first.struckCopy("h")
+	n := restarted(1, nil, first.say(t, "h", false), joined)
+	n.remindOf(copied)
+	n.awaits(t, "h")
+}

@@ -26,8 +26,9 @@ func (s *site) hear(h *host, report *Report, now clock.Time) {
 	if !h.expected() {
 		s.changed.joined = append(s.changed.joined, h.hash)
 	}
-	// A host that has missed a report may have given it to another site, and been struck from copies of the roll.
-	if !h.expected() || spoke.Sub(h.spoke) > handover.LiveLag {
+	// A host that has missed a report may have given it to another site, and been struck from copies of the roll, or retired there.
+	back := report.Order.Sender != h.order.Sender || report.SerialElsewhere >= max(h.order.Serial, 1)
+	if !h.expected() || back || spoke.Sub(h.spoke) > handover.LiveLag {
 		h.arrival, h.arrived, spoke = s.change(), now, now
 		s.changed.arrived = append(s.changed.arrived, h.hash)
 		delete(s.absent, h.hash)

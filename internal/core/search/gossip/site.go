@@ -29,7 +29,16 @@ type Report struct {
 	Last bool
 	// Later is how long after the time of its call the report was made, at the least.
 	Later time.Duration
+	Call
+}
+
+// Call is what the reports of one call share.
+type Call struct {
 	Order Order
+	// SerialElsewhere is the highest serial that the sender has sent to another node.
+	SerialElsewhere uint64
+	// OtherSites may expect the hosts that retire, and have been sent no later call.
+	OtherSites []string
 }
 
 type host struct {
@@ -57,6 +66,8 @@ type site struct {
 	absent  map[uint64]*host
 	retired map[uint64]retirement
 	seek    seek
+	// farewells are for other sites.
+	farewells farewells
 	// history is the roll's, and saved the roll as it goes to disk. changed has the hosts of the last call.
 	history history
 	saved   *searchwire.Roll
@@ -65,6 +76,8 @@ type site struct {
 	names map[table.Entry]clock.Time
 	// partialUntil ends the time in which some live hosts may not have been heard.
 	partialUntil clock.Time
+	// started is when the node did, but for its pauses since.
+	started clock.Time
 	// A restarted site is partial until recallUntil. inTouch says that another node of the region has heard this run.
 	recallUntil       clock.Time
 	firstRun, inTouch bool
@@ -85,8 +98,8 @@ type site struct {
 func newSite(run clock.Epoch, now clock.Time, random *rand.Rand) site {
 	return site{
 		byID: map[string]*host{}, absent: map[uint64]*host{}, retired: map[uint64]retirement{},
-		history: history{{run: run}}, names: map[table.Entry]clock.Time{},
-		partialUntil: now.Add(handover.Covered), recallUntil: now.Add(SilenceLimit),
+		history: history{{run: run}}, names: map[table.Entry]clock.Time{}, farewells: farewells{unheeded: map[addressee]Order{}},
+		started: now, partialUntil: now.Add(handover.Covered), recallUntil: now.Add(SilenceLimit),
 		last: &batch{made: now}, batches: uint64(random.Uint32()) + 1, offerAt: clock.Forever, vacant: true,
 		// A random phase keeps a region's sites from sending at once.
 		nextBatch: now.Add(time.Duration(random.Int64N(int64(Interval)))),
@@ -96,7 +109,7 @@ func newSite(run clock.Epoch, now clock.Time, random *rand.Rand) site {
 // Hosts is the number of hosts that the site has heard from lately or expects.
 func (n *Node) Hosts() int { return len(n.site.hosts) }
 
-// Report takes the reports of hosts of this site, made no earlier than born, which counts from a
+// Report takes one call's reports of hosts of this site, made no earlier than born, which counts from a
 // [Node.Reading]. ErrStaleClock says that it has left out some that are undated or too old, and expects
 // to hear again from those. The zero epoch only announces them. After any other error it has taken
 // none, and unless that is ErrSiteFull the reports are at fault.
@@ -104,7 +117,9 @@ func (n *Node) Report(reports []Report, epoch clock.Epoch, born, now clock.Time)
 	n.begin(now)
 	defer n.end()
 	s, now := &n.site, n.now
-	s.changed = changes{}
+	if s.changed = (changes{}); len(reports) > 0 {
+		s.changed.call = reports[0].Call
+	}
 	if err := n.checkNumbers(reports); err != nil {
 		return err
 	}
@@ -181,6 +196,7 @@ func (s *site) host(id string, since clock.Time) *host {
 
 // discount takes a time in which the node did not run out of every host's silence.
 func (s *site) discount(pause time.Duration) {
+	s.started = s.started.Add(pause)
 	if s.recallUntil != clock.Never {
 		s.recallUntil = s.recallUntil.Add(pause)
 	}

@@ -107,7 +107,7 @@ func TestACallThatWasHeldUpUndoesNoLaterOne(t *testing.T) {
 		for _, dated := range []bool{true, false} {
 			n := newLone()
 			say := func(serial uint64, last bool, epoch clock.Epoch) {
-				_ = n.Report([]Report{{Row: table.Row{ID: "h"}, Last: last, Order: Order{7, serial}}}, epoch, n.now, n.now)
+				_ = n.Report([]Report{{Row: table.Row{ID: "h"}, Last: last, Call: Call{Order: Order{7, serial}}}}, epoch, n.now, n.now)
 				n.run(time.Minute)
 			}
 			say(2, last, 0)
