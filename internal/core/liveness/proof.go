@@ -15,7 +15,8 @@ type census struct {
 
 // countSessions takes each region's census, and finds the sessions that have done well for longest.
 func (v *Voter) countSessions() {
-	v.provenSince, v.reachedSince = Never, Never
+	reachedSince := v.clock
+	v.provenSince = Never
 	for _, r := range v.regions {
 		r.census = census{}
 	}
@@ -32,11 +33,15 @@ func (v *Voter) countSessions() {
 			c.slow++
 		}
 		if heard && t.reaches() {
-			v.reachedSince = min(v.reachedSince, t.reachedSince)
+			reachedSince = min(reachedSince, t.reachedSince)
 		}
 		if heard && t.trusted && !t.unproven {
 			v.provenSince = min(v.provenSince, t.provenSince)
 		}
+	}
+	if v.CellStarved() {
+		// A starved cell that nobody reaches is no better than one without a leader.
+		v.unservedAt = max(v.unservedAt, v.now-(v.clock-reachedSince))
 	}
 }
 
@@ -57,6 +62,9 @@ func (t *timer) prove(at time.Duration) { t.provenAt, t.blips = max(t.provenAt, 
 
 // weigh notes what a renewal shows of its session's way to the cell.
 func (v *Voter) weigh(t *timer, renewal row) {
+	if renewal.sequence > t.sequence && v.now-max(t.heardAt, t.distrustedAt) >= forgetAfter {
+		t.returnedAt = v.now
+	}
 	if !t.reaches() {
 		t.reachedSince = v.clock
 	}
@@ -81,16 +89,13 @@ func (v *Voter) weigh(t *timer, renewal row) {
 // excusedUntil is the time up to which a session's want of proof is the fleet's fault and not its own, or longAgo.
 //
 // A slow session still reaches the cell, so no promise hurries its end. It is kept while the cell is overloaded, and
-// while lateness is common and no other session stays proven. One that is cut off must go in time for the bound on
-// a failover. So starvation only stops its clock while no heir could take over: there is no leader, or none reaches it.
+// while lateness is common and no other session stays proven. One that is cut off must go in time for the bound on a failover.
 func (v *Voter) excusedUntil(t *timer) time.Duration {
 	others, starved := v.elsewhere(t.region), v.CellStarved()
 	switch {
 	case t.TTL > LongTTL && !t.Idle, v.mayBeStale(t):
 		// A long TTL takes all the time that a failover has, and at first its cut way passes for a slow one.
 		return longAgo
-	case !t.slow && starved:
-		return min(v.clock, max(v.reachedSince, v.ledSince))
 	case !t.slow, !starved && (others.slow == 0 || others.slow*commonShare < others.named):
 		return longAgo
 	case t.Idle, starved && others.late >= leastCrowd && others.late*commonShare >= others.named:
@@ -109,6 +114,26 @@ func (v *Voter) distrusts(t *timer) bool {
 	return v.mayBeStale(t) || unproven > 0 && unproven+t.TTL > min(life, limits.MaximumTTL-t.blips)
 }
 
+// untilProofIsDue is how long a session that is heard, and not believed, still has to prove itself. Its TTL ends
+// its belief, and is a limit on silence. To end the session can wait for as long as the bound on a failover allows.
+func (v *Voter) untilProofIsDue(t *timer) time.Duration {
+	if v.now-t.distrustedAt >= forgetAfter+v.lateness.allowance() {
+		return longAgo
+	}
+	// Nobody can prove anything while the cell serves nobody, and no heir could take over.
+	left := v.unservedAt + settleFor - v.now
+	if v.CellStarved() {
+		left = v.unservedAt + mostUnproven - v.now
+	}
+	unproven := v.clock - t.provenAt + t.blips
+	if t.TTL > LongTTL {
+		// Its site calls it unproven at the first doubt, in time for the longest TTL.
+		left = max(left, limits.MaximumTTL-t.hold()-unproven)
+	}
+	// A silence needs no time to be noticed, which leaves some for the way to recover after it.
+	return max(left, min(t.returnedAt+settleFor-v.now, max(limits.MaximumTTL, t.TTL+mostOvertime)-unproven))
+}
+
 // mayBeStale reports whether a proven renewal may be from before a fault that has delayed it, and would
 // take a long TTL past the bound on a failover. Such renewals stop being proven sooner than staleFor.
 // The fault may be a pause of the cell, with renewals waiting in its sockets, so this goes by real time.
@@ -119,7 +144,7 @@ func (v *Voter) mayBeStale(t *timer) bool {
 		// A first renewal may take its time to find the way, so only what the voter's clock has missed counts.
 		delay -= v.clock - (t.deadline - t.TTL)
 	}
-	if t.TTL <= LongTTL || delay+t.TTL < latestDeadline || v.clock > t.deadline {
+	if t.TTL <= LongTTL || delay+limits.MaximumTTL < latestDeadline {
 		return false
 	}
 	if t.returnedAt <= takenAt {

@@ -53,10 +53,7 @@ func (v *Voter) untilReport(t *timer) time.Duration {
 		// To end one that is heard, and holds and awaits nothing, frees no record. It would only attach again.
 		left = max(left, t.distrustedAt+forgetAfter-v.now)
 	}
-	if v.now-t.distrustedAt < directAfter {
-		left = max(left, v.leaderlessAt+settleFor-v.now)
-	}
-	return left
+	return max(left, v.untilProofIsDue(t))
 }
 
 func addSilent(report *wire.Silence, t *timer, left time.Duration) {
@@ -99,7 +96,9 @@ func (v *Voter) Warn() *wire.Silence {
 	warning := &wire.Silence{}
 	for _, t := range v.order {
 		silence := v.clock - (t.deadline - t.TTL)
-		if t.TTL <= LongTTL || t.Idle || t.sequence == 0 || silence < warnAfter || t.reported == t.Round {
+		// A warning runs out in real time, so it must be kept up even if the voter's clock has since gone back.
+		stands := t.warned == t.Round && t.warnedOf == t.deadline
+		if t.TTL <= LongTTL || t.Idle || t.sequence == 0 || silence < warnAfter && !stands || t.reported == t.Round {
 			continue
 		}
 		t.warned, t.warnedOf = t.Round, t.deadline

@@ -86,9 +86,10 @@ const (
 	staleFor       = 6 * period
 	// Records return to a session only once its renewals have been proven for this long.
 	steadyFor = 1500 * time.Millisecond
-	// No site can get a write through while its cell has no leader. So a session that is still heard
-	// is reported only once there has been one for this long.
-	settleFor = 3 * time.Second
+	// No site can get a write through while its cell has no leader, or straight after an outage. So a session that is
+	// heard has settleFor from the end of either. An outage takes the longest TTL no more than mostOvertime further.
+	settleFor    = 3 * time.Second
+	mostOvertime = 2 * time.Second
 	// A session gets this much longer to be heard for the first time, and after its first leases arrive
 	// from another cell, because its renewals must first find the way here, through new connections.
 	grace = 3 * time.Second

@@ -25,15 +25,15 @@ type Voter struct {
 	uncounted time.Duration
 	// noticeLag is how long it takes the voter to notice that it has lost touch.
 	noticeLag time.Duration
-	// leaderlessAt is when the cell last had no leader, and ledSince the same on the voter's clock.
-	leaderlessAt, ledSince time.Duration
+	// unservedAt is when the cell last had no leader that could commit or, if starved, no session that reached one.
+	unservedAt time.Duration
 	// known is the applied index at which the voter started; sessions from before it get grace.
 	known         uint64
 	lateness      lateness
 	leaderStarved bool
 	regions       map[string]*region
-	// provenSince and reachedSince are the earliest of the sessions that were so at the last report, or Never.
-	provenSince, reachedSince time.Duration
+	// provenSince is the earliest of the sessions that were proven at the last report, or Never.
+	provenSince time.Duration
 	// sender is the region of the digest being heard.
 	sender   *region
 	stranded bool
@@ -65,7 +65,7 @@ type timer struct {
 	provenSince, reachedSince time.Duration
 	// lateAt is the real time of its last renewal that was later than is usual for it.
 	lateAt time.Duration
-	// returnedAt is the real time at which it was first heard after a silence that left no room for its TTL.
+	// returnedAt is the real time at which it was first heard after a long silence.
 	returnedAt time.Duration
 	// shakyAt is the real time of its last renewal that was unproven, or followed a long gap.
 	shakyAt time.Duration
@@ -85,7 +85,7 @@ type timer struct {
 func NewVoter(known uint64, noticeLag, now time.Duration) *Voter {
 	return &Voter{
 		timers: map[lease.SessionID]*timer{}, rolls: map[uint64]*heldRoll{}, regions: map[string]*region{},
-		known: known, noticeLag: noticeLag, now: now, leaderlessAt: longAgo,
+		known: known, noticeLag: noticeLag, now: now, unservedAt: longAgo,
 	}
 }
 
@@ -135,7 +135,7 @@ func (v *Voter) CellStarved() bool { return v.Starved() || v.leaderStarved }
 func (v *Voter) SetLeaderStarved(starved bool) { v.leaderStarved = starved }
 
 // Leaderless tells the voter that its cell has no leader that can commit.
-func (v *Voter) Leaderless() { v.leaderlessAt, v.ledSince = v.now, v.clock }
+func (v *Voter) Leaderless() { v.unservedAt = v.now }
 
 // Strand says whether the voter is cut off from a leader that works. What it cannot vouch for then stays so,
 // and it does not echo that: the session would count as proven, although its controller is never confirmed.
@@ -182,7 +182,7 @@ func (v *Voter) update(session lease.Session) *timer {
 	if t != nil && t.Attachment == session.Attachment {
 		owed = t.believesUntil
 	} else {
-		t = &timer{deadline: longAgo, provenAt: v.clock + firstTrust, heardAt: v.now, distrustedAt: longAgo, lateAt: longAgo, shakyAt: v.now}
+		t = &timer{deadline: longAgo, provenAt: v.clock + firstTrust, heardAt: v.now, distrustedAt: longAgo, lateAt: longAgo, returnedAt: longAgo, shakyAt: v.now}
 		t.TTL, v.timers[session.ID] = session.TTL, t
 		if v.allow(t, grace); session.Attachment <= v.known {
 			t.heardAt = longAgo

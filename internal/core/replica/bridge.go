@@ -12,6 +12,11 @@ const bridgeAfter = restPeriod + HeardFor + 300*time.Millisecond
 // exchanges reports whether heartbeats pass both ways.
 func (r *Replica) exchanges(p *peer) bool { return r.hears(p) && p.heartbeat.HearsYou }
 
+// misses reports whether the link to a peer has failed. A starved replica's heartbeats are often late, so it waits longer to say so.
+func (r *Replica) misses(p *peer) bool {
+	return !r.exchanges(p) && (!r.Starved || r.now-p.exchangedAt >= suspectAfter+starvedPatience)
+}
+
 // moreMissed is how many more of the voters a peer misses than this replica does.
 func (r *Replica) moreMissed(site string) (more int) {
 	other := r.peer(site)
@@ -22,7 +27,7 @@ func (r *Replica) moreMissed(site string) (more int) {
 		if slices.Contains(other.heartbeat.Misses, voter) {
 			more++
 		}
-		if p := r.peer(voter); p != nil && !r.exchanges(p) {
+		if p := r.peer(voter); p != nil && r.misses(p) {
 			more--
 		}
 	}

@@ -15,6 +15,8 @@ type peer struct {
 	heartbeat *wire.Heartbeat
 	// heardAt is the time of the last heartbeat, and heardRan how long this replica had run by then.
 	heardAt, heardRan time.Duration
+	// exchangedAt is the time of the last heartbeat which said that the peer hears this replica.
+	exchangedAt time.Duration
 	// soundSince is when the peer's current spell of being heard, able to vote and not lagging began.
 	soundSince time.Duration
 	// pledged is the identity under which the peer pledged to the recovery election that this leader won.
@@ -46,7 +48,7 @@ func (r *Replica) peer(site string) *peer {
 func (r *Replica) addPeer(site string) *peer {
 	p := r.peer(site)
 	if p == nil && site != r.Site {
-		p = &peer{site: site, heartbeat: &wire.Heartbeat{}, heardAt: longAgo, heardRan: r.ran, flow: flow{provenAt: longAgo, probedAt: longAgo}}
+		p = &peer{site: site, heartbeat: &wire.Heartbeat{}, heardAt: longAgo, exchangedAt: longAgo, heardRan: r.ran, flow: flow{provenAt: longAgo, probedAt: longAgo}}
 		r.peers = append(r.peers, p)
 	}
 	return p
@@ -95,6 +97,9 @@ func (r *Replica) onHeartbeat(from string, heartbeat *wire.Heartbeat) {
 	// The answer to a peer that has just appeared, or that does not hear this replica, goes at once.
 	p.heartbeatDue = p.heartbeatDue || !r.hears(p)
 	p.heartbeat, p.heardAt, p.heardRan = heartbeat, r.now, r.ran
+	if heartbeat.HearsYou {
+		p.exchangedAt = r.now
+	}
 	p.loss.take(heartbeat.Number)
 	r.probe(p)
 	if heartbeat.Leading && heartbeat.Term >= r.identity.Term {
@@ -107,8 +112,7 @@ func (r *Replica) onHeartbeat(from string, heartbeat *wire.Heartbeat) {
 		}
 		r.election.heardLeader(r.now, from)
 	}
-	// A starved leader's connections only seem to be silent.
-	if heartbeat.Stalling && !heartbeat.Starved {
+	if blameworthy(heartbeat) {
 		r.blame(from)
 	}
 	if heartbeat.PledgedReplica == r.identity.Replica {
@@ -117,6 +121,12 @@ func (r *Replica) onHeartbeat(from string, heartbeat *wire.Heartbeat) {
 	if (heartbeat.MembersIndex > r.membership.Index || !heartbeat.HasState && heartbeat.SavedIndex > 0) && !r.heedsLeader() {
 		r.learnCommit(heartbeat.SavedTerm, heartbeat.SavedIndex)
 	}
+}
+
+// blameworthy reports whether a heartbeat is that of a leader whose links have failed. A starved one's may only seem
+// to be silent, so it waits longer before it gives way. Its followers do not then wait for it all over again.
+func blameworthy(heartbeat *wire.Heartbeat) bool {
+	return heartbeat.Stalling && (!heartbeat.Starved || !heartbeat.Leading)
 }
 
 // namedAt is the index of the latest membership that may name this site: its own, or a live peer's.
@@ -160,7 +170,7 @@ func (r *Replica) heartbeatFor(p *peer) *wire.Heartbeat {
 		Copying: r.snapshots.copying(p.site), Exhausted: r.exhausted(), Applied: r.applied, Lagging: r.lagging(), Shortage: r.footprint.Shortage, DiskMs: uint32(r.diskTime().Milliseconds()),
 		Starved: r.Starved, Kept: r.kept(), Trust: r.trust(), Content: r.content(), Stalling: r.role == raft.StateLeader && r.stalledFor() > stallingAfter,
 	}
-	if p.toldContent = heartbeat.Content; heartbeat.Stalling && !heartbeat.Starved {
+	if p.toldContent = heartbeat.Content; blameworthy(heartbeat) {
 		r.blame(r.Site)
 	}
 	for _, other := range r.peers {

@@ -84,7 +84,7 @@ func (r *Replica) steer() {
 		r.Resign()
 		return
 	}
-	if r.full() && r.handOver(soundFor, r.membership.desires) || !r.Starved && r.bridge() {
+	if r.full() && r.handOver(soundFor, r.membership.desires) || r.bridge() {
 		return
 	}
 	if r.now-s.changedAt >= changePause {

@@ -158,7 +158,8 @@ func (c *Caller) proxyToLeader(g *groupState, leader *voter) {
 	if !slices.ContainsFunc(g.voters, vouches) || !c.mayUseProxy(leader) {
 		return
 	}
-	again := leader.proxiedAt.After(leader.askedAt)
+	// The wait for a starved leader has taken the time of the first try.
+	again := leader.proxiedAt.After(leader.askedAt) || leader.backOff(leader.askedAt) > 0
 	for _, v := range g.voters {
 		if (vouches(v) || again) && v != leader && v.site != c.Site && v.usable(c.now) && v.via == "" && c.mayDial(v.site) {
 			c.sendPing(g, leader, v.site)

@@ -29,8 +29,6 @@ type Way struct {
 	Flows bool
 	// SavingAt is when the leader last said that it has the waiting operations, and that only slow disks hold them up.
 	SavingAt time.Time
-	// NewLeaderAt is when the node last learned of a new leader.
-	NewLeaderAt time.Time
 	// StarvedAt is when a replica last answered that the group is short of processor time, or zero.
 	StarvedAt time.Time
 }
@@ -112,7 +110,7 @@ func (c *Caller) Way(id group.ID) Way {
 		if !g.fruitlessSince.IsZero() && c.now.Sub(g.waitedAt) <= idleAfter {
 			way.Fruitless = c.now.Sub(g.fruitlessSince)
 		}
-		way.NewLeaderAt, way.SavingAt, way.Deaf = g.newLeaderAt, g.savingAt, c.now.Sub(cmp.Or(g.deafSince, c.now))
+		way.SavingAt, way.Deaf = g.savingAt, c.now.Sub(cmp.Or(g.deafSince, c.now))
 		way.Relapsed = g.tooLate && way.Fruitless > caughtUpWithin/2 || g.ownFault && c.now.Sub(g.settledAt) < idleAfter
 		silent := c.now.Sub(g.stream.heardAt) > lapseAfter && max(way.Unanswered, c.now.Sub(g.servedAt)) > lapseAfter
 		// The answers to inquiries come first once the message has crossed.

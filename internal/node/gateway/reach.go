@@ -25,12 +25,11 @@ const (
 	// probeSoonAfter, and a way is doubtful at doubtfulAfter.
 	probeSoonAfter = 600 * time.Millisecond
 	doubtfulAfter  = 1800 * time.Millisecond
-	// Operations that fail come again as new ones, so a doubt about them lasts until those have had their time.
-	doubtLasts = doubtfulAfter + 2*worriedPeriod
 	// A way whose bytes keep moving has until flowingUntil, which leaves a failover its time.
 	flowingUntil = 8 * time.Second
-	// A group that has answered within starvedWithin that it is short of processor time is slow, and not cut off.
-	starvedWithin = 6 * time.Second
+	// The way to a group that has answered within starvedWithin that it is short of processor time is only slow until starvedCutAfter.
+	starvedWithin   = 6 * time.Second
+	starvedCutAfter = 5500 * time.Millisecond
 	// Past hopelessAfter, asking once in each upkeep will do.
 	hopelessAfter = 15 * time.Second
 	// The log tells of a way that has been cut, or of renewals that have gone unanswered, for this long.
@@ -42,8 +41,6 @@ const (
 type reach struct {
 	// cutAt holds when each cell that is cut became so.
 	cutAt map[group.ID]time.Time
-	// doubtedAt holds when operations for a cell last waited too long, if that was lately.
-	doubtedAt map[group.ID]time.Time
 	// unwell is what the renewer was last told, for any goroutine.
 	unwell atomic.Pointer[map[group.ID]liveness.Way]
 	// saving lists the cells in which only slow disks hold up the node's writes, for any goroutine.
@@ -63,9 +60,6 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 	if pressed {
 		askAfter, again = probeSoonAfter, worriedPeriod
 	}
-	if maps.DeleteFunc(r.doubtedAt, func(_ group.ID, at time.Time) bool { return now.Sub(at) > doubtLasts }); r.doubtedAt == nil {
-		r.doubtedAt = map[group.ID]time.Time{}
-	}
 	owing := map[group.ID]bool{}
 	for _, s := range sessions {
 		s.addOwing(owing, now.Add(-askAfter))
@@ -84,26 +78,16 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 				// If the fault is that leader's alone, another shows it. They take turns, since each may cost handshakes.
 				g.config.Caller.Probe(way.Group)
 			}
-			// Over a way that loses most packets some probe gets through, and no write does.
-			blocked, since := max(silence, way.Unanswered, way.Fruitless, way.Deaf), r.cutAt[way.Group]
-			if way.Flows && blocked < flowingUntil {
-				blocked = min(blocked, cutAfter)
-			}
-			behind := max(blocked, way.Unsaved)
-			waited := max(way.Unanswered, way.Unsaved)
 			if now.Sub(way.SavingAt) < doubtfulAfter {
 				saving = append(saving, way.Group)
 			}
-			r.doubt(way, waited, now)
-			switch starved := now.Sub(way.StarvedAt) < starvedWithin || silence == blocked && now.Sub(best.StarvedAt) < starvedWithin; {
-			case starved && behind > cutAfter:
-				unwell[way.Group] = liveness.WaySlow
-			case blocked > cutAfter && (!late || !since.IsZero()):
-				cutAt[way.Group], unwell[way.Group] = cmp.Or(since, now), liveness.WayCut
-			case way.Unsaved > cutAfter, way.Relapsed:
-				unwell[way.Group] = liveness.WaySlow
-			case pressed && (max(blocked, waited) > doubtfulAfter || !r.doubtedAt[way.Group].IsZero()):
-				unwell[way.Group] = liveness.WayDoubtful
+			since := r.cutAt[way.Group]
+			verdict, behind := judgeWay(way, best, now, !late || !since.IsZero())
+			if verdict == liveness.WayCut {
+				cutAt[way.Group] = cmp.Or(since, now)
+			}
+			if verdict > liveness.WayDoubtful || verdict == liveness.WayDoubtful && pressed {
+				unwell[way.Group] = verdict
 			}
 			if behind > worriedAfter && now.Sub(cmp.Or(since, now)) < hopelessAfter || way.Relapsed {
 				again = worriedPeriod
@@ -123,14 +107,26 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 	return again
 }
 
-// doubt notes operations that have waited too long. What waited for one leader says nothing of the way to the next,
-// and what a leader is saving has got through.
-func (r *reach) doubt(way route.Way, waited time.Duration, now time.Time) {
-	if min(waited, now.Sub(way.NewLeaderAt)) > doubtfulAfter {
-		r.doubtedAt[way.Group] = now
-	} else if at := r.doubtedAt[way.Group]; at.Before(way.NewLeaderAt) || at.Before(way.SavingAt) {
-		delete(r.doubtedAt, way.Group)
+// judgeWay says how a way fares, and for how long it has been behind. The best is that of its region's leaders.
+// It goes only by what waits now: a way that has caught up is well at once.
+func judgeWay(way, best route.Way, now time.Time, mayCut bool) (verdict liveness.Way, behind time.Duration) {
+	// Over a way that loses most packets some probe gets through, and no write does.
+	silence := now.Sub(best.ServedAt)
+	blocked := max(silence, way.Unanswered, way.Fruitless, way.Deaf)
+	if way.Flows && blocked < flowingUntil {
+		blocked = min(blocked, cutAfter)
 	}
+	behind = max(blocked, way.Unsaved)
+	starved := now.Sub(way.StarvedAt) < starvedWithin || silence == blocked && now.Sub(best.StarvedAt) < starvedWithin
+	switch {
+	case mayCut && (blocked > starvedCutAfter || blocked > cutAfter && !starved):
+		return liveness.WayCut, behind
+	case starved && behind > cutAfter, way.Unsaved > cutAfter, way.Relapsed:
+		return liveness.WaySlow, behind
+	case behind > doubtfulAfter:
+		return liveness.WayDoubtful, behind
+	}
+	return liveness.WayWell, behind
 }
 
 func (s *session) ttl() time.Duration { return time.Duration(s.controller.TtlMs) * time.Millisecond }

@@ -12,17 +12,34 @@ import (
 	"example.com/kestrel/internal/node/route"
 )
 
-func TestADoubtEndsWithTheLeaderThatCausedIt(t *testing.T) {
-	r, way, now := &reach{doubtedAt: map[group.ID]time.Time{}}, route.Way{Group: group.Cell(1, 1)}, time.Now()
-	r.doubt(way, 2*doubtfulAfter, now)
-	r.doubt(way, 0, now.Add(worriedPeriod))
-	require.NotEmpty(t, r.doubtedAt, "an operation that comes anew is no recovery")
+func TestAWayIsJudgedByWhatWaitsNow(t *testing.T) {
+	now := time.Now()
+	for name, test := range map[string]struct {
+		way  route.Way
+		want liveness.Way
+	}{
+		"a write that waits":             {route.Way{Unanswered: 2 * time.Second}, liveness.WayDoubtful},
+		"a write that waits behind some": {route.Way{Unsaved: 2 * time.Second}, liveness.WayDoubtful},
+		"writes that come anew":          {route.Way{Fruitless: 2 * time.Second}, liveness.WayDoubtful},
+		"all saved, by whichever leader": {route.Way{}, liveness.WayWell},
+		"nothing saved":                  {route.Way{Fruitless: 4 * time.Second}, liveness.WayCut},
+	} {
+		verdict, _ := judgeWay(test.way, route.Way{ServedAt: now}, now, true)
+		require.Equal(t, test.want, verdict, name)
+	}
+}
 
-	way.NewLeaderAt = now.Add(time.Second)
-	r.doubt(way, 3*doubtfulAfter, way.NewLeaderAt.Add(worriedPeriod))
-	require.Empty(t, r.doubtedAt)
-	r.doubt(way, 4*doubtfulAfter, way.NewLeaderAt.Add(doubtfulAfter+worriedPeriod))
-	require.NotEmpty(t, r.doubtedAt, "the new leader has had its time")
+// A voter near the site keeps saying that the leader is starved.
+func TestStarvationOnlyPutsOffTheVerdictOnAWay(t *testing.T) {
+	now := time.Now()
+	for waited, want := range map[time.Duration]liveness.Way{5 * time.Second: liveness.WaySlow, 6 * time.Second: liveness.WayCut} {
+		for _, way := range []route.Way{{ServedAt: now.Add(-waited), StarvedAt: now}, {ServedAt: now, Fruitless: waited, StarvedAt: now}} {
+			verdict, _ := judgeWay(way, way, now, true)
+			require.Equal(t, want, verdict)
+			verdict, _ = judgeWay(way, way, now, false)
+			require.Equal(t, liveness.WaySlow, verdict, "a node that has not run blames no way, and proves none")
+		}
+	}
 }
 
 func TestAClientsUnsavedWriteIsNotHeldAgainstItWhileDisksHoldThatUp(t *testing.T) {

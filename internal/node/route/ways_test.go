@@ -212,3 +212,15 @@ func TestAWriteThatIsSavedTooLateEarnsTheNextNoFreshStart(t *testing.T) {
 		require.False(t, relapsed(), "an owner that has stopped writing")
 	})
 }
+
+// The nearest voter has heard the leader, and can carry nothing to it.
+func TestAStarvedLeaderIsGoneRoundAtTheFirstTry(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.change(func() { f.starved = true })
+		require.NoError(t, f.write(1).err)
+		f.hub.Drop(func(m transporttest.Message) bool { return m.To == oldLeader && m.From != "r2-s0" })
+		began := time.Now()
+		require.NoError(t, f.write(2).err)
+		require.Less(t, time.Since(began), 4*time.Second)
+	})
+}

@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"example.com/kestrel/internal/wire"
+)
+
+// stutter pauses the leader again and again, until it says that it is starved and for ever after.
+func (s scene) stutter() *site {
+	leader := s.cell.leader()
+	var pause func()
+	pause = func() {
+		s.pauseSite(leader, 500*time.Millisecond)
+		s.after(1100*time.Millisecond, pause)
+	}
+	pause()
+	s.runFor(10 * time.Second)
+	s.await(time.Second, "the same leader", func() bool { return s.cell.leader() == leader })
+	return leader
+}
+
+func TestAStarvedLeaderWithoutTCPIsWaitedForOnlyOnce(t *testing.T) {
+	scriptIn(t, threeRegions(), 1, func(s scene) {
+		s.runFor(5 * time.Second)
+		leader := s.stutter()
+		s.clog(leader, time.Minute)
+		s.await(10*time.Second, "another leader", func() bool { return s.cell.leader() != nil && s.cell.leader() != leader })
+	})
+}
+
+func TestAStarvedLeaderHandsOverAcrossALinkThatHasFailed(t *testing.T) {
+	scriptIn(t, threeRegions(), 1, func(s scene) {
+		owner, _ := s.owner("A2", 0)
+		s.stutter()
+		s.network.split(s.region(0), s.region(2))
+		owner.die()
+		s.take(s.addController(s.byName["C2"], &wire.Controller{Name: "waiter"}, 0))
+	})
+}
