@@ -8,8 +8,7 @@
   there is no leader, or no session reaches it. A slow owner does get writes through, so it stays for as long as its cell is starved and a quarter of the others are late.
   Before, one lucky session of 200 ended the excuse of all, and that made nearly every false failover of the [ten-core drill](bug-mass-false-failovers.md).
 - **Later,** the excuse for slow disks [was removed](bug-slow-disks-evict-long-ttls.md).
-- **Left:** a site cannot tell a partial fault from a queue while the cell keeps answering that it is starved. It then says "slow", and the 15 s can be missed for as long as the cell is starved.
-  A cut owner of a starved cell can take 6 s longer for the same reason. We saw no way round that which would not evict owners for lateness.
+  A site also said "slow" for as long as the cell kept answering that it was starved, until that [was bounded](bug-stuttering-leader.md).
 - **Cost:** an owner that is only slow can stay in doubt on a starved cell, beside a standby that does better.
 - **Tests:** `TestABurdenKeepsACutOwnerOnlyWhileNoHeirCouldTakeOver` and `TestABurdenedCellKeepsItsSlowOwnersThoughOneSessionDoesWell` in `internal/core/liveness`,
   and `TestWritesThatComeAnewDoNotHideAFruitlessWay` in `internal/node/route`.

@@ -89,7 +89,7 @@ Those that we looked at had been handed a record in that cell, and hardly heard 
 | What was taken for evidence | Now | Test, in `internal/core/liveness` |
 |---|---|---|
 | A region's renewals had stopped, which one late relay can do | It has gone only if the cell's voters there are silent too. Otherwise each session has the patience that it would have alone | `TestARegionHasGoneOnlyIfItsVotersAreSilentToo` |
-| The time for which a starved voter was out of touch, up to 8 s of a session's 10 | That counts against nobody | `TestAStarvedCellsLapsesCountAgainstNoSession` |
+| The time for which a starved voter was out of touch, up to 8 s of a session's 10 | That counts [only against the bound](bug-pausing-voter-stops-failover.md) | `TestAStarvedCellsLapsesEndOnlyASilenceThatHasReachedTheBound` |
 | An excused session was reported after 7 s of silence, and a proven one after 10 s | They are alike | `TestAnExcusedRenewalBuysTheSilenceThatAProvenOneDoes` |
 | One starved voter made a relay halve its cell's digests | It takes a majority, or the leader | `TestOneStarvedVoterMakesNoStarvedCell` |
 

@@ -4,5 +4,5 @@
 - **Showed:** eight short pauses of a leader, and then a fault of its region's links, took a failover to 17 and 24 s.
 - **Cause:** a voter was starved for as long as it had debt, which fades over 14 s. A starved leader is [waited for](bug-overload-outlasts-its-cause.md), and not blamed for a stall.
 - **Fix:** it is starved only while it also woke late in the last 2 s. The case then took 10.0 and 11.8 s.
-- **Left:** a leader that goes on stuttering while its links fail still gets those waits.
+- **Later,** the waits for a leader that goes on stuttering [were bounded](bug-stuttering-leader.md).
 - **Test:** `TestStarvationEndsSoonAfterItsCause` in `internal/core/liveness`.
