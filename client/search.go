@@ -83,7 +83,7 @@ func (h Host) Labels() map[string]string { return h.row.Labels() }
 
 // Gap is a part of the fleet whose matches may be missing from an answer.
 type Gap struct {
-	// Site is empty for a whole region, and both are for an answer that was cut short or may lack unknown sites.
+	// Site is empty for a whole region, and both are for an answer that was cut short, may lack unknown sites or has unconfirmed ages.
 	Region, Site string
 	Reason       string
 	// SilentHost is one of SilentHosts hosts of the site that have stopped reporting without a word.
@@ -102,6 +102,7 @@ var gapReasons = map[kestrelv1.Coverage_Gap]string{
 	kestrelv1.Coverage_TOO_OLD:     "has matches older than the maximum age",
 	kestrelv1.Coverage_CUT_SHORT:   "the search stopped before it had seen every match",
 	kestrelv1.Coverage_OTHER_SITES: "nodes disagree on which sites the fleet has",
+	kestrelv1.Coverage_NO_WITNESS:  "the node is cut off, and cannot confirm the reports' ages",
 }
 
 // Pull is one member's answer for one gossip group.

@@ -160,3 +160,16 @@ func TestALastReportThatIsTooOldIsNotRefused(t *testing.T) {
 	require.ErrorIs(t, c.Report(t.Context(), HostReport{ID: "h"}), ErrRefused)
 	require.ErrorIs(t, c.Report(t.Context(), HostReport{ID: "h", Last: true}), ErrUnknown)
 }
+
+func TestAClientThatCallsSeldomLearnsThatItsNodeIsBack(t *testing.T) {
+	home, standIn := &reportedNode{}, &reportedNode{}
+	c := dialReported(t, home, standIn)
+	home.deaf.Store(true)
+	require.NoError(t, c.Retire(t.Context(), "h"))
+	home.deaf.Store(false)
+	require.Eventually(t, func() bool {
+		c.nodeClock.Lock()
+		defer c.nodeClock.Unlock()
+		return len(c.nodeClock.failing) == 0
+	}, 30*time.Second, 50*time.Millisecond)
+}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"example.com/kestrel/api/kestrelv1"
+	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/shared/table"
 )
 
@@ -20,6 +21,8 @@ const (
 	reportPatience = 2 * time.Second
 	// leastPatience keeps a caller's short deadline from being held against a node.
 	leastPatience = time.Second
+	// idleProbeInterval leaves the next call of a regular reporter time to try the stand-in.
+	idleProbeInterval = 3 * time.Second
 )
 
 // reportNodes returns the listed nodes, and then any other to which a session has taken the client.
@@ -56,7 +59,9 @@ func (c *Client) sendReport(ctx context.Context, tries *attempts, request *kestr
 		if code != codes.Unavailable && (code != codes.DeadlineExceeded || time.Since(began) < leastPatience) {
 			return nil, nil, err
 		}
-		c.nodeClock.setFailing(to, true)
+		if c.nodeClock.setFailing(to, true) {
+			go c.awaitReturn(to)
+		}
 	}
 	to, err := c.reach(ctx)
 	if err != nil {
@@ -143,13 +148,23 @@ func (c *Client) passedOver(to *node) bool {
 	return failing
 }
 
-func (n *nodeClock) setFailing(to *node, failing bool) {
+// awaitReturn probes a failing node even if no call comes, which would else pass it over long after it is back.
+func (c *Client) awaitReturn(to *node) {
+	for failing := true; failing; {
+		failing = sleep.For(c.life, idleProbeInterval) && c.passedOver(to)
+	}
+}
+
+// setFailing reports whether that is news.
+func (n *nodeClock) setFailing(to *node, failing bool) (changed bool) {
 	n.Lock()
 	defer n.Unlock()
 	if n.failing == nil {
 		n.failing = map[*node]bool{}
 	}
+	_, was := n.failing[to]
 	if n.failing[to] = false; !failing {
 		delete(n.failing, to)
 	}
+	return was != failing
 }

@@ -14,6 +14,9 @@
 first cuts short must be flagged, so the same answer is flagged for the second. No rule can flag each partition for as long as it lasts and also stop flagging each dead machine. We keep the promise.
 A large fleet must retire its dead machines, or its unlimited searches stay flagged, with the reason and a host's ID. A connection [shows no stop either](bug-proxy-hides-cut-hosts.md).
 
+So the flag can end only on news from outside search: the host's word, another site's, or an operator's. A killed agent is no easier. Its machine's reset looks like a proxy's,
+and the node cannot tell from it that the host has no other reporter. The packaged unit starts the agent again within a second, which ends the flag.
+
 Two other rules were weighed, and not built. Flagging only queries that the host's last report matches is unsound, since its values go on changing. Flagging by the share of silent hosts
 makes the promise depend on the fleet's size.
 

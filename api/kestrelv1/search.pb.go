@@ -42,6 +42,9 @@ const (
 	Coverage_OTHER_SITES Coverage_Gap = 6
 	// Hosts have been silent for over 15 s, and may be dead or cut off.
 	Coverage_LOST_HOSTS Coverage_Gap = 7
+	// No witness told the node the time. If all that it reaches froze with their clocks, the reports are older than they seem.
+	// It is given only to an answer that might have no other flag.
+	Coverage_NO_WITNESS Coverage_Gap = 8
 )
 
 // Enum value maps for Coverage_Gap.
@@ -55,6 +58,7 @@ var (
 		5: "CUT_SHORT",
 		6: "OTHER_SITES",
 		7: "LOST_HOSTS",
+		8: "NO_WITNESS",
 	}
 	Coverage_Gap_value = map[string]int32{
 		"NONE":        0,
@@ -65,6 +69,7 @@ var (
 		"CUT_SHORT":   5,
 		"OTHER_SITES": 6,
 		"LOST_HOSTS":  7,
+		"NO_WITNESS":  8,
 	}
 )
 
@@ -1082,7 +1087,7 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x05pulls\x18\x06 \x03(\v2\x15.kestrel.v1.GroupPullR\x05pulls\x120\n" +
 	"\bcoverage\x18\a \x03(\v2\x14.kestrel.v1.CoverageR\bcoverage\x12\x1c\n" +
 	"\ttruncated\x18\b \x01(\bR\ttruncated\x12,\n" +
-	"\x06absent\x18\t \x03(\v2\x14.kestrel.v1.CoverageR\x06absent\"\xb5\x02\n" +
+	"\x06absent\x18\t \x03(\v2\x14.kestrel.v1.CoverageR\x06absent\"\xc6\x02\n" +
 	"\bCoverage\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
@@ -1090,7 +1095,7 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\x06age_ms\x18\x04 \x01(\rR\x05ageMs\x12\x1f\n" +
 	"\vsilent_host\x18\x05 \x01(\tR\n" +
 	"silentHost\x12!\n" +
-	"\fsilent_hosts\x18\x06 \x01(\rR\vsilentHosts\"v\n" +
+	"\fsilent_hosts\x18\x06 \x01(\rR\vsilentHosts\"\x86\x01\n" +
 	"\x03Gap\x12\b\n" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
@@ -1101,7 +1106,9 @@ const file_kestrel_v1_search_proto_rawDesc = "" +
 	"\tCUT_SHORT\x10\x05\x12\x0f\n" +
 	"\vOTHER_SITES\x10\x06\x12\x0e\n" +
 	"\n" +
-	"LOST_HOSTS\x10\a\"\x87\x01\n" +
+	"LOST_HOSTS\x10\a\x12\x0e\n" +
+	"\n" +
+	"NO_WITNESS\x10\b\"\x87\x01\n" +
 	"\tGroupPull\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x16\n" +

@@ -167,4 +167,31 @@ func TestASideOfALongSplitThatFreezesWholeStillGivesOldReports(t *testing.T) {
 	s.Run(time.Minute)
 	answer, _ := s.askRegion(t, region[1])
 	require.Len(t, answer.Rows, r.size)
+	require.NotEmpty(t, answer.Missing)
+}
+
+func TestEveryAnswerThatNoWitnessVouchesForIsFlagged(t *testing.T) {
+	s := New(Config{Seed: 1, Fleet: topologytest.Reference(3, 3)})
+	r := s.newRack("host", 5, s.Sites[0])
+	s.Run(10 * time.Second)
+	for _, side := range []int{1, 0} {
+		for _, site := range s.Sites[:3] {
+			site.Side = side
+		}
+		for i := range 3 {
+			if s.Run(time.Duration(i) * 10 * time.Second); side == 0 && i == 0 {
+				continue
+			}
+			answer, _ := s.askRegion(t, s.Sites[1])
+			require.Len(t, answer.Rows, r.size)
+			require.Equal(t, side == 1, slices.Equal(missing(answer), []string{"/ NO_WITNESS"}))
+			require.Len(t, answer.Missing, side)
+		}
+	}
+	s.Sites[1].Side = 1
+	s.newRack("near", 1, s.Sites[1])
+	s.Run(20 * time.Second)
+	answer := s.await(t, "r0-s1", &kestrelv1.SearchRequest{Limit: 1, Sites: []string{"r0-s1"}})
+	require.True(t, answer.LimitReached)
+	require.NotEmpty(t, answer.Missing)
 }

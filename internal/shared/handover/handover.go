@@ -41,6 +41,9 @@ type Cover struct {
 	Silent Silent
 }
 
+// AlwaysFlags reports whether the cover makes even an answer incomplete for which any hosts will do, and that has enough.
+func (c Cover) AlwaysFlags() bool { return (&Cut{limit: 1, kept: 1}).flags(c.Gap) }
+
 // Silent counts the hosts of a site that have stopped reporting without a word, and names one.
 type Silent struct {
 	Host  string

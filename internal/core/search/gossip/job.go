@@ -59,6 +59,8 @@ type job struct {
 	compared, disputed bool
 	// unwitnessed says that a freeze may yet make the job's rows look young, and held that it waits only to learn that.
 	unwitnessed, held bool
+	// alone says that the job has gone on with no witness's reply.
+	alone bool
 
 	started, widenAt, deadline clock.Time
 	// groups are those that the job has yet to pull, and regions those that it has yet to ask a relay for.
@@ -88,20 +90,20 @@ func (n *Node) Search(identity string, q *query.Query, now clock.Time, done func
 	if !n.charge(j, n.memory.JobBytes) {
 		return false
 	}
-	n.synchronize(func() { n.onWitnessed(j) })
+	n.synchronize(func(replied bool) { n.onWitnessed(j, replied) })
 	n.start(j, n.layout.Scope(q), Deadline)
 	return true
 }
 
 // onWitnessed lets a job's result go. One that has waited long, or through a freeze, is fetched again.
-func (n *Node) onWitnessed(j *job) {
-	switch j.unwitnessed = false; {
+func (n *Node) onWitnessed(j *job, replied bool) {
+	switch j.unwitnessed, j.alone = false, !replied; {
 	case !j.held:
 	case n.now.Sub(j.started) <= Deadline:
 		n.finish(j)
 	default:
 		n.memory.Jobs.Give(j.owner, j.charged-n.memory.JobBytes)
-		n.start(&job{query: j.query, owner: j.owner, charged: n.memory.JobBytes, bulk: j.bulk, done: j.done}, n.layout.Scope(j.query), Deadline)
+		n.start(&job{query: j.query, owner: j.owner, charged: n.memory.JobBytes, bulk: j.bulk, done: j.done, alone: j.alone}, n.layout.Scope(j.query), Deadline)
 	}
 }
 
@@ -287,6 +289,10 @@ func (n *Node) finish(j *job) {
 	// A place that the node has not heard of sends no sign of itself.
 	if j.disputed || !j.compared && n.now.Sub(n.disputed) < handover.Covered {
 		j.Covers = append(j.Covers, handover.Cover{Gap: kestrelv1.Coverage_OTHER_SITES})
+	}
+	// No wait rules out a freeze of all that the node reaches, so such an answer must not pass for sound.
+	if j.alone && !slices.ContainsFunc(j.Covers, handover.Cover.AlwaysFlags) {
+		j.Covers = append(j.Covers, handover.Cover{Gap: kestrelv1.Coverage_NO_WITNESS})
 	}
 	n.arrange(j)
 	if j.done != nil {

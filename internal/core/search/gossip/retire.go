@@ -33,7 +33,7 @@ type retirement struct {
 }
 
 // heed takes what a report says of those to come. Its Born is Never if it has no date. A host that is new
-// has made no report before since.
+// has made no report before since, unless its word shows that it may have.
 func (s *site) heed(report *Report, since, now clock.Time) {
 	h := s.byID[report.ID]
 	if h != nil && h.expected() && !report.Last {
@@ -59,8 +59,19 @@ func (s *site) heed(report *Report, since, now clock.Time) {
 		s.farewells.keep(report.OtherSites, hash, report.Order)
 		s.changed.retired = append(s.changed.retired, hash)
 	default:
+		if report.Born == clock.Never && (h != nil || !report.onlyAnnounces()) {
+			since = clock.Never
+		}
 		s.hear(s.host(report.ID, since), report, now)
 	}
+}
+
+// onlyAnnounces reports whether an undated word can be that of a host which has yet to report anywhere.
+func (r *Report) onlyAnnounces() bool {
+	for range r.Fields {
+		return false
+	}
+	return r.SerialElsewhere == 0
 }
 
 func (r retirement) overtook(report *Report) bool {

@@ -213,3 +213,25 @@ func TestChangesThatWereNotedOutOfOrderKeepTheLaterArrival(t *testing.T) {
 	n.remindOf(copied)
 	n.awaits(t, "h")
 }
+
+func TestAnUndatedWordOfAHostThatMayHaveBeenReportingLeavesItsSiteFlagged(t *testing.T) {
+	bare := Report{Row: table.Row{ID: "h"}}
+	for name, c := range map[string]struct {
+		lost, flagged bool
+		word          Report
+	}{
+		"a new host's announcement": {word: bare},
+		"a lost host":               {word: bare, lost: true, flagged: true},
+		"a host with values":        {word: Report{Row: new(table.Builder).Row("h", map[string]float64{"cpu": 1}, nil)}, flagged: true},
+		"a host from elsewhere":     {word: Report{Row: bare.Row, Call: Call{Order: Order{7, 2}, SerialElsewhere: 1}}, flagged: true},
+	} {
+		n := newLone()
+		if c.lost {
+			n.tell(t, "h")
+		}
+		n.run(time.Minute)
+		require.ErrorIs(t, n.Report([]Report{c.word}, 0, 0, n.now), ErrStaleClock)
+		n.run(longestInterval + deliveryInterval)
+		require.Equal(t, c.flagged, n.flagged(t), name)
+	}
+}

@@ -24,17 +24,18 @@ type witness struct {
 type waiter struct {
 	question     uint64
 	since, until clock.Time
-	done         func()
+	done         func(replied bool)
 }
 
 // synchronize calls done, in this or a later step, once no freeze before now can make a report look young:
 // a witness has told the time, or every report from before has expired. A node that has long reached no
-// witness does not wait, so that each side of a split goes on searching.
-func (n *Node) synchronize(done func()) {
+// witness does not wait, so that each side of a split goes on searching. done is told whether a witness has replied,
+// or the fleet has none.
+func (n *Node) synchronize(done func(replied bool)) {
 	w := &n.witness
 	until := min(n.now, min(w.silentSince, n.now).Add(Deadline)).Add(handover.Window)
 	if len(n.layout.Witnesses()) == 0 || until <= n.now {
-		done()
+		done(len(n.layout.Witnesses()) == 0)
 		return
 	}
 	n.askTime()
@@ -73,9 +74,9 @@ func (w *witness) await(n *Node, name string, due clock.Time) {
 	w.turn, w.again = slices.Index(n.layout.Witnesses(), name), due.Add(n.forbearance())
 }
 
-func (w *witness) release(over func(waiter) bool) {
+func (w *witness) release(replied bool, over func(waiter) bool) {
 	for len(w.waiting) > 0 && over(w.waiting[0]) {
-		w.waiting[0].done()
+		w.waiting[0].done(replied)
 		w.waiting[0], w.waiting = waiter{}, w.waiting[1:]
 	}
 }
@@ -90,7 +91,7 @@ func (w *witness) due() clock.Time {
 // tickWitness goes on asking in a split, so that the node knows when it has healed.
 func (n *Node) tickWitness() {
 	w := &n.witness
-	w.release(func(first waiter) bool { return n.now >= first.until })
+	w.release(false, func(first waiter) bool { return n.now >= first.until })
 	if n.now < w.again {
 		return
 	}
@@ -116,7 +117,7 @@ func (n *Node) onTimeQuestion(at arrival, message *searchwire.Message) {
 		return
 	}
 	w := &n.witness
-	w.release(func(first waiter) bool { return first.question <= message.TimeQuestion })
+	w.release(true, func(first waiter) bool { return first.question <= message.TimeQuestion })
 	if w.silentSince, w.again = clock.Forever, clock.Forever; len(w.waiting) > 0 {
 		w.silentSince = w.waiting[0].since
 		w.await(n, at.from, n.now.Add(patience+n.layout.RoundTrip(at.from)))
