@@ -13,5 +13,8 @@ We had twice declined this design. A host that retires at a stand-in and reports
 Each call now says the highest serial that its client has sent elsewhere, which makes that an arrival, and [arrivals are synced](bug-power-cut-forgets-returned-host.md).
 A node heeds no farewell until members have had their time to remind it, since its disk may be old. A host's word that it has gone home names no site, and so is no farewell.
 
-**What is left** only flags. A reporter of 0.4.0 names no site. One that has restarted since it left is another sender, and nothing says which of two senders spoke later.
+An independent model-run test then found that a first report which was held up could arrive after its farewell (`clients/held-up-report-outlives-farewell`). A site now remembers for 5 minutes
+a farewell for a host that it does not have: `TestAFarewellForAnUnknownHostOvertakesOnlyItsSendersEarlierCalls`.
+
+**What is left** only flags. A reporter of 0.4.0 names no site, and no reporter names one that has never answered it, or that a concurrent, later call has gone to. One that has restarted since it left is another sender, and nothing says which of two senders spoke later.
 Those depend on the members' copies as before: `TestHostsThatRetireInAnotherShardWhileTheirNodeIsDownAreStillAwaited`.

@@ -74,6 +74,7 @@ func (n *Node) onFarewells(from string, told []*searchwire.Farewell) {
 	last := make(map[uint64]Order, len(told))
 	for _, farewell := range told {
 		last[farewell.Host] = decodeOrder(farewell.Order)
+		s.overtake(farewell.Host, last[farewell.Host], n.now)
 	}
 	for _, h := range s.everyHost() {
 		if order := last[h.hash]; s.lists(h) && h.order.before(order) {

@@ -26,6 +26,7 @@ func (o Order) encode() *searchwire.Order {
 
 // retirement keeps an old copy of the roll, or a call that was held up, from bringing a host back.
 type retirement struct {
+	// stamp is zero if the host only retired elsewhere, which says nothing against a copy.
 	stamp stamp
 	order Order
 	// born is when the last report was made, or Never, and noted when the host left the roll.
@@ -95,6 +96,18 @@ func (s *site) retire(h *host, order Order, born, now clock.Time) {
 	r := retirement{stamp: s.remove(h), order: order, born: born, noted: now}
 	if _, known := s.retired[h.hash]; known || len(s.retired) < maxRetirements {
 		s.retired[h.hash] = r
+	}
+}
+
+// overtake keeps a sender's earlier calls, which may yet arrive, from bringing a host that is not on the roll.
+func (s *site) overtake(hash uint64, order Order, now clock.Time) {
+	r, known := s.retired[hash]
+	if !known {
+		r.born = clock.Never
+	}
+	if !order.before(r.order) && (known || len(s.retired) < maxRetirements) {
+		r.order, r.noted = order, now
+		s.retired[hash] = r
 	}
 }
 

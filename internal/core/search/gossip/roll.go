@@ -123,7 +123,7 @@ func (s *site) absorb(roll *searchwire.Roll, now clock.Time) (gone bool) {
 		if i < len(roll.Orders) {
 			h.order = decodeOrder(roll.Orders[i])
 		}
-		if r, retired := s.retired[hash]; present[hash] || s.history.covers(h.arrival) || retired && !theirs.hasRead(r.stamp) {
+		if left := s.retired[hash].stamp; present[hash] || s.history.covers(h.arrival) || left != (stamp{}) && !theirs.hasRead(left) {
 			continue
 		}
 		// Of two arrivals in no known order, no copy has seen both.

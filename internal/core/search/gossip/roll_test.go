@@ -235,3 +235,18 @@ func TestAnUndatedWordOfAHostThatMayHaveBeenReportingLeavesItsSiteFlagged(t *tes
 		require.Equal(t, c.flagged, n.flagged(t), name)
 	}
 }
+
+func TestAFarewellForAnUnknownHostOvertakesOnlyItsSendersEarlierCalls(t *testing.T) {
+	other := restarted(9, nil)
+	other.say(t, "listed elsewhere", false)
+	other.run(2 * time.Second)
+	n := newLone()
+	n.run(time.Minute)
+	for id, order := range map[string]Order{"held up": {7, 1}, "later": {7, 3}, "another sender": {8, 1}, "listed elsewhere": {7, 1}} {
+		n.onFarewells(n.layout.Self, []*searchwire.Farewell{{Host: HashID(id), Order: Order{7, 2}.encode()}})
+		_ = n.Report([]Report{{Row: table.Row{ID: id}, Call: Call{Order: order}}}, 0, 0, n.now)
+	}
+	n.run(time.Minute)
+	n.remindOf(other.site.last.roll)
+	n.awaits(t, "later", "another sender", "listed elsewhere")
+}
