@@ -7,6 +7,6 @@
   That alone took 16.3 s, since each standby had to fail once. So a leader also puts last the standbys at the site of an owner that renews and is cut off. The case now takes 8.7 s.
 - **Not chosen:** probing idle standbys in advance. A large probe that cannot cross blocks its connection, and with it the small writes of every session of that client.
 - **Cost:** such a standby inherits nothing while the fault lasts, not even a small record, and its echoes block its client's connection. A healthy standby beside a cut owner is passed over for a farther one.
-- **Left:** heirs at different sites, or in a queue, still fail one after another, for up to 8 s each. Three waiters took 23 s (`cut-waiters-fail-one-by-one`, expected to fail).
+- Heirs at different sites, or in a queue, [still failed one after another](bug-cut-waiters-fail-one-by-one.md).
 - **Tests:** `TestAStandbyThatMissedItsGrantIsStalledUntilALargePacketCrosses` and `TestAStandbyBesideOneThatWasCutOffInheritsLast`, which failed without the fix, and the case.
   For the second, the simulator no longer counts as healthy an owner that says it is cut off.

@@ -1024,7 +1024,9 @@ type EventsResponse struct {
 	Events []*SessionEvent        `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
 	// The position that these events follow. If it is not the client's, a late call from an earlier
 	// connection has disturbed the stream: apply nothing, and open the session again.
-	After         *uint64 `protobuf:"varint,3,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	After *uint64 `protobuf:"varint,3,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	// Means nothing. A page is filled with it to find out whether a grant would reach the client.
+	Padding       []byte `protobuf:"bytes,20,opt,name=padding,proto3,oneof" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1078,6 +1080,13 @@ func (x *EventsResponse) GetAfter() uint64 {
 		return *x.After
 	}
 	return 0
+}
+
+func (x *EventsResponse) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
 }
 
 type SessionEvent struct {
@@ -3918,12 +3927,15 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\x04sent\x18\x06 \x01(\x04R\x04sent\"N\n" +
 	"\rEventsRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12#\n" +
-	"\rbrief_repeats\x18\x02 \x01(\bR\fbriefRepeats\"\x93\x01\n" +
+	"\rbrief_repeats\x18\x02 \x01(\bR\fbriefRepeats\"\xbe\x01\n" +
 	"\x0eEventsResponse\x12*\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x12.kestrel.v1.CursorR\x06cursor\x120\n" +
 	"\x06events\x18\x02 \x03(\v2\x18.kestrel.v1.SessionEventR\x06events\x12\x19\n" +
-	"\x05after\x18\x03 \x01(\x04H\x00R\x05after\x88\x01\x01B\b\n" +
-	"\x06_after\"\xed\x01\n" +
+	"\x05after\x18\x03 \x01(\x04H\x00R\x05after\x88\x01\x01\x12\x1d\n" +
+	"\apadding\x18\x14 \x01(\fH\x01R\apadding\x88\x01\x01B\b\n" +
+	"\x06_afterB\n" +
+	"\n" +
+	"\b_padding\"\xed\x01\n" +
 	"\fSessionEvent\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.kestrel.v1.SessionEvent.KindR\x04kind\x12'\n" +
 	"\x05grant\x18\x02 \x01(\v2\x11.kestrel.v1.GrantR\x05grant\x12\x12\n" +

@@ -362,7 +362,9 @@ type Command struct {
 	Deal    *Deal     `protobuf:"bytes,5,opt,name=deal,proto3" json:"deal,omitempty"`
 	Recalls []*Recall `protobuf:"bytes,6,rep,name=recalls,proto3" json:"recalls,omitempty"`
 	// Replaces SavedCell.shortage.
-	Shortage      *Shortage `protobuf:"bytes,7,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	Shortage *Shortage `protobuf:"bytes,7,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	// Owners that are cut off. Whoever could get their records is sent a page as large as a grant of them.
+	CheckHeirsOf  []uint64 `protobuf:"fixed64,8,rep,packed,name=check_heirs_of,json=checkHeirsOf,proto3" json:"check_heirs_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +444,13 @@ func (x *Command) GetRecalls() []*Recall {
 func (x *Command) GetShortage() *Shortage {
 	if x != nil {
 		return x.Shortage
+	}
+	return nil
+}
+
+func (x *Command) GetCheckHeirsOf() []uint64 {
+	if x != nil {
+		return x.CheckHeirsOf
 	}
 	return nil
 }
@@ -2908,7 +2917,9 @@ type Answer struct {
 	// Set, with nothing else, if not even the first record or event fits in Query.max_bytes.
 	NeedsBytes uint32 `protobuf:"varint,14,opt,name=needs_bytes,json=needsBytes,proto3" json:"needs_bytes,omitempty"`
 	// Of a push: the stream position that it continues from.
-	After         uint64 `protobuf:"varint,15,opt,name=after,proto3" json:"after,omitempty"`
+	After uint64 `protobuf:"varint,15,opt,name=after,proto3" json:"after,omitempty"`
+	// Of a stream: means nothing, and is passed on to the client. See Command.check_heirs_of.
+	Padding       []byte `protobuf:"bytes,16,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3046,6 +3057,13 @@ func (x *Answer) GetAfter() uint64 {
 		return x.After
 	}
 	return 0
+}
+
+func (x *Answer) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
 }
 
 type Record struct {
@@ -5499,7 +5517,7 @@ var File_wire_cell_proto protoreflect.FileDescriptor
 
 const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x12wire/history.proto\x1a\x10wire/group.proto\"\xcd\x02\n" +
+	"\x0fwire/cell.proto\x12\fkestrel.wire\x1a\x12wire/history.proto\x1a\x10wire/group.proto\"\xf3\x02\n" +
 	"\aCommand\x127\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x17.kestrel.wire.OperationR\n" +
@@ -5509,7 +5527,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\bkeep_all\x18\x04 \x01(\bR\akeepAll\x12&\n" +
 	"\x04deal\x18\x05 \x01(\v2\x12.kestrel.wire.DealR\x04deal\x12.\n" +
 	"\arecalls\x18\x06 \x03(\v2\x14.kestrel.wire.RecallR\arecalls\x122\n" +
-	"\bshortage\x18\a \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\"\xce\x06\n" +
+	"\bshortage\x18\a \x01(\v2\x16.kestrel.wire.ShortageR\bshortage\x12$\n" +
+	"\x0echeck_heirs_of\x18\b \x03(\x06R\fcheckHeirsOf\"\xce\x06\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x14\n" +
@@ -5737,7 +5756,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06drains\x18\x06 \x01(\bR\x06drains\"7\n" +
 	"\vExportQuery\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"\xff\x03\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"\x99\x04\n" +
 	"\x06Answer\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12+\n" +
@@ -5755,7 +5774,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04next\x18\r \x01(\tR\x04next\x12\x1f\n" +
 	"\vneeds_bytes\x18\x0e \x01(\rR\n" +
 	"needsBytes\x12\x14\n" +
-	"\x05after\x18\x0f \x01(\x04R\x05after\"\xb8\x01\n" +
+	"\x05after\x18\x0f \x01(\x04R\x05after\x12\x18\n" +
+	"\apadding\x18\x10 \x01(\fR\apadding\"\xb8\x01\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

@@ -36,6 +36,9 @@ const (
 	tierWidth = 10 * time.Millisecond
 	// A deal that could place nothing is not tried again for this long.
 	dealRetry = 500 * time.Millisecond
+	// Heirs are checked no more often than checkPause, and for one owner again after checkLasts.
+	checkPause = time.Second
+	checkLasts = 10 * time.Second
 	// A voter that has been silent this long is taken to have gone with its region's controllers.
 	voterGoneAfter = time.Second
 )

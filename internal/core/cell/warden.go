@@ -2,6 +2,7 @@ package cell
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -33,6 +34,9 @@ type warden struct {
 	deals            int
 	recalling        bool
 	dealAt, recallAt time.Duration
+	// checkedAt is when the heirs of each owner that is cut off were last checked, and checkAt when to look for more.
+	checkedAt map[lease.SessionID]time.Duration
+	checkAt   time.Duration
 }
 
 // silenceCase is what the voters have reported of one session in one round.
@@ -120,7 +124,8 @@ func (c *Cell) judge() bool {
 		c.recallAt = c.now + replica.TickPeriod/2
 		command.Recalls = c.state.PlanRecalls(openRecalls, c.standsByID(fit), c.standsByID(steady))
 	}
-	if command.Deal == nil && len(command.Expire)+len(command.Keep)+len(command.Recalls) == 0 {
+	command.CheckHeirsOf = c.heirsToCheck()
+	if command.Deal == nil && len(command.Expire)+len(command.Keep)+len(command.Recalls)+len(command.CheckHeirsOf) == 0 {
 		return false
 	}
 	c.submit(command)
@@ -220,13 +225,35 @@ func (c *Cell) expiryNear() bool {
 // that fault, and nothing would show it before a grant had failed to reach it.
 func (c *Cell) sitesWithCutOwners() map[string]bool {
 	sites := map[string]bool{}
+	for _, owner := range c.cutOwners() {
+		sites[owner.Site] = true
+	}
+	return sites
+}
+
+func (c *Cell) cutOwners() (owners []lease.Session) {
 	c.state.Sessions(func(session lease.Session) bool {
 		if session.Held > 0 && c.witness.cutOff(session.ID) {
-			sites[session.Site] = true
+			owners = append(owners, session)
 		}
 		return true
 	})
-	return sites
+	return owners
+}
+
+// heirsToCheck names the owners that have newly been cut off. In a starved cell many seem so, and checks would add to the load.
+func (c *Cell) heirsToCheck() (owners []uint64) {
+	if c.now < c.checkAt || c.Starved {
+		return nil
+	}
+	c.checkAt = c.now + replica.TickPeriod/2
+	maps.DeleteFunc(c.checkedAt, func(_ lease.SessionID, at time.Duration) bool { return c.now-at > checkLasts })
+	for _, owner := range c.cutOwners() {
+		if _, checked := c.checkedAt[owner.ID]; !checked {
+			owners, c.checkedAt[owner.ID], c.checkAt = append(owners, uint64(owner.ID)), c.now, c.now+checkPause
+		}
+	}
+	return owners
 }
 
 // deal names live sessions with room, nearest to this leader first, so that their first writes

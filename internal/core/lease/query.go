@@ -278,7 +278,7 @@ func (s *State) stream(query *wire.StreamQuery) (*wire.Answer, bool) {
 		return true
 	})
 	if s.effort += skipped * scannedEffort; !answer.More && noticesBefore(c.Newest+1) {
-		answer.Position = c.Newest
+		answer.Position, answer.Padding = c.Newest, c.check.paddingAfter(query.After)
 	}
 	return answer, true
 }

@@ -41,6 +41,7 @@ type session struct {
 	// arrivals and listedSince are as in Session. They are not saved either.
 	arrivals    []Arrival
 	listedSince uint64
+	check       check
 }
 
 func newSession(id SessionID, saved *wire.SavedSession) *session {

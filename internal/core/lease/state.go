@@ -131,6 +131,7 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 	for _, recall := range command.Recalls {
 		s.applyRecall(recall)
 	}
+	s.checkHeirs(command.CheckHeirsOf)
 	return answer
 }
 

@@ -201,6 +201,9 @@ func (s *session) pushed(l *link, r *reading, push route.Response) {
 	default:
 		r.position, r.early, r.owedSince = answer.Position, false, time.Time{}
 		events := &kestrelv1.EventsResponse{Cursor: s.cursor(l.cell, l.attachment, answer.Position), Events: s.translate(l, answer.Grants)}
+		if len(answer.Padding) > 0 {
+			events.Padding = answer.Padding
+		}
 		leaving := slices.DeleteFunc(answer.Grants, func(grant *wire.Grant) bool { return grant.Kind != wire.Grant_MOVING })
 		s.pages = append(s.pages, page{l, events, len(push.Body), answer.More, leaving})
 		s.events.notify()

@@ -1,0 +1,84 @@
+package lease
+
+// On a path that drops large packets an heir renews, and never hears of its grant. That takes seconds to show, too
+// many for heirs to find out one after another. So once an owner is cut off, the streams of all who could follow it
+// get a page as large as its grants. Those whom that does not reach count as cut off too, and at the same time.
+
+const (
+	// Every path carries packets of leastCheckBytes, and no ordinary one holds mostCheckBytes.
+	leastCheckBytes, mostCheckBytes = 512, 2 << 10
+	// So many of an owner's records stand for all.
+	checkedRecords = 64
+)
+
+var checkPadding [mostCheckBytes]byte
+
+// check is the padding that a session's stream has at a position. It is not saved, since only answers show it.
+type check struct {
+	position uint64
+	bytes    int
+}
+
+func (c check) paddingAfter(position uint64) []byte {
+	if position >= c.position {
+		return nil
+	}
+	return checkPadding[:c.bytes]
+}
+
+// estate is what an owner would leave to one pool.
+type estate struct {
+	largest *record
+	bytes   int
+}
+
+func (r *record) grantBytes() int { return len(r.key) + int(r.size) }
+
+func (s *State) checkHeirs(ids []uint64) {
+	if len(ids) == 0 {
+		return
+	}
+	owners, sites, estates := map[*session]bool{}, map[string]bool{}, map[string][]estate{}
+	for _, id := range ids {
+		if owner := s.sessions[SessionID(id)]; owner != nil {
+			owners[owner], sites[owner.Controller.Site] = true, true
+			for pool, left := range owner.estates() {
+				estates[pool] = append(estates[pool], left)
+			}
+		}
+	}
+	for _, c := range s.attached {
+		bytes := 0
+		for r := range c.waits {
+			if owners[r.owner.session] {
+				bytes += r.grantBytes()
+			}
+		}
+		// A standby beside such an owner comes last in any case, and may have records whose small writes still pass.
+		if c.room() > 0 && !sites[c.Controller.Site] {
+			for _, left := range estates[c.Controller.Pool] {
+				if bytes < mostCheckBytes && s.mayHold(c, left.largest) {
+					bytes += left.bytes
+				}
+			}
+		}
+		if bytes >= leastCheckBytes {
+			c.check = check{s.nextPosition(c, true), min(bytes, mostCheckBytes)}
+		}
+	}
+}
+
+func (c *session) estates() map[string]estate {
+	estates, seen := map[string]estate{}, 0
+	c.records.Ascend(func(r *record) bool {
+		left := estates[r.pool]
+		if left.largest == nil || r.size > left.largest.size {
+			left.largest = r
+		}
+		left.bytes += r.grantBytes()
+		estates[r.pool] = left
+		seen++
+		return seen < checkedRecords
+	})
+	return estates
+}

@@ -1,0 +1,13 @@
+# Heirs that no grant could reach found that out one after another
+
+- **Found by** an independent model-run test (`cases/failover/cut-waiters-fail-one-by-one`).
+- **Showed:** three waiters behind a path that drops large packets each had the record for about 7 s. The healthy fourth got it after 23 s.
+- **Cause:** only a grant put an heir's path to the test, and a record has one grant at a time.
+- **Fix:** once an owner says that it is cut off, the leader has the cell send a padded page to its records' waiters and to their pool's standbys. The page is as large as the grants, up to 2 KiB, and none is sent below 512 bytes.
+  Nodes and both libraries already take events that do not arrive for a cut, so all such heirs now fail together. The case took 12.9 s.
+- **Not chosen:** probing all waiters and standbys all the time, on connections of their own. That doubles a node's connections to leaders, for a rare fault.
+  Nor checking at every failover, which would evict such controllers even when the first heir is healthy and no path is in doubt.
+- **Cost:** a log entry and a page for each possible heir when an owner is cut off, at most once a second. A new field in the log, and one in the API.
+  A waiter or standby that the page does not reach counts as cut off even if it would not have been chosen, and so loses its place and any records whose small writes still passed. Standbys at the cut owner's site are spared, since they come last.
+  A starved cell checks nobody, and libraries of 0.4.0 notice nothing.
+- **Tests:** the case, which failed before; `TestAWaiterIsSentALargePageOnceItsOwnerIsCutOff` in `internal/node/gateway`, which fails without the check; and `TestOnlyThoseWhoCouldFollowACutOwnerAreSentAPageAsLargeAsItsGrants` in `internal/core/lease`.
