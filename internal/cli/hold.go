@@ -25,6 +25,8 @@ func init() { commands = append(commands, holdCommand, guardCommand) }
 const (
 	// eventBuffer keeps events that nobody takes yet, or any more, from delaying a release.
 	eventBuffer = 4096
+	// declinePeriod is how often an unwanted record is given up.
+	declinePeriod = 3 * time.Second
 	// farewellTime bounds closing a session that holds nothing.
 	farewellTime = 400 * time.Millisecond
 )
@@ -140,13 +142,14 @@ func (h *holder) notify(event client.Event) {
 	}
 }
 
-// decline passes a record on to its pool. A plain release takes it out of that, and is only the last resort.
+// decline passes a record on to its pool, which [client.Lease.Release] would take it out of. It tries until the lease is over.
 func (h *holder) decline(lease *client.Lease) {
-	ctx, cancel := context.WithTimeout(context.Background(), h.timeout)
-	defer cancel()
 	request := &kestrelv1.ReleaseRequest{Key: lease.Key(), Fence: uint64(lease.Fence()), ToPool: true}
-	if _, err := kestrelv1.NewOwnershipClient(h.Conn()).Release(ctx, request); err != nil {
-		_ = lease.Release(context.Background())
+	for !lease.Deadline().IsZero() {
+		ctx, cancel := context.WithTimeout(context.Background(), declinePeriod)
+		_, _ = kestrelv1.NewOwnershipClient(h.Conn()).Release(ctx, request)
+		<-ctx.Done()
+		cancel()
 	}
 }
 
