@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -118,4 +119,20 @@ func TestALateAttemptOfADrainDoesNotReverseItsUndoing(t *testing.T) {
 	c.expect(wire.Code_CANCELLED, attempt(0))
 	c.ok(standBy(2, 1))
 	require.False(t, c.sessions[2].Draining)
+}
+
+func TestAnInheritedRecordJoinsThePoolOfAChosenSuccessor(t *testing.T) {
+	for format, want := range map[replica.Format]string{replica.Format050: "pool", replica.CurrentFormat: "next"} {
+		c := newCell(t)
+		c.SetFormat(format)
+		c.take(2, "h/1")
+		c.ok(standBy(1, 10))
+		c.command(&wire.Command{Expire: c.expiry(2), Deal: deal(1)})
+		successor := standBy(3, 0)
+		successor.GetAttach().Controller.Pool = "next"
+		c.all(successor, drainTo(1, 3, true))
+		c.planAndRecall(10)
+		c.letGo("h/1")
+		require.Equal(t, []string{"d@site", want}, []string{c.read("h/1").Owner, c.read("h/1").Pool})
+	}
 }

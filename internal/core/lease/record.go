@@ -5,6 +5,7 @@ import (
 
 	"github.com/google/btree"
 
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/wire"
 )
 
@@ -258,11 +259,12 @@ func (s *State) startLease(r *record, to claim, how way) {
 		r.quiet, r.inherited = how == acquired, how == inherited
 		r.repeated, r.orphan, r.gathering, r.next, r.takenFrom = false, false, false, succession{}, 0
 		r.position = s.nextPosition(to.session, !r.quiet)
+		// An heir has the record's pool already, unless it is a successor that was chosen by name.
+		if to.Controller.Pool != "" && (how != inherited || s.format >= replica.FormatSuccessorsPool) {
+			r.pool = to.Controller.Pool
+		}
 		if how == inherited {
 			return
-		}
-		if to.Controller.Pool != "" {
-			r.pool = to.Controller.Pool
 		}
 		if r.origin = ""; to.Controller.Failback {
 			r.origin = to.name
