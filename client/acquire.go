@@ -44,11 +44,21 @@ func (s *Session) Create(ctx context.Context, key string, value []byte, options 
 //
 // A lease that the session has inherited is returned at once, and no longer fails back once the cell has heard.
 func (s *Session) Request(ctx context.Context, key string) (*Lease, error) {
+	s.countRequests(key, 1)
+	defer s.countRequests(key, -1)
 	l, err := s.acquire(ctx, key, terms{queue: true, existing: true, recall: true})
 	if err == nil && l.pushed {
 		l.kept.Do(func() { go l.keep() })
 	}
 	return l, err
+}
+
+func (s *Session) countRequests(key string, change int) {
+	s.mu.Lock()
+	defer s.unlock()
+	if s.requests[key] += change; s.requests[key] == 0 {
+		delete(s.requests, key)
+	}
 }
 
 // keep tells the cell that the controller has asked for a lease that came unasked.
@@ -120,6 +130,8 @@ type claim struct {
 	lot []*kestrelv1.Grant
 	// waits says that the caller is willing to queue, and withdrawn that it has been told of a failure.
 	waits, withdrawn bool
+	// recalls says that the claim is a request.
+	recalls bool
 	// whole says that the lease is the last of a bundle that comes as one.
 	whole bool
 	// firm says that the caller gets its lease even if that is recalled first, rather than ask again:
@@ -242,17 +254,28 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 		case l != nil && l.claim == nil && l.ended == nil && w.create == nil && !l.recalled:
 			s.unlock()
 			return l, nil, nil
-		case earlier != nil && earlier.line != nil && earlier.waits && !w.queue:
+		case earlier.queued() && w.create != nil:
+			s.unlock()
+			return nil, nil, failf(ErrExists, "the session is already waiting for %q", key)
+		case earlier.queued() && !w.queue:
 			s.unlock()
 			return nil, nil, failf(ErrHeld, "the session is already waiting for %q", key)
+		case earlier.queued() && w.recall && !earlier.recalls:
+			s.unlock()
+			if err := w.displace(earlier); err != nil {
+				return nil, nil, err
+			}
+			continue
 		case earlier != nil:
-			w.patient = w.patient || earlier.line != nil && earlier.waits
+			w.patient = w.patient || earlier.queued()
 			busy = earlier.cleared
 		case l != nil:
 			if l.dropped == nil {
 				l.dropped = make(chan struct{})
 			}
 			busy = l.dropped
+		case w.queue && !w.recall && s.requests[key] > 0:
+			// The request goes first, and its lease serves both.
 		default:
 			defer s.unlock()
 			return nil, w.send(key), nil
@@ -267,10 +290,29 @@ func (w *waiter) startClaim(key string) (*Lease, *claim, error) {
 	return nil, nil, errStoppedWaiting
 }
 
+// displace has a plain claim make way for a request. It loses its place in the queue, so not for one that is sure to fail.
+func (w *waiter) displace(earlier *claim) error {
+	s := w.session
+	record, err := s.client.Get(w.ctx, earlier.key)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.unlock()
+	switch pool := s.controller.Pool; {
+	case !earlier.queued():
+	case record.Owner != "" && (pool == "" || pool != record.Pool):
+		return failf(ErrHeld, "%q is held by %s, which is not of the session's pool", earlier.key, record.Owner)
+	default:
+		earlier.restart()
+	}
+	return nil
+}
+
 func (w *waiter) send(key string) *claim {
 	s := w.session
 	c := &claim{
-		session: s, key: key, id: newRequestID(), waits: w.queue, whole: w.recall, firm: w.queue || w.create != nil,
+		session: s, key: key, id: newRequestID(), waits: w.queue, recalls: w.recall, whole: w.recall, firm: w.queue || w.create != nil,
 		outcome: make(chan error, 1), cleared: make(chan struct{}),
 	}
 	s.claims[key], c.stale = c, s.leases[key]
@@ -416,6 +458,9 @@ func (c *claim) answered(answer *kestrelv1.AcquireResponse, err error, sent time
 		}
 	}
 }
+
+// queued reports whether a claim, which may be nil, has a place in its record's queue.
+func (c *claim) queued() bool { return c != nil && c.line != nil && c.waits }
 
 func (c *claim) unanswered() bool { return !c.concluded && c.line == nil && c.lease == nil }
 

@@ -234,3 +234,30 @@ func TestARequestForAnInheritedLeaseTellsTheCellOnce(t *testing.T) {
 		s.a.expectNothing()
 	})
 }
+
+func TestARequestDoesNotWaitBehindItsSessionsPlaceInTheQueue(t *testing.T) {
+	play(t, client.Controller{Pool: "p"}, []string{"a:1"}, func(s *scene) {
+		queued := start(func() error { _, err := s.session.Acquire(s.Context(), key); return err })
+		first := s.a.next()
+		first.queue(at(1, 10, 0))
+		_, err := s.session.Create(s.Context(), key, nil)
+		s.is(err, client.ErrExists)
+
+		request := func() error { _, err := s.session.Request(s.Context(), key); return err }
+		s.a.locked(func() { s.a.readable, s.a.record = true, &kestrelv1.Record{Owner: "owner@site", Pool: "another"} })
+		outcome := start(request)
+		time.Sleep(time.Second)
+		s.holds(len(outcome) == 1, "the request waits")
+		s.is(<-outcome, client.ErrHeld)
+		s.a.expectNothing()
+
+		s.a.locked(func() { s.a.record = &kestrelv1.Record{Owner: "owner@site", Pool: "p"} })
+		outcome = start(request)
+		s.cancelOf(first).succeed()
+		second := s.a.next()
+		s.holds(second.GetAcquire().GetRecall(), "the node got %v", second.Operation)
+		second.grant(7, at(1, 10, 0))
+		s.is(<-outcome, nil)
+		s.is(<-queued, nil)
+	})
+}

@@ -29,8 +29,27 @@ func (s *Session) CreateBundle(ctx context.Context, label string, values map[str
 	if err != nil {
 		return nil, err
 	}
-	return append([]*Lease{first}, first.companions...), nil
+	// Records that were pushed with the same label may have come in one piece with these.
+	leases := slices.DeleteFunc(append([]*Lease{first}, first.companions...), func(l *Lease) bool {
+		_, wanted := values[l.key]
+		return !wanted
+	})
+	if len(leases) < len(keys) {
+		s.mu.Lock()
+		defer s.unlock()
+		for _, l := range leases {
+			l.recallDue = true
+		}
+		for _, l := range leases {
+			l.recall()
+		}
+		return nil, failf(ErrUnknown, "bundle %q was created, but some of its leases ended before they had come", label)
+	}
+	slices.SortFunc(leases, byKey)
+	return leases, nil
 }
+
+func byKey(a, b *Lease) int { return strings.Compare(a.key, b.key) }
 
 // Mates returns the session's leases of this one's bundle, itself included, in the order of their
 // keys. A bundle that comes from another owner is whole before its first event or Work, and
@@ -39,7 +58,7 @@ func (l *Lease) Mates() []*Lease {
 	l.session.mu.Lock()
 	defer l.session.unlock()
 	mates := append(l.others(), l)
-	slices.SortFunc(mates, func(a, b *Lease) int { return strings.Compare(a.key, b.key) })
+	slices.SortFunc(mates, byKey)
 	return mates
 }
 

@@ -285,3 +285,28 @@ func TestARecalledBundleIsKeptForWorkThatHasDeletedItsRecordOrTriedTo(t *testing
 		})
 	}
 }
+
+func TestACreatedBundleHasJustTheLeasesThatWereAskedFor(t *testing.T) {
+	for _, whole := range []bool{true, false} {
+		playAlone(t, func(s *scene) {
+			var leases []*client.Lease
+			outcome := start(func() (err error) {
+				leases, err = s.session.CreateBundle(s.Context(), "chain", map[string][]byte{"home/1": nil, "home/2": nil})
+				return err
+			})
+			request := s.a.next()
+			request.queue(at(1, 10, 0))
+			id := request.GetAcquire().RequestId
+			if !whole {
+				s.a.push(at(1, 10, 3), bundled("home/handed", 6, 0, true), bundled("home/1", 7, id, false))
+				s.is(<-outcome, client.ErrUnknown)
+				release := s.a.next().GetRelease()
+				s.holds(release.GetKey() == "home/1" && release.ToPool, "the node got %v", release)
+				return
+			}
+			s.a.push(at(1, 10, 3), bundled("home/handed", 6, 0, true), bundled("home/1", 7, id, true), bundled("home/2", 8, id, false))
+			s.is(<-outcome, nil)
+			s.holds(len(leases) == 2 && leases[0].Key() == "home/1" && leases[1].Key() == "home/2", "it returned %d leases", len(leases))
+		})
+	}
+}

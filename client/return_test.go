@@ -86,3 +86,23 @@ func TestAClientThatLeftBeforeItsFirstSessionAsksTheFirstNodeForItsSite(t *testi
 		}
 	})
 }
+
+func TestAnOpenThatWasNotAnsweredDoesNotKeepTheSessionFromThatNode(t *testing.T) {
+	playAlone(t, func(s *scene) {
+		c, err := client.Dial([]string{"a:1", "b:1"}, client.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			return map[string]*scriptedNode{"a:1": s.a, "b:1": s.b}[addr].listener.DialContext(ctx)
+		}))
+		s.is(err, nil)
+		defer c.Close()
+		s.a.locked(func() { s.a.openTakes = 4 * time.Second })
+		_, err = c.Open(s.Context(), client.Controller{Name: "next"})
+		s.is(err, nil)
+		time.Sleep(5 * time.Second)
+		s.a.locked(func() { s.a.openTakes, s.a.opened = 0, nil })
+		s.b.server.Stop()
+		time.Sleep(time.Second)
+		s.a.locked(func() {
+			s.holds(s.a.opened.GetName() == "next" && !s.a.opened.Guest, "the first node has not taken the session")
+		})
+	})
+}

@@ -125,11 +125,16 @@ func (s *Session) outdoes(ctx context.Context, n, own *node, cell uint64) bool {
 	read, ownReads, noWorse, began := trial{s.anyKey(), cell}, make(chan bool, 1), make(chan bool, 1), time.Now()
 	s.mu.Lock()
 	atStake := cell != 0 && len(s.leases)+len(s.claims) > 0
+	// An heir's node may be blocked by a grant that is too large for their site's link. A move would only start its time anew.
+	a := s.attachments[cell]
+	awaitsGrant := a != nil && (len(a.leases) == 0 || a.sent > a.position)
 	s.unlock()
 	patient, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	go func() { ownReads <- reads(patient, own, read, limits.RequestTimeout) }()
-	go func() { noWorse <- !atStake || servesAsWell(ctx, n, own, trial{key: read.key}) }()
+	go func() {
+		noWorse <- (!atStake || servesAsWell(ctx, n, own, trial{key: read.key})) && (!awaitsGrant || ready(ctx, n.data) && !s.leavesUnechoed(ctx, n))
+	}()
 	if !reads(ctx, n, read, connectPatience) {
 		return false
 	}

@@ -79,6 +79,37 @@ func TestNodesAreComparedByTheCellThatIsBlocked(t *testing.T) {
 	}
 }
 
+func TestAnHeirDoesNotLeaveABlockedNodeForOneThatNoGrantCouldComeFrom(t *testing.T) {
+	heirStaysUntilALargePacketCrosses(t, func(*scene) {})
+	heirStaysUntilALargePacketCrosses(t, func(s *scene) {
+		s.inherit()
+		s.a.confirm(&kestrelv1.Confirmation{Cell: 1, Attachment: 10, Sent: 2})
+		time.Sleep(2 * limits.RenewalPeriod)
+	})
+}
+
+func heirStaysUntilALargePacketCrosses(t *testing.T, prepare func(*scene)) {
+	var hole atomic.Bool
+	playThrough(t, client.Controller{Pool: "p", Capacity: 1}, []string{"a:1", "b:1"}, func(ctx context.Context, addr string, dial dialer) (net.Conn, error) {
+		conn, err := dial(ctx, addr)
+		if addr == "a:1" {
+			return conn, err
+		}
+		return &deafConn{Conn: conn, hole: &hole}, err
+	}, func(s *scene) {
+		prepare(s)
+		hole.Store(true)
+		defer hole.Store(false)
+		s.a.locked(func() { s.a.blocked, s.a.blockedCells = true, []uint64{1} })
+		s.b.locked(func() { s.b.readable = true })
+		time.Sleep(8 * time.Second)
+		s.holds(!s.moved(), "the session has moved")
+		hole.Store(false)
+		time.Sleep(10 * time.Second)
+		s.holds(s.moved(), "the session has not moved")
+	})
+}
+
 func TestASessionDoesNotReturnToANodeThatConfirmsNothing(t *testing.T) {
 	playWithNeighbour(t, func(s *scene) {
 		s.a.say(&kestrelv1.RenewResponse{MoveTo: []string{"b:1"}})

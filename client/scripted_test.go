@@ -51,7 +51,10 @@ type scriptedNode struct {
 	// It does not reach cutCell even so. Every key is in cell 1.
 	cutCell uint64
 	site    string
-	drains  []error
+	// record is what a read finds, and sites has each session's, as the first opening named it.
+	record *kestrelv1.Record
+	sites  map[string]string
+	drains []error
 	// blockedCells goes with blocked.
 	blockedCells []uint64
 	lastRenewal  *kestrelv1.RenewRequest
@@ -124,10 +127,17 @@ func (n *scriptedNode) expectNothing() {
 
 func (n *scriptedNode) OpenSession(_ context.Context, r *kestrelv1.OpenSessionRequest) (*kestrelv1.OpenSessionResponse, error) {
 	var d time.Duration
-	n.locked(func() { d = n.openTakes })
+	site, clash := cmp.Or(r.Site, n.site), false
+	n.locked(func() {
+		n.sites[r.Session] = cmp.Or(n.sites[r.Session], site)
+		d, clash = n.openTakes, n.sites[r.Session] != site
+	})
+	if clash {
+		return nil, status.Error(codes.InvalidArgument, "the session is open with another site")
+	}
 	time.Sleep(d)
 	n.locked(func() { n.opened = r })
-	return &kestrelv1.OpenSessionResponse{Session: r.Session, Site: cmp.Or(r.Site, n.site), ReadableKey: "home/-"}, nil
+	return &kestrelv1.OpenSessionResponse{Session: r.Session, Site: site, ReadableKey: "home/-"}, nil
 }
 
 func (n *scriptedNode) CloseSession(ctx context.Context, _ *kestrelv1.CloseSessionRequest) (*kestrelv1.CloseSessionResponse, error) {
@@ -158,12 +168,14 @@ func (n *scriptedNode) Get(_ context.Context, r *kestrelv1.GetRequest) (_ *kestr
 	if strings.HasPrefix(r.Key, "site/") {
 		return nil, status.Error(codes.PermissionDenied, r.Key)
 	}
+	response := &kestrelv1.GetResponse{}
 	n.locked(func() {
 		if !n.readable || n.cutCell == cmp.Or(r.ProbeCell, 1) {
 			err = errors.New("no majority")
 		}
+		response.Record = n.record
 	})
-	return &kestrelv1.GetResponse{}, err
+	return response, err
 }
 
 func (n *scriptedNode) Renew(_ context.Context, renewal *kestrelv1.RenewRequest) (*kestrelv1.RenewResponse, error) {
@@ -260,6 +272,7 @@ func playThrough(t *testing.T, controller client.Controller, addrs []string, net
 			*n = &scriptedNode{
 				site:       site,
 				t:          t,
+				sites:      map[string]string{},
 				operations: make(chan request, 1024),
 				words:      make(chan *kestrelv1.RenewResponse, 1024),
 				events:     make(chan *kestrelv1.EventsResponse, 1024),

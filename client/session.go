@@ -69,6 +69,8 @@ type Session struct {
 	moving map[string]*lifeline
 	// discarded holds the highest fence under which each key was lately given back.
 	discarded map[string]Fence
+	// requests counts the calls of Request for each key.
+	requests map[string]int
 	// cancelling holds the IDs of the acquires whose cancels are on their way.
 	cancelling        map[uint64]struct{}
 	renewals          renewals
@@ -96,7 +98,6 @@ func (c *Client) Open(ctx context.Context, controller Controller) (*Session, err
 	s := &Session{
 		client:      c,
 		controller:  controller,
-		token:       rand.Text(),
 		standingBy:  make(chan struct{}),
 		telling:     make(chan struct{}, 1),
 		leases:      map[string]*Lease{},
@@ -104,16 +105,21 @@ func (c *Client) Open(ctx context.Context, controller Controller) (*Session, err
 		bundles:     map[bundleName][]*Lease{},
 		attachments: map[uint64]*attachment{},
 		moving:      map[string]*lifeline{},
+		requests:    map[string]int{},
 		discarded:   map[string]Fence{},
 		cancelling:  map[uint64]struct{}{},
 	}
 	s.life, s.stop = context.WithCancel(c.life)
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	for {
+	for tried := (*node)(nil); ; {
 		var first *link
 		n, err := c.reach(ctx)
 		if err == nil {
+			if n != tried {
+				// The last node may know the token with another site, and would then refuse the session.
+				tried, s.token, s.site = n, rand.Text(), ""
+			}
 			if n.addr != c.listed[0] {
 				s.takeFirstSite(ctx)
 			}
@@ -141,8 +147,7 @@ func (s *Session) takeFirstSite(ctx context.Context) {
 	if first, err := c.node(c.listed[0]); err == nil && c.site.Load() == nil && connected(first.data) {
 		ctx, cancel := context.WithTimeout(ctx, answerHeadStart)
 		defer cancel()
-		request := s.openRequest()
-		request.Guest, request.Capacity, request.Site = true, 0, ""
+		request := &kestrelv1.OpenSessionRequest{Name: s.controller.Name, Guest: true}
 		if opened, err := kestrelv1.NewOwnershipClient(first.data).OpenSession(ctx, request); err == nil {
 			c.site.Store(&opened.Site)
 		}

@@ -83,16 +83,16 @@ func (s *Session) awaitsSentEvents() bool {
 }
 
 // leavesUnechoed reports whether a large message fails to reach the node and come back.
-func (s *Session) leavesUnechoed(l *link) bool {
-	ctx, cancel := context.WithTimeout(l.life, stallPatience)
+func (s *Session) leavesUnechoed(ctx context.Context, n *node) bool {
+	ctx, cancel := context.WithTimeout(ctx, stallPatience)
 	defer cancel()
-	_, err := kestrelv1.NewOwnershipClient(l.node.data).Renew(ctx, &kestrelv1.RenewRequest{Session: s.token, Echo: make([]byte, echoBytes)})
+	_, err := kestrelv1.NewOwnershipClient(n.data).Renew(ctx, &kestrelv1.RenewRequest{Session: s.token, Echo: make([]byte, echoBytes)})
 	return transient(err)
 }
 
 func (s *Session) probeStall(l *link, large bool) {
 	began, before := time.Now(), l.node.watch.progress()
-	unanswered := large && s.leavesUnechoed(l) || !large && leavesUnanswered(l.life, l.node.data, stallPatience)
+	unanswered := large && s.leavesUnechoed(l.life, l.node) || !large && leavesUnanswered(l.life, l.node.data, stallPatience)
 	flows := float64(l.node.watch.progress().MovedSince(before)) >= limits.NarrowestLink*stallPatience.Seconds()
 	s.mu.Lock()
 	defer s.unlock()

@@ -885,7 +885,7 @@ type Confirmation struct {
 	Barrier uint64 `protobuf:"varint,4,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	// The attachment has ended: its leases are lost and its places in queues are gone.
 	Ended bool `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`
-	// How far this node has sent the cell's events. A client that they do not reach says `stalled`.
+	// How far this node has sent the cell's events or, if the cell is blocked, how far they go. A client that they do not reach says `stalled`.
 	Sent          uint64 `protobuf:"varint,6,opt,name=sent,proto3" json:"sent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"example.com/kestrel/api/kestrelv1"
@@ -19,12 +20,12 @@ var errReplaced = noSession("the session was opened again, closed, or given a ne
 // Renew implements kestrelv1.OwnershipServer.
 func (g *Server) Renew(ctx context.Context, request *kestrelv1.RenewRequest) (*kestrelv1.RenewResponse, error) {
 	who := newCaller(ctx, request.Session)
+	if echo := request.Echo; request.Sequence == 0 && len(echo) > 0 && who.MayControl() == nil {
+		return &kestrelv1.RenewResponse{Echo: bytes.Clone(echo[:min(len(echo), maxEchoBytes)])}, nil
+	}
 	s, err := g.session(who)
 	if err != nil {
 		return nil, err
-	}
-	if echo := request.Echo; request.Sequence == 0 && len(echo) > 0 {
-		return &kestrelv1.RenewResponse{Echo: bytes.Clone(echo[:min(len(echo), maxEchoBytes)])}, nil
 	}
 	tried, err := s.renew(who, request)
 	if err != nil {
@@ -170,6 +171,9 @@ func (s *session) status(everything bool) *kestrelv1.RenewResponse {
 	for i, l := range told {
 		confirmations[i] = kestrelv1.Confirmation{
 			Cell: s.incarnation.public(l.cell), Attachment: l.attachment, Sequence: l.sequence, Barrier: l.barrier, Ended: !l.attached(), Sent: l.delivered,
+		}
+		if slices.Contains(blocked, confirmations[i].Cell) {
+			confirmations[i].Sent = max(l.delivered, l.newest)
 		}
 		response.Confirmations[i] = &confirmations[i]
 	}
