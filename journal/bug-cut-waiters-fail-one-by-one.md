@@ -3,8 +3,9 @@
 - **Found by** an independent model-run test (`cases/failover/cut-waiters-fail-one-by-one`).
 - **Showed:** three waiters behind a path that drops large packets each had the record for about 7 s. The healthy fourth got it after 23 s.
 - **Cause:** only a grant put an heir's path to the test, and a record has one grant at a time.
-- **Fix:** once an owner says that it is cut off, the leader has the cell send a padded page to its records' waiters and to their pool's standbys. The page is as large as the grants, up to 2 KiB, and none is sent below 512 bytes.
+- **Fix:** once an owner has said for 0.6 s that it is cut off, the leader has the cell send a padded page to its records' waiters and to their pool's standbys. The page is as large as the grants, up to 2 KiB, and none is sent below 512 bytes.
   Nodes and both libraries already take events that do not arrive for a cut, so all such heirs now fail together. The case took 12.9 s.
+- **First attempt:** it checked at once, and a simulator's scenario failed. A healthy owner's first renewals are unproven too, so each new one had its heirs checked.
 - **Not chosen:** probing all waiters and standbys all the time, on connections of their own. That doubles a node's connections to leaders, for a rare fault.
   Nor checking at every failover, which would evict such controllers even when the first heir is healthy and no path is in doubt.
 - **Cost:** a log entry and a page for each possible heir when an owner is cut off, at most once a second. A new field in the log, and one in the API.

@@ -52,7 +52,7 @@ func New(config replica.Config, acks Acknowledger, guard Guard, now time.Duratio
 	c := &Cell{
 		Replica: member, state: state, now: now, dueAt: now,
 		witness: witness{Guard: guard, acks: acks, voter: liveness.NewVoter(member.LastIndex(), replica.HeardFor, now)},
-		warden:  warden{cases: map[lease.SessionID]*silenceCase{}, checkedAt: map[lease.SessionID]time.Duration{}},
+		warden:  warden{cases: map[lease.SessionID]*silenceCase{}},
 	}
 	member.ExpiryNear = c.expiryNear
 	state.Unfit = func(id lease.SessionID) bool { return !c.standsByID(fit)(id) }

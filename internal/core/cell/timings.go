@@ -36,7 +36,9 @@ const (
 	tierWidth = 10 * time.Millisecond
 	// A deal that could place nothing is not tried again for this long.
 	dealRetry = 500 * time.Millisecond
-	// Heirs are checked no more often than checkPause, and for one owner again after checkLasts.
+	// Heirs are checked once their owner has been cut off for checkAfter, since every session's first renewals make
+	// it seem so. That is repeated after checkLasts, and a cell leaves checkPause between any two.
+	checkAfter = 3 * limits.RenewalPeriod
 	checkPause = time.Second
 	checkLasts = 10 * time.Second
 	// A voter that has been silent this long is taken to have gone with its region's controllers.

@@ -2,7 +2,6 @@ package cell
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -34,8 +33,8 @@ type warden struct {
 	deals            int
 	recalling        bool
 	dealAt, recallAt time.Duration
-	// checkedAt is when the heirs of each owner that is cut off were last checked, and checkAt when to look for more.
-	checkedAt map[lease.SessionID]time.Duration
+	// checksDue has when the heirs of each owner that is cut off are next to be checked, and checkAt when to look for more.
+	checksDue map[lease.SessionID]time.Duration
 	checkAt   time.Duration
 }
 
@@ -241,18 +240,19 @@ func (c *Cell) cutOwners() (owners []lease.Session) {
 	return owners
 }
 
-// heirsToCheck names the owners that have newly been cut off. In a starved cell many seem so, and checks would add to the load.
+// heirsToCheck names the owners whose checks are due. In a starved cell many seem so, and checks would add to the load.
 func (c *Cell) heirsToCheck() (owners []uint64) {
 	if c.now < c.checkAt || c.Starved {
 		return nil
 	}
 	c.checkAt = c.now + replica.TickPeriod/2
-	maps.DeleteFunc(c.checkedAt, func(_ lease.SessionID, at time.Duration) bool { return c.now-at > checkLasts })
+	due := map[lease.SessionID]time.Duration{}
 	for _, owner := range c.cutOwners() {
-		if _, checked := c.checkedAt[owner.ID]; !checked {
-			owners, c.checkedAt[owner.ID], c.checkAt = append(owners, uint64(owner.ID)), c.now, c.now+checkPause
+		if due[owner.ID] = cmp.Or(c.checksDue[owner.ID], c.now+checkAfter); due[owner.ID] <= c.now {
+			owners, due[owner.ID], c.checkAt = append(owners, uint64(owner.ID)), c.now+checkLasts, c.now+checkPause
 		}
 	}
+	c.checksDue = due
 	return owners
 }
 

@@ -18,6 +18,7 @@ import (
 	"example.com/kestrel/client"
 	"example.com/kestrel/internal/config"
 	"example.com/kestrel/internal/core/directory"
+	"example.com/kestrel/internal/core/replica"
 	"example.com/kestrel/internal/disk/datadir"
 	"example.com/kestrel/internal/disk/mapfile"
 	"example.com/kestrel/internal/lab/launch"
@@ -157,13 +158,14 @@ func TestReleasedBackupRestores(t *testing.T) {
 
 func TestNewerFormatIsRefusedUntouched(t *testing.T) {
 	t.Parallel()
+	next := fmt.Sprint("log-format-", replica.CurrentFormat+1)
 	for complaint, upgrade := range map[string]func(dir string) error{
 		"replicas-v2, a format that this release cannot read": func(dir string) error {
 			return os.Rename(filepath.Join(dir, "replicas-v1"), filepath.Join(dir, "replicas-v2"))
 		},
 		"replicas-v3, a format that this release cannot read": func(dir string) error { return os.Mkdir(filepath.Join(dir, "replicas-v3"), 0o700) },
-		"log-format-4, a format that this release cannot read": func(dir string) error {
-			return os.WriteFile(filepath.Join(dir, "replicas-v1.log-format-4"), nil, 0o600)
+		next + ", a format that this release cannot read": func(dir string) error {
+			return os.WriteFile(filepath.Join(dir, "replicas-v1."+next), nil, 0o600)
 		},
 		"the format is 2": func(dir string) error {
 			return os.WriteFile(filepath.Join(dir, "maps"), wire.Encode(&wire.SavedMaps{Format: 2}), 0o600)
