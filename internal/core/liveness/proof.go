@@ -89,13 +89,16 @@ func (v *Voter) weigh(t *timer, renewal row) {
 // excusedUntil is the time up to which a session's want of proof is the fleet's fault and not its own, or longAgo.
 //
 // A slow session still reaches the cell, so no promise hurries its end. It is kept while the cell is overloaded, and
-// while lateness is common and no other session stays proven. One that is cut off must go in time for the bound on a failover.
+// while lateness is common and no other session stays proven. One that is cut off must go in time for the bound on
+// a failover. So a voter that is starved itself takes its renewals only while the cell serves nobody.
 func (v *Voter) excusedUntil(t *timer) time.Duration {
 	others, starved := v.elsewhere(t.region), v.CellStarved()
 	switch {
 	case t.TTL > LongTTL && !t.Idle, v.mayBeStale(t):
 		// A long TTL takes all the time that a failover has, and at first its cut way passes for a slow one.
 		return longAgo
+	case !t.slow && v.Starved():
+		return max(v.clock-(v.now-v.unservedAt), longAgo)
 	case !t.slow, !starved && (others.slow == 0 || others.slow*commonShare < others.named):
 		return longAgo
 	case t.Idle, starved && others.late >= leastCrowd && others.late*commonShare >= others.named:

@@ -36,11 +36,12 @@ func (r *Replica) moreMissed(site string) (more int) {
 
 // bridge hands the leadership to a voter that reaches more of the others, and reports whether it has. One beyond
 // a broken link gets no log, so it cannot vouch for a new attachment, and the controllers there need it for their majority.
+// A starved leader hands over only to one that is not.
 func (r *Replica) bridge() bool {
 	s := &r.steering
 	better := func(site string) bool {
 		p := r.peer(site)
-		return p != nil && r.exchanges(p) && r.moreMissed(site) < 0
+		return p != nil && r.exchanges(p) && r.moreMissed(site) < 0 && (!r.Starved || !p.heartbeat.Starved)
 	}
 	if s.outreachedSince == 0 || !slices.ContainsFunc(r.membership.voterSites, better) {
 		s.outreachedSince = r.now

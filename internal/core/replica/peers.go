@@ -112,7 +112,7 @@ func (r *Replica) onHeartbeat(from string, heartbeat *wire.Heartbeat) {
 		}
 		r.election.heardLeader(r.now, from)
 	}
-	if blameworthy(heartbeat) {
+	if r.blames(heartbeat) {
 		r.blame(from)
 	}
 	if heartbeat.PledgedReplica == r.identity.Replica {
@@ -123,10 +123,10 @@ func (r *Replica) onHeartbeat(from string, heartbeat *wire.Heartbeat) {
 	}
 }
 
-// blameworthy reports whether a heartbeat is that of a leader whose links have failed. A starved one's may only seem
-// to be silent, so it waits longer before it gives way. Its followers do not then wait for it all over again.
-func blameworthy(heartbeat *wire.Heartbeat) bool {
-	return heartbeat.Stalling && (!heartbeat.Starved || !heartbeat.Leading)
+// blames reports whether a heartbeat is that of a leader whose links have failed. A starved one's may only seem
+// to be silent, so it waits longer before it gives way. A follower that would do better does not then wait for it all over again.
+func (r *Replica) blames(heartbeat *wire.Heartbeat) bool {
+	return heartbeat.Stalling && (!heartbeat.Starved || !heartbeat.Leading && !r.Starved)
 }
 
 // namedAt is the index of the latest membership that may name this site: its own, or a live peer's.
@@ -170,7 +170,7 @@ func (r *Replica) heartbeatFor(p *peer) *wire.Heartbeat {
 		Copying: r.snapshots.copying(p.site), Exhausted: r.exhausted(), Applied: r.applied, Lagging: r.lagging(), Shortage: r.footprint.Shortage, DiskMs: uint32(r.diskTime().Milliseconds()),
 		Starved: r.Starved, Kept: r.kept(), Trust: r.trust(), Content: r.content(), Stalling: r.role == raft.StateLeader && r.stalledFor() > stallingAfter,
 	}
-	if p.toldContent = heartbeat.Content; blameworthy(heartbeat) {
+	if p.toldContent = heartbeat.Content; r.blames(heartbeat) {
 		r.blame(r.Site)
 	}
 	for _, other := range r.peers {

@@ -28,6 +28,7 @@ const (
 	// A way whose bytes keep moving has until flowingUntil, which leaves a failover its time.
 	flowingUntil = 8 * time.Second
 	// The way to a group that has answered within starvedWithin that it is short of processor time is only slow until starvedCutAfter.
+	// It stays so while such a group leaves renewals unanswered too, for then the queue is not at one leader.
 	starvedWithin   = 6 * time.Second
 	starvedCutAfter = 5500 * time.Millisecond
 	// Past hopelessAfter, asking once in each upkeep will do.
@@ -46,7 +47,9 @@ type reach struct {
 	// saving lists the cells in which only slow disks hold up the node's writes, for any goroutine.
 	saving   atomic.Pointer[[]group.ID]
 	lookedAt time.Time
-	turn     int
+	// swampedAt is when a starved cell last left renewals unanswered.
+	swampedAt time.Time
+	turn      int
 	// These say what the log has been told.
 	toldCut, toldDeaf bool
 }
@@ -66,6 +69,7 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 	}
 	cutAt, unwell := map[group.ID]time.Time{}, map[group.ID]liveness.Way{}
 	var saving []group.ID
+	unheard := g.config.Renewals.Unheard(logAfter)
 	for _, ways := range g.waysByRegion(sessions) {
 		best := slices.MaxFunc(ways, func(a, b route.Way) int { return a.ServedAt.Compare(b.ServedAt) })
 		silence := now.Sub(best.ServedAt)
@@ -81,8 +85,11 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 			if now.Sub(way.SavingAt) < doubtfulAfter {
 				saving = append(saving, way.Group)
 			}
+			if now.Sub(way.StarvedAt) < starvedWithin && slices.Contains(unheard, way.Group) {
+				r.swampedAt = now
+			}
 			since := r.cutAt[way.Group]
-			verdict, behind := judgeWay(way, best, now, !late || !since.IsZero())
+			verdict, behind := r.judge(way, best, now, !late || !since.IsZero())
 			if verdict == liveness.WayCut {
 				cutAt[way.Group] = cmp.Or(since, now)
 			}
@@ -103,13 +110,13 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 		r.lookedAt = time.Time{}
 	}
 	r.turn++
-	g.logReach(now)
+	g.logReach(unheard, now)
 	return again
 }
 
-// judgeWay says how a way fares, and for how long it has been behind. The best is that of its region's leaders.
+// judge says how a way fares, and for how long it has been behind. The best is that of its region's leaders.
 // It goes only by what waits now: a way that has caught up is well at once.
-func judgeWay(way, best route.Way, now time.Time, mayCut bool) (verdict liveness.Way, behind time.Duration) {
+func (r *reach) judge(way, best route.Way, now time.Time, mayCut bool) (verdict liveness.Way, behind time.Duration) {
 	// Over a way that loses most packets some probe gets through, and no write does.
 	silence := now.Sub(best.ServedAt)
 	blocked := max(silence, way.Unanswered, way.Fruitless, way.Deaf)
@@ -119,7 +126,7 @@ func judgeWay(way, best route.Way, now time.Time, mayCut bool) (verdict liveness
 	behind = max(blocked, way.Unsaved)
 	starved := now.Sub(way.StarvedAt) < starvedWithin || silence == blocked && now.Sub(best.StarvedAt) < starvedWithin
 	switch {
-	case mayCut && (blocked > starvedCutAfter || blocked > cutAfter && !starved):
+	case mayCut && blocked > cutAfter && (!starved || blocked > starvedCutAfter && now.Sub(r.swampedAt) > starvedWithin):
 		return liveness.WayCut, behind
 	case starved && behind > cutAfter, way.Unsaved > cutAfter, way.Relapsed:
 		return liveness.WaySlow, behind
@@ -201,7 +208,7 @@ func (g *Server) waysByRegion(sessions []*session) map[string][]route.Way {
 	return regions
 }
 
-func (g *Server) logReach(now time.Time) {
+func (g *Server) logReach(unheard []group.ID, now time.Time) {
 	r := &g.reach
 	warn := func(told *bool, cells []group.ID, message string) {
 		const mostNamed = 4
@@ -212,6 +219,6 @@ func (g *Server) logReach(now time.Time) {
 	}
 	cut := slices.DeleteFunc(slices.Sorted(maps.Keys(r.cutAt)), func(cell group.ID) bool { return now.Sub(r.cutAt[cell]) < logAfter })
 	warn(&r.toldCut, cut, "no leader answers over TCP, so controllers cannot keep their leases through this node")
-	unheard := slices.DeleteFunc(g.config.Renewals.Unheard(logAfter), func(cell group.ID) bool { return !r.cutAt[cell].IsZero() })
+	unheard = slices.DeleteFunc(unheard, func(cell group.ID) bool { return !r.cutAt[cell].IsZero() })
 	warn(&r.toldDeaf, unheard, "renewals get no timely answer; check that UDP datagrams pass to and from the peer port")
 }

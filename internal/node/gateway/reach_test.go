@@ -24,7 +24,7 @@ func TestAWayIsJudgedByWhatWaitsNow(t *testing.T) {
 		"all saved, by whichever leader": {route.Way{}, liveness.WayWell},
 		"nothing saved":                  {route.Way{Fruitless: 4 * time.Second}, liveness.WayCut},
 	} {
-		verdict, _ := judgeWay(test.way, route.Way{ServedAt: now}, now, true)
+		verdict, _ := new(reach).judge(test.way, route.Way{ServedAt: now}, now, true)
 		require.Equal(t, test.want, verdict, name)
 	}
 }
@@ -34,10 +34,12 @@ func TestStarvationOnlyPutsOffTheVerdictOnAWay(t *testing.T) {
 	now := time.Now()
 	for waited, want := range map[time.Duration]liveness.Way{5 * time.Second: liveness.WaySlow, 6 * time.Second: liveness.WayCut} {
 		for _, way := range []route.Way{{ServedAt: now.Add(-waited), StarvedAt: now}, {ServedAt: now, Fruitless: waited, StarvedAt: now}} {
-			verdict, _ := judgeWay(way, way, now, true)
+			verdict, _ := new(reach).judge(way, way, now, true)
 			require.Equal(t, want, verdict)
-			verdict, _ = judgeWay(way, way, now, false)
+			verdict, _ = new(reach).judge(way, way, now, false)
 			require.Equal(t, liveness.WaySlow, verdict, "a node that has not run blames no way, and proves none")
+			verdict, _ = (&reach{swampedAt: now}).judge(way, way, now, true)
+			require.Equal(t, liveness.WaySlow, verdict, "where renewals wait too, no other node would do better")
 		}
 	}
 }
