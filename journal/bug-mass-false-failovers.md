@@ -116,6 +116,19 @@ So five clean runs in a row are still owed, and nothing here cures the collapse 
 
 The drill had waited for one moment at which no voter of any group was late. It now needs each group to have been seen whole with the voters that it has.
 
+## On an idle machine
+
+Ten cores of a 32-core AMD EPYC that ran nothing else. The two builds of each pair took turns.
+
+| Build | Fleet | Result | Write gap p99, s | Longest grant gap, s |
+|---|---|---|---|---|
+| `0d9c14a` | 320 nodes | All five passed. The longest search took 1.6 s | 3.36, 2.91, 3.16, 2.49, 3.27 | 2.60, 2.27, 2.19, 1.95, 2.39 |
+| `1d107de` | The same | **The first failed**, with 6,499 false failovers. Four passed | 10.8, 3.34, 3.39, 2.86, 5.57 | |
+| `0d9c14a` | 384 nodes, `--repair` | All three passed. One had 215 failed writes, and a stall of 7.9 s | 6.71, 3.41, 3.69 | 3.69, 3.50, 2.55 |
+| `07a3f0d` | The same | All three passed, with no failed write. Repair took 55 to 65 s | 3.79, 3.88, 4.46 | 3.81, 3.07, 3.87 |
+
+The larger fleet kept 9.3 of the ten cores busy, and its leases were in doubt 97,000 to 1.3 million times a run. So the collapses above needed the other work beside them.
+
 ## The short form
 
 CI runs `starved-return`. Starving its voters did not reliably fail 0.4.0, nor did pausing all its nodes in turns of 0.8 to 2.4 s: that release excused sessions whenever the voters were late too.
