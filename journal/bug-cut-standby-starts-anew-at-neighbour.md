@@ -7,4 +7,4 @@
 - **Cost:** one echo for each comparison. If it does not cross, it blocks the client's connection to that neighbour.
 - **Test:** `TestAnHeirDoesNotLeaveABlockedNodeForOneThatNoGrantCouldComeFrom`, which failed without the fix, and the case.
 - **Open:** the case then failed in 2 of 7 runs, with 16.1 and 16.5 s; the others took 12.6 to 13.5 s. In both the grant did arrive, 3.5 s late, and the heir began to work.
-  Its first write then had the usual 7 s to be found cut off. By reading, the late grant came from the site's own replica, and ended the node's doubt about its way. No fix for that has been tried.
+  Its first write then had the usual 7 s to be found cut off. By reading, the late grant came from the site's own replica, and ended the node's doubt about its way. Since a node [asks about late events sooner](bug-cut-waiters-fail-one-by-one.md), 1 of 9 runs has failed in that way, and the others took 10.7 to 13.0 s.

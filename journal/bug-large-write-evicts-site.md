@@ -13,4 +13,9 @@
 - **Another gap,** found by the developers: `large-acquires-evict-site` failed in 12 of 22 runs on busy cores. There up to twelve acquires shared a frame, and the one answer of 11 or 12 MB outlasted the 8 s.
   A frame now holds at most four acquires that create nothing (`TestFewAcquiresOfUnknownValuesShareAnAnswer`, which failed before). A burst of those takes up to three times as many frames; its speed was not measured.
   The case then failed in 1 of 12 runs with six fleets on four cores, and 6 of 16 with eight. In each of those six the leader changed as the burst began, so that the answers crossed the link twice.
-  A leader now waits for 14 s after a large answer before it follows its writers. That has no test but the case, which then failed in 1 of 16 runs with eight fleets. We have not found the cause of that one.
+  A leader now waits for 14 s after a large answer before it follows its writers. `TestLeadershipStaysWhileALargeAnswerMayBeCrossing` fails without that.
+- **Open:** the case still failed in 1 of 16 runs with eight fleets on four cores, and 2 of 24 with six on three. Both of those evicted only the small writer.
+  In one, the leader changed 1.3 s into the burst, while a new lease went into doubt: the answers crossed twice, and the writer was lost after 7.6 s. The logs do not say why it changed.
+  In the other the leader stayed, and the writer was lost after 13.9 s. All of a burst's frames leave at once, so its write waits behind 16 MB of answers, for 13 s. By reading, one gap of 1.5 s with no bytes then makes the node call the way slow until that write is saved.
+  The wait alone is not enough: with 24 records, in one run, the write timed out and the lease was kept.
+  The cure for both would be to send large values apart from the stream's answers, as reads do. That was not tried. To bound the acquires in flight instead would allow four in a round trip.

@@ -134,6 +134,35 @@ func TestAGrantDealtBeforeACellHearsOfANarrowedCertificateComesEmpty(t *testing.
 	requireUseless(t, page.Events[0].Grant)
 }
 
+// No node or cell can have heard of the narrower certificate when this record is dealt, and its session sees the same.
+func TestAGrantDealtBeforeANarrowedCertificateIsFirstUsedComesEmptyToo(t *testing.T) {
+	c := newCluster(t)
+	owner := c.open(c.nodes["r2-s1"].addr, client.Controller{Name: "owner", Pool: "pool"})
+	owner.hold("far/secret", "value")
+	wide := c.api("r0-s1", tenant("billing", "east/", "far/"))
+	open := &kestrelv1.OpenSessionRequest{
+		Session: "a token of sixteen bytes", Name: "heir", Pool: "pool", Capacity: 10, TtlMs: uint32(limits.MaximumTTL.Milliseconds()),
+	}
+	_, err := wide.OpenSession(c.ctx, open)
+	require.NoError(t, err)
+	heir := &overrun{cluster: c, open: open}
+	heir.renewWhile(wide, func() {
+		assert.NoError(t, owner.Close(c.ctx))
+		assert.Eventually(t, func() bool {
+			record, err := owner.client.Get(c.ctx, "far/secret")
+			return err == nil && record.Owner == "heir@r0-s1"
+		}, patience, 10*time.Millisecond)
+	})
+
+	narrow := c.api("r0-s1", tenant("billing", "east/"))
+	events, err := narrow.Events(c.ctx, &kestrelv1.EventsRequest{Session: open.Session})
+	require.NoError(t, err)
+	page, err := events.Recv()
+	require.NoError(t, err)
+	require.Equal(t, "far/secret", page.Events[0].Grant.GetKey())
+	requireUseless(t, page.Events[0].Grant)
+}
+
 // overrun is a session, driven by hand, with more notices than its cell keeps.
 type overrun struct {
 	*cluster

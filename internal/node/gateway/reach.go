@@ -22,7 +22,7 @@ const (
 	worriedPeriod = 250 * time.Millisecond
 	cutAfter      = 3900 * time.Millisecond
 	// A long TTL leaves less time for that. For its sake a node looks every worriedPeriod and asks at
-	// probeSoonAfter, and a way is doubtful at doubtfulAfter.
+	// probeSoonAfter, and a way is doubtful at doubtfulAfter. It always asks that soon about late events, since other heirs may be as deaf.
 	probeSoonAfter = 600 * time.Millisecond
 	doubtfulAfter  = 1800 * time.Millisecond
 	// A way whose bytes keep moving has until flowingUntil, which leaves a failover its time.
@@ -65,7 +65,7 @@ func (g *Server) watchReach(sessions []*session, now time.Time) (again time.Dura
 	}
 	owing := map[group.ID]bool{}
 	for _, s := range sessions {
-		s.addOwing(owing, now.Add(-askAfter))
+		s.addOwing(owing, now.Add(-probeSoonAfter))
 	}
 	cutAt, unwell := map[group.ID]time.Time{}, map[group.ID]liveness.Way{}
 	var saving []group.ID
