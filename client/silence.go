@@ -143,6 +143,7 @@ func leavesUnanswered(ctx context.Context, conn *grpc.ClientConn, patience time.
 	return !timeUp.Stop()
 }
 
+// watchedSocket also hides the descriptor from gRPC.
 type watchedSocket struct {
 	net.Conn
 	watch *silenceWatch

@@ -102,13 +102,13 @@ func (t *transfer) settle(err error) bool {
 	return true
 }
 
-// Dial opens a TCP connection. It hides the descriptor, or gRPC would read from that directly.
+// Dial opens a TCP connection. Hide its descriptor from gRPC, which would read from that directly.
 func Dial(ctx context.Context, addr string) (net.Conn, error) {
 	conn, err := System.Resolving(new(net.Dialer).DialContext)(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
-	return struct{ net.Conn }{Wrap(conn.(*net.TCPConn))}, nil
+	return Wrap(conn.(*net.TCPConn)), nil
 }
 
 // Listener wraps the connections that a TCP listener accepts.
