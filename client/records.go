@@ -203,6 +203,7 @@ func (c *Client) Revoke(ctx context.Context, key string, force bool) error {
 type Controllers struct{ Name, Site string }
 
 // Drain is [Session.Drain] for an operator. It holds until [Client.Undrain], also for controllers that restart.
+// If it is undone while it waits, the error is [ErrUnknown].
 func (c *Client) Drain(ctx context.Context, which Controllers) error {
 	return c.drain(ctx, &kestrelv1.DrainRequest{Controller: which.Name, Site: which.Site}, c.reach, func() {})
 }
@@ -212,7 +213,8 @@ func (c *Client) Undrain(ctx context.Context, which Controllers) error {
 	return c.drain(ctx, &kestrelv1.DrainRequest{Controller: which.Name, Site: which.Site, Undo: true}, c.reach, func() {})
 }
 
-// drain repeats the request until no records remain. It gives up when the timeout passes without
+// drain waits until no records remain. An operator's order is given once, and then only watched. A session
+// repeats its own, which must follow its records to other cells. It gives up when the timeout passes without
 // progress, because a large drain is slow on purpose. It calls begun once the drain may be under way.
 func (c *Client) drain(ctx context.Context, request *kestrelv1.DrainRequest, find nodeFinder, begun func()) error {
 	if err := checkText(request.Controller, request.Site); err != nil {
@@ -222,18 +224,23 @@ func (c *Client) drain(ctx context.Context, request *kestrelv1.DrainRequest, fin
 	fewest, progressed := uint64(math.MaxUint64), time.Now()
 	for made := new(attempts); ; {
 		var remaining uint64
+		var reversed bool
 		err := made.outcome(c.repeatAt(ctx, find, ErrUnknown, func(ctx context.Context, api kestrelv1.OwnershipClient) error {
 			response, err := api.Drain(ctx, request)
-			remaining = response.GetRemaining()
+			remaining, reversed = response.GetRemaining(), response.GetReversed()
 			request.Attempt++
 			return err
 		}))
 		if made.mayApply {
 			begun()
 		}
+		if reversed {
+			return failf(ErrUnknown, "the drain has been undone: %d records remain", remaining)
+		}
 		if err != nil || remaining == 0 || request.Undo {
 			return err
 		}
+		request.Watch = request.Session == ""
 		if remaining < fewest {
 			fewest, progressed = remaining, time.Now()
 		}

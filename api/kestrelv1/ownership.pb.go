@@ -3642,8 +3642,11 @@ type DrainRequest struct {
 	// For a caller that sends the request again, as to another node: a random ID that stays the same, and a
 	// count that rises from zero. An attempt that arrives after a later one changes nothing, so it cannot reverse
 	// an undoing. A cell remembers the last 1,024 such IDs.
-	RequestId     uint64 `protobuf:"fixed64,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Attempt       uint32 `protobuf:"varint,8,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	RequestId uint64 `protobuf:"fixed64,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Attempt   uint32 `protobuf:"varint,8,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// With a controller or a site: only count, and change nothing. Ask so after the first success, since a request
+	// without it is a new order, which reverses an undoing.
+	Watch         bool `protobuf:"varint,9,opt,name=watch,proto3" json:"watch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3734,10 +3737,19 @@ func (x *DrainRequest) GetAttempt() uint32 {
 	return 0
 }
 
+func (x *DrainRequest) GetWatch() bool {
+	if x != nil {
+		return x.Watch
+	}
+	return false
+}
+
 type DrainResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many records they still hold.
-	Remaining     uint64 `protobuf:"varint,1,opt,name=remaining,proto3" json:"remaining,omitempty"`
+	Remaining uint64 `protobuf:"varint,1,opt,name=remaining,proto3" json:"remaining,omitempty"`
+	// For `watch`: one of them is no longer draining. With `off_duty` it is never set: ask Admin.DrainSite.
+	Reversed      bool `protobuf:"varint,2,opt,name=reversed,proto3" json:"reversed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3777,6 +3789,13 @@ func (x *DrainResponse) GetRemaining() uint64 {
 		return x.Remaining
 	}
 	return 0
+}
+
+func (x *DrainResponse) GetReversed() bool {
+	if x != nil {
+		return x.Reversed
+	}
+	return false
 }
 
 type Creation_Mate struct {
@@ -4138,7 +4157,7 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\rRevokeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\x10\n" +
-	"\x0eRevokeResponse\"\xd4\x01\n" +
+	"\x0eRevokeResponse\"\xea\x01\n" +
 	"\fDrainRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x1e\n" +
 	"\n" +
@@ -4150,9 +4169,11 @@ const file_kestrel_v1_ownership_proto_rawDesc = "" +
 	"\boff_duty\x18\x06 \x01(\bR\aoffDuty\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\a \x01(\x06R\trequestId\x12\x18\n" +
-	"\aattempt\x18\b \x01(\rR\aattempt\"-\n" +
+	"\aattempt\x18\b \x01(\rR\aattempt\x12\x14\n" +
+	"\x05watch\x18\t \x01(\bR\x05watch\"I\n" +
 	"\rDrainResponse\x12\x1c\n" +
-	"\tremaining\x18\x01 \x01(\x04R\tremaining2\x89\n" +
+	"\tremaining\x18\x01 \x01(\x04R\tremaining\x12\x1a\n" +
+	"\breversed\x18\x02 \x01(\bR\breversed2\x89\n" +
 	"\n" +
 	"\tOwnership\x12N\n" +
 	"\vOpenSession\x12\x1e.kestrel.v1.OpenSessionRequest\x1a\x1f.kestrel.v1.OpenSessionResponse\x12<\n" +

@@ -104,7 +104,7 @@ type OwnershipClient interface {
 	Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*LocateResponse, error)
 	// Revoke lets an operator recall a lease or end it by force.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeResponse, error)
-	// Drain makes controllers give up their records gradually. Repeat it until none remain.
+	// Drain makes controllers give up their records gradually. Repeat it until none remain: with `watch`, unless it is a session's own.
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*DrainResponse, error)
 }
 
@@ -379,7 +379,7 @@ type OwnershipServer interface {
 	Locate(context.Context, *LocateRequest) (*LocateResponse, error)
 	// Revoke lets an operator recall a lease or end it by force.
 	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
-	// Drain makes controllers give up their records gradually. Repeat it until none remain.
+	// Drain makes controllers give up their records gradually. Repeat it until none remain: with `watch`, unless it is a session's own.
 	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
 	mustEmbedUnimplementedOwnershipServer()
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"strconv"
 	"strings"
 	"time"
@@ -104,13 +103,29 @@ func adminError(err error) error {
 	return err
 }
 
-func (c change) drainControllers(ctx context.Context, site string, undo bool) error {
-	request := &kestrelv1.DrainRequest{Site: site, Undo: undo, OffDuty: true, RequestId: rand.Uint64() | 1}
-	return c.follow(ctx, "", func(ctx context.Context) (*kestrelv1.Progress, error) {
-		drained, err := kestrelv1.NewOwnershipClient(c.Conn()).Drain(ctx, request)
-		request.Attempt++
+// drainSite moves a site's replicas and then its controllers' records, or undoes that.
+func (c change) drainSite(ctx context.Context, site string, undo bool) error {
+	replicas := &kestrelv1.DrainSiteRequest{Site: site, Undo: undo}
+	records := &kestrelv1.DrainRequest{Site: site, Undo: undo, OffDuty: true}
+	err := c.begin(ctx, "site "+site+" has been retired", &replicas.Watch, func(ctx context.Context) (*kestrelv1.Progress, error) {
+		progress, err := c.admin.DrainSite(ctx, replicas)
+		// The cells take no order for a site that has been retired, which has drained it anyway.
+		records.Watch = status.Code(err) == codes.NotFound
+		return progress, err
+	})
+	if err != nil {
+		return err
+	}
+	return c.begin(ctx, "", &records.Watch, func(ctx context.Context) (*kestrelv1.Progress, error) {
+		drained, err := kestrelv1.NewOwnershipClient(c.Conn()).Drain(ctx, records)
 		if undo {
 			return &kestrelv1.Progress{Done: true, Detail: "the controllers of site " + site + " may inherit records"}, err
+		}
+		if records.Watch {
+			// The count is good even if the site's region does not answer, or has forgotten it.
+			if progress, _ := c.admin.DrainSite(ctx, replicas); progress.GetReversed() {
+				return progress, nil
+			}
 		}
 		held := int(drained.GetRemaining())
 		return &kestrelv1.Progress{Done: held == 0, Detail: "the controllers of site " + site + " hold " + overview.Count(held, "record")}, err
@@ -157,12 +172,7 @@ func drainSiteCommand() *cobra.Command {
 		Short: "Move a site's replicas, and its controllers' records, elsewhere",
 		Args:  cobra.ExactArgs(1),
 	}, func(ctx context.Context, c change, args []string) error {
-		request := &kestrelv1.DrainSiteRequest{Site: args[0], Undo: undo}
-		err := c.begin(ctx, "", &request.Watch, func(ctx context.Context) (*kestrelv1.Progress, error) { return c.admin.DrainSite(ctx, request) })
-		if err != nil {
-			return err
-		}
-		return c.drainControllers(ctx, args[0], undo)
+		return c.drainSite(ctx, args[0], undo)
 	})
 	command.Flags().BoolVar(&undo, "undo", false, "put the site back in service")
 	return command

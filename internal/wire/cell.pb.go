@@ -2037,6 +2037,8 @@ type Result struct {
 	// epoch, and how much of the count is in frozen ones.
 	Homes  []*HomeState `protobuf:"bytes,15,rep,name=homes,proto3" json:"homes,omitempty"`
 	Frozen uint64       `protobuf:"varint,16,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// In Stats.counted: one of the sessions is not draining.
+	Undrained bool `protobuf:"varint,30,opt,name=undrained,proto3" json:"undrained,omitempty"`
 	// For a cancel: as in the API.
 	Late bool `protobuf:"varint,17,opt,name=late,proto3" json:"late,omitempty"`
 	// For an attach or acquire: the keys and fences of the session's withdrawn grants, and the acquires of those that
@@ -2192,6 +2194,13 @@ func (x *Result) GetFrozen() uint64 {
 		return x.Frozen
 	}
 	return 0
+}
+
+func (x *Result) GetUndrained() bool {
+	if x != nil {
+		return x.Undrained
+	}
+	return false
 }
 
 func (x *Result) GetLate() bool {
@@ -2764,7 +2773,9 @@ type StatsQuery struct {
 	// Asks for Stats.holdings, told apart likewise.
 	Holdings bool `protobuf:"varint,5,opt,name=holdings,proto3" json:"holdings,omitempty"`
 	// Asks for Stats.drains.
-	Drains        bool `protobuf:"varint,6,opt,name=drains,proto3" json:"drains,omitempty"`
+	Drains bool `protobuf:"varint,6,opt,name=drains,proto3" json:"drains,omitempty"`
+	// Asks for Stats.counted. Only the controller and site of each are read.
+	Count         []*Drain `protobuf:"bytes,7,rep,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2839,6 +2850,13 @@ func (x *StatsQuery) GetDrains() bool {
 		return x.Drains
 	}
 	return false
+}
+
+func (x *StatsQuery) GetCount() []*Drain {
+	if x != nil {
+		return x.Count
+	}
+	return nil
 }
 
 type ExportQuery struct {
@@ -3234,7 +3252,9 @@ type Stats struct {
 	OffDuty    []string `protobuf:"bytes,40,rep,name=off_duty,json=offDuty,proto3" json:"off_duty,omitempty"`
 	DutyOrders uint64   `protobuf:"varint,44,opt,name=duty_orders,json=dutyOrders,proto3" json:"duty_orders,omitempty"`
 	// If they were asked for.
-	Drains   []*Drain      `protobuf:"bytes,41,rep,name=drains,proto3" json:"drains,omitempty"`
+	Drains []*Drain `protobuf:"bytes,41,rep,name=drains,proto3" json:"drains,omitempty"`
+	// For each of StatsQuery.count, what such a drain would count.
+	Counted  []*Result     `protobuf:"bytes,45,rep,name=counted,proto3" json:"counted,omitempty"`
 	Homes    []*HomeState  `protobuf:"bytes,1,rep,name=homes,proto3" json:"homes,omitempty"`
 	Pools    []*Stats_Pool `protobuf:"bytes,2,rep,name=pools,proto3" json:"pools,omitempty"`
 	Sessions uint64        `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
@@ -3304,6 +3324,13 @@ func (x *Stats) GetDutyOrders() uint64 {
 func (x *Stats) GetDrains() []*Drain {
 	if x != nil {
 		return x.Drains
+	}
+	return nil
+}
+
+func (x *Stats) GetCounted() []*Result {
+	if x != nil {
+		return x.Counted
 	}
 	return nil
 }
@@ -5673,7 +5700,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x04THAW\x10\x05\x12\v\n" +
 	"\aRESTORE\x10\x06J\x04\b\a\x10\b\"9\n" +
 	"\aResults\x12.\n" +
-	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\xfe\x04\n" +
+	"\aresults\x18\x01 \x03(\v2\x14.kestrel.wire.ResultR\aresults\"\x9c\x05\n" +
 	"\x06Result\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.kestrel.wire.CodeR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1a\n" +
@@ -5693,7 +5720,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\task_again\x18\r \x01(\bR\baskAgain\x12\x14\n" +
 	"\x05epoch\x18\x0e \x01(\x04R\x05epoch\x12-\n" +
 	"\x05homes\x18\x0f \x03(\v2\x17.kestrel.wire.HomeStateR\x05homes\x12\x16\n" +
-	"\x06frozen\x18\x10 \x01(\x04R\x06frozen\x12\x12\n" +
+	"\x06frozen\x18\x10 \x01(\x04R\x06frozen\x12\x1c\n" +
+	"\tundrained\x18\x1e \x01(\bR\tundrained\x12\x12\n" +
 	"\x04late\x18\x11 \x01(\bR\x04late\x121\n" +
 	"\twithdrawn\x18\x12 \x03(\v2\x13.kestrel.wire.GrantR\twithdrawn\x12\x18\n" +
 	"\abarrier\x18\x13 \x01(\x04R\abarrier\x12\x15\n" +
@@ -5745,7 +5773,7 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\n" +
 	"WatchQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"\xb2\x01\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"\xdd\x01\n" +
 	"\n" +
 	"StatsQuery\x12 \n" +
 	"\vcontrollers\x18\x01 \x01(\bR\vcontrollers\x12\x1a\n" +
@@ -5753,7 +5781,8 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x06survey\x18\x03 \x01(\bR\x06survey\x12\x1a\n" +
 	"\bprefixes\x18\x04 \x03(\tR\bprefixes\x12\x1a\n" +
 	"\bholdings\x18\x05 \x01(\bR\bholdings\x12\x16\n" +
-	"\x06drains\x18\x06 \x01(\bR\x06drains\"7\n" +
+	"\x06drains\x18\x06 \x01(\bR\x06drains\x12)\n" +
+	"\x05count\x18\a \x03(\v2\x13.kestrel.wire.DrainR\x05count\"7\n" +
 	"\vExportQuery\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\tR\x04home\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\"\x99\x04\n" +
@@ -5793,12 +5822,13 @@ const file_wire_cell_proto_rawDesc = "" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x01\x12\t\n" +
-	"\x05OWNER\x10\x02\"\xfb\v\n" +
+	"\x05OWNER\x10\x02\"\xab\f\n" +
 	"\x05Stats\x12\x19\n" +
 	"\boff_duty\x18( \x03(\tR\aoffDuty\x12\x1f\n" +
 	"\vduty_orders\x18, \x01(\x04R\n" +
 	"dutyOrders\x12+\n" +
-	"\x06drains\x18) \x03(\v2\x13.kestrel.wire.DrainR\x06drains\x12-\n" +
+	"\x06drains\x18) \x03(\v2\x13.kestrel.wire.DrainR\x06drains\x12.\n" +
+	"\acounted\x18- \x03(\v2\x14.kestrel.wire.ResultR\acounted\x12-\n" +
 	"\x05homes\x18\x01 \x03(\v2\x17.kestrel.wire.HomeStateR\x05homes\x12.\n" +
 	"\x05pools\x18\x02 \x03(\v2\x18.kestrel.wire.Stats.PoolR\x05pools\x12\x1a\n" +
 	"\bsessions\x18\x03 \x01(\x04R\bsessions\x12\x18\n" +
@@ -6173,47 +6203,49 @@ var file_wire_cell_proto_depIdxs = []int32{
 	28, // 35: kestrel.wire.Query.watch:type_name -> kestrel.wire.WatchQuery
 	29, // 36: kestrel.wire.Query.stats:type_name -> kestrel.wire.StatsQuery
 	30, // 37: kestrel.wire.Query.export:type_name -> kestrel.wire.ExportQuery
-	0,  // 38: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
-	35, // 39: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
-	32, // 40: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
-	24, // 41: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
-	33, // 42: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
-	34, // 43: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
-	36, // 44: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
-	3,  // 45: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
-	32, // 46: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
-	17, // 47: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
-	35, // 48: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
-	51, // 49: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
-	50, // 50: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
-	56, // 51: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
-	49, // 52: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
-	4,  // 53: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
-	43, // 54: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
-	38, // 55: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
-	37, // 56: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
-	39, // 57: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
-	9,  // 58: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
-	53, // 59: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
-	9,  // 60: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
-	42, // 61: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
-	42, // 62: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
-	44, // 63: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
-	9,  // 64: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
-	54, // 65: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
-	55, // 66: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
-	17, // 67: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
-	17, // 68: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
-	48, // 69: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
-	9,  // 70: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
-	52, // 71: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
-	48, // 72: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
-	24, // 73: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	17, // 38: kestrel.wire.StatsQuery.count:type_name -> kestrel.wire.Drain
+	0,  // 39: kestrel.wire.Answer.code:type_name -> kestrel.wire.Code
+	35, // 40: kestrel.wire.Answer.home:type_name -> kestrel.wire.HomeState
+	32, // 41: kestrel.wire.Answer.records:type_name -> kestrel.wire.Record
+	24, // 42: kestrel.wire.Answer.grants:type_name -> kestrel.wire.Grant
+	33, // 43: kestrel.wire.Answer.events:type_name -> kestrel.wire.Event
+	34, // 44: kestrel.wire.Answer.stats:type_name -> kestrel.wire.Stats
+	36, // 45: kestrel.wire.Answer.page:type_name -> kestrel.wire.ExportPage
+	3,  // 46: kestrel.wire.Event.kind:type_name -> kestrel.wire.Event.Kind
+	32, // 47: kestrel.wire.Event.record:type_name -> kestrel.wire.Record
+	17, // 48: kestrel.wire.Stats.drains:type_name -> kestrel.wire.Drain
+	23, // 49: kestrel.wire.Stats.counted:type_name -> kestrel.wire.Result
+	35, // 50: kestrel.wire.Stats.homes:type_name -> kestrel.wire.HomeState
+	51, // 51: kestrel.wire.Stats.pools:type_name -> kestrel.wire.Stats.Pool
+	50, // 52: kestrel.wire.Stats.controllers:type_name -> kestrel.wire.Stats.Attached
+	56, // 53: kestrel.wire.Stats.episodes:type_name -> kestrel.wire.Episode
+	49, // 54: kestrel.wire.Stats.holdings:type_name -> kestrel.wire.Stats.Holdings
+	4,  // 55: kestrel.wire.HomeState.phase:type_name -> kestrel.wire.HomeState.Phase
+	43, // 56: kestrel.wire.ExportPage.records:type_name -> kestrel.wire.SavedRecord
+	38, // 57: kestrel.wire.ExportPage.voided:type_name -> kestrel.wire.Voided
+	37, // 58: kestrel.wire.ExportPage.sessions:type_name -> kestrel.wire.MovedSession
+	39, // 59: kestrel.wire.ExportPage.silent:type_name -> kestrel.wire.SessionRound
+	9,  // 60: kestrel.wire.MovedSession.controller:type_name -> kestrel.wire.Controller
+	53, // 61: kestrel.wire.Deal.heirs:type_name -> kestrel.wire.Deal.Heir
+	9,  // 62: kestrel.wire.Claim.controller:type_name -> kestrel.wire.Controller
+	42, // 63: kestrel.wire.SavedRecord.owner:type_name -> kestrel.wire.Claim
+	42, // 64: kestrel.wire.SavedRecord.queue:type_name -> kestrel.wire.Claim
+	44, // 65: kestrel.wire.SavedRecord.before:type_name -> kestrel.wire.Before
+	9,  // 66: kestrel.wire.SavedSession.controller:type_name -> kestrel.wire.Controller
+	54, // 67: kestrel.wire.SavedSession.notices:type_name -> kestrel.wire.SavedSession.Notice
+	55, // 68: kestrel.wire.SavedCell.shortage:type_name -> kestrel.wire.Shortage
+	17, // 69: kestrel.wire.SavedCell.drains:type_name -> kestrel.wire.Drain
+	17, // 70: kestrel.wire.SavedCell.repeated_drains:type_name -> kestrel.wire.Drain
+	48, // 71: kestrel.wire.Stats.Holdings.lots:type_name -> kestrel.wire.Stats.Lots
+	9,  // 72: kestrel.wire.Stats.Attached.controller:type_name -> kestrel.wire.Controller
+	52, // 73: kestrel.wire.Stats.Pool.rooms:type_name -> kestrel.wire.Stats.Pool.Room
+	48, // 74: kestrel.wire.Stats.Pool.waiting:type_name -> kestrel.wire.Stats.Lots
+	24, // 75: kestrel.wire.SavedSession.Notice.grant:type_name -> kestrel.wire.Grant
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_wire_cell_proto_init() }

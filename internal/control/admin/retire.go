@@ -77,9 +77,12 @@ func planDrain(m *wire.Map, request *kestrelv1.DrainSiteRequest) (*wire.Change, 
 	switch entry := directory.Site(m, request.Site); {
 	case entry == nil:
 		return nil, missingSite(request.Site)
+	case request.Undo && m.Sealed:
+		return nil, failf(route.ErrRefused, "site %s cannot be put back in service: its region is being retired", request.Site)
 	case request.Undo:
 		return withState(m, entry, wire.SiteEntry_ACTIVE), nil
 	case m.Sealed:
+		// Its sites are off duty already.
 		return nil, nil
 	case request.Watch && entry.State == wire.SiteEntry_ACTIVE:
 		return nil, errReversed

@@ -9,12 +9,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/kestrel/internal/core/directory"
 	"example.com/kestrel/internal/core/group"
+	"example.com/kestrel/internal/node/route"
 	"example.com/kestrel/internal/shared/sleep"
 	"example.com/kestrel/internal/wire"
 )
 
-// cellsAtOnce bounds the cells that are asked together what a site's controllers hold.
+// cellsAtOnce bounds the cells that are asked together for their drains.
 const cellsAtOnce = 64
 
 func (s *Steward) keepDrains(ctx context.Context, cell group.ID) {
@@ -43,7 +45,7 @@ func (s *Steward) drainSites(ctx context.Context, cell group.ID) {
 			regions.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, 2*stepTimeout)
 				defer cancel()
-				if current, err := s.Maps.Read(ctx, id); err == nil {
+				if current, err := s.readDuties(ctx, atlas.Map(id)); err == nil {
 					for _, drain := range missedDrains(current, stats) {
 						_, _ = s.Caller.Do(ctx, cell, &wire.Operation{Kind: &wire.Operation_Drain{Drain: drain}})
 					}
@@ -53,10 +55,26 @@ func (s *Steward) drainSites(ctx context.Context, cell group.ID) {
 	}
 }
 
-// missedDrains lists what would bring a cell into line with a region's map.
+// readDuties reads a region's map anew, or returns nil if the region is no more. A sealed map is final,
+// and only the root can say whether it still holds: its sites may have been revived in another.
+func (s *Steward) readDuties(ctx context.Context, m *wire.Map) (_ *wire.Map, err error) {
+	id := group.ID(m.Group)
+	if !m.Sealed {
+		if m, err = s.Maps.Read(ctx, id); err != nil || !m.GetSealed() {
+			return m, err
+		}
+	}
+	root, err := s.Maps.Read(ctx, group.Root)
+	if err != nil || directory.Region(root, id).GetState() != wire.RegionEntry_RETIRING {
+		return nil, err
+	}
+	return m, nil
+}
+
+// missedDrains lists what would bring a cell into line with a region's map. All sites of a sealed one are retiring.
 func missedDrains(m *wire.Map, stats *wire.Stats) (drains []*wire.Drain) {
 	for _, site := range m.GetSites() {
-		if active := site.State == wire.SiteEntry_ACTIVE; active == slices.Contains(stats.GetOffDuty(), site.Name) {
+		if active := site.State == wire.SiteEntry_ACTIVE && !m.Sealed; active == slices.Contains(stats.GetOffDuty(), site.Name) {
 			drains = append(drains, &wire.Drain{Site: site.Name, Undo: active, OffDuty: true, BeforeOrder: stats.GetDutyOrders() + 1})
 		}
 	}
@@ -123,23 +141,23 @@ func (s *Steward) HeldAt(ctx context.Context, sites ...string) (map[string]uint6
 	if err != nil {
 		return nil, err
 	}
-	counts := make([]atomic.Uint64, len(sites))
-	var asking errgroup.Group
-	asking.SetLimit(cellsAtOnce)
+	var cells []group.ID
 	for _, cell := range atlas.Cells() {
-		asking.Go(func() error {
-			stats, err := s.Caller.Census(ctx, cell.ID, "", &wire.StatsQuery{Controllers: true})
-			for _, attached := range stats.GetControllers() {
-				if at := slices.Index(sites, attached.Controller.GetSite()); at >= 0 {
-					counts[at].Add(uint64(attached.Held))
-				}
-			}
-			return err
-		})
+		cells = append(cells, cell.ID)
 	}
-	err, held := asking.Wait(), map[string]uint64{}
+	return s.heldIn(ctx, cells, sites)
+}
+
+// heldIn counts a home that was between cells when they answered as one record.
+func (s *Steward) heldIn(ctx context.Context, cells []group.ID, sites []string) (map[string]uint64, error) {
+	whose := make([]*wire.Drain, len(sites))
 	for at, site := range sites {
-		held[site] = counts[at].Load()
+		whose[at] = &wire.Drain{Site: site}
+	}
+	counted, err := s.Caller.CountHeld(ctx, cells, whose...)
+	held := map[string]uint64{}
+	for at, site := range sites {
+		held[site] = counted[at].Count + route.MissedHomes(counted[at].Homes)
 	}
 	return held, err
 }

@@ -1,6 +1,10 @@
 package lease
 
-import "example.com/kestrel/internal/wire"
+import (
+	"slices"
+
+	"example.com/kestrel/internal/wire"
+)
 
 // A list of holdings looks at no more records than this, which is many times what a cell should have.
 const maxListed = 1 << 18
@@ -12,6 +16,13 @@ func (s *State) census(query *wire.StatsQuery, stats *wire.Stats) *wire.Stats {
 	stats.OffDuty, stats.DutyOrders = s.saved.OffDuty, s.saved.DutyOrders
 	if query.GetDrains() {
 		stats.Drains = s.saved.Drains
+	}
+	for _, whose := range query.GetCount() {
+		named, counted := drained(whose), &wire.Result{}
+		s.countDrained(whose, counted)
+		counted.Undrained = slices.ContainsFunc(s.attached, func(c *session) bool { return named(c.Controller) && !c.Draining })
+		stats.Counted = append(stats.Counted, counted)
+		s.effort += len(s.attached) * scannedEffort
 	}
 	if query.GetSurvey() {
 		s.survey(query.Prefixes, stats)

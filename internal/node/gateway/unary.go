@@ -92,6 +92,9 @@ func (g *Server) Drain(ctx context.Context, request *kestrelv1.DrainRequest) (*k
 	}
 	ctx, cancel := bound(ctx)
 	defer cancel()
+	if request.Watch {
+		return g.watchDrain(ctx, request, held.cells())
+	}
 	send := g.toCells
 	if request.Session == "" {
 		send = g.toEveryCell
@@ -113,7 +116,7 @@ func (g *Server) Drain(ctx context.Context, request *kestrelv1.DrainRequest) (*k
 			return nil, failf(kestrelv1.Failure_UNKNOWN, "not every cell was reached; repeat the call: %v", err)
 		}
 		// A home that is between cells counts as one record, until its next cell can say better.
-		underway := uint64(len(held.moving) + len(left.Moving) + missedHomes(left.Homes))
+		underway := uint64(len(held.moving)+len(left.Moving)) + route.MissedHomes(left.Homes)
 		// It takes the drain along, so an undoing is not done until it has reached that cell too.
 		if !request.Undo || underway+left.Frozen == 0 {
 			return &kestrelv1.DrainResponse{Remaining: left.Count + underway}, nil
@@ -127,23 +130,17 @@ func (g *Server) Drain(ctx context.Context, request *kestrelv1.DrainRequest) (*k
 	}
 }
 
-// missedHomes counts the homes that one cell had dropped when it answered, and that none had yet.
-func missedHomes(homes []*wire.HomeState) (missed int) {
-	left, counted := map[string]uint64{}, map[string]uint64{}
-	for _, h := range homes {
-		switch {
-		case h.Phase == wire.HomeState_MOVED:
-			left[h.Name] = max(left[h.Name], h.Epoch)
-		case h.Phase == wire.HomeState_SERVING, h.Phase == wire.HomeState_FROZEN, h.Restoring:
-			counted[h.Name] = max(counted[h.Name], h.Epoch)
-		}
+// watchDrain reports on a drain by name or site, and changes nothing.
+func (g *Server) watchDrain(ctx context.Context, request *kestrelv1.DrainRequest, known []group.ID) (*kestrelv1.DrainResponse, error) {
+	left, err := g.askEveryCell(ctx, known, false, func(cells []group.ID) (*wire.Result, error) {
+		counted, err := g.config.Caller.CountHeld(ctx, cells, &wire.Drain{Controller: request.Controller, Site: request.Site})
+		return counted[0], err
+	})
+	if err != nil {
+		return nil, failf(kestrelv1.Failure_UNKNOWN, "not every cell was reached; repeat the call: %v", err)
 	}
-	for name, epoch := range left {
-		if counted[name] < epoch {
-			missed++
-		}
-	}
-	return missed
+	// A new cell learns only from its steward that a site is off duty.
+	return &kestrelv1.DrainResponse{Remaining: left.Count + route.MissedHomes(left.Homes), Reversed: left.Undrained && !request.OffDuty}, nil
 }
 
 func (g *Server) toDrain(who caller, request *kestrelv1.DrainRequest) (held holdings, _ error) {
@@ -156,6 +153,9 @@ func (g *Server) toDrain(who caller, request *kestrelv1.DrainRequest) (held hold
 	}
 	if request.OffDuty && request.Site == "" {
 		return held, invalidf("only a site can be off duty")
+	}
+	if request.Watch && (request.Undo || request.Session != "") {
+		return held, invalidf("only the drain of a controller or a site can be watched")
 	}
 	if request.Session != "" {
 		s, err := g.session(who)
@@ -175,7 +175,8 @@ func (g *Server) toDrain(who caller, request *kestrelv1.DrainRequest) (held hold
 	if err := checkInput(limits.Name("controller name", name), limits.Name("site", site+request.Site)); err != nil {
 		return held, err
 	}
-	if _, known := g.config.Topology().Site(request.Site); request.Site != "" && !known {
+	// A site may be retired while its drain is watched.
+	if _, known := g.config.Topology().Site(request.Site); request.Site != "" && !known && !request.Watch {
 		return held, invalidf("unknown site %q", request.Site)
 	}
 	return g.allCells(), nil
@@ -202,11 +203,18 @@ func (s *session) setDraining(draining bool) {
 	s.draining = draining
 }
 
-// toEveryCell is toCells for the known cells, and for those that the directory adds. The known ones
+// toEveryCell is toCells for a drain by name or site.
+func (g *Server) toEveryCell(ctx context.Context, known []group.ID, operation func(group.ID) *wire.Operation) (*wire.Result, error) {
+	return g.askEveryCell(ctx, known, !operation(0).GetDrain().GetOffDuty(), func(cells []group.ID) (*wire.Result, error) {
+		return g.toCells(ctx, cells, operation)
+	})
+}
+
+// askEveryCell asks the known cells, and those that the directory adds. The known ones
 // do not wait for the directory, which may take all the time there is.
-func (g *Server) toEveryCell(ctx context.Context, known []group.ID, operation func(group.ID) *wire.Operation) (total *wire.Result, err error) {
+func (g *Server) askEveryCell(ctx context.Context, known []group.ID, awaitFounding bool, ask func([]group.ID) (*wire.Result, error)) (total *wire.Result, err error) {
 	var sending sync.WaitGroup
-	sending.Go(func() { total, err = g.toCells(ctx, known, operation) })
+	sending.Go(func() { total, err = ask(known) })
 	resolver, reached := g.config.Caller.Table().Resolver(), slices.Clone(known)
 	added := func() []group.ID {
 		cells := slices.DeleteFunc(g.cellsInService(), func(cell group.ID) bool { return slices.Contains(reached, cell) })
@@ -214,9 +222,9 @@ func (g *Server) toEveryCell(ctx context.Context, known []group.ID, operation fu
 		return cells
 	}
 	unsure := resolver.ResolveCells(ctx)
-	more, unreached := g.toCells(ctx, added(), operation)
+	more, unreached := ask(added())
 	sending.Wait()
-	addCounts(total, more)
+	route.AddCounts(total, more)
 	// A cell that is founded from now on copies the drain. One that was begun before may have copied too early.
 	for err = cmp.Or(err, unreached, unsure); err == nil; {
 		err = resolver.ResolveCells(ctx)
@@ -224,20 +232,15 @@ func (g *Server) toEveryCell(ctx context.Context, known []group.ID, operation fu
 		switch cells := added(); {
 		case err != nil:
 		case len(cells) > 0:
-			more, err = g.toCells(ctx, cells, operation)
-			addCounts(total, more)
-		case len(founding) == 0 || operation(0).GetDrain().GetOffDuty():
+			more, err = ask(cells)
+			route.AddCounts(total, more)
+		case len(founding) == 0 || !awaitFounding:
 			return total, nil
 		case !sleep.For(ctx, limits.RenewalPeriod):
 			err = fmt.Errorf("%v is still being founded", founding[0])
 		}
 	}
 	return total, err
-}
-
-func addCounts(total, result *wire.Result) {
-	total.Count, total.Moving = total.Count+result.GetCount(), append(total.Moving, result.GetMoving()...)
-	total.Frozen, total.Homes = total.Frozen+result.GetFrozen(), append(total.Homes, result.GetHomes()...)
 }
 
 // toCells sends an operation to each cell, and returns their counts and homes together,
@@ -262,7 +265,7 @@ func (g *Server) toCells(ctx context.Context, cells []group.ID, operation func(g
 	total = &wire.Result{}
 	for range cells {
 		o := <-outcomes
-		addCounts(total, o.result)
+		route.AddCounts(total, o.result)
 		if o.err != nil {
 			err = o.err
 		}
