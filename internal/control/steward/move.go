@@ -116,8 +116,8 @@ func (s *Steward) announceMove(ctx context.Context, home string, from, to group.
 }
 
 // readyMove does what comes before a freeze, and returns the status of the target's leader. That takes
-// seconds, so the target is looked at again at the end. It waits while an owner is unheard: a home's
-// new cell times its owners afresh, so a dead one would keep its records for up to twice its TTL.
+// seconds, so the target is looked at again at the end. It waits a while for unheard owners to
+// expire, since a home's new cell times afresh all but those that the log has noted as lapsing.
 func (s *Steward) readyMove(ctx context.Context, from group.ID, to *wire.Quorum) (*wire.ReplicaStatus, error) {
 	target, err := s.fitTarget(ctx, to)
 	if err != nil {

@@ -46,6 +46,8 @@ type silenceCase struct {
 	// heardAgain is set when a voter that reported wants to acknowledge the session again.
 	heardAgain bool
 	proposed   bool
+	// noted is set while the log has the session as lapsing, or is about to.
+	noted bool
 }
 
 // onSilence takes a report that was made no later than a time.
@@ -71,11 +73,11 @@ func (c *Cell) onSilence(from string, at time.Duration, report *wire.Silence) {
 }
 
 // beliefEnds is the earliest time by which a majority of the reports say that a session has stopped
-// believing, or Never if they are no majority. A warning counts once it is as near as a report would be.
-func (c *Cell) beliefEnds(found *silenceCase) time.Duration {
+// believing, or Never if they are no majority or that is further off than within.
+func (c *Cell) beliefEnds(found *silenceCase, within time.Duration) time.Duration {
 	ends := liveness.Never
 	for _, by := range found.silentAt {
-		if by < ends && by <= c.now+limits.MostHold && c.Majority(func(site string) bool { at, reported := found.silentAt[site]; return reported && at <= by }) {
+		if by < ends && by <= c.now+within && c.Majority(func(site string) bool { at, reported := found.silentAt[site]; return reported && at <= by }) {
 			ends = by
 		}
 	}
@@ -124,7 +126,7 @@ func (c *Cell) judge() bool {
 		command.Recalls = c.state.PlanRecalls(openRecalls, c.standsByID(fit), c.standsByID(steady))
 	}
 	command.CheckHeirsOf = c.heirsToCheck()
-	if command.Deal == nil && len(command.Expire)+len(command.Keep)+len(command.Recalls)+len(command.CheckHeirsOf) == 0 {
+	if command.Deal == nil && len(command.Expire)+len(command.Keep)+len(command.Lapsing)+len(command.Recalls)+len(command.CheckHeirsOf) == 0 {
 		return false
 	}
 	c.submit(command)
@@ -136,7 +138,7 @@ func (c *Cell) judge() bool {
 	return true
 }
 
-// verdicts returns the expiries and keeps that are due, and how many leases the expiries end.
+// verdicts returns the expiries, keeps and lapses that are due, and how many leases the expiries end.
 func (c *Cell) verdicts() (command *wire.Command, held int) {
 	command = &wire.Command{}
 	if !c.reopened {
@@ -153,11 +155,17 @@ func (c *Cell) verdicts() (command *wire.Command, held int) {
 		named := &wire.SessionRound{Session: uint64(session.ID), Round: found.round}
 		switch {
 		case found.proposed:
-		case c.beliefEnds(found) != liveness.Never:
+		case c.beliefEnds(found, limits.MostHold) != liveness.Never:
+			// A warning counts once it is as near as a report would be.
 			named.Namesake = uint64(c.state.Namesake(session.ID, c.standsByID(fit)))
 			found.proposed, command.Expire, held = true, append(command.Expire, named), held+session.Held
 		case found.heardAgain:
 			found.proposed, command.Keep = true, append(command.Keep, named)
+		case !found.noted:
+			if ends := c.beliefEnds(found, session.TTL); ends != liveness.Never {
+				named.SilentMs = uint32((c.now + session.TTL - ends).Milliseconds())
+				found.noted, command.Lapsing = true, append(command.Lapsing, named)
+			}
 		}
 		return true
 	})
@@ -178,13 +186,18 @@ func (c *Cell) submit(command *wire.Command) {
 	c.recalling = c.recalling || len(command.Recalls) > 0
 	heldUntil := time.Duration(0)
 	for _, named := range command.Expire {
-		heldUntil = max(heldUntil, c.beliefEnds(c.cases[lease.SessionID(named.Session)]))
+		heldUntil = max(heldUntil, c.beliefEnds(c.cases[lease.SessionID(named.Session)], limits.MostHold))
 	}
-	c.propose(command, heldUntil, func(bool) {
+	c.propose(command, heldUntil, func(applied bool) {
 		// If the command was lost, the repeated reports open its cases again.
 		for _, named := range slices.Concat(command.Expire, command.Keep) {
 			if found := c.cases[lease.SessionID(named.Session)]; found != nil {
 				found.proposed = false
+			}
+		}
+		for _, named := range command.Lapsing {
+			if found := c.cases[lease.SessionID(named.Session)]; found != nil && !applied {
+				found.noted = false
 			}
 		}
 		if command.Deal != nil {

@@ -88,7 +88,7 @@ func (c *Cell) brief() {
 	}
 	if shifted := c.Shifted(); shifted != c.shifted {
 		c.shifted = shifted
-		w.voter.Restart()
+		w.voter.Outwait(shifted)
 	}
 	c.Starved = w.voter.Starved()
 	w.voter.SetLeaderStarved(c.LeaderStarved())

@@ -71,7 +71,8 @@ func (s *State) movedSessions(h *home) (moved []*wire.MovedSession) {
 const leastSilence = time.Second
 
 // silentClaimants lists the owners and waiters in a frozen home that have fallen silent, or have expired here.
-// Only the time since the freeze counts: before it, voters that heard more than this one may have extended their leases.
+// Only the time since the freeze counts, or since they began to lapse: before that, voters that heard more than
+// this one may have extended their leases.
 func (s *State) silentClaimants(h *home) (silent []*wire.SessionRound) {
 	if s.Unheard == nil {
 		return nil
@@ -85,8 +86,12 @@ func (s *State) silentClaimants(h *home) (silent []*wire.SessionRound) {
 		if seen[id] = true; s.sessions[SessionID(id)] != nil {
 			unheard = min(unheard, s.Unheard(SessionID(id)))
 		}
+		since, lapsing := h.lapsing[SessionID(id)]
+		if !lapsing {
+			since = h.frozenAt
+		}
 		if unheard >= leastSilence {
-			silent = append(silent, &wire.SessionRound{Session: id, SilentMs: uint32(min(unheard, s.Now-h.frozenAt).Milliseconds())})
+			silent = append(silent, &wire.SessionRound{Session: id, SilentMs: uint32(min(unheard, s.Now-since).Milliseconds())})
 		}
 	}
 	s.ascend(h.Name+"/", "", func(r *record) bool {

@@ -20,6 +20,8 @@ type home struct {
 	dropped fifo[string]
 	// frozenAt is when this replica learned that the home is frozen, if it is. The cell has extended none of its leases since.
 	frozenAt time.Duration
+	// lapsing has the earlier time since which the same is true of each session that was lapsing at the freeze.
+	lapsing map[SessionID]time.Duration
 }
 
 func (h *home) serving() bool { return h.Phase == wire.HomeState_SERVING }

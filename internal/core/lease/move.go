@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -63,9 +64,13 @@ func (s *State) move(step *wire.MoveStep) *wire.Result {
 // again, and tells their sessions.
 func (s *State) freeze(h *home, step *wire.MoveStep) {
 	told := map[*session]bool{}
+	h.lapsing = map[SessionID]time.Duration{}
 	park := func(c claim) *wire.Claim {
 		if c.session == nil {
 			return nil
+		}
+		if since, lapsing := s.lapsingSince(c.session); lapsing {
+			h.lapsing[c.id] = since
 		}
 		if !told[c.session] && !s.current() {
 			told[c.session] = true
@@ -159,7 +164,7 @@ func (s *State) serve(h *home) {
 		}
 	}
 	h.Phase, h.Target, h.TargetVoters, h.Installed, h.Horizon = wire.HomeState_SERVING, 0, nil, "", s.index
-	h.Restoring = false
+	h.Restoring, h.lapsing = false, nil
 }
 
 func (s *State) purge(h *home, most int) {
@@ -170,7 +175,7 @@ func (s *State) purge(h *home, most int) {
 		s.takeVoided(nameOf(entry))
 	}
 	s.events.forget(h)
-	h.Installed = ""
+	h.Installed, h.lapsing = "", nil
 }
 
 // begin readies a home for an epoch that the cell has not heard of, or returns nil if it serves

@@ -21,7 +21,7 @@ type session struct {
 	id SessionID
 	// name is name@site, and topic what its stream's readers wait for.
 	name, topic string
-	// described holds the fields of a Session that never change, since every renewal asks for them.
+	// described holds the fields of a Session that seldom or never change, since every renewal asks for them.
 	described Session
 	ended     bool
 	// episode is that of its end.
@@ -42,6 +42,9 @@ type session struct {
 	arrivals    []Arrival
 	listedSince uint64
 	check       check
+	// lapseRound is the last round in which the session was noted as lapsing, since lapseSince. Neither is saved.
+	lapseRound uint64
+	lapseSince time.Duration
 }
 
 func newSession(id SessionID, saved *wire.SavedSession) *session {
@@ -278,6 +281,8 @@ type Session struct {
 	// Arrivals has, oldest first, all that has started its timer after the log index ListedSince.
 	Arrivals    []Arrival
 	ListedSince uint64
+	// Lapse is from the last change of the voters that found the session lapsing.
+	Lapse Lapse
 }
 
 func (s *State) describeSession(c *session) Session {

@@ -124,6 +124,7 @@ func (s *State) Apply(index uint64, encoded []byte, wantAnswer bool) []byte {
 			s.unsaved.session(session.id)
 		}
 	}
+	s.noteLapses(command.Lapsing)
 	s.expire(command.Expire)
 	if command.Deal != nil {
 		s.deal(command.Deal)
@@ -145,7 +146,14 @@ func appendResult(answer []byte, result *wire.Result) []byte {
 }
 
 // VotersChanged voids all reports of silence, since they were counted against other voters.
-func (s *State) VotersChanged(index uint64) { s.saved.Round = index }
+func (s *State) VotersChanged(index uint64) {
+	for _, c := range s.attached {
+		if since, lapsing := s.lapsingSince(c); lapsing {
+			c.described.Lapse = Lapse{VotersIndex: index, Since: since}
+		}
+	}
+	s.saved.Round = index
+}
 
 // TakePushed reports whether any session's stream has grown since the last call.
 func (s *State) TakePushed() bool {

@@ -112,7 +112,7 @@ const (
 const (
 	// Renewals go unacknowledged while a change is being committed, so changes are spaced out.
 	changePause = 2 * TickPeriod
-	// A new voter times every session afresh, so moving a vote waits for an expiry that is near, but no longer than this.
+	// A new voter times afresh every session that is not yet lapsing, so moving a vote waits for an expiry that is near, but no longer than this.
 	maxYield = limits.MaximumTTL
 	// Leadership is reconsidered after each such period of counting where commands come from.
 	countPeriod = 5 * time.Second
