@@ -12,6 +12,6 @@
 We first chose not to pay that cost. A first version asked before it pulled: answers took both times, slow dials caused more dials, and searches in a split missed their 1.1 s.
 
 Two simulator tests had passed by the luck of their seed. A restarted site's flag lasted until the batch after its 15 s, which is now made at once. `TestLossRarelyFlagsAnAnswer` failed on 3 of 12 seeds
-before the change and on 4 after it, with means of 0.82% and 0.84%. It now holds the mean of the 12 to the same 1%.
+before the change and on 4 after it, with means of 0.82% and 0.84%. Holding only their mean to 1% was looser, so [its cause](bug-lost-delivery-flags-answers.md) was fixed and the test put back.
 
 **What is left.** Six seconds into a split a node stops waiting, or each side could not search. A side that then freezes whole, with its tools and dates, [cannot tell](bug-frozen-side-gives-old-reports.md), and neither can a whole fleet.

@@ -161,8 +161,18 @@ func TestFlappingHidesNothingAndAtMostDoublesTraffic(t *testing.T) {
 	require.Zero(t, summary.Calm.Incomplete)
 }
 
-// Two losses in a row flag a whole second's answers, so one run says little of the rate.
 func TestLossRarelyFlagsAnAnswer(t *testing.T) {
+	s := warm(3, 20, 600, 100)
+	start := s.Now()
+	s.Lost = .01
+	s.Run(20 * time.Second)
+	figures := s.Check(start, s.Now()).Calm.Figures()
+	require.Less(t, figures.IncompletePercent, 1.0)
+	require.Less(t, float64(figures.Age.P99), 2500.0)
+}
+
+// Two losses in a row flag a whole second's answers, so one run says little of the rate.
+func TestLossRarelyFlagsAnAnswerOverManyRuns(t *testing.T) {
 	t.Parallel()
 	const runs = 12
 	var percent float64

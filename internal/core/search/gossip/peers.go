@@ -16,8 +16,8 @@ const standIns = 3
 type peer struct {
 	clock clock.Peer
 	// overdue is when the oldest unanswered message makes the peer suspect.
-	overdue                   clock.Time
-	nextProbe, heard, replied clock.Time
+	overdue          clock.Time
+	nextProbe, heard clock.Time
 	// dialled is when a cold peer was first asked, and Never once it has been heard.
 	dialled clock.Time
 	// changedRun is when a message last came from another process than the one before.
@@ -29,7 +29,7 @@ type peer struct {
 func (n *Node) peer(name string) *peer {
 	p := n.peers[name]
 	if p == nil {
-		p = &peer{overdue: clock.Forever, nextProbe: clock.Never, heard: clock.Never, replied: clock.Never, dialled: clock.Never}
+		p = &peer{overdue: clock.Forever, nextProbe: clock.Never, heard: clock.Never, dialled: clock.Never}
 		p.changedRun = clock.Never
 		n.peers[name] = p
 	}
@@ -55,7 +55,7 @@ func (n *Node) hear(name string, isReply bool) *peer {
 		n.dialTime = min(2*n.now.Sub(p.dialled), longestDial)
 	}
 	if p.heard, p.dialled = n.now, clock.Never; isReply {
-		p.overdue, p.replied = clock.Forever, n.now
+		p.overdue = clock.Forever
 	}
 	return p
 }

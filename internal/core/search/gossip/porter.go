@@ -120,7 +120,7 @@ func (n *Node) deliver(p *porter, group *groups.Group) {
 		}
 		return
 	}
-	delivery := &searchwire.Delivery{Group: groupName(group), PassOn: true, WantsReceipt: n.now.Sub(member.replied) > receiptInterval}
+	delivery := &searchwire.Delivery{Group: groupName(group), PassOn: true, WantsReceipt: true}
 	bytes := 0
 	for _, b := range p.waiting {
 		if b.number > f.sent && bytes < maxBatchBytes {
@@ -133,12 +133,9 @@ func (n *Node) deliver(p *porter, group *groups.Group) {
 			f.sent, bytes = b.number, bytes+len(b.parts[group.Index])+coded.Roll.SizeVT()
 		}
 	}
-	switch message := (&searchwire.Message{Delivery: delivery}); {
-	case len(delivery.Batches) == 0:
-	case delivery.WantsReceipt:
-		n.ask(to, message)
-	default:
-		n.send(to, message)
+	// If no receipt comes, another member is sent them all.
+	if len(delivery.Batches) > 0 {
+		n.ask(to, &searchwire.Message{Delivery: delivery})
 	}
 }
 

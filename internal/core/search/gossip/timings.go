@@ -50,8 +50,6 @@ const (
 	// deliveryInterval is how long a porter gathers batches. It sends each group one message for
 	// all of them, where every site would have sent each group one.
 	deliveryInterval = 250 * time.Millisecond
-	// receiptInterval is how long a member may go without a word before it is asked for one.
-	receiptInterval = 600 * time.Millisecond
 	// resendDelay follows a refusal, and the moment at which a porter that has not answered is suspect.
 	resendDelay = 10 * time.Millisecond
 	// readingLife is how long a reading of a member's clock dates batches. Drift makes them look older.
