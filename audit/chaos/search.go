@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"slices"
 	"time"
 
 	"example.com/kestrel/audit/record"
@@ -37,13 +38,16 @@ func (r *run) stopInSight() (stopped []record.Host) {
 // that its node can tell, so it must flag its site until then, and just those are retired first.
 func (r *run) awaitWholeSearch(quiet time.Time, stopped []record.Host) {
 	r.sleep(time.Until(quiet.Add(longestLeave + lastVisit)))
+	history, err := record.Load(History(r.Dir))
+	r.check(err)
+	unseen, visitors := unseenStops(history)
+	r.say("%d of %d visitors stopped unseen", len(unseen), visitors)
+	r.retireHosts(unseen)
+	deadline := time.Now().Add(flagLimit)
 	for _, host := range stopped {
-		answer, err := r.reader.Client.Search(r.ctx, client.Query{Sites: []string{host.Site}, Count: true})
-		if r.check(err); err == nil && !answer.Incomplete {
-			r.fail("search-silence", "%s stopped without a word, and no longer flags its site", host.ID)
-		}
+		r.awaitFlagOf(host, deadline)
 	}
-	r.retireUnseen(stopped)
+	r.retireHosts(stopped)
 	retired := time.Now()
 	for r.ctx.Err() == nil {
 		overdue := time.Since(quiet) > flagLimit && time.Since(retired) > retirementLimit
@@ -57,12 +61,22 @@ func (r *run) awaitWholeSearch(quiet time.Time, stopped []record.Host) {
 	}
 }
 
-func (r *run) retireUnseen(stopped []record.Host) {
-	history, err := record.Load(History(r.Dir))
-	r.check(err)
-	unseen, visitors := unseenStops(history)
-	r.say("%d of %d visitors stopped unseen", len(unseen), visitors)
-	for _, host := range append(unseen, stopped...) {
+// awaitFlagOf requires that a host's site is flagged throughout, and in the end by that host's name.
+func (r *run) awaitFlagOf(host record.Host, deadline time.Time) {
+	for ; r.ctx.Err() == nil; r.sleep(200 * time.Millisecond) {
+		answer, err := r.reader.Client.Search(r.ctx, client.Query{Sites: []string{host.Site}, Count: true})
+		if r.check(err); err != nil || slices.ContainsFunc(answer.Missing, func(gap client.Gap) bool { return gap.SilentHost == host.ID }) {
+			return
+		}
+		if !answer.Incomplete || time.Now().After(deadline) {
+			r.fail("search-silence", "%s stopped without a word, and no longer flags its site: %v", host.ID, answer.Missing)
+			return
+		}
+	}
+}
+
+func (r *run) retireHosts(hosts []record.Host) {
+	for _, host := range hosts {
 		local, err := client.Dial([]string{r.cluster.Site(host.Site).Addr}, client.WithDialer(r.dial))
 		if r.check(err); err == nil {
 			e := r.log.Begin(record.Entry{Kind: record.Retire, Hosts: []record.Host{host}})
