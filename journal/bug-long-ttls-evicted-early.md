@@ -18,6 +18,8 @@
   - A voter's warning runs out in real time unless it is repeated. One that lost touch set its clock back to before the warning was due, and stopped repeating it. The leader found a majority of them run out as soon as it could commit.
     A warning is now repeated for as long as it stands.
 - **Not done:** lowering the longest TTL, or excusing long TTLs for others' lateness, which we had suspected. No case has other late sessions.
+- **Left:** under such blips a site can switch between a proxy and the direct way, and save nothing for seconds. Before the last two fixes we once saw 14 s, which evicted an owner with the default TTL.
+  Neither fix bears on that. The ten runs since evicted nobody.
 - **Cost:** an owner with a TTL of 5 to 10 s that is heard and gets no write through is replaced after about 12 s, not after its TTL and 2 s.
   After 3 s of silence, every long TTL waits 1.2 s to be confirmed again, which can be a moment of doubt.
 - **Tests:** `TestASessionThatReturnsWithinItsTTLHasTimeToProveItself`, `TestEveryLongTTLHasAsLongToProveItselfAsTheLongest`, `TestNoReturnTakesACutOwnerPastTheBound` and

@@ -26,6 +26,6 @@ We ran the [drill of a dark region](bug-mass-false-failovers.md) on six cores of
 |---|---|---|---|
 | 128 | Passed | Passed | Not run |
 | 160 | Passed | Passed | Not run |
-| 192 | 1 false failover; **collapsed** | **Collapsed** twice | Passed |
+| 192 | 1 false failover; **collapsed** | **Collapsed** twice | Passed; **collapsed** |
 
 We stopped the runs that collapsed. At 192 nodes the calm alone can do that, so these are too few to rank the builds.
