@@ -47,6 +47,7 @@ type term struct {
 // adopt starts a timer again for the homes that have arrived since its last update. Before that it had the
 // adoption, if any, and believed until then.
 func (v *Voter) adopt(t *timer, session lease.Session, a *adoption, believesUntil time.Duration) {
+	t.homeCameAt = v.clock
 	// If the timer has missed an earlier arrival or the attachment, that is owed its whole TTL.
 	if v.allow(t, 0); len(session.Arrivals) == 0 || session.ListedSince > max(t.Attachment, t.AdoptedAt) {
 		return
@@ -82,6 +83,10 @@ func (v *Voter) deduct(t *timer, arrivals []lease.Arrival) {
 	last := a.least
 	for _, given := range a.terms {
 		last = last.later(given.ends)
+	}
+	if spent := t.deadline - last.clock; spent > 0 {
+		// Renewals without proof must not win it back.
+		t.provenAt, t.owesProofSince = min(t.provenAt, last.clock-t.TTL), t.owesProofSince-spent
 	}
 	t.deadline, t.believesUntil = min(t.deadline, last.clock), min(t.believesUntil, last.actual)
 }

@@ -61,7 +61,7 @@ func TestSilenceThatIsReportedAfterAnArrivalCountsUnlessTheTimerHasStartedAgain(
 		left      time.Duration
 	}{
 		"nothing":    {func(*Voter) {}, grace - waited},
-		"new voters": {(*Voter).Restart, ttl},
+		"new voters": {func(v *Voter) { v.Outwait(9) }, ttl},
 		"a renewal": {func(v *Voter) {
 			v.Hear("r0", &wire.Digest{Sessions: []uint64{1}, Sequences: []uint64{1}, Unproven: []bool{false}}, true, &wire.DigestAck{}, func(*wire.DigestAck) {})
 		}, ttl},

@@ -58,7 +58,9 @@ func (v *Voter) elsewhere(besides *region) (sum census) {
 // reaches reports whether the session's newest renewal says that it gets answers and writes through, in time or not.
 func (t *timer) reaches() bool { return t.slow || t.trusted && !t.unproven }
 
-func (t *timer) prove(at time.Duration) { t.provenAt, t.blips = max(t.provenAt, at), 0 }
+func (t *timer) prove(at time.Duration) {
+	t.provenAt, t.owesProofSince, t.blips = max(t.provenAt, at), max(t.owesProofSince, at), 0
+}
 
 // weigh notes what a renewal shows of its session's way to the cell.
 func (v *Voter) weigh(t *timer, renewal row) {
@@ -128,13 +130,21 @@ func (v *Voter) untilProofIsDue(t *timer) time.Duration {
 	if v.CellStarved() {
 		left = v.unservedAt + mostUnproven - v.now
 	}
-	unproven := v.clock - t.provenAt + t.blips
+	unproven := v.clock - t.owesProofSince + t.blips
 	if t.TTL > LongTTL {
 		// Its site calls it unproven at the first doubt, in time for the longest TTL.
-		left = max(left, limits.MaximumTTL-t.hold()-unproven)
+		left = max(left, limits.MaximumTTL-t.hold()-unproven-t.untried())
 	}
 	// A silence needs no time to be noticed, which leaves some for the way to recover after it.
 	return max(left, min(t.returnedAt+settleFor-v.now, max(limits.MaximumTTL, t.TTL+mostOvertime)-unproven))
+}
+
+// untried is for how long after a home's arrival the session was proven, if that may only be because none of its writes had yet tried the new way.
+func (t *timer) untried() time.Duration {
+	if proven := t.owesProofSince - t.homeCameAt; proven < grace {
+		return max(proven, 0)
+	}
+	return 0
 }
 
 // mayBeStale reports whether a proven renewal may be from before a fault that has delayed it, and would

@@ -52,6 +52,10 @@ type timer struct {
 	// These are on the voter's clock. No acknowledgement of this voter's extends a belief past
 	// deadline. provenAt is the time of the session's last proven renewal.
 	deadline, provenAt time.Duration
+	// owesProofSince is provenAt without any grace, which is part of the time for a proof and does not add to it.
+	owesProofSince time.Duration
+	// homeCameAt is when a home last arrived with the session.
+	homeCameAt time.Duration
 	// believesUntil is the deadline in real time, and blips what the clock has missed in them since provenAt.
 	believesUntil, blips time.Duration
 	// adoption is set until anything but homes' arrivals has a say in them.
@@ -141,20 +145,13 @@ func (v *Voter) Leaderless() { v.unservedAt = v.now }
 // and it does not echo that: the session would count as proven, although its controller is never confirmed.
 func (v *Voter) Strand(stranded bool) { v.stranded = stranded }
 
-// Restart gives every session a full TTL again. Acknowledgements made under one set of voters are
-// no promise about another, so the new set must outwait them.
-func (v *Voter) Restart() {
-	for _, t := range v.order {
-		v.allow(t, 0)
-	}
-}
-
 // allow gives a session at least its TTL from now, and as much more as the bound on a failover leaves room for.
 func (v *Voter) allow(t *timer, more time.Duration) {
 	more, t.adoption = max(min(more, limits.MaximumTTL-t.TTL), 0), nil
 	t.deadline, t.believesUntil = max(t.deadline, v.clock+t.TTL+more), max(t.believesUntil, v.now+t.TTL+more)
 	if more > 0 {
-		t.prove(v.clock + more)
+		t.prove(v.clock)
+		t.provenAt = max(t.provenAt, v.clock+more)
 	}
 }
 
@@ -182,7 +179,7 @@ func (v *Voter) update(session lease.Session) *timer {
 	if t != nil && t.Attachment == session.Attachment {
 		owed = t.believesUntil
 	} else {
-		t = &timer{deadline: longAgo, provenAt: v.clock + firstTrust, heardAt: v.now, distrustedAt: longAgo, lateAt: longAgo, returnedAt: longAgo, shakyAt: v.now}
+		t = &timer{deadline: longAgo, provenAt: v.clock + firstTrust, owesProofSince: v.clock, homeCameAt: longAgo, heardAt: v.now, distrustedAt: longAgo, lateAt: longAgo, returnedAt: longAgo, shakyAt: v.now}
 		t.TTL, v.timers[session.ID] = session.TTL, t
 		if v.allow(t, grace); session.Attachment <= v.known {
 			t.heardAt = longAgo

@@ -87,7 +87,7 @@ func TestWhatCountsAsSilence(t *testing.T) {
 		"a new round":         {func(v *testVoter) { v.session.Round++ }, ttl - time.Second},
 		"a pause":             {func(v *testVoter) { v.SetTime(v.now+time.Hour, true) }, ttl - time.Second - maxStep},
 		"losing touch":        {func(v *testVoter) { v.pass(time.Minute, false) }, ttl - time.Second + lag},
-		"new voters":          {func(v *testVoter) { v.Restart() }, ttl},
+		"new voters":          {func(v *testVoter) { v.Outwait(9) }, ttl},
 		"a new attachment":    {func(v *testVoter) { v.session.Attachment++ }, ttl + grace},
 		"a home arriving":     {func(v *testVoter) { v.session.AdoptedAt, v.session.ArrivedAt = 9, 9 }, ttl + grace},
 		"a further home":      {func(v *testVoter) { v.session.AdoptedAt = 9 }, ttl},

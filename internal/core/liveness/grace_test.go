@@ -1,0 +1,56 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/kestrel/internal/core/lease"
+	"example.com/kestrel/internal/shared/limits"
+)
+
+func (c *crowd) arrive(spent time.Duration) {
+	s := &c.sessions[0]
+	s.Round, s.AdoptedAt, s.ArrivedAt, s.Arrivals = 9, 9, 9, []lease.Arrival{{Index: 9, Spent: spent}}
+}
+
+func TestGraceAddsNothingToTheTimeForAProof(t *testing.T) {
+	for name, begin := range map[string]func(*crowd){
+		"a home arrives":      func(c *crowd) { c.arrive(0) },
+		"it attaches again":   func(c *crowd) { c.sessions[0].Attachment++ },
+		"the voter starts up": func(c *crowd) { c.Voter = NewVoter(5, lag, c.now) },
+	} {
+		for _, sessionTTL := range longTTLs {
+			c := startCrowd(sessionTTL)
+			begin(c)
+			require.InDelta(t, limits.MaximumTTL, c.lasts(func() { c.step(1, noneSlow) }), float64(firstTrust+period), "%s, TTL %v", name, sessionTTL)
+		}
+	}
+}
+
+func TestAnOwnerThatArrivesSilentHasOnlyTheRestOfItsTimeForAProof(t *testing.T) {
+	for _, sessionTTL := range longTTLs {
+		for _, spent := range []time.Duration{2 * time.Second, 5 * time.Second} {
+			c := startCrowd(sessionTTL)
+			c.sessions[0].Attachment = 9
+			c.arrive(spent)
+			require.InDelta(t, limits.MaximumTTL-spent, c.lasts(func() { c.step(1, noneSlow) }), float64(firstTrust+period), "TTL %v, %v spent", sessionTTL, spent)
+
+			c = startCrowd(sessionTTL)
+			c.sessions[0].Attachment = 9
+			c.arrive(spent)
+			require.True(t, c.withstands(0, grace), "TTL %v, %v spent", sessionTTL, spent)
+		}
+	}
+}
+
+func TestProofsJustAfterAnArrivalBuyOnlyTheTTL(t *testing.T) {
+	const sessionTTL = 7 * time.Second
+	for proven, lasts := range map[time.Duration]time.Duration{2 * time.Second: 8 * time.Second, grace + period: limits.MaximumTTL} {
+		c := startCrowd(sessionTTL)
+		c.arrive(0)
+		c.run(proven+period, allBut())
+		require.InDelta(t, lasts, c.lasts(func() { c.step(1, noneSlow) }), float64(firstTrust+period), "proven for %v", proven)
+	}
+}
