@@ -705,7 +705,9 @@ type Intake struct {
 	Held    []string `protobuf:"bytes,13,rep,name=held,proto3" json:"held,omitempty"`
 	HeldFor []string `protobuf:"bytes,14,rep,name=held_for,json=heldFor,proto3" json:"held_for,omitempty"`
 	// The homes of a salvage that a later one has too, whose recovery serves them.
-	Superseded    []string `protobuf:"bytes,15,rep,name=superseded,proto3" json:"superseded,omitempty"`
+	Superseded []string `protobuf:"bytes,15,rep,name=superseded,proto3" json:"superseded,omitempty"`
+	// The file may not list all the old cluster's homes, so the new one goes on refusing those that it does not know.
+	AwaitsMore    bool `protobuf:"varint,16,opt,name=awaits_more,json=awaitsMore,proto3" json:"awaits_more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -843,6 +845,13 @@ func (x *Intake) GetSuperseded() []string {
 		return x.Superseded
 	}
 	return nil
+}
+
+func (x *Intake) GetAwaitsMore() bool {
+	if x != nil {
+		return x.AwaitsMore
+	}
+	return false
 }
 
 type RestorePageRequest struct {
@@ -1154,8 +1163,10 @@ func (x *RetireCellRequest) GetTo() string {
 }
 
 type OpenHomeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Home          string                 `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Home  string                 `protobuf:"bytes,1,opt,name=home,proto3" json:"home,omitempty"`
+	// In place of a home: give up those that no restored file has listed, so that the cluster awaits no other file.
+	Unlisted      bool `protobuf:"varint,2,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1195,6 +1206,13 @@ func (x *OpenHomeRequest) GetHome() string {
 		return x.Home
 	}
 	return ""
+}
+
+func (x *OpenHomeRequest) GetUnlisted() bool {
+	if x != nil {
+		return x.Unlisted
+	}
+	return false
 }
 
 type OpenHomeResponse struct {
@@ -1373,7 +1391,7 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x05whole\x18\x06 \x01(\bR\x05whole\x12\x12\n" +
 	"\x04more\x18\n" +
 	" \x01(\bR\x04more\x121\n" +
-	"\bleft_out\x18\v \x03(\v2\x16.kestrel.v1.BackupHomeR\aleftOut\"\xde\x04\n" +
+	"\bleft_out\x18\v \x03(\v2\x16.kestrel.v1.BackupHomeR\aleftOut\"\xff\x04\n" +
 	"\x06Intake\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\tR\awaiting\x12-\n" +
 	"\x05homes\x18\x02 \x03(\v2\x17.kestrel.v1.Intake.HomeR\x05homes\x12\x1d\n" +
@@ -1394,7 +1412,9 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\bheld_for\x18\x0e \x03(\tR\aheldFor\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x0f \x03(\tR\n" +
-	"superseded\x1a|\n" +
+	"superseded\x12\x1f\n" +
+	"\vawaits_more\x18\x10 \x01(\bR\n" +
+	"awaitsMore\x1a|\n" +
 	"\x04Home\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\x04R\x04cell\x12\x14\n" +
@@ -1421,9 +1441,10 @@ const file_kestrel_v1_backup_proto_rawDesc = "" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x06R\x06source\x123\n" +
 	"\asummary\x18\x03 \x01(\v2\x19.kestrel.v1.BackupSummaryR\asummary\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\tR\x02to\"%\n" +
+	"\x02to\x18\x04 \x01(\tR\x02to\"A\n" +
 	"\x0fOpenHomeRequest\x12\x12\n" +
-	"\x04home\x18\x01 \x01(\tR\x04home\"\x12\n" +
+	"\x04home\x18\x01 \x01(\tR\x04home\x12\x1a\n" +
+	"\bunlisted\x18\x02 \x01(\bR\bunlisted\"\x12\n" +
 	"\x10OpenHomeResponse2\xb8\x03\n" +
 	"\x06Backup\x12F\n" +
 	"\n" +

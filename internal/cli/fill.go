@@ -91,7 +91,11 @@ func (c change) fill(ctx context.Context, file *backupfile.File, done string, be
 				earlier = append(earlier, home.Name)
 			}
 		}
-		return &kestrelv1.Progress{Done: true, Detail: fmt.Sprintf("%s; new fences are above %d", done, intake.Floor) +
+		detail := fmt.Sprintf("%s; new fences are above %d", done, intake.Floor)
+		if intake.AwaitsMore {
+			detail += ". The file may not list every home, so unknown homes and lists across homes are refused until a restore from a whole backup, or 'admin open-home --unlisted'"
+		}
+		return &kestrelv1.Progress{Done: true, Detail: detail +
 			homesNote("Filled before this run, and left as they are now", earlier) + homesNote("Not in the backup, and opened empty", opened) +
 			homesNote("Left to a later recovery, whose salvage has them too", intake.Superseded) +
 			homesNote("Closed until 'restore --home' fills them or 'admin open-home' gives up their records", intake.Closed)}, nil

@@ -83,19 +83,30 @@ func (c change) recoverCell(ctx context.Context, cell string, options recoverOpt
 }
 
 func openHomeCommand() *cobra.Command {
-	return clientCommand(&cobra.Command{
+	request := &kestrelv1.OpenHomeRequest{}
+	command := clientCommand(&cobra.Command{
 		Use:   "open-home HOME",
 		Short: "Serve a home empty that is closed until its lost records are restored",
-		Args:  cobra.ExactArgs(1),
+		Args: func(command *cobra.Command, args []string) error {
+			if request.Unlisted {
+				return cobra.ExactArgs(0)(command, args)
+			}
+			return cobra.ExactArgs(1)(command, args)
+		},
 	}, func(ctx context.Context, c *connection, args []string) error {
 		ctx, cancel := context.WithTimeout(ctx, c.timeout)
 		defer cancel()
-		if _, err := kestrelv1.NewBackupClient(c.Conn()).OpenHome(ctx, &kestrelv1.OpenHomeRequest{Home: args[0]}); err != nil {
+		open := "the cluster awaits no homes but those that it lists"
+		if !request.Unlisted {
+			request.Home, open = args[0], "home "+args[0]+" is open"
+		}
+		if _, err := kestrelv1.NewBackupClient(c.Conn()).OpenHome(ctx, request); err != nil {
 			return adminError(err)
 		}
-		open := "home " + args[0] + " is open"
 		return c.printMessage(&kestrelv1.Progress{Done: true, Detail: open}, "%s", open)
 	})
+	command.Flags().BoolVar(&request.Unlisted, "unlisted", false, "in place of HOME, give up the homes that no restored file has listed")
+	return command
 }
 
 func describePlan(cell string, plan *kestrelv1.RecoveryPlan) string {

@@ -258,7 +258,7 @@ type Map struct {
 	Retired []*RetiredCell `protobuf:"bytes,22,rep,name=retired,proto3" json:"retired,omitempty"`
 	// In the root's map: drawn once, so that it tells apart clusters founded from the same files.
 	Incarnation uint64 `protobuf:"fixed64,30,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// In the root's map: the homes were founded closed, and no restore has added all of its own yet.
+	// In the root's map: the homes were founded closed, and no restore has added all the old cluster's yet.
 	AwaitsRestore bool `protobuf:"varint,31,opt,name=awaits_restore,json=awaitsRestore,proto3" json:"awaits_restore,omitempty"`
 	// In a region's map: the sites that an operator has ever told to leave.
 	RetiredSites []string `protobuf:"bytes,32,rep,name=retired_sites,json=retiredSites,proto3" json:"retired_sites,omitempty"`
@@ -1026,7 +1026,7 @@ type Change struct {
 	LeastCells uint32 `protobuf:"varint,11,opt,name=least_cells,json=leastCells,proto3" json:"least_cells,omitempty"`
 	FenceFloor uint64 `protobuf:"varint,20,opt,name=fence_floor,json=fenceFloor,proto3" json:"fence_floor,omitempty"`
 	Restored   uint64 `protobuf:"fixed64,21,opt,name=restored,proto3" json:"restored,omitempty"`
-	// The restore has more homes to add, so a cluster that awaits it goes on doing so.
+	// The restore has more homes to add, or its file may not list all, so a cluster that awaits it goes on doing so.
 	RestoresMore bool           `protobuf:"varint,40,opt,name=restores_more,json=restoresMore,proto3" json:"restores_more,omitempty"`
 	Whereabouts  []*HomeEntry   `protobuf:"bytes,41,rep,name=whereabouts,proto3" json:"whereabouts,omitempty"`
 	Retired      []*RetiredCell `protobuf:"bytes,22,rep,name=retired,proto3" json:"retired,omitempty"`

@@ -50,6 +50,9 @@ func (s *BackupServer) RetireCell(ctx context.Context, request *kestrelv1.Retire
 // OpenHome implements kestrelv1.BackupServer.
 func (s *BackupServer) OpenHome(ctx context.Context, request *kestrelv1.OpenHomeRequest) (*kestrelv1.OpenHomeResponse, error) {
 	return serve(ctx, func(ctx context.Context) (*kestrelv1.OpenHomeResponse, error) {
+		if request.Unlisted {
+			return &kestrelv1.OpenHomeResponse{}, s.Keeper.GiveUpUnlisted(ctx)
+		}
 		return &kestrelv1.OpenHomeResponse{}, s.Keeper.OpenHome(ctx, request.Home)
 	})
 }

@@ -282,3 +282,27 @@ func TestASalvagePrefersAFormerVotersNewerReplica(t *testing.T) {
 		return strings.Contains(output, "saved 2 records")
 	})
 }
+
+func TestAFileThatMayLackHomesDoesNotEndTheWaitForThem(t *testing.T) {
+	t.Parallel()
+	cluster := launchtest.Start(t, launch.Spec{Sites: []int{1}, ClientTLS: true})
+	o := &operator{launchtest.Operator{Cluster: cluster, T: t, At: cluster.Sites[0]}}
+	admin := func(exit int, text string, args ...string) {
+		t.Helper()
+		o.Expect(exit, text, append(args, "--identity", o.Files.Operator())...)
+	}
+	o.replace()
+	admin(4, "awaits its restore", "admin", "open-home", "--unlisted")
+	for i, summary := range []*kestrelv1.BackupSummary{{RecoveryToken: "of one cell"}, {Partial: true}} {
+		summary.Homes = []*kestrelv1.BackupHome{{Name: "r0-s0"}}
+		admin(0, "open-home --unlisted", "restore", save(t, summary, &kestrelv1.BackupPage{Home: "r0-s0"}), "--generation", strconv.Itoa(i+1))
+		admin(4, "closed until it is restored", "list", "space.")
+		admin(4, "closed until it is restored", "get", "space.00/key")
+		admin(0, "", "list", "r0-s0/")
+	}
+	admin(7, "open-home --unlisted", "status", "--check")
+	admin(0, "homes of the old one may be missing", "backup", filepath.Join(t.TempDir(), "meanwhile"))
+	admin(0, "awaits no homes", "admin", "open-home", "--unlisted")
+	admin(0, "", "list", "space.")
+	admin(2, "unknown home", "get", "space.00/key")
+}

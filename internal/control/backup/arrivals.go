@@ -82,6 +82,21 @@ func (s *survey) copyIn(cell group.ID, name string) *holder {
 	return nil
 }
 
+// lastProven returns a home's holder or, in place of an unproven arrival, the copy that it came from, or nil.
+// That move may yet be called off, and a map cannot take back its word on an epoch.
+func (s *survey) lastProven(name string) *holder {
+	h := s.holders[name]
+	if len(h.origins) == 0 {
+		return &h
+	}
+	for _, origin := range h.origins {
+		if kept := s.copyIn(origin, name); kept != nil {
+			return kept
+		}
+	}
+	return nil
+}
+
 // awaitArrivals makes the cells that an unproven arrival came from wait for its cell, since theirs may be the true copies.
 // To the plan of one of those, the arrival is mere word.
 func (s *survey) awaitArrivals(planned group.ID, waits waiting) {

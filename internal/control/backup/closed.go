@@ -25,6 +25,8 @@ const (
 // FirstEpoch by itself, open and empty.
 const placedEpoch = directory.FirstEpoch + 1
 
+var errUnrestored = refusef("the cluster awaits its restore, before which it would repeat old fences")
+
 // awaited reports whether a home is closed, with no restore under way.
 func awaited(state *wire.HomeState) bool { return state.GetRestoring() && state.Source <= givenUp }
 
@@ -87,7 +89,7 @@ func (k *Keeper) closeStranded(ctx context.Context, s *survey, wanted map[string
 // cluster has them and its whole backup does not, and the rest.
 func sortOthers(s *survey, request *kestrelv1.BeginRestoreRequest) (opened, closed []string) {
 	listed := namesOf(request.Summary.Homes)
-	whole := request.Whole && request.Summary.RecoveryToken == "" && !request.Summary.Partial
+	whole := request.Whole && listsAll(request.Summary)
 	for _, name := range s.homes(func(name string, h holder) bool { return awaited(h.state) && !listed[name] }) {
 		if whole && s.holders[name].state.Source != lostRecords {
 			opened = append(opened, name)
@@ -137,6 +139,19 @@ func (k *Keeper) OpenHome(ctx context.Context, name string) error {
 	}
 }
 
+// GiveUpUnlisted ends a new cluster's wait for a file that lists all the old one's homes.
+func (k *Keeper) GiveUpUnlisted(ctx context.Context) error {
+	return k.Maps.Update(ctx, group.Root, func(root *wire.Map) (*wire.Change, error) {
+		switch {
+		case !root.AwaitsRestore:
+			return nil, nil
+		case root.Restored == 0:
+			return nil, errUnrestored
+		}
+		return &wire.Change{Restored: root.Restored}, nil
+	})
+}
+
 func (k *Keeper) openClosed(ctx context.Context, s *survey, name string) error {
 	switch h, root := s.holders[name], s.atlas.Root(); {
 	case h.state == nil || !s.answers(h.cell):
@@ -146,7 +161,7 @@ func (k *Keeper) openClosed(ctx context.Context, s *survey, name string) error {
 	case !awaited(h.state):
 		return refusef("home %s is half restored: finish that instead", name)
 	case root.AwaitsRestore && root.Restored == 0 || root.FenceFloor == 0:
-		return refusef("the cluster awaits its restore, before which it would repeat old fences")
+		return errUnrestored
 	default:
 		return k.openEmpty(ctx, name, h, root.FenceFloor)
 	}

@@ -172,3 +172,25 @@ func TestAnUnprovenArrivalDoesNotSupersedeTheSalvageOfAThaw(t *testing.T) {
 	require.Equal(t, []string{"home"}, arrival.Homes)
 	require.Equal(t, []string{"home"}, planned(a, cells{a: serving}, arrival).Homes)
 }
+
+func TestARecoveryForwardsNoUnprovenArrival(t *testing.T) {
+	a, b, lost := group.Cell(1, 1), group.Cell(1, 2), group.Cell(1, 3)
+	in := func(phase wire.HomeState_Phase, to group.ID) []*wire.HomeState {
+		return []*wire.HomeState{{Name: "home", Phase: phase, Epoch: 3, Target: uint64(to)}}
+	}
+	for name, test := range map[string]struct {
+		old          wire.HomeState_Phase
+		mapped, want group.ID
+		epoch        uint64
+	}{
+		"the move may be called off":   {wire.HomeState_FROZEN, a, a, 1},
+		"a map missed the move before": {wire.HomeState_FROZEN, lost, a, 2},
+		"its old cell has let go":      {wire.HomeState_MOVED, a, b, 3},
+	} {
+		mapped := []*wire.HomeEntry{{Name: "home", Group: uint64(test.mapped), Epoch: 1}}
+		s := surveyOf(cells{b: in(wire.HomeState_SERVING, 0), lost: nil}, cells{a: in(test.old, b)}, mapped)
+		placed := surveyOf(nil, nil, mapped, s.retirement(lost, &kestrelv1.RecoveryPlan{})).atlas.Homes()["home"]
+		assert.Equal(t, test.want, group.ID(placed.Group), name)
+		assert.Equal(t, test.epoch, placed.Epoch, name)
+	}
+}

@@ -140,8 +140,11 @@ func (s *survey) followMoves() {
 // forwards lists the homes that are known to be elsewhere than the maps say, other than in some cell.
 func (s *survey) forwards(except group.ID) (entries []*wire.HomeEntry) {
 	mapped := s.atlas.Homes()
-	for _, name := range s.homes(func(_ string, h holder) bool { return h.cell != except && h.rather == 0 && !s.atlas.Retired(h.cell) }) {
-		h := s.holders[name]
+	for _, name := range s.homes(func(_ string, h holder) bool { return h.rather == 0 }) {
+		h := s.lastProven(name)
+		if h == nil || h.cell == except || s.atlas.Retired(h.cell) {
+			continue
+		}
 		if h.state.GetPhase() == wire.HomeState_FROZEN {
 			// That epoch is its target's.
 			h.epoch--

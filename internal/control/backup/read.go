@@ -58,6 +58,9 @@ func (r *reading) readAll(ctx context.Context, salvage bool) error {
 	} else if err != nil {
 		r.summary.Partial = true
 		r.summary.Warnings = append(r.summary.Warnings, "neither every parent nor every cell has a majority, so homes that this node has not heard of may be missing")
+	} else if r.Maps.Atlas().Root().GetAwaitsRestore() {
+		r.summary.Partial = true
+		r.summary.Warnings = append(r.summary.Warnings, "the cluster awaits its restore, so homes of the old one may be missing")
 	}
 	for progressAt := time.Now(); ; time.Sleep(sweepPause) {
 		s, err := r.survey(ctx, salvage)

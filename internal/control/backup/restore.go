@@ -58,6 +58,7 @@ func (k *Keeper) BeginRestore(ctx context.Context, request *kestrelv1.BeginResto
 	madeBackup := request.Summary.Incarnation == root.Incarnation && s.fence() >= request.Summary.Fence
 	intake.KnowsGenerations, intake.FollowsRestores = root.Restored != 0 || madeBackup, root.SpentGenerations > 0
 	intake.AddedHomes, intake.RoomForHomes = uint32(len(change.Homes)), uint32(directory.MaxHomes-len(root.Homes))
+	intake.AwaitsMore = root.AwaitsRestore && !listsAll(request.Summary)
 	if request.DryRun {
 		intake.Opened, intake.Closed = sortOthers(s, request)
 		return intake, k.checkRooms(ctx, s, request, intake.Floor)
@@ -112,6 +113,11 @@ func checkSummary(source uint64, summary *kestrelv1.BackupSummary) error {
 		return invalidf("the request describes no backup")
 	}
 	return checkHomes(summary.Homes)
+}
+
+// listsAll reports whether a file names every home that its cluster had.
+func listsAll(summary *kestrelv1.BackupSummary) bool {
+	return summary.RecoveryToken == "" && !summary.Partial
 }
 
 func checkHomes(homes []*kestrelv1.BackupHome) error {
@@ -190,7 +196,7 @@ func planRestore(regions map[string]group.ID, root *wire.Map, request *kestrelv1
 	if root.AwaitsRestore && !request.More {
 		change.Restored = request.Source
 	}
-	change.RestoresMore = request.More && change.Restored != 0
+	change.RestoresMore = (request.More || !listsAll(request.Summary)) && change.Restored != 0
 	known := map[string]bool{}
 	for _, home := range root.Homes {
 		known[home.Name] = true

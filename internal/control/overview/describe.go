@@ -25,7 +25,7 @@ func describe(s *survey) *kestrelv1.StatusResponse {
 	status.Regions = describeRegions(s, status.Groups)
 	judge(status, s.fleet)
 	describeRecords(status, cells, s.fleet)
-	status.Warnings = append(status.Warnings, closedHomes(cells)...)
+	degrade(status, closedHomes(cells)...)
 	status.Warnings = append(status.Warnings, retirementWarnings(status.Regions)...)
 	degrade(status, unservedWarnings(s)...)
 	degrade(status, laggingWarnings(s.groups)...)

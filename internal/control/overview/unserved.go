@@ -50,6 +50,10 @@ func unservedWarnings(s *survey) (warnings []string) {
 		warn(stranded[cell], "%s served nowhere until admin recover-cell %v is repeated to its end", Count(len(stranded[cell]), "home"), cell)
 	}
 	warn(unrestored, "%s left by a restore that was cut short. Repeat it, or give up the records with admin open-home", Count(len(unrestored), "home"))
+	if root := s.atlas.Root(); root.GetAwaitsRestore() && root.Restored != 0 {
+		warnings = append(warnings, "No restore has listed all the old cluster's homes yet, so unknown homes and lists across homes are refused. "+
+			"Restore from a whole backup, or give those homes up with admin open-home --unlisted.")
+	}
 	warn(uncreated, "%s not created yet", Count(len(uncreated), "home"))
 	warn(creating, "%s not founded yet, for which all its first voters must run", Count(len(creating), "group"))
 	warn(unread, "This site could not read the map of a parent, and so may not know of every cell")

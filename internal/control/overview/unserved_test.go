@@ -21,3 +21,11 @@ func TestARetirementSaysThatReplicasNeedDisk(t *testing.T) {
 	site := &kestrelv1.SiteStatus{Name: "leaving", Duty: kestrelv1.SiteStatus_RETIRING, Replicas: 1}
 	require.Contains(t, retirementWarnings([]*kestrelv1.RegionStatus{{Sites: []*kestrelv1.SiteStatus{site}}})[0], "spare disk")
 }
+
+func TestAClosedHomeIsNotHealthy(t *testing.T) {
+	s := surveyOf(topologytest.Reference(3, 2))
+	s.groups[len(s.groups)-1].stats.Homes[0].Restoring = true
+	status := describe(s)
+	require.Equal(t, kestrelv1.StatusResponse_DEGRADED, status.Health)
+	require.Contains(t, status.Warnings[0], "1 home closed until restored")
+}
